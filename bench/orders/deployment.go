@@ -87,7 +87,11 @@ func (d *deployment) command(ctx context.Context, args ...string) error {
 }
 
 func (d *deployment) ctl(ctx context.Context, args ...string) error {
-	return d.command(ctx, append([]string{"ctl", "--api", d.address(), "--token-file", d.tokenFile()}, args...)...)
+	return d.command(ctx, d.ctlArgs(args...)...)
+}
+
+func (d *deployment) ctlArgs(args ...string) []string {
+	return append([]string{"ctl", "--api", d.address(), "--token-file", d.tokenFile()}, args...)
 }
 
 const gridText = `[grid]

@@ -19,9 +19,9 @@ import (
 type options struct {
 	programs, keep         string
 	feeders, relays, yards int
-	seed, rounds           int
+	seed, rounds, season   int
 	floods                 bool
-	rest                   time.Duration
+	rest, unthinned        time.Duration
 	plainOnly              bool
 }
 
@@ -37,6 +37,8 @@ func main() {
 	flag.DurationVar(&o.rest, "rest", 2*time.Second, "the pause before each order")
 	flag.BoolVar(&o.plainOnly, "plain-only", false, "leave out the standing orders, which older programs do not have")
 	flag.BoolVar(&o.floods, "floods", false, "also time orders for modes while thousands of clients place holds, and export events")
+	flag.IntVar(&o.season, "season", 0, "also write a record of so many past days, and time its history")
+	flag.DurationVar(&o.unthinned, "unthinned", 12*time.Hour, "how much of the season's last day has all its marks, as the present day does")
 	flag.Parse()
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	err := run(ctx, o, os.Stdout)
@@ -102,6 +104,9 @@ func (d *deployment) steps() []step {
 			leadsTo(plan.FastTrip, ctl("standing", append([]string{"mode", plan.FastTrip, "--id", "red-flag", "--until", "+1h"}, d.ordered()...)...))
 			leadsTo(plan.Normal, ctl("cancel", "cancel", "red-flag"))
 		}
+	}
+	if d.season > 0 {
+		steps = append(steps, step{name: "write season", do: d.writeSeason}, idle, step{"history", d.saveHistory, d.checkHistory})
 	}
 	return append(steps, idle, ctl("preview", "mode", plan.FastTrip, "--all", "--preview"), idle, get("/v1/utility"), idle, get("/metrics"))
 }

@@ -111,7 +111,7 @@ func (s *Server) export(c *call) (any, error) {
 		if e.Epoch != 0 {
 			epoch = fmt.Sprint("e", e.Epoch) // a spreadsheet would round a number of 16 digits
 		}
-		table.Row(e.At.UTC().Format("2006-01-02T15:04:05.000Z"), e.Zone, e.Kind, e.Relay, e.Site, group, epoch, e.Text, e.By, e.Reason, e.Doubt)
+		table.Row(milliseconds(e.At), e.Zone, e.Kind, e.Relay, e.Site, group, epoch, e.Text, e.By, e.Reason, e.Doubt)
 	}
 	err = table.Flush()
 	return document("text/csv; charset=utf-8", out.Bytes()), err

@@ -44,13 +44,13 @@ func (l *lane) enter() (leave func(), err error) {
 	}, nil
 }
 
-// lanes are a server's. An export is a list of events that may be longer than a batch, and a glance is any other.
+// lanes are a server's. An export is a history, or a list of events that may be longer than a batch, and a glance is any other.
 type lanes struct{ holds, exports, glances *lane }
 
 func newLanes() lanes {
 	return lanes{
 		holds:   newLane("holds", 32, 200*time.Millisecond),
-		exports: newLane("exports of events", 8, patience),
+		exports: newLane("exports", 8, patience),
 		glances: newLane("lists of events", 4, 50*time.Millisecond),
 	}
 }
@@ -61,7 +61,7 @@ func (l lanes) enter(rt route, c *call) (leave func(), err error) {
 	switch kind := path.Base(rt.path); {
 	case kind == "hold":
 		return l.holds.enter()
-	case kind == "events.csv", kind == "events" && limit > batch:
+	case kind == "events.csv", kind == "history", kind == "history.csv", kind == "events" && limit > batch:
 		return l.exports.enter()
 	case kind == "events":
 		return l.glances.enter()

@@ -213,6 +213,25 @@ paths:
       responses:
         "200": {description: The answer, content: {application/json: {schema: {$ref: "#/components/schemas/NextStep"}}}}
         default: {$ref: "#/components/responses/Failure"}
+  /v1/history:
+    get:
+      operationId: readHistory
+      summary: Each feeder's periods between two times, from the agents' signed records. It is sent as it is read
+      parameters: &history
+        - $ref: "#/components/parameters/zone"
+        - {name: from, in: query, required: true, schema: {type: string, format: date-time}}
+        - {name: to, in: query, schema: {type: string, format: date-time}, description: "Now, if it is left out or has yet to come"}
+      responses:
+        "200": {description: The periods, content: {application/json: {schema: {$ref: "#/components/schemas/History"}}}}
+        default: {$ref: "#/components/responses/Failure"}
+  /v1/history.csv:
+    get:
+      operationId: exportHistory
+      summary: The same, with a row for each period
+      parameters: *history
+      responses:
+        "200": {description: A table, content: {text/csv: {}}}
+        default: {$ref: "#/components/responses/Failure"}
   /v1/events.csv:
     get:
       operationId: exportEvents
@@ -1127,6 +1146,50 @@ components:
         phase: {type: string, enum: [entering, leaving, unknown], description: In the record only}
         zone_held: {type: boolean, description: In the record only}
         from_relay: {type: boolean, description: "Its leader never recorded it, so the other keys of the record are not known"}
+    History:
+      type: object
+      required: [from, to, feeders]
+      properties:
+        from: {type: string, format: date-time}
+        to: {type: string, format: date-time}
+        feeders:
+          type: array
+          items:
+            type: object
+            required: [feeder, periods]
+            properties:
+              feeder: {type: string}
+              unread: {type: array, items: {type: string}, description: The agents whose records could not be read. The others have copies}
+              periods: {type: array, items: {$ref: "#/components/schemas/Period"}, description: "They cover the whole time, in order"}
+    Period:
+      type: object
+      required: [from, to, ordered, achieved]
+      properties:
+        from: {type: string, format: date-time}
+        to: {type: string, format: date-time, description: The start of the next}
+        ordered: {type: string, description: "The mode that the feeder's orders came to, or `unknown`"}
+        achieved: {type: string, description: "The mode that it had, or `partial`, `changing` or `unknown`"}
+        orders:
+          description: Those in force
+          type: array
+          items:
+            type: object
+            required: [mode, given]
+            properties:
+              id: {type: string, description: Left out unless it is a standing order}
+              edition: {type: integer, description: Tells apart the orders that have had one id}
+              mode: {type: string}
+              until: {type: string, format: date-time}
+              given: {$ref: "#/components/schemas/RecordedDeed"}
+              cancelled: {$ref: "#/components/schemas/RecordedDeed"}
+        exceptions: {$ref: "#/components/schemas/Shortfalls"}
+        doubt: {type: string, description: "Why it is unknown, and any file of that day that has been edited or damaged"}
+    RecordedDeed:
+      type: object
+      properties:
+        by: {type: string}
+        reason: {type: string}
+        at: {type: string, format: date-time}
     Stay:
       type: object
       required: [group, since]

@@ -81,6 +81,8 @@ func (s *Server) routes() []route {
 		read("/v1/orders", s.orders, "unmet", "wait"),
 		listing(orderPath, s.giveOrder),
 		order(http.MethodDelete, orderPath, s.cancelOrder, "anyones"),
+		read("/v1/history", s.history("application/json", report.asJSON), "zone", "from", "to"),
+		read("/v1/history.csv", s.history("text/csv; charset=utf-8", report.asCSV), "zone", "from", "to"),
 		read("/v1/events.csv", s.export, "zone", "around", "span"),
 		read("/v1/events", s.events, "zone", "notable", "after", "limit"),
 		read("/v1/events/stream", s.stream, "zone", "notable", "after"),

@@ -19,7 +19,7 @@ import (
 )
 
 // sinceF9ef0a8 is what that release did not write in a line.
-const sinceF9ef0a8 = `(,"terms":.*)?,"seal":"\w+"|"ordered":"fast-trip",`
+const sinceF9ef0a8 = `(,"(terms|aim|under|orders|signed)":.*)?,"seal":"\w+"|,"signer":\{[^}]*\}|"ordered":"fast-trip",`
 
 func (c *cluster) records() (dirs []string) {
 	for _, id := range c.agents() {

@@ -174,6 +174,7 @@ function siteTable(watch) {
  */
 const leaderlessPanels = watch => [
   pastPanel({ ...watch.zone, relays: watch.feeder.relays.slice(0, watch.feeder.own).map(r => ({ name: r.name, fuse: r.ladder[0].fuse ?? false })) }),
+  historyPanel(watch.zone.name),
   watch.zone.transfers.length > 0 && panel('Transfers', html('div', { class: 'scroll', id: 'sites' },
     table(['Transfer', 'Its own node says', ''], watch.zone.transfers.map(s => [s.name, switchText(watch, s), switchButtons(s)]))))];
 
@@ -206,5 +207,5 @@ function feederView(watch, { drills, lastDrill, events, redraw }) {
       html('div', { class: 'scroll', id: 'diagram' }, liveDiagram(watch, shown && feeder.pairs[shown.pair], choose)), lastSwitch(watch))),
     html('div', { class: 'columns' },
       heard(livePair(watch, shown), panel('Relays', html('div', { class: 'scroll', id: 'relays' }, relayTable(watch)))),
-      html('div', {}, heard(holdPanel(zone)), events, pastPanel(zone), heard(panel('Sites and transfers', html('div', { class: 'scroll', id: 'sites' }, siteTable(watch))))))];
+      html('div', {}, heard(holdPanel(zone)), events, pastPanel(zone), historyPanel(zone.name), heard(panel('Sites and transfers', html('div', { class: 'scroll', id: 'sites' }, siteTable(watch))))))];
 }

@@ -52,6 +52,25 @@ const stayText = (relay, at, stay) => [
   stay.doubt && html('p', { class: 'verdict' }, `In doubt: ${stay.doubt}.`),
   html('p', { class: 'note' }, moverText(stay))];
 
+/** @type {(name: string, at: string, text: string) => void} */
+function downloadTable(name, at, text) {
+  // Without the byte-order mark, Excel takes the text for its own code page.
+  const file = URL.createObjectURL(new Blob(['\ufeff', text], { type: 'text/csv' }));
+  /** @type {HTMLElement} */(html('a', { href: file, download: `${name}-${at.replaceAll(':', '')}.csv` })).click();
+  setTimeout(() => URL.revokeObjectURL(file), orderTimeoutMs);
+}
+
+/** @type {(shown: {answer: Child}, look: () => Promise<Child>) => Promise<void>} */
+async function showAnswer(shown, look) {
+  draw();
+  try {
+    shown.answer = await look();
+  } catch (failure) {
+    shown.answer = html('p', { class: 'verdict' }, `No answer: ${/** @type {Error} */(failure).message}`);
+  }
+  draw();
+}
+
 /** @type {(zone: string, at: string) => Promise<Child>} */
 async function exportEvents(zone, at) {
   const text = await (await send(['events.csv'], { zone, around: at })).text(), [, ...rows] = text.trim().split('\n');
@@ -60,10 +79,7 @@ async function exportEvents(zone, at) {
   if (rows.length === (gap ? 1 : 0)) {
     return html('p', { class: 'verdict' }, missing ? `No events are known ${span}, so nothing is downloaded: ${missing}` : `There are no events ${span}, so nothing is downloaded.`);
   }
-  // Without the byte-order mark, Excel takes the text for its own code page.
-  const file = URL.createObjectURL(new Blob(['\ufeff', text], { type: 'text/csv' }));
-  /** @type {HTMLElement} */(html('a', { href: file, download: `events-${zone}-${at.replaceAll(':', '')}.csv` })).click();
-  setTimeout(() => URL.revokeObjectURL(file), orderTimeoutMs);
+  downloadTable(`events-${zone}`, at, text);
   return html('p', {}, `The events ${span} are downloaded, with times in UTC`, missing ? `, but ${missing}` : '.');
 }
 
@@ -74,15 +90,10 @@ function pastPanel(zone) {
     event.preventDefault();
     const form = new FormData(/** @type {HTMLFormElement} */(event.target)), relay = String(form.get('relay'));
     const shown = lookedUp = { zone: zone.name, answer: /** @type {Child} */('Looking…') };
-    draw();
-    try {
+    await showAnswer(shown, async () => {
       const at = pastTime(String(form.get('at'))).toISOString();
-      shown.answer = event.submitter?.id === 'export' ? await exportEvents(zone.name, at)
-        : stayText(relay, at, await request(['relays', relay, 'record'], { at, wait: '3s' }));
-    } catch (failure) {
-      shown.answer = html('p', { class: 'verdict' }, `No answer: ${/** @type {Error} */(failure).message}`);
-    }
-    draw();
+      return event.submitter?.id === 'export' ? exportEvents(zone.name, at) : stayText(relay, at, await request(['relays', relay, 'record'], { at, wait: '3s' }));
+    });
   };
   const found = new URLSearchParams(location.hash.slice(1)).get('relay');
   return panel(['At a past time', html('span', { class: 'note' }, 'in this browser\'s time zone')], html('form', { id: 'past', class: 'bar', onsubmit },

@@ -171,12 +171,17 @@ func (d *Client) search(ctx context.Context, agent node.ID, search []byte) (adva
 		ctx, cancel = context.WithTimeout(ctx, time.Until(deadline)/3)
 		defer cancel()
 	}
-	question := &wire.Question{Number: d.next(), Text: search}
+	advanced, _ = d.question(ctx, agent, &wire.Question{Number: d.next(), Text: search})
+	return advanced
+}
+
+// question repeats one about the record until an agent answers it, or the context ends.
+func (d *Client) question(ctx context.Context, agent node.ID, question *wire.Question) (text []byte, answered bool) {
 	ask(ctx, d, question, func(answer *wire.Answer) bool {
 		if answer.Number == question.Number {
-			advanced = slices.Clone(answer.Text)
+			text, answered = slices.Clone(answer.Text), true
 		}
 		return answer.Number == question.Number
 	}, agent)
-	return advanced
+	return text, answered
 }

@@ -10,6 +10,7 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"fmt"
+	"sync"
 
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
@@ -77,6 +78,24 @@ func (p Private) exchange() *ecdh.PrivateKey {
 func (p Private) signing() ed25519.PrivateKey {
 	seed := p.seed()
 	return ed25519.NewKeyFromSeed(derive(seed[:], "signing"))
+}
+
+// Signer signs with an agent's key, for any goroutine.
+type Signer struct {
+	ID node.ID
+	// Behind a function, as a Private's seed is. It is derived when it is first needed.
+	key func() ed25519.PrivateKey
+}
+
+// Signer returns the key's.
+func (p Private) Signer() *Signer { return &Signer{p.ID, sync.OnceValue(p.signing)} }
+
+// Point is the key that verifies its signatures.
+func (s *Signer) Point() Point { return Point(s.key()[ed25519.SeedSize:]) }
+
+// Sign signs a message.
+func (s *Signer) Sign(message []byte) node.Signature {
+	return node.Signature(ed25519.Sign(s.key(), message))
 }
 
 func derive(secret []byte, purpose string) []byte {

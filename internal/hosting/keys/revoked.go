@@ -18,7 +18,7 @@ import (
 // revokedHeading is the first line of a list of revoked keys. Each other is a node's name and a Print in hex.
 const revokedHeading = "epochrelay-revoked-keys-v1"
 
-// Print names a key by the start of its exchange key, or a token by that of its hash. It only ever has a key refused, so a collision gains nothing.
+// Print names a key by the start of its exchange key, or a token by that of its hash. One alone only ever has a key refused, so a collision gains nothing.
 type Print [8]byte
 
 // Revoked has, for each node, the keys that must never be used again, oldest first.
@@ -30,8 +30,24 @@ func RevokedFileName(id node.ID) string { return id.String() + ".revoked" }
 // Has reports whether a key is revoked.
 func (r Revoked) Has(key Public) bool { return slices.Contains(r[key.ID], Print(key.Exchange[:])) }
 
-// Add revokes a key.
-func (r Revoked) Add(key Public) { r.Join(Revoked{key.ID: {Print(key.Exchange[:])}}) }
+// Add revokes a key. An agent's is listed by its signing half too, so that the record which it signed can still be told from a forged one.
+func (r Revoked) Add(key Public) {
+	r.Join(Revoked{key.ID: {Print(key.Exchange[:])}})
+	if key.Signing != (Point{}) {
+		r.Join(Revoked{key.ID: signingPrints(key.Signing)})
+	}
+}
+
+// HasSigning reports whether an agent once had a key.
+func (r Revoked) HasSigning(agent node.ID, key Point) bool {
+	return !slices.ContainsFunc(signingPrints(key), func(p Print) bool { return !slices.Contains(r[agent], p) })
+}
+
+// signingPrints are two, since a forger could find a key that fits one.
+func signingPrints(key Point) []Print {
+	sum := sha256.Sum256(key[:])
+	return []Print{Print(sum[:]), Print(sum[len(Print{}):])}
+}
 
 // AddToken revokes one of the API's tokens, under its node.
 func (r Revoked) AddToken(id node.ID, token string) { r.Join(Revoked{id: {printOf(token)}}) }

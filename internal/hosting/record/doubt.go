@@ -1,17 +1,21 @@
 package record
 
 import (
+	"fmt"
 	"slices"
+	"strings"
 	"time"
 )
 
 // AddDoubt gives one more reason for doubt.
-func (s *Stay) AddDoubt(reason string) {
-	if s.Doubt != "" {
-		s.Doubt += "; and "
-	}
-	s.Doubt += reason
+func (s *Stay) AddDoubt(reason string) { s.Doubt = allOf([]string{s.Doubt, reason}) }
+
+// allOf joins those reasons that are not empty.
+func allOf(reasons []string) string {
+	return strings.Join(slices.DeleteFunc(reasons, func(reason string) bool { return reason == "" }), "; and ")
 }
+
+func alteredAt(place string) error { return fmt.Errorf("%w at %s", ErrAltered, place) }
 
 // distrust gives a reason to doubt all of the answer.
 func (s *Stay) distrust(reason string) {

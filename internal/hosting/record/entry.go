@@ -18,13 +18,14 @@ const (
 	version = 1
 	// Folder is the record's place in an agent's data folder.
 	Folder = "record"
-	// DefaultDays is how many days of record an agent keeps, unless it is told otherwise.
-	DefaultDays = 90
+	// DefaultDays is how many days of record an agent keeps, unless it is told otherwise. A season of six months stays whole for a year after its end.
+	DefaultDays = 550
+	dayLength   = 24 * time.Hour
 	// Each UTC day has a file of JSON Lines, which stands on its own.
 	fileLayout = "2006-01-02.jsonl"
 )
 
-// entry is a line. At most one of its pointers is set, but for Terms; with none, it says that the agent still led.
+// entry is a line. At most one of its pointers is set, but for Terms and Aim; with none, it says that the agent still led.
 type entry struct {
 	// At is the time of day, as Clocks gives it.
 	At   time.Time `json:"at"`
@@ -39,6 +40,10 @@ type entry struct {
 	Certified *Certificate `json:"certified,omitzero"`
 	// Terms go with an epoch in which the log is at rest in an operator's mode.
 	Terms *terms `json:"terms,omitzero"`
+	// Aim goes with any other epoch while such a mode is ordered, and has its terms.
+	Aim *terms `json:"aim,omitzero"`
+	// Under goes with every epoch, and has the orders in force.
+	Under []Order `json:"under,omitempty"`
 	// Orders go with an epoch that gives, starts or ends them. A term's first has all that the log remembers, and a file's first those in force.
 	Orders []node.Order `json:"orders,omitempty"`
 	// Recalled is of an earlier term, and says nothing of what is in force.
@@ -73,10 +78,16 @@ func (e *entry) era() string {
 	return fmt.Sprint(e.Term, ".", e.Stretch)
 }
 
+func (e *entry) sameEra(other *entry) bool { return e.Term == other.Term && e.Stretch == other.Stretch }
+
 // header comes first in a file, and after each break in writing.
 type header struct {
 	Version int `json:"version"`
 	Zone    int `json:"zone"`
+	// Signer is nil for an earlier release, which did not sign.
+	Signer *signer `json:"signer,omitzero"`
+	// Thin says that the needless marks have been taken out.
+	Thin bool `json:"thin,omitzero"`
 }
 
 // confirmed is a relay's own word that it came onto a group at about Since. It vouches for that

@@ -10,6 +10,8 @@ import (
 const (
 	// inheritEvery is how often an agent looks at another's copies of the latest day, and allDaysEvery at the rest.
 	inheritEvery, allDaysEvery = 10 * time.Second, time.Hour
+	// A long record is walked less often, so that it costs no more than a question in each walkPerDay.
+	walkPerDay = 40 * time.Second
 )
 
 // inheritance is a walk through another agent's copies, for what no original has any more.
@@ -17,6 +19,8 @@ const (
 type inheritance struct {
 	// began is when it last started from the first day.
 	began time.Time
+	// days counts those that it has moved on to since then.
+	days int
 	// putOff is set once its first walk has had to wait for an original, and walked once that has ended.
 	putOff, walked bool
 	// listed says that wanted has the rest of the day's files. next is the day after.
@@ -28,8 +32,9 @@ type inheritance struct {
 }
 
 func (s *stream) restart(now time.Time) {
-	if s.listed = false; now.Sub(s.began) >= allDaysEvery {
-		s.day, s.began = "", now
+	s.listed = false
+	if now.Sub(s.began) >= max(allDaysEvery, time.Duration(s.days)*walkPerDay) {
+		s.day, s.began, s.days = "", now, 0
 	}
 }
 
@@ -46,7 +51,7 @@ func (c *Copier) inherit(now time.Time, s *stream) note {
 	case s.listed && s.next == "":
 		return note{}
 	case s.listed:
-		s.day, s.listed = s.next, false
+		s.day, s.listed, s.days = s.next, false, s.days+1
 	}
 	return note{List: true, File: s.day}
 }

@@ -1,6 +1,7 @@
 package record
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -33,8 +34,10 @@ type journal struct {
 	relays     map[int]entry
 	// orders are the last with no ID, and the standing ones that have not ended.
 	orders []node.Order
-	// behind has the relays that are lagging, once their last word is noted.
-	behind map[int]bool
+	// inForce has those of them that count now. It is replaced, and never changed.
+	inForce []Order
+	// behind has, for the relays that are lagging, how far their words are noted to reach.
+	behind map[int]time.Time
 	// dating is that of the entries now, and reached the last time that was sure.
 	dating  Dating
 	reached time.Time
@@ -45,8 +48,9 @@ type journal struct {
 
 type epoch struct {
 	node.Certified
-	at   time.Time
-	kept bool
+	at    time.Time
+	under []Order
+	kept  bool
 }
 
 func (j *journal) add(e entry) entry {
@@ -97,7 +101,7 @@ func (j *journal) until(now time.Time, ago node.Time) time.Time {
 
 func (j *journal) lead(term uint64) {
 	j.stretch, j.orders = 0, nil
-	j.term, j.recent, j.assignment, j.relays, j.behind = term, nil, nil, map[int]entry{}, map[int]bool{}
+	j.term, j.recent, j.assignment, j.relays, j.behind = term, nil, nil, map[int]entry{}, map[int]time.Time{}
 }
 
 func (j *journal) certified(now time.Time, e node.Certified) {
@@ -108,11 +112,25 @@ func (j *journal) certified(now time.Time, e node.Certified) {
 			j.orders = append(j.orders, order)
 		}
 	}
-	next, n := &epoch{Certified: e, at: now}, len(j.recent)
+	if n := len(j.recent); n == 0 || standsOtherwise(&j.recent[n-1].Certified, &e) {
+		j.inForce = j.under(e.Modes.Ordered)
+	}
+	next, n := &epoch{Certified: e, at: now, under: j.inForce}, len(j.recent)
 	if n == 0 || differ(&j.recent[n-1].Certified, &e) {
 		j.assignment = new(j.keep(next, n == 0 || standsOtherwise(&j.recent[n-1].Certified, &e)))
 	}
 	j.recent = append(slices.Delete(j.recent, 0, max(0, n+1-recentEpochs)), next)
+}
+
+// under lists the standing orders that have started, and the last with no ID if it asks for the mode that they come to.
+func (j *journal) under(ordered int) (orders []Order) {
+	for _, o := range j.orders {
+		if o.State == node.OrderStarted || o.State == node.OrderPlain && ordered <= len(j.zone.Modes) && o.Mode == j.zone.OrderOf(ordered) {
+			orders = append(orders, Order{ID: o.ID, Edition: o.Edition, Mode: o.Mode, Until: o.Until, Given: o.Given})
+		}
+	}
+	slices.SortFunc(orders, func(a, b Order) int { return cmp.Or(a.Given.At.Compare(b.Given.At), cmp.Compare(a.Edition, b.Edition)) })
+	return orders
 }
 
 func differ(a, b *node.Certified) bool {
@@ -127,7 +145,7 @@ func standsOtherwise(a, b *node.Certified) bool {
 func (j *journal) keep(e *epoch, timed bool) entry {
 	e.kept = true
 	c, m := CertificateOf(&e.Certified, j.plan), e.Modes
-	kept := entry{At: e.at, Certified: c, Orders: e.Orders}
+	kept := entry{At: e.at, Certified: c, Orders: e.Orders, Under: e.under}
 	if m.Ordered > 0 && m.Ordered <= len(j.zone.Modes) {
 		c.Ordered = j.zone.OrderOf(m.Ordered)
 	}
@@ -136,6 +154,9 @@ func (j *journal) keep(e *epoch, timed bool) entry {
 		if m.Phase == node.Closed && !m.Unknown {
 			kept.Terms = termsOf(j.zone, m.In, m.Out)
 		}
+	}
+	if c.Ordered != "" && kept.Terms == nil {
+		kept.Aim = termsOf(j.zone, m.Ordered, m.Out)
 	}
 	if c.Phase = map[node.Phase]string{node.Entering: "entering", node.Leaving: "leaving"}[m.Phase]; m.Unknown {
 		c.Phase = modeUnknown
@@ -165,9 +186,11 @@ func (j *journal) mark(now time.Time, ago []node.Time) {
 			oldest = max(oldest, ago)
 			delete(j.behind, r)
 		case ago != node.Never: // a relay with no word has none to extend
-			if all.Except = append(all.Except, r); !j.behind[r] {
-				j.behind[r] = true
-				j.add(entry{At: now, Heard: &heard{Until: j.until(now, ago), Only: &r, Led: all.Led}})
+			all.Except = append(all.Except, r)
+			// A metered relay may have been heard since the last mark, and be lagging again.
+			if until := j.until(now, ago); until.Sub(j.behind[r]) > lagging {
+				j.behind[r] = until
+				j.add(entry{At: now, Heard: &heard{Until: until, Only: &r, Led: all.Led}})
 			}
 		}
 	}

@@ -14,6 +14,14 @@ type Searcher struct {
 	bytes   int
 }
 
+func decodeLine(line []byte) (*entry, error) {
+	if e := decodeMark(line); e != nil {
+		return e, nil
+	}
+	e := new(entry)
+	return e, json.Unmarshal(line, e)
+}
+
 // decode reads a line. A nil Searcher keeps nothing.
 func (s *Searcher) decode(line []byte) (*entry, error) {
 	if s != nil {
@@ -21,8 +29,8 @@ func (s *Searcher) decode(line []byte) (*entry, error) {
 			return e, nil
 		}
 	}
-	e := new(entry)
-	if err := json.Unmarshal(line, e); err != nil || s == nil {
+	e, err := decodeLine(line)
+	if err != nil || s == nil {
 		return e, err
 	}
 	if s.bytes += len(line); s.entries == nil || s.bytes > keptBytes {

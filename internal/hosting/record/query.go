@@ -127,7 +127,7 @@ func (q *query) answer() Stay {
 		stay.forgetState()
 	}
 	if altered := q.alteration(); altered != "" {
-		stay.distrust(ErrAltered.Error() + " at " + altered)
+		stay.distrust(alteredAt(altered).Error())
 	}
 	return stay
 }
@@ -209,6 +209,7 @@ func (q *query) search(dir string) error {
 
 func (q *query) searchFile(f *dayFile, name string) error {
 	f.lines = q.lines
+	q.sparse = name == q.At.UTC().Format(fileLayout) && f.firstHeader().Thin
 	spans, witnesses := f.whole(), q.witnesses()
 	if !q.whole && f.searchable() {
 		spans = q.excerpt(f, witnesses)
@@ -241,6 +242,9 @@ const nearby = 15 * time.Second
 // certificate and the relay's last word before them, and its next words, which may tell of a stay that is over.
 func (q *query) excerpt(f *dayFile, witnesses []*witness) []span {
 	now := f.around(q.At.Add(-nearby), q.At.Add(nearby))
+	if q.sparse {
+		now.to += probeBytes // for the marks that end the present run
+	}
 	spans := slices.Concat(head(), f.lastBefore(now.from, []byte(`certified":`)), []span{now})
 	if q.Second {
 		for _, at := range [...]time.Time{q.Latest.Confirmed.Since, q.Latest.At} { // for the epoch that it moved under
@@ -319,7 +323,9 @@ type query struct {
 
 	// whole has every line read, for a test of the excerpts.
 	whole bool
-	lines *Searcher
+	// sparse is set while a thinned file of the very day is read. The next mark may then be hours away.
+	sparse bool
+	lines  *Searcher
 	// context is that of the folder which is being read.
 	context context
 }
@@ -370,7 +376,7 @@ func (w *word) rank(at time.Time) rank {
 // findWord follows the relay's words through a file. last is the one that stands.
 func (q *query) findWord(e *entry, at place, last *word) {
 	relay, c := q.Relay.Index(), e.Confirmed
-	if last.entry != nil && (e.Term != last.Term || e.Stretch != last.Stretch) { // a header is of no term, and may follow a loss
+	if last.entry != nil && !e.sameEra(last.entry) { // a header is of no term, and may follow a loss
 		*last = word{}
 	}
 	switch {
@@ -419,7 +425,8 @@ func (q *query) findState(e *entry, read map[string]bool) {
 	if e.Certified != nil && !e.At.After(q.At) {
 		read[e.era()] = true
 	}
-	if led := e.led(); !led.Before(q.At) && e.At.Sub(q.At) <= nearby && read[e.era()] {
+	follows := q.sparse || e.At.Sub(q.At) <= nearby
+	if led := e.led(); !led.Before(q.At) && follows && read[e.era()] {
 		q.Led[e.era()] = led
 	}
 	q.Changing = q.Changing || e.At.Sub(q.At).Abs() < e.Slack

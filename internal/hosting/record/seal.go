@@ -13,7 +13,7 @@ import (
 // line ends with a seal, a checksum of its text and of its offset in the file. An edit breaks the
 // seal of its own line, and one that adds or removes text breaks every seal after it too.
 
-const sealKey = `,"seal":"`
+const sealKey, sealDigits = `,"seal":"`, 8
 
 // sealOf is that of a line that starts at an offset with some text.
 func sealOf(text []byte, offset int64) uint32 {

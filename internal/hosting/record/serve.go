@@ -27,18 +27,9 @@ func (s Settings) serve(n note) ([]note, error) {
 			return replies, err
 		}
 	}
-	names, err := daysIn(s.Dir)
-	if err != nil {
-		return nil, err
-	}
-	i, found := slices.BinarySearch(names, n.File)
-	if found {
-		i++
-	}
-	if i < len(names) {
-		n.Next = names[i]
-	}
-	return []note{n}, nil
+	var err error
+	n.Next, err = firstDay(dayAfter(n.File), s.Dir)
+	return []note{n}, err
 }
 
 // pieces returns what follows a copy's end in a file. Each says where it belongs, so that one can wait for another that was lost.
@@ -61,14 +52,12 @@ func pieces(path string, n note) (replies []note, err error) {
 
 func (s Settings) list(n note) ([]note, error) {
 	dirs := copiesIn(s.Dir)
-	names, err := daysIn(dirs...)
-	i, _ := slices.BinarySearch(names, n.File)
-	if err != nil || i == len(names) {
+	name, err := firstDay(n.File, dirs...)
+	if name == "" {
 		return []note{n}, err
 	}
-	if n.File = names[i]; i+1 < len(names) {
-		n.Next = names[i+1]
-	}
+	n.File = name
+	n.Next, err = firstDay(dayAfter(name), dirs...)
 	for _, dir := range dirs {
 		var of node.ID
 		if of.UnmarshalText([]byte(filepath.Base(dir))) != nil {
@@ -81,5 +70,5 @@ func (s Settings) list(n note) ([]note, error) {
 			}
 		}
 	}
-	return []note{n}, nil
+	return []note{n}, err
 }

@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
@@ -100,6 +101,34 @@ func versions(path string) []string {
 			return paths
 		}
 	}
+}
+
+// firstDay is the first that any of some folders has from a day on, or "". A walk through a long record cannot list it at each step.
+func firstDay(from string, dirs ...string) (string, error) {
+	for i := 0; from != "" && i < len(dirs); i++ {
+		if _, err := os.Lstat(filepath.Join(dirs[i], from)); err == nil {
+			return from, nil
+		}
+	}
+	names, err := daysIn(dirs...)
+	if i, _ := slices.BinarySearch(names, from); i < len(names) {
+		return names[i], nil
+	}
+	return "", err
+}
+
+// dayAfter leaves "" as it is, which comes before every day.
+func dayAfter(name string) string {
+	if name == "" {
+		return ""
+	}
+	return dayOf(name).Add(dayLength).Format(fileLayout)
+}
+
+// dayOf is when the day of a file's name began.
+func dayOf(name string) time.Time {
+	start, _ := time.Parse(fileLayout, name) // only such names are listed, or taken in a note
+	return start
 }
 
 // daysIn lists the days that any of some folders has, oldest first.

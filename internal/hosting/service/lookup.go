@@ -3,7 +3,6 @@ package service
 import (
 	"bytes"
 	"log/slog"
-	"path/filepath"
 	"slices"
 	"time"
 
@@ -20,6 +19,7 @@ const keptLines = 10 * time.Second
 
 // lookup is an agent's searches of its record, oldest first. One runs at a time, to leave the processor to the loop.
 type lookup struct {
+	settings record.Settings
 	searches []*search
 	// done is how many of them have their answers.
 	done int
@@ -54,16 +54,29 @@ func (a *Agent) answer(event node.Event) {
 	}
 }
 
+// forget drops the lines and the answers that are kept.
+func (l *lookup) forget() {
+	l.searcher, l.searches, l.done = nil, slices.Delete(l.searches, 0, l.done), 0
+}
+
+func (a *Agent) consult(searcher *record.Searcher, question []byte) ([]byte, error) {
+	if !record.IsInquiry(question) {
+		return searcher.Advance(question, a.lookup.settings.Dir)
+	}
+	told, _ := a.toldKeys()
+	return a.lookup.settings.Testify(question, told, a.node.pause)
+}
+
 func (a *Agent) search(s *search) {
 	l := &a.lookup
 	if l.searcher == nil {
 		l.searcher = new(record.Searcher)
-		l.idle = a.node.NewTimer(func() { l.searcher = nil })
+		l.idle = a.node.NewTimer(l.forget)
 	}
 	l.idle.Set(a.node.Loop().Now() + keptLines)
 	searcher := l.searcher
 	a.node.Go(func() {
-		answer, err := searcher.Advance(s.asked.Question, filepath.Join(a.node.Config.Data, record.Folder))
+		answer, err := a.consult(searcher, s.asked.Question)
 		if err != nil {
 			slog.Error("the retained record cannot be searched", "node", a.node.Config.Node, "error", err)
 		}

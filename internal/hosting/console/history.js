@@ -1,0 +1,64 @@
+// A feeder's history: what was ordered and by whom, what it had, and where the record is in doubt.
+
+/** @typedef {{id?: string, given: {by?: string, reason?: string}, cancelled?: {by?: string}}} PastOrder */
+/** @typedef {{from: string, to: string, ordered: string, achieved: string, orders?: PastOrder[], exceptions?: Shortfall[], doubt?: string}} Period */
+
+/** @type {{zone: string, answer: Child} | undefined} */
+let shownHistory;
+
+const mostPeriods = 500, historyPatienceMs = 60000;
+
+/**
+ * Reads a time as pastTime does, or a date for the start of that day.
+ * @param {string} text
+ */
+const pastDayOrTime = text => pastTime(/^\d{4}-\d\d-\d\d$/.test(text) ? `${text} 00:00` : text).toISOString();
+
+/** @param {PastOrder} order */
+const pastOrderText = ({ id, given, cancelled }) =>
+  `${id ?? 'an order'}${given.by ? ` by ${given.by}` : ''}${given.reason ? ` (${given.reason})` : ''}${cancelled ? `, later cancelled${cancelled.by ? ` by ${cancelled.by}` : ''}` : ''}`;
+
+/** @param {Period} p */
+function periodRow(p) {
+  const seconds = (Date.parse(p.to) - Date.parse(p.from)) / 1000;
+  const remarks = [...(p.exceptions ?? []).map(e => e.text), ...p.doubt ? [`In doubt: ${p.doubt}`] : []];
+  const cells = [clock(p.from), seconds < 10 ? `${seconds} s` : age(seconds),
+    [p.ordered, p.orders?.map(order => html('div', { class: 'note' }, pastOrderText(order)))],
+    [p.achieved, remarks.map(text => html('div', { class: 'note' }, text))]];
+  return html('tr', { class: (remarks.length > 0 || p.achieved !== p.ordered) && 'lost' }, cells.map(cell => html('td', {}, cell)));
+}
+
+/** @param {Record<string, string>} query */
+async function periodTable(query) {
+  /** @type {{feeders: {periods: Period[], unread?: string[]}[], to: string}} */
+  const { feeders: [{ periods, unread }], to } = await request(['history'], query, 'GET', undefined, historyPatienceMs);
+  return [html('p', { class: 'note' }, `Until ${clock(to)}, newest first.`,
+    periods.length > mostPeriods && ` These are the last ${mostPeriods} of ${number(periods.length)} periods. The CSV has them all.`,
+    unread && ` The records of ${unread.join(' and ')} could not be read.`),
+  html('div', { class: 'events' }, table(['From', 'For', 'Ordered', 'Achieved'], periods.slice(-mostPeriods).reverse().map(periodRow)))];
+}
+
+/** @param {Record<string, string>} query */
+async function exportHistory(query) {
+  const answer = await send(['history.csv'], query, 'GET', undefined, historyPatienceMs);
+  downloadTable(`history-${query.zone}`, query.from, await answer.text());
+  return html('p', {}, 'The history is downloaded, with times in UTC.');
+}
+
+/** @param {string} zone */
+function historyPanel(zone) {
+  /** @param {SubmitEvent} event */
+  const onsubmit = async event => {
+    event.preventDefault();
+    const [from, to] = [...new FormData(/** @type {HTMLFormElement} */(event.target)).values()].map(text => String(text).trim());
+    const shown = shownHistory = { zone, answer: /** @type {Child} */('Looking…') };
+    await showAnswer(shown, () => {
+      const query = { zone, from: from ? pastDayOrTime(from) : new Date(Date.now() - dayMs).toISOString(), ...to && { to: pastDayOrTime(to) } };
+      return event.submitter?.id === 'export-history' ? exportHistory(query) : periodTable(query);
+    });
+  };
+  return panel(['History', html('span', { class: 'note' }, 'give a date or a time, such as 2026-05-01 06:00')], html('form', { id: 'history', class: 'bar', onsubmit },
+    html('input', { name: 'from', 'aria-label': 'History from', placeholder: 'from a day ago' }), html('input', { name: 'to', 'aria-label': 'History to', placeholder: 'to now' }),
+    html('button', {}, 'Show history'), html('button', { id: 'export-history' }, 'History as CSV')),
+  html('div', { id: 'periods', role: 'status' }, shownHistory?.zone === zone && shownHistory.answer));
+}

@@ -1,0 +1,73 @@
+package control
+
+import (
+	"context"
+	"iter"
+	"slices"
+	"time"
+
+	"github.com/epochrelay/epochrelay/internal/hosting/record"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+	"github.com/epochrelay/epochrelay/internal/protocol/wire"
+)
+
+const (
+	// historiesAtOnce bounds the feeders whose records are being read, for all requests together.
+	historiesAtOnce = 32
+	// An agent that still answers otherwise has testifyWithin for each part of a history. It is looked at every testifyLook.
+	testifyWithin, testifyLook = 10 * time.Second, time.Second
+)
+
+// FeederHistory is one feeder's periods.
+type FeederHistory struct {
+	Feeder string `json:"feeder"`
+	// Unread lists the agents whose records could not be read. The others have copies.
+	Unread  []node.ID       `json:"unread,omitempty"`
+	Periods []record.Period `json:"periods"`
+}
+
+// Histories gives that of a zone, or of each in turn, from the agents' records. It reads a few ahead, and stops if the context ends.
+func (d *Client) Histories(ctx context.Context, only *int, from, to time.Time) iter.Seq[FeederHistory] {
+	return func(yield func(FeederHistory) bool) {
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		var ahead []chan FeederHistory
+		for zones := d.oneOrAll(only); len(zones)+len(ahead) > 0; ahead = ahead[1:] {
+			for ; len(zones) > 0 && len(ahead) < historiesAtOnce; zones = zones[1:] {
+				z, done := zones[0], make(chan FeederHistory, 1)
+				ahead = append(ahead, done)
+				go func() { done <- d.history(ctx, z, from, to) }()
+			}
+			if next := <-ahead[0]; ctx.Err() != nil || !yield(next) {
+				return
+			}
+		}
+	}
+}
+
+func (d *Client) history(ctx context.Context, z *zone, from, to time.Time) FeederHistory {
+	d.histories <- struct{}{}
+	defer func() { <-d.histories }()
+	h := record.NewHistory(from, to)
+	for i := range z.ids {
+		agent := z.ids[(i+z.plan.Index)%len(z.ids)] // the first does most of the work
+		h.Hear(agent, func(question []byte) []byte { return d.inquire(ctx, z, agent, question) })
+	}
+	slices.Sort(h.Unread)
+	return FeederHistory{z.plan.Name, h.Unread, h.Periods()}
+}
+
+func (d *Client) inquire(ctx context.Context, z *zone, agent node.ID, text []byte) []byte {
+	ctx, cancel := context.WithTimeout(ctx, testifyWithin)
+	defer cancel()
+	question := &wire.Question{Number: d.next(), Text: text}
+	for ctx.Err() == nil && !slices.Contains(d.absent(z), agent) {
+		look, stop := context.WithTimeout(ctx, testifyLook)
+		answer, answered := d.question(look, agent, question)
+		stop()
+		if answered {
+			return answer
+		}
+	}
+	return nil
+}

@@ -1,0 +1,317 @@
+package record
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/epochrelay/epochrelay/internal/hosting/keys"
+	"github.com/epochrelay/epochrelay/internal/physics/protection"
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
+	"github.com/epochrelay/epochrelay/internal/protocol/achieved"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+)
+
+var firstKey = keys.FromSeed(node.Agent(4, 0), [32]byte{1})
+
+func noPause() {}
+
+// feeder is a leader that signs, and relays that are on group 1 in normal and on 2 in the mode "storm".
+type feeder struct {
+	*Recorder
+	now   time.Time
+	epoch uint64
+	// Each relay is asked so often, and was last at its time in asked.
+	every time.Duration
+	asked []time.Time
+}
+
+func newFeeder(t *testing.T, key keys.Private, start time.Time, relays int, every time.Duration) *feeder {
+	zone := &plan.Zone{Index: 4, Modes: []plan.Mode{{Name: "storm", Kind: plan.Ordered}}}
+	f := &feeder{now: start, every: every}
+	for r := range relays {
+		zone.Relays = append(zone.Relays, plan.Relay{Name: fmt.Sprint("R", r), Ladder: make([]protection.Settings, 1), Others: make([]protection.Settings, 1)})
+		zone.Modes[0].Moves = append(zone.Modes[0].Moves, plan.Move{Relay: r, To: 2})
+		f.asked = append(f.asked, start.Add(-every*time.Duration(r)/time.Duration(relays)))
+	}
+	f.Recorder = NewRecorder(Settings{
+		Dir: filepath.Join(t.TempDir(), Folder), Zone: 4, Plan: "ab", Planned: zone, Days: func() int { return DefaultDays },
+		Signer: key.Signer, Tasks: func(write func()) { write() },
+	})
+	f.Observe(start, node.Elected{Term: 1})
+	f.order(0, "")
+	return f
+}
+
+func (f *feeder) order(mode int, by string) {
+	f.epoch++
+	f.Observe(f.now, node.Certified{
+		Certificate: node.Certificate{Epoch: f.epoch, Term: 1, Groups: slices.Repeat([]plan.Group{plan.Group(1 + mode)}, len(f.asked)), Signatures: []node.AgentSignature{{}, {Agent: 1}}},
+		Modes:       node.Modes{Ordered: mode, In: mode},
+		Orders:      []node.Order{{Mode: f.settings.Planned.OrderOf(mode), State: node.OrderPlain, Given: node.Deed{By: by, At: f.now}}},
+	})
+	for r := range f.asked {
+		f.move(r, plan.Group(1+mode))
+	}
+}
+
+func (f *feeder) move(relay int, group plan.Group) {
+	f.Observe(f.now, node.Stayed{Relay: relay, Group: group, Epoch: f.epoch, Left: 10 * time.Millisecond})
+}
+
+func (f *feeder) pass(d time.Duration) {
+	for end := f.now.Add(d); f.now.Before(end); {
+		f.now = f.now.Add(FlushEvery + 1237) // so that times have all their digits
+		var ago []node.Time
+		for r := range f.asked {
+			f.asked[r] = f.asked[r].Add(f.now.Sub(f.asked[r]).Truncate(f.every))
+			ago = append(ago, f.now.Sub(f.asked[r]))
+		}
+		f.synced = f.now // a day of syncs would be most of the test
+		f.Led(50 * time.Millisecond)
+		f.Flush(f.now, ago)
+	}
+}
+
+func (f *feeder) file(day time.Time) string {
+	return filepath.Join(f.settings.Dir, day.Format(fileLayout))
+}
+
+// periodsIn asks one agent for each folder. They know only of the first key.
+func periodsIn(t *testing.T, from, to time.Time, dirs ...string) []Period {
+	h := NewHistory(from, to)
+	for i, dir := range dirs {
+		h.Hear(node.Agent(4, i), func(question []byte) []byte {
+			answer, err := Settings{Dir: dir, Zone: 4}.Testify(question, Keys{Accepted: []keys.Public{firstKey.Public()}}, noPause)
+			require.NoError(t, err)
+			return answer
+		})
+	}
+	require.Empty(t, h.Unread)
+	return h.Periods()
+}
+
+func achievedIn(periods []Period) (modes []string) {
+	for _, p := range periods {
+		modes = append(modes, p.Achieved)
+	}
+	return modes
+}
+
+// lapsed has a relay off its group for a second, half a minute after noon.
+func lapsed(t *testing.T, key keys.Private) *feeder {
+	f := newFeeder(t, key, noon.Add(-time.Minute), 3, time.Second)
+	f.pass(30 * time.Second)
+	f.order(1, "Ada")
+	f.pass(time.Minute)
+	f.move(1, 3)
+	f.pass(time.Second)
+	f.move(1, 2)
+	f.pass(time.Minute)
+	return f
+}
+
+var lapse = []string{"storm", modeUnknown, achieved.Partial, modeUnknown, "storm"}
+
+func TestALapseOfASecondIsAPeriodWithItsRelay(t *testing.T) {
+	for name, dir := range map[string]string{"as written": lapsed(t, firstKey).settings.Dir, "stored": "testdata/signed", "stored and thinned": "testdata/thin"} {
+		periods := periodsIn(t, noon, noon.Add(time.Minute), dir)
+		require.Equal(t, lapse, achievedIn(periods), name)
+		p := periods[2]
+		require.InDelta(t, 0.99, p.To.Sub(p.From).Seconds(), 0.002)
+		require.Equal(t, []any{"storm", "Ada", "R1", achieved.OtherGroup, ""}, []any{p.Ordered, p.Orders[0].Given.By, p.Exceptions[0].Relay, p.Exceptions[0].Code, p.Doubt})
+	}
+}
+
+// reseal edits a file as someone would who knows how seals are made.
+func reseal(t *testing.T, path, pattern, with string) {
+	text, err := os.ReadFile(path)
+	require.NoError(t, err)
+	edited := regexp.MustCompile(pattern).ReplaceAll(text, []byte(with))
+	require.NotEqual(t, text, edited)
+	var out []byte
+	for line := range bytes.Lines(edited) {
+		if object, _, found := bytes.Cut(line, []byte(sealKey)); found {
+			line = sealed(append(bytes.Clone(object), '}'), int64(len(out)))
+		}
+		out = append(out, line...)
+	}
+	require.NoError(t, os.WriteFile(path, out, 0o600))
+}
+
+func TestAnEditWithNewSealsIsNeverTakenForProtection(t *testing.T) {
+	const caught, unsigned, gap = "edited or damaged", "is not signed", "no leader's record"
+	for name, edit := range map[string][3]string{
+		"a group":                      {`"group":3`, `"group":2`, caught},
+		"a name":                       {`Ada`, `Bob`, caught},
+		"a word left out":              {`.*"group":3.*\n`, ``, caught},
+		"how far the marks reach":      {`("heard":\{"until":"2030-05-01T)12`, `${1}13`, caught},
+		"a key after the signature":    {`("group":3.*)(,"seal")`, `$1,"signed":"","confirmed":{"group":2}$2`, caught},
+		"a header that hides the word": {`(?s)^(\n?[^\n]*\n)(.*\n)[^\n]*"group":3[^\n]*\n`, `$1$2$1`, caught},
+		"every signature":              {`,"signed":"[^"]*"|.*"group":3.*\n`, ``, gap},
+		"all that shows it was signed": {`,"signed":"[^"]*"|,"signer":\{[^}]*\}|.*"group":3.*\n`, ``, unsigned},
+	} {
+		for _, thinned := range []string{"never", "before", "after"} {
+			t.Run(name+", thinned "+thinned, func(t *testing.T) {
+				f := lapsed(t, firstKey)
+				thin := func(when string) {
+					if when == thinned {
+						require.NoError(t, f.Thin(noon.Add(day), noPause))
+					}
+				}
+				thin("before")
+				reseal(t, f.file(noon), edit[0], edit[1])
+				thin("after")
+				for _, p := range periodsIn(t, noon, noon.Add(time.Minute), f.settings.Dir) {
+					require.Contains(t, p.Doubt, edit[2])
+					require.True(t, p.Achieved == modeUnknown || p.To.Before(noon.Add(30*time.Second+time.Millisecond)), "%+v", p)
+				}
+				withCopy := periodsIn(t, noon, noon.Add(time.Minute), "testdata/signed", f.settings.Dir)
+				require.Equal(t, lapse, achievedIn(withCopy))
+				require.Equal(t, edit[2] == caught, withCopy[0].Doubt != "")
+			})
+		}
+	}
+}
+
+func TestARecordCountsOnlyUnderItsOwnDateAndAKeyOfItsZone(t *testing.T) {
+	stranger := keys.FromSeed(node.Agent(4, 0), [32]byte{2})
+	f := lapsed(t, stranger)
+	f.settings.Planned.Agents = 3
+	require.NoError(t, f.settings.KeepContext(noon, Keys{Accepted: []keys.Public{stranger.Public()}}))
+	periods := periodsIn(t, noon, noon.Add(time.Minute), f.settings.Dir)
+	require.Equal(t, []string{modeUnknown}, achievedIn(periods))
+	require.Contains(t, periods[0].Doubt, "whose signature does not fit")
+
+	f = lapsed(t, firstKey)
+	require.NoError(t, os.Rename(f.file(noon), f.file(noon.Add(day))))
+	require.Equal(t, []string{modeUnknown}, achievedIn(periodsIn(t, noon, noon.Add(time.Minute), f.settings.Dir)))
+
+	neighbour := keys.FromSeed(node.Agent(5, 0), [32]byte{3})
+	told := Keys{Revoked: keys.Revoked{}}
+	told.Revoked.Add(neighbour.Public())
+	require.True(t, told.gave(&signer{neighbour.ID, neighbour.Public().Signing}, 5))
+	require.False(t, told.gave(&signer{neighbour.ID, neighbour.Public().Signing}, 4))
+	require.False(t, told.gave(&signer{neighbour.ID, stranger.Public().Signing}, 5))
+}
+
+func TestAnAgentThatSignsAnotherPastIsContradictedByTheCopies(t *testing.T) {
+	f := newFeeder(t, firstKey, noon.Add(-time.Minute), 3, time.Second)
+	f.pass(30 * time.Second)
+	f.order(1, "Ada")
+	f.pass(2 * time.Minute)
+	require.Equal(t, []string{modeUnknown}, achievedIn(periodsIn(t, noon.Add(30100*time.Millisecond), noon.Add(30900*time.Millisecond), f.settings.Dir, "testdata/signed")))
+}
+
+func TestThinningChangesNoHistoryAndNoAnswer(t *testing.T) {
+	for seed, every := range []time.Duration{time.Second, 3 * time.Second, 55 * time.Second} {
+		random, start := rand.New(rand.NewPCG(uint64(seed), 5)), noon.Add(11*time.Hour+30*time.Minute)
+		f := newFeeder(t, firstKey, start, 4, every)
+		for range 60 {
+			if f.pass(time.Duration(1+random.IntN(120)) * time.Second); random.IntN(2) == 0 {
+				f.order(random.IntN(2), "Ada")
+			} else {
+				f.move(random.IntN(4), plan.Group(1+random.IntN(2)))
+			}
+		}
+		answers := func(whole bool) (stays []Stay) {
+			lines := new(Searcher)
+			for at := start.Add(time.Second); at.Before(f.now); at = at.Add(2999 * time.Millisecond) {
+				stay, err := Gather(relay, at, func(search []byte) ([]byte, error) {
+					q, err := parseSearch(search)
+					require.NoError(t, err)
+					q.whole, q.lines = whole, lines
+					return q.advance(f.settings.Dir)
+				})
+				require.NoError(t, err)
+				stays = append(stays, stay)
+				if at.Sub(noon.Add(12*time.Hour)).Abs() > time.Minute {
+					at = at.Add(17 * time.Second)
+				}
+			}
+			return stays
+		}
+		periods, stays := periodsIn(t, start, f.now, f.settings.Dir), answers(true)
+		require.Greater(t, len(periods), 40)
+		require.NoError(t, f.Thin(f.now.Add(2*day), noPause))
+		require.Equal(t, periods, periodsIn(t, start, f.now, f.settings.Dir))
+		for i, stay := range answers(false) {
+			require.Equal(t, stays[i], stay, "answer %d, with relays asked every %v", i, every)
+		}
+	}
+}
+
+func TestAnIdleYearOfAThousandFeedersTakesUnderFiftyGigabytes(t *testing.T) {
+	for relays, every := range map[int]time.Duration{40: time.Second, 8: 55 * time.Second} {
+		t.Run(fmt.Sprint(relays, " relays"), func(t *testing.T) {
+			t.Parallel()
+			midnight := noon.Add(12 * time.Hour)
+			f := newFeeder(t, firstKey, midnight.Add(-time.Minute), relays, every)
+			f.order(1, "Ada")
+			f.pass(day + 3*time.Minute)
+			blocks := func() float64 {
+				info, err := os.Stat(f.file(midnight))
+				require.NoError(t, err)
+				return float64((info.Size() + 4095) &^ 4095)
+			}
+			whole := blocks()
+			require.NoError(t, f.Thin(f.now.Add(thinAfter+thinTurns*thinTurn), noPause))
+			const copies, feeders, wholeDays = 3, 1000, 1.05
+			year := copies * feeders * (365*blocks() + wholeDays*whole)
+			t.Logf("a day takes %.1f MB, and %.0f KB once thinned; the year takes %.1f GB", whole/1e6, blocks()/1e3, year/1e9)
+			require.Less(t, year, 50e9)
+			require.Equal(t, []string{"storm"}, achievedIn(periodsIn(t, midnight.Add(-time.Second), midnight.Add(day+time.Second), f.settings.Dir)))
+		})
+	}
+}
+
+func TestALongHistoryComesInPartsAndSaysWhereTheRecordBegins(t *testing.T) {
+	const days = 2*mostDays + 10
+	f := newFeeder(t, firstKey, noon, 2, time.Second)
+	f.settings.Days = func() int { return days - 3 }
+	for i := range days {
+		f.order(i%2, "Ada")
+		f.pass(time.Second)
+		f.now = f.now.Add(day - time.Second)
+	}
+	periods := periodsIn(t, noon, f.now, t.TempDir(), f.settings.Dir, f.settings.Dir)
+	require.Contains(t, periods[0].Doubt, "record_days has removed it")
+	long := slices.DeleteFunc(periods, func(p Period) bool { return p.Achieved != "storm" })
+	require.Len(t, long, days/2-1)
+}
+
+func TestAMeteredRelayThatIsHeardJustAfterEachMarkIsNoted(t *testing.T) {
+	for late := range 5 {
+		f := newFeeder(t, firstKey, noon, 1, 55*time.Second)
+		f.order(1, "Ada")
+		f.asked[0] = noon.Add(-500*time.Millisecond - time.Duration(late)*time.Second)
+		f.pass(5 * time.Minute)
+		require.Equal(t, []string{"storm"}, achievedIn(periodsIn(t, noon.Add(time.Second), f.now.Add(-time.Minute), f.settings.Dir)), late)
+	}
+}
+
+func TestMarksAreDecodedAsPackageJSONDoes(t *testing.T) {
+	f := newFeeder(t, firstKey, noon, 12, 55*time.Second)
+	f.pass(time.Minute)
+	text, err := os.ReadFile(f.file(noon))
+	require.NoError(t, err)
+	for line := range bytes.Lines(text) {
+		require.Equal(t, bytes.Contains(line, []byte(`"heard"`)), decodeMark(line) != nil, "%s", line)
+		for cut := range len(line) + 1 {
+			short := slices.Delete(bytes.Clone(line), cut, min(cut+1, len(line)))
+			if fast, slow := decodeMark(short), new(entry); fast != nil {
+				require.NoError(t, json.Unmarshal(short, slow), "%s", short)
+				require.Equal(t, slow, fast)
+			}
+		}
+	}
+}

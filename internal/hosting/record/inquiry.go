@@ -1,0 +1,191 @@
+package record
+
+import (
+	"bytes"
+	"cmp"
+	"compress/flate"
+	"crypto/sha256"
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"path/filepath"
+	"slices"
+	"sync"
+
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+)
+
+// inquiryHeading tells an inquiry from a search, and gives the version of it and of its answer.
+const inquiryHeading = "history 1 "
+
+// An answer ends with the day that brings it to so many days, intervals or bytes read. It then fits a few datagrams, and comes soon.
+const mostDays, mostIntervals, mostBytes = 64, 600, 16 << 20
+
+// inquiry asks an agent for the evidence in its files, from the day First to the day Last.
+type inquiry struct {
+	First, Last string
+	// Seen has the prints of files that another agent has read. Most of this one's are the same.
+	Seen []uint64
+}
+
+// testimony answers an inquiry, up to the day Next if that is set.
+type testimony struct {
+	Claims    []claimed
+	Cancelled map[uint64]node.Deed
+	Read      []filePrint
+	Next      string
+	// Earliest is the first day that the agent has.
+	Earliest string
+}
+
+type claimed struct {
+	claim
+	During intervals
+}
+
+// filePrint stands for a day's file, by its name and its text.
+type filePrint struct {
+	Day string
+	Sum uint64
+}
+
+// IsInquiry reports whether a question is for Testify, and not a search.
+func IsInquiry(question []byte) bool { return bytes.HasPrefix(question, []byte(inquiryHeading)) }
+
+// witnessing is an agent's work on one inquiry.
+type witnessing struct {
+	inquiry
+	evidence
+	zone  int
+	told  Keys
+	pause func()
+	read  []filePrint
+	// intervals and bytes count what has been found and read.
+	intervals int
+	bytes     int64
+}
+
+// Testify answers an inquiry from the agent's record and its copies. It calls pause now and then.
+func (s Settings) Testify(question []byte, told Keys, pause func()) ([]byte, error) {
+	w := &witnessing{evidence: newEvidence(), zone: s.Zone, told: told, pause: pause}
+	dirs := append(copiesIn(s.Dir), s.Dir)
+	names, err := daysIn(dirs...)
+	if err = cmp.Or(err, json.Unmarshal(question[len(inquiryHeading):], &w.inquiry)); err != nil {
+		return nil, err
+	}
+	var answer testimony
+	if len(names) > 0 {
+		answer.Earliest = names[0]
+	}
+	for i, name := range slices.DeleteFunc(names, func(name string) bool { return name < w.First || name > w.Last }) {
+		if i >= mostDays || w.intervals >= mostIntervals || w.bytes >= mostBytes {
+			answer.Next = name
+			break
+		}
+		if err := w.readDay(dirs, name); err != nil {
+			return nil, err
+		}
+	}
+	for _, loss := range lossesIn(s.Dir) {
+		w.add(claim{Kind: unrecorded, Text: "the record is lost, since it was restored from a backup"}, within(loss.From, loss.To))
+	}
+	for c, all := range w.claims {
+		answer.Claims = append(answer.Claims, claimed{c, all.joined()})
+	}
+	answer.Cancelled, answer.Read = w.cancelled, w.read
+	return answer.pack()
+}
+
+func (w *witnessing) readDay(dirs []string, name string) error {
+	for _, dir := range dirs {
+		for _, path := range versions(filepath.Join(dir, name)) {
+			err := withFile(path, w.zone, func(f *dayFile) error { return w.readFile(f, name) })
+			if err != nil && !errors.Is(err, fs.ErrNotExist) {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (w *witnessing) readFile(f *dayFile, name string) error {
+	sum := f.print(name)
+	if f.err != nil || slices.Contains(w.Seen, sum) {
+		return nil
+	}
+	w.bytes += f.size
+	var forged error
+	r := newReading()
+	err := f.readPassages(w.pause, func(l *line) { r.take(l.entry) }, func(p *passage) {
+		switch unsigned := p.head.Header.Signer == nil; {
+		case unsigned || p.signature != nil && p.genuine(w.told, w.zone, name):
+			w.accept(r.finish(), name, unsigned)
+		case p.signature != nil:
+			forged = alteredAt(f.Name() + ", whose signature does not fit")
+		}
+		r = newReading()
+	})
+	if f.altered != "" {
+		forged = alteredAt(f.altered)
+	}
+	if fault := cmp.Or(forged, err); fault != nil {
+		w.add(claim{Kind: tampered, Text: fault.Error()}, within(dayOf(name), dayOf(name).Add(dayLength)))
+		return nil
+	}
+	w.Seen, w.read = append(w.Seen, sum), append(w.read, filePrint{name, sum})
+	return nil
+}
+
+// accept takes what a file says of its own day and of the one before, so that a period does not depend on how many days are asked for.
+func (w *witnessing) accept(found evidence, name string, unsigned bool) {
+	days := within(dayOf(name).Add(-dayLength), dayOf(name).Add(dayLength))
+	for c, all := range found.claims {
+		c.Unsigned = unsigned
+		for _, during := range all {
+			w.add(c, during.clip(days))
+		}
+		w.intervals += len(all)
+	}
+	for edition, deed := range found.cancelled {
+		if !unsigned {
+			w.cancel(edition, deed)
+		}
+	}
+}
+
+func (f *dayFile) print(name string) uint64 {
+	sum := sha256.New()
+	sum.Write([]byte(name))
+	for from := int64(0); from < f.size; from += chunkBytes {
+		sum.Write(f.bytes(from, chunkBytes))
+	}
+	return binary.BigEndian.Uint64(sum.Sum(nil))
+}
+
+// packers are reused, since each takes a megabyte.
+var packers = sync.Pool{New: func() any {
+	packer, _ := flate.NewWriter(nil, flate.DefaultCompression) // the level is valid
+	return packer
+}}
+
+func (t *testimony) pack() ([]byte, error) {
+	var packed bytes.Buffer
+	packer := packers.Get().(*flate.Writer)
+	defer packers.Put(packer)
+	packer.Reset(&packed)
+	err := errors.Join(json.NewEncoder(packer).Encode(t), packer.Close())
+	return packed.Bytes(), err
+}
+
+// put asks an agent.
+func (q inquiry) put(ask Ask) (t testimony, err error) {
+	text, _ := json.Marshal(q) // it is plain data
+	answer := ask(append([]byte(inquiryHeading), text...))
+	err = json.NewDecoder(flate.NewReader(bytes.NewReader(answer))).Decode(&t)
+	if err == nil && t.Next != "" && t.Next <= q.First {
+		err = fmt.Errorf("the answer goes back to %s", t.Next)
+	}
+	return t, err
+}
