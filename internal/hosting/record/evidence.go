@@ -111,7 +111,13 @@ type reading struct {
 	epochs    []change
 	epoch     uint64
 	led       time.Time
-	words     map[int]confirmed
+	words     map[int]lastWord
+}
+
+// lastWord is a relay's word. It is prompt unless it is of a stay that ended long before, as each new leader hears again.
+type lastWord struct {
+	confirmed
+	prompt bool
 }
 
 // change is an epoch that leaves the log in another state, to within slack of at.
@@ -122,7 +128,7 @@ type change struct {
 	slack time.Duration
 }
 
-func newReading() *reading { return &reading{evidence: newEvidence(), words: map[int]confirmed{}} }
+func newReading() *reading { return &reading{evidence: newEvidence(), words: map[int]lastWord{}} }
 
 func (r *reading) take(e *entry) {
 	if r.era == nil || !e.sameEra(r.era) {
@@ -146,7 +152,7 @@ func (r *reading) take(e *entry) {
 	case e.Confirmed != nil:
 		r.extend(e.Confirmed.Relay, e.Confirmed.Left)
 		r.endWord(e.Confirmed.Relay)
-		r.words[e.Confirmed.Relay] = *e.Confirmed
+		r.words[e.Confirmed.Relay] = lastWord{*e.Confirmed, e.At.Sub(e.Confirmed.Until) <= nearby}
 	case e.Heard != nil:
 		for relay := range r.words {
 			if e.Heard.covers(relay) {
@@ -180,7 +186,7 @@ func (r *reading) endWord(relay int) {
 		return
 	}
 	c, during := claim{Kind: onGroup, Relay: relay, Group: int(word.Group)}, within(later(word.Since, word.From), word.Until)
-	if during.empty() {
+	if during.empty() && word.prompt {
 		c.Kind, during = glimpsed, interval{during[1], during[0] + 1}
 	}
 	r.add(c, during)
