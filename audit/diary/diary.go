@@ -78,8 +78,8 @@ const (
 
 // An agent's record has OldDays days at first, from FirstDay on. It is to keep KeptDays, with today.
 const (
-	OldDays  = 100
-	KeptDays = 1 + 90
+	OldDays  = 560
+	KeptDays = 1 + 550
 	FirstDay = "2001-01-01"
 )
 

@@ -14,6 +14,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/epochrelay/epochrelay/internal/files/sweeptest"
 	"github.com/epochrelay/epochrelay/internal/hosting/keys"
 	"github.com/epochrelay/epochrelay/internal/physics/protection"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
@@ -251,7 +252,8 @@ func TestThinningChangesNoHistoryAndNoAnswer(t *testing.T) {
 }
 
 func TestAnIdleYearOfAThousandFeedersTakesUnderFiftyGigabytes(t *testing.T) {
-	for relays, every := range map[int]time.Duration{40: time.Second, 8: 55 * time.Second} {
+	for _, relays := range []int{8, 40}[:sweeptest.Size(2, 1)] {
+		every := map[int]time.Duration{8: 55 * time.Second, 40: time.Second}[relays]
 		t.Run(fmt.Sprint(relays, " relays"), func(t *testing.T) {
 			t.Parallel()
 			midnight := noon.Add(12 * time.Hour)
