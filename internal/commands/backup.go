@@ -83,7 +83,7 @@ func newRestore() *cobra.Command {
 }
 
 const afterRestore = `Restored the backup of %s. Holds, orders, changes of plan and the record since then are lost.
-Every key and token is new.
+Every key and token is new. Each person in epochrelay users list needs epochrelay users renew.
 1. Copy %s/NAME to %s on each machine that has lost its agents.
 2. Install %s/machines/NAME on every machine.
 3. Give epochrelay ctl begin --all, with --bypassed for each relay that is bypassed now.

@@ -1,9 +1,8 @@
 package api
 
 import (
+	"cmp"
 	"crypto/rand"
-	"crypto/sha256"
-	"crypto/subtle"
 	"crypto/tls"
 	"errors"
 	"fmt"
@@ -11,10 +10,13 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"github.com/epochrelay/epochrelay/internal/files"
+	"github.com/epochrelay/epochrelay/internal/hosting/keys"
 	"github.com/epochrelay/epochrelay/internal/hosting/service"
+	"github.com/epochrelay/epochrelay/internal/hosting/users"
 )
 
 // Access is what a request may do. Each level includes those before it.
@@ -60,41 +62,42 @@ func ReadToken(path string) (string, error) {
 
 // credentials are what a reload replaces.
 type credentials struct {
-	// tokens are hashed, so that comparing takes the same time at any length.
-	tokens      [Operate + 1][sha256.Size]byte
+	// tokens are the shared ones. They are hashed, so that the time of a comparison says nothing of them.
+	tokens      [Operate + 1]users.Hash
+	people      users.List
 	certificate *tls.Certificate
-	// plain has the tokens as they were read, to look for in a later list of revoked ones.
-	plain [Operate + 1]string
 	// deployment is whose they are. An earlier release's folder has no name for it.
 	deployment string
 }
 
 // Revoke stops accepting tokens that have been revoked, whether or not there are others to take their place.
 func (s *Server) Revoke() {
-	old := s.credentials.Load()
+	old, revoked := s.credentials.Load(), s.revoked()
 	left := *old
-	for _, level := range []Access{Read, Operate} {
-		if s.revoked(old.plain[level]) {
-			left.tokens[level] = [sha256.Size]byte{} // the hash of no token
+	left.people = old.people.Without(revoked)
+	for level, token := range old.tokens {
+		if slices.Contains(revoked, token.Print()) {
+			left.tokens[level] = users.Hash{}
 		}
 	}
 	s.credentials.CompareAndSwap(old, &left) // any newer ones were checked as they were read
 }
 
-func loadCredentials(c *service.Config, revoked func(token string) bool) (*credentials, error) {
-	if err := c.API.Check(); err != nil {
+func loadCredentials(c *service.Config, revoked []keys.Print) (*credentials, error) {
+	people, err := users.Load(filepath.Join(c.Dir, users.FileName))
+	if err = cmp.Or(c.API.Check(), err); err != nil {
 		return nil, err
 	}
-	loaded := &credentials{deployment: c.Deployment}
+	loaded := &credentials{deployment: c.Deployment, people: people.Without(revoked)}
 	for _, level := range []Access{Read, Operate} {
 		token, err := ReadToken(filepath.Join(c.Dir, level.TokenFile()))
 		if err != nil {
 			return nil, err
 		}
-		if revoked(token) {
+		loaded.tokens[level] = users.HashOf(token)
+		if slices.Contains(revoked, loaded.tokens[level].Print()) {
 			return nil, fmt.Errorf("%s has been revoked, so the folder is an older one: copy the newest, or give epochrelay keys revoke again for %s", level.TokenFile(), c.Node)
 		}
-		loaded.tokens[level], loaded.plain[level] = sha256.Sum256([]byte(token)), token
 	}
 	if loaded.tokens[Read] == loaded.tokens[Operate] {
 		return nil, fmt.Errorf("%s and %s hold the same token", Read.TokenFile(), Operate.TokenFile())
@@ -110,16 +113,34 @@ func loadCredentials(c *service.Config, revoked func(token string) bool) (*crede
 	return loaded, nil
 }
 
-func (c *credentials) accessOf(r *http.Request) Access {
-	scheme, token, _ := strings.Cut(r.Header.Get("Authorization"), " ")
-	given := sha256.Sum256([]byte(token))
-	for _, level := range []Access{Read, Operate} {
-		if strings.EqualFold(scheme, "Bearer") && subtle.ConstantTimeCompare(given[:], c.tokens[level][:]) == 1 {
-			return level
-		}
-	}
-	return Public
+// bearer is whoever has sent a request.
+type bearer struct {
+	access Access
+	// user is nil for a shared token, whose bearer must not pass for any of the others.
+	user   *users.User
+	others users.List
 }
+
+func (c *credentials) bearerOf(r *http.Request) bearer {
+	scheme, token, _ := strings.Cut(r.Header.Get("Authorization"), " ")
+	if !strings.EqualFold(scheme, "Bearer") {
+		return bearer{}
+	}
+	given := users.HashOf(token)
+	if level := slices.Index(c.tokens[:], given); level >= 0 {
+		return bearer{access: Access(level), others: c.people}
+	}
+	switch i := slices.IndexFunc(c.people, func(u users.User) bool { return u.Token == given }); {
+	case i < 0:
+		return bearer{}
+	case c.people[i].Role == users.Reader:
+		return bearer{access: Read, user: &c.people[i]}
+	default:
+		return bearer{access: Operate, user: &c.people[i]}
+	}
+}
+
+func (c *credentials) accessOf(r *http.Request) Access { return c.bearerOf(r).access }
 
 // fromElsewhere reports whether a browser sent a request for a page of another origin.
 func fromElsewhere(r *http.Request) bool {

@@ -36,7 +36,9 @@ type Utility struct {
 	// Turn counts the changes of plan before the API started. One may leave the digest as it was.
 	Turn int `json:"turn,omitempty"`
 	// Access is that of the caller's token.
-	Access string   `json:"access"`
+	Access string `json:"access"`
+	// User is nil for a shared token.
+	User   *Person  `json:"user,omitempty"`
 	Drills []string `json:"drills"`
 	control.Overview
 	// Holds counts a site's hold once, where the zones each count it.
@@ -44,7 +46,7 @@ type Utility struct {
 }
 
 func (s *Server) utility(c *call) (any, error) {
-	return Utility{s.Client.Grid.Name, s.Client.Plan.Digest, s.credentials.Load().deployment, s.node, s.turn, c.access.String(), s.drills(), s.Client.Overview(c), s.Client.Holds()}, nil
+	return Utility{s.Client.Grid.Name, s.Client.Plan.Digest, s.credentials.Load().deployment, s.node, s.turn, c.access.String(), s.person(c.user), s.drills(), s.Client.Overview(c), s.Client.Holds()}, nil
 }
 
 // unlessSimulated refuses an order for a site or a switch of a simulated grid, which would at once give it another.

@@ -75,7 +75,7 @@ type call struct {
 	// Context ends when the request's wait does.
 	context.Context
 	request *http.Request
-	access  Access
+	bearer
 	// name is the one in the path.
 	name   string
 	query  url.Values
@@ -106,8 +106,11 @@ func (s *Server) handler() http.Handler {
 
 func (s *Server) guard(rt route) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
-		c := &call{request: r, access: s.credentials.Load().accessOf(r), name: r.PathValue("name")}
+		c := &call{request: r, bearer: s.credentials.Load().bearerOf(r), name: r.PathValue("name")}
 		wait, err := c.admit(w, rt)
+		if err == nil {
+			err = s.authorise(rt, c)
+		}
 		if err == nil {
 			var leave func()
 			leave, err = s.lanes.enter(rt, c)
@@ -118,7 +121,7 @@ func (s *Server) guard(rt route) http.HandlerFunc {
 		ctx := r.Context()
 		answered := func() {}
 		if err == nil && rt.access == Operate {
-			order := s.gate.open(r, s.modesSetBy(rt, c)...)
+			order := s.gate.open(r, c.author.By, s.modesSetBy(rt, c)...)
 			answered = order.close
 			var given node.Time
 			given, err = order.pass()
@@ -135,6 +138,9 @@ func (s *Server) guard(rt route) http.HandlerFunc {
 			c.Context, cancel = context.WithTimeout(ctx, wait)
 			defer cancel()
 			answer, err = rt.answer(c)
+			if mayHaveActed(err) {
+				s.credit(rt, c)
+			}
 		}
 		answered()
 		s.finish(w, c, answer, err)
@@ -178,8 +184,9 @@ func (c *call) admit(w http.ResponseWriter, rt route) (wait time.Duration, err e
 	case utf8.RuneCountInString(reason) > longestReason && rt.keepsReason():
 		return 0, control.Refuse(badRequest, "reason has %d characters, and a zone's log keeps at most %d", utf8.RuneCountInString(reason), longestReason)
 	}
+	by, err = c.signature(by)
 	c.author = wire.Author{By: by, Reason: reason, At: max(1, time.Now().Unix())}
-	return wait, c.readBody(w, rt)
+	return wait, cmp.Or(err, c.readBody(w, rt))
 }
 
 // characters counts those that a path and query stand for.
@@ -342,7 +349,11 @@ func (s *Server) logCall(c *call, code control.Code, answer any) {
 
 func (c *call) origin() []any {
 	r := c.request
-	return []any{"method", r.Method, "path", r.URL.Path[:min(len(r.URL.Path), longestURL)], "from", r.RemoteAddr, "access", c.access.String()}
+	fields := []any{"method", r.Method, "path", r.URL.Path[:min(len(r.URL.Path), longestURL)], "from", r.RemoteAddr, "access", c.access.String()}
+	if c.user != nil {
+		fields = append(fields, "user", c.user.Name)
+	}
+	return fields
 }
 
 func (c *call) words() []any {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"path/filepath"
 
+	"github.com/epochrelay/epochrelay/internal/hosting/users"
 	"github.com/epochrelay/epochrelay/internal/physics/grid"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 )
@@ -14,7 +15,7 @@ const GridFile = "grid.toml"
 
 // Files lists what the API keeps beside its configuration.
 func Files() []string {
-	return []string{plan.FileName, GridFile, rolloutFile, gateFile, Read.TokenFile(), Operate.TokenFile()}
+	return []string{plan.FileName, GridFile, rolloutFile, gateFile, Read.TokenFile(), Operate.TokenFile(), users.FileName}
 }
 
 // Furnish writes those files. Tokens that are there already are kept.

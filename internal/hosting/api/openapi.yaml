@@ -558,13 +558,13 @@ paths:
 
 components:
   securitySchemes:
-    token: {type: http, scheme: bearer, description: The token for operating can also read.}
+    token: {type: http, scheme: bearer, description: "A shared token, or a person's own, which gives orders only in their zones. One that operates can also read."}
 
   parameters:
     name: {name: name, in: path, required: true, schema: {type: string}, description: The name in the grid file}
     wait: {name: wait, in: query, schema: {type: string, default: 5s}, description: "How long to wait for the nodes, from 1ms to 30s"}
     reason: {name: reason, in: query, schema: {type: string}, description: "Free text for the log. For a hold, a release, a mode or a bypass, at most 200 characters"}
-    by: {name: by, in: query, schema: {type: string}, description: "Who gives the order, in at most 60 characters"}
+    by: {name: by, in: query, schema: {type: string}, description: "Who gives the order, in at most 60 characters. A person's own token gives the name, and refuses any other"}
     id:
       name: id
       in: query
@@ -957,6 +957,15 @@ components:
         node: {type: string, description: The API that answers}
         turn: {type: integer, description: "How many changes of plan came before the API started, if any"}
         access: {type: string, enum: [read, operate]}
+        user:
+          type: object
+          description: Whose token it is, unless it is a shared one
+          required: [name, by, role, zones]
+          properties:
+            name: {type: string}
+            by: {type: string, description: The name as the record has it}
+            role: {type: string, enum: [reader, operator, supervisor]}
+            zones: {type: array, items: {type: string}, description: The feeders in which they may give orders}
         drills: {type: array, items: {type: string}, description: Empty but on a training cluster}
         zones: {type: array, items: {$ref: "#/components/schemas/Summary"}, description: "Their `attention` leaves out the silences that a machine's notice stands for"}
         machine_count: {type: integer}

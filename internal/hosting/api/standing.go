@@ -87,7 +87,7 @@ func (s *Server) cancelOrder(c *call) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	return s.Client.CancelOrder(c, c.name, c.author, anyones)
+	return s.Client.CancelOrder(c, c.name, c.author, anyones, c.mayActIn)
 }
 
 func (s *Server) orders(c *call) (any, error) {

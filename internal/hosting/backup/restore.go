@@ -140,5 +140,5 @@ func (h *head) revive(dir string) error {
 	if err != nil {
 		return err
 	}
-	return d.Revoke(everyone)
+	return errors.Join(d.Revoke(everyone), d.RevokeUsers())
 }

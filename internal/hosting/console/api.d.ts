@@ -34,7 +34,9 @@ interface Summary {
   modes?: string[]; change?: Change; bypassed?: string; attention: Notice[];
 }
 
-interface Utility { name: string; plan: string; access: 'read' | 'operate'; drills: string[]; zones: Summary[]; holds: number }
+interface Person { name: string; by: string; role: 'reader' | 'operator' | 'supervisor'; zones: string[] }
+
+interface Utility { name: string; plan: string; access: 'read' | 'operate'; user?: Person; drills: string[]; zones: Summary[]; holds: number }
 
 interface Rollout {
   plan: string; steps: string[]; taken: number; instruction: string; zones?: string[];

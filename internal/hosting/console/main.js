@@ -49,7 +49,7 @@ function signIn() {
     now.utility = undefined;
     poll();
   };
-  return html('form', { onsubmit }, html('p', {}, 'Paste the text of read.token to watch, or of operate.token to give orders too.'),
+  return html('form', { onsubmit }, html('p', {}, 'Paste your own token. Of the shared ones, read.token watches, and operate.token gives orders too.'),
     html('input', { name: 'token', type: 'password', required: '', pattern: '[ -~]+', 'aria-label': 'Token', autocomplete: 'off' }), html('button', {}, 'Sign in'),
     now.failure && html('p', { class: 'verdict' }, 'That token was refused.'));
 }
@@ -93,6 +93,7 @@ function draw() {
       watch || now.machines ? html('a', { href: '#' }, '← all feeders') : Boolean(utility?.machine_count) && html('a', { href: machinesLink }, 'Machines'),
       signedIn && utility && [!watch && html('input', { type: 'search', placeholder: 'Find a feeder, relay or site', 'aria-label': 'Find a feeder, relay or site', value: now.search, oninput }),
         html('span', { class: 'actions' }, utility.drills.length > 0 && chip('drill', 'training: simulated grid'), chip(stale ? 'alarm' : 'good', stale ? 'stale' : 'live'),
+          utility.user && html('span', { id: 'user' }, `${utility.user.name}, ${utility.user.role}`),
           html('button', { onclick: signOut }, utility.access === 'read' ? 'Sign out (reading only)' : 'Sign out'))]),
     html('div', { role: 'alert' },
       signedIn && (stale || failure instanceof Refusal) && html('p', { class: 'verdict' }, failure instanceof Refusal ? failure.message

@@ -89,7 +89,7 @@ const concerns = (zone, mode) => zone.modes?.includes(mode) ||
  */
 function modeButtons(zones) {
   return [...new Set(zones.flatMap(z => z.modes ?? []))].map(mode =>
-    orderButton(`${mode}…`, `Order ${mode}`, () => orderMode(mode, zones.filter(z => concerns(z, mode)).map(z => z.name))));
+    orderButton(`${mode}…`, `Order ${mode}`, () => orderMode(mode, zones.filter(z => concerns(z, mode) && isOwn(z.name)).map(z => z.name))));
 }
 
 /** @param {Summary} zone */

@@ -9,6 +9,7 @@
  */
 const confirmOrder = (what, details, warning) => new Promise(resolve => {
   const dialog = /** @type {HTMLDialogElement} */(html('dialog', { 'aria-label': what }));
+  const user = now.utility?.user;
   /** @param {SubmitEvent} event */
   const onsubmit = event => {
     event.preventDefault();
@@ -20,14 +21,14 @@ const confirmOrder = (what, details, warning) => new Promise(resolve => {
       box.focus();
       return;
     }
-    sessionStorage.setItem('by', by);
+    if (!user) sessionStorage.setItem('by', by);
     resolve(form);
     dialog.close();
   };
-  const by = sessionStorage.getItem('by') ?? '';
+  const by = user?.by ?? sessionStorage.getItem('by') ?? '';
   // A pattern counts characters and refuses, where maxlength would cut a pasted text in silence.
   dialog.append(html('form', { onsubmit }, html('h2', {}, `${what}?`), html('div', { class: 'details' }, details),
-    html('label', {}, 'Your name', html('input', { name: 'by', value: by, required: '', pattern: '(?=.*\\S).{1,60}', title: 'At most 60 characters', autofocus: by === '' && '' })),
+    html('label', {}, 'Your name', html('input', { name: 'by', value: by, readonly: user !== undefined && '', required: '', pattern: '(?=.*\\S).{1,60}', title: 'At most 60 characters', autofocus: by === '' && '' })),
     html('label', {}, 'Reason', html('input', { name: 'reason', pattern: '.{0,200}', title: 'At most 200 characters', autocomplete: 'off', autofocus: by !== '' && '' })),
     html('div', { class: 'warned', role: 'alert' }),
     html('p', { class: 'actions' }, html('button', { class: 'confirm' }, 'Give the order'), html('button', { type: 'button', onclick: () => dialog.close() }, 'Cancel'))));
@@ -41,11 +42,14 @@ const confirmOrder = (what, details, warning) => new Promise(resolve => {
 /** @param {FormData} form */
 const signed = form => ({ by: String(form.get('by')).trim(), reason: String(form.get('reason')) });
 
+/** @param {string | undefined} feeder */
+const isOwn = feeder => feeder === undefined || (now.utility?.user?.zones.includes(feeder) ?? true);
+
 /**
- * A button that only the operating token is given.
+ * A button that is only given to a token that operates, and on a feeder's page only if that is in its zones.
  * @type {(text: string, what: string, onclick: () => void) => Child}
  */
-const orderButton = (text, what, onclick) => now.utility?.access === 'operate' && html('button', { onclick, 'aria-label': what }, text);
+const orderButton = (text, what, onclick) => now.utility?.access === 'operate' && isOwn(now.watch?.zone.name) && html('button', { onclick, 'aria-label': what }, text);
 
 /** @param {Hold} hold */
 const holder = hold => hold.by || 'someone who gave no name';

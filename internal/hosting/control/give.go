@@ -164,12 +164,13 @@ func (d *Client) awaitOutcomes(ctx context.Context, order wire.Note, zones []*zo
 }
 
 // CancelOrder ends the standing order of an ID, and waits until its feeders have the modes that are left to them.
-func (d *Client) CancelOrder(ctx context.Context, id string, who wire.Author, anyones bool) (Ordering, error) {
+// may gives the caller's own refusal of an order's list.
+func (d *Client) CancelOrder(ctx context.Context, id string, who wire.Author, anyones bool, may func(feeders []string) error) (Ordering, error) {
 	read := d.lookFirst(ctx, d.zones...)
 	if err := d.inTurn(ctx, id, false); err != nil {
 		return Ordering{}, err
 	}
-	orders, err := d.admitCancelling(id, who, anyones, read)
+	orders, err := d.admitCancelling(id, who, anyones, may, read)
 	if err != nil {
 		return Ordering{}, err
 	}
@@ -200,7 +201,7 @@ func (d *Client) zonesWhere(fits func(*zone) bool) []*zone {
 }
 
 // admitCancelling returns what to send. If no order of that ID stands, it repeats the end of the last.
-func (d *Client) admitCancelling(id string, who wire.Author, anyones bool, read uint64) (orders []wire.Note, err error) {
+func (d *Client) admitCancelling(id string, who wire.Author, anyones bool, may func([]string) error, read uint64) (orders []wire.Note, err error) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	editions := d.withID(id)
@@ -221,6 +222,11 @@ func (d *Client) admitCancelling(id string, who wire.Author, anyones bool, read 
 		return nil, d.noSuchOrder(id, read)
 	default:
 		orders = []wire.Note{cancelling(editions[len(editions)-1], who)}
+	}
+	for _, order := range orders {
+		if err := may(d.namesOf(slices.Collect(order.Zones.All()))); err != nil {
+			return nil, err
+		}
 	}
 	for _, order := range orders {
 		d.remember(order)

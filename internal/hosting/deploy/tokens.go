@@ -9,6 +9,7 @@ import (
 	"github.com/epochrelay/epochrelay/internal/files"
 	"github.com/epochrelay/epochrelay/internal/hosting/api"
 	"github.com/epochrelay/epochrelay/internal/hosting/keys"
+	"github.com/epochrelay/epochrelay/internal/hosting/users"
 )
 
 // Every API has the same tokens, so that a client can go from one to the next.
@@ -52,12 +53,15 @@ func (d *Deployment) revokeTokens(all keys.Revoked) {
 	for _, folder := range d.apiFolders() {
 		for _, level := range tokenLevels {
 			token, err := api.ReadToken(filepath.Join(folder, level.TokenFile()))
-			if err != nil {
-				continue
-			}
-			for _, id := range d.APIs() {
-				all.AddToken(id, token)
+			if err == nil {
+				d.revokeToken(all, users.HashOf(token))
 			}
 		}
+	}
+}
+
+func (d *Deployment) revokeToken(all keys.Revoked, token users.Hash) {
+	for _, id := range d.APIs() {
+		all.Join(keys.Revoked{id: {token.Print()}})
 	}
 }

@@ -49,19 +49,6 @@ func signingPrints(key Point) []Print {
 	return []Print{Print(sum[:]), Print(sum[len(Print{}):])}
 }
 
-// AddToken revokes one of the API's tokens, under its node.
-func (r Revoked) AddToken(id node.ID, token string) { r.Join(Revoked{id: {printOf(token)}}) }
-
-// HasToken reports whether a token is revoked.
-func (r Revoked) HasToken(id node.ID, token string) bool {
-	return slices.Contains(r[id], printOf(token))
-}
-
-func printOf(token string) Print {
-	sum := sha256.Sum256([]byte(token))
-	return Print(sum[:])
-}
-
 // Join adds another list, and reports whether it had anything new.
 func (r Revoked) Join(other Revoked) (grown bool) {
 	for id, prints := range other {
