@@ -6,7 +6,7 @@ Under `serve` at full size, [`feeder` had a p99 of 76 ms](figures-after-serve.md
 So a build was given time stamps at each datagram, grant, store, device command and wake-up, and single orders were followed through it.
 
 Times are in ms. The machine had a load average of 120 to 400 throughout, and its disk was shared. Equal builds differed by 5 in a median, and severalfold in a p99.
-So stages and counts are the evidence here, and whole runs only a check. None of this was timed at full size.
+So stages and counts are the evidence here, and whole runs only a check.
 
 ## Where the time went
 
@@ -40,12 +40,32 @@ These totals, as median / p99, are without the last change.
 
 | | f361695 | After |
 |---|---|---|
+| `feeder` at full size, one run each | 59 / 79 | 55 / 63 |
+| `feeder-kill`, the same | 110 / 133 | 95 / 113 |
 | `feeder`, 30 feeders on eight cores and the disk, in turn | 52 / 59, 65 / 80 | 49 / 54, 69 / 130 |
 | `feeder-kill`, the same | 95 / 118 | 91 / 110 |
 | `feeder`, 6 feeders with data in memory, side by side on two cores | 47 / 53, 47 / 60 | 45 / 55, 45 / 56 |
 | `feeder-kill`, the same | 92 / 116, 92 / 112 | 86 / 99, 87 / 122 |
 
 In five more pairs, on the disk, both builds had p99s of 170 to 1,060. Three medians of the five were better.
+
+## Agents whose core is full
+
+At ten times Larkspur's rate, with 18 agents to a core, an order took 29 to its certificate at the median, and 70 to 140 on the busiest machines. A permit, which needs no epoch, took 9.
+[The scheduler](one-scheduler.md) judged queues only by relays' and sites' answers. It now also spaces epochs that move no relay, by up to 50, while certificates take over 2 longer than their shortest.
+That holds only a zone with over 20 epochs a second, after its burst, and never an order.
+
+These are four pairs side by side: six feeders with 300 or 600 changes a second, data in memory, and their agents on a third of a core.
+
+| | Without | With |
+|---|---|---|
+| Epochs | 2,286 to 3,778 | 1,337 to 1,792 |
+| Cores, mean: agents; field | 0.34; 0.24 | 0.29; 0.19 |
+| `feeder` | 58 / 98, 61 / 112, 60 / 89, 69 / 300 | 59 / 84, 58 / 87, 62 / 284, 55 / 104 |
+| Saving, median | 27 to 44 | 52 to 55 |
+
+So it halves the syncs, and a busy zone's saves pay for that. The gain for an order is within the noise here, and is expected where the disk queues too.
+With a whole core, 70 to 87% busy, it changed little. In `sim`, `roomy-storm`, `slow-leader` and `storm-lte` have the same epochs and times as without it.
 
 ## What lost
 
@@ -55,7 +75,7 @@ In five more pairs, on the disk, both builds had p99s of 170 to 1,060. Three med
 | Bringing every renewal forward to a multiple of 50 | It saved more in one pair: agents 0.53 to 0.48 cores, and the field 0.16 to 0.13. But `TestAnAgentCatchesUpOnThinLinksAndDisturbsNobody` then had an election, with five agents and a restart. That zone has one site, so a shift of milliseconds was enough, and the case has little margin |
 | Syncing by Linux's asynchronous I/O, with the loop yielding after each turn ([patch](an-order-on-real-processes-async.patch)) | A goroutine in a sync keeps the only processor until the runtime's monitor notices, and one trace had grants wait 5 for that. I expected this to be the main cause. The loop's wait during a store did fall, from 0.3 to 0.05 at the median. But three pairs side by side gave 52, 47 and 50 without, and 53, 47 and 52 with. It may be worth another try on a disk whose syncs take 5 or more |
 | [Handing the processor over](served-processor-time.md) before a sync; three processors | 52 / 60; 49 / 61, against 49 / 58. Each took a sixth more processor time |
-| Holding idle epochs back when certificates take long ([patch](an-order-on-real-processes-pacing.patch)) | With 90 agents on one core, two pairs gave 553 and 422, against 212 and 465. The core stayed full, and every one of those runs broke P4. That overload may have been too deep to show a gain |
+| Holding idle epochs back for up to 200 when certificates take long ([patch](an-order-on-real-processes-pacing.patch)) | With 90 agents on one core, two pairs gave 553 and 422, against 212 and 465. The core stayed full, and every one of those runs broke P4. That overload may have been too deep to show a gain |
 
 Both patches apply to the commit that added this page. The first is only a probe, which ignores a sync's errors.
 
@@ -75,4 +95,4 @@ But a process has about six agents, whose writes seldom overlap, and [the reason
 - An idle agent's time is now mostly heartbeats. Putting a machine's zones in step would merge them, but would also end their [deferrals](change-of-leader.md) together.
 
 Tests: `TestAMoveIsReadWhileItIsStoredUnlessTheDiskWasTheSlower`, `TestWaitingWritesAreStoredAsTheirSample`, `TestWaitingFactsAreStoredAsTheirSample`, `TestSettlingWaitsForALullButNotForEver`,
-`TestAnyLeapInTheTimeOfDayMayBeASuspension`, `TestARecentReadingIsNeverBeforeAnEarlierOneNorOld` and `TestDerivingKeysGivesWayToTheLoopButNotForEver`.
+`TestABusyZoneSpacesItsEpochsOnlyWhileItsCertificatesQueue`, `TestAnyLeapInTheTimeOfDayMayBeASuspension`, `TestARecentReadingIsNeverBeforeAnEarlierOneNorOld` and `TestDerivingKeysGivesWayToTheLoopButNotForEver`.
