@@ -14,11 +14,18 @@ import (
 type bug struct {
 	name, breaks string
 	changes      []change
+	// operation is the procedure that the search must carry out to find it, if any.
+	operation string
 }
 
-func planting(name, breaks string, changes ...change) bug { return bug{name, breaks, changes} }
+func planting(name, breaks string, changes ...change) bug { return bug{name, breaks, changes, ""} }
 
-var bugs = slices.Concat(apiBugs, agentBugs, relayBugs, siteBugs, replicaBugs, absenceBugs, asideBugs, switchingBugs, stampBugs, standingBugs, waveBugs, otherBugs)
+func (b bug) during(operation string) bug {
+	b.operation = operation
+	return b
+}
+
+var bugs = slices.Concat(apiBugs, agentBugs, relayBugs, siteBugs, replicaBugs, absenceBugs, asideBugs, switchingBugs, stampBugs, standingBugs, waiverBugs, waveBugs, otherBugs)
 
 // The allowances that a real process gets must not hide a late fallback.
 func TestTimerBugsAreFoundInRealTime(t *testing.T) {

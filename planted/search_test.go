@@ -52,7 +52,7 @@ func (b bug) find(t *testing.T, program string) []byte {
 		}
 		t.Log("its case no longer shows it; -rewrite saves the search that follows")
 	}
-	found := hunt(t, program, b.breaks, nil, *mostSeeds, fmt.Sprint("-shrink=", *rewrite), fmt.Sprint("-seed=", *firstSeed))
+	found := hunt(t, program, b.breaks, nil, *mostSeeds, fmt.Sprint("-shrink=", *rewrite), fmt.Sprint("-seed=", *firstSeed), "-operation="+b.operation)
 	require.NotNil(t, found, "the search has a hole: %d seeds do not break %s", *mostSeeds, b.breaks)
 	if *rewrite {
 		require.NoError(t, os.WriteFile(b.casePath(), found, 0o644))

@@ -1,9 +1,22 @@
 package planted_test
 
+// Changes to waivers.
+var (
+	waiverIsOutranked = change{"zone", "case mo.desk.book.Waived():", "case false:"}
+	waiverNeverEnds   = change{"zone", "d.cfg.Turn >= order.Turn:", "false:"}
+)
+
+var waiverBugs = []bug{
+	planting("waiver-is-outranked", "Invariants|Run", waiverIsOutranked).during("rollout"),
+	planting("waiver-outlasts-its-rollout", "Invariants", waiverNeverEnds).during("rollout"),
+	planting("new-plan-forgets-the-mode", "P1|Invariants",
+		change{"zone", "\tmo.adopt(m)\n", "if mo.cfg.Turn > 0 && m.Phase == node.Closed && m.Serves == 0 {\nm.In = 0\n}\nmo.adopt(m)\n"}).during("add_site"),
+}
+
 var waiverRules = []rule{
-	without("WAIVER_OUTRANKS_ORDERS", "../hosting/api/OrdersAreTakenDuringAChange", change{"zone", "case mo.desk.book.Waived():", "case false:"}),
+	without("WAIVER_OUTRANKS_ORDERS", "../hosting/api/OrdersAreTakenDuringAChange", waiverIsOutranked),
 	without("WAIVER_KEEPS_ORDERS", "../hosting/api/OrdersAreTakenDuringAChange", change{"zone", "case mo.desk.book.Waived():", "case mo.desk.book.Waived():\nmo.plain = 0"}),
-	without("NEW_PLAN_ENDS_A_WAIVER", "../hosting/api/OnlyTheFeederThatIsLoadedLeavesFastTrip", change{"zone", "d.cfg.Turn >= order.Turn:", "false:"}),
+	without("NEW_PLAN_ENDS_A_WAIVER", "../hosting/api/OnlyTheFeederThatIsLoadedLeavesFastTrip", waiverNeverEnds),
 	without("ABANDONING_ENDS_A_WAIVER", "../hosting/api/AnAbandonedChangeGivesAFeederItsOrdersBack", change{"../hosting/control", "\t\td.reviewWaivers()\n", ""}),
 	without("WAIVER_SPARES_KEPT_MODES", "../hosting/api/OnlyTheFeederThatIsLoadedLeavesFastTrip", change{"../hosting/api", "gate.Keeps(name, ordered):", "false:"}),
 	without("KEPT_MODE_IS_PROVEN", "../planning/planner/AModeIsKeptOnlyWhereItIsProvenMeanwhile", change{"../planning/planner/modes", " || c.ordered.proveEnd(v.pathsOf(c)) != nil", ""}),

@@ -14,6 +14,7 @@ import (
 	"runtime/debug"
 
 	"github.com/epochrelay/epochrelay/internal/testbed/report"
+	"github.com/epochrelay/epochrelay/internal/testbed/scenario"
 	"github.com/epochrelay/epochrelay/internal/testbed/search"
 )
 
@@ -21,11 +22,12 @@ import (
 const searchGCPercent = 800
 
 var (
-	breaks = flag.String("breaks", "", "a pattern of the verdicts of which one must break; Run is that of a crash")
-	first  = flag.Uint64("seed", 0, "the search's first seed")
-	seeds  = flag.Uint64("seeds", 1, "how many seeds to try")
-	given  = flag.Bool("given", false, "try the scenario on standard input, from its own seed on, in place of the search's")
-	shrink = flag.Bool("shrink", false, "shrink what is found")
+	breaks    = flag.String("breaks", "", "a pattern of the verdicts of which one must break; Run is that of a crash")
+	first     = flag.Uint64("seed", 0, "the search's first seed")
+	seeds     = flag.Uint64("seeds", 1, "how many seeds to try")
+	given     = flag.Bool("given", false, "try the scenario on standard input, from its own seed on, in place of the search's")
+	operation = flag.String("operation", "", "a procedure to carry out in each of the search's scenarios")
+	shrink    = flag.Bool("shrink", false, "shrink what is found")
 )
 
 // errNotFound is the only error for which the status is 1.
@@ -45,7 +47,7 @@ func main() {
 
 // hunt prints the first scenario that fails, under a comment that says how.
 func hunt(ctx context.Context) error {
-	s, pattern := new(search.Search), regexp.MustCompile(`(?m)^(`+*breaks+`) broken.*`)
+	s, pattern := &search.Search{Procedure: scenario.Procedure(*operation)}, regexp.MustCompile(`(?m)^(`+*breaks+`) broken.*`)
 	breach := func(text string) string {
 		r, err := s.Try(ctx, text)
 		if err != nil {
@@ -53,12 +55,12 @@ func hunt(ctx context.Context) error {
 		}
 		return pattern.FindString(fmt.Sprint(r.Broken()))
 	}
-	scenario, err := scenarios(s)
+	drawn, err := scenarios(s)
 	if err != nil {
 		return err
 	}
 	sweep := search.Sweep{First: *first, Count: *seeds, MostFailures: 1, Play: func(_ context.Context, number uint64) (*report.Report, error) {
-		if what := breach(scenario(number)); what != "" {
+		if what := breach(drawn(number)); what != "" {
 			return nil, errors.New(what)
 		}
 		return nil, nil
@@ -68,7 +70,7 @@ func hunt(ctx context.Context) error {
 		return cmp.Or(err, errNotFound)
 	}
 	found := tally.Failures[0].Seed
-	text := scenario(found)
+	text := drawn(found)
 	if *shrink {
 		text, err = search.Shrink(text, func(text string) bool { return breach(text) != "" })
 	}

@@ -3,6 +3,7 @@ package api_test
 import (
 	"maps"
 	"math/rand/v2"
+	"net/url"
 	"path/filepath"
 	"slices"
 	"strconv"
@@ -111,6 +112,11 @@ func (s *season) change() (finished bool) {
 	s.scrapRemoved()
 	s.must("PUT", "/v1/begin"+longWait, `{"all": true}`)
 	s.reportSwitches()
+	for _, site := range s.plan.Sites {
+		if !site.Transfer && len(site.Zones) > 0 {
+			s.must("PUT", "/v1/sites/"+url.PathEscape(site.Name)+"/status"+longWait, `{"connected": false}`)
+		}
+	}
 	s.awaitRedFlagAlone()
 	s.orderAgain()
 	stillInFastTrip()

@@ -83,7 +83,7 @@ func (p *part) Add(r *history.Record) {
 		if z := p.zone(r.Zone); z != nil {
 			z.orderHold(r)
 		}
-	case history.Stands, history.Cancel, history.Cancelled:
+	case history.Stands, history.Waives, history.Cancel, history.Cancelled:
 		if z := p.zone(r.Zone); z != nil {
 			z.takeStanding(r)
 		}

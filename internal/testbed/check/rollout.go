@@ -60,6 +60,7 @@ func (p *part) replan() {
 		before := z.Zone
 		z.Zone = p.options.Next.Zones[z.Index]
 		z.layRoutes()
+		z.renumberOrders()
 		for _, envelope := range []**oracle.Envelope{&z.allowed, &z.wished} {
 			next := oracle.NewEnvelope(z.Zone)
 			for i := range before.Sites {
@@ -119,13 +120,18 @@ func (r *rule) between() bool {
 	return !r.backup.zone.part.replanned && (r.backup.replanned || r.primary != nil && r.primary.replanned)
 }
 
+// unloaded reports whether the next plan leaves all of the zone's groups as they are, so that it may stay in a mode.
+func (z *zone) unloaded() bool {
+	return slices.EqualFunc(z.Relays, z.part.options.Next.Zones[z.Index].Relays, func(was, is plan.Relay) bool { return was.Stamp == is.Stamp })
+}
+
 func (r *rule) judgeBetween() {
 	z, relays := r.backup.zone, []*relay{r.backup, cmp.Or(r.primary, r.backup)}
 	binds := relays[0].armed() && relays[1].armed()
 	if binds {
 		z.part.verdicts[p1].Checked++
 	}
-	switch off := slices.IndexFunc(relays, func(r *relay) bool { return r.group != r.top }); {
+	switch off := slices.IndexFunc(relays, func(r *relay) bool { return r.group < r.top || r.group > r.top && !r.zone.unloaded() }); {
 	case !binds || off < 0:
 		r.close()
 	case r.breach == "":

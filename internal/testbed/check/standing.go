@@ -18,6 +18,9 @@ const onTime = time.Second
 // standingOrder is one that an operator has given the zone.
 type standingOrder struct {
 	id, mode int
+	// name is that of its mode. A waiver has none.
+	name   string
+	waives bool
 	// It stands from one time until another, or until it is cancelled. Each is Never if there is none. due is from, until a late start has been reported.
 	due, from, until, cancelled time.Duration
 	// spent is set once this log has answered its cancelling.
@@ -49,6 +52,9 @@ func (w *wallClocks) followClocks(r *history.Record) {
 
 func (o *standingOrder) started() bool { return o.logged == node.OrderStarted }
 
+// governs is started, but for an order whose mode the plan lacks.
+func (o *standingOrder) governs() bool { return o.started() && (o.waives || o.mode != 0) }
+
 func (o *standingOrder) lasts() bool { return o.started() || o.logged == node.OrderScheduled }
 
 // takeStanding follows an operator's deed about a standing order.
@@ -63,11 +69,24 @@ func (z *zone) takeStanding(r *history.Record) {
 		o.cancelled = r.At
 	case history.Cancelled:
 		o.spent = !z.emptied
+	case history.Waives:
+		o.waives, o.due, o.from = true, r.At, r.At
 	default:
+		o.name = r.Text
 		o.mode, _ = z.Takes(r.Text)
 		o.due, o.from = r.At+r.StartsIn, r.At+r.StartsIn
 		if r.EndsIn != 0 {
 			o.until = r.At + r.EndsIn
+		}
+	}
+}
+
+// renumberOrders follows the zone to the next plan, which ends a waiver.
+func (z *zone) renumberOrders() {
+	for _, o := range z.standingOrders {
+		o.mode, _ = z.Takes(o.name)
+		if o.waives {
+			o.until = z.part.now
 		}
 	}
 }
@@ -81,7 +100,7 @@ func (z *zone) forgetCancellings() {
 
 // resolved is the mode that the zone's orders come to.
 func (z *zone) resolved() int {
-	if slices.ContainsFunc(z.standingOrders, (*standingOrder).started) {
+	if slices.ContainsFunc(z.standingOrders, (*standingOrder).governs) {
 		return z.loggedMode
 	}
 	return z.plain
@@ -98,12 +117,17 @@ func (z *zone) logOrders(c *history.Certificate) {
 			z.judgeTurn(o, state)
 			o.logged = state
 		}
-		if o.started() {
+		if o.governs() {
 			asked = append(asked, o.mode)
 		}
 	}
 	switch m := &c.Modes; {
 	case len(asked) == 0:
+	case slices.ContainsFunc(z.standingOrders, func(o *standingOrder) bool { return o.waives && o.started() }):
+		z.loggedMode = 0
+		if m.Ordered != 0 && !m.Unknown {
+			z.violate(invariants, z.part.now, "Unordered: the log was not bound for normal, though a waiver stood")
+		}
 	case m.Unknown:
 		if !slices.Contains(append(asked, z.plain), z.loggedMode) || z.loggedMode == 0 {
 			z.loggedMode = asked[0]

@@ -39,7 +39,7 @@ func (s *Scenario) readEvent(t *table) (Event, error) {
 	switch e.Kind {
 	case Mode:
 		e.Name, e.Fraction = cmp.Or(t.text("name"), plan.FastTrip), *cmp.Or(given(t, "fraction", t.share("fraction")), new(1.0))
-		e.readStanding(t, s)
+		e.readStanding(t)
 	case Island:
 		e.Planned, e.Fraction = t.flag("planned"), *cmp.Or(given(t, "fraction", t.share("fraction")), new(1.0))
 		e.ByHand = t.flag("returns_by_itself")
@@ -77,15 +77,12 @@ const (
 	Overtaken      = "overtaken"
 )
 
-func (e *Event) readStanding(t *table, s *Scenario) {
+func (e *Event) readStanding(t *table) {
 	e.Stands = choice(t, "stands", UntilCancelled, Timed, Overtaken)
 	if e.Stands == "" {
 		return
 	}
 	e.Notice = t.duration("notice", 0, longestRun)
-	if s.Operation.Kind != "" {
-		t.fail("stands", "a standing order cannot go with an [operation]")
-	}
 }
 
 func (e *Event) readRate(t *table) {

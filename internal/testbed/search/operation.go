@@ -48,6 +48,9 @@ func Operating(procedure scenario.Procedure, seed uint64) string {
 	for range s.IntN(3) {
 		plots[s.IntN(len(plots))](s, s.moment())
 	}
+	if s.modal && s.chance(0.5) {
+		s.standingOrder(at/4, end-5*time.Second) // a day of fire risk
+	}
 	return s.text.String()
 }
 

@@ -19,10 +19,6 @@ func (s *script) plainOrder(at, length time.Duration) {
 
 // standingOrder writes one that starts at a time, and returns when it is given.
 func (s *script) standingOrder(at, length time.Duration) (given time.Duration) {
-	if s.operating {
-		s.plainOrder(at, length)
-		return at
-	}
 	notice := min(at, oneOf(s.Rand, 0, s.length()))
 	ends := oneOf(s.Rand, scenario.Timed, scenario.Timed, scenario.Timed, scenario.UntilCancelled, scenario.UntilCancelled, scenario.Overtaken)
 	s.event(at-notice, notice+length, "mode", "%s\nstands = %q\nnotice = %q", s.modeFields(), ends, notice)

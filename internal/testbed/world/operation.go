@@ -2,6 +2,7 @@ package world
 
 import (
 	"fmt"
+	"reflect"
 	"slices"
 	"time"
 
@@ -183,6 +184,14 @@ func (o *operator) rollOut() {
 	}, 0)
 }
 
+// keepsModes reports whether a zone may be in any of its ordered modes, or on the way to one, while the plan is changed.
+func (o *operator) keepsModes(index int) bool {
+	zone := o.station.Plan.Zones[index]
+	lost := func(m plan.Mode) bool { return m.Kind == plan.Ordered && !slices.Contains(o.Kept[zone.Name], m.Name) }
+	return len(o.Kept[zone.Name]) > 0 && !slices.ContainsFunc(zone.Modes, lost) &&
+		slices.EqualFunc(zone.Modes, o.Next.Zones[index].Modes, func(a, b plan.Mode) bool { return reflect.DeepEqual(a.Moves, b.Moves) })
+}
+
 // connect puts the new site on the grid. The relays that keep their settings have their gateways
 // restarted first, since the checker takes up the next table only once all have.
 func (o *operator) connect(loaded []planner.Place) {
@@ -214,7 +223,13 @@ func (o *operator) change(id node.ID) bool {
 	}
 	o.replan(id)
 	if o.note(history.Replanned, id); r != nil {
-		r.use(func() { r.Load(o.relaySpec(id)) })
+		r.use(func() {
+			spec := o.relaySpec(id)
+			if o.keepsModes(id.Zone()) { // its settings are the same, and nobody selects another default
+				spec.Start = max(spec.Start, r.Read().Group)
+			}
+			r.Load(spec)
+		})
 	}
 	return o.start(id)
 }
@@ -300,4 +315,12 @@ func (o *operator) restartAgents() {
 		o.add(agents, func(id node.ID) bool { return o.stop(id) && o.start(id) }, 0)
 		o.add(agents, o.caughtUp, 0)
 	}
+}
+
+// Turn counts a node's changes of plan.
+func (s Setup) Turn() int {
+	if s.Replanned {
+		return 1
+	}
+	return 0
 }

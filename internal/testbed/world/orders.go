@@ -10,6 +10,7 @@ import (
 	client "github.com/epochrelay/epochrelay/internal/protocol/operator"
 	"github.com/epochrelay/epochrelay/internal/protocol/wire"
 	"github.com/epochrelay/epochrelay/internal/testbed/history"
+	"github.com/epochrelay/epochrelay/internal/testbed/scenario"
 	"github.com/epochrelay/epochrelay/internal/testbed/timeline"
 )
 
@@ -68,21 +69,34 @@ func (w *World) orderMode(o *timeline.Order) {
 	}
 }
 
-// toNormal has the operator take every zone to normal and ask for no mode, as before a rollout. It reports
-// whether they are there.
+// toNormal has the operator take every zone to normal, unless it may keep its mode, and give no more orders that have no ID.
+// It reports whether they are ready for a rollout. In a scenario with standing orders that takes waivers.
 func (w *World) toNormal(node.ID) bool {
 	w.grid.Quiet = false
 	there := w.grid.AtHome()
 	for _, zone := range w.station.Zones {
-		want := w.standing[zone.Index]
-		if cmp.Or(want.mode, plan.Normal) != plan.Normal {
-			want.putOff = cmp.Or(want.putOff, &timeline.Order{Zone: zone.Index, Mode: want.mode})
-			w.orderMode(&timeline.Order{Zone: zone.Index, Mode: plan.Normal})
-		}
-		there = there && (len(zone.Modes) == 0 || want.answered()) && want.logged == node.Modes{}
+		ready := w.readyForRollout(zone)
+		there = there && ready
 	}
 	w.grid.Quiet, w.operator.awaitsNormal = true, !there
 	return there
+}
+
+// readyForRollout is toNormal for one zone.
+func (w *World) readyForRollout(zone *plan.Zone) bool {
+	want := w.standing[zone.Index]
+	switch logged := want.logged; {
+	case len(zone.Modes) == 0:
+		return logged == node.Modes{}
+	case w.operator.keepsModes(zone.Index):
+		return want.answered() && logged == node.Modes{Ordered: logged.In, In: logged.In, Standing: logged.Standing, Plain: logged.Plain}
+	case slices.ContainsFunc(w.config.Timeline.Scenario.Events, func(e scenario.Event) bool { return e.Stands != "" }):
+		return w.waive(zone.Index) && want.answered() && logged == node.Modes{Standing: true, Plain: logged.Plain}
+	case cmp.Or(want.mode, plan.Normal) != plan.Normal:
+		want.putOff = cmp.Or(want.putOff, &timeline.Order{Zone: zone.Index, Mode: want.mode})
+		w.orderMode(&timeline.Order{Zone: zone.Index, Mode: plan.Normal})
+	}
+	return want.answered() && want.logged == node.Modes{}
 }
 
 // resumeModes gives the orders that toNormal has put off.

@@ -16,6 +16,8 @@ import (
 type standingOrder struct {
 	timeline.Standing
 	mode string
+	// turn is as in wire.Terms.
+	turn int
 	// toGive and toCancel are set until the zone has answered those. An API that has not heard of a cancelling may send the order after it.
 	toGive, toCancel bool
 	// logged is its state in the zone's newest epoch.
@@ -51,6 +53,19 @@ func (w *World) orderToStand(o *timeline.Order) {
 	w.driver.Obey(Order{Node: Starter(w.station), Verb: Wake})
 }
 
+// waive gives a zone its one waiver, and reports whether the log follows that.
+func (w *World) waive(zone int) bool {
+	const number = 1 << 30 // apart from the scenario's
+	want := w.standing[zone]
+	if i := slices.IndexFunc(want.orders, func(o *standingOrder) bool { return o.Number == number }); i >= 0 {
+		return want.orders[i].logged == node.OrderStarted
+	}
+	want.orders = append(want.orders, &standingOrder{Standing: timeline.Standing{Number: number}, mode: plan.Normal, turn: Setup{Replanned: true}.Turn(), toGive: true})
+	w.Add(&history.Record{At: w.now, Kind: history.Waives, Zone: zone, ID: number})
+	w.driver.Obey(Order{Node: Starter(w.station), Verb: Wake})
+	return false
+}
+
 // followOrders takes in those of a zone's newest epoch. As an API does, the operator repeats a cancelling that a lost log has taken along.
 func (w *World) followOrders(want *standing, logged map[uint64]node.OrderState) {
 	for _, order := range want.orders {
@@ -79,7 +94,7 @@ func (o *standingOrder) note(zone int, origin time.Time) wire.Note {
 		return origin.Add(at).UnixMilli()
 	}
 	note := wire.Note{Hold: wire.Hold{Subject: wire.StandingOrder}, ID: fmt.Sprint("order-", o.Number)}
-	note.Terms = wire.Terms{Edition: uint64(o.Number), Mode: o.mode, Zones: wire.SetOf(zone), From: millis(o.From), Until: millis(o.Until)}
+	note.Terms = wire.Terms{Edition: uint64(o.Number), Mode: o.mode, Zones: wire.SetOf(zone), From: millis(o.From), Until: millis(o.Until), Turn: o.turn}
 	if o.logged == node.OrderStarted {
 		note.Started = 1
 	}
