@@ -9,8 +9,8 @@ var (
 var waiverBugs = []bug{
 	planting("waiver-is-outranked", "Invariants|Run", waiverIsOutranked).during("rollout"),
 	planting("waiver-outlasts-its-rollout", "Invariants", waiverNeverEnds).during("rollout"),
-	planting("new-plan-forgets-the-mode", "P1|Invariants",
-		change{"zone", "\tmo.adopt(m)\n", "if mo.cfg.Turn > 0 && m.Phase == node.Closed && m.Serves == 0 {\nm.In = 0\n}\nmo.adopt(m)\n"}).during("add_site"),
+	planting("new-plan-forgets-the-mode", "Convergence",
+		change{"zone", "\tmo.adopt(m)\n", "if mo.cfg.Turn > 0 && m.Phase == node.Closed && m.Serves == 0 {\nm.In = 0\n}\nmo.adopt(m)\n"}).during("rollout"),
 }
 
 var waiverRules = []rule{

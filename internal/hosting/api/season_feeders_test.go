@@ -14,6 +14,7 @@ import (
 	"github.com/epochrelay/epochrelay/internal/hosting/api"
 	"github.com/epochrelay/epochrelay/internal/hosting/control"
 	"github.com/epochrelay/epochrelay/internal/hosting/deploy"
+	"github.com/epochrelay/epochrelay/internal/hosting/host"
 	"github.com/epochrelay/epochrelay/internal/hosting/inventory"
 	"github.com/epochrelay/epochrelay/internal/hosting/record"
 	"github.com/epochrelay/epochrelay/internal/physics/grid"
@@ -142,4 +143,23 @@ func TestFeedersGoAndComeWhileTheOthersStayInFastTrip(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestNoOrderIsLostWithItsModesNumber(t *testing.T) {
+	inBubble(t, func(t *testing.T, w host.World) {
+		a := amending(t, w, inSeason)
+		g, _ := inSeason()
+		a.must("PUT", "/v1/zones/F5/mode"+longWait, `{"mode": "fast-trip-head"}`)
+		less := gridtest.WithoutFeeder(g, "F2") // which has a tie to F5
+		a.equip(less)
+		a.write(less)
+		a.give(0, "")
+		a.waive(0, "F5")
+		require.Contains(t, a.next(2), "F5 has an order with no id for fast-trip-head")
+		a.must("PUT", "/v1/zones/F5/mode"+longWait, normal)
+		a.turnedDown("PUT", redFlag, `{"mode": "fast-trip-head", "zones": ["F5"]}`)
+		a.takeSteps(func(deploy.Action) {})
+		a.awaitRedFlagAlone()
+		require.True(t, a.isIn("F5", plan.HeadAlone))
+	})
 }

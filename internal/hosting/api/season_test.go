@@ -13,6 +13,7 @@ import (
 	"github.com/epochrelay/epochrelay/internal/hosting/control"
 	"github.com/epochrelay/epochrelay/internal/hosting/deploy"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
+	"github.com/epochrelay/epochrelay/internal/hosting/inventory"
 	"github.com/epochrelay/epochrelay/internal/physics/grid"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
@@ -216,5 +217,19 @@ func TestOrdersAreTakenDuringAChange(t *testing.T) {
 		})
 		a.await("both orders", func() bool { return a.isIn("F2", plan.FastTrip) && a.isIn("F4", plan.FastTrip) })
 		require.True(t, a.isIn("F3", plan.Normal))
+	})
+}
+
+func TestARolloutAlsoConcernsASubstationWhoseInventoryDiffers(t *testing.T) {
+	inBubble(t, func(t *testing.T, w host.World) {
+		a := &amender{scratch: t.TempDir()}
+		a.cluster = deployedOn(t, w, inSeason, func(_ *plan.Plan, used *inventory.Inventory) { a.inv = used })
+		a.dir = filepath.Dir(filepath.Dir(a.folder))
+		g, _ := inSeason()
+		a.inv.Devices[len(a.inv.Devices)-1].Address = a.inv.Machines[0].Host + ":5020"
+		a.write(withNewCTs(g, "F2.R2"))
+		status, said := a.tryRollout()
+		require.Zero(t, status, said)
+		require.Contains(t, a.open().Rollout.Steps[0].Nodes, node.Agent(5, 0))
 	})
 }

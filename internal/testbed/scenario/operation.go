@@ -144,6 +144,7 @@ func (o *Operation) prepareRollout(g *grid.Grid, own *plan.Plan, everyGroup bool
 			err = fmt.Errorf("the plan to start on must suit the grid, but %v", &o.Inherited[0])
 		}
 		if err == nil && (o.After || len(o.Withheld) == 0) {
+			o.Kept = (&planner.Running{Grid: g, Plan: first}).Narrow(o.Route, g, &planner.Running{Grid: g, Plan: o.Next}, nil).Kept
 			return first, nil
 		}
 		failure = cmp.Or(err, errors.New("the only safe order withholds transfers, which needs after = true"))

@@ -10,6 +10,9 @@ import (
 // lateOperation is long enough for a procedure that the failures have held up from its start.
 const lateOperation = 30 * time.Second
 
+// One grid with modes in keptEvery rolls out a plan for the same load, so that its feeders may keep their modes.
+const keptEvery = 4
+
 // Operating returns the scenario file that a seed stands for in a search of one procedure: a
 // storm, with kills and partitions from the moment that the procedure starts, and other failures.
 func Operating(procedure scenario.Procedure, seed uint64) string {
@@ -27,7 +30,11 @@ func Operating(procedure scenario.Procedure, seed uint64) string {
 	if procedure == scenario.Rollout {
 		// Seeds that share a grid share its plans.
 		random := timeline.Dice(gridOf(seed)).For(5).Rand()
-		s.line("load_growth = %v\nbackwards = %t", oneOf(random, 0.1, 0.3, 0.5), random.IntN(2) == 0)
+		growth := oneOf(random, 0.1, 0.3, 0.5)
+		if s.modal && gridOf(seed)%keptEvery == 1 {
+			growth = 0
+		}
+		s.line("load_growth = %v\nbackwards = %t", growth, random.IntN(2) == 0)
 		s.line("scheme = %q", oneOf(random, "leases", "leases", "independent"))
 	}
 	if s.workload(); s.modal {
