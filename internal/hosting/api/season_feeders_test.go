@@ -159,7 +159,8 @@ func TestNoOrderIsLostWithItsModesNumber(t *testing.T) {
 		a.must("PUT", "/v1/zones/F5/mode"+longWait, normal)
 		a.turnedDown("PUT", redFlag, `{"mode": "fast-trip-head", "zones": ["F5"]}`)
 		a.takeSteps(func(deploy.Action) {})
+		a.reportSwitches()
+		a.await("F5's return", func() bool { return a.isIn("F5", plan.HeadAlone) })
 		a.awaitRedFlagAlone()
-		require.True(t, a.isIn("F5", plan.HeadAlone))
 	})
 }

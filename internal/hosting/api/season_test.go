@@ -94,11 +94,11 @@ func (c *cluster) stillness(feeders ...string) (check func()) {
 	return func() { require.Equal(c.t, before, acts(), "a relay of %v has moved", feeders) }
 }
 
-// unmet says why an order is, by the feeders' names.
-func (c *cluster) unmet(id string) map[string]string {
+// unmet says why the red flag is, by the feeders' names.
+func (c *cluster) unmet() map[string]string {
 	orders, why := c.standingOrders(), map[string]string{}
-	i := slices.IndexFunc(orders, func(o control.StandingOrder) bool { return o.ID == id })
-	require.GreaterOrEqual(c.t, i, 0, "the order %s is lost", id)
+	i := slices.IndexFunc(orders, func(o control.StandingOrder) bool { return o.ID == "red-flag" })
+	require.GreaterOrEqual(c.t, i, 0, "the order is lost")
 	for _, part := range orders[i].Unmet {
 		why[part.Zone] = part.Why
 	}
@@ -106,7 +106,7 @@ func (c *cluster) unmet(id string) map[string]string {
 }
 
 func (c *cluster) awaitRedFlagAlone() {
-	c.await("the red flag to be met, and no other order to stand", func() bool { return len(c.unmet("red-flag")) == 0 && len(c.standingOrders()) == 1 })
+	c.await("the red flag to be met, and no other order to stand", func() bool { return len(c.unmet()) == 0 && len(c.standingOrders()) == 1 })
 }
 
 // takesOrders requires that of a feeder in fast trip.
@@ -142,7 +142,7 @@ func TestOnlyTheFeederThatIsLoadedLeavesFastTrip(t *testing.T) {
 		require.True(t, a.isIn("F2", plan.FastTrip))
 
 		a.waive(0, "F2")
-		require.Contains(t, a.unmet("red-flag")["F2"], "the order loading for normal by Bo")
+		require.Contains(t, a.unmet()["F2"], "the order loading for normal by Bo")
 		a.takeSteps(func(action deploy.Action) {
 			if action == deploy.StartAgents {
 				a.stop(operator)
@@ -150,8 +150,8 @@ func TestOnlyTheFeederThatIsLoadedLeavesFastTrip(t *testing.T) {
 			}
 			a.takesOrders("F6")
 			require.True(t, a.isIn("F2", plan.Normal))
-			require.Contains(t, a.unmet("red-flag"), "F2")
-			require.NotContains(t, a.unmet("red-flag"), "F6")
+			require.Contains(t, a.unmet(), "F2")
+			require.NotContains(t, a.unmet(), "F6")
 		})
 		a.await("F2's return, with no API", func() bool { return a.isIn("F2", plan.FastTrip) })
 		a.start(operator)
