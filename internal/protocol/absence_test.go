@@ -153,3 +153,21 @@ func TestNoneOfFiveAgentsIsEverOut(t *testing.T) {
 	w.run(2 * untilOut)
 	require.Zero(t, w.give(t, wire.Ask{}).Absent)
 }
+
+func TestALeaderThatWasAloneGoesOnWithEitherFollower(t *testing.T) {
+	for _, aliases := range [][2]string{{"follower1", "follower2"}, {"follower2", "follower1"}} {
+		for _, apart := range []time.Duration{0, 20 * time.Second, 29 * time.Second} {
+			w := newWorld(3)
+			returns := w.members[w.aliases[aliases[0]]]
+			returns.cut = true
+			w.run(apart)
+			w.bury(aliases[1])
+			w.run(2 * untilOut)
+			returns.cut = false
+			last := w.latest
+			w.setOutput(100)
+			w.run(2 * time.Second)
+			require.Greater(t, w.latest.Epoch, last.Epoch, fmt.Sprint(aliases, apart))
+		}
+	}
+}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -68,7 +69,7 @@ func (c *Client) doWatched(ctx context.Context, e *endpoint, r *request) (io.Rea
 			select {
 			case <-ctx.Done():
 			case <-time.After(checkEvery):
-				if c.lost(ctx, e) {
+				if c.lost(ctx, e, r) {
 					giveUp(fmt.Errorf("%s has stopped answering, or hears no zone", e.base))
 				}
 			}
@@ -94,8 +95,8 @@ func (w watched) Close() error {
 }
 
 // lost reports whether to leave an API in the middle of a request.
-func (c *Client) lost(ctx context.Context, e *endpoint) bool {
-	if e.readyAt.Load() == nil && answered(c.check(ctx, e, checkWait)) {
+func (c *Client) lost(ctx context.Context, e *endpoint, r *request) bool {
+	if strings.HasPrefix(r.path, "/v1/begin") && answered(c.check(ctx, e, checkWait)) {
 		return false // it may be beginning the first zone, which another can hear first
 	}
 	chosen, err := c.choose(ctx, e)

@@ -15,7 +15,7 @@ import (
 // that from a field that is down. So when it has misgivings, every agent asks the field
 // the same questions, and the leader makes way if a follower gets clearly more answers.
 // The leader asks for as long as any follower does, and goes by its best stretch, so a field that comes or goes meanwhile favours nobody.
-// It also makes way for a follower that the API reaches while it does not, unless the field would lose by that.
+// It also makes way for a follower that more of the APIs reach, unless the field would lose by that.
 // A majority is first told which followers would do, or one that does worse might win.
 
 const (
@@ -84,8 +84,8 @@ func (a *Agent) hearFellow(now node.Time, m *link.Message, body *wire.Canvass) {
 	case body.Number == 0 && body.Done:
 		a.misgiving.operatedUntil = now + ailingWithin
 	case body.Number == 0:
-		if a.operated(now - operatedWithin) {
-			a.link.Send(now, m.From, &wire.Canvass{Term: body.Term, Done: true, Operated: true})
+		if a.operatorsSince(now-operatedWithin) > body.Operators {
+			a.link.Send(now, m.From, &wire.Canvass{Term: body.Term, Done: true})
 		}
 	case body.Heir != 0 && !body.Done:
 		a.replica.Favour(now, body.Fit, m.From)
@@ -97,7 +97,7 @@ func (a *Agent) hearFellow(now node.Time, m *link.Message, body *wire.Canvass) {
 	case body.Done || !a.replica.Recovered() || a.replica.DiskFailing():
 	case !same && m.Newest:
 		c.start(now, helping, body, fieldNodes(a.zone))
-		c.asker, c.Operated = m.From, a.operated(now-operatedWithin)
+		c.asker, c.Operators = m.From, a.operatorsSince(now-operatedWithin)
 	case same && c.Done:
 		a.link.Send(now, m.From, &c.Canvass)
 	}
@@ -138,7 +138,7 @@ func (a *Agent) stepCanvass(now node.Time) node.Time {
 func (a *Agent) helpCanvass(now node.Time) {
 	if c := &a.canvass; c.tally.complete() {
 		c.stage, c.Done, c.Answers = over, true, c.tally.total
-		c.Operated = c.Operated && a.operated(now-operatedWithin)
+		c.Operators = min(c.Operators, a.operatorsSince(now-operatedWithin))
 		a.link.Send(now, c.asker, &c.Canvass)
 	}
 }
@@ -189,13 +189,13 @@ func (a *Agent) askFollowers(now node.Time, question *wire.Canvass, answered map
 }
 
 // fitFollowers returns the best of those that do clearly better with the relays, the sites or the API, and not clearly worse in the field.
-// One that is clearly better in the field comes before another, and then one that the API reaches.
+// One that is clearly better in the field comes before another, and then one that more APIs reach.
 func (a *Agent) fitFollowers(now node.Time) (best []node.ID) {
 	c := &a.canvass
 	outdoes := func(x, y wire.Canvass) bool {
-		return !answers(y.Answers).beats(x.Answers) && (answers(x.Answers).beats(y.Answers) || x.Operated && !y.Operated)
+		return !answers(y.Answers).beats(x.Answers) && (answers(x.Answers).beats(y.Answers) || x.Operators > y.Operators)
 	}
-	own := wire.Canvass{Answers: c.tally.best(), Operated: !a.unoperated(now)}
+	own := wire.Canvass{Answers: c.tally.best(), Operators: a.leadersOperators(now)}
 	for _, id := range node.Agents(a.zone) {
 		switch other := c.results[id]; {
 		case !outdoes(other, own) || slices.Contains(c.tried, id):

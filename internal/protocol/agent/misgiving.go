@@ -1,7 +1,6 @@
 package agent
 
 import (
-	"slices"
 	"time"
 
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
@@ -22,7 +21,7 @@ const (
 	ailingLook, ailingWithin = 500 * time.Millisecond, 2 * time.Second
 	// Unless more of them ail than before, it canvasses only every canvassRest: they may well be dead. After a burst, new signs do no more.
 	canvassRest = 20 * time.Second
-	// The API reaches an agent that it has answered within operatedWithin, and does not reach one after unoperatedAfter.
+	// An API reaches an agent that it has answered within operatedWithin, and does not reach one after unoperatedAfter.
 	operatedWithin, unoperatedAfter = 3 * time.Second, 5 * time.Second
 )
 
@@ -82,8 +81,8 @@ func (a *Agent) lastingTrouble(now node.Time) bool {
 	}
 	g.lookAt = now + ailingLook
 	ailing := l.Ailing()
-	if a.unoperated(now) {
-		a.askFollowers(now, &wire.Canvass{Term: l.Term()}, nil)
+	if reaching := a.leadersOperators(now); reaching < len(g.operators) {
+		a.askFollowers(now, &wire.Canvass{Term: l.Term(), Operators: reaching}, nil)
 		if now < g.operatedUntil {
 			ailing++
 		}
@@ -118,12 +117,20 @@ func (a *Agent) isLong(wait time.Duration, caller node.ID) bool {
 	return wait > longWait+2*a.link.RoundTrip(caller)
 }
 
-// operated reports whether the API has had something that this agent sent after a time, and has been heard since.
-func (a *Agent) operated(since node.Time) bool {
-	return slices.ContainsFunc(a.misgiving.operators, func(id node.ID) bool { return a.link.Echoed(id) > max(0, since) })
+// operatorsSince counts the APIs that have had something that this agent sent after a time, and have been heard since.
+func (a *Agent) operatorsSince(since node.Time) (count int) {
+	for _, id := range a.misgiving.operators {
+		if a.link.Echoed(id) > max(0, since) {
+			count++
+		}
+	}
+	return count
 }
 
-// unoperated reports whether this leader has an API, and has long been out of touch with it.
-func (a *Agent) unoperated(now node.Time) bool {
-	return len(a.misgiving.operators) > 0 && now > a.leader.Elected()+unoperatedAfter && !a.operated(now-unoperatedAfter)
+// leadersOperators counts the APIs, less those that this leader has long been out of touch with.
+func (a *Agent) leadersOperators(now node.Time) int {
+	if now <= a.leader.Elected()+unoperatedAfter {
+		return len(a.misgiving.operators)
+	}
+	return a.operatorsSince(now - unoperatedAfter)
 }

@@ -75,24 +75,54 @@ func (r *Replica) apply(entries []*pb.Entry) {
 	}
 }
 
+// presence is what shows whether another agent lives.
+type presence struct {
+	// unechoed is when the first message went that it may not have answered.
+	unechoed node.Time
+	// stood is when it last asked this follower for a vote, and reported when this leader was last told of that.
+	stood, reported node.Time
+}
+
+// thirdStands reports whether this follower could go on with another that has lost their leader. It is
+// then only a link that has failed, and with that agent out, the leader's death would stop the zone.
+func (r *Replica) thirdStands(now node.Time, leader node.ID) bool {
+	return slices.ContainsFunc(r.others, func(id node.ID) bool {
+		stands := r.presences[id.Index()].stood > max(0, now-2*heartbeat)
+		return id != leader && stands && r.link.Echoed(id) > max(0, now-partedAfter)
+	})
+}
+
+func (r *Replica) hearOfThird(now node.Time, from node.ID) {
+	for _, id := range r.others {
+		if id != from {
+			r.presences[id.Index()].reported = now
+		}
+	}
+}
+
+// lastSign is the last time at which an agent is known to have heard another.
+func (r *Replica) lastSign(id node.ID) node.Time {
+	return max(r.link.Echoed(id), r.presences[id.Index()].reported)
+}
+
 // expectEcho notes a message to which a live agent would reply. Other silences show nothing: followers do not talk.
 func (r *Replica) expectEcho(now node.Time, to node.ID, m *pb.Message) {
 	beats := m.GetType() == pb.MsgHeartbeat || m.GetType() == pb.MsgHeartbeatResp
-	if beats && r.link.Echoed(to) >= r.unechoed[to.Index()] {
-		r.unechoed[to.Index()] = now
+	if p := &r.presences[to.Index()]; beats && r.lastSign(to) >= p.unechoed {
+		p.unechoed = now
 	}
 }
 
 func (r *Replica) longSilent(now node.Time, id node.ID) bool {
-	since := r.unechoed[id.Index()]
-	return now-since > absentAfter && r.link.Echoed(id) < since
+	since := r.presences[id.Index()].unechoed
+	return now-since > absentAfter && r.lastSign(id) < since
 }
 
 // Absent returns the agent that a leader's next entry is to leave out, or 0. last is the one that its last entry does.
 func (r *Replica) Absent(now node.Time, last node.ID) node.ID {
 	elected := r.leaderState.elected
 	if out := r.log.absent; out != 0 {
-		if r.link.Echoed(out) >= elected && !r.longSilent(now, out) {
+		if r.lastSign(out) >= elected && !r.longSilent(now, out) {
 			return 0
 		}
 		return last

@@ -10,13 +10,13 @@ import (
 // Canvass is a leader's word to count how well a follower reaches the relays and sites. The
 // follower's has the result.
 type Canvass struct {
-	// With the Number 0 nothing is counted, and a follower answers only if the API reaches it.
+	// With the Number 0 nothing is counted, and a follower answers only if more APIs reach it.
 	Term, Number uint64
 	// Done marks the result: how many answers came from relays, and from sites.
 	Done    bool
 	Answers [2]int
-	// Operated says that the API reached the follower both before and after the count.
-	Operated bool
+	// Operators is how many APIs reach the sender: in a result, the fewer of those before and after the count.
+	Operators int
 	// Heir is the follower for which the leader is about to make way. An answer repeats it.
 	Heir node.ID
 	// Fit has the heir, and any follower that would do as well.
@@ -34,7 +34,7 @@ func (m *Canvass) Fields(c *codec.Codec) {
 	kindCanvass.fields(c)
 	codec.Whole(c, &m.Term)
 	codec.Whole(c, &m.Number)
-	codec.Flags(c, &m.Done, &m.Operated)
+	codec.Flags(c, &m.Done)
 	codec.Whole(c, &m.Answers[0])
 	codec.Whole(c, &m.Answers[1])
 	codec.Whole(c, &m.Heir)
@@ -42,4 +42,5 @@ func (m *Canvass) Fields(c *codec.Codec) {
 	codec.Whole(c, &m.Trip)
 	codec.Whole(c, &m.Caller)
 	codec.List(c, &m.Spared, codec.Whole[node.ID])
+	codec.Whole(c, &m.Operators)
 }
