@@ -14,6 +14,15 @@ import (
 	"github.com/epochrelay/epochrelay/internal/hosting/host/hosttest"
 )
 
+// copyState copies an agent's slots, over any that the other folder has.
+func copyState(t *testing.T, from, to string) {
+	require.NoError(t, os.MkdirAll(to, 0o700))
+	for _, slot := range []string{"state.0", "state.1"} {
+		content, err := os.ReadFile(filepath.Join(from, slot))
+		require.NoError(t, errors.Join(err, os.WriteFile(filepath.Join(to, slot), content, 0o600)))
+	}
+}
+
 func TestADeploymentGoesOnWhenAnAgentRestartsWhileAnotherIsDead(t *testing.T) {
 	inBothLayouts(t, "a process each", func(t *testing.T, layout string) {
 		const dead, restarted = "a0.1", "a0.2"
@@ -28,11 +37,7 @@ func TestADeploymentGoesOnWhenAnAgentRestartsWhileAnotherIsDead(t *testing.T) {
 			zone, _ = d.call("GET", "zones/F1", "")
 			return zone.Ready == 3
 		})
-		require.NoError(t, os.Mkdir(old, 0o700))
-		for _, slot := range []string{"state.0", "state.1"} {
-			content, err := os.ReadFile(filepath.Join(folder, slot))
-			require.NoError(t, errors.Join(err, os.WriteFile(filepath.Join(old, slot), content, 0o600)))
-		}
+		copyState(t, folder, old)
 		kill(dead)
 		d.await("the dead agent to be out", func() bool {
 			zone, _ = d.call("GET", "zones/F1", "")

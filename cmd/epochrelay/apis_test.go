@@ -10,7 +10,6 @@ import (
 	"path/filepath"
 	"strings"
 	"sync/atomic"
-	"syscall"
 	"testing"
 	"time"
 
@@ -54,12 +53,12 @@ func (k *desks) call(method, path, body string) (a answer, ok bool) {
 	return a, err == nil
 }
 
-// deployTwoAPIs is deployExample with a second API, and with relays and a fast trip.
-func deployTwoAPIs(t *testing.T, served bool) *desks {
+// deployTwoAPIs is deployExample with a second API, and with relays and a fast trip. more has pairs of an old text of the example and a new one.
+func deployTwoAPIs(t *testing.T, served bool, more ...string) *desks {
 	example, hosts := t.TempDir(), hosttest.Subnet(t)
 	urls := [2]string{hosts + "1:6470", hosts + "2:6470"}
-	edits := strings.NewReplacer("127.0.0.1:", hosts+"4:", "seed = 7", "seed = 10\nprofile = 'mixed'\nfire_risk = 1\nislands = 0\nties = false",
-		"[api]\nmachine = \"control\"", fmt.Sprintf("api = [{machine = 'control', listen = %q}, {machine = 'depot', listen = %q}]", urls[0], urls[1]))
+	edits := strings.NewReplacer(append(more, "127.0.0.1:", hosts+"4:", "seed = 7", "seed = 10\nprofile = 'mixed'\nfire_risk = 1\nislands = 0\nties = false",
+		"[api]\nmachine = \"control\"", fmt.Sprintf("api = [{machine = 'control', listen = %q}, {machine = 'depot', listen = %q}]", urls[0], urls[1]))...)
 	for _, name := range []string{"grid.toml", "inventory.toml"} {
 		text, err := os.ReadFile(filepath.Join(*otherExample, name))
 		require.NoError(t, errors.Join(err, os.WriteFile(filepath.Join(example, name), []byte(edits.Replace(string(text))), 0o600)))
@@ -120,19 +119,9 @@ func (k *desks) ctl(first int, verb string, args []string) string {
 
 // loseEach kills, pauses and cuts off each API in turn, just after it has confirmed a hold.
 func (k *desks) loseEach() {
-	var everyone []string
-	for name := range k.configs {
-		everyone = append(everyone, name)
-	}
 	for i, name := range []string{"o0", "o1"} {
-		for _, loss := range []struct {
-			how        string
-			begin, end func()
-		}{
-			{"killed", func() { k.signal(syscall.SIGKILL, name); _ = k.process(name).Wait() }, func() { k.start(name) }},
-			{"silent", func() { k.signal(syscall.SIGSTOP, name) }, func() { k.signal(syscall.SIGCONT, name) }},
-			{"cut-off", func() { k.delay(never, []string{name}, everyone) }, k.heal},
-		} {
+		killed, silent, cutOff := k.losses(name)
+		for _, loss := range []loss{killed, silent, cutOff} {
 			hold := []string{"relay", "F1.R3", "--id", name + loss.how}
 			k.ctl(i, "hold", hold)
 			loss.begin()

@@ -49,6 +49,9 @@ const endless = math.MaxInt64
 
 func (h *registers) now() int64 { return int64(time.Since(h.started)) }
 
+// nextOutput is seldom repeated, so that a reading shows which order it saw.
+func (h *registers) nextOutput() float64 { return float64(1+h.reports.Add(1)*617%1000) / 1000 }
+
 func (h *registers) wait() string {
 	if h.calm.Load() {
 		return "?wait=30s"
@@ -230,7 +233,7 @@ func (h *registers) clients(d *deployment) []func(*rand.Rand) {
 		}
 	}
 	report := func(*rand.Rand) {
-		output := float64(1+h.reports.Add(1)*617%1000) / 1000 // seldom repeated, so that a reading shows which order it saw
+		output := h.nextOutput()
 		order("PUT", "sites/"+linearSite+"/status", fmt.Sprintf(`{"connected": true, "output": %v}`, output), output, "site in its zone", "site at its node")
 	}
 	read := func(path string, values func(answer) map[string]float64) func(*rand.Rand) {
