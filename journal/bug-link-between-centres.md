@@ -9,10 +9,11 @@
 
 A third fault was in the client. If no API was ready when an order was given, it stayed with the first to the end of its wait, though another became ready.
 That happens when a centre is cut off and the witness reboots. It did so for the sake of `begin`, which now alone has that exception.
+It also waited twice for a silent API while the other was not ready. An order after the witness's reboot then took 1.6 to 1.7 s on real processes, and once 2.02 s on overloaded cores.
 
 The models needed no change: their leaders may already log an agent out or back, and be replaced, at any time.
 
 **Left.** If no agent of a zone is reached by every API, some API cannot order that zone. It says so, and `ctl` does not try another while the first hears any zone.
 
 **Tests.** `TestAnAgentThatOnlyItsLeaderCannotReachStillStandsIn`, `TestAnAgentThatSpeaksButHearsNobodyIsOut`, `TestALeaderMakesWayForAnAgentThatMoreAPIsReach`, `TestNoLeaderMakesWayForAnAPIThatComesAndGoes`,
-`TestNoLeaderMakesWayWhereEachAgentIsReachedByOneAPI` and `TestAnOrderThatIsGivenWhileNoAPIIsReadyGoesToTheFirstThatIs`. `TestOrdersGoOnWithoutEitherCentre` loses whole centres on real processes.
+`TestNoLeaderMakesWayWhereEachAgentIsReachedByOneAPI`, `TestASilentAPIIsWaitedForOnceThoughTheOtherIsNotReadyYet` and `TestAnOrderThatIsGivenWhileNoAPIIsReadyGoesToTheFirstThatIs`. `TestOrdersGoOnWithoutEitherCentre` loses whole centres on real processes.

@@ -219,16 +219,18 @@ func TestAPassThatAnotherAPIHasLoggedIsNoSignOfAnOldLog(t *testing.T) {
 	})
 }
 
+func (c *twoAPIs) silenceTheFirst() {
+	c.stops[node.Operator(0)]()
+	mute, err := c.world.Listen("tcp", strings.TrimPrefix(c.urls[0], "http://"))
+	require.NoError(c.t, err)
+	c.t.Cleanup(func() { _ = mute.Close() })
+}
+
 func TestAClientGoesOnWithinTwoSecondsOfLosingItsAPI(t *testing.T) {
 	for name, lose := range map[string]func(*twoAPIs){
 		"stopped":                func(c *twoAPIs) { c.stops[node.Operator(0)]() },
 		"cut off from the zones": func(c *twoAPIs) { c.network.cut(node.Operator(0)) },
-		"silent": func(c *twoAPIs) {
-			c.stops[node.Operator(0)]()
-			mute, err := c.world.Listen("tcp", strings.TrimPrefix(c.urls[0], "http://"))
-			require.NoError(c.t, err)
-			c.t.Cleanup(func() { _ = mute.Close() })
-		},
+		"silent":                 (*twoAPIs).silenceTheFirst,
 	} {
 		t.Run(name, func(t *testing.T) {
 			inBubble(t, func(t *testing.T, w host.World) {

@@ -110,3 +110,15 @@ func TestAnOrderThatIsGivenWhileNoAPIIsReadyGoesToTheFirstThatIs(t *testing.T) {
 		require.Less(t, time.Since(healed), 2*time.Second)
 	})
 }
+
+func TestASilentAPIIsWaitedForOnceThoughTheOtherIsNotReadyYet(t *testing.T) {
+	inBubble(t, func(t *testing.T, w host.World) {
+		c := runningTwo(t, w, withModes)
+		c.silenceTheFirst()
+		c.network.cut(node.Operator(1))
+		time.Sleep(5 * time.Second)
+		asked := time.Now()
+		require.Empty(t, order{"GET", "/healthz", nil}.through(c.client(c.urls[:]...)))
+		require.Less(t, time.Since(asked), time.Second)
+	})
+}

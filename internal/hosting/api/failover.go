@@ -125,8 +125,17 @@ func (c *Client) ping(ctx context.Context, e *endpoint, path string) error {
 
 // choose returns the API to use: the last if that is ready, or else the first to say that it is, or else one that answers at all.
 func (c *Client) choose(ctx context.Context, last *endpoint) (*endpoint, error) {
-	if last.justReady() || c.check(ctx, last, checkWait) == nil {
+	if last.justReady() {
 		return last, nil
+	}
+	err := c.check(ctx, last, checkWait)
+	if err == nil {
+		return last, nil
+	}
+	// One that has just been silent is asked again, but is waited for only if no other answers.
+	tried := map[*endpoint]bool{}
+	if !answered(err) {
+		tried[last] = true
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -141,7 +150,9 @@ func (c *Client) choose(ctx context.Context, last *endpoint) (*endpoint, error) 
 	var chosen *endpoint
 	var failures error
 	for range c.endpoints {
-		switch r := <-replies; {
+		r := <-replies
+		tried[r.endpoint] = true
+		switch {
 		case r.err == nil:
 			c.inUse.Store(r.endpoint)
 			return r.endpoint, nil
@@ -150,6 +161,9 @@ func (c *Client) choose(ctx context.Context, last *endpoint) (*endpoint, error) 
 		case chosen == nil || r.endpoint == last:
 			chosen = r.endpoint
 			time.AfterFunc(checkWait, cancel)
+		}
+		if chosen != nil && len(tried) == len(c.endpoints) {
+			break
 		}
 	}
 	if chosen == nil {
