@@ -24,14 +24,14 @@ type report struct {
 
 func (s *Server) history(contentType string, write func(report, io.Writer) error) answerer {
 	return func(c *call) (any, error) {
-		f, err := s.filter(c)
-		if err != nil {
-			return nil, err
-		}
+		zones := s.Client.EveryZone()
 		from, to, err := c.pastSpan()
+		if err == nil && c.query.Has("zone") {
+			zones, err = s.Client.FindEveryZone(c.query.Get("zone"))
+		}
 		return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			w.Header().Set("Content-Type", contentType)
-			feeders := s.paced(s.Client.Histories(r.Context(), f.Zone, from, to), http.NewResponseController(w))
+			feeders := s.paced(s.Client.Histories(r.Context(), zones, from, to), http.NewResponseController(w))
 			if write(report{from, to, feeders}, w) != nil || r.Context().Err() != nil {
 				panic(http.ErrAbortHandler) // so that a part cannot pass for the whole
 			}

@@ -22,6 +22,8 @@ import (
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
 	"github.com/epochrelay/epochrelay/internal/hosting/inventory"
 	"github.com/epochrelay/epochrelay/internal/hosting/record"
+	"github.com/epochrelay/epochrelay/internal/physics/grid"
+	"github.com/epochrelay/epochrelay/internal/physics/grid/gridtest"
 	"github.com/epochrelay/epochrelay/internal/planning/page/pagetest"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/achieved"
@@ -102,6 +104,8 @@ type fireDay struct {
 	random *rand.Rand
 	// given has the orders that were answered, by the instant just after.
 	given map[time.Time]givenOrder
+	// gateways counts their restarts.
+	gateways int
 }
 
 type givenOrder struct {
@@ -155,6 +159,7 @@ func (d *fireDay) outage(down []node.ID, relay node.ID) {
 	d.wait(8 * time.Second)
 	for _, id := range down {
 		d.start(id)
+		d.gateways += one(id == relay)
 	}
 }
 
@@ -162,7 +167,7 @@ func TestTheHistoryAgreesWithTheDevicesOwnLogs(t *testing.T) {
 	for seed := range uint64(*historySeeds) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			inBubble(t, func(t *testing.T, w host.World) {
-				network := newLossy(w, seed)
+				network, metered := newLossy(w, seed), seed%4 >= 2
 				if seed%2 == 1 {
 					w = served{network}
 				} else {
@@ -172,7 +177,7 @@ func TestTheHistoryAgreesWithTheDevicesOwnLogs(t *testing.T) {
 				d.cluster = deployedOn(t, w, withModes, func(_ *plan.Plan, inv *inventory.Inventory) {
 					yard, err := inv.Find("yard")
 					require.NoError(t, err)
-					inv.Machines[yard].Metered = seed%4 >= 2
+					inv.Machines[yard].Metered = metered
 				}).run()
 				from := time.Now().Truncate(time.Millisecond)
 				d.must("PUT", "/v1/mode"+longWait, fmt.Sprintf(`{"mode": "fast-trip", "zones": [%q, %q]}`, d.plan.Zones[0].Name, d.plan.Zones[1].Name))
@@ -197,7 +202,11 @@ func TestTheHistoryAgreesWithTheDevicesOwnLogs(t *testing.T) {
 				}
 				t.Log(lengths)
 				require.Positive(t, lengths[plan.FastTrip])
-				require.Less(t, lengths["unknown"], to.Sub(from), "doubt is under half of what it says of two feeders")
+				untold := time.Duration(one(metered)*d.gateways) * node.MeteredSilence // a gateway that stops takes with it all since its last answer
+				require.Less(t, lengths["unknown"], to.Sub(from)+untold, "doubt is under half of what it says of two feeders")
+				for _, periods := range d.history(to.Add(9*time.Second), to.Add(10*time.Second)) {
+					require.Empty(t, periods[0].Doubt, "doubt ends with the failures")
+				}
 			})
 		})
 	}
@@ -364,6 +373,24 @@ func TestTheHistorySaysWhatAnOrderWaitedFor(t *testing.T) {
 		p = c.periodAt(amid())
 		require.Equal(t, []string{plan.FastTrip, "changing"}, []string{p.Ordered, p.Achieved})
 		require.Contains(t, p.Exceptions, achieved.Of(c.nameOf(silent), achieved.Unheard, "does not vouch for a group at that time", ""))
+	})
+}
+
+func TestTheHistoryOutlastsAFeederThatGoesAndComesAgain(t *testing.T) {
+	duringRedFlag(t, func(t *testing.T, a *amender, g *grid.Grid) {
+		feeders := func(at time.Time, query string) []control.FeederHistory {
+			return decoded[struct{ Feeders []control.FeederHistory }](a.cluster, "GET", "/v1/history"+spanning(at, at.Add(time.Second))+query, "").Feeders
+		}
+		before := amid()
+		want := feeders(before, "")
+		a.amendTo(gridtest.WithoutFeeder(g, "F2"), "F6")
+		gone := amid()
+		require.ElementsMatch(t, want, feeders(before, ""))
+		a.amendTo(g, "F6")
+		require.Equal(t, want[1], feeders(before, "&zone=F2")[1])
+		require.Equal(t, plan.FastTrip, want[1].Periods[0].Achieved)
+		meanwhile := feeders(gone, "&zone=F2")
+		require.Equal(t, []string{"unknown", "the feeder had been removed from the plan"}, []string{meanwhile[0].Periods[0].Achieved, meanwhile[1].Periods[0].Doubt})
 	})
 }
 

@@ -57,16 +57,12 @@ func (d *Client) lastBlind(zones []*zone, read uint64, within span) (until time.
 	return until, why
 }
 
-func (d *Client) oneOrAll(only *int) []*zone {
-	if only != nil {
-		return d.zones[*only : *only+1]
-	}
-	return d.inService
-}
-
 // Export returns the events of a zone, or of all, in a span and in order of time. If some may be missing, the first is a gap.
 func (d *Client) Export(ctx context.Context, only *int, from, to time.Time) []*Event {
-	zones := d.oneOrAll(only)
+	zones := d.inService
+	if only != nil {
+		zones = d.zones[*only : *only+1]
+	}
 	gap := &Event{Kind: "gap", Text: "events before this time may be missing; the record has each relay's group"}
 	gap.At, gap.Doubt = d.lastBlind(zones, d.refresh(ctx, zones...), span{from, to})
 	events, whole := d.Events.Between(only, from, to) // without the lock, since sorting them would hold up every order

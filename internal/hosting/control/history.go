@@ -26,15 +26,37 @@ type FeederHistory struct {
 	Periods []record.Period `json:"periods"`
 }
 
-// Histories gives that of a zone, or of each in turn, from the agents' records. It reads a few ahead, and stops if the context ends.
-func (d *Client) Histories(ctx context.Context, only *int, from, to time.Time) iter.Seq[FeederHistory] {
+// EveryZone lists those in service, and then those of the feeders that have been removed.
+func (d *Client) EveryZone() (zones []int) {
+	for _, z := range d.inService {
+		zones = append(zones, z.plan.Index)
+	}
+	for _, z := range d.zones {
+		if z.plan.Retired {
+			zones = append(zones, z.plan.Index)
+		}
+	}
+	return zones
+}
+
+// FindEveryZone lists those of them that have a name.
+func (d *Client) FindEveryZone(name string) ([]int, error) {
+	if zones := slices.DeleteFunc(d.EveryZone(), func(z int) bool { return d.zones[z].plan.Name != name }); len(zones) > 0 {
+		return zones, nil
+	}
+	zone, err := d.FindZone(name)
+	return []int{zone}, err
+}
+
+// Histories gives that of each of some zones in turn, from the agents' records. It reads a few ahead, and stops if the context ends.
+func (d *Client) Histories(ctx context.Context, zones []int, from, to time.Time) iter.Seq[FeederHistory] {
 	return func(yield func(FeederHistory) bool) {
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
 		var ahead []chan FeederHistory
-		for zones := d.oneOrAll(only); len(zones)+len(ahead) > 0; ahead = ahead[1:] {
+		for zones := zones; len(zones)+len(ahead) > 0; ahead = ahead[1:] {
 			for ; len(zones) > 0 && len(ahead) < historiesAtOnce; zones = zones[1:] {
-				z, done := zones[0], make(chan FeederHistory, 1)
+				z, done := d.zones[zones[0]], make(chan FeederHistory, 1)
 				ahead = append(ahead, done)
 				go func() { done <- d.history(ctx, z, from, to) }()
 			}

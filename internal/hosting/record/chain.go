@@ -167,10 +167,21 @@ func (p *passage) add(l *line, keep func(*line)) {
 }
 
 // linesPerPause take about a millisecond to read.
-const linesPerPause = 500
+const linesPerPause = 150
 
-// readPassages calls keep with each line of a passage's chain, and then end. It calls pause now and then.
-func (f *dayFile) readPassages(pause func(), keep func(*line), end func(*passage)) error {
+// nowAndThen returns what to call for each line, so that pause is called for a few.
+func nowAndThen(pause func()) func() {
+	count := 0
+	return func() {
+		count++
+		if count%linesPerPause == 0 {
+			pause()
+		}
+	}
+}
+
+// readPassages calls keep with each line of a passage's chain, and then end. It calls tick for every line.
+func (f *dayFile) readPassages(tick func(), keep func(*line), end func(*passage)) error {
 	var p *passage
 	finish := func() {
 		if p == nil {
@@ -181,12 +192,8 @@ func (f *dayFile) readPassages(pause func(), keep func(*line), end func(*passage
 		}
 		end(p)
 	}
-	count := 0
 	err := f.read(f.whole(), func(e *entry, _ int64) {
-		if count%linesPerPause == 0 {
-			pause()
-		}
-		count++
+		tick()
 		if l := lineOf(e, f.current); e.Header == nil {
 			p.add(l, keep)
 		} else {

@@ -42,6 +42,8 @@ type entry struct {
 	Terms *terms `json:"terms,omitzero"`
 	// Aim goes with any other epoch while such a mode is ordered, and has its terms.
 	Aim *terms `json:"aim,omitzero"`
+	// Retired goes with each epoch of a feeder that has been removed.
+	Retired bool `json:"retired,omitzero"`
 	// Under goes with every epoch, and has the orders in force.
 	Under []Order `json:"under,omitempty"`
 	// Orders go with an epoch that gives, starts or ends them. A term's first has all that the log remembers, and a file's first those in force.

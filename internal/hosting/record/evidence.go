@@ -72,6 +72,7 @@ type logState struct {
 	Ordered, Mode, Phase string  `json:",omitzero"`
 	Terms, Aim           *terms  `json:",omitzero"`
 	Under                []Order `json:",omitempty"`
+	Retired              bool    `json:",omitzero"`
 }
 
 func (s logState) claim() claim {
@@ -165,7 +166,7 @@ func (r *reading) take(e *entry) {
 func (r *reading) certified(e *entry) {
 	c := e.Certified
 	r.epoch = c.Epoch
-	state := logState{c.Ordered, c.Mode, c.Phase, e.Terms, e.Aim, e.Under}
+	state := logState{c.Ordered, c.Mode, c.Phase, e.Terms, e.Aim, e.Under, e.Retired}
 	next := change{state, state.claim(), e.At, e.Slack}
 	if n := len(r.epochs); n == 0 || r.epochs[n-1].claim != next.claim {
 		r.epochs = append(r.epochs, next)

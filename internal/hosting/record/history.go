@@ -121,7 +121,7 @@ func (h *History) edges() []edge {
 	wider := interval{h.span[0] - standstill.Milliseconds(), h.span[1] + standstill.Milliseconds()}
 	edges := []edge{{at: wider[0]}, {at: wider[1]}}
 	if h.earliest != "" {
-		const gone = "no agent has a record of that day: it came before the deployment, or record_days has removed it"
+		const gone = "no agent has a record of that day: it came before the feeder was deployed, or record_days has removed it"
 		h.add(claim{Kind: unrecorded, Text: gone}, interval{wider[0], dayOf(h.earliest).UnixMilli()})
 	}
 	// Each agent has copies of the others' records, so a few that are lost change nothing.
@@ -249,6 +249,9 @@ func (s *logState) addGlimpses(vouched map[int]int, facts []*fact) bool {
 
 // period judges a state as a search does, given the groups that relays vouch for.
 func (s *logState) period(vouched map[int]int) Period {
+	if s.Retired {
+		return Period{Ordered: modeUnknown, Achieved: modeUnknown, Doubt: "the feeder had been removed from the plan"}
+	}
 	var stay Stay
 	q := query{InForce: &Certificate{Ordered: s.Ordered, Mode: s.Mode, Phase: s.Phase}, Terms: s.Terms, Vouched: vouched}
 	q.judgeMode(&stay)

@@ -58,10 +58,12 @@ func IsInquiry(question []byte) bool { return bytes.HasPrefix(question, []byte(i
 type witnessing struct {
 	inquiry
 	evidence
-	zone  int
-	told  Keys
-	pause func()
-	read  []filePrint
+	zone        int
+	told        Keys
+	pause, tick func()
+	// buffer goes from one file to the next.
+	buffer []byte
+	read   []filePrint
 	// intervals and bytes count what has been found and read.
 	intervals int
 	bytes     int64
@@ -69,7 +71,7 @@ type witnessing struct {
 
 // Testify answers an inquiry from the agent's record and its copies. It calls pause now and then.
 func (s Settings) Testify(question []byte, told Keys, pause func()) ([]byte, error) {
-	w := &witnessing{evidence: newEvidence(), zone: s.Zone, told: told, pause: pause}
+	w := &witnessing{evidence: newEvidence(), zone: s.Zone, told: told, pause: pause, tick: nowAndThen(pause)}
 	dirs := append(copiesIn(s.Dir), s.Dir)
 	names, err := daysIn(dirs...)
 	if err = cmp.Or(err, json.Unmarshal(question[len(inquiryHeading):], &w.inquiry)); err != nil {
@@ -111,14 +113,14 @@ func (w *witnessing) readDay(dirs []string, name string) error {
 }
 
 func (w *witnessing) readFile(f *dayFile, name string) error {
-	sum := f.print(name)
+	sum := w.print(f, name)
 	if f.err != nil || slices.Contains(w.Seen, sum) {
 		return nil
 	}
 	w.bytes += f.size
 	var forged error
 	r := newReading()
-	err := f.readPassages(w.pause, func(l *line) { r.take(l.entry) }, func(p *passage) {
+	err := f.readPassages(w.tick, func(l *line) { r.take(l.entry) }, func(p *passage) {
 		switch unsigned := p.head.Header.Signer == nil; {
 		case unsigned || p.signature != nil && p.genuine(w.told, w.zone, name):
 			w.accept(r.finish(), name, unsigned)
@@ -155,12 +157,17 @@ func (w *witnessing) accept(found evidence, name string, unsigned bool) {
 	}
 }
 
-func (f *dayFile) print(name string) uint64 {
+func (w *witnessing) print(f *dayFile, name string) uint64 {
+	f.buffer = w.buffer
 	sum := sha256.New()
 	sum.Write([]byte(name))
 	for from := int64(0); from < f.size; from += chunkBytes {
+		if from > 0 {
+			w.pause()
+		}
 		sum.Write(f.bytes(from, chunkBytes))
 	}
+	w.buffer = f.buffer
 	return binary.BigEndian.Uint64(sum.Sum(nil))
 }
 

@@ -145,7 +145,7 @@ func standsOtherwise(a, b *node.Certified) bool {
 func (j *journal) keep(e *epoch, timed bool) entry {
 	e.kept = true
 	c, m := CertificateOf(&e.Certified, j.plan), e.Modes
-	kept := entry{At: e.at, Certified: c, Orders: e.Orders, Under: e.under}
+	kept := entry{At: e.at, Certified: c, Orders: e.Orders, Under: e.under, Retired: j.zone != nil && j.zone.Retired}
 	if m.Ordered > 0 && m.Ordered <= len(j.zone.Modes) {
 		c.Ordered = j.zone.OrderOf(m.Ordered)
 	}

@@ -54,7 +54,7 @@ func (f *dayFile) makeThin(pause func()) error {
 			offset += int64(n)
 		}
 		var kept []*line
-		err := f.readPassages(pause, func(l *line) { kept = append(kept, &line{body: l.body}) }, func(p *passage) {
+		err := f.readPassages(nowAndThen(pause), func(l *line) { kept = append(kept, &line{body: l.body}) }, func(p *passage) {
 			if len(kept) > 0 {
 				kept[len(kept)-1].signature = p.signature
 			}

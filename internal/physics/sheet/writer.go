@@ -30,9 +30,7 @@ func (w *Writer) Row(values ...any) {
 		case int:
 			cells[i] = strconv.Itoa(value)
 		default:
-			if cells[i] = innerFormula.ReplaceAllString(fmt.Sprint(value), "$1'$2"); needsGuard(cells[i]) {
-				cells[i] = "'" + cells[i]
-			}
+			cells[i] = guarded(fmt.Sprint(value))
 		}
 	}
 	_ = w.csv.Write(cells) // Flush reports it
@@ -49,6 +47,16 @@ var (
 	innerFormula = regexp.MustCompile(`([;\t\r\n])([=+\-@'"])`)
 	innerGuard   = regexp.MustCompile(`([;\t\r\n])'([=+\-@'"])`)
 )
+
+func guarded(text string) string {
+	if strings.ContainsAny(text, ";\t\r\n") { // the pattern is slow for millions of cells
+		text = innerFormula.ReplaceAllString(text, "$1'$2")
+	}
+	if needsGuard(text) {
+		return "'" + text
+	}
+	return text
+}
 
 func needsGuard(text string) bool {
 	return strings.IndexAny(text, "=+-@'\t\r\n ") == 0
