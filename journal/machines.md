@@ -23,6 +23,8 @@ Judgements count rounds of hails and not seconds, so an API that was paused accu
 - **A deaf node could double the gap between its calls.** With calls at 4 and 12 s, none fell between the first missed hail at 5 s and the verdict at 11 s. Seed 2 found it. The gap now stays at 4 s for the first 16.
 - **f9ef0a8 would refuse a newer datagram aloud.** It drops it. The API sends a silent node a greeting of version 4, which the old node challenges. This was checked by hand against that release's program, on its own deployment after a new `deploy`.
 
+Keys were first compared only at a node that was missed. A gateway that lacked a follower's key then looked well, depending on who led, so every hail now carries its zone's agents' keys.
+
 A new leader lists nobody as cut off for its first 2 s, so it vouches for no agent until it has led for 4 (`TestANewLeaderDoesNotVouchForADeadAgent`).
 
 ## Measured

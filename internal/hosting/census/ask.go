@@ -153,12 +153,13 @@ func (c *Census) hail(now time.Time, n *member) {
 	c.hailedAt[n.at], m.address = m, n.at.Addr()
 	misser := c.outside.Account(now, n.id).MissedBy
 	question := &hail.Word{Kind: hail.Question, Nonce: m.latest().nonce, About: misser, Watch: misser != 0 && n.parted > 0 && !n.long()}
-	if question.Watch { // the fault may be at either end, and the node needs every agent's key for a certificate
+	if question.Watch { // the fault may be at either end
 		c.outside.Hail(misser, &hail.Word{Kind: hail.Question, Nonce: question.Nonce, About: n.id, Watch: true, Keys: []hail.Key{{Of: n.id}}})
-		for _, agent := range c.outside.AgentsOf(n.id) {
-			if agent != n.id {
-				question.Keys = append(question.Keys, hail.Key{Of: agent})
-			}
+	}
+	// A node that lacks a follower's key may seem well until the next election. A key that has just been used is known to be in use.
+	for _, agent := range c.outside.AgentsOf(n.id) {
+		if agent != n.id && now.Sub(c.outside.Account(now, agent).Spoke) < 2*Tick {
+			question.Keys = append(question.Keys, hail.Key{Of: agent})
 		}
 	}
 	c.outside.Hail(n.id, question)

@@ -41,6 +41,7 @@ const hintRounds, refusalRounds, obstacleRounds = 4, 12, 60
 
 const (
 	copyFolders      = "Copy the newest folders, and reload"
+	lacksKeys        = "lacks a key that one of its peers uses: a rotation or a revocation has not reached every machine. " + copyFolders
 	runsOtherRelease = "runs another release of epochrelay than this API, and they refuse each other"
 )
 
@@ -79,13 +80,15 @@ func (c *Census) explainSilence(now time.Time, m *machine, lost []*member) (Caus
 	return Silent, "gives no sign of life: it is dead, or its link or a firewall drops all that it sends. These cannot be told apart from here"
 }
 
-// difference says what in a node's answer keeps it from working with this API, if it does.
+// difference says what in a node's answer keeps it from working with the rest, if it does.
 func (c *Census) difference(answer *hail.Word) Cause {
 	switch digest := c.outside.PlanOf(answer.From); {
 	case answer.Version != link.Version:
 		return OtherRelease
 	case answer.Plan != hail.Print(digest[:]):
 		return OtherPlan
+	case answer.Contact == hail.OtherKey:
+		return StaleKey
 	}
 	return ""
 }
@@ -115,6 +118,7 @@ func (c *Census) ownTroubles(now time.Time, m *machine) (troubles []Trouble) {
 	for _, t := range []Trouble{
 		{Cause: OtherRelease, Text: runsOtherRelease},
 		{Cause: OtherPlan, Text: "runs another plan than this API. Unless a rollout is under way, copy the newest folders, and restart"},
+		{Cause: StaleKey, Text: lacksKeys},
 		{Cause: Disk, Text: "has a disk that is full, failing or damaged"},
 	} {
 		t.Nodes = some(having[t.Cause])

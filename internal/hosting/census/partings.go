@@ -23,8 +23,6 @@ func (c *Census) findPartings(now time.Time, found findings) {
 			case !a.Missed, agent != nil && agent.long():
 			case agent == nil || n.parted <= patientRounds || n.unanswered > 2:
 				unexplained[m] = append(unexplained[m], n)
-			case n.inward == hail.OtherKey:
-				stale[m] = true
 			case n.outward == hail.OtherKey:
 				stale[agent.machine] = true
 			case n.inward == hail.Unreached:
@@ -41,7 +39,7 @@ func (c *Census) findPartings(now time.Time, found findings) {
 	}
 	found.addCuts(cuts)
 	for m := range stale {
-		found.add(m, Trouble{Cause: StaleKey, Text: "has missed a rotation or a revocation, and lacks the present keys of its peers. " + copyFolders})
+		found.add(m, Trouble{Cause: StaleKey, Text: lacksKeys})
 	}
 }
 

@@ -88,10 +88,10 @@ func (h *hailed) Receive(now node.Time, datagram []byte) {
 // watch has the node watch the peer that a question is about, if it asks for that, and returns what it has seen so far.
 func (h *hailed) watch(now node.Time, question *hail.Word) hail.Contact {
 	switch {
-	case !question.Watch:
-		return 0
 	case slices.ContainsFunc(question.Keys, h.node.keyring.lacks):
 		return hail.OtherKey
+	case !question.Watch:
+		return 0
 	}
 	return h.watched.renew(now, question.About)
 }

@@ -66,7 +66,7 @@ type Word struct {
 	// About, unless it is 0, asks for any Obstacle that ICMP has lately reported on the way to a peer.
 	About    node.ID
 	Obstacle uint8
-	// Watch asks also for the node's Contact with that peer. Keys are those that it needs for that, as the API has them.
+	// Watch asks also for the node's Contact with that peer. Keys are some that the node needs, as the API has them.
 	Watch   bool
 	Keys    []Key
 	Contact Contact
