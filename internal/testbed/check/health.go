@@ -129,6 +129,8 @@ func (p *part) inject(r *history.Record) {
 		p.transit = max(p.transit, transit(f.Network))
 	case "slow_link":
 		p.transit += f.Delay
+	case "bad_writes":
+		p.convertersHold = p.convertersHold || f.Mode == "stranded"
 	}
 	p.failures = append(p.failures, f)
 	p.apply(f, +1)

@@ -14,6 +14,8 @@ const sweepEvery = time.Second
 // part follows one stream.
 type part struct {
 	wallClocks
+	// convertersHold is set once a write may have been held beyond its bound.
+	convertersHold bool
 	*Checker
 	ownZones []*zone
 	ownSites []*site

@@ -13,6 +13,8 @@ const (
 	stopsWithin = 5 * time.Second
 	// stopsBesideALease waits out that of a silent relay.
 	stopsBesideALease = 10 * time.Second
+	// heldWriteWait is how long a gateway whose relay has no fence may wait out a write that is lost, or that its last life may have sent.
+	heldWriteWait = 37 * time.Second
 	// slowestCellular is the longest hop at which those times are promised.
 	slowestCellular = 150 * time.Millisecond
 )
@@ -75,7 +77,11 @@ func (z *zone) onlyRelaysFail(since time.Duration) bool {
 
 // keptBack reports whether anything of its own has kept a relay from moving since a moment.
 func (r *relay) keptBack(since time.Duration) bool {
-	return r.away.since(since) || r.impaired.since(since) || r.picked.since(since) || !r.armed()
+	failedSince := since
+	if r.zone.part.convertersHold {
+		failedSince -= heldWriteWait
+	}
+	return r.away.since(failedSince) || r.impaired.since(failedSince) || r.picked.since(since) || !r.armed()
 }
 
 // mayGoOnReclosing reports whether the plan says so of a relay.

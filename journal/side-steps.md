@@ -1,0 +1,54 @@
+# Side steps: one dead modem must not leave a feeder reclosing
+
+## The problem
+
+A fast trip moves the head last. In a plan of 120 feeders, 4,758 of 4,800 relays could keep their head on normal's group by being silent, and that group recloses twice.
+With 1% of the relays out of reach, a third of 40-relay feeders would go on reclosing through a fire day.
+
+## The group
+
+Each recloser whose first move waits for another gets a copy of its normal default with one shot. That shot is the default's last, and the proof of normal
+already holds each shot against each shot. So the copy is the default as far as any order of moves is concerned, and `verify` accepts nothing but such a copy.
+A fast trip's bridges used to reclose, and a relay can stall on one too. They no longer do, which takes no group.
+
+## When it is taken
+
+These are from `go run ./bench -sim -feeders 12 -moves 300 -seed 9100`, each on a fresh plan. They are the p50 and the p99 in ms, until the whole feeder has moved.
+
+| | Fibre | LTE | Relays that take 1 s |
+|---|---|---|---|
+| No side steps | 39, 40 | 282, 353 | 3,041, 3,041 |
+| Always, along with the first wave (`side-steps-always.patch`, on 36a4c33) | 43, 50 | 308, 420 | 3,041, 3,149 |
+| **Only once the change is held up** | 39, 40 | 286, 360 | 3,041, 3,041 |
+
+The first and the last p99 on LTE are each the worst of 60 samples, with intervals of 316 to 353 and 311 to 360.
+
+We had guessed that taking it always would cost slow relays a whole switch. It does not, since only relays that must wait have one, and they take it while the first wave moves.
+But each then needs one more epoch to name its next group, which costs a quarter of the p99 on fibre and a fifth on LTE. It also adds a write to each such recloser for every order.
+
+A change is held up after 0.5 s if it waits for a silent relay. Silence alone would not do: on a busy machine a relay can seem silent after 300 ms, and side steps would add to the load.
+A fixed time would not do either, since relays that take 1 s would pass it. So a relay that answers and does not move gets the devices' own bounds, and 2 s more.
+
+A mode of its own was ruled out without building it. One mode leads to another only through normal, so the feeder would reclose again on its way to fast trip.
+
+## Which groups it may take
+
+With six groups, 7 of 90 generated feeders had a recloser with none left. All seven had spent one on `fast-trip-head`.
+Giving that mode up for a side step was built (`side-steps-before-head.patch`, on 36a4c33). But a grid that is planned again would then lose a mode that its operators may order.
+So a side step takes only what is left, and `plan` names the rest.
+
+## Two more ways to go on reclosing, or not to go back
+
+- An order for `fast-trip-head` took a stalled feeder back through normal, where it stalled again. A zone now keeps its mode for fire while a relay that must move is silent.
+- The leader granted a move to a relay that it knew to be silent. After a cancelling, all that came before that relay then had to stay. It now grants none.
+  A new leader still cannot know that a silent relay has not moved.
+
+## Left
+
+A new leader waits out the lease of a silent relay afresh, so the 10 s count from its election. No side step is taken while a person has a relay of the feeder, or its mode is unknown.
+
+## Tests
+
+`models/aside` has the rules. The checker requires the 5 s and the 10 s in every simulated run, and the search draws `modemsDie` and `turnsAtASideStep`.
+It found the three planted bugs after 1, 305 and 905 seeds. Its first form forgot that a gateway with no fence may wait out a lost write for 37 s (seed 17798).
+`TestWhicheverRelayIsSilentTheOthersStopReclosing` tries each relay on LTE, and `TestADeadModemLeavesNoOtherDeviceReclosing` uses real processes in both layouts.
