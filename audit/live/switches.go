@@ -132,7 +132,8 @@ func (o *operator) whileBusy(ctx context.Context, supply, restore func(context.C
 	restore(ctx, first)
 
 	o.insist(ctx, fastTrip)
-	refused(first, "its feeders are in fast trip")
+	plain := slices.IndexFunc(all, func(s spec.Site) bool { return o.plan.Zones[s.Zones[0]].Mode(s.Name+"+"+fastTrip) == nil })
+	refused(all[plain], "its feeders are in fast trip, and have no groups for that")
 	o.insist(ctx, spec.Normal)
 
 	o.holdZone(ctx, z)

@@ -134,7 +134,7 @@ func (p *part) judgeFinish(z *zone) {
 		if s.Control == spec.Switched && (s.stands == spec.Open || p.now-s.movedAt < spec.Patience) {
 			return
 		} else if s.Control == spec.Switched && s.stands == spec.Away {
-			m = z.Serving(s.Index)
+			m = z.ServingOn(s.Index, z.groups())
 		}
 	}
 	groups := z.groups()

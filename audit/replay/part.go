@@ -213,7 +213,7 @@ func (p *part) judgeTable(z *zone) {
 // exposed reports whether something that asks no permit may be outside the envelope.
 func (p *part) exposed(z *zone) bool {
 	return slices.ContainsFunc(z.sites, func(s *site) bool {
-		return s.byHand && (s.Control != spec.Switched || !z.In(z.Serving(s.Index), z.groups())) || s.Control == "report" && (p.now-s.roseAt < spec.Release || s.outage.Since() != spec.Never || z.troubles > 0)
+		return s.byHand && (s.Control != spec.Switched || !z.In(z.ServingOn(s.Index, z.groups()), z.groups())) || s.Control == "report" && (p.now-s.roseAt < spec.Release || s.outage.Since() != spec.Never || z.troubles > 0)
 	})
 }
 

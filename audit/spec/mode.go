@@ -8,6 +8,8 @@ import (
 // Mode is a partial order of moves from normal's defaults.
 type Mode struct {
 	Name, Kind string
+	// From names the mode from whose defaults it starts, if that is not normal.
+	From string
 	// Switch is the site that may be away once every move is made. If Isolated, it may not be home after the first.
 	Switch   int
 	Isolated bool
@@ -71,18 +73,35 @@ func (z *Zone) ForOrder(name string) *Mode {
 
 // Serving returns the mode in which the zone must be for a switch to be away.
 func (z *Zone) Serving(site int) *Mode {
-	if i := slices.IndexFunc(z.Modes, func(m Mode) bool { return m.Kind != "order" && m.Switch == site }); i >= 0 {
+	if i := slices.IndexFunc(z.Modes, func(m Mode) bool { return m.Kind != "order" && m.From == "" && m.Switch == site }); i >= 0 {
 		return &z.Modes[i]
 	}
 	return z.Mode(Normal)
 }
 
-// Defaults gives each relay's default in a mode.
-func (z *Zone) Defaults(m *Mode) []int {
+// ServingOn is Serving, or the switch's mode from fast trip if relays on these groups are in that.
+func (z *Zone) ServingOn(site int, groups []int) *Mode {
+	if i := slices.IndexFunc(z.Modes, func(m Mode) bool { return m.From != "" && m.Switch == site && z.In(&m, groups) }); i >= 0 {
+		return &z.Modes[i]
+	}
+	return z.Serving(site)
+}
+
+// starts gives each relay's default before a mode's first move.
+func (z *Zone) starts(m *Mode) []int {
+	if m.From != "" {
+		return z.Defaults(z.Mode(m.From))
+	}
 	groups := make([]int, len(z.Relays))
 	for i := range groups {
 		groups[i] = len(z.Relays[i].Ladder)
 	}
+	return groups
+}
+
+// Defaults gives each relay's default in a mode.
+func (z *Zone) Defaults(m *Mode) []int {
+	groups := z.starts(m)
 	for _, move := range m.Moves {
 		groups[move.Relay] = move.To
 	}
@@ -112,7 +131,7 @@ func (z *Zone) Spares(relay int, groups []int) bool {
 // Disorder describes why no proven change of mode passes through these groups and positions, or is empty.
 func (z *Zone) Disorder(groups []int, position func(site int) int) string {
 	for _, site := range z.Sites {
-		if m := z.Serving(site.Index); site.Control == Switched && position(site.Index) == Away && !z.In(m, groups) {
+		if m := z.ServingOn(site.Index, groups); site.Control == Switched && position(site.Index) == Away && !z.In(m, groups) {
 			return fmt.Sprintf("%s is away, and %s is on %v, not in %s", site.Name, z.Name, groups, m.Name)
 		}
 	}
@@ -137,8 +156,9 @@ func (z *Zone) reaches(m *Mode, groups []int) bool {
 		arrived[move.Relay] = arrived[move.Relay] || groups[move.Relay] == move.To
 		made[i] = arrived[move.Relay]
 	}
+	starts := z.starts(m)
 	for i, group := range groups {
-		unmoved := group == len(z.Relays[i].Ladder) || slices.Contains(m.SideSteps, SideStep{i, group})
+		unmoved := group == starts[i] || slices.Contains(m.SideSteps, SideStep{i, group})
 		if group != Anywhere && !unmoved && !arrived[i] {
 			return false
 		}

@@ -67,7 +67,7 @@ func (z *zone) goal() int {
 	m := z.view.Modes
 	if i := z.served(); i >= 0 {
 		if s := &z.view.Sites[i]; s.Saved.Status.Connected && s.Course.State != node.Void || s.Position == plan.Away {
-			return z.plan.ModeOf(m.Serves.Index())
+			return z.plan.ModeFor(m.Serves.Index(), m.In, m.Ordered)
 		}
 	}
 	return m.Ordered
@@ -78,22 +78,25 @@ func (z *zone) served() int {
 	return slices.IndexFunc(z.plan.Sites, func(s plan.Site) bool { return node.Site(s.Index) == z.view.Modes.Serves })
 }
 
-// route lists the moves from where the relays stand to a mode, in waves. It goes through normal.
+// route lists the moves from where the relays stand to a mode, in waves. It goes through the mode that both start from.
 func (z *zone) route(to int) []Move {
 	moves, in := []Move{}, 0
 	if z.view != nil {
 		in = z.view.Modes.In
 	}
-	if in != 0 && in != to {
-		moves = z.leg(in, true, true)
-	}
-	if to != 0 {
-		before := waves(moves)
-		there := z.leg(to, false, in == to)
-		for i := range there {
-			there[i].Wave += before
+	add := func(mode int, back bool) {
+		before, leg := waves(moves), z.leg(mode, back, mode == in)
+		for i := range leg {
+			leg[i].Wave += before
 		}
-		moves = append(moves, there...)
+		moves = append(moves, leg...)
+	}
+	at := in
+	for ; at != 0 && at != to && at != z.plan.Base(to); at = z.plan.Base(at) {
+		add(at, true)
+	}
+	if to != 0 && (at != to || in == to) {
+		add(to, false)
 	}
 	return moves
 }

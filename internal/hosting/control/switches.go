@@ -15,7 +15,7 @@ func (z *zone) uncovered() (names []string) {
 	m := z.view.Modes
 	for i, heard := range z.view.Sites {
 		site := &z.plan.Sites[i]
-		mode := z.plan.ModeOf(site.Index)
+		mode := z.plan.ModeFor(site.Index, m.In, m.Ordered)
 		// With no mode of its own, only its permit shows that the relays are on groups which allow for it.
 		covered := m.In == mode && m.Phase == node.Closed && site.Refused == "" && (mode != 0 || i == z.served() && m.Away)
 		if heard.Position == plan.Away && !covered ||

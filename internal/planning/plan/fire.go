@@ -80,8 +80,11 @@ func (z *Zone) Ends(mode int) []Group {
 	for r := range ends {
 		ends[r] = z.Relays[r].Default()
 	}
-	if mode > 0 {
-		for _, move := range z.Modes[mode-1].Moves {
+	for _, leg := range [...]int{z.Base(mode), mode} {
+		if leg == 0 {
+			continue
+		}
+		for _, move := range z.Modes[leg-1].Moves {
 			ends[move.Relay] = move.To
 		}
 	}

@@ -40,6 +40,8 @@ type Mode struct {
 	Kind Kind   `json:"kind"`
 	// Switch, unless the mode is Ordered, is the place in Plan.Sites of the switch that may be Away once every move is made.
 	Switch int `json:"switch,omitempty"`
+	// From names the mode from which its moves start, and to which they return, if that is not normal.
+	From string `json:"from,omitempty"`
 	// Isolated says that the switch must not be Home from the first move there to the last move back.
 	Isolated bool `json:"isolated,omitempty"`
 	// GivesUp names what it no longer rides through or does, such as "inrush".
@@ -59,6 +61,9 @@ type Mode struct {
 	Moves []Move `json:"moves"`
 	// SideSteps are for the relays that would otherwise reclose while the change is held up.
 	SideSteps []SideStep `json:"side_steps,omitempty"`
+
+	// without lists the relays whose moves have been taken out. They count as on normal's defaults.
+	without []int
 }
 
 // Move takes a relay to a default that it has not had before in this change.
@@ -102,10 +107,8 @@ func (z *Zone) ModeName(number int) string {
 	return z.Modes[number-1].Name
 }
 
-// ModeOf is the number of the mode that a switch needs in this zone. With 0, normal covers it.
-func (z *Zone) ModeOf(site int) int {
-	return 1 + slices.IndexFunc(z.Modes, func(m Mode) bool { return m.Kind != Ordered && m.Switch == site })
-}
+// ModeOf is the number of the mode that a switch needs in this zone, from normal. With 0, normal covers it.
+func (z *Zone) ModeOf(site int) int { return z.ModeFrom(0, site) }
 
 // Sheds lists the machines that a switch must keep off while it is not Home.
 func (z *Zone) Sheds(site int) []int {
@@ -135,6 +138,9 @@ func (z *Zone) Sparable(relay int) bool {
 func (m *Mode) Without(relay int) *Mode {
 	less := *m
 	less.Moves = nil
+	if m.From != "" {
+		less.without = append(slices.Clip(m.without), relay)
+	}
 	less.SideSteps = slices.DeleteFunc(slices.Clone(m.SideSteps), func(s SideStep) bool { return s.Relay == relay })
 	// stands[i] has the new numbers of the moves that stand for move i, and own those for the relay's last.
 	stands, own := make([][]int, len(m.Moves)), []int(nil)
@@ -154,11 +160,16 @@ func (m *Mode) Without(relay int) *Mode {
 	return &less
 }
 
-// Paths gives each relay's defaults from normal's to the mode's.
+// Paths gives each relay's defaults from its base's to the mode's.
 func (z *Zone) Paths(m *Mode) [][]Group {
 	paths := make([][]Group, len(z.Relays))
-	for r := range paths {
-		paths[r] = []Group{z.Relays[r].Default()}
+	for r, start := range z.Ends(z.baseOf(m)) {
+		paths[r] = []Group{start}
+	}
+	for _, r := range m.without {
+		if within(r, len(paths)) {
+			paths[r][0] = z.Relays[r].Default()
+		}
 	}
 	for _, move := range m.Moves {
 		paths[move.Relay] = append(paths[move.Relay], move.To)
@@ -209,13 +220,16 @@ func (z *Zone) validateMode(index int) error {
 	if number, _ := z.ModeNamed(m.Name); number != index+1 || m.Name == Normal || m.Name == "" {
 		return errors.New("needs a name of its own")
 	}
+	if err := z.validateBase(m); err != nil {
+		return err
+	}
 	switch m.Kind {
 	case Ordered:
 		if m.Isolated {
 			return errors.New("has no switch to isolate it")
 		}
 	case Restoration, Island:
-		if z.ModeOf(m.Switch) != index+1 || !slices.ContainsFunc(z.Sites, func(s Site) bool { return s.Index == m.Switch && s.Control == Switched }) {
+		if z.ModeFrom(z.baseOf(m), m.Switch) != index+1 || !slices.ContainsFunc(z.Sites, func(s Site) bool { return s.Index == m.Switch && s.Control == Switched }) {
 			return fmt.Errorf("site %d is no switch of its own", m.Switch)
 		}
 	default:

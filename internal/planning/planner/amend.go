@@ -66,13 +66,13 @@ func Amend(from Running, g *grid.Grid, options Options) (p *plan.Plan, route Rou
 	return p, route, nil
 }
 
-// asAble reports whether some zones have lost none of their modes, but for those of switches that have gone.
+// asAble reports whether some zones have lost none of their modes, but for those of switches that have gone, and those for ties on a fire day.
 func asAble(from, to *plan.Plan, zones []int) bool {
 	gone := func(m plan.Mode) bool {
 		return m.Kind != plan.Ordered && !slices.ContainsFunc(to.Sites, func(s plan.Site) bool { return s.Transfer && s.Name == m.Name })
 	}
 	return !slices.ContainsFunc(zones, func(z int) bool {
-		return len(to.Zones[z].Modes) < len(slices.DeleteFunc(slices.Clone(from.Zones[z].Modes), gone))
+		return len(slices.DeleteFunc(slices.Clone(to.Zones[z].Modes), gone)) < len(slices.DeleteFunc(slices.Clone(from.Zones[z].Modes), gone))
 	})
 }
 

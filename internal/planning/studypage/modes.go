@@ -41,13 +41,15 @@ func (s *study) modes(f *feeder) []mode {
 func (s *study) switchedStates(part *grid.Part, feeders []*feeder) (states []state) {
 	g := s.grid
 	add := func(site int, st state) {
-		if slices.ContainsFunc(feeders, func(f *feeder) bool { return f.zone.ModeOf(site) > 0 }) {
-			st.away = &s.plan.Sites[site]
+		st.away = &s.plan.Sites[site]
+		if slices.ContainsFunc(feeders, func(f *feeder) bool { return st.modeIn(f.zone) > 0 }) {
 			states = append(states, st)
 		}
 	}
 	for _, t := range part.Transfers {
-		add(len(g.Sites)+t, state{name: "Fed through " + g.Lines[g.Transfers[t].Close].Name + ", sites at nameplate", share: 1, transfers: []int{t}})
+		name := "Fed through " + g.Lines[g.Transfers[t].Close].Name
+		add(len(g.Sites)+t, state{name: name + ", sites at nameplate", share: 1, transfers: []int{t}})
+		add(len(g.Sites)+t, state{name: name + " from fast trip, sites at nameplate", share: 1, transfers: []int{t}, fromFastTrip: true})
 	}
 	for _, i := range part.Islands {
 		add(len(g.Sites)+len(g.Transfers)+i, state{name: "Fed by the battery at " + g.Buses[g.Islands[i].Bus].Name + ", least load, sites off", islands: []int{i}})

@@ -1,6 +1,7 @@
 package studypage
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"runtime"
@@ -23,6 +24,19 @@ type state struct {
 	transfers, islands []int
 	// away is the switch whose mode the state is in, or nil for a state of normal.
 	away *plan.Site
+	// fromFastTrip says that each feeder that can has come to it from there.
+	fromFastTrip bool
+}
+
+// modeIn is the number of a zone's mode in a state that has a switch away, or 0 if that is not the zone's.
+func (st *state) modeIn(zone *plan.Zone) int {
+	switch fast := zone.ForFastTrip(); {
+	case !st.fromFastTrip:
+		return zone.ModeOf(st.away.Index)
+	case fast != 0:
+		return zone.ModeFrom(fast, st.away.Index)
+	}
+	return 0
 }
 
 // view is one feeder in one state.
@@ -135,7 +149,7 @@ func (w *walk) views(part *grid.Part, feeders []*feeder) (_ []*view, err error) 
 
 func (s *study) concerns(st state, zone *plan.Zone) bool {
 	if st.away != nil {
-		return zone.ModeOf(st.away.Index) > 0
+		return st.modeIn(zone) > 0
 	}
 	return len(st.transfers) == 0 || slices.Contains(s.plan.Sites[len(s.grid.Sites)+st.transfers[0]].Zones, zone.Index)
 }
@@ -168,7 +182,7 @@ func (s *study) physical(part *grid.Part, st state) fault.State {
 // assign returns the groups that the running system would choose.
 func (s *study) assign(zone *plan.Zone, st state) []plan.Group {
 	if st.away != nil {
-		return zone.Ends(zone.ModeOf(st.away.Index))
+		return zone.Ends(cmp.Or(st.modeIn(zone), zone.ModeOf(st.away.Index)))
 	}
 	caps := make(plan.Envelope, len(zone.Sites))
 	for i := range zone.Sites {
@@ -211,7 +225,7 @@ func (w *walk) view(f *feeder) view {
 		v.Opened = relayOn(w.grid.Islands[index].Boundary)
 	}
 	if w.away != nil {
-		v.Mode, v.Cases = f.zone.ModeName(f.zone.ModeOf(w.away.Index)), w.sections(f)
+		v.Mode, v.Cases = f.zone.ModeName(w.modeIn(f.zone)), w.sections(f)
 		return v
 	}
 	for i, p := range f.Pairs {

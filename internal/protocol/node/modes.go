@@ -80,6 +80,7 @@ const (
 	// ClosedLate turns nothing down. It marks a switch that a closing reached after another hand had stopped it.
 	ClosedLate
 	OtherPlan
+	WouldReclose
 )
 
 func (r Reason) String() string {
@@ -89,7 +90,8 @@ func (r Reason) String() string {
 		"its gateway has restarted since it was asked for, and a person or a lockout may have come meanwhile", "another switch has left the feeder's section open",
 		"it stood open for a while in which its gateway could not see whether a person had it", "it was told to close again and again, and did not stay closed",
 		"a closing that was on its way has landed after a lockout or a person's visit",
-		"the feeder's relays may hold another plan: one has the wrong stamp, or its gateway is fenced"}
+		"the feeder's relays may hold another plan: one has the wrong stamp, or its gateway is fenced",
+		"the feeder is not in fast trip, and would reclose onto one that is; order fast trip for both"}
 	if int(r) >= len(texts) {
 		return "a reason that this release does not know"
 	}

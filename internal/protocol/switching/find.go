@@ -18,7 +18,7 @@ type Reading struct {
 // ClosedAgainst returns the place of a switch that is closed where a mode does not cover it, or Nobody.
 func ClosedAgainst(zone *plan.Zone, mode int, positions []plan.Position) int {
 	for i := range zone.Sites {
-		own := zone.ModeOf(zone.Sites[i].Index) == mode
+		own := zone.ModeOf(zone.Sites[i].Index) == mode || zone.IsFor(mode, zone.Sites[i].Index)
 		switch {
 		case zone.Sites[i].Control != plan.Switched:
 		case positions[i] == plan.Away && !own:
@@ -68,7 +68,7 @@ func (g Reading) In() (modes []int) {
 // atHome reports whether a mode is that of a switch which is Home.
 func (g Reading) atHome(mode int) bool {
 	for i := range g.Zone.Sites {
-		if mode != 0 && g.Zone.ModeOf(g.Zone.Sites[i].Index) == mode {
+		if g.Zone.IsFor(mode, g.Zone.Sites[i].Index) {
 			return g.Positions[i] == plan.Home
 		}
 	}

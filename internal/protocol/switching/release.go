@@ -54,6 +54,10 @@ func (s Standing) Turn(r int) Turn {
 	if _, mends := s.with(r, straight.Group).on(s.Mode); mends && exact {
 		return straight
 	}
+	if order, lies := s.onBase(); lies {
+		s.Open, s.Direction = false, Forward
+		return s.along(order, r)
+	}
 	if order, lies := s.onAnother(); lies {
 		return s.back(order, r, straight)
 	}
@@ -80,6 +84,14 @@ func (s Standing) Detour() (*Change, bool) {
 		return nil, false
 	}
 	return s.onAnother()
+}
+
+// onBase is on, for the mode from whose end the present one starts.
+func (s Standing) onBase() (*Change, bool) {
+	if i := slices.IndexFunc(s.Others, func(m *plan.Mode) bool { return s.Mode.From != "" && m.Name == s.Mode.From }); i >= 0 {
+		return s.on(s.Others[i])
+	}
+	return nil, false
 }
 
 func (s Standing) onAnother() (*Change, bool) {

@@ -30,6 +30,8 @@ type Permits struct {
 	// Taken says that the leader serves this switch, Accepted that the zone has logged that, and Declined why it will not.
 	Taken, Accepted bool
 	Declined        node.Reason
+	// FromFastTrip says that the zone serves it in a mode that starts from fast trip, and so does not reclose.
+	FromFastTrip bool
 	// Barred says that another switch may need this one's section open. Obstructed says that a relay could not follow if it opened.
 	Barred, Obstructed bool
 	// Shared says that other switchgear may be on its line. Kept says that another switch is left open, or cannot be heard.
@@ -75,7 +77,7 @@ func switchGrant(c *codec.Codec, g *SwitchGrant) {
 	codec.Whole(c, &g.Cleared)
 	codec.Whole(c, &g.Roll)
 	codec.Whole(c, &g.Lead)
-	codec.Flags(c, &g.Taken)
+	codec.Flags(c, &g.Taken, &g.FromFastTrip)
 }
 
 // SwitchReport is the part of a SiteReport that only a switch gives. No move of its own is on its way,

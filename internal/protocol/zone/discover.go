@@ -1,6 +1,7 @@
 package zone
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
@@ -107,11 +108,12 @@ func (mo *modes) discover(now node.Time) {
 // takeUp has the relays on a mode's order, and the zone bound for a goal.
 func (mo *modes) takeUp(g switching.Reading, order, goal int) {
 	// A standing order that explains the mode can still end it. Otherwise the mode stays, as if it had been ordered with no ID.
-	explained := mo.certainty != stated && slices.Contains(mo.standing, goal)
-	mo.certainty, mo.ordered = certain, 0
-	if goal != 0 && mo.zone.Modes[goal-1].Kind == plan.Ordered {
-		mo.ordered = goal
+	ordered := goal
+	if goal != 0 && mo.zone.Modes[goal-1].Kind != plan.Ordered {
+		ordered = mo.zone.Base(goal)
 	}
+	explained := mo.certainty != stated && slices.Contains(mo.standing, cmp.Or(ordered, goal))
+	mo.certainty, mo.ordered = certain, ordered
 	if !explained {
 		mo.plain = mo.ordered
 	}

@@ -158,7 +158,7 @@ func (mo *modes) newChange(mode int) *switching.Change {
 // goal is the mode that the zone is making for.
 func (mo *modes) goal() int {
 	if mo.switches.serving() {
-		return mo.zone.ModeOf(mo.switches.serves.Index())
+		return mo.switches.served().modeIn(mo)
 	}
 	return mo.ordered
 }
@@ -214,9 +214,13 @@ func (mo *modes) steer(now node.Time) {
 			goal = mo.in
 		}
 	}
+	onward := mo.in == mo.zone.Base(goal)
+	if onward && mo.phase != node.Closed {
+		goal, onward = mo.in, false // it sets out only from the end of its base
+	}
 	turnsRound := goal == mo.in && mo.phase == node.Leaving
 	switch {
-	case mo.in == 0:
+	case mo.in == 0 || onward:
 		// No relay leaves normal's defaults while another has a lease, or a switch could close where the mode does not cover it.
 		bound := goal != 0 && mo.mayEnter(goal) && (!mo.switches.away || mo.switches.serving())
 		ready := bound && mo.leases.ended(now) && !mo.people.anyLocal()
@@ -232,7 +236,10 @@ func (mo *modes) steer(now node.Time) {
 		mo.phase = node.Entering
 	case mo.phase != node.Closed && !mo.leases.blinded(now) && len(mo.awaited()) == 0:
 		if mo.phase == node.Leaving {
-			mo.in = 0
+			mo.in = mo.zone.Base(mo.in)
+		}
+		if mo.phase == node.Leaving && mo.in != 0 {
+			mo.change = mo.newChange(mo.in).Closed(switching.Forward)
 		}
 		mo.phase = node.Closed
 		mo.switches.watch(now) // so that the epoch that closes the change has the permit too

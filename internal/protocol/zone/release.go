@@ -120,9 +120,11 @@ func (pe *people) turn(r int) switching.Turn {
 func (pe *people) standing() switching.Standing {
 	s := switching.Standing{Zone: pe.ordering, Mode: new(plan.Mode), Open: pe.modes.phase != node.Closed, Direction: pe.modes.direction()}
 	for mode := 1; mode <= len(pe.zone.Modes); mode++ {
+		// Nothing goes back by a switch's other order, since it may be closed.
+		twin := pe.modes.in != 0 && pe.zone.IsFor(pe.modes.in, pe.switches.serves.Index()) && pe.zone.IsFor(mode, pe.switches.serves.Index())
 		if mode == pe.modes.in {
 			s.Mode = pe.modes.moves(mode)
-		} else if pe.modes.spares(mode) && switching.ClosedAgainst(pe.zone, mode, pe.switches.positions()) == switching.Nobody {
+		} else if !twin && pe.modes.spares(mode) && switching.ClosedAgainst(pe.zone, mode, pe.switches.positions()) == switching.Nobody {
 			s.Others = append(s.Others, pe.modes.moves(mode))
 		}
 	}

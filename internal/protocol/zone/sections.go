@@ -163,13 +163,14 @@ func (sw *switches) returnsWithout(r int) bool {
 
 // wayIsClear reports whether nothing is known that would keep the zone from a switch's mode, once its load has been cut off for that.
 func (sw *switches) wayIsClear(now node.Time, s *switchState) bool {
-	mode := sw.zone.ModeOf(s.plan.Index)
+	mode := s.modeIn(sw.modes)
 	for r := range sw.leases.relays {
 		if sw.obstructs(r, mode) {
 			return false
 		}
 	}
 	served := sw.serves == s.ID && sw.serving()
-	ready := served && (sw.modes.in == mode || sw.modes.in == 0 && sw.leases.ended(now))
+	atItsBase := sw.modes.in == sw.zone.Base(mode) && sw.modes.phase == node.Closed
+	ready := served && (sw.modes.in == mode || atItsBase && sw.leases.ended(now))
 	return ready && sw.modes.spares(mode) && !sw.people.anyLocal()
 }

@@ -47,7 +47,7 @@ func (d *desk) timeOrders(now node.Time) {
 func (d *desk) callBack() {
 	last, _ := d.book.Find(func(n wire.Note) bool { return n.Subject == wire.ModeOrder || n.Started != 0 })
 	mode, _ := d.zone.Takes(last.Mode)
-	leaving := d.modes.in == mode && d.modes.ordered != mode
+	leaving := (d.modes.in == mode || d.zone.Base(d.modes.in) == mode) && d.modes.ordered != mode
 	if last.Lapsed && mode != 0 && leaving && d.guardsACrew(last) {
 		last.Started, last.Lifted, last.Lapsed, last.Lifter = d.book.Count()+1, 0, false, wire.Author{}
 		d.write(last)

@@ -48,6 +48,9 @@ type switchState struct {
 
 func (s *switchState) wants() bool { return s.standing.Asking || s.standing.Position == plan.Away }
 
+// modeIn is the mode in which the zone serves it, or would.
+func (s *switchState) modeIn(mo *modes) int { return mo.zone.ModeFor(s.plan.Index, mo.in, mo.ordered) }
+
 func (sw *switches) served() *switchState { return &sw.all[sw.sites.places[sw.serves.Index()]] }
 
 // serving reports whether the switch that the zone serves still needs it.
@@ -76,7 +79,7 @@ func (sw *switches) watch(now node.Time) {
 	if sw.serves == 0 {
 		return
 	}
-	s, mode := sw.served(), sw.zone.ModeOf(sw.serves.Index())
+	s, mode := sw.served(), sw.served().modeIn(sw.modes)
 	// An island's own controller may have closed it there.
 	sw.locked = sw.locked && (s.standing.Answered == 0 || s.standing.Position != plan.Home)
 	if !sw.serving() {
@@ -104,8 +107,12 @@ func (sw *switches) isolates(s *switchState) bool {
 
 // declines says why a switch's request is turned down. One that is Away already must be followed.
 func (sw *switches) declines(s *switchState) node.Reason {
+	if !s.wants() {
+		return 0
+	}
+	mode := s.modeIn(sw.modes)
+	atItsBase := sw.zone.Base(mode) == sw.modes.ordered && sw.modes.phase == node.Closed
 	switch {
-	case !s.wants():
 	case sw.serves == s.ID:
 		if why := sw.stops(s); s.standing.Position != plan.Away || why == node.Islanded {
 			return why
@@ -115,9 +122,9 @@ func (sw *switches) declines(s *switchState) node.Reason {
 	case s.standing.Position == plan.Away:
 	case sw.serving():
 		return node.ServingAnother
-	case sw.modes.ordered != 0:
+	case sw.modes.ordered != 0 && !atItsBase:
 		return node.InAnotherMode
-	case !sw.modes.spares(sw.zone.ModeOf(s.plan.Index)):
+	case !sw.modes.spares(mode):
 		return node.Bypassed
 	case sw.people.anyLocal():
 		return node.InLocalControl
@@ -172,6 +179,7 @@ func (sw *switches) permits(now node.Time, s *switchState) wire.Permits {
 		flying = &sw.log.flight.Modes
 	}
 	p := wire.Permits{Taken: next.Serves == s.ID, Accepted: saved.Serves == s.ID, Barred: sw.bars(s, next, saved, flying), Kept: sw.keeps(now, s)}
+	p.FromFastTrip = p.Taken && sw.zone.Base(s.modeIn(sw.modes)) != 0
 	p.Logged, p.LoggedCut = s.recalled()
 	p.Shared, p.Cleared, p.Roll, p.Lead = sw.anyOther(s, (*switchState).geared), sw.cleared(now, s), s.roll, sw.lead(now, s)
 	if unknown := next.Unknown || saved.Unknown; unknown || !s.Answered {

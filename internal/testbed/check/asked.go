@@ -34,7 +34,7 @@ func (z *zone) judgeFollowing() {
 			continue
 		}
 		p.verdicts[invariants].Checked++
-		if z.changing.on {
+		if z.changing.on && !z.standsAt(z.needs(s)) { // one that is withdrawn stays while an open tie bars it
 			z.violate(invariants, p.now, "Unfollowed: %s had formed by itself %v before, and its relays had not all moved", s, (p.now - s.stirred).Round(time.Millisecond))
 		}
 	}

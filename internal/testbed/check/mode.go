@@ -26,6 +26,7 @@ type route struct {
 type modes struct {
 	routes []route
 	orders
+	fireDay
 	// ordered is the mode that operators' orders came to at orderedAt.
 	ordered   int
 	orderedAt time.Duration
@@ -52,7 +53,7 @@ type modes struct {
 }
 
 func (z *zone) layRoutes() {
-	z.routes, z.places = nil, nil
+	z.routes, z.places, z.fireDay = nil, nil, fireDay{}
 	for r := range z.Relays {
 		z.places = append(z.places, place{group: z.Relays[r].Default()})
 	}
@@ -60,6 +61,11 @@ func (z *zone) layRoutes() {
 		w := route{Mode: &mode}
 		for r := range z.Relays {
 			w.paths = append(w.paths, []plan.Group{plan.Group(len(z.Relays[r].Ladder))})
+		}
+		if base := slices.IndexFunc(z.routes, func(b route) bool { return b.Name == mode.From }); base >= 0 {
+			for r := range w.paths {
+				w.paths[r][0] = z.routes[base].end(r)
+			}
 		}
 		waves, last := make([]int, len(mode.Moves)), map[int]int{}
 		for m, move := range mode.Moves {
@@ -142,9 +148,9 @@ func (z *zone) steer(cause *delivery) {
 		switch s := l.site; {
 		case s.Control != plan.Switched:
 		case s.position == plan.Away && (s.wish > 0 || s.declined.on):
-			goal, since = z.needs(s), longAgo
-		case s.wish > 0 && since != longAgo && (goal == 0 || s.rose < since):
-			goal, since = z.needs(s), s.rose
+			goal, since = z.serving(s), longAgo
+		case s.wish > 0 && since != longAgo && (goal == z.Base(z.serving(s)) || goal == 0 || s.rose < since):
+			goal, since = z.serving(s), s.rose
 		}
 	}
 	from := z.goal
@@ -196,7 +202,11 @@ func (z *zone) objections(mode int, also any) (found []objection) {
 		}
 	}
 	for _, l := range z.links {
-		switch s, needs := l.site, z.needs(l.site); {
+		needs := z.needs(l.site)
+		if z.IsFor(mode, l.site.Index) {
+			needs = mode
+		}
+		switch s := l.site; {
 		case s.Control != plan.Switched:
 		case moved && w.Isolated && needs == mode && s.position == plan.Home && (!s.returned || also == s):
 			objectf("Uncovered: %s was closed at home", s)
@@ -276,15 +286,22 @@ const changing = "changing"
 // standing names the mode at whose end the zone stands, or says that it is changing.
 func (z *zone) standing() string {
 	w := &z.routes[z.goal]
-	for i := range z.relays {
-		if r := &z.relays[i]; r.resting != w.end(i) && !r.out.on {
-			return changing
-		}
+	if !z.standsAt(z.goal) {
+		return changing
 	}
 	if z.goal > 0 && w.Kind != plan.Ordered {
 		return string(w.Kind)
 	}
 	return w.Name
+}
+
+func (z *zone) standsAt(mode int) bool {
+	for i := range z.relays {
+		if r := &z.relays[i]; r.resting != z.routes[mode].end(i) && !r.out.on {
+			return false
+		}
+	}
+	return true
 }
 
 func (z *zone) islanded() bool {

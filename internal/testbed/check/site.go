@@ -320,6 +320,7 @@ func (s *site) move(r *history.Record) {
 		for _, z := range s.zones() {
 			z.judgeClosing(s)
 		}
+		s.judgeSupplier()
 		if s.refusalSaved && !s.attended() { // an operator who asks again gives a new order
 			s.links[0].zone.violate(invariants, p.now, "Unordered: %s closed on a request whose refusal had been saved", s)
 		}

@@ -107,6 +107,9 @@ func Scenario(seed uint64, planned *plan.Plan) string {
 		plot()
 		return s.text.String()
 	}
+	if hasFireDayTie(planned) && s.chance(0.8) {
+		s.tiesOnAFireDay()
+	}
 	// Leaving most kinds out of each run lets the rest go deep.
 	for range 1 + s.IntN(4) {
 		plot := oneOf(s.Rand, plots...)

@@ -29,7 +29,7 @@ func NewFixed(part *grid.Part, p *plan.Plan, setting Setting, seed uint64) *Benc
 			z.Relays = append(z.Relays, plan.Relay{Name: r.Name, Ladder: []protection.Settings{*setting(r)}, Valid: make([]plan.Conditions, 1)})
 		}
 		for _, mode := range p.Zones[feeder].Modes {
-			if mode.Kind != plan.Ordered {
+			if mode.Kind != plan.Ordered && mode.From == "" {
 				limits := slices.DeleteFunc(slices.Clone(mode.GivesUp), func(what string) bool { return !strings.HasPrefix(what, "load above") })
 				z.Modes = append(z.Modes, plan.Mode{Name: mode.Name, Kind: mode.Kind, Switch: mode.Switch, Isolated: mode.Isolated, Sheds: mode.Sheds, GivesUp: limits})
 			}

@@ -112,6 +112,9 @@ func (b *Bench) drawSwitches() {
 		for _, zone := range site.Zones {
 			busy[zone] = true
 			if number := b.plan.Zones[zone].ModeOf(site.Index); number > 0 {
+				if z, fast := b.plan.Zones[zone], b.plan.Zones[zone].ForFastTrip(); fast != 0 && z.ModeFrom(fast, site.Index) != 0 && b.random.IntN(2) == 0 {
+					number = z.ModeFrom(fast, site.Index)
+				}
 				mode := &b.plan.Zones[zone].Modes[number-1]
 				if site.Island && position == plan.Away && b.random.IntN(4) == 0 && !slices.Contains(mode.GivesUp, "margins until its relays have moved") {
 					b.sudden = true
@@ -195,6 +198,9 @@ func (b *Bench) apply() (err error) {
 			d.blindS = d.SwitchTime.Seconds()
 		}
 		if changing {
+			if s.From != "" {
+				d.most = b.plan.Zones[d.Feeder].Paths(s.Mode)[d.slot][0]
+			}
 			if aside := s.SideStepOf(d.slot); aside != plan.Inactive && b.random.IntN(2) == 0 {
 				d.most = aside
 			}

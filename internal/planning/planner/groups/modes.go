@@ -78,6 +78,7 @@ func (t *Table) listSwitches() {
 	}
 	for _, transfer := range t.g.Transfers {
 		add(switchMode{transfer.Name, transfer.From, transfer.To})
+		add(switchMode{plan.FireDayName(transfer.Name), transfer.From, transfer.To})
 	}
 	for _, island := range t.g.Islands {
 		add(switchMode{island.Name, island.Feeder, island.Feeder})
@@ -216,7 +217,7 @@ func withModes(ladder []group, zone *plan.Zone, relay int, paths [][][]plan.Grou
 	}
 	for i := len(ladder); i < len(groups); i++ {
 		g, number := &groups[i], plan.Group(i+1)
-		passed := slices.ContainsFunc(paths, func(all [][]plan.Group) bool { return slices.Contains(all[relay][:len(all[relay])-1], number) })
+		passed := slices.ContainsFunc(paths, func(all [][]plan.Group) bool { return slices.Index(all[relay][:len(all[relay])-1], number) > 0 })
 		if passed || g.modes == nil && !zone.IsSideStep(relay, number) {
 			g.modes = append(g.modes, modes.Bridge)
 		}

@@ -14,8 +14,10 @@ import (
 // of that is proven against every shot of every other relay, wherever the relay may be on it.
 
 // oneShot is a relay's normal default with reclosing off.
-func (p *part) oneShot(r int) *Group {
-	once := p.normal[r].Settings
+func (p *part) oneShot(r int) *Group { return p.once(r, p.normal[r]) }
+
+func (p *part) once(r int, group *Group) *Group {
+	once := group.Settings
 	once.Reclosing = nil
 	return &Group{Settings: complete(p.relay(r), once, true), Number: len(p.ladders[r]) + 1}
 }

@@ -19,15 +19,15 @@ func reclosingCanyon(t *testing.T) (*grid.Grid, string) {
 	return g, table
 }
 
-func sideStepOf(p *plan.Plan, relay int) plan.Group {
+func headsSideStep(p *plan.Plan) plan.Group {
 	z := p.Zones[0]
-	return z.Modes[z.ForFastTrip()-1].SideStepOf(relay)
+	return z.Modes[z.ForFastTrip()-1].SideStepOf(cb)
 }
 
 func TestARecloserThatMustWaitHasItsNormalCurvesWithOneShot(t *testing.T) {
 	g, _ := reclosingCanyon(t)
 	p, text := planned(t, g, planner.Independent)
-	z, aside := p.Zones[0], sideStepOf(p, cb)
+	z, aside := p.Zones[0], headsSideStep(p)
 	require.NotZero(t, aside)
 	once, normal := z.Relays[cb].Settings(aside), z.Relays[cb].Settings(z.Relays[cb].Default())
 	require.Equal(t, []bool{false, true}, []bool{once.Recloses(), normal.Recloses()})
@@ -39,7 +39,7 @@ func TestARecloserThatMustWaitHasItsNormalCurvesWithOneShot(t *testing.T) {
 	require.NotContains(t, said(p), "goes on reclosing")
 	again, err := verified(t, g, text)
 	require.NoError(t, err)
-	require.Equal(t, aside, sideStepOf(again, cb))
+	require.Equal(t, aside, headsSideStep(again))
 	require.True(t, planner.SameSettings(&z.Relays[cb], &again.Zones[0].Relays[cb]))
 }
 
@@ -61,7 +61,7 @@ func TestVerifyTakesOnlyACopyOfTheDefaultForASideStep(t *testing.T) {
 	}
 	p, err := verified(t, g, table+copied)
 	require.NoError(t, err)
-	require.EqualValues(t, 3, sideStepOf(p, cb))
+	require.EqualValues(t, 3, headsSideStep(p))
 	holdsOnTheTrueGrid(t, g, p)
 	_, err = verified(t, g, table+strings.Replace(copied, "0.69", "0.2", 1))
 	require.ErrorContains(t, err, "differs from the default of normal in more than its reclosing")
@@ -76,7 +76,7 @@ func TestKeepLoadsNoRelayForASideStepAloneAndKeepsOneThatIsThere(t *testing.T) {
 		kept, err := planner.Keep(running, g, planner.Options{})
 		require.NoError(t, err)
 		require.True(t, slices.EqualFunc(running.Zones[0].Relays, kept.Zones[0].Relays, func(a, b plan.Relay) bool { return planner.SameSettings(&a, &b) }))
-		require.Equal(t, sideStepOf(running, cb), sideStepOf(kept, cb))
+		require.Equal(t, headsSideStep(running), headsSideStep(kept))
 		require.Equal(t, running == old, strings.Contains(said(kept), "plan with --afresh, and load CB"))
 	}
 }

@@ -23,7 +23,7 @@ func (s Step) String() string {
 	return fmt.Sprintf("%s to %s, wave %d: %s", s.Zone, s.Mode, s.Wave, strings.Join(s.Moves, "; "))
 }
 
-// Steps lists the way from normal to each mode. The way back is the same in reverse.
+// Steps lists the way to each mode, from normal or from its base. The way back is the same in reverse.
 func Steps(p *plan.Plan) (steps []Step) {
 	for _, zone := range p.Zones {
 		for i := range zone.Modes {
@@ -76,6 +76,10 @@ func Rows(p *plan.Plan) [][]string {
 				rows = append(rows, []string{zone.Name, mode.Name, "Any", "No backup is proven for " + strings.Join(unbackedIn(zone, mode), ", ")})
 			}
 		}
+		ties, causes := zone.DeclinedInFire()
+		for i, tie := range ties {
+			rows = append(rows, []string{zone.Name, plan.FireDayName(tie), "None", "Declined in fast trip, since " + causes[i]})
+		}
 	}
 	return rows
 }
@@ -127,11 +131,15 @@ type tally struct {
 // Summary describes a plan's modes in a few sentences, and names those that it lacks or that are slow.
 func Summary(p *plan.Plan) (sentences []string) {
 	var tallies []*tally
-	var lacks, slow, dead, blind, unbacked []string
+	var lacks, slow, dead, blind, unbacked, declined []string
 	kinds, normal := map[plan.Kind]bool{}, tally{}
 	for _, zone := range p.Zones {
 		lacks = append(lacks, describeFireGaps(zone)...)
 		normal.addTime(zone, zone.LongestS)
+		ties, _ := zone.DeclinedInFire()
+		for _, tie := range ties {
+			declined = append(declined, tie+" by "+zone.Name)
+		}
 		for r := range zone.Relays {
 			if zone.Relays[r].BlindExposes {
 				blind = append(blind, zone.Relays[r].Name)
@@ -141,6 +149,9 @@ func Summary(p *plan.Plan) (sentences []string) {
 			mode, name := &zone.Modes[i], zone.Modes[i].Name
 			if kinds[mode.Kind] = true; mode.Kind != plan.Ordered {
 				name = string(mode.Kind)
+			}
+			if mode.From != "" {
+				name = plan.FireDayName(name)
 			}
 			usual := slices.DeleteFunc(slices.Clone(mode.GivesUp), func(what string) bool { return what == Backup })
 			for _, relay := range unbackedIn(zone, mode) {
@@ -179,8 +190,12 @@ func Summary(p *plan.Plan) (sentences []string) {
 	for _, t := range tallies {
 		sentences = append(sentences, t.String())
 	}
+	const shown = 4
+	if len(declined) > 0 {
+		sentences = append(sentences, "These transfers are declined by a feeder in fast trip, which has no groups for them that do not reclose: "+
+			words.List(declined, shown)+". The study lists them all, with the reasons.")
+	}
 	if len(unbacked) > 0 {
-		const shown = 4
 		sentences = append(sentences, "If one of these fails to open in a mode, or on the way to it, its backup is not proven to clear the weakest faults in time: "+
 			words.List(unbacked, shown)+". The study lists them all.")
 	}

@@ -17,8 +17,12 @@ func (m *Modes) Fill(p *plan.Plan, slots []int) {
 	for _, zone := range m.Part.Feeders {
 		p.Zones[zone].LongestS = m.longestIn(zone, normalS)
 	}
-	for _, c := range m.list {
-		switch zone := p.Zones[c.feeder]; {
+	for _, c := range slices.Concat(m.list, m.onward) {
+		switch zone := p.Zones[c.zones()[0]]; {
+		case c.base != nil:
+			if c.refused != "" {
+				zone.Lacks = append(zone.Lacks, c.name+": "+c.refused)
+			}
 		case c.kind != plan.Ordered:
 			p.Sites[c.site].Refused, p.Sites[c.site].Control = c.refused, plan.Switched
 		case c.lacksFastTrip():
@@ -131,7 +135,11 @@ func (m *Modes) modeIn(zone int, c *change, slots []int) plan.Mode {
 	if c.kind != plan.Ordered {
 		mode.Switch, mode.Isolated = c.site, c.kind == plan.Island && c.ordered == nil || c.kind == plan.Restoration && zone == c.fed
 		mode.GivesUp = append(mode.GivesUp, c.ending.givesUp...)
-	} else if plan.ForFire(c.name) {
+	}
+	if c.base != nil {
+		mode.From = c.base.name
+	}
+	if c.base != nil || c.forFire() {
 		mode.GivesUp = append(mode.GivesUp, c.givenUpForFire()...)
 	}
 	if c.kind == plan.Island {

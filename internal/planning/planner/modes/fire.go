@@ -16,7 +16,7 @@ import (
 
 // TripsOnce says whether a group does not reclose, by the modes that it serves: it is marked so, or they are all for fire.
 func TripsOnce(names []string) bool {
-	allForFire := len(names) > 0 && !slices.ContainsFunc(names, func(name string) bool { return !plan.ForFire(name) })
+	allForFire := len(names) > 0 && !slices.ContainsFunc(names, func(name string) bool { return !plan.ForFire(name) && !plan.IsFireDay(name) })
 	return allForFire || slices.Contains(names, plan.OneShot)
 }
 
@@ -57,6 +57,9 @@ func (w *world) reclosing(p paths) int {
 }
 
 func (c *change) givenUpForFire() (what []string) {
+	if c.base != nil {
+		return c.base.givenUpForFire()
+	}
 	w := c.ordered
 	if w.haste == headlong && w.hasLineFuses() {
 		what = append(what, plan.LineFuses)

@@ -39,6 +39,10 @@ type change struct {
 	unbacked []int
 	// live is another design of an island, which suits the grid too.
 	live *change
+	// A restoration for a fire day moves one feeder, from its fast trip, which is base. plain is the same restoration on any other day.
+	base, plain *change
+	// pairings are a restoration's other ends, with the other feeder in another change.
+	pairings []pairing
 
 	refused string
 	// shortfall is why a fast trip is not one. The change is then refused, or only stops reclosing.
@@ -50,6 +54,9 @@ type change struct {
 func (c *change) refuse(why string) { c.refused = why }
 
 func (c *change) zones() []int {
+	if c.base != nil {
+		return c.base.zones()
+	}
 	if c.kind == plan.Restoration {
 		return []int{c.feeder, c.fed}
 	}
@@ -111,6 +118,8 @@ func (c *change) failures() (failures []proof.Failure) {
 type Modes struct {
 	*part
 	list []*change
+	// onward has the restorations for a fire day.
+	onward []*change
 	// others are each relay's groups after its ladder, and rivals what they are measured against.
 	others [][]*Group
 	rivals []*Rival
@@ -206,6 +215,7 @@ func (a *Ahead) Plan(s *study.Study, ladders []study.Ladder) (*Modes, error) {
 		m.addOneShots(c)
 	}
 	m.spareVisits(a.running)
+	a.crew.Do(crew.First/2+a.urgency, func() { m.planFireDays(a.running) })
 	return m, nil
 }
 

@@ -28,13 +28,21 @@ func (m *Modes) spares(c *change, zone int) (relays []int) {
 		less.paths = c.paths.without(r)
 		// With no other move, a lost log would leave no trace of the mode.
 		others := slices.ContainsFunc(c.order, func(o move) bool { return o.relay != r && m.relay(o.relay).Feeder == zone })
-		if m.relay(r).Feeder == zone && len(m.others[r]) > 0 && others && !c.feedsAnother(r) && home.safe(m.still().without(r), nil) &&
+		if m.relay(r).Feeder == zone && len(m.others[r]) > 0 && others && !c.feedsAnother(r) && c.pairsWithout(r) && home.safe(m.still().without(r), nil) &&
 			!slices.ContainsFunc(c.passed(), func(w *world) bool { return !w.safe(less.paths, c.order) }) && (c.ending == nil || c.ending.safe(less.paths.last(), nil)) &&
 			(c.kind != plan.Island || slices.Equal(m.sheds(c.ending, c.paths), m.sheds(c.ending, less.paths))) {
 			relays = append(relays, r)
 		}
 	}
+	if c.base != nil { // it returns to that
+		also := m.spares(c.base, zone)
+		return slices.DeleteFunc(relays, func(r int) bool { return !slices.Contains(also, r) })
+	}
 	return relays
+}
+
+func (c *change) pairsWithout(relay int) bool {
+	return !slices.ContainsFunc(c.pairings, func(p pairing) bool { return !p.safe(p.ends.without(relay), nil) })
 }
 
 // feedsAnother says whether a relay of the supplier has one of the other zone's beyond it. Each zone may have a relay out, and no proof has both.

@@ -88,6 +88,11 @@ func (m *Modes) clearingTimes(c *change, normalS []float64) []float64 {
 			own[r] = max(own[r], w.clearingS(w.Posts[i], ends))
 		}
 	}
+	for _, p := range c.pairings {
+		for _, post := range p.Posts {
+			own[p.place(post)] = max(own[p.place(post)], p.clearingS(post, p.ends))
+		}
+	}
 	times := slices.Clone(normalS)
 	for r, seconds := range own {
 		times[r] = seconds

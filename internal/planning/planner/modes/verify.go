@@ -84,7 +84,7 @@ func Verify(s *study.Study, ladders []study.Ladder, given []Given) (*Modes, []pr
 		}
 		m.list = append(m.list, c)
 	}
-	return m, failures, nil
+	return m, append(failures, v.verifyFireDays(m)...), nil
 }
 
 // seat completes the groups, and checks them against their relays.
@@ -148,7 +148,7 @@ func (v *verifier) changes() []*change {
 
 // isSwitch says whether a mode is named after a transfer or an island.
 func isSwitch(g *grid.Grid, name string) bool {
-	return slices.ContainsFunc(g.Transfers, func(t grid.Transfer) bool { return t.Name == name }) ||
+	return slices.ContainsFunc(g.Transfers, func(t grid.Transfer) bool { return t.Name == name || plan.FireDayName(t.Name) == name }) ||
 		slices.ContainsFunc(g.Islands, func(i grid.Island) bool { return i.Name == name })
 }
 

@@ -1,0 +1,28 @@
+package planted_test
+
+// Changes to ties on a fire day.
+var (
+	tieThroughNormal = []change{
+		{"zone", "mo.zone.ModeFor(s.plan.Index, mo.in, mo.ordered)", "mo.zone.ModeOf(s.plan.Index)"},
+		{"zone", "case sw.modes.ordered != 0 && !atItsBase:", "case sw.modes.ordered != 0 && !atItsBase && s.plan.Island:"},
+	}
+	tieFromMidChange  = change{"zone", "if onward && mo.phase != node.Closed {", "if false {"}
+	tieGoesByTheOrder = change{"zone", "mo.zone.ModeFor(s.plan.Index, mo.in, mo.ordered)", "mo.zone.ModeFor(s.plan.Index, mo.ordered, mo.ordered)"}
+	tieEndsInNormal   = change{"zone", "mo.in = mo.zone.Base(mo.in)", "mo.in = 0"}
+	foundTieIsNoOrder = change{"zone", "ordered = mo.zone.Base(goal)", "ordered = 0"}
+	anySupplierWillDo = change{"site", "return p.permits.Taken && !p.permits.FromFastTrip", "return false"}
+)
+
+var fireDayBugs = []bug{
+	planting("tie-leads-through-normal", "Invariants", tieThroughNormal...),
+	planting("supplier-recloses-onto-a-fast-trip", "Invariants", anySupplierWillDo),
+}
+
+var fireDayRules = []rule{
+	without("TIE_FROM_FAST_TRIP", "zone/AZoneInFastTripServesATieFromThereAndReturnsThere", tieThroughNormal...),
+	without("TIE_AWAITS_ITS_BASE", "zone/ATieWaitsUntilFastTripIsComplete", tieFromMidChange),
+	without("TIE_KEEPS_ITS_MODE", "zone/AZoneKeepsTheModeThatItHasBegunForATie", tieGoesByTheOrder),
+	without("TIE_RETURNS_TO_BASE", "zone/AZoneInFastTripServesATieFromThereAndReturnsThere", tieEndsInNormal),
+	without("FOUND_TIE_KEEPS_BASE", "zone/ANewLogUnderATieKeepsTheFastTripThatItCameFrom", foundTieIsNoOrder),
+	without("SUPPLIER_TRIPS_ONCE", "site/AFeederInFastTripIsFedOnlyByAnother", anySupplierWillDo),
+}
