@@ -189,7 +189,7 @@ func (t runningTable) Given(s *study.Study) []modes.Given {
 		// The groups for a transfer that has gone stay in the relay, unused.
 		zone := new(*t.Plan.Zones[relay.Feeder])
 		zone.Modes = slices.DeleteFunc(slices.Clone(zone.Modes), func(m plan.Mode) bool {
-			return m.Kind == plan.Restoration && !slices.ContainsFunc(s.Part.Grid.Transfers, func(t grid.Transfer) bool { return t.Name == m.Name })
+			return m.Kind == plan.Restoration && !slices.ContainsFunc(s.Part.Grid.Transfers, func(t grid.Transfer) bool { return t.Name == m.Name || plan.FireDayName(t.Name) == m.Name })
 		})
 		given[r] = modes.GivenIn(zone, slices.IndexFunc(zone.Relays, func(planned plan.Relay) bool { return planned.Name == relay.Name }))
 	}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/epochrelay/epochrelay/internal/physics/grid"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/planning/planner"
 	"github.com/epochrelay/epochrelay/internal/testbed/scenario"
@@ -15,6 +16,8 @@ import (
 func TestATieHasModesThatStartFromFastTripWhereGroupsAreLeft(t *testing.T) {
 	g, err := scenario.ReadGrid("testdata/fire-day.toml")
 	require.NoError(t, err)
+	onTie := slices.IndexFunc(g.Relays, func(r grid.Relay) bool { return r.Name == "F1.R5" })
+	g.Relays[onTie].OpenS = g.Relays[0].OpenS
 	p, text := planned(t, g, planner.Independent)
 	name := plan.FireDayName("F2-to-F1")
 	again, err := verified(t, g, text)
