@@ -41,6 +41,7 @@ So a side step takes only what is left, and `plan` names the rest.
 
 - An order for `fast-trip-head` took a stalled feeder back through normal, where it stalled again. A zone now keeps its mode for fire while a relay that must move is silent.
 - The leader granted a move to a relay that it knew to be silent. After a cancelling, all that came before that relay then had to stay. It now grants none.
+  That cut a silent relay's traffic from 39 kB a minute to 17, which was less than that of one whose writes fail. Each of that one's tries was sent three times while its write ran out, so the leader now waits for that.
   A new leader still cannot know that a silent relay has not moved.
 
 ## Left

@@ -27,6 +27,15 @@ func (a *attempt) granted(group plan.Group, number uint64) {
 	}
 }
 
+// takes is how long to leave a grant before repeating it. A write that keeps failing keeps the node busy for its bound, with a reading on each side.
+// On the ladder there is no such wait, since a lease may hang on the repeat.
+func (a *attempt) takes(planned *plan.Relay, betweenModes bool) time.Duration {
+	if a.waited == 0 || !betweenModes {
+		return 0
+	}
+	return 3 * planned.WriteBound
+}
+
 // answered takes in a report, and returns how long to leave the relay if it shows another failure. It need not answer
 // the newest grant: a write that takes W to fail is overtaken by its own repeats.
 func (a *attempt) answered(report *wire.RelayReport, least time.Duration) time.Duration {

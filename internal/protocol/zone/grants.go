@@ -32,7 +32,8 @@ func (le *leases) grant(now node.Time) {
 		if !relay.ahead { // its next move is that of the epoch in flight, but it is still renewed
 			move = le.move(now, r, le.log.certificate.Groups[r])
 		}
-		retry := relay.Overdue(now, le.queued(), le.alarm) || relay.toldOut != le.log.saved.Modes.Out
+		busyFor := relay.attempt.takes(&le.zone.Relays[r], le.modes.change != nil)
+		retry := relay.Overdue(now, max(le.queued(), busyFor), le.alarm) || relay.toldOut != le.log.saved.Modes.Out
 		retry = retry || relay.repeats && !relay.Awaited
 		// An order is finished only once each relay has been read since. Those that had no move to make are asked last.
 		retry = retry || relay.number < le.modes.words[r].sinceOrder && le.modes.phase == node.Closed && le.modes.in == le.modes.goal()
