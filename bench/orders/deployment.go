@@ -56,7 +56,7 @@ func (d *deployment) start(ctx context.Context) (err error) {
 	}
 	for m := range centres + d.yards {
 		data := filepath.Join(d.dir, "data", machine(m))
-		if err := d.launch(kindOf(m), m, "epochrelay-serve.service", "epochrelay-node", "serve", d.folder(m), "--data", data); err != nil {
+		if err := d.launch(kindOf(m), m, "epochrelay-serve.service", "epochrelay-node", "serve", d.folder(m), "--data", data, "--socket", d.socket(m)); err != nil {
 			return err
 		}
 	}
@@ -75,8 +75,9 @@ func machine(m int) string { return fmt.Sprint("m", m) }
 func (d *deployment) folder(m int) string {
 	return filepath.Join(d.dir, "site", "machines", machine(m))
 }
-func (d *deployment) tokenFile() string { return filepath.Join(d.folder(0), "operate.token") }
-func (d *deployment) address() string   { return "http://" + d.block.Prefix + apiAt }
+func (d *deployment) socket(m int) string { return filepath.Join(d.dir, machine(m)+".socket") }
+func (d *deployment) tokenFile() string   { return filepath.Join(d.folder(0), "operate.token") }
+func (d *deployment) address() string     { return "http://" + d.block.Prefix + apiAt }
 
 func (d *deployment) command(ctx context.Context, args ...string) error {
 	output, err := exec.CommandContext(ctx, filepath.Join(d.programs, "epochrelay"), args...).CombinedOutput()

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"log/slog"
 	"path/filepath"
+	"slices"
 
 	"github.com/epochrelay/epochrelay/internal/hosting/service"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
@@ -48,9 +49,11 @@ func (d *deployment) ordered() (names []string) {
 }
 
 // checkRelays asks the devices themselves whether an order's answer was true.
-func (d *deployment) checkRelays(mode string) error {
+func (d *deployment) checkRelays(mode string) error { return d.checkRelaysOf(d.ordered(), mode) }
+
+func (d *deployment) checkRelaysOf(feeders []string, mode string) error {
 	for _, zone := range d.plan.Zones {
-		if !hasFastTrip(zone) {
+		if !slices.Contains(feeders, zone.Name) {
 			continue
 		}
 		number, _ := zone.Takes(mode)

@@ -18,6 +18,7 @@ import (
 // options are the command's flags.
 type options struct {
 	programs, keep         string
+	masterProgram          string
 	feeders, relays, yards int
 	seed, rounds, season   int
 	floods                 bool
@@ -39,6 +40,7 @@ func main() {
 	flag.BoolVar(&o.floods, "floods", false, "also time orders for modes while thousands of clients place holds, and export events")
 	flag.IntVar(&o.season, "season", 0, "also write a record of so many past days, and time its history")
 	flag.DurationVar(&o.unthinned, "unthinned", 12*time.Hour, "how much of the season's last day has all its marks, as the present day does")
+	flag.StringVar(&o.masterProgram, "master", "", "also work the deployment through epochrelay scada, with this build of bench/master")
 	flag.Parse()
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	err := run(ctx, o, os.Stdout)
@@ -63,15 +65,23 @@ func (d *deployment) play(ctx context.Context, out io.Writer) error {
 		return err
 	}
 	fmt.Fprintln(out, heading)
-	for _, s := range d.steps() {
+	err := d.take(ctx, out, d.steps())
+	if err == nil && d.floods {
+		err = d.playFloods(ctx, out)
+	}
+	if err == nil && d.masterProgram != "" {
+		err = d.playSCADA(ctx, out)
+	}
+	return err
+}
+
+func (d *deployment) take(ctx context.Context, out io.Writer, steps []step) error {
+	for _, s := range steps {
 		line, err := d.measure(ctx, s)
 		fmt.Fprintln(out, line)
 		if err != nil {
 			return fmt.Errorf("%s: %w", s.name, err)
 		}
-	}
-	if d.floods {
-		return d.playFloods(ctx, out)
 	}
 	return nil
 }

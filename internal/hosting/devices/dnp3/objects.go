@@ -120,9 +120,9 @@ var usualVariation = map[Kind]byte{Binary: 2, BinaryOutput: 2, Counter: 1, Analo
 // header is a run of objects of one variation.
 type header struct {
 	group, variation, qualifier byte
-	// first and last are the ends of a range.
-	first, last int
-	objects     []object
+	// first and last are the ends of a range. count is how many points it is about, unless that is all.
+	first, last, count int
+	objects            []object
 }
 
 type object struct {
@@ -203,6 +203,7 @@ func parseHeaders(body []byte, withObjects bool) (headers []header, err error) {
 		if c.short {
 			return nil, fmt.Errorf("%w: group %d is cut short", errMalformed, h.group)
 		}
+		h.count = count
 		headers = append(headers, h)
 	}
 	return headers, nil

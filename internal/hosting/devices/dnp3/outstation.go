@@ -12,10 +12,8 @@ import (
 )
 
 const (
-	// confirmWithin is how long an unsolicited response waits before it is sent again, and
-	// operateWithin how long a selected control stays so.
+	// confirmWithin is how long an unsolicited response waits before it is sent again.
 	confirmWithin = time.Second
-	operateWithin = 5 * time.Second
 	mostEvents    = 100
 )
 
@@ -82,37 +80,21 @@ type session struct {
 	// greeted is set once the empty response that follows a restart has been sent, or is not owed.
 	greeted, subscribed bool
 	sequence            byte
-	// selected is the operate request that would match the last select.
-	selected   []byte
-	selectedAt time.Time
+	selected            selection
 }
 
 // Serve answers one master until the connection fails. The caller must then close it.
 func (o *Outstation) Serve(conn io.ReadWriter) error {
 	s := &session{Outstation: o, link: link{in: bufio.NewReader(conn), out: conn}, greeted: !o.Restarted.Load()}
 	s.refresh()
-	requests, lost, done := make(chan []byte), make(chan error, 1), make(chan struct{})
-	defer close(done)
-	go func() {
-		for {
-			request, err := s.link.receive()
-			if err != nil {
-				lost <- err
-				return
-			}
-			select {
-			case requests <- request:
-			case <-done:
-				return
-			}
-		}
-	}()
+	in := s.link.listen()
+	defer close(in.done)
 	// Nothing can be sent until a request has given the addresses.
 	for addressed := false; ; {
 		var err error
 		select {
-		case err = <-lost:
-		case request := <-requests:
+		case err = <-in.lost:
+		case request := <-in.requests:
 			addressed, err = true, s.answer(request)
 		case <-o.Changes:
 			s.refresh()
@@ -172,7 +154,7 @@ func (s *session) fragment(control, function byte, indications uint16, body []by
 		indications |= eventsOverflow
 	}
 	if control&wantsConfirm != 0 {
-		s.awaited = []byte{onlyFragment | control&(unsolicited|fragmentSequence), confirm}
+		s.awaited = confirmationOf(control)
 	}
 	return append(binary.BigEndian.AppendUint16([]byte{onlyFragment | control, function}, indications), body...)
 }
@@ -216,8 +198,8 @@ func (s *session) answer(request []byte) error {
 	if s.pending == nil {
 		s.sent, s.awaited = 0, nil // events that were read and not confirmed are kept
 	}
-	selected := bytes.Equal(request, s.selected) && time.Since(s.selectedAt) < operateWithin
-	s.selected = nil
+	selected := s.selected.allows(request)
+	s.selected = selection{}
 	var (
 		body     []byte
 		rejected uint16
@@ -236,14 +218,14 @@ func (s *session) answer(request []byte) error {
 	case function == write:
 		rejected = s.write(headers)
 	case function > operateUnanswered:
-		if slices.ContainsFunc(headers, func(h header) bool { return h.group == groupClass && h.variation == classOne }) {
+		if slices.ContainsFunc(headers, header.isClassOne) {
 			s.subscribed = function == enableUnsolicited
 		}
 	case slices.ContainsFunc(headers, func(h header) bool { return h.group != groupBinaryControl && h.group != groupAnalogControl }):
 		rejected = unknownObject
 	default:
 		if function == selectControl {
-			s.selected, s.selectedAt = append([]byte{onlyFragment | (control+1)&fragmentSequence, operate}, objects...), time.Now()
+			s.selected = selectionBy(request)
 			if s.Selected != nil {
 				s.Selected()
 			}
@@ -267,7 +249,6 @@ func (s *session) read(headers []header) (body []byte, rejected uint16) {
 	s.refresh()
 	for _, h := range headers {
 		kind := Kind(h.group)
-		spans := [][2]int{{h.first, h.last}}
 		switch {
 		case len(body) > maxFragment:
 			return body, rejected
@@ -281,13 +262,6 @@ func (s *session) read(headers []header) (body []byte, rejected uint16) {
 				s.sent, body = len(s.events), append(slices.Concat(s.events...), body...)
 			}
 			continue
-		case h.qualifier == allPoints:
-			spans[0][1] = len(s.values[kind]) - 1
-		case h.qualifier > range16:
-			spans = nil
-			for _, o := range h.objects {
-				spans = append(spans, [2]int{int(o.index), int(o.index)})
-			}
 		}
 		const bareCounter = 5
 		if c := s.condition; kind == Counter && (c.NeverFlagged || c.Unflagged && h.variation == 0) {
@@ -297,7 +271,7 @@ func (s *session) read(headers []header) (body []byte, rejected uint16) {
 		if form := layouts[[2]byte{h.group, h.variation}]; form.size() == 0 || form.float {
 			h.variation = usualVariation[kind]
 		}
-		for _, span := range spans {
+		for _, span := range h.spans(len(s.values[kind])) {
 			switch {
 			case len(s.values[kind]) == 0:
 				rejected |= unknownObject
@@ -322,7 +296,7 @@ func (s *session) appendPoints(b []byte, kind Kind, variation byte, first, last 
 // write takes only the clearing of the restart indication.
 func (s *session) write(headers []header) (rejected uint16) {
 	for _, h := range headers {
-		if h.group != groupIndications || h.first != restartIndex || h.last != restartIndex || h.objects[0].value != 0 {
+		if !h.clearsRestart() {
 			return badParameter
 		}
 		s.Restarted.Store(s.condition.KeepsRestart)
@@ -341,13 +315,13 @@ func (s *session) control(headers []header, function byte, selected bool) {
 			var status Status
 			switch code := o.value & 0x0f; {
 			case int(o.index) >= len(s.values[point.Kind]) || point.Kind == BinaryOutput && code != pulseOn && code != latchOn:
-				status, s.selected = NotSupported, nil
+				status, s.selected = NotSupported, selection{}
 			case function == operate && !selected:
 				status = NoSelect
 			case function != selectControl:
 				status = s.Operate(point, value)
 			}
-			o.raw[len(o.raw)-1] = byte(status)
+			o.setStatus(status)
 		}
 	}
 }

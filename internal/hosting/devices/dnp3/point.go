@@ -1,5 +1,5 @@
 // Package dnp3 speaks the part of DNP3 over TCP that selects a setting group, as a master and as
-// an outstation: reads of points, controls, unsolicited events and the restart indication.
+// an outstation: reads of points, controls, unsolicited events and the restart indication. Station serves a control room.
 package dnp3
 
 import (
@@ -45,13 +45,14 @@ func (p Point) String() string { return fmt.Sprintf("%s:%d", kindNames[p.Kind], 
 // Status is an outstation's answer to a control, other than success. The connection stays usable.
 type Status byte
 
-// The statuses that setting groups meet.
+// The statuses that are met here.
 const (
 	TimedOut       Status = 1
 	NoSelect       Status = 2
 	NotSupported   Status = 4
 	HardwareError  Status = 6
 	Local          Status = 7
+	NotAuthorized  Status = 9
 	Inhibited      Status = 10
 	OutOfRange     Status = 12
 	DownstreamFail Status = 18
@@ -60,7 +61,8 @@ const (
 func (s Status) Error() string {
 	name := map[Status]string{
 		TimedOut: " (timed out)", NoSelect: " (not selected)", NotSupported: " (not supported)", HardwareError: " (hardware error)",
-		Local: " (in local control)", Inhibited: " (inhibited)", OutOfRange: " (out of range)", DownstreamFail: " (failed downstream)",
+		Local: " (in local control)", NotAuthorized: " (not authorized)", Inhibited: " (inhibited)",
+		OutOfRange: " (out of range)", DownstreamFail: " (failed downstream)",
 	}[s]
 	return fmt.Sprintf("control status %d%s", byte(s), name)
 }

@@ -1,0 +1,114 @@
+package scada
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"net/http"
+	"net/url"
+	"slices"
+	"time"
+
+	"github.com/epochrelay/epochrelay/internal/hosting/api"
+	"github.com/epochrelay/epochrelay/internal/hosting/control"
+	"github.com/epochrelay/epochrelay/internal/hosting/devices/dnp3"
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
+)
+
+// A master sends one request at a time, so a control is answered once the feeder's log has it, and not once its relays have moved.
+// The API is therefore given only firstWait, and then twice as long each time for the feeders that have not said.
+// answerWithin is less than the 5 s that masters usually wait.
+const firstWait, answerWithin = 50 * time.Millisecond, 4 * time.Second
+
+func (o *Outstation) selectable(latches []dnp3.Latch) []dnp3.Status {
+	p, statuses := o.current(), make([]dnp3.Status, len(latches))
+	for i, latch := range latches {
+		statuses[i] = p.refusal(int(latch.Index))
+		if statuses[i] != 0 {
+			o.log.Warn("select refused", "output", latch.Index, "error", statuses[i])
+		}
+	}
+	return statuses
+}
+
+// operate gives an order with no id for the feeders that are latched on, and then one for the rest.
+func (o *Outstation) operate(ctx context.Context, master string, latches []dnp3.Latch) []dnp3.Status {
+	ctx, cancel := context.WithTimeout(ctx, answerWithin)
+	defer cancel()
+	p, statuses, lists := o.current(), make([]dnp3.Status, len(latches)), map[bool][]string{}
+	for i, latch := range latches {
+		statuses[i] = p.bar(int(latch.Index))
+		if statuses[i] == 0 {
+			lists[latch.On] = append(lists[latch.On], p.feeders[latch.Index].Name)
+		}
+	}
+	outcomes := map[bool]map[string]dnp3.Status{true: o.order(ctx, master, o.mode, lists[true]), false: o.order(ctx, master, plan.Normal, lists[false])}
+	for i, latch := range latches {
+		if statuses[i] == 0 {
+			statuses[i] = outcomes[latch.On][p.feeders[latch.Index].Name]
+		}
+	}
+	return statuses
+}
+
+// order returns each feeder's status.
+func (o *Outstation) order(ctx context.Context, master, mode string, feeders []string) map[string]dnp3.Status {
+	outcomes, open := map[string]control.Ordered{}, slices.Clone(feeders)
+	for wait := firstWait; len(open) > 0 && wait < answerWithin && ctx.Err() == nil; wait *= 2 {
+		query := url.Values{"wait": {wait.String()}, "reason": {"DNP3 control from " + master}}
+		for _, outcome := range o.put(ctx, "/v1/mode?"+query.Encode(), api.Mode{Mode: mode, Zones: open}) {
+			// A token that has just been removed leaves it open what became of an earlier try.
+			if wait == firstWait || statusOf(outcome) != dnp3.NotAuthorized {
+				outcomes[outcome.Zone] = outcome
+			}
+		}
+		open = slices.DeleteFunc(open, func(name string) bool { return statusOf(outcomes[name]) != dnp3.DownstreamFail })
+	}
+	statuses := map[string]dnp3.Status{}
+	for _, name := range feeders {
+		statuses[name] = statusOf(outcomes[name])
+		o.log.Info("control", "master", master, "feeder", name, "mode", mode, "status", int(statuses[name]), "why", outcomes[name].Why)
+	}
+	return statuses
+}
+
+// put returns an outcome for each feeder. If the whole order is refused, that is its code.
+func (o *Outstation) put(ctx context.Context, path string, order api.Mode) []control.Ordered {
+	var result control.Ordering
+	answer, err := o.api.Do(ctx, http.MethodPut, path, order)
+	if err == nil {
+		err = errors.Join(json.NewDecoder(answer).Decode(&result), answer.Close())
+	}
+	if err == nil {
+		return result.Zones
+	}
+	refusal, answered := errors.AsType[*control.Refusal](err)
+	if !answered {
+		refusal = &control.Refusal{Code: control.Unreachable, Message: err.Error()}
+	}
+	if len(refusal.Zones) > 0 {
+		return refusal.Zones
+	}
+	outcomes := make([]control.Ordered, len(order.Zones))
+	for i, name := range order.Zones {
+		outcomes[i] = control.Ordered{Zone: name, Outcome: string(refusal.Code), Why: refusal.Message}
+	}
+	return outcomes
+}
+
+// statusOf is DownstreamFail if it is not known whether the feeder has taken the order.
+func statusOf(outcome control.Ordered) dnp3.Status {
+	code := control.Code(outcome.Outcome)
+	switch class := api.StatusOf(code); {
+	case code == control.Late:
+	case outcome.Refused(), class == http.StatusConflict:
+		return dnp3.Inhibited
+	case outcome.Epoch != 0:
+		return 0
+	case class == http.StatusUnauthorized, class == http.StatusForbidden:
+		return dnp3.NotAuthorized
+	case class == http.StatusNotFound:
+		return dnp3.NotSupported
+	}
+	return dnp3.DownstreamFail
+}

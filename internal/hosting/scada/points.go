@@ -1,0 +1,149 @@
+// Package scada is a DNP3 outstation for the control room's master. It is only a client of the API, and keeps nothing.
+package scada
+
+import (
+	"cmp"
+	"io"
+	"slices"
+
+	"github.com/epochrelay/epochrelay/internal/hosting/api"
+	"github.com/epochrelay/epochrelay/internal/hosting/control"
+	"github.com/epochrelay/epochrelay/internal/hosting/devices/dnp3"
+	"github.com/epochrelay/epochrelay/internal/physics/sheet"
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
+)
+
+// Input is one of a feeder's binary inputs. Masters are set up with these numbers, so none may ever change.
+type Input int
+
+// The inputs.
+const (
+	Ordered Input = iota
+	Achieved
+	Stalled
+	Stale
+	Short
+	Changing
+	Normal
+	Standing
+	perFeeder = iota
+)
+
+// mostFeeders is how many have room among DNP3's indices.
+const mostFeeders = 1 << 16 / perFeeder
+
+func (in Input) String() string {
+	return [perFeeder]string{"ordered", "achieved", "stalled", "stale", "short", "changing", "normal", "standing"}[in]
+}
+
+// Of is the input's index for a feeder. A feeder's number is that of its zone, which no amendment changes or gives to another.
+func (in Input) Of(feeder int) int { return feeder*perFeeder + int(in) }
+
+// picture is one answer of the API. Its feeders are in the places of their numbers, with nil for any that has been removed.
+type picture struct {
+	mode    string
+	feeders []*control.Summary
+	own     []string
+}
+
+func pictureOf(u *api.Utility, mode string) *picture {
+	p := &picture{mode: mode, own: u.User.Zones}
+	for i := range u.Zones {
+		zone := &u.Zones[i]
+		p.feeders = append(p.feeders, make([]*control.Summary, max(0, zone.Number+1-len(p.feeders)))...)
+		p.feeders[zone.Number] = zone
+	}
+	return p
+}
+
+// unheard is the picture of the same feeders, with nothing known of them.
+func (p *picture) unheard() *picture {
+	lost := &picture{mode: p.mode, own: p.own, feeders: slices.Clone(p.feeders)}
+	for i, zone := range p.feeders {
+		if zone != nil {
+			lost.feeders[i] = &control.Summary{Name: zone.Name, Modes: zone.Modes, State: control.Unheard}
+		}
+	}
+	return lost
+}
+
+func (p *picture) feeder(number int) *control.Summary {
+	if number >= len(p.feeders) {
+		return nil
+	}
+	return p.feeders[number]
+}
+
+// known has those of a feeder's inputs that can be vouched for.
+func (p *picture) known(zone *control.Summary) map[Input]bool {
+	if zone.State != control.Live {
+		return map[Input]bool{Stale: true}
+	}
+	known := map[Input]bool{
+		Stale: false, Changing: zone.Change != nil, Stalled: zone.Change != nil && zone.Change.Stalled,
+		Standing: len(zone.Orders) > zone.OrdersIn(control.OrderScheduled),
+	}
+	if zone.OrderedMode != nil {
+		known[Ordered] = *zone.OrderedMode == p.mode
+	}
+	if zone.Mode != nil {
+		known[Achieved], known[Normal] = *zone.Mode == p.mode, *zone.Mode == plan.Normal
+		known[Short] = known[Ordered] && !known[Achieved] && !known[Changing]
+	}
+	return known
+}
+
+// points follow some earlier inputs. One that is not known keeps its last value, with bad quality. Those of a removed feeder are offline.
+func (p *picture) points(before []dnp3.Bit) (inputs, outputs []dnp3.Bit) {
+	outputs = make([]dnp3.Bit, max(len(p.feeders), len(before)/perFeeder))
+	inputs = make([]dnp3.Bit, len(outputs)*perFeeder)
+	for number, zone := range p.feeders {
+		if zone == nil {
+			continue
+		}
+		known := p.known(zone)
+		for in := range Input(perFeeder) {
+			i := in.Of(number)
+			inputs[i] = dnp3.Bit{On: i < len(before) && before[i].On, Quality: dnp3.Lost}
+			if on, vouched := known[in]; vouched {
+				inputs[i] = dnp3.Bit{On: on, Quality: dnp3.Good}
+			}
+		}
+		outputs[number] = inputs[Ordered.Of(number)]
+	}
+	return inputs, outputs
+}
+
+// bar says why a feeder has no control, or is 0.
+func (p *picture) bar(number int) dnp3.Status {
+	switch zone := p.feeder(number); {
+	case zone == nil || !slices.Contains(zone.Modes, p.mode):
+		return dnp3.NotSupported
+	case !slices.Contains(p.own, zone.Name):
+		return dnp3.NotAuthorized
+	}
+	return 0
+}
+
+// refusal says why a feeder's control cannot be selected now, or is 0.
+func (p *picture) refusal(number int) dnp3.Status {
+	if zone := p.feeder(number); zone != nil && zone.State != control.Live {
+		return cmp.Or(p.bar(number), dnp3.DownstreamFail)
+	}
+	return p.bar(number)
+}
+
+func (p *picture) list(out io.Writer) error {
+	notes := map[dnp3.Status]string{dnp3.NotSupported: "the feeder has no " + p.mode, dnp3.NotAuthorized: "outside the token's zones"}
+	table := sheet.NewWriter(out, "type", "index", "feeder", "substation", "point", "note")
+	for number, zone := range p.feeders {
+		if zone == nil {
+			continue
+		}
+		table.Row("binary-output", number, zone.Name, zone.Substation, p.mode, notes[p.bar(number)])
+		for in := range Input(perFeeder) {
+			table.Row("binary-input", in.Of(number), zone.Name, zone.Substation, in.String(), "")
+		}
+	}
+	return table.Flush()
+}
