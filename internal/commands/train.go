@@ -49,7 +49,8 @@ func newTrain() *cobra.Command {
 		training.Ready = func(url, folder string) {
 			file := filepath.Join(folder, api.Operate.TokenFile())
 			token, _ := api.ReadToken(file) // the API has just read it
-			fmt.Fprintf(cmd.OutOrStdout(), "Console: %s/#token=%s\nFor ctl: export EPOCHRELAY_API=%[1]s EPOCHRELAY_TOKEN_FILE=%[3]s\nCtrl-C stops it.\n", url, token, file)
+			fmt.Fprintf(cmd.OutOrStdout(), "Console: %s/#token=%s\nFor ctl: export EPOCHRELAY_API=%[1]s EPOCHRELAY_TOKEN_FILE=%[3]s\n", url, token, file)
+			fmt.Fprintf(cmd.OutOrStdout(), "For a DNP3 master: epochrelay scada --api %s --token-file %s\nCtrl-C stops it.\n", url, filepath.Join(folder, launch.SCADAToken))
 		}
 		return failed(launch.Train(ctx, t, options, training))
 	}
