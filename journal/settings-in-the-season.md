@@ -46,7 +46,7 @@ A removed feeder's record lies in its agents' folders, which no other node may r
 ## Measured
 
 On real processes under `serve`, 107 feeders of four DNP3 relays stood in fast trip. One feeder was added on a new machine, a rollout loaded two others, and one was removed.
-By the emulators' logs only the two that were loaded moved a relay, and they were back in fast trip within 3 s of the last step. Two feeders elsewhere took an order and its cancelling after each of the 12 steps.
+By the emulators' logs only the two that were loaded moved a relay, and they were back in fast trip at the first look, some 3 s after the last step. Two feeders elsewhere took an order and its cancelling after each of the 12 steps.
 
 The search's operations drew no standing order before. None of ten grids with modes kept one under `add_site`, so one in four now rolls out a plan for the same load.
 The search adds and removes no feeder, since its world has a fixed set of nodes. `TestRandomChangesInTheFireSeasonMoveOnlyWhatIsLoaded` does, with the real commands.
