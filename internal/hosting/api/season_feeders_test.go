@@ -157,7 +157,7 @@ func TestNoOrderIsLostWithItsModesNumber(t *testing.T) {
 		a.waive(0, "F5")
 		require.Contains(t, a.next(2), "F5 has an order with no id for fast-trip-head")
 		a.must("PUT", "/v1/zones/F5/mode"+longWait, normal)
-		a.turnedDown("PUT", redFlag, `{"mode": "fast-trip-head", "zones": ["F5"]}`)
+		require.Contains(t, a.turnedDown("PUT", redFlag, `{"mode": "fast-trip-head", "zones": ["F5"]}`).Message, "it is held in normal")
 		a.takeSteps(func(deploy.Action) {})
 		a.reportSwitches()
 		a.await("F5's return", func() bool { return a.isIn("F5", plan.HeadAlone) })
