@@ -154,6 +154,9 @@ func (u *upgrade) requireRecord(relay, folder string) {
 		require.NoError(u.t, json.Unmarshal([]byte(u.command("ctl $API record "+relay+" "+filepath.Base(answer)).exits(0)), &now))
 		delete(now, "ordered_mode") // the one key that answers have gained
 		require.Equal(u.t, then, now)
+		feeder, _, _ := strings.Cut(relay, ".")
+		rows := strings.Split(u.command("ctl $API history --csv --zone "+feeder+" --from "+filepath.Base(answer)).exits(0), "\n")
+		require.Regexp(u.t, `,unknown,unknown,+"the record is not signed`, rows[1])
 	}
 }
 
