@@ -11,6 +11,8 @@ A third fault was in the client. If no API was ready when an order was given, it
 That happens when a centre is cut off and the witness reboots. It did so for the sake of `begin`, which now alone has that exception.
 It also waited twice for a silent API while the other was not ready. An order after the witness's reboot then took 1.6 to 1.7 s on real processes, and once 2.02 s on overloaded cores.
 
+Placement took a centre's machines in turn by the zone's number, which also picks the centre. Of 1,500 random inventories, 105 gave a machine under half of its neighbour's agents, or none. It now takes the least loaded.
+
 The models needed no change: their leaders may already log an agent out or back, and be replaced, at any time.
 
 **Left.** If no agent of a zone is reached by every API, some API cannot order that zone. It says so, and `ctl` does not try another while the first hears any zone.

@@ -19,8 +19,8 @@ func (inv *Inventory) together(a, b int) bool {
 }
 
 // apart returns a free machine in a centre that has fewest of a zone's agents, or -1.
-// Among equals, it tries the centres from first, and their machines from turn.
-func (inv *Inventory) apart(centres [][]int, used []int, first, turn int) int {
+// Among equals, it tries the centres from first, and takes the machine with the least load.
+func (inv *Inventory) apart(centres [][]int, used []int, first int, load []int) int {
 	best, fewest := -1, len(used)+1
 	for c := 0; c < len(centres) && fewest > 0; c++ {
 		centre, has := centres[(first+c)%len(centres)], 0
@@ -29,10 +29,9 @@ func (inv *Inventory) apart(centres [][]int, used []int, first, turn int) int {
 				has++
 			}
 		}
-		for m := 0; m < len(centre) && has < fewest; m++ {
-			if machine := centre[(turn+m)%len(centre)]; !slices.Contains(used, machine) {
-				best, fewest = machine, has
-			}
+		free := slices.DeleteFunc(slices.Clone(centre), func(machine int) bool { return slices.Contains(used, machine) })
+		if has < fewest && len(free) > 0 {
+			best, fewest = slices.MinFunc(free, func(a, b int) int { return load[a] - load[b] }), has
 		}
 	}
 	return best

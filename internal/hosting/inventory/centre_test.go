@@ -21,7 +21,7 @@ func inCentres(letters string) (text string) {
 }
 
 func TestNoCentreHasMostOfAZone(t *testing.T) {
-	for letters, agents := range map[string]int{"aabbw": 3, "ababw": 3, "aaaabb-": 3, "aabbccdd": 3, "waabb": 5, "aaabbbcc": 5} {
+	for letters, agents := range map[string]int{"aabbw": 3, "ababw": 3, "aaaabb-": 3, "aabbccdd": 3, "baaababbbw": 3, "abaccabbbcb": 3, "waabb": 5, "aaabbbcc": 5} {
 		for _, processes := range []Processes{PerMachine, PerNode} {
 			inv, err := parse(t, fmt.Sprintf("version = 1; processes = '%s'; %s", processes, inCentres(letters)))
 			require.NoError(t, err)

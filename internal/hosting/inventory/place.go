@@ -226,6 +226,13 @@ func (inv *Inventory) placeAgents(placement Placement, all []node.ID, stations S
 	for _, s := range stations {
 		substations = max(substations, s+1)
 	}
+	// load counts each machine's agents. Zones that are to share machines all go by what it was before the first of them.
+	load, before := make([]int, len(inv.Machines)), map[int][]int{}
+	for id, place := range placement {
+		if id.Role() == node.RoleAgent {
+			load[place.Machine]++
+		}
+	}
 	for z, agents := range zones {
 		used := map[int]node.ID{}
 		for _, id := range agents {
@@ -237,20 +244,24 @@ func (inv *Inventory) placeAgents(placement Placement, all []node.ID, stations S
 			}
 		}
 		// Neighbouring zones are busy together, so they do not share machines where there are enough.
-		first, turn := z*len(centres)/len(zones)+1+z%neighbours*len(agents), z+z/neighbours
+		first, weighed := z*len(centres)/len(zones)+1+z%neighbours*len(agents), load
 		if inv.Processes == PerMachine { // unless they can share a process, and so its datagrams and flushes
-			turn = stations[agents[0].Zone()]
-			first = turn*len(centres)/substations + 1
+			station := stations[agents[0].Zone()]
+			if before[station] == nil {
+				before[station] = slices.Clone(load)
+			}
+			first, weighed = station*len(centres)/substations+1, before[station]
 		}
 		for _, id := range agents {
 			if _, placed := placement[id]; placed {
 				continue
 			}
-			machine := inv.apart(centres, slices.Collect(maps.Keys(used)), first, turn)
+			machine := inv.apart(centres, slices.Collect(maps.Keys(used)), first, weighed)
 			if machine < 0 {
 				return fmt.Errorf("zone %d has %d agents, which must be apart, and %d machines run %q", id.Zone(), len(agents), len(inv.running(Agents)), Agents)
 			}
 			placement[id], used[machine] = Place{Machine: machine}, id
+			load[machine]++
 		}
 	}
 	return nil
