@@ -23,6 +23,7 @@ So there an order from before the start still calls off a move that has not begu
 So a client names its order, and the log remembers the last 32 of each kind.
 
 **Transfers with no logged permits.** A claim with a lease at the tie's node was the first idea. It is enough that checking a tie overtakes any request for it that began earlier.
+Two such requests at first overtook each other in step, for 0.15 to 1 s in virtual time, and now and then until one was `superseded`. Each now pauses at random from its second refusal, and 80 races took 0.08 to 0.29 s.
 
 **Passes.** A number on each pass would add 8 bytes for each relay to every view. A view has instead the epoch of any other API's last order about a pass. If that has risen, a new pass is no sign of an old log.
 So an API misses a pass that came back with old disks, if another API has logged a pass in that zone since and nothing else shows the loss.

@@ -186,18 +186,22 @@ func TestAFeederTakesOneTransferAtATimeFromTwoAPIs(t *testing.T) {
 	inBubble(t, func(t *testing.T, w host.World) {
 		c := runningTwo(t, w, utility)
 		paths := []string{there, back}
-		for range 5 {
+		const rounds = 15
+		var took time.Duration
+		for range rounds {
 			var both sync.WaitGroup
-			codes := make([]control.Code, 2)
+			codes, asked := make([]control.Code, 2), time.Now()
 			for i, path := range paths {
 				both.Go(func() { codes[i] = order{"PUT", path + longWait, nil}.through(c.client(c.urls[i])) })
 			}
 			both.Wait()
+			took += time.Since(asked)
 			require.ElementsMatch(t, []control.Code{"", control.TransferConflict}, codes)
 			require.False(t, decoded[control.Standing](c.cluster, "GET", paths[1-slices.Index(codes, "")], "").Connected)
 			c.must("DELETE", paths[slices.Index(codes, "")], "")
 			time.Sleep(time.Second)
 		}
+		require.Less(t, took/rounds, 300*time.Millisecond, "they do not go on overtaking each other")
 	})
 }
 

@@ -3,6 +3,7 @@ package control
 import (
 	"context"
 	"errors"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -16,6 +17,8 @@ import (
 const (
 	// crossing is how long after an order was given this API may hear of another's, and still let it follow that.
 	crossing = 2 * time.Second
+	// longestBackOff leaves room for several tries in that time.
+	longestBackOff = crossing / 4
 	// keptSightings bounds a zone's. An order that is older than all of them is dated to before any.
 	keptSightings = 64
 )
@@ -119,11 +122,17 @@ type attempt struct {
 // untilInTurn tries an order for a site, with all of its checks, until no other API's has come between.
 func (d *Client) untilInTurn(ctx context.Context, site int, try func(context.Context) (Standing, error)) (Standing, error) {
 	origin := d.originOf(ctx)
-	for {
+	for tries := 0; ; tries++ {
+		began := d.node.Now()
 		s, err := try(context.WithValue(ctx, attemptKey{}, attempt{origin.Waited(), origin.Key}))
 		rival, overtaken := errors.AsType[overtakenError](err)
 		if !overtaken {
 			return s, err
+		}
+		// The checks for two transfers overtake each other's requests, for as long as both are repeated in step.
+		select {
+		case <-ctx.Done():
+		case <-time.After(rand.N(1 + min(longestBackOff, time.Duration(4*tries)*(d.node.Now()-began)))):
 		}
 		if err := origin.renew(d.Plan.Sites[site].Name, rival.by, d.node.Now()); err != nil {
 			return Standing{}, err
