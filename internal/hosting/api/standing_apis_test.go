@@ -9,6 +9,7 @@ import (
 
 	"github.com/epochrelay/epochrelay/internal/hosting/control"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
 
 var cancelRedFlag = order{"DELETE", "/v1/orders/red-flag?by=Ada", nil}
@@ -43,5 +44,36 @@ func TestACancellingThatWasGivenUpEndsNoOrderThatAnotherAPIHasConfirmedSince(t *
 		require.Equal(t, control.OrderMet, c.standingOrders()[0].State)
 		require.Empty(t, cancelRedFlag.through(first))
 		c.throughout(5*time.Second, "normal", c.onLadders)
+	})
+}
+
+func TestAnOrderThatWaitsAtOneAPIDoesNotComeBackAfterItsRepeatIsCancelled(t *testing.T) {
+	inBubble(t, func(t *testing.T, w host.World) {
+		c := runningTwo(t, w, withModes)
+		first, second := c.client(c.urls[0]), c.client(c.urls[1])
+		heal := c.network.cut(operator)
+		require.Equal(t, control.NotCertified, c.giveRedFlag().through(first))
+		require.Empty(t, c.giveRedFlag().through(second))
+		require.Empty(t, cancelRedFlag.through(second))
+		heal()
+		c.throughout(15*time.Second, "normal", c.onLadders)
+		require.Empty(t, c.standingOrders())
+	})
+}
+
+func TestAnAPIThatIsCutOffDoesNotAnswerFromWhatItRemembers(t *testing.T) {
+	inBubble(t, func(t *testing.T, w host.World) {
+		c := runningTwo(t, w, withModes)
+		first := c.client(c.urls[0])
+		c.must("PUT", redFlag, c.firstOnly())
+		heal := c.network.cut(node.Operator(1))
+		require.Empty(t, cancelRedFlag.through(first))
+		require.NotContains(t, c.turnedDown("PUT", redFlag, c.firstOnly()).Message, "the order red-flag stands")
+		heal()
+		time.Sleep(10 * time.Second)
+		c.must("DELETE", redFlag, "")
+		c.network.cut(node.Operator(1))
+		require.Empty(t, c.giveRedFlag().through(first))
+		require.NotContains(t, c.turnedDown("DELETE", redFlag, "").Message, "the order red-flag is cancelled")
 	})
 }

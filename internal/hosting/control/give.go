@@ -66,7 +66,7 @@ func (d *Client) GiveOrder(ctx context.Context, request ModeRequest) (Ordering, 
 	result := Ordering{Mode: order.Mode, ID: order.ID}
 	result.Zones = d.awaitOutcomes(ctx, order, zones, func(z *zone) Ordered { return z.judgeOrder(order, read) })
 	result.Zones = append(result.Zones, list.bad...)
-	return result, result.conclude(d.orderStands(order), nil)
+	return result, result.conclude(d.orderStands(order, read), nil)
 }
 
 // admitOrder returns the edition that is to be given: the one that stands already, if this is its repeat.
@@ -97,6 +97,9 @@ func (d *Client) editionOf(order wire.Note, list orderList) (wire.Note, error) {
 		case old.Ended():
 		case old.Terms == terms && old.By == order.By:
 			old.Repeats++ // so that no cancelling that was given up before this can end it
+			if old.Unsaved {
+				old.At = order.At
+			}
 			return old.Note, nil
 		default:
 			refusal = Refuse(AnothersOrder, "nothing is ordered, since %s has that id, with another owner, mode, list or time; give a new id, and then cancel the old one", describe(old.Note))
@@ -124,23 +127,28 @@ func (d *Client) withID(id string) []operator.Known {
 
 // saved reports whether any zone's log has an order, or its cancelling if it is that. It needs the lock.
 func (d *Client) saved(order wire.Note) bool {
-	return slices.ContainsFunc(d.zones, func(z *zone) bool {
-		note, has := z.book.Edition(order.Edition)
-		return has && (order.Lifted == 0 || note.Lifted != 0)
-	})
+	return slices.ContainsFunc(d.zones, func(z *zone) bool { return z.hasLogged(order) })
+}
+
+func (z *zone) hasLogged(order wire.Note) bool {
+	note, has := z.book.Edition(order.Edition)
+	return has && (order.Lifted == 0 || note.Lifted != 0)
 }
 
 const notSaved = "is in NO zone's log yet. This API goes on trying until it stops, so repeat it"
 
-// orderStands begins the answer to a standing order, or to its cancelling.
-func (d *Client) orderStands(order wire.Note) string {
+// orderStands begins the answer to a standing order, or to its cancelling. Only a log that has answered since a reading can vouch for either.
+func (d *Client) orderStands(order wire.Note, read uint64) string {
 	d.mu.Lock()
 	defer d.mu.Unlock()
+	vouches := func(z *zone) bool { return z.hasLogged(order) && z.state(time.Now(), read) == Live }
 	switch saved := d.saved(order); {
 	case order.Cancelled() && !saved:
 		return fmt.Sprintf("the cancelling of %s %s", order.ID, notSaved)
 	case !saved:
 		return fmt.Sprintf("the order %s %s", order.ID, notSaved)
+	case !slices.ContainsFunc(d.zones, vouches):
+		return "it is NOT known whether the order " + order.ID + " still stands, since no zone that had it answers. Repeat the command"
 	case d.knownOrders()[order.Edition].Cancelled():
 		return "the order " + order.ID + " is cancelled"
 	}
@@ -187,7 +195,7 @@ func (d *Client) CancelOrder(ctx context.Context, id string, who wire.Author, an
 	last, zones := orders[len(orders)-1], d.zonesWhere(func(z *zone) bool { return len(listing(z)) > 0 && !z.plan.Retired })
 	result := Ordering{Mode: last.Mode, ID: id}
 	result.Zones = d.awaitOutcomes(ctx, last, zones, func(z *zone) Ordered { return z.judgeCancelling(listing(z), read) })
-	result.Message = strings.Join(append([]string{d.orderStands(last)}, result.remarks(nil)...), ". ")
+	result.Message = strings.Join(append([]string{d.orderStands(last, read)}, result.remarks(nil)...), ". ")
 	return result, result.failure()
 }
 

@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	// passOnAfter leaves an order to the request that gives it, and lets an API that has just started hear of any cancelling.
+	// passOnAfter leaves an order to the request that gives it, and lets an API that has just started, or was cut off, hear of any cancelling.
 	passOnAfter = time.Second
 	// leastLogs is how many zones that have a leader are given an order, though its list has fewer.
 	leastLogs = 3
@@ -127,8 +127,11 @@ func (d *Client) passOn(now time.Time) {
 	var zones []*zone
 	var orders []wire.Note
 	for _, z := range d.zones {
+		if len(z.owed) > 0 && z.state(now, 0) != Live {
+			z.owedSince = now
+		}
 		due := len(z.owed) > 0 && now.Sub(z.owedSince) >= passOnAfter
-		if due && !z.passingOn && z.state(now, 0) == Live {
+		if due && !z.passingOn {
 			z.passingOn, zones, orders = true, append(zones, z), append(orders, z.owed[0])
 		}
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/protocol/operator"
 	"github.com/epochrelay/epochrelay/internal/protocol/wire"
+	leader "github.com/epochrelay/epochrelay/internal/protocol/zone"
 )
 
 // This file says how a standing order stands in each zone. Its answer, the list of orders, the alarm and the metric all go by that.
@@ -252,7 +253,13 @@ func (z *zone) opposition(mode string) string {
 	if len(orders) == 0 {
 		return "a standing order was against it"
 	}
-	return "it follows " + listed(orders, " and ") + ", which only its cancelling or its end stops"
+	why := "it follows " + listed(orders, " and ") + ", which only its cancelling or its end stops"
+	number, _ := z.plan.Takes(mode)
+	wouldWin := leader.Safest(z.plan, z.view.Modes.Ordered, append(leader.StandingModes(z.plan, z.book), number)...) == number
+	if wouldWin && !z.book.Waived() {
+		why += "; this order is safer, so give it an id and it will win"
+	}
+	return why
 }
 
 // judgeCancelling says how far the zone is with the end of some editions of an order.

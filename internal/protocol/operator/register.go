@@ -43,7 +43,21 @@ func (r Register) Read(books ...ledger.Book) Register {
 			}
 		}
 	}
+	maps.DeleteFunc(next, func(_ uint64, k Known) bool { return k.Unsaved && next.cancelledSince(r, k) })
 	return next
+}
+
+// cancelledSince reports whether the owner of an order that no log has went to another node with its ID, and has had that one cancelled.
+// A cancelling that was known before is not that, whatever the other node's clock said.
+func (r Register) cancelledSince(before Register, waiting Known) bool {
+	for edition, other := range r {
+		same := other.ID == waiting.ID && other.By == waiting.By
+		news := other.Cancelled() && !before[edition].Cancelled()
+		if same && news && other.Lifter.At > waiting.At && waiting.Orders() {
+			return true
+		}
+	}
+	return false
 }
 
 func (k Known) with(note *wire.Note) Known {

@@ -42,3 +42,21 @@ func TestAnOrderThatAHeldZoneKeepsForWeeksConcernsNoOther(t *testing.T) {
 	require.Len(t, later, 16)
 	require.False(t, operator.Register{}.Read(ledger.Book{forBoth}, later)[forBoth.Edition].Concerns(1, later))
 }
+
+func TestOnlyALaterCancellingOfItsOwnersDropsAnOrderThatNoLogHas(t *testing.T) {
+	waiting := operator.Known{Note: forBoth, Unsaved: true}
+	waiting.Edition, waiting.Author = 2, wire.Author{By: "Ada", At: 10}
+	kept := func(owner string, cancelledAt int64, knownBefore bool) bool {
+		other, r := forBoth.Cancelling(wire.Author{At: cancelledAt}), operator.Register{}
+		other.By = owner
+		if knownBefore {
+			r = r.Read(ledger.Book{other})
+		}
+		r[waiting.Edition] = waiting
+		return r.Read(ledger.Book{other})[waiting.Edition].Unsaved
+	}
+	require.False(t, kept("Ada", 11, false))
+	require.True(t, kept("Ada", 10, false))
+	require.True(t, kept("Bob", 11, false))
+	require.True(t, kept("Ada", 11, true))
+}
