@@ -15,13 +15,19 @@ const (
 	Tolerance = 500 * time.Millisecond
 	// A peer's time counts for heardFor, unless it took longer than slowestReading to get.
 	heardFor, slowestReading = 15 * time.Second, 2 * time.Second
+	// listenFor is how long an agent that has started, or woken, may take to hear an API that runs.
+	listenFor = 5 * time.Second
 	// outvoting is how many clocks must agree for an agent's to be taken as wrong.
 	outvoting = 3
 )
 
 // Clocks dates the record by the clocks of a zone's agents and the API, so that no single one can
 // misdate it. Each is kept as its origin: the time of day at which this node's steady clock read 0.
-type Clocks struct{ heard map[node.ID]origin }
+type Clocks struct {
+	heard map[node.ID]origin
+	// The node has heard others from first to last, with no break of listenFor.
+	first, last node.Time
+}
 
 type origin struct {
 	// of is 0 for this node's own.
@@ -56,6 +62,10 @@ type Dating struct {
 
 // Hear takes in a peer's time of day.
 func (c *Clocks) Hear(e node.Clocked) {
+	if c.heard == nil || e.Arrived-c.last > listenFor {
+		c.first = e.Arrived
+	}
+	c.last = e.Arrived
 	if c.heard == nil {
 		c.heard = map[node.ID]origin{}
 	}
@@ -99,7 +109,8 @@ func (c *Clocks) Date(now node.Time, wall time.Time) Dating {
 	return d
 }
 
-// TimeOfDay is Date for standing orders, in a zone of so many agents. It is sure only once most of their clocks are heard.
+// TimeOfDay is Date for standing orders, in a zone of so many agents. It is sure only once most of their clocks are heard,
+// and an API has had time to disagree.
 func (c *Clocks) TimeOfDay(now node.Time, wall time.Time, agents int) node.TimeOfDay {
 	d, heard, latest := c.Date(now, wall), 1, wall.UTC()
 	for _, o := range c.heard {
@@ -110,7 +121,8 @@ func (c *Clocks) TimeOfDay(now node.Time, wall time.Time, agents int) node.TimeO
 			latest = reading
 		}
 	}
-	if d.Unsure || heard < node.Majority(agents) {
+	listened := now-c.first >= listenFor && now-c.last <= listenFor
+	if d.Unsure || heard < node.Majority(agents) || d.Unheard && !listened {
 		return node.TimeOfDay{Latest: latest}
 	}
 	return node.TimeOfDay{Sure: d.At.Add(-d.Slack), Latest: d.At}
