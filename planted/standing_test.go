@@ -10,7 +10,7 @@ var (
 	refuseOnATie          = change{"zone", "if ask.Standing != nil {", "if ask.Standing != nil && (d.modes.switches.serves == 0 || ask.Standing.Lifted != 0) {"}
 	endByAnyClock         = change{"zone", "d.hasCome(now, order.Until, day.Sure)", "d.hasCome(now, order.Until, day.Latest)\nday.Sure = day.Latest"}
 	startOnlyIfSure       = change{"zone", "startsBy = day.Latest", "startsBy = day.Sure"}
-	endUnderAHold         = change{"zone", "plan.ForFire(order.Mode) && d.anyRelayHeld()", "false"}
+	endUnderAHold         = change{"zone", "d.anyRelayHeld() && d.zone.LimitsReclosing(order.Mode)", "false"}
 	dropAnEarlyCancelling = change{"ledger", "case stale:", "case stale || order.Lifted != 0 && !found:"}
 	successorKeepsNoTime  = change{"zone", "d.certifiedPasses = slices.Clone(d.passes)", "d.certifiedPasses, d.ordersDue = slices.Clone(d.passes), node.Never"}
 	unstart               = change{"zone", "case over && !d.guardsACrew(order):", "case order.Started != 0 && !d.hasCome(now, order.From, day.Latest) && order.From != 0:\norder.Started = 0\nd.write(order)\ncase over && !d.guardsACrew(order):"}

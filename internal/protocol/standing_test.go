@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/epochrelay/epochrelay/internal/physics/protection"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/protocol/wire"
@@ -141,3 +142,32 @@ func afterLosing(t *testing.T, disks int) []plan.Group {
 func TestANewLogKeepsAStandingOrder(t *testing.T) { require.NotEqual(t, fastGroups, afterLosing(t, 2)) }
 
 func TestAModeThatNoOrderExplainsStays(t *testing.T) { require.Equal(t, fastGroups, afterLosing(t, 3)) }
+
+func TestAHoldPutsOffTheEndOfAnyModeThatStopsReclosing(t *testing.T) {
+	p := chainWithModes(3)
+	zone, hotLine := p.Zones[0], allDay
+	zone.Modes[0].Name, hotLine.Mode = "hot-line", "hot-line"
+	head := zone.Relays[0].Settings(zone.Relays[0].Default())
+	head.Phase.PickupA, head.Reclosing = 400, &protection.Reclosing{OpenS: []float64{2}}
+	w := worldOf(p)
+	w.run(6 * time.Second)
+	w.enter(t, hotLine)
+	w.give(t, wire.Ask{Place: []wire.Hold{zoneHold}})
+	require.True(t, w.clocksSay(morning, morning))
+	require.True(t, w.clocksSay(evening, evening))
+}
+
+func TestAnOrderForNormalThatStartsMeanwhileKeepsNoEndFromBeingCalledBack(t *testing.T) {
+	w, allClear := fireDay(), allSeason
+	allClear.Mode, allClear.From = plan.Normal, evening.UnixMilli()
+	w.enter(t, allDay)
+	require.True(t, w.clocksSay(morning, morning))
+	w.enter(t, allClear)
+	tail := w.members[node.Relay(0, 2)]
+	tail.cut = true
+	w.clocksSay(evening, evening)
+	w.give(t, wire.Ask{Place: []wire.Hold{zoneHold}})
+	tail.cut = false
+	w.run(8 * time.Second)
+	require.Equal(t, fastGroups, w.groups())
+}

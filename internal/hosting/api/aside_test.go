@@ -132,3 +132,49 @@ func TestASilentRelayKeepsAFeederInTheFastTripThatItHas(t *testing.T) {
 		c.awaitGroups(c.inMode(plan.HeadAlone))
 	})
 }
+
+func TestANewLeaderBeginsNoCrossingBesideARelayThatItHasNotHeard(t *testing.T) {
+	onLTE(t, func(_ *testing.T, c *cluster, links *network) {
+		c.must("PUT", c.zone+"/mode"+longWait, fastTrip)
+		silent, _ := c.lastAwaited()
+		links.cut(node.Relay(0, silent))
+		time.Sleep(10 * time.Second)
+		c.turnedDown("PUT", c.zone+"/mode?wait=1s", `{"mode": "fast-trip-head"}`)
+		c.without(c.leader())
+		c.throughout(10*time.Second, "fast trip", c.tripsFast)
+	})
+}
+
+func TestNoCrossingBeginsBeforeEachRelayHasBeenRead(t *testing.T) {
+	onLTE(t, func(_ *testing.T, c *cluster, links *network) {
+		c.must("PUT", redFlag, between(0, 30*time.Second))
+		ends := c.standingOrders()[0].Until
+		c.turnedDown("PUT", "/v1/orders/head", `{"mode": "fast-trip-head"}`)
+		silent, _ := c.lastAwaited()
+		time.Sleep(time.Until(ends))
+		heal := links.cut(node.Relay(0, silent))
+		c.throughout(10*time.Second, "fast trip", c.tripsFast)
+		heal()
+		c.awaitGroups(c.inMode(plan.HeadAlone))
+	})
+}
+
+func TestAFeederLeavesNoFastTripForOneThatDoesNotSpareItsBypassedRelay(t *testing.T) {
+	inBubble(t, func(t *testing.T, w host.World) {
+		c := deployedOn(t, newNetwork(w), planned("testdata/spared.toml"), nil).run()
+		zone := c.plan.Zones[0]
+		head, _ := zone.Takes(plan.HeadAlone)
+		spared := slices.DeleteFunc(slices.Clone(zone.Modes[zone.ForFastTrip()-1].Spares), func(r int) bool { return slices.Contains(zone.Modes[head-1].Spares, r) })
+		relay := zone.Relays[spared[0]].Name
+		c.without(node.Relay(0, spared[0]))
+		c.call("PUT", redFlag, fastTrip)
+		c.must("PUT", "/v1/relays/"+relay+"/bypass"+longWait, "")
+		time.Sleep(5 * time.Second)
+		before := c.groups()
+		c.call("PUT", "/v1/orders/head", `{"mode": "fast-trip-head"}`)
+		c.call("DELETE", briefRedFlag, "")
+		c.throughout(5*time.Second, "fast trip", func() bool { return slices.Equal(before, c.groups()) })
+		require.Empty(t, c.reclosersBut(spared[0]))
+		require.Contains(t, c.standingOrders()[0].Unmet[0].Why, relay)
+	})
+}

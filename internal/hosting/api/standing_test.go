@@ -96,6 +96,7 @@ func TestOnlyItsCancellingStopsAStandingOrder(t *testing.T) {
 		refusal := c.turnedDown("PUT", "/v1/mode", normal)
 		require.Equal(t, []any{control.ModeRefused, "refused", "finished"}, []any{refusal.Code, refusal.Zones[0].Outcome, refusal.Zones[1].Outcome})
 		require.Contains(t, refusal.Message, "the order crew for fast-trip by Bob")
+		require.NotContains(t, refusal.Message, "give it an id")
 		require.Equal(t, control.AnothersOrder, c.call("DELETE", "/v1/orders/crew?by=Ada", "").code)
 		require.Equal(t, control.NotFinished, c.call("PUT", "/v1/orders/all-clear", normal).code)
 		require.True(t, c.alarmed("the order all-clear for normal is unmet: it keeps fast-trip"))
@@ -103,6 +104,7 @@ func TestOnlyItsCancellingStopsAStandingOrder(t *testing.T) {
 
 		c.must("DELETE", "/v1/orders/crew?wait=30s&by=Ada&anyones=true", "")
 		require.True(t, c.onLadders())
+		require.Regexp(t, "the order all-clear .* give it an id", c.turnedDown("PUT", "/v1/mode", fastTrip).Message)
 		c.must("DELETE", "/v1/orders/crew", "")
 		c.must("DELETE", "/v1/orders/all-clear", "")
 		require.Equal(t, control.NotFound, c.call("DELETE", "/v1/orders/never", "").code)
@@ -353,5 +355,27 @@ func TestTheRecordKeepsWhoOrderedAndWhoCancelled(t *testing.T) {
 			",normal,plain,Di,calm,", "red-flag,fast-trip,started,Ada,wind,", "red-flag,fast-trip,cancelled,Ada,wind,Bob",
 			"brief,fast-trip,scheduled,Cy,,", "brief,fast-trip,started,Cy,,", "brief,fast-trip,ended,Cy,,",
 		}, told)
+	})
+}
+
+func TestClocksStayInDoubtThroughElectionsAndRestarts(t *testing.T) {
+	onFireDay(t, func(_ *testing.T, c *cluster) {
+		boxes := c.boxes(nil)
+		c.must("PUT", redFlag, between(0, time.Hour))
+		time.Sleep(5 * time.Second)
+		for _, b := range boxes {
+			b.wrong.Store(int64(24 * time.Hour))
+		}
+		c.throughout(20*time.Second, "the API's clock disagrees", c.tripsFast)
+		for outage := range 8 {
+			c.without(c.agents()...)
+			time.Sleep(time.Duration(outage) * 4300 * time.Millisecond)
+			for _, b := range boxes {
+				b.start()
+			}
+			c.throughout(20*time.Second, "once every agent has restarted", c.tripsFast)
+		}
+		c.without(c.leader())
+		c.throughout(20*time.Second, "under the next leader", c.tripsFast)
 	})
 }

@@ -209,7 +209,8 @@ func (z *zone) change(now time.Time) *Change {
 	for r := range z.view.Relays {
 		heard, wait := &z.view.Relays[r], z.trouble(r)
 		if r == z.out() {
-			if m.In == 0 && goal != 0 && !z.plan.MayBypass(r, goal) {
+			yetToEnter := m.In == 0 && goal != 0 || z.plan.Crosses(m.In, goal)
+			if yetToEnter && !z.plan.MayBypass(r, goal) {
 				c.WaitsFor, c.Stalled = append(c.WaitsFor, Wait{Name: wait.Name, Why: "is bypassed", Remedy: "reinstate it"}), true
 			}
 		} else if m.Doubted != 0 && r == m.Doubted.Index() {

@@ -7,7 +7,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/ledger"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/protocol/operator"
@@ -157,7 +156,7 @@ func (z *zone) partOf(k operator.Known, read uint64) OrderPart {
 		part.State, part.Why = OrderScheduled, outcome.Why
 	case outcome.Outcome != finished:
 		part.State, part.Why = OrderUnmet, outcome.Why
-	case over && plan.ForFire(k.Mode) && slices.ContainsFunc(z.view.Holds, func(h wire.Hold) bool { return h.Subject != wire.OneSite }):
+	case over && z.plan.LimitsReclosing(k.Mode) && slices.ContainsFunc(z.view.Holds, func(h wire.Hold) bool { return h.Subject != wire.OneSite }):
 		part.Why = "its time is up, but the feeder is held, so reclosing stays off until the hold is released or the order is cancelled"
 	case over:
 		part.Why = "its time is up, but the zone's clocks do not agree on that; mend them, or cancel it"

@@ -110,6 +110,16 @@ func (z *Zone) Reclosers(mode int) (relays []int) {
 	return relays
 }
 
+// LimitsReclosing reports whether an order is for fire, or for another mode in which some device stops reclosing.
+func (z *Zone) LimitsReclosing(order string) bool {
+	mode, has := z.Takes(order)
+	if ForFire(order) || !has {
+		return ForFire(order)
+	}
+	still := z.Reclosers(mode)
+	return slices.ContainsFunc(z.Reclosers(0), func(r int) bool { return !slices.Contains(still, r) })
+}
+
 // Guard judges a mode, by its number.
 func (z *Zone) Guard(mode int) Guard {
 	name := z.ModeName(mode)

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
 
@@ -35,13 +34,26 @@ func (mo *modes) watchHoldUp(now node.Time) {
 	}
 }
 
-// barsCrossing reports whether a relay keeps the zone from going from one mode for fire to another.
-// The way leads through normal, and would stall there with the others reclosing.
+// crossing reports whether the zone is to go from one mode for fire to another.
+func (mo *modes) crossing() bool {
+	return mo.in != 0 && mo.zone.Crosses(mo.in, mo.goal())
+}
+
+// barsCrossing reports whether a relay keeps the zone from that. The way leads through normal, and would stall there
+// with the others reclosing. So the zone sets out only once the relay has answered since the order, and turns round if it is lost.
 func (le *leases) barsCrossing(r int) bool {
-	if !le.relays[r].lost {
+	mo, relay := le.modes, &le.relays[r]
+	if !mo.crossing() {
 		return false
 	}
-	in, goal := le.modes.in, le.modes.goal()
-	crossing := in != goal && plan.ForFire(le.zone.ModeName(in)) && plan.ForFire(le.zone.ModeName(goal))
-	return crossing && (le.modes.mustMove(r, in) || le.modes.mustMove(r, goal))
+	if mo.isOut(r) {
+		return !mo.spares(mo.goal())
+	}
+	unread := mo.phase != node.Leaving && (le.unseen(r) || relay.report.Answered < mo.words[r].sinceOrder)
+	return (relay.lost || unread) && (mo.mustMove(r, mo.in) || mo.mustMove(r, mo.goal()))
+}
+
+// needsReadings reports whether the last order now waits for each relay to be read.
+func (mo *modes) needsReadings() bool {
+	return mo.phase == node.Closed && mo.in == mo.goal() || mo.crossing()
 }

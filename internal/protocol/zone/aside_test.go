@@ -40,6 +40,8 @@ func TestSilenceKeepsAZoneInTheModeForFireThatItHas(t *testing.T) {
 	require.Equal(t, node.Leaving, l.next(long).Phase)
 	l.leases.relays[1].lost = true
 	require.Equal(t, node.Entering, l.next(long).Phase)
-	l.leases.relays[1].lost = false
+	l.leases.relays[1].lost, l.leases.relays[1].Answered = false, false
+	require.Equal(t, node.Entering, l.next(long).Phase)
+	l.leases.relays[1].Answered = true
 	require.Equal(t, node.Leaving, l.next(long).Phase)
 }

@@ -2,6 +2,7 @@ package zone
 
 import (
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
@@ -35,17 +36,22 @@ func (d *desk) watchOrders(now node.Time) {
 func (d *desk) timeOrders(now node.Time) {
 	d.ordersDue = node.Never
 	d.callBack()
+	calendar := sync.OnceValue(d.cfg.Calendar) // so that one order does not end before the next starts at the same time
 	for _, order := range d.book {
 		if order.Orders() {
-			d.timeOrder(now, order)
+			d.timeOrder(now, order, calendar)
 		}
 	}
+	before := d.modes.ordered
 	d.modes.follow(StandingModes(d.zone, d.book))
+	if d.zone.Crosses(before, d.modes.ordered) {
+		d.modes.awaitReadings()
+	}
 }
 
 // callBack has an order stand again if a hold comes after its timed end, and before the relays have left its mode, as in a stalled change.
 func (d *desk) callBack() {
-	last, _ := d.book.Find(func(n wire.Note) bool { return n.Subject == wire.ModeOrder || n.Started != 0 })
+	last, _ := d.book.Find(func(n wire.Note) bool { return n.Subject == wire.ModeOrder || d.guardsACrew(n) })
 	mode, _ := d.zone.Takes(last.Mode)
 	leaving := (d.modes.in == mode || d.zone.Base(d.modes.in) == mode) && d.modes.ordered != mode
 	if last.Lapsed && mode != 0 && leaving && d.guardsACrew(last) {
@@ -55,14 +61,14 @@ func (d *desk) callBack() {
 }
 
 func (d *desk) guardsACrew(order wire.Note) bool {
-	return order.Started != 0 && plan.ForFire(order.Mode) && d.anyRelayHeld()
+	return order.Started != 0 && d.anyRelayHeld() && d.zone.LimitsReclosing(order.Mode)
 }
 
-func (d *desk) timeOrder(now node.Time, order wire.Note) {
+func (d *desk) timeOrder(now node.Time, order wire.Note, calendar func() node.TimeOfDay) {
 	waits := order.Started == 0 && order.Zones.Has(d.zone.Index)
 	var day node.TimeOfDay
 	if order.Until != 0 || waits && order.From != 0 {
-		day = d.cfg.Calendar()
+		day = calendar()
 	}
 	// Doubt errs towards protection: any clock can start a fast trip, and only clocks that agree can end one.
 	startsBy := day.Sure
@@ -72,7 +78,7 @@ func (d *desk) timeOrder(now node.Time, order wire.Note) {
 	over := order.Until != 0 && d.hasCome(now, order.Until, day.Sure)
 	switch {
 	case order.Waives() && d.cfg.Turn >= order.Turn:
-		d.lapse(order, d.cfg.Calendar().Latest)
+		d.lapse(order, calendar().Latest)
 	case over && !d.guardsACrew(order):
 		d.lapse(order, day.Sure)
 	case waits && (order.From == 0 || d.hasCome(now, order.From, startsBy)):
