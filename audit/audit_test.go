@@ -53,6 +53,11 @@ func TestAudit(t *testing.T) {
 		dir, stream := forgeHistory(t, b, "modes", modeForgeries)
 		testLateOrders(t, dir, stream)
 	})
+	t.Run("history of standing orders", func(t *testing.T) {
+		t.Parallel()
+		dir, stream := forgeHistory(t, b, "orders", orderForgeries)
+		testForgedSideSteps(t, dir, stream)
+	})
 	t.Run("history of bypasses", func(t *testing.T) {
 		t.Parallel()
 		forgeHistory(t, b, "bypass", []forgery{{"mode order", `"k":"bypassed"`, `"k":"load"`}})

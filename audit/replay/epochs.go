@@ -17,9 +17,12 @@ type agent struct {
 
 type certificate struct {
 	spec.Certificate
-	Whole   bool
-	Modes   logged
-	Changes []struct {
+	Whole    bool
+	Modes    logged
+	Orders   map[int]string
+	Held     []string
+	ZoneHeld bool `json:"zone_held"`
+	Changes  []struct {
 		Site   int
 		Boot   string
 		Seq    uint64
@@ -86,7 +89,7 @@ func (p *part) takeCertificate(z *zone, r *record) bool {
 	p.check("P3 one content", old == nil || old.term == e.term && old.entry == e.entry && slices.Equal(old.groups, e.groups),
 		"epoch %d of zone %d has two contents", c.Epoch, z.Index)
 	z.epochs[c.Epoch] = e
-	z.follow(c)
+	p.follow(z, c)
 	p.after(1, func() {
 		stored := 0
 		for _, a := range z.agents {
@@ -104,6 +107,9 @@ func (p *part) certify(z *zone, c *certificate) {
 	before := z.epochs[z.latest]
 	p.check("P2 one log", before == nil || c.Term <= before.term || c.Epoch > z.latest,
 		"zone %d: term %d certifies epoch %d, though an earlier term reached %d", z.Index, c.Term, c.Epoch, z.latest)
+	if c.Epoch > z.latest {
+		p.judgeTurns(z, c)
+	}
 	z.latest = max(z.latest, c.Epoch)
 	z.certified = append(z.certified, dated{z.latest, p.now})
 	p.after(1, func() { p.include(z, c, before) })

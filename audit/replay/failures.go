@@ -82,12 +82,13 @@ func (p *part) targets(f *failure) (nodes []*process) {
 
 func (p *part) inject(id int, f *failure) {
 	p.failures[id] = append(p.failures[id], f)
+	p.misdated = p.misdated || f.Kind == "clock"
 	for _, n := range p.targets(f) {
 		if f.Kind == "partition" && f.Loss == 0 || f.Kind == "drop_connection" || f.Kind == "bypass" {
 			n.outage[fmt.Sprint(id)] = p.now
 		}
 		for _, z := range n.zones {
-			z.troubles++
+			z.troubles, z.hinderedAt = z.troubles+1, p.now
 		}
 	}
 }
@@ -107,10 +108,9 @@ func (p *part) heal(id int) {
 
 // calm reports whether the network is healthy and the zone has been free of failures since a time.
 func (p *part) calm(z *zone, since time.Duration) bool {
-	n := p.header.Network
 	// An agent that is dead can keep the rest from a majority. With all of them running, the zone has no excuse.
 	able := spec.Leaderless(z.outages) == spec.Never || !slices.ContainsFunc(z.agents, func(a *agent) bool { return !a.awake })
-	return able && z.troubles == 0 && z.calmAt <= max(since, 0) && n.Delay+n.Jitter <= 15*time.Millisecond && n.Loss <= 0.001
+	return able && z.troubles == 0 && z.calmAt <= max(since, 0) && p.header.Network.healthy()
 }
 
 func (p *part) sweep(z *zone) {

@@ -11,8 +11,9 @@ import (
 
 // logged is what an epoch says of modes.
 type logged struct {
-	Serves string
-	Away   bool
+	Ordered, In, Phase int
+	Serves, Out        string
+	Away, Unknown      bool
 }
 
 type modes struct {
@@ -24,14 +25,36 @@ type modes struct {
 	orderedAt     time.Duration
 	late          []*relay
 	disorder      string
+	// reached is the ordered mode, from when the log has the zone in it.
+	reached *spec.Mode
+	// openedAt is when the last change opened, and hinderedAt when a failure last began or the zone was last not free to change.
+	openedAt, hinderedAt time.Duration
 }
 
 const followOrder = "ms to follow an order, calm zones"
 
-func (z *zone) follow(c *certificate) {
-	if c.Epoch > z.logEpoch {
-		z.log, z.logEpoch = c.Modes, c.Epoch
+func (p *part) follow(z *zone, c *certificate) {
+	if c.Epoch <= z.logEpoch {
+		return
 	}
+	if z.log.Phase == 0 {
+		z.openedAt = p.now
+	}
+	if c.Modes.Ordered != z.log.Ordered || c.Modes.Unknown {
+		z.reached = nil
+	}
+	z.log, z.logEpoch = c.Modes, c.Epoch
+	if atRest := (logged{Ordered: z.log.In, In: z.log.In, Out: z.log.Out}); z.log == atRest {
+		z.reached = z.loggedMode()
+	}
+}
+
+// loggedMode is the one that the zone is in, or on the way to or from.
+func (z *zone) loggedMode() *spec.Mode {
+	if z.log.In < 1 || z.log.In > len(z.Modes) {
+		return z.Mode(spec.Normal)
+	}
+	return &z.Modes[z.log.In-1]
 }
 
 // groups gives what each relay is on, or will start on.
@@ -68,7 +91,8 @@ func (p *part) takeOrder(z *zone, r *record) {
 // forget lets a zone whose log is lost start a new one. Its epochs must still rise.
 func (p *part) forget(z *zone) {
 	if p.begun {
-		z.order, z.late = "", nil
+		z.order, z.before, z.late = "", "", nil
+		z.loseOrders()
 		clear(z.held)
 	}
 }
@@ -119,6 +143,9 @@ func (p *part) noteFollowing(z *zone) {
 // judgePermit wants a switch's permit in the log of each of its zones before it closes.
 func (p *part) judgePermit(s *site, r *record) {
 	for _, z := range s.zones {
+		if r.ByHand {
+			z.reached = nil // the zone must follow it
+		}
 		if r.Position == spec.Away && !r.ByHand {
 			p.after(1, func() {
 				p.check("switch permit", z.log.Serves == s.name && z.log.Away && s.Refused == "", "%s closes, and epoch %d of %s has %+v", s.name, z.logEpoch, z.Name, z.log)
@@ -127,18 +154,20 @@ func (p *part) judgePermit(s *site, r *record) {
 	}
 }
 
-// judgeFinish wants a calm zone to be in the mode that its switches or its last order call for.
+// judgeFinish wants a calm zone to be in the mode that its switches or its orders call for.
 func (p *part) judgeFinish(z *zone) {
-	m := z.Mode(z.order)
+	since, groups := p.now-spec.Patience, z.groups()
+	wanted := p.wanted(z, since)
 	for _, s := range z.sites {
-		if s.Control == spec.Switched && (s.stands == spec.Open || p.now-s.movedAt < spec.Patience) {
+		if s.Control == spec.Switched && (s.stands == spec.Open || s.movedAt > since) {
 			return
 		} else if s.Control == spec.Switched && s.stands == spec.Away {
-			m = z.ServingOn(s.Index, z.groups())
+			wanted = []*spec.Mode{z.ServingOn(s.Index, groups)}
 		}
 	}
-	groups := z.groups()
-	if m != nil && z.log.Serves == "" == (m.Kind == "order") && p.calm(z, p.now-spec.Patience) && p.now-z.orderedAt > spec.Patience && !slices.Contains(groups, spec.Anywhere) {
-		p.check("mode reached", z.In(m, groups), "%s is on %v, and not in %s", z.Name, groups, m.Name)
+	atRest := p.calm(z, since) && z.orderedAt < since && !slices.Contains(groups, spec.Anywhere)
+	if atRest && len(wanted) > 0 && z.log.Serves == "" == (wanted[0].Kind == "order") {
+		there := slices.ContainsFunc(wanted, func(m *spec.Mode) bool { return z.In(m, groups) })
+		p.check("mode reached", there, "%s is on %v, and not in %s", z.Name, groups, wanted[0].Name)
 	}
 }

@@ -26,6 +26,8 @@ type part struct {
 	siteByIndex  map[int]*site
 	failures     map[int][]*failure
 	faults       map[int]*fault
+	// misdated is set once any clock has been wrong.
+	misdated bool
 	// waiting holds checks that need what another machine may have stamped a little later.
 	waiting []deferred
 }
@@ -38,6 +40,7 @@ type deferred struct {
 type zone struct {
 	*spec.Zone
 	modes
+	orders
 	agents  []*agent
 	outages []spec.Outage
 	relays  []*relay
@@ -64,7 +67,7 @@ func newPart(run *Run, indexes []int, sheet *verdict.Sheet) *part {
 		now: -spec.Never, rollout: rollout{plan: run.Plan, withdrawn: run.without},
 	}
 	for _, index := range indexes {
-		z := &zone{Zone: run.Plan.Zones[index], epochs: map[uint64]*epoch{}, leaders: map[uint64]string{}, held: map[int][]holding{}}
+		z := &zone{Zone: run.Plan.Zones[index], orders: newOrders(), epochs: map[uint64]*epoch{}, leaders: map[uint64]string{}, held: map[int][]holding{}}
 		p.zones[index] = z
 		for i := range z.Agents {
 			a := &agent{process: p.enrol(fmt.Sprintf("a%d.%d", index, i), z)}
@@ -141,6 +144,10 @@ func (p *part) take(r *record) error {
 		p.takeProcess(r)
 	case slices.Contains([]string{"begun", "ordered", "declined"}, r.K) && p.zones[r.Zone] != nil:
 		p.takeOrder(p.zones[r.Zone], r)
+	case slices.Contains([]string{"stands", "cancel", cancelled}, r.K) && p.zones[r.Zone] != nil:
+		p.takeStanding(p.zones[r.Zone], r)
+	case slices.Contains([]string{"hold", "lift", "answered"}, r.K) && p.zones[r.Zone] != nil:
+		p.takeHold(p.zones[r.Zone], r)
 	case r.K == "replanned":
 		return p.replan(r.N)
 	case r.K == "end":
@@ -187,6 +194,7 @@ func (p *part) advance(to time.Duration) {
 				p.judgeLearning(z)
 				p.noteIdle(z)
 				p.judgeFinish(z)
+				p.judgeReclosing(z)
 			}
 		}
 		p.swept = to

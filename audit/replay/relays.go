@@ -124,6 +124,10 @@ func (p *part) judgeCause(r *relay, rec *record) {
 func (p *part) switchGroup(r *relay, rec *record) {
 	z := r.zones[0]
 	p.judgeCause(r, rec)
+	if rec.Cause == "grant" {
+		p.judgeKept(r, rec.Group)
+		p.judgeSideStep(r, rec.Group)
+	}
 	p.judgePerson(r, rec)
 	if r.group != 0 && rec.Group != r.group && rec.Cause != "start" {
 		// Its timer cannot have run out before the pickup, so a whole stagger must have passed.

@@ -52,6 +52,8 @@ type network struct {
 	Loss   float64
 }
 
+func (n network) healthy() bool { return n.Delay+n.Jitter <= 15*time.Millisecond && n.Loss <= 0.001 }
+
 type status struct {
 	Connected bool
 	Output    int
@@ -63,8 +65,10 @@ type record struct {
 	Epoch, Term, Seq                 uint64
 	Group, Zone, Level, ID, Position int
 	Status                           status
-	ByHand                           bool    `json:"by_hand"`
-	OperateS                         float64 `json:"operate_s"`
+	ByHand                           bool          `json:"by_hand"`
+	OperateS                         float64       `json:"operate_s"`
+	StartsIn                         time.Duration `json:"starts_in_ns"`
+	EndsIn                           time.Duration `json:"ends_in_ns"`
 	Certificate                      *certificate
 	Fault                            *fault
 	Failure                          *failure

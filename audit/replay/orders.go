@@ -1,0 +1,179 @@
+package replay
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/epochrelay/epochrelay/audit/spec"
+)
+
+// This file checks standing orders, by docs/orders.md.
+
+// standing is an order as its operator gave it. Each time is spec.Never if there is none.
+type standing struct {
+	mode               *spec.Mode
+	given, from, until time.Duration
+	// cancel is when its cancelling was first sent, and cancelled when that was answered.
+	cancel, cancelled time.Duration
+	// state is the log's last word on it.
+	state string
+}
+
+// The states. An order is forgotten from the loss of its log until the new one names it.
+const started, cancelled, ended, forgotten = "started", "cancelled", "ended", "forgotten"
+
+type orders struct {
+	standing map[int]*standing
+	// holds are those on the zone and its relays, by name, and placing has them by the ids of their orders.
+	holds   map[string]*hold
+	placing map[int]*hold
+	// heldAt is when the log last had any hold, or spec.Never while it has one.
+	heldAt  time.Duration
+	logLost bool
+}
+
+type hold struct{ confirmed, lifted bool }
+
+func newOrders() orders {
+	return orders{standing: map[int]*standing{}, holds: map[string]*hold{}, placing: map[int]*hold{}}
+}
+
+func (z *zone) standingOrder(id int) *standing {
+	if z.standing[id] == nil {
+		z.standing[id] = &standing{mode: z.Mode(spec.Normal), given: spec.Never, from: spec.Never, until: spec.Never, cancel: spec.Never, cancelled: spec.Never}
+	}
+	return z.standing[id]
+}
+
+func (p *part) takeStanding(z *zone, r *record) {
+	switch o := z.standingOrder(r.ID); {
+	case r.K == "cancel":
+		o.cancel = min(o.cancel, p.now)
+	case r.K == cancelled:
+		o.cancelled = min(o.cancelled, p.now)
+	case o.given == spec.Never && z.ForOrder(r.Text) != nil:
+		o.mode, o.given, o.from = z.ForOrder(r.Text), p.now, p.now+r.StartsIn
+		if r.EndsIn != 0 {
+			o.until = p.now + r.EndsIn
+		}
+	}
+}
+
+func (p *part) takeHold(z *zone, r *record) {
+	if r.K == "answered" {
+		if h := z.placing[r.ID]; h != nil {
+			h.confirmed = true
+		}
+		return
+	}
+	if p.sites[r.N] != nil {
+		return
+	}
+	name := r.N + " " + r.Text
+	if z.holds[name] == nil {
+		z.holds[name] = new(hold)
+	}
+	if r.K == "lift" {
+		z.holds[name].lifted = true
+	} else {
+		z.placing[r.ID] = z.holds[name]
+	}
+}
+
+func (z *zone) loseOrders() {
+	z.logLost = true
+	clear(z.holds)
+	for _, o := range z.standing {
+		o.state = forgotten
+	}
+}
+
+// guarded reports whether a hold keeps an order that has started from its timed end.
+func (z *zone) guarded(o *standing) bool {
+	held := slices.ContainsFunc(slices.Collect(maps.Values(z.holds)), func(h *hold) bool { return h.confirmed && !h.lifted })
+	return held && o.state == started && spec.ForFire(o.mode.Name)
+}
+
+// mayHaveCome reports whether a zone's clocks may say that a time has come.
+func (p *part) mayHaveCome(at time.Duration) bool {
+	return at != spec.Never && (p.misdated || at <= p.now+spec.Agreement+p.skew)
+}
+
+// judgeTurns wants a cause for each new state that an epoch gives an order.
+func (p *part) judgeTurns(z *zone, c *certificate) {
+	if c.ZoneHeld || len(c.Held) > 0 {
+		z.heldAt = spec.Never
+	} else {
+		z.heldAt = min(z.heldAt, p.now)
+	}
+	for id, state := range c.Orders {
+		o := z.standingOrder(id)
+		switch state {
+		case o.state:
+		case started:
+			spent := o.cancelled < p.now-p.skew && !z.logLost
+			p.check("order starts", p.mayHaveCome(o.from) && !spent, "order %d starts in %s before its time, or after its cancelling", id, z.Name)
+			z.late = nil // it may overrule an order with no id
+		case cancelled:
+			p.check("order stands", o.cancel <= p.now+p.skew, "order %d of %s is cancelled by nobody", id, z.Name)
+		case ended:
+			p.check("order stands", p.mayHaveCome(o.until), "order %d of %s ends before its time", id, z.Name)
+			p.check("order held", !z.guarded(o), "order %d ends by its time, though %s is held", id, z.Name)
+		}
+		o.state = state
+	}
+}
+
+// judgeKept lets no grant take a relay out of a mode for fire that the zone has reached, while an order for that stands.
+// Only a tie on a fire day may, and then to a group that does not reclose.
+func (p *part) judgeKept(r *relay, to int) {
+	z := r.zones[0]
+	if p.excused(r) || r.bypassed {
+		return
+	}
+	for id, o := range z.standing {
+		stands := o.state == started && o.cancel > p.now+p.skew && !p.mayHaveCome(o.until)
+		if stands && spec.ForFire(o.mode.Name) {
+			due := z.Defaults(o.mode)[r.index]
+			leaves := z.reached == o.mode && r.kept == due && to != due && !r.OnTie
+			forATie := z.log.Serves != "" && !r.Settings(min(to, len(r.Groups()))).Recloses()
+			p.check("order kept", !leaves || forATie, "%s leaves %s, though order %d stands", r.name, o.mode.Name, id)
+		}
+	}
+}
+
+// wanted returns the safest modes that a zone's orders have called for ever since a time, or none if that is not sure.
+func (p *part) wanted(z *zone, since time.Duration) []*spec.Mode {
+	plain := z.Mode(z.order)
+	if z.order == "" && len(z.standing) > 0 && !z.logLost {
+		plain = z.Mode(spec.Normal)
+	}
+	var sure, unsure []*spec.Mode
+	if plain != nil && z.orderedAt < since {
+		sure = append(sure, plain)
+	} else {
+		for i := range z.Modes {
+			unsure = append(unsure, &z.Modes[i])
+		}
+	}
+	for _, o := range z.standing {
+		mayLinger := p.misdated || z.heldAt >= since
+		switch over := o.cancel < since && o.state != forgotten || o.until < since && !mayLinger; {
+		case over, !p.mayHaveCome(o.from):
+		case o.from >= since, o.cancel != spec.Never, o.state == forgotten, p.mayHaveCome(o.until), p.misdated && o.state != started:
+			unsure = append(unsure, o.mode)
+		default:
+			sure = append(sure, o.mode)
+		}
+	}
+	if len(sure) == 0 {
+		return nil
+	}
+	least := slices.MaxFunc(sure, func(a, b *spec.Mode) int { return spec.Safety(a.Name) - spec.Safety(b.Name) })
+	loses := func(m *spec.Mode) bool { return spec.Safety(m.Name) < spec.Safety(least.Name) }
+	if slices.ContainsFunc(unsure, func(m *spec.Mode) bool { return !loses(m) && m.Name != least.Name }) {
+		return nil
+	}
+	return slices.DeleteFunc(sure, loses)
+}
