@@ -7,7 +7,7 @@ var (
 	passOutOfTurn   = change{"switching", "!c.waits(p, c.target(p, d))", "!c.waits(p, p.sure+1)"}
 	countOneStep    = change{"switching", "\tstep := c.target(p, d)\n", "\tstep := p.sure + int(d)\n"}
 	stayAside       = change{"switching", "return p.most == p.sure && ", "return p.most == p.sure && !(p.aside && p.sure == sideStep) && "}
-	crossInASilence = change{"zone", "if !mo.crossing() {", "if true {"}
+	crossInASilence = change{"zone", "if !le.zone.Crosses(mo.in, mo.goal()) {", "if true {"}
 )
 
 var asideBugs = []bug{

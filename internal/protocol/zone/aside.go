@@ -34,16 +34,11 @@ func (mo *modes) watchHoldUp(now node.Time) {
 	}
 }
 
-// crossing reports whether the zone is to go from one mode for fire to another.
-func (mo *modes) crossing() bool {
-	return mo.in != 0 && mo.zone.Crosses(mo.in, mo.goal())
-}
-
-// barsCrossing reports whether a relay keeps the zone from that. The way leads through normal, and would stall there
-// with the others reclosing. So the zone sets out only once the relay has answered since the order, and turns round if it is lost.
+// barsCrossing reports whether a relay keeps the zone from going from one mode for fire to another. The way leads through normal, and would
+// stall there with the others reclosing. So the zone sets out only once the relay has answered since the order, and turns round if it is lost.
 func (le *leases) barsCrossing(r int) bool {
 	mo, relay := le.modes, &le.relays[r]
-	if !mo.crossing() {
+	if !le.zone.Crosses(mo.in, mo.goal()) {
 		return false
 	}
 	if mo.isOut(r) {
@@ -51,9 +46,4 @@ func (le *leases) barsCrossing(r int) bool {
 	}
 	unread := mo.phase != node.Leaving && (le.unseen(r) || relay.report.Answered < mo.words[r].sinceOrder)
 	return (relay.lost || unread) && (mo.mustMove(r, mo.in) || mo.mustMove(r, mo.goal()))
-}
-
-// needsReadings reports whether the last order now waits for each relay to be read.
-func (mo *modes) needsReadings() bool {
-	return mo.phase == node.Closed && mo.in == mo.goal() || mo.crossing()
 }

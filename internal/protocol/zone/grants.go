@@ -36,7 +36,10 @@ func (le *leases) grant(now node.Time) {
 		retry := relay.Overdue(now, max(le.queued(), busyFor), le.alarm) || relay.toldOut != le.log.saved.Modes.Out
 		retry = retry || relay.repeats && !relay.Awaited
 		// An order is finished only once each relay has been read since. Those that had no move to make are asked last.
-		retry = retry || relay.number < le.modes.words[r].sinceOrder && le.modes.needsReadings()
+		if mo := le.modes; relay.number < mo.words[r].sinceOrder {
+			arrived := mo.phase == node.Closed && mo.in == mo.goal()
+			retry = retry || arrived || le.zone.Crosses(mo.in, mo.goal())
+		}
 		switch {
 		case move.group != plan.Inactive && (move.group != relay.granted || retry || relay.sent < le.swept):
 			le.send(now, r, move)
