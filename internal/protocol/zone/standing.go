@@ -2,7 +2,6 @@ package zone
 
 import (
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
@@ -36,10 +35,13 @@ func (d *desk) watchOrders(now node.Time) {
 func (d *desk) timeOrders(now node.Time) {
 	d.ordersDue = node.Never
 	d.callBack()
-	calendar := sync.OnceValue(d.cfg.Calendar) // so that one order does not end before the next starts at the same time
+	var day node.TimeOfDay // one for all, so that no order ends before the next starts at the same time
+	if slices.ContainsFunc(d.book, d.goesByTheClock) {
+		day = d.cfg.Calendar()
+	}
 	for _, order := range d.book {
 		if order.Orders() {
-			d.timeOrder(now, order, calendar)
+			d.timeOrder(now, order, day)
 		}
 	}
 	before := d.modes.ordered
@@ -64,12 +66,15 @@ func (d *desk) guardsACrew(order wire.Note) bool {
 	return order.Started != 0 && d.anyRelayHeld() && d.zone.LimitsReclosing(order.Mode)
 }
 
-func (d *desk) timeOrder(now node.Time, order wire.Note, calendar func() node.TimeOfDay) {
-	waits := order.Started == 0 && order.Zones.Has(d.zone.Index)
-	var day node.TimeOfDay
-	if order.Until != 0 || waits && order.From != 0 {
-		day = calendar()
-	}
+func (d *desk) hasYetToStart(order wire.Note) bool {
+	return order.Started == 0 && order.Zones.Has(d.zone.Index)
+}
+
+func (d *desk) goesByTheClock(order wire.Note) bool {
+	return order.Orders() && (order.Until != 0 || order.From != 0 && d.hasYetToStart(order))
+}
+
+func (d *desk) timeOrder(now node.Time, order wire.Note, day node.TimeOfDay) {
 	// Doubt errs towards protection: any clock can start a fast trip, and only clocks that agree can end one.
 	startsBy := day.Sure
 	if plan.ForFire(order.Mode) {
@@ -78,10 +83,10 @@ func (d *desk) timeOrder(now node.Time, order wire.Note, calendar func() node.Ti
 	over := order.Until != 0 && d.hasCome(now, order.Until, day.Sure)
 	switch {
 	case order.Waives() && d.cfg.Turn >= order.Turn:
-		d.lapse(order, calendar().Latest)
+		d.lapse(order, d.cfg.Calendar().Latest)
 	case over && !d.guardsACrew(order):
 		d.lapse(order, day.Sure)
-	case waits && (order.From == 0 || d.hasCome(now, order.From, startsBy)):
+	case d.hasYetToStart(order) && (order.From == 0 || d.hasCome(now, order.From, startsBy)):
 		order.Started = d.book.Count() + 1
 		d.write(order)
 	}
