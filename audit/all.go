@@ -113,7 +113,7 @@ func all(ctx context.Context, out io.Writer, dir string, seed uint64) error {
 	}
 	alongside.Wait()
 	errs, names = append(errs, runErr), append(names, "run-failures", "run-modes")
-	for _, scenario := range []string{"rollout.toml", "bypass.toml", "orders.toml", "chaos", "device-restarts", "partial-switch-partition", "restoration", "islands", "add-site"} {
+	for _, scenario := range []string{"rollout.toml", "bypass.toml", "orders.toml", "fire-ties.toml", "chaos", "device-restarts", "partial-switch-partition", "restoration", "islands", "add-site"} {
 		name := "sim-" + strings.TrimSuffix(scenario, ".toml")
 		errs, names = append(errs, b.play(ctx, name, "sim", scenario)), append(names, name)
 	}

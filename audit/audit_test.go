@@ -58,6 +58,10 @@ func TestAudit(t *testing.T) {
 		dir, stream := forgeHistory(t, b, "orders", orderForgeries)
 		testForgedSideSteps(t, dir, stream)
 	})
+	t.Run("history of ties on a fire day", func(t *testing.T) {
+		t.Parallel()
+		forgeHistory(t, b, "fire-ties", fireTieForgeries)
+	})
 	t.Run("history of bypasses", func(t *testing.T) {
 		t.Parallel()
 		forgeHistory(t, b, "bypass", []forgery{{"mode order", `"k":"bypassed"`, `"k":"load"`}})

@@ -25,6 +25,11 @@ var orderForgeries = []forgery{
 	{"side step", `^(\{"t":7\d{10},"k":"active","n":"r0\.0".*"group":)2`, `${1}6`},
 }
 
+var fireTieForgeries = []forgery{
+	{"fed from fast trip", `("k":"certified","n":"a0.*"in":)5`, `${1}3`},
+	{"order kept", later + `"k":"active","n":"r0\.0".*"group":)\d`, `${1}1`},
+}
+
 // testForgedSideSteps judges a good history by plans whose side steps are not what they must be.
 func testForgedSideSteps(t *testing.T, dir, stream string) {
 	for name, forge := range map[string]func(*spec.Settings){

@@ -149,6 +149,10 @@ func (p *part) judgePermit(s *site, r *record) {
 		if r.Position == spec.Away && !r.ByHand {
 			p.after(1, func() {
 				p.check("switch permit", z.log.Serves == s.name && z.log.Away && s.Refused == "", "%s closes, and epoch %d of %s has %+v", s.name, z.logEpoch, z.Name, z.log)
+				if m := z.loggedMode(); m.From != "" && m.Isolated {
+					recloses := slices.ContainsFunc(s.zones, func(other *zone) bool { return other.loggedMode().From == "" })
+					p.check("fed from fast trip", !recloses, "%s feeds %s from a feeder that is not in fast trip", s.name, z.Name)
+				}
 			})
 		}
 	}

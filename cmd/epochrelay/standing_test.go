@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/testbed/history"
 	"github.com/epochrelay/epochrelay/internal/testbed/report/reporttest"
 )
@@ -54,5 +55,38 @@ event = [
 	inBothLayouts(t, "--pack=1", func(t *testing.T, layout string) {
 		out := reporttest.Dir(t)
 		start(t, "run", scenario, "--out", out, layout).holds(out)
+	})
+}
+
+func TestAnOrderStartsThoughACentreAndBothAPIsAreLostBeforeThen(t *testing.T) {
+	inBothLayouts(t, "a process each", func(t *testing.T, layout string) {
+		c := deployCentres(t, layout == "--serve")
+		allIn := func(mode string) func() bool {
+			return func() bool {
+				for id, relay := range c.relays {
+					zone := c.plan.Zones[id.Zone()]
+					number, _ := zone.Takes(mode)
+					if zone.Relays[id.Index()].Fallback(relay.Group()) != zone.Ends(number)[id.Index()] {
+						return false
+					}
+				}
+				return true
+			}
+		}
+		c.leadFrom(0)
+		c.ctl(0, "mode", strings.Fields("fast-trip --all --id red-flag --at +5s"))
+		centre, _, _ := c.losses(c.within[0]...)
+		_, _, otherAPI := c.losses("o1")
+		centre.begin()
+		otherAPI.begin()
+		c.await("the start", allIn(plan.FastTrip))
+
+		otherAPI.end()
+		c.awaitZones("a reading", func(answer) bool { return true })
+		c.ctl(1, "cancel", []string{"red-flag"})
+		centre.end()
+		c.leadFrom(0)
+		c.ctl(0, "mode", []string{plan.Normal, "--all"}) // which an order that stood would refuse
+		require.True(t, allIn(plan.Normal)())
 	})
 }
