@@ -16,7 +16,7 @@ import (
 )
 
 // A master sends one request at a time, so a control is answered once the feeder's log has it, and not once its relays have moved.
-// The API is therefore given only firstWait, and then twice as long each time for the feeders that have not said.
+// The API is therefore given only firstWait, and then twice as long each time while any feeder has not said.
 // answerWithin is less than the 5 s that masters usually wait.
 const firstWait, answerWithin = 50 * time.Millisecond, 4 * time.Second
 
@@ -51,18 +51,20 @@ func (o *Outstation) operate(ctx context.Context, master string, latches []dnp3.
 	return statuses
 }
 
-// order returns each feeder's status.
+// order returns each feeder's status. Every try has the whole list, or a zone would take it for a new order, which could undo a later one.
 func (o *Outstation) order(ctx context.Context, master, mode string, feeders []string) map[string]dnp3.Status {
-	outcomes, open := map[string]control.Ordered{}, slices.Clone(feeders)
-	for wait := firstWait; len(open) > 0 && wait < answerWithin && ctx.Err() == nil; wait *= 2 {
+	ctx = api.AsOneOrder(ctx)
+	outcomes := map[string]control.Ordered{}
+	isOpen := func(name string) bool { return statusOf(outcomes[name]) == dnp3.DownstreamFail }
+	for wait := firstWait; slices.ContainsFunc(feeders, isOpen) && wait < answerWithin && ctx.Err() == nil; wait *= 2 {
 		query := url.Values{"wait": {wait.String()}, "reason": {"DNP3 control from " + master}}
-		for _, outcome := range o.put(ctx, "/v1/mode?"+query.Encode(), api.Mode{Mode: mode, Zones: open}) {
+		for _, outcome := range o.put(ctx, "/v1/mode?"+query.Encode(), api.Mode{Mode: mode, Zones: feeders}) {
 			// A token that has just been removed leaves it open what became of an earlier try.
-			if wait == firstWait || statusOf(outcome) != dnp3.NotAuthorized {
+			tells := wait == firstWait || statusOf(outcome) != dnp3.NotAuthorized
+			if tells && outcomes[outcome.Zone].Epoch == 0 {
 				outcomes[outcome.Zone] = outcome
 			}
 		}
-		open = slices.DeleteFunc(open, func(name string) bool { return statusOf(outcomes[name]) != dnp3.DownstreamFail })
 	}
 	statuses := map[string]dnp3.Status{}
 	for _, name := range feeders {
@@ -100,11 +102,11 @@ func (o *Outstation) put(ctx context.Context, path string, order api.Mode) []con
 func statusOf(outcome control.Ordered) dnp3.Status {
 	code := control.Code(outcome.Outcome)
 	switch class := api.StatusOf(code); {
+	case outcome.Taken(): // even if the feeder falls short of it
+		return 0
 	case code == control.Late:
 	case outcome.Refused(), class == http.StatusConflict:
 		return dnp3.Inhibited
-	case outcome.Epoch != 0:
-		return 0
 	case class == http.StatusUnauthorized, class == http.StatusForbidden:
 		return dnp3.NotAuthorized
 	case class == http.StatusNotFound:

@@ -9,6 +9,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -131,7 +132,7 @@ func TestAControlSucceedsOnlyOnceItsZoneHasLoggedIt(t *testing.T) {
 	o, s := opened(t, feeder("A", 0, plan.Normal, plan.Normal), feeder("B", 1, plan.Normal, plan.Normal))
 	s.answers = []error{zones(silent, control.Ordered{Zone: "B", Epoch: 3}), zones(logged)}
 	require.Equal(t, []dnp3.Status{0, 0}, o.operate(t.Context(), "master", []dnp3.Latch{{Index: 0}, {Index: 1}}))
-	require.Equal(t, []api.Mode{{Mode: plan.Normal, Zones: []string{"A", "B"}}, {Mode: plan.Normal, Zones: []string{"A"}}}, s.orders)
+	require.Equal(t, slices.Repeat([]api.Mode{{Mode: plan.Normal, Zones: []string{"A", "B"}}}, 2), s.orders)
 }
 
 func TestASharedTokenOrAnOpenDoorIsRefused(t *testing.T) {
