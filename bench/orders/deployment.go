@@ -21,24 +21,51 @@ import (
 
 const (
 	centres, mostYards = 3, 240
-	// The API is on the first centre, and every device on one host after the machines'.
-	apiAt, deviceHost, firstDevicePort = "1:6470", "250", 10000
+	// Each API is on a centre, and every device on one host after the machines'.
+	apiPort, deviceHost, firstDevicePort = 6470, "250", 10000
 )
 
 // deployment is the processes and the devices of one run.
 type deployment struct {
 	options
-	dir       string
-	block     *loopback.Block
-	plan      *plan.Plan
-	devices   map[string]*emulate.Bench
-	processes [kinds][]*exec.Cmd
-	api       *api.Client
+	dir     string
+	block   *loopback.Block
+	plan    *plan.Plan
+	devices map[string]*emulate.Bench
+	// deviceLog is where the emulators say what they do.
+	deviceLog *os.File
+	processes map[process]*exec.Cmd
+	// spent is the processor time of those that have been killed.
+	spent [kinds]float64
+	apis  int
+	api   *api.Client
 	// elections counts those that the API had seen by the end of the last step.
 	elections uint64
 }
 
-func (d *deployment) start(ctx context.Context) (err error) {
+// process is a machine's, by its subcommand.
+type process struct {
+	machine int
+	verb    string
+}
+
+func (p process) kind() kind {
+	if p.verb == "serve" {
+		return kindOf(p.machine)
+	}
+	return theAPI
+}
+
+// utility is what a run deploys.
+type utility interface {
+	// writeGrid returns a name for the grid's plan.
+	writeGrid(file string) (name string, err error)
+	// machines gives each one's keys in the inventory, but for its name. The plan has been made by then.
+	machines() ([]string, error)
+}
+
+func (d *deployment) start(ctx context.Context, u utility, apis int) (err error) {
+	d.apis, d.processes = apis, map[process]*exec.Cmd{}
 	if d.programs, err = filepath.Abs(d.programs); err != nil {
 		return err
 	}
@@ -48,43 +75,75 @@ func (d *deployment) start(ctx context.Context) (err error) {
 	if d.block, err = loopback.Claim(); err != nil {
 		return err
 	}
-	if err := d.deploy(ctx); err != nil {
+	if err := d.deploy(ctx, u); err != nil {
 		return err
 	}
 	if err := d.emulate(); err != nil {
 		return err
 	}
 	for m := range centres + d.yards {
-		data := filepath.Join(d.dir, "data", machine(m))
-		if err := d.launch(kindOf(m), m, "epochrelay-serve.service", "epochrelay-node", "serve", d.folder(m), "--data", data, "--socket", d.socket(m)); err != nil {
+		if err := d.boot(m); err != nil {
 			return err
 		}
 	}
-	token, err := os.ReadFile(d.tokenFile())
+	d.api, err = d.client(d.address())
+	return err
+}
+
+func (d *deployment) client(addresses string) (*api.Client, error) {
+	token, err := api.ReadToken(d.tokenFile())
 	if err != nil {
+		return nil, err
+	}
+	return api.NewClient(addresses, token, "")
+}
+
+// boot starts a machine's processes.
+func (d *deployment) boot(m int) error {
+	data := filepath.Join(d.dir, "data", machine(m))
+	err := d.launch(m, "epochrelay-serve.service", "epochrelay-node", "serve", d.folder(m), "--data", data, "--socket", d.socket(m))
+	if err != nil || m >= d.apis {
 		return err
 	}
-	if d.api, err = api.NewClient(d.address(), strings.TrimSpace(string(token)), ""); err != nil {
-		return err
-	}
-	return d.launch(theAPI, 0, "epochrelay-api@.service", "epochrelay", "api", filepath.Join(d.folder(0), "o0.json"), "--data", filepath.Join(d.dir, "data", "api"))
+	return d.startAPI(m)
+}
+
+func (d *deployment) startAPI(m int) error {
+	name := fmt.Sprint("o", m)
+	return d.launch(m, "epochrelay-api@.service", "epochrelay", "api", filepath.Join(d.folder(m), name+".json"), "--data", filepath.Join(d.dir, "data", name))
 }
 
 func machine(m int) string { return fmt.Sprint("m", m) }
 
-func (d *deployment) folder(m int) string {
-	return filepath.Join(d.dir, "site", "machines", machine(m))
+func (d *deployment) site() string          { return filepath.Join(d.dir, "site") }
+func (d *deployment) gridFile() string      { return filepath.Join(d.dir, "grid.toml") }
+func (d *deployment) inventoryFile() string { return filepath.Join(d.dir, "inventory.toml") }
+func (d *deployment) folder(m int) string   { return filepath.Join(d.site(), "machines", machine(m)) }
+func (d *deployment) socket(m int) string   { return filepath.Join(d.dir, machine(m)+".socket") }
+func (d *deployment) tokenFile() string     { return filepath.Join(d.folder(0), "operate.token") }
+func (d *deployment) host(m int) string     { return fmt.Sprint(d.block.Prefix, 1+m) }
+
+// address has every API's, with commas between.
+func (d *deployment) address() string {
+	var each []string
+	for m := range d.apis {
+		each = append(each, fmt.Sprint("http://", d.host(m), ":", apiPort))
+	}
+	return strings.Join(each, ",")
 }
-func (d *deployment) socket(m int) string { return filepath.Join(d.dir, machine(m)+".socket") }
-func (d *deployment) tokenFile() string   { return filepath.Join(d.folder(0), "operate.token") }
-func (d *deployment) address() string     { return "http://" + d.block.Prefix + apiAt }
+
+// output runs epochrelay, and returns what it prints even if it fails.
+func (d *deployment) output(ctx context.Context, args ...string) ([]byte, error) {
+	output, err := exec.CommandContext(ctx, filepath.Join(d.programs, "epochrelay"), args...).Output()
+	if exit, failed := errors.AsType[*exec.ExitError](err); failed {
+		return output, fmt.Errorf("%s: %w: %s", args[0], err, exit.Stderr[max(0, len(exit.Stderr)-1000):])
+	}
+	return output, err
+}
 
 func (d *deployment) command(ctx context.Context, args ...string) error {
-	output, err := exec.CommandContext(ctx, filepath.Join(d.programs, "epochrelay"), args...).CombinedOutput()
-	if err != nil {
-		return fmt.Errorf("%s: %w: %s", args[0], err, output[max(0, len(output)-1000):])
-	}
-	return nil
+	_, err := d.output(ctx, args...)
+	return err
 }
 
 func (d *deployment) ctl(ctx context.Context, args ...string) error {
@@ -106,15 +165,27 @@ islands = 0.0
 ties = false
 `
 
-func (d *deployment) deploy(ctx context.Context) error {
-	grid, inventory := filepath.Join(d.dir, "grid.toml"), filepath.Join(d.dir, "inventory.toml")
-	planned := filepath.Join(cmp.Or(d.keep, d.dir), fmt.Sprint("plan-", d.feeders, "-", d.relays, "-", d.seed), "plan.jsonl.gz")
-	if err := os.WriteFile(grid, fmt.Appendf(nil, gridText, d.feeders, d.feeders*d.relays, d.seed), 0o600); err != nil {
+func (d *deployment) writeGrid(file string) (string, error) {
+	text := fmt.Appendf(nil, gridText, d.feeders, d.feeders*d.relays, d.seed)
+	return fmt.Sprint("plan-", d.feeders, "-", d.relays, "-", d.seed), os.WriteFile(file, text, 0o600)
+}
+
+func (d *deployment) machines() (each []string, _ error) {
+	for m := range centres + d.yards {
+		each = append(each, fmt.Sprintf("host = %q\nruns = [%q]\n", d.host(m), kindNames[kindOf(m)]))
+	}
+	return each, nil
+}
+
+func (d *deployment) deploy(ctx context.Context, u utility) error {
+	name, err := u.writeGrid(d.gridFile())
+	if err != nil {
 		return err
 	}
-	_, err := os.Stat(planned)
+	planned := filepath.Join(cmp.Or(d.keep, d.dir), name, "plan.jsonl.gz")
+	_, err = os.Stat(planned)
 	if errors.Is(err, fs.ErrNotExist) {
-		err = d.command(ctx, "plan", grid, "--out", filepath.Dir(planned))
+		err = d.command(ctx, "plan", d.gridFile(), "--out", filepath.Dir(planned))
 	}
 	if err != nil {
 		return err
@@ -122,15 +193,17 @@ func (d *deployment) deploy(ctx context.Context) error {
 	if d.plan, err = plan.Load(planned); err != nil {
 		return err
 	}
-	if err := os.WriteFile(inventory, d.inventory(), 0o600); err != nil {
+	machines, err := u.machines()
+	if err != nil {
 		return err
 	}
-	return d.command(ctx, "deploy", planned, "--grid", grid, "--inventory", inventory, "--out", filepath.Join(d.dir, "site"))
+	if err := os.WriteFile(d.inventoryFile(), d.inventory(machines), 0o600); err != nil {
+		return err
+	}
+	return d.command(ctx, "deploy", planned, "--grid", d.gridFile(), "--inventory", d.inventoryFile(), "--out", d.site())
 }
 
 const inventoryText = `version = 1
-[api]
-listen = %q
 [profile.emulator]
 protocol = "dnp3"
 select = "analog-output:0"
@@ -140,10 +213,16 @@ local = "binary:1"
 pulse = "binary-output:0"
 `
 
-func (d *deployment) inventory() []byte {
-	text := fmt.Appendf(nil, inventoryText, d.block.Prefix+apiAt)
-	for m := range centres + d.yards {
-		text = fmt.Appendf(text, "[[machine]]\nname = %q\nhost = \"%s%d\"\nruns = [%q]\n", machine(m), d.block.Prefix, 1+m, kindNames[kindOf(m)])
+func (d *deployment) inventory(machines []string) []byte {
+	text := []byte(inventoryText)
+	if d.fire { // its amendments load relays
+		text = append(text, "stamp = \"analog:2\"\n"...)
+	}
+	for m := range d.apis {
+		text = fmt.Appendf(text, "[[api]]\nmachine = %q\nlisten = \"%s:%d\"\n", machine(m), d.host(m), apiPort)
+	}
+	for m, keys := range machines {
+		text = fmt.Appendf(text, "[[machine]]\nname = %q\n%s", machine(m), keys)
 	}
 	port := firstDevicePort
 	for _, zone := range d.plan.Zones {
@@ -160,12 +239,12 @@ func (d *deployment) inventory() []byte {
 var environment = regexp.MustCompile(`(?m)^Environment=(.*)$`)
 
 // launch starts a program with the environment that its unit would give it.
-func (d *deployment) launch(k kind, m int, unit, program string, args ...string) error {
+func (d *deployment) launch(m int, unit, program string, args ...string) error {
 	text, err := os.ReadFile(filepath.Join(d.folder(m), "systemd", unit))
 	if err != nil {
 		return err
 	}
-	log, err := os.Create(filepath.Join(d.dir, machine(m)+"."+args[0]+".log"))
+	log, err := os.OpenFile(filepath.Join(d.dir, machine(m)+"."+args[0]+".log"), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 	if err != nil {
 		return err
 	}
@@ -178,15 +257,20 @@ func (d *deployment) launch(k kind, m int, unit, program string, args ...string)
 	if err := cmd.Start(); err != nil {
 		return err
 	}
-	d.processes[k] = append(d.processes[k], cmd)
+	d.processes[process{m, args[0]}] = cmd
 	return nil
 }
 
+func (d *deployment) kill(p process) {
+	cmd := d.processes[p]
+	d.spent[p.kind()] += cpuOf(cmd.Process.Pid)
+	_, _ = cmd.Process.Kill(), cmd.Wait()
+	delete(d.processes, p)
+}
+
 func (d *deployment) close() {
-	for _, group := range d.processes {
-		for _, cmd := range group {
-			_, _ = cmd.Process.Kill(), cmd.Wait()
-		}
+	for p := range d.processes {
+		d.kill(p)
 	}
 	for _, device := range d.devices {
 		device.Close()
@@ -194,5 +278,8 @@ func (d *deployment) close() {
 	if d.block != nil {
 		d.block.Close()
 	}
-	_ = os.RemoveAll(d.dir)
+	_ = d.deviceLog.Close()
+	if !d.leave {
+		_ = os.RemoveAll(d.dir)
+	}
 }

@@ -3,6 +3,7 @@ package main
 import (
 	"fmt"
 	"log/slog"
+	"os"
 	"path/filepath"
 	"slices"
 
@@ -18,13 +19,17 @@ func (d *deployment) emulate() error {
 	if err != nil {
 		return err
 	}
+	if d.deviceLog, err = os.Create(filepath.Join(d.dir, "emulators.log")); err != nil {
+		return err
+	}
+	log := slog.New(slog.NewJSONHandler(d.deviceLog, nil))
 	d.devices = map[string]*emulate.Bench{}
 	for _, file := range configs {
 		c, err := service.Load(file)
 		if err != nil {
 			return err
 		}
-		d.devices[c.Name] = emulate.NewBench(emulate.SpecFor(*c.Relay), slog.New(slog.DiscardHandler))
+		d.devices[c.Name] = emulate.NewBench(emulate.SpecFor(*c.Relay), log.With("relay", c.Name))
 		if _, err := d.devices[c.Name].Serve(c.Device.Protocol, c.Device.Address, ""); err != nil {
 			return err
 		}

@@ -46,16 +46,12 @@ func (d *deployment) playFloods(ctx context.Context, out io.Writer) error {
 }
 
 func (d *deployment) playFlood(ctx context.Context, f *flood, out io.Writer) error {
-	token, err := api.ReadToken(d.tokenFile())
-	if err != nil {
-		return err
-	}
 	f.took, f.done = map[control.Code][]time.Duration{}, make([]int, f.clients)
 	flooding, stop := context.WithCancel(ctx)
 	defer stop()
 	var clients sync.WaitGroup
 	for i := range f.clients {
-		client, err := api.NewClient(d.address(), token, "")
+		client, err := d.client(d.address())
 		if err != nil {
 			return err
 		}

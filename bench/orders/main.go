@@ -23,7 +23,7 @@ type options struct {
 	seed, rounds, season   int
 	floods                 bool
 	rest, unthinned        time.Duration
-	plainOnly              bool
+	plainOnly, fire, leave bool
 }
 
 func main() {
@@ -41,6 +41,8 @@ func main() {
 	flag.IntVar(&o.season, "season", 0, "also write a record of so many past days, and time its history")
 	flag.DurationVar(&o.unthinned, "unthinned", 12*time.Hour, "how much of the season's last day has all its marks, as the present day does")
 	flag.StringVar(&o.masterProgram, "master", "", "also work the deployment through epochrelay scada, with this build of bench/master")
+	flag.BoolVar(&o.fire, "fire", false, "play a fire season in place of all that, as examples/fire-season does")
+	flag.BoolVar(&o.leave, "leave", false, "leave the run's folder, with every log, in TMPDIR")
 	flag.Parse()
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	err := run(ctx, o, os.Stdout)
@@ -57,11 +59,14 @@ func run(ctx context.Context, o options, out io.Writer) error {
 	}
 	d := &deployment{options: o}
 	defer d.close()
+	if o.fire {
+		return (&fireSeason{deployment: d}).play(ctx, out)
+	}
 	return d.play(ctx, out)
 }
 
 func (d *deployment) play(ctx context.Context, out io.Writer) error {
-	if err := d.start(ctx); err != nil {
+	if err := d.start(ctx, d, 1); err != nil {
 		return err
 	}
 	fmt.Fprintln(out, heading)
@@ -93,6 +98,20 @@ type step struct {
 	check func() error
 }
 
+// action is part of a step.
+type action func(context.Context) error
+
+func inTurn(name string, actions ...action) step {
+	return step{name: name, do: func(ctx context.Context) error {
+		for _, act := range actions {
+			if err := act(ctx); err != nil {
+				return err
+			}
+		}
+		return nil
+	}}
+}
+
 func (d *deployment) steps() []step {
 	ctl := func(name string, args ...string) step {
 		return step{name: name, do: func(ctx context.Context) error { return d.ctl(ctx, args...) }}
@@ -116,7 +135,7 @@ func (d *deployment) steps() []step {
 		}
 	}
 	if d.season > 0 {
-		steps = append(steps, step{name: "write season", do: d.writeSeason}, idle, step{"history", d.saveHistory, d.checkHistory})
+		steps = append(steps, step{name: "write season", do: d.writeSeason}, idle, step{"history", d.saveSeason, d.checkHistory})
 	}
 	return append(steps, idle, ctl("preview", "mode", plan.FastTrip, "--all", "--preview"), idle, get("/v1/utility"), idle, get("/metrics"))
 }

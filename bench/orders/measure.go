@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/epochrelay/epochrelay/internal/hosting/api"
 	"github.com/epochrelay/epochrelay/internal/hosting/control"
 )
 
@@ -53,7 +54,7 @@ func (d *deployment) measure(ctx context.Context, s step) (string, error) {
 	for k := range used {
 		used[k] -= before[k]
 	}
-	zones, unread := d.zones(ctx)
+	zones, unread := zonesOf(ctx, d.api)
 	earlier, notLive := d.elections, 0
 	d.elections = 0
 	for i := range zones {
@@ -67,10 +68,9 @@ func (d *deployment) measure(ctx context.Context, s step) (string, error) {
 
 // cpu is the seconds that each kind of process has used so far.
 func (d *deployment) cpu() (used [kinds]float64) {
-	for k, group := range d.processes {
-		for _, cmd := range group {
-			used[k] += cpuOf(cmd.Process.Pid)
-		}
+	used = d.spent
+	for p, cmd := range d.processes {
+		used[p.kind()] += cpuOf(cmd.Process.Pid)
 	}
 	used[emulators] = cpuOf(os.Getpid())
 	return used
@@ -83,9 +83,9 @@ func cpuOf(pid int) float64 {
 	return time.Duration(used.Nano()).Seconds()
 }
 
-func (d *deployment) zones(ctx context.Context) ([]control.Summary, error) {
+func zonesOf(ctx context.Context, client *api.Client) ([]control.Summary, error) {
 	var utility struct{ Zones []control.Summary }
-	err := d.api.Get(ctx, "/v1/utility", &utility)
+	err := client.Get(ctx, "/v1/utility", &utility)
 	return utility.Zones, err
 }
 
@@ -113,7 +113,7 @@ func (d *deployment) await(ctx context.Context, behind func(control.Summary) boo
 	ctx, cancel := context.WithTimeout(ctx, longestStart)
 	defer cancel()
 	for {
-		zones, err := d.zones(ctx)
+		zones, err := zonesOf(ctx, d.api)
 		if i := slices.IndexFunc(zones, behind); i >= 0 {
 			err = fmt.Errorf("%s is %s, with %d agents ready", zones[i].Name, zones[i].State, zones[i].AgentsReady)
 		}

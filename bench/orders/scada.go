@@ -39,9 +39,6 @@ type controlRoom struct {
 	began, since time.Time
 }
 
-// action is part of a step.
-type action func(context.Context) error
-
 func (d *deployment) playSCADA(ctx context.Context, out io.Writer) error {
 	all := d.ordered()
 	r := &controlRoom{deployment: d, index: map[[2]string]string{}, own: all[1:], foreign: all[0], began: time.Now()}
@@ -55,8 +52,6 @@ func (d *deployment) playSCADA(ctx context.Context, out io.Writer) error {
 	return err
 }
 
-func (r *controlRoom) site() string { return filepath.Join(r.dir, "site") }
-
 func (r *controlRoom) connect(ctx context.Context) (err error) {
 	token, address := filepath.Join(r.dir, "scada.token"), r.block.Prefix+"1:20000"
 	err = r.command(ctx, "users", "add", r.site(), "scada", "--role", "operator", "--zones", strings.Join(r.own, ","), "--out", token)
@@ -67,7 +62,7 @@ func (r *controlRoom) connect(ctx context.Context) (err error) {
 	if err := persist(ctx, func() error { return r.readPoints(ctx, append(scada, "points")) }); err != nil {
 		return err
 	}
-	if err := r.launch(theAPI, 0, "epochrelay-api@.service", "epochrelay", append(scada, "--listen", address)...); err != nil {
+	if err := r.launch(0, "epochrelay-api@.service", "epochrelay", append(scada, "--listen", address)...); err != nil {
 		return err
 	}
 	err = persist(ctx, func() error {
@@ -130,15 +125,11 @@ func (r *controlRoom) steps() []step {
 }
 
 func (r *controlRoom) step(name string, actions ...action) step {
-	return step{name: name, do: func(ctx context.Context) error {
+	begin := func(context.Context) error {
 		r.since = time.Now()
-		for _, act := range actions {
-			if err := act(ctx); err != nil {
-				return err
-			}
-		}
 		return nil
-	}}
+	}
+	return inTurn(name, append([]action{begin}, actions...)...)
 }
 
 func (r *controlRoom) zone(name string) *plan.Zone {
@@ -235,7 +226,7 @@ func (r *controlRoom) removeToken(ctx context.Context) error {
 }
 
 func (r *controlRoom) signalAPI(signal syscall.Signal) action {
-	return func(context.Context) error { return r.processes[theAPI][0].Process.Signal(signal) }
+	return func(context.Context) error { return r.processes[process{0, "api"}].Process.Signal(signal) }
 }
 
 // nodes stops or starts those that fit a pattern, wherever they run.

@@ -2,16 +2,12 @@ package main
 
 import (
 	"context"
-	"encoding/csv"
 	"errors"
 	"fmt"
-	"io"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"runtime"
 	"slices"
-	"strconv"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -161,35 +157,20 @@ func (l *pastLeader) certify(modes node.Modes, orders ...node.Order) {
 	l.Observe(l.now, node.Certified{Certificate: node.Certificate{Epoch: l.epoch, Term: 1, Groups: l.groups, Signatures: signatures}, Modes: modes, Orders: orders})
 }
 
-func (d *deployment) historyFile() string { return filepath.Join(d.dir, "history.csv") }
-
-func (d *deployment) saveHistory(ctx context.Context) error {
-	table, err := os.Create(d.historyFile())
-	if err != nil {
-		return err
-	}
-	args := d.ctlArgs("history", "--csv", "--time-zone", "UTC", "--from", d.seasonStart().Format(time.DateOnly), "--to", seasonEnd.Format(time.DateOnly))
-	ctl := exec.CommandContext(ctx, filepath.Join(d.programs, "epochrelay"), args...)
-	ctl.Stdout, ctl.Stderr = table, os.Stderr
-	return errors.Join(ctl.Run(), table.Close())
+func (d *deployment) saveSeason(ctx context.Context) error {
+	return d.saveHistory(ctx, d.seasonStart(), seasonEnd)
 }
 
 // checkHistory wants each feeder's hours of fast trip, with no doubt, to within a few seconds a day.
 func (d *deployment) checkHistory() error {
-	const feeder, seconds, ordered, achieved, doubt = 0, 3, 4, 5, 12
-	table, err := os.Open(d.historyFile())
+	periods, err := d.readHistory()
 	if err != nil {
 		return err
 	}
-	defer func() { _ = table.Close() }()
-	rows, sure := csv.NewReader(table), map[string]float64{}
-	for row, err := rows.Read(); !errors.Is(err, io.EOF); row, err = rows.Read() {
-		if err != nil {
-			return err
-		}
-		if row[ordered] == plan.FastTrip && row[achieved] != "changing" && row[doubt] == "" {
-			length, _ := strconv.ParseFloat(row[seconds], 64) // a bad one leaves the sum short
-			sure[row[feeder]] += length
+	sure := map[string]float64{}
+	for i := range periods {
+		if p := &periods[i]; p.ordered == plan.FastTrip && p.achieved != changing && p.doubt == "" {
+			sure[p.feeder] += p.to.Sub(p.from).Seconds()
 		}
 	}
 	for _, name := range d.ordered() {

@@ -1,0 +1,174 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/epochrelay/epochrelay/internal/hosting/api"
+	"github.com/epochrelay/epochrelay/internal/hosting/control"
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
+)
+
+const watchEvery = 500 * time.Millisecond
+
+// planFrom is a plan, and when the relays came to hold it.
+type planFrom struct {
+	from time.Time
+	*plan.Plan
+}
+
+func (s *fireSeason) planAt(at time.Time) *plan.Plan {
+	last := len(s.plans) - 1
+	for last > 0 && s.plans[last].from.After(at) {
+		last--
+	}
+	return s.plans[last].Plan
+}
+
+// claim is an API's showing a feeder as protected. It speaks of a time from the request, less the age that it states, to the answer.
+type claim struct {
+	feeder   int
+	from, to time.Time
+}
+
+// watching reads every API, as a console would, while the days are played.
+func (s *fireSeason) watching(ctx context.Context, days func() error) error {
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	var watchers sync.WaitGroup
+	claims := make([][]claim, s.apis)
+	for m, address := range api.Addresses(s.address()) {
+		client, err := s.client(address)
+		if err != nil {
+			return err
+		}
+		watchers.Go(func() { claims[m] = watch(ctx, client) })
+	}
+	s.began, s.plans = time.Now().Truncate(time.Millisecond), []planFrom{{Plan: s.plan}}
+	err := days()
+	stop()
+	watchers.Wait()
+	s.ended, s.claims = time.Now().Truncate(time.Millisecond), slices.Concat(claims...)
+	return err
+}
+
+func watch(ctx context.Context, client *api.Client) (claims []claim) {
+	for sleep(ctx, watchEvery) == nil {
+		asked := time.Now()
+		zones, _ := zonesOf(ctx, client) // a lost API shows nothing
+		answered := time.Now()
+		for i := range zones {
+			if z := &zones[i]; showsProtected(z) {
+				claims = append(claims, claim{z.Number, asked.Add(-time.Duration(z.AgeS * float64(time.Second))), answered})
+			}
+		}
+	}
+	return claims
+}
+
+func showsProtected(z *control.Summary) bool {
+	met := slices.ContainsFunc(z.Orders, func(o control.ZoneOrder) bool { return o.Mode == plan.FastTrip && o.State == control.OrderMet })
+	return met || z.Mode != nil && *z.Mode == plan.FastTrip
+}
+
+func (s *fireSeason) askHistory(ctx context.Context) error {
+	asked := time.Now()
+	err := s.saveHistory(ctx, s.began, s.ended)
+	s.note("ctl history of these %.0f s took %.1f s.", s.ended.Sub(s.began).Seconds(), time.Since(asked).Seconds())
+	return err
+}
+
+// judge holds all that the APIs have said against the emulators' logs.
+func (s *fireSeason) judge() error {
+	logs, unread := s.readLogs()
+	periods, err := s.readHistory()
+	if err := errors.Join(unread, err); err != nil {
+		return err
+	}
+	claims, history := s.wrongClaims(logs), s.wrongPeriods(logs, periods)
+	shares := map[string]float64{}
+	for i := range periods {
+		p := &periods[i]
+		shares[p.achieved] += 100 * p.to.Sub(p.from).Seconds() / s.ended.Sub(s.began).Seconds() / float64(s.feeders)
+	}
+	s.note("Periods: %d, wrong: %d. Of the time, %.1f%% is fast-trip, %.1f%% changing and %.1f%% in doubt.", len(periods), len(history), shares[plan.FastTrip], shares[changing], shares[unknown])
+	s.note("Shown as protected: %d times, wrongly: %d.", len(s.claims), len(claims))
+	if len(s.claims) == 0 || shares[plan.FastTrip] == 0 {
+		return errors.New("no feeder was ever shown in fast trip")
+	}
+	const shown = 2
+	return errors.Join(slices.Concat(claims[:min(shown, len(claims))], history[:min(shown, len(history))])...)
+}
+
+func clock(at time.Time) string { return at.UTC().Format("15:04:05.000") }
+
+func (s *fireSeason) wrongClaims(logs deviceLogs) (wrong []error) {
+	for _, c := range s.claims {
+		if zone := s.planAt(c.to).Zones[c.feeder]; !logs.had(zone, plan.FastTrip, c.from, c.to) {
+			wrong = append(wrong, fmt.Errorf("%s was wrongly shown as protected at %s", zone.Name, clock(c.to)))
+		}
+	}
+	return wrong
+}
+
+func (s *fireSeason) wrongPeriods(logs deviceLogs, periods []period) (wrong []error) {
+	covered := map[string]time.Duration{}
+	for i := range periods {
+		p := &periods[i]
+		err := errors.Join(s.checkAchieved(logs, p), s.checkOrdered(p))
+		if !p.from.Equal(s.began.Add(covered[p.feeder])) {
+			err = errors.New("the period before does not end there")
+		}
+		covered[p.feeder] = p.to.Sub(s.began)
+		if err != nil {
+			wrong = append(wrong, fmt.Errorf("the history has %s %s from %s to %s, but %w", p.feeder, p.achieved, clock(p.from), clock(p.to), err))
+		}
+	}
+	for _, zone := range s.plan.Zones {
+		if covered[zone.Name] != s.ended.Sub(s.began) {
+			wrong = append(wrong, fmt.Errorf("the history of %s does not reach the end", zone.Name))
+		}
+	}
+	return wrong
+}
+
+func (s *fireSeason) checkAchieved(logs deviceLogs, p *period) error {
+	mode, excepted := p.achieved, []string(nil)
+	switch {
+	case mode == unknown && p.doubt == "":
+		return errors.New("it states no doubt")
+	case mode == unknown, mode == changing:
+		return nil
+	case mode == partial:
+		mode, excepted = p.ordered, p.relays
+	}
+	// Its times are whole milliseconds, and it does not include its end.
+	for _, relay := range logs.off(s.planAt(p.from).ZoneNamed(p.feeder), mode, p.from.Add(time.Millisecond), p.to.Add(-time.Millisecond)) {
+		if !slices.Contains(excepted, relay) {
+			return fmt.Errorf("%s was on another group", relay)
+		}
+	}
+	return nil
+}
+
+// checkOrdered wants each order named with its owner while it stood, and never before it was given or off its list.
+func (s *fireSeason) checkOrdered(p *period) error {
+	for _, o := range s.orders {
+		at, listed := slices.Index(p.orders, o.id), slices.Contains(o.list, p.feeder)
+		stood := listed && p.to.After(o.settled) && p.from.Before(o.cancelled.Add(-time.Millisecond))
+		switch {
+		case at < 0 && stood && p.ordered != unknown:
+			return fmt.Errorf("it leaves out %s", o.id)
+		case at < 0:
+		case !listed || p.from.Before(o.given.Add(-time.Millisecond)):
+			return fmt.Errorf("it had not been given %s", o.id)
+		case at >= len(p.by) || p.by[at] != o.by:
+			return fmt.Errorf("%s gave %s", o.by, o.id)
+		}
+	}
+	return nil
+}
