@@ -197,17 +197,10 @@ func (r *reading) endEra() {
 	for relay := range r.words {
 		r.endWord(relay)
 	}
-	var from time.Time
-	for i, c := range r.epochs {
-		if i == 0 {
-			from = c.at.Add(c.slack)
-		}
-		during := within(from, r.led)
-		if i+1 < len(r.epochs) {
-			var until time.Time
-			until, from = c.meets(r.epochs[i+1])
-			r.add(claim{Kind: unrecorded, Text: "an order or the mode changed within this time"}, within(until, from))
-			during[1] = min(during[1], until.UnixMilli())
+	for i, during := range r.held() {
+		c := &r.epochs[i]
+		if i > 0 {
+			r.add(claim{Kind: unrecorded, Text: "an order or the mode changed within this time"}, within(c.bounds()))
 		}
 		r.add(c.claim, during)
 		if c.state.Terms == nil && c.state.Aim == nil && !during.empty() {
@@ -220,10 +213,34 @@ func (r *reading) endEra() {
 	r.era, r.epochs, r.epoch, r.led = nil, nil, 0, time.Time{}
 }
 
+// held gives the time in which each epoch surely held.
+// Epochs may be closer than their slack, so each is bounded by all the others, and not only by its neighbours.
+func (r *reading) held() intervals {
+	held := make(intervals, len(r.epochs))
+	for i, c := range r.epochs {
+		if i == 0 {
+			held[i] = within(c.at.Add(c.slack), r.led)
+			continue
+		}
+		until, from := r.epochs[i-1].meets(c)
+		held[i] = interval{max(held[i-1][0], from.UnixMilli()), r.led.UnixMilli()}
+		held[i-1][1] = until.UnixMilli()
+	}
+	for i := len(held) - 1; i > 0; i-- {
+		held[i-1][1] = min(held[i-1][1], held[i][1])
+	}
+	return held
+}
+
+// bounds are the whole milliseconds between which it came.
+func (c change) bounds() (earliest, latest time.Time) {
+	return c.at.Add(-c.slack).Truncate(time.Millisecond), c.at.Add(c.slack + time.Millisecond).Truncate(time.Millisecond)
+}
+
 // meets returns when one state surely still held, and when the next did. Under the same orders,
 // the time between them counts towards a change that is open on either side, which claims nothing.
 func (c change) meets(next change) (until, from time.Time) {
-	until, from = next.at.Add(-next.slack).Truncate(time.Millisecond), next.at.Add(next.slack+time.Millisecond).Truncate(time.Millisecond)
+	until, from = next.bounds()
 	switch {
 	case c.state.Ordered != next.state.Ordered || !slices.Equal(c.state.Under, next.state.Under):
 		return until, from

@@ -317,3 +317,30 @@ func TestMarksAreDecodedAsPackageJSONDoes(t *testing.T) {
 		}
 	}
 }
+
+// A feeder that leaves a tie under an order closes one change, and opens the next within a few milliseconds.
+func TestEpochsThatAreCloserThanTheClocksAreNoContradiction(t *testing.T) {
+	const slack = 10 * time.Millisecond
+	states := []node.Modes{{}, {Ordered: 1}, {Ordered: 1, In: 1, Phase: node.Entering}, {Ordered: 1, In: 1, Phase: node.Leaving}, {In: 1, Phase: node.Leaving}}
+	for seed := range uint64(30) {
+		random, f := rand.New(rand.NewPCG(seed, 0)), newFeeder(t, firstKey, noon, 1, time.Second)
+		f.Date(Dating{At: noon, Slack: slack})
+		f.pass(10 * time.Second)
+		from, ordered := f.now.Add(-time.Second), 0
+		var reordered []time.Time
+		for range 12 {
+			f.now, f.epoch = f.now.Add(time.Duration(random.Int64N(int64(slack)))), f.epoch+1
+			state := states[random.IntN(len(states))]
+			f.Observe(f.now, node.Certified{Certificate: node.Certificate{Epoch: f.epoch, Term: 1, Groups: []plan.Group{1}}, Modes: state})
+			if state.Ordered != ordered {
+				ordered, reordered = state.Ordered, append(reordered, f.now)
+			}
+		}
+		f.pass(10 * time.Second)
+		for _, p := range periodsIn(t, from, from.Add(2*time.Second), f.settings.Dir) {
+			require.Contains(t, []string{"", "an order or the mode changed within this time"}, p.Doubt, "seed %d", seed)
+			near := slices.ContainsFunc(reordered, func(at time.Time) bool { return p.From.Before(at.Add(slack)) && p.To.After(at.Add(-slack)) })
+			require.False(t, near && p.Ordered != modeUnknown, "seed %d: %+v", seed, p)
+		}
+	}
+}
