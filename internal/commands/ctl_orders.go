@@ -62,7 +62,7 @@ func (f *modeFlags) call(args []string) (ctlCall, error) {
 // zones is nil for --all.
 func (f *modeFlags) zones(named []string) (zones []string, err error) {
 	if f.given("list") {
-		zones, err = sheet.ReadList(f.list, "feeder", "circuit", "zone")
+		zones, err = sheet.ReadList(f.list, api.ListHeadings...)
 	}
 	zones = append(zones, named...)
 	return zones, cmp.Or(err, chosen(f.all, zones))

@@ -33,6 +33,8 @@ type Utility struct {
 	Deployment string `json:"deployment,omitempty"`
 	// Node is the API that answers.
 	Node node.ID `json:"node"`
+	// Others are where to go if it is lost.
+	Others []control.OtherAPI `json:"other_apis,omitempty"`
 	// Turn counts the changes of plan before the API started. One may leave the digest as it was.
 	Turn int `json:"turn,omitempty"`
 	// Access is that of the caller's token.
@@ -46,7 +48,7 @@ type Utility struct {
 }
 
 func (s *Server) utility(c *call) (any, error) {
-	return Utility{s.Client.Grid.Name, s.Client.Plan.Digest, s.credentials.Load().deployment, s.node, s.turn, c.access.String(), s.person(c.user), s.drills(), s.Client.Overview(c), s.Client.Holds()}, nil
+	return Utility{s.Client.Grid.Name, s.Client.Plan.Digest, s.credentials.Load().deployment, s.node, s.Client.OtherAPIs(), s.turn, c.access.String(), s.person(c.user), s.drills(), s.Client.Overview(c), s.Client.Holds()}, nil
 }
 
 // unlessSimulated refuses an order for a site or a switch of a simulated grid, which would at once give it another.

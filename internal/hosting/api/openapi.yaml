@@ -148,6 +148,23 @@ paths:
       responses:
         "200": {description: The answer, content: {application/json: {schema: {$ref: "#/components/schemas/Preview"}}}}
         default: {$ref: "#/components/responses/Failure"}
+  /v1/list:
+    post:
+      operationId: readList
+      summary: The names in a pasted list of feeders, once each. They are not looked up, and nothing changes
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [text]
+              properties:
+                text: {type: string, description: "What a file for `ctl mode --list` may hold, or one line of names with commas between"}
+      responses:
+        "200": {description: The names, content: {application/json: {schema: {type: object, required: [zones], properties: {zones: {type: array, items: {type: string}}}}}}}
+        default: {$ref: "#/components/responses/Failure"}
   /v1/orders:
     get:
       operationId: listOrders
@@ -955,6 +972,10 @@ components:
         plan: {type: string, description: The plan's digest}
         deployment: {type: string, description: "Its identity, unless its folder is from 253d071 or earlier"}
         node: {type: string, description: The API that answers}
+        other_apis:
+          type: array
+          description: Where to go if this one is lost. Left out if it is the only one
+          items: {type: object, required: [machine, url], properties: {machine: {type: string}, centre: {type: string}, url: {type: string}}}
         turn: {type: integer, description: "How many changes of plan came before the API started, if any"}
         access: {type: string, enum: [read, operate]}
         user:
@@ -996,7 +1017,7 @@ components:
         orders:
           description: The standing orders that it follows, or is to
           type: array
-          items: {type: object, allOf: [$ref: "#/components/schemas/OrderTerms", $ref: "#/components/schemas/OrderPart"]}
+          items: {type: object, allOf: [$ref: "#/components/schemas/OrderTerms", $ref: "#/components/schemas/OrderPart"], properties: {unsaved: {type: boolean, description: "No zone's log has it yet"}}}
         bypassed: {type: string, description: "The relay that is declared out, if any"}
         exposures: {type: integer, description: "Relays in local control, and switches in force without their settings"}
         relays_astray: {type: integer}
@@ -1069,7 +1090,16 @@ components:
         transfers:
           type: array
           description: The plan's transfers and islands, even before a leader has answered. The fields are as in `sites`
-          items: {type: object, required: [name], properties: {name: {type: string}, island: {type: boolean}, logged: {type: boolean}, refused: {type: string}}}
+          items:
+            type: object
+            required: [name]
+            properties:
+              name: {type: string}
+              island: {type: boolean}
+              logged: {type: boolean}
+              refused: {type: string}
+              fire_day: {type: boolean, description: This feeder has a mode for it that starts from fast trip}
+              declined_in_fire: {type: string, description: Why this feeder declines it while in its mode for fire}
     Relay:
       type: object
       required: [name, node, zone, stale, group, assigned, default, epoch, lease_s, round_trip_s, silent, busy, pinned, held, fuse]

@@ -190,7 +190,7 @@ func TestTheConsoleTakesTheNameFromTheToken(t *testing.T) {
 		sign(tab, "Bob", "work on the line")
 		tab.Await(`document.querySelector('#holds td + td')?.textContent === 'user:ada'`)
 		tab.Eval(fmt.Sprintf(`location.hash = 'feeder=' + encodeURIComponent(%q)`, c.plan.Zones[0].Name))
-		tab.Await(c.drawn(c.fastest()))
+		tab.Await(says("h1", c.plan.Zones[0].Name) + " && " + c.drawn(c.fastest()))
 		require.EqualValues(t, 0, tab.Eval(`document.querySelectorAll('main button[aria-label^=Hold]').length`))
 	})
 }

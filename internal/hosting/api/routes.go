@@ -78,6 +78,7 @@ func (s *Server) routes() []route {
 		read("/v1/mode", s.preview, "mode", "zone", "wait"),
 		listing("/v1/mode", s.orderMode),
 		{http.MethodPost, "/v1/preview", Read, []string{"wait"}, longestList, s.previewProposal},
+		{http.MethodPost, "/v1/list", Read, nil, longestList, readList},
 		read("/v1/orders", s.orders, "unmet", "wait"),
 		listing(orderPath, s.giveOrder),
 		order(http.MethodDelete, orderPath, s.cancelOrder, "anyones"),

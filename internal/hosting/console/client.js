@@ -61,7 +61,7 @@ function patch(old, fresh) {
     else if (from instanceof Element && to instanceof Element && from.tagName === to.tagName && from.getAttribute('data-key') === to.getAttribute('data-key')) {
       for (const name of from.getAttributeNames()) if (!to.hasAttribute(name)) from.removeAttribute(name);
       for (const { name, value } of to.attributes) if (from.getAttribute(name) !== value) from.setAttribute(name, value);
-      for (const handler of ['onclick', 'oninput', 'onsubmit']) Reflect.set(from, handler, Reflect.get(to, handler));
+      for (const handler of ['onclick', 'oninput', 'onsubmit', 'onkeydown']) Reflect.set(from, handler, Reflect.get(to, handler));
       patch(from, to);
     } else from.replaceWith(to);
   });
@@ -69,6 +69,8 @@ function patch(old, fresh) {
 
 /** @param {number} count */
 const number = count => count.toLocaleString('en');
+/** @param {number} count */
+const feeders = count => `${number(count)} ${count === 1 ? 'feeder' : 'feeders'}`;
 /** @param {number} share */
 const percent = share => `${Math.round(100 * share)}%`;
 /** @param {number} s */
@@ -89,18 +91,4 @@ const panel = (title, ...children) => html('section', {}, html('h2', {}, title),
 function clock(at) {
   const time = new Date(at), today = time.toDateString() === new Date().toDateString();
   return (today ? '' : time.toLocaleDateString('sv') + ' ') + `${time.toTimeString().slice(0, 8)}.${String(time.getMilliseconds()).padStart(3, '0')}`;
-}
-
-/**
- * @param {ZoneEvent[]} events
- * @param {boolean} named whether to say which feeder each is from
- * @param {string} since the time before which none is kept
- */
-function eventList(events, named, since) {
-  if (events.length === 0) return html('p', { class: 'note' }, `None has been seen since ${clock(since)}. Earlier ones are not kept.`);
-  return html('div', { class: 'events' }, table(['Time', ...named ? ['Feeder'] : [], 'Event'], events.toSorted((a, b) => Date.parse(b.at) - Date.parse(a.at) || b.id - a.id).map(e =>
-    html('tr', { class: e.notable && `notable ${e.kind}` }, html('td', {}, clock(e.at)),
-      named && html('td', {}, html('a', { href: linkTo(e.zone) }, e.zone)),
-      html('td', {}, e.kind === 'drill' && chip('drill', 'drill'), e.text, e.doubt && ` (${e.doubt})`, (e.by || e.reason) && ` (${[e.by, e.reason].filter(part => part).join(': ')})`,
-        e.epoch ? html('span', { class: 'note', title: e.epoch }, ` · epoch ${brief(e.epoch)}`) : '')))));
 }

@@ -155,6 +155,13 @@ function switchText({ zone, ties }, s) {
 }
 
 /**
+ * Which transfers this feeder would serve on a fire day. The other feeder's page speaks for that one.
+ * @param {Zone} zone
+ */
+const fireDayNotes = zone => html('div', { id: 'fire-day' }, zone.transfers.filter(s => s.fire_day || s.declined_in_fire).map(s =>
+  html('p', { class: 'note' }, `On a fire day this feeder ${s.fire_day ? `can serve ${s.name}, with no reclosing` : `declines ${s.name}: ${s.declined_in_fire}`}.`)));
+
+/**
  * The feeder's own come first.
  * @param {Watch} watch
  */
@@ -199,13 +206,13 @@ function feederView(watch, { drills, lastDrill, events, redraw }) {
     zone.held && chip('note', 'the whole feeder is held'), zone.attention.length === 0 && chip('good', 'nothing needs attention'),
     zone.metered_age_s !== undefined && chip('note', `relays on metered links were read up to ${age(zone.metered_age_s)} ago`),
     !live && zone.epoch !== null && chip('alarm', `what follows is ${age(zone.age_s)} old`), lastDrill && chip('drill', lastDrill));
-  if (zone.relays.length === 0) return [heading, notices, leaderlessPanels(watch), events];
+  if (zone.relays.length === 0) return [heading, notices, standingPanel([zone], false), leaderlessPanels(watch), events];
   /** @param {Child[]} children */
   const heard = (...children) => html('div', { class: !live && 'stale' }, children);
-  return [heading, notices, heard(modePanel(zone)),
+  return [heading, notices, heard(modePanel(zone)), html('div', {}, standingPanel([zone], false)),
     heard(panel(['One-line diagram', html('span', { class: 'note' }, 'each square has its group, in grey if that is the default; e is its epoch, green its lease, and purple a group of another mode; sites show offer ≤ cap')],
       html('div', { class: 'scroll', id: 'diagram' }, liveDiagram(watch, shown && feeder.pairs[shown.pair], choose)), lastSwitch(watch))),
     html('div', { class: 'columns' },
-      heard(livePair(watch, shown), panel('Relays', html('div', { class: 'scroll', id: 'relays' }, relayTable(watch)))),
-      html('div', {}, heard(holdPanel(zone)), events, pastPanel(zone), historyPanel(zone.name), heard(panel('Sites and transfers', html('div', { class: 'scroll', id: 'sites' }, siteTable(watch))))))];
+      html('div', {}, heard(livePair(watch, shown), panel('Relays', html('div', { class: 'scroll', id: 'relays' }, relayTable(watch)))), historyPanel(zone.name)),
+      html('div', {}, heard(holdPanel(zone)), events, pastPanel(zone), heard(panel('Sites and transfers', fireDayNotes(zone), html('div', { class: 'scroll', id: 'sites' }, siteTable(watch))))))];
 }

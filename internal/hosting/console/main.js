@@ -7,9 +7,6 @@ const now = {
   /** @type {Utility | undefined} */ utility: undefined,
   /** @type {Watch | undefined} */ watch: undefined,
   /** @type {Machines | undefined} */ machines: undefined,
-  /** @type {ZoneEvent[]} */ events: [],
-  since: '',
-  /** @type {ZoneEvent | undefined} */ drill: undefined,
   /** @type {Error | undefined} */ failure: undefined,
   // When the API last answered, as far as a late answer shows.
   heardAt: performance.now(),
@@ -17,17 +14,20 @@ const now = {
   /** @type {Found | undefined} */ found: undefined,
   /** @type {Rollout | Error | undefined} */ rollout: undefined,
   search: '', polls: 0,
+  // The address has changed, and the relay or site that it names has yet to be brought into sight.
+  seeking: false,
 };
 
 async function poll() {
   const started = performance.now(), turn = ++now.polls, feeder = choices.get('feeder');
   try {
-    const [utility, watch, machines, { events, since }, { rollout }] = await Promise.all([
+    const [utility, watch, machines, takeEvents, { rollout }] = await Promise.all([
       feeder !== null && now.utility || request(['utility'], look), feeder === null ? undefined : watchZone(feeder, now.watch),
       feeder === null && choices.get('machines') !== null ? request(['machines']) : undefined,
-      request(['events'], { ...feeder !== null && { zone: feeder }, notable: String(now.notableOnly[feeder === null ? 'overview' : 'feeder']) }),
+      readEvents(feeder),
       request(['rollout']).catch(failure => failure instanceof Refusal ? { rollout: failure } : Promise.reject(failure))]);
-    if (turn === now.polls) Object.assign(now, { utility, watch, machines, events, since, rollout, failure: undefined, heardAt: Math.max(started, performance.now() - lookMs / 2) });
+    if (turn === now.polls) takeEvents();
+    if (turn === now.polls) Object.assign(now, { utility, watch, machines, rollout, failure: undefined, heardAt: Math.max(started, performance.now() - lookMs / 2) });
   } catch (failure) {
     if (turn !== now.polls) return; // it may have had an older token
     now.failure = /** @type {Error} */(failure);
@@ -39,6 +39,10 @@ async function poll() {
   if (sessionStorage.getItem('token') && pause <= 0) poll(); // the API then works while this answer is drawn
   else if (sessionStorage.getItem('token')) setTimeout(() => turn === now.polls && poll(), pause);
   draw();
+  if (now.seeking && !now.failure) {
+    now.seeking = false;
+    document.querySelector('tr.chosen')?.scrollIntoView({ block: 'center' });
+  }
 }
 
 function signIn() {
@@ -58,17 +62,11 @@ function content() {
   const { utility, watch } = now;
   if (!utility) return undefined;
   if (now.machines) return machinesView(now.machines, now.search);
-  const view = watch ? 'feeder' : 'overview';
-  const onclick = () => {
-    now.notableOnly[view] = !now.notableOnly[view];
-    poll();
-  };
-  const events = panel(['Events', html('label', {}, html('input', { type: 'checkbox', checked: now.notableOnly[view] && '', onclick }), 'notable only')], eventList(now.events, !watch, now.since));
-  if (!watch) return overview(utility, now.search, now.found, events);
-  now.drill = now.events.findLast(e => e.kind === 'drill') ?? (now.drill?.zone === watch.zone.name ? now.drill : undefined);
+  if (!watch) return choices.get('orders') === null ? overview(utility, now.search, now.found, eventPanel(null)) : ordersView(utility);
+  const events = eventPanel(watch.zone.name), drill = eventLog(watch.zone.name).events.findLast(e => e.kind === 'drill');
   const drills = utility.access === 'operate' && utility.drills.map(name => html('button',
     { class: 'drill', onclick: () => order(name, () => ['done', 'started'], undefined, ['zones', watch.zone.name, 'drills', name], {}, 'POST') }, name.replaceAll('-', ' ')));
-  return feederView(watch, { drills, lastDrill: now.drill && `${clock(now.drill.at).slice(0, -4)} ${now.drill.text}`, events, redraw: draw });
+  return feederView(watch, { drills, lastDrill: drill && `${clock(drill.at).slice(0, -4)} ${drill.text}`, events, redraw: draw });
 }
 
 const isStale = () => performance.now() - now.heardAt > staleMs;
@@ -87,19 +85,26 @@ function draw() {
     if (q === now.search) now.found = found;
     draw();
   };
+  /** @param {KeyboardEvent} event */
+  const onkeydown = event => {
+    if (event.key === 'Enter' && now.search && !now.machines) goToFound(now.search);
+  };
+  const onOrders = choices.get('orders') !== null;
   document.title = [stale && signedIn && 'STALE', watch?.zone.name, utility?.name, 'epochrelay'].filter(part => part).join(' · ');
   patch(root, html('div', {},
     html('header', {}, html('a', { href: '#' }, html('b', {}, 'epochrelay'), utility && ` ${utility.name}`),
-      watch || now.machines ? html('a', { href: '#' }, '← all feeders') : Boolean(utility?.machine_count) && html('a', { href: machinesLink }, 'Machines'),
-      signedIn && utility && [!watch && html('input', { type: 'search', placeholder: 'Find a feeder, relay or site', 'aria-label': 'Find a feeder, relay or site', value: now.search, oninput }),
+      signedIn && utility && !onOrders && html('a', { href: ordersLink }, 'Standing orders'),
+      watch || now.machines || onOrders ? html('a', { href: '#' }, '← all feeders') : Boolean(utility?.machine_count) && html('a', { href: machinesLink }, 'Machines'),
+      signedIn && utility && [!watch && !onOrders && html('input', { type: 'search', placeholder: 'Find a feeder, relay or site', 'aria-label': 'Find a feeder, relay or site', value: now.search, oninput, onkeydown }),
         html('span', { class: 'actions' }, utility.drills.length > 0 && chip('drill', 'training: simulated grid'), chip(stale ? 'alarm' : 'good', stale ? 'stale' : 'live'),
           utility.user && html('span', { id: 'user' }, `${utility.user.name}, ${utility.user.role}`),
           html('button', { onclick: signOut }, utility.access === 'read' ? 'Sign out (reading only)' : 'Sign out'))]),
     html('div', { role: 'alert' },
       signedIn && (stale || failure instanceof Refusal) && html('p', { class: 'verdict' }, failure instanceof Refusal ? failure.message
         : `The API has not answered for ${age((performance.now() - now.heardAt) / 1000)}, so all of this is old. Switching does not depend on it.`),
+      html('div', {}, signedIn && (stale || isCutOff()) && otherConsoles()),
       outcomeList()),
-    html('main', { class: signedIn && stale && 'stale', 'data-key': signedIn ? watch?.zone.name ?? '' : 'sign in' }, signedIn ? [html('div', { class: 'above' }, rolloutPanel(now.rollout, watch?.zone.name)), content()] : signIn())));
+    html('main', { class: signedIn && stale && 'stale', 'data-key': signedIn ? watch?.zone.name ?? (onOrders ? ordersLink : '') : 'sign in' }, signedIn ? [html('div', { class: 'above' }, rolloutPanel(now.rollout, watch?.zone.name)), content()] : signIn())));
 }
 
 // A token in the address is taken out of it at once, so that it stays out of bookmarks.
@@ -111,6 +116,8 @@ function follow() {
     address.delete('token');
     choices.set(Object.fromEntries(address));
   }
+  now.seeking = true;
+  eventLog(choices.get('feeder')).deep = eventFilter !== '';
   if (sessionStorage.getItem('token')) poll();
   else draw();
 }

@@ -28,6 +28,37 @@ function previewTotal(zones) {
     (givesUp.length > 0 ? ` It gives up: ${givesUp.join(', ')}.` : '');
 }
 
+const listHint = 'Paste a name on each line, or a table with a column headed feeder, circuit or zone';
+
+/** @type {(text: string) => Promise<string[]>} */
+const pastedNames = async text => (await request(['list'], {}, 'POST', { text })).zones;
+
+/**
+ * Buttons that tick all of some boxes, none, or those of a pasted list.
+ * @type {(boxes: HTMLInputElement[], changed: () => void) => Child}
+ */
+function tickers(boxes, changed) {
+  const list = /** @type {HTMLTextAreaElement} */(html('textarea', { rows: 1, 'aria-label': 'A list of feeders', placeholder: listHint })), said = html('div', { id: 'pasted', role: 'status' });
+  /** @type {(names: string[], problem?: string | false) => void} */
+  const tickOnly = (names, problem) => {
+    for (const box of boxes) box.checked = names.includes(box.value);
+    refill(said, problem && html('p', { class: 'verdict' }, problem));
+    changed();
+  };
+  const all = boxes.map(box => box.value);
+  // The ticks follow the text at once, so that a list can never be pasted and then passed over.
+  list.oninput = async () => {
+    const text = list.value;
+    tickOnly([]);
+    const names = await pastedNames(text).catch((/** @type {Error} */ failure) => failure);
+    if (text !== list.value) return;
+    if (names instanceof Error) return tickOnly([], names.message);
+    const strangers = names.filter(name => !all.includes(name));
+    tickOnly(names, strangers.length > 0 && `Not among the feeders below, so NOT ordered: ${strangers.join(', ')}`);
+  };
+  return [html('div', { class: 'bar' }, html('button', { type: 'button', onclick: () => tickOnly(all) }, 'Tick all'), html('button', { type: 'button', onclick: () => tickOnly([]) }, 'Tick none'), list), said];
+}
+
 /**
  * Lists the feeders of an order, each with a tick, under a total that follows the ticks. Those with something in their way come first.
  * @param {ZonePreview[]} zones
@@ -35,22 +66,25 @@ function previewTotal(zones) {
  * @param {string[]} reasons theirs, each of which starts with its feeder's name
  */
 function previewTable(zones, leftOut, reasons) {
+  const boxes = new Map([...leftOut, ...zones.map(z => z.zone)].map(name =>
+    [name, /** @type {HTMLInputElement} */(html('input', { type: 'checkbox', name: 'zone', value: name, checked: '' }))]));
   /** @param {string} name */
-  const tick = name => html('label', {}, html('input', { type: 'checkbox', name: 'zone', value: name, checked: '' }), name);
+  const tick = name => html('label', {}, boxes.get(name), name);
   /** @param {ZonePreview} z */
   const troubles = z => z.obstacles.length + (z.shortfalls?.length ?? 0);
+  /** @param {string} name */
+  const reasonOf = name => reasons.find(text => [': ', ' has no ', ' goes into '].some(next => text.startsWith(name + next))) ?? 'the plan has no such feeder with that mode';
   const total = html('p', { id: 'total', role: 'status' }, previewTotal(zones));
-  /** @param {Event} event */
-  const oninput = event => {
-    const ticked = new Set(new FormData(/** @type {HTMLInputElement} */(event.target).form ?? undefined).getAll('zone'));
-    total.textContent = previewTotal(zones.filter(z => ticked.has(z.zone)));
-  };
-  return html('div', { oninput }, total, table(['Feeder', 'Now', 'Relays', 'Waves', ''], [
-    ...leftOut.map(name => [tick(name), '', '', '', chip('alarm', `Left out: ${reasons.find(text => text.startsWith(`${name}: `)) ?? name}`)]),
+  const oninput = () => total.textContent = previewTotal(zones.filter(z => boxes.get(z.zone)?.checked));
+  return html('div', { oninput }, total, tickers([...boxes.values()], oninput), table(['Feeder', 'Now', 'Relays', 'Waves', ''], [
+    ...leftOut.map(name => [tick(name), '', '', '', chip('alarm', `Left out: ${reasonOf(name)}`)]),
     ...zones.toSorted((a, b) => troubles(b) - troubles(a)).map(z => [tick(z.zone), z.now ?? 'not known', z.relays, z.waves, previewNotes(z)])]));
 }
 
 const namedInOutcome = 12;
+
+/** @type {(answer: Ordering) => [Outcome['state'], string]} */
+const modeOrdered = answer => [answer.zones.some(z => z.why) ? 'partly' : 'done', answer.message];
 
 /**
  * Previews an order for some feeders, and gives it to those that stay ticked.
@@ -73,7 +107,7 @@ async function orderMode(mode, names) {
   const ticked = one ? names : form?.getAll('zone').map(String) ?? [];
   if (!form || ticked.length === 0) return;
   order(`Order ${mode} for ${ticked.length <= namedInOutcome ? ticked.join(', ') : `${number(ticked.length)} feeders`}`,
-    (/** @type {Ordering} */ answer) => [answer.zones.some(z => z.why) ? 'partly' : 'done', answer.message], modeFacts(mode, ticked), ['mode'], { ...signed(form), wait: orderWait }, 'PUT', { mode, zones: ticked });
+    modeOrdered, modeFacts(mode, ticked), ['mode'], { ...signed(form), wait: orderWait }, 'PUT', { mode, zones: ticked });
 }
 
 /**
@@ -101,21 +135,39 @@ function modeText({ mode, ordered_mode: ordered, change }) {
 }
 
 /**
- * How many of the feeders on show are in each mode.
- * @param {Summary[]} zones
+ * Says that a feeder whose change to a mode for fire is held up does not have that mode, though it may have stopped reclosing.
+ * @param {Change | undefined} change
  */
-function modeSummary(zones) {
-  if (!zones.some(z => z.modes || z.mode !== 'normal' && z.mode !== null)) return undefined;
+function heldUpText(change) {
+  if (!change?.reclosing) return undefined;
+  const troubled = change.waits_for.filter(w => w.why).map(w => `${w.name} ${w.why}`);
+  return `NOT in ${change.to}${troubled.length > 0 ? `, since ${troubled.join(', and ')}` : ''}. ` +
+    (change.reclosing.length > 0 ? `${change.reclosing.join(', ')} may still reclose.` : 'It has only stopped reclosing.');
+}
+
+/** @param {Summary[]} zones */
+function modeCounts(zones) {
   /** @type {Map<string, number>} */
   const counts = new Map();
   for (const z of zones) {
     const key = z.state !== 'live' || z.mode === null ? 'not known' : z.change ? `${z.change.stalled ? 'stalled' : 'changing'} to ${z.change.to}` : z.shortfalls ? modeText(z) : `in ${z.mode}`;
     counts.set(key, (counts.get(key) ?? 0) + 1);
   }
+  return counts;
+}
+
+/**
+ * How many of the feeders on show are in each mode.
+ * @param {Summary[]} zones
+ */
+function modeSummary(zones) {
+  if (!zones.some(z => z.modes || z.mode !== 'normal' && z.mode !== null)) return undefined;
   return panel(['Modes', html('span', { class: 'note' }, 'an order is for the feeders on show, after a preview')],
-    html('div', { id: 'modes', class: 'bar' }, html('span', {}, [...counts].sort().map(([key, count]) =>
+    html('div', { id: 'modes', class: 'bar' }, html('span', {}, [...modeCounts(zones)].sort().map(([key, count]) =>
       chip(key.startsWith('stalled') || key.includes(', NOT ') ? 'alarm' : key === 'not known' ? 'warning' : key === 'in normal' ? '' : 'note', `${number(count)} ${key}`))),
-    html('span', { class: 'actions' }, modeButtons(zones))));
+    html('span', { class: 'actions' }, modeButtons(zones), now.utility?.access === 'operate' && html('a', { href: ordersLink }, 'Give a standing order'))),
+    html('div', { id: 'held-up' }, zones.filter(z => z.state === 'live' && z.change?.reclosing).map(z =>
+      html('p', { 'data-key': z.name }, html('a', { href: linkTo(z.name) }, z.name), ` is ${heldUpText(z.change)}`))));
 }
 
 /** @param {Zone} zone */
@@ -127,7 +179,7 @@ function modePanel(zone) {
   zone.shortfalls?.map(s => html('p', {}, shortfallChip(s))),
   change && [change.waits_for.filter(w => w.why).map(w => html('p', {}, `It waits for ${w.name}, which ${w.why}: ${w.remedy}. `,
     w.may_bypass && declareOutButton(zone.name, w.name))),
-    change.reclosing && html('p', {}, change.reclosing.length ? `${change.reclosing.join(', ')} may still reclose.` : 'No device recloses meanwhile.'),
+    change.reclosing && html('p', { class: 'verdict' }, `It is ${heldUpText(change)}`),
     change.stalled && html('p', { class: 'note' }, 'The feeder stays coordinated meanwhile. An order for the mode that it came from takes it back.'),
     waveList(zone.moves, change)]);
 }

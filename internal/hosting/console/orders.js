@@ -1,5 +1,38 @@
 // Giving orders: asking who and why.
 
+const longestName = 60, longestReason = 200;
+
+let asking = false;
+
+/**
+ * A dialog may have to wait for its preview, and a second click meanwhile must not open another.
+ * @param {() => unknown} ask
+ */
+async function oneAtATime(ask) {
+  if (asking) return;
+  asking = true;
+  try {
+    await ask();
+  } finally {
+    asking = false;
+  }
+}
+
+/**
+ * Says what keeps a dialog's order from being given. It counts characters, where maxlength would cut a pasted text in silence.
+ * @param {HTMLFormElement} filled
+ */
+function formProblem(filled) {
+  const form = new FormData(filled), [by, reason] = Object.values(signed(form)).map(text => [...text].length);
+  if (by === 0) return 'Give your name.';
+  if (by > longestName) return `Your name has ${by} characters, and a feeder's log keeps at most ${longestName}.`;
+  if (reason > longestReason) return `The reason has ${reason} characters, and a feeder's log keeps at most ${longestReason}.`;
+  return filled.querySelector('[name=zone]') && !form.has('zone') && 'No feeder is ticked.';
+}
+
+/** @type {(thing: string, owner: string) => (by: string) => string | false} */
+const anothers = (thing, owner) => by => owner !== '' && by !== owner && `This is the ${thing} of ${owner}, not yours. Tick to say that it may go all the same.`;
+
 /**
  * Asks for a name and a reason in a dialog, with anything else that the order needs.
  * @param {string} what
@@ -7,13 +40,15 @@
  * @param {(by: string) => string | false} [warning] what a person of that name must acknowledge
  * @returns {Promise<FormData | undefined>} nothing if it was cancelled
  */
-const confirmOrder = (what, details, warning) => new Promise(resolve => {
+const confirmOrder = (what, details, warning, verb = 'Give the order') => new Promise(resolve => {
   const dialog = /** @type {HTMLDialogElement} */(html('dialog', { 'aria-label': what }));
   const user = now.utility?.user;
   /** @param {SubmitEvent} event */
   const onsubmit = event => {
     event.preventDefault();
-    const form = new FormData(/** @type {HTMLFormElement} */(event.target));
+    const filled = /** @type {HTMLFormElement} */(event.target), form = new FormData(filled), problem = formProblem(filled);
+    show('problem', problem && html('p', { class: 'verdict' }, problem));
+    if (problem) return;
     const { by } = signed(form), text = warning?.(by);
     if (text && !form.has('warned')) {
       const box = /** @type {HTMLElement} */(html('input', { type: 'checkbox', name: 'warned' }));
@@ -26,12 +61,11 @@ const confirmOrder = (what, details, warning) => new Promise(resolve => {
     dialog.close();
   };
   const by = user?.by ?? sessionStorage.getItem('by') ?? '';
-  // A pattern counts characters and refuses, where maxlength would cut a pasted text in silence.
   dialog.append(html('form', { onsubmit }, html('h2', {}, `${what}?`), html('div', { class: 'details' }, details),
-    html('label', {}, 'Your name', html('input', { name: 'by', value: by, readonly: user !== undefined && '', required: '', pattern: '(?=.*\\S).{1,60}', title: 'At most 60 characters', autofocus: by === '' && '' })),
-    html('label', {}, 'Reason', html('input', { name: 'reason', pattern: '.{0,200}', title: 'At most 200 characters', autocomplete: 'off', autofocus: by !== '' && '' })),
-    html('div', { class: 'warned', role: 'alert' }),
-    html('p', { class: 'actions' }, html('button', { class: 'confirm' }, 'Give the order'), html('button', { type: 'button', onclick: () => dialog.close() }, 'Cancel'))));
+    html('label', {}, 'Your name', html('input', { name: 'by', value: by, readonly: user !== undefined && '', autofocus: by === '' && '' })),
+    html('label', {}, 'Reason', html('input', { name: 'reason', autocomplete: 'off', autofocus: by !== '' && '' })),
+    html('div', { id: 'problem', role: 'status' }), html('div', { class: 'warned', role: 'alert' }),
+    html('p', { class: 'actions' }, html('button', { class: 'confirm' }, verb), html('button', { type: 'button', onclick: () => dialog.close() }, 'Go back'))));
   dialog.onclose = () => {
     dialog.remove();
     resolve(undefined);
@@ -49,7 +83,7 @@ const isOwn = feeder => feeder === undefined || (now.utility?.user?.zones.includ
  * A button that is only given to a token that operates, and on a feeder's page only if that is in its zones.
  * @type {(text: string, what: string, onclick: () => void) => Child}
  */
-const orderButton = (text, what, onclick) => now.utility?.access === 'operate' && isOwn(now.watch?.zone.name) && html('button', { onclick, 'aria-label': what }, text);
+const orderButton = (text, what, onclick) => now.utility?.access === 'operate' && isOwn(now.watch?.zone.name) && html('button', { onclick: () => oneAtATime(onclick), 'aria-label': what }, text);
 
 /** @param {Hold} hold */
 const holder = hold => hold.by || 'someone who gave no name';
@@ -88,8 +122,7 @@ function holdPanel(zone) {
     const path = holdPath(zone.name, hold), what = `Release the hold of ${holder(hold)} on ${path[1]}`;
     const date = zone.hold_dates?.find(d => d.id === hold.id && d.relay === hold.relay && d.site === hold.site);
     const release = async () => {
-      const form = await confirmOrder(what, hold.reason && `Its reason: ${hold.reason}`,
-        by => hold.by !== '' && by !== hold.by && `This is the hold of ${hold.by}, not yours. Tick to say that it may go all the same.`);
+      const form = await confirmOrder(what, hold.reason && `Its reason: ${hold.reason}`, anothers('hold', hold.by));
       if (form) order(what, released, holdFacts(zone.name, hold), path, { ...signed(form), id: hold.id, anyones: String(form.has('warned')) }, 'DELETE');
     };
     return html('tr', { 'data-key': `${path[1]} ${hold.id}` }, [path[1], holder(hold), hold.reason, sinceText({ ...hold, ...date }), orderButton('Release', what, release)].map(c => html('td', {}, c)));

@@ -21,7 +21,7 @@ const newOutcome = (what, fields) => ({ what, key: crypto.getRandomValues(new Ui
 function failed(failure) {
   if (!(failure instanceof Refusal)) return { state: 'failed', verdict: 'NOT CONFIRMED', text: 'the API did not answer; it may yet take effect' };
   const verdict = failure.status >= 500 ? 'NOT CONFIRMED' : failure.code === 'superseded' ? 'SUPERSEDED' : failure.code === 'falls_short' ? 'FALLS SHORT'
-    : failure.zones.some(z => z.outcome === 'finished') ? 'PARTLY REFUSED' : 'REFUSED';
+    : failure.zones.some(z => ['finished', 'scheduled'].includes(z.outcome)) ? 'PARTLY REFUSED' : 'REFUSED';
   return { state: 'failed', verdict, text: failure.message };
 }
 
@@ -107,6 +107,9 @@ function current(zone) {
 /** @type {(name: string) => Promise<Zone>} */
 const currentZone = async name => current(now.watch?.zone.name === name ? now.watch.zone : await request(['zones', name], look));
 
+/** @type {() => Promise<Utility>} */
+const currentUtility = async () => !now.watch && now.utility || request(['utility'], look);
+
 /** @type {(zone: Zone, thing: string, holds: Hold[], id: string, answer: Holding | undefined) => Present} */
 function holdNow(zone, thing, holds, id, answer) {
   const others = holds.filter(h => h.id !== id).map(holder).join(', ');
@@ -159,8 +162,7 @@ function modeNow(mode, zones) {
 
 /** @type {(mode: string, names: string[]) => Facts} */
 const modeFacts = (mode, names) => async (/** @type {Ordering | undefined} */ answer) => {
-  /** @type {Utility | undefined} */
-  const utility = names.length === 1 ? undefined : now.watch ? await request(['utility'], look) : now.utility, wanted = new Set(names);
+  const utility = names.length === 1 ? undefined : await currentUtility(), wanted = new Set(names);
   const zones = utility?.zones.filter(z => wanted.has(z.name)) ?? [await currentZone(names[0])], present = modeNow(mode, zones);
   const achieved = new Map(answer?.zones.map(z => [z.zone, z.achieved]));
   if (answer) zones.forEach(current);

@@ -14,8 +14,6 @@ function figures({ zones, holds }) {
   /** @type {(name: string, value: number | undefined, rest: string, kind?: string | false) => Element} */
   const figure = (name, value, rest, kind) => html('div', { class: `figure ${kind || ''}` },
     html('b', {}, value === undefined ? '?' : number(value)), rest, html('div', { class: 'note' }, name));
-  /** @param {number} count */
-  const feeders = count => `${number(count)} ${count === 1 ? 'feeder' : 'feeders'}`;
   const silent = sum(live, z => z.relays_silent), ready = sum(zones, z => z.agents_ready), agents = sum(zones, z => z.agent_count);
   const metered = sum(live, z => z.relays_metered);
   const heard = zones.filter(z => z.holds !== undefined), stale = zones.length - live.length, never = zones.length - heard.length;
@@ -49,15 +47,29 @@ function tile(zone) {
     href: linkTo(zone.name), class: `tile ${severities[gravity(zone)] ?? ''} ${!live ? 'old' : zone.mode === 'normal' ? '' : 'moded'}`,
     style: `--adapted:${percent(live ? (zone.relays_adapted ?? 0) / zone.relay_count || 0 : 0)}`,
     title: [zone.name, modeText(zone), ...zone.metered_age_s ? [`metered: read up to ${age(zone.metered_age_s)} ago`] : [], ...zone.attention.map(notice => notice.text)].join('\n'),
-  }, html('b', {}, zone.name), html('span', {}, live && (zone.change || zone.shortfalls || zone.mode !== 'normal') ? modeText(zone) : live ? `${zone.relays_adapted} of ${zone.relay_count} fast`
+  }, html('b', {}, zone.name), html('span', {}, live && (zone.change || zone.shortfalls || zone.mode !== 'normal') ? modeText(zone) : live ? `${zone.relays_adapted} of ${zone.relay_count} on leased groups`
     : zone.state === 'unbegun' ? 'not begun' : zone.epoch === null ? 'not heard yet' : `stale for ${age(zone.age_s)}`));
+}
+
+/** @param {Found['found'][0]} thing */
+const foundLink = ({ kind, name, zone }) => kind === 'zone' ? linkTo(name) : zone && linkTo(zone, { [kind === 'relay' ? kind : 'site']: name });
+
+/**
+ * Goes to the thing of that name, or else to the first that is found.
+ * @param {string} q
+ */
+async function goToFound(q) {
+  /** @type {Found} */
+  const { found } = await request(['search'], { q }).catch(() => ({ found: [] }));
+  const link = [...found.filter(thing => thing.name.toLowerCase() === q.toLowerCase()), ...found].map(foundLink).find(link => link);
+  if (link) location.hash = link;
 }
 
 /** @param {Found} found */
 function foundList({ found, more }) {
   const things = found.filter(thing => thing.kind !== 'zone');
   return things.length > 0 && panel('Relays, sites and transfers', html('div', { id: 'found', class: 'bar' }, things.map(({ kind, name, zone }) =>
-    zone ? html('a', { class: 'chip', href: linkTo(zone, { [kind === 'relay' ? kind : 'site']: name }) }, `${name} (${kind})`) : chip('', `${name} (in no zone)`)),
+    zone ? html('a', { class: 'chip', href: foundLink({ kind, name, zone }) }, `${name} (${kind})`) : chip('', `${name} (in no zone)`)),
   more > 0 && html('span', { class: 'note' }, `and ${number(more)} more`)));
 }
 
@@ -76,6 +88,7 @@ function overview(utility, search, found, events) {
   }
   return [figures(utility), html('div', { class: 'columns' },
     html('div', {}, html('div', {}, search && found && foundList(found)), html('div', {}, modeSummary([...substations.values()].flat())), html('div', {}, attention(utility)),
+      html('div', {}, standingPanel(zones, true)),
       panel(['Feeders', html('span', { class: 'note' }, 'the bar is the share of relays that are faster than their default')],
         substations.size === 0 && html('p', { class: 'note' }, 'No feeder or substation has that in its name.'),
         html('div', { class: `map ${[...substations.values()].flat().length > 48 ? 'dense' : ''}` }, [...substations].map(([name, feeders]) =>

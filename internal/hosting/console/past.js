@@ -6,14 +6,16 @@ let lookedUp;
 const dayMs = 86400000;
 
 /**
- * Reads a time that has been. One with no date is the last such. Browsers guess at other spellings, and
- * take 31 February for a day in March, so each part is checked.
+ * Reads a time. Browsers guess at other spellings, and take 31 February for a day in March, so each part is checked.
  * @param {string} text
+ * @param {string} examples
+ * @param {string[]} days those on which a time with no date may be
+ * @param {(times: Date[], dated: boolean) => Date} choose
  */
-function pastTime(text) {
+function writtenTime(text, examples, days, choose) {
   const parts = /^(?:(\d{4}-\d\d-\d\d)[ T])?(\d\d?)(:\d\d)(:\d\d(?:\.\d+)?)?(Z|[+-]\d\d:\d\d)?$/.exec(text.trim());
-  if (!parts) throw new Error('give a time such as 14:05:30.250, or 2026-05-01 14:05:30');
-  const [, day, hour, minute, second = ':00', zone = ''] = parts, time = hour.padStart(2, '0') + minute + second, now = Date.now();
+  if (!parts) throw new Error(`give a time such as ${examples}`);
+  const [, day, hour, minute, second = ':00', zone = ''] = parts, time = hour.padStart(2, '0') + minute + second;
   /** @type {(day: string) => Date | undefined} */
   const on = day => {
     const at = new Date(`${day}T${time}${zone}`), written = `${day} ${time.slice(0, 5)}`;
@@ -21,12 +23,25 @@ function pastTime(text) {
     const readBack = zone ? new Date(`${day}T${time}Z`).toLocaleString('sv', { timeZone: 'UTC' }) : at.toLocaleString('sv');
     return readBack.startsWith(written) && !Number.isNaN(at.getTime()) ? at : undefined;
   };
-  const days = day ? [day] : [1, 0, -1, -2].map(ahead => new Date(now + ahead * dayMs).toISOString().slice(0, 10));
-  const real = days.flatMap(day => on(day) ?? []), at = real.find(at => at.getTime() <= now);
-  if (!at) throw new Error(real.length > 0 ? 'that time is in the future' : 'there is no such date or time');
+  const real = (day ? [day] : days).flatMap(day => on(day) ?? []);
+  if (real.length === 0) throw new Error('there is no such date or time');
+  const at = choose(real, day !== undefined);
   const again = [1800000, 3600000].some(ms => new Date(at.getTime() + ms).toLocaleString('sv') === at.toLocaleString('sv'));
-  if (again && !zone) throw new Error('that time came twice, as summer time ended; add its offset, such as +02:00');
+  if (again && !zone) throw new Error(`that time ${at.getTime() > Date.now() ? 'comes twice, as summer time ends' : 'came twice, as summer time ended'}; add its offset, such as +02:00`);
   return at;
+}
+
+/**
+ * Reads a time that has been. One with no date is the last such.
+ * @param {string} text
+ */
+function pastTime(text) {
+  const days = [1, 0, -1, -2].map(ahead => new Date(Date.now() + ahead * dayMs).toISOString().slice(0, 10));
+  return writtenTime(text, '14:05:30.250, or 2026-05-01 14:05:30', days, times => {
+    const at = times.find(at => at.getTime() <= Date.now());
+    if (!at) throw new Error('that time is in the future');
+    return at;
+  });
 }
 
 /** @param {Stay} stay */

@@ -51,6 +51,19 @@ type Switch struct {
 	Island  bool   `json:"island,omitempty"`
 	Logged  bool   `json:"logged,omitempty"`
 	Refused string `json:"refused,omitempty"`
+	// FireDay says that this feeder can serve it from fast trip. DeclinedInFire says why it cannot.
+	FireDay        bool   `json:"fire_day,omitempty"`
+	DeclinedInFire string `json:"declined_in_fire,omitempty"`
+}
+
+func switchOf(z *plan.Zone, site *plan.Site) Switch {
+	s, fast := Switch{Name: site.Name, Island: site.Island, Logged: site.Control == plan.Switched, Refused: site.Refused}, z.ForFastTrip()
+	s.FireDay = fast != 0 && z.ModeFrom(fast, site.Index) != 0
+	names, causes := z.DeclinedInFire()
+	if i := slices.Index(names, site.Name); i >= 0 {
+		s.DeclinedInFire = causes[i]
+	}
+	return s
 }
 
 // Agent is one agent's health.
@@ -103,7 +116,7 @@ func (d *Client) picture(z *zone, read uint64) (Zone, *wire.View) {
 	picture := Zone{Summary: d.summary(now, z, read), HoldList: z.holds(), Moves: []Move{}, Relays: []Relay{}, Sites: []Site{}, Transfers: []Switch{}}
 	for _, site := range z.plan.Sites {
 		if site.Transfer {
-			picture.Transfers = append(picture.Transfers, Switch{site.Name, site.Island, site.Control == plan.Switched, site.Refused})
+			picture.Transfers = append(picture.Transfers, switchOf(z.plan, &site))
 		}
 	}
 	for a, id := range z.ids {

@@ -60,6 +60,8 @@ type OrderPart struct {
 type ZoneOrder struct {
 	OrderTerms
 	OrderPart
+	// Unsaved says that only this API has the order.
+	Unsaved bool `json:"unsaved,omitempty"`
 }
 
 // OrderState is how a standing order stands.
@@ -117,7 +119,7 @@ func (o *StandingOrder) add(part OrderPart) {
 func (d *Client) ordersOf(z *zone, read uint64) (orders []ZoneOrder) {
 	d.knownOrders()
 	for _, k := range z.concerning {
-		orders = append(orders, ZoneOrder{termsOf(k.Note), z.partOf(k, read)})
+		orders = append(orders, ZoneOrder{termsOf(k.Note), z.partOf(k, read), k.Unsaved})
 	}
 	return orders
 }

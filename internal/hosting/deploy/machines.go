@@ -11,7 +11,7 @@ func (l *Layout) listMachines(inv *inventory.Inventory) {
 	nodes := l.nodes()
 	for _, m := range inv.Machines {
 		if len(nodes[m.Name]) > 0 {
-			listed = append(listed, service.Machine{Name: m.Name, Centre: m.Centre, Metered: m.Metered, Nodes: nodes[m.Name]})
+			listed = append(listed, service.Machine{Name: m.Name, Centre: m.Centre, Metered: m.Metered, Nodes: nodes[m.Name], API: inv.URLOn(&m)})
 		}
 	}
 	for _, configs := range l.machines {

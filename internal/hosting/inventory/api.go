@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"net/netip"
+	"net/url"
 	"slices"
 	"strings"
 
@@ -25,6 +26,8 @@ type API struct {
 	// Certificate and Key are PEM files on that machine. Relative paths start at its folder.
 	Certificate string `toml:"certificate" json:"certificate,omitempty"`
 	Key         string `toml:"key" json:"key,omitempty"`
+	// URL is where people's browsers reach it, if that is not its address. The other APIs' consoles link to it.
+	URL string `toml:"url" json:"-"`
 
 	// unnamed says that the inventory left Machine out.
 	unnamed bool
@@ -42,6 +45,28 @@ func (a *API) Check() error {
 		return fmt.Errorf("%s is not a loopback address, so it needs a TLS certificate and key", address)
 	}
 	return nil
+}
+
+func isWebAddress(text string) bool {
+	address, err := url.Parse(text)
+	return err == nil && address.Host != "" && slices.Contains([]string{"http", "https"}, address.Scheme)
+}
+
+// URLOn is where a browser reaches a machine's API. It is empty unless the inventory names the machine for one.
+func (inv *Inventory) URLOn(m *Machine) string {
+	i := slices.IndexFunc(inv.APIs, func(a *API) bool { return a.Machine == m.Name && !a.unnamed })
+	if i < 0 {
+		return ""
+	}
+	a := inv.APIs[i]
+	address := url.URL{Scheme: "http", Host: a.Listen}
+	if a.Certificate != "" {
+		address.Scheme = "https"
+	}
+	if listen, _ := netip.ParseAddrPort(a.Listen); listen.Addr().IsUnspecified() {
+		address.Host = m.Address(int(listen.Port()))
+	}
+	return cmp.Or(a.URL, address.String())
 }
 
 // PlacedAPI is an API, with its node and the index of its machine.
@@ -100,6 +125,8 @@ func (inv *Inventory) completeAPI(a *API, earlier []*API) error {
 		return errors.New("it needs a machine, since there are several APIs")
 	case slices.ContainsFunc(earlier, func(other *API) bool { return other.Machine == a.Machine }):
 		return fmt.Errorf("machine %s has an API already", a.Machine)
+	case a.URL != "" && !isWebAddress(a.URL):
+		return fmt.Errorf("url is %q, and must be an address such as https://host:6470", a.URL)
 	}
 	_, err := inv.Find(a.Machine)
 	return cmp.Or(err, a.Check())

@@ -32,6 +32,8 @@ type Machine struct {
 	Centre  string    `json:"centre,omitempty"`
 	Metered bool      `json:"metered,omitempty"`
 	Nodes   []node.ID `json:"nodes"`
+	// API is the address at which people reach the machine's API, if it has one.
+	API string `json:"api,omitempty"`
 }
 
 // Hailer is the machine of an API's node.

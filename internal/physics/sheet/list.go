@@ -11,12 +11,25 @@ import (
 
 // ReadList reads a list of names, and gives each once. They are in the column whose heading is one of some
 // nouns, as in "Feeder" or "Feeder name", or else "Name". A file with only one column needs no heading.
-func ReadList(path string, nouns ...string) (names []string, err error) {
+func ReadList(path string, nouns ...string) ([]string, error) {
 	text, err := files.ReadText(path)
-	if err == nil {
-		err = checkText(path, text)
-	}
 	if err != nil {
+		return nil, err
+	}
+	return parseList(path, text, nouns)
+}
+
+// PastedList is ReadList for a text that a person has pasted or typed. One line alone may hold several names.
+func PastedList(text string, nouns ...string) ([]string, error) {
+	text = strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(text)
+	if !strings.ContainsAny(strings.TrimSpace(text), "\n\"") {
+		text = strings.Join(strings.FieldsFunc(text, func(r rune) bool { return strings.ContainsRune(separators, r) }), "\n")
+	}
+	return parseList("the list", text, nouns)
+}
+
+func parseList(path, text string, nouns []string) (names []string, err error) {
+	if err := checkText(path, text); err != nil {
 		return nil, err
 	}
 	head, column := findList(text, nouns)

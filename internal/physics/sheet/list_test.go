@@ -47,3 +47,15 @@ func TestAListThatCouldMeanTwoThingsIsRefused(t *testing.T) {
 		require.ErrorContains(t, err, want, "%q", text)
 	}
 }
+
+func TestAPastedListMayBeOneLine(t *testing.T) {
+	for _, text := range []string{"F1, Oak Hill 2\n", "F1\tOak Hill 2", "Feeder\tWind\r\nF1\t40\r\nOak Hill 2\t35\r\n"} {
+		names, err := sheet.PastedList(text, "feeder")
+		require.NoError(t, err)
+		require.Equal(t, []string{"F1", "Oak Hill 2"}, names)
+	}
+	names, _ := sheet.PastedList(`"Elm, North"`, "feeder")
+	require.Equal(t, []string{"Elm, North"}, names)
+	_, err := sheet.PastedList("F1,F2\nF3,F4", "feeder")
+	require.ErrorContains(t, err, "the list:1: there are several columns")
+}

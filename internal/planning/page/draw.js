@@ -93,13 +93,14 @@ const legend = entries => html('p', {}, entries.map(([colour, text]) =>
   html('span', { class: 'key' }, svg('svg', { width: 16, height: 12 }, svg('rect', { x: 0.5, y: 0.5, width: 15, height: 11, fill: colour, stroke: '#98a1ac' })), text)));
 
 /**
- * Grey for the default, white for none, and darker the faster the group.
+ * Grey for the default, white for none, and darker the faster the group. All after the default are purple, since relays number a mode differently.
  * @param {number} group
  * @param {number} groups
  */
 function groupColour(group, groups) {
   if (group === 0) return '#fff';
   if (group === groups) return '#d5d9df';
+  if (group > groups) return '#dcc6f2';
   return `hsl(${215 - 14 * ((group - 1) % 6)} 62% ${Math.min(82, 32 + 11 * (group - 1))}%)`;
 }
 

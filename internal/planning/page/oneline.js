@@ -30,7 +30,7 @@ function oneLine(busbar, relays, choose) {
       svg('g', { class: 'pick relay', onclick: () => choose(i) }, svg('title', {}, `${r.name}: group ${r.group ?? 'not known'} of ${r.groups}`),
         svg('rect', { x: x + 18, y: y - 9, width: 18, height: 18, fill: groupColour(r.unsure ? 0 : r.group ?? 0, r.normal ?? r.groups), 'stroke-dasharray': r.unsure && '3 2',
           stroke: r.colour ?? colours.line, 'stroke-width': r.colour ? 3.5 : 1 }),
-        label(x + 27, y + 4, r.unsure ? `${r.group ?? ''}?` : r.group ?? '', { 'text-anchor': 'middle', style: !r.unsure && r.group !== null && r.group > 0 && r.group < 3 && r.group !== (r.normal ?? r.groups) && 'fill:#fff' }),
+        label(x + 27, y + 4, r.unsure ? `${r.group ?? ''}?` : r.group ?? '', { 'text-anchor': 'middle', style: !r.unsure && r.group !== null && r.group > 0 && r.group < Math.min(3, r.normal ?? r.groups) && 'fill:#fff' }),
         label(x + 18, y - 14, shorten(r.name, 24), { style: r.colour && `fill:${r.colour};font-weight:700` })),
       r.marks?.(x + 27, y), sources(r, x + 92, y),
       r.ties.map(tie => ({ ...tie, used: tie.state !== 'open' && tie.state !== '' })).map((tie, t) => [

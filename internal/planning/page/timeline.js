@@ -19,7 +19,7 @@ function roleColours(tracks) {
     const leased = /^normal: leased group (\d+)$/.exec(role);
     // A mode's colour follows from its name alone, so that it is the same on every feeder.
     const code = [...role].reduce((sum, letter) => (sum + letter.charCodeAt(0)) * 137 % 1000003, 0);
-    return [role, usual.get(role) ?? (leased ? groupColour(Number(leased[1]), 0) : `hsl(${code % 360} 55% ${44 + 4 * (code % 7)}%)`)];
+    return [role, usual.get(role) ?? (leased ? groupColour(Number(leased[1]), Infinity) : `hsl(${code % 360} 55% ${44 + 4 * (code % 7)}%)`)];
   }));
 }
 

@@ -1,0 +1,164 @@
+// Standing orders: giving one, how each stands, and cancelling it.
+
+const ordersLink = '#orders';
+/** The gravest comes first. */
+const orderStates = { unmet: 'alarm', overdue: 'warning', scheduled: 'note', met: 'good' };
+
+/** What was wrong with the last order that was filled in. */
+let draftProblem = '';
+
+/**
+ * Reads the start or the end of an order. A time with no date is today's.
+ * @type {(what: string, text: string) => string | undefined}
+ */
+function comingTime(what, text) {
+  if (text === '') return undefined;
+  const [, count, unit] = /^\+(\d{1,6}(?:\.\d+)?) ?([smh])$/.exec(text) ?? [];
+  if (unit) return new Date(Date.now() + Number(count) * 1000 * 60 ** 'smh'.indexOf(unit)).toISOString();
+  try {
+    return writtenTime(text, '06:00, 2030-05-01 06:00 or +90m', [new Date().toLocaleDateString('sv')], ([at], dated) => {
+      if (!dated && at.getTime() < Date.now()) throw new Error('that time has passed today, so give its date too');
+      return at;
+    }).toISOString();
+  } catch (cause) {
+    throw new Error(`${what}: ${/** @type {Error} */(cause).message}`, { cause });
+  }
+}
+
+/** @param {string} at */
+const zonedTime = at => `${new Date(at).toLocaleString('sv')} ${new Date(at).toLocaleTimeString('en', { timeZoneName: 'short' }).split(' ').at(-1)}`;
+
+/** @param {OrderTerms & {for_rollout?: boolean}} terms */
+const windowText = ({ at, until, for_rollout: waiver }) =>
+  `${at ? `from ${zonedTime(at)} ` : ''}until ${until ? zonedTime(until) : waiver ? 'the change of plan is over' : 'it is cancelled'}`;
+
+/** @param {ZoneOrder[]} parts */
+const stateCounts = parts => Object.entries(orderStates).map(([state, kind]) => ({ state, kind, count: parts.filter(p => p.state === state).length })).filter(s => s.count > 0);
+
+/** @param {ZoneOrder[]} parts */
+const partsText = parts => [`it is ${stateCounts(parts).map(s => `${s.state} in ${feeders(s.count)}`).join(', and ')}`, ...parts.filter(p => p.why).map(p => `${p.zone}: ${p.why}`)].join('. ');
+
+/**
+ * Reads how an order stands in each feeder. That it stands in none is known only if all that it named are heard.
+ * @type {(id: string, names: string[]) => Promise<ZoneOrder[]>}
+ */
+async function partsOf(id, names) {
+  const { zones } = await currentUtility(), parts = zones.flatMap(z => z.orders ?? []).filter(p => p.id === id), named = new Set(names);
+  if (parts.length === 0) zones.filter(z => named.has(z.name)).forEach(current);
+  return parts;
+}
+
+/** @type {(id: string, terms: OrderTerms, names: string[]) => Facts} */
+const standingFacts = (id, terms, names) => async answer => {
+  /** @param {OrderTerms} t */
+  const gist = t => String([t.mode, Date.parse(t.at ?? ''), Date.parse(t.until ?? '')]);
+  const parts = (await partsOf(id, names)).filter(p => gist(p) === gist(terms));
+  const listed = new Set(parts.map(p => p.zone)), unlisted = names.filter(name => !listed.has(name));
+  const met = unlisted.length === 0 && parts.every(p => !p.unsaved && (p.state === 'met' || p.state === 'scheduled' && !p.why));
+  const text = parts.length === 0 ? 'the order does NOT stand' : partsText(parts) + (unlisted.length > 0 ? `. It is NOT for ${unlisted.join(', ')}` : '');
+  return { contradict: answer ? !met : met, detail: text, present: { met, text } };
+};
+
+/** @type {(id: string, names: string[]) => Facts} */
+const cancellingFacts = (id, names) => async answer => {
+  const parts = await partsOf(id, names), met = parts.length === 0, named = new Set(names);
+  const modes = [...modeCounts((await currentUtility()).zones.filter(z => named.has(z.name)))].map(([mode, count]) => `${number(count)} ${mode}`);
+  const text = met ? `the order has ended; its feeders: ${modes.join(', ')}` : `the order still stands: ${partsText(parts)}`;
+  return { contradict: Boolean(answer) && !met, detail: text, present: { met: met && !modes.some(mode => mode.includes('stalled')), text } };
+};
+
+/** @param {HTMLFormElement} draft */
+async function giveStanding(draft) {
+  const filled = new FormData(draft), [mode, id, start, end] = ['mode', 'order', 'at', 'until'].map(name => String(filled.get(name)).trim());
+  const terms = { mode, at: comingTime('the start', start), until: comingTime('the end', end) };
+  const names = await pastedNames(String(filled.get('list')));
+  /** @type {Preview} */
+  const preview = await request(['preview'], look, 'POST', { ...terms, id, zones: names });
+  const taking = new Set(preview.zones.map(z => z.zone));
+  const form = await confirmOrder(`Give the standing order ${id}`, [
+    html('p', { id: 'window' }, `It orders ${mode} for the feeders that are ticked, ${terms.at ? '' : 'from now '}${windowText(terms)}.`),
+    previewTable(preview.zones, names.filter(name => !taking.has(name)), [...preview.unproven, ...preview.bad_names ?? []])]);
+  if (!form) return;
+  const zones = form.getAll('zone').map(String);
+  order(`Give the standing order ${id}`, modeOrdered, standingFacts(id, terms, zones), ['orders', id], { ...signed(form), wait: orderWait }, 'PUT', { ...terms, zones });
+}
+
+/**
+ * The form keeps what was filled in, so that an order can be mended or repeated.
+ * @param {Summary[]} zones
+ */
+function standingForm(zones) {
+  const modes = [...new Set(zones.flatMap(z => z.modes ?? []))].sort((a, b) => Number(a === 'normal') - Number(b === 'normal'));
+  /** @param {SubmitEvent} event */
+  const onsubmit = event => {
+    event.preventDefault();
+    oneAtATime(async () => {
+      draftProblem = '';
+      await giveStanding(/** @type {HTMLFormElement} */(event.target)).catch(failure => draftProblem = failure.message);
+      draw();
+    });
+  };
+  const listAll = () => {
+    const { mode, list } = /** @type {HTMLFormElement} */(slot('give'));
+    // The modes of a feeder that has not been heard are not known, so the preview decides on it.
+    list.value = zones.filter(z => (concerns(z, mode.value) || z.epoch === null) && isOwn(z.name)).map(z => /[",;\t|]/.test(z.name) ? `"${z.name.replaceAll('"', '""')}"` : z.name).reduce((text, name) => `${text}\n${name}`, 'Feeder');
+  };
+  /** @type {(text: string, name: string, placeholder: string) => Element} */
+  const field = (text, name, placeholder) => html('label', {}, text, html('input', { name, placeholder, autocomplete: 'off' }));
+  return panel('Give a standing order', html('form', { id: 'give', onsubmit },
+    html('label', {}, 'Mode', html('select', { name: 'mode' }, (modes.length > 0 ? modes : ['fast-trip']).map(mode => html('option', { 'data-key': mode }, mode)))),
+    field('Id', 'order', 'such as red-flag'), field('Start', 'at', 'now'), field('End', 'until', 'when it is cancelled'),
+    html('p', { class: 'note' }, `Write 06:00, 2030-05-01 06:00 or +90m. Times are in this browser's zone, ${Intl.DateTimeFormat().resolvedOptions().timeZone}.`),
+    html('label', {}, 'Feeders', html('textarea', { name: 'list', rows: 8, spellcheck: 'false', placeholder: listHint })),
+    html('div', { role: 'status' }, draftProblem && html('p', { class: 'verdict' }, `Nothing is ordered: ${draftProblem}`)),
+    html('p', { class: 'actions' }, html('button', { type: 'button', onclick: listAll }, 'List every feeder that has the mode'), html('button', { class: 'confirm' }, 'Preview…'))));
+}
+
+/** @param {ZoneOrder} standing */
+const cancelButton = standing => orderButton('Cancel…', `Cancel the order ${standing.id}`, async () => {
+  const { id, by: owner, mode, reason } = standing, what = `Cancel the order ${id}`;
+  const names = (await partsOf(id, []).catch(() => [])).map(p => p.zone);
+  const form = await confirmOrder(what, [html('p', {}, `It orders ${mode} ${windowText(standing)}.${reason && ` Its reason: ${reason}`}`),
+    html('p', {}, `It ends on its whole list, held feeders too. Each goes back to normal, unless another order keeps it. ${names.length > 0 ? `The list has ${feeders(names.length)}: ${names.join(', ')}` : ''}`)],
+  anothers('order', owner), 'End the order');
+  if (form) order(what, modeOrdered, cancellingFacts(id, [standing.zone, ...names]), ['orders', id], { ...signed(form), wait: orderWait, anyones: String(form.has('warned')) }, 'DELETE');
+});
+
+/**
+ * @param {ZoneOrder[]} parts
+ * @param {boolean} whole whether they are all of its feeders
+ */
+function standingEntry(parts, whole) {
+  const [o] = parts, rank = Object.keys(orderStates), remarked = parts.filter(p => p.why).sort((a, b) => rank.indexOf(a.state) - rank.indexOf(b.state));
+  return html('div', { class: 'standing', 'data-key': o.id },
+    html('div', { class: 'bar' }, html('b', {}, `${o.id}: ${o.mode}`),
+      html('span', {}, stateCounts(parts).map(s => chip(s.kind, whole ? `${s.state} in ${number(s.count)} of ${number(parts.length)}` : `${s.state} here`))),
+      o.unsaved && chip('alarm', 'in NO zone\'s log yet: it is lost if this API stops'), html('span', { class: 'actions' }, cancelButton(o))),
+    html('p', { class: 'note' }, `It stands ${windowText(o)}. Given by ${holder(o)} at ${clock(o.given_at).slice(0, -4)}${o.reason && `: ${o.reason}`}`),
+    whole && html('p', { class: 'note list' }, `Feeders: ${parts.map(p => p.zone).join(', ')}`),
+    remarked.length > 0 && html('div', { class: 'scroll' }, html('table', {}, remarked.map(p => html('tr', { 'data-key': p.zone },
+      [chip(orderStates[p.state], p.state), html('a', { href: linkTo(p.zone) }, p.zone), p.why].map(cell => html('td', {}, cell)))))));
+}
+
+/**
+ * Lists the orders of some feeders, with those that are not met first.
+ * @type {(zones: Summary[], whole: boolean) => Child}
+ */
+function standingPanel(zones, whole) {
+  /** @type {Record<string, ZoneOrder[]>} */
+  const editions = {};
+  for (const part of zones.flatMap(z => z.orders ?? [])) (editions[String([part.id, part.given_at, part.by, part.mode, part.at, part.until])] ??= []).push(part);
+  /** @param {ZoneOrder[]} parts */
+  const troubled = parts => Number(parts.some(p => p.state === 'unmet' || p.state === 'overdue'));
+  const orders = Object.values(editions).sort((a, b) => troubled(b) - troubled(a));
+  return orders.length > 0 && panel(`Standing orders (${orders.length})`, html('div', { id: 'orders' }, orders.map(parts => standingEntry(parts, whole))));
+}
+
+/** @param {Utility} utility */
+function ordersView({ zones, access }) {
+  const unheard = zones.filter(z => z.state !== 'live').map(z => z.name);
+  return html('div', { class: 'columns spaced' },
+    html('div', {}, html('div', {}, unheard.length > 0 && html('p', { class: 'verdict' }, `No log can be read in ${feeders(unheard.length)}, so other orders may stand there: ${shorten(unheard.join(', '), 200)}`)),
+      standingPanel(zones, true) || panel('Standing orders', html('p', { class: 'note' }, 'No feeder that is heard has a standing order.'))),
+    access === 'operate' && standingForm(zones));
+}
