@@ -23,7 +23,8 @@ func newTrain() *cobra.Command {
 		Use:   "train [SCENARIO]",
 		Short: "Keep a local cluster running on the simulated grid, with the console",
 		Long: "Start every node of a scenario, by default the shipped \"training\", and the API, and keep them running until Ctrl-C.\n" +
-			"The console can then start a cloud front, a fault or a partition. Nothing is checked or kept.",
+			"The default begins with a standing order for fast trip. The console can then give orders, show their history,\n" +
+			"and start a cloud front, a fault, a restoration or a partition. Nothing is checked or kept.",
 		Args: cobra.MaximumNArgs(1),
 	}
 	draw := timelineFlags(cmd, &options)
@@ -45,11 +46,14 @@ func newTrain() *cobra.Command {
 			return failed(err)
 		}
 		defer stop()
+		training.RedFlag = len(args) == 0
 		training.Log = slog.New(slog.NewJSONHandler(cmd.ErrOrStderr(), &slog.HandlerOptions{Level: slog.LevelWarn}))
 		training.Ready = func(url, folder string) {
 			file := filepath.Join(folder, api.Operate.TokenFile())
 			token, _ := api.ReadToken(file) // the API has just read it
-			fmt.Fprintf(cmd.OutOrStdout(), "Console: %s/#token=%s\nFor ctl: export EPOCHRELAY_API=%[1]s EPOCHRELAY_TOKEN_FILE=%[3]s\n", url, token, file)
+			reading, _ := api.ReadToken(filepath.Join(folder, api.Read.TokenFile()))
+			fmt.Fprintf(cmd.OutOrStdout(), "Console: %s/#token=%s\nReading only: %[1]s/#token=%[3]s\n", url, token, reading)
+			fmt.Fprintf(cmd.OutOrStdout(), "For ctl: export EPOCHRELAY_API=%s EPOCHRELAY_TOKEN_FILE=%s\n", url, file)
 			fmt.Fprintf(cmd.OutOrStdout(), "For a DNP3 master: epochrelay scada --api %s --token-file %s\nCtrl-C stops it.\n", url, filepath.Join(folder, launch.SCADAToken))
 		}
 		return failed(launch.Train(ctx, t, options, training))

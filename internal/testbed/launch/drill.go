@@ -39,6 +39,7 @@ type drill struct {
 var drills = [...]drill{
 	{"cloud-front", scenario.CloudFront, ""},
 	{"fault", scenario.ShortCircuit, ""},
+	{"restoration", scenario.Restoration, ""},
 	{"cut-off-relay", scenario.Partition, scenario.Relay},
 	{"partition", scenario.Partition, scenario.Zone},
 	{"kill-leader", scenario.Kill, scenario.Leader},
@@ -71,6 +72,8 @@ func (t *trainer) Start(name string, zone int) {
 			s.world.Drill(func(g *truegrid.Grid) {
 				g.Strike(zone, &timeline.Fault{Place: random.Float64(), Type: random.Float64(), Resistance: random.Float64()}, tell)
 			})
+		case scenario.Restoration:
+			s.world.Drill(func(g *truegrid.Grid) { tell(g.Restore(zone, host.Now(), drillTime)) })
 		default:
 			t.fail(s, d, zone, random)
 		}

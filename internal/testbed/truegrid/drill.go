@@ -49,3 +49,20 @@ func (g *Grid) describe(f *burningFault, how string) string {
 	}
 	return fmt.Sprintf("%s fault on %s through %.1f Ω: %s after %.3f s", f.Type, model.Lines[f.Line].Name, f.Ohm, how, (g.now - f.struck).Seconds())
 }
+
+// Restore cuts a feeder off, and asks for it to be fed through a tie for a while. It says what it has done.
+func (g *Grid) Restore(zone int, now, length time.Duration) string {
+	outcome := "the plan has no restoration for this feeder"
+	for _, t := range g.switches {
+		proven := !t.site.Island && g.mayRestore(t) && t.site.Refused == ""
+		switch {
+		case !proven || g.zoneOf(t.feeders[0]) != zone:
+		case g.busy(t):
+			outcome = "no restoration starts, since this feeder or its supplier is part of a transfer or an island"
+		default:
+			g.timers.Add(now, func() { g.ask(t, &timeline.Transfer{For: length, Restores: true}, now) })
+			return fmt.Sprintf("the feeder is cut off, and asks to be fed through %s for %v", t.site.Name, length)
+		}
+	}
+	return outcome
+}

@@ -80,13 +80,17 @@ func (g *Grid) askTransfer(request *timeline.Transfer, scheduled time.Duration) 
 	free := slices.DeleteFunc(slices.Clone(g.switches), func(t *switchgear) bool {
 		suits := !t.restores && t.site.Refused == ""
 		if request.Restores {
-			suits = t.restores || slices.ContainsFunc(g.zones, func(z *plan.Zone) bool { return z.ModeOf(t.site.Index) > 0 })
+			suits = g.mayRestore(t)
 		}
 		return t.site.Island || !suits || t.withheld || g.busy(t)
 	})
 	if len(free) > 0 {
 		g.ask(free[int(request.Pick*float64(len(free)))], request, scheduled)
 	}
+}
+
+func (g *Grid) mayRestore(t *switchgear) bool {
+	return t.restores || slices.ContainsFunc(g.zones, func(z *plan.Zone) bool { return z.ModeOf(t.site.Index) > 0 })
 }
 
 func (g *Grid) ask(t *switchgear, request *timeline.Transfer, scheduled time.Duration) {
