@@ -144,7 +144,7 @@ func TestTheConsoleShowsAHeldUpFeederAsShortOfFastTrip(t *testing.T) {
 		short := fmt.Sprintf("is NOT in fast-trip, since %s is silent. %[1]s may still reclose.", relay.Name)
 		tab.Await(says("#held-up", short) + " && " + says("#orders table", relay.Name) + " && " + says(".tile.alarm", "STALLED") + " && !" + says("#modes", "in fast-trip"))
 		c.openFeeder(tab)
-		tab.Await(shows(short) + " && " + says("#orders", "unmet here"))
+		tab.Await(shows(short) + " && " + shows("once no standing order asks") + " && " + says("#orders", "unmet here"))
 		restore()
 		tab.Await(says("#orders .good", "met here") + " && !" + shows("is NOT in fast-trip"))
 	})

@@ -180,6 +180,7 @@ function modePanel(zone) {
   change && [change.waits_for.filter(w => w.why).map(w => html('p', {}, `It waits for ${w.name}, which ${w.why}: ${w.remedy}. `,
     w.may_bypass && declareOutButton(zone.name, w.name))),
     change.reclosing && html('p', { class: 'verdict' }, `It is ${heldUpText(change)}`),
-    change.stalled && html('p', { class: 'note' }, 'The feeder stays coordinated meanwhile. An order for the mode that it came from takes it back.'),
+    change.stalled && html('p', { class: 'note' }, 'The feeder stays coordinated meanwhile. ', zone.orders?.some(o => o.state !== 'scheduled')
+      ? 'It is taken back only once no standing order asks for this.' : 'An order for the mode that it came from takes it back.'),
     waveList(zone.moves, change)]);
 }
