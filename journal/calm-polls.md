@@ -17,6 +17,8 @@ Three things would have become worse, and each has a rule.
 - An `alive` point that takes turns can change twice between two calm polls. Its limit therefore starts anew after each, and polls are fast until it is seen to change (`TestCalmPollsDoubtADeadDeviceAndNoLiveOne`).
 - A person's switch was dated to the poll that found it, up to 250 ms late and with no doubt. I had missed that, and a check of a client's record caught it. The driver now says how long nothing had looked,
   so the event takes the middle of that time and says that it is reckoned (`TestASwitchBetweenCalmPollsIsDatedCloselyOrInDoubt`).
+  That time at first ended at the poll, though the node counts back from its own later reading. On a crowded machine a record showed an event 0.28 s late with no doubt.
+  It now runs until the node has the answer (`TestAPolledMoveIsUnseenUntilItsNodeHasReadIt`).
 
 One thing is worse. A whole visit that fits between two polls shows only by its group, so one that ends a lease looks like an early fallback, and costs the relay its pass.
 

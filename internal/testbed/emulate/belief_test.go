@@ -444,3 +444,16 @@ func TestCalmPollsDoubtADeadDeviceAndNoLiveOne(t *testing.T) {
 		require.Equal(t, device.Stale, m.read().Doubt)
 	})
 }
+
+// A busy node reads long after the poll that found a move, and dates the move from its own reading.
+func TestAPolledMoveIsUnseenUntilItsNodeHasReadIt(t *testing.T) {
+	on("modbus").meet(t, "", func(t *testing.T, m meeting) {
+		m.showsItsDefault()
+		m.turn("panel 2")
+		time.Sleep(time.Second)
+		unseen := m.read().Unseen
+		require.GreaterOrEqual(t, unseen, time.Second)
+		require.Less(t, unseen, time.Second+gateway.CalmPoll)
+		require.Zero(t, m.read().Unseen)
+	})
+}
