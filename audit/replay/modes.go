@@ -16,6 +16,9 @@ type logged struct {
 	Away, Unknown      bool
 }
 
+// leaving is a Phase.
+const leaving = 2
+
 type modes struct {
 	// log is that of the epoch logEpoch, the newest.
 	log      logged
@@ -40,11 +43,15 @@ func (p *part) follow(z *zone, c *certificate) {
 	if z.log.Phase == 0 {
 		z.openedAt = p.now
 	}
+	if z.log.Phase == 0 && c.Modes.Phase == leaving {
+		z.hinderedAt = p.now // the way to another fast trip leads through normal
+	}
 	if c.Modes.Ordered != z.log.Ordered || c.Modes.Unknown {
 		z.reached = nil
 	}
 	z.log, z.logEpoch = c.Modes, c.Epoch
-	if atRest := (logged{Ordered: z.log.In, In: z.log.In, Out: z.log.Out}); z.log == atRest {
+	atRest := z.log == logged{Ordered: z.log.In, In: z.log.In, Out: z.log.Out}
+	if atRest && !slices.ContainsFunc(z.sites, func(s *site) bool { return s.stands != spec.Home }) {
 		z.reached = z.loggedMode()
 	}
 }
