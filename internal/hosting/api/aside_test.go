@@ -178,3 +178,26 @@ func TestAFeederLeavesNoFastTripForOneThatDoesNotSpareItsBypassedRelay(t *testin
 		require.Contains(t, c.standingOrders()[0].Unmet[0].Why, relay)
 	})
 }
+
+func TestACrossingTurnsBackFromARelayThatTakesNoWrites(t *testing.T) {
+	const head = `{"mode": "fast-trip-head"}`
+	for _, fate := range []string{"refused", "ignored"} {
+		t.Run(fate, func(t *testing.T) {
+			onLTE(t, func(t *testing.T, c *cluster, _ *network) {
+				c.must("PUT", c.zone+"/mode"+longWait, fastTrip)
+				stuck, _ := c.lastAwaited()
+				c.turn(node.Relay(0, stuck), "writes "+fate)
+				c.turnedDown("PUT", c.zone+"/mode?wait=30s", head)
+				c.throughout(20*time.Second, "fast trip", c.tripsFast)
+				change := decoded[control.Zone](c, "GET", c.zone, "").Change
+				require.Equal(t, []any{true, c.plan.Zones[0].Relays[stuck].Name}, []any{change.Stalled, change.WaitsFor[0].Name})
+				c.turn(node.Relay(0, stuck), "writes sound")
+				if fate == "ignored" {
+					require.Contains(t, change.WaitsFor[0].Remedy, "repeat the order")
+					c.must("PUT", c.zone+"/mode"+longWait, head)
+				}
+				c.awaitGroups(c.inMode(plan.HeadAlone))
+			})
+		})
+	}
+}

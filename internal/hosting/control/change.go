@@ -182,8 +182,15 @@ func (z *zone) trouble(r int) Wait {
 		wait.Why, wait.Remedy = "cannot be written", "check its password and its remote control"
 	case heard.Busy:
 		wait.Why, wait.Remedy = "is picked up", "it moves once it drops out"
+	case heard.Awaited && !heard.Unheard && !heard.Unasked && z.yetToCross():
+		wait.Why, wait.Remedy = "has twice failed to move", "check its remote control, and repeat the order"
 	}
 	return wait
+}
+
+// yetToCross reports whether the zone is at rest in one mode for fire, and is to go to another.
+func (z *zone) yetToCross() bool {
+	return z.view.Modes.Phase == node.Closed && z.plan.Crosses(z.view.Modes.In, z.goal())
 }
 
 // change is nil if the zone is in the mode that it should be in.

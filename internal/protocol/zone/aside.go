@@ -18,6 +18,11 @@ const (
 
 // watchHoldUp tells an open change whether its relays hold it up.
 func (mo *modes) watchHoldUp(now node.Time) {
+	if mo.in != 0 && mo.zone.Crosses(mo.in, mo.goal()) {
+		for r := range mo.words {
+			mo.words[r].balk = mo.words[r].balk.after(mo.leases.relays[r].report.Unwritable)
+		}
+	}
 	if mo.in == 0 || len(mo.zone.Modes[mo.in-1].SideSteps) == 0 {
 		return
 	}
@@ -34,8 +39,31 @@ func (mo *modes) watchHoldUp(now node.Time) {
 	}
 }
 
+// balk is how a relay's writes have fared between two modes for fire. One that accepts and ignores them seems to recover
+// whenever it need not move, and each new try has the others reclose for some seconds. So it gets only one more.
+type balk uint8
+
+const (
+	sound balk = iota
+	failing
+	triedAgain
+	givenUp
+)
+
+func (b balk) after(unwritable bool) balk {
+	switch {
+	case b == sound && unwritable:
+		return failing
+	case b == failing && !unwritable:
+		return triedAgain
+	case b == triedAgain && unwritable:
+		return givenUp
+	}
+	return b
+}
+
 // barsCrossing reports whether a relay keeps the zone from going from one mode for fire to another. The way leads through normal, and would
-// stall there with the others reclosing. So the zone sets out only once the relay has answered since the order, and turns round if it is lost.
+// stall there with the others reclosing. So the zone sets out only once the relay has answered since the order, and turns round if it cannot move.
 func (le *leases) barsCrossing(r int) bool {
 	mo, relay := le.modes, &le.relays[r]
 	if !le.zone.Crosses(mo.in, mo.goal()) {
@@ -45,5 +73,6 @@ func (le *leases) barsCrossing(r int) bool {
 		return !mo.spares(mo.goal())
 	}
 	unread := mo.phase != node.Leaving && (le.unseen(r) || relay.report.Answered < mo.words[r].sinceOrder)
-	return (relay.lost || unread) && (mo.mustMove(r, mo.in) || mo.mustMove(r, mo.goal()))
+	stuck := relay.lost || relay.report.Unwritable || mo.words[r].balk == givenUp
+	return (stuck || unread) && (mo.mustMove(r, mo.in) || mo.mustMove(r, mo.goal()))
 }

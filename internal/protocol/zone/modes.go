@@ -53,6 +53,7 @@ type word struct {
 	letIn     bool
 	// sinceOrder is the number of the first grant since the last order for a mode.
 	sinceOrder uint64
+	balk       balk
 	// overruledAt is when an operator last said to set a relay that is out. A choice that is heard of later stays.
 	overruledAt node.Time
 }
@@ -323,7 +324,7 @@ func (mo *modes) stepUnder(r int, c *node.Certificate, phase node.Phase) offer {
 // awaitReadings has an order wait until each relay has been read since.
 func (mo *modes) awaitReadings() {
 	for r := range mo.leases.relays {
-		mo.words[r].sinceOrder = mo.leases.relays[r].number + 1
+		mo.words[r].sinceOrder, mo.words[r].balk = mo.leases.relays[r].number+1, sound
 	}
 }
 
