@@ -12,8 +12,10 @@ const (
 	Agreement = 500 * time.Millisecond
 	// HeldUp is how long a change is open before any side step.
 	HeldUp = 500 * time.Millisecond
-	// Reclosing may go on for so long under an order for fast trip, and for longer if a silent relay has a lease.
-	Reclosing, ReclosingBesideALease = 5 * time.Second, 10 * time.Second
+	// Reclosing may go on for so long under an order for fast trip.
+	Reclosing = 5 * time.Second
+	// ReclosingBesideALease is the same if a silent relay has one.
+	ReclosingBesideALease = 10 * time.Second
 )
 
 // Safety ranks the modes that several orders ask of one feeder.

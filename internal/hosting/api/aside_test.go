@@ -134,22 +134,22 @@ func TestASilentRelayKeepsAFeederInTheFastTripThatItHas(t *testing.T) {
 }
 
 func TestANewLeaderBeginsNoCrossingBesideARelayThatItHasNotHeard(t *testing.T) {
-	onLTE(t, func(_ *testing.T, c *cluster, links *network) {
+	onLTE(t, func(t *testing.T, c *cluster, links *network) {
 		c.must("PUT", c.zone+"/mode"+longWait, fastTrip)
 		silent, _ := c.lastAwaited()
 		links.cut(node.Relay(0, silent))
 		time.Sleep(10 * time.Second)
-		c.turnedDown("PUT", c.zone+"/mode?wait=1s", `{"mode": "fast-trip-head"}`)
+		require.Equal(t, control.NotFinished, c.call("PUT", c.zone+"/mode?wait=1s", `{"mode": "fast-trip-head"}`).code)
 		c.without(c.leader())
 		c.throughout(10*time.Second, "fast trip", c.tripsFast)
 	})
 }
 
 func TestNoCrossingBeginsBeforeEachRelayHasBeenRead(t *testing.T) {
-	onLTE(t, func(_ *testing.T, c *cluster, links *network) {
+	onLTE(t, func(t *testing.T, c *cluster, links *network) {
 		c.must("PUT", redFlag, between(0, 30*time.Second))
 		ends := c.standingOrders()[0].Until
-		c.turnedDown("PUT", "/v1/orders/head", `{"mode": "fast-trip-head"}`)
+		require.Equal(t, control.NotFinished, c.call("PUT", "/v1/orders/head", `{"mode": "fast-trip-head"}`).code)
 		silent, _ := c.lastAwaited()
 		time.Sleep(time.Until(ends))
 		heal := links.cut(node.Relay(0, silent))
@@ -187,7 +187,7 @@ func TestACrossingTurnsBackFromARelayThatTakesNoWrites(t *testing.T) {
 				c.must("PUT", c.zone+"/mode"+longWait, fastTrip)
 				stuck, _ := c.lastAwaited()
 				c.turn(node.Relay(0, stuck), "writes "+fate)
-				c.turnedDown("PUT", c.zone+"/mode?wait=30s", head)
+				require.Equal(t, control.NotFinished, c.call("PUT", c.zone+"/mode?wait=30s", head).code)
 				c.throughout(20*time.Second, "fast trip", c.tripsFast)
 				change := decoded[control.Zone](c, "GET", c.zone, "").Change
 				require.Equal(t, []any{true, c.plan.Zones[0].Relays[stuck].Name}, []any{change.Stalled, change.WaitsFor[0].Name})
