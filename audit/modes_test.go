@@ -72,6 +72,7 @@ func forgedModes(p *spec.Plan, end time.Duration) map[string][]diary.Entry {
 	endings["mode finished: in an error"] = entries{order("fast-trip")[0], {Kind: diary.Reply, ID: -1, Code: 504, Body: []byte(`{"error":{"zones":[{"zone":"F1","outcome":"finished"}]}}`)}}
 	endings["begin keeps mode: moves"] = append(exchange(diary.Entry{Op: "begin"}, "{}"), fast[0])
 	endings["begin keeps mode: names another"] = exchange(diary.Entry{Op: "begin"}, `{"zones":[{"zone":"F1","mode":"fast-trip"}]}`)
+	endings["shortfalls: in neither fast trip"] = exchange(diary.Entry{Op: "zone"}, `{"name":"F2","state":"live","mode":"fast-trip","ordered_mode":"fast-trip-head"}`)
 	endings["begins held"] = exchange(diary.Entry{Op: "begin", Value: 1}, `{"zones":[{"zone":"F1"}]}`)
 	// The second feeder has a relay with a lease, and its transfers are not proven without this one.
 	out := append(entries{{Kind: diary.Bypass, Node: "r1.6", Value: 1}}, exchange(diary.Entry{Op: "bypass", Node: "r1.6"}, "{}")...)

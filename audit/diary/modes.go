@@ -160,7 +160,11 @@ func isMode(word string) bool { return word != "changing" && word != "partial" &
 
 func (j *judge) judgeShownMode(call Entry, answer *Answer) {
 	z := j.zone(answer.Name)
-	j.judgeShownStanding(z, standing{answer.Mode, answer.OrderedMode, answer.Shortfalls}, call)
+	shown := standing{answer.Mode, answer.OrderedMode, answer.Shortfalls}
+	if spec.ForFire(shown.mode) && spec.Safety(shown.mode) == spec.Safety(shown.ordered) {
+		shown.ordered = shown.mode // it may have yet to set out for the other fast trip
+	}
+	j.judgeShownStanding(z, shown, call)
 	if len(z.Modes) > 0 && answer.Mode != "" && isMode(answer.Mode) {
 		j.check("mode shown", j.wasIn(z, z.Mode(answer.Mode), call.T, j.now), "%s is live in %s, and is on %v", z.Name, answer.Mode, j.groups(z, j.now))
 	}

@@ -189,7 +189,9 @@ func TestACrossingTurnsBackFromARelayThatTakesNoWrites(t *testing.T) {
 				c.turn(node.Relay(0, stuck), "writes "+fate)
 				require.Equal(t, control.NotFinished, c.call("PUT", c.zone+"/mode?wait=30s", head).code)
 				c.throughout(20*time.Second, "fast trip", c.tripsFast)
-				change := decoded[control.Zone](c, "GET", c.zone, "").Change
+				zone := decoded[control.Zone](c, "GET", c.zone, "")
+				require.Equal(t, []string{plan.FastTrip, plan.HeadAlone}, []string{*zone.Mode, *zone.OrderedMode})
+				change := zone.Change
 				require.Equal(t, []any{true, c.plan.Zones[0].Relays[stuck].Name}, []any{change.Stalled, change.WaitsFor[0].Name})
 				c.turn(node.Relay(0, stuck), "writes sound")
 				if fate == "ignored" {
