@@ -12,6 +12,7 @@ import (
 	"os"
 	"regexp"
 	"runtime/debug"
+	"strconv"
 
 	"github.com/epochrelay/epochrelay/internal/testbed/report"
 	"github.com/epochrelay/epochrelay/internal/testbed/scenario"
@@ -88,10 +89,16 @@ func scenarios(s *search.Search) (func(uint64) string, error) {
 	if err != nil {
 		return nil, err
 	}
-	line := regexp.MustCompile(`(?m)^seed = \d+$`)
-	var own uint64
-	_, err = fmt.Sscanf(string(line.Find(text)), "seed = %d", &own)
-	return func(number uint64) string {
-		return line.ReplaceAllString(string(text), fmt.Sprint("seed = ", own+number))
-	}, err
+	return reseeded(string(text))
+}
+
+// reseeded returns a scenario under each seed from its own on. Only the first seed in the text is the scenario's: its grid has one too.
+func reseeded(text string) (func(uint64) string, error) {
+	at := regexp.MustCompile(`(?m)^seed = (\d+)$`).FindStringSubmatchIndex(text)
+	if at == nil {
+		return nil, errors.New("the scenario has no seed")
+	}
+	from, to := at[2], at[3]
+	own, err := strconv.ParseUint(text[from:to], 10, 64)
+	return func(number uint64) string { return text[:from] + fmt.Sprint(own+number) + text[to:] }, err
 }
