@@ -44,7 +44,11 @@ func (s *fireSeason) play(ctx context.Context, out io.Writer) error {
 	if most := frontOffset - centres; s.yards <= valleys || s.yards > most {
 		return fmt.Errorf("-yards: %d is not from %d to %d", s.yards, valleys+1, most)
 	}
+	if s.amendments < 0 || s.amendments > 2 {
+		return fmt.Errorf("-amendments: %d is not from 0 to 2", s.amendments)
+	}
 	defer s.network.close()
+	started := time.Now()
 	if err := s.start(ctx, s, 2); err != nil {
 		return err
 	}
@@ -55,10 +59,10 @@ func (s *fireSeason) play(ctx context.Context, out io.Writer) error {
 		inTurn("begin", func(ctx context.Context) error { return s.ctl(ctx, "begin", "--all") }, s.placeTies(nil), s.awaitModes),
 	})
 	if err == nil {
+		s.note("Planned, deployed and begun in %.0f s.", time.Since(started).Seconds())
+		// A season that was cut short is judged as far as it went.
 		err = s.watching(ctx, func() error { return s.take(ctx, out, s.days()) })
-	}
-	if err == nil {
-		err = s.take(ctx, out, []step{{"history", s.askHistory, s.judge}})
+		err = errors.Join(err, s.take(ctx, out, []step{{"history", s.askHistory, s.judge}}))
 	}
 	fmt.Fprintf(out, "\n%s\n", strings.Join(s.figures, "\n"))
 	return err
@@ -67,7 +71,8 @@ func (s *fireSeason) play(ctx context.Context, out io.Writer) error {
 func (s *fireSeason) days() []step {
 	daily := func(id string) *order { return s.draft(id, "Ada", s.feeders*5/6) }
 	season, day1, day2, day3, day4 := s.draft("season", "Grace", s.feeders*2/3), daily("day-1"), daily("day-2"), daily("day-3"), daily("day-4")
-	return []step{
+	amendments := []step{inTurn("new CTs", s.amend("new CTs", s.changeCTs)), inTurn("new site", s.amend("a new site", s.addSite))}
+	return slices.Concat([]step{
 		inTurn("east lost", s.darken(0), s.lose(east), s.awaitLeaders),
 		inTurn("day 1", s.give(day1, "east lost")),
 		inTurn("night", s.cancel(day1)),
@@ -79,14 +84,12 @@ func (s *fireSeason) days() []step {
 		inTurn("season", s.give(season, "over day-2"), s.cancel(day2)),
 
 		inTurn("day 3", s.darken(2), s.give(day3, "over season"), s.closeTie),
-		inTurn("new site", s.amend("a new site", s.addSite)),
-		inTurn("new CTs", s.amend("new CTs", s.changeCTs)),
-
+	}, amendments[:s.amendments], []step{
 		inTurn("visit", s.openTie, s.darken(nowhere), s.awaitOrders, s.darken(3), s.visit),
 		inTurn("day 4", s.lose(east), s.give(day4, "as east fails"), s.cancel(day3)),
 		inTurn("east back", s.darken(nowhere), s.regain(east), s.endVisit, s.awaitOrders),
 		inTurn("rain", s.cancel(day4), s.cancel(season), s.pause),
-	}
+	})
 }
 
 func (s *fireSeason) note(format string, args ...any) {

@@ -76,16 +76,18 @@ func (s *fireSeason) takeSteps(ctx context.Context, next *plan.Plan) error {
 	for i, step := range site.Rollout.Steps {
 		actions := []action{func(ctx context.Context) error {
 			return s.command(ctx, "rollout", "step", s.site(), fmt.Sprint(i+1), "--wait", "1m")
-		}, s.reload}
+		}}
 		switch step.Action {
 		case deploy.LoadRelays:
 			actions = append(actions, s.load(next, step.Nodes))
 		case deploy.ChangeSites:
 			s.plan, s.plans = next, append(s.plans, planFrom{time.Now(), next})
-			actions = append(actions, s.restartAPIs)
+			actions = append(actions, s.reload(step.Nodes), s.restartAPIs)
 		case deploy.StartAgents:
-			actions = append(actions, s.placeTies(s.amended), s.awaitModes, s.awaitOrders)
-		case deploy.Withdraw, deploy.StopAgents, deploy.ChangeGrid:
+			actions = append(actions, s.reload(step.Nodes), s.placeTies(s.amended), s.awaitModes, s.awaitOrders)
+		case deploy.Withdraw, deploy.StopAgents:
+			actions = append(actions, s.reload(step.Nodes))
+		case deploy.ChangeGrid:
 		}
 		if err := inTurn("", actions...).do(ctx); err != nil {
 			return fmt.Errorf("%s: %w", step.Action, err)
@@ -94,13 +96,21 @@ func (s *fireSeason) takeSteps(ctx context.Context, next *plan.Plan) error {
 	return nil
 }
 
-// reload needs no copy first, since the machines run from the deployment's own folders.
-func (s *fireSeason) reload(ctx context.Context) error {
-	var machines errgroup.Group
-	for m := range centres + s.yards {
-		machines.Go(func() error { return s.command(ctx, "reload", s.socket(m)) })
+// reload is for the machines of some nodes. They run from the deployment's own folders, so nothing is copied first.
+func (s *fireSeason) reload(nodes []node.ID) action {
+	return func(ctx context.Context) error {
+		site, err := deploy.Open(s.site())
+		if err != nil {
+			return err
+		}
+		var machines errgroup.Group
+		for m := range centres + s.yards {
+			if slices.ContainsFunc(nodes, func(id node.ID) bool { return slices.Contains(site.Machines[machine(m)], id) }) {
+				machines.Go(func() error { return s.command(ctx, "reload", s.socket(m)) })
+			}
+		}
+		return machines.Wait()
 	}
-	return machines.Wait()
 }
 
 func (s *fireSeason) restartAPIs(context.Context) (err error) {

@@ -15,8 +15,8 @@ import (
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 )
 
-// answerWithin is how long a command waits for feeders that a silent relay holds up.
-const answerWithin = "5s"
+// An order and a cancelling wait so long for the feeders that a silent relay holds up.
+const orderWaits, cancelWaits = "5s", "2s"
 
 // order is a standing order for fast trip.
 type order struct {
@@ -40,7 +40,7 @@ func (s *fireSeason) give(o *order, when string) action {
 			return err
 		}
 		o.given = time.Now()
-		answer := s.ctl(ctx, "mode", plan.FastTrip, "--id", o.id, "--list", list, "--by", o.by, "--until", "+14h", "--wait", answerWithin)
+		answer := s.ctl(ctx, "mode", plan.FastTrip, "--id", o.id, "--list", list, "--by", o.by, "--until", "+14h", "--wait", orderWaits)
 		if err := s.awaitOrders(ctx); err != nil {
 			return errors.Join(err, answer)
 		}
@@ -66,7 +66,7 @@ func (s *fireSeason) give(o *order, when string) action {
 func (s *fireSeason) cancel(o *order) action {
 	return func(ctx context.Context) error {
 		o.cancelled = time.Now()
-		answer := s.ctl(ctx, "cancel", o.id, "--by", o.by, "--wait", answerWithin) // it fails if a silent relay holds a feeder up
+		answer := s.ctl(ctx, "cancel", o.id, "--by", o.by, "--wait", cancelWaits) // it fails if a silent relay holds a feeder up
 		if err := s.awaitOrders(ctx); err != nil {
 			return errors.Join(err, answer)
 		}

@@ -11,7 +11,7 @@ import (
 )
 
 func TestAFireSeasonAgreesWithTheEmulatorsLogs(t *testing.T) {
-	s := &fireSeason{deployment: &deployment{options: options{programs: t.TempDir(), fire: true, feeders: 24, yards: 6, seed: 7, rest: time.Second}}}
+	s := &fireSeason{deployment: &deployment{options: options{programs: t.TempDir(), fire: true, amendments: 2, feeders: 24, yards: 6, seed: 7, rest: time.Second}}}
 	build(t, "-o", s.programs, "../../cmd/...")
 	defer s.close()
 	require.NoError(t, s.play(t.Context(), t.Output()))
@@ -24,11 +24,13 @@ func TestAFireSeasonAgreesWithTheEmulatorsLogs(t *testing.T) {
 
 	t.Run("a forged history is caught", func(t *testing.T) {
 		for name, forge := range map[string]func(*period){
-			"another mode":     func(p *period) { p.achieved = plan.Normal },
-			"no cause":         func(p *period) { p.achieved = unknown },
-			"a gap":            func(p *period) { p.from = p.from.Add(time.Millisecond) },
-			"no order":         func(p *period) { p.orders = nil },
-			"another's orders": func(p *period) { p.by = slices.Repeat([]string{engineer}, len(p.by)) },
+			"another mode":      func(p *period) { p.achieved = plan.Normal },
+			"no cause":          func(p *period) { p.achieved = unknown },
+			"a false cause":     func(p *period) { p.doubt = "the record has been edited" },
+			"a false exception": func(p *period) { p.exceptions = p.feeder + ".R1 was on group 1" },
+			"a gap":             func(p *period) { p.from = p.from.Add(time.Millisecond) },
+			"no order":          func(p *period) { p.orders = nil },
+			"another's orders":  func(p *period) { p.by = slices.Repeat([]string{engineer}, len(p.by)) },
 		} {
 			forged := slices.Clone(periods)
 			forge(&forged[long])

@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"regexp"
 	"slices"
+	"strconv"
 	"sync"
 	"time"
 
@@ -119,7 +121,7 @@ func (s *fireSeason) wrongPeriods(logs deviceLogs, periods []period) (wrong []er
 	covered := map[string]time.Duration{}
 	for i := range periods {
 		p := &periods[i]
-		err := errors.Join(s.checkAchieved(logs, p), s.checkOrdered(p))
+		err := errors.Join(s.checkAchieved(logs, p), checkExceptions(logs, p), s.checkOrdered(p))
 		if !p.from.Equal(s.began.Add(covered[p.feeder])) {
 			err = errors.New("the period before does not end there")
 		}
@@ -136,18 +138,38 @@ func (s *fireSeason) wrongPeriods(logs deviceLogs, periods []period) (wrong []er
 	return wrong
 }
 
+var (
+	blame      = regexp.MustCompile(`misused|edited|not signed`)
+	otherGroup = regexp.MustCompile(`(\S+) was on group (\d+)`)
+)
+
+// inside is the first and the last instant that a period includes.
+func (p *period) inside() (from, to time.Time) { return p.from, p.to.Add(-time.Nanosecond) }
+
+func checkExceptions(logs deviceLogs, p *period) error {
+	from, to := p.inside()
+	for _, said := range otherGroup.FindAllStringSubmatch(p.exceptions, -1) {
+		if group, _ := strconv.Atoi(said[2]); !logs.stayed(said[1], plan.Group(group), from, to) {
+			return fmt.Errorf("it is not true that %s", said[0])
+		}
+	}
+	return nil
+}
+
 func (s *fireSeason) checkAchieved(logs deviceLogs, p *period) error {
 	mode, excepted := p.achieved, []string(nil)
 	switch {
 	case mode == unknown && p.doubt == "":
 		return errors.New("it states no doubt")
+	case blame.MatchString(p.doubt):
+		return fmt.Errorf("nothing has happened to bear out that %s", p.doubt)
 	case mode == unknown, mode == changing:
 		return nil
 	case mode == partial:
 		mode, excepted = p.ordered, p.relays
 	}
-	// Its times are whole milliseconds, and it does not include its end.
-	for _, relay := range logs.off(s.planAt(p.from).ZoneNamed(p.feeder), mode, p.from.Add(time.Millisecond), p.to.Add(-time.Millisecond)) {
+	from, to := p.inside()
+	for _, relay := range logs.off(s.planAt(p.from).ZoneNamed(p.feeder), mode, from, to) {
 		if !slices.Contains(excepted, relay) {
 			return fmt.Errorf("%s was on another group", relay)
 		}

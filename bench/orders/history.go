@@ -16,9 +16,10 @@ const changing, partial, unknown = "changing", "partial", "unknown"
 
 // period is a row of what ctl history prints.
 type period struct {
-	feeder, ordered, achieved, doubt string
-	from, to                         time.Time
-	orders, by, relays               []string
+	feeder, ordered, achieved string
+	exceptions, doubt         string
+	from, to                  time.Time
+	orders, by, relays        []string
 }
 
 func (d *deployment) historyFile() string { return filepath.Join(d.dir, "history.csv") }
@@ -46,7 +47,8 @@ func (d *deployment) readHistory() (periods []period, err error) {
 		from, badFrom := time.Parse(time.RFC3339, row[1])
 		to, badTo := time.Parse(time.RFC3339, row[2])
 		periods = append(periods, period{
-			feeder: row[0], from: from, to: to, ordered: row[4], achieved: row[5], orders: parts(row[6]), by: parts(row[7]), relays: parts(row[10]), doubt: row[12],
+			feeder: row[0], from: from, to: to, ordered: row[4], achieved: row[5], orders: parts(row[6]), by: parts(row[7]),
+			relays: parts(row[10]), exceptions: row[11], doubt: row[12],
 		})
 		err = errors.Join(badFrom, badTo)
 	}

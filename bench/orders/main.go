@@ -21,6 +21,7 @@ type options struct {
 	masterProgram          string
 	feeders, relays, yards int
 	seed, rounds, season   int
+	amendments             int
 	floods                 bool
 	rest, unthinned        time.Duration
 	plainOnly, fire, leave bool
@@ -42,6 +43,7 @@ func main() {
 	flag.DurationVar(&o.unthinned, "unthinned", 12*time.Hour, "how much of the season's last day has all its marks, as the present day does")
 	flag.StringVar(&o.masterProgram, "master", "", "also work the deployment through epochrelay scada, with this build of bench/master")
 	flag.BoolVar(&o.fire, "fire", false, "play a fire season in place of all that, as examples/fire-season does")
+	flag.IntVar(&o.amendments, "amendments", 2, "how many of that season's two amendments are made")
 	flag.BoolVar(&o.leave, "leave", false, "leave the run's folder, with every log, in TMPDIR")
 	flag.Parse()
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
