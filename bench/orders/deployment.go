@@ -150,6 +150,11 @@ func (d *deployment) ctl(ctx context.Context, args ...string) error {
 	return d.command(ctx, d.ctlArgs(args...)...)
 }
 
+// insist repeats a command until it succeeds, as an operator would.
+func (d *deployment) insist(ctx context.Context, args ...string) error {
+	return persist(ctx, func() error { return d.ctl(ctx, args...) })
+}
+
 func (d *deployment) ctlArgs(args ...string) []string {
 	return append([]string{"ctl", "--api", d.address(), "--token-file", d.tokenFile()}, args...)
 }

@@ -56,7 +56,7 @@ func (s *fireSeason) play(ctx context.Context, out io.Writer) error {
 	fmt.Fprintln(out, heading)
 	err := s.take(ctx, out, []step{
 		inTurn("start", s.awaitAgents),
-		inTurn("begin", func(ctx context.Context) error { return s.ctl(ctx, "begin", "--all") }, s.placeTies(nil), s.awaitModes),
+		inTurn("begin", func(ctx context.Context) error { return s.insist(ctx, "begin", "--all") }, s.placeTies(nil), s.awaitModes),
 	})
 	if err == nil {
 		s.note("Planned, deployed and begun in %.0f s.", time.Since(started).Seconds())
@@ -132,37 +132,33 @@ func (s *fireSeason) regain(centre int) action {
 		if err := s.boot(centre); err != nil {
 			return err
 		}
-		return persist(ctx, func() error { return s.ctl(ctx, "can-stop", machine(east+west-centre)) })
+		return s.insist(ctx, "can-stop", machine(east+west-centre))
 	}
 }
 
 // placeTies tells the ties of some feeders, or with nil of all, that they are open.
 func (s *fireSeason) placeTies(feeders []int) action {
 	return func(ctx context.Context) error {
-		// A feeder answers only once it has heard from all of its ties, so the first round does not wait.
-		var err error
-		for _, wait := range []string{"500ms", "30s"} {
-			var commands errgroup.Group
-			commands.SetLimit(64)
-			for _, t := range s.grid.Transfers {
-				if feeders == nil || slices.Contains(feeders, t.From) {
-					commands.Go(func() error { return s.ctl(ctx, "withdraw", t.Name, "--wait", wait) })
-				}
+		var commands errgroup.Group
+		commands.SetLimit(64)
+		for _, t := range s.grid.Transfers {
+			if feeders == nil || slices.Contains(feeders, t.From) {
+				// A feeder answers only once it has heard from all of its ties.
+				commands.Go(func() error { return s.insist(ctx, "withdraw", t.Name, "--wait", "2s") })
 			}
-			err = commands.Wait()
 		}
-		return err
+		return commands.Wait()
 	}
 }
 
 func (s *fireSeason) closeTie(ctx context.Context) error {
 	s.tied = []string{s.plan.Zones[s.tie.From].Name, s.plan.Zones[s.tie.To].Name}
-	return s.ctl(ctx, "transfer", s.tie.Name, "--wait", "30s")
+	return s.insist(ctx, "transfer", s.tie.Name)
 }
 
 func (s *fireSeason) openTie(ctx context.Context) error {
 	s.tied = nil
-	if err := s.ctl(ctx, "withdraw", s.tie.Name, "--wait", "30s"); err != nil {
+	if err := s.insist(ctx, "withdraw", s.tie.Name); err != nil {
 		return err
 	}
 	return s.awaitOrders(ctx)
@@ -184,7 +180,7 @@ func (s *fireSeason) endVisit(ctx context.Context) error {
 	var releases errgroup.Group
 	for _, name := range s.valleys[valleys-1] {
 		releases.Go(func() error {
-			return errors.Join(s.devices[name].Knobs()["local"]("off"), s.pause(ctx), persist(ctx, func() error { return s.ctl(ctx, "release", "relay", name) }))
+			return errors.Join(s.devices[name].Knobs()["local"]("off"), s.pause(ctx), s.insist(ctx, "release", "relay", name))
 		})
 	}
 	return releases.Wait()

@@ -51,7 +51,7 @@ func (s *fireSeason) amend(what string, change func()) action {
 		var waived []string
 		if found := mustBeInNormal.FindSubmatch(said); found != nil {
 			waived = strings.Split(string(found[1]), ", ")
-			err = s.ctl(ctx, append([]string{"mode", plan.Normal, "--for-rollout", "--id", filepath.Base(out), "--by", engineer}, waived...)...)
+			err = s.insist(ctx, append([]string{"mode", plan.Normal, "--for-rollout", "--id", filepath.Base(out), "--by", engineer}, waived...)...)
 		}
 		next, unplanned := plan.Load(filepath.Join(out, "plan.jsonl.gz"))
 		if err := errors.Join(err, unplanned); err != nil {

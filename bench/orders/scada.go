@@ -218,7 +218,7 @@ func (r *controlRoom) relaysAreIn(mode string) action {
 }
 
 func (r *controlRoom) person(args ...string) action {
-	return func(ctx context.Context) error { return persist(ctx, func() error { return r.ctl(ctx, args...) }) }
+	return func(ctx context.Context) error { return r.insist(ctx, args...) }
 }
 
 func (r *controlRoom) removeToken(ctx context.Context) error {
