@@ -149,7 +149,7 @@ func (p *period) inside() (from, to time.Time) { return p.from, p.to.Add(-time.N
 func checkExceptions(logs deviceLogs, p *period) error {
 	from, to := p.inside()
 	for _, said := range otherGroup.FindAllStringSubmatch(p.exceptions, -1) {
-		if group, _ := strconv.Atoi(said[2]); !logs.stayed(said[1], plan.Group(group), from, to) {
+		if group, _ := strconv.Atoi(said[2]); p.doubt == "" && !logs.stayed(said[1], plan.Group(group), from, to) {
 			return fmt.Errorf("it is not true that %s", said[0])
 		}
 	}
