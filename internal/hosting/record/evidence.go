@@ -187,7 +187,8 @@ func (r *reading) endWord(relay int) {
 		return
 	}
 	c, during := claim{Kind: onGroup, Relay: relay, Group: int(word.Group)}, within(later(word.Since, word.From), word.Until)
-	if during.empty() && word.prompt {
+	// A move by grant is no lapse, though a slow link can date it to before its own epoch.
+	if during.empty() && word.prompt && word.By != ByGrant {
 		c.Kind, during = glimpsed, interval{during[1], during[0] + 1}
 	}
 	r.add(c, during)

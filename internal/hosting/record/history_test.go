@@ -344,3 +344,18 @@ func TestEpochsThatAreCloserThanTheClocksAreNoContradiction(t *testing.T) {
 		}
 	}
 }
+
+// On a slow link, a single reading can be dated to before the epoch that led to it.
+func TestAMoveByGrantIsNoLapseOfTheOrderBefore(t *testing.T) {
+	for mover, lapses := range map[node.Mover]bool{node.ByGrant: false, node.ByPerson: true} {
+		f := newFeeder(t, firstKey, noon, 1, time.Second)
+		f.order(1, "Ada")
+		f.pass(10 * time.Second)
+		f.Observe(f.now, node.Certified{Certificate: node.Certificate{Epoch: f.epoch + 1, Term: 1, Groups: []plan.Group{1}}, Modes: node.Modes{In: 1, Phase: node.Leaving}})
+		f.now = f.now.Add(100 * time.Millisecond)
+		f.Observe(f.now, node.Stayed{Group: 1, Epoch: f.epoch + 1, Until: 120 * time.Millisecond, Left: 130 * time.Millisecond, Mover: mover})
+		f.Led(0)
+		require.NoError(t, f.Close(f.now, nil))
+		require.Equal(t, lapses, slices.Contains(achievedIn(periodsIn(t, noon.Add(time.Second), f.now, f.settings.Dir)), achieved.Partial), moverName(mover))
+	}
+}
