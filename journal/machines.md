@@ -35,6 +35,19 @@ A new leader lists nobody as cut off for its first 2 s, so it vouches for no age
   On overloaded cores many zones could not be confirmed in 5 s, and `can-stop` said no.
 - A metered machine that no leader vouches for gets under 200 hails a day (`TestAMeteredMachineIsSeldomHailed`).
 
+## Wrong answers that were found afterwards
+
+Each of 14 partitions and double failures was followed by `can-stop` for each machine, and by the stop itself if the answer was yes.
+
+| Wrong answer | Rule now | Test |
+|---|---|---|
+| Yes, for the only machine whose agents reached the relays, through a firewall or by old keys. Every relay then fell silent | An agent counts only once a probe through it has come back from a relay | `TestCanStopRefusesTheOnlyMachineThatReachesTheRelays` |
+| Yes, for an API's machine, while the other API heard only the leader there. That API's machine also had no trouble | An API must hear a majority of some zone, which must overlap the one that stays | `TestAnAPIThatHearsOnlyOneMachineIsNamedAndIsNoSpare` |
+| No trouble, for a machine of sites that no agent could reach. A view cannot tell that from a site with no status | One probe in each round, on each path in turn | `TestAMachineThatNoLeaderMissesIsNamedIfAnAgentCannotReachIt` |
+| `/v1/utility` dropped zones' warnings, so a program that read only those saw nothing of a dead machine. Nobody was told that a zone had no spare | Folding is asked for, and says which zones are concerned | `TestOneDeadMachineGivesOneNoticeThatNamesIt` |
+
+`can-stop` could have asked each agent to reach every relay. Among a thousand modems one has always just dropped out, so it would seldom say yes.
+
 ## Left as it was
 
 The event log and Prometheus's alerts still have an entry for each zone whose agent falls silent.

@@ -15,6 +15,14 @@ import (
 	"github.com/epochrelay/epochrelay/internal/hosting/control"
 )
 
+func (o *ctlOptions) utilityCommand() *cobra.Command {
+	cmd := o.command("utility", "Show every zone at a glance", 0, func([]string) (ctlCall, error) {
+		return ctlCall{method: http.MethodGet, path: []string{"utility"}}, nil
+	})
+	cmd.Flags().Bool("fold", false, "sum up the zones' warnings about a troubled machine's nodes")
+	return cmd
+}
+
 func (o *ctlOptions) machineCommands() []*cobra.Command {
 	machines := o.command("machines", "Show each machine's centre, build, last word and trouble", 0, func([]string) (ctlCall, error) {
 		return ctlCall{method: http.MethodGet, path: []string{"machines"}}, nil

@@ -48,7 +48,11 @@ type Utility struct {
 }
 
 func (s *Server) utility(c *call) (any, error) {
-	return Utility{s.Client.Grid.Name, s.Client.Plan.Digest, s.credentials.Load().deployment, s.node, s.Client.OtherAPIs(), s.turn, c.access.String(), s.person(c.user), s.drills(), s.Client.Overview(c), s.Client.Holds()}, nil
+	fold, err := c.flag("fold")
+	if err != nil {
+		return nil, err
+	}
+	return Utility{s.Client.Grid.Name, s.Client.Plan.Digest, s.credentials.Load().deployment, s.node, s.Client.OtherAPIs(), s.turn, c.access.String(), s.person(c.user), s.drills(), s.Client.Overview(c, fold), s.Client.Holds()}, nil
 }
 
 // unlessSimulated refuses an order for a site or a switch of a simulated grid, which would at once give it another.

@@ -2,8 +2,10 @@ package api_test
 
 import (
 	"context"
+	"fmt"
 	"net"
 	"os"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -75,17 +77,23 @@ func TestOneDeadMachineGivesOneNoticeThatNamesIt(t *testing.T) {
 	inBubble(t, func(t *testing.T, w host.World) {
 		c := running(t, kernelless{w})
 		notices := func() []control.Notice {
-			utility := decoded[api.Utility](c, "GET", "/v1/utility", "")
+			utility := decoded[api.Utility](c, "GET", "/v1/utility?fold=true", "")
 			for _, zone := range utility.Zones {
 				utility.Attention = append(utility.Attention, zone.Attention...)
 			}
 			return utility.Attention
 		}
-		for _, machine := range []string{"depot", "yard", "farm"} {
+		for _, each := range [][3]string{
+			{"depot", "one more agent's restart would stop", "one more agent's restart would stop it"},
+			{"yard", "relays or sites are silent in", "5 relays are silent"},
+			{"farm", "relays or sites are silent in", "have no known status"},
+		} {
+			machine, folded, unfolded := each[0], each[1]+" 2 zones ("+c.plan.Zones[0].Name+", F2)", each[2]
 			c.await("no notice", func() bool { return len(notices()) == 0 })
 			c.stopMachine(machine)
 			time.Sleep(time.Minute)
-			require.Len(t, notices(), 1)
+			require.Equal(t, []control.Notice{{Severity: "warning", Text: folded}}, notices()[1:])
+			require.Contains(t, fmt.Sprint(decoded[api.Utility](c, "GET", "/v1/utility", "").Zones[0].Attention), unfolded)
 			require.Contains(t, notices()[0].Text, "machine "+machine+" gives no sign of life")
 			require.Contains(t, string(c.must("GET", "/metrics", "")), `epochrelay_machine_trouble{cause="silent",machine="`+machine+`"} 1`)
 			c.startMachine(machine)
@@ -200,6 +208,70 @@ func TestCanStopCountsOnlyAgentsThatAreConfirmedNow(t *testing.T) {
 	})
 }
 
+// agentsOn lists those of some machines.
+func (c *cluster) agentsOn(machines ...string) []node.ID {
+	ids, err := c.deployment.Select(machines)
+	require.NoError(c.t, err)
+	return slices.DeleteFunc(ids, func(id node.ID) bool { return id.Role() != node.RoleAgent })
+}
+
+func TestCanStopRefusesTheOnlyMachineThatReachesTheRelays(t *testing.T) {
+	inBubble(t, func(t *testing.T, w host.World) {
+		network := newNetwork(w)
+		c := running(t, network)
+		others := c.agentsOn("control", "substation")
+		var heal func()
+		for _, id := range others {
+			heal = c.sever(network, id, c.deployment.Machines["yard"]...)
+		}
+		time.Sleep(time.Minute)
+		require.Equal(t, "unknown", c.effect("depot"))
+		require.Contains(t, c.canStop("depot").Zones[0].Why, "on substation is not reaching any relay")
+		heal()
+		require.Empty(t, c.effect("depot"))
+
+		c.stops[node.Relay(0, 0)]()
+		require.Empty(t, c.effect("depot"), "one dead gateway is no reason")
+
+		require.NoError(t, c.deployment.Revoke(others))
+		c.reload(append(c.agentsOn("control", "depot", "substation"), operator)...)
+		time.Sleep(time.Second)
+		require.NotEmpty(t, c.effect("depot"), "the gateways lack the others' new keys")
+	})
+}
+
+func TestAMachineThatNoLeaderMissesIsNamedIfAnAgentCannotReachIt(t *testing.T) {
+	inBubble(t, func(t *testing.T, w host.World) {
+		network := newNetwork(w)
+		c := running(t, network)
+		var heal func()
+		for _, id := range c.agentsOn("depot") {
+			heal = c.sever(network, id, c.deployment.Machines["farm"]...)
+		}
+		time.Sleep(2 * time.Minute)
+		require.Equal(t, map[string]census.Cause{"farm": census.Firewall}, c.causes())
+		require.Contains(t, string(c.must("GET", "/v1/machines", "")), "parts it from depot")
+		heal()
+		time.Sleep(10 * time.Second)
+		require.Empty(t, c.causes())
+	})
+}
+
+func TestAnAPIThatHearsOnlyOneMachineIsNamedAndIsNoSpare(t *testing.T) {
+	inBubble(t, func(t *testing.T, w host.World) {
+		c := runningTwo(t, w, utility)
+		c.url = c.urls[0]
+		heal := c.sever(c.network, node.Operator(1), c.agentsOn("depot", "substation")...)
+		time.Sleep(time.Minute)
+		require.True(t, c.canStop("control").LastAPI)
+		require.Equal(t, map[string]census.Cause{"depot": census.Firewall}, c.causes())
+		heal()
+		time.Sleep(15 * time.Second)
+		require.True(t, c.canStop("control").Safe)
+		require.Empty(t, c.causes())
+	})
+}
+
 func TestCanStopKnowsTheWaitOfFiveAgents(t *testing.T) {
 	g, err := scenario.ReadGrid(example + "grid.toml")
 	require.NoError(t, err)
@@ -236,7 +308,7 @@ func TestTheConsoleNamesAMachineAndItsTrouble(t *testing.T) {
 		c.stopMachine("yard")
 		time.Sleep(20 * time.Second)
 		c.operate(tab)
-		tab.Await(shows("Needs attention (2)") + " && " + shows("machine depot gives no sign of life"))
+		tab.Await(shows("Needs attention (4)") + " && " + shows("machine depot gives no sign of life"))
 		press(tab, "Machines")
 		tab.Await(`document.querySelectorAll('#machines tr').length === 6`)
 		first := tab.Eval(`[...document.querySelectorAll('#machines tr')[1].cells].map(cell => cell.textContent).join('|')`)

@@ -60,7 +60,9 @@ paths:
     get:
       operationId: readUtility
       summary: Every zone at a glance
-      parameters: [$ref: "#/components/parameters/wait"]
+      parameters:
+        - $ref: "#/components/parameters/wait"
+        - {name: fold, in: query, schema: {type: boolean}, description: "Sum up the zones' warnings about a troubled machine's nodes in the utility's own `attention`"}
       responses:
         "200": {description: The utility, content: {application/json: {schema: {$ref: "#/components/schemas/Utility"}}}}
         default: {$ref: "#/components/responses/Failure"}
@@ -988,7 +990,7 @@ components:
             role: {type: string, enum: [reader, operator, supervisor]}
             zones: {type: array, items: {type: string}, description: The feeders in which they may give orders}
         drills: {type: array, items: {type: string}, description: Empty but on a training cluster}
-        zones: {type: array, items: {$ref: "#/components/schemas/Summary"}, description: "Their `attention` leaves out the silences that a machine's notice stands for"}
+        zones: {type: array, items: {$ref: "#/components/schemas/Summary"}, description: "With `fold`, their `attention` leaves out the silences that a machine's notice stands for"}
         machine_count: {type: integer}
         attention: {$ref: "#/components/schemas/MachineNotices"}
         holds: {type: integer, description: "As last heard. One on a site counts once here, and once in each of its zones"}

@@ -68,7 +68,7 @@ func (s *Server) routes() []route {
 		public("/readyz", s.ready),
 		read("/metrics", s.metrics),
 
-		read("/v1/utility", s.utility, "wait"),
+		read("/v1/utility", s.utility, "wait", "fold"),
 		read("/v1/machines", s.machines),
 		read("/v1/can-stop", s.canStop, "machine", "wait"),
 		read("/v1/search", s.search, "q"),

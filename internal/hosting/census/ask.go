@@ -85,11 +85,11 @@ func (m *machine) gap(now time.Time, r *roll) time.Duration {
 	switch deciding := slices.ContainsFunc(r.sought, undecided); {
 	case r.missed != m.missed, deciding && r.missed > 0:
 		return Tick
-	case deciding:
+	case deciding, m.path.unechoed > 0 && m.path.unechoed <= patientRounds:
 		return m.pace().retry
 	case len(r.sought) > 0:
 		return min(m.pace().troubled, max(m.pace().retry, now.Sub(r.sought[0].since)/4))
-	case len(r.unvouched) > 0:
+	case len(r.unvouched) > 0, m.path.unechoed > 0:
 		return m.pace().unvouched
 	}
 	return m.pace().vouched
@@ -99,6 +99,7 @@ func (c *Census) ask(now time.Time, m *machine, r *roll) {
 	m.begin(now)
 	m.missed = r.missed
 	m.lengthen(now)
+	c.probePath(now, m)
 	for _, n := range slices.Concat(r.sought, inTurn(r.unvouched, m.round, mostInTurn), inTurn(r.vouched, m.round, 1)) {
 		c.hail(now, n)
 		if n.short() {
@@ -132,11 +133,15 @@ func (c *Census) seekHints(n *member) {
 	}
 }
 
-func (m *machine) begin(now time.Time) {
+func newNonce() uint64 {
 	var random [8]byte
 	_, _ = rand.Read(random[:]) // documented never to fail
+	return binary.BigEndian.Uint64(random[:]) | 1
+}
+
+func (m *machine) begin(now time.Time) {
 	m.round++
-	*m.latest() = round{binary.BigEndian.Uint64(random[:]) | 1, now}
+	*m.latest() = round{newNonce(), now}
 }
 
 func inTurn(all []*member, round, most int) (some []*member) {

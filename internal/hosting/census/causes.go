@@ -39,6 +39,9 @@ type Trouble struct {
 // A hint counts for hintRounds. But a link refuses a peer only every 10 s, and kernels ration ICMP.
 const hintRounds, refusalRounds, obstacleRounds = 4, 12, 60
 
+// blindAnswers is how many an API may give while it starts.
+const blindAnswers = 2
+
 const (
 	copyFolders      = "Copy the newest folders, and reload"
 	lacksKeys        = "lacks a key that one of its peers uses: a rotation or a revocation has not reached every machine. " + copyFolders
@@ -104,6 +107,8 @@ func (c *Census) ownTroubles(now time.Time, m *machine) (troubles []Trouble) {
 		case m.long():
 		case n.differs != "":
 			having[n.differs] = append(having[n.differs], n)
+		case n.blindAlone > blindAnswers:
+			having[Firewall] = append(having[Firewall], n)
 		case n.id.Role() == node.RoleAgent && c.outside.Account(now, n.id).BadDisk:
 			having[Disk] = append(having[Disk], n)
 		}
@@ -119,6 +124,7 @@ func (c *Census) ownTroubles(now time.Time, m *machine) (troubles []Trouble) {
 		{Cause: OtherRelease, Text: runsOtherRelease},
 		{Cause: OtherPlan, Text: "runs another plan than this API. Unless a rollout is under way, copy the newest folders, and restart"},
 		{Cause: StaleKey, Text: lacksKeys},
+		{Cause: Firewall, Text: "has an API that hears too few of any zone's agents: a firewall or a route parts them, or their api.peers is old"},
 		{Cause: Disk, Text: "has a disk that is full, failing or damaged"},
 	} {
 		t.Nodes = some(having[t.Cause])

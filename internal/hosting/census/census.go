@@ -27,6 +27,8 @@ type Outside interface {
 	AgentsOf(id node.ID) []node.ID
 	// Account is what its zone has last said of a node.
 	Account(now time.Time, id node.ID) Account
+	// Blind is what the API itself would answer to a hail.
+	Blind() bool
 }
 
 // Account is what is known of a node without hailing it.
@@ -66,6 +68,7 @@ type machine struct {
 	// Its clock is ahead of this API's by skew, give or take blur.
 	skew, blur time.Duration
 	hints
+	path path
 }
 
 type round struct {
@@ -101,6 +104,8 @@ type member struct {
 	answered int
 	differs  Cause
 	blind    bool
+	// blindAlone counts an API's answers in a row in which it was blind, and this one was not.
+	blindAlone int
 	// parted counts the rounds in a row in which it has answered while another agent missed it.
 	parted int
 	// inward is its contact with that agent, and outward that agent's with it.

@@ -54,6 +54,7 @@ func (*world) RouteTo(id node.ID) (netip.AddrPort, bool) {
 	return netip.AddrPortFrom(netip.IPv6Loopback(), uint16(id.Zone())), false
 }
 
+func (*world) Blind() bool                        { return false }
 func (*world) GreetAsOld(node.ID)                 {}
 func (*world) AgentsOf(node.ID) []node.ID         { return nil }
 func (*world) PlanOf(node.ID) node.Digest         { return node.Digest{} }

@@ -24,14 +24,24 @@ func (c *Census) Hear(now time.Time, w *hail.Word, authentic bool) {
 	switch round := m.roundOf(w.Nonce); {
 	case w.Kind == hail.Answer && authentic && round > n.answered:
 		n.takeAnswer(now, w, round, c.difference(w))
+		c.countBlindness(n)
 	case w.Kind == hail.Answer && authentic && round == 0:
 		c.takeOpinion(w)
+	case w.Kind == hail.Echo && authentic:
+		c.takeEcho(w)
 	case w.Kind == hail.Rebuff && round > 0:
 		m.rebuffed = m.round
 	case w.Kind == hail.Call && !authentic:
 		m.strangeCall = call{now, now.Add(min(w.Again, 10*time.Minute) + freshCall)}
 	case w.Kind == hail.Call && (ahead(w, now)-m.skew).Abs() < freshCall:
 		m.called, m.build = call{now, now.Add(w.Again + freshCall)}, buildIn(w)
+	}
+}
+
+func (c *Census) countBlindness(n *member) {
+	n.blindAlone++
+	if !n.blind || c.outside.Blind() {
+		n.blindAlone = 0
 	}
 }
 

@@ -41,6 +41,7 @@ func (c *Census) Report(now time.Time) []Machine {
 	}
 	c.blameOwn(found)
 	c.findPartings(now, found)
+	c.findBrokenPaths(found)
 	c.findClocks(found)
 	all := make([]Machine, len(c.machines))
 	for i, m := range c.machines {

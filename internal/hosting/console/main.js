@@ -22,7 +22,7 @@ async function poll() {
   const started = performance.now(), turn = ++now.polls, feeder = choices.get('feeder');
   try {
     const [utility, watch, machines, takeEvents, { rollout }] = await Promise.all([
-      feeder !== null && now.utility || request(['utility'], look), feeder === null ? undefined : watchZone(feeder, now.watch),
+      feeder !== null && now.utility || request(['utility'], { ...look, fold: 'true' }), feeder === null ? undefined : watchZone(feeder, now.watch),
       feeder === null && choices.get('machines') !== null ? request(['machines']) : undefined,
       readEvents(feeder),
       request(['rollout']).catch(failure => failure instanceof Refusal ? { rollout: failure } : Promise.reject(failure))]);

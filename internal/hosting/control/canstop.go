@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/epochrelay/epochrelay/internal/files/words"
+	"github.com/epochrelay/epochrelay/internal/hosting/census"
 	"github.com/epochrelay/epochrelay/internal/hosting/service"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
@@ -52,6 +53,7 @@ type outage struct {
 	otherAPIs []node.ID
 	answered  []func() bool
 	began     time.Time
+	probing   *census.Probing
 }
 
 // CanStop counts only agents and APIs that answer after it began, in zones whose leaders a majority then confirms.
@@ -115,7 +117,25 @@ func (d *Client) planOutage(names []string, s *Stopping) (*outage, error) {
 		}
 	}
 	d.hailOtherAPIs(o)
+	o.probing = d.census.Probe(o.relaysToReach())
 	return o, nil
+}
+
+// relaysToReach has, for each agent that stays in a zone that loses one, the relays that are heard now and stay too.
+func (o *outage) relaysToReach() map[node.ID][]node.ID {
+	relays := map[node.ID][]node.ID{}
+	for _, z := range o.zones {
+		if z.view == nil || !o.takesAny(z.ids) {
+			continue
+		}
+		heard := slices.DeleteFunc(node.Relays(z.plan), func(id node.ID) bool { return o.goes[id] || z.words[id.Index()].fuse || z.words[id.Index()].silent })
+		for _, id := range z.ids {
+			if !o.goes[id] {
+				relays[id] = heard
+			}
+		}
+	}
+	return relays
 }
 
 func (d *Client) hailOtherAPIs(o *outage) {
@@ -125,7 +145,7 @@ func (d *Client) hailOtherAPIs(o *outage) {
 		defer d.mu.Unlock()
 		for _, id := range o.otherAPIs {
 			if id == d.node.Config.Node {
-				o.answered = append(o.answered, d.hearing)
+				o.answered = append(o.answered, d.hearsMajority)
 			} else if o.stopsAPI {
 				o.answered = append(o.answered, taken.AskAPI(time.Now(), id))
 			}
@@ -159,18 +179,25 @@ func (d *Client) hearSurvivors(ctx context.Context, o *outage) {
 	awaited := func(z *zone) bool {
 		return o.takesAny(z.ids) && slices.ContainsFunc(z.ids, func(id node.ID) bool {
 			a := &z.agents[id.Index()]
-			return !o.goes[id] && a.spoke.Before(o.began) && a.healthAt(time.Now()) != agentSilent
+			unproven := a.spoke.Before(o.began) || o.probing.Awaits(id)
+			return !o.goes[id] && unproven && a.healthAt(time.Now()) != agentSilent
 		})
+	}
+	probe := func(node.Time) {
+		d.mu.Lock()
+		defer d.mu.Unlock()
+		o.probing.Send(time.Now())
 	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	d.rollCalls++
+	d.rollCalls = append(d.rollCalls, o.probing)
 	for time.Since(o.began) < patience && ctx.Err() == nil && (o.leavesNoAPI() || slices.ContainsFunc(o.zones, awaited)) {
 		d.mu.Unlock()
+		d.node.Post(probe)
 		time.Sleep(firstRetry)
 		d.mu.Lock()
 	}
-	d.rollCalls--
+	d.rollCalls = slices.DeleteFunc(d.rollCalls, func(p *census.Probing) bool { return p == o.probing })
 }
 
 // effectOn is empty if a zone would go on. Its agents that restart then recover from the majority that has run on.
@@ -190,7 +217,7 @@ func (d *Client) effectOn(z *zone, o *outage, read uint64) (effect, why string) 
 		case flaw == "":
 			left++
 			continue
-		case flaw == notConfirmed:
+		case flaw == notConfirmed, flaw == reachesNoRelay:
 			unconfirmed++
 		case flaw == agentSilent, flaw == agentCutOff:
 			waits = true // without a running majority, an agent that restarts must hear every other that is not out
@@ -212,7 +239,10 @@ func (d *Client) effectOn(z *zone, o *outage, read uint64) (effect, why string) 
 	return wouldStop, why
 }
 
-const notConfirmed = "not answering"
+const (
+	notConfirmed   = "not answering"
+	reachesNoRelay = "not reaching any relay, as when a firewall or an old key parts them"
+)
 
 // flawOf says why an agent cannot be counted on, if it cannot.
 func (z *zone) flawOf(now time.Time, i int, o *outage) string {
@@ -226,6 +256,8 @@ func (z *zone) flawOf(now time.Time, i int, o *outage) string {
 		return health
 	case a.spoke.Before(o.began):
 		return notConfirmed
+	case o.probing.Awaits(z.ids[i]):
+		return reachesNoRelay
 	}
 	return ""
 }
@@ -242,7 +274,7 @@ func (s *Stopping) sumUp() string {
 			}
 		}
 		if names != nil {
-			harms = append(harms, fmt.Sprintf("%s (%s) %s", words.Count(len(names), "zone"), words.List(names, mostNamed), effect[1]))
+			harms = append(harms, countedZones(names)+" "+effect[1])
 		}
 	}
 	if s.LastAPI {

@@ -41,6 +41,30 @@ func (d *Client) Hear(w *hail.Word, authentic bool) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.census.Hear(time.Now(), w, authentic)
+	for _, p := range d.rollCalls {
+		p.Hear(w, authentic)
+	}
+}
+
+// Blind implements service.Hailer.
+func (d *Client) Blind() bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return !d.hearsMajority()
+}
+
+// hearsMajority reports whether some zone would still be heard after any stop that it can bear.
+func (d *Client) hearsMajority() bool {
+	now := time.Now()
+	return slices.ContainsFunc(d.inService, func(z *zone) bool {
+		heard := 0
+		for i := range z.agents {
+			if z.agents[i].healthAt(now) != agentSilent {
+				heard++
+			}
+		}
+		return z.state(now, 0) == Live && heard >= node.Majority(len(z.agents))
+	})
 }
 
 func (d *Client) undelivered(to netip.AddrPort, why host.Obstacle) {
@@ -109,15 +133,15 @@ func machineNotices(all []census.Machine) []Notice {
 	return notices
 }
 
-// Overview is every zone at a glance, without the warnings that a machine's notice stands for.
+// Overview is every zone at a glance, and the machines' notices.
 type Overview struct {
 	Zones     []Summary `json:"zones"`
 	Machines  int       `json:"machine_count"`
 	Attention []Notice  `json:"attention"`
 }
 
-// Overview asks every zone's leader how it stands.
-func (d *Client) Overview(ctx context.Context) Overview {
+// Overview asks every zone's leader how it stands. If it is to fold, zones do not repeat the warnings that a machine's notice stands for.
+func (d *Client) Overview(ctx context.Context, fold bool) Overview {
 	read := d.refresh(ctx, d.inService...)
 	d.mu.Lock()
 	defer d.mu.Unlock()
@@ -134,14 +158,35 @@ func (d *Client) Overview(ctx context.Context) Overview {
 		return troubled && (concerned || id.Role() != node.RoleSite) // a site that is heard can have no status too
 	}
 	o := Overview{make([]Summary, len(d.inService)), len(machines), machineNotices(machines)}
+	var spareless, silent []string
 	for i, z := range d.inService {
 		var told absences
-		if len(unheard) > 0 {
+		if fold && len(unheard) > 0 {
 			told = z.absences(now, isTold)
 		}
-		o.Zones[i] = d.summaryBesides(told, now, z, read)
+		s := d.summaryBesides(told, now, z, read)
+		if s.State == Live && told.agents > 0 && s.Spare() == 0 {
+			spareless = append(spareless, s.Name)
+		}
+		if s.State == Live && told.relays+told.sites > 0 {
+			silent = append(silent, s.Name)
+		}
+		o.Zones[i] = s
 	}
+	o.warnOf(spareless, "one more agent's restart would stop")
+	o.warnOf(silent, "relays or sites are silent in")
 	return o
+}
+
+// warnOf says once what the machines' troubles mean for some zones.
+func (o *Overview) warnOf(zones []string, text string) {
+	if len(zones) > 0 {
+		o.Attention = append(o.Attention, Notice{"warning", text + " " + countedZones(zones)})
+	}
+}
+
+func countedZones(names []string) string {
+	return fmt.Sprintf("%s (%s)", words.Count(len(names), "zone"), words.List(names, mostNamed))
 }
 
 // absences counts some of a zone's nodes that are not heard.
@@ -171,6 +216,8 @@ type enquirer struct {
 	*service.Node
 	d *Client
 }
+
+func (e enquirer) Blind() bool { return !e.d.hearsMajority() }
 
 func (e enquirer) PlanOf(peer node.ID) node.Digest { return e.Setup.PlanOf(peer) }
 

@@ -114,10 +114,6 @@ func (d *Client) Summaries(ctx context.Context) []Summary {
 func (d *Client) Hearing() bool {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	return d.hearing()
-}
-
-func (d *Client) hearing() bool {
 	return slices.ContainsFunc(d.inService, func(z *zone) bool { return z.state(time.Now(), 0) == Live })
 }
 

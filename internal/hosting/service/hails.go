@@ -40,11 +40,11 @@ type Machine struct {
 type Hailer interface {
 	// Hear takes any word but a question.
 	Hear(w *hail.Word, authentic bool)
-	// Hearing reports whether any zone's leader has answered lately.
-	Hearing() bool
+	// Blind reports whether no zone has lately answered through its leader and most of its agents.
+	Blind() bool
 }
 
-// hailed is a node's machine, behind the part that answers hails. That sends only to where an API is known to be.
+// hailed is a node's machine, behind the part that answers hails. That sends only to where a peer is known to be.
 type hailed struct {
 	node.Machine
 	node               *Node
@@ -75,15 +75,23 @@ func (h *hailed) Receive(now node.Time, datagram []byte) {
 	case w == nil:
 	case w.Kind != hail.Question && isAPI:
 		api.Hear(w, authentic)
+	case w.Kind != hail.Question && authentic:
+		h.passOn(w)
 	case w.Kind != hail.Question || w.From.Role() != node.RoleOperator:
 	case authentic:
 		h.tell(w.From, &hail.Word{
-			Kind: hail.Answer, Nonce: w.Nonce, Blind: isAPI && !api.Hearing(),
+			Kind: hail.Answer, Nonce: w.Nonce, Blind: isAPI && api.Blind(),
 			About: w.About, Obstacle: uint8(h.node.ObstacleTo(w.About)), Contact: h.watch(now, w),
 		})
 	case h.mayRebuff(now, w.From):
 		h.nextRebuff[w.From] = now + rebuffEvery
 		h.node.Hail(w.From, &hail.Word{Kind: hail.Rebuff, Nonce: w.Nonce})
+	}
+}
+
+func (h *hailed) passOn(w *hail.Word) {
+	if to, next := w.Onward(h.node.Config.Node); next != nil && h.isPeer(to) {
+		h.node.Hail(to, next)
 	}
 }
 
@@ -98,9 +106,13 @@ func (h *hailed) watch(now node.Time, question *hail.Word) hail.Contact {
 	return h.watched.renew(now, question.About)
 }
 
+func (h *hailed) isPeer(id node.ID) bool {
+	_, is := h.node.addresses.written[id]
+	return is
+}
+
 func (h *hailed) mayRebuff(now node.Time, api node.ID) bool {
-	_, isPeer := h.node.addresses.written[api]
-	return isPeer && now >= h.nextRebuff[api]
+	return h.isPeer(api) && now >= h.nextRebuff[api]
 }
 
 func (h *hailed) Step(now node.Time) node.Time {

@@ -33,6 +33,10 @@ const (
 	Rebuff
 	// Call is sent unasked, by a node that has long received nothing.
 	Call
+	// Probe goes from an API through an agent to a gateway, and Echo comes back the same way.
+	// The About of each is the end that is neither its sender nor its receiver.
+	Probe
+	Echo
 )
 
 // Contact is how a node stands with a peer. It is 0 until the node has watched for long enough.
@@ -70,7 +74,7 @@ type Word struct {
 	Watch   bool
 	Keys    []Key
 	Contact Contact
-	// Blind is set by an API that hears no zone's leader.
+	// Blind is set by an API that hears too few of any zone's agents.
 	Blind bool
 	// Version is that of the sender's links, and Build that of its program.
 	Version int
@@ -101,6 +105,24 @@ func (w *Word) Fields(c *codec.Codec) {
 	codec.Whole(c, &w.Wall)
 	codec.Whole(c, &w.Again)
 }
+
+// Onward returns what a node sends for an authentic probe or echo, and to whom. That is nil for a word that is not on its way.
+func (w *Word) Onward(at node.ID) (to node.ID, next *Word) {
+	switch {
+	case w.Kind == Probe && isWay(w.From, at, w.About), w.Kind == Echo && isWay(w.About, at, w.From):
+		return w.About, &Word{Kind: w.Kind, Nonce: w.Nonce, About: w.From}
+	case w.Kind == Probe && isWay(w.About, w.From, at):
+		return w.From, &Word{Kind: Echo, Nonce: w.Nonce, About: w.About}
+	}
+	return 0, nil
+}
+
+func isWay(api, agent, gateway node.ID) bool {
+	return api.Role() == node.RoleOperator && agent.Role() == node.RoleAgent && Echoes(gateway)
+}
+
+// Echoes reports whether a probe may go to a node.
+func Echoes(id node.ID) bool { return id.Role() == node.RoleRelay || id.Role() == node.RoleSite }
 
 // Is reports whether a datagram is this package's.
 func Is(datagram []byte) bool { return len(datagram) > 0 && datagram[0] == mark }
