@@ -43,6 +43,7 @@ Each of 14 partitions and double failures was followed by `can-stop` for each ma
 |---|---|---|
 | Yes, for the only machine whose agents reached the relays, through a firewall or by old keys. Every relay then fell silent | An agent counts only once a probe through it has come back from a relay | `TestCanStopRefusesTheOnlyMachineThatReachesTheRelays` |
 | Yes, for an API's machine, while the other API heard only the leader there. That API's machine also had no trouble | An API must hear a majority of some zone, which must overlap the one that stays | `TestAnAPIThatHearsOnlyOneMachineIsNamedAndIsNoSpare` |
+| Yes, in an idle zone, while `machines` said `disk` of another agent. That had yet to save any state | A failing record counts too | `TestCanStopDoesNotCountAnAgentWhoseRecordFails` |
 | No trouble, for a machine of sites that no agent could reach. A view cannot tell that from a site with no status | One probe in each round, on each path in turn | `TestAMachineThatNoLeaderMissesIsNamedIfAnAgentCannotReachIt` |
 | `/v1/utility` dropped zones' warnings, so a program that read only those saw nothing of a dead machine. Nobody was told that a zone had no spare | Folding is asked for, and says which zones are concerned | `TestOneDeadMachineGivesOneNoticeThatNamesIt` |
 

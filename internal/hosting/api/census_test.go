@@ -272,6 +272,19 @@ func TestAnAPIThatHearsOnlyOneMachineIsNamedAndIsNoSpare(t *testing.T) {
 	})
 }
 
+// An idle agent saves no state, so only its record shows that its disk would fail it in an election.
+func TestCanStopDoesNotCountAnAgentWhoseRecordFails(t *testing.T) {
+	inBubble(t, func(t *testing.T, w host.World) {
+		c := running(t, w)
+		box := c.boxes(nil)[slices.Min(c.agentsOn("substation")).Index()]
+		c.await("a yes", func() bool { return c.effect("depot") == "" })
+		box.fill(true)
+		c.await("the cause", func() bool { return c.causes()["substation"] == census.Disk })
+		require.Equal(t, "stops", c.effect("depot"))
+		require.Empty(t, c.effect("substation"))
+	})
+}
+
 func TestCanStopKnowsTheWaitOfFiveAgents(t *testing.T) {
 	g, err := scenario.ReadGrid(example + "grid.toml")
 	require.NoError(t, err)

@@ -250,7 +250,7 @@ func (z *zone) flawOf(now time.Time, i int, o *outage) string {
 	switch health := a.healthAt(now); {
 	case z.view.Absent == z.ids[i]:
 		return "out"
-	case health == agentDiskFailing:
+	case health == agentDiskFailing, health == agentReady && a.troubles.RecordFailing: // an idle agent writes only its record
 		return "unable to write its disk"
 	case health != agentReady:
 		return health
