@@ -175,6 +175,7 @@ func TestAFeederLeavesNoFastTripForOneThatDoesNotSpareItsBypassedRelay(t *testin
 		c.call("DELETE", briefRedFlag, "")
 		c.throughout(5*time.Second, "fast trip", func() bool { return slices.Equal(before, c.groups()) })
 		require.Empty(t, c.reclosersBut(spared[0]))
+		require.Equal(t, "partial", *decoded[control.Zone](c, "GET", c.zone, "").Mode)
 		require.Contains(t, c.standingOrders()[0].Unmet[0].Why, relay)
 	})
 }
