@@ -37,3 +37,15 @@ tried, for the reason in [side steps](side-steps.md).
 
 `models/fireday` has the zones' and the switch's rules. The search gives most seeds of each grid that has such a mode a long order with ties under it, beside their other plots. It found the two planted bugs after 7 and 243 seeds.
 Those draws also showed a false alarm of the checker's (seed 10958). An island that is withdrawn, and that an open tie keeps from returning, was called unfollowed though every relay was on its group for it.
+
+## What a second reader found
+
+With three sites on each of those 60 feeders in place of four, six groups give 14 of 41 restorations the mode on both feeders, and eight give 37. Three more then have it on the supplier alone.
+
+Real processes with and without switchgear met holds, lockouts, bypasses, ends of orders, killed agents and lost logs. The faults were in code that still took normal for the only mode that another can start from.
+
+| Fault | Test |
+|---|---|
+| After a lost log, `begin --mode F2-to-F1` counted as an order for normal. Unless a log remembered a standing order, both feeders reclosed once the tie was returned, though they were held. The API itself advised that name | `TestBeginningAZoneWithItsTiesNameEndsNoFastTrip` |
+| With one relay off its group, the remedy was to set the others to the ordinary restoration's, which reclose | `TestNobodyIsToldToSetGroupsThatRecloseUnderATieOnAFireDay` |
+| A silent relay kept switchgear at home, and the tie was blamed. Its bypass was judged by what fast trip spares, and not by what the restoration does | `TestARelayThatKeepsSwitchgearAtHomeOnAFireDayIsNamed` |

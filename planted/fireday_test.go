@@ -9,7 +9,7 @@ var (
 	tieFromMidChange  = change{"zone", "if onward && mo.phase != node.Closed {", "if false {"}
 	tieGoesByTheOrder = change{"zone", "mo.zone.ModeFor(s.plan.Index, mo.in, mo.ordered)", "mo.zone.ModeFor(s.plan.Index, mo.ordered, mo.ordered)"}
 	tieEndsInNormal   = change{"zone", "mo.in = mo.zone.Base(mo.in)", "mo.in = 0"}
-	foundTieIsNoOrder = change{"zone", "ordered = mo.zone.Base(goal)", "ordered = 0"}
+	foundTieIsNoOrder = change{"zone", "ordered, isOrder = mo.zone.Base(goal), false", "ordered, isOrder = 0, false"}
 	anySupplierWillDo = change{"site", "return p.permits.Taken && !p.permits.FromFastTrip", "return false"}
 )
 

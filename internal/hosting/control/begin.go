@@ -263,10 +263,9 @@ func (z *zone) remedy(g switching.Reading) string {
 		return "no mode covers all the switches that are closed; open " + z.plan.Sites[against].Name + " and withdraw it, and begin again"
 	}
 	var settings []string
-	for r, group := range g.Defaults(needed) {
-		if r != g.Out && group != g.Groups[r] {
-			settings = append(settings, fmt.Sprintf("%s to group %d", z.plan.Relays[r].Name, group))
-		}
+	groups := g.Defaults(needed)
+	for _, r := range g.Off(needed) {
+		settings = append(settings, fmt.Sprintf("%s to group %d", z.plan.Relays[r].Name, groups[r]))
 	}
 	return fmt.Sprintf("that lies on no proven order. For %s, set %s at the panel, and then begin again and release each", z.plan.ModeName(needed), strings.Join(settings, ", "))
 }

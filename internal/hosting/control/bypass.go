@@ -30,8 +30,8 @@ func (z *zone) out() int {
 
 // mayBypass reports whether the zone could go on without a relay.
 func (z *zone) mayBypass(r int) bool {
-	m := &z.view.Modes
-	return z.out() < 0 && z.plan.MayBypass(r, m.Changing(z.goal(), len(z.plan.Modes))...) && (!m.Unknown || z.view.Relays[r].Spared)
+	m, goal := &z.view.Modes, z.goal()
+	return z.out() < 0 && z.plan.MayBypass(r, m.Changing(goal, z.plan.Base(goal), len(z.plan.Modes))...) && (!m.Unknown || z.view.Relays[r].Spared)
 }
 
 // outOf checks the relays that an operator names as bypassed in beginning some zones, and gives each zone its own.

@@ -213,10 +213,11 @@ func (z *zone) change(now time.Time) *Change {
 			c.Wave = cmp.Or(c.Wave, move.Wave)
 		}
 	}
+	atBase := m.In == z.plan.Base(goal)
 	for r := range z.view.Relays {
 		heard, wait := &z.view.Relays[r], z.trouble(r)
 		if r == z.out() {
-			yetToEnter := m.In == 0 && goal != 0 || z.plan.Crosses(m.In, goal)
+			yetToEnter := atBase && goal != 0 || z.plan.Crosses(m.In, goal)
 			if yetToEnter && !z.plan.MayBypass(r, goal) {
 				c.WaitsFor, c.Stalled = append(c.WaitsFor, Wait{Name: wait.Name, Why: "is bypassed", Remedy: "reinstate it"}), true
 			}
@@ -236,7 +237,7 @@ func (z *zone) change(now time.Time) *Change {
 	if untold := z.untold(); len(untold) > 0 {
 		c.WaitsFor, c.Stalled = append(c.WaitsFor, untold...), c.Stalled || lasted > troubledFor
 	}
-	if i := z.served(); i >= 0 && c.Step == "preparing" && (m.In != 0 || goal != 0 && z.plan.Modes[goal-1].Isolated && !m.Locked && len(c.WaitsFor) == 0) {
+	if i := z.served(); i >= 0 && c.Step == "preparing" && (!atBase || goal != 0 && z.plan.Modes[goal-1].Isolated && !m.Locked && len(c.WaitsFor) == 0) {
 		c.WaitsFor = append(c.WaitsFor, Wait{Name: z.plan.Sites[i].Name, Why: "has not said that it is open", Remedy: "check its node, and give its order again"})
 	}
 	c.Stalled = c.Stalled || lasted > longestChange

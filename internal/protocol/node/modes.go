@@ -36,13 +36,14 @@ func (m *Modes) LastPlain() int {
 }
 
 // Changing lists those of a zone's count of modes whose order it may be on, or waits to begin. It is empty if it is at rest.
-func (m *Modes) Changing(goal, count int) (modes []int) {
+// base is the mode from which the goal starts.
+func (m *Modes) Changing(goal, base, count int) (modes []int) {
 	switch {
 	case m.Unknown:
 		for mode := range count {
 			modes = append(modes, mode+1)
 		}
-	case m.In == 0 && goal != 0 && !m.Away:
+	case m.In == base && m.Phase == Closed && goal != 0 && !m.Away:
 		modes = []int{goal}
 	case m.In != 0 && (m.In != goal || m.Phase != Closed):
 		modes = []int{m.In}

@@ -32,10 +32,20 @@ func Undecided(zone *plan.Zone, view *wire.View) (g switching.Reading, undecided
 	return g, len(g.In()) != 1
 }
 
-// Needed returns the mode that a switch which is Away needs, if any is.
+// Needed returns the mode that a switch which is Away needs, if any is. If it has one for a fire day too,
+// that is the one that the relays can reach, or else the one that fewer of them are off.
 func Needed(g switching.Reading) (mode int, away bool) {
-	if i := slices.Index(g.Positions, plan.Away); i >= 0 {
-		return g.Zone.ModeOf(g.Zone.Sites[i].Index), true
+	i := slices.Index(g.Positions, plan.Away)
+	if i < 0 {
+		return 0, false
 	}
-	return 0, false
+	site := g.Zone.Sites[i].Index
+	plain, fireDay := g.Zone.ModeOf(site), g.Zone.ModeFrom(g.Zone.ForFastTrip(), site)
+	if order, found := g.Towards(plain); found {
+		return g.Zone.ModeFor(site, order, order), true
+	}
+	if fireDay != 0 && len(g.Off(fireDay)) < len(g.Off(plain)) {
+		return fireDay, true
+	}
+	return plain, true
 }

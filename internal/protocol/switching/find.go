@@ -108,6 +108,16 @@ func (g Reading) Spares(mode int) bool {
 	return g.Out == Nobody || mode == 0 || g.Zone.MayBypass(g.Out, mode)
 }
 
+// Off lists the relays in service that are not on their defaults for a mode.
+func (g Reading) Off(mode int) (relays []int) {
+	for r, group := range g.Defaults(mode) {
+		if r != g.Out && group != g.Groups[r] {
+			relays = append(relays, r)
+		}
+	}
+	return relays
+}
+
 // Defaults lists each relay's default in a mode.
 func (g Reading) Defaults(mode int) (groups []plan.Group) {
 	moves := new(plan.Mode)

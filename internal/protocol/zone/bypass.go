@@ -86,9 +86,12 @@ func (mo *modes) declarable(now node.Time, id node.ID) bool {
 
 // place is the group that the relay which is out should have, once no change is open.
 func (mo *modes) place(r int) plan.Group {
-	if mo.in != 0 && mo.phase != node.Leaving {
-		path := mo.zone.Paths(&mo.zone.Modes[mo.in-1])[r]
-		return path[len(path)-1]
+	mode := mo.in
+	if mo.phase == node.Leaving {
+		mode = mo.zone.Base(mode)
+	}
+	if mode != 0 {
+		return mo.zone.Ends(mode)[r]
 	}
 	return mo.zone.Relays[r].Default()
 }
@@ -149,6 +152,6 @@ func (mo *modes) readmit(now node.Time) bool {
 
 // changing is node.Modes.Changing, for the next epoch.
 func (mo *modes) changing() []int {
-	next := mo.next()
-	return next.Changing(mo.goal(), len(mo.zone.Modes))
+	next, goal := mo.next(), mo.goal()
+	return next.Changing(goal, mo.zone.Base(goal), len(mo.zone.Modes))
 }

@@ -107,12 +107,16 @@ func (mo *modes) discover(now node.Time) {
 
 // takeUp has the relays on a mode's order, and the zone bound for a goal.
 func (mo *modes) takeUp(g switching.Reading, order, goal int) {
-	// A standing order that explains the mode can still end it. Otherwise the mode stays, as if it had been ordered with no ID.
-	ordered := goal
+	ordered, isOrder := goal, mo.certainty == stated
 	if goal != 0 && mo.zone.Modes[goal-1].Kind != plan.Ordered {
-		ordered = mo.zone.Base(goal)
+		// A switch's name is no order for normal, so it ends no fast trip that the relays are in or have come from.
+		if mo.zone.Base(goal) == 0 {
+			goal = mo.zone.ModeFor(mo.zone.Modes[goal-1].Switch, order, order)
+		}
+		ordered, isOrder = mo.zone.Base(goal), false
 	}
-	explained := mo.certainty != stated && slices.Contains(mo.standing, cmp.Or(ordered, goal))
+	// A standing order that explains the mode can still end it. Otherwise the mode stays, as if it had been ordered with no ID.
+	explained := !isOrder && slices.Contains(mo.standing, cmp.Or(ordered, goal))
 	mo.certainty, mo.ordered = certain, ordered
 	if !explained {
 		mo.plain = mo.ordered

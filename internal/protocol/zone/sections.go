@@ -170,7 +170,6 @@ func (sw *switches) wayIsClear(now node.Time, s *switchState) bool {
 		}
 	}
 	served := sw.serves == s.ID && sw.serving()
-	atItsBase := sw.modes.in == sw.zone.Base(mode) && sw.modes.phase == node.Closed
-	ready := served && (sw.modes.in == mode || atItsBase && sw.leases.ended(now))
+	ready := served && (sw.modes.in == mode || sw.modes.atBaseOf(mode) && sw.leases.ended(now))
 	return ready && sw.modes.spares(mode) && !sw.people.anyLocal()
 }
