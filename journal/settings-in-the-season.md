@@ -31,6 +31,11 @@ and would have to lease nothing, permit nothing, and change plan at a step of th
 
 The waiver carries the number of its change, and not the plan's digest, since an amendment can load a relay and leave the digest as it was. Leaders end it on the new plan.
 After an abandonment the agents have just their old files, so an API cancels it. An API with an old folder does so too, which errs towards fast trip.
+On real processes, with one of two relays loaded, both APIs and all agents were put back on their old folders. The waiver was cancelled and the zone set out for fast trip, but the fenced gateways moved nothing.
+
+The number alone proved too little. An abandoned change leaves it to the next, and an API that saw no folder between the two kept a feeder reclosing through a change that loaded none of its relays.
+So the waiver also carries a checksum of the new plan and of the modes that it keeps (`TestAWaiverDoesNotPassToTheNextChange`).
+Skipping the abandoned number was not chosen: nodes remember their numbers, so a folder that is put back from before the abandonment would count too low.
 
 ## Feeders
 

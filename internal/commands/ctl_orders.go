@@ -1,16 +1,21 @@
 package commands
 
 import (
+	"bytes"
 	"cmp"
+	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"os"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"github.com/epochrelay/epochrelay/internal/files/words"
 	"github.com/epochrelay/epochrelay/internal/hosting/api"
+	"github.com/epochrelay/epochrelay/internal/hosting/control"
 	"github.com/epochrelay/epochrelay/internal/physics/sheet"
 )
 
@@ -96,6 +101,21 @@ func (o *ctlOptions) ordersCommand() *cobra.Command {
 	cmd := o.command("orders", "List the standing orders, and where each is unmet", 0, func([]string) (ctlCall, error) {
 		return ctlCall{method: http.MethodGet, path: []string{"orders"}}, nil
 	})
+	cmd.RunE = notingUnheard(cmd.RunE)
 	cmd.Flags().Bool("unmet", false, "only those that are unmet or overdue somewhere")
 	return cmd
+}
+
+// notingUnheard has a command say if the list that it prints may lack some orders, since an empty one would pass for good news.
+func notingUnheard(printList func(*cobra.Command, []string) error) func(*cobra.Command, []string) error {
+	return func(cmd *cobra.Command, args []string) error {
+		var text bytes.Buffer
+		var list control.StandingOrders
+		cmd.SetOut(io.MultiWriter(cmd.OutOrStdout(), &text))
+		err := cmp.Or(printList(cmd, args), json.Unmarshal(text.Bytes(), &list))
+		if err == nil && len(list.Unheard) > 0 {
+			cmd.PrintErrf("note: it is not known which other orders stand where no log can be read: %s\n", words.List(list.Unheard, 20))
+		}
+		return err
+	}
 }

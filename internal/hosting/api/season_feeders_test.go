@@ -164,3 +164,15 @@ func TestNoOrderIsLostWithItsModesNumber(t *testing.T) {
 		a.awaitRedFlagAlone()
 	})
 }
+
+func TestAnOrderCanBeRepeatedOnceOneOfItsFeedersHasGone(t *testing.T) {
+	inBubble(t, func(t *testing.T, w host.World) {
+		a := amending(t, w, inSeason)
+		g, _ := inSeason()
+		a.must("PUT", redFlag, fastTrip)
+		a.amendTo(gridtest.WithoutFeeder(g, "F6"), "F3")
+		a.must("PUT", redFlag, fastTrip)
+		require.Len(t, a.standingOrders(), 1)
+		require.Equal(t, control.AnothersOrder, a.call("PUT", redFlag, a.firstOnly()).code)
+	})
+}

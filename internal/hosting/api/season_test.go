@@ -233,3 +233,31 @@ func TestARolloutAlsoConcernsASubstationWhoseInventoryDiffers(t *testing.T) {
 		require.Contains(t, a.open().Rollout.Steps[0].Nodes, node.Agent(5, 0))
 	})
 }
+
+func TestAWaiverDoesNotPassToTheNextChange(t *testing.T) {
+	inBubble(t, func(t *testing.T, w host.World) {
+		a := amending(t, w, inSeason)
+		g, _ := inSeason()
+		a.must("PUT", redFlag, fastTrip)
+		a.write(withNewCTs(g, "F2.R2"))
+		a.give(0, "")
+		a.waive(0, "F2")
+		a.stop(operator) // so that it never sees a folder with no change
+		a.abandon(0)
+		a.write(withNewCTs(g, "F3.R2"))
+		require.Contains(t, a.give(0, ""), "Must be in normal: F3.")
+		a.start(operator)
+		a.await("F2's return", func() bool { return a.isIn("F2", plan.FastTrip) })
+		a.awaitRedFlagAlone()
+	})
+}
+
+func TestCtlSaysThatItDoesNotKnowTheOrdersOfAStoppedZone(t *testing.T) {
+	inBubble(t, func(t *testing.T, w host.World) {
+		a := amending(t, w, withModes)
+		args := []string{"ctl", "orders", "--unmet", "--api", a.url, "--token-file", filepath.Join(a.folder, api.Operate.TokenFile())}
+		require.NotContains(t, a.says(0, args...), "not known")
+		a.stop(a.agents()...)
+		require.Contains(t, a.says(0, args...), "it is not known which other orders stand where no log can be read: "+a.plan.Zones[0].Name+"\n")
+	})
+}

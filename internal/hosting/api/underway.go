@@ -67,7 +67,7 @@ func (s *Server) waive(r *control.ModeRequest) error {
 			return control.Refuse(control.ModeRefused, "%s may stay in %s through the change of plan: leave it out", name, ordered)
 		}
 	}
-	r.Turn = gate.Turn
+	r.Turn, r.Change = gate.Turn, gate.Change()
 	return err
 }
 
@@ -78,7 +78,8 @@ func (s *Server) awaits(waiver wire.Terms) bool {
 		return !errors.Is(err, fs.ErrNotExist)
 	}
 	outside := func(zone int) bool { return !gate.Concerns(zone) }
-	return gate.Turn == waiver.Turn && !slices.ContainsFunc(slices.Collect(waiver.Zones.All()), outside)
+	same := gate.Turn == waiver.Turn && gate.Change() == waiver.Change
+	return same && !slices.ContainsFunc(slices.Collect(waiver.Zones.All()), outside)
 }
 
 func (s *Server) mayBypass(relay node.ID) error {

@@ -25,8 +25,9 @@ type ModeRequest struct {
 	wire.Author
 	ID          string
 	From, Until time.Time
-	// Turn is as in wire.Terms.
-	Turn int
+	// Turn and Change are as in wire.Terms.
+	Turn   int
+	Change uint64
 	// Barred says why each of some zones is not to be given an order with no ID.
 	Barred map[string]string
 }
@@ -47,7 +48,7 @@ func (r ModeRequest) note(list orderList, key uint64) wire.Note {
 	edition := 1 + cmp.Or(key, rand.Uint64())%wire.MaxBase //nolint:gosec // it is no secret
 	return wire.Note{
 		Hold: wire.Hold{Subject: wire.StandingOrder}, Author: r.Author, ID: r.ID,
-		Terms: wire.Terms{Edition: edition, Mode: r.Mode, Zones: wire.SetOf(zones...), From: millis(r.From), Until: millis(r.Until), Turn: r.Turn},
+		Terms: wire.Terms{Edition: edition, Mode: r.Mode, Zones: wire.SetOf(zones...), From: millis(r.From), Until: millis(r.Until), Turn: r.Turn, Change: r.Change},
 	}
 }
 
@@ -93,6 +94,9 @@ func (d *Client) editionOf(order wire.Note, list orderList) (wire.Note, error) {
 	for _, old := range d.withID(order.ID) {
 		terms := order.Terms
 		terms.Edition = old.Edition
+		if d.remaining(old.Zones) == terms.Zones {
+			terms.Zones = old.Zones
+		}
 		switch {
 		case old.Ended():
 		case old.Terms == terms && old.By == order.By:
@@ -118,6 +122,12 @@ func (d *Client) editionOf(order wire.Note, list orderList) (wire.Note, error) {
 		refusal = Refuse(TooManyOrders, "nothing is ordered, since no zone has a leader, and %d orders wait for one already", len(unsaved))
 	}
 	return order, refusal
+}
+
+// remaining is a list less the feeders that have been removed since.
+func (d *Client) remaining(list wire.ZoneSet) wire.ZoneSet {
+	removed := func(zone int) bool { return zone < len(d.zones) && d.zones[zone].plan.Retired }
+	return wire.SetOf(slices.DeleteFunc(slices.Collect(list.All()), removed)...)
 }
 
 // withID returns the editions that have had an ID, oldest first. It needs the lock.

@@ -115,7 +115,8 @@ func (r *Rollout) Instruction() string {
 			"Connect a new site last. No step checks this work in the field.",
 		ChangeSites: each + ", once its inverter is no longer\nlimited. Give any site that has no device its status again, and each transfer its position.",
 		StartAgents: "Start " + every + ", each on the disk that it had. That is the last step. A relay that is new, or whose settings have changed,\n" +
-			"stays on its default until it is commissioned. Begin a new feeder with ctl begin, and give it its orders.",
+			"stays on its default until it is commissioned. Begin a new feeder with ctl begin, and give it its orders.\n" +
+			"Repeat any order or cancelling that was answered as being in NO zone's log.",
 	}[r.Steps[r.Taken-1].Action]
 }
 

@@ -1,6 +1,8 @@
 package ready
 
 import (
+	"fmt"
+	"hash/crc32"
 	"maps"
 	"slices"
 
@@ -21,6 +23,9 @@ type Modes struct {
 func (g *Gate) Keeps(zone, mode string) bool {
 	return mode == plan.Normal || g.Modes[zone].Kept[mode] != nil
 }
+
+// Change is a checksum of the new plan and of what that means for the modes. Every step has the same.
+func (g *Gate) Change() uint64 { return uint64(crc32.ChecksumIEEE(fmt.Append(nil, g.To, g.Modes))) }
 
 const orWaive = "To hold it in normal until the change is over, copy each API's folder and give: epochrelay ctl mode normal --for-rollout --id ID FEEDER..."
 

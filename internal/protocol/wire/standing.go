@@ -17,6 +17,8 @@ type Terms struct {
 	From, Until int64
 	// Turn makes it a waiver: an order for normal that outranks all others, until the zone has been through the change of plan of that number.
 	Turn int
+	// Change tells that from an abandoned one, which had the same number.
+	Change uint64
 }
 
 // Waives reports whether the order is a waiver.
@@ -80,4 +82,7 @@ func standingOrder(c *codec.Codec, n *Note) {
 	codec.Whole(c, &n.Repeats)
 	codec.Whole(c, &n.Repeated)
 	codec.Whole(c, &n.Turn)
+	if n.Waives() {
+		codec.Whole(c, &n.Change)
+	}
 }
