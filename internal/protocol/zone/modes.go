@@ -164,11 +164,6 @@ func (mo *modes) goal() int {
 	return mo.ordered
 }
 
-// atBaseOf reports whether the zone is at rest where a mode's moves start.
-func (mo *modes) atBaseOf(mode int) bool {
-	return mo.in == mo.zone.Base(mode) && mo.phase == node.Closed
-}
-
 func (mo *modes) direction() switching.Direction {
 	if mo.phase == node.Leaving {
 		return switching.Back

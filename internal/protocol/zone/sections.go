@@ -161,6 +161,11 @@ func (sw *switches) returnsWithout(r int) bool {
 	return sw.serves != 0 && sw.served().course.State.Homing() && sw.wayHomeIsBlocked(sw.served()) && sw.zone.MayBypass(r, sw.modes.in)
 }
 
+// atBaseOf reports whether the zone is at rest where the moves of a switch's mode start.
+func (sw *switches) atBaseOf(mode int) bool {
+	return sw.modes.in == sw.zone.Base(mode) && sw.modes.phase == node.Closed
+}
+
 // wayIsClear reports whether nothing is known that would keep the zone from a switch's mode, once its load has been cut off for that.
 func (sw *switches) wayIsClear(now node.Time, s *switchState) bool {
 	mode := s.modeIn(sw.modes)
@@ -170,6 +175,6 @@ func (sw *switches) wayIsClear(now node.Time, s *switchState) bool {
 		}
 	}
 	served := sw.serves == s.ID && sw.serving()
-	ready := served && (sw.modes.in == mode || sw.modes.atBaseOf(mode) && sw.leases.ended(now))
+	ready := served && (sw.modes.in == mode || sw.atBaseOf(mode) && sw.leases.ended(now))
 	return ready && sw.modes.spares(mode) && !sw.people.anyLocal()
 }

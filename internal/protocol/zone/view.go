@@ -50,7 +50,7 @@ func (l *Leader) describeRelay(now node.Time, r int) wire.RelayView {
 		view.Due = !l.modes.change.Arrived(r, d)
 		view.Awaited = view.Due && (relay.lost || l.people.have(r) || l.modes.change.MayMove(r, d))
 	}
-	view.Awaited = view.Awaited || l.switches.serving() && l.modes.atBaseOf(l.modes.goal()) && l.switches.obstructs(r, l.modes.goal())
+	view.Awaited = view.Awaited || l.switches.serving() && l.switches.atBaseOf(l.modes.goal()) && l.switches.obstructs(r, l.modes.goal())
 	view.Awaited = view.Awaited || l.leases.barsCrossing(r)
 	l.people.describeRelease(r, &view)
 	view.Spared = l.modes.unknown() && l.modes.declarable(now, relay.ID)
