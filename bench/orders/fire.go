@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"strings"
 	"time"
@@ -140,7 +141,7 @@ func (s *fireSeason) regain(centre int) action {
 func (s *fireSeason) placeTies(feeders []int) action {
 	return func(ctx context.Context) error {
 		var commands errgroup.Group
-		commands.SetLimit(64)
+		commands.SetLimit(4 + runtime.NumCPU())
 		for _, t := range s.grid.Transfers {
 			if feeders == nil || slices.Contains(feeders, t.From) {
 				// A feeder answers only once it has heard from all of its ties.
