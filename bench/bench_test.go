@@ -122,6 +122,10 @@ func TestEveryLineHasFrozenPlansThatFitItsGrids(t *testing.T) {
 			idle := line{name: l.name, utility: l.utility, length: second}
 			_, err = b.prepare(idle, &result{Seed: 1, Grid: grid}, filepath.Join(b.keep, "line.toml"))
 			require.NoError(t, err)
+			p, err := plan.Load(filepath.Join(b.keep, l.utility.planName(grid)))
+			require.NoError(t, err)
+			require.Equal(t, scheme, p.Scheme, l.name)
+			require.Equal(t, l.utility.everyGroup, p.EveryGroup, l.name)
 		}
 	}
 }
