@@ -275,10 +275,21 @@ func TestANewAgentIsBehindUntilItHasWhatNoOriginalHas(t *testing.T) {
 }
 
 func TestACopyThatIsSetAsideOnceListedIsFetchedOnce(t *testing.T) {
+	old, fresh := []byte(strings.Repeat("old\n", 500)), []byte(strings.Repeat("new\n", 2000))
+	require.ElementsMatch(t, [][]byte{old, fresh}, inheritWhileSetAside(t, old, fresh))
+}
+
+// A peer sets its copy aside just when the agent that lost the original has come back for it.
+func TestACopyThatIsSetAsideForAnEmptyOneIsFetchedInTheSameWalk(t *testing.T) {
+	old := []byte(strings.Repeat("old\n", 500))
+	require.Equal(t, [][]byte{old}, inheritWhileSetAside(t, old, nil))
+}
+
+// inheritWhileSetAside returns the copies that one walk fetches, if another file takes the old one's name once that is listed.
+func inheritWhileSetAside(t *testing.T, old, fresh []byte) (copies [][]byte) {
 	const today = "2030-05-01.jsonl"
 	l, follower, third := elect(t, 0, 0), elect(t, 0, 0), node.Agent(4, 2)
 	path := filepath.Join(l.settings.copiesOf(third), today)
-	old, fresh := []byte(strings.Repeat("old\n", 500)), []byte(strings.Repeat("new\n", 2000))
 	require.NoError(t, appendTo(path, old))
 	server, copier := copierOf(l, leading), copierOf(follower, following)
 	replace := sync.OnceFunc(func() {
@@ -302,11 +313,10 @@ func TestACopyThatIsSetAsideOnceListedIsFetchedOnce(t *testing.T) {
 			}
 		}
 	}
-	var copies [][]byte
 	for _, version := range versions(filepath.Join(follower.settings.copiesOf(third), today)) {
 		text, err := os.ReadFile(version)
 		require.NoError(t, err)
 		copies = append(copies, text)
 	}
-	require.ElementsMatch(t, [][]byte{old, fresh}, copies)
+	return copies
 }

@@ -107,8 +107,8 @@ func (c *Copier) takeInherited(now time.Time, s *stream, n note, current bool) e
 	case !about:
 	case n.Differs && isAt(s.path, n.extent):
 		s.others = append(s.others, s.path)
-	case !n.Differs: // it has gone since it was listed
-		s.wanted, s.others = s.wanted[1:], nil
+	case !n.Differs: // it has gone since it was listed, perhaps only to another name
+		s.listed = false
 	}
 	return nil
 }
