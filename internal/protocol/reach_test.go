@@ -66,6 +66,32 @@ func TestALeaderMakesWayOnlyForTheFollowerThatDoesBetter(t *testing.T) {
 	}
 }
 
+// Followers answer an order at once, so its repeats echo them. The leader's answer ends it, and nothing echoes that.
+func TestALeaderStaysForAnAPIThatGivesOneOrderAndFallsSilent(t *testing.T) {
+	for _, silent := range []time.Duration{1900 * tick, 4 * time.Second, 7 * time.Second} {
+		// An earlier word of the leader may be lost, or cross the last repeat.
+		for late := time.Duration(0); late < 8*tick; late += 2 * tick {
+			w := newWorld(3)
+			term, api, answered := w.latest.Term, w.desk(0), 0
+			for _, id := range w.agents() {
+				w.members[id].machine.(*agent.Agent).AddWitness(node.Operator(0))
+			}
+			for relay, pause := range []time.Duration{6 * time.Second, silent} {
+				w.run(pause)
+				order := wire.Ask{Place: []wire.Hold{{Subject: wire.OneRelay, Index: relay}}}
+				api.Start(api.Order(w.agents(), order, func(*wire.View) { answered++ }))
+				w.members[node.Operator(0)].due = 0
+				w.runWithout(late, func(d datagram) bool { return d.from == w.leader && d.to == node.Operator(0) })
+			}
+			w.run(50 * tick)
+			require.Equal(t, 2, answered)
+			w.members[node.Operator(0)].machine = nil
+			w.run(6 * time.Second)
+			require.Equal(t, term, w.latest.Term, "silent for %v, and late by %v", silent, late)
+		}
+	}
+}
+
 func TestALeaderNamesAnotherHeirIfOneCannotWin(t *testing.T) {
 	w := newWorld(5)
 	old, lonely := w.leader, slices.DeleteFunc(w.agents(), func(id node.ID) bool { return id == w.leader })[0]

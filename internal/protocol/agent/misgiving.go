@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"slices"
 	"time"
 
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
@@ -125,6 +126,15 @@ func (a *Agent) operatorsSince(since node.Time) (count int) {
 		}
 	}
 	return count
+}
+
+// askForEcho has an API that speaks after a silence show that it hears this leader. The repeats of an order echo only
+// the followers, since the leader's answer ends them. If the API then said no more, they would seem the better reached.
+func (a *Agent) askForEcho(now node.Time, operator node.ID) {
+	stale := now-a.link.Echoed(operator) > unoperatedAfter-operatedWithin
+	if stale && a.leader != nil && slices.Contains(a.misgiving.operators, operator) {
+		a.link.Send(now, operator, &wire.Recover{})
+	}
 }
 
 // leadersOperators counts the APIs, less those that this leader has long been out of touch with.
