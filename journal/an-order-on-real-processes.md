@@ -52,7 +52,7 @@ In five more pairs, on the disk, both builds had p99s of 170 to 1,060. Three med
 ## Agents whose core is full
 
 At ten times Larkspur's rate, with 18 agents to a core, an order took 29 to its certificate at the median, and 70 to 140 on the busiest machines. A permit, which needs no epoch, took 9.
-[The scheduler](one-scheduler.md) judged queues only by relays' and sites' answers. It now also spaces epochs that move no relay, by up to 50, while certificates take over 2 longer than their shortest.
+[The scheduler](one-scheduler.md) judged queues only by relays' and sites' answers. A [patch](an-order-on-real-processes-spacing.patch) has it also space epochs that move no relay, by up to 50, while certificates take over 2 longer than their shortest.
 That holds only a zone with over 20 epochs a second, after its burst, and never an order.
 
 These are four pairs side by side: six feeders with 300 or 600 changes a second, data in memory, and their agents on a third of a core.
@@ -67,6 +67,9 @@ These are four pairs side by side: six feeders with 300 or 600 changes a second,
 So it halves the syncs, and a busy zone's saves pay for that. The gain for an order is within the noise here, and is expected where the disk queues too.
 With a whole core, 70 to 87% busy, it changed little. In `sim`, `roomy-storm`, `slow-leader` and `storm-lte` have the same epochs and times as without it.
 
+**It was taken out again.** At ten times Larkspur, on 400 machines of one core, three runs with it gave `feeder` a p99 of 301 to 332, and two without it 315 and 346.
+It saved a twentieth of the epochs, and raised saving's median from 28 to between 31 and 34. The patch applies to the commit that added its file.
+
 ## What lost
 
 | Try | Result |
@@ -77,7 +80,7 @@ With a whole core, 70 to 87% busy, it changed little. In `sim`, `roomy-storm`, `
 | [Handing the processor over](served-processor-time.md) before a sync; three processors | 52 / 60; 49 / 61, against 49 / 58. Each took a sixth more processor time |
 | Holding idle epochs back for up to 200 when certificates take long ([patch](an-order-on-real-processes-pacing.patch)) | With 90 agents on one core, two pairs gave 553 and 422, against 212 and 465. The core stayed full, and every one of those runs broke P4. That overload may have been too deep to show a gain |
 
-Both patches apply to the commit that added this page. The first is only a probe, which ignores a sync's errors.
+These two patches apply to the commit that added this page. The first is only a probe, which ignores a sync's errors.
 
 One flush for all of a process's agents was not built. On a full core their stores are 14 to 23% of their time, and the threads that those wake another 10%.
 But a process has about six agents, whose writes seldom overlap, and [the reasons against it](one-writer.md#agents-keep-their-own-syncs) stand.
@@ -95,4 +98,4 @@ But a process has about six agents, whose writes seldom overlap, and [the reason
 - An idle agent's time is now mostly heartbeats. Putting a machine's zones in step would merge them, but would also end their [deferrals](change-of-leader.md) together.
 
 Tests: `TestAMoveIsReadWhileItIsStoredUnlessTheDiskWasTheSlower`, `TestWaitingWritesAreStoredAsTheirSample`, `TestWaitingFactsAreStoredAsTheirSample`, `TestSettlingWaitsForALullButNotForEver`,
-`TestABusyZoneSpacesItsEpochsOnlyWhileItsCertificatesQueue`, `TestAnyLeapInTheTimeOfDayMayBeASuspension`, `TestARecentReadingIsNeverBeforeAnEarlierOneNorOld` and `TestDerivingKeysGivesWayToTheLoopButNotForEver`.
+`TestAnyLeapInTheTimeOfDayMayBeASuspension`, `TestARecentReadingIsNeverBeforeAnEarlierOneNorOld` and `TestDerivingKeysGivesWayToTheLoopButNotForEver`.

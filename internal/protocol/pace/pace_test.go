@@ -39,7 +39,7 @@ func (l *leader) play(length, interval, shortest time.Duration, queued func() ti
 			l.heard = append(l.heard, l.now)
 		}
 		if l.saving != nil && l.now >= l.savedAt {
-			l.Certified(l.now)
+			l.Certified()
 			l.saved, l.saving = append(l.saved, l.saving...), nil
 		}
 		if l.heard != nil && l.saving == nil && l.now >= l.IdleEpochAt(l.now) {
@@ -118,7 +118,7 @@ func TestNoticesFollowTheMovesOfACrowdButNotThoseOfOneChange(t *testing.T) {
 		z.Changed(now)
 		z.Working(now, unsaved, false)
 		z.Proposed(now, nil)
-		z.Certified(now)
+		z.Certified()
 		z.Working(now, 0, true)
 		require.Equal(t, waits, now < z.NoticesAt())
 		z.Working(now, 0, false)

@@ -10,7 +10,6 @@ import (
 // Zone is one leader's pacing.
 type Zone struct {
 	queue   queue
-	epochs  epochs
 	notices node.Pace
 	sites   []node.Pace
 	// These are when the oldest change was heard that is in no epoch, that is in the epoch in flight, and that is
@@ -50,17 +49,13 @@ func (z *Zone) Changing(changing bool) bool {
 // Proposed notes an epoch, with the places of the sites whose changes it has.
 func (z *Zone) Proposed(now node.Time, sites []int) {
 	z.inFlight, z.unproposed = min(z.unproposed, now), node.Never
-	z.epochs.proposed = now
 	for _, i := range sites {
 		z.sites[i].Spend(now, leastGap)
 	}
 }
 
 // Certified notes that epoch's certificate.
-func (z *Zone) Certified(now node.Time) {
-	z.untold, z.inFlight = min(z.untold, z.inFlight), node.Never
-	z.epochs.certified(now)
-}
+func (z *Zone) Certified() { z.untold, z.inFlight = min(z.untold, z.inFlight), node.Never }
 
 // Noticed notes that the relays have been told of the last epoch.
 func (z *Zone) Noticed(now node.Time) {
@@ -78,7 +73,7 @@ func (z *Zone) IdleEpochAt(now node.Time) node.Time {
 	if z.merges(now) {
 		at = max(at, z.notices.Ready(z.queue.gap()))
 	}
-	return within(max(at, z.noticed+z.queue.burstGap(), z.epochs.nextAt()), z.unproposed, longestHold)
+	return within(max(at, z.noticed+z.queue.burstGap()), z.unproposed, longestHold)
 }
 
 // NoticesAt is when the relays may be told of the last epoch. While many relays move, notices would queue among their grants.

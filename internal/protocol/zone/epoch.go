@@ -82,7 +82,7 @@ func (l *Leader) certify(now node.Time) {
 	}
 	l.desk.listHolds(&event)
 	l.log.certified(proof)
-	l.pace.Certified(now)
+	l.pace.Certified()
 	l.leases.catchUp()
 	l.cfg.Outside.Emit(event)
 }
