@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/epochrelay/epochrelay/internal/protocol/link"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/protocol/wire"
 )
@@ -130,10 +131,10 @@ func (a *Agent) operatorsSince(since node.Time) (count int) {
 
 // askForEcho has an API that speaks after a silence show that it hears this leader. The repeats of an order echo only
 // the followers, since the leader's answer ends them. If the API then said no more, they would seem the better reached.
-func (a *Agent) askForEcho(now node.Time, operator node.ID) {
-	stale := now-a.link.Echoed(operator) > unoperatedAfter-operatedWithin
-	if stale && a.leader != nil && slices.Contains(a.misgiving.operators, operator) {
-		a.link.Send(now, operator, &wire.Recover{})
+func (g *misgiving) askForEcho(now node.Time, l *link.Link, operator node.ID) {
+	stale := now-l.Echoed(operator) > unoperatedAfter-operatedWithin
+	if stale && slices.Contains(g.operators, operator) {
+		l.Send(now, operator, &wire.Recover{})
 	}
 }
 
