@@ -35,3 +35,22 @@ with the failure repeated, or shrunk only as far as several seeds still broke.
 | A switch permitted without a stamp | The plot restarted the node as it moved, and kept its stored term. An island that isolates now moves only once a new leader has answered its call | The old leader misses the whole return, and the node mostly loses its memory. Seed 140 finds it |
 
 An agent that keeps its blank log cannot join a founding, and floods most runs at their launch. `keep-own-log-on-recovery` therefore spares a founding.
+
+## All bugs in one build
+
+After a day of changes to the plans, the protocol and the draws, 10 of 170 cases showed their bug on none of 200 seeds (36cfe9b). The search found each again.
+The test of `AGREEING_MEMORY_DECIDES` passed without its rule, since a leader no longer sends a step to a relay that it knows to be silent.
+`TestAChoiceMadeWhileTheNodeWasDownStaysInAnOpenChange` now also gives the order with no lease to wait out.
+
+A whole `-search` did not fit the time on a crowded machine. Two short cuts did, and neither is kept.
+
+| Short cut | Gain | Why it is not kept |
+|---|---|---|
+| One program has every bug's version of each function, behind a number | About 60 cases a minute, against about 15 with a build for each | It is no longer the source with one line changed, and two bugs change constants |
+| Of seeds 91,000,000 to 91,009,999, play first those whose events are most like the bug's case | Most bugs showed within 30 seeds | It needs the case, and gives only an upper bound on the first seed that finds the bug |
+
+Each bug was found by a seed of that range that passes without it, so the draws were not widened. Four were found only once the seeds were picked by hand, by their plots:
+`switch-again-on-a-fast-clock` by 91,000,655, `serve-a-tie-under-an-island` by 91,002,231, `no-allowance-for-a-slow-clock` by 91,003,699 and `close-on-a-refused-request` by 91,007,036.
+
+A scenario that the search had found would not shrink. The hunt had replaced every `seed` on a line of its own, and so the grid's too.
+`-search` without `-rewrite` had therefore checked another grid for failing without the bug. `TestAnotherSeedLeavesTheGridAsItIs` holds the fix.
