@@ -91,6 +91,9 @@ func (r *relay) judgeAsked(group plan.Group) {
 	if z.rested <= z.lastAsked() || z.manned.since(z.rested) || r.replanned || !p.header.Virtual {
 		return
 	}
+	if r.held > z.latest() && z.turnIsDue() {
+		return // it has the epoch before its leader, whose record alone shows the orders
+	}
 	z.violate(invariants, p.now, "Unasked: %s was moved to group %d, out of %s, though nothing had asked for another mode", r, group, z.routes[z.goal].Name)
 	z.rested = 0
 }

@@ -57,6 +57,22 @@ func (o *standingOrder) governs() bool { return o.started() && (o.waives || o.mo
 
 func (o *standingOrder) lasts() bool { return o.started() || o.logged == node.OrderScheduled }
 
+func (o *standingOrder) mayStart(p *part) bool { return o.from <= p.now+onTime || p.misdated.ever }
+
+func (o *standingOrder) mayEnd(p *part) bool { return o.until <= p.now+onTime }
+
+// turnIsDue reports whether the next epoch has cause to start or end an order.
+func (z *zone) turnIsDue() bool {
+	p := z.part
+	return slices.ContainsFunc(z.standingOrders, func(o *standingOrder) bool {
+		if o.started() {
+			return o.cancelled <= p.now || o.mayEnd(p)
+		}
+		waits := o.logged == "" || o.logged == node.OrderScheduled
+		return waits && o.mayStart(p)
+	})
+}
+
 // takeStanding follows an operator's deed about a standing order.
 func (z *zone) takeStanding(r *history.Record) {
 	i := slices.IndexFunc(z.standingOrders, func(o *standingOrder) bool { return o.id == r.ID })
@@ -155,13 +171,13 @@ func (z *zone) judgeTurn(o *standingOrder, state node.OrderState) {
 		z.violate(invariants, p.now, "Unordered: the log lost order %d", o.id)
 	case state == node.OrderCancelled && o.cancelled > p.now:
 		z.violate(invariants, p.now, "Unordered: order %d was cancelled by nobody", o.id)
-	case state == node.OrderEnded && o.until > p.now+onTime && !mayAllBeWrong:
+	case state == node.OrderEnded && !o.mayEnd(p) && !mayAllBeWrong:
 		z.violate(invariants, p.now, "Unordered: order %d ended before its time", o.id)
 	case state == node.OrderEnded && o.started() && forFire && held:
 		z.violate(invariants, p.now, "Held: order %d ended by its time on a feeder that was held", o.id)
 	case state == node.OrderStarted && o.spent:
 		z.violate(invariants, p.now, "Repeated: order %d started after its cancelling had been answered", o.id)
-	case state == node.OrderStarted && o.from > p.now+onTime && !p.misdated.ever:
+	case state == node.OrderStarted && !o.mayStart(p):
 		z.violate(invariants, p.now, "Unasked: order %d started before its time", o.id)
 	}
 }
