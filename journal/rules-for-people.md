@@ -33,6 +33,9 @@ Four things were missed at first.
   that a new log had left. It was also out of order, since the head's timer is the shortest. The end of the lease now counts as a release.
 - With every relay in normal and one on a person's leased group, a released one set off for its mode. It now waits for that lease, as any change does.
 - A person's relay that could not be read was taken to be where it was last seen (seed 73012525). It now may be anywhere, and holds up the released relays next to it in the order.
+- That alone let it fit every order (seed 82003596). People left all on `fast-trip` groups in `fast-trip-head`, and one relay died. The others went back to normal, and then set out for `fast-trip-head` beside it.
+  A move now also waits if it would leave every order by the last reading (`unread-relay-was-left-in-another-mode.toml`). To require that of every group that it may be on would let one dead relay stop nearly every release.
+  The price is that those others wait on normal's groups, as they do for a relay that can be read and is not released.
 - Modes share groups. In seed 72033883 people set a feeder in `fast-trip-head` for `fast-trip`, and one relay, whose group is the same in both, stayed the zone's. The first version
   then went straight, from a proven state. The zone's own relay now goes back with the others. The model has no shared groups; `TestReleasesInAnyOrderKeepToProvenStatesAndFinish` has, and passed 100,000 draws.
 

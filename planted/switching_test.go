@@ -60,6 +60,7 @@ var switchingRules = []rule{
 	without("PUT_BACK_AS_OTHERS_ALLOW", "switching/InAnOpenChangeAReleasedRelayGoesWhereTheOthersAllow", change{"switching", "\tif !s.Open {", "if true {"}),
 	without("BACK_BY_OWN_ORDER", "InNormalReleasedRelaysGoBackByTheOrderThatTheyLieOn", change{"switching", "range s.Others {", "range s.Others[:0] {"}),
 	without("STRAIGHT_OFF_ORDER", "switching/OffEveryOrderAReleasedRelayGoesStraight", change{"switching", "\treturn straight\n}", "return waitFor(r)\n}"}),
+	without("LAST_READING_COUNTS", "switching/AReleasedRelayKeepsToTheOrderOnWhichAnUnreadOneWasLastRead", change{"switching", "last.proven() &&", "false &&"}),
 	without("LEASES_END_FIRST", "switching/NoReleasedRelayLeavesNormalBesideAPersonsLease", change{"switching", "stand.Leased && other != r", "stand.Leased && false"}),
 	without("STATED_NEEDS_ORDER", "switching/AStatedModeNeedsAProvenOrderAndNoSwitchAgainstIt", change{"switching", "case g.proves(goal):", "case true:"}),
 	without("STAY_UNDER_SWITCH", "ForgottenChoicesUnderAClosedTieAreNotGuessedAt", leaveForPeople),

@@ -11,6 +11,7 @@
 #define ONE_AT_A_TIME 4
 #define RELEASE_IN_LOG 5
 #define LAPSE_IS_A_RELEASE 6
+#define LAST_READING_COUNTS 7
 
 /* Situations. */
 #define BACK_THROUGH_NORMAL 1
@@ -29,7 +30,7 @@ byte leaders = 1;
 bit wentBack;
 
 /* Scratch, zero between steps. */
-byte r, to, made, other;
+byte r, to, made, other, unread, last;
 bit proven;
 
 #define ALONE (moving[0] + moving[1] + moving[2] == 0 || !RULE(ONE_AT_A_TIME) && !moving[r])
@@ -44,6 +45,16 @@ inline turn() {
 		made = ON(other, STATE(known)) - 1;
 		when(MOVER(other, made) == r, to = BEFORE(other, made) + 1; wentBack = 1)
 	:: else -> when(known[r] != mode && RULE(STRAIGHT_OFF_ORDER), to = mode + 1)
+	fi
+}
+
+/* turnBesideUnread is turn while a person's relay cannot be read, and so fits whichever order the leader tries. */
+inline turnBesideUnread() {
+	last = known[unread]; choose(known[unread], 0, 3); turn(); known[unread] = last;
+	if
+	:: to != 0 && PROVEN(STATE(known)) && RULE(LAST_READING_COUNTS) ->
+		last = known[r]; known[r] = to - 1; when(!PROVEN(STATE(known)), to = 0); known[r] = last
+	:: else
 	fi
 }
 
@@ -66,6 +77,9 @@ init {
 		:: !released[r] -> grant[r] = 0; known[r] = group[r]; released[r] = 1 /* only a relay that has answered this leader */
 		:: !released[r] && group[r] == 0 && !RULE(LAPSE_IS_A_RELEASE) -> grant[r] = mode + 1 /* its node goes on from a lease that has ended */
 		:: released[r] && ALONE -> turn(); when(to != 0, grant[r] = to; moving[r] = 1)
+		:: released[r] && ALONE ->
+			choose(unread, 0, 2); when(!released[unread], turnBesideUnread());
+			when(to != 0, grant[r] = to; moving[r] = 1)
 		:: grant[r] != 0 ->
 			proven = PROVEN(STATE(group)); group[r] = grant[r] - 1; grant[r] = 0;
 			require(!proven || PROVEN(STATE(group)), Misplaced);
@@ -77,7 +91,7 @@ init {
 		:: else
 		fi;
 		checkProgress();
-		r = 0; to = 0; made = 0; other = 0; proven = 0
+		r = 0; to = 0; made = 0; other = 0; unread = 0; last = 0; proven = 0
 	}
 	od
 }

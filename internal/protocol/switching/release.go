@@ -31,6 +31,8 @@ type Stand struct {
 	Theirs, Leased bool
 	// Moved says, with Theirs, that the zone has since taken it part of the way back.
 	Moved bool
+	// Last is set if it is a person's and cannot be read. It is what May was when it last could.
+	Last []plan.Group
 }
 
 // Turn is the group that a released relay may take now, which may be the one that it has, or else the relay that it waits for.
@@ -46,6 +48,37 @@ func waitFor(relay int) Turn     { return Turn{WaitsFor: relay} }
 
 // Turn applies the rule to a relay whose group is known. No other released relay may have a move on its way.
 func (s Standing) Turn(r int) Turn {
+	turn := s.turn(r)
+	unread := slices.IndexFunc(s.Relays, func(stand Stand) bool { return stand.Last != nil })
+	if unread == Nobody || turn.Group == plan.Inactive {
+		return turn
+	}
+	// A relay that may be anywhere fits every order, but it is most likely where it was.
+	if last := s.asLastRead(); last.proven() && !last.with(r, turn.Group).proven() {
+		return waitFor(unread)
+	}
+	return turn
+}
+
+func (s Standing) asLastRead() Standing {
+	s.Relays = slices.Clone(s.Relays)
+	for r, stand := range s.Relays {
+		if stand.Last != nil {
+			s.Relays[r].May = stand.Last
+		}
+	}
+	return s
+}
+
+// proven reports whether the relays may lie on any order.
+func (s Standing) proven() bool {
+	_, own := s.on(s.Mode)
+	_, another := s.onAnother()
+	return own || another
+}
+
+// turn is Turn by the groups that the relays may be on.
+func (s Standing) turn(r int) Turn {
 	if order, lies := s.on(s.Mode); lies {
 		return s.along(order, r)
 	}

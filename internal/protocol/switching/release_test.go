@@ -52,6 +52,18 @@ func TestAReleasedRelayLeavesAnotherModeByThatModesOrder(t *testing.T) {
 	require.Equal(t, []switching.Turn{{WaitsFor: 1, Draws: true}, goes(1), {WaitsFor: 1, Draws: true}}, []switching.Turn{s.Turn(0), s.Turn(1), s.Turn(2)})
 }
 
+func TestAReleasedRelayKeepsToTheOrderOnWhichAnUnreadOneWasLastRead(t *testing.T) {
+	zone := series()
+	zone.Modes = []plan.Mode{{Moves: []plan.Move{{To: 2}, {Relay: 1, To: 2}}}, {Moves: []plan.Move{{Relay: 1, To: 3}}}}
+	s := leftOn(zone, 1, 3, 1)
+	s.Relays[1].May, s.Relays[1].Last = []plan.Group{1, 2, 3, 4}, []plan.Group{3}
+	require.Equal(t, switching.Turn{WaitsFor: 1}, s.Turn(0))
+	s.Relays[1].Last = []plan.Group{2}
+	require.Equal(t, goes(2), s.Turn(0), "it was on the present order")
+	s.Relays[1].Last = []plan.Group{4}
+	require.Equal(t, goes(2), s.Turn(0), "it was on no order")
+}
+
 func TestRelaysOnAnotherModesOrderAreOnADetour(t *testing.T) {
 	_, off := leftOn(series(), 4, 1, 1).Detour()
 	require.True(t, off)

@@ -139,7 +139,10 @@ func (pe *people) stand(r int) switching.Stand {
 	p, relay, planned := &pe.at[r], &pe.leases.relays[r], &pe.zone.Relays[r]
 	switch group := relay.report.Group; {
 	case p.local() && !pe.modes.isOut(r) && pe.leases.unseen(r): // they may have chosen again
-		anywhere := switching.Stand{Theirs: true}
+		anywhere := switching.Stand{Theirs: true, Last: pe.given(r)}
+		if p.chosen != plan.Inactive {
+			anywhere.Last = []plan.Group{planned.Fallback(p.chosen)}
+		}
 		for group := planned.Default(); group <= planned.Groups(); group++ {
 			anywhere.May = append(anywhere.May, group)
 		}
@@ -148,10 +151,16 @@ func (pe *people) stand(r int) switching.Stand {
 		theirs := p.chosen != plan.Inactive || p.release != nil
 		moved := p.release != nil && p.holder == astray && !relay.report.Found
 		return switching.Stand{May: []plan.Group{planned.Fallback(group)}, Theirs: theirs, Leased: group < planned.Default(), Moved: moved}
-	case pe.modes.change != nil:
-		return switching.Stand{May: pe.modes.change.May(r)}
 	}
-	return switching.Stand{May: []plan.Group{planned.Default()}}
+	return switching.Stand{May: pe.given(r)}
+}
+
+// given lists the defaults on which the zone may have left a relay.
+func (pe *people) given(r int) []plan.Group {
+	if pe.modes.change != nil {
+		return pe.modes.change.May(r)
+	}
+	return []plan.Group{pe.zone.Relays[r].Default()}
 }
 
 // movingBeside returns another released relay whose move may be on its way.
