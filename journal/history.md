@@ -60,3 +60,9 @@ Decoding JSON is a third of what is left. At 100 feeders a whole unthinned day, 
 
 A restarted agent compares every day before it copies the present one, a round trip each, and there are now up to 550. The hourly walk through the others' copies is spread in proportion, so it costs what it did.
 Thinning leaves the lines of leased relays' moves, and those are kept six times as long as before.
+
+## A false charge of two pasts
+
+A healthy deployment's history once said for 0.4 s that a clock was wrong or a key misused. A client's record had the same for 14 ms, in an answer given 2 s after the time, and not in later ones.
+A change counts from as early as the clocks allow, which is 0.5 s before its line until the API's clock is heard. A copy that had yet to get that line vouched for the old state up to its last mark, so the two overlapped.
+Dating the change from that mark would have let thinning change an answer. So the time stays `unknown` while the copy lags, and its doubt is that the mode changed (`TestACopyThatHasYetToHearOfAChangeIsNoRival`).

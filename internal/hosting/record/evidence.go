@@ -59,6 +59,8 @@ const (
 	tampered
 )
 
+const changedWithin = "an order or the mode changed within this time"
+
 // claim is something that a record says of some times.
 type claim struct {
 	Kind         claimKind `json:",omitzero"`
@@ -201,7 +203,7 @@ func (r *reading) endEra() {
 	for i, during := range r.held() {
 		c := &r.epochs[i]
 		if i > 0 {
-			r.add(claim{Kind: unrecorded, Text: "an order or the mode changed within this time"}, within(c.bounds()))
+			r.add(claim{Kind: unrecorded, Text: changedWithin}, within(c.bounds()))
 		}
 		r.add(c.claim, during)
 		if c.state.Terms == nil && c.state.Aim == nil && !during.empty() {

@@ -202,6 +202,14 @@ func whyUnknown(facts []*fact) string {
 	return cmp.Or(allOf(texts(facts, unrecorded)), "no leader's record vouches for this time")
 }
 
+// whyTwoStates allows for a copy that ends just before a change. Its last mark may reach past the earliest time of that.
+func whyTwoStates(facts []*fact) string {
+	if slices.Contains(texts(facts, unrecorded), changedWithin) {
+		return changedWithin
+	}
+	return "the record says two things of this time, so a clock was wrong or an agent's key was misused"
+}
+
 // judgeSigned goes only by the facts that are signed. It reports whether they give the log's state.
 func judgeSigned(facts []*fact) (p Period, known bool) {
 	var state *logState
@@ -211,7 +219,7 @@ func judgeSigned(facts []*fact) (p Period, known bool) {
 		switch {
 		case f.Unsigned:
 		case f.Kind == inState && state != nil:
-			return Period{Doubt: "the record says two things of this time, so a clock was wrong or an agent's key was misused"}, false
+			return Period{Doubt: whyTwoStates(facts)}, false
 		case f.Kind == inState:
 			state = &f.state
 		case f.Kind == onGroup && twice:

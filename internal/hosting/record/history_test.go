@@ -359,3 +359,27 @@ func TestAMoveByGrantIsNoLapseOfTheOrderBefore(t *testing.T) {
 		require.Equal(t, lapses, slices.Contains(achievedIn(periodsIn(t, noon.Add(time.Second), f.now, f.settings.Dir)), achieved.Partial), moverName(mover))
 	}
 }
+
+// A change counts from as early as the clocks allow, which can be before the last mark that a copy has.
+func TestACopyThatHasYetToHearOfAChangeIsNoRival(t *testing.T) {
+	f, lagging := newFeeder(t, firstKey, noon, 1, time.Second), t.TempDir()
+	certify := func(modes node.Modes) {
+		f.epoch++
+		f.Observe(f.now, node.Certified{
+			Certificate: node.Certificate{Epoch: f.epoch, Term: 1, Groups: []plan.Group{1}, Signatures: []node.AgentSignature{{}, {Agent: 1}}}, Modes: modes,
+		})
+		f.pass(10 * time.Second)
+		for !f.journal.marked.Equal(f.now) {
+			f.pass(FlushEvery)
+		}
+	}
+	f.journal.dating.Unheard = true
+	certify(node.Modes{Ordered: 1})
+	require.NoError(t, os.CopyFS(lagging, os.DirFS(f.settings.Dir)))
+	changed := f.now
+	certify(node.Modes{Ordered: 1, In: 1, Phase: node.Entering})
+
+	periods := periodsIn(t, changed.Add(-time.Second), changed, f.settings.Dir, lagging)
+	require.Equal(t, []string{plan.Normal, modeUnknown, modeChanging}, achievedIn(periods))
+	require.Equal(t, "an order or the mode changed within this time", periods[1].Doubt)
+}
