@@ -31,7 +31,9 @@ func TestOnlyALoneGatewaysThreadsSleepLoosely(t *testing.T) {
 		loose := map[string]bool{}
 		for id := range children(out) {
 			title, _ := os.ReadFile("/proc/" + id + "/cmdline")
-			role := strings.Split(string(title), "\x00")[2]
+			words := strings.Split(string(title), "\x00")
+			require.Greater(t, len(words), 2, "a process has no title in the middle of its exec")
+			role := words[2]
 			threads, _ := os.ReadDir("/proc/" + id + "/task")
 			for _, thread := range threads {
 				slack, _ := os.ReadFile("/proc/" + thread.Name() + "/timerslack_ns")
