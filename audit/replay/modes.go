@@ -43,7 +43,8 @@ func (p *part) follow(z *zone, c *certificate) {
 	if z.log.Phase == 0 {
 		z.openedAt = p.now
 	}
-	if z.log.Phase == 0 && c.Modes.Phase == leaving {
+	forAnother := c.Modes.Ordered != 0 && c.Modes.Ordered != c.Modes.In
+	if z.log.Phase == 0 && c.Modes.Phase == leaving && forAnother {
 		z.hinderedAt = p.now // the way to another fast trip leads through normal
 	}
 	if c.Modes.Ordered != z.log.Ordered || c.Modes.Unknown {

@@ -193,10 +193,15 @@ func (p *part) judgeLearning(z *zone) {
 	if !p.begun || !p.calm(z, since) || len(z.certified) == 0 || z.certified[0].at > since {
 		return
 	}
-	if z.log.Phase != 0 && slices.ContainsFunc(z.relays, func(r *relay) bool { return r.group == 0 }) {
-		return // those whose moves wait for a relay that is still booting cannot take up an epoch that names them
+	heldUp := z.log.Phase != 0 && slices.ContainsFunc(z.relays, func(r *relay) bool { return r.group == 0 })
+	moves := map[int]bool{}
+	for _, m := range z.loggedMode().Moves {
+		moves[m.Relay] = true
 	}
 	for _, r := range z.relays {
+		if heldUp && moves[r.index] {
+			continue // while its move waits for a relay that is still booting, it cannot take up an epoch that names it
+		}
 		if due := z.certified[0].epoch; r.awake && r.group != 0 && !p.excused(r) {
 			p.check("epoch learned", r.epoch >= due && r.adoptedAt >= r.started, "%s, which started at %v, has not heard of epoch %d or a later one", r.name, r.started, due)
 		}
