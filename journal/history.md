@@ -55,6 +55,7 @@ Decoding JSON is a third of what is left. At 100 feeders a whole unthinned day, 
 - That period then grew with each election, since a relay repeats its last stay with ever more drift. Only a word that is recorded within 15 s counts for it.
 - A metered relay that answered over 4 s before a mark was never noted, and 55 s is a multiple of 5 s, so that could go on for minutes. See `TestAMeteredRelayThatIsHeardJustAfterEachMarkIsNoted`.
 - The seeded test first allowed doubt for half of the time. Seed 67, with metered relays, had 54%. A metered gateway that restarts takes up to a minute with it, so the test now allows for that, and wants no doubt 9 s after its last step.
+  A whole minute for each restart was too much: a run lasts about 150 s, so after three restarts the cap could not fail. It now excuses only the doubt that leads up to each gateway's stop.
 
 ## Costs that remain
 

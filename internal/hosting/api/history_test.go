@@ -104,8 +104,8 @@ type fireDay struct {
 	random *rand.Rand
 	// given has the orders that were answered, by the instant just after.
 	given map[time.Time]givenOrder
-	// gateways counts their restarts.
-	gateways int
+	// gatewayStops has their times, by zone.
+	gatewayStops [2][]time.Time
 }
 
 type givenOrder struct {
@@ -143,6 +143,9 @@ func (d *fireDay) step() {
 
 // outage stops some nodes for a while, in which a person may move a relay and put it back. An agent loses its last lines, as at a kill.
 func (d *fireDay) outage(down []node.ID, relay node.ID) {
+	if slices.Contains(down, relay) {
+		d.gatewayStops[relay.Zone()] = append(d.gatewayStops[relay.Zone()], time.Now())
+	}
 	for _, id := range down {
 		day := filepath.Join(d.recordOf(id), time.Now().UTC().Format("2006-01-02.jsonl"))
 		before, unwritten := os.Stat(day)
@@ -159,8 +162,21 @@ func (d *fireDay) outage(down []node.ID, relay node.ID) {
 	d.wait(8 * time.Second)
 	for _, id := range down {
 		d.start(id)
-		d.gateways += one(id == relay)
 	}
+}
+
+// untold is the doubt that leads up to a stop of a zone's metered gateway, which takes with it all since its last answer.
+func (d *fireDay) untold(zone int, periods []record.Period) (all time.Duration) {
+	for i := range periods {
+		p, longest := &periods[i], time.Duration(0)
+		for _, at := range d.gatewayStops[zone] {
+			if p.Doubt == "not every relay vouches for its group" && !at.After(p.To) {
+				longest = max(longest, at.Sub(p.From))
+			}
+		}
+		all += min(longest, node.MeteredSilence)
+	}
+	return all
 }
 
 func TestTheHistoryAgreesWithTheDevicesOwnLogs(t *testing.T) {
@@ -192,6 +208,9 @@ func TestTheHistoryAgreesWithTheDevicesOwnLogs(t *testing.T) {
 				lengths, history := map[string]time.Duration{}, d.history(from, to)
 				for i, periods := range history {
 					d.requireTrue(d.plan.Zones[i], periods, from, to, lengths)
+					if metered {
+						lengths["unknown"] -= d.untold(i, periods)
+					}
 				}
 				for at, o := range d.given {
 					p := history[o.zone][slices.IndexFunc(history[o.zone], func(p record.Period) bool { return p.To.After(at) })]
@@ -202,8 +221,7 @@ func TestTheHistoryAgreesWithTheDevicesOwnLogs(t *testing.T) {
 				}
 				t.Log(lengths)
 				require.Positive(t, lengths[plan.FastTrip])
-				untold := time.Duration(one(metered)*d.gateways) * node.MeteredSilence // a gateway that stops takes with it all since its last answer
-				require.Less(t, lengths["unknown"], to.Sub(from)+untold, "doubt is under half of what it says of two feeders")
+				require.Less(t, lengths["unknown"], to.Sub(from), "doubt is under half of what it says of two feeders")
 				for _, periods := range d.history(to.Add(9*time.Second), to.Add(10*time.Second)) {
 					require.Empty(t, periods[0].Doubt, "doubt ends with the failures")
 				}
