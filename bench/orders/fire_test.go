@@ -31,6 +31,9 @@ func TestAFireSeasonAgreesWithTheEmulatorsLogs(t *testing.T) {
 			"a gap":             func(p *period) { p.from = p.from.Add(time.Millisecond) },
 			"no order":          func(p *period) { p.orders = nil },
 			"another's orders":  func(p *period) { p.by = slices.Repeat([]string{engineer}, len(p.by)) },
+			"a false exception beside another relay's silence": func(p *period) {
+				p.exceptions, p.doubt = p.feeder+".R1 was on group 1", "not every relay vouches for its group"
+			},
 		} {
 			forged := slices.Clone(periods)
 			forge(&forged[long])

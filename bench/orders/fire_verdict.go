@@ -7,6 +7,7 @@ import (
 	"regexp"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"time"
 
@@ -147,9 +148,12 @@ var (
 func (p *period) inside() (from, to time.Time) { return p.from, p.to.Add(-time.Nanosecond) }
 
 func checkExceptions(logs deviceLogs, p *period) error {
+	if strings.Contains(p.doubt, "too briefly to say for how long") { // it does not claim that the group lasted
+		return nil
+	}
 	from, to := p.inside()
 	for _, said := range otherGroup.FindAllStringSubmatch(p.exceptions, -1) {
-		if group, _ := strconv.Atoi(said[2]); p.doubt == "" && !logs.stayed(said[1], plan.Group(group), from, to) {
+		if group, _ := strconv.Atoi(said[2]); !logs.stayed(said[1], plan.Group(group), from, to) {
 			return fmt.Errorf("it is not true that %s", said[0])
 		}
 	}
