@@ -10,6 +10,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
+
+	"github.com/epochrelay/epochrelay/internal/protocol/codec"
 )
 
 // waitingOfVersion2 is a stored sample, which must always open.
@@ -115,7 +117,7 @@ func TestWaitingWritesAreStoredAsTheirSample(t *testing.T) {
 	require.Equal(t, want, found)
 	sample[len(sample)-3] = 10
 	_, err = decodeWaiting(sample, false)
-	require.Error(t, err, "it shares more than the blob before has")
+	require.ErrorIs(t, err, codec.ErrMalformed, "it shares more than the blob before has")
 	sample[0]++
 	_, err = decodeWaiting(sample, false)
 	require.ErrorIs(t, err, errLaterVersion)

@@ -85,6 +85,16 @@ func TestEachEditOutlastsNewImports(t *testing.T) {
 	}
 }
 
+func TestAGridThatWasNotEditedGetsNoNoteOfEdits(t *testing.T) {
+	model := save(t, "m.dss", editable)
+	for _, options := range []Options{{}, {RelayList: save(t, "r.csv", "relay,line\nCB,head\nCB2,other\n")}} {
+		earlier, want := read(t, model, options)
+		options.Earlier = stored(t, earlier)
+		_, notes := read(t, model, options)
+		require.Equal(t, want, notes)
+	}
+}
+
 func TestWhatWasNotEditedFollowsTheModel(t *testing.T) {
 	for _, model := range []string{village, save(t, "m.dss", editable+"new capcontrol.c capacitor=bank element=line.head")} {
 		earlier, _ := read(t, model, Options{ProposeTransfers: true, Supplied: draft.Supplied{InverterLimitPU: 2}})
