@@ -10,6 +10,14 @@ import (
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 )
 
+// shownWellInside reports whether an API showed a period's feeder as protected, over a second from either end.
+// None does while a relay is out of reach, though that relay may vouch for the period afterwards.
+func (s *fireSeason) shownWellInside(p *period) bool {
+	return slices.ContainsFunc(s.claims, func(c claim) bool {
+		return s.plan.Zones[c.feeder].Name == p.feeder && c.from.Sub(p.from) > time.Second && p.to.Sub(c.to) > time.Second
+	})
+}
+
 func TestAFireSeasonAgreesWithTheEmulatorsLogs(t *testing.T) {
 	s := &fireSeason{deployment: &deployment{options: options{programs: t.TempDir(), fire: true, amendments: 2, feeders: 24, yards: 6, seed: 7, rest: time.Second}}}
 	build(t, "-o", s.programs, "../../cmd/...")
@@ -19,7 +27,9 @@ func TestAFireSeasonAgreesWithTheEmulatorsLogs(t *testing.T) {
 	require.NoError(t, err)
 	periods, err := s.readHistory()
 	require.NoError(t, err)
-	long := slices.IndexFunc(periods, func(p period) bool { return p.achieved == plan.FastTrip && p.to.Sub(p.from) > 20*time.Second })
+	long := slices.IndexFunc(periods, func(p period) bool {
+		return p.achieved == plan.FastTrip && p.to.Sub(p.from) > 20*time.Second && s.shownWellInside(&p)
+	})
 	require.NotEqual(t, -1, long)
 
 	t.Run("a forged history is caught", func(t *testing.T) {
