@@ -267,6 +267,20 @@ func (s *site) want(wish plan.Level, c *change) {
 	}
 }
 
+// readWithin is ample for a reading to get from an inverter to its node.
+const readWithin = 10 * time.Millisecond
+
+// review owes no report of a change that was undone, if the node has lost its inverter before it could have read that.
+func (s *site) review(p *part) {
+	s.process.review(p)
+	if !s.equipped || !s.away.on || s.status != s.reported {
+		return
+	}
+	for _, c := range s.unreported {
+		c.unseen = c.unseen || p.now-c.at < p.header.Polled+readWithin
+	}
+}
+
 // report ties scheduled changes to the report that covers them.
 func (s *site) report(r *history.Record) {
 	last := func() int {
