@@ -39,6 +39,7 @@ It needs no record of the inverter's, so a node that is slow to write a limit is
 | `Unasked` | An order given amid failures can act 5 s after they end. A switch's node that restarts asks again |
 | `Unasked`, as a standing order starts | Only the leader's record shows orders, and a relay had put the epoch together and moved 1 ms earlier. A relay that is ahead of its leader may now move if an order is due to start or end (`relay-starts-an-order-before-its-leader.toml`). To count every order as asking from when it is given would excuse more, and still miss one that starts later |
 | A change that "is in no epoch" | It was undone in 0.1 ms, and the connection dropped with both readings on their way. Only a drop before the undoing was excused (`blink-is-lost-with-its-connection.toml`) |
+| P4, as an island is withdrawn | An open tie barred it from going home, as it must, and the wait counted against its relays (`refused-tie-bars-an-island.toml`) |
 
 A tie that was closed by hand was also put back by hand, onto groups that do not cover that. Counting it as exposure would have hidden
 the zone's own return, so its node now brings it back.
