@@ -103,7 +103,8 @@ func (r *relayDevice) takeBack(left plan.Group, tries int) {
 			}
 			return
 		case on != left:
-			astray := r.id.Index() < len(want.groups) && int(on) != want.groups[r.id.Index()]
+			// In an open change, an epoch names the group that a relay is bound for, even if it is still a person's.
+			astray := r.id.Index() < len(want.groups) && int(on) != want.groups[r.id.Index()] || want.logged.Phase != node.Closed
 			if astray && groups[on-1].Fallback == 0 {
 				r.takeBack(on, tries) // it is only part of the way back, and its release may have ended there
 			} else if astray && only {
