@@ -1,5 +1,7 @@
 # The figures after `serve` and the new rules
 
+These runs had [easier plans than was meant](frozen-plans.md#the-first-ones-were-wrong), but for those of 0c0f3fb.
+
 Runs are the benchmark's short form at full size, on 32 virtual EPYC cores that ran nothing else. Pairs are median / p99, in ms.
 The host was uneven: in the first round of the table below, the machine's cores waited over 360 s for it with each commit, and in the second at most 26.
 

@@ -36,6 +36,9 @@ These are from 86aa2b21 and just before, with data in memory, on eight cores tha
 | 600, two runs | 500 | 2.70 to 2.73 | 2.77 to 2.85 | 2.6 |
 | 1,200 | | It got about four cores, had 1,942 elections, and did not get through its beginning | | |
 
+On 32 idle cores, 1f69f5b played 1,200 feeders with one amendment in 227 s. With either centre lost, a list of 1,000 had its last move after 3.9 and 3.6 s, and reclosing was off as soon.
+None of 29,963 periods was wrong, 4.3% of the time was in doubt, and none of 307,289 showings as protected was false.
+
 With 2% of devices out of reach, about one listed feeder in ten falls short. So a list of 1,000 moves about 900, and names the rest.
 
 ## What takes the time
