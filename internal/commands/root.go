@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/epochrelay/epochrelay/internal/commands/cli"
+	"github.com/epochrelay/epochrelay/internal/files"
 )
 
 const (
@@ -24,10 +25,11 @@ var subcommands []func() *cobra.Command
 
 // Main runs the command line and returns the exit status.
 func Main(args []string, stdout, stderr io.Writer) int {
+	defer files.ProtectInputs()()
 	return Converse(args, os.Stdin, stdout, stderr)
 }
 
-// Converse is Main with another standard input.
+// Converse is Main with another standard input. It guards no inputs, since that is for a whole process, and so may run beside other work.
 func Converse(args []string, stdin io.Reader, stdout, stderr io.Writer) int {
 	root := &cobra.Command{Use: "epochrelay", Short: "Keep protection relays on safe, mutually consistent setting groups"}
 	for _, build := range subcommands {

@@ -53,7 +53,6 @@ func Main(root *cobra.Command, args []string, stdout, stderr io.Writer) int {
 	out := &watchedWriter{to: stdout}
 	root.SetOut(out)
 	root.SetErr(stderr)
-	defer files.ProtectInputs()()
 	err := root.Execute()
 	if lost := out.err.Load(); lost != nil && (err == nil || errors.Is(err, *lost)) {
 		err = Failed(*lost)

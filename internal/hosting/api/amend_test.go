@@ -70,7 +70,7 @@ func (a *amender) give(status int, typed string, more ...string) string {
 
 func (a *amender) ctl(command string) string {
 	var said bytes.Buffer
-	require.Zero(a.t, commands.Main([]string{"ctl", command, "--api", a.url, "--token-file", filepath.Join(a.folder, api.Read.TokenFile())}, &said, &said), "%s", &said)
+	require.Zero(a.t, commands.Converse([]string{"ctl", command, "--api", a.url, "--token-file", filepath.Join(a.folder, api.Read.TokenFile())}, nil, &said, &said), "%s", &said)
 	return said.String()
 }
 

@@ -51,7 +51,7 @@ type changer struct {
 
 func (*amender) main(args ...string) (status int, said string) {
 	var out bytes.Buffer
-	return commands.Main(args, &out, &out), out.String()
+	return commands.Converse(args, nil, &out, &out), out.String()
 }
 
 // propose edits the grid at random, and begins a rollout or an amendment to it.

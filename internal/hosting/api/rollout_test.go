@@ -51,7 +51,7 @@ func TestEachStepOfARolloutIsRefusedUntilTheLastIsDone(t *testing.T) {
 			before, _ := os.ReadFile(filepath.Join(dir, "deployment.json"))
 			var said bytes.Buffer
 			args := append([]string{"rollout", "step", dir, strconv.Itoa(number), "--api", c.url}, more...)
-			require.Equal(t, status, commands.Main(args, &said, &said), "%s", &said)
+			require.Equal(t, status, commands.Converse(args, nil, &said, &said), "%s", &said)
 			require.Contains(t, said.String(), cause)
 			after, _ := os.ReadFile(filepath.Join(dir, "deployment.json"))
 			require.Equal(t, status != 0, bytes.Equal(before, after))

@@ -39,7 +39,7 @@ func amending(t *testing.T, w host.World, utility func() (*grid.Grid, *plan.Plan
 func (a *amender) command(status int, name string, more ...string) string {
 	a.t.Helper()
 	var said bytes.Buffer
-	require.Equal(a.t, status, commands.Main(append([]string{"rollout", name, a.dir}, more...), &said, &said), "%s", &said)
+	require.Equal(a.t, status, commands.Converse(append([]string{"rollout", name, a.dir}, more...), nil, &said, &said), "%s", &said)
 	return said.String()
 }
 
