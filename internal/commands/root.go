@@ -31,12 +31,18 @@ func Main(args []string, stdout, stderr io.Writer) int {
 
 // Converse is Main with another standard input. It guards no inputs, since that is for a whole process, and so may run beside other work.
 func Converse(args []string, stdin io.Reader, stdout, stderr io.Writer) int {
+	root := Root()
+	root.SetIn(stdin)
+	return cli.Main(root, args, stdout, stderr)
+}
+
+// Root is the command line of epochrelay.
+func Root() *cobra.Command {
 	root := &cobra.Command{Use: "epochrelay", Short: "Keep protection relays on safe, mutually consistent setting groups"}
 	for _, build := range subcommands {
 		root.AddCommand(build())
 	}
-	root.SetIn(stdin)
-	return cli.Main(root, args, stdout, stderr)
+	return root
 }
 
 func requireFlags(cmd *cobra.Command, names ...string) {

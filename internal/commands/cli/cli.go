@@ -16,9 +16,9 @@ import (
 
 // Exit statuses.
 const (
-	ExitBroken   = 1 // a promise was broken, or a proof failed
-	ExitBadInput = 2
-	ExitFailed   = 3 // the run itself failed
+	ExitBroken   = 1 // A promise was broken, or a proof failed.
+	ExitBadInput = 2 // The command line or an input file is wrong.
+	ExitFailed   = 3 // The work itself failed, as when a disk is full.
 )
 
 // statusError gives an error its exit status. Any other error is bad input, unless it is the disk's.
@@ -46,7 +46,19 @@ func IsFailed(err error) bool {
 	return ok && known.status == ExitFailed
 }
 
+// NodeRoot is the command line of epochrelay-node.
+func NodeRoot() *cobra.Command {
+	root := &cobra.Command{Use: "epochrelay-node", Short: "Run a machine's agents, and its gateways to relays and sites"}
+	root.AddCommand(Serve(), Agent(), Relay(), Site(), Reload())
+	root.AddCommand(Orders()...)
+	return root
+}
+
 // Main runs a program's command line and returns the exit status.
+//
+// A command that succeeds exits with 0. One that cannot print its output exits with 3.
+//
+//reference:commands Exit status
 func Main(root *cobra.Command, args []string, stdout, stderr io.Writer) int {
 	root.Version, root.SilenceUsage, root.SilenceErrors = service.Build(), true, true
 	root.SetArgs(args)

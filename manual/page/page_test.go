@@ -1,0 +1,89 @@
+package page_test
+
+import (
+	"os"
+	"strings"
+	"testing"
+	"testing/fstest"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/epochrelay/epochrelay/manual/page"
+)
+
+// Sources and pages are written here with ' for a backquote.
+const declarations = `package p
+type Kind string
+const (
+	// Open and Shut are positions.
+	Open Kind = "open"
+	Shut Kind = "shut"
+)
+type base struct {
+	// Name is what <people> call it.
+	Name string 'toml:"name"'
+}
+type File struct {
+	base
+	// MinA and MaxA bound the current. For a fuse they are equal, and For is 0.
+	MinA float64 'toml:"min_a"'
+	MaxA *float64 'toml:"max_a,omitempty"'
+	For int 'toml:"for" is:"seconds"' // For limits |MaxA|.
+	Kinds []Kind 'toml:"kinds"'
+	Index int 'toml:"-"'
+}
+`
+
+func render(t *testing.T, source string, blocks ...page.Block) (string, error) {
+	root := t.TempDir()
+	require.NoError(t, os.CopyFS(root, fstest.MapFS{"internal/p/p.go": {Data: []byte(strings.ReplaceAll(declarations+source, "'", "`"))}}))
+	texts, err := page.Render(root, []page.Page{{Name: "files", Title: "Files", Blocks: blocks}})
+	return strings.ReplaceAll(strings.TrimPrefix(texts["files"], page.Notice), "`", "'"), err
+}
+
+func TestAPageShowsDeclarationsInAUsersWords(t *testing.T) {
+	text, err := render(t, "// Read is not shown.\n//\n// A file may\n// be empty.\n//\n//reference:files Edge cases\nfunc Read() {}\n"+
+		"// TestIt checks that a key may be left out.\n//reference:files Edge cases\nfunc TestIt() {}",
+		page.Keys("p.File", "toml", "-kinds"), page.Constants("Kind", "p.Kind"), page.Section("Edge cases"))
+	require.NoError(t, err)
+	require.Equal(t, `# Files
+
+| Key | Type | Meaning |
+|---|---|---|
+| 'name' | string | What &lt;people> call it. |
+| 'min_a', 'max_a' | number | 'min_a' and 'max_a' bound the current. For a fuse they are equal, and 'for' is 0. |
+| 'for' | seconds | Limits \|'max_a'\|. |
+
+| Kind | Meaning |
+|---|---|
+| 'open', 'shut' | 'open' and 'shut' are positions. |
+
+## Edge cases
+
+| Rule | Source |
+|---|---|
+| A file may be empty. | [p/p.go](../../internal/p/p.go) |
+| A key may be left out. | [p/p.go](../../internal/p/p.go) |
+`, text)
+}
+
+func TestWhatAPageWouldLeaveOutIsAnError(t *testing.T) {
+	for want, block := range map[string]page.Block{
+		"Kinds (kinds) has no doc comment": page.Keys("p.File", "toml"),
+		`p.File has no "gone"`:             page.Keys("p.File", "toml", "name", "gone"),
+		"p.Gone is not found":              page.Keys("p.Gone", "toml"),
+		"p.Lost is not found":              page.Constants("Kind", "p.Lost"),
+		`the section "Cases" is empty`:     page.Section("Cases"),
+	} {
+		_, err := render(t, "", block)
+		require.ErrorContains(t, err, want)
+	}
+	for want, source := range map[string]string{
+		`no page "fils"`:           "// A rule.\n//reference:fils Files\nfunc f() {}",
+		`with a section "Cases"`:   "// A rule.\n//reference:files Cases\nfunc f() {}",
+		"must end the doc comment": "func f() {\n// A rule.\n//reference:files Files\n}",
+	} {
+		_, err := render(t, source, page.Text("Text."))
+		require.ErrorContains(t, err, want)
+	}
+}

@@ -1,0 +1,23 @@
+package main
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/epochrelay/epochrelay/manual/page"
+)
+
+func init() {
+	declare("README", "Reference",
+		page.Text("These pages are for looking things up. They are generated from the code, and a rule links to the test or declaration that holds it."),
+		func(w *page.Writer) {
+			var lines []string
+			for _, p := range pages {
+				if p.Name != "README" {
+					lines = append(lines, "- ["+p.Title+"]("+p.Name+".md)")
+				}
+			}
+			slices.Sort(lines)
+			page.Text(strings.Join(lines, "\n"))(w)
+		})
+}
