@@ -85,7 +85,7 @@ func TestARelayThatIsNotLeasedIsTestedForItsModesAlone(t *testing.T) {
 			bench, config, data := onABench(t, c.spec, c.knob, func(d *gateway.Device) { d.WasLeased = "" })
 			var out, complaints strings.Builder
 			args := append([]string{"commission", config, "--bypassed", "--data", data}, strings.Fields(c.flag)...)
-			require.Equal(t, c.status, commands.Main(args, &out, &complaints), &complaints)
+			require.Equal(t, c.status, commands.Converse(args, nil, &out, &complaints), &complaints)
 			require.Contains(t, out.String()+complaints.String(), c.says)
 			require.Equal(t, c.spec.Default, bench.Group())
 			kept, _ := os.ReadDir(data)

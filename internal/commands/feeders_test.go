@@ -46,6 +46,11 @@ func TestPublicFeedersHoldEveryPromiseInAStorm(t *testing.T) {
 	} {
 		t.Run(filepath.Dir(strings.Fields(c.model)[0]), func(t *testing.T) {
 			t.Parallel()
+			succeeds := func(args ...string) string {
+				var said strings.Builder
+				require.Zero(t, Converse(args, nil, &said, &said), "%s", &said)
+				return said.String()
+			}
 			scenario := savedAs(t, "storm.toml", feederStorm)
 			gridFile, out := filepath.Join(filepath.Dir(scenario), "grid.toml"), t.TempDir()
 			command := append(strings.Fields("import "+data+c.model), "--out", gridFile)
@@ -53,13 +58,13 @@ func TestPublicFeedersHoldEveryPromiseInAStorm(t *testing.T) {
 				list := "site,bus,kind,kva,support\n" + regexp.MustCompile(`(\w+) ?`).ReplaceAllString(c.sites, "pv-$1,$1,solar,400,no\n")
 				command = append(command, "--sites", savedAs(t, "sites.csv", list))
 			}
-			exitsWith(t, 0, command...)
-			require.Contains(t, exitsWith(t, 0, "plan", gridFile, "--out", t.TempDir()), "Proven")
+			succeeds(command...)
+			require.Contains(t, succeeds("plan", gridFile, "--out", t.TempDir()), "Proven")
 			if *onProcesses {
 				said, err := exec.CommandContext(t.Context(), program, "run", scenario, "--out", out).CombinedOutput()
 				require.NoError(t, err, "%s", said)
 			} else {
-				exitsWith(t, 0, "sim", scenario, "--out", out)
+				succeeds("sim", scenario, "--out", out)
 			}
 
 			var report struct {

@@ -286,8 +286,8 @@ func TestAmendingLeavesTheOtherSubstationRunning(t *testing.T) {
 		require.True(t, decoded[record.Stay](a.cluster, "GET", "/v1/relays/F1.R4/record?at="+url.QueryEscape(then.Format(time.RFC3339Nano)), "").Held)
 
 		var deployed bytes.Buffer
-		require.Zero(t, commands.Main([]string{"deploy", filepath.Join(a.scratch, plan.FileName), "--out", a.dir,
-			"--grid", filepath.Join(a.scratch, "grid.toml"), "--inventory", filepath.Join(a.scratch, "inventory.toml")}, &deployed, &deployed), "%s", &deployed)
+		require.Zero(t, commands.Converse([]string{"deploy", filepath.Join(a.scratch, plan.FileName), "--out", a.dir,
+			"--grid", filepath.Join(a.scratch, "grid.toml"), "--inventory", filepath.Join(a.scratch, "inventory.toml")}, nil, &deployed, &deployed), "%s", &deployed)
 		require.Equal(t, filesBefore, farFiles())
 		farStays("the end")
 	})
