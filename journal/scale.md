@@ -95,7 +95,7 @@ which are mostly random bytes. `gzip -9` saves 4%, and `xz -6` 29% for a new dep
 
 ### Method
 
-Each run is played at commit 19406e2 with [`spread`](../docs/running.md#across-machines) and `--pack 250`, from a fresh
+Each run is played at commit 19406e2 with [`spread`](../docs/testing.md#across-machines) and `--pack 250`, from a fresh
 seed. It lasts 20 s: 17 s of churn with a skew of 1.1, and 14 s of faults. No delay is injected. For each Larkspur
 there are 500 changes and 2 faults a second, and 24 machines. Each machine runs about 15 agents, and the relays, sites
 and simulated grid of one or two substations. The `tenfold` scenario is the same load, for longer and with 2 ms links.
@@ -106,7 +106,7 @@ speed by up to a factor of two, and tunnels vary from run to run. Each row is on
 
 ### Settle times
 
-In ms; the [report](../docs/report.md) defines each figure.
+In ms; the [report](../docs/reference/report.md) defines each figure.
 
 | Size | Machines | Seed | `switching` median, p99 | `all` median, p99 | Worst zone | Longest, of both | Elections |
 |---|---|---|---|---|---|---|---|
@@ -158,7 +158,7 @@ That memory goes with the size of the grid, [not the length of the run](checker.
 
 All ran the code of commit 19406e2. The machines are virtual, and a power loss drops their unsynced writes. The
 [audit](../docs/audit.md) passes all three histories, but finds `chaos` too seldom calm to judge its 500 ms.
-The six machines' clocks were known to within 29 ms, which left 6% of the checks of P2 and 8% of those of P3 [undecided](../docs/report.md).
+The six machines' clocks were known to within 29 ms, which left 6% of the checks of P2 and 8% of those of P3 [undecided](../docs/reference/report.md).
 Seed 9311 was played again on commit e60e09b, on 8 real cores, of which it used 4.9. It had 122,555 changes, 3,373 transfers, 105,050 failures and 17,952 faults.
 P1 to P6 held, with a least margin of 0.300 s.
 `chaos` wants 8 real cores when packed, and more with a process for each node. On 4, about a tenth of moves are late.

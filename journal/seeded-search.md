@@ -1,7 +1,7 @@
 # Making the search find things
 
 **Problem.** A search that passes proves little until it is known to fail. We planted 20 bugs and changed the
-search until it found them. [Simulation](../docs/simulation.md#planted-bugs) has today's list.
+search until it found them. `planted/` has today's list.
 
 ## Shape
 
@@ -49,3 +49,43 @@ changed after the fault was gone, and a relay that crosses from above the oracle
 
 Failing seeds were first kept as numbers. The next change to the draw made them other scenarios, so they are
 kept as files.
+
+## What a seed draws
+
+These shares were counted over 20,000 seeds, and stood in the manual at cc2ab66. They say what a scenario asks for, which its run may not bring about.
+
+| What a seed draws | Share |
+|---|---|
+| A standing order | 19.3% |
+| A crew that goes from one API to another | 7.8% |
+| Gateways behind NAT | 7.7% |
+| Metered links | 7.7% |
+| An agent away for long enough to be logged out | 5.0% |
+| A link that stays cut, slow or lossy | 3.8% |
+| Ties that come and go on a fire day | 3.6% |
+| Silent relays under an order for fast trip, so that the others take side steps | 2.0% |
+
+## The hardest planted bugs
+
+| Bug | Name | Caught by |
+|---|---|---|
+| A fallback passes for a selection of the default | `fallback-passes-for-a-selection` | P1 or `Early`, once in several thousand seeds |
+| A permit without a usable stamp | `permit-without-a-stamp` | P1 |
+| A permit while leases are out of order | `permit-with-leases-out-of-order` | Lease order |
+| An earliest deadline counted from a report's arrival | `earliest-from-arrival` | The invariants |
+| No allowance for drift between two clocks | `no-allowance-for-drift` | The invariants |
+| A restarted tie reports itself open | `restarted-tie-reports-itself-open` | Permits |
+| A leader names an older epoch to a relay that is ahead of it | `older-epoch-to-a-relay-ahead` | P3 |
+| A restarted relay takes up an epoch before its first grant | `epoch-before-the-first-grant` | P3 |
+| A node answers a grant without reading its device | `answer-without-reading` | `Stale` |
+| A leader takes in a relay's report from an earlier term | `report-from-an-earlier-term` | P1 or `Unforeseen` |
+
+## Sweeps
+
+The first and last rows are of commit 6f7b20d, on virtual machines of 8 cores whose speeds differ by up to a factor of 2. The second is of 36cfe9b.
+
+| What | Figure | Command |
+|---|---|---|
+| 200,000 seeds, and 10,000 of each operation | 2,320 and 1,190 simulated hours, in 2.5 minutes on 400 cores | `epochrelay search --seed 76000000 --seeds 200000 --most-failures 0`, and the same with `--operation` |
+| Planted bugs that the search finds | All 170 within 10,000 seeds, and at least 126 of them within 1,000. [Most were found by playing only the likely seeds](planted-cases.md#all-bugs-in-one-build) | `go test ./planted -plant -search -seed 91000000 -seeds 10000 -v -run FindsEach -timeout 0` |
+| Conditions of the safety rules that nothing misses | [20 of 225](mutants.md) | `go test ./planted -mutate -run Mutants -v` |

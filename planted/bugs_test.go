@@ -28,6 +28,10 @@ func (b bug) during(operation string) bug {
 var bugs = slices.Concat(apiBugs, agentBugs, relayBugs, siteBugs, replicaBugs, absenceBugs, asideBugs, fireDayBugs, switchingBugs, stampBugs, standingBugs, waiverBugs, waveBugs, otherBugs)
 
 // The allowances that a real process gets must not hide a late fallback.
+//
+// A bug in a timer must also be found by `run`, on real processes.
+//
+//reference:testbed Planted bugs
 func TestTimerBugsAreFoundInRealTime(t *testing.T) {
 	slow(t)
 	dir := t.TempDir()

@@ -132,6 +132,10 @@ func TestEachConditionBecomesAMutant(t *testing.T) {
 		`return (mutant == "1" || (b)) && ((mutant != "2" && (c)) || (mutant != "3" && (d)))`+"\n}", switched(source, mutantsOf(t, "p.go", source), 0))
 }
 
+// `go test ./planted -mutate -run Mutants -v -timeout 3h` takes out each condition of the safety rules in turn.
+// `journal/mutants.md` gives a reason for each that no test misses.
+//
+//reference:testbed Planted bugs
 func TestMutants(t *testing.T) {
 	mutants, overlay := allMutants(t)
 	if !*mutate {

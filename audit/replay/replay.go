@@ -1,4 +1,4 @@
-// Package replay checks the history that run, sim or spread merge left, by docs/history.md alone.
+// Package replay checks the history that run, sim or spread merge left, by docs/reference/history.md alone.
 // It reads each stream once, and keeps only its reports and epochs.
 package replay
 

@@ -31,6 +31,9 @@ import (
 )
 
 var (
+	// For kills and full disks at length, run `go test ./cmd/epochrelay -run 'AKilled|AFull' -interruptions 100 -timeout 1h`.
+	//
+	//reference:testbed Longer runs
 	interruptions = flag.Int("interruptions", 0, "how often each command that writes is killed, and given a full disk (3, or 1 under -short or if it plays in real time)")
 	ownMounts     = flag.Bool("own-mounts", false, "set by the test that starts itself again in a mount namespace")
 )

@@ -75,6 +75,10 @@ func TestBothSurvivorsGoOnAfterAPowerCut(t *testing.T) {
 	require.True(t, w.goesOn(2*time.Second))
 }
 
+// With three agents, one that restarts waits for a dead one that is not yet logged out. An agent that still asks the other
+// follower for votes counts as heard, since only a link has failed.
+//
+//reference:protocol Restarts
 func TestAnAgentIsOutOnlyAfterALongSilence(t *testing.T) {
 	w := newWorld(3)
 	w.run(time.Minute) // in which the followers do not talk

@@ -45,6 +45,9 @@ func TestRareStallsCostNoElection(t *testing.T) {
 	}
 }
 
+// Where leaders keep stalling for over 240 ms, the followers give a silent one no grace for the next 10 s.
+//
+//reference:protocol Replacing a leader
 func TestLeadersThatKeepPausingAreNotWaitedFor(t *testing.T) {
 	w := newWorld(3)
 	for pause := range 10 {
@@ -59,6 +62,12 @@ func TestLeadersThatKeepPausingAreNotWaitedFor(t *testing.T) {
 	require.Equal(t, 100*tick, w.stallLeader(100*tick), "the grace is back")
 }
 
+// A leader that is merely silent gets 100 ms of grace, because a busy machine stalls now and then. It gets none if a probe
+// bounces: its kernel refuses it by ICMP, or its `serve` process says that it has stopped. So on 2 ms links, with work waiting,
+// a dead process is replaced in about 25 ms, and a lost machine in about 130 ms. If a firewall drops ICMP between agents, both
+// take the longer time.
+//
+//reference:protocol Replacing a leader
 func TestALeaderWhoseDatagramsBounceGetsNoGrace(t *testing.T) {
 	w := newWorld(3)
 	old := w.leader
@@ -68,6 +77,9 @@ func TestALeaderWhoseDatagramsBounceGetsNoGrace(t *testing.T) {
 	require.NotEqual(t, old, w.leader)
 }
 
+// A bounce is only a hint, and a leader that answers stays.
+//
+//reference:protocol Replacing a leader
 func TestFalseBouncesDeposeNoLeaderThatAnswers(t *testing.T) {
 	w := newWorld(3)
 	term := w.latest.Term

@@ -38,6 +38,9 @@ func (w *world) stays(t *testing.T, id node.ID, at plan.Position, why ...any) {
 	require.Equal(t, []plan.Position{at}, w.moves(id, 3*time.Second), why...)
 }
 
+// A switch that is withdrawn closes at home, unless it is barred because another switch may need its section open.
+//
+//reference:protocol Switches
 func TestALockoutBarsOthersWhateverIsAskedOfItsSwitch(t *testing.T) {
 	for _, story := range []string{"pickup r0.0; ask s2; run 1s", "order hold; run 500ms; ask s2; run 1s"} {
 		w := sharingALine(false)
@@ -126,6 +129,10 @@ func TestNoSwitchWaitsForANodeThatHasNoSwitchgear(t *testing.T) {
 	require.Equal(t, plan.Home, w.position(boundary))
 }
 
+// For a roll call, other switchgear that may share the line is read again, and then every 20 ms for as long as the answer is
+// good. Any two switches that may cut load off in one zone are taken to share a line.
+//
+//reference:protocol Switches
 func TestAClosingWaitsForAFreshReadingOfTheOtherSwitch(t *testing.T) {
 	w := sharingALine(true)
 	w.play(t, "ask s1; run 1300ms")
@@ -144,6 +151,9 @@ func TestALiveIslandDoesNotCloseALineThatMayBeLockedOut(t *testing.T) {
 	}
 }
 
+// Only a switch that isolates nothing, and shares its line with no switchgear, moves with no roll call.
+//
+//reference:protocol Switches
 func TestALiveIslandWithNoOtherSwitchgearReturnsWithNoAgent(t *testing.T) {
 	for _, gone := range []string{"kill leader follower1", "start s1; run 1s; kill leader follower1"} {
 		p := planWithTie()
@@ -199,6 +209,10 @@ func TestAnOpeningThatWasRefusedIsNotTakenForTheGatewaysOwn(t *testing.T) {
 	w.stays(t, boundary, plan.Open)
 }
 
+// A switch closes neither way, until a new order, if its request was declined, its node restarted, another hand opened it, or
+// it stood open and unread.
+//
+//reference:protocol Switches
 func TestAnOrderLapsesIfItsSwitchStandsOpenUnreadForLong(t *testing.T) {
 	for before, order := range map[string]string{"output 900; run 2s; pickup r0.0; ask s1": "withdraw s1", "ask s1; run 1s; pickup r0.0; withdraw s1": "ask s1"} {
 		for _, fault := range []string{"pause", "restart", "restart with the leader"} {

@@ -56,6 +56,9 @@ func (w *world) monthly(id node.ID, over time.Duration) float64 {
 	return float64(total) / over.Hours() * 24 * 30 / 1e6
 }
 
+// A relay with no lease is asked whether it lives only every 3 s, or once a minute on a metered link.
+//
+//reference:protocol Leases and sites
 func TestAnIdleRelayCostsLittleOnAMeteredLink(t *testing.T) {
 	for _, size := range [][2]int{{3, 1}, {3, 2}, {5, 1}} {
 		t.Run(fmt.Sprint(size[0], " agents and ", size[1], " APIs"), func(t *testing.T) {

@@ -124,6 +124,9 @@ func TestRecordedAndDamagedDatagramsChangeNothing(t *testing.T) {
 	require.Empty(t, w.events)
 }
 
+// An order never waits. Neither does an epoch that moves a relay, unless one site starts over 100 of those in a second.
+//
+//reference:protocol Backpressure
 func TestAFloodingSiteStartsFewEpochs(t *testing.T) {
 	w := newWorld(3)
 	before := w.latest.Epoch

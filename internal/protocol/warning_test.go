@@ -37,6 +37,9 @@ func TestALongAnswerThatIsOverDoesNotSlowTheNextElection(t *testing.T) {
 	require.LessOrEqual(t, after(true), after(false)+5*tick)
 }
 
+// A leader that is sending a long answer warns its followers, who then wait the longest for it.
+//
+//reference:protocol Replacing a leader
 func TestALeaderThatIsSendingALongAnswerIsNotGivenUp(t *testing.T) {
 	w := newWorld(5) // of three, the one that is up to date could elect nobody
 	w.clerk(t, 0).fill()

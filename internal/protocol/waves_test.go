@@ -23,6 +23,9 @@ func readyToClose(t *testing.T) *world {
 	return w
 }
 
+// Switchgear that is open already has its order logged as used, and calls its roll, while the relays move.
+//
+//reference:protocol Switches
 func TestAClosingAsksNothingMoreOnceItsRelaysHaveMoved(t *testing.T) {
 	w := readyToClose(t)
 	w.play(t, "cut s1; dropout r0.1; run 100ms")
@@ -103,6 +106,10 @@ func (d distant) runUntil(most time.Duration, done func() bool) {
 	}
 }
 
+// The first wave of a change of mode goes ahead of the leader's certificate only in a zone of three agents, and only if they
+// are over 30 ms apart, there and back.
+//
+//reference:protocol Changes of mode
 func TestAStepGoesAheadOnlyAmongThreeDistantAgents(t *testing.T) {
 	for _, c := range []struct {
 		agents int
@@ -123,6 +130,10 @@ func TestAStepGoesAheadOnlyAmongThreeDistantAgents(t *testing.T) {
 	}
 }
 
+// Where agents are over 30 ms apart, an order for a mode, the full grant of a step, and all that a switch waits for are sent
+// twice.
+//
+//reference:protocol Changes of mode
 func TestOnSlowLinksAllThatASwitchWaitsForGoesTwice(t *testing.T) {
 	d := agentsApart(3, 20*tick)
 	d.lossy = boundary

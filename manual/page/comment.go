@@ -48,7 +48,7 @@ func (w *Writer) describe(of string, entries, shown []entry) []described {
 		}
 		row := described{text: owner.comment}
 		for _, e := range group {
-			row.words, row.kinds = append(row.words, e.word), append(row.kinds, e.kind)
+			row.words, row.kinds = append(row.words, strings.Fields(e.word)...), append(row.kinds, e.kind)
 		}
 		if len(group) == 1 && !strings.HasPrefix(row.text, owner.name+" and ") {
 			if text := withoutSubject(row.text, group[0].name); text != row.text {

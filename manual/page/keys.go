@@ -12,7 +12,7 @@ import (
 
 // Keys is a table of a struct's keys, such as Keys("physics/grid.Limits", "toml"). Embedded structs are
 // included. If keys are named, it has only those, and a name such as "-version" leaves that one out.
-// A field's tag `is:"..."` replaces the words for its type.
+// A field's tag `is:"..."` replaces the words for its type. A field that several keys set lists them with spaces between.
 func Keys(structure, tag string, keys ...string) Block {
 	return func(w *Writer) {
 		definition, _ := w.definition(split(structure))
@@ -75,12 +75,13 @@ func (w *Writer) choose(of string, entries []entry, words []string) []entry {
 	for _, word := range words {
 		word, excepted := strings.CutPrefix(word, "-")
 		only = only || !excepted
-		if !slices.ContainsFunc(entries, func(e entry) bool { return e.word == word }) {
+		if !slices.ContainsFunc(entries, func(e entry) bool { return slices.Contains(strings.Fields(e.word), word) }) {
 			w.Failf("%s has no %q", of, word)
 		}
 	}
 	return slices.DeleteFunc(slices.Clone(entries), func(e entry) bool {
-		return slices.Contains(words, "-"+e.word) || only && !slices.Contains(words, e.word)
+		named := slices.ContainsFunc(strings.Fields(e.word), func(word string) bool { return slices.Contains(words, word) })
+		return slices.Contains(words, "-"+e.word) || only && !named
 	})
 }
 
@@ -114,7 +115,7 @@ func (w *Writer) fields(t typeExpr, tag string) (found []entry) {
 	}
 	if tag == "json" {
 		for i := range found {
-			found[i].kind = strings.ReplaceAll(found[i].kind, "table", "object")
+			found[i].kind = strings.NewReplacer("table", "object", "duration", "nanoseconds").Replace(found[i].kind)
 		}
 	}
 	return found

@@ -287,6 +287,11 @@ func TestARolloutBindsEveryAPIAndIsCheckedAtEach(t *testing.T) {
 	})
 }
 
+// A zone's log remembers the topic and the epoch of each API's orders. An order says which of those epochs its API had seen at
+// an instant when the client still wanted it. If the zone refuses it, the API may prove that its client still waits, and send
+// it again.
+//
+//reference:protocol Orders from several APIs
 func TestAnOrderThatTheNetworkHeldUndoesNoLaterOneAtAnotherAPI(t *testing.T) {
 	inBubble(t, func(t *testing.T, w host.World) {
 		c := runningTwo(t, w, withModes)
@@ -307,6 +312,10 @@ func TestWithTwoAPIsAWithdrawalFromBeforeARestartStillCallsOffALoggedOrder(t *te
 	inBubble(t, func(t *testing.T, w host.World) { holdUpWithdrawal(t, withSecondAPI(w)) })
 }
 
+// A site's node has no log. It compares the instant at which the client still wanted a request with the time of the other API's
+// last request, or of its own start.
+//
+//reference:protocol Orders from several APIs
 func TestWithTwoAPIsAnOrderFromBeforeARestartMovesNoSwitchgear(t *testing.T) {
 	inBubble(t, func(t *testing.T, w host.World) {
 		g := runningGeared(t, withSecondAPI(w), plan.Restoration, gateway.Modbus)

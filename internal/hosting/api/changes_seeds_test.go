@@ -304,6 +304,9 @@ func (c *changer) operateAtRandom() {
 	}
 }
 
+// For rollouts and amendments at length, run `go test ./internal/hosting/api -run RandomChanges -change.seeds 300 -timeout 1h`.
+//
+//reference:testbed Longer runs
 func TestRandomChangesOfPlanKeepEveryMeaning(t *testing.T) {
 	changeAtRandom(t, func(w host.World) host.World { return w }, (*changer).carryOut)
 }

@@ -56,6 +56,9 @@ type trial struct {
 	orders sync.WaitGroup
 }
 
+// For the record at length, run `go test ./internal/hosting/api -run EveryAnswerOf -record.seeds 1000 -timeout 2h`.
+//
+//reference:testbed Longer runs
 func TestEveryAnswerOfTheRecordIsTrueOrInDoubt(t *testing.T) {
 	for seed := range uint64(*recordSeeds) {
 		seed += uint64(*recordFirst)

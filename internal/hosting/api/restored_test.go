@@ -19,6 +19,9 @@ import (
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
 
+// **A node's `NODE.fence` and `fence-NODE.json`** have a key `version`.
+//
+//reference:formats Stored
 func TestABackupThatIsPutBackInMidRolloutLiftsNoFence(t *testing.T) {
 	inBubble(t, func(t *testing.T, w host.World) {
 		a := amending(t, w, utility)

@@ -116,6 +116,9 @@ func TestEachStepOfARolloutIsRefusedUntilTheLastIsDone(t *testing.T) {
 	})
 }
 
+// **`rollout.progress` and `rollout.next`** have a key `version`.
+//
+//reference:formats Stored
 func TestTheFirstVersionOfARolloutsProgressIsRead(t *testing.T) {
 	t.Parallel()
 	c := deployed(t, host.Linux{}, nil)

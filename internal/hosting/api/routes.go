@@ -36,6 +36,9 @@ func (rt route) keepsReason() bool {
 	return slices.Contains([]string{"hold", "mode", "bypass"}, path.Base(rt.path)) || rt.path == orderPath
 }
 
+// **The API** has its version in the path, `/v1`.
+//
+//reference:formats Sent
 func (s *Server) routes() []route {
 	d := s.Client
 	public := func(path string, answer answerer) route {

@@ -67,6 +67,9 @@ type reading struct {
 	control.Zone
 }
 
+// For operators at length, run `go test ./internal/hosting/api -run AShift -shift.seeds 100 -timeout 2h`.
+//
+//reference:testbed Longer runs
 func TestAShiftOfOperators(t *testing.T) {
 	t.Parallel()
 	for seed := *shiftFirst; seed < *shiftFirst+*shiftSeeds; seed++ {

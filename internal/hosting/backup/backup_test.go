@@ -70,6 +70,9 @@ func (r restored) backUp(t *testing.T) (string, *age.X25519Identity) {
 	return file, key
 }
 
+// **A backup** has a key `version` in the archive's first file. So does `context/lost.json` in a restored record.
+//
+//reference:formats Stored
 func TestTheSampleOpensWithItsLogAndItsRecord(t *testing.T) {
 	r, taken := restoreSample(t)
 	var records []string

@@ -113,6 +113,9 @@ func TestAddingOrMovingAnAPIChangesOneFileOnEachOtherMachine(t *testing.T) {
 	require.NoError(t, err)
 }
 
+// **A machine's `api.peers`** has a key `version`.
+//
+//reference:formats Stored
 func TestVersionOneOfTheListOfAPIsOpens(t *testing.T) {
 	dir, c := t.TempDir(), &service.Config{APIs: service.APIsFile}
 	require.NoError(t, c.JoinAPIs(dir), "a node runs without it")

@@ -200,6 +200,9 @@ func TestMachinesOneStepApartAlwaysAgree(t *testing.T) {
 	require.NotContains(t, compromised, hold(t, d, agent, relay).own)
 }
 
+// **An inventory, and `deployment.json`,** have a key `version`.
+//
+//reference:formats Stored
 func TestTheFirstFormatStillOpens(t *testing.T) {
 	d, err := deploy.Open("testdata")
 	require.NoError(t, err)
@@ -236,6 +239,9 @@ func TestAWithheldTransferIsWithdrawnFirst(t *testing.T) {
 	require.Equal(t, deploy.Step{Action: deploy.Withdraw, Nodes: []node.ID{node.Site(1)}}, deploy.Steps(p, p, planner.Route{Withheld: []int{1}}, nil)[0])
 }
 
+// **A rollout's staged configurations** have a key `version`.
+//
+//reference:formats Stored
 func TestARolloutOfTheFirstFormatCanBeFinished(t *testing.T) {
 	dir := t.TempDir()
 	require.NoError(t, os.CopyFS(dir, os.DirFS("testdata/midway")))

@@ -13,6 +13,10 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+// **An agent's slot, and each of its sectors,** have a version in their headers. `state.outdated` has none, since the agent's
+// next write removes it. It is empty, or has a backup's time in RFC 3339.
+//
+//reference:formats Stored
 func TestStoredSample(t *testing.T) {
 	slot, err := hex.DecodeString("4552534c0d70dd17000000050000000100000000000000077374617465")
 	require.NoError(t, err)

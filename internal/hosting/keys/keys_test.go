@@ -76,6 +76,9 @@ func write(t *testing.T, text string, mode os.FileMode) string {
 	return path
 }
 
+// **A key file** has its version in its first word.
+//
+//reference:formats Stored
 func TestStoredKeyKeepsItsMeaningAndNeverPrints(t *testing.T) {
 	key, err := Load(write(t, sampleFile, 0o600), agent0)
 	require.NoError(t, err)

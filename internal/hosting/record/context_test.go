@@ -16,6 +16,9 @@ import (
 const contextSample = `{"version":1,"signers":{"agents":3,"keys":[{"node":"a4.0","exchange":"dc98f4a83ce8bf7c63f02c52198096919f717e5fa9d21de1ef00427e4e328405","signing":"dc57cef844a38a8349df402bd9cbe0d74924766c110d137ad22a78dd25fed53b"}],"since":"2030-05-01T12:00:00Z"},"plan":"ab","terms":{"storm":{"ordered":"storm","gives":"storm","relays":[],"groups":null}},"seal":"2a2d98a5"}
 `
 
+// **A record's `context/known.json`** has a key `version`.
+//
+//reference:formats Stored
 func TestAStoredContextOpensAndADamagedOneIsWrittenAnew(t *testing.T) {
 	key := keys.FromSeed(node.Agent(4, 0), [32]byte{1}).Public()
 	s := Settings{Dir: t.TempDir(), Plan: "ab", Planned: &plan.Zone{

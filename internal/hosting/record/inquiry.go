@@ -18,6 +18,10 @@ import (
 )
 
 // inquiryHeading tells an inquiry from a search, and gives the version of it and of its answer.
+//
+// **An inquiry for a history, and its answers,** have their version in the inquiry's first words.
+//
+//reference:formats Sent
 const inquiryHeading = "history 1 "
 
 // An answer ends with the day that brings it to so many days, intervals or bytes read. It then fits a few datagrams, and comes soon.

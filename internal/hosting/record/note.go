@@ -11,6 +11,10 @@ import (
 )
 
 // Notes of version 1 were JSON.
+//
+// **Searches and copies of the record** have their version in a field.
+//
+//reference:formats Sent
 const noteVersion = 2
 
 // note is what two agents say about a copy: how far it goes, or in reply, how it goes on.

@@ -233,6 +233,9 @@ var (
 {"at":"2030-05-01T12:0`
 )
 
+// **The retained record, and its copies,** have a version in each header line.
+//
+//reference:formats Stored
 func TestStoredSample(t *testing.T) {
 	query := func(text string) (Stay, error) {
 		dir := t.TempDir()

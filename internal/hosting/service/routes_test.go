@@ -28,6 +28,9 @@ func openEnd(t *testing.T, id node.ID, machine, stored string) *Node {
 	return n
 }
 
+// **An agent's or an API's `routes-NODE.json`** has a key `version`.
+//
+//reference:formats Stored
 const firstRoutes = `{"version": 1, "peers": {"r0.0": {"dials_from": "pole", "address": "127.0.0.9:4000"}}}`
 
 func TestAStoredRouteCountsOnlyForTheMachineThatWasFoundThere(t *testing.T) {

@@ -313,6 +313,9 @@ func TestAReloadRestartsOnlyTheNodesThatNeedIt(t *testing.T) {
 	})
 }
 
+// **`SOCKET.stopped`,** which lists the nodes that are stopped, has a key `version`.
+//
+//reference:formats Stored
 func TestAStoppedNodeStaysStoppedThroughReloadsAndRestartsOfItsProcess(t *testing.T) {
 	inYard(t, func(t *testing.T, y *yard) {
 		require.NoError(t, y.Reload())

@@ -140,6 +140,9 @@ func TestConfirmedFactsAreFoundWhateverHappensToTheirProcess(t *testing.T) {
 	}
 }
 
+// **The facts that wait in a process's writer** are in slots too, with their version in the first byte.
+//
+//reference:formats Stored
 func TestWaitingFactsAreStoredAsTheirSample(t *testing.T) {
 	const sample = "02016101620201ac0207" + "0900000000000000000000000000000000000000000000000000000000000000"
 	own := storedMemory{Facts: map[node.Fact]uint64{"gone": 1}, Ticket: ticket{Number: 7}}

@@ -13,6 +13,9 @@ import (
 
 const sample = "testdata/version1.json"
 
+// **`users.json`** has a key `version`.
+//
+//reference:formats Stored
 func TestTheKeptListOpensAndASpoiledOneIsRefused(t *testing.T) {
 	people, err := users.Load(sample)
 	require.NoError(t, err)

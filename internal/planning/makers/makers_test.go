@@ -129,6 +129,9 @@ func TestARelaysOwnListingIsRead(t *testing.T) {
 	require.Len(t, m.differences(r, "R2.txt", listing), 1)
 }
 
+// **A template of settings** has a key `version`. The samples are the templates that ship.
+//
+//reference:formats Stored
 func TestATemplateIsRefusedForWhatItCannotMean(t *testing.T) {
 	for keys, cause := range map[string]string{
 		`value = "phase.pickup"`:                          "has no value",

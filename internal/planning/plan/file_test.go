@@ -22,6 +22,9 @@ func load(t *testing.T) *plan.Plan {
 	return p
 }
 
+// **A plan** has its version in its header.
+//
+//reference:formats Stored
 func TestAStoredPlanKeepsItsDigest(t *testing.T) {
 	p, path := load(t), filepath.Join(t.TempDir(), plan.FileName)
 	require.NoError(t, p.Seal())

@@ -155,6 +155,11 @@ func (r *Relay) OpensIn(breaker time.Duration) time.Duration {
 }
 
 // Pair is a primary and its backup.
+//
+// A pair is listed in its backup's zone. With its primary on group `p` and its backup on `b`, it needs all of
+// `compatible[p-1][b-1]`.
+//
+//reference:history The plan's table
 type Pair struct {
 	// PrimaryZone differs from the backup's zone only across a tie or a busbar.
 	PrimaryZone int `json:"primary_zone"`
@@ -172,6 +177,11 @@ type Pair struct {
 }
 
 // Bound is an upper bound on one current over an envelope, in amps.
+//
+// A zone's `bounds` are currents. Each is `base` plus, for each of its `terms`, `amps[level-1]` at that site's level. `site`
+// and `transfer` index the zone's own `sites`.
+//
+//reference:history The plan's table
 type Bound struct {
 	// Name says what is bounded, for people.
 	Name string `json:"name"`
@@ -193,6 +203,11 @@ type Term struct {
 type Conditions []Condition
 
 // Condition holds while a bound is at most AtMost amps.
+//
+// The condition `{"b":2,"max":900}` holds while bound 2 is at most 900 A, or while that bound's `transfer` is at level 0. With
+// a `b` of -1 it never holds. Group `g` of a relay needs all of `valid[g-1]`.
+//
+//reference:history The plan's table
 type Condition struct {
 	// Bound indexes the zone's bounds, or is Never.
 	Bound  int32 `json:"b"`

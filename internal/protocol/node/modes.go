@@ -8,8 +8,9 @@ type Modes struct {
 	// Standing says that the zone follows a standing order. Plain then keeps the last order that had no ID.
 	Standing bool `json:"standing,omitempty"`
 	Plain    int  `json:"plain,omitempty"`
-	// In is the mode on whose order of moves the relays stand: at its end if Phase is Closed.
-	In    int   `json:"in,omitempty"`
+	// In is the mode on whose order of moves the relays stand.
+	In int `json:"in,omitempty"`
+	// Phase is 1 while they enter that mode, 2 while they leave it, and otherwise 0.
 	Phase Phase `json:"phase,omitempty"`
 	// Serves is the one switch whose request the zone has taken up, if any. Its mode comes before Ordered.
 	Serves ID `json:"serves,omitempty"`

@@ -67,6 +67,11 @@ func TestJitterIsNoQueue(t *testing.T) {
 	}
 }
 
+// The leader measures how long its round trips have queued, leaving out a link's jitter. While there is a queue, a busy zone
+// merges its notices, and its epochs that move no relay, and spaces them by sixteen times the queue. It also waits longer
+// before it repeats a grant.
+//
+//reference:protocol Backpressure
 func TestAZoneHoldsBackInProportionToItsQueue(t *testing.T) {
 	for queued, gap := range map[time.Duration]time.Duration{4 * ms: leastGap, 9 * ms: 80 * ms, 100 * ms: longestHold} {
 		l := newLeader()
@@ -102,6 +107,9 @@ func TestOneStallHoldsNothingBack(t *testing.T) {
 	require.Equal(t, saveTime, longest)
 }
 
+// These waits do not add up. Each counts from when the leader heard of the change, and all end within 200 ms.
+//
+//reference:protocol Backpressure
 func TestWaitsDoNotAddUp(t *testing.T) {
 	l, random := newLeader(), rand.New(rand.NewPCG(3, 4))
 	for range 2000 {
@@ -112,6 +120,10 @@ func TestWaitsDoNotAddUp(t *testing.T) {
 	}
 }
 
+// Notices go after the moves in a change of mode, and in a **batch**. A batch begins when four or more sites have unsaved
+// changes, as in a mass trip. In it, an epoch that moves no relay also waits for the remaining reports.
+//
+//reference:protocol Backpressure
 func TestNoticesFollowTheMovesOfACrowdButNotThoseOfOneChange(t *testing.T) {
 	for unsaved, waits := range map[int]bool{1: false, crowd: true} {
 		z, now := New(0), time.Hour
@@ -126,6 +138,9 @@ func TestNoticesFollowTheMovesOfACrowdButNotThoseOfOneChange(t *testing.T) {
 	}
 }
 
+// A site may merge its own changes for up to 100 ms, if they come very often or its last report is late.
+//
+//reference:protocol Backpressure
 func TestASiteMergesItsNewsOnlyAfterABurstOrALateReport(t *testing.T) {
 	var r Reports
 	const now, trip = time.Hour, 30 * ms

@@ -37,6 +37,11 @@ func TestOneSpellOfLatenessIsAllowedForOnlyWhileItLasts(t *testing.T) {
 	require.Zero(t, l.allowed(now+calmAfter))
 }
 
+// A follower waits longer, up to 250 ms, for a leader that has been late and yet alive. One spell of lateness counts only while
+// it lasts, as does any in a term's first second. Lateness that comes back, or that has cost an election, is remembered, and
+// halves every 30 s.
+//
+//reference:protocol Replacing a leader
 func TestLatenessThatComesBackIsAllowedForBetweenSpellsAndThenFades(t *testing.T) {
 	const worse, less = 80 * time.Millisecond, 40 * time.Millisecond
 	for _, spells := range [][2]time.Duration{{worse, less}, {less, worse}} {
@@ -72,6 +77,9 @@ func TestTheLatenessOfANewTermMakesNoHabit(t *testing.T) {
 	}
 }
 
+// After an epoch with many changes, followers wait a little longer for a moment.
+//
+//reference:protocol Replacing a leader
 func TestALeaderWithManySitesToAnswerIsGivenLongerForAMoment(t *testing.T) {
 	var d detector
 	d.allowForWork(time.Hour, 3)

@@ -19,6 +19,9 @@ const versionOne = "01" + "0502" + "0904" + // version; term and vote; snapshot 
 	"01" + "07024d0301900302" + "00" + "010103" + "020006" + "020106" + // one site, one hold, floors, groups
 	"02" + "0500" + "0508" + "00000200000201" + "02" // the entry that starts term 5, and one epoch
 
+// **An agent's state** has its version in its header.
+//
+//reference:formats Stored
 func TestOpensVersionOne(t *testing.T) {
 	blob, err := hex.DecodeString(versionOne)
 	require.NoError(t, err)

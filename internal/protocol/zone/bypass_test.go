@@ -130,6 +130,10 @@ func TestARelayReturnsOnlyOnAReadingFromAfterItWasAskedBack(t *testing.T) {
 	require.Equal(t, backInService, l.letIn(long))
 }
 
+// Letting a bypassed relay back in takes a second order, which the API gives once the relay is in place. So a request that has
+// failed lets nothing in later.
+//
+//reference:protocol Changes of mode
 func TestARelayReturnsOnlyOnAWordThatFindsItInPlace(t *testing.T) {
 	l := sparing(askedBack)
 	l.leases.relays[0].report.Group = 2

@@ -26,6 +26,11 @@ func (z *zone) quiet(since time.Duration) bool {
 }
 
 // judgeFollowing requires that an island which has formed by itself is followed, whatever its zone was doing.
+//
+// `Unfollowed`: an island formed by itself 3 s ago, with no failure or fault since, and relays have yet to move. Slow disks
+// count as a failure only if they are the leader's or a majority's. The island may wait for a tie that an operator works.
+//
+//reference:report Invariants
 func (z *zone) judgeFollowing() {
 	p := z.part
 	for _, l := range z.links {

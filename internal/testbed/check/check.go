@@ -60,6 +60,11 @@ type Options struct {
 }
 
 // Checker judges one run.
+//
+// The checker has its own code for the table, the bands and the fastest assignment. Of the product it uses only the plan's data
+// and the relay curves.
+//
+//reference:report Checking a run
 type Checker struct {
 	header  *history.Header
 	plan    *plan.Plan

@@ -120,6 +120,10 @@ func (r *relay) judgeTrust() {
 }
 
 // watch judges a change of group by what only a device apart from its node can show.
+//
+// `Undone`: a person's group is written over.
+//
+//reference:report Invariants
 func (r *relay) watch(rec *history.Record) {
 	z, p := r.zone, r.zone.part
 	switch {
@@ -239,6 +243,12 @@ func (r *relay) control(local bool) {
 // reviewControl gives a relay back to its zone once it has left any leased group of the person's, suits its
 // neighbours, and the zone can know that. If its default is what it was, its heartbeat logic and their
 // leases bring that about by themselves, and it is back when they have had the time.
+//
+// A relay that a person hands back is judged again as soon as it has left their group, suits its neighbours, and its zone has
+// had 500 ms free of failures to learn of that. That is T plus its stagger after the hand-back at the latest, unless they have
+// left it on another default, or on a leased group with no working heartbeat.
+//
+//reference:report Allowances
 func (r *relay) reviewControl() {
 	z, p := r.zone, r.zone.part
 	if since := p.now - timeToLog; r.local.on && r.chosenAt < since && !z.troubled.since(since) && !r.impaired.since(since) && healthy(p.header.Network) {
@@ -279,6 +289,11 @@ func (r *relay) reviewControl() {
 
 // inPlace reports whether a relay's default is that of its zone's goal, and the one that the zone has given it. A
 // zone that people have held up may still have its place at the other end of a change.
+//
+// In a zone with modes, a relay that is taken back on another default, and needs no write, is judged again only once the newest
+// epoch names that group.
+//
+//reference:report Allowances
 func (r *relay) inPlace() bool {
 	z := r.zone
 	e := z.certificate(z.latest())
@@ -288,6 +303,10 @@ func (r *relay) inPlace() bool {
 
 // judgeManned requires that a healthy zone ends its leases while a person has one of its relays.
 // A relay whose backup is in their hands may stay, since it cannot slow down first.
+//
+// In a healthy zone, no lease may still run after 10 s of local control.
+//
+//reference:report Invariants
 func (r *relay) judgeManned() {
 	z, p := r.zone, r.zone.part
 	if !r.local.on || p.now-r.local.edge <= Patience || z.troubled.since(p.now-Patience) || !workable(p.header.Network) {

@@ -18,6 +18,9 @@ import (
 	"github.com/epochrelay/epochrelay/internal/testbed/report"
 )
 
+// A sample starts at its change's scheduled time, even if the change is merged with others.
+//
+//reference:report Samples
 func TestSamplesStartAtTheScheduledTime(t *testing.T) {
 	r := begin(t).rise(10 * ms).end()
 	s := r.SettleMs
@@ -32,6 +35,10 @@ func TestSamplesStartAtTheScheduledTime(t *testing.T) {
 	assert.InEpsilon(t, 400.0/900, r.CurtailedShare, 1e-9)
 }
 
+// If a later change moves the oracle again, the earlier sample ends once the relay is on the group of an epoch that includes
+// its change.
+//
+//reference:report Samples
 func TestASupersededSampleEndsWithTheEpochThatIncludesItsChange(t *testing.T) {
 	s := begin(t).change(high).wait(10*ms).change(low).wait(10*ms).commit(1, 1)
 	r := s.grant(head, 1).wait(10*ms).grant(tail, 1).end()
@@ -52,6 +59,12 @@ func TestTheCheckerDecidesWhoIsAffected(t *testing.T) {
 	assert.True(t, r.P4Parts.Fallback.Held)
 }
 
+// A sample is **blocked**, and left out of the percentiles, if the relay or one that must move before it could not: it was
+// picked up, without power or failing its writes, or its node was dead, frozen or cut off. It is also blocked if a person had a
+// relay of the zone, the site was out of reach, or the zone had no majority that could save. An election, a slow disk or a slow
+// network blocks nothing.
+//
+//reference:report Samples
 func TestOnlyWhatStandsInTheWayBlocks(t *testing.T) {
 	up := begin(t).cut(tail).change(high).commit(2, 2).wait(ms).grant(head, 2).wait(second).fallBack(tail).end()
 	assert.Equal(t, 1, up.SettleMs.Switching.Count, "a backup does not wait for its primary to slow down")
@@ -63,6 +76,9 @@ func TestOnlyWhatStandsInTheWayBlocks(t *testing.T) {
 	assert.InDelta(t, 300, leaderless.SettleMs.Switching.Max, 0)
 }
 
+// Word of an epoch that is over a minute old counts as `undecided`.
+//
+//reference:report Allowances
 func TestAnEpochThatIsNoLongerKeptIsUndecided(t *testing.T) {
 	s := begin(t).do(history.Pause, head).commit(1, 1).commit(1, 1).wait(2*time.Minute).do(history.Resume, head)
 	r := s.emit(head, node.Adopted{Epoch: 2}).end()
@@ -119,6 +135,10 @@ func TestABelievedSiteExposesOnlyAfterItRises(t *testing.T) {
 	assert.False(t, r.Promises.P1.Held)
 }
 
+// `--from`, `--to` and `--zone` narrow the figures, by the time at which each sample starts. The verdicts and `cost` always
+// cover the whole run.
+//
+//reference:report Checking a run
 func TestAWindowNarrowsFiguresButNotVerdicts(t *testing.T) {
 	s := begin(t, tightHead).fault(tail, 100*ms).wait(second).rise(ms)
 	s.options = check.Options{From: second, Zone: "north"}
@@ -132,6 +152,9 @@ func TestAWindowNarrowsFiguresButNotVerdicts(t *testing.T) {
 	require.ErrorContains(t, err, `no zone is called "west"`)
 }
 
+// The exit status is 0 if no promise was broken, 1 if one was, and 2 if the history is damaged or has no end.
+//
+//reference:report Checking a run
 func TestAHistoryThatCannotBeJudgedIsNoPass(t *testing.T) {
 	for says, play := range map[string]func(*story){
 		"no end record":           func(*story) {},

@@ -92,11 +92,21 @@ type failure struct {
 }
 
 // healthy reports whether a network is one on which relays must settle in 500 ms.
+//
+// A network is **healthy** for a change if its delay plus jitter is at most 15 ms, its loss is at most 0.1%, and the zones that
+// the change touches have had no failure in the last 5 s.
+//
+//reference:report P4
 func healthy(n history.Network) bool {
 	return n.Delay+n.Jitter <= 15*time.Millisecond && n.Loss <= 0.001 && n.Reorder == 0
 }
 
 // workable reports whether a network is one on which zones must converge.
+//
+// On a network that is not healthy, a relay may stay on a slower group than the oracle's. Beyond 500 ms of delay or 5% loss,
+// convergence is not judged.
+//
+//reference:report Convergence
 func workable(n history.Network) bool {
 	return n.Delay+n.Jitter <= 500*time.Millisecond && n.Loss <= 0.05
 }

@@ -93,6 +93,10 @@ func (r *relay) leave(group plan.Group) {
 }
 
 // judgeReading requires that what a leader takes for the answer to a grant was true after that grant.
+//
+// `Stale` (search): a leader takes for the answer to a grant a group that the relay had left before that grant was sent.
+//
+//reference:report Invariants
 func (r *relay) judgeReading(rec *history.Record) {
 	z, p := r.zone, r.zone.part
 	p.verdicts[invariants].Checked++
@@ -129,6 +133,11 @@ func (s *site) judgeWitness(r *history.Record) {
 }
 
 // judgePermits requires that a switch could close on any permit that it holds, whether or not it wants to.
+//
+// Permits (search): a leader counts a site at less than it may give. Or a switch holds a permit on which it could not safely
+// close, or that the newest epoch lacks.
+//
+//reference:report Invariants
 func (z *zone) judgePermits() {
 	for _, l := range z.links {
 		if l.holds != nil {
@@ -165,6 +174,10 @@ func (z *zone) judgeLogged(logged *node.Modes) {
 
 // judgeEarly requires that a relay leaves a lease unasked no sooner than its leader counts on. A power-up
 // counts only where a backup relies on it.
+//
+// `Early` (search): a relay's timer runs out, or a primary powers up, before its leader's earliest deadline.
+//
+//reference:report Invariants
 func (r *relay) judgeEarly(rec *history.Record) {
 	z, p := r.zone, r.zone.part
 	e := z.certificate(r.held)
@@ -178,6 +191,10 @@ func (r *relay) judgeEarly(rec *history.Record) {
 }
 
 // judgeBlind requires that grants do not keep a relay from ever measuring.
+//
+// `Blind`: a grant moves a relay again before it has measured on the last group that it was given.
+//
+//reference:report Invariants
 func (r *relay) judgeBlind(rec *history.Record) {
 	now, again := r.zone.part.now, r.granted
 	if r.granted = rec.Cause == node.CauseGrant; r.granted && again && now < r.blindUntil && !r.watchdogDead && !r.overran.on {

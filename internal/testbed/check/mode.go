@@ -252,6 +252,10 @@ func (z *zone) unprovenBy(also any) string {
 	return z.objects(z.blamed(), also)
 }
 
+// The models' `Unproven`, `Uncovered`, `Invalid` and `Uncoordinated` are judged as P1. A lost entry or a second leader shows as
+// P2 or P3.
+//
+//reference:report Invariants
 func (z *zone) judgeMode() {
 	// Between two plans, every relay must be on normal's default.
 	if len(z.routes) == 1 || !z.part.replanned && slices.ContainsFunc(z.relays, func(r relay) bool { return r.replanned }) {

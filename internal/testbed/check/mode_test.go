@@ -52,6 +52,10 @@ func (s *story) askIsland() *story {
 	return s.add(history.Record{Kind: history.Change, Node: boundary, Status: plan.Status{Connected: true, Output: 1000}})
 }
 
+// A zone's relays must always be at a point that one mode's order of moves can reach, and none may have moved beside a lease.
+// No switch may be closed where they do not cover it. A relay without power counts at the default on which it will come back.
+//
+//reference:report P1
 func TestAZoneStandsOnlyWhereThePlanHasProven(t *testing.T) {
 	isolated := func(s *story) *story {
 		return s.askIsland().fallBack(head).fallBack(tail).stand(plan.Open, false).commit(2, 3)
@@ -137,6 +141,10 @@ func TestAnUnprovenStateIsTriedOnTheRunsFaults(t *testing.T) {
 	require.InDelta(t, 0.05-0.6, r.Faults.Undercuts[0].MarginS, 1e-9)
 }
 
+// `Overstayed` (search): a timer runs past the newest leader's latest deadline. `Unforeseen`: a relay is leased a group that
+// this leader has ruled out.
+//
+//reference:report Invariants
 func TestALeadersBoundsMustHoldTheTruth(t *testing.T) {
 	believe := func(low, high plan.Group, earliest, latest int) func(*story) {
 		return func(s *story) {
@@ -165,6 +173,11 @@ func TestALeadersBoundsMustHoldTheTruth(t *testing.T) {
 	})
 }
 
+// An inverter is judged while its node is dead too. The 15 s start again when its owner hands it back, or when the node starts
+// with the inverter off or with none. If its link comes back during an outage of the agents, they count from the start of that,
+// or from its node's death or cut if that came first.
+//
+//reference:report P6
 func TestAnInverterOutlivesItsNode(t *testing.T) {
 	tell(t, []tale{
 		{name: "it lifts its limit under fast relays", edit: heartbeats, breaks: "P1", says: "not valid", play: func(s *story) {
@@ -216,6 +229,10 @@ func TestEachRequestOfASwitchIsTimedFromItsOwnStart(t *testing.T) {
 	require.Contains(t, waiting(11*second), "has been held to level 0 since 8.001 s")
 }
 
+// A sample is excused from the 500 ms by a pickup in the relay, or in one that the proven order puts before it. It is also
+// excused by a fault while a switch that goes before it waits, since the test bed moves none then. Nothing else excuses it.
+//
+//reference:report P4
 func TestOnlyAPickupAheadInTheOrderExcusesALateChangeOfMode(t *testing.T) {
 	// The tail moves first on the way there, and last on the way back.
 	late := func(pickedUp node.ID, mode string, first, second node.ID, to plan.Group) func(*story) {

@@ -32,6 +32,10 @@ func (s *site) reviewContact() {
 	}
 }
 
+// After 15 s without a coordinator, every relay must be on a default, and no site may be held back. A switch never frees
+// itself.
+//
+//reference:report P6
 func (s *site) judgeIsolation() {
 	p := s.part
 	if !s.isolated.on || !s.equipped && !s.running() || len(s.links) == 0 || s.Control == plan.Switched {

@@ -12,6 +12,10 @@ import (
 // network, only a pickup in a relay, or in one that the proven order puts before it.
 
 // judgePromptness counts a move that has ended, unless it is excused.
+//
+// On a healthy network, at most 1% of the switching samples may be above 500 ms.
+//
+//reference:report P4
 func (r *relay) judgePromptness(m move, o outcome) {
 	z, p := r.zone, r.zone.part
 	modal := z.changing.since(m.at) || m.switchover.modal

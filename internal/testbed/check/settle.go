@@ -167,6 +167,10 @@ func (z *zone) partners(since time.Duration) (zones []*zone) {
 
 // modeHeldUp reports whether, since a move became due, a change of mode has been under way in which a relay
 // was hindered. A switch also waits for its other zones, and moves only while no fault burns.
+//
+// In a change of mode, any relay of the zones concerned can block a sample. So can a fault that keeps a switch from moving.
+//
+//reference:report Samples
 func (z *zone) modeHeldUp(m move) bool {
 	if !z.changing.since(m.at) && !m.switchover.modal {
 		return false

@@ -320,6 +320,9 @@ func (s *site) report(r *history.Record) {
 	}
 }
 
+// `Unordered`: switchgear closes on a request whose refusal a zone has saved, whatever has restarted since.
+//
+//reference:report Invariants
 func (s *site) move(r *history.Record) {
 	p := s.part
 	position := r.Position

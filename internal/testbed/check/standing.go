@@ -183,6 +183,11 @@ func (z *zone) judgeTurn(o *standingOrder, state node.OrderState) {
 }
 
 // judgeOrders requires that a zone with nothing in its way starts and ends each order when it should.
+//
+// `Unordered`: a standing order stops with no cancelling, or before its time. One that starts or ends late is `Unfollowed`, and
+// one that ends by its time under a hold is `Held`.
+//
+//reference:report Invariants
 func (z *zone) judgeOrders() {
 	p := z.part
 	since := p.now - followWithin

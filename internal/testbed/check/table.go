@@ -120,6 +120,10 @@ func (r *rule) close() {
 }
 
 // lasted counts a breach of P1 that has just ended, if it can be told to have lasted at all.
+//
+// Across machines, a breach that is shorter than `clock_error_ms` counts as `undecided`.
+//
+//reference:report Allowances
 func (z *zone) lasted(since time.Duration, breach string) bool {
 	p := z.part
 	if lasted := p.now - since; lasted > p.slack {

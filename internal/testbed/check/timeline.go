@@ -11,6 +11,11 @@ import (
 )
 
 // timelineRoom is how many moves and marks a run's timelines hold between them.
+//
+// The checker writes nothing while it reads. It holds one minute of each stream, and at most 400,000 points of timeline, so its
+// memory levels off.
+//
+//reference:report Checking a run
 const timelineRoom = 400_000
 
 // Until finishTimeline, a timeline's times count from the launch.

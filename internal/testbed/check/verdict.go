@@ -126,6 +126,11 @@ func (c *Checker) total(of ...promise) (total report.Verdict) {
 }
 
 // listUntested names the promises, and the parts of the others, that the run gave no occasion to break.
+//
+// It takes faults to test P5 and P1's margin, and a move in a healthy zone to test P4's 500 ms. It takes a leased relay that is
+// cut off to test the fallback, and an outage of over 15 s to test P6.
+//
+//reference:report Checking a run
 func (c *Checker) listUntested(r *report.Report, f *figures) {
 	r.Untested = []string{}
 	for _, finding := range r.Findings()[:convergence] {

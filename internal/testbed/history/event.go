@@ -11,14 +11,21 @@ import (
 
 // Certificate is the rest of a Certified or Completed record.
 type Certificate struct {
-	Leader     int         `json:"leader"`
-	Groups     []int       `json:"groups"`
+	// Leader is the leader's place among the zone's agents.
+	Leader int `json:"leader"`
+	// Groups has one for each relay.
+	Groups []int `json:"groups"`
+	// Signatures lists each signer as `agent`, with its Ed25519 signature as `base64`.
 	Signatures []Signature `json:"signatures"`
-	// Changes are what differs from the epoch before or, if Whole, the zone's whole state.
-	Changes []Logged   `json:"changes,omitempty"`
-	Whole   bool       `json:"whole,omitzero"`
-	Pinned  []int      `json:"pinned,omitempty"`
-	Modes   node.Modes `json:"modes,omitzero"`
+	// Changes are the sites' statuses that differ from the epoch before. Each has `site`, `incarnation`, `boot`, `seq`, `status`,
+	// `wish` and `unbound`.
+	Changes []Logged `json:"changes,omitempty"`
+	// Whole says that this has the zone's whole state, as each leader's first epoch does.
+	Whole bool `json:"whole,omitzero"`
+	// Pinned lists the relays that are kept on their defaults.
+	Pinned []int `json:"pinned,omitempty"`
+	// Modes is where the zone stands among its modes. Each is 0 for normal, or else a place in the zone's modes, from 1.
+	Modes node.Modes `json:"modes,omitzero"`
 	// Held lists the relays and sites that are held, and ZoneHeld is a hold on the whole zone.
 	Held     []node.ID `json:"held,omitempty"`
 	ZoneHeld bool      `json:"zone_held,omitzero"`

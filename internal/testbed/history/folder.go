@@ -12,8 +12,12 @@ import (
 
 // The files that only some runs leave.
 const (
-	UsageFile    = "usage.json"
-	SeedsFile    = "seeds.json"
+	// UsageFile is what each kind of process used, in a run on real processes.
+	UsageFile = "usage.json"
+	// SeedsFile is the sum of a run of several seeds. The folder then has the whole run of the first seed that failed, or else of
+	// the first.
+	SeedsFile = "seeds.json"
+	// PreparedFile is a run that is prepared for several machines.
 	PreparedFile = "run.json"
 )
 
@@ -22,6 +26,11 @@ var ErrInTheWay = errors.New("is in the way, and is not from an earlier run: cho
 
 // Replace has write fill an empty folder, whose files then replace those of the run in dir, all or
 // none. more names other files that the run owns.
+//
+// A folder's last run is replaced only by a whole new one. A folder that has a grid or a plan but no run is refused, and so is
+// one whose run holds an input of the new one.
+//
+//reference:history Files
 func Replace(dir string, write func(stage string) error, more ...string) error {
 	exists := func(name string) bool {
 		_, err := os.Lstat(filepath.Join(dir, name))

@@ -16,6 +16,9 @@ import (
 	"github.com/epochrelay/epochrelay/internal/testbed/history"
 )
 
+// **A run's history** has a key `version` in its header.
+//
+//reference:formats Stored
 func TestVersion1ReadsAndWritesBack(t *testing.T) {
 	const path = "testdata/v1.jsonl"
 	var written []byte
@@ -35,6 +38,9 @@ func write(t *testing.T, lines ...string) string {
 	return path
 }
 
+// Each process writes a file of its own, and these are merged afterwards. A last line that a kill has torn is dropped.
+//
+//reference:history Records
 func TestOnlyTheLastLineMayBeTorn(t *testing.T) {
 	err := history.Read(write(t, `{"t":1,"k":"begin"}`, `{"t":2,"k":"ado`, `{"t":3,"k":"end"}`, ``), func(*history.Record) error { return nil })
 	require.ErrorContains(t, err, "raw.jsonl:2:")
@@ -44,6 +50,10 @@ func threeZones() *plan.Plan {
 	return &plan.Plan{Sites: []plan.Site{{Zones: []int{2, 0}}}, Zones: []*plan.Zone{{}, {Index: 1}, {Index: 2}}}
 }
 
+// Records with the same `t` keep the order in which they were written. Stamps of two machines show an order only if they differ
+// by more than the sum of the machines' `error_ns`.
+//
+//reference:history Records
 func TestMergeOrdersTwoMachinesAndSplitsByPart(t *testing.T) {
 	dir, p := t.TempDir(), threeZones()
 	h := &history.Header{Parts: [][]int{{0, 2}, {1}}, Machines: []history.Machine{{}, {Origin: time.Hour}}}

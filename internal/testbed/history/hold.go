@@ -1,11 +1,13 @@
 package history
 
-// An operator's orders about a hold in Zone. It is on the relay or site Node, or with none on the whole zone.
-// Text is its own ID, or the name of its crew, and ID numbers the order.
+// An operator's holds and releases.
 const (
-	// Hold places it, and Lift releases it. Each is stamped when the order is first sent.
+	// Hold places a hold, and Lift releases it. The hold is on the relay or site `n`, or else on the whole `zone`, and `text` is
+	// its id or its crew. `id` numbers the order, which is stamped when it is first sent.
 	Hold Kind = "hold"
 	Lift Kind = "lift"
-	// Answered is the answer to the order ID. For a hold, Position is Away if it says that a switch had closed.
+	// Answered is the answer to that order. `position` is 2 if it says that a switch had closed.
 	Answered Kind = "answered"
+	// Released says that an operator is about to take back a relay that a person has left on a default.
+	Released Kind = "released"
 )

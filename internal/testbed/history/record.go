@@ -1,5 +1,5 @@
 // Package history is the record of a run: versioned JSON Lines, in one time-ordered stream
-// for each independent part of the utility. docs/history.md describes the format.
+// for each independent part of the utility. docs/reference/history.md describes the format.
 package history
 
 import (
@@ -14,90 +14,110 @@ type Kind string
 
 // What nodes say; see FromEvent.
 const (
-	Switched  Kind = "switched"  // Group, Epoch, Cause
-	Adopted   Kind = "adopted"   // Epoch
-	Reported  Kind = "reported"  // Boot, Seq, Status, Level (the wish)
-	Saved     Kind = "saved"     // Zone, Boot, Seq, Epoch
-	Stored    Kind = "stored"    // Epoch, Term, Entry
-	Certified Kind = "certified" // Epoch, Term, Entry, Certificate
-	Completed Kind = "completed" // Epoch, Term, Entry, Certificate (without changes)
-	Elected   Kind = "elected"   // Term
-	Deposed   Kind = "deposed"   // Term
-	Recovered Kind = "recovered" // Term, Epoch (the last index)
-	Refused   Kind = "refused"   // Text
+	// Switched is only in version 1, where a relay and its node were one. It stands for `active`, with `group`, `epoch` and
+	// `cause`. There, group 0 is inactive, a relay that is down or paused trips nothing, and every site is remote.
+	Switched Kind = "switched"
+	// Adopted says that a relay holds a newer `epoch`.
+	Adopted Kind = "adopted"
+	// Reported says that a site took in a `status`, numbered by `boot` and `seq`, and wishes a `level`.
+	Reported Kind = "reported"
+	// Saved says that a `zone` has acknowledged a site's reports up to `boot` and `seq`, in an `epoch`.
+	Saved Kind = "saved"
+	// Stored says that the log up to this `epoch`, `term` and `entry` is on an agent's disk.
+	Stored Kind = "stored"
+	// Certified says that the leader holds a majority's signatures. It has `epoch`, `term`, `entry` and `certificate`.
+	Certified Kind = "certified"
+	// Completed says that a relay put a majority's signatures together itself. It has the same keys, but the certificate lists no
+	// changes. The leader's Certified may come later, or never if the leader fails.
+	Completed Kind = "completed"
+	// Elected says that an agent leads in a `term`.
+	Elected Kind = "elected"
+	// Deposed says that it no longer does.
+	Deposed Kind = "deposed"
+	// Recovered says that an agent has caught up after a start, to a `term` and an `epoch`.
+	Recovered Kind = "recovered"
+	// Refused says that a node turned a genuine peer away, and `text` says why.
+	Refused Kind = "refused"
 )
 
 // What the test bed does.
 const (
 	// Begin is the scenario's time zero: every relay holds its first epoch.
 	Begin Kind = "begin"
-	// End is the end of the run. It comes before the nodes are stopped; later records are ignored.
+	// End is the end of the run. It comes before the nodes are stopped, and only Spent counts after it.
 	End Kind = "end"
-	// Change is a site's or transfer's new Status, stamped with its scheduled time, however
-	// late it is delivered, and even if the site is dead.
+	// Change is a site's or a transfer's new `status`. It is stamped with its scheduled time, however late it is delivered, and
+	// even if the site is dead.
 	Change Kind = "change"
 	// Start is a process about to start, the first time too.
 	Start Kind = "start"
 	// Down is a process about to be killed, or found dead. A dead site gives nothing.
 	Down Kind = "down"
-	// Replanned gives the next plan to a relay that is down, or to a site, which keeps its limit.
+	// Replanned gives the next plan to a relay or a site whose node is down. A site keeps its limit. The plan's table and digest
+	// hold once all of a part's relays have it. Until then, a pair with such a relay must be on defaults.
 	Replanned Kind = "replanned"
 	// Pause and Resume are stamped before the signal. A paused site keeps its limit.
 	Pause  Kind = "pause"
 	Resume Kind = "resume"
-	// Inject begins the Failure numbered ID, and Heal ends it.
+	// Inject begins the `failure` numbered `id`, and Heal ends it. In a run across machines, each writes the ending: take the
+	// first.
 	Inject Kind = "inject"
 	Heal   Kind = "heal"
-	// Begun says that the test bed has begun Zone, and Commissioned that a relay's pass is in the log.
-	Begun        Kind = "begun"
+	// Begun says that a `zone` is about to be begun, unless it has a log. `text` is the mode, if one is stated.
+	Begun Kind = "begun"
+	// Commissioned says that a relay has passed on the bench. Its pass is logged next.
 	Commissioned Kind = "commissioned"
-	// Ordered is an operator's order for the mode named Text in Zone, stamped with its scheduled time.
+	// Ordered is an operator's order for the mode named `text` in a `zone`, stamped with its scheduled time.
 	Ordered Kind = "ordered"
-	// Declined says why Zone refused an order, or the request of the switch Node. For an order, ID is
-	// the number of the mode that stands.
+	// Declined says in `text` why a `zone` refused the request of the switch `n`, or an order. For an order, `id` is the number of
+	// the mode that stands.
 	Declined Kind = "declined"
-	// Late says that a real process has only now got to something that was due Late ago. Text says what.
+	// Late says that a real process has only now got to a timer, a datagram or its device's answer that was due 50 ms or more ago.
+	// It has `late_ns` and `text`. No promise is judged by it.
 	Late Kind = "late"
-	// Spent carries a Cost. A run's costs are added up, and may come after End.
+	// Spent carries a `cost`. Add them up over all streams.
 	Spent Kind = "cost"
 )
 
 // What happens on the true grid.
 const (
-	// Load sets every load of Zone's substation to Share of its peak. Text tells of any other
-	// change to the network, such as a lost transformer.
+	// Load sets every load of a `zone`'s substation to a `share` of its peak. `text` tells of a lost transformer or an opened
+	// switch.
 	Load Kind = "load"
-	// Moved is the true Position of the transfer or island Node. Level is 1 if that is Away.
-	// ByHand marks a move that asked no permit; Text may give a reason.
+	// Moved is the true `position` of a transfer or an island. `level` is 1 if it is away. `by_hand` marks a move that waited for
+	// no permit, and `text` says why a transfer ended.
 	Moved Kind = "moved"
-	// Fault is the inception of the ShortCircuit numbered ID, in Zone.
+	// Fault begins the `fault` numbered `id`, in a `zone`.
 	Fault Kind = "fault"
-	// Currents replaces the currents of fault ID, in Zone; only ShortCircuit.Relays is set.
+	// Currents replaces that fault's currents. Only `fault.relays` is set.
 	Currents Kind = "currents"
-	// Cleared ends fault ID, in Zone. Text is empty if a breaker ended it, else says what did.
+	// Cleared ends it. `text` is empty if a breaker did, and otherwise says what did.
 	Cleared Kind = "cleared"
-	// Pickup says that a relay began timing, and would operate OperateS later at these currents.
+	// Pickup says that a relay began timing, and would operate `operate_s` later at these currents.
 	Pickup Kind = "pickup"
-	// Trip says that a relay operated, and Dropout that its pickup is over, after a trip too.
-	Trip    Kind = "trip"
+	// Trip says that a relay operated.
+	Trip Kind = "trip"
+	// Dropout says that its pickup is over, after a trip too. A fallback during the pickup comes before this.
 	Dropout Kind = "dropout"
-	// Leased says that a relay, left alone, would fall back at Until. Only a search records it.
+	// Leased says that a relay, left alone, would fall back at `until_ns`. Only a search records it.
 	Leased Kind = "leased"
 )
 
 // What a relay itself does, whatever has become of its node. Pickup, Trip and Dropout are its too.
 const (
-	// Active says that Group is in force. Cause is grant for any write, fallback for the heartbeat
-	// logic, outside for the panel, and start for the first record, a power-up or new settings.
+	// Active says that a `group` is in force for a `cause`. The relay is blind for its switch time. `share` places it in the band
+	// that its settings leave open, from 0 for the fastest to 1. If its heartbeat logic is dead, `until_ns` is when a sound timer
+	// would have run out.
 	Active Kind = "active"
-	// Overran says that a write is about to change the relay's group or restart its timer, later than W after it was sent.
-	// Its node waits for it until Until.
+	// Overran says that a write is about to change the relay's group or restart its timer, later than W after it was sent. Its node
+	// waits for it up to `until_ns`.
 	Overran Kind = "overran"
 	// PowerOff says that the relay trips nothing until its next Active.
 	PowerOff Kind = "power_off"
-	// Limited gives the Level that a site keeps to: its inverter's, or a remote site's node's.
+	// Limited gives the `level` that a site's inverter keeps to. The top level is no limit. For a remote site it is the node's
+	// word, and is 0 at each start.
 	Limited Kind = "limited"
-	// Local begins local control, and Remote ends it.
+	// Local says that a person takes control at a relay or a site, and Remote that they hand it back.
 	Local  Kind = "local"
 	Remote Kind = "remote"
 	// Bypassed says that a relay trips nothing from now on, and InService that it does again.
@@ -106,38 +126,57 @@ const (
 )
 
 // Record is one line of a history. A field that is left out is zero.
+//
+// Nodes are named `a12.0` (zone 12's first agent), `r12.7` (its eighth relay) and `s88` (site 88 of the plan). The plan lists
+// the sources first, then the transfers, and then the islands.
+//
+//reference:history Records
 type Record struct {
-	// At is the time since launch; in a raw file, the reading of the machine's clock.
-	At   time.Duration `json:"t"`
-	Kind Kind          `json:"k"`
+	// At is the time since the launch. In a process's raw file, it is the reading of the machine's clock.
+	At time.Duration `json:"t"`
+	// Kind is the kind of record, which says what other keys it has.
+	Kind Kind `json:"k"`
 	// Node is whom the record is about, if it is about one node.
 	Node node.ID `json:"n,omitzero"`
-	// Machine indexes Header.Machines: whose clock gave At.
+	// Machine is the place, in the header's `machines`, of the clock that gave At.
 	Machine int `json:"m,omitzero"`
 
-	Epoch    uint64        `json:"epoch,omitzero"`
-	Term     uint64        `json:"term,omitzero"`
-	Entry    Hash          `json:"entry,omitzero"`
-	Group    plan.Group    `json:"group,omitzero"`
-	Cause    node.Cause    `json:"cause,omitzero"`
-	Zone     int           `json:"zone,omitzero"`
-	Boot     uint64        `json:"boot,omitzero,string"`
-	Seq      uint64        `json:"seq,omitzero"`
-	Status   plan.Status   `json:"status,omitzero"`
-	Level    plan.Level    `json:"level,omitzero"`
+	// Epoch, Term and Entry name an entry of a zone's log: its number, its leader's term, and its hash in hex.
+	Epoch uint64 `json:"epoch,omitzero"`
+	Term  uint64 `json:"term,omitzero"`
+	Entry Hash   `json:"entry,omitzero"`
+	// Group is a relay's group. They count from 1, the fastest, up to the default. Those of other modes come after it.
+	Group plan.Group `json:"group,omitzero"`
+	// Cause is why a group is in force: `grant` for any write, `fallback` for the heartbeat logic, `outside` for the panel, or
+	// `start` for the first record, a power-up or new settings.
+	Cause node.Cause `json:"cause,omitzero"`
+	// Zone is a zone's place in the plan.
+	Zone int `json:"zone,omitzero"`
+	// Boot is a decimal number that is new at each start of a site's node.
+	Boot uint64 `json:"boot,omitzero,string" is:"string"`
+	// Seq numbers a site's reports within one boot.
+	Seq uint64 `json:"seq,omitzero"`
+	// Status has `connected`, and `output` in thousandths of nameplate. Charging is negative.
+	Status plan.Status `json:"status,omitzero"`
+	// Level is a band of a site's output, where 0 is off.
+	Level plan.Level `json:"level,omitzero"`
+	// Position is where a switch is: 0 is home, 1 open and 2 away.
 	Position plan.Position `json:"position,omitzero"`
+	// StartsIn, EndsIn, Until and Late are times, as the kind says.
 	StartsIn time.Duration `json:"starts_in_ns,omitzero"`
 	EndsIn   time.Duration `json:"ends_in_ns,omitzero"`
 	Until    time.Duration `json:"until_ns,omitzero"`
 	Late     time.Duration `json:"late_ns,omitzero"`
 
-	// ID numbers a failure, or a fault, uniquely within its stream.
-	ID       int     `json:"id,omitzero"`
+	// ID numbers a failure, a fault or an order within its stream.
+	ID int `json:"id,omitzero"`
+	// Share, OperateS, ByHand and Text are as the kind says.
 	Share    float64 `json:"share,omitzero"`
 	OperateS float64 `json:"operate_s,omitzero"`
 	ByHand   bool    `json:"by_hand,omitzero"`
 	Text     string  `json:"text,omitzero"`
 
+	// Certificate, Failure, ShortCircuit and Cost each have keys of their own.
 	Certificate  *Certificate  `json:"certificate,omitzero"`
 	Failure      *Failure      `json:"failure,omitzero"`
 	ShortCircuit *ShortCircuit `json:"fault,omitzero"`
@@ -146,9 +185,9 @@ type Record struct {
 
 // Failure is an injected fault of the computers or the network.
 type Failure struct {
-	// Kind is that of the scenario's event. Processes also get their own Down, Start, Pause and Resume.
+	// Kind is that of the scenario's event. Processes also get their own `down`, `start`, `pause` and `resume`.
 	Kind string `json:"kind"`
-	// Nodes are the targets, as resolved. None means everyone.
+	// Nodes are its targets in this part. None means everyone.
 	Nodes []node.ID `json:"nodes,omitempty"`
 	// Direction is "in" or "out" if a partition loses only what its targets receive or send.
 	Direction string `json:"direction,omitzero"`
@@ -158,6 +197,7 @@ type Failure struct {
 	FieldOnly bool `json:"field_only,omitzero"`
 	// Network replaces Header.Network; Delay is also a slow disk's or link's.
 	Network
+	// Step and Drift are what is wrong with a clock.
 	Step  time.Duration `json:"step_ns,omitzero"`
 	Drift float64       `json:"drift,omitzero"`
 	// Mode is the way in which a device's writes or its watchdog fail.
@@ -166,24 +206,31 @@ type Failure struct {
 
 // Network is what is done to each datagram, one way.
 type Network struct {
-	Delay time.Duration `json:"delay_ns,omitzero"`
+	// Delay is how long each datagram takes.
+	Delay time.Duration `json:"delay_ns,omitzero" key:"delay"`
 	// Jitter is the most that is added to Delay, evenly at random.
-	Jitter time.Duration `json:"jitter_ns,omitzero"`
-	// Loss, Duplicate and Reorder are shares of all datagrams.
-	Loss      float64 `json:"loss,omitzero"`
-	Duplicate float64 `json:"duplicate,omitzero"`
-	Reorder   float64 `json:"reorder,omitzero"`
+	Jitter time.Duration `json:"jitter_ns,omitzero" key:"jitter"`
+	// Loss is the share of datagrams that are lost.
+	Loss float64 `json:"loss,omitzero" key:"loss"`
+	// Duplicate is the share that arrive twice.
+	Duplicate float64 `json:"duplicate,omitzero" key:"duplicate"`
+	// Reorder is the share that are held back by up to Delay more, or 10 ms if that is longer. In a scenario, `true` is all of
+	// them.
+	Reorder float64 `json:"reorder,omitzero" key:"reorder"`
 }
 
 // ShortCircuit is a fault on the true grid.
 type ShortCircuit struct {
+	// Type says which phases are faulted.
 	Type string `json:"type,omitzero"`
+	// Line is the line on which it lies.
 	Line string `json:"line,omitzero"`
 	// Along is the share of the line's length at which it lies.
 	Along float64 `json:"along,omitzero"`
-	Ohm   float64 `json:"ohm,omitzero"`
-	// LimitS is the time within which the plan says that the primary operates; 0 if the
-	// fault is beyond the plan's reach.
+	// Ohm is its resistance.
+	Ohm float64 `json:"ohm,omitzero"`
+	// LimitS is the time within which the plan says that the primary operates. It is 0 beyond the plan's reach, or in a gap that
+	// the grid accepts.
 	LimitS float64 `json:"limit_s,omitzero"`
 	// BackupLimitS is the same for the primary's backup.
 	BackupLimitS float64 `json:"backup_limit_s,omitzero"`
@@ -203,10 +250,11 @@ type ShortCircuit struct {
 
 // Seen is the current that each of a relay's four elements measures: 0 if it flows the other way.
 type Seen struct {
+	// Relay is the one that measures the currents.
 	Relay node.ID `json:"relay"`
-	// Ahead is the next relay on the way from this one to the fault, if there is one.
-	// It may be left out for the relays of Path.
-	Ahead          node.ID `json:"ahead,omitzero"`
+	// Ahead is the next relay on the way to the fault, if there is one. It may be left out for the relays on the fault's path.
+	Ahead node.ID `json:"ahead,omitzero"`
+	// PhaseA, GroundA, ReversePhaseA and ReverseGroundA are the amps at its four elements.
 	PhaseA         float64 `json:"phase_a,omitzero"`
 	GroundA        float64 `json:"ground_a,omitzero"`
 	ReversePhaseA  float64 `json:"reverse_phase_a,omitzero"`
@@ -217,10 +265,12 @@ type Seen struct {
 
 // Cost is what a machine, or a part of a simulation, used between Begin and End.
 type Cost struct {
-	Machines  int     `json:"machines,omitzero"`
-	Processes int     `json:"processes,omitzero"`
-	CPUCores  float64 `json:"cpu_cores,omitzero"`
-	PSSMiB    float64 `json:"pss_mib,omitzero"`
+	// Machines and Processes count what ran.
+	Machines  int `json:"machines,omitzero"`
+	Processes int `json:"processes,omitzero"`
+	// CPUCores and PSSMiB are the cores and the memory that they used.
+	CPUCores float64 `json:"cpu_cores,omitzero"`
+	PSSMiB   float64 `json:"pss_mib,omitzero"`
 	// Messages counts datagrams sent, and RelayBytes the payload that relays sent and received.
 	Messages   int64 `json:"messages,omitzero"`
 	RelayBytes int64 `json:"relay_bytes,omitzero"`

@@ -68,6 +68,10 @@ func (a *aftermath) take(r *history.Record) error {
 
 // close records the end of all that. The simulated grid died too, so its relays lose power,
 // its inverters forget their limits, and its faults end.
+//
+// From a lost machine's last record, its nodes count as down, its relays as without power, and its inverters as unlimited.
+//
+//reference:testbed Losing a machine
 func (a *aftermath) close(log history.Sink) {
 	at := a.last + 1
 	for _, id := range slices.Sorted(maps.Keys(a.lives)) {
@@ -94,6 +98,10 @@ func (a *aftermath) close(log history.Sink) {
 }
 
 // Abandon completes the raw history of a share that died and will not be started again.
+//
+// After the scenario's end, `play` only packs the history. So a machine can also stay lost.
+//
+//reference:testbed Losing a machine
 func Abandon(w *Work) error {
 	past, err := readAftermath(w)
 	if err != nil {

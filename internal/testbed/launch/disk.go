@@ -68,6 +68,10 @@ func (s *station) copyDisks(f *timeline.Failure, at time.Duration) {
 }
 
 // replaceDisk leaves a dead agent with only these slots.
+//
+// For `wipe`, the dead agent's folder is emptied. For `stale_disk`, it is given its slots of 5.25 s before.
+//
+//reference:testbed Failures on real processes
 func (s *station) replaceDisk(m *member, slots [2][]byte) error {
 	if m.id.Role() != node.RoleAgent {
 		return nil

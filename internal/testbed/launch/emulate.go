@@ -43,6 +43,11 @@ type port interface {
 
 // emulate puts a protocol in front of each of the station's devices, if the run asks for that.
 // SunSpec cannot limit a battery or a machine, so those keep their modelled devices.
+//
+// With `--devices`, nodes reach emulators through the deployed code: relays and switchgear by the protocols listed, in turn,
+// and solar and wind inverters by SunSpec. Without it, a node's commands reach the same device by a pipe.
+//
+//reference:testbed Real processes
 func (s *station) emulate() error {
 	protocols, t := s.launcher.Devices, s.launcher.Timeline
 	if len(protocols) == 0 || s.starter == nil {

@@ -52,6 +52,11 @@ func (l *launcher) arrange() (nodes int) {
 }
 
 // deal gives a process to the members of each port, or else to so many at a time.
+//
+// With `--pack N`, up to N relays and sites of one substation share a process, but each keeps its own socket, key and files.
+// Agents are never packed. It cannot go with `--serve`.
+//
+//reference:testbed Real processes
 func (s *station) deal(members []*member, byPort bool, most int) {
 	l := s.launcher
 	if !byPort {

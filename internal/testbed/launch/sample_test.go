@@ -6,6 +6,9 @@ import (
 	"github.com/epochrelay/epochrelay/internal/files/filestest"
 )
 
+// **`usage.json`** has a key `version`.
+//
+//reference:formats Stored
 func TestUsageVersion1KeepsItsKeys(t *testing.T) {
 	filestest.KeepsJSON(t, "testdata/usage-v1.json", new(storedUsage))
 }

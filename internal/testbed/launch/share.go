@@ -237,6 +237,10 @@ func (l *launcher) sayNowAndThen(state string) {
 }
 
 // look follows the launch, until the scenario begins.
+//
+// Time zero is 100 ms after the last relay holds its first epoch.
+//
+//reference:testbed Real processes
 func (l *launcher) look() {
 	if l.zero != node.Never {
 		return

@@ -118,6 +118,11 @@ func (s *station) check(err error) {
 }
 
 // enter acts on the world at the present moment.
+//
+// The launcher holds each substation's grid and devices. So a relay protects, falls back and is recorded while its node is
+// starved, paused or killed. Whatever fell due while the launcher waited for a core happens as of its own moment.
+//
+//reference:testbed Real processes
 func (s *station) enter(act func()) { s.enterAt(host.Now(), act) }
 
 func (s *station) enterAt(now time.Duration, act func()) {
@@ -160,6 +165,11 @@ func (s *station) hear(news *worker.News) {
 }
 
 // do gives a device a command as of its sending, so that the launcher's own wait for a core is not the device's.
+//
+// A write that comes by pipe counts from its sending, and is refused once W has passed. One that comes by a protocol counts
+// from its arrival.
+//
+//reference:testbed Real processes
 func (s *station) do(id node.ID, sent time.Duration, command world.Command, answer func(world.Reply)) {
 	s.enterAt(sent, func() { s.world.Do(id, sent, command, answer) })
 }

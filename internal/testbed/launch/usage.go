@@ -19,6 +19,11 @@ import (
 )
 
 // Usage is what each kind of process used: agent, relay, site, packed, and grid for the launcher.
+//
+// `usage.json` has the cores, memory and threads of each kind of process. `grid` is the launcher, and a `packed` process has
+// several relays and sites.
+//
+//reference:history Files
 type Usage map[string]Used
 
 // Used is what the processes of one kind used. Cores are the mean over the scenario; memory and
@@ -150,6 +155,10 @@ func procNumber(path, label string) (number int) {
 }
 
 // checkRoom refuses a run that would exhaust the machine, before it starts anything.
+//
+// A run that would exhaust the machine's threads, open files or memory is refused before it starts.
+//
+//reference:testbed Real processes
 func checkRoom(processes int) error {
 	const spare, threadsEach, kibEach = 200, 4, 2500
 	var files unix.Rlimit

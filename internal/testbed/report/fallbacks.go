@@ -12,11 +12,16 @@ type FallbackCause string
 
 // The causes. The first that fits is given.
 const (
+	// AfterFailure is an injected failure, or an operation's.
 	AfterFailure FallbackCause = "failure"
-	LateProcess  FallbackCause = "late_process"
-	NewLeader    FallbackCause = "election"
-	PoorNetwork  FallbackCause = "network"
-	Unexplained  FallbackCause = "unexplained"
+	// LateProcess says that the relay's node, or one of its agents, ran late.
+	LateProcess FallbackCause = "late_process"
+	// NewLeader is a change of leader.
+	NewLeader FallbackCause = "election"
+	// PoorNetwork is a network that is not healthy.
+	PoorNetwork FallbackCause = "network"
+	// Unexplained is none of those.
+	Unexplained FallbackCause = "unexplained"
 )
 
 // Fallbacks counts them all by cause, and lists some.

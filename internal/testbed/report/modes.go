@@ -8,10 +8,13 @@ import (
 
 // Switches sums up the changes that moved any relay of a zone.
 type Switches struct {
-	Count     int `json:"count"`
+	// Count is the number of changes.
+	Count int `json:"count"`
+	// RelaysP50 and RelaysMax count the relays that one change moved.
 	RelaysP50 int `json:"relays_p50"`
 	RelaysMax int `json:"relays_max"`
-	WavesMax  int `json:"waves_max"`
+	// WavesMax is the longest chain in the mode's order, or among the ordered pairs that moved.
+	WavesMax int `json:"waves_max"`
 	// LeaseWaves is the longest chain of leases that had to end before a change of mode.
 	LeaseWaves int `json:"lease_waves"`
 	// LeftBehindMax is the most relays of one change that were out of reach while due to move.
@@ -21,18 +24,23 @@ type Switches struct {
 // AllSwitches gives them in all, and by cause.
 type AllSwitches struct {
 	Switches
+	// ByCause has the same for each of `site`, `machine`, `transfer`, `restoration`, `island` and `order` that occurred.
 	ByCause map[string]Switches `json:"by_cause"`
 }
 
 // Mode sums up the faults that struck in one mode.
 type Mode struct {
-	Faults         int     `json:"faults"`
-	LongestS       float64 `json:"longest_s"`
+	// Faults counts the faults, and LongestS is the longest that one took to clear.
+	Faults   int     `json:"faults"`
+	LongestS float64 `json:"longest_s"`
+	// CustomersShare is the mean share of a feeder's customers that a fault cut off.
 	CustomersShare float64 `json:"customers_share"`
 	// ClearingS is each scheme's mean over the faults that it does not miss.
 	ClearingS Compared[float64] `json:"clearing_s"`
-	Missed    Compared[int]     `json:"missed"`
-	// Lost is each scheme's mean share of a feeder's customers, over the same faults.
+	// Missed counts, for each scheme, the faults whose first tripping relay takes longer than the plan's limit. Under a fixed
+	// setting, a fault is also missed if that relay does not lead an island's battery by the margin.
+	Missed Compared[int] `json:"missed"`
+	// Lost is each scheme's mean share of customers cut off, over the same faults.
 	Lost Compared[float64] `json:"customers_lost"`
 	// Gain is the share by which the system's time is below each scheme's, over the faults that neither misses.
 	Gain Compared[float64] `json:"gain"`
@@ -43,10 +51,14 @@ type Mode struct {
 // Compared is a figure for the running system, for the best setting that serves every topology, for the best
 // with which every relay trips in normal running, and for normal's default alone.
 type Compared[T any] struct {
-	System     T `json:"system"`
-	Fixed      T `json:"fixed"`
-	Selective  T `json:"selective"`
-	NormalOnly T `json:"normal_only"`
+	// System is what ran. It is printed as Adaptive.
+	System T `json:"system" is:"number"`
+	// Fixed is the best fixed setting that serves every topology.
+	Fixed T `json:"fixed" is:"number"`
+	// Selective is the best fixed setting with which every relay trips in normal running.
+	Selective T `json:"selective" is:"number"`
+	// NormalOnly is normal's default on every relay. It is printed as Default.
+	NormalOnly T `json:"normal_only" is:"number"`
 }
 
 func (r *Report) switchRows() [][]string {

@@ -65,6 +65,9 @@ func TestTheSummarySaysWhatWentWrong(t *testing.T) {
 	assert.NotContains(t, text.String(), "Every promise held")
 }
 
+// The page has the figures, the distribution of settle times, and any feeder's groups over time, with its faults and failures.
+//
+//reference:report report.html
 func TestThePageInABrowser(t *testing.T) {
 	dir := t.TempDir()
 	require.NoError(t, report.Write(dir, sample()))
@@ -84,6 +87,10 @@ func TestThePageInABrowser(t *testing.T) {
 	assert.Equal(t, 2, strings.Count(zoomed, `class="bars"`))
 }
 
+// Groups are coloured by what they are for: a lease, normal's default, a mode, a bridge, or not tripping. A relay that is
+// bypassed, dead or frozen is left blank.
+//
+//reference:report report.html
 func TestTheTimelineNamesGroupsByModeAndGivesViolationsTheirLength(t *testing.T) {
 	dir := t.TempDir()
 	require.NoError(t, report.Write(dir, sample()))
@@ -117,6 +124,9 @@ func TestEveryViolationCanBeReachedByKeyboard(t *testing.T) {
 	tab.Await(`location.hash.includes('feeder=north&from=8.8') && document.querySelector('#timeline').textContent.includes('breach 45')`)
 }
 
+// Drag the timeline to zoom. The page's address keeps the view.
+//
+//reference:report report.html
 func TestTheTimelineKeepsFocusFollowsItsAddressAndPrintsWhole(t *testing.T) {
 	dir := t.TempDir()
 	require.NoError(t, report.Write(dir, sample()))
@@ -138,6 +148,10 @@ func TestTheTimelineKeepsFocusFollowsItsAddressAndPrintsWhole(t *testing.T) {
 	assert.Equal(t, "none", tab.Eval(`getComputedStyle(document.querySelector('#timeline .scroll')).maxHeight`))
 }
 
+// The page explains its words, and starts with the worst violation: the least margin, or else the longest. It lists every
+// violation by promise and feeder, and shows each in its feeder's timeline.
+//
+//reference:report report.html
 func TestThePageExplainsItsWordsAndLeadsToTheWorstViolation(t *testing.T) {
 	longest, deepest := sample(), sample()
 	longest.Promises.P1.Later = []report.Violation{{AtS: 6, ForS: 3, Zone: "north"}, {AtS: 7, Zone: "south"}}

@@ -72,9 +72,12 @@ func (s *Scenario) readEvent(t *table) (Event, error) {
 
 // What ends a standing order. One that is overtaken is held up on its way, until after its cancelling.
 const (
+	// UntilCancelled has the order cancelled after `for`.
 	UntilCancelled = "until_cancelled"
-	Timed          = "timed"
-	Overtaken      = "overtaken"
+	// Timed has the order end by itself after `for`.
+	Timed = "timed"
+	// Overtaken has the cancelling arrive first, and the order itself after `for`.
+	Overtaken = "overtaken"
 )
 
 func (e *Event) readStanding(t *table) {

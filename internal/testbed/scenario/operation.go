@@ -18,10 +18,16 @@ type Procedure string
 
 // The procedures.
 const (
-	Rollout       Procedure = "rollout"
-	AddSite       Procedure = "add_site"
-	RotateKeys    Procedure = "rotate_keys"
-	ReplaceAgent  Procedure = "replace_agent"
+	// Rollout takes the system to another plan. If the scenario has standing orders, the operator gives waivers, and a feeder with
+	// nothing to load keeps its mode.
+	Rollout Procedure = "rollout"
+	// AddSite amends the plan for one more site.
+	AddSite Procedure = "add_site"
+	// RotateKeys gives every node a new key.
+	RotateKeys Procedure = "rotate_keys"
+	// ReplaceAgent replaces a machine that has one agent of each zone.
+	ReplaceAgent Procedure = "replace_agent"
+	// RestartAgents restarts the agents in turn.
 	RestartAgents Procedure = "restart_agents"
 )
 
@@ -47,21 +53,26 @@ const (
 
 // Operation is the [operation] table. Its Kind is empty if there is none.
 type Operation struct {
-	Kind Procedure
-	// Pace is how long a step takes to reach every node that is not cut off.
-	At, Pace time.Duration
-	Blunder  Blunder
+	// Kind is the procedure.
+	Kind Procedure `key:"kind"`
+	// At is when it starts.
+	At time.Duration `key:"at"`
+	// Pace is how long a step takes to reach the nodes, by default 1 s. A node that is cut off is waited for.
+	Pace time.Duration `key:"pace"`
+	// Blunder is a wrong way of doing it, to show that the checks can fail.
+	Blunder Blunder `key:"blunder"`
 	// Then lists procedures that follow the first. None is a rollout.
 	Then []Procedure
-	// A rollout's new plan has this Scheme, or else the running plan's, and allows for this much more load. Backwards
-	// starts on that plan, and rolls out the grid's own.
-	LoadGrowth float64
-	Scheme     planner.Scheme
-	Backwards  bool
-	// After makes the new plan to follow the running one. Only then may the route withhold transfers.
-	After bool
-	// Site names the one that add_site connects.
-	Site string
+	// LoadGrowth is the share of extra load that a rollout's new plan allows for. It is halved until there is a safe order.
+	LoadGrowth float64 `key:"load_growth"`
+	// Scheme is that of the new plan: `leases`, `independent` or `fixed`. The default is the running plan's.
+	Scheme planner.Scheme `key:"scheme"`
+	// Backwards starts on the new plan, and rolls out the grid's own.
+	Backwards bool `key:"backwards"`
+	// After makes the new plan as `plan --after` does. Only then may the rollout withhold transfers.
+	After bool `key:"after"`
+	// Site is the one that `add_site` connects, by default the largest that can be added. The run starts on a plan without it.
+	Site string `key:"site"`
 	// BuildPlan sets the plan to roll out, and the route to it.
 	Next *plan.Plan
 	planner.Route

@@ -16,7 +16,11 @@ import (
 	"github.com/epochrelay/epochrelay/scenarios"
 )
 
-// Version is the version of the scenario format. A file may leave it out.
+// Version is that of the scenario format.
+//
+// A file's `version` is 1, and may be left out.
+//
+//reference:scenarios The file
 const Version = 1
 
 // Limits of a scenario file.

@@ -12,19 +12,31 @@ import (
 	"github.com/epochrelay/epochrelay/internal/testbed/history"
 )
 
-// Scenario is a checked scenario file. Times count from the moment when every relay holds
-// its first epoch.
+// Scenario is a checked scenario file.
+//
+// Times are Go durations, such as "1m30s". They count from the moment when every relay holds its first epoch.
+// By then the test bed has commissioned each relay, and begun each zone.
+//
+//reference:scenarios The file
 type Scenario struct {
 	// Path is the file that it came from.
-	Path      string
-	Name      string
-	Seed      uint64
-	Duration  time.Duration
-	Grid      Grid
-	Network   Network
-	Links     Links `json:",omitzero"`
-	Events    []Event
-	Operation Operation
+	Path string
+	// Name is what the report calls the run. The default is the file's name.
+	Name string `key:"name"`
+	// Seed is the source of every random draw. The default is 0, and `--seed` replaces it.
+	Seed uint64 `key:"seed"`
+	// Duration is the length of the run, up to 31 days. It is required.
+	Duration time.Duration `key:"duration"`
+	// Grid is the utility to play on. It is required.
+	Grid Grid `key:"grid"`
+	// Network is how every link between nodes behaves, one way. The default is a perfect network.
+	Network Network `key:"network"`
+	// Links gives some nodes cellular links. Only `sim` and `search` play them.
+	Links Links `json:",omitzero" key:"links"`
+	// Events are what happens, each written `[[event]]`. There may be 10,000.
+	Events []Event `key:"event"`
+	// Operation is a procedure that operators carry out during the run.
+	Operation Operation `key:"operation"`
 }
 
 // Has reports whether any event is of a kind.
@@ -38,41 +50,69 @@ func (s *Scenario) Wavers() bool {
 }
 
 // Grid names a grid file or gives the shape of a generated utility. A zero setting leaves
-// the default, or what the grid file says.
+// the default, or what the grid file says. Where 0 has a meaning, nil does that.
 type Grid struct {
-	// File and Plan are resolved against the scenario's folder. Plan is a ready plan for the grid.
-	File, Plan string
+	// File is a grid file. Without it, a utility is generated. Every path is relative to the scenario's folder.
+	File string `key:"file"`
+	// Plan is a ready plan for the grid, as `plan` or `verify --out` writes it. Without it, the grid is planned first.
+	Plan string `key:"plan"`
 	// Compare is no key: the commands that print a gain set it.
 	Compare bool
 
-	Feeders, Relays, Sites int
-	Seed                   uint64
-	NoTies, DeadTransfer   bool
+	// Feeders, Relays and Sites are the totals of a generated utility. It has 1 to 5,000 feeders, with 3 to 60 relays and 0 to 100
+	// sites for each.
+	Feeders int `key:"feeders"`
+	Relays  int `key:"relays"`
+	Sites   int `key:"sites"`
+	// Seed is the source of the generated utility's random draws.
+	Seed uint64 `key:"seed"`
+	// NoTies leaves out all transfers, if `ties` is `false`.
+	NoTies bool `key:"ties"`
+	// DeadTransfer says that no island can synchronise with the grid.
+	DeadTransfer bool `key:"dead_transfer"`
 
-	Groups, Agents int
-	SwitchTime     time.Duration
-	AcceptBlind    bool
-	// These are nil if they are left out, since 0 has a meaning.
-	Dwell            *time.Duration
-	DailySwitches    *int
-	Control, Gateway string
-	Scheme           planner.Scheme
-	EveryGroup       bool
-	WriteBound       time.Duration
-	Boot             *time.Duration
+	// Groups, SwitchTime, AcceptBlind, Dwell, DailySwitches, Gateway, WriteBound and Boot replace that value in every relay that
+	// has no fixed settings.
+	Groups int `key:"groups"`
+	// Agents is the number of agents for every feeder: 3 or 5.
+	Agents        int            `key:"agents"`
+	SwitchTime    time.Duration  `key:"switch_time"`
+	AcceptBlind   bool           `key:"accept_blind"`
+	Dwell         *time.Duration `key:"dwell"`
+	DailySwitches *int           `key:"daily_switches"`
+	// Control replaces that of every site: `permit`, `nameplate` or `report`.
+	Control string `key:"control"`
+	Gateway string `key:"gateway"`
+	// Scheme is how to plan: `leases` (the default), `independent`, `fixed`, `trust` or `modes`. It cannot go with Plan.
+	Scheme planner.Scheme `key:"scheme"`
+	// EveryGroup plans as `plan --every-group` does. It and Scheme are only for runs: `epochrelay plan` takes just the grid from a
+	// scenario, and goes by its own flags.
+	EveryGroup bool           `key:"every_group"`
+	WriteBound time.Duration  `key:"write_bound"`
+	Boot       *time.Duration `key:"boot"`
 
-	// Mixed asks for the mixed utility, and the shares replace its own. Fused gives its laterals fuses.
-	Mixed, Fused                bool
-	FireRisk, Islands, Machines *float64
+	// Mixed asks for the mixed utility, with `mixed`. With `fused`, its laterals have fuses too.
+	Mixed bool `key:"profile" is:"string"`
+	Fused bool
+	// FireRisk, Islands and Machines replace the mixed utility's shares of such feeders, from 0 to 1.
+	FireRisk *float64 `key:"fire_risk"`
+	Islands  *float64 `key:"islands"`
+	Machines *float64 `key:"machines"`
 
-	// Remote is the share of sources that have no inverter. The rest is how an inverter behaves.
-	Remote       float64
-	Obey         time.Duration
-	ReadsRestart bool
-	// Shared is set if others may write to the inverters too.
-	Shared bool
-	// KeptOff lets a node keep its inverter off, as no gateway does. Relays then move over more of their ladders.
-	KeptOff bool
+	// Remote is the share of sources that have no inverter, and get their status as if from an operator. Transfers always do,
+	// unless a mode switches them. In `sim`, the same share of those switches has an operator.
+	Remote float64 `key:"remote"`
+	// Obey is how long an inverter takes to obey a limit, up to 1 s. `--devices` takes only up to 10 ms.
+	Obey time.Duration `key:"obey"`
+	// ReadsRestart says that any message may restart an inverter's revert timer, so its node only reads it. `--devices` refuses
+	// this.
+	ReadsRestart bool `key:"reads_restart"`
+	// Shared says that others may write to the inverters too, if `sole_writer` is `false`. Their nodes then only read them, and do
+	// not limit them.
+	Shared bool `key:"sole_writer"`
+	// KeptOff lets a node keep its inverter off, which no deployed node does. Relays then move more, so the audit and half of the
+	// search set it. `--devices` ignores it.
+	KeptOff bool `key:"kept_off"`
 }
 
 // SiteSpec is how each inverter behaves.
@@ -83,8 +123,14 @@ func (g *Grid) SiteSpec() device.SiteSpec {
 // Network is how every link behaves, one way.
 type Network = history.Network
 
-// Links gives the shares of relays' and sites' nodes that are behind NAT, and that are on metered links.
-type Links struct{ NAT, Metered float64 }
+// Links says which nodes have cellular links.
+type Links struct {
+	// NAT is the share of relays' and sites' nodes that are behind NAT. Each gets new addresses when it is killed or cut off, and a path
+	// that it does not use for 30 s is forgotten. Copies of its old datagrams arrive from elsewhere, and the run fails if one moves a route.
+	NAT float64 `key:"nat"`
+	// Metered is the share whose links are metered.
+	Metered float64 `key:"metered"`
+}
 
 // NeedsSimulation returns an error if the scenario cannot be played on real processes.
 func (s *Scenario) NeedsSimulation() error {
@@ -99,43 +145,91 @@ type Kind string
 
 // The kinds.
 const (
-	Churn        Kind = "churn"
-	CloudFront   Kind = "cloud_front"
-	Day          Kind = "day"
-	MassTrip     Kind = "mass_trip"
-	Switching    Kind = "switching"
+	// Churn has sites connect, disconnect and change their output. It takes `rate` and `skew`.
+	Churn Kind = "churn"
+	// CloudFront has the solar sites nearest to a random one fall to 15%, and recover. The front takes half of `for` to reach the
+	// last, and each is shaded for the other half. With `every`, the paths repeat after 1,000 fronts. It takes `sites` and `trace`.
+	CloudFront Kind = "cloud_front"
+	// Day is a clear day from midnight to midnight: sun from 6 to 18 h, wind, load, and batteries that charge at noon and discharge
+	// in the evening. A site changes in steps of 5% of nameplate.
+	Day Kind = "day"
+	// MassTrip disconnects a `fraction` of all sites at once. Each reconnects at a random moment of `for`.
+	MassTrip Kind = "mass_trip"
+	// Switching asks for a load transfer, and for its return after 2 to 10 s. It takes `rate` and `by_hand`.
+	Switching Kind = "switching"
+	// ShortCircuit strikes faults. It takes `rate` and `during_switch`.
 	ShortCircuit Kind = "short_circuit"
-	OpenSwitch   Kind = "open_switch"
-	Outage       Kind = "outage"
-	Mode         Kind = "mode"
-	Island       Kind = "island"
-	Restoration  Kind = "restoration"
-	Machines     Kind = "machines"
-	Hold         Kind = "hold"
-	Kill         Kind = "kill"
-	Pause        Kind = "pause"
-	Wipe         Kind = "wipe"
-	StaleDisk    Kind = "stale_disk"
-	Partition    Kind = "partition"
+	// OpenSwitch opens a relay's breaker by hand for 2 to 10 s, and tells no node. It takes `rate`.
+	OpenSwitch Kind = "open_switch"
+	// Outage has a `fraction` of the substations lose a transformer, and tells no node.
+	Outage Kind = "outage"
+	// Mode orders a mode on the feeders that have it, and `normal` again after `for`. It takes `name`, `fraction`, `stands` and
+	// `notice`.
+	Mode Kind = "mode"
+	// Island has the feeders that can do so form islands, and ask to return after `for`. It takes `fraction`, `planned` and
+	// `returns_by_itself`.
+	Island Kind = "island"
+	// Restoration cuts off a feeder at its head. The feeder asks to be fed through a tie, and to return 2 to 10 s later. A tie that
+	// is not proven is refused. It takes `rate`.
+	Restoration Kind = "restoration"
+	// Machines has machines and type-3 wind farms connect and disconnect. It takes `rate`.
+	Machines Kind = "machines"
+	// Hold has an operator hold a `zone`, a `relay` or a `site`. Each order goes to one of two operators who know nothing of each
+	// other, so a release can overtake its hold, and is then given again. Only `sim` plays it, and not with an `[operation]`. It
+	// takes `wordy`, `by`, `wavers` and `unheard`.
+	Hold Kind = "hold"
+	// Kill kills a node, and restarts it. Its device works on, and so does its machine, which refuses datagrams for a dead agent.
+	// Add a `partition` for a machine that is lost. A remote site gives nothing while its node is dead.
+	Kill Kind = "kill"
+	// Pause stops a node, and lets it continue. Its device works on.
+	Pause Kind = "pause"
+	// Wipe kills a node, and restarts it with an empty disk.
+	Wipe Kind = "wipe"
+	// StaleDisk kills an agent, and restarts it with a copy of its disk that is at least 5 s old. In `sim`, a relay's node gets a
+	// restored copy of one of its last four writes. For other nodes it is only a restart, unless it has `process_only`.
+	StaleDisk Kind = "stale_disk"
+	// Partition cuts nodes off from all others. It takes `one_way`, `direction`, `agents_only` and `field_only`. With `loss = 0.5`,
+	// it loses only half of their datagrams.
+	Partition Kind = "partition"
+	// NetworkFault replaces `[network]` while it lasts, and takes the same keys. It has no target.
 	NetworkFault Kind = "network"
-	Clock        Kind = "clock"
-	SlowLink     Kind = "slow_link"
-	SlowDisk     Kind = "slow_disk"
-	FullDisk     Kind = "full_disk"
+	// Clock makes a node's clocks wrong. It takes `step` and `drift`.
+	Clock Kind = "clock"
+	// SlowLink makes all that a site sends take `delay` longer.
+	SlowLink Kind = "slow_link"
+	// SlowDisk makes an agent's syncs take `delay` longer.
+	SlowDisk Kind = "slow_disk"
+	// FullDisk makes an agent's writes fail.
+	FullDisk Kind = "full_disk"
 )
 
 // The kinds that befall a device, whatever becomes of its node.
 const (
-	RestartDevice  Kind = "restart_device"
-	LocalControl   Kind = "local_control"
-	BadWrites      Kind = "bad_writes"
-	LostReports    Kind = "lost_reports"
-	StuckPickup    Kind = "stuck_pickup"
-	DeadWatchdog   Kind = "dead_watchdog"
-	DeviceClock    Kind = "device_clock"
+	// RestartDevice cuts a relay's power. It boots afterwards, and its node keeps running.
+	RestartDevice Kind = "restart_device"
+	// LocalControl has a person choose a group at a relay's panel. A second after they hand it back, an operator takes back a relay
+	// that is left on a default. It takes `group` or `mode`. At a `site`, the owner sets a limit.
+	LocalControl Kind = "local_control"
+	// BadWrites makes the writes to a relay or a `site` fail. It takes `mode`, `delay` and `fenced`.
+	BadWrites Kind = "bad_writes"
+	// LostReports keeps a relay from telling of a change until it is read.
+	LostReports Kind = "lost_reports"
+	// StuckPickup keeps a relay picked up for `delay` (by default 200 ms) after it shows a dropout.
+	StuckPickup Kind = "stuck_pickup"
+	// DeadWatchdog breaks a relay's heartbeat logic. Its `mode` is `never_falls_back` (the default) or `ignores_pulses`. With `at =
+	// "0s"`, it was already broken when the relay was commissioned.
+	DeadWatchdog Kind = "dead_watchdog"
+	// DeviceClock makes a relay's timers run fast by `drift`.
+	DeviceClock Kind = "device_clock"
+	// DropConnection keeps a node from reaching its relay, or its `site`. It takes `doubted` for the first, and `restarts` for the
+	// second.
 	DropConnection Kind = "drop_connection"
-	Bypass         Kind = "bypass"
-	WrongSettings  Kind = "wrong_settings"
+	// Bypass keeps a node from reaching its relay. The operator has the relay bypassed and declared out, if a change allows that,
+	// and reinstates it after `for`. It takes `forgotten`.
+	Bypass Kind = "bypass"
+	// WrongSettings has a relay show another plan's stamp. Its groups stay as they are, so margins are still judged. It must be
+	// given no group, and its zone must end every lease.
+	WrongSettings Kind = "wrong_settings"
 )
 
 var deviceKinds = []Kind{RestartDevice, LocalControl, BadWrites, LostReports, StuckPickup, DeadWatchdog, DeviceClock, DropConnection, Bypass, WrongSettings}
@@ -155,13 +249,18 @@ type Target string
 
 // The targets.
 const (
+	// Leader is the agent that was elected last.
 	Leader Target = "leader"
-	Agent  Target = "agent"
+	// Agent is any agent.
+	Agent Target = "agent"
 	// Follower is the next agent after the leader.
 	Follower Target = "follower"
-	Relay    Target = "relay"
-	Site     Target = "site"
-	Zone     Target = "zone"
+	// Relay is a relay, or its node.
+	Relay Target = "relay"
+	// Site is a site or a transfer, or its node.
+	Site Target = "site"
+	// Zone is a whole zone, for a hold. A partition cuts the zone's agents off together.
+	Zone Target = "zone"
 	// Subject is the node of the record that an aimed event has waited for.
 	Subject Target = "subject"
 )
@@ -177,72 +276,106 @@ const (
 
 // Event is one [[event]] table. Only the fields of its kind are set.
 type Event struct {
-	Kind Kind
-	// For is the whole run if the file leaves it out. Every is 0 for an event that happens once.
-	At, For, Every time.Duration
-	// Draw is the place in a file, from 1, whose random draws it takes. With 0 it takes its own.
-	Draw int
-	// On aims a failure at a kind of record. It waits from At, for up to Wait, and begins Lag after the first.
-	On        string
-	Wait, Lag time.Duration
+	// Kind is what happens. It is required.
+	Kind Kind `key:"kind"`
+	// At is when it starts, from 0 (the default) to `duration`.
+	At time.Duration `key:"at"`
+	// For is its length, or the time until it is undone. The default is Every, or else the rest of the run.
+	For time.Duration `key:"for"`
+	// Every repeats it, with a new selection, until the run ends. By default it happens once.
+	Every time.Duration `key:"every"`
+	// Draw gives it the random draws of the event at that place in a file, from 1, so that others can be left out. The default is
+	// its own place.
+	Draw int `key:"draw"`
+	// On is the kind of record to wait for, such as `elected`, `certified`, `active`, `moved` or `power_off`. Each substation waits
+	// for its own first.
+	On string `key:"on"`
+	// Wait is how long after At the event gives up. It is required, and so is For.
+	Wait time.Duration `key:"wait"`
+	// Lag is how long after the record the failure begins.
+	Lag time.Duration `key:"lag"`
 
-	Rate, Skew float64
-	Sites      int
-	// Trace is a cloud's output over time, as shares of the clear-sky output.
-	Trace    []float64
-	Fraction float64
-	// Name is the mode that is ordered. For a failure, it is one that the targets' feeders must have.
-	Name string
-	// Stands makes that a standing order, and says what ends it. It starts Notice after it is given.
-	Stands string
-	Notice time.Duration
-	// Planned has an island wait for its relays.
-	Planned bool
-	// ProcessOnly restarts a site's or a relay's node on a machine, and a clock, that run on.
-	ProcessOnly bool
-	// ByHand closes ties, or an island's boundary, without asking for a permit.
-	ByHand bool
-	// DuringSwitch is the share of faults that are aimed at a feeder in mid-switch.
-	DuringSwitch float64
+	// Rate is how many happen in a second, over the whole utility, with Poisson arrivals.
+	Rate float64 `key:"rate"`
+	// Skew is the Zipf exponent by which some sites are busier than others.
+	Skew float64 `key:"skew"`
+	// Sites is how many solar sites a cloud shades.
+	Sites int `key:"sites"`
+	// Trace replaces a cloud's shape by a CSV file of evenly spaced output, scaled to its peak. The file has one value a line, a
+	// column `output`, or one column beside a column of times.
+	Trace []float64 `key:"trace" is:"string"`
+	// Fraction is the share of the sites, substations or feeders that take part. For a mode or an island, the default is all.
+	Fraction float64 `key:"fraction"`
+	// Name is a mode. `name` is the one to order, by default `fast-trip`. In a failure with SameFeeder, `with_mode` picks a feeder
+	// that has it.
+	Name string `key:"name with_mode"`
+	// Stands makes the order a standing order, and says what ends it.
+	Stands string `key:"stands"`
+	// Notice is how long after it is given a standing order starts.
+	Notice time.Duration `key:"notice"`
+	// Planned has an island wait for its relays. Otherwise it forms at once, which counts as exposure.
+	Planned bool `key:"planned"`
+	// ProcessOnly lets the node's clock run on in `sim`, as it always does in `run`. It goes with `kill` for sites, and with
+	// `stale_disk` for relays and sites, which then get one of their last four writes back with no sign of that.
+	ProcessOnly bool `key:"process_only"`
+	// ByHand closes a switch without a permit, which counts as exposure. `by_hand` is for a tie, which its node brings back under a
+	// permit. `returns_by_itself` is for an island's boundary.
+	ByHand bool `key:"by_hand returns_by_itself"`
+	// DuringSwitch is the share of faults that are aimed at a feeder while its relays switch. `true` is all of them.
+	DuringSwitch float64 `key:"during_switch" is:"number or boolean"`
 
-	Target     Target
-	Count      int
-	SameFeeder bool
+	// Target is the kind of node to pick. For a failure of a device, the default is `relay`. Otherwise it is required.
+	Target Target `key:"target"`
+	// Count is how many to pick, if there are so many. The default is 1.
+	Count int `key:"count"`
+	// SameFeeder picks them all from one feeder.
+	SameFeeder bool `key:"same_feeder"`
 	// Leased picks only among the relays that the plan leases.
-	Leased bool
-	// Unrelied picks only among those that are the primary of no ordered pair.
-	Unrelied bool
-	// Only picks the agent at one place in each zone, from 1, and Except passes over the follower at one.
-	Only, Except int
+	Leased bool `key:"leased"`
+	// Unrelied picks only among the relays that are the primary of no ordered pair.
+	Unrelied bool `key:"unrelied"`
+	// Only makes the target `agent` pick the agent at this place in each zone, from 1.
+	Only int `key:"only"`
+	// Except makes the target `follower` pass over the agent at this place.
+	Except int `key:"except"`
 	// Forgotten has the operator leave a bypassed relay out of an order to begin.
-	Forgotten bool
-	// Doubted has a relay that cannot be read go on answering, and taking writes.
-	Doubted bool
+	Forgotten bool `key:"forgotten"`
+	// Doubted has the relay go on answering and taking writes, but mark its readings as invalid.
+	Doubted bool `key:"doubted"`
 	// Restarts has an inverter that cannot be reached come back with no limit.
-	Restarts bool
-	// Fenced leaves the relays their fences against a stranded write, unless another event takes them for the whole run.
-	Fenced bool
-	OneWay bool
-	// AgentsOnly cuts an agent off from its fellows, and leaves it its relays and sites.
-	AgentsOnly bool
-	// FieldOnly does the opposite.
-	FieldOnly bool
-	// Wordy gives a hold the longest name and reason.
-	Wordy bool
-	// Wavers has the crew of a hold go from one operator to the other.
-	Wavers bool
-	// Direction is drawn from the seed if it is empty.
-	Direction Direction
+	Restarts bool `key:"restarts"`
+	// Fenced lets every relay refuse a stranded write, as a leased one always does. If any such event lacks it, the other relays
+	// cannot for the whole run. Each failure of one then counts for 34 s more, since its node may wait.
+	Fenced bool `key:"fenced"`
+	// OneWay has a partition lose datagrams in only one direction.
+	OneWay bool `key:"one_way"`
+	// AgentsOnly cuts an agent off from its fellow agents alone.
+	AgentsOnly bool `key:"agents_only"`
+	// FieldOnly cuts an agent off from all but its fellow agents.
+	FieldOnly bool `key:"field_only"`
+	// Wordy gives a hold as much text as the API takes.
+	Wordy bool `key:"wordy"`
+	// Wavers has the crew of a site's hold give up one release, which its operator keeps for up to `unheard`, and repeat another at
+	// the other operator. The crew ends the hold itself. Each remote site is also sent requests that were given up.
+	Wavers bool `key:"wavers"`
+	// Direction is what a one-way partition loses: `in` or `out`. It is drawn from the seed if it is left out.
+	Direction Direction `key:"direction"`
 	Network   Network
-	Step      time.Duration
-	Drift     float64
-	Delay     time.Duration
-	// By is the crew by whose name a hold is placed and lifted. Without one it has an ID of its own.
-	By string
-	// Mode is the way in which writes or a watchdog fail, or the mode whose default a person chooses.
-	Mode string
-	// Group is a person's choice at a relay's panel. It is drawn from the seed if it is 0.
-	Group int
+	// Step moves the wall clock by so much.
+	Step time.Duration `key:"step"`
+	// Drift makes clocks run fast by this share, from -0.5 to 0.5. So 0.01 is 1%.
+	Drift float64 `key:"drift"`
+	// Delay is how much later something happens. With `unheard`, a hold's operator hears nothing for up to this long after each
+	// order, and so goes on repeating it.
+	Delay time.Duration `key:"delay unheard"`
+	// By is `crew-1` or `crew-2`. The hold is then lifted by that name, and by its id only if the crew has several. It is not for a
+	// relay.
+	By string `key:"by"`
+	// Mode is the way in which writes or a watchdog fail. For a person at the panel it is `normal` or `fast-trip`, whose default
+	// they choose.
+	Mode string `key:"mode"`
+	// Group is a person's choice at a relay's panel. It is drawn from the seed if it is left out.
+	Group int `key:"group"`
 }
 
 // LosesDisk says whether an agent comes back from such an event without what it had saved.

@@ -19,6 +19,11 @@ type absence struct {
 }
 
 // longAbsence strikes at the other two agents while the third is logged out, is out, and is logged back.
+//
+// One seed in 20 keeps an agent of each zone away for over 30 s, and strikes at the others while it is logged out, is out and
+// returns.
+//
+//reference:testbed What a seed draws
 func (s *script) longAbsence() {
 	place := 1 + s.IntN(s.agents)
 	a := absence{s, fmt.Sprintf("\"agent\"\nonly = %d", place), `"leader"`, fmt.Sprintf("\"follower\"\nexcept = %d", place)}

@@ -10,6 +10,11 @@ import (
 )
 
 // Each is cut down to one substation, with as much load on each site as it had.
+//
+// `storm`, `cloud-front` and `tenfold` are planned with `every_group`, so that relays move. Three of their feeders lose their
+// agents for 7 s.
+//
+//reference:scenarios Shipped scenarios
 func TestTheStormsMoveRelaysAndTestAllOfP4(t *testing.T) {
 	smaller := strings.NewReplacer(
 		"feeders = 1200\n", "feeders = 6\n", "relays = 48000\n", "relays = 240\n", "sites = 13000\n", "sites = 65\n", "rate = 5000\n", "rate = 25\n",

@@ -177,6 +177,10 @@ func (s *script) switchesBlind() {
 }
 
 // writesLandLate has a converter hold writes for longer than any W. Leased relays can fence them, and in some runs all can.
+//
+// One seed in 50 holds relays' writes for longer than W, and restarts their nodes meanwhile.
+//
+//reference:testbed What a seed draws
 func (s *script) writesLandLate() {
 	s.event(0, s.rough, "churn", "rate = 10")
 	for at := time.Second; at+8*time.Second < s.rough; at += 4 * time.Second {
@@ -192,6 +196,11 @@ func (s *script) writesLandLate() {
 }
 
 // invertersRestart has them come back with no limit. One that is back any sooner could pass its cap, which is a known issue.
+//
+// One seed in 50 has inverters that restart and forget their limits. That takes 3 s or more, or 7 s if there are faults or
+// relays that switch slowly.
+//
+//reference:testbed What a seed draws
 func (s *script) invertersRestart(planned *plan.Plan) {
 	quickestRestart := 2*time.Second + plan.LongestLease
 	if s.faultless && planned != nil && planned.Zones[0].Relays[0].SwitchTime <= slowSwitch {
@@ -233,6 +242,11 @@ func (s *script) visitsFrozenNodes() {
 }
 
 // pulsesGoUnheeded has relays begin to ignore pulses in service. A backup that relied on one would lose its margin, which is a known issue.
+//
+// A watchdog that begins to ignore pulses in service is never an ordered primary's. One that stops falling back has a living
+// node.
+//
+//reference:testbed What a seed draws
 func (s *script) pulsesGoUnheeded() {
 	s.forGood(s.moment()/4+time.Second, "dead_watchdog", "count = %d\nmode = \"ignores_pulses\"\nleased = true\nunrelied = true", s.count())
 }

@@ -43,9 +43,17 @@ type script struct {
 	faultless bool
 }
 
+// A seed has 1 to 3 feeders of 4 to 10 relays, with 3 or 5 agents, from a pool of 400 grids. W is from 20 to 500 ms, and a boot
+// takes from 2 to 8 s.
+//
+//reference:testbed What a seed draws
 func gridOf(seed uint64) int { return int(seed / seedsPerGrid % poolSize) }
 
 // keptOff alternates with each pass through the pool. Relays move more with it, but no deployment has it.
+//
+// Seeds 0 to 9,999 set `kept_off`. The next 10,000 have inverters that may wake, as a deployment has, and so on by turns.
+//
+//reference:testbed What a seed draws
 func keptOff(seed uint64) bool { return seed/(seedsPerGrid*poolSize)%2 == 0 }
 
 func modal(seed uint64) bool { return gridOf(seed)%3 == 2 }
@@ -124,6 +132,10 @@ func Scenario(seed uint64, planned *plan.Plan) string {
 	return s.text.String()
 }
 
+// A third of the grids have modes: fast trip, islands and restoration. Some have 4 groups, slow switching, a dwell time, a
+// daily budget, or remote or nameplate sites.
+//
+//reference:testbed What a seed draws
 func (s *script) grid(seed uint64) {
 	number := gridOf(seed)
 	random := timeline.Dice(number).For(2).Rand()
@@ -154,6 +166,10 @@ func (s *script) grid(seed uint64) {
 	}
 }
 
+// For 10 to 35 s there are churn, mass trips, transfers, requests for modes and faults, and up to four kinds of failure, each
+// up to five times. Then at least 23 s follow with none, in which every zone must converge.
+//
+//reference:testbed What a seed draws
 func (s *script) workload() {
 	if s.modal {
 		s.modeWorkload()

@@ -8,6 +8,10 @@ const linkEvery = 20
 // slowSpell is added to those seeds, for a link to stay slow after the storm.
 const slowSpell = 25 * time.Second
 
+// One seed in 20 has a leader that loses the field for good, a site whose link stays slow, 90 holds of the largest size, or
+// such links among other failures.
+//
+//reference:testbed What a seed draws
 func (s *script) badLink(turn uint64) {
 	[]func(){s.leaderLosesTheField, s.siteStaysSlow, s.largestState, s.linksFailTogether}[turn%4]()
 }
@@ -66,6 +70,10 @@ func (s *script) largestState() {
 const cellularEvery = 13
 
 // cellular takes no draw, so the rest of the seed is as it would be without it.
+//
+// Whatever else it draws, one seed in 13 has nodes behind NAT, and another has metered links.
+//
+//reference:testbed What a seed draws
 func (s *script) cellular(seed uint64) {
 	share := []float64{0.3, 1}[seed/cellularEvery%2]
 	switch seed % cellularEvery {

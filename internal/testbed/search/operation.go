@@ -15,6 +15,12 @@ const keptEvery = 4
 
 // Operating returns the scenario file that a seed stands for in a search of one procedure: a
 // storm, with kills and partitions from the moment that the procedure starts, and other failures.
+//
+// With `--operation`, each seed also carries out one procedure, with a storm, a kill and a partition as it starts. The seed
+// fails if the procedure does not finish. Before a rollout the operator takes each zone that may not keep its mode to `normal`,
+// and nothing asks for a switch until it is over.
+//
+//reference:testbed What a seed draws
 func Operating(procedure scenario.Procedure, seed uint64) string {
 	s := &script{Rand: timeline.Dice(seed).For(4).Rand(), modal: modal(seed), operating: true}
 	s.rough = s.span(20*time.Second, 40*time.Second)

@@ -4,6 +4,12 @@ import "time"
 
 // plots are the ways in which things go wrong. The simple ones may happen to combine; the
 // others line up failures that chance would seldom bring together.
+//
+// The failures are every kind that a scenario has, and patterns that line up what chance seldom would. Examples are a power cut
+// while the disks lag, a restart while two agents think that they lead, a write that races the relay's timer, the loss of every
+// disk in mid-change, and people who come and go while a node is frozen.
+//
+//reference:testbed What a seed draws
 var plots = []func(s *script, at time.Duration){
 	func(s *script, at time.Duration) { s.hit(at, s.length(), "kill", s.anyone()) },
 	func(s *script, at time.Duration) { s.hit(at, s.length(), "pause", s.anyone()) },
@@ -79,6 +85,10 @@ func (s *script) slowDisks(at, length time.Duration) {
 }
 
 // badClocks sets clocks against each other, as far as is assumed, and then tries the leases.
+//
+// All failures stay within the promises' assumptions. Clocks drift by at most 1%, and a relay drops out between faults.
+//
+//reference:testbed What a seed draws
 func (s *script) badClocks(at time.Duration) {
 	s.drift()
 	s.cut(at, s.length(), s.anyone())
@@ -147,6 +157,10 @@ func (s *script) restartInTheDark(at time.Duration) {
 
 // sitesKeepRestarting starts nodes again on one clock, within their abstention or long after it, and some on old copies of their memory.
 // At last they start in the dark, with relays that count on them to stay low, and want to rise.
+//
+// One seed in 50 has only sites with no device, whose nodes keep restarting on one clock, some from old copies of their memory.
+//
+//reference:testbed What a seed draws
 func (s *script) sitesKeepRestarting() {
 	restart := func(at time.Duration) {
 		s.event(at, s.span(time.Millisecond, 300*time.Millisecond), oneOf(s.Rand, "kill", "kill", "stale_disk"), "target = \"site\"\ncount = 100\nprocess_only = %t", s.chance(0.97))

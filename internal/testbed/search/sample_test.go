@@ -6,6 +6,9 @@ import (
 	"github.com/epochrelay/epochrelay/internal/files/filestest"
 )
 
+// **A scenario, and `seeds.json`,** have a key `version`.
+//
+//reference:formats Stored
 func TestSeedsVersion1KeepsItsKeys(t *testing.T) {
 	filestest.KeepsJSON(t, "testdata/seeds-v1.json", new(Tally))
 }

@@ -25,9 +25,19 @@ import (
 const ScenarioFile = "scenario.toml"
 
 // mostMessages is several times what the busiest seed needs.
+//
+// A seed fails if a promise or an invariant breaks, a zone does not converge, a node crashes or spins, or the nodes send a
+// million datagrams.
+//
+//reference:testbed Judging a seed
 const mostMessages = 1_000_000
 
 // Search plays seeds, from any number of goroutines. The zero Search is ready.
+//
+// The search forges nothing, holds no inverter's write past its bound, and forms no island behind a tie that has closed. Only
+// one operator orders modes. Those cases have tests in `internal/protocol`.
+//
+//reference:testbed What a seed draws
 type Search struct {
 	// Procedure, if set, is carried out in each scenario.
 	Procedure scenario.Procedure

@@ -8,6 +8,10 @@ import (
 )
 
 // One seed in soloEvery has a solo: a plot that any other failure would excuse or undo.
+//
+// Every fourth seed has one pattern alone, of those that any other failure would undo.
+//
+//reference:testbed What a seed draws
 const soloEvery = 4
 
 // solo takes the solos that suit the grid in turn, so that each has its share of any range of seeds.

@@ -28,6 +28,10 @@ type keyring struct {
 	verifier *keys.Verifier
 }
 
+// HMACs and Ed25519 signatures are real, with keys from the seed and no key exchange. A sweep of many seeds replaces Ed25519 by
+// a hash. The replay of one does not.
+//
+//reference:testbed Virtual time
 func (r *run) newKeyring(at *timeline.Station) *keyring {
 	k := &keyring{run: r, signers: map[keyName]*keys.Ring{}, public: map[keyName]keys.Point{}}
 	if !r.Quick {

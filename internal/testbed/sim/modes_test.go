@@ -26,6 +26,12 @@ var stride = flag.Int("stride", 25, "the coordinator is killed at every so many 
 const mixed = `profile = "mixed"; feeders = 3; relays = 120; sites = 12; seed = 7; fire_risk = 1; islands = 1`
 
 // A step is an epoch, a relay's move or a switch's. The run is the same up to the kill, so it is struck exactly.
+//
+// `go test ./internal/testbed/sim -run EachStep -stride 1` kills all agents for 25 s at each epoch and each move of a change of
+// mode. It covers fast trip with and without a bypassed relay, restorations, and islands that are planned, live, or form or
+// return by themselves. Every promise must hold, and the change must finish.
+//
+//reference:scenarios Shipped scenarios
 func TestAChangeOfModeSurvivesItsCoordinatorAtEachStep(t *testing.T) {
 	for kind, event := range map[string]string{
 		"fast trip":      `kind = "mode"; at = "1s"; for = "6s"; fraction = 0.1`,

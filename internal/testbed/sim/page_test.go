@@ -41,6 +41,11 @@ func groupAt(t *testing.T, r *report.Report, relay string, atS float64) (group i
 }
 
 // Without the order, a change begins with pairs that are wrong for an instant, and then waits for the relays that were paused.
+//
+// Where relays left a mode's order, the page names the pair that was out of order for longest, and the other relays that were
+// late.
+//
+//reference:report report.html
 func TestAViolationOfAModesOrderNamesARelayThatLagged(t *testing.T) {
 	dir := t.TempDir()
 	tl := prepare(t, "12s", oneFeeder, `kind = "mode"; at = "1s"; for = "5s"`,

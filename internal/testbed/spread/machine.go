@@ -27,6 +27,10 @@ const (
 )
 
 // note is a datagram between launchers. It is followed by its HMAC under the run's secret.
+//
+// **Notes between launchers** have their version in a field.
+//
+//reference:formats Sent
 type note struct {
 	Version int `json:"v"`
 	From    int `json:"from"`
@@ -45,6 +49,12 @@ type note struct {
 }
 
 // machine is a launch.Machine among others.
+//
+// Every machine plays the same timeline, and acts only on its own nodes, so no failure is ordered over the network. Launchers
+// send each other only clock readings, readiness, who leads, and parted relays' commands. All are authenticated with the run's
+// secret.
+//
+//reference:testbed Across machines
 type machine struct {
 	share  *Share
 	index  int

@@ -75,6 +75,11 @@ func clocks(shares []Finished) []history.Machine {
 }
 
 // Merge makes a run's directory from its shares, as if it had been played on one machine, and checks it.
+//
+// The rest of `prepared/` is for `merge`. That reads the shares as they are packed, and needs little more disk than the history
+// that it writes.
+//
+//reference:testbed Across machines
 func (r *Run) Merge(shares []Finished, out string) (*report.Report, *launch.Recording, error) {
 	g, err := grid.ReadFile(filepath.Join(r.dir, history.GridFile))
 	if err != nil {

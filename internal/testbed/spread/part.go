@@ -76,6 +76,11 @@ func (c *crew) share(inv *inventory.Inventory, placement inventory.Placement) {
 }
 
 // together checks that the machine with a substation's grid has every node that cannot be apart from it.
+//
+// A substation's grid, its devices and its sites' nodes go to one machine, with one more port for the operator that begins its
+// zones. So one clock times each change, each switch and each trip.
+//
+//reference:testbed Across machines
 func together(station *timeline.Station, placement inventory.Placement, byProtocol bool) error {
 	starter := world.Starter(station)
 	for _, id := range station.Nodes() {

@@ -24,10 +24,20 @@ const (
 
 // Folders says where a share keeps its history, and where its agents' disks are. A loss of power
 // may take unsynced writes from Data, but Out must keep them, since it holds the evidence.
+//
+// `--data` may lose unsynced writes. `--out` holds the evidence, and must not, so a real reboot or a replaced machine spoils
+// the run. A new run needs a new `--out`.
+//
+//reference:testbed Losing a machine
 type Folders struct{ Out, Data string }
 
 // Play runs a machine's share, and leaves its history in two files. Started again after the machine
 // lost power, it joins the scenario where that has got to or, if it is over, just writes those files.
+//
+// Partitions and freezes that are made from outside are not in the history, so the checker counts their delays against P4. Use
+// the scenario's own events for those.
+//
+//reference:testbed Losing a machine
 func (s *Share) Play(ctx context.Context, folders Folders, options launch.Options) error {
 	if s.Version != version {
 		return errors.New("this run was prepared by an older release: prepare it again")

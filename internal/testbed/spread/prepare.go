@@ -60,6 +60,10 @@ type Run struct {
 }
 
 // Prepare writes into dir all that the machines of an inventory need to play a timeline.
+//
+// `prepare` takes the flags of `run`, but no scenario with an `[operation]`.
+//
+//reference:testbed Across machines
 func Prepare(t *timeline.Timeline, inv *inventory.Inventory, dir string, options launch.Options) error {
 	r := &Run{terms: terms{Version: version, Secret: launch.NewSecret(), Options: options, Scenario: t.Scenario}}
 	if t.Scenario.Operation.Kind != "" {
@@ -99,6 +103,11 @@ func Load(dir string) (*Run, error) {
 
 // place puts nodes where a deployment of that layout would. Each still gets a port of its own: a process
 // uses its first node's, and an emulated device that of its node.
+//
+// A zone's agents always go to different machines. Each node takes one UDP port, and each machine its first for itself. With
+// `--devices`, the emulators take the same numbers in TCP, on loopback.
+//
+//reference:testbed Across machines
 func place(inv inventory.Inventory, stations [][]node.ID, serve bool) (inventory.Placement, error) {
 	if serve {
 		inv.Processes = inventory.PerMachine

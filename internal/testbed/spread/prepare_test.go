@@ -10,6 +10,11 @@ import (
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
 
+// `prepare --serve` puts a substation's zones on the same agents' machines. On each machine, a substation then has one process
+// for its agents and one for its field. `play` takes `--serve` too, and keeps the prepared places. Give it to every machine or
+// to none.
+//
+//reference:testbed Across machines
 func TestServedZonesOfASubstationShareThreeMachines(t *testing.T) {
 	var inv inventory.Inventory
 	for i := range 9 {

@@ -47,6 +47,11 @@ func (s *Share) children() (children []int) {
 }
 
 // LoadShare reads a machine's share of a prepared run.
+//
+// A machine reads only its own file in `prepared/play/`, and those of the substations with a node on it. So its work does not
+// grow with the utility.
+//
+//reference:testbed Across machines
 func LoadShare(prepared, machine string) (s *Share, err error) {
 	s, path := new(Share), shareFile(prepared, machine)
 	if err := files.ReadPacked(path, s); errors.Is(err, fs.ErrNotExist) {

@@ -55,6 +55,10 @@ func (a *Aims) Hear(now time.Duration, r *history.Record) {
 }
 
 // targets picks from the zones of a record's subject.
+//
+// The target `subject` is the record's own node. Any other target is picked from that node's zones.
+//
+//reference:scenarios Aimed failures
 func (a *Aims) targets(o *occurrence, subject node.ID) (targets []node.ID) {
 	if o.Target == scenario.Subject {
 		return []node.ID{subject}

@@ -192,6 +192,11 @@ func (s *Stream) kind(local int) grid.Kind {
 }
 
 // usualOutput is a site's output on a bright, breezy day.
+//
+// Every site starts connected: solar at 60 to 100% of nameplate, wind at 20 to 90%, and batteries within 50% either way. Each
+// substation draws its load and source voltage from the grid's limits.
+//
+//reference:testbed The grid and its devices
 func usualOutput(kind grid.Kind, draw float64) float64 {
 	switch kind {
 	case grid.Wind:

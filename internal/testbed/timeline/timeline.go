@@ -13,6 +13,10 @@ import (
 
 // RunOut is how long a run goes on after its scenario, with nothing new scheduled, so that a change
 // at the last moment has time to settle.
+//
+// The nodes run on for 2 s after `duration`, with failures left as they are, so that the last changes can settle.
+//
+//reference:scenarios The file
 const RunOut = 2 * time.Second
 
 // Timeline is a scenario played on one grid. It is safe for concurrent use.

@@ -59,6 +59,10 @@ func bySite(all []timeline.Action) map[int][]timeline.Action {
 	return sites
 }
 
+// The load is open-loop: a change happens at its time, whatever the system is doing. Events may overlap, and their rates add
+// up.
+//
+//reference:scenarios Events
 func TestChurnKeepsItsRateAndSkewAcrossStations(t *testing.T) {
 	all := actions(t, draw(t, `kind = "churn"; rate = 150; skew = 1`, `kind = "churn"; rate = 0`))
 	require.InEpsilon(t, 15_000, len(all), 0.03)
@@ -71,6 +75,9 @@ func TestChurnKeepsItsRateAndSkewAcrossStations(t *testing.T) {
 	require.Len(t, counts, 100)
 }
 
+// Adding an event at the end of the file changes no other event's draws.
+//
+//reference:scenarios Events
 func TestOneEventDoesNotShiftAnother(t *testing.T) {
 	churn := `kind = "churn"; rate = 5`
 	require.Equal(t, bySite(actions(t, draw(t, churn))), bySite(actions(t, draw(t, churn, `kind = "short_circuit"; rate = 3`))))

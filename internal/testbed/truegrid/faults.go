@@ -11,6 +11,11 @@ import (
 )
 
 // Breaker is the time from a trip until the current stops.
+//
+// A fuse stops the current when it operates, and a breaker 60 ms after its relay does. The report's times add those 60 ms to
+// both.
+//
+//reference:testbed The grid and its devices
 const Breaker = 60 * time.Millisecond
 
 const (
@@ -58,6 +63,10 @@ type burningFault struct {
 
 func (g *Grid) calm() bool { return g.faults.burning == nil && len(g.tripped) == 0 }
 
+// A substation has one fault at a time, and the next waits until every relay has dropped out. Up to 16 more wait, and any
+// beyond those are dropped.
+//
+//reference:testbed The grid and its devices
 func (g *Grid) await(f *timeline.Fault) {
 	if len(g.faults.waiting) == mostWaiting {
 		return
@@ -132,6 +141,9 @@ func (g *Grid) clear(how string) {
 	g.reclose()
 }
 
+// Every fault is gone once it has no source. So a recloser uses only its first shot, and every relay resets at dropout.
+//
+//reference:testbed The grid and its devices
 func (g *Grid) reclose() {
 	g.timers.Add(g.now+deadTime, func() {
 		if g.faults.burning == nil {

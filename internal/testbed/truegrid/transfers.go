@@ -76,6 +76,11 @@ func (t *switchgear) shares(other *switchgear) bool {
 }
 
 // askTransfer starts a transfer or a restoration between two feeders that are not busy.
+//
+// A feeder takes part in one transfer at a time, and a request that finds none free is dropped. An island still forms by itself
+// while a tie is being prepared, but not once that has closed.
+//
+//reference:testbed The grid and its devices
 func (g *Grid) askTransfer(request *timeline.Transfer, scheduled time.Duration) {
 	free := slices.DeleteFunc(slices.Clone(g.switches), func(t *switchgear) bool {
 		suits := !t.restores && t.site.Refused == ""

@@ -45,6 +45,12 @@ func (m *member) Send(to node.ID, datagram []byte) {
 }
 
 // Receiving plays the network, unless the sender has. Both ends of a link have the same network.
+//
+// In a `partition`, the target drops what it sends or receives. For `network`, the receiver delays, drops or doubles each
+// datagram, so one that is on its way outlives its sender. On links of up to 5 ms, an agent does that for what it sends to
+// relays and sites, and those datagrams stop with it.
+//
+//reference:testbed Failures on real processes
 func (m *member) Receiving(datagram []byte, reached time.Duration) []byte {
 	if !m.joined {
 		return nil

@@ -48,6 +48,10 @@ func testMember(t *testing.T, p *process, id node.ID, at netip.AddrPort, network
 	return m
 }
 
+// With `--serve` the receiver always plays the network. The datagrams of one bundle are delayed, dropped or doubled together,
+// and wait at most 0.05 ms more.
+//
+//reference:testbed Failures on real processes
 func TestABundleHasOneFateAndEachOfItsDatagramsTheUsualOdds(t *testing.T) {
 	p, at := testProcess(t), netip.MustParseAddrPort(hosttest.Subnet(t)+"1:6000")
 	p.transit.salt = 1
@@ -77,6 +81,9 @@ func TestABundleHasOneFateAndEachOfItsDatagramsTheUsualOdds(t *testing.T) {
 	require.InEpsilon(t, lte.Delay+lte.Jitter/2, total/time.Duration(bundles-lost), 0.01)
 }
 
+// No datagram is early. One may wait 0.5 ms more, to share a wake-up.
+//
+//reference:testbed Failures on real processes
 func TestEveryDatagramArrivesAndNoneEarly(t *testing.T) {
 	for _, delay := range []time.Duration{2 * time.Millisecond, 20 * time.Millisecond} {
 		p := testProcess(t)

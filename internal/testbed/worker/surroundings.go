@@ -13,6 +13,11 @@ import (
 
 // surroundings is a node's clock, network and disk, as the scenario has them. Through it a member
 // is its node's host.Failures and service.AgentFaults.
+//
+// A clock's drift scales the node's timers, and a step moves only its wall clock. With `slow_disk` or `full_disk`, each write
+// of an agent's state waits or fails.
+//
+//reference:testbed Failures on real processes
 type surroundings struct {
 	clock world.Clock
 	// The disk's goroutine reads conditions too.

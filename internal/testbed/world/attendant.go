@@ -30,6 +30,10 @@ type attendant struct {
 }
 
 // StartAttended starts the node of a switch that has no device of its own, with its operator.
+//
+// A remote switch's operator opens it, asks, and closes it where the answer says, as in a deployment.
+//
+//reference:testbed Virtual time
 func StartAttended(now node.Time, config node.Config, spec site.Spec, send func(Command)) Field {
 	a := &attendant{line: newLine(now, config, spec), send: send, sent: now - lookEvery, quiet: now + node.AtMost(model.SwitchWriteBound)}
 	return Field{Machine: a, Gear: &site.Switch{Site: a.Site}, Take: a.take}

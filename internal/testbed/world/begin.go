@@ -21,6 +21,12 @@ const crewStays = 200 * time.Millisecond
 
 // beginAgain has the operator begin a zone whose log is lost, and lift the hold that it starts with. They state
 // its mode as they begin it, or a moment later, or only if it cannot go on without.
+//
+// An event whose own `count` takes most of a zone's disks is carried out as written. The operator then begins the zone again,
+// with its mode or without, and releases its hold. If the zone cannot tell its mode, the operator states one, or has the relays
+// set at their panels.
+//
+//reference:scenarios Failures of nodes
 func (w *World) beginAgain(zone int) {
 	want := w.standing[zone]
 	w.release(zone, wire.Hold{Subject: wire.WholeZone})

@@ -12,6 +12,10 @@ import (
 const loneLease = 4500 * time.Millisecond
 
 // Doctor returns the plan that nodes are given under a control. The checker keeps the true one.
+//
+// The test bed makes a control by doctoring the nodes' plan or their surroundings. A deployed node has no code for any of them.
+//
+//reference:scenarios Controls
 func Doctor(p *plan.Plan, control history.Control) *plan.Plan {
 	doctored := *p
 	doctored.Zones = slices.Clone(p.Zones)

@@ -160,6 +160,11 @@ func (d *Director) follower(zone, except int) node.ID {
 }
 
 // CanLoseDisk reports whether an agent's zone has a majority of sound disks without it.
+//
+// The promises assume that at most a minority of a zone's disks are lost at once. So lost disks are spread over the zones, and
+// a loss that would break the assumption by chance is carried out, and recorded, as a `kill`.
+//
+//reference:scenarios Failures of nodes
 func (d *Director) CanLoseDisk(id node.ID) bool { return d.soundWithout(id.Zone(), id) }
 
 func (d *Director) soundWithout(zone int, id node.ID) bool {

@@ -24,6 +24,11 @@ type line struct {
 }
 
 // newLine starts a remote site's node, and greets it.
+//
+// A remote site's operator tells its node each status by the API's datagram, with no delay or loss. A node that starts has no
+// status for up to 500 ms.
+//
+//reference:testbed Virtual time
 func newLine(now node.Time, config node.Config, spec site.Spec) *line {
 	spec.Remote = true
 	return lineTo(now, config, func(config node.Config) *site.Site { return site.New(now, config, spec) })

@@ -22,6 +22,12 @@ type Left struct {
 // Rejoin is New and Begin for a machine that lost power at since, after the scenario had begun.
 // The weather and the failures went on meanwhile, and are recorded. The faults and transfers of
 // that time did not happen. The driver starts those of the Nodes that should be running.
+//
+// After a loss of power, give the same `play` command again. The machine rejoins the scenario where that has got to, and its
+// relays boot on the defaults that they had. Its inverters stay off for up to 14 s, as after any loss of the grid, and a tie
+// that was closed opens.
+//
+//reference:testbed Losing a machine
 func Rejoin(now, zero, since time.Duration, left Left, config Config, driver Driver) (*World, error) {
 	w := newWorld(now, config, driver)
 	w.left = left

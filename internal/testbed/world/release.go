@@ -76,6 +76,11 @@ const polled = 4
 
 // takeBack has the operator release a relay that a person has left on a default, which nothing else
 // would end. A release can be lost with its leader, so it is repeated while the relay stays there.
+//
+// The operator orders with the API's own code: one thing in each order, a wait for the hand-back before taking a relay back,
+// and both steps of a reinstatement. Where nothing has failed, the operator takes back only the relays that the manual says to.
+//
+//reference:testbed What a seed draws
 func (r *relayDevice) takeBack(left plan.Group, tries int) {
 	w := r.world
 	w.chores.Add(w.now+time.Second, func() {

@@ -45,6 +45,11 @@ type Config struct {
 }
 
 // World is one substation.
+//
+// The grid, its devices and their failures are the same in `sim` and in `run`. The grid never sees an epoch or the coordination
+// table.
+//
+//reference:testbed The grid and its devices
 type World struct {
 	*Director
 	config Config

@@ -6,6 +6,9 @@ import (
 	"github.com/epochrelay/epochrelay/internal/files/filestest"
 )
 
+// **`summary.json`** has a key `version`.
+//
+//reference:formats Stored
 func TestVersion1KeepsItsKeys(t *testing.T) {
 	filestest.KeepsJSON(t, "testdata/v1.json", new(Summary))
 }

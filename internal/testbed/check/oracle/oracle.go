@@ -114,6 +114,11 @@ func (e *Envelope) Objection(conditions plan.Conditions) string {
 
 // Fastest fills groups with the lowest that the table allows for each of the zone's relays.
 // Primaries in other zones count as on their defaults.
+//
+// The **oracle** knows every change at its scheduled time. It picks the lowest groups that the table allows, or those of the
+// mode that has been asked for and not refused.
+//
+//reference:report Samples
 func (e *Envelope) Fastest(groups []plan.Group) {
 	relays := e.zone.Relays
 	raise := func(r int, also []plan.Conditions) (raised bool) {
