@@ -1,4 +1,4 @@
-// Command manual writes docs/reference from the code. Run it in the module's folder.
+// Command manual writes docs/reference from the code, and the journal's index. Run it in the module's folder.
 // Each page is declared in the file of its name.
 package main
 
@@ -36,9 +36,10 @@ func main() {
 // generate gives the text of each generated file, by its path from root.
 func generate(root string) (map[string]string, error) {
 	rendered, err := page.Render(root, pages)
-	texts := map[string]string{}
+	index, unindexed := indexJournal(os.DirFS(root))
+	texts := map[string]string{journalIndex: index}
 	for name, text := range rendered {
 		texts[filepath.Join(folder, name+".md")] = text
 	}
-	return texts, err
+	return texts, errors.Join(err, unindexed)
 }

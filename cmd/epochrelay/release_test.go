@@ -36,6 +36,7 @@ func TestTheReleaseRunsTheFiveMachineExample(t *testing.T) {
 	u, dist := &upgrade{t: t, dir: t.TempDir(), hosts: hosttest.Subnet(t)}, t.TempDir()
 	startCommand(t, exec.CommandContext(t.Context(), "../../scripts/release", dist, runtime.GOARCH)).exits(0)
 	startCommand(t, exec.CommandContext(t.Context(), "tar", "-xzf", dist+"/epochrelay-linux-"+runtime.GOARCH+".tar.gz", "--strip-components=1", "-C", u.dir)).exits(0)
+	require.FileExists(t, u.path("docs/reference/commands.md"))
 	inventory := u.path("examples/five-machines/inventory.toml")
 	u.edit(inventory, "127.0.1.", u.hosts)
 	u.edit(inventory, "127.0.0.1:", u.hosts+"4:")

@@ -1,0 +1,379 @@
+<!-- Generated by `go run ./manual`. Change the source, not this file. -->
+
+# The journal
+
+Each entry tells of a problem, what was tried, and what was chosen. It describes the code of its day. A design that lost may be a patch beside it, and a test that is gone has a [replacement](replaced-tests.md).
+
+## Decisions
+
+| Entry | Tests that it names |
+|---|---|
+| [What a move costs in a process of its own](a-lone-move.md) | `TestAReportNeedsNoReadIfTheRelaysOwnReadingFollowsIt`, `TestEveryFeederIsPartedInTheSameShares`, `TestNoDeadlineOutlastsItsRequest`, `TestOnlyALoneGatewaysThreadsSleepLoosely` |
+| [A store in a process of its own](a-lone-store.md) |  |
+| [Going on while one of three agents is dead](absent-agent.md) | `TestAZoneGoesOnWhenAnAgentRestartsWhileAnotherIsDead`, `TestAnAgentIsOutOnlyAfterALongSilence`, `TestAnAgentThatReturnsCountsAgain`, `TestBothSurvivorsGoOnAfterAPowerCut`, `TestOneSurvivorIsEnoughOnceBothOthersAreReplaced`, `TestTheAbsenceModel`, `TestTwoSurvivorsThatArePutBackTogetherWait` |
+| [Keeping the seal: where an agent's time goes](agent-profile.md) |  |
+| [Finding the bugs that the search missed](aims-and-invariants.md) |  |
+| [One substation is planned again, and the rest run on](amendments.md) |  |
+| [An order on real processes, stage by stage](an-order-on-real-processes.md) | `TestAMoveIsReadWhileItIsStoredUnlessTheDiskWasTheSlower`, `TestARecentReadingIsNeverBeforeAnEarlierOneNorOld`, `TestAnAgentCatchesUpOnThinLinksAndDisturbsNobody`, `TestAnyLeapInTheTimeOfDayMayBeASuspension`, `TestDerivingKeysGivesWayToTheLoopButNotForEver`, `TestSettlingWaitsForALullButNotForEver`, `TestWaitingFactsAreStoredAsTheirSample`, `TestWaitingWritesAreStoredAsTheirSample` |
+| [Certifying on any majority](any-majority.md) | `TestACertificateThatOnlyRelaysHoldSavesNothing`, `TestAChangeIsSavedAndFollowedBeforeTheLeadersDiskHasIt`, `TestALeaderWhoseDiskHangsResignsThoughItsEpochsAreCertified`, `TestARelayCompletesOnlyWhatItsLeaderHasSigned`, `TestARelayDoesNotCompleteATermsFirstCertificate`, `TestWhatFollowersCertifiedOutlivesAPowerCutAndALostDisk` |
+| [Replacing files that belong together](atomic-output.md) |  |
+| [The audit](audit.md) |  |
+| [Backup and restore](backup.md) | `TestABackupHasTheHoldsThatALaggingAgentLacks`, `TestADamagedBackupIsRefusedAndLeavesNothing`, `TestALogThatSurvivesWinsOverTheBackup`, `TestARestoreOnAFireDayMovesNoRelayAndSaysWhatIsLost`, `TestARestoreReplacesEverySecret`, `TestBackupAndRestoreSayWhatIsWrongAndWhatIsLost` |
+| [A leader with a bad link](bad-links.md) | `TestLeadersWithBadLinksMakeWay` |
+| [The baseline](baseline.md) |  |
+| [A zone without a log waits for an operator](begin.md) | `TestBeginningsMayRace` |
+| [Believing a relay](believing-relays.md) | `TestNoMoveFollowsWhileACopyOfTheLastMayBeHeld` |
+| [Brief datagrams](brief-datagrams.md) |  |
+| [Going on without a relay](bypass.md) |  |
+| [A calm relay is polled every 250 ms](calm-polls.md) | `TestAPolledMoveIsUnseenUntilItsNodeHasReadIt`, `TestASwitchBetweenCalmPollsIsDatedCloselyOrInDoubt`, `TestCalmPollsDoubtADeadDeviceAndNoLiveOne`, `TestNoSelectionFollowsAPollThatFoundAPickup` |
+| [A cheap change of leader](change-of-leader.md) | `TestADeferralEndsWhenASiteWantsAPermit`, `TestALeaderThatFollowsAShortTermDefersNothing`, `TestANewLeaderAsksIdleRelaysLaterButTheyLearnItsEpochInTime`, `TestANewLogsTermIsStoredAtOnce`, `TestAQuietTermIsStoredLateButShowsOldDisksAfterABlackout`, `TestATermIsStoredAsSoonAsANodeActsOnIt`, `TestAnOrderThatMeetsADeathGoesOnAtTheElection`, `TestTheTightestLeaseOutlastsAnElection` |
+| [Changing mode](changing-mode.md) |  |
+| [The checker and its history](checker.md) |  |
+| [CI's time](ci-time.md) |  |
+| [The console in a fire season](console-in-a-fire-season.md) |  |
+| [The API asks, and keeps nothing](control-room.md) |  |
+| [What "Proven" covers](coverage.md) |  |
+| [Whole feeders on a crowded core](crowded-cores.md) |  |
+| [What the API and the record may call true](current-answers.md) | `TestReadsAndOrdersAreLinearizable` |
+| [Bounding currents over an envelope](current-bounds.md) |  |
+| [`plan` makes no ordered pairs unless it is asked to](default-scheme.md) | `TestAPlanThatFollowsAnotherKeepsItsScheme`, `TestARelayThatBeginsToIgnorePulsesNeverFallsBackUnderItsBackup` |
+| [Drivers that decide nothing](device-drivers.md) |  |
+| [Gateways behind NAT](dialling-out.md) | `TestOrdersFinishBehindNAT` |
+| [Showing that a move of code changes nothing](digests.md) |  |
+| [Followers sign straight to the relays that move](direct-signatures.md) |  |
+| [Relays and sites keep nothing on disk](diskless-relays-and-sites.md) |  |
+| [Edits that outlast an import, and three more kinds of input](edits-and-formats.md) | `TestAValueThatIsStatedAnewReplacesAnEdit`, `TestBoostersAreRegulators`, `TestEachEditOutlastsNewImports`, `TestLoadsAreAllocatedAsTheEngineDoes`, `TestWhatWasNotEditedFollowsTheModel` |
+| [One event loop that lets Go's runtime sleep](event-loop.md) | `TestBusyNodeStarvesNoOne` |
+| [Three excuses of the search, tightened](excuses-tightened.md) | `TestAFailureSpendsSwitchesOnlyIfARelayMayHaveMoved`, `TestAZoneChangesModeWhenItMustAndOnlyThen` |
+| [Trying a move again](failing-moves.md) |  |
+| [Find a dead leader when there is work for it](failover.md) |  |
+| [A fast trip that is fast, and is called one only then](fast-trip.md) | `TestAGroupThatBeatsAFuseAndReclosesMustSpareTheWire`, `TestARelayThatBeatsAFuseStillTrailsTheRelayBeyondIt`, `TestATrunkThatOutwaitsAMachineStillGetsTwoLevels`, `TestVerifyProvesATrueFastTripAndKeepsTheMarginsOnTheWay` |
+| [One scalar sparse matrix, and faults by compensation](fault-solver.md) |  |
+| [The fire season as a shipped example](fire-season-example.md) | `TestAFireSeasonAgreesWithTheEmulatorsLogs`, `TestAMoveByGrantIsNoLapseOfTheOrderBefore`, `TestEpochsThatAreCloserThanTheClocksAreNoContradiction` |
+| [The fixed setting](fixed-setting.md) |  |
+| [Floods and rushes](floods-and-rushes.md) |  |
+| [The benchmark's plans are frozen](frozen-plans.md) | `TestEveryLineHasFrozenPlansThatFitItsGrids` |
+| [A relay may beat a large fuse, in a named band](fuse-bands.md) | `TestARelayMayBeatAFuseOnlyInItsBand`, `TestFeedersWithLargeFusesHoldOnTheTrueGrid`, `TestTheTrialHoldsARelayToTheBand` |
+| [Gateways hold back what their device has not borne out](gateways.md) |  |
+| [The reference is generated from doc comments](generated-reference.md) | `TestTheGeneratedPagesAreCurrent`, `TestTheScenarioPageHasTheKeysThatAreRead` |
+| [The shape of generated utilities](generated-utilities.md) |  |
+| [A busy zone gives way](giving-way.md) |  |
+| [Settings have headroom](headroom.md) | `TestARestorationWithOneTightChainHasHeadroomOnTheOthers`, `TestKeepListsTheRelaysToLoadAndWhy` |
+| [Leases as heartbeats](heartbeat-leases.md) |  |
+| [Held writes, and what a pass proves](held-writes-and-the-pass.md) | `TestADoubtOutlastsTheLossOfTheWholeDataFolder`, `TestAHeldMoveBetweenModesLandsInOrder`, `TestALatchThatDoesNotLatchGetsNoPass`, `TestALeasedRelayRefusesAHeldWrite`, `TestALinkThatDropsDoesNotPassForAPowerCut`, `TestALostWriteDoesNotStallAPlainModbusRelay`, `TestANameIsLookedUpApartFromTheDialAndItsLastAddressIsKept`, `TestANodeThatRestartsWaitsForTheMoveThatItRemembers`, `TestAPortThatComesUpLateHidesNoWrongGroup`, `TestARelayThatIsNotLeasedIsTestedForItsModesAlone`, `TestARelayThatOverrunsLosesItsPass`, `TestARelayThatTakesAnyHeldWriteGetsNoPass`, `TestAWriteMayGoUnacknowledgedWhileARepeatCouldDoNoHarm`, `TestAWriteThatAConverterHoldsPutsNoHeadOnFastTripOverAFeederInNormal`, `TestAnArmBehindAConverterGetsNoPass`, `TestAnEarlierReleasesPassIsVoidAndItsRelayStillChangesMode`, `TestAnIdleModbusRelayThatDiesBehindAStoreIsSeen`, `TestAnUnseenChoiceOfAGroupThatWasGivenUpStays`, `TestOnlyASelectOrTheWantOfAConverterFencesAWrite`, `TestSwitchgearThatMayBeAnsweredForIsNeverKnown` |
+| [A season's history, signed and small](history.md) | `TestACopyThatHasYetToHearOfAChangeIsNoRival`, `TestAMeteredRelayThatIsHeardJustAfterEachMarkIsNoted`, `TestAnIdleYearOfAThousandFeedersTakesUnderFiftyGigabytes`, `TestTheHistoryAgreesWithTheDevicesOwnLogs` |
+| [Holds, and what an order came to](holds-and-outcomes.md) | `TestHoldsDoNotLoadALink` |
+| [Importing OpenDSS: replay the assignments](importing.md) |  |
+| [Believing an inverter's revert timer](inverter-timers.md) |  |
+| [Inverters are only read, unless the gateway is their sole writer](inverters-are-only-read.md) | `TestAGatewayThatStopsLimitingClearsItsTimeOnce`, `TestALiveIslandWhoseNodeStartsWithNoAgentReturnsOnAnOperatorsOrder`, `TestALiveIslandWithNoOtherSwitchgearReturnsWithNoAgent`, `TestAReaderFetchesTheHoldsOnTheThinnestLinksAndDisturbsNobody`, `TestASiteWhoseNodeRestartsInAnOutageIsFreedOnePromiseLater`, `TestAnInverterIsCountedAtALowerLimitOnlyOnceItHasFollowedOne`, `TestAnInverterThatALoggerReadsIsFreedInFifteenSeconds`, `TestAnInverterThatIsOnlyReadCountsAtNameplate`, `TestAnInverterWhoseReadsRestartItsTimerIsNeverLimited`, `TestAnUnwritableInverterIsGovernedAgainWhenTheAgentsReturn`, `TestNothingIsWrittenToAnInverterThatHasOtherWriters`, `TestRegressions`, `TestSwitchgearIsNotMovedByANodeThatNoLeaderHasSpokenTo` |
+| [Islands: machines, returning live, and forming by themselves](islands.md) |  |
+| [`plan --after` keeps what is still proven](keeping-settings.md) |  |
+| [Keys rotate in three steps, with no restart](key-rotation.md) |  |
+| [Orders for modes go ahead of floods](lanes.md) | `TestAFloodOfExportsIsPacedAndLeavesRoomForAShortList`, `TestAnOrderForAModeGoesAheadOfAFloodOfHolds` |
+| [How long a follower waits for a late leader](leader-lateness.md) | `TestALeaderWithManySitesToAnswerIsGivenLongerForAMoment`, `TestLatenessThatComesBackIsAllowedForBetweenSpellsAndThenFades`, `TestOneSpellOfLatenessIsAllowedForOnlyWhileItLasts`, `TestTheLatenessOfANewTermMakesNoHabit` |
+| [What was tried on the limits of the proof](limits-of-the-proof.md) | `TestTheChosenSetsOfManyTransfersCoverEverySet` |
+| [One link layer for replay, boots and time](link.md) |  |
+| [A new log is told of a bypass, and takes no person's group for evidence](lost-bypass.md) |  |
+| [Commits that are named but not in the history](lost-commits.md) |  |
+| [Naming the machine and the cause](machines.md) | `TestAMachineThatNoLeaderMissesIsNamedIfAnAgentCannotReachIt`, `TestAMeteredMachineIsSeldomHailed`, `TestANewLeaderDoesNotVouchForADeadAgent`, `TestAnAPIThatHearsOnlyOneMachineIsNamedAndIsNoSpare`, `TestCanStopDoesNotCountAnAgentWhoseRecordFails`, `TestCanStopRefusesTheOnlyMachineThatReachesTheRelays`, `TestCtlNamesTheMachineAndTheCause`, `TestOneDeadMachineGivesOneNoticeThatNamesIt` |
+| [A node's memory goes in two slots, and has its post](memory-in-slots.md) | `TestACopyThatKeepsItsInodeNumbersIsNoRestart`, `TestAGatewayKeepsALeaseOnlyWithinOneBootOfItsMachine`, `TestAGatewayThatMovesWithAnImageOfItsDiskEndsNoLeaseOfTheNew`, `TestAMemoryOutlastsAKillOrAFailureAtAnyStep` |
+| [A message costs its wake-ups](message-cost.md) | `TestEveryDatagramArrivesAndNoneEarly` |
+| [Metered links](metered-links.md) | `TestADeadNeighbourCostsAMeteredRelayLittle`, `TestAReaderFetchesTheHoldsOnTheThinnestLinksAndDisturbsNobody`, `TestAnIdleRelayCostsLittleOnAMeteredLink` |
+| [The margin is proven while sites trip in mid-fault](mid-fault.md) |  |
+| [Moves down that starve](moves-down-under-churn.md) |  |
+| [People have names](named-people.md) | `TestNobodyActsUnderAnothersNameOrOutsideTheirZones` |
+| [A selection follows at once one that was seen to land](next-selection.md) | `TestAHiddenVisitLetsNoSelectionOvertakeAnother`, `TestASelectionFollowsAtOnceOneThatWasSeenToLand`, `TestASelectionThatShowsLateEnoughToBeAPersonsIsWaitedOut`, `TestAnUnansweredSelectionIsWaitedOutHoweverSoonItShows` |
+| [Notices carry vouchers, not signatures](notices.md) |  |
+| [A state that may be old counts as lost](old-disks.md) |  |
+| [An old memory invented a person](old-memory.md) | `TestAChoiceMadeWhileTheNodeWasDownStaysInAnOpenChange`, `TestACopyOfAMemoryBringsNoPassBack`, `TestAPersonWhoUndoesAMoveThatNoLeaderHeardOfIsNotUndone`, `TestARestoreOfEveryMachineInventsNoPerson`, `TestAnOldMemoryInventsNoPersonInAChangeThatIsTurnedRound`, `TestAnOldMemoryInventsNoPersonInAChangeThatWaitsForItsNode` |
+| [One order for a thousand feeders](one-order-for-a-thousand-feeders.md) |  |
+| [One port for a process, and bundles](one-port.md) | `TestDeadNeighboursLeaveRoomForTheLiving` |
+| [A switch moves only on the answer to its own call](one-rule-for-a-move.md) | `TestALateRepeatOfAnOrderGetsNoLeaveToCloseOntoALockout`, `TestANewLogWaitsForThePositionOfATieWithNoSwitchgear`, `TestATripDoesNotFollowASwitchThatHasNotMoved`, `TestATripDoesNotFollowASwitchThatOpensLongAfterIt`, `TestAWithdrawnTieAsksItsRelaysBeforeItOpens`, `TestAWithdrawnTieDoesNotOpenWhileItsZoneHasNoLeader`, `TestAWithdrawnTieStaysClosedWhateverKeepsItsRelaysFromGoingBack`, `TestSwitchesInAnyOrder` |
+| [One scheduler, which holds back only for a queue](one-scheduler.md) |  |
+| [The simulated operator orders as the API does](one-way-to-order.md) | `TestAnOrderGoesToEveryAgentFromTheStart` |
+| [One world, three drivers](one-world.md) |  |
+| [One writer for a process's relays and sites](one-writer.md) | `TestAFailedFlushFailsEveryWriteInIt`, `TestAMemoryIsLostWithItsWriterOnlyIfItsNodeWasKilled`, `TestAWriterKeepsItsSeriesUnlessAWriteMayHaveBeenLost`, `TestAllWhoWaitShareOneFlush`, `TestConfirmedFactsAreFoundWhateverHappensToTheirProcess`, `TestSlotsThatCannotBeWrittenAreNotHiddenByTheWriter`, `TestWaitingFactsFollowAMoveOrACopyOfTheData` |
+| [Solving the meshed overcurrent problem without a solver](optimise.md) |  |
+| [Choosing settings](optimiser.md) |  |
+| [The mode that was ordered, and the one that the feeder has](ordered-and-achieved.md) | `TestAnEarlierReleasesRecordOfFastTripOutlastsItsPlan`, `TestAnOrderForEveryHeadFailsUntilAFeederWithoutThatModeIsInFastTrip`, `TestTheModeAtATimeRestsOnEveryRelaysWord` |
+| [The study and the report as single files](pages.md) |  |
+| [Load shapes, motors' starts and damage to wires](peaks-starts-and-damage.md) |  |
+| [Keeping a person's choice](people-at-relays.md) |  |
+| [What a deployment must remember](placement-and-revoked-keys.md) |  |
+| [A plan is rolled out with the agents stopped](plan-rollout.md) |  |
+| [Planning modes, and proving a change](planning-modes.md) |  |
+| [Planning the mixed utility in 5 s](planning-time.md) |  |
+| [Planted bugs on shrunk cases](planted-cases.md) | `TestAChoiceMadeWhileTheNodeWasDownStaysInAnOpenChange`, `TestAnotherSeedLeavesTheGridAsItIs` |
+| [Encrypting datagrams](private-datagrams.md) |  |
+| [Where to propose relays, and what they must see](proposed-relays.md) |  |
+| [Public feeders get their answer in time](public-feeders.md) | `TestADeltaSecondaryIsOfferedAGroundingBank`, `TestALongLineHasShortPathsThatGiveItsInverse`, `TestASearchThatWouldTakeTooLongConcedesWhatItMustButNoLimitOfTheUsers`, `TestAnUngroundedNetworkIsOfferedABankUnlessTheWorkRunsOut`, `TestFeedersWithRooftopSolarHoldOnTheTrueGrid`, `TestRooftopSolarLeavesRelaysTheirReach` |
+| [Driving Raft through its API](raft-through-its-api.md) | `TestAHandoverIsRepeated`, `TestALeaderThatCannotWriteHasAnHeirWithinAFewHops`, `TestALogThatWasBegunTooLowWithoutTheFieldIsBegunAgain`, `TestARolloutWithholdsTransfers`, `TestATermEndsThoughItsHeirHasDied`, `TestATermsFirstEpochGoesWithItsEmptyEntry` |
+| [Rare stalls, and leaders that pause](rare-stalls.md) | `TestADatagramForAnAgentThatHasEndedBounces`, `TestALeaderWhoseDatagramsBounceGetsNoGrace`, `TestFalseBouncesDeposeNoLeaderThatAnswers`, `TestLeadersThatKeepPausingAreNotWaitedFor`, `TestRareStallsCostNoElection`, `TestRefusalsCostNoDatagramForTheLiving` |
+| [Reading a relay on the first word of an epoch: built, measured and left out](reading-on-a-hint.md) |  |
+| [Keeping the test bed out of its own measurements](real-time-test-bed.md) | `TestStarvedRelaysFallBackOnTime` |
+| [The record is dated by the clocks that agree](record-clocks.md) |  |
+| [Recovery needs the leader, or everyone](recovery.md) |  |
+| [Relay types, and what an old grid file means](relay-types.md) |  |
+| [A relay with no watchdog gets one group](relays-without-a-watchdog.md) |  |
+| [Tests that have been replaced](replaced-tests.md) | `TestABypassThatNothingRemembersIsNamedAtTheBeginning`, `TestADirectModbusRelayIsLeasedWithoutAlive`, `TestAHeadTakesABridgeWithinThreeWaves`, `TestAHeldMoveBetweenModesLandsInOrder`, `TestALeasedRelayRefusesAHeldWrite`, `TestALinkThatDropsDoesNotPassForAPowerCut`, `TestALoggedOrderMovesNothingAfterARestartWhileItsWithdrawalIsHeldUp`, `TestALostWriteCostsTheWaitOnlyWithNoFence`, `TestALostWriteDoesNotStallAPlainModbusRelay`, `TestAMemoryThatIsLostOrEmptyTrustsNothing`, `TestANodeThatRestartsWaitsForTheMoveThatItRemembers`, `TestAPortThatComesUpLateHidesNoWrongGroup`, `TestAReadingShowsALeaveForAsLongAsItStands`, `TestARefusedOrderForAModeLeavesNoTrace`, `TestARelayKeepsItsGroupThroughAPickupOnlyForItsTimeoutAndStagger`, `TestARequestThatIsFoundOffIsNoOrder`, `TestASiteWhoseNodeRestartsInAnOutageIsFreedOnePromiseLater`, `TestASwitchThatIsDeclinedAfterAskingStaysOpenUntilItIsAskedAgain`, `TestASwitchThatWasHaltedAwayStaysSoWhateverItsDiskSays`, `TestATransferOnAnOldPlanGivesNoLeaveToClose`, `TestAnArmBehindAConverterGetsNoPass`, `TestAnEarlierReleasesPassIsVoidAndItsRelayStillChangesMode`, `TestAnInverterThatALoggerReadsIsFreedInFifteenSeconds`, `TestAnInverterThatIsOnlyReadCountsAtNameplate`, `TestAnInverterWhoseReadsRestartItsTimerIsNeverLimited`, `TestAnOpenSwitchsOrderOutlastsItsLeader`, `TestAnOrderEndsWithARestartOfItsGateway`, `TestAnUnwritableInverterIsGovernedAgainWhenTheAgentsReturn`, `TestCommissioningChangesThePassAndNothingElseOrSaysThatItCannot`, `TestEveryTestThatIsNamedExists`, `TestNoMoveFollowsWhileACopyOfTheLastMayBeHeld`, `TestNothingIsWrittenToAnInverterThatHasOtherWriters`, `TestRegressions`, `TestTheChosenSetsOfManyTransfersCoverEverySet` |
+| [The retained record is each leader's own](retained-record.md) |  |
+| [The direct rival, and a benchmark that pools](rival.md) |  |
+| [What a rollout can see](rollout-checks.md) |  |
+| [Rules in place of cases, where people, holds and switches meet](rules-for-people.md) | `TestReleasesInAnyOrderKeepToProvenStatesAndFinish` |
+| [A DNP3 outstation for the control room](scada.md) | `TestAMasterThatIsNotOursOrdersFeedersAndSeesFailuresAsBadQuality` |
+| [Four ways to adapt](schemes.md) |  |
+| [Making the search find things](seeded-search.md) |  |
+| [One process for a machine](serve.md) | `TestALeadersPanicCostsItsNeighboursNothing`, `TestAPanicRestartsOnlyItsNodeAsANewBoot`, `TestAReloadRestartsOnlyTheNodesThatNeedIt`, `TestNodesWhoseDisksHangDelayNoNeighbour`, `TestOldKeysAloneKeepTheirNodesMachines`, `TestReloadsAloneCarryOutChangesOfPlanUnderServe`, `TestServeTellsSystemdAndOutlivesANodeThatCannotStart`, `TestTheReleaseRunsTheFiveMachineExample` |
+| [Processor time under `serve`](served-processor-time.md) |  |
+| [Settings into relays, and models into grids](settings-and-imports.md) | `TestANewImportKeepsTheUsersKeysOrNamesThem`, `TestAStepRefusesAReadingThatIsStaleOrDiffers`, `TestAnyOneValueThatIsChangedOrMissingIsTheOneDifference`, `TestOneRunListsEveryBadRecordOfEveryModel` |
+| [Changing settings in the fire season](settings-in-the-season.md) | `TestAWaiverDoesNotPassToTheNextChange`, `TestRandomChangesInTheFireSeasonMoveOnlyWhatIsLoaded` |
+| [Zones and sites order the requests of several APIs](several-apis.md) | `TestAClientGoesOnWithinTwoSecondsOfLosingItsAPI`, `TestAFeederTakesOneTransferAtATimeFromTwoAPIs`, `TestAPassThatAnotherAPIHasLoggedIsNoSignOfAnOldLog`, `TestARolloutBindsEveryAPIAndIsCheckedAtEach`, `TestAddingOrMovingAnAPIChangesOneFileOnEachOtherMachine`, `TestAnOrderThatIsRepeatedAtAnotherAPITakesEffectOnce`, `TestAnOrderThatTheNetworkHeldUndoesNoLaterOneAtAnotherAPI`, `TestAnOrderThatWaitsAtOneAPIUndoesNoLaterOneAtAnother`, `TestTwoAPIsTakeCrossingOrdersWhileNodesAndAPIsFail`, `TestWithTwoAPIsAWithdrawalFromBeforeARestartStillCallsOffALoggedOrder` |
+| [Each agent syncs for itself](shared-sync.md) |  |
+| [Shortcuts in a change of mode](shortcuts-in-a-change-of-mode.md) | `TestALockoutWhoseReportIsLostWhileTheRelaysMoveStopsAClosing`, `TestAMoveIsReadWhileItIsStoredUnlessTheDiskWasTheSlower`, `TestOnlyAnAnswerThatShowsTheStepOutrunsItsRepeat` |
+| [Side steps: one dead modem must not leave a feeder reclosing](side-steps.md) | `TestADeadModemLeavesNoOtherDeviceReclosing`, `TestWhicheverRelayIsSilentTheOthersStopReclosing` |
+| [One test bed for two drivers](simulator.md) |  |
+| [Speed: the limit is messages, not hops](speed.md) |  |
+| [Splitting the leader](splitting-the-leader.md) | `TestEachWayRoundAnOwnerIsNoticed`, `TestTheLeadersStateHasSmallOwners` |
+| [The stamp: letting a relay say which plan it holds](stamp.md) | `TestANewRelayWhoseProfileLosesItsStampNeedsAWord`, `TestAStampDigestsEveryValueAndNoText` |
+| [Orders that stand](standing-orders.md) | `TestACancellingThatWasGivenUpEndsNoOrderThatAnotherAPIHasConfirmedSince`, `TestAHoldCallsBackATimedEndThatHasStalled` |
+| [Bugs of switches that stay](switch-bugs-that-stay.md) | `TestAClosingThatOutlastsALockoutRaisesAnAlarm`, `TestASectionStaysOpenWithAnAlarmIfARelayIsLostAsItOpens`, `TestASectionThatWasOpenedForARefusedRequestBarsOthers` |
+| [One owner for a switch's state](switch-state.md) |  |
+| [Switched capacitors](switched-capacitors.md) | `TestTheHighestPickupThatIsProvenSeesEveryFault` |
+| [Switchgear is driven as a relay](switchgear-driver.md) |  |
+| [The size of the test bed](test-bed-size.md) |  |
+| [Tests that failed by chance](tests-that-failed-by-chance.md) | `TestADeploymentRotatesKeysAndReplacesAMachine`, `TestAHoldsOutcomeSaysThatItStands`, `TestAHundredClients…`, `TestALostWriteIsNeverSentAgain`, `TestAmending…`, `TestAnInverterIsSentFewRequestsByDefault`, `TestAnOrderForAMode…`, `TestAudit`, `TestEmulatedDevicesThroughEveryNamedFailure`, `TestEventsAreDatedToWhenTheyWereCertified`, `TestEveryFailureHitsItsTargetsAndNoOthers`, `TestFindingARelay…`, `TestOperations`, `TestOperationsOnRealProcesses`, `TestPublicFeeders…`, `TestPulsesKeepAGroupUntilTheyStop`, `TestReadsAndOrdersAreLinearizable`, `TestSeeds`, `TestSharesPlayOneRunThroughALossOfPower`, `TestStarvedRelays…`, `TestSwitchgearThatMustStayAtHomeHearsNoAgentThatWasNotStopped`, `TestTheConsole`, `TestTheRecordOutlivesItsLeadersDisk`, `TestTutorial` |
+| [Every order carries a ticket, and clients are proved outside the zone's turn](tickets.md) | `TestAClientOnADeadLinkHoldsUpNoOtherOrder`, `TestAClientWhoseProofsRunOutIsNotToldThatItHasGone`, `TestALeaveLapsesByTheClockThatCountsASuspension`, `TestAScriptRepeatsItsOrderWithTheTicketOfTheRefusal`, `TestATicketExpiresInASuspensionOfTheAPIsMachine`, `TestAnAgeCountsASuspensionOfTheAPIsMachine`, `TestAnOrderIsOvertakenOnlyByOneAboutTheSameThing`, `TestAnOrderThatAProxyDeliversLateWithNoTicketIsDropped`, `TestAnOrderThatMayHaveWaitedForTheAPIThroughALockoutIsDropped`, `TestAnOrderWithNoDateThatTheNetworkHoldsThroughALockoutIsDropped` |
+| [Ties on a fire day](ties-on-a-fire-day.md) | `TestARelayThatKeepsSwitchgearAtHomeOnAFireDayIsNamed`, `TestBeginningAZoneWithItsTiesNameEndsNoFastTrip`, `TestNobodyIsToldToSetGroupsThatRecloseUnderATieOnAFireDay` |
+| [An inverter that can be read but not written](unwritable-inverters.md) | `TestNoRequestKeepsAnInverterPastFifteenSeconds` |
+| [A rollout may start from a plan that is not proven](upgrading.md) |  |
+| [A warning of a long answer ends with the answer](warnings-of-long-answers.md) | `TestALeaderThatIsSendingALongAnswerIsNotGivenUp`, `TestALongAnswerThatIsOverDoesNotSlowTheNextElection`, `TestAQueueThatWasSeenOutlastsItsWarning`, `TestAWarningLastsUntilALaterWordComesWithoutOne` |
+| [Waves, and leases on radio](waves.md) |  |
+| [What the checker excuses](what-the-checker-excuses.md) | `TestFallbackAndRelease` |
+| [Three faults that no node can see](what-the-log-cannot-know.md) | `TestAnOrderThatAProxyDeliversLateWithNoTicketIsDropped`, `TestWrongClocksChangeNoAnswerOfTheRecord` |
+| [An agent writes its whole state each time](whole-state-writes.md) |  |
+
+## Measurements and checks
+
+| Entry | Tests that it names |
+|---|---|
+| [Auditing lost leases, switchgear and lost bypasses](audit-of-leases-and-switchgear.md) |  |
+| [The audit follows the manual](audit-of-operations.md) |  |
+| [Auditing real machines, amendments and bypasses](audit-on-machines.md) | `TestOperationsOnRealProcesses` |
+| [The leads that tests of the connectors left](device-leads.md) | `TestAModesGroupThatFallsBackGetsNoPass`, `TestAnInverterThatGivesNoWMaxAsleepIsLimitedOnceItWakes`, `TestSwitchgearThatStaysOpenRaisesAnAlert` |
+| [The figures after `serve` and the new rules](figures-after-serve.md) |  |
+| [The figures after the fire season's features](figures-after-the-fire-season.md) |  |
+| [The main job after the fixes of wrong answers](figures-after-the-slots.md) |  |
+| [The benchmark's figures of aa5a477](figures-of-aa5a477.md) |  |
+| [Larkspur on 90 one-core machines](larkspur-on-90-machines.md) |  |
+| [Leads about operation, and what came of them](leads-about-operation.md) |  |
+| [Suspected bugs of switches, and what became of them](leads-about-switches.md) |  |
+| [What the models showed](model-checking.md) |  |
+| [Mutating the safety rules](mutants.md) |  |
+| [Comparisons with other solvers](other-solvers.md) | `TestAgreesWithPowerGridModel` |
+| [Ten times Larkspur on a thousand machines](scale.md) |  |
+| [A second reading of the tests that changed](second-reading-of-changed-tests.md) | `TestAFallbackDoesNotPass…`, `TestAHeadTakesABridgeWithinThreeWaves`, `TestALockoutKeeps…`, `TestAModeThatTiesWithNormalIsFastOnlyIfBothTripAtOnce`, `TestAMoveIsNotPutOff…`, `TestANewBootVoidsAnAnswerThatIsHalfFetched`, `TestAReadingShowsALeave…`, `TestARecloserTakesAnEarlyBridgeBetweenTheHeadsTwo`, `TestAnAnswerInPiecesIsAsOldAsItsFirstQuestion`, `TestAnInverterOutlivesItsNode`, `TestAnOvertakenGrantAhead…`, `TestNewSettingsNeverKeepTheirStamp`, `TestOnlyAChronicLinkExcusesASlowGroupAndOnlyForItsRest`, `TestOperationsOnRealProcesses` |
+| [Ten times Larkspur under `serve`](ten-times-under-serve.md) |  |
+| [Bugs that escaped the search, and what fresh seeds found](the-searchs-long-tail.md) |  |
+
+## Bugs
+
+| Entry | Tests that it names |
+|---|---|
+| [`plan --after` made a plan that could not be rolled out](bug-after-plan-has-no-order.md) | `TestAPlanThatIsMadeAfterAnotherHasASafeOrder` |
+| [`amend` moved a relay unproven](bug-amend-moves-a-relay.md) | `TestAnAmendmentDoesNotMoveARelay` |
+| [Three answers gave a leave that the zone had not](bug-answers-that-give-leave.md) | `TestADeclinedRestorationSaysWhileItsSectionMustStayOpen`, `TestAMachineHasNoPermitOnAnOldViewOfItsIsland`, `TestAMachineHasNoPermitWhileTheNodeOfAnIslandThatShedsItIsSilent`, `TestARepeatGivesNoLeaveToCloseThatAFirstRequestWouldNotGet` |
+| [Any write passed for travel](bug-any-write-passed-for-travel.md) | `TestOnlyItsOwnOpeningExcusesOpenSwitchgearForGoingUnread` |
+| [The API listed a lost hold as standing](bug-api-keeps-a-lost-book.md) | `TestALogThatWasPutBackAndHasCountedAsFarAgainIsSeen`, `TestARepeatedHoldHasOneIDThoughItWasSentToOnlyOneOfItsZones`, `TestAStatusThatIsNotKnownIsNull`, `TestAnIdentityThatComesWithAReloadGoesOnTheDisk` |
+| [The audit failed every history with a tabulated curve](bug-audit-fails-tabulated-curves.md) | `TestAudit` |
+| [The audit passed a diary that had no end](bug-audit-passes-unfinished-diary.md) |  |
+| [The audit took a zone with no power for a calm one](bug-audit-takes-a-dark-zone-for-calm.md) |  |
+| [The audit took a repeated status for a new save](bug-audit-takes-a-repeat-for-a-save.md) |  |
+| [A transfer was proven that left a bank's delta terminal ungrounded](bug-backfed-delta-terminal.md) |  |
+| [A backup restarted the old plan on loaded relays](bug-backup-lifts-the-fence.md) | `TestABackupGivesAWithdrawnTransferNoOldPlanBack`, `TestABackupLiftsNoFenceOfSwitchgear`, `TestABackupThatIsPutBackInMidRolloutLiftsNoFence` |
+| [`begin` depended on the API's clock](bug-begin-and-clocks.md) | `TestALogThatWasBegunTooLowWithoutTheFieldIsBegunAgain`, `TestATransferOnAnOldPlanGivesNoLeaveToClose`, `TestAZoneBeginsAboveEveryNumberThatANodeKnowsWhateverTheClock`, `TestAZoneThatWasOnceBegunOnAFastClockCanBeBegunAgain`, `TestNoClockUsesUpTheNumbers`, `TestOldDisksAreSeenAfterABlackout` |
+| [A zone with long holds could not be begun on a bad link](bug-begin-outbids-itself.md) | `TestABeginningThatARestartSpoilsMakesWayForTheNext`, `TestAZoneWithLongHoldsIsBegunOnBadLinksByAnOrderThatIsRepeated` |
+| [`rollout begin` took a relay's move in one step](bug-begin-takes-a-move.md) | `TestARolloutOfAPlainPlanDoesNotMoveARelay` |
+| [`begin` took silence for a new zone](bug-begin-unheld.md) | `TestABeginningThatIsRefusedBeginsNoZone`, `TestANodesMarkHoldsAZoneThatIsBegunAgainEvenIfItIsHeardLate`, `TestBeginWaitsForAFieldThatIsFarAway`, `TestEachPersonReleasesTheirOwnHold` |
+| [The zone counted on a relay that was bypassed, or on the wrong group](bug-bypass-counted-on.md) | `TestABypassOutlivesItsLog`, `TestABypassThatIsRememberedIsAskedAboutThoughAnotherRelayIsNamed`, `TestARelayStaysOutAfterAReinstateHasFailed`, `TestAnElectionDoesNotForgetThatAPersonHasARelay`, `TestReinstateSetsARelayThatWasNeverDeclaredOut`, `TestTheWordThatARelayIsInServiceOutlastsItsLeader` |
+| [An agent's catch-up deposed its leader](bug-catch-up-fills-the-link.md) | `TestACopyLeavesRoomBehindAShaperThatLetsABurstThrough` |
+| [A changeover's cost grew with the fourth power of the grid](bug-changeover-compared-every-two-substations.md) | `TestNewNamesHideNoMoveOfARelay` |
+| [Three holes in the fixes for changes of plan](bug-changes-of-plan-second-test.md) | `TestATransferIsWithdrawnBeforeItsFeedersLoseTheirLastMode`, `TestAZoneServesNoSwitchThatItsPlanNoLongerLogs`, `TestAnEarlierReleasesKeysRestoreOnlyTheNodesThatTheyAreFor`, `TestAnEarlierReleasesPlanTakesNoOtherGridThoughItsDefaultsSuit` |
+| [More holes in the changes of plan](bug-changes-of-plan-third-test.md) | `TestAMachineCanBeReplacedAtAnyStepOfAChange`, `TestAStepIsNotCheckedOnAnotherDeployment`, `TestAWithdrawnTransferTakesUpAMendedInventory`, `TestAnAPIThatHasRestartedVouchesForNoStoppedZone`, `TestAnEarlierReleasesFolderIsNamedBeforeItsKeysChange`, `TestTheFirstReleasesRolloutIsKnownByWhatItStaged` |
+| [Two slips in a change that no node can see](bug-changes-past-checking.md) |  |
+| [Changes that leave the plan's digest alone](bug-changes-that-the-digest-hides.md) | `TestANoteOutlastsACopyOfTheMachinesFolderButNotItsPlan`, `TestANoteOutlastsACopyThoughItsGatewayHasNeverRun`, `TestAnAmendmentListsANewBreaker`, `TestDeployTakesNoNewRelayThoughThePlanIsTheSame`, `TestTheAPIMustRestartThoughThePlanIsTheSame` |
+| [The checker asked for a group that needs an inverter to stay off](bug-checker-expects-a-sleeping-inverter-off.md) | `TestASimulatedInverterKeepsItsLowestBandAsARealOneDoes`, `TestAnInverterThatMayWakeIsJudgedAtItsLowestBand`, `TestOperationsOnRealProcesses` |
+| [The checker stopped on a relay that had the next plan's groups](bug-checker-stops-between-plans.md) |  |
+| [The checks seldom caught a rollout in the wrong order](bug-checks-miss-a-wrong-order.md) | `TestARolloutHoldsOnTheTrueGridAfterEachRelayAndItsReverseDoesNot` |
+| [Clients starved each other, and themselves](bug-clients-starve.md) |  |
+| [A closing that never showed was repeated without end](bug-closing-repeated-without-end.md) | `TestAClosingThatNeverShowsIsGivenUp`, `TestALiveIslandsClosingThatNeverShowsIsGivenUp` |
+| [Commands threw away what was stored](bug-commands-throw-away.md) | `TestACopyOfTheKeysRestoresADeployment`, `TestARefusedAmendmentLeavesItsOutputAlone`, `TestAReloadThatFailsIsNoSuccess`, `TestARevokedTokenEndsThoughTheReloadIsRefused`, `TestAnAmendmentSwapsNoDevices`, `TestOlderKeysAreRefusedBeforeAnythingStopsAndCanBeRevokedAfter`, `TestTheDaysOfTheRecordOutlastEveryCommand`, `TestTheKeyOfANodeThatDeployDropsDoesNotComeBack`, `TestTheTokensFollowTheAPIToAnotherFolder` |
+| [Commissioning passed what it had not seen](bug-commissioning-passes-too-much.md) | `TestAChangeOfGroupMustRestartTheTimer`, `TestAConverterWhoseStoreExpiresGetsNoPass`, `TestALinkThatDropsDoesNotPassForAPowerCut`, `TestAModesGroupThatFallsBackGetsNoPass`, `TestAPortThatComesUpLateHidesNoWrongGroup`, `TestARelayThatIsDeafAtFirstAndTakesOnlyFunction16IsMoved`, `TestASpellOfDoubtDoesNotPassForAPowerCut`, `TestCommissioningLeavesARelayOnTheModesGroupThatItFound`, `TestNoTestTakesTheGroupThatAKilledOneLeftForTheRelaysMode` |
+| [The console took switchgear for a switch that is worked by hand](bug-console-takes-switchgear-for-manual.md) | `TestTheConsoleDoesNotTakeASilentGatewayForNoSwitchgear` |
+| [A copy of the record overran a shaper](bug-copy-overruns-a-shaper.md) | `TestACopyLeavesRoomBehindAShaperThatLetsABurstThrough` |
+| [An agent copied one file of the record without end](bug-copy-without-end.md) | `TestACopyThatIsSetAsideOnceListedIsFetchedOnce`, `TestEveryAnswerOfTheRecordIsTrueOrInDoubt` |
+| [A wait for a core dated a switch late with no doubt](bug-core-wait-misdates-a-switch.md) | `TestAFallbackThatIsReadLateIsDatedByTheDevicesTimer`, `TestAReportThatWaitedForACoreIsInDoubtAndOneOnALongLinkIsNot`, `TestASwitchThatIsReadLateIsDatedWithinATenthOfASecondOrIsInDoubt` |
+| [`ctl` and the API gave wrong answers to odd input](bug-ctl-answers.md) | `TestCtlTakesFeedersToFastTripAndBack`, `TestEventsThatCannotBeWrittenEndTheCommand`, `TestEveryFeederThatIsNotInItsModeIsNamed`, `TestRefusedRequestsChangeNothing` |
+| [A cut-off agent counted as a spare](bug-cut-off-agent-counts-as-spare.md) | `TestAnAgentThatCannotCatchUpIsNoSpare`, `TestAnAgentThatItsLeaderDoesNotHearIsNoSpare` |
+| [A relay that had died could not be removed](bug-dead-relay-cannot-go.md) | `TestACopyOfTheKeysRestoresWhatWasRevoked`, `TestARelayThatHasDiedCanBeRemoved`, `TestAnAmendmentListsASiteThatGrows` |
+| [A relay that could not hear passed for heard](bug-deaf-relay-passes-for-heard.md) | `TestARelayIsNotSilentThroughAPickupThatMeetsItsMove`, `TestARelayThatCannotHearStaysSilent` |
+| [Faults of devices that no node can prevent](bug-devices-past-recall.md) | `TestAZoneGoesOnPastARelayWhoseLogicAndNodeAreBothDead`, `TestAnArmBehindAConverterGetsNoPass`, `TestAnIdleModbusRelayThatDiesBehindAStoreIsSeen`, `TestAnUnseenChoiceOfAGroupThatWasGivenUpStays` |
+| [A distant follower kept a zone without a leader for 50 s](bug-distant-follower.md) | `TestADistantFollowerThatAStreamOfLongHoldsLeftBehindSoonServesANewLeader` |
+| [One DNP3 point that took no select turned off every select](bug-dnp3-select-dropped.md) | `TestAPointThatTakesNoSelectCostsNoOtherItsSelect` |
+| [One slow write left a zone leaderless for 5 s after its disks were sound](bug-election-after-a-slow-write.md) |  |
+| [An election forgot an island](bug-election-forgets-an-island.md) | `TestAFormedIslandOutlastsItsNodeAndItsLeader`, `TestASwitchWithNoModeIsUncoveredUntilItHasItsPermit`, `TestRelaysRestWhileAFormedIslandsNodeCannotReadIt` |
+| [`exempt` loads passed for being in step with the rest](bug-exempt-loads-in-step.md) | `TestAnExemptLoadWithAShapeLeavesTheOthersAtAnyLoadMultButOne` |
+| [A backup saw a faint fault that its primary took for reverse](bug-export-behind-a-delta.md) |  |
+| [Export hid a fault from its primary, beside loads behind delta-wye services](bug-export-behind-delta-wye-services.md) | `TestABackupSeesNoFaintFaultThatExportHidesBesideLoadsBehindDeltaWyeServices`, `TestExportHidesNoFaultFromAPrimary` |
+| [A bound on export cost the benchmark's grid 4177 its plan](bug-export-beside-a-grounded-machine.md) | `TestAMachineThatReturnsLittleOnHealthyPhasesCostsItsFeederNoPlan` |
+| [Export hid a faint fault beside a load between two phases](bug-export-beside-a-pair-load.md) | `TestABackupSeesNoFaintFaultThatExportHidesBesideALoadBetweenTwoPhases`, `TestALoadLagsBesideExportAsItsServiceTransformerIsConnected` |
+| [Export tripped a backup backwards, between two sampled resistances](bug-export-peaks-between-samples.md) | `TestExportTripsNoBackupBackwardsAtAnyFaultResistance` |
+| [A relay whose logic had failed kept its pass](bug-failed-logic-keeps-its-pass.md) | `TestAFallbackThatIsMissedWhileTheNodeIsDownRevokesThePass`, `TestAMemoryThatIsLostOrEmptyTrustsNothing`, `TestAMissedFallbackOutlastsARestartUntilTheLogHasIt`, `TestANodeThatStartsBesideADeadLogicRevokesItsPass`, `TestARefusedWriteExcusesNoMissedFallback`, `TestFallbacksWhileTheNodeIsDownCountAgainstTheBudget`, `TestNodesThatShareADataFolderKeepTheirOwnFacts`, `TestTheDailyBudgetOutlastsARestart`, `TestTheFirstEarlyFallbackEndsThePass` |
+| [A failed `reinstate` undid a later choice](bug-failed-reinstate-stays-armed.md) | `TestAReinstateThatHasFailedUndoesNoLaterChoice`, `TestAReinstateThatNeverSetItsRelayUndoesNoLaterChoice` |
+| [What fast trip got wrong on feeders unlike the generated ones](bug-fast-trip-on-other-feeders.md) | `TestAFeederThatTripsAtOnceInNormalGetsAFastTripForFainterFaults`, `TestAFuseThatHasClearedSparesTheOneBeforeIt`, `TestARemedyNamesAllThatKeepsARelayFromChangingGroup`, `TestAStoredFastTripThatLeavesItsSlowestRelayAsItWasIsNone`, `TestAnOrderForFastTripReachesTheZonesThatOnlyStopReclosing` |
+| [A simulated fence came and went](bug-fence-comes-and-goes.md) | `TestALostWriteCostsTheWaitOnlyWithNoFence`, `TestANodeWaitsOnlyIfBothItsZoneAndItsMemoryLeaveADoubt`, `TestRegressions`, `TestRelay` |
+| [A remembered fence outlived its rollout](bug-fence-outlives-its-rollout.md) | `TestAnAbandonmentFollowsAGatewayToAnotherMachine`, `TestTheLastStepWaitsForAGatewayThatIsStillFenced` |
+| [A new machine's first epoch was never checked](bug-first-epoch-of-a-new-machine.md) | `TestTheRecordsSignaturesAreCheckedThroughChangesOfKeys` |
+| [A stream said nothing of the switches before a late first view](bug-first-view-hides-switches.md) | `TestSwitchesBeforeALateFirstViewAreSaidToBeMissed` |
+| [A follower was dated by when its zone heard of it](bug-follower-dated-by-its-hearing.md) | `TestASwitchFollowsAnotherThoughItsZoneHearsOfThatLate`, `TestATripThatIsHeardLateDoesNotFollowASwitchThatWaitedForIt` |
+| [A directional relay saw a neighbour's fault as forward](bug-forward-on-a-neighbours-fault.md) | `TestARecloserSpeedsUpBetweenTheHeadsTwoBridges`, `TestARecloserThatOutwaitsAMachineCostsNoMoreWaves`, `TestARelayIsProvenAgainstAllThatItSeesOfANeighboursFault` |
+| [A new leader renewed a lease that its relay had overstayed](bug-found-lease-hides-dead-logic.md) | `TestAFallbackThatIsMissedRevokesThePassThoughTheLeaderIsNew`, `TestASoundRelayThatRestartsWithItsLeaderKeepsItsPass` |
+| [Missing events read as "nothing happened"](bug-gaps-read-as-nothing.md) | `TestAReaderFromALifeWithALaterClockIsToldOfAGap`, `TestAZonesNotableEventsOutlastItsRoutineOnes`, `TestAnExportKnowsWhatOnlyAZonesOwnListHad`, `TestAnExportOfAnUnwatchedTimeSaysSo`, `TestTheConsoleTakesOnlyTimesThatHaveBeen` |
+| [The guard against late orders refused good ones](bug-gate-refuses-too-much.md) | `TestAnOrderIsOvertakenOnlyByOneAboutTheSameThing`, `TestAnOrderThatAProxyDeliversLateWithNoTicketIsDropped`, `TestAnOrderThatMayHaveBeenOvertakenNeedsItsClientToAnswer`, `TestAnOrderThatWaitedForAReadingDoesNotUndoALaterOne`, `TestTLSAndNewTokens` |
+| [A gateway that was left running ended its successor's lease](bug-gateway-left-running.md) | `TestAGatewayThatHasMovedStillEndsALeaseThatDeadLogicKeeps`, `TestAGatewayThatIsLeftRunningOnItsOldMachineEndsNoLeaseOfTheNew`, `TestAGatewayThatMovesWithAnImageOfItsDiskEndsNoLeaseOfTheNew` |
+| [A gateway on another plan than its relay's selected groups by number](bug-gateway-on-another-plan.md) | `TestANodeRefusesAPlanThatItHasBeenTakenFrom`, `TestANodeThatHasHeardNoAgentSelectsNoGroup` |
+| [A held write that nobody waits for](bug-held-write-is-forgotten.md) | `TestALeaderRemembersAHeldMoveForANodeThatLosesItsFolder`, `TestANodeThatMayHaveForgottenAHeldMoveWaitsForIt`, `TestANodeWaitsOnlyIfBothItsZoneAndItsMemoryLeaveADoubt`, `TestASelectThatWasNeverTestedIsNoFence`, `TestAnOrderNamesARelayThatMayBeAnsweredForInEveryMode` |
+| [A sound relay lost its pass, where the checker did not expect it](bug-hidden-pickup-outlasts-its-failure.md) | `TestRegressions` |
+| [A hold was still recorded before it was asked for](bug-hold-dated-before-the-api-is-heard.md) | `TestAHoldThatFollowsTheAPIsStartIsNotRecordedBeforeItWasAskedFor`, `TestAnAPIsClockThatIsNotHeardMayDifferByAllThatAgreeingClocksDo` |
+| [Relays tripped on what they carried for loads and sites elsewhere](bug-imbalance-from-elsewhere.md) | `TestKvarThatChangesSignHasAPeakEachWay`, `TestUnevenCornersHoldOnTheTrueGrid` |
+| [An import lost what an earlier `Solve` drew](bug-import-loses-an-opened-load.md) | `TestWhatAnEarlierSolutionDrewIsKeptHoweverItEnds` |
+| [Imports that assumed in silence](bug-imports-assume-in-silence.md) | `TestAGeneratorCountsAsEachSolutionHadIt`, `TestANumberThatACommaMayCutIsRefusedOrNamed`, `TestAShapesFileIsReadWholeHoweverItsTextIsSaved`, `TestASiteFeedsAFaultAsInItsStrongestSolution`, `TestATimeSeriesCountsInEveryFormThatPandapowerWrites`, `TestATimeSeriesThatIsNotWhollyFollowedIsNamed`, `TestAnEmptyValueThatLeavesADefaultIsNamed`, `TestNoFlagOfImportIsIgnoredInSilence`, `TestProfilesAndLoadCasesThatAreNotFollowedAreNamed`, `TestTheLeastLoadOfAModelLowersMinLoad`, `TestWhatAnImportAssumedGoesWithEveryProof` |
+| [An import dropped what the model states](bug-imports-drop-what-is-stated.md) | `TestAFlagForMissingDataReplacesNothingThatIsStated`, `TestALimitOfADispatchIsNotScaled`, `TestALoadCountsAtTheMostThatAnySolutionHad`, `TestAShapesFileIsFoundInTheScriptsFolderOfThatMoment`, `TestAnotherStrengthCoversAStatedRatioAndANeutralReactor`, `TestAnotherStrengthLeavesAnExternalGridsEarthing` |
+| [Loads behind a delta hid the residual inrush before it](bug-inrush-behind-a-delta.md) |  |
+| [A gateway undid an inverter's owner, or held the plant back for good](bug-inverters-and-their-owners.md) | `TestABatteryThatWakesLaterIsNoticed`, `TestAGatewaysOwnLateWriteKeepsItsTimer`, `TestAGatewaysTimerEndsNoLimitThatAnOwnerWritesUnderIt`, `TestALastLifesTimeEndsNoLimitOfAnOwnerWhoHasDisconnected`, `TestALimitBesideAnOwnersDisconnectionIsWatchedAndThenLifted`, `TestALimitThatIsFoundExcusesNoTestOfTheTimer`, `TestALimitThatTheInverterRoundsIsStillTheGateways`, `TestARestartTakesNoOwnersTimedLimitForItsOwn`, `TestASiteThatIsOnlyReadLeavesItsOwnersLimitToEnd`, `TestATimeThatALastLifeLeftIsCleared`, `TestAnInverterThatIsNotBeingReadIsNotShownAsKnown`, `TestAnOwnersLimitThatEqualsARecentBandLasts`, `TestAnotherInverterAtTheSameAddressIsTested`, `TestEveryInverterIsLimitedAndFreesItself`, `TestOneFailedReadDoesNotEndTheListOfModels`, `TestReadsEachLayout`, `TestStorageThatComesWithAnotherInverterIsNoticed`, `TestTheNodeIsToldToLeaveAnOwnersTimedDisconnectionToEnd` |
+| [An island's relay saw less of a fault than its corners claimed](bug-island-corners.md) | `TestTheCornersOfAnUnevenIslandHold` |
+| [An island that formed between waves stopped a rollout](bug-island-stuck-in-rollout.md) | `TestAnIslandStopsAWaveThatIsNotProvenInIt`, `TestAnIslandThatFormsBetweenWavesStopsNoStep` |
+| [What a kept plan, a new import and a comparison passed over](bug-kept-bands-and-keys.md) | `TestAFeederThatIsBlindWithoutItsSwitchedCablesHasNoPlan`, `TestAGroupsValueThatIsFoundInNoGroupIsADifference`, `TestANegativeLoadIsTakenAtItsMostInEveryShapeAndSolve`, `TestCompareGivesTheSelectiveTimeOrSaysThatItHasNone`, `TestEachEditOutlastsNewImports`, `TestImportKeepsTheKeysOfAGridInEitherOfTOMLsLayouts`, `TestJoinedModelsTakeOneFileOfTypes`, `TestKeepDropsABandThatItsFeederNoLongerNeeds`, `TestWhatACurrentSourceMayDrawIsNamedAsLeftOut` |
+| [A zone with many holds never restarted](bug-large-state.md) | `TestALargeStateThatKeepsChangingCrossesAShortQueue`, `TestALogOfManyLargeEntriesIsSentInAFewDatagrams`, `TestHoldsAreBoundedByTheirSizeYetEverythingCanBeHeld`, `TestLargeMessagesTravelInPartsThatFit`, `TestTheRepeatsOfALongMessageFillEachOthersGaps`, `TestTheViewOfTheLargestZoneCrossesAShortQueue` |
+| [One late datagram made a restarting zone give up sound logs](bug-late-answer-loses-the-log.md) | `TestOnlyAnswersThatFollowAWitnessCanShowThatALogIsOld` |
+| [A late order became another mode](bug-late-order-becomes-another-mode.md) | `TestAModeThatAnotherPlanNumberedIsNotTakenForThisOnes` |
+| [A request that was given up undid a later one](bug-late-request.md) | `TestAProofShowsNothingAboutAnOrderThatPassesMeanwhile`, `TestAnOrderThatWaitedForAReadingDoesNotUndoALaterOne` |
+| [Leaders made way for nothing after a launch](bug-leaders-make-way-after-a-launch.md) | `TestALeaderStaysIfTheFieldComesBackWhileTheAgentsCount` |
+| [Leaders made way for an API that had been quiet](bug-leaders-make-way-for-a-quiet-api.md) | `TestALeaderStaysForAnAPIThatGivesOneOrderAndFallsSilent` |
+| [Levels of load that an OpenDSS import missed](bug-levels-that-imports-missed.md) | `TestALoadIsTakenAtItsPeak`, `TestALoadsFirstDailyShapeStaysItsYearlyOne`, `TestEveryLevelThatAModeOfSolutionSetsIsCovered`, `TestWhatDoesNotFollowLoadMultPartsFromTheLoadsThatDo` |
+| [Three limits that stay](bug-limits-that-stay.md) | `TestARelayKeepsItsGroupThroughAPickupOnlyForItsTimeoutAndStagger` |
+| [A cut link between two centres](bug-link-between-centres.md) | `TestALeaderMakesWayForAnAgentThatMoreAPIsReach`, `TestASilentAPIIsWaitedForOnceThoughTheOtherIsNotReadyYet`, `TestAnAgentThatOnlyItsLeaderCannotReachStillStandsIn`, `TestAnAgentThatSpeaksButHearsNobodyIsOut`, `TestAnOrderThatIsGivenWhileNoAPIIsReadyGoesToTheFirstThatIs`, `TestNoLeaderMakesWayForAnAPIThatComesAndGoes`, `TestNoLeaderMakesWayWhereEachAgentIsReachedByOneAPI`, `TestOrdersGoOnWithoutEitherCentre` |
+| [`deploy` took a link-local IPv6 host, on which no node could listen](bug-link-local-hosts.md) |  |
+| [The linter's cache failed CI](bug-linters-cache.md) |  |
+| [A live feeder was opened, and left dead](bug-live-feeder-left-dead.md) | `TestASectionClosesAgainThoughARelayHasFallenSilentSinceItOpened`, `TestEventsDoNotKeepSwitchgearFromMoving`, `TestLoadIsNotCutOffWhileARelayThatMustMoveIsSilent` |
+| [Two loads that an OpenDSS import took too small](bug-loads-that-imports-took-too-small.md) | `TestAMotorCountsAsEachSolutionHadIt`, `TestAnExemptLoadWithNoShapeFollowsLoadMultInAYearlyRun` |
+| [Another switch energised a line that was locked out](bug-locked-out-line-energised.md) | `TestAFeederThatIsCutOffSuppliesNoOther`, `TestALiveIslandDoesNotCloseALineThatMayBeLockedOut`, `TestALockoutBarsOthersWhateverIsAskedOfItsSwitch`, `TestALockoutOutlastsALostLog`, `TestALockoutUnderAnOrderBarsOthersUntilItIsWithdrawn`, `TestANewLogDoesNotTakeASilentRelayToBeInNormal`, `TestASwitchThatIsDeclinedWhileOpenKeepsItsLineOpen`, `TestASwitchThatTripsWhileAnotherIsInForceDoesNotFollowIt`, `TestASwitchWaitsForSwitchgearThatIsSlowToRead`, `TestAWithdrawnTieStaysClosedWhileItsRelaysCannotGoBack`, `TestAWithdrawnTieStaysClosedWhileItsSectionMayNot`, `TestAnAnswerToARollDoesNotLastLongerForAMoveThatIsRefused`, `TestNoSwitchClosesALineWhoseOtherSwitchIsNotHeard`, `TestNoSwitchWaitsForADeadNodeThatTheLogHasWithNoSwitchgear`, `TestSwitchesInAnyOrder` |
+| [A lockout stopped orders only at open](bug-lockout-counted-only-when-open.md) | `TestALockoutStopsASwitchThatWasClosedByHandWithNoRequest`, `TestALockoutStopsAnOrderWhereverItsSwitchStands`, `TestAnOrderFromBeforeALockoutsEndIsDroppedWhereverItsSwitchStands` |
+| [A switch's new boot could hide its lockout](bug-lockout-lost-at-a-new-boot.md) | `TestAnOldMemoryLowersNoLoggedLockout`, `TestSwitchgearThatIsNewlyFittedIsInTheRollAtOnce` |
+| [A lockout went unseen while the switchgear showed no position](bug-lockout-unseen-in-travel.md) | `TestALockoutStopsAnOrderThoughItsSwitchShowsNoPosition` |
+| [With no agent, a logger's reads kept a plant limited for good](bug-logger-keeps-a-limit.md) | `TestAnInverterThatALoggerReadsIsFreedInFifteenSeconds` |
+| [A stale gateway wrote, because its machine also had an agent](bug-lone-agent-frees-a-stale-gateway.md) | `TestAGatewayThatMissesARolloutWithItsAgentsSelectsNoGroup`, `TestANodeThatHearsOnlyALoneAgentSelectsNoGroup` |
+| [A lone node that knew a higher log stayed silent](bug-lone-node-stays-silent.md) | `TestALoneNodeShowsThatALogWasBegunTooLowThoughItsFounderHasRestarted` |
+| [A node's memory was lost, shared or kept too long](bug-memory-misplaced.md) | `TestADataFolderThatCannotBeListedIsNotTakenForEmpty`, `TestADiskThatHangsHoldsUpNoRevocation`, `TestADoubtOutlastsTheLossOfTheWholeDataFolder`, `TestAMemoryFollowsAMoveAfterANewKeyThoughNoFactHasChanged`, `TestAMemoryFollowsItsDeploymentThroughANewKeyAndAMoveAtOnce`, `TestAMemoryThatCannotBeRenamedIsNotLost`, `TestANodeThatRestartsWaitsForTheMoveThatItRemembers`, `TestCommissioningAsRootLeavesTheMemoryToItsNode`, `TestCommissioningChangesThePassAndNothingElseOrSaysThatItCannot`, `TestNodesThatShareADataFolderChangePlanOneByOne`, `TestOnlyCommissioningEndsADoubtThatNoLeaderHeard` |
+| [A relay on a radio link was never told of an epoch that it missed](bug-missed-notice-on-radio.md) | `TestARelayOnARadioLinkIsToldAgainOfAnEpochThatItMissed` |
+| [Nodes of 253d071 could not read updated ones](bug-mixed-releases.md) | `TestOpensVersionTwo` |
+| [Imported models were misread, with no note](bug-models-misread.md) | `TestABankWorksWithoutOneOfItsThreeBuses`, `TestAGeneratorThatMayBeDispatchedBelowZeroIsALoad`, `TestAListsRowReplacesEveryLegOfASite`, `TestALoadThatMayBeDispatchedBelowZeroIsASiteToo`, `TestAMachineIsGroundedThroughItsNeutralImpedance`, `TestANameThatFitsTwoThingsIsAnError`, `TestARelayMayMeasureInABanksBushings`, `TestARelayProtectsOnlyWhatLiesBeyondItsCTs`, `TestARelayThatMeasuresAcrossABankIsRefused`, `TestARelayThatMeasuresAnotherBranchOfItsBusIsRefused`, `TestARelayThatMeasuresInABankDoesNotProtectTheLineBeforeIt`, `TestATapWithNoNeutralDoesNothing`, `TestAnAutotransformerHasOneStarPoint`, `TestAnAutotransformersTapChangesOneCoil`, `TestAnyGeneratorWithNegativePowerIsALoad`, `TestExternalGridsAreInPhaseAcrossABank`, `TestPandapowerErrors`, `TestReactivePowerCountsAtBothEndsOfItsRange`, `TestWhatASiteIsSetToAbsorbIsALoad` |
+| [A relay's move passed in one step](bug-moved-relay-on-a-split-line.md) | `TestAnAmendmentDoesNotMoveARelay` |
+| [Moves that never end on radio links](bug-moves-on-radio.md) |  |
+| [A person who changed nothing stalled a change of mode until a release](bug-needless-release-as-a-change-begins.md) |  |
+| [New defaults did not allow for two kinds of old neighbour](bug-new-defaults-and-old-neighbours.md) | `TestALittleMoreLoadWithholdsNoTransfer`, `TestAmendingLeavesTheOtherSubstationRunning`, `TestNewDefaultsLeadARelayThatIsToBeTakenOut`, `TestRandomChangesOfPlanKeepEveryMeaning` |
+| [New names hid a relay's move](bug-new-names-hide-a-move.md) | `TestARolloutOnAGridWhereARelayHasMovedNamesWhatThatBroke`, `TestNewNamesHideNoMoveOfARelay` |
+| [A withdrawn transfer that got switchgear stayed fenced](bug-new-switchgear-stays-fenced.md) | `TestAWithdrawnTransferTakesUpAMendedInventory`, `TestAWithdrawnTransferThatGetsSwitchgearIsRestartedPastItsFence` |
+| [A rollout had no way on, and none back](bug-no-way-on-or-back.md) | `TestARolloutRefusesWhatItCannotBearAndHasAWayBack`, `TestAnAmendmentTakesUpAMendedInventory`, `TestAnAmendmentThatLeavesThePlanAsItIsFinishes` |
+| [A node's own fallback could come after 5 s](bug-node-falls-back-late.md) | `TestANodeFallsBackForADeadWatchdogWithinFiveSeconds` |
+| [A notice left just before the epoch that had waited for it](bug-notice-just-misses-its-epoch.md) | `TestDevicesKeepNoInverterOff` |
+| [A fall was reported late if the site fell again before it had obeyed](bug-obeyed-limit-seen-late.md) |  |
+| [A change of plan was not proven with its new relays on the running network](bug-old-and-new-relays.md) | `TestALossOfDirectionIsProvenOnTheRunningNetwork`, `TestASlowBreakerCanBeReplaced`, `TestEveryStateOfAnUpgradeOfRelaysIsProven`, `TestNewShotsAreProvenOnTheRunningNetwork` |
+| [253d071's keys alone pass after an amendment that added something](bug-old-keys-alone-renumber.md) | `TestARestoreKeepsTheRevocationsOfNodesThatHaveGone`, `TestAnEarlierReleasesKeysAloneRenumberNothingAfterAnAddition` |
+| [A backup gave an old plan's transfer leave to close](bug-old-plan-gives-a-transfer.md) | `TestALeaveThatTheNetworkHoldsUpIsNotGiven`, `TestASecondTryIsNotAbandonedOnceTheFirstHasLoadedARelay`, `TestASwitchThatIsRefusedDuringAChangeOfPlanCountsAsOpen`, `TestASwitchThatIsRefusedForAnotherPlanCountsAsOpen`, `TestATransferBesideDeadGatewaysWaitsForThemOnce`, `TestATransferOnAnOldPlanGivesNoLeaveToClose`, `TestAWithdrawnTransferRemembersThatFromItsRestart`, `TestAnOlderAbandonmentLiftsNoNewerFence`, `TestSwitchgearThatHasForgottenItsFenceGetsNoPermit` |
+| [One data folder could stop a zone, or lose its orders in silence](bug-one-folder-stops-a-zone.md) | `TestABackupThatMovesTheTimeOfChangeBreaksNoSealForLong`, `TestAHoldOutlastsTheRemovalOfEveryRunningAgentsState`, `TestASocketOnAnyIPv6AddressTakesIPv4WhateverTheSystemsDefault`, `TestAStrangersDiskThatCannotBeSetAsideIsKeptUntilItCan`, `TestNoDamageToOneDataFolderKeepsAZoneDown`, `TestReloadsOutlastAShortageOfDescriptors`, `TestTendingEndsNoDoubt` |
+| [The simulated operator did not repeat a release that had become void](bug-operator-forgets-a-void-release.md) | `TestReleasedRelaysComeBackFromAnotherModesGroups` |
+| [The simulated operator gave up on a relay that its zone could not show](bug-operator-gives-up-on-an-unheard-relay.md) | `TestRegressions` |
+| [An order finishes past a silent relay that a person has moved](bug-order-finishes-past-a-silent-relay.md) | `TestAnOrderDoesNotFinishPastASilentRelayThatAPersonHasMoved` |
+| [An order that the network held through a lockout counted as new](bug-order-held-by-the-network.md) | `TestAnOrderIsNotAgedByTheWaitForTheLastAnswer`, `TestAnOrderThatTheNetworkHoldsThroughALockoutIsDropped`, `TestAnOrderWithNoDateThatTheNetworkHoldsThroughALockoutIsDropped` |
+| [An order from before the end of a lockout closed the switch](bug-order-outlasts-lockout.md) | `TestARepeatGivesNoLeaveToCloseOntoALockout`, `TestARequestThatLandsAfterALockoutIsNoOrder`, `TestARequestThatLapsesBarsAsALockoutDoes`, `TestARequestThatMayHaveChangedInALockoutIsNoOrder`, `TestASectionThatOpensUnseenVoidsItsOrderThoughItsDiskIsLost`, `TestAnOpeningThatWasRefusedIsNotTakenForTheGatewaysOwn`, `TestAnOrderLapsesWhileItsNodeWaitsForTheLog`, `TestAnOrderThatMayHaveWaitedForTheAPIThroughALockoutIsDropped`, `TestAnOrderThatWaitedForItsGatewayThroughALockoutIsDropped`, `TestSwitchesInAnyOrder` |
+| [A relay moved out of turn after people had set another mode's groups](bug-out-of-turn-after-people.md) | `TestRelaysThatANewChoiceStrandsGoBackBeforeAnyGoesStraight` |
+| [A restarted API's pages of holds ended leases](bug-pages-fill-the-link.md) | `TestADistantFollowerDoesNotSlowAReaderOfTheHolds`, `TestAReaderFetchesTheHoldsOnTheThinnestLinksAndDisturbsNobody` |
+| [The study and the report mixed one mode with another](bug-pages-mix-modes.md) | `TestAViolationOfAModesOrderNamesARelayThatLagged`, `TestEverySettingAndCurveOfTheStudyIsThePlans`, `TestOnlyARelayThatWasBypassedIsDrawnSo`, `TestTheStudySaysWhereFastTripFallsShort` |
+| [A removed pass came back with old disks](bug-pass-comes-back.md) | `TestALogThatLacksAnOrderIsSeenAndOneThatHasThemAllIsNot`, `TestALogThatWasPutBackToBeforeAPassWasRemovedIsSeen`, `TestAnAPIThatWasOutOfReachRemovesAPassThatCameBack` |
+| [A pass or a hold outlived what it was about](bug-pass-or-hold-outlives.md) | `TestAHeldSiteDoesNotChangeZones`, `TestAPassDoesNotComeBackWithItsPlan`, `TestNoHoldIsLeftOnWhatHasGone`, `TestNodesKeepTheirNamesAndPortsThroughAnAmendmentAndALaterRollout` |
+| [A pause cost a sound relay its pass](bug-pause-costs-a-pass.md) |  |
+| [Switches during a leader's pause were dated to its end](bug-pause-misdates-switches.md) | `TestAMoveThatWasUnwatchedAndHeldUpHasBothDoubts`, `TestAReportThatWaitedOutAPauseIsInDoubtAndIsDatedAgain` |
+| [Paused agents passed for stopped](bug-paused-agents-pass-for-stopped.md) | `TestAgentsThatWereOnlyPausedMoveNoRelayInARollout`, `TestNoRelayIsLoadedUntilEveryGatewayIsFenced` |
+| [A person's choice was undone](bug-persons-choice-undone.md) | `TestAPersonsChoiceOfTheDefaultStaysUntilItIsReleased`, `TestAReleaseThatWaitsUndoesNoLaterChoice` |
+| [A released Modbus profile could not be leased](bug-plain-modbus-profile-unleased.md) | `TestADirectModbusRelayIsLeasedWithoutAlive` |
+| [One lost write stalled a change of mode on plain Modbus](bug-plain-modbus-stalls.md) | `TestALostWriteDoesNotStallAPlainModbusRelay`, `TestAMoveThatIsNotShownIsRepeatedOnlyForAWhile`, `TestAnEarlierReleasesPassIsVoidAndItsRelayStillChangesMode` |
+| [A transfer without logged permits did not wait for switchgear](bug-plain-transfer-calls-no-roll.md) | `TestATransferThatLosesItsDiskInAnOutageCallsTheRoll`, `TestATransferWithoutLoggedPermitsCallsTheRoll`, `TestATransferWithoutLoggedPermitsGetsNoLateLeave` |
+| [A plan was not tied to its grid](bug-plan-not-tied-to-grid.md) | `TestARelayWithNewCTsIsLoadedAndCommissionedAgain`, `TestARolloutLeavesTheGridThatItsPlanWasMadeFor`, `TestDeployRefusesAGridThatWasNotPlanned` |
+| [A pandapower profile counted only by its size](bug-profiles-counted-by-size.md) | `TestAProfileCountsWithItsSignAndItsHours` |
+| [What was proven was not what is entered or installed](bug-proven-is-not-entered.md) | `TestABackupIsLoadedBeforeARelayWithASlowerBreaker`, `TestAControlMakesEveryStepOfItsCapacitorSwitched`, `TestADiskIsLoadedBeforeARelayThatGainsShots`, `TestAListedRelayReplacesNoDeviceElsewhere`, `TestAListedSiteMayHaveItsClass`, `TestAListedSiteReplacesNoneOfAnotherClass`, `TestAWireMustStandTheShotsOfARecloserBeyondIt`, `TestAnAdaptiveRelayKeepsItsBreakersTime`, `TestAnAmendmentProvesARelayAsItWillBehave`, `TestAnIslandKeepsItsDutiesAgainstDamage`, `TestAnIslandNamesAMotorWhoseStartTripsItsBattery`, `TestErrorsNameThePlaceAndCause` |
+| [A reading gave a lapsed leave after an order's answer was lost](bug-reading-after-a-lost-answer.md) | `TestALeaveThatTheNetworkHoldsUpIsNotGiven`, `TestAReadingAfterALostAnswerGivesNoLapsedLeave`, `TestAReadingAfterALostAnswerGivesNoLeaveOntoALockout`, `TestAReadingShowsALeaveForAsLongAsItStands`, `TestAnOrderThatIsOvertakenGetsNoLapsedLeave` |
+| [`scripts/real-clock` seemed to hang](bug-real-clock-seems-to-hang.md) |  |
+| [`RecordBehind` ended before a new agent had the older days](bug-record-behind-ends-early.md) | `TestACopyThatIsSetAsideForAnEmptyOneIsFetchedInTheSameWalk`, `TestANewAgentIsBehindUntilItHasWhatNoOriginalHas` |
+| [The record was lost with a minority of disks](bug-record-copies-lag.md) | `TestACopyLeavesRoomForHeartbeatsOnANarrowLink`, `TestALostDiskCostsTheRecordTenSecondsOnABadLink`, `TestAPeerOfAnotherVersionIsRefusedByNameAndAForgeryIsNot`, `TestEveryAgentComesToHoldEachFile`, `TestTheRecordOutlivesEveryMachineIfTheyGoInTurn` |
+| [The record reached past the lines that a full disk had dropped](bug-record-reaches-past-dropped-lines.md) | `TestFailingDiskLosesABoundedSpanAndSaysSo`, `TestWhatADiskHasDroppedIsNotTakenForNoChange` |
+| [A record that was set aside, or edited](bug-record-set-aside-or-edited.md) | `TestAFreshInstallKeepsTheRecord`, `TestARecordThatAnEarlierReleaseSetAsideIsTakenOutOfHarmsWay`, `TestAnEditedRecordIsAnsweredWithDoubt`, `TestStoredLinesAreJudgedWithAndWithoutSeals`, `TestTheRecordsSignaturesAreCheckedThroughChangesOfKeys`, `TestWritesThatFailInARowHideNothingFromASearch` |
+| [The record vouched for more than it had seen](bug-record-vouches-for-a-pause.md) | `TestALineThatIsDatedAheadHidesNoHoldWithoutDoubt`, `TestAMoveWhileTheDeviceCouldNotBeReadIsNotDatedByTheNextReading`, `TestASelectionThatMayHaveComeAndGoneUnreadLeavesAGapInTheNumbers`, `TestAnOldCopyOfADayAndTheNextDayVouchForNoHoldBetweenThem`, `TestDaysThatOneClockMakesUpPushNoTrueDayOut`, `TestLinesThatWaitedForAFullDiskAreFound`, `TestNoStayCoversAPauseInWhichASelectionMayHaveComeAndGone`, `TestNoTimeBeforeAStepOfTheClockIsVouchedFor` |
+| [The record answered wrongly, with no doubt](bug-record-wrong-without-doubt.md) | `TestACertificateOfAnotherPlanIsNotGiven`, `TestAHoldIsUnknownWithinWhatTheAPIsClockMayDiffer`, `TestARelayGivesTheNextLeaderTheCertificateOfItsMove`, `TestAStayNamesTheEpochThatItsLeaderNeverRecorded`, `TestAnEpochThatIsWrittenLateHidesNoHold` |
+| [Recovery slept for as long as a pause had lasted](bug-recovery-sleeps.md) | `TestRecoveryAsksAgainSoonAfterAnswersThatWaitedOutAPause` |
+| [A refused `--already` cancelled a waiting order](bug-refused-report-cancels-an-order.md) | `TestAReportThatIsRefusedCancelsNoOrder` |
+| [A section that was opened for a refused request barred nothing](bug-refused-request-bars.md) | `TestABypassThatNothingRemembersIsNamedAtTheBeginning`, `TestAClosingThatOutlastsALockoutRaisesAnAlarm`, `TestADeclinedRestorationSaysWhileItsSectionMustStayOpen`, `TestARefusedOrderForAModeLeavesNoTrace`, `TestASectionStaysOpenWithAnAlarmIfARelayIsLostAsItOpens`, `TestASectionThatTheInterlockRefusesCountsAsOpen`, `TestASectionThatThePlanRefusesBarsOthers`, `TestASectionThatWasOpenedForARefusedRequestBarsOthers`, `TestASwitchThatIsDeclinedAfterAskingStaysOpenUntilItIsAskedAgain` |
+| [A refused transfer freed itself once its zone was gone](bug-refused-transfer-frees-itself.md) | `TestARefusalOfATransferWhoseNodeHasRestartedOutlastsItsZone` |
+| [A reload ignored `record_days`](bug-reload-ignores-record-days.md) | `TestAReloadTakesANewNumberOfDaysToKeep` |
+| [A sound inverter was counted at nameplate for a moment](bug-renewal-behind-another-write.md) | `TestAZoneWaitsForOneWriteOfASlowInverter`, `TestAnInverterIsCountedAtALowerLimitOnlyOnceItHasFollowedOne` |
+| [A repeated pass was confirmed after its revocation](bug-repeat-confirms-a-revoked-pass.md) | `TestARepeatOfAPassThatHasBeenRevokedIsNotConfirmed` |
+| [A switch that had closed without a permit read as permitted](bug-reported-switch-reads-permitted.md) | `TestASwitchThatIsOnlyReportedIsNotPermittedUntilItsRelaysHaveMoved` |
+| [A restart dropped the later order, and kept the older](bug-restart-drops-the-later-order.md) | `TestALoggedOrderMovesNothingAfterARestartWhileItsWithdrawalIsHeldUp`, `TestAnOrderThatOutlastsARestartIsStillUndoneByALaterOne` |
+| [A gateway's restart hid a lockout](bug-restart-hides-a-lockout.md) | `TestARequestThatIsFoundOffIsNoOrder`, `TestASwitchThatWasHaltedAwayStaysSoWhateverItsDiskSays`, `TestAWithdrawnTieStaysClosedWhateverKeepsItsRelaysFromGoingBack`, `TestAnIslandThatFormsAsItsGatewayStartsIsNotUndone`, `TestAnOrderThatWaitedForARestartIsDroppedWhereverItsSwitchStands` |
+| [A node's restart lost a person's choice, or made one up](bug-restart-mistakes-a-choice.md) | `TestAChoiceOfTheDefaultOutlastsARestartInMidVisit`, `TestAMoveThatADropOutHidesCountsAgainstTheBudget`, `TestAMoveThatItsNodeDoesNotLiveToSeeCountsAgainstTheBudget`, `TestANodeThatCannotStoreSaysSoAndSpendsNoBudget`, `TestAnOldMemoryMakesNoPersonsGroupOfTheZonesOwn`, `TestTheDailyCountAgesADayHoweverOftenTheNodeRestarts` |
+| [A relay's restart was recorded as its fallback](bug-restart-recorded-as-fallback.md) | `TestADeviceThatCouldNotBeReadIsNotSaidToHaveFallenBack`, `TestAMoveThatNobodySawIsDatedByTheFirstReading` |
+| [A node's restart revived a request that had been overtaken](bug-restart-revives-a-request.md) | `TestADisconnectionThatWasOvertakenIsToldSoThoughItsNodeRestarts`, `TestARequestThatStillWaitsUndoesNoLaterReportOfAnIsland`, `TestARestartOfASitesNodeRevivesNoRequestThatWasOvertaken`, `TestARetractionUndoesNoReportThatCameAfterItsRequest` |
+| [What the search found once inverters restarted in it](bug-restarting-inverters.md) | `TestAnInverterThatGoesOutOfReachInMidFallCountsAtNameplate`, `TestAnInverterThatIsBackInReachLapsesNoMore` |
+| [A site whose node kept restarting was held back for ever](bug-restarting-site.md) | `TestASiteWhoseNodeRestartsInAnOutageIsFreedOnePromiseLater` |
+| [Three leads of a review were bugs](bug-review-leads.md) | `TestARelayThatCannotHearIsShownAsSilent`, `TestNamesStayTextAndComeBack`, `TestPrometheusAcceptsTheMetricsAndRules`, `TestTheConsoleTakesOnlyTimesThatHaveBeen` |
+| [A control acted twice, and one that acted was called inhibited](bug-scada-control-acts-twice.md) | `TestAControlThatIsTakenSucceedsThoughItsFeederFallsShort`, `TestAControlWhoseAnswerIsLostUndoesNoLaterOrder` |
+| [A search of the record passed what lay before a repeated state](bug-search-passes-a-repeated-state.md) | `TestAStateThatIsRepeatedInMidFileHidesNothingBeforeIt`, `TestLinesThatWaitedForAFullDiskAreFound` |
+| [A node's own failures stopped it, or were not shown](bug-silent-local-failures.md) | `TestAFeederWithMoreRelaysThanCanBeNumberedIsRefused` |
+| [A permit counted a site at less than it might give](bug-site-counted-too-low.md) | `TestAHeldSiteCountsAtNameplateForPermits`, `TestAMachineHasNoPermitWhileAnIslandShedsIt`, `TestAReportingSiteCountsAtNameplateFromItsRestartUntilItsNextReport` |
+| [A proven ground pickup tripped on a neighbour's fault](bug-sites-in-the-base.md) | `TestTheLowestGroundPickupThatIsProvenRidesANeighboursFaultInPartSun` |
+| [One slow site made relays switch for ever](bug-slow-site.md) | `TestALinkThatKeepsDroppingOutStopsMovingRelays`, `TestASiteWithAnyDelayAndJitterStopsMovingRelays`, `TestASlowSiteCostsGainOnce`, `TestCutOffRelaysFallBackAndCatchUp` |
+| [Slow switchgear took an order from a lockout](bug-slow-switchgear-takes-an-old-order.md) | `TestSlowSwitchgearTakesNoOrderFromWhenItWasReadToBeLockedOut` |
+| [An earlier solution hid the imbalance that a script ends with](bug-solutions-hide-imbalance.md) | `TestAFaultStudyHasTheLoadsThatTheScriptEndsWith`, `TestALoadCountsWithTheShapesAndPropertiesOfEachSolution`, `TestALoadThatWasASourceInAnEarlierSolutionIsNamed`, `TestLoadsThatDifferBetweenSolutionsHaveProfilesOfTheirOwn`, `TestNoGroundElementPicksUpAsLoadsPartCompany`, `TestTheSpreadIsTheWidestOfAnyOneSolution` |
+| [A restarted API took a sound log for one that was put back](bug-sound-log-called-put-back.md) | `TestAPassThatTheAPIsLastLifeOrderedShowsNoOldLog`, `TestAViewSaysWhileAnothersOrderIsBeingSaved` |
+| [Standing orders and crossings, tested apart from their design](bug-standing-orders-and-crossings.md) | `TestACrossingTurnsBackFromARelayThatTakesNoWrites`, `TestAFeederLeavesNoFastTripForOneThatDoesNotSpareItsBypassedRelay`, `TestAFeederReachesTheOtherFastTripOnceARelayStopsIgnoringWrites`, `TestAHoldPutsOffTheEndOfAnyModeThatStopsReclosing`, `TestANewLeaderBeginsNoCrossingBesideARelayThatItHasNotHeard`, `TestAnAPIThatIsCutOffDoesNotAnswerFromWhatItRemembers`, `TestAnOrderForNormalThatStartsMeanwhileKeepsNoEndFromBeingCalledBack`, `TestAnOrderThatWaitsAtOneAPIDoesNotComeBackAfterItsRepeatIsCancelled`, `TestClocksStayInDoubtThroughElectionsAndRestarts`, `TestNoCrossingBeginsBeforeEachRelayHasBeenRead`, `TestOrdersAndCancellingsThatCrossEndAsTheLastConfirmedOneSays` |
+| [Relays that had to slow down waited for their timers](bug-starved-lease.md) |  |
+| [False or missing statements of the planner](bug-statements-of-a-proof.md) | `TestALineThatShortsARegulatorIsNamed`, `TestAMarginMayBeKeptExactly` |
+| [Four false statements of the API and the console](bug-statements-second-test.md) | `TestAReinstatementsOutcomeFollowsItsRelay`, `TestARelayThatIsAstrayIsCountedAsOne`, `TestFaultsAreSolvedOnlyForGroupsThatTheRelaysHave`, `TestWhatARelayDidUnheardIsDatedWithDoubt` |
+| [States that the proof lacked](bug-states-outside-the-proof.md) | `TestAMarginHoldsWithOneOfTwoTertiariesCutOff`, `TestATransferThatNormalCoversIsNoRestoration`, `TestATripOnLinesThatOnlyMachinesFeedIsExposure`, `TestEveryProvenTableKeepsItsMarginsAsSitesTripInMidFault`, `TestTheChosenSetsOfManyTransfersCoverEverySet`, `TestTripsOnLinesThatOnlyMachinesFeedAreNoFailureOfTheProof` |
+| [A step took silence for consent, or checked something else](bug-steps-take-silence-for-consent.md) | `TestARolloutRefusesWhatItCannotBearAndHasAWayBack`, `TestATieClosedByHandStopsTheLoading`, `TestAnAmendmentTakesNoStepOfAnother`, `TestNoStepTakesSilenceForConsent` |
+| [An operator was given a stored leave to close](bug-stored-leave-to-close.md) | `TestALeaveThatNobodyHeardLapsesWithNoSwitchgearAbout`, `TestALeaveThatTheNetworkHoldsUpIsNotGiven`, `TestAReadingGivesNoLeaveThatARepeatHasBeenDenied`, `TestARetractionGetsNoLeaveOntoAnIsland`, `TestAnOrderThatHasBeenRepeatedGetsNoLeaveOntoALockout`, `TestAnOrderThatRunsOutGetsNoLeaveFromAnOldAnswer` |
+| [Switchgear that refused to close raised no alarm](bug-stranded-without-an-alarm.md) | `TestASwitchThatIsBarredWithItsLoadCutOffIsStranded`, `TestASwitchWhoseGatewayDiesAsItOpensIsStranded`, `TestSwitchgearThatRefusesToCloseRaisesAnAlarm` |
+| [A stranger's disk replaced a zone's log](bug-strangers-disk.md) | `TestADeploymentKeepsItsIdentityAndSharesItWithNoOther`, `TestADeploymentThatIsInstalledOnAnothersDisksBeginsHeld`, `TestALogWithNoLabelCountsUntilLabelledOnesShowItAStrangers`, `TestASpareMachinesDiskFromARehearsalIsSetAside` |
+| [`--source-mva` dropped a lone `s_sc_min_mva`](bug-supplied-strength-drops-the-outage.md) | `TestASuppliedStrengthKeepsAWeakerOutageCase` |
+| [A switch closed on an order that was refused, withdrawn or overtaken](bug-switch-closes-without-an-order.md) | `TestALockoutKeepsTheFeedersOtherSwitchesFromClosing`, `TestARefusalOutlastsRestarts`, `TestASwitchThatWasOpenedByAnotherClosesNeitherWayUntilANewOrder`, `TestAfterALockoutAnOperatorsOrderClosesEitherWay`, `TestAnOrderThatIsWaitingDoesNotOutlastALockoutAndARestart`, `TestNoMoveRestsOnAReadingFromBeforeAPause`, `TestNothingClosesAsALockoutEnds` |
+| [A switch was known by its place in a list](bug-switch-known-by-place.md) | `TestATransferIsWithdrawnBeforeItsFeedersGetTheirFirstMode`, `TestATransferKeepsItsNumberAndItsName` |
+| [Switchgear on an old disk carried out an order from before a lockout](bug-switch-order-and-an-old-disk.md) | `TestALockoutThatNoZoneHeardOfOutlastsAClosingByHand`, `TestALoggedOrderMovesNothingAfterARestartWhileItsWithdrawalIsHeldUp`, `TestAWithdrawnTieStaysClosedWhateverKeepsItsRelaysFromGoingBack`, `TestAnOrderEndsWithARestartOfItsGateway` |
+| [An event was told twice, or an order never](bug-told-twice-or-never.md) | `TestAnOrderIsLoggedBeforeItsAnswer`, `TestSwitchesAreToldOnceThoughAnOrderWaited` |
+| [Proven relays that trip on load or inrush](bug-trips-on-load-and-inrush.md) | `TestEveryStateOfASmallGridIsProven` |
+| [Two holds with one name and reason were one](bug-two-holds-merged.md) | `TestAHoldThatTimesOutGivesTheIDToRepeatItWith`, `TestHoldsDoNotLoadALink`, `TestHoldsThat253d071StoredCarryOver`, `TestOneCrewsReleaseEndsNoHoldOfAnother` |
+| [Two seeds that broke P4's 500 ms](bug-two-late-moves.md) | `TestALostWriteCostsTheWaitOnlyWithNoFence` |
+| [Two sites that go slow together swing a relay seven times](bug-two-slow-sites.md) |  |
+| [Two switches were allowed at once](bug-two-switches-at-once.md) | `TestARepeatOfATransferWaitsWithTheFirst`, `TestASectionStaysOpenWhileAnotherSwitchNeedsIt`, `TestASwitchWithNoModeIsUncoveredUntilItHasItsPermit`, `TestATransferDoesNotFreeItselfOverAPersonWhileTheAPIIsDown`, `TestATransferWithoutLoggedPermitsKeepsASwitchOut`, `TestEachWithdrawalNeedsItsOwnLeaveToClose` |
+| [Unbalanced states that the proof lacked](bug-uneven-states.md) | `TestAGroundElementThatLooksBehindRidesAColdStart`, `TestTheHighestGroundPickupThatIsProvenSeesEveryFaultAtEveryHour`, `TestUnevenCornersHoldOnTheTrueGrid`, `TestUnevenLoadsAndMachinesHoldOnTheTrueGrid` |
+| [Paused agents closed a tie in mid-rollout](bug-unfenced-switchgear.md) | `TestNoRelayIsLoadedUntilSwitchgearIsFenced`, `TestSwitchgearThatMustStayAtHomeHearsNoAgentThatWasNotStopped` |
+| [An unknown mode read as normal](bug-unknown-mode-read-as-normal.md) | `TestAModeThatIsNotRecordedIsUnknownThoughThePlanHasNone` |
+| [One bad sector kept a zone down](bug-unreadable-slot.md) | `TestASlotWithABadSectorIsReadAsADamagedOne` |
+| [The record put an unseen move down to a person, at a guessed time](bug-unseen-move-put-down-to-a-person.md) | `TestAMoveThatNoReadingSawIsNotPutDownToAPerson` |
+| [The upgrade's `deploy` refused the grid that was planned](bug-upgrade-refuses-the-planned-grid.md) | `TestAnUpgradeKeepsTheGridThatAnEarlierReleaseGenerated`, `TestAnUpgradeRefusesTheTrueGridIfTheOldProofWasFalse` |
+| [A leader made way for a follower with no field](bug-useless-heir.md) | `TestALeaderMakesWayOnlyForTheFollowerThatDoesBetter`, `TestALeaderNamesAnotherHeirIfOneCannotWin`, `TestAnHeirThatHasJustMadeWayItselfIsElected` |
+| [A leader that could do no work stayed](bug-useless-leader.md) |  |
+| [Wrong verdicts on faults](bug-verdicts-on-faults.md) | `TestAnIslandExcusesNoFaultThatTheGridFeeds` |
+| [`verify` refused `plan`'s own table for an island](bug-verify-island-bridges.md) | `TestVerifyCrossesTheBridgesOfALiveIsland` |
+| [Open switchgear closed after a visit that its gateway missed](bug-visit-while-the-gateway-is-down.md) | `TestASectionStaysOpenWhileAnotherSwitchNeedsIt`, `TestAVisitToOpenSwitchgearThatItsGatewayMissesStopsItsOrder`, `TestAnOpenSwitchsOrderOutlastsItsLeader`, `TestAnOrderEndsWithARestartOfItsGateway`, `TestNoMoveRestsOnAReadingFromBeforeAPause`, `TestSwitchgearClosesOnlyOnceItsRelaysAreReady` |
+| [An order that waited in the API undid a later one](bug-waiting-order-undoes-a-later-one.md) | `TestAnOrderThatWaitsIsNotSentAfterALaterOneThatSaysOtherwise` |
+| [A gateway wrote over a person, on an old reading](bug-write-on-an-old-reading.md) | `TestAChoiceMadeWhileTheNodeWasDownStaysInAnOpenChange`, `TestAHiddenVisitLetsNoSelectionOvertakeAnother`, `TestAMoveRestsOnAReadingMadeAfterItsGrant`, `TestANodeThatThawsUndoesNoPerson`, `TestASwitchWhileANodeWasDownIsDatedWithADoubt` |
+| [groups.csv wrote "no longest time" as 0](bug-zero-for-none.md) | `TestAVerifiedTableHasThePlansStamps`, `TestNoneIsNeverWrittenAsZero`, `TestNumbersHaveNoStrayDigits` |
