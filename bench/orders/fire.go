@@ -18,7 +18,7 @@ import (
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 )
 
-// fireSeason is four days of a control room's work, as docs/season.md tells them.
+// fireSeason is four days of a control room's work, as examples/fire-season/README.md tells them.
 type fireSeason struct {
 	*deployment
 	network carrier

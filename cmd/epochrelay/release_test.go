@@ -30,7 +30,7 @@ func (u *upgrade) shell(line string) *program {
 	return p
 }
 
-// TestTheReleaseRunsTheFiveMachineExample follows docs/api.md with nothing but the archive.
+// TestTheReleaseRunsTheFiveMachineExample follows docs/deploy.md with nothing but the archive.
 func TestTheReleaseRunsTheFiveMachineExample(t *testing.T) {
 	t.Parallel()
 	u, dist := &upgrade{t: t, dir: t.TempDir(), hosts: hosttest.Subnet(t)}, t.TempDir()

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Plays a fire season on a deployment on this machine, and judges it by the emulated relays' own logs. See docs/season.md.
+# Plays a fire season on a deployment on this machine, and judges it by the emulated relays' own logs. See README.md.
 # Usage: play.sh [FEEDERS [FLAGS OF bench/orders]]
 set -euo pipefail
 feeders=${1:-24}
