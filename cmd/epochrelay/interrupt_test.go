@@ -259,6 +259,11 @@ func awaitChanges(changes *os.File, count int) (seen int) {
 	return seen
 }
 
+// Files that belong together, such as a plan and its `groups.csv` or a whole deployment, change in one step. After a kill, a
+// power cut or a full disk, the folder reads as it did before or as it should after. Give the command again, and it clears what
+// the last one left.
+//
+//reference:files Outputs
 func TestAKilledCommandLeavesTheOldFilesOrTheNew(t *testing.T) {
 	eachWriter(t, func(r *trial) {
 		dir, killed, kept := r.t.TempDir(), 0, 0

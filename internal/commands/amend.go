@@ -36,7 +36,10 @@ func newAmend() *cobra.Command {
 		Use:   "amend DIR --grid GRID --inventory INVENTORY.toml --out PLAN-DIR",
 		Short: "Add or remove a site, a relay or a feeder, while every other substation runs on",
 		Long: "Plan the substations in which GRID differs from the one that the deployment DIR runs, list the relays whose\n" +
-			"settings change, and then guide you through the steps. Give it again to go on after an interruption.",
+			"settings change, and then guide you through the steps. Give it again to go on after an interruption.\n\n" +
+			"It exits with 1 if there is no plan or no safe order. The order of loading is proven on the old grid, and the new\n" +
+			"defaults on both. Where no node reads a relay's stamp, give your word with the next number, as in: 3 loaded r0.1\n" +
+			"Copy each API's folder after the planning and after each step, so that the console shows how far it has got.",
 		Args: cobra.ExactArgs(1), RunE: o.run,
 	}
 	requiredText(cmd, &o.gridFile, "grid", "the grid `file`, with the change made")

@@ -26,7 +26,8 @@ func newBackup() *cobra.Command {
 		Use:   "backup SITE DATA... --inventory INVENTORY.toml --passphrase-file FILE --out FILE",
 		Short: "Put all that cannot be made again into one encrypted file",
 		Long: "Back up the deployment in SITE with its keys and inventory, and each zone's log and record.\n" +
-			"Each DATA is the " + service.StateFolder + " of a machine that has agents, or a fresh copy of it. The nodes may run meanwhile.",
+			"Each DATA is the " + service.StateFolder + " of a machine that has agents, or a fresh copy of it. The nodes may run meanwhile.\n\n" +
+			"The folders are taken to be as of now, so copy them just before. Until the zones are begun, add --partial.",
 		Args: cobra.MinimumNArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			key, err := withPassphrase(passphraseFile, age.NewScryptRecipient)

@@ -40,6 +40,8 @@ func (o *ctlOptions) historyCommand() *cobra.Command {
 	cmd.Flags().StringVar(&zone, "time-zone", os.Getenv("TZ"), "the `zone` of a time that has no offset, or $TZ")
 	cmd.Flags().String("zone", "", "only the feeder of this `name`")
 	cmd.Flags().BoolVar(&csv, "csv", false, "print a table, and not JSON")
+	cmd.Long = "List each feeder's periods: what was ordered and by whom, what it had, and any doubt. A time of day needs its date.\n" +
+		"The answer is printed while it is read. If it is cut short, the command exits with 3."
 	return cmd
 }
 

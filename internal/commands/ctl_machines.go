@@ -30,6 +30,8 @@ func (o *ctlOptions) machineCommands() []*cobra.Command {
 	canStop := o.command("can-stop MACHINE...", "Say whether some machines can be rebooted together. It exits with 0 only if that is safe", 0, func(names []string) (ctlCall, error) {
 		return ctlCall{method: http.MethodGet, path: []string{"can-stop"}, query: url.Values{"machine": names}}, nil
 	})
+	canStop.Long = "Say whether some machines can be rebooted together. It exits with 0 if that is safe, and with 1 if it is not,\n" +
+		"or if that is not known. It exits with 2 for a name that no machine has, and with 3 if no API answers."
 	canStop.Args = cobra.MinimumNArgs(1)
 	canStop.Flags().String("wait", "5s", "how long to wait, at most 30s")
 	return []*cobra.Command{machines, canStop}

@@ -29,6 +29,10 @@ type modeFlags struct {
 func (o *ctlOptions) modeCommand() *cobra.Command {
 	f := new(modeFlags)
 	cmd := o.command("mode NAME --all | --list FILE | ZONE...", "Order a mode, such as fast-trip or normal, and wait until every relay has moved", 0, f.call)
+	cmd.Long = "Order a mode, such as fast-trip or normal. It exits with 0 only once every relay of every feeder has been read on\n" +
+		"its group. Otherwise it names the feeders that are not there, and those that have saved the order finish by themselves.\n\n" +
+		"With --id the order stands, and that id is free again once the order has ended. An empty list is refused.\n" +
+		"Answers give times in UTC."
 	cmd.Args = cobra.MinimumNArgs(1)
 	flags := cmd.Flags()
 	flags.BoolVar(&f.all, "all", false, "every feeder that has it")

@@ -20,7 +20,9 @@ func newRecord() *cobra.Command {
 		Use:   "record RELAY TIME DATA...",
 		Short: "Say which group a relay was on at a time, and under which certificate",
 		Long: "Read the retained record from the data folders, or copies, of the agents of the relay's zone.\n" +
-			"RELAY is a name such as r3.7, and TIME is like 2030-05-01T12:00:00Z. The answer is JSON.",
+			"RELAY is a name such as r3.7, and TIME is like 2030-05-01T12:00:00Z. The answer is JSON.\n\n" +
+			"After a fresh install, give it an old data folder, or any folder under earlier, and the relay's old number.\n" +
+			"For the API to read such a folder, move it into earlier in a running agent's data folder, and restart that agent.",
 		Args: cobra.MinimumNArgs(3),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			var relay node.ID

@@ -26,7 +26,13 @@ func newRolloutBegin() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "begin DIR --from PLAN --to PLAN --grid GRID --inventory INVENTORY.toml",
 		Short: "Prove an order of change, or refuse; nothing running is touched",
-		Args:  cobra.ExactArgs(1), RunE: o.run,
+		Long: "Prove an order in which the relays can go from their old defaults to the new. Nothing running is touched.\n" +
+			"If there is no such order, it names a pair of relays, and exits with 1. Both plans need the same feeders, relays,\n" +
+			"sites, transfers, islands and agents, by name and in order. The new defaults must be proven on GRID.\n\n" +
+			"Make the new plan with plan --after. Each new default then trails its primaries' old defaults as well as their new\n" +
+			"ones, so that backups can go first. Without --afresh it does so under transfers too, if that spares you withdrawing\n" +
+			"them. A plan made without --after often has a pair whose settings cross, and then there is no safe order.",
+		Args: cobra.ExactArgs(1), RunE: o.run,
 	}
 	requiredText(cmd, &o.fromFile, "from", "the plan `file` that is running")
 	requiredText(cmd, &o.toFile, "to", "the new plan `file`")

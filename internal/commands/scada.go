@@ -32,7 +32,9 @@ func newScada() *cobra.Command {
 		Use:   "scada",
 		Short: "Serve the control room's master as a DNP3 outstation",
 		Long: "Serve the control room's master as a DNP3 outstation. It is a client of the API, and needs a token from epochrelay users add.\n" +
-			"Each feeder has a latch for fast trip, which must be selected before it is operated, and inputs that say how the feeder stands.",
+			"Each feeder has a latch for fast trip, which must be selected before it is operated, and inputs that say how the feeder stands.\n\n" +
+			"It starts to listen once an API has answered, logs to standard error, and keeps nothing on disk. With a reader's token\n" +
+			"it takes no control. For another mode, run a second outstation. To try it, use the scada.token that train names.",
 		Args: cobra.NoArgs,
 		RunE: o.serve,
 	}

@@ -24,7 +24,11 @@ func newTrain() *cobra.Command {
 		Short: "Keep a local cluster running on the simulated grid, with the console",
 		Long: "Start every node of a scenario, by default the shipped \"training\", and the API, and keep them running until Ctrl-C.\n" +
 			"The default begins with a standing order for fast trip. The console can then give orders, show their history,\n" +
-			"and start a cloud front, a fault, a restoration or a partition. Nothing is checked or kept.",
+			"and start a cloud front, a fault, a restoration or a partition. Nothing is checked or kept.\n\n" +
+			"It prints two addresses of the console, of which one only reads. By default, six of the eight feeders begin under\n" +
+			"the order red-flag, and F1 and F2 can restore each other in fast trip. A drill's cloud front, restoration, cut link,\n" +
+			"partition or dead leader lasts 16 s. A fault strikes at a place drawn from the seed. Sites and ties follow the simulated\n" +
+			"grid, so the API takes no status, transfer or island for them. For 4,800 relays, give: train cloud-front --pack 60",
 		Args: cobra.MaximumNArgs(1),
 	}
 	draw := timelineFlags(cmd, &options)

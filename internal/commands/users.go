@@ -24,9 +24,11 @@ func newUsers() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "users",
 		Short: "Add, list and remove the people who may use the API",
-		Long:  "Each person has a token, a role and their zones, and the record takes their name from the token.\nDIR is the deployment's folder. After a change, copy each API's folder to its machine and reload it.",
-		Args:  cobra.NoArgs,
-		RunE:  showHelp,
+		Long: "Each person has a token, a role and their zones, and the record takes their name from the token.\nDIR is the deployment's folder. After a change, copy each API's folder to its machine and reload it.\n\n" +
+			"No other node needs that, and a rollout need not be finished first.\n" +
+			"To change a person's role or zones, remove them and add them again.",
+		Args: cobra.NoArgs,
+		RunE: showHelp,
 	}
 	var role, out string
 	var zones []string

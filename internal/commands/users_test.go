@@ -11,6 +11,10 @@ import (
 	"github.com/epochrelay/epochrelay/internal/hosting/users"
 )
 
+// `site/users.json` keeps only the hash of each person's token. `keys revoke` leaves those tokens alone, since no machine holds
+// them.
+//
+//reference:security Tokens
 func TestPeopleOutlastEveryChangeToADeployment(t *testing.T) {
 	o := newOffice(t)
 	site := o.at("site")

@@ -12,6 +12,10 @@ import (
 )
 
 // MaxBytes is the size of the largest input file.
+//
+// An input file may have 64 MiB, and a grid 256 MiB.
+//
+//reference:files Limits on inputs
 const MaxBytes = 64 << 20
 
 // ReadText returns a file's text without its byte-order mark and with every line ending in "\n".

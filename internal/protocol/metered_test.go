@@ -91,6 +91,10 @@ func TestALeaderMakesWayOnlyForOneThatReachesItsMeteredRelaysToo(t *testing.T) {
 	}
 }
 
+// A metered relay's silence is noticed within a minute. It is then asked twice a second, which a carrier may bill if the modem
+// is still on.
+//
+//reference:deployment Cellular links
 func TestAMeteredRelaysAgeIsTrueAndItsSilenceIsNoticedInAMinute(t *testing.T) {
 	w, pole := meteredInFastTrip(t, 3, 1)
 	for w.view(t).Relays[2].AgeMS > 200 {
@@ -105,6 +109,9 @@ func TestAMeteredRelaysAgeIsTrueAndItsSilenceIsNoticedInAMinute(t *testing.T) {
 	require.True(t, w.view(t).Relays[2].Silent)
 }
 
+// A metered relay reports a person, or any change of group, at once. It repeats that until the leader has heard it.
+//
+//reference:deployment Cellular links
 func TestLostNewsFromAMeteredRelayIsRepeated(t *testing.T) {
 	for _, restarts := range []bool{false, true} {
 		w, pole := meteredInFastTrip(t, 3, 1)
@@ -135,6 +142,9 @@ func TestAnOrderReachesAMeteredRelayAsFastAsAnother(t *testing.T) {
 	require.LessOrEqual(t, took(true), took(false))
 }
 
+// A transfer asks a metered relay afresh before it is permitted, as an order for a mode does before it finishes.
+//
+//reference:deployment Cellular links
 func TestNoSwitchClosesOnAMeteredGatewaysOldWord(t *testing.T) {
 	for _, fenced := range []bool{false, true} {
 		p := planWithTie()

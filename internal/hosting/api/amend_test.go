@@ -158,6 +158,11 @@ func (a *amender) showsRelays(zone string) (names []string) {
 }
 
 // A site and a relay come, each in the middle of the grid's list, and then others go.
+//
+// A zone signs under the digest of the plan with which it was last rolled out. So its `certificate.plan` can differ from the
+// utility's `plan`, until a rollout concerns all zones.
+//
+//reference:rollout Amendments
 func TestAmendingLeavesTheOtherSubstationRunning(t *testing.T) {
 	inBubble(t, func(t *testing.T, w host.World) {
 		whole, _ := planned("testdata/substations.toml")()

@@ -123,6 +123,12 @@ func TestAClientMayGoFromOneAPIToTheOtherAtOnce(t *testing.T) {
 }
 
 // The first API is cut off from the nodes while it has an order, and the opposite is then given at the second.
+//
+// An order that was given up at one API never undoes one that was given since at another, whatever their clocks say. Two that
+// are given within 2 s, while both clients wait, may take effect in either order. One that has waited longer gets `superseded`
+// if another API's may have come meanwhile.
+//
+//reference:requests The sequence of orders
 func TestAnOrderThatWaitsAtOneAPIUndoesNoLaterOneAtAnother(t *testing.T) {
 	inBubble(t, func(t *testing.T, w host.World) {
 		c := runningTwo(t, w, withModes)
@@ -164,6 +170,10 @@ func (c *twoAPIs) requireTheLaterOnes() {
 	require.InDelta(c.t, 0.9, c.output(), 0)
 }
 
+// An order that is repeated with the same `Epochrelay-Order` takes effect once. A zone knows its last 32 orders of each kind by
+// that text, and a site's node its last 256 until it restarts.
+//
+//reference:requests The sequence of orders
 func TestAnOrderThatIsRepeatedAtAnotherAPITakesEffectOnce(t *testing.T) {
 	inBubble(t, func(t *testing.T, w host.World) {
 		c := runningTwo(t, w, withModes)
@@ -230,6 +240,10 @@ func (c *twoAPIs) silenceTheFirst() {
 	c.t.Cleanup(func() { _ = mute.Close() })
 }
 
+// `ctl` uses the first of its APIs. It goes to another at once if the connection is refused, within a second if the API is
+// silent, and within 2 s if that hears no zone. `ctl events` ends then, and must be started again.
+//
+//reference:requests The sequence of orders
 func TestAClientGoesOnWithinTwoSecondsOfLosingItsAPI(t *testing.T) {
 	for name, lose := range map[string]func(*twoAPIs){
 		"stopped":                func(c *twoAPIs) { c.stops[node.Operator(0)]() },
@@ -254,6 +268,10 @@ func TestAClientGoesOnWithinTwoSecondsOfLosingItsAPI(t *testing.T) {
 	}
 }
 
+// Each step is checked at every API, and from step 2 each must have had its folder. If one is down, name it with `--unheard`,
+// and keep it stopped until it has the newest folder.
+//
+//reference:rollout What each step checks
 func TestARolloutBindsEveryAPIAndIsCheckedAtEach(t *testing.T) {
 	inBubble(t, func(t *testing.T, w host.World) {
 		a := &amender{scratch: t.TempDir()}
@@ -308,6 +326,10 @@ func TestAnOrderThatTheNetworkHeldUndoesNoLaterOneAtAnotherAPI(t *testing.T) {
 	})
 }
 
+// With several APIs, a request that has waited over 2 s for a site's node to restart must be given again. At switchgear,
+// it may still call off a move that has not begun, whichever API ordered that.
+//
+//reference:requests The sequence of orders
 func TestWithTwoAPIsAWithdrawalFromBeforeARestartStillCallsOffALoggedOrder(t *testing.T) {
 	inBubble(t, func(t *testing.T, w host.World) { holdUpWithdrawal(t, withSecondAPI(w)) })
 }

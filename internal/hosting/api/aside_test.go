@@ -46,6 +46,10 @@ func (c *cluster) stopsWithin(silent int) time.Duration {
 	return 5 * time.Second
 }
 
+// In a stalled fast trip, the reclosers that can be reached stop reclosing within 5 s, or within 10 s if a silent relay's lease
+// must run out first. Those times count from the order, or from a later election.
+//
+//reference:operations Modes
 func TestWhicheverRelayIsSilentTheOthersStopReclosing(t *testing.T) {
 	_, p := withSideSteps()
 	for silent, relay := range p.Zones[0].Relays {
@@ -119,6 +123,10 @@ func TestANewLeaderTakesSideStepsKeepsThemAndUndoesThem(t *testing.T) {
 	})
 }
 
+// A silent relay keeps a feeder from changing to its other fast trip. `partial` then refers to the one that it still has, and
+// not to `ordered_mode`.
+//
+//reference:operations Modes
 func TestASilentRelayKeepsAFeederInTheFastTripThatItHas(t *testing.T) {
 	onLTE(t, func(t *testing.T, c *cluster, links *network) {
 		c.must("PUT", c.zone+"/mode"+longWait, fastTrip)

@@ -88,6 +88,10 @@ func (c *cluster) reasons() map[string]string {
 	return reasons
 }
 
+// A restored zone begins above every epoch that it has used. No relay is taken for a person's because it has changed mode since
+// the backup. The hold `lost-log` gives the backup's time.
+//
+//reference:deployment Backups
 func TestARestoreOnAFireDayMovesNoRelayAndSaysWhatIsLost(t *testing.T) {
 	for lost, survives := range map[string]func(node.ID) bool{"everything": nobody, "all but the gateways": func(id node.ID) bool { return id.Role() == node.RoleRelay }} {
 		t.Run(lost, func(t *testing.T) {

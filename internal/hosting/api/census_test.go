@@ -73,6 +73,11 @@ func (c *cluster) effect(machines ...string) string {
 	return answer.Zones[0].Effect
 }
 
+// In the console and with `ctl utility --fold`, a machine's notice stands for every zone's warning about its silent nodes. Two
+// more notices name the zones that one more restart would stop, and those with silent relays or sites. A zone's own view keeps
+// its warnings.
+//
+//reference:deployment Finding a machine's trouble
 func TestOneDeadMachineGivesOneNoticeThatNamesIt(t *testing.T) {
 	inBubble(t, func(t *testing.T, w host.World) {
 		c := running(t, kernelless{w})
@@ -161,6 +166,9 @@ func TestAMachineThatMissedAnothersRevocationHasTheStaleKey(t *testing.T) {
 	}
 }
 
+// The API of an earlier version's deployment knows no machines. Run `deploy` again, copy its folder, and reload it.
+//
+//reference:deployment Finding a machine's trouble
 func TestAnAPILearnsItsMachinesFromAReload(t *testing.T) {
 	inBubble(t, func(t *testing.T, w host.World) {
 		c := deployed(t, w, nil)

@@ -44,6 +44,10 @@ func TestALostDiskCostsTheRecordTenSecondsOnABadLink(t *testing.T) {
 	})
 }
 
+// Agents also fetch each other's copies of what no original has any more. So the record outlives all of its disks, if they go
+// one at a time.
+//
+//reference:record Copies
 func TestTheRecordOutlivesEveryMachineIfTheyGoInTurn(t *testing.T) {
 	inBubble(t, func(t *testing.T, w host.World) {
 		c := running(t, w).alone()

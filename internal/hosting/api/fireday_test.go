@@ -79,6 +79,9 @@ func TestATieWorksUnderAStandingOrderAndNoDeviceRecloses(t *testing.T) {
 	})
 }
 
+// If an order's time is up but the feeder has yet to get back to normal, a new hold puts the order back in force.
+//
+//reference:operations Standing orders
 func TestAHoldCallsBackAnOrderThatEndedOnATie(t *testing.T) {
 	onFireDay(t, func(t *testing.T, c *cluster) {
 		c.switchesAreHome()

@@ -13,6 +13,11 @@ import (
 	"github.com/epochrelay/epochrelay/internal/planning/makers"
 )
 
+// Any difference between `--found` and the new plan refuses the step. The file must say that it was read after the last step,
+// in a column `read_at` or a first line such as `read_at = 2030-06-01T14:30:00-07:00`. The result is not kept, and shows no
+// later change in the relay.
+//
+//reference:rollout Giving your word
 func TestAFreshComparisonStandsForAStampThatNoGatewayReads(t *testing.T) {
 	inBubble(t, func(t *testing.T, w host.World) {
 		a := amending(t, w, utility)

@@ -297,6 +297,10 @@ func TestTheHistoryIsTheSameFromEachAPIThroughRestartsLossesAndNewKeys(t *testin
 	})
 }
 
+// Between 00:10 and 01:10 UTC, each agent takes the needless marks out of past days and its copies of them. That changes no
+// answer. A file that an earlier version began stays as it is.
+//
+//reference:record Files
 func TestEveryAgentThinsADayAlikeAndNoAnswerChanges(t *testing.T) {
 	inBubble(t, func(t *testing.T, w host.World) {
 		time.Sleep(12*time.Hour - 2*time.Minute)
@@ -357,6 +361,9 @@ func TestARestoredHistoryIsWholeUpToItsBackup(t *testing.T) {
 	})
 }
 
+// If a file, its end or its signatures are removed, a history goes by the other copies. It is `unknown` where none is signed.
+//
+//reference:record Edits
 func TestAnEditedOrUnsignedRecordLeavesTheHistoryInDoubt(t *testing.T) {
 	onFireDay(t, func(t *testing.T, c *cluster) {
 		c.must("PUT", redFlag, c.firstOnly())
@@ -394,6 +401,10 @@ func TestTheHistorySaysWhatAnOrderWaitedFor(t *testing.T) {
 	})
 }
 
+// A removed feeder's record is still searched by name, and its history is listed after the others. Times after its removal are
+// in doubt. A new feeder under its name gets new nodes, and earlier times are answered from the old record.
+//
+//reference:rollout Amendments
 func TestTheHistoryOutlastsAFeederThatGoesAndComesAgain(t *testing.T) {
 	duringRedFlag(t, func(t *testing.T, a *amender, g *grid.Grid) {
 		feeders := func(at time.Time, query string) []control.FeederHistory {

@@ -83,6 +83,9 @@ func TestOnePersonsTwoHoldsAreReleasedOneAtATime(t *testing.T) {
 	})
 }
 
+// The event of a release has the name and reason of whoever gave it, and says whose hold it was.
+//
+//reference:operations Holds and people
 func TestAReleaseIsCreditedToWhoeverGaveIt(t *testing.T) {
 	inBubble(t, func(t *testing.T, w host.World) {
 		c := running(t, w)
@@ -154,6 +157,10 @@ func TestAHoldOnASiteIsRefusedByAllOfItsZonesOrNamesThem(t *testing.T) {
 	})
 }
 
+// An event about a hold, a mode or a bypass has its author and the time of its certificate, even if the request had timed out.
+// If another leader certified it, it is dated to when the API learned of it, with `doubt` if that may be over 1.5 s late.
+//
+//reference:requests Events
 func TestEventsAreDatedToWhenTheyWereCertified(t *testing.T) {
 	inBubble(t, func(t *testing.T, w host.World) {
 		n := newNetwork(w)

@@ -95,6 +95,11 @@ func TestAnInverterWithNoSoleWriterIsNeverLimited(t *testing.T) {
 }
 
 // The machine that was replaced boots after all. No agent hears its gateway, which still reaches the inverter.
+//
+// If a machine boots after its keys were revoked, no other machine hears it. Its nodes select no group, limit no inverter and
+// move no switch.
+//
+//reference:security Revoked keys
 func TestAReplacedGatewayThatBootsLiftsNoLimitOfItsSuccessors(t *testing.T) {
 	inBubble(t, func(t *testing.T, w host.World) {
 		id := inverterSite

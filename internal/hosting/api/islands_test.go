@@ -20,6 +20,10 @@ func (c *cluster) alarmed(text string) bool {
 	})
 }
 
+// An island that can form by itself must trip the generators that it sheds, together with its boundary. One that reports itself
+// connected there raises an alarm.
+//
+//reference:operations Ties and islands
 func TestAMachineThatAnIslandMustShedIsNamedAndWatched(t *testing.T) {
 	inBubble(t, func(t *testing.T, w host.World) {
 		c := deployedOn(t, w, planned("testdata/machine.toml"), nil).run()
@@ -48,6 +52,9 @@ func TestAMachineHasNoPermitWhileAnIslandShedsIt(t *testing.T) {
 	})
 }
 
+// After `--already`, an alarm stands until the feeder's relays have moved.
+//
+//reference:operations Ties and islands
 func TestAnIslandThatReturnsByItselfIsExposedUntilItsRelaysAreBack(t *testing.T) {
 	inBubble(t, func(t *testing.T, w host.World) {
 		c := runningModes(t, w)

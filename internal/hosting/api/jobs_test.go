@@ -34,6 +34,10 @@ func outcome(state, text string) string {
 	return "[...document.querySelectorAll('.outcome." + state + "')].some(o => o.textContent.includes(" + strconv.Quote(text) + "))"
 }
 
+// "Mode", on a feeder's page, orders a mode and ticks off the moves wave by wave. An arrow in a relay's square points to the
+// group that it has yet to reach.
+//
+//reference:operations The console
 func TestOrderingAModeInTheConsole(t *testing.T) {
 	inBubble(t, func(t *testing.T, w host.World) {
 		tab := pagetest.NewTab(t)
@@ -89,6 +93,9 @@ func TestARestorationInTheConsole(t *testing.T) {
 	})
 }
 
+// "Holds" lists each hold. Releasing another person's takes a tick after a warning.
+//
+//reference:operations The console
 func TestTwoPeoplesHoldsInTheConsole(t *testing.T) {
 	inBubble(t, func(t *testing.T, w host.World) {
 		tab := pagetest.NewTab(t)
@@ -261,6 +268,9 @@ func TestPuttingBackARelayInTheConsole(t *testing.T) {
 	})
 }
 
+// "Declare out", beside a stalled change, goes on without a bypassed relay. "Reinstate" is under "Relays".
+//
+//reference:operations The console
 func TestDeclaringARelayOutInTheConsole(t *testing.T) {
 	inBubble(t, func(t *testing.T, w host.World) {
 		tab := pagetest.NewTab(t)

@@ -60,6 +60,10 @@ func (c *cluster) awaitHead(leased bool) {
 	require.True(c.t, is())
 }
 
+// Each node's folder has the revocations that concern it, as in `a0.0.revoked`. At each start and reload, the node adds them to
+// `revoked` in its data folder. It accepts nothing in either list.
+//
+//reference:security Revoked keys
 func TestAnOlderFolderNeverBringsARevokedKeyBack(t *testing.T) {
 	inBubble(t, func(t *testing.T, w host.World) {
 		c, head := running(t, w), node.Relay(0, 0)
@@ -80,6 +84,10 @@ func TestAnOlderFolderNeverBringsARevokedKeyBack(t *testing.T) {
 	})
 }
 
+// Given an older folder, a node refuses a peer's revoked key, and keeps the good one until it restarts. With a revoked key or
+// token of its own, it neither reloads nor starts. Put the newest folder back, or revoke the nodes that the logs name.
+//
+//reference:security Revoked keys
 func TestNodesKeepTheirGoodKeysWhenGivenAnOlderFolder(t *testing.T) {
 	inBubble(t, func(t *testing.T, w host.World) {
 		c := running(t, w)
@@ -98,6 +106,9 @@ func TestNodesKeepTheirGoodKeysWhenGivenAnOlderFolder(t *testing.T) {
 	})
 }
 
+// A reload that fails still takes up the revocations beside the configuration.
+//
+//reference:security Revoked keys
 func TestARevocationCountsThoughItsConfigurationIsRefused(t *testing.T) {
 	inBubble(t, func(t *testing.T, w host.World) {
 		c := running(t, w)
@@ -139,6 +150,10 @@ func (c *cluster) rename(peer node.ID, name string) (was netip.Addr) {
 	return was
 }
 
+// Host names are looked up at each start and reload. If one is slow, unknown or of another address family, only that peer is
+// lost. It keeps any address that it had, and is looked up again within 30 s.
+//
+//reference:deployment Deploying
 func TestAPeerThatCannotBeFoundIsTheOnlyOneLost(t *testing.T) {
 	six := netip.MustParseAddr("2001:db8::1")
 	for _, name := range []string{"missing", "slow", "six", "[2001:db8::1]"} {
@@ -210,6 +225,10 @@ func TestARevokedTokenIsRefusedBesideAnyKey(t *testing.T) {
 	})
 }
 
+// An agent does not start on a folder of its feeder whose `members.json` gives a number to another relay or site than its plan
+// does.
+//
+//reference:deployment Data folders
 func TestAnAgentRefusesADiskOfItsFeederThatIsNumberedOtherwise(t *testing.T) {
 	inBubble(t, func(t *testing.T, w host.World) {
 		c, agent := deployed(t, w, nil), node.Agent(0, 0)

@@ -27,6 +27,10 @@ func meteredInFastTrip(t *testing.T, w host.World) *cluster {
 	return c
 }
 
+// Every answer gives the age of a metered relay's last reading. The record vouches only up to that, so a question about the
+// last minute may have `doubt`. Ask again a minute later.
+//
+//reference:deployment Cellular links
 func TestEveryAnswerGivesAMeteredRelaysTrueAge(t *testing.T) {
 	inBubble(t, func(t *testing.T, w host.World) {
 		c := meteredInFastTrip(t, w)

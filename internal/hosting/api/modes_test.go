@@ -99,6 +99,10 @@ func TestAnOrderForAModeSucceedsOnlyOnceEveryRelayHasMoved(t *testing.T) {
 	})
 }
 
+// A stalled change names its relay. If it is ordered back while a silent relay may have moved, the relays that moved before
+// that one stay until it is heard or bypassed. For a new leader, any relay may have moved.
+//
+//reference:operations Modes
 func TestAStalledChangeNamesItsRelay(t *testing.T) {
 	inBubble(t, func(t *testing.T, w host.World) {
 		c := runningModes(t, w)
@@ -177,6 +181,10 @@ func (c *cluster) loseLog(kept node.ID, others ...node.ID) {
 	}
 }
 
+// With `begin --mode`, each zone that has the mode goes there, if its groups lie on a proven order and no switch is closed
+// against it. A mode that is refused does not stand, and `ctl show zone` goes on saying what was read.
+//
+//reference:operations Beginning a zone
 func TestBeginConfirmsAMode(t *testing.T) {
 	inBubble(t, func(t *testing.T, w host.World) {
 		c := runningModes(t, w)
@@ -264,6 +272,10 @@ func TestARelayNamesWhatKeepsItOnItsGroup(t *testing.T) {
 	})
 }
 
+// A new zone names any switch that it has not heard. Start that node, or withdraw the switch if it is in its normal position.
+// The zone then goes on by itself.
+//
+//reference:operations Beginning a zone
 func TestANewZoneNamesTheSwitchThatItWaitsFor(t *testing.T) {
 	inBubble(t, func(t *testing.T, w host.World) {
 		c := deployedOn(t, w, planned("testdata/substations.toml"), nil)

@@ -70,6 +70,11 @@ paths:
     get:
       operationId: readMachines
       summary: Each machine's centre, build, last word and trouble, as this API has found them
+      description: >-
+        The API asks a few nodes of each machine for their build, plan and time of day every 5 to 10 s, and every second once one is missed. A
+        cause is given about 10 s after the failure. `dead` can take a minute, and is `silent` until then. Let ICMP errors through to the APIs,
+        or `dead` and `stopped` cannot be told from other silences. On a metered link a cause takes a minute more, or over ten minutes if the
+        machine has only sites.
       responses:
         "200": {description: The machines, content: {application/json: {schema: {$ref: "#/components/schemas/Machines"}}}}
         default: {$ref: "#/components/responses/Failure"}
@@ -77,6 +82,10 @@ paths:
     get:
       operationId: canStop
       summary: Whether some machines can be stopped together, and started again
+      description: >-
+        It counts only agents and APIs that reply after the request, in zones whose leaders a majority then confirms. It does not count an
+        agent that is recovering, cut off, out, unable to write its disk, or unable to reach any relay that its leader hears. The loss of
+        relays' and sites' nodes does not by itself make the answer no, but their feeders cannot finish a change of mode meanwhile.
       parameters:
         - {name: machine, in: query, required: true, schema: {type: array, items: {type: string}}}
         - $ref: "#/components/parameters/wait"
@@ -87,7 +96,10 @@ paths:
     put:
       operationId: begin
       summary: Start the zones that have no log, and wait until each has a leader
-      description: A zone that is known to have run before begins held. One that has a log is left as it is, unless its mode is still unknown. After a failure, other zones may have begun.
+      description: >-
+        A zone that is known to have run before begins held. One that has a log is left as it is, unless its mode is still unknown. After a
+        failure, other zones may have begun. Each zone is given a second to find its mode. With many long holds on a bad link, beginning can
+        take minutes. It goes on after `not_begun`, and a repeat waits for it.
       security: [{token: [operate]}]
       parameters: [$ref: "#/components/parameters/wait", $ref: "#/components/parameters/reason", $ref: "#/components/parameters/by"]
       requestBody:
@@ -120,7 +132,12 @@ paths:
     put:
       operationId: orderMode
       summary: Order a mode for every feeder that has it, or those listed, and wait until every relay is on its group for it
-      description: It succeeds only if every zone has finished. Otherwise the error lists each zone's outcome, and an order that was certified stands.
+      description: >-
+        It succeeds only if every zone has finished. Otherwise the error lists each zone's outcome, and an order that was certified stands. A
+        feeder is `finished` once its log has closed the change, and every relay that is not bypassed has been read on its group since the
+        order. A silent relay therefore gives `not_finished`, though the order still acts. Each outcome is as of the answer, so a later order
+        makes it `superseded` even if it had finished. Holds do not stop the order, and are listed. A feeder that serves a tie or an island
+        refuses it.
       security: [{token: [operate]}]
       parameters: [$ref: "#/components/parameters/wait", $ref: "#/components/parameters/reason", $ref: "#/components/parameters/by"]
       requestBody: {$ref: "#/components/requestBodies/Mode"}
@@ -236,6 +253,11 @@ paths:
     get:
       operationId: readHistory
       summary: Each feeder's periods between two times, from the agents' signed records. It is sent as it is read
+      description: >-
+        The API keeps no history itself. It asks each of a zone's agents, and adds up what their records and copies vouch for. So the answer is
+        the same from any API, and with an agent or a centre lost, except for the last 2 s that were not yet copied. A cancelling is named if
+        it came by the end of the UTC day after `to`. A change of mode names the relays that are not yet on their groups once it has stood
+        still for a second.
       parameters: &history
         - $ref: "#/components/parameters/zone"
         - {name: from, in: query, required: true, schema: {type: string, format: date-time}}
@@ -247,6 +269,10 @@ paths:
     get:
       operationId: exportHistory
       summary: The same, with a row for each period
+      description: >-
+        The columns are `feeder`, `from`, `to`, `seconds`, `ordered`, `achieved`, `order`, `by`, `reason`, `cancelled_by`, `relays`,
+        `exceptions` and `doubt`. Several orders or exceptions share a cell, with a vertical bar between them. Text that a spreadsheet would
+        run as a formula gets an apostrophe before it.
       parameters: *history
       responses:
         "200": {description: A table, content: {text/csv: {}}}
@@ -255,6 +281,8 @@ paths:
     get:
       operationId: exportEvents
       summary: The events around a time, oldest first. A first row of the kind `gap` says that some may be missing
+      description: >-
+        There is a gap if some of the span's events are no longer kept, or if a zone or one of its relays was not heard then.
       parameters:
         - $ref: "#/components/parameters/zone"
         - {name: around, in: query, required: true, schema: {type: string, format: date-time}}
@@ -266,6 +294,9 @@ paths:
     get:
       operationId: listEvents
       summary: The newest events, oldest first
+      description: >-
+        The API learns of events by asking each leader every 0.3 s. It keeps 20,000 events, 2,000 notable ones and 300 of each zone, all in
+        memory. Each API numbers its own. Only the API that took an order for a switch has the event that says who gave it.
       parameters:
         - $ref: "#/components/parameters/zone"
         - $ref: "#/components/parameters/notable"
@@ -293,6 +324,9 @@ paths:
     get:
       operationId: readZone
       summary: A zone as its leader sees it, or last saw it
+      description: >-
+        The zone is `live` only if its leader has shown, after the request began, that a majority still follows it. A reading stops waiting for
+        a zone whose leader has not answered for 1.5 s.
       parameters: [$ref: "#/components/parameters/wait"]
       responses:
         "200": {description: The zone, content: {application/json: {schema: {$ref: "#/components/schemas/Zone"}}}}
@@ -320,6 +354,10 @@ paths:
     put:
       operationId: holdZone
       summary: Keep every relay of the feeder on its default
+      description: >-
+        The answer comes once the hold is certified, the held relays are on their defaults, and no switch can close. The hold outlives leaders
+        and APIs, and no earlier order that arrives late can undo it. If the wait runs out for a hold with no `id`, `error.hold_list` has the
+        id to repeat it with.
       security: [{token: [operate]}]
       parameters: [$ref: "#/components/parameters/wait", $ref: "#/components/parameters/reason", $ref: "#/components/parameters/by", $ref: "#/components/parameters/id"]
       responses:
@@ -328,6 +366,8 @@ paths:
     delete:
       operationId: releaseZone
       summary: Release one hold on the feeder. Holds on its relays and sites stay
+      description: >-
+        Prefer to give the `id`. Without it, a late repeat could lift a newer hold.
       security: [{token: [operate]}]
       parameters: [$ref: "#/components/parameters/wait", $ref: "#/components/parameters/reason", $ref: "#/components/parameters/by",
                    $ref: "#/components/parameters/id", $ref: "#/components/parameters/anyones"]
@@ -389,6 +429,8 @@ paths:
     get:
       operationId: readRecord
       summary: Which group the relay was on at a time, and under which certificate
+      description: >-
+        A time in the future is refused.
       parameters:
         - {name: at, in: query, required: true, schema: {type: string, format: date-time}}
         - $ref: "#/components/parameters/wait"
@@ -428,6 +470,9 @@ paths:
     delete:
       operationId: reinstateRelay
       summary: Put a bypassed relay on the group that it should have, and wait until its bypass may come off
+      description: >-
+        It sets the relay whatever a person left it on, but undoes no choice that the zone hears of later. After `not_finished`, the relay
+        stays out until you ask again. After `not_certified`, ask again at once, since the feeder may be counting on it.
       security: [{token: [operate]}]
       parameters:
         - $ref: "#/components/parameters/wait"
@@ -481,7 +526,9 @@ paths:
     put:
       operationId: reportStatus
       summary: Report a status, and wait until each of the site's zones has saved it
-      description: Report a fall only after it has happened. Whatever is reported, the site must keep to `limit`.
+      description: >-
+        Report a fall only after it has happened. Whatever is reported, the site must keep to `limit`. A site's statuses are taken in their
+        order of arrival. Each waits up to 2 s for the last to be saved, and gets `superseded` at once if a third comes meanwhile.
       security: [{token: [operate]}]
       parameters: [$ref: "#/components/parameters/wait", $ref: "#/components/parameters/reason", $ref: "#/components/parameters/by"]
       requestBody: {$ref: "#/components/requestBodies/Status"}
@@ -504,6 +551,9 @@ paths:
     put:
       operationId: holdSite
       summary: Take a site out of adaptive service, so that groups are assigned for its nameplate
+      description: >-
+        The site itself is not stopped. The hold is placed in each of the site's zones, or in none if one is known to refuse it. If only some
+        take it, the error's `zones` says which.
       security: [{token: [operate]}]
       parameters: [$ref: "#/components/parameters/wait", $ref: "#/components/parameters/reason", $ref: "#/components/parameters/by", $ref: "#/components/parameters/id"]
       responses:
@@ -531,7 +581,10 @@ paths:
     put:
       operationId: askTransfer
       summary: Ask for a transfer, and wait for its permit
-      description: Its switches may move, either way, only while it is permitted. If it has a `position`, isolate its section before asking.
+      description: >-
+        Its switches may move, either way, only while it is permitted. If it has a `position`, isolate its section before asking. With
+        switchgear, the answer comes once that is read to be away, and `already` is refused with `has_device`. The API first asks the nodes of
+        both feeders' other ties. It refuses if one of those is asked for, does not answer, or has not been told its position since it started.
       security: [{token: [operate]}]
       parameters: [$ref: "#/components/parameters/wait", $ref: "#/components/parameters/reason", $ref: "#/components/parameters/by", $ref: "#/components/parameters/already"]
       responses:
@@ -540,7 +593,9 @@ paths:
     delete:
       operationId: withdrawTransfer
       summary: Say that the switches are in their normal position, and give up the permit
-      description: If it has a `position`, this says that its tie is open, and the answer permits the normal position.
+      description: >-
+        If it has a `position`, this says that its tie is open, and the answer permits the normal position. With switchgear, the answer comes
+        once that is read to be home.
       security: [{token: [operate]}]
       parameters: [$ref: "#/components/parameters/wait", $ref: "#/components/parameters/reason", $ref: "#/components/parameters/by"]
       responses:
@@ -674,6 +729,45 @@ components:
                      internal, not_ready, unreachable, not_saved, not_permitted, not_certified, not_begun, clock_behind,
                      transfer_declined, no_such_mode, mode_refused, falls_short, mode_unknown, bypass_refused, not_finished, too_many_holds, late, shed, which_hold, anothers_hold,
                      anothers_order, too_many_orders]
+              x-enumDescriptions:
+                bad_request: The request is malformed or out of range, or has an unknown or repeated key or parameter
+                unauthenticated: It has no valid token
+                forbidden: It is an order with a reading token, under another's name, or outside the person's role or zones
+                cross_origin: It comes from a page of another origin
+                not_found: There is no such path or name. If the error has `zones`, the rest of the list was ordered
+                not_recorded: The record has nothing that early
+                method_not_allowed: The path does not take that method
+                not_governed: The site moves no zone's currents, or the device is a fuse
+                has_device: The site or the switch takes its status from its equipment
+                not_taken: The switchgear does not show the request. It is in local control, locked out or out of reach
+                superseded: A later request gave the site another status or the feeder another mode, or released that hold. Or a repeated pass has been revoked since
+                transfer_refused: No settings cover the transfer. The message has the plan's reason
+                transfer_conflict: Another transfer on either feeder is asked for
+                transfer_unknown: The position of another transfer on either feeder is not known
+                too_large: The body is over 4 KiB (256 KiB if it lists zones), or the path and query are over 2,048 characters
+                busy: There is a flood of holds, or of requests for events. Try again in a second
+                internal: The API has failed
+                not_ready: The API hears no zone's leader
+                unreachable: The wait ran out before the node or the zone had answered
+                not_saved: The wait ran out before every zone had saved the status
+                not_permitted: The wait ran out before the permit came
+                not_certified: The wait ran out before a majority had signed for the order
+                not_begun: The wait ran out before the zone had a log and a leader
+                clock_behind: A node knows an epoch so high that `begin` has no number left
+                transfer_declined: A feeder is held, is in another mode, or has a relay in local control. The request is taken back, unless the message says to withdraw it
+                no_such_mode: The feeder has no such mode to order. If the error has `zones`, the rest of the list was ordered
+                mode_refused: The feeder serves a transfer or an island, or follows a standing order for another mode. Or the mode is not proven without a bypassed relay
+                falls_short: Every feeder has done what its plan can, but one with fire risk has no fast trip, or its head recloses. `zones` says which
+                mode_unknown: Each zone has a log, but one cannot tell its mode. The message says what was read, and what to state or set
+                bypass_refused: No change is proven without that relay, or its bypass may not come off yet
+                not_finished: The wait ran out before every relay had been read on its group
+                too_many_holds: The feeder has 100 holds. Each thing still has room for one with no name, and past 128 KiB of holds for one with no reason either
+                late: The ticket is missing or has expired, or the connection does not answer. Repeat the order with this answer's ticket
+                shed: The site is a generator that an island keeps off, and that island is not known to be at home
+                which_hold: A release with no id fits several holds
+                anothers_hold: That id is of another person's hold, or of one with other words
+                anothers_order: That id is of another person's standing order, or of one with other terms
+                too_many_orders: Every feeder of the list has 32 standing orders
             zones: {type: array, items: {$ref: "#/components/schemas/Ordered"}, description: "After an order for a mode, or one about a hold that not every zone has taken"}
             hold_list: {$ref: "#/components/schemas/Holds"}
     Epochs:
@@ -764,7 +858,19 @@ components:
         type: object
         required: [code, text]
         properties:
-          code: {type: string, enum: [no_fast_trip, head_recloses, recloses, bypassed, other_group, unheard, wrong_settings, switch, unrecorded]}
+          code:
+            type: string
+            enum: [no_fast_trip, head_recloses, recloses, bypassed, other_group, unheard, wrong_settings, switch, unrecorded]
+            x-enumDescriptions:
+              no_fast_trip: The plan has none. If it can stop reclosing, the feeder goes to `no-reclose` and the order `falls_short`. Otherwise it stays in normal, and is `left_out`
+              head_recloses: The head cannot change group, and goes on reclosing. The mode is `partial`, and the order `falls_short`
+              recloses: Another device goes on reclosing. The mode is `partial`, and the order succeeds
+              bypassed: A relay is declared out. The mode is `partial`, and the order succeeds
+              other_group: A person has moved a relay. The mode is `partial`, and the order waits for that relay
+              unheard: A relay is silent. The mode is `partial`, and the order waits for it
+              wrong_settings: A relay's stamp is not its plan's. The mode is `partial`, and the order waits for it
+              switch: A transfer or an island comes first, and the mode is that switch's. The order is refused, or waits if it is a standing one
+              unrecorded: The record does not show what the feeder had
           relay: {type: string, description: Left out if it is about the whole feeder}
           text: {type: string}
           remedy: {type: string}
@@ -950,7 +1056,21 @@ components:
                   type: object
                   required: [cause, text]
                   properties:
-                    cause: {type: string, enum: [dead, stopped, stale_key, firewall, other_release, other_plan, disk, clock, firewall_or_frozen, silent, unknown]}
+                    cause:
+                      type: string
+                      enum: [dead, stopped, stale_key, firewall, other_release, other_plan, disk, clock, firewall_or_frozen, silent, unknown]
+                      x-enumDescriptions:
+                        dead: The network reports that it cannot find the host
+                        stopped: Its port is closed, or only some of its process's nodes answer. A node whose own key is revoked refuses to start. A firewall can imitate a closed port
+                        stale_key: It replies, but cannot check the API's question. Or it lacks the present key of a peer
+                        firewall: It sends but receives nothing, a firewall rejects its datagrams, or only some of its peers hear it. Or its API hears too few agents
+                        other_release: Its datagrams have another version. Builds that work together are no trouble
+                        other_plan: Its plan is not the API's
+                        disk: An agent cannot write its state or its record, or found its state corrupt
+                        clock: Its time of day is over 0.5 s from the middle one of the machines with agents or APIs
+                        firewall_or_frozen: The host is up, but no datagram comes from it
+                        silent: Nothing comes from it, and the network reports nothing. A stopped machine that dials out looks like this too
+                        unknown: A node takes no part, and nothing shows why yet
                     text: {type: string, description: Words that follow the machine's name}
                     nodes: {type: array, items: {type: string}, description: "Up to eight that it concerns, unless that is the whole machine"}
     Stopping:
@@ -962,7 +1082,20 @@ components:
         zones:
           type: array
           description: Those that make it unsafe
-          items: {type: object, required: [zone, effect, why], properties: {zone: {type: string}, effect: {type: string, enum: [stops, cannot_recover, stalls, unknown]}, why: {type: string}}}
+          items:
+            type: object
+            required: [zone, effect, why]
+            properties:
+              zone: {type: string}
+              effect:
+                type: string
+                enum: [stops, cannot_recover, stalls, unknown]
+                x-enumDescriptions:
+                  stops: The zone would lose its majority, and go on once the machines are back
+                  cannot_recover: The zone would stop, and then still wait for an agent that is silent now
+                  stalls: The zone is changing its mode, and would lose a relay's or a switch's node
+                  unknown: The zone has no leader that answers, or an agent that it needs did not reply or reach a relay in time
+              why: {type: string}
         last_api: {type: boolean, description: "It stops an API, and leaves none that is known to work"}
         relays: {type: array, items: {type: string}, description: Those whose gateways go}
         sites: {type: array, items: {type: string}, description: The same for sites and switches}
@@ -1083,7 +1216,7 @@ components:
             required: [node, health, leads, out]
             properties:
               node: {type: string}
-              health: {type: string, enum: [ready, recovering, disk_failing, cut_off, silent]}
+              health: {type: string, enum: [ready, recovering, disk_failing, cut_off, silent], description: "One is cut_off if the others do not hear it, or cannot bring it up to date"}
               leads: {type: boolean}
               machine: {type: string, description: The one that runs its node}
               out: {type: boolean, description: "It was silent for 30 s, and the log, as last read, leaves it out. The zone needs both other agents until it is heard again"}
@@ -1149,6 +1282,28 @@ components:
             code:
               type: string
               enum: [sites, neighbour, mode, bypassed, held, unreadable, silent, local, zone_local, old_plan, old_profile, slow_device, wrong_settings, zone_wrong_settings, unwritable, pass_revoked, not_commissioned, pass_changed, pass_void, slow_link, resting]
+              x-enumDescriptions:
+                sites: It must allow for those sites or ties. One that is held, or has no status, counts at nameplate and is marked so
+                neighbour: It must trail those relays, which are kept on their defaults. Ask them why
+                mode: The feeder is in that mode, or is changing to it
+                bypassed: It, or another relay of the feeder, is declared out
+                held: An operator holds it, or its feeder
+                unreadable: Its node cannot read it, or does not believe it
+                silent: Its node is not heard
+                local: A person has taken control of it
+                zone_local: A person has taken control of another relay of the feeder
+                old_plan: The plan gives it no heartbeat. Plan again, and roll that out
+                old_profile: Its profile must say more before it can have a lease
+                slow_device: It answers writes too slowly for a lease
+                wrong_settings: It does not show its plan's stamp
+                zone_wrong_settings: Another relay of the feeder does not show its plan's stamp
+                unwritable: Its node can read it, but cannot write to it
+                pass_revoked: It lost its pass by not falling back, or by taking a late write. Commission it again
+                not_commissioned: It has no pass. Commission it
+                pass_changed: Its pass is for another device or other settings. Commission it again
+                pass_void: Its pass is from an earlier version, or its node's data folder lacks it. Commission it again
+                slow_link: Its link is too slow for a lease
+                resting: It has switched or fallen silent too often
         pass: {type: string, description: The digest that commissioning logged for it}
     Site:
       type: object
@@ -1174,7 +1329,7 @@ components:
       required: [plan, epoch, term, leader, entry, groups, signatures]
       properties:
         plan: {type: string}
-        epoch: {type: integer}
+        epoch: {type: integer, description: "Epochs and terms start from the time of day in microseconds, so they have 16 digits. They stay below 2^53"}
         term: {type: integer}
         leader: {type: integer}
         entry: {type: string, description: "The SHA-256 of the log entry, in hex"}
@@ -1224,7 +1379,24 @@ components:
               given: {$ref: "#/components/schemas/RecordedDeed"}
               cancelled: {$ref: "#/components/schemas/RecordedDeed"}
         exceptions: {$ref: "#/components/schemas/Shortfalls"}
-        doubt: {type: string, description: "Why it is unknown, and any file of that day that has been edited or damaged"}
+        doubt:
+          type: string
+          description: Why it is unknown, and any file of that day that has been edited or damaged
+          x-beginnings:
+            no leader's record vouches: The zone had no leader, or one died before it wrote. The last few seconds before now are like that too
+            not every relay vouches: The relays in `exceptions` were silent, restarting or between two readings, or had the wrong stamp. A metered one vouches only up to its last answer
+            an order or the mode changed: The change lies within this period, which is as long as the clocks may differ
+            a relay was read on another group: It was seen there only once, so the lapse may reach into the periods on each side. The period is `partial`
+            the zone's clocks: They disagreed
+            the leader could not write: Its disk was full or failing
+            the zone had lost its log: It had yet to find its mode
+            the feeder had been removed: An amendment had taken it out
+            the record is lost: The time lies between a backup and its restore
+            no agent has a record of that day: The day came before the feeder was deployed, or is no longer kept
+            the records of: Most of the zone's agents could not be read, and the rest have nothing on that time
+            the record is not signed: f9ef0a8 or an earlier version wrote it. The doubt gives the mode that it has
+            the record says two things: Two signed files disagree, so a clock was wrong or an agent's key was misused
+            the record has been edited or damaged: It names the file, and is on every period of that UTC day. The period is as the sound copies have it, or else unknown
     RecordedDeed:
       type: object
       properties:
@@ -1235,10 +1407,14 @@ components:
       type: object
       required: [group, since]
       properties:
-        group: {type: integer}
-        since: {type: string, format: date-time}
+        group: {type: integer, description: The one that its node read from it. One beyond the plan's was chosen at the panel}
+        since: {type: string, format: date-time, description: "When it took that group. After `person`, `outside` or `unknown`, when its node first read it there"}
         epoch: {type: integer, description: "The epoch that it moved under, if its leader moved it. `certificate` has another if that one is not recorded"}
-        certificate: {$ref: "#/components/schemas/Certificate"}
+        certificate:
+          $ref: "#/components/schemas/Certificate"
+          description: >-
+            The signed epoch that it moved under. Failing that, the latest of the same plan that named the group around `since`, or by the time
+            asked for. There is none after `fallback`, `person` or `outside`
         held: {type: boolean, description: An operator held the relay or its zone at that time}
         mode: {type: string, description: "The one that the feeder had at that time, or `partial`, `changing` or `unknown`. Left out for normal"}
         ordered_mode: {type: string, description: "The last order by then, or `unknown`. Left out for normal"}
@@ -1246,8 +1422,14 @@ components:
         moved_by:
           type: string
           enum: [grant, fallback, person, outside, unknown]
+          x-enumDescriptions:
+            grant: Its leader moved it
+            fallback: Its lease ran out
+            person: A person moved it, in local control
+            outside: A person, another client or a restart of the relay moved it
+            unknown: Its node found it there at a start, or after readings had failed. It may have fallen back, restarted or been visited
           description: Who or what put it on that group. Left out in the record of an earlier release
-        held_unknown: {type: boolean, description: "No leader's record reaches that time, so `held` is only as last recorded"}
+        held_unknown: {type: boolean, description: "No leader's record reaches that time, or the clocks leave it open. `held` is then only as last recorded, and `mode` is `unknown`"}
         set_aside: {type: boolean, description: "It is from the record of an earlier deployment, which a fresh install set aside"}
         doubt: {type: string, description: Why it may have been on another group}
     Events:

@@ -118,6 +118,9 @@ func TestAPermitIsNotShownOnceItIsReturned(t *testing.T) {
 	})
 }
 
+// An order that was still waiting when the page was reloaded is shown as `NOT KNOWN`.
+//
+//reference:operations The console
 func TestAReloadDoesNotHideAnOrderThatWaits(t *testing.T) {
 	inConsole(t, running, func(t *testing.T, c *cluster, tab *pagetest.Tab) {
 		for _, id := range c.agents() {

@@ -31,6 +31,10 @@ func amid() time.Time {
 	return time.Now().Truncate(time.Millisecond)
 }
 
+// `ClockSkewed` names an agent that is outvoted, or every agent if the time is not sure. The record then has `doubt` for that
+// time, and no earlier answer changes.
+//
+//reference:record Clocks
 func TestWrongClocksChangeNoAnswerOfTheRecord(t *testing.T) {
 	for _, wrong := range []int{1, 3} {
 		t.Run(fmt.Sprint(wrong, " a minute slow"), func(t *testing.T) {
@@ -107,6 +111,10 @@ func TestAFullDiskRaisesAnAlarmAndItsGapIsKnown(t *testing.T) {
 	})
 }
 
+// The event `missed` says that over 256 changes of group or 32 orders went by while the API was cut off. For one relay, it says
+// that a report was lost or that its node has restarted.
+//
+//reference:requests Events
 func TestSwitchesThatNeverArriveLeaveAnEvent(t *testing.T) {
 	inBubble(t, func(t *testing.T, w host.World) {
 		network := newLossy(w, 1)

@@ -22,6 +22,10 @@ func shownTime(at time.Time) string {
 
 func runningOnANetwork(t testing.TB, w host.World) *cluster { return running(t, newNetwork(w)) }
 
+// An order's outcome stays at the top of the page until it is dismissed. The page keeps checking it, and replaces its words
+// with the present fact, such as "your hold stands". It marks them while it cannot check.
+//
+//reference:operations The console
 func TestAHoldsOutcomeSaysThatItStands(t *testing.T) {
 	inConsole(t, running, func(t *testing.T, c *cluster, tab *pagetest.Tab) {
 		feeder, leased := c.plan.Zones[0].Name, node.Relay(0, 1)
@@ -44,6 +48,9 @@ func TestAHoldsOutcomeSaysThatItStands(t *testing.T) {
 	})
 }
 
+// A hold that was not confirmed, and does not stand, has a button to repeat it.
+//
+//reference:operations The console
 func TestAHoldThatAPartitionLostSaysSoAndCanBeRepeated(t *testing.T) {
 	inConsole(t, runningOnANetwork, func(t *testing.T, c *cluster, tab *pagetest.Tab) {
 		feeder := c.plan.Zones[0].Name
@@ -109,6 +116,9 @@ func TestRepeatingAModeKeepsWhoOrderedItFirst(t *testing.T) {
 	})
 }
 
+// A hold's "Since" is when it was certified. If that is not known, it is when the hold was asked for, "or later".
+//
+//reference:operations The console
 func TestTheConsoleDatesAHoldAndAFallbackByWhenTheyHappened(t *testing.T) {
 	inConsole(t, runningOnANetwork, func(t *testing.T, c *cluster, tab *pagetest.Tab) {
 		n, leased := c.world.(*network), node.Relay(0, 1)

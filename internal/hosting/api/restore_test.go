@@ -81,6 +81,10 @@ func (c *cluster) waitsAndResumesHeld(used uint64) {
 	require.Greater(c.t, *z.Epoch, used)
 }
 
+// If most of a zone's states may be old, it waits to be begun. Leave the folders as they are. It resumes held, above every
+// epoch, with the holds that the folders and the API have.
+//
+//reference:deployment Data folders
 func TestOlderCopiesOfEveryDiskMakeAZoneWait(t *testing.T) {
 	for _, left := range []string{"the files' seals", "the API", "the relays"} {
 		t.Run("told by "+left, func(t *testing.T) {
@@ -124,6 +128,9 @@ func (c *cluster) putBackUnseen(n *network, restore func()) {
 	}
 }
 
+// An API removes any commissioning pass that an old log has brought back.
+//
+//reference:deployment Data folders
 func TestAnAPIThatWasOutOfReachRemovesAPassThatCameBack(t *testing.T) {
 	inBubble(t, func(t *testing.T, w host.World) {
 		n := newNetwork(w)
@@ -140,6 +147,11 @@ func TestAnAPIThatWasOutOfReachRemovesAPassThatCameBack(t *testing.T) {
 	})
 }
 
+// Agents that start with no running majority ask the relays, sites and APIs for newer certificates. They wait for the first
+// answer, and 1 s more. A late answer still stops the zone, unless that has passed its numbers. An API that then finds orders
+// missing holds the zone, and names the lost holds.
+//
+//reference:deployment Data folders
 func TestAnAPIThatWasOutOfReachHoldsAZoneThatWentBack(t *testing.T) {
 	inBubble(t, func(t *testing.T, w host.World) {
 		n := newNetwork(w)
@@ -161,6 +173,10 @@ func (c *cluster) corrupt(id node.ID, slot int) {
 	require.NoError(c.t, os.WriteFile(c.slot(id, slot), text, 0o600))
 }
 
+// If a slot is corrupt, unreadable or missing, the state counts as lost. The slots are kept as `state.damaged`, and an alarm
+// stands until you remove that. `state.outdated` keeps the finding through a restart.
+//
+//reference:deployment Data folders
 func TestACorruptStateRaisesAnAlarmUntilAPersonHasSeenIt(t *testing.T) {
 	inBubble(t, func(t *testing.T, w host.World) {
 		c, id := running(t, w).alone(), node.Agent(0, 1)

@@ -101,6 +101,10 @@ func TestAnAbandonmentFollowsAGatewayToAnotherMachine(t *testing.T) {
 	})
 }
 
+// Before `start-agents`, the API and all other nodes must run the new plan, none may still be fenced, and each relay must show
+// its new stamp and default.
+//
+//reference:rollout What each step checks
 func TestTheLastStepWaitsForAGatewayThatIsStillFenced(t *testing.T) {
 	inBubble(t, func(t *testing.T, w host.World) {
 		a, late := amending(t, w, utility), node.Relay(0, 1)

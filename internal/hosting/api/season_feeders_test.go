@@ -101,6 +101,10 @@ func recordPath(relay string, at time.Time) string {
 	return "/v1/relays/" + relay + "/record?wait=30s&at=" + url.QueryEscape(at.Format(time.RFC3339Nano))
 }
 
+// A feeder comes or goes with its relays, sites, ties and islands. Its neighbours may need new settings, above all for a tie,
+// and the others stay in fast trip. A new substation that is tied to no other stops no agent.
+//
+//reference:rollout Amendments
 func TestFeedersGoAndComeWhileTheOthersStayInFastTrip(t *testing.T) {
 	for feeder, c := range map[string]struct {
 		elsewhere   string
@@ -145,6 +149,10 @@ func TestFeedersGoAndComeWhileTheOthersStayInFastTrip(t *testing.T) {
 	}
 }
 
+// `fast-trip` always has the same number. `fast-trip-head` gets another when a tie comes or goes, so a feeder in that mode then
+// needs a waiver.
+//
+//reference:rollout Modes and waivers
 func TestNoOrderIsLostWithItsModesNumber(t *testing.T) {
 	inBubble(t, func(t *testing.T, w host.World) {
 		a := amending(t, w, inSeason)
@@ -165,6 +173,10 @@ func TestNoOrderIsLostWithItsModesNumber(t *testing.T) {
 	})
 }
 
+// A feeder that goes may stay in its mode to the end. Its name is then unknown to orders and holds, and standing orders go on
+// without it.
+//
+//reference:rollout Amendments
 func TestAnOrderCanBeRepeatedOnceOneOfItsFeedersHasGone(t *testing.T) {
 	inBubble(t, func(t *testing.T, w host.World) {
 		a := amending(t, w, inSeason)

@@ -126,6 +126,11 @@ func (a *amender) takeSteps(after func(deploy.Action)) {
 	a.plan = a.nextPlan()
 }
 
+// A feeder with no relay to load keeps any mode that an operator has ordered. That mode must be proven beside every mixture of
+// the other feeders' old and new relays. The new plan must have it too, with the same number and groups. A waiver for such a
+// feeder is refused.
+//
+//reference:rollout Modes and waivers
 func TestOnlyTheFeederThatIsLoadedLeavesFastTrip(t *testing.T) {
 	duringRedFlag(t, func(t *testing.T, a *amender, g *grid.Grid) {
 		stillInFastTrip := a.stillness(g.Feeders[0].Name, "F3", "F4", "F5", "F6")
@@ -162,6 +167,10 @@ func TestOnlyTheFeederThatIsLoadedLeavesFastTrip(t *testing.T) {
 	})
 }
 
+// A waiver ends as soon as its feeder has a leader on the new plan. After an abandoned change, it ends within seconds of the
+// feeder having a leader and an API having had its folder.
+//
+//reference:rollout Modes and waivers
 func TestAnAbandonedChangeGivesAFeederItsOrdersBack(t *testing.T) {
 	duringRedFlag(t, func(t *testing.T, a *amender, g *grid.Grid) {
 		stillInFastTrip := a.stillness("F3", "F6")
@@ -181,6 +190,9 @@ func TestAnAbandonedChangeGivesAFeederItsOrdersBack(t *testing.T) {
 	})
 }
 
+// `ctl cancel` ends a waiver at once, if its agents still run. The next step is then refused.
+//
+//reference:rollout Modes and waivers
 func TestNoRelayIsLoadedOnceAWaiverIsCancelled(t *testing.T) {
 	duringRedFlag(t, func(t *testing.T, a *amender, g *grid.Grid) {
 		a.write(withNewCTs(g, "F2.R2"))
@@ -198,6 +210,10 @@ func TestNoRelayIsLoadedOnceAWaiverIsCancelled(t *testing.T) {
 	})
 }
 
+// Until the first relay is loaded, a step is refused while a feeder has yet to follow a standing order that was given, started
+// or ended during the change. A waiver lifts that.
+//
+//reference:rollout Modes and waivers
 func TestOrdersAreTakenDuringAChange(t *testing.T) {
 	inBubble(t, func(t *testing.T, w host.World) {
 		a := amending(t, w, inSeason)
@@ -234,6 +250,9 @@ func TestARolloutAlsoConcernsASubstationWhoseInventoryDiffers(t *testing.T) {
 	})
 }
 
+// Any API whose folder has no change of plan, or another one, cancels a waiver.
+//
+//reference:rollout Modes and waivers
 func TestAWaiverDoesNotPassToTheNextChange(t *testing.T) {
 	inBubble(t, func(t *testing.T, w host.World) {
 		a := amending(t, w, inSeason)
@@ -252,6 +271,10 @@ func TestAWaiverDoesNotPassToTheNextChange(t *testing.T) {
 	})
 }
 
+// Once an API has restarted, it shows only the orders that a running zone has too. It names the stopped zones as `unheard`, and
+// `ctl orders` says that it does not know the rest.
+//
+//reference:rollout Modes and waivers
 func TestCtlSaysThatItDoesNotKnowTheOrdersOfAStoppedZone(t *testing.T) {
 	inBubble(t, func(t *testing.T, w host.World) {
 		a := amending(t, w, withModes)

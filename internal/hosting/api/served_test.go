@@ -113,6 +113,10 @@ func (c *changer) carryOutByReloads(next *grid.Grid, planFile string) bool {
 	return true
 }
 
+// Under `serve`, reloads carry out every step, though a node that you stopped yourself needs `start`. If a machine is reloaded
+// for `change-sites` while its inverters are limited, they stay so for about 14 s more.
+//
+//reference:rollout During a change
 func TestReloadsAloneCarryOutChangesOfPlanUnderServe(t *testing.T) {
 	changeAtRandom(t, func(w host.World) host.World { return served{w} }, (*changer).carryOutByReloads)
 }

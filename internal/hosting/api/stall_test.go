@@ -17,6 +17,9 @@ import (
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
 )
 
+// A client has 10 s to send a request, and an idle connection is closed after as long.
+//
+//reference:requests Load
 func TestARequestThatStallsIsClosed(t *testing.T) {
 	t.Parallel()
 	c := deployed(t, host.Linux{}, nil)

@@ -71,6 +71,10 @@ func withoutStamps(inv *inventory.Inventory) {
 	}
 }
 
+// Each relay of an earlier wave must show its new stamp and default. Or else its node must be stopped, and you must have given
+// your word.
+//
+//reference:rollout What each step checks
 func TestAWaveThatWasNeverLoadedStopsTheNextStep(t *testing.T) {
 	inBubble(t, func(t *testing.T, w host.World) {
 		a := amending(t, w, utility)
@@ -123,6 +127,10 @@ func TestARelayThatIsLoadedBeforeItsWaveStopsTheRollout(t *testing.T) {
 	})
 }
 
+// A node that starts on the old plan writes nothing to a relay that shows a new stamp. If it reads no stamp, it writes only if
+// most of its zone's agents have missed the rollout too.
+//
+//reference:rollout During a change
 func TestAGatewayThatMissesARolloutWithItsAgentsSelectsNoGroup(t *testing.T) {
 	inBubble(t, func(t *testing.T, w host.World) {
 		a, head := amending(t, w, utility), node.Relay(0, 0)
@@ -148,6 +156,11 @@ func TestAGatewayThatMissesARolloutWithItsAgentsSelectsNoGroup(t *testing.T) {
 }
 
 // No file says that a relay was loaded: only the relay can.
+//
+// Once the agents have been stopped, `abandon` checks that every relay still shows its old stamp, since the folders may be from
+// a backup. It cannot tell that for a relay whose stamp no node reads.
+//
+//reference:rollout Going back
 func TestABackupFromBeforeTheFirstWaveIsNotAbandonedAfterIt(t *testing.T) {
 	inBubble(t, func(t *testing.T, w host.World) {
 		a := amending(t, w, utility)
@@ -245,6 +258,9 @@ func unstamped(t *testing.T, p *plan.Plan) *plan.Plan {
 	return p
 }
 
+// `--loaded` counts for one wave, and never outweighs a stamp that is read.
+//
+//reference:rollout Giving your word
 func TestARelayWithNoStampNeedsAWordForEachLoading(t *testing.T) {
 	inBubble(t, func(t *testing.T, w host.World) {
 		a := &amender{scratch: t.TempDir()}
@@ -276,6 +292,11 @@ func TestARelayWithNoStampNeedsAWordForEachLoading(t *testing.T) {
 }
 
 // No word was asked at change-grid, since its gateway was to read the stamp.
+//
+// If a relay's node is down, or its profile names the wrong point for the stamp, leave it stopped and give both `--unheard` and
+// `--loaded`.
+//
+//reference:rollout Giving your word
 func TestANewRelayWhoseProfileLosesItsStampNeedsAWord(t *testing.T) {
 	inBubble(t, func(t *testing.T, w host.World) {
 		whole, _ := utility()

@@ -75,6 +75,9 @@ func TestGivingAndCancellingAStandingOrderInTheConsole(t *testing.T) {
 	})
 }
 
+// A standing order's times are in the browser's time zone, which the preview names.
+//
+//reference:operations The console
 func TestAnOrdersTimesAreInTheBrowsersZone(t *testing.T) {
 	onFourFeeders(t, func(t *testing.T, c *cluster, tab *pagetest.Tab) {
 		tab.InZone("America/Los_Angeles")
@@ -160,6 +163,10 @@ func TestAFeederThatHasOnlyStoppedReclosingIsNotInFastTrip(t *testing.T) {
 	})
 }
 
+// If its API is lost, or hears no leader of any feeder on show, an open page links to the same view at the other APIs. Sign in
+// there with the same token. Events and outcomes stay behind.
+//
+//reference:operations The console
 func TestTheConsoleSaysWhereToGoWhenItsAPIIsLost(t *testing.T) {
 	inBubble(t, func(t *testing.T, w host.World) {
 		tab := pagetest.NewTab(t)
@@ -182,6 +189,10 @@ func TestTheConsoleSaysWhereToGoWhenItsAPIIsLost(t *testing.T) {
 	})
 }
 
+// "Sites and transfers" asks for a transfer or an island, and returns it. It says which transfers the feeder can serve in fast
+// trip, and why it declines the others.
+//
+//reference:operations The console
 func TestARestorationOnAFireDayInTheConsole(t *testing.T) {
 	inConsole(t, runningModes, func(_ *testing.T, c *cluster, tab *pagetest.Tab) {
 		c.switchesAreHome()

@@ -74,6 +74,10 @@ func (a *amender) beginByHand(g *grid.Grid, change func(*plan.Plan)) []deploy.St
 	return d.Rollout.Steps
 }
 
+// A step names each node that does not answer, and is refused without `--unheard`. In a deployment of the first version, every
+// relay's node is unheard until `deploy` has been run again.
+//
+//reference:rollout Giving your word
 func TestNoStepTakesSilenceForConsent(t *testing.T) {
 	inBubble(t, func(t *testing.T, w host.World) {
 		a := amending(t, w, utility)
@@ -158,6 +162,9 @@ func heldAfterStepOne(t *testing.T, w host.World) (a *amender, copyFolder func()
 	return a, copyFolder
 }
 
+// Step 1 checks that a site or a relay that goes has no hold, and the API then takes no new one on it.
+//
+//reference:rollout Amendments
 func TestNoHoldIsLeftOnWhatHasGone(t *testing.T) {
 	inBubble(t, func(t *testing.T, w host.World) {
 		a, putBack := heldAfterStepOne(t, w)
@@ -175,6 +182,9 @@ func TestNoHoldIsLeftOnWhatHasGone(t *testing.T) {
 	})
 }
 
+// A site that gets other zones must have no hold either.
+//
+//reference:rollout Amendments
 func TestAHeldSiteDoesNotChangeZones(t *testing.T) {
 	inBubble(t, func(t *testing.T, w host.World) {
 		far := planned("testdata/substations.toml")
@@ -266,6 +276,10 @@ func TestATransferIsWithdrawnBeforeItsFeedersLoseTheirLastMode(t *testing.T) {
 	require.Equal(t, deploy.Step{Action: deploy.Withdraw, Nodes: []node.ID{node.Site(index)}}, deploy.Steps(from, to, planner.Route{}, nil)[0])
 }
 
+// An API that has restarted since the agents stopped knows nothing of their holds and modes. Before the first `load-relays`,
+// their zones then count as unheard.
+//
+//reference:rollout Giving your word
 func TestAnAPIThatHasRestartedVouchesForNoStoppedZone(t *testing.T) {
 	inBubble(t, func(t *testing.T, w host.World) {
 		a, putBack := heldAfterStepOne(t, w)
@@ -332,6 +346,10 @@ func TestAStepIsNotCheckedOnAnotherDeployment(t *testing.T) {
 	})
 }
 
+// To remove a dead relay, stop its node and name that with `--unheard`. Its bypass or its local control then stops no step, and
+// ends with it. The order is proven with it in service.
+//
+//reference:rollout Amendments
 func TestARelayThatHasDiedCanBeRemoved(t *testing.T) {
 	for name, die := range map[string]func(*amender, node.ID, string){
 		"bypassed": func(a *amender, id node.ID, name string) {
@@ -395,6 +413,10 @@ func TestAgentsThatWereOnlyPausedMoveNoRelayInARollout(t *testing.T) {
 	})
 }
 
+// Before a relay is loaded, every relay's node must be fenced, which it is within a second of its folder's copy. Each relay
+// that is not yet loaded must show its old stamp, and the default of its feeder's mode.
+//
+//reference:rollout What each step checks
 func TestNoRelayIsLoadedUntilEveryGatewayIsFenced(t *testing.T) {
 	inBubble(t, func(t *testing.T, w host.World) {
 		a, head := amending(t, w, utility), node.Relay(0, 0)
@@ -428,6 +450,10 @@ func islandAfterAWave(t *testing.T, w host.World, begin func(*amender, *grid.Gri
 	return a, geared
 }
 
+// An island can form by itself during a rollout. `--after` and `amend` choose an order that keeps the margins there too, so
+// finish the rollout. That holds for a feeder in normal. One that has kept another mode is exposed until its agents start.
+//
+//reference:rollout During a change
 func TestAnIslandThatFormsBetweenWavesStopsNoStep(t *testing.T) {
 	inBubble(t, func(t *testing.T, w host.World) {
 		a, _ := islandAfterAWave(t, w, func(a *amender, g *grid.Grid) {
@@ -444,6 +470,10 @@ func TestAnIslandThatFormsBetweenWavesStopsNoStep(t *testing.T) {
 	})
 }
 
+// If no order is proven in an island that has formed, the next wave waits for it to return. If its feeder has other switchgear,
+// that takes a person, since its node waits for the agents.
+//
+//reference:rollout During a change
 func TestAnIslandStopsAWaveThatIsNotProvenInIt(t *testing.T) {
 	inBubble(t, func(t *testing.T, w host.World) {
 		a, geared := islandAfterAWave(t, w, func(a *amender, g *grid.Grid) {

@@ -77,6 +77,11 @@ func (c *cluster) requireSignaturesChecked(t *testing.T, at time.Time) {
 	}
 }
 
+// A search verifies the certificate in force, and the one that the relay moved under. So it finds an edit of their signatures,
+// plan, epoch, term or groups, even under a new seal. `record/context/known.json` keeps every public key that the zone's agents
+// have had.
+//
+//reference:record Edits
 func TestTheRecordsSignaturesAreCheckedThroughChangesOfKeys(t *testing.T) {
 	inBubble(t, func(t *testing.T, w host.World) {
 		c := running(t, w).alone()
@@ -135,6 +140,11 @@ func (c *cluster) reloadAll() {
 	_ = c.operator.Reload(operator)
 }
 
+// f9ef0a8 recorded only a mode's name, with no bypasses, seals or signatures. An upgraded agent therefore stores in `context`
+// what its plan's modes do, and those times are judged by that. An earlier fast trip is `unknown` under an older plan, or if no
+// folder has that context.
+//
+//reference:record Earlier versions and deployments
 func TestAnEarlierReleasesRecordOfFastTripOutlastsItsPlan(t *testing.T) {
 	for mode, change := range map[string]func(*plan.Zone, *plan.Mode){plan.FastTrip: func(*plan.Zone, *plan.Mode) {}, achieved.Partial: reclosing(0)} {
 		t.Run(mode, func(t *testing.T) {

@@ -24,6 +24,9 @@ func (c *cluster) nodeAt(path string) node.ID {
 	return node.Site(slices.IndexFunc(c.plan.Sites, func(s plan.Site) bool { return "/v1/"+s.Kind()+"s/"+s.Name == path }))
 }
 
+// Switchgear that protection or a person has opened stays open until an operator asks for its transfer, or withdraws it.
+//
+//reference:operations Ties and islands
 func TestAfterALockoutAnOperatorsOrderClosesEitherWay(t *testing.T) {
 	for method, end := range map[string]string{"PUT": "away", "DELETE": "home"} {
 		t.Run(method, func(t *testing.T) {

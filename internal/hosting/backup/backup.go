@@ -142,6 +142,11 @@ func (s *Sources) Lack() string {
 }
 
 // Write makes the backup. An earlier file of that name stays until the new one is whole.
+//
+// A backup is a gzipped tar archive, encrypted with age. It includes the records of earlier deployments. It leaves out the
+// API's events, and what relays' and sites' nodes remember, since an old copy of that would be wrong.
+//
+//reference:deployment Backups
 func (s *Sources) Write(file string, to age.Recipient) error {
 	for _, dir := range append([]string{s.site}, s.data...) {
 		if within(dir, file) {

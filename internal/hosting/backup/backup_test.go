@@ -114,6 +114,9 @@ func TestARestoreReplacesEverySecret(t *testing.T) {
 	require.ErrorContains(t, err, "is not empty")
 }
 
+// A backup that is damaged or cut off is refused with status 2, and nothing is written.
+//
+//reference:deployment Backups
 func TestADamagedBackupIsRefusedAndLeavesNothing(t *testing.T) {
 	r, _ := restoreSample(t)
 	noise := make([]byte, 200<<10) // so that the file has several blocks, and some are unpacked before the damage shows
@@ -158,6 +161,9 @@ func TestAnArchiveThatNoBackupWroteIsRefused(t *testing.T) {
 	}
 }
 
+// An earlier backup of the same name stays until the new one is whole.
+//
+//reference:deployment Backups
 func TestABackupThatFailsLeavesTheLastOne(t *testing.T) {
 	r, _ := restoreSample(t)
 	file, key := r.backUp(t)

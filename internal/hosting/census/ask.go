@@ -55,6 +55,11 @@ func (c *Census) Look(now time.Time, share, shares int) {
 }
 
 // callRoll takes in the zones' accounts.
+//
+// Sites, and the relays of a zone with no leader, are asked four at a time. So one that stops alone can take 5 s longer to be
+// named for every four on its machine.
+//
+//reference:deployment Finding a machine's trouble
 func (c *Census) callRoll(now time.Time, m *machine) (r roll) {
 	for _, n := range m.members {
 		a := c.outside.Account(now, n.id)
@@ -116,6 +121,11 @@ func (c *Census) ask(now time.Time, m *machine, r *roll) {
 }
 
 // seekHints tries every other way to a node that does not answer.
+//
+// To tell a live host from a dead one, an API tries a TCP connection to a silent node's port every 8 s. It sends nothing on it,
+// and no firewall need allow it.
+//
+//reference:deployment Finding a machine's trouble
 func (c *Census) seekHints(n *member) {
 	m := n.machine
 	c.outside.GreetAsOld(n.id)

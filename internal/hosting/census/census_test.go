@@ -81,6 +81,10 @@ func (w *world) causes() map[string]Cause {
 	return causes
 }
 
+// What anyone could forge, such as an ICMP error, only helps to choose the cause of a silence. It cannot make a machine that
+// answers look troubled.
+//
+//reference:security Datagrams
 func TestNothingUnauthenticTroublesAMachineThatAnswers(t *testing.T) {
 	w := newWorld(3, 2, false)
 	w.reply = func(answer hail.Word) {
@@ -101,6 +105,10 @@ func TestNothingUnauthenticTroublesAMachineThatAnswers(t *testing.T) {
 	require.Positive(t, w.hails)
 }
 
+// An API's questions about a machine, and their answers, have a tag of 96 bits and a random nonce. They are not encrypted, and
+// move nothing. A probe gets a new tag for each hop.
+//
+//reference:security Datagrams
 func TestNoReplayOrGuessSpeaksForASilentMachine(t *testing.T) {
 	w := newWorld(1, 1, false)
 	w.run(Tick)
@@ -130,6 +138,9 @@ func TestLossAloneTroublesNoMachine(t *testing.T) {
 	}
 }
 
+// An API that can work with no other machine names its own, and gives the rest as `unknown`.
+//
+//reference:deployment Finding a machine's trouble
 func TestAnAPIWhoseKeysFitNoMachineBlamesItsOwn(t *testing.T) {
 	w := newWorld(2, 1, false)
 	w.reply = w.rebuff
@@ -140,6 +151,9 @@ func TestAnAPIWhoseKeysFitNoMachineBlamesItsOwn(t *testing.T) {
 	require.Empty(t, w.causes())
 }
 
+// A metered machine is asked once an hour while its leaders hear its relays. That costs about 0.2 MB a month for each API.
+//
+//reference:deployment Finding a machine's trouble
 func TestAMeteredMachineIsSeldomHailed(t *testing.T) {
 	w := newWorld(1, 1, true)
 	w.reply = func(hail.Word) {}

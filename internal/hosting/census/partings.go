@@ -13,6 +13,10 @@ import (
 type cut struct{ from, to *machine }
 
 // findPartings explains the nodes that their zones miss, where no trouble at either end does.
+//
+// If only two machines are parted from each other, both are named.
+//
+//reference:deployment Finding a machine's trouble
 func (c *Census) findPartings(now time.Time, found findings) {
 	cuts, stale, unexplained := map[cut]bool{}, map[*machine]bool{}, map[*machine][]*member{}
 	for _, m := range c.machines {

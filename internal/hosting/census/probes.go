@@ -64,6 +64,12 @@ type path struct {
 }
 
 // probePath tries one path in each round. It stays on one that gives no echo, for as long as both of its ends are heard.
+//
+// Each round of questions sends one probe through an agent to a machine's node and back. A firewall that parts a site from an
+// agent, or a relay from one that does not lead, is found in about 40 s. Allow 30 s more for each of that machine's nodes that
+// it spares.
+//
+//reference:deployment Finding a machine's trouble
 func (c *Census) probePath(now time.Time, m *machine) {
 	if m.path.unechoed == 0 || !c.endsAreHeard(now, m.path) {
 		m.path = c.nextPath(m)

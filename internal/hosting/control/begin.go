@@ -43,6 +43,11 @@ type BegunZone struct {
 
 // Begin starts the logs of those of the chosen zones, or of all, that have none, with no relays bypassed but those given. Each goes
 // to the mode of that name if it has one, and otherwise stays in the mode that it is in. So does a zone whose mode is still unknown.
+//
+// A new log's epochs start from the API's time of day. If a node knows a higher one, some clock is or was wrong, and they start
+// well above that. If that node is heard only afterwards, the zone waits to be begun again.
+//
+//reference:operations Beginning a zone
 func (d *Client) Begin(ctx context.Context, chosen []int, mode string, bypassed ...node.ID) (Begun, error) {
 	zones := d.inService
 	lacks := func(z *zone) bool {

@@ -57,6 +57,10 @@ func TestAnInventoryNamesAnyNumberOfAPIs(t *testing.T) {
 	}
 }
 
+// To add or move an API, run `deploy` again, copy and reload everywhere, and then start it. On the other machines only
+// `api.peers` changes, and any API's own file. The firewall must let the APIs reach each other.
+//
+//reference:deployment Deploying
 func TestAddingOrMovingAnAPIChangesOneFileOnEachOtherMachine(t *testing.T) {
 	g, err := scenario.ReadGrid(example + "grid.toml")
 	require.NoError(t, err)

@@ -71,6 +71,10 @@ func contents(t *testing.T, dir string) map[string]string {
 	return files
 }
 
+// Each machine gets only its own nodes' keys. A configuration has no secret except any password of its device, and then has
+// mode 0600 too.
+//
+//reference:security Keys
 func TestEachMachineGetsOnlyItsOwnKeys(t *testing.T) {
 	dir := t.TempDir()
 	d := write(t, dir)
@@ -169,6 +173,10 @@ func hold(t *testing.T, d *deploy.Deployment, id, peer node.ID) (h holding) {
 	return h
 }
 
+// Machines that are one step apart in a rotation still agree. Until the last step, each datagram to a node with two keys is
+// sent twice.
+//
+//reference:security Keys
 func TestMachinesOneStepApartAlwaysAgree(t *testing.T) {
 	dir := t.TempDir()
 	d, agent, relay := write(t, dir), node.Agent(0, 0), node.Relay(0, 0)
@@ -233,6 +241,11 @@ func requireAccepted(t *testing.T, d *deploy.Deployment, unit string) {
 	require.NotContains(t, string(complaints), "epochrelay")
 }
 
+// A transfer is withdrawn if the new plan refuses it or needs a mode for it, if its feeders get their first mode or lose their
+// last, or if it leaves no safe order. It must not be in force, and its node must then restart. One with switchgear is not
+// listed, since each step reads its position.
+//
+//reference:rollout What each step checks
 func TestAWithheldTransferIsWithdrawnFirst(t *testing.T) {
 	p := smallPlan()
 	require.Equal(t, deploy.StopAgents, deploy.Steps(p, p, planner.Route{}, nil)[0].Action)

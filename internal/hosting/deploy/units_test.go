@@ -10,6 +10,9 @@ import (
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
 
+// The unit gives `serve` a `GOMAXPROCS` of 1, or of 2 on a machine with over 100 agents.
+//
+//reference:deployment Deploying
 func TestOnlyAMachineWithManyAgentsGetsASecondProcessor(t *testing.T) {
 	unit := func(count int, id func(zone, index int) node.ID) string {
 		folder, nodes := t.TempDir(), make([]node.ID, count)

@@ -27,6 +27,9 @@ func TestStoredSample(t *testing.T) {
 	require.EqualValues(t, 7, number)
 }
 
+// An agent locks its folder until it closes, so a second agent cannot start there.
+//
+//reference:deployment Data folders
 func TestCloseUnlocksThoughAChildSharesTheDescriptor(t *testing.T) {
 	dir := t.TempDir()
 	store, _, err := Open(dir)
@@ -57,6 +60,9 @@ func TestTornOrCorruptSlotGivesTheOther(t *testing.T) {
 	}
 }
 
+// An intact slot or log of a newer version stops an agent's start.
+//
+//reference:deployment Data folders
 func TestOtherVersionIsRefused(t *testing.T) {
 	slot := Encode(1, []byte("state"))
 	binary.BigEndian.PutUint32(slot[versionAt:], 2)
@@ -65,6 +71,11 @@ func TestOtherVersionIsRefused(t *testing.T) {
 	require.ErrorContains(t, err, "version 2")
 }
 
+// An agent's `state.0` and `state.1` are slots of 64 KiB, which it writes in turn and syncs. Each has a version, the write's
+// number, a CRC-32C and the whole state. At a start the agent takes the later intact one. With none, it catches up from the
+// others.
+//
+//reference:deployment Data folders
 func TestStoreAcrossRestarts(t *testing.T) {
 	dir := filepath.Join(t.TempDir(), "a0.0")
 	reopen := func(want []byte) *Store {

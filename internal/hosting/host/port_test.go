@@ -116,6 +116,10 @@ func TestALongTurnHoldsNoDatagram(t *testing.T) {
 	require.Len(t, packets(t, f.relays[0].port.socket, 1)[0], labelSize+len("urgent"))
 }
 
+// Datagrams for one machine travel in bundles, which name their receivers in the clear. A bundle is not trusted, and each node
+// checks its own datagrams.
+//
+//reference:security Datagrams
 func TestABadBundleOrARefusedOneSpoilsNoOther(t *testing.T) {
 	f := newField(t, 1)
 	relay := f.relays[0].id

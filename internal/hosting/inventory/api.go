@@ -19,11 +19,11 @@ const DefaultAPIAddress = "127.0.0.1:6470"
 
 // API says where the HTTP API and the console are served.
 type API struct {
-	// Machine defaults to the first, if there is one API. The API's node takes its first port.
+	// Machine names the machine that runs it, on that one's first port. If there is one API, the default is the first machine.
 	Machine string `toml:"machine" json:"-"`
-	// Listen is an IP address and a port.
+	// Listen is the IP address and port for clients, by default 127.0.0.1:6470.
 	Listen string `toml:"listen" json:"listen"`
-	// Certificate and Key are PEM files on that machine. Relative paths start at its folder.
+	// Certificate and Key are PEM files on that machine. Any address but loopback needs both. Relative paths start at its folder.
 	Certificate string `toml:"certificate" json:"certificate,omitempty"`
 	Key         string `toml:"key" json:"key,omitempty"`
 	// URL is where people's browsers reach it, if that is not its address. The other APIs' consoles link to it.

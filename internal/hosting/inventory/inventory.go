@@ -27,7 +27,7 @@ const (
 	Field = "field"
 )
 
-// Processes says what gets a process, and with it a port.
+// Processes says what gets a process, and with it a port. It is empty if the file leaves it out, which placing takes for PerNode.
 type Processes string
 
 // The layouts of a machine.
@@ -38,44 +38,54 @@ const (
 
 // Inventory is a checked inventory file. Each machine has every setting filled in.
 type Inventory struct {
+	// Version is that of the format, which is 1.
 	Version int `toml:"version" json:"version"`
 	// Sockets holds the defaults for all machines.
 	Sockets
-	// Processes is empty if the file leaves it out. Placing takes that for PerNode.
+	// Processes is "machine" for a process and a port for each machine, or "node" for each node.
+	// By default a new deployment gets "machine", and an existing one keeps what it has.
 	Processes Processes `toml:"processes,omitempty" json:"-"`
-	// RecordDays is how long agents keep their records. With 0, each keeps what it has been given.
-	RecordDays int       `toml:"record_days,omitempty" json:"-"`
-	Machines   []Machine `toml:"machine" json:"machines"`
-	// Profiles describe kinds of device, and Devices gives each relay and site its own.
+	// RecordDays is how many days of record the agents keep. A reload takes it.
+	// Without it, each keeps the number that it has, which is 550 at first.
+	RecordDays int `toml:"record_days,omitempty" json:"-"`
+	// Machines lists the computers.
+	Machines []Machine `toml:"machine" json:"machines"`
+	// Profiles has a table for each kind of device, under a name of your choice.
 	Profiles map[string]gateway.Device `toml:"profile" json:"-"`
-	Devices  []Device                  `toml:"device" json:"-"`
-	// APIs all work at once. A deployment may have none.
+	// Devices lists the relays, inverters and switchgear.
+	Devices []Device `toml:"device" json:"-"`
+	// APIs lists where the API is served. All of them work at once, and a deployment may have none.
 	APIs []*API `toml:"api,omitempty" json:"-"`
 }
 
 // Device is one real relay, inverter or switchgear.
 type Device struct {
-	// Node is its name in the grid, or its node's.
-	Node    string `toml:"node"`
+	// Node is the grid's name for the relay, site, transfer or island, or else the name of its node.
+	Node string `toml:"node"`
+	// Profile names its kind.
 	Profile string `toml:"profile"`
+	// Address is its host and port, with a colon between.
 	Address string `toml:"address"`
-	// Unit replaces the profile's, and IED each {ied} in the profile's points.
-	Unit *int   `toml:"unit,omitempty"`
-	IED  string `toml:"ied,omitempty"`
+	// Unit replaces the profile's Modbus unit ID.
+	Unit *int `toml:"unit,omitempty"`
+	// IED replaces each {ied} in the profile's points.
+	IED string `toml:"ied,omitempty"`
 }
 
 // Sockets says where a machine's nodes listen.
 type Sockets struct {
-	// Listen is an IP address, such as 0.0.0.0. The default is the address of Host alone.
+	// Listen is the IP address to bind. The default is that of `host`, or 0.0.0.0 for a machine that dials out.
+	// Give such a machine "::" if the agents have IPv6 addresses.
 	Listen string `toml:"listen" json:"listen,omitempty"`
-	// FirstPort is kept for the machine itself, and its nodes take the next, or those that follow.
+	// FirstPort and LastPort bound the UDP ports, by default 7000 to 16383. The first is kept for an API.
+	// The other nodes share the second, or take one each if they have a process each.
 	FirstPort int `toml:"first_port" json:"first_port"`
 	LastPort  int `toml:"last_port" json:"last_port"`
 }
 
 // Machine is one computer.
 type Machine struct {
-	// Name defaults to Host. It is safe as a file name.
+	// Name is what the machine and its folder are called, in letters, digits and `. - _`. The default is Host.
 	Name string `toml:"name" json:"name"`
 	// Host is the name or IP address at which the others reach it. A machine with none dials out.
 	Host string `toml:"host" json:"host"`
@@ -86,7 +96,8 @@ type Machine struct {
 	Metered bool `toml:"metered,omitempty" json:"-"`
 	// Nodes are names or patterns, such as "a3.0" or "r3.*", of nodes that belong here.
 	Nodes []string `toml:"nodes" json:"nodes,omitempty"`
-	// Runs says what it takes of the rest. The default is both kinds, or neither if it has Nodes.
+	// Runs says what it takes of the other nodes: "agents", or "field" for relays and sites.
+	// The default is both kinds, or neither if it has Nodes.
 	Runs []string `toml:"runs" json:"runs,omitempty"`
 }
 
@@ -137,6 +148,11 @@ func (inv *Inventory) complete() error {
 func (m *Machine) DialsOut() bool { return m.Host == "" }
 
 // DialsFrom is the machine's name if it dials out, and is otherwise empty.
+//
+// After you rename a machine that dials out, or give or take away its `host`, its nodes are silent until it and its peers have
+// their new folders. With a process for each node, restart them after that, and after a change of `metered`.
+//
+//reference:deployment Cellular links
 func (m *Machine) DialsFrom() string {
 	if m.DialsOut() {
 		return m.Name

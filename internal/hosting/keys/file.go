@@ -17,6 +17,11 @@ func FileName(id node.ID) string { return id.String() + ".key" }
 
 // Save writes the key to a new file that only its owner can read. It never replaces a file, and
 // is not atomic: the folder is to be a staged or a temporary one.
+//
+// A key file is one line: `epochrelay-private-key-v1`, the node's name, and the secret in hex. A key that is printed or encoded
+// shows only its node's name, and no error quotes the file.
+//
+//reference:security Keys
 func (p Private) Save(path string) error {
 	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
 	if err != nil {

@@ -27,6 +27,11 @@ func rings(verifier *Verifier) map[node.ID]*Ring {
 	return all
 }
 
+// Each node has one secret of 32 random bytes, and knows only its peers' public keys. HKDF-SHA256 derives an X25519 key from
+// it, which gives each pair of nodes a secret that is bound to both names. An agent also derives an Ed25519 key, to sign
+// epochs.
+//
+//reference:security Keys
 func TestEachPairHasItsOwnSecret(t *testing.T) {
 	all := rings(NewVerifier(4))
 	there, ok := all[agent0].Shared(relay0)
@@ -43,6 +48,10 @@ func TestEachPairHasItsOwnSecret(t *testing.T) {
 	require.False(t, ok, "a key of low order")
 }
 
+// A process checks each signature once, and remembers it with its key and its text. A node accepts a remembered signature only
+// under a key that it trusts itself.
+//
+//reference:security Keys
 func TestRememberedSignatureVouchesForNothingElse(t *testing.T) {
 	verifier := NewVerifier(2)
 	all := rings(verifier)
@@ -96,6 +105,10 @@ func TestStoredKeyKeepsItsMeaningAndNeverPrints(t *testing.T) {
 	}
 }
 
+// A key file has mode 0600, in a folder of mode 0700. A node refuses one that other users can read, or that belongs to another
+// node.
+//
+//reference:security Keys
 func TestLoadRefuses(t *testing.T) {
 	for cause, path := range map[string]string{
 		"mode 0644":      write(t, sampleFile, 0o644),

@@ -44,6 +44,11 @@ func (r Revoked) HasSigning(agent node.ID, key Point) bool {
 }
 
 // signingPrints are two, since a forger could find a key that fits one.
+//
+// An agent's key has two more lines, with the first 32 digits of its Ed25519 key's SHA-256. By those, the record that it signed
+// is still recognised.
+//
+//reference:security Revoked keys
 func signingPrints(key Point) []Print {
 	sum := sha256.Sum256(key[:])
 	return []Print{Print(sum[:]), Print(sum[len(Print{}):])}
@@ -62,6 +67,12 @@ func (r Revoked) Join(other Revoked) (grown bool) {
 }
 
 // LoadRevoked reads a list. A file that is not there is an empty one. With an error come the lines that could be read.
+//
+// `site/revoked` lists every revoked or retired key and token. After the line `epochrelay-revoked-keys-v1`, each has a node's
+// name and 16 hex digits: the start of the public X25519 key, or of the token's SHA-256. Keys that an earlier version revoked
+// are in no list.
+//
+//reference:security Revoked keys
 func LoadRevoked(path string) (Revoked, error) {
 	r := Revoked{}
 	text, err := os.ReadFile(path)

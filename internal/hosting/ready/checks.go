@@ -49,6 +49,10 @@ func (s *survey) discount(ctx context.Context) error {
 	return nil
 }
 
+// Before `withdraw` and `stop-agents`, every zone concerned must be live, in normal or a mode that it may keep, with all agents
+// ready and no change open. No relay may be with a person or have the wrong stamp, and every node must answer.
+//
+//reference:rollout What each step checks
 func (s *survey) running(ctx context.Context) error {
 	for i := range s.zones {
 		if z := &s.zones[i]; z.State == control.Live {
@@ -147,6 +151,11 @@ func (s *survey) unfenced(name string, id node.ID) {
 }
 
 // stopped checks that nothing can move a relay, and that the waves before this step are loaded.
+//
+// Before `load-relays` and `change-sites`, no agent may answer, and no leader may have for 15 s, which the command waits for.
+// No zone may have changed mode at the last moment, and no island or restoration may be in force.
+//
+//reference:rollout What each step checks
 func (s *survey) stopped(ctx context.Context) (remaining time.Duration, err error) {
 	if err := errors.Join(s.guarded(ctx), s.logs(ctx)); err != nil {
 		return 0, err

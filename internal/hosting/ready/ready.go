@@ -29,6 +29,10 @@ const (
 
 // Quiet is how long after the last agent has stopped a lease or a promise may still run. A site
 // that restarted within its promise would be bound anew.
+//
+// No site is disconnected when the agents stop. But for the first 13 s none may rise past its cap, and no transfer may start.
+//
+//reference:rollout During a change
 const Quiet = plan.Promise + 2*time.Second
 
 // TooEarly says why the running system is not ready for a step.

@@ -48,6 +48,9 @@ func TestACalmTermIsCopiedAsSoonWithUnderHalfOfTheNotes(t *testing.T) {
 	require.Less(t, notes(7), notes(0)/2)
 }
 
+// While one leader lasts, the other agents' own records do not grow, so they are compared only once a minute.
+//
+//reference:record Copies
 func TestAFollowersRecordIsAskedForAtOnceInANewTermAndOtherwiseInTheEnd(t *testing.T) {
 	term := uint64(7)
 	z := inTerm(t, &term)
@@ -65,6 +68,9 @@ func TestAFollowersRecordIsAskedForAtOnceInANewTermAndOtherwiseInTheEnd(t *testi
 	require.Equal(t, "late\nelected\n", z.copyOf(1))
 }
 
+// On a busy machine, a copy may wait 6 s more than its usual 2 s. A lost disk loses what was not yet copied.
+//
+//reference:record Copies
 func TestACopierThatGivesWayAsksOnlyInItsSteps(t *testing.T) {
 	l, follower := elect(t, 1, 0), elect(t, 0, 0)
 	switching(l, 0)

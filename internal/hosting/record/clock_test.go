@@ -13,6 +13,10 @@ import (
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
 
+// Agents compare clocks every 2 s, and count those heard in the last 15 s. The time is sure if two or more are heard and all
+// agree. It is also sure if three or more agree, are a majority, and include the API's if that is heard.
+//
+//reference:record Clocks
 func TestTheTimeIsSureOnlyIfEnoughClocksAgree(t *testing.T) {
 	const s, none = time.Second, time.Duration(1)
 	peers := []node.ID{node.Agent(4, 1), node.Agent(4, 2), node.Operator(0)}
@@ -50,6 +54,10 @@ func (l *leader) stay(steady, at time.Duration, group plan.Group) {
 	l.flush(at+20*time.Second, 0, 0)
 }
 
+// After all clocks are set back by up to an hour, a leader vouches for no time twice. Two leaders that vouch for different
+// groups give `doubt`.
+//
+//reference:record Clocks
 func TestClocksThatAreAllSetBackChangeNoAnswerWithoutDoubt(t *testing.T) {
 	const s = time.Second
 	first, second := elect(t, 1, 0), elect(t, 2, 0)
@@ -100,6 +108,10 @@ func TestSearchesThatComeTogetherDecodeNoLineTwice(t *testing.T) {
 	require.True(t, maps.Equal(decoded, s.entries), "each line keeps its first entry")
 }
 
+// A hold or a mode is unknown around its change, for as long as the API's clock may differ. That is about a round trip, or 0.5
+// s if that clock is not heard. A smaller error in a move's time goes unseen.
+//
+//reference:record Clocks
 func TestAHoldIsUnknownWithinWhatTheAPIsClockMayDiffer(t *testing.T) {
 	const trip = 80 * time.Millisecond
 	l := elect(t, 1, 0)
@@ -138,6 +150,9 @@ func TestAnAPIsClockThatIsNotHeardMayDifferByAllThatAgreeingClocksDo(t *testing.
 	}
 }
 
+// Days that lie ahead do not count towards those that are kept, and a leader removes none while clocks disagree.
+//
+//reference:record Files
 func TestDaysThatOneClockMakesUpPushNoTrueDayOut(t *testing.T) {
 	l, other := elect(t, 1, 0), elect(t, 1, 0)
 	copier := copierOf(other, following)

@@ -75,6 +75,9 @@ func TestACopyIsRightOrInDoubtAndNeverOutvotesItsOriginal(t *testing.T) {
 	require.Greater(t, doubts[false], 1, "the copy was completed")
 }
 
+// If a copy stops matching its original, as after a lost disk, it is kept with a number after its name.
+//
+//reference:record Copies
 func TestTheTermsOfALostDiskOutliveIt(t *testing.T) {
 	before, after, follower := elect(t, 1, 0), elect(t, 2, time.Hour), elect(t, 0, 0)
 	copier := copierOf(follower, following)
@@ -177,6 +180,9 @@ func (z *zone) holds(i int) (texts []string) {
 	return texts
 }
 
+// An agent's `record/copies/a3.1/` has the same files as the record of a3.1, and is synced every 10 s.
+//
+//reference:record Copies
 func TestEveryAgentComesToHoldEachFile(t *testing.T) {
 	for seed := range uint64(5) {
 		z := &zone{t: t, random: rand.New(rand.NewPCG(seed, 0)), now: noon}
@@ -251,6 +257,9 @@ func copyOnANarrowLink(t *testing.T, burst time.Duration) {
 	require.EqualValues(t, 200_000, copied.Size)
 }
 
+// `RecordBehind` is raised once an agent has been catching up for 5 s. On a busy machine, that can be 15 s after its start.
+//
+//reference:record Copies
 func TestANewAgentIsBehindUntilItHasWhatNoOriginalHas(t *testing.T) {
 	z := &zone{t: t, random: rand.New(rand.NewPCG(1, 0)), now: noon}
 	for i := range z.copiers {

@@ -26,6 +26,12 @@ const (
 )
 
 // entry is a line. At most one of its pointers is set, but for Terms and Aim; with none, it says that the agent still led.
+//
+// The record is JSON Lines with a version, in one file for each UTC day, such as `record/2030-05-01.jsonl`. Each file repeats
+// the state, and stands on its own. There is a line for each change of group, and for each epoch that moves a relay or changes
+// a hold.
+//
+//reference:record Files
 type entry struct {
 	// At is the time of day, as Clocks gives it.
 	At   time.Time `json:"at"`
@@ -125,6 +131,10 @@ func moverName(m node.Mover) string {
 }
 
 // heard extends the last word of the relay Only or, without one, of every relay that is not in Except.
+//
+// Every 1 to 5 s, a line called a mark says how far the relays have been heard.
+//
+//reference:record Files
 type heard struct {
 	Until  time.Time `json:"until,omitzero"`
 	Only   *int      `json:"only,omitempty"`

@@ -115,6 +115,11 @@ func TestExcerptsGiveTheAnswerOfWholeFiles(t *testing.T) {
 }
 
 // Virtual time cannot see what a search costs, so damage shows where it has read.
+//
+// A search reads the lines around its time, and looks back for the relay's last word. It notices damage only there. A file
+// whose times do not rise is read whole.
+//
+//reference:record Answers
 func TestASearchReadsOnlyWhatLiesAroundItsTime(t *testing.T) {
 	l := elect(t, 1, 0)
 	for at := time.Duration(0); at < time.Hour; at += time.Second {

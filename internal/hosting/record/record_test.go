@@ -65,6 +65,10 @@ func ask(t *testing.T, at time.Duration, leaders ...*leader) (group plan.Group, 
 	return stay.Group, epoch, stay.Doubt
 }
 
+// A relay that was cut off reports its last two groups when it returns, so its fallback enters the record afterwards. In a
+// history, that fills its gap as far back as the start of the UTC day before.
+//
+//reference:record Answers
 func TestQueryAcrossSilenceAndFailover(t *testing.T) {
 	const s = time.Second
 	first, second := elect(t, 1, 0), elect(t, 2, 100*s)
@@ -128,6 +132,10 @@ func TestAMoveWhoseReportWasLostIsInDoubt(t *testing.T) {
 	}
 }
 
+// An agent keeps today's file, and the latest `record_days` before it on which it led. Files are counted and not dated, so a
+// clock that jumps cannot empty the record.
+//
+//reference:record Files
 func TestRetentionKeepsTheStateAndOutlastsAClockJump(t *testing.T) {
 	l := elect(t, 1, 0)
 	l.certify(0, 10, 2)
@@ -143,6 +151,10 @@ func TestRetentionKeepsTheStateAndOutlastsAClockJump(t *testing.T) {
 	require.Equal(t, []any{plan.Group(2), uint64(10), ""}, []any{group, epoch, doubt})
 }
 
+// On a full disk, switching goes on, and up to 10,000 lines wait for room. Beyond that, or if the agent ends first, answers
+// about that time have `doubt`.
+//
+//reference:record Files
 func TestFailingDiskLosesABoundedSpanAndSaysSo(t *testing.T) {
 	l := elect(t, 1, 0)
 	require.NoError(t, os.WriteFile(l.settings.Dir, nil, 0o600))
@@ -167,6 +179,10 @@ func TestFailingDiskLosesABoundedSpanAndSaysSo(t *testing.T) {
 	require.Equal(t, []any{plan.Group(5), ""}, []any{group, doubt})
 }
 
+// A node vouches for the time between two readings of the same group. They must be at most 5 s apart, with no failed reading
+// and no possible selection between them. So the few milliseconds of each move are in doubt.
+//
+//reference:record Answers
 func TestARelayIsInDoubtWheneverItsNodeDoesNotVouchForIt(t *testing.T) {
 	const s, never = time.Second, node.Never
 	stayed := func(l *leader, at time.Duration, group plan.Group, since, from, until, left time.Duration) {

@@ -87,6 +87,12 @@ func (s *signers) Verify(agent node.ID, message []byte, signature node.Signature
 }
 
 // refute reports whether a certificate, signed at about that time, is not as a majority signed it.
+//
+// A certificate is not verified if its keys may be missing. That applies to what was signed before the folders began to keep
+// keys, if a key was retired by then or the deployment is older than f9ef0a8. In a folder with no `context`, only a malformed
+// signature is noticed.
+//
+//reference:record Edits
 func (s *signers) refute(c *Certificate, zone int, signed time.Time) bool {
 	if c == nil || s.Agents == 0 || signed.Before(s.Since) {
 		return false

@@ -99,6 +99,12 @@ func (o *Outstation) put(ctx context.Context, path string, order api.Mode) []con
 }
 
 // statusOf is DownstreamFail if it is not known whether the feeder has taken the order.
+//
+// Status 4, not supported, means that the feeder lacks the mode or is not there. Status 9, not authorized, means that it is
+// outside the token's zones. Status 10, automation inhibit, means that a standing order, a switch, a bypass, a rollout or a
+// later order is in the way.
+//
+//reference:scada Controls
 func statusOf(outcome control.Ordered) dnp3.Status {
 	code := control.Code(outcome.Outcome)
 	switch class := api.StatusOf(code); {

@@ -18,14 +18,14 @@ type Input int
 
 // The inputs.
 const (
-	Ordered Input = iota
-	Achieved
-	Stalled
-	Stale
-	Short
-	Changing
-	Normal
-	Standing
+	Ordered   Input = iota // The feeder's orders come to the mode, whoever gave them.
+	Achieved               // The feeder has the mode, with no exception.
+	Stalled                // A change of mode has stalled.
+	Stale                  // The zone's leader or the API does not answer.
+	Short                  // The mode is ordered and nothing is moving, but the feeder has less, such as partial or no-reclose.
+	Changing               // A change of mode is under way, stalled or not.
+	Normal                 // The feeder is in normal.
+	Standing               // A standing order has started, and has not ended.
 	perFeeder = iota
 )
 

@@ -84,6 +84,10 @@ func TestOnlyAWholeFastTripIsAchieved(t *testing.T) {
 	}
 }
 
+// A point is online while the zone's leader has just vouched for it. It is marked as communication lost, with its last value or
+// 0, if the feeder is stale or has yet to find its mode. `stale` itself stays online.
+//
+//reference:scada Quality and events
 func TestAnOldReadingIsNotServedAsGood(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		o, _ := opened(t, feeder("A", 0, plan.FastTrip, plan.FastTrip))
@@ -94,6 +98,9 @@ func TestAnOldReadingIsNotServedAsGood(t *testing.T) {
 	})
 }
 
+// A new feeder gets the next points, with no restart. Those of a removed feeder have no flags, and are never used again.
+//
+//reference:scada Quality and events
 func TestNoPointShiftsAsFeedersGoAndCome(t *testing.T) {
 	b := feeder("B", 1, plan.FastTrip, plan.FastTrip)
 	o, s := opened(t, feeder("A", 0, plan.Normal, plan.Normal), b)
@@ -110,6 +117,10 @@ func TestNoPointShiftsAsFeedersGoAndCome(t *testing.T) {
 	require.NotContains(t, list.String(), ",A,")
 }
 
+// Status 0 means that the zone's log has the order. Status 18, downstream fail, to a select means that the feeder is stale. To
+// an operate, it means that the zone has not confirmed the order in 4 s. It may yet follow it, so watch `ordered`.
+//
+//reference:scada Controls
 func TestAControlSucceedsOnlyOnceItsZoneHasLoggedIt(t *testing.T) {
 	zones := func(outcomes ...control.Ordered) error {
 		return &control.Refusal{Code: control.NotFinished, Zones: outcomes}
@@ -135,6 +146,9 @@ func TestAControlSucceedsOnlyOnceItsZoneHasLoggedIt(t *testing.T) {
 	require.Equal(t, slices.Repeat([]api.Mode{{Mode: plan.Normal, Zones: []string{"A", "B"}}}, 2), s.orders)
 }
 
+// The outstation refuses the shared tokens. Off loopback, it does not start without TLS or `--allow`, and you can give both.
+//
+//reference:scada Device profile
 func TestASharedTokenOrAnOpenDoorIsRefused(t *testing.T) {
 	_, err := Open(t.Context(), new(scripted), plan.FastTrip, nil)
 	require.ErrorContains(t, err, "shared")
@@ -177,6 +191,10 @@ func call(t *testing.T, from, address string) net.Conn {
 	return conn
 }
 
+// Any number of masters may connect, over TCP or TLS, each with its own events and selection. They are told apart by IP
+// address, and a new connection ends the last from the same one.
+//
+//reference:scada Device profile
 func TestOnlyAllowedMastersAreAnsweredEachOnItsLastConnection(t *testing.T) {
 	hosts := hosttest.Subnet(t)
 	address := serving(t, Options{Allow: []string{hosts + "2", hosts + "3"}})

@@ -87,6 +87,11 @@ func (o *Outstation) read(ctx context.Context) (*picture, error) {
 func (o *Outstation) List(out io.Writer) error { return o.current().list(out) }
 
 // watch keeps the points up to date until the context ends.
+//
+// The outstation reads the API twice a second. An event has the time of that reading, in UTC by the outstation's clock. A
+// shorter state may have no event, so take exact times from `ctl history`.
+//
+//reference:scada Quality and events
 func (o *Outstation) watch(ctx context.Context) {
 	for {
 		select {

@@ -111,10 +111,17 @@ func (h *hailed) isPeer(id node.ID) bool {
 	return is
 }
 
+// A node that cannot check an API's question says so in under 50 bytes, at most twice a second. That goes to the API's own
+// address, and never to the sender's.
+//
+//reference:security Datagrams
 func (h *hailed) mayRebuff(now node.Time, api node.ID) bool {
 	return h.isPeer(api) && now >= h.nextRebuff[api]
 }
 
+// A node that has received nothing for 4 s calls the APIs unasked.
+//
+//reference:deployment Finding a machine's trouble
 func (h *hailed) Step(now node.Time) node.Time {
 	if now >= h.nextCall {
 		gap := min(max(h.firstGap, (now-h.received)/4), longestCalls*h.firstGap)

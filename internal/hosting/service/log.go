@@ -8,6 +8,12 @@ import (
 )
 
 // logEvent keeps to the debug level whatever happens at every change of a site.
+//
+// At `INFO`, a node logs `switched`, `elected`, `deposed` and `recovered`. `WARN` has `resigned`,
+// `recovery waits for an answer`, and `switched` by a fallback or from outside. `--log-level debug` adds `reported`, `saved`,
+// `limited` and `certified`.
+//
+//reference:deployment Logs
 func logEvent(log *slog.Logger, event node.Event) {
 	switch e := event.(type) {
 	case node.Switched:

@@ -85,6 +85,10 @@ func (m *machineDisk) leaveWaiting() *memoryStore {
 	return s
 }
 
+// A relay's or a site's node keeps a few facts in `memory-*`, and assumes the worst if they are lost. Under `serve`, new facts
+// first wait for 5 to 10 s in `writer-*`, beside the nodes' folders. After a kill, the nodes need that folder too.
+//
+//reference:deployment Data folders
 func TestConfirmedFactsAreFoundWhateverHappensToTheirProcess(t *testing.T) {
 	const relays = 3
 	m, random := newMachineDisk(t), rand.New(rand.NewPCG(1, 2))

@@ -62,6 +62,10 @@ type User struct {
 }
 
 // Names are plain, so that no two look alike.
+//
+// A person's name has up to 50 ASCII letters, digits and `. _ @ -`. Two names cannot differ only in case.
+//
+//reference:security Tokens
 var plainName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._@-]{0,49}$`)
 
 // Check refuses one that cannot be listed.

@@ -31,6 +31,9 @@ func TestTheKeptListOpensAndASpoiledOneIsRefused(t *testing.T) {
 	}
 }
 
+// A pattern in `--zones` takes in feeders that are added later. One that fits no feeder now is refused.
+//
+//reference:security Tokens
 func TestOnlyAStarIsSpecialInAPattern(t *testing.T) {
 	for _, pattern := range []string{"*", "N*", "*]", "N*/*]", "N1/[a]"} {
 		require.True(t, users.Matches(pattern, "N1/[a]"), pattern)
@@ -40,6 +43,10 @@ func TestOnlyAStarIsSpecialInAPattern(t *testing.T) {
 	}
 }
 
+// A name that comes with the shared token is recorded like `shared token: Ada` if it could pass for a person's. So once Ada is
+// added, she ends what she gave earlier as `Ada` with its id and `--anyones`.
+//
+//reference:security Tokens
 func TestNoUncheckedNamePassesForAPersons(t *testing.T) {
 	people := users.List{{Name: "ada"}}
 	for _, by := range []string{"ada", "Ada", "a\u200bda", "user:ada", "user:bob", "User : ada", "\u200buser:ada", "us\u0435r:ada", "user：ada", "\u202eada:resu", "Bob, user:ada"} {

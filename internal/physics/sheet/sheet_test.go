@@ -76,6 +76,9 @@ func TestErrorsNameThePlaceAndCause(t *testing.T) {
 	}
 }
 
+// CSV may have 2 million rows, 10 million cells, and 64 KiB in a line.
+//
+//reference:files Limits on inputs
 func TestOversizedFileIsRefusedUnread(t *testing.T) {
 	path := saved(t, "")
 	require.NoError(t, os.Truncate(path, files.MaxBytes+1))

@@ -12,6 +12,11 @@ var remarks = []string{"note", "notes", "comment", "comments", "remark", "remark
 // Done ends the reading of a table. It returns the first problem with a cell, or else refuses the
 // first filled cell that nothing has read, since its author meant something by it. Remarks, row
 // numbers under no heading, and the harmless columns are passed over.
+//
+// A filled cell that nothing would read is refused. A column named `note`, `comment`, `remark` or `description` is yours to
+// fill.
+//
+//reference:files Limits on inputs
 func (t *Table) Done(harmless ...string) error {
 	if t.err != nil {
 		return t.err

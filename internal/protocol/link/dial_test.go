@@ -63,6 +63,10 @@ func (p *path) say(now node.Time) [][]byte {
 	return p.gateway.take()
 }
 
+// A node that dials out sends a small datagram, a knock, to each agent and API that it has not talked to for 2 s, or 28 s if it
+// is metered. If its address has changed, they find it by that, and log `peer followed`.
+//
+//reference:deployment Cellular links
 func TestAKnockFromANewAddressBringsTheRouteThere(t *testing.T) {
 	for name, meanwhile := range map[string]func(*path){
 		"after a quiet day":    func(*path) {},
@@ -86,6 +90,11 @@ func TestNewsFromANewAddressNeedsNoKnock(t *testing.T) {
 	require.Equal(t, "away", p.route)
 }
 
+// A peer with a configured address is only ever sent to there. One that dials out is followed to the source of its newest
+// authentic datagram, if that is under 3 s old. Someone who gets a copy in before the original can divert its traffic until its
+// next datagram, but cannot read it.
+//
+//reference:security Datagrams
 func TestNoCopyMovesARoute(t *testing.T) {
 	const now = 10 * time.Second
 	for name, old := range map[string]func(*path) [][]byte{
@@ -126,6 +135,10 @@ func TestNoCopyMovesARoute(t *testing.T) {
 	}
 }
 
+// A knock has a fixed tag of 32 bits, and moves no route. A copy of one brings a single datagram, of under 100 bytes, to the
+// address that it claims.
+//
+//reference:security Datagrams
 func TestOnlyASoundKnockFromANewAddressIsAnswered(t *testing.T) {
 	p := newPath(t)
 	p.gateway.Dial(time.Minute)
@@ -137,6 +150,10 @@ func TestOnlyASoundKnockFromANewAddressIsAnswered(t *testing.T) {
 	require.Empty(t, p.agent.take())
 }
 
+// An idle metered node knocks only every 28 s. It can be out of reach for that long after a lost knock, if its NAT forgets a
+// path in under a minute. So it can for an agent or an API that has lost its data folder.
+//
+//reference:deployment Cellular links
 func TestAMeteredNodeKnocksSoonOnlyWhenABusyPeerFallsQuiet(t *testing.T) {
 	p := &path{address: "home", metered: true}
 	p.gateway, p.agent = p.start(node.Relay(0, 0), 1), p.start(node.Agent(0, 0), 2)

@@ -28,9 +28,20 @@ func ClaimOf(c *node.Certificate, relay int) Claim {
 // Voucher is an agent's word on a claim, which another node can carry and only the relay can check.
 // It is 64 bits of HMAC under each secret that the two share, of which there is a second only
 // while keys rotate. A forger cannot test a guess except by sending it.
+//
+// A relay that need not move takes a new epoch from its leader, with the vouchers of enough followers to make a majority. A
+// follower gives one only with its signature on that epoch. A voucher moves no relay, extends no lease and proves no leader.
+//
+//reference:security Vouchers
 type Voucher [2]uint64
 
 // Vouch returns this agent's voucher for a relay. A stranger's is zero.
+//
+// A voucher is the first 64 bits of an HMAC-SHA256, under the secret of the follower and the relay. It covers the plan's
+// digest, both names, the epoch, its term and leader, and the relay's group. Its input starts with a zero byte, which no
+// datagram does.
+//
+//reference:security Vouchers
 func (l *Link) Vouch(relay node.ID, claim Claim) (v Voucher) {
 	if p := l.peer(relay); p != nil {
 		for i := range p.secrets {
@@ -41,6 +52,11 @@ func (l *Link) Vouch(relay node.ID, claim Claim) (v Voucher) {
 }
 
 // Vouched reports whether an agent made this voucher for this relay.
+//
+// The leader can neither make nor check a voucher. Guessing one takes the leader's key and a datagram for each try, with odds
+// of 1 in 2^62 at best.
+//
+//reference:security Vouchers
 func (l *Link) Vouched(agent node.ID, claim Claim, v Voucher) bool {
 	if p := l.peer(agent); p != nil {
 		for i := range p.secrets {

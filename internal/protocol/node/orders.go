@@ -12,18 +12,22 @@ type TimeOfDay struct {
 
 // Order is an operator's order for a mode, as an epoch leaves it. The retained record keeps it in this form.
 type Order struct {
-	// Count is the place of its last change among the deeds of the log that Began. The two tell a repeat from news.
+	// Began and Count name the log, and the place in it of the last change to the order. A repeat has the same two.
 	Began uint64 `json:"began"`
 	Count uint64 `json:"count"`
-	// ID and Edition are those of a standing order.
-	ID        string     `json:"id,omitempty"`
-	Edition   uint64     `json:"edition,omitempty"`
-	Mode      string     `json:"mode"`
-	State     OrderState `json:"state"`
-	From      time.Time  `json:"from,omitzero"`
-	Until     time.Time  `json:"until,omitzero"`
-	Given     Deed       `json:"given"`
-	Cancelled Deed       `json:"cancelled,omitzero"`
+	// ID and Edition are those of a standing order. The second tells apart the orders that have had one id.
+	ID      string `json:"id,omitempty"`
+	Edition uint64 `json:"edition,omitempty"`
+	// Mode is the one that was ordered.
+	Mode string `json:"mode"`
+	// State is plain for an order with no id. A standing order is scheduled, started, cancelled, or ended by its time.
+	State OrderState `json:"state"`
+	// From and Until are its start and its end, if it has them.
+	From  time.Time `json:"from,omitzero"`
+	Until time.Time `json:"until,omitzero"`
+	// Given and Cancelled each have `by`, `reason` and `at`, which is by the API's clock.
+	Given     Deed `json:"given"`
+	Cancelled Deed `json:"cancelled,omitzero"`
 }
 
 // Deed says who did something, why, and when by the API's clock.

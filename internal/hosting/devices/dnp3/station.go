@@ -78,6 +78,9 @@ func (s *sitting) step() error {
 	return nil
 }
 
+// Unsolicited responses begin once a master enables class 1 on its connection. There is no empty one at the start.
+//
+//reference:scada Device profile
 func (s *sitting) volunteer(now snapshot) error {
 	r := s.newReply(now)
 	r.addEvents(eventsPerFragment)
@@ -129,6 +132,9 @@ func (s *sitting) deliver(control, function byte, indications uint16, p part) (c
 	return false, err
 }
 
+// Broadcasts are ignored. Setting the time, restarts, freezes, assigning classes, files and attributes are not supported.
+//
+//reference:scada Device profile
 func (s *sitting) answer(request []byte) error {
 	sequence, function := request[0]&fragmentSequence, request[1]
 	switch {
@@ -156,6 +162,10 @@ func unanswered(function byte) bool {
 	return slices.Contains([]byte{operateUnanswered, freeze, freezeAndClear, freezeAt}, function)
 }
 
+// An output is group 12, variation 1, with a count of 1 and the qualifier 0x17 or 0x28. Group 10, variation 2, is the same as
+// `ordered`, and is in no class.
+//
+//reference:scada Device profile
 func (s *sitting) obey(request []byte, selected selection) (body []byte, rejected uint16) {
 	function := request[1]
 	subscribes := function == enableUnsolicited || function == disableUnsolicited
@@ -179,6 +189,10 @@ func (s *sitting) obey(request []byte, selected selection) (body []byte, rejecte
 	return nil, 0
 }
 
+// Class 0 is group 1, variation 2. Every read gets the flags, whichever variation it asks for. A response may have many
+// fragments of 2,048 bytes, and waits 5 s for each confirmation.
+//
+//reference:scada Device profile
 func (s *sitting) answerRead(sequence byte, objects []byte) error {
 	r := s.newReply(s.Points().snapshot())
 	r.read(objects)

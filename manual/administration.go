@@ -1,0 +1,26 @@
+package main
+
+import "github.com/epochrelay/epochrelay/manual/page"
+
+func init() {
+	declare("inventory", "The inventory",
+		page.Text("This TOML file lists a deployment's machines and devices. [Deploying](../deploy.md#the-inventory) has an example."),
+		page.Section("The top of the file", page.Text("An address or a port that is given here applies to every machine."), page.Keys("hosting/inventory.Inventory", "toml")),
+		page.Section("`[[machine]]`", page.Keys("hosting/inventory.Machine", "toml")),
+		page.Section("`[[api]]`", page.Keys("hosting/inventory.API", "toml")),
+		page.Section("`[[device]]`", page.Keys("hosting/inventory.Device", "toml")))
+	declare("deployment", "Details of a deployment",
+		page.Text("This adds to [deploying](../deploy.md) and [upkeep](../upkeep.md)."),
+		page.Section("Deploying"), page.Section("Processes and reloads"), page.Section("Logs"), page.Section("Cellular links"),
+		page.Section("Finding a machine's trouble"), page.Section("Data folders"), page.Section("Backups"))
+	declare("rollout", "Details of a change of plan",
+		page.Text("This adds to [changing the plan](../rollout.md)."),
+		page.Section("What each step checks"), page.Section("Giving your word"), page.Section("The proof"), page.Section("During a change"),
+		page.Section("Modes and waivers"), page.Section("Going back"), page.Section("Amendments"))
+	declare("security", "Keys, ciphers and tokens",
+		page.Text("This adds to [security](../security.md)."),
+		page.Section("Keys"), page.Section("Revoked keys"), page.Section("Datagrams"), page.Section("Vouchers"), page.Section("Tokens"))
+	declare("files", "How files are read and written",
+		page.Text("Every command treats your files in the same way. An input that is past a limit is refused before it is decoded."),
+		page.Section("Outputs"), page.Section("Limits on inputs"))
+}
