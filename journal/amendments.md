@@ -57,3 +57,14 @@ looked at again, so for it this stays the likely cause. Three new seeds on an id
 - The checker and the merge both put a site with no zones into the first substation's stream. Small grids have only one, so that showed first on Larkspur.
 - The command read the API's plan and later replaced it, which the guard on inputs refused. Every test had given each step anew.
 - The rollout's progress was first `rollout.json`, in a folder where each such file is started as a node.
+
+## Adding a site in a storm
+
+`epochrelay sim add-site --seed N --out DIR` adds Larkspur's largest site, five seconds into the storm. These are simulated runs at 46fba1b, and
+`run` plays the same on real processes. It takes the command's plan and steps, and leaves out its folders and its checks.
+
+| Seed | Promises | Faults below the margin | Fallbacks in the 4 zones concerned | In the other 116 |
+|---|---|---|---|---|
+| 88101 | All held | 0 of 1,122 | 12 | 0 |
+| 88102 | All held | 0 of 1,154 | 12 | 0 |
+| 88103 | All held | 0 of 1,152 | 12 | 0 |

@@ -30,3 +30,20 @@ Two pages that do not overlap have a marked gap between them. The API itself sti
 Of six seeds of the mixed utility with eight feeders, seeds 1 and 2 left groups for F1 and F2 to restore each other in fast trip, and the old seed 7 left none for any tie.
 Seed 1 plans in 4 s of CPU, and seed 2 in 13 s. Eight groups were refused, since the relays' type has six.
 At first no relay was faster than its default, so a cloud front showed nothing. `every_group` gives 16 relays a ladder, and costs none of those restorations.
+
+## The console at ten times Larkspur
+
+`go test ./internal/hosting/api -run '^$' -bench Tenfold -benchtime 5x` times headless Chromium until it has painted, at 48,000 relays.
+This is one run on commit 8caf647, with `GOMAXPROCS=4` on a 32-core AMD EPYC at a load average of 20 to 41, in ms.
+
+| | Median | Longest |
+|---|---|---|
+| Opening the first page | 280 | 405 |
+| Opening a feeder | 320 | 325 |
+| From a hold to its tile | 453 | 530 |
+| The preview of a mode for all 1,200 feeders | 519 | 868 |
+| From that order until all of them are shown as changing | 750 | 1,797 |
+
+The API, the plan, the links and the browser are real. The 3,600 agents are stand-ins that change a site's status and
+reassign the groups at every answer. They take 12 ms to certify an order, and answer a reading at once, so the figures leave out a reading's
+round trips.

@@ -178,7 +178,7 @@ func (c *cluster) ctl(args ...string) []string {
 	return append([]string{"ctl", "--api", c.apiAddress(), "--ca", c.apiFile("api.crt"), "--token-file", c.apiFile("operate.token")}, args...)
 }
 
-// replaceTokens replaces both tokens and the certificate as docs/api.md says, under an open stream.
+// replaceTokens replaces both tokens and the certificate as docs/reference/security.md says, under an open stream.
 // A first try, with a token that others can read, must change nothing.
 func (c *cluster) replaceTokens(ctx context.Context, _ time.Duration) error {
 	const check = "tls and tokens"

@@ -18,7 +18,7 @@ import (
 	"github.com/epochrelay/epochrelay/audit/spec"
 )
 
-// This file makes the changes of docs/deploy.md.
+// This file makes the changes of docs/upkeep.md and docs/security.md.
 
 func (o *operator) keysCommand(ctx context.Context, step string, nodes ...string) {
 	o.note(diary.Entry{Kind: diary.Signers})
