@@ -25,3 +25,5 @@ The corners are still a sample, and `plan` says so. The last of these was the on
 
 **Cost.** Of 150 random grids, the same 77 have an island. The mixed utility of seed 7 keeps its modes, and 85 rows of its table change. Those figures are from before the later fixes, which add corners for each other battery and each machine.
 Those, with the fixes of `bug-sites-in-the-base.md` and `bug-forward-on-a-neighbours-fault.md`, change 35 of that utility's 18,634 rows. It keeps every mode, and is planned in the same processor time.
+
+At commit 77b3900, a search between the corners of 240 generated islands found no lower current.

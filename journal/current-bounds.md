@@ -120,3 +120,42 @@ to see about 260 A by the bound, 380 A in truth, and stay quiet up to about 280 
 Of the 95 A still between bound and truth on two of those, 30 A is the inverters' 30 degrees, and 23 A is peak load everywhere but
 below the relay. The pickup has 47 A for a machine's 10 degrees, and 80 to 130 A for what it absorbs at no output while the busbar's
 other sites export. The trial could not object to narrower angles, since the solver's sites keep theirs exactly. Real ones do not, so we kept them.
+
+## Trials of finished plans
+
+### The mixed utility
+
+120 feeders, 4,800 relays and 1,300 sites, with default options, at commit f80fad8, on a seed that nothing was tuned to. Nothing that is proven failed in 1,000,110 faults on lines,
+430,945 of them in or on the way to a mode, nor in 286,259 behind service transformers. 2,453,788 pairs of groups were tried, and the least margin was 300.2 ms, net of blind time.
+
+    go test ./internal/testbed/trial -run '^$' -bench 'MillionFaults/mixed=true/seed=3701$' -benchtime 1x -timeout 2h -v -first 3701
+
+### Small grids
+
+Bounds fail on unusual equipment sooner than on many faults. So 250 grids of each of four families were planned at commit 77b3900, before settings had headroom, and each that was
+proven got 3,000 faults. None failed.
+
+| Family | Is | Proven |
+|---|---|---|
+| `varied` | One to four generated feeders, with up to three of: capacitors, machines, banks, fuses, cables and the like | 216 |
+| `grown` | Random trees with regulators, step-down banks, open wyes, switches, laterals of one or two phases, and every kind of site and relay | 157 |
+| `crowded` | The same, with three times as many capacitors, grounding banks and sites | 130 |
+| `switched` | Those again, with a control on every capacitor | 129 |
+
+    go test ./internal/testbed/trial -run '^$' -bench SmallGrids -benchtime 1x -timeout 2h -first 310000 -grids 250
+
+Of 1,200 `equipped` grids, 1,092 were proven, and none of those failed in 3,000 faults with sites that trip in mid-fault.
+
+    go test ./internal/testbed/trial -run '^$' -bench SmallGrids/equipped -benchtime 1x -timeout 2h -first 560000 -grids 1200
+
+Their relays are placed at random, which is why many have no plan. A clean search does not make the bounds exact: it puts the share of such
+proven grids that 3,000 faults would break under about 1 in 210, with 95% confidence. Each cause found so far is kept as a test, here or in
+`internal/planning/planner/testdata/corners`.
+
+### Sweeps and spoiled plans
+
+    go test ./internal/testbed/trial -run 'LargeSiteTrips|ExportHidesNo|TrueSteps' -swept 300
+
+At full size, one recloser in each of the mixed utility's 20 groups of tied substations was made 20 ms quicker. A million faults showed all 20.
+
+    go test ./internal/testbed/trial -run '^$' -bench Spoiled -benchtime 1x -timeout 2h -first 1501

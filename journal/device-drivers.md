@@ -58,3 +58,29 @@ That left such an inverter limited for good. The time is now tried alone first.
 An SEL-351 selected by its analog output cannot be leased. It keeps its group through a loss of power, and its timers
 restart both then and at a change of group, so its logic cannot tell the two apart. Selecting by remote bits lets
 a latch carry the selection across the change. None of the three profiles has met a relay.
+
+## Runs through the emulators
+
+`epochrelay run SCENARIO --devices mms,modbus,dnp3 --pack 16` at 79d8bdb, once each, on a 32-core virtual machine at a load average of 45.
+The relays were commissioned on the model, and not through the protocol. Neither run tests P6, or P4's fallback.
+
+| Scenario | Seed | Failures | Faults | In mid-switch | Exposed | Others below the margin | Promises broken |
+|---|---|---|---|---|---|---|---|
+| `device-restarts` | 88111 | 231 | 316 | 62 | 2, by local control | 0 | 0 |
+| `switchgear` | 88121 | 490 | 50 | 17 | 1, by an island | 0 | 0 |
+
+## Checks against other programs
+
+The two servers were run at 79d8bdb. Their master and client were run against an earlier emulator.
+
+| Peer | Result |
+|---|---|
+| tshark | Decodes our DNP3, MMS and Modbus, from both ends, with no malformed packet (a test) |
+| mbpoll | Reads and writes both emulators (a test) |
+| opendnp3 3.1.2, outstation | Behind a deployed gateway, with a round trip of 20 ms and 100 unrelated events a second, it kept a lease for 20 s on one connection, by select and operate. Device trouble, a corrupt configuration, chatter, and a lost counter whose usual variation has no flags each put it in doubt and on its default |
+| opendnp3 3.1.2, master | Cleared the emulator's restart indication, polled it, operated it directly and after a select, and got its fallback as an event |
+| libiec61850 1.5.3, server | The same lease under each of the four control models, with a `BufTm` of 1 s, and with `ActSG` in the data set. `Beh` off or blocked, and an invalid, old or substituted start, each put it in doubt. No pulse that ended badly counted |
+| libiec61850 1.5.3, client | Gave the password, browsed the emulator, set `ActSG`, operated controls, and got each change as a report |
+| SunSpec model definitions | Offsets and states were compared with the published JSON |
+
+No IEC or IEEE standard was opened.

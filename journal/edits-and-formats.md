@@ -31,4 +31,4 @@ Tests: `TestLoadsAreAllocatedAsTheEngineDoes`, `TestBoostersAreRegulators`.
 The reader builds the draft directly. Translating to an OpenDSS script would have given errors the wrong place.
 The codes of `ConductorPosition` were worked out from the IEEE feeders' published phasings. Imperial units are refused, because we found no export or reader to check them against.
 NREL's two converters give different tables for `Conn`. We took the newer, which fits the 4-node export's three-wire secondary and the 123-node's delta-delta bank.
-[The manual](../docs/cyme.md#validation) has the comparison with twins. Of 33 ways of saving the sample's three files, 30 gave the same currents, and the three empty files were refused.
+[Another entry](other-solvers.md#cyme-exports) has the comparison with twins. Of 33 ways of saving the sample's three files, 30 gave the same currents, and the three empty files were refused.

@@ -78,4 +78,4 @@ The search now goes on until it has three waves, and gives up no sensitivity for
 The price falls on two feeders of seed 2901, where the first recloser stands in for two thirds of the laterals. The bounded search spares them, but leaves 2% of feeders at six waves, and
 those set the p99 of a change. It is kept as `fast-trip-waves-bounded.patch`, which applies to 9fceec1.
 
-The fused utility's figures in `docs/modes.md` are from seeds 7501 to 7503, which were first run after the last change to the planner.
+The fused utility's figures in `docs/gain.md` are from seeds 7501 to 7503, which were first run after the last change to the planner.

@@ -39,3 +39,17 @@ size is iterated. At low output that iteration has a slope of −1, so Aitken's 
 - A bolted ground fault on the source's bus differed from power-grid-model by 3%. By hand, a source with
   Z0/Z1 = 2 gives 0.75 of its three-phase current to ground. Version 1.9.68 gives 0.5 at exactly 0 Ω and
   0.75 at 1 µΩ, so the test uses 1 µΩ.
+
+## Speed
+
+The worst of three runs on commit 431f67e, on one core of a busy shared machine. The table is `go test -bench . ./internal/physics/fault`,
+for a substation of 160 relays and 44 sites.
+
+| | Time |
+|---|---|
+| A new load level, and the load flow | 123 µs |
+| One fault, with the inverters settled | 78 µs |
+| Reading all 160 relays | 40 µs |
+
+A sweep of all 4,876 buses of the IEEE 8500-node feeder takes 0.045 s (`go test -bench . ./internal/physics/survey`).
+Inverters with reactive support add nothing to that. Those that follow their output need an iteration at each bus, which is far slower.

@@ -52,3 +52,11 @@ With 10% on one feeder of each plain substation, 28 relays change where 62 did, 
 A kept mode may lose backups and reload nothing: 216 unbacked relays became 226, and the plan names them.
 
 Test: `TestARestorationWithOneTightChainHasHeadroomOnTheOthers`.
+
+## Relays that are reloaded
+
+| Relays of 4,800 that `plan --keep` reloads, on seed 7 | Plain utility | Mixed |
+|---|---|---|
+| Each load moved at random by up to 2% | None | 24 |
+| Every load 2% higher | None | Not measured |
+| 10% more on one feeder in each of 30 substations | 28, of which 12 are on four neighbours that can take its load | Not measured. A feeder with no room, such as F48, can be refused |

@@ -22,3 +22,24 @@ backups least found none for them either, and failed on a feasible 40-relay mesh
 three have any solution is unknown.
 
 The search without patches is the parent of commit 3c51275. That first guess was never committed.
+
+## Results
+
+On commit 77b3900, on one core of a busy virtual machine. The published systems are from T. Amraee (IEEE Trans. Power
+Delivery 27(3), 2012), and the totals from A. A. Kida et al. (Electric Power Systems Research 181, 2020).
+
+| System | Published best | Found |
+|---|---|---|
+| 3-bus, two configurations | 1.5987 s | 1.5987 s, proven |
+| 8-bus | 8.4271 s | 8.4271 s, proven |
+
+Random meshes are harder, since each pair has a near and a far fault. These are three of each size with eight
+plugs and a limit of 2 s (`go test -bench Mesh -benchtime 1x ./internal/planning/docr`).
+
+| Relays | Result |
+|---|---|
+| 40 | Proven in 75 ms or less |
+| 80 | Proven in 1 s or less |
+| 160 | One proven in 1.4 s; gaps of 2.4% and 3.2% |
+| 400 | Gaps of 1.7% and 1.8%; for one, neither settings nor a proof that there are none |
+| 2,000 | A gap of 11%; for two, neither |

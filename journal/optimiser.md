@@ -68,3 +68,17 @@ The aims were 25% with ties and 5% without. The results are in `docs/gain.md`, w
 relays set against the real fixed setting stay under 25%. A generated transfer moves two trunk sections, but the first
 one's relay is the open point, so only one more relay comes into series. A recloser on the tie would add another,
 and eight in series cannot clear in 2 s. The generator was left as it is.
+
+## Completeness, as last measured
+
+On feeders of 3 to 5 relays whose type has few settings, an exhaustive search finds the tightest limits on time that any
+settings meet. `verify` confirms those settings, and `plan` must then find a plan at 1, 1.1 and 1.5 times those limits (commit 3767442).
+
+    go test ./internal/planning/planner -run '^$' -bench Completeness -benchtime 1x -timeout 0
+
+| Type | Limits with a plan | Missed |
+|---|---|---|
+| Two curves, and no stage | 450 | 0 |
+| One curve, a stage and a backstop | 120 | 0 |
+
+That is a test and no theorem. Where a type has more than a few dozen pickups the search tries only some, and it stops after a fixed amount of work.

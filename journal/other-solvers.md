@@ -45,7 +45,7 @@ each bus, and the sweep then takes about 2.2 s on one core.
 
 ## Generated OpenDSS scripts
 
-[OpenDSS](../docs/opendss.md#validation) has the method.
+[OpenDSS](../docs/reference/opendss.md#validation) has the method.
 
 | Of 20,000 scripts from seed 50,000, against DSS C-API 0.14.5 | |
 |---|---|
@@ -61,3 +61,44 @@ each bus, and the sweep then takes about 2.2 s on one core.
 to 1: three-phase, two-phase and ground faults at every bus. They have loops, open ends, parallel banks, nine
 two-winding and ten three-winding vector groups, and hot conductors, but no sites, taps or zigzags. All 8,466
 currents agree within 0.12%.
+
+## Published currents and ngspice
+
+The worst difference over all the values compared, on commit 431f67e. The tests are `go test ./internal/commands -run PublishedIEEE123` and
+`go test ./internal/physics/fault -run Ngspice -v`. Each skips if its data or its program is absent.
+
+| Against | Case | Bus | Branch |
+|---|---|---|---|
+| Kersting's published currents | IEEE 123-node, `all-phase`, all nodes but 81 to 83 | 1.02% | |
+| ngspice 39 | All ten types along lines, with and without a machine and inverters, and in a transfer | 0.09% | 0.09% |
+| | The same in an island, dark, in full sun and with a machine, with the battery at the head and at the tail; a grounding bank; type-3 wind | 0.04% | 0.04% |
+
+At nodes 81 to 83 the public model has a shorter line than the reference had, and the difference is 4.8%. ngspice is linear, so it is given the inverters' currents and the battery's added impedance that
+the solver found; that the battery is then at its limit is read from ngspice's own currents.
+
+## CYME exports
+
+The IEEE feeders in NREL's `ditto` were compared with their OpenDSS twins, on the same taps, for three kinds of bolted fault at each bus that both have.
+
+| Feeder | Median difference | Differences above 1.2% |
+|---|---|---|
+| 123-node | 0.01 to 0.03% | 5 to 7% beyond two lines whose lengths differ in the two files, and at the ideal source. The export's service transformer has no impedance |
+| 13-node | 0.1 to 0.4% | 2.6% beyond a cable whose mutual impedances differ. Up to 31% at the source, which the files give differently |
+| 4-node | 0.01 to 1.1% | 2.6% beyond a line that has a neutral in only one file |
+
+## Repeating the comparisons
+
+This compares more generated scripts with the OpenDSS engine. It needs numpy and a DSS C-API library.
+
+```sh
+go test ./internal/physics/importer -run GeneratedScripts -v -engine /path/libdss_capi.so -first-script 10000 -scripts 20000
+```
+
+This plans each model that has shapes, has the engine solve every point of them, and fails if a relay picks up. [A run on the public models](peaks-starts-and-damage.md) is recorded.
+
+```sh
+python3 internal/physics/importer/testdata/shapes.py /path/libdss_capi.so ./epochrelay Master.dss
+```
+
+The sample files in the tests agree with pandapower 3.3.2, but for two that it cannot solve: a neutral resistor and a zigzag, which were
+worked out on paper.

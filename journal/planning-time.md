@@ -21,3 +21,8 @@ The order of the work was worth more than any one function.
 **Not taken.** A larger heap target saved 5% of processor time and lost it again in page faults. Solving the last resort of a restoration
 in advance would shorten the tail, but on a small grid it doubles the work. Fewer tries for the modes' baseline would
 have saved a tenth, but a baseline must get the optimiser's full effort.
+
+## On four shared cores
+
+The mixed utility of seed 7 takes about 36 s on four.
+Much of a plan's time on many cores is the wait for the slowest substation, such as one that is planned twice for its island.

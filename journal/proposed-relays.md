@@ -75,7 +75,7 @@ relay sees the proof fail, while an acceptance is easy to overlook.
 ## Switched capacitors
 
 Proving each controlled capacitor both in and out cost the long feeders some backup. Before (commit 3ee89e3), the 8500-node feeder had 45 relays, 4 of them with
-no backup, and J1 47 with none, or 59 with 14 with its solar. [Import](../docs/import.md#public-feeders) has the present figures. No script that was proven was lost,
+no backup, and J1 47 with none, or 59 with 14 with its solar. [Public feeders](public-feeders.md#all-35-models) has the present figures. No script that was proven was lost,
 but the first attempt lost J1 with its solar: the search compared tries that had been judged with the switching against tries that had been judged without.
 
 That earlier count was 124 of 136, with 13 scripts set aside as meshed. It kept no list of them, and the recount found 12.

@@ -84,6 +84,60 @@ The search now stops at 80 s of counted work. It then tries eight sets of limits
 | No adding of relays in a search of only four tries | 109 s again |
 
 nreca1824 is refused in 82 s. Three rounds of added relays left it gaps even for bolted faults. A grounding bank is now offered behind a transformer too, which gives the 4-node feeder its remedy.
-One of the 36 files that we had is no feeder: its master has no lines, and a program fills it in. [The manual](../docs/import.md#public-feeders) has the results for the other 35.
+One of the 36 files that we had is no feeder: its master has no lines, and a program fills it in. The next section has the results for the other 35.
 
 Tests: `TestASearchThatWouldTakeTooLongConcedesWhatItMustButNoLimitOfTheUsers`, `TestADeltaSecondaryIsOfferedAGroundingBank`.
+
+## All 35 models
+
+Of 35 public medium-voltage models, some of them variants of one feeder, 27 are proven as imported, and 4 more after at most five changes that `plan` lists and that remove no fuse.
+That is 89%. Flags are the defaults, but for `mv_oberrhein`'s missing data. Times are single runs of `import` and `plan` together, on four cores of an AMD EPYC whose other cores were busy.
+
+| Feeder | Proven to ohms (phase, ground) | Seconds | Most MB |
+|---|---|---|---|
+| IEEE 13-node, from OpenDSS and from CYME | 0.7, 0.7 | Under 1 | 25 |
+| IEEE 123-node, from both | 0.72, 0.72 | Under 1 | 28 |
+| The same with solar | 0.42, 0.42 | 26 | 49 |
+| IEEE 34-node | 2, 5.73 | Under 1 | 26 |
+| IEEE 8500-node | 2, 2.33, in 3 s | 45 | 780 |
+| IEEE 9500-node | 1.61, 1.61, in 3 s. Of its 71 relays 34 have no backup, and damage to its wires is left out | 109 | 1,331 |
+| EPRI ckt5, ckt7, K1, M1 | 2, 3.37; 2, 4.16; 2, 3.77; 1.61, 1.61 | 2 | 86 |
+| EPRI ckt24 | 2, 7.03. Damage to its wires is left out | 20 | 132 |
+| EPRI J1, and with its solar | 2, 3.7, in 3 s; 0.48, 0.88 | 30, 41 | 425 |
+| Iowa 240-node, and with its solar | 2, 20; 2, 15.67 | 1, 8 | 54 |
+| Six of SMART-DS | From 1.23, 1.23 to 2, 20 | 2 | 81 |
+| Two of OpenDSS's examples | 0.38, 0.38; 1, 1 | Under 1 | 25 |
+| `mv_oberrhein` at 1,000 MVA, and with its substations | 2, 20 | Under 1 | 34 |
+
+| Feeder | Changes that it needs | Seconds | Most MB |
+|---|---|---|---|
+| IEEE 37-node | A grounding bank | 9 | 36 |
+| IEEE 4-node from CYME | A grounding bank on its delta secondary, and one `no_backup` | Under 1 | 25 |
+| i2x's radial feeder | Two larger links | Under 1 | 32 |
+| SMART-DS with 1,854 inverters | Two larger links, two more relays, and one of those without direction | 107 | 1,200 |
+
+| Refused | Cause | Seconds | Most MB |
+|---|---|---|---|
+| IEEE 9500-node with its own reclosers | With 36 more relays its faults are cleared to 0.92 ohm, but not before its thinnest wires are damaged | 114 | 1,288 |
+| IEEE 8500-node with fuses | All 30 links are 10T, and some carry 70 A. Its one breaker cannot see far faults | 52 | 871 |
+| NRECA 1824-node | It has over twice as much generation as load. Its breaker must pick up at 1,404 A, and is proven to see only 86 A of a far fault. No places were found for more relays that would do | 82 | 187 |
+| Lehigh microgrids | Two lines name a node twice, so `import` refuses it. Once mended, its trunk lies on a loop | 1 | 64 |
+
+Of the radial, grounded scripts in dss-extensions/electricdss-tst at 3b20839, these fell short at commit 431f67e:
+
+| Not proven | Scripts | Cause |
+|---|---|---|
+| `IndMachTest`, `InductionMachine` | 3 | A 20 ohm fault gives 300 A, and the reclosers must wait up to 900 A for the model's 65T link |
+| `Run_RecloserSiting` | 2 | The model's 10T links melt under load |
+| `Run_8500Node_GFMDaily`, and with less solar | 2 | Its grounding banks feed faults behind the relays before them, which puts their pickups above the weakest faults |
+| `IEEE13_CDPSM` | 2 | Proven only to 0.42 ohm, for 0.7. Its ideal source and unequal taps give 2 kA of residual in a phase fault, and the bounds do not trust its direction |
+| `CapacitorConfigs`, `ReactorConfigs` | 2 | Refused, for equipment rated at a thirtieth of its bus's voltage |
+
+An ungrounded feeder, such as the IEEE 37-node, has no plan: a ground fault on it draws 2 A.
+
+This takes the IEEE 13-, 123- and 8500-node feeders and `mv_oberrhein`, with sites, through a storm that tests P1 to P6.
+It needs them in `../shared/data`. Without `-processes` it runs in virtual time.
+
+```sh
+go test ./internal/commands -run PublicFeeders -processes
+```

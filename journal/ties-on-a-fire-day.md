@@ -31,7 +31,7 @@ So it does not reclose, but it is hardly faster than any restoration. The suppli
 
 Groups are the limit. Of the 32 suppliers with no such mode, 26 ended on a relay that would need a seventh group. 35 of the feeders that are fed had room, but that is of no use without their suppliers.
 Letting the supplier's reclosers rest, on a group that they often have already, took the suppliers from 8 to 10. Giving up `fast-trip-head` would free a group on most heads. That was not
-tried, for the reason in [side steps](side-steps.md).
+tried, for the reason in [side steps](side-steps.md). On generated feeders in general, six groups are enough for a fifth to a third of the restorations, and eight for nine in ten.
 
 ## Tests
 

@@ -101,6 +101,10 @@ func newPlan() *cobra.Command {
 }
 
 // advise adds the changes that would give a plan. On a large grid that takes a while, so the refusal is shown first.
+//
+// Above 1,000 buses, the refusal is also shown before the search for a remedy.
+//
+//reference:planning Refusals
 func advise(progress *progress, g *grid.Grid, refusal *planner.Refusal) {
 	const largeBuses = 1000
 	if len(g.Buses) > largeBuses {
@@ -122,6 +126,11 @@ func unproven(path string, err error) error {
 }
 
 // saveUnproven writes the study of a refusal's settings. It leaves any plan in the folder alone, with its own study.
+//
+// Without a proof, only `study-unproven.html` is written. It lists the failures and has the plots, but no coordination table, modes
+// or signatures. The next proof removes it.
+//
+//reference:planning The output folder
 func saveUnproven(cmd *cobra.Command, dir string, g *grid.Grid, err error) error {
 	refusal, refused := errors.AsType[*planner.Refusal](err)
 	if !refused || refusal.Draft == nil || dir == "" {
@@ -136,7 +145,10 @@ func saveUnproven(cmd *cobra.Command, dir string, g *grid.Grid, err error) error
 	return err
 }
 
-// planFiles describe one plan, so they are replaced together.
+// The files of a plan are replaced together, and never if one of them is an input. `verify` may read its table from the folder, and
+// then leaves that file alone.
+//
+//reference:planning The output folder
 func planFiles() []string {
 	return []string{plan.FileName, plan.GridFileName, groups.FileName, figures.FileName, studypage.FileName}
 }

@@ -16,6 +16,9 @@ type progress struct {
 	ticks sync.WaitGroup
 }
 
+// A long `plan` or `import` says what it is doing every 5 s, on standard error.
+//
+//reference:planning The output folder
 const progressPeriod = 5 * time.Second
 
 // showProgress starts it. The caller must call stop.

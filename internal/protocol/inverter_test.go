@@ -362,7 +362,9 @@ func TestAnInverterThatIsOnlyReadCountsAtNameplate(t *testing.T) {
 	require.Contains(t, strings.Join(w.events, ""), "saved")
 }
 
-// The machine may have been replaced, and the limit be its successor's.
+// Nothing is written until a leader has spoken to the gateway. Its machine may have been replaced, and the limit be its successor's.
+//
+//reference:devices Inverters
 func TestANodeThatNoLeaderHasSpokenToWritesNothing(t *testing.T) {
 	p, _ := limitedSlowly()
 	p.cut = true

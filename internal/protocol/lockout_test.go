@@ -141,6 +141,10 @@ func TestAClosingWaitsForAFreshReadingOfTheOtherSwitch(t *testing.T) {
 	w.stays(t, boundary, plan.Away)
 }
 
+// If a live island's feeder has other switchgear, which may have locked the line out, the island's gateway closes only once the
+// agents have heard from that.
+//
+//reference:devices Switchgear
 func TestALiveIslandDoesNotCloseALineThatMayBeLockedOut(t *testing.T) {
 	for _, gone := range []string{"kill s2", "kill leader follower1", "kill leader follower1; start s1; run 1s"} {
 		w := sharingALine(true)
@@ -164,6 +168,9 @@ func TestALiveIslandWithNoOtherSwitchgearReturnsWithNoAgent(t *testing.T) {
 	}
 }
 
+// A live island whose gateway restarts with no agent running returns only on `ctl rejoin`.
+//
+//reference:devices Switchgear
 func TestALiveIslandWhoseNodeStartsWithNoAgentReturnsOnAnOperatorsOrder(t *testing.T) {
 	p := planWithTie()
 	p.Zones[0].Modes[1].Isolated = false
@@ -210,9 +217,10 @@ func TestAnOpeningThatWasRefusedIsNotTakenForTheGatewaysOwn(t *testing.T) {
 }
 
 // A switch closes neither way, until a new order, if its request was declined, its node restarted, another hand opened it, or
-// it stood open and unread.
+// it stood open and unread. The travel of its own opening does not count as unread. Open switchgear that has an order is read every 250 ms.
 //
 //reference:protocol Switches
+//reference:devices Switchgear
 func TestAnOrderLapsesIfItsSwitchStandsOpenUnreadForLong(t *testing.T) {
 	for before, order := range map[string]string{"output 900; run 2s; pickup r0.0; ask s1": "withdraw s1", "ask s1; run 1s; pickup r0.0; withdraw s1": "ask s1"} {
 		for _, fault := range []string{"pause", "restart", "restart with the leader"} {
@@ -350,6 +358,10 @@ func TestAWithdrawnTieStaysClosedWhileItsRelaysCannotGoBack(t *testing.T) {
 	}
 }
 
+// A closing that the controller fails to drop is noticed only if the gateway saw `local`. If that came and went between two
+// readings, nothing shows it.
+//
+//reference:devices Switchgear
 func TestAClosingThatOutlastsALockoutRaisesAnAlarm(t *testing.T) {
 	for order, to := range map[string]plan.Position{"ask s1": plan.Away, "ask s1; run 1s; withdraw s1": plan.Home} {
 		w := withTie()

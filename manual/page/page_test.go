@@ -87,3 +87,17 @@ func TestWhatAPageWouldLeaveOutIsAnError(t *testing.T) {
 		require.ErrorContains(t, err, want)
 	}
 }
+
+func TestAMapsEntriesComeWithTheirComments(t *testing.T) {
+	var found []page.Element
+	_, err := render(t, "func f() {\n_ = []string{\"no map\"}\n_ = map[string]string{\n// It is first.\n\"a\": 'x y',\n\"b\": \"z\",\n}\n}",
+		page.Text("Text."), func(w *page.Writer) { found = w.Elements("internal/p/p.go", "f") })
+	require.Equal(t, []page.Element{{Key: "a", Comment: "It is first.\n", Words: []string{"x", "y"}}}, found)
+	require.ErrorContains(t, err, "the entry [b] of f has no comment")
+}
+
+func TestASortedSectionIgnoresTheOrderOfDeclarations(t *testing.T) {
+	text, err := render(t, "// Step 2.\n//reference:files Steps\nfunc a() {}\n// Step 1.\n//reference:files Steps\nfunc b() {}", page.Sorted("Steps"))
+	require.NoError(t, err)
+	require.Regexp(t, `(?s)Step 1.*Step 2`, text)
+}

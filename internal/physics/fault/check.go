@@ -87,7 +87,10 @@ func (s *Solver) legKV(bus int, leg grid.Leg) float64 {
 	return protection.Magnitude(s.silent.volts(s.row(bus, leg[0]))-s.silent.volts(s.row(bus, leg[1]))) / 1000
 }
 
-// checkBuses finds a wrong ratio or connection, sources out of step, and a resonance.
+// With no load, each three-phase bus must be within a factor of 1.45 of its `kv`, and no line may join two voltage levels. That
+// catches a wrong ratio or connection, sources out of step, and a resonance.
+//
+//reference:grid What is refused
 func (s *Solver) checkBuses() error {
 	for _, index := range s.part.Buses {
 		bus, v := &s.part.Grid.Buses[index], s.silent.Voltage(index)
@@ -145,6 +148,9 @@ func (s *Solver) checkLoads() error {
 	return nil
 }
 
+// No site may be over three times the fault level at its bus. That catches VA given for kVA.
+//
+//reference:grid What is refused
 func (s *Solver) checkSites() error {
 	g := s.part.Grid
 	for i, index := range s.part.Sites {
@@ -161,7 +167,9 @@ func (s *Solver) checkSites() error {
 	return nil
 }
 
-// checkPeak finds watts given for kW, metres for km, and MVA for kVA.
+// At peak, each load must get at least 0.6 of its voltage. That catches watts given for kW, metres for km, and MVA for kVA.
+//
+//reference:grid What is refused
 func (s *Solver) checkPeak() error {
 	g := s.part.Grid
 	s.Set(State{SourcePU: 1, Load: 1})

@@ -61,6 +61,9 @@ func (n *Network) branch(bus int, leg grid.Leg) [2]int32 {
 	return [2]int32{n.row(bus, leg[0]), n.row(bus, leg[1])}
 }
 
+// Loads are constant impedances, and stay connected in a fault.
+//
+//reference:faults Method
 func (n *Network) addLegs(s *stamp, bus int, legs []grid.Leg, siemens complex128) {
 	for _, leg := range legs {
 		n.coupleBranches(s, n.branch(bus, leg), n.branch(bus, leg), siemens)
@@ -77,7 +80,9 @@ func (n *Network) addGrounding(bank *grid.Grounding) {
 	}
 }
 
-// line is a pi section.
+// A line is a pi section: its charging is lumped at its ends.
+//
+//reference:faults Method
 type line struct {
 	wires int
 	// rows and phase are indexed by end, From first, and by wire. A neutral's phase is -1.
@@ -138,6 +143,9 @@ type injector struct {
 	shortCircuitA complex128
 }
 
+// A source is a voltage behind its sequence impedances.
+//
+//reference:faults Method
 func (n *Network) source(s *grid.Source, outage bool) injector {
 	z1, z0 := s.Impedance(outage)
 	in := n.injector(s.Bus, grid.ThreePhase(), s.KV)

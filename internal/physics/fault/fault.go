@@ -33,6 +33,10 @@ const (
 	AllPhase
 )
 
+// `all-phase` joins every phase that the place has to ground, and `abc` joins three phases clear of ground. In both, `--ohm` lies in
+// each phase.
+//
+//reference:faults Types of fault
 var typeNames = [...]string{"abc", "ab", "bc", "ca", "abg", "bcg", "cag", "ag", "bg", "cg", "all-phase"}
 
 // Fault is a short circuit on a line.
@@ -132,6 +136,11 @@ func (t Type) possible(has [3]bool) bool {
 
 // admittance returns the matrix that turns the voltages before a fault into its currents,
 // given the network's impedance at the place. Phases that are missing draw nothing.
+//
+// In `ab`, `bc` and `ca`, `--ohm` lies between the two phases. In `ag`, `bg` and `cg` it lies in the path to ground. So it does in
+// `abg`, `bcg` and `cag`, whose two phases are bolted together.
+//
+//reference:faults Types of fault
 func (t Type) admittance(z *[3][3]complex128, has [3]bool, ohm float64) (y [3][3]complex128) {
 	phases := make([]int, 0, 3)
 	for phase, present := range has {

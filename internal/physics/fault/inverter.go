@@ -80,6 +80,11 @@ func (s *Solver) inFault(i int, pu complex128) complex128 {
 }
 
 // ifReached is inFault for an inverter whose voltage the fault moves. Any other goes on as before.
+//
+// An inverter with `support` gives `limit_pu`, whatever its output, if the fault moves its voltage at all. The current is 90° behind
+// its voltage before the fault.
+//
+//reference:faults Inverters
 func (s *Solver) ifReached(i int, pu complex128) complex128 {
 	if before := s.flowPU[i]; squared(pu-before) < unmovedPU*unmovedPU {
 		return s.holdPower(i, pu, before)

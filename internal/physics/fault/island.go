@@ -50,6 +50,11 @@ func (n *Network) former(island *grid.Island) former {
 }
 
 // terminal gives the battery's voltage.
+//
+// A grid-forming battery's voltage has no limit in the solver. With large capacitors in the island, a result can therefore show a
+// resonance that a real battery would clip.
+//
+//reference:faults Islands
 func (f *former) terminal(r *Result) (v pair) {
 	for phase, unit := range positiveSequence() {
 		volts := r.volts(f.rows[phase])
@@ -94,6 +99,12 @@ func (s *Solver) limit(r *Result) {
 
 // held is how a battery keeps to its limit: it adds factor times its own impedance, which acts
 // on the network as amps more beside its admittance.
+//
+// A grid-forming battery is a balanced voltage behind its impedance. If any phase would carry more than `limit_pu`, it adds
+// impedance of the same angle, in the positive and the negative sequence, until the largest phase is at the limit. A 4 MVA battery
+// at 12.47 kV thus gives 222 A into any close three-phase fault.
+//
+//reference:faults Islands
 type held struct {
 	factor float64
 	amps   pair
@@ -136,6 +147,11 @@ func (s *Solver) formerResponses(island int) [2]*field {
 }
 
 // Island gives the currents out of an island's battery and its grounding bank together.
+//
+// The battery's grounding bank carries the zero sequence, which its limit does not bound. Other inverters in the island follow the
+// battery.
+//
+//reference:faults Islands
 func (r *Result) Island(island int) (amps [3]complex128) {
 	s := r.solver
 	i := grid.Local(s.part.Islands, island)

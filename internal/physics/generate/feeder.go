@@ -80,6 +80,9 @@ func (f *feeder) extend(from, conductor int, lengthKm, heading float64) int {
 	})
 }
 
+// The plain utility's relays are directional, and of the type `wide-range`.
+//
+//reference:generated The plain utility
 func (f *feeder) protect(line int, ctRatio float64) *grid.Relay {
 	f.relays++
 	f.grid.Relays = append(f.grid.Relays, grid.Relay{
@@ -94,6 +97,10 @@ func (f *feeder) protect(line int, ctRatio float64) *grid.Relay {
 	return relay
 }
 
+// A trunk is 4.5 to 8.8 km of 336 ACSR, in four protected sections. It has three on a quarter of the feeders, and on those with
+// under 8 relays.
+//
+//reference:generated The plain utility
 func (f *feeder) trunk(r route, spans int) (lines []int) {
 	f.trunkBuses = spans
 	from := r.busbar
@@ -106,7 +113,10 @@ func (f *feeder) trunk(r route, spans int) (lines []int) {
 	return lines
 }
 
-// laterals adds protected laterals off the trunk, and protected spurs off those.
+// A lateral is 0.4 to 1.5 km of 4/0 ACSR, with up to three spurs of 0.3 to 1 km of 1/0 ACSR. Each has a relay, so a tree is 4 to 6
+// deep. All lines are three-phase.
+//
+//reference:generated The plain utility
 func (f *feeder) laterals(relays int) {
 	var vacant []int // a lateral's end, once for each spur that it can still take
 	for i := range relays {
@@ -140,7 +150,10 @@ func (f *feeder) split(total float64, weights []float64) []float64 {
 	return weights
 }
 
-// loads lie behind customers' delta-wye transformers, so they draw no zero sequence.
+// A feeder has 3.5 to 5.5 MW of balanced load at peak, at a power factor of 0.97, spread over every bus. It lies behind delta
+// windings, so it draws no zero sequence. It has no cold load and no inrush.
+//
+//reference:generated The plain utility
 func (f *feeder) loads() {
 	for i, kw := range f.split(f.peakKW, slices.Repeat([]float64{1}, len(f.buses))) {
 		f.grid.Loads = append(f.grid.Loads, grid.Load{
@@ -154,6 +167,11 @@ func (f *feeder) loads() {
 func kvarOf(kw float64) float64 { return round(kw*math.Tan(math.Acos(powerFactor)), 10) }
 
 // sites spreads the feeder's sites over some buses, of which the trunk's come first.
+//
+// A feeder's sites come to 80 to 120% of its peak load, and none is above 2.5 MVA. With 11 of them, the mean is about 400 kVA. By
+// number, 75% are solar, 10% wind and 15% batteries. Batteries give reactive support, and a feeder has at most 2.5 MVA of them.
+//
+//reference:generated The plain utility
 func (f *feeder) sites(among []int) {
 	count, totalKVA := share(f.shape.Sites, f.shape.Feeders, f.index), f.peakKW*f.between(0.8, 1.2)
 	buses, weights := make([]int, count), make([]float64, count)

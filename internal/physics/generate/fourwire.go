@@ -17,6 +17,10 @@ const (
 )
 
 // fourWire is a feeder of the mixed utility under construction.
+//
+// Feeders are four-wire, and ground faults are cleared up to 10 Ω. Relays are of the type `default`.
+//
+//reference:generated The mixed utility
 type fourWire struct {
 	*feeder
 	rural bool
@@ -64,6 +68,10 @@ func (f *fourWire) siteBuses() []int {
 }
 
 // mainLine adds a trunk of exactly the route's length, with a head breaker and two reclosers.
+//
+// A trunk has a head breaker and two reclosers. They are directional, with three shots, none of them fast.
+//
+//reference:generated The mixed utility
 func (f *fourWire) mainLine(r route) {
 	spans := f.trunk(r, trunkRelays*spansPerRelay)
 	drawnKm := 0.0
@@ -80,7 +88,10 @@ func (f *fourWire) mainLine(r route) {
 	f.parting = spans[0]
 }
 
-// branches adds laterals and spurs. Those off the last section have no spurs, which would be fifth in series.
+// A third of the laterals are single-phase, and their relays are not directional. Those off the last section have no spurs, so at
+// most four relays are in series.
+//
+//reference:generated The mixed utility
 func (f *fourWire) branches(relays int) {
 	var vacant []int // a lateral's end, once for each spur that it can still take
 	laterals := 0
@@ -129,6 +140,11 @@ func (f *fourWire) tap(from, conductor int, lengthKm float64, phase grid.Node) i
 
 // customers gives each bus its share of the load, in grounded wye, behind service transformers.
 // It returns the rating of the largest of their links on each bus.
+//
+// Load is in grounded wye, behind service transformers of 2.3% impedance, with links of at most 25K, or 15K on a rural feeder. Cold
+// load and inrush have their defaults.
+//
+//reference:generated The mixed utility
 func (f *fourWire) customers() (linksA map[int]float64) {
 	linksA = map[int]float64{}
 	legs, weights := make([][]grid.Leg, len(f.buses)), make([]float64, len(f.buses))

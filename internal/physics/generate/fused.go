@@ -8,7 +8,10 @@ import (
 // The fused utility is the mixed one with a fuse in place of each lateral's relay. It has no spurs, since two links
 // in series cannot be told apart at its fault levels.
 
-// fusedGroundOhm is the reach of its normal settings. At the mixed utility's 10 ohms, three relays in series cannot all trail a 50K link in time.
+// Ground faults are cleared up to 5 Ω in `normal`. At the mixed utility's 10 Ω, three relays in series cannot all trail a 50K link
+// in time on about a third of the urban substations.
+//
+//reference:generated The fused utility
 const fusedGroundOhm = 5
 
 // fusedLaterals adds laterals off the trunk, of which two in three are single-phase. sizeLinks gives them their links.
@@ -23,7 +26,9 @@ func (f *fourWire) fusedLaterals(count int) {
 	}
 }
 
-// sizeLinks gives each lateral a K link of twice the rating of its largest service transformer's, so that it trails that one.
+// A lateral has a K link of twice the rating of its largest service transformer's, and at least 25K. Most are 25K, 30K or 50K.
+//
+//reference:generated The fused utility
 func (f *fourWire) sizeLinks(servicesA map[int]float64) {
 	const leastA = 25
 	for i := len(f.grid.Relays) - f.relays + trunkRelays; i < len(f.grid.Relays); i++ {

@@ -109,6 +109,11 @@ func (b *builder) choose(stream uint64, among []*feeder, asked *float64, usual f
 
 // chooseTies pairs feeders off, the one that keeps the tie's recloser first. A substation is tied
 // to one other at most, so that the utility can still be solved piece by piece.
+//
+// 70% of feeders have a tie, with a recloser that counts among the relays. Either feeder may be restored whole from the other. A
+// quarter of the ties lead to another substation, and no substation is tied to more than one other.
+//
+//reference:generated The mixed utility
 func (b *builder) chooseTies(stations []station) [][2]int {
 	if b.shape.NoTies {
 		return nil
@@ -144,7 +149,10 @@ func (b *builder) chooseTies(stations []station) [][2]int {
 	return ties
 }
 
-// addMachines makes one site of some feeders a machine or a type-3 wind farm on the trunk.
+// Sites are on three-phase buses. On 10% of feeders, one is a machine or a type-3 wind farm on the trunk: 2 to 5 MVA, behind 0.2 pu.
+// Half of those are grounded through 0.6 pu.
+//
+//reference:generated The mixed utility
 func (b *builder) addMachines(feeders []*feeder) {
 	withSites := slices.DeleteFunc(slices.Clone(feeders), func(f *feeder) bool { return share(b.shape.Sites, b.shape.Feeders, f.index) == 0 })
 	for rank, f := range b.choose(machineStream, withSites, b.shape.Machines, machineShare) {

@@ -9,6 +9,11 @@ import (
 
 // substation adds a busbar fed by two transformers, and its feeders in pairs that bow apart
 // and meet again at a tie.
+//
+// A substation has four feeders on a solidly grounded 12.47 kV busbar, held at 1.03 pu. Its fault level is 8 to 12 kA, and falls by
+// a factor of 1.8 with a transformer out. Substations stand 18 km apart.
+//
+//reference:generated The plain utility
 func (b *builder) substation(name string, place complex128, count int) {
 	busbar := b.busbar(name, place, b.between(8, 12))
 
@@ -50,6 +55,11 @@ func (b *builder) busbar(name string, place complex128, faultKA float64) int {
 }
 
 // tie joins the ends of two trunks, and lets either feeder pass what lies beyond its parting to the other.
+//
+// Each pair of a substation's feeders has a tie, with no relay, between the ends of their trunks. Either may pass on what lies
+// beyond its second section.
+//
+//reference:generated The plain utility
 func (b *builder) tie(one, other *feeder) int {
 	from, to := one.end(), other.end()
 	tie := b.line(grid.Line{

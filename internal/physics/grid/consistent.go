@@ -8,6 +8,11 @@ import (
 // Consistent names the first key of a valid grid that nothing would read, or that contradicts
 // another. Validate leaves these out, so that a running system can still open its stored grid.
 // No current may be computed without them, and fault.Check includes them.
+//
+// A key that is unknown is an error. So is one that does not apply to its entry, such as `x_pu` on a solar site. `backup_s` may be
+// at most 600, which catches milliseconds given for seconds.
+//
+//reference:grid What is refused
 func (g *Grid) Consistent() error {
 	c := &checker{}
 	c.within("limits.phase_fault_ohm", g.Limits.PhaseFaultOhm, 0, 1e6)
@@ -47,7 +52,10 @@ const (
 	roughly = 2.2
 )
 
-// suits checks a rating against a share of its bus's voltage.
+// A source's, a load's or a site's rating must be within a factor of 1.35 of its voltage. That catches volts for kV, line voltage
+// for phase voltage, and phases in the wrong order.
+//
+//reference:grid What is refused
 func (c *checker) suits(key string, kv float64, bus *Bus, share, factor float64) {
 	ratio := kv / (share * bus.KV)
 	if !(ratio <= factor && ratio >= 1/factor) {
@@ -100,6 +108,9 @@ func (c *checker) ratedTransformer(g *Grid, t *Transformer) {
 	}
 }
 
+// No load may be negative, since that would hide a source's infeed.
+//
+//reference:grid What is refused
 func (c *checker) ratedLoad(g *Grid, l *Load) {
 	c.table, c.name = "load", l.Name
 	c.need(l.KW >= 0, "kw", "must not be negative; what generates is a site, since it feeds faults")
@@ -109,6 +120,9 @@ func (c *checker) ratedLoad(g *Grid, l *Load) {
 	}
 }
 
+// `x_pu` may be at most 5, and `limit_pu` at most 10. That catches per cent given for per unit.
+//
+//reference:grid What is refused
 func (c *checker) ratedSite(g *Grid, s *Site) {
 	c.table, c.name = "site", s.Name
 	if s.Leg == nil {

@@ -7,6 +7,10 @@ import (
 )
 
 // Digest covers what a proof reads of a valid grid. Labels, places on the map and types that no relay has are left out.
+//
+// The plan holds the digest of `plan.grid.toml`, which leaves out labels and places on the map.
+//
+//reference:planning The output folder
 func (g *Grid) Digest() string {
 	bare := *g
 	bare.Name, bare.Marks, bare.LeftOut, bare.Assumed, bare.RelayTypes, bare.Curves = "", "", nil, nil, nil, nil

@@ -9,10 +9,12 @@ import (
 
 // Feeder is a tree of relays, and one zone of the running system.
 type Feeder struct {
+	// Name is unique among feeders.
 	Name string `toml:"name"`
 	// Substation is a label. What is connected to what follows from the lines.
 	Substation string `toml:"substation,omitempty"`
-	Agents     int    `toml:"agents"`
+	// Agents is how many agents keep its log: 3 or 5.
+	Agents int `toml:"agents"`
 	// FireRisk gives it a fast-trip mode.
 	FireRisk bool `toml:"fire_risk,omitempty"`
 	// Rural is a label, by which reports group feeders.
@@ -26,10 +28,11 @@ const MaxGroups = 64
 // that is nearer the source in the normal topology, and forward is into the line.
 // A line has at most one.
 type Relay struct {
+	// Name is unique among relays.
 	Name   string `toml:"name"`
 	Feeder int    `toml:"-"`
 	Line   int    `toml:"-"`
-	// AtTo puts it at the line's To end.
+	// AtTo puts it at the line's `to` end.
 	AtTo bool `toml:"at_to,omitempty"`
 	// Type is nil if it names none. Spec says what it then offers.
 	Type *RelayType `toml:"-"`
@@ -37,27 +40,31 @@ type Relay struct {
 	NonDirectional bool `toml:"-"`
 	// CTRatio is primary amps for each secondary amp.
 	CTRatio float64 `toml:"ct_ratio"`
-	// Groups is how many setting groups it has. With 1, the planner sets it once.
+	// Groups is how many setting groups it has. With 1, the planner sets it once. With a `type` or a `default_type` it may be left out.
 	Groups int `toml:"groups"`
 	// SwitchTime is how long it is blind when it changes group.
 	SwitchTime time.Duration `toml:"-"`
-	// AcceptBlind lets it change mode however long that blinds it. A fault meanwhile may find less than the margin.
+	// AcceptBlind lets it change mode although that blinds it for over 20 ms. A fault meanwhile may find less than the margin.
 	AcceptBlind bool `toml:"accept_blind,omitempty"`
-	// Dwell is the least time on a group, and DailySwitches the most changes in 24 hours; 0 is no limit.
-	Dwell         time.Duration `toml:"-"`
-	DailySwitches int           `toml:"daily_switches,omitempty"`
-	// Gateway is Plain for a relay without its type's heartbeat logic. Watchdog confirms that it has it.
+	// Dwell is the least time on a group; 0 is no limit.
+	Dwell time.Duration `toml:"-"`
+	// DailySwitches is the most changes of group in the last 24 hours that its node has run; 0 is no limit. It goes to a faster group
+	// only if it could still climb back. The count outlasts restarts, so the node needs a data folder that can be written.
+	DailySwitches int `toml:"daily_switches,omitempty"`
+	// Gateway is "plain" for a relay without its type's heartbeat logic, and "watchdog" confirms that it has it. With this key and no
+	// type, it counts as `default` with a `write_bound` of 100 ms and a `boot` of 0.
 	Gateway string `toml:"gateway,omitempty"`
-	// Fixed holds the settings of a device that the planner must take as it is, such as a fuse.
+	// Fixed holds settings that the planner must take as they are. Only `feeder` and `line` are then needed.
 	Fixed *protection.Settings `toml:"fixed,omitempty"`
 
-	// BreakerS is the time from a trip until the current stops, or 0 if it is the usual one.
+	// BreakerS is the time from a trip until the current stops, or 0 for the 0.083 s that the margin allows for.
 	BreakerS float64 `toml:"breaker_s,omitempty"`
 	// OpenS makes it a recloser, with the time that it stays open before each reclosure, and
 	// FastShots of its trips are fast. A fixed device has both in its settings.
 	OpenS     []float64 `toml:"open_s,omitempty"`
 	FastShots int       `toml:"fast_shots,omitempty"`
-	// Fuses is SaveFuses or BlowFuses. It must be stated if there are fast shots.
+	// Fuses is "save" if its fast shots open before the fuses beyond it, or "blow" if every shot waits for them. It must be stated if
+	// there are fast shots.
 	Fuses string `toml:"fuses,omitempty"`
 	// NoBackup, if set, is the reason for accepting that no relay sees all of this one's faults.
 	NoBackup string `toml:"no_backup,omitempty"`
@@ -123,16 +130,19 @@ const InverterLimitPU = 1.2
 
 // Site is a generator or a battery. Its place on the map is that of its bus.
 type Site struct {
-	Name string  `toml:"name"`
-	Kind Kind    `toml:"kind"`
-	Bus  int     `toml:"-"`
-	KVA  float64 `toml:"kva"`
-	// Control is Permit, Nameplate or Report.
+	// Name is unique among sites.
+	Name string `toml:"name"`
+	// Kind is "solar", "wind", "battery" or "machine". Wind with `x_pu` is of type 3, and feeds a fault as a machine does.
+	Kind Kind `toml:"kind"`
+	Bus  int  `toml:"-"`
+	// KVA is its rating.
+	KVA float64 `toml:"kva"`
+	// Control is "permit", "nameplate" or "report".
 	Control string `toml:"control"`
 	// Leg is set for a single-phase site. Any other is three-phase and gives no zero sequence,
 	// unless it is a machine with X0PU.
 	Leg *Leg `toml:"-"`
-	// KV is the rated voltage: line to line, or across Leg.
+	// KV is the rated voltage: line to line, or across its leg.
 	KV float64 `toml:"kv"`
 
 	// LimitPU is the most current that an inverter gives, as a multiple of its rated current.
@@ -141,14 +151,14 @@ type Site struct {
 	// whatever its output. Any other holds its power until it reaches the limit.
 	Support bool `toml:"support,omitempty"`
 
-	// RPU and XPU are a machine's subtransient impedance on its own base. X0PU is its
-	// zero-sequence reactance, or 0 if it is not grounded, and R0PU that resistance if it is not RPU.
+	// RPU and XPU are a machine's subtransient impedance on its own base. X0PU is its zero-sequence reactance, or 0 if it is not
+	// grounded, and R0PU that resistance if it is not `r_pu`.
 	RPU  float64 `toml:"r_pu,omitempty"`
 	XPU  float64 `toml:"x_pu,omitempty"`
 	R0PU float64 `toml:"r0_pu,omitempty"`
 	X0PU float64 `toml:"x0_pu,omitempty"`
 
-	// Trips is what stops its own infeed.
+	// Trips is the protection that stops its own infeed.
 	Trips protection.SourceTrips `toml:"trips,omitempty"`
 }
 
@@ -158,19 +168,22 @@ func (s *Site) Rotating() bool { return s.Kind == Machine || s.Kind == Wind && s
 
 // Island is what a grid-forming battery can supply once the Boundary line is isolated.
 type Island struct {
+	// Name is unique among islands, and is also that of its mode.
 	Name     string `toml:"name"`
 	Feeder   int    `toml:"-"`
 	Boundary int    `toml:"-"`
-	// Bus, KVA and KV are the battery's. It is a voltage behind RPU and XPU, to which it adds
-	// impedance until no phase carries more than LimitPU.
-	Bus     int     `toml:"-"`
-	KVA     float64 `toml:"kva"`
-	KV      float64 `toml:"kv"`
+	// Bus is the battery's.
+	Bus int `toml:"-"`
+	// KVA and KV are the battery's ratings.
+	KVA float64 `toml:"kva"`
+	KV  float64 `toml:"kv"`
+	// The battery is a voltage behind RPU and XPU, to which it adds impedance until no phase carries more than LimitPU.
 	RPU     float64 `toml:"r_pu,omitempty"`
 	XPU     float64 `toml:"x_pu"`
 	LimitPU float64 `toml:"limit_pu"`
 	// X0PU is its grounding bank, which is connected only in the island.
-	X0PU  float64                `toml:"x0_pu"`
+	X0PU float64 `toml:"x0_pu"`
+	// Trips is the battery's own protection.
 	Trips protection.SourceTrips `toml:"trips,omitempty"`
 	// Site names the site that the battery is while it follows the grid. With none it stands by, and gives nothing.
 	Site string `toml:"site,omitempty"`
@@ -209,6 +222,7 @@ func (s *Site) RatedA() float64 {
 // Transfer is an allowed move of load from one feeder to another: line Open is isolated at
 // both ends, and then the tie Close is put in service.
 type Transfer struct {
+	// Name is unique among transfers, and is also that of any mode for it.
 	Name  string `toml:"name"`
 	From  int    `toml:"-"`
 	To    int    `toml:"-"`

@@ -19,11 +19,16 @@ const MaxBytes = 256 << 20
 // file is a grid as it is stored. Each entry adds names to the embedded struct, in place of its indexes.
 // Pairs are read as lists, since the decoder would cut or pad them in silence.
 type file struct {
-	Version int      `toml:"version"`
-	Name    string   `toml:"name,omitempty"`
+	// Version must be 1.
+	Version int `toml:"version"`
+	// Name is a label.
+	Name string `toml:"name,omitempty"`
+	// LeftOut lists what the grid's origin held and the grid does not, and Assumed what an import had to assume. Neither changes the
+	// plan, but each proof repeats both.
 	LeftOut []string `toml:"left_out,omitempty,multiline"`
 	Assumed []string `toml:"assumed,omitempty,multiline"`
-	// DefaultType is the type of each relay that names none.
+	// DefaultType is the type of each relay that names none. A fixed device with no `ct_ratio` takes from it only where curves go flat,
+	// and any lack of direction. A fuse takes nothing.
 	DefaultType string `toml:"default_type,omitempty"`
 	Limits      Limits `toml:"limits"`
 
@@ -42,7 +47,8 @@ type file struct {
 	Loads        []loadEntry        `toml:"load,omitempty"`
 	Shunts       []shuntEntry       `toml:"shunt,omitempty"`
 	Groundings   []groundingEntry   `toml:"grounding,omitempty"`
-	Imported     imported           `toml:"imported,omitempty"`
+	// Imported lets the next import tell a user's edits from its own values. It does not change the plan.
+	Imported imported `toml:"imported,omitempty"`
 }
 
 // imported is a table so that it comes last, out of a reader's way.
@@ -52,75 +58,102 @@ type imported struct {
 
 type islandEntry struct {
 	Island
-	FeederName   string `toml:"feeder"`
+	// FeederName is the feeder that it is part of.
+	FeederName string `toml:"feeder"`
+	// BoundaryName is the line that is isolated while the island is formed.
 	BoundaryName string `toml:"boundary"`
-	BusName      string `toml:"bus"`
+	// BusName is where the battery connects.
+	BusName string `toml:"bus"`
 }
 
 type groundingEntry struct {
 	Grounding
+	// BusName is where it connects.
 	BusName string `toml:"bus"`
 }
 
 type sourceEntry struct {
 	Source
+	// BusName is where it connects.
 	BusName string `toml:"bus"`
 }
 
 type transferEntry struct {
 	Transfer
-	FromName  string `toml:"from"`
-	ToName    string `toml:"to"`
+	// FromName is the feeder that gives up the load, and ToName the one that takes it.
+	FromName string `toml:"from"`
+	ToName   string `toml:"to"`
+	// OpenName is the line that is isolated first, and CloseName the tie that is then put in service.
 	OpenName  string `toml:"open"`
 	CloseName string `toml:"close"`
 }
 
 type relayEntry struct {
 	Relay
-	FeederName     string          `toml:"feeder"`
-	LineName       string          `toml:"line"`
-	TypeName       string          `toml:"type,omitempty"`
-	Directional    *bool           `toml:"directional,omitempty"`
-	Link           protection.Link `toml:"link,omitempty"`
-	SwitchTimeText string          `toml:"switch_time,omitempty"`
-	DwellText      string          `toml:"dwell,omitempty"`
+	// FeederName and LineName say where it is. One on a tie counts in the transfers that close that tie.
+	FeederName string `toml:"feeder"`
+	LineName   string `toml:"line"`
+	// TypeName is its relay type. Without one it has the file's `default_type`, or else `default`.
+	TypeName string `toml:"type,omitempty"`
+	// Directional is false if it cannot tell direction although its type could.
+	Directional *bool `toml:"directional,omitempty"`
+	// Link makes it a fuse, such as "65T".
+	Link protection.Link `toml:"link,omitempty"`
+	// SwitchTimeText is how long it is blind when it changes group, such as "4ms". With a `type` or a `default_type` it may be left out.
+	SwitchTimeText string `toml:"switch_time,omitempty"`
+	// DwellText is how long it must have been on its group, and its node have run, before it goes to a faster one. It then goes from one
+	// leased group to another only while its lease is sure to outlast the write.
+	DwellText string `toml:"dwell,omitempty"`
 }
 
 type siteEntry struct {
 	Site
+	// LegNodes makes it single-phase, between these two nodes.
 	LegNodes []Node `toml:"leg,omitempty"`
-	BusName  string `toml:"bus"`
+	// BusName is where it connects.
+	BusName string `toml:"bus"`
 }
 
 type lineEntry struct {
 	Line
-	FromName      string `toml:"from"`
-	ToName        string `toml:"to"`
+	// FromName and ToName are the buses at its ends.
+	FromName string `toml:"from"`
+	ToName   string `toml:"to"`
+	// ConductorName is what it is made of.
 	ConductorName string `toml:"conductor"`
 }
 
 type transformerEntry struct {
 	Transformer
+	// Entries are its two or three windings.
 	Entries []windingEntry `toml:"winding"`
 }
 
 type windingEntry struct {
 	Winding
+	// LegNodes has one leg for each unit of the bank. Their order and sense set the vector group. A centre tap is two windings,
+	// `[[1,0]]` and `[[0,2]]`.
 	LegNodes [][]Node `toml:"legs"`
-	BusName  string   `toml:"bus"`
+	// BusName is where it connects.
+	BusName string `toml:"bus"`
 }
 
 type loadEntry struct {
 	Load
+	// LegNodes are the pairs of nodes that share it evenly.
 	LegNodes [][]Node `toml:"legs"`
-	GivenKW  *float64 `toml:"kw"`
-	BusName  string   `toml:"bus"`
+	// GivenKW is the active power that it draws in all, at peak.
+	GivenKW *float64 `toml:"kw"`
+	// BusName is where it connects.
+	BusName string `toml:"bus"`
 }
 
 type shuntEntry struct {
 	Shunt
+	// LegNodes are the pairs of nodes that each have the impedance between them.
 	LegNodes [][]Node `toml:"legs"`
-	BusName  string   `toml:"bus"`
+	// BusName is where it connects.
+	BusName string `toml:"bus"`
 }
 
 // ReadFile reads and validates a grid file.

@@ -38,13 +38,14 @@ type Limits struct {
 	// PhaseFaultOhm and GroundFaultOhm are the highest fault resistances to be cleared in time.
 	PhaseFaultOhm  float64 `toml:"phase_fault_ohm"`
 	GroundFaultOhm float64 `toml:"ground_fault_ohm"`
-	// PrimaryS and BackupS are the longest operate times allowed.
+	// PrimaryS and BackupS are the longest operate times allowed, for the nearest device and for its backup.
 	PrimaryS float64 `toml:"primary_s"`
 	BackupS  float64 `toml:"backup_s"`
 	// MinLoad and MaxLoad bound the load, as a share of peak.
 	MinLoad float64 `toml:"min_load"`
 	MaxLoad float64 `toml:"max_load"`
-	// ProfileSpread is the most by which the loads of two profiles differ at one time, as shares of their peaks; 0 stands for 1.
+	// ProfileSpread is the most by which the loads of two profiles differ at one time, as shares of their peaks. If it is 0 or left out,
+	// it is 1.
 	ProfileSpread float64 `toml:"profile_spread,omitempty"`
 	// MinSourcePU and MaxSourcePU bound the factor on the sources' voltages.
 	MinSourcePU float64 `toml:"min_source_pu"`

@@ -41,6 +41,7 @@ func Delta() []Leg { return []Leg{{A, B}, {B, C}, {C, A}} }
 
 // Bus is a point of the network. It has the nodes that something connects to.
 type Bus struct {
+	// Name is unique among buses.
 	Name string `toml:"name"`
 	// KV is the nominal line-to-line voltage: the square root of 3 times that to ground,
 	// however many phases the bus has.
@@ -52,7 +53,9 @@ type Bus struct {
 
 // Conductor is a line construction: full symmetric matrices, with one row for each wire.
 type Conductor struct {
-	Name      string      `toml:"name"`
+	// Name is unique among conductors.
+	Name string `toml:"name"`
+	// ROhmPerKm and XOhmPerKm are full symmetric matrices, for 1 to 4 wires.
 	ROhmPerKm [][]float64 `toml:"r_ohm_per_km"`
 	XOhmPerKm [][]float64 `toml:"x_ohm_per_km"`
 	// BMicroSPerKm is the charging susceptance, if any.
@@ -80,16 +83,18 @@ func Balanced(positive, zero float64) [][]float64 {
 
 // Line is a line, a cable, a switch or a series reactor. Its impedance may be zero.
 type Line struct {
-	Name      string  `toml:"name"`
-	From      int     `toml:"-"`
-	To        int     `toml:"-"`
-	Conductor int     `toml:"-"`
-	LengthKm  float64 `toml:"length_km"`
-	// Nodes gives the node of each of the conductor's wires. ToNodes is set only where they
-	// differ at the To end.
+	// Name is unique among lines.
+	Name      string `toml:"name"`
+	From      int    `toml:"-"`
+	To        int    `toml:"-"`
+	Conductor int    `toml:"-"`
+	// LengthKm is its length. A line of up to 1 m counts as a switch.
+	LengthKm float64 `toml:"length_km"`
+	// Nodes gives the node of each of the conductor's wires. ToNodes is set only where they differ at the `to` end.
 	Nodes   []Node `toml:"nodes"`
 	ToNodes []Node `toml:"to_nodes,omitempty"`
-	// Open lines are normally isolated at both ends, as ties are.
+	// Open says that it is normally isolated at both ends, as a tie is. A line that is live from one end is given as a closed line to a
+	// bus of its own, and an open switch from there.
 	Open bool `toml:"open,omitempty"`
 	// Unprotected, if set, is the reason for accepting that no relay covers it.
 	Unprotected string `toml:"unprotected,omitempty"`
@@ -114,20 +119,23 @@ func (l *Line) Phases() (has [3]bool) {
 // Transformer is a bank of like single-phase units with two or three windings. A regulator
 // is a transformer on a fixed tap.
 type Transformer struct {
+	// Name is unique among transformers.
 	Name string `toml:"name"`
 	// KVA is the rating of the whole bank, and the base of every percentage.
 	KVA float64 `toml:"kva"`
 	// XPercent holds the leakage reactance between windings 1-2, then 1-3 and 2-3 if there are three.
 	XPercent []float64 `toml:"x_percent"`
 	Windings []Winding `toml:"-"`
-	// Service says whether it is a service transformer. Part.Services decides if it is nil.
+	// Service says that it supplies customers, so that faults behind it are left to its link. By default that is so if it steps down to
+	// 1 kV or less, and no relay, tie or source lies behind it. Every other secondary must be protected by relays.
 	Service *bool `toml:"service,omitempty"`
-	// Link is the fuse in each of its primary leads.
+	// Link is the fuse in each of its primary leads, such as "25K". The default is the K link for twice its rated current.
 	Link protection.Link `toml:"link,omitempty"`
-	// Auto makes it an autotransformer: the first winding's coils end on the second's star point.
+	// Auto makes it an autotransformer: the first winding's coils end on the second's star point, though its legs say node 0.
 	Auto bool `toml:"auto,omitempty"`
-	// OwnZero gives a three-phase bank a zero-sequence network of its own, in place of that of its
-	// legs. It is a star: an arm from each winding that has a Zero, and ZeroGround from the centre.
+	// OwnZero replaces the zero sequence that follows from the legs, as for a three-legged core or a zigzag. It is then a star of
+	// impedances: `zero` from each winding that passes zero sequence, and ZeroGround from the centre to ground. Each has `r_percent` and
+	// `x_percent`.
 	OwnZero    bool       `toml:"own_zero,omitempty"`
 	ZeroGround *Impedance `toml:"zero_ground,omitempty"`
 }
@@ -145,26 +153,29 @@ type Winding struct {
 	// Legs has one coil for each unit of the bank.
 	Legs []Leg `toml:"-"`
 	// CoilKV is the voltage across one coil, tap included.
-	CoilKV   float64 `toml:"coil_kv"`
+	CoilKV float64 `toml:"coil_kv"`
+	// RPercent is its resistance, on the bank's rating.
 	RPercent float64 `toml:"r_percent"`
-	// Zero is the arm from the bus's phases in a bank with OwnZero.
+	// Zero is its arm of the star, in a bank with `own_zero`.
 	Zero *Impedance `toml:"zero,omitempty"`
 }
 
 // Source is the transmission grid seen from a bus: balanced voltages behind an impedance.
 type Source struct {
+	// Name is unique among sources.
 	Name string `toml:"name"`
 	Bus  int    `toml:"-"`
-	// KV is the line-to-line voltage behind the impedance.
+	// KV is the line-to-line voltage behind the impedance, and AngleDeg its angle, by default 0.
 	KV       float64 `toml:"kv"`
 	AngleDeg float64 `toml:"angle_deg,omitempty"`
-	R1Ohm    float64 `toml:"r1_ohm"`
-	X1Ohm    float64 `toml:"x1_ohm"`
-	R0Ohm    float64 `toml:"r0_ohm"`
-	X0Ohm    float64 `toml:"x0_ohm"`
+	// R1Ohm and X1Ohm are its impedance in the positive sequence, and R0Ohm and X0Ohm that in the zero sequence.
+	R1Ohm float64 `toml:"r1_ohm"`
+	X1Ohm float64 `toml:"x1_ohm"`
+	R0Ohm float64 `toml:"r0_ohm"`
+	X0Ohm float64 `toml:"x0_ohm"`
 	// OutageFactor multiplies the impedance while one of its transformers is lost; 0 if it has no spare.
 	OutageFactor float64 `toml:"outage_factor,omitempty"`
-	// Outage gives the impedances of that weakest case, where one factor will not do.
+	// Outage gives the four impedances of that weakest case, where one factor will not do.
 	Outage *Sequences `toml:"outage,omitempty"`
 }
 
@@ -190,18 +201,21 @@ func (s *Source) Impedance(outage bool) (z1, z0 complex128) {
 
 // Load is a constant impedance, shared evenly by its legs.
 type Load struct {
+	// Name is unique among loads.
 	Name string `toml:"name"`
 	Bus  int    `toml:"-"`
 	Legs []Leg  `toml:"-"`
-	// KW and KVAr are drawn in all at peak, with LegKV across each leg.
-	KW    float64 `toml:"-"`
-	KVAr  float64 `toml:"kvar"`
+	// KW is drawn in all, at peak.
+	KW float64 `toml:"-"`
+	// KVAr is the reactive power that it draws in all, at peak.
+	KVAr float64 `toml:"kvar"`
+	// LegKV is the voltage across each leg at which it draws its stated power.
 	LegKV float64 `toml:"leg_kv"`
-	// Customers is how many it supplies, or 0 if that is not known.
+	// Customers is how many it supplies. The default is one for every 4 kW.
 	Customers int `toml:"customers,omitempty"`
 	// Profile names the loads that rise and fall with it, apart from those of other profiles.
 	Profile string `toml:"profile,omitempty"`
-	// StartKVA makes it a motor, and is what that draws with its rotor at rest. StartS is for how long; 0 stands for UsualStartS.
+	// StartKVA makes it a motor, and is what that draws with its rotor at rest. StartS is for how long, by default 10 s.
 	StartKVA float64 `toml:"start_kva,omitempty"`
 	StartS   float64 `toml:"start_s,omitempty"`
 }
@@ -220,10 +234,12 @@ func (l *Load) Served() float64 {
 // Grounding is a path for zero sequence alone, from a bus's three phases to a node: a zigzag or
 // wye-delta grounding bank, or the core of a three-legged transformer.
 type Grounding struct {
+	// Name is unique among grounding banks.
 	Name string `toml:"name"`
 	Bus  int    `toml:"-"`
-	// Star is Ground, or a star point.
-	Star  Node    `toml:"star,omitempty"`
+	// Star is the node that it leads to: ground by default, or a star point.
+	Star Node `toml:"star,omitempty"`
+	// R0Ohm and X0Ohm are its zero-sequence impedance.
 	R0Ohm float64 `toml:"r0_ohm"`
 	X0Ohm float64 `toml:"x0_ohm"`
 }
@@ -231,12 +247,14 @@ type Grounding struct {
 // Shunt is a fixed impedance in each leg: a capacitor (negative XOhm), a reactor, a neutral
 // grounding impedance or a magnetising branch.
 type Shunt struct {
-	Name string  `toml:"name"`
-	Bus  int     `toml:"-"`
-	Legs []Leg   `toml:"-"`
+	// Name is unique among shunts.
+	Name string `toml:"name"`
+	Bus  int    `toml:"-"`
+	Legs []Leg  `toml:"-"`
+	// ROhm and XOhm are the impedance in each leg. A capacitor's reactance is negative.
 	ROhm float64 `toml:"r_ohm"`
 	XOhm float64 `toml:"x_ohm"`
-	// Switched says that a control takes it in and out of service, and Open that it is out now.
+	// Switched has a plan proven with it both in and out of service. Open says that it is out now.
 	Switched bool `toml:"switched,omitempty"`
 	Open     bool `toml:"open,omitempty"`
 }

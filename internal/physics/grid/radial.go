@@ -6,6 +6,11 @@ import (
 )
 
 // topology checks that every allowed topology is fed and radial, and that the feeders match it.
+//
+// A source must reach every bus, normally and in each transfer. Loops and parallel sources are allowed as long as no relay lies on
+// them.
+//
+//reference:grid What is refused
 func (c *checker) topology(g *Grid) {
 	guarded := make([]bool, len(g.Lines))
 	for _, r := range g.Relays {

@@ -11,6 +11,10 @@ import (
 )
 
 // Range is the values that a setting can take: whole steps up from Min, or any if Step is 0.
+//
+// A range is written as `{ min = 0.5, max = 15, step = 0.01 }`. Without `step`, any value in it will do.
+//
+//reference:grid Relay types
 type Range struct {
 	Min  float64 `toml:"min"`
 	Max  float64 `toml:"max"`

@@ -28,19 +28,28 @@ func (g *Grid) CurveNamed(name string) (curve protection.Curve, table *protectio
 }
 
 type curveEntry struct {
-	Name     string      `toml:"name"`
-	Points   [][]float64 `toml:"points,omitempty"`
-	Fuse     bool        `toml:"fuse,omitempty"`
+	// Name is what types and settings call it.
+	Name string `toml:"name"`
+	// Points are pairs of a multiple of pickup and the seconds that it takes, which `tms` multiplies. The curve is straight between them
+	// on log-log paper, does not operate below the first, and is flat beyond the last.
+	Points [][]float64 `toml:"points,omitempty"`
+	// Fuse makes the points a minimum melt, which goes on at constant I²t beyond the last.
+	Fuse bool `toml:"fuse,omitempty"`
+	// Clearing is a fuse's total clearing, if its maker gives one.
 	Clearing [][]float64 `toml:"clearing,omitempty"`
-	// File is a CSV file with the points, beside the grid file.
+	// File is a CSV file beside the grid file, in place of the points. Its columns are `multiple`, `seconds` and, optionally,
+	// `clearing_s`.
 	File string `toml:"file,omitempty"`
 }
 
 type typeEntry struct {
 	RelayType
-	BlindText      string `toml:"blind,omitempty"`
+	// BlindText is how long it trips nothing when it changes group. Left out, it is "1s"; `default` has "4ms".
+	BlindText string `toml:"blind,omitempty"`
+	// WriteBoundText is W, up to 30 s: a write takes effect within it, or never. Left out, it is "5s"; `default` has "50ms".
 	WriteBoundText string `toml:"write_bound,omitempty"`
-	BootText       string `toml:"boot,omitempty"`
+	// BootText is the least time from power-up until it can trip. Left out, it is 0; `default` has "5s".
+	BootText string `toml:"boot,omitempty"`
 }
 
 func entryOfType(t *RelayType) typeEntry {

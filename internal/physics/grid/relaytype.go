@@ -11,24 +11,30 @@ import (
 // RelayType is what a make of relay offers. The zero value of each field is the worst that a
 // relay may do. Relays share a type, so it never changes.
 type RelayType struct {
-	Name   string       `toml:"name"`
+	// Name is what relays call it.
+	Name string `toml:"name"`
+	// Curves lists each `curve` that it offers, with the range of its multiplier or dial as `tms`. It is required.
 	Curves []CurveRange `toml:"curves"`
-	// PickupA bounds an element's pickup and StageA a stage's, in secondary amps.
+	// PickupA is the range of an element's pickup, in secondary amps. It is required; `default` has 0.05 to 25.
 	PickupA Range `toml:"pickup_a"`
-	StageA  Range `toml:"stage_a,omitempty"`
-	// DelayS bounds a stage's delay, and the longest operate time.
+	// StageA is the range of a stage's pickup, in secondary amps; `default` has 0.05 to 200.
+	StageA Range `toml:"stage_a,omitempty"`
+	// DelayS is the range of a stage's delay, and of the longest operate time; `default` has up to 200.
 	DelayS Range `toml:"delay_s,omitempty"`
-	// Stages counts the definite-time stages of an element, and LongestTime says whether it has a backstop too.
-	Stages      int  `toml:"stages,omitempty"`
+	// Stages counts the definite-time stages of an element. Left out, it has none; `default` has 2.
+	Stages int `toml:"stages,omitempty"`
+	// LongestTime says whether an element has `backstop_s`, as those of `default` do.
 	LongestTime bool `toml:"longest_time,omitempty"`
-	// TimeAdder says whether a constant can be added to a curve.
+	// TimeAdder says whether an element has `adder_s`. Those of `default` do not.
 	TimeAdder bool `toml:"time_adder,omitempty"`
-	// FlatAt is the multiple of pickup at which its curves go flat, or 0 if that is not known.
+	// FlatAt is the multiple of pickup from which its curves are flat. Left out, as in `default`, it may be anywhere from 20 to 50.
 	FlatAt float64 `toml:"flat_at,omitempty"`
-	// Reset is protection.Instant, protection.Disk, or empty if that is not known.
-	Reset       protection.Reset `toml:"reset,omitempty"`
-	Directional bool             `toml:"directional,omitempty"`
-	Groups      int              `toml:"groups,omitempty"`
+	// Reset is "instant", as in `default`, or "disk" if a curve runs back slowly. Left out, it may be either.
+	Reset protection.Reset `toml:"reset,omitempty"`
+	// Directional says whether it can tell direction, as `default` can.
+	Directional bool `toml:"directional,omitempty"`
+	// Groups is how many setting groups it has. Left out, it has 1; `default` has 6.
+	Groups int `toml:"groups,omitempty"`
 	// Blind is how long it trips nothing when it changes group.
 	Blind time.Duration `toml:"-"`
 
@@ -36,9 +42,9 @@ type RelayType struct {
 	WriteBound time.Duration `toml:"-"`
 	// Boot is the least time from power-up until it can trip.
 	Boot time.Duration `toml:"-"`
-	// PowerUp is OnDefault, OnLast, or empty if that is not known.
+	// PowerUp is the group that it starts on: "default", as in `default`, or "last". Left out, it is not taken to start on its default.
 	PowerUp string `toml:"power_up,omitempty"`
-	// Heartbeat says whether it has the logic to fall back when its pulses stop.
+	// Heartbeat says whether it has the logic to fall back when its pulses stop, as `default` has.
 	Heartbeat bool `toml:"heartbeat,omitempty"`
 }
 
@@ -79,6 +85,9 @@ func DefaultType() *RelayType { return defaultType }
 // WideRangeType takes any setting, and goes flat at 30 times pickup.
 func WideRangeType() *RelayType { return wideRangeType }
 
+// Two types are built in. `wide-range` is `default` with any multiplier or pickup, and with curves that go flat at 30 times pickup.
+//
+//reference:grid Relay types
 func builtInTypes() (usual, wide *RelayType) {
 	offer := func(tms Range, curves ...protection.Curve) []CurveRange {
 		return each(curves, func(c protection.Curve) CurveRange { return CurveRange{Curve: c, TMS: tms} })

@@ -23,6 +23,10 @@ func (p *Part) Switchings() (parts []*Part) {
 }
 
 // reactiveExtremes parts the kvar that leads from that which lags. Each hides the other, and either may be off, or behind an open device.
+//
+// The kvar of loads that lead is taken with that of loads that lag, and each without the other.
+//
+//reference:planning The states
 func (p *Part) reactiveExtremes() []*Part {
 	has := func(sign float64) bool {
 		return slices.ContainsFunc(p.Loads, func(i int) bool { return sign*p.Grid.Loads[i].KVAr > 0 })

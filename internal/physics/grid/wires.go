@@ -67,7 +67,10 @@ func (f *feeding) crossTransformers() (grew bool) {
 	return grew
 }
 
-// wires refuses anything on a phase that nothing feeds, normally or in a transfer.
+// Every phase of a line, a load or a site must be fed, in each transfer too. That catches a wrong node, or a tie with too few
+// phases.
+//
+//reference:grid What is refused
 func (c *checker) wires(p *Part) {
 	c.fedThroughout(p, "")
 	for _, transfer := range p.Transfers {

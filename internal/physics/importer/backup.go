@@ -50,6 +50,11 @@ type twin struct {
 }
 
 // addTwins gives a local backup to each relay that no remote one can back up, as far as there is still a plan.
+//
+// Step 2. A relay whose backup cannot see all of its faults gets a second relay, on a new switch just before it or before its
+// step-down bank. This is skipped with `--relays`, `--max-depth` or `--max-relays`.
+//
+//reference:import Fitting
 func (f *fitter) addTwins() {
 	const mostAlone = 16
 	var choices [][]twin

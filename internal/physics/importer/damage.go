@@ -33,7 +33,10 @@ func fitWithWires(p *proposal, given []grid.Relay, options Options) *proposal {
 	return f.proposal
 }
 
-// guardWires puts a relay before each wire that would be damaged. If that gives no plan, it gives up those wires.
+// Where proposed relays do not guard a wire from damage, it gets a relay before it. If that gives no plan, its conductor loses its
+// `withstand_ka`, and `left_out` names it. With listed relays, or the model's own, `plan` refuses instead.
+//
+//reference:import Fitting
 func (f *fitter) guardWires() {
 	for round := 0; ; round++ {
 		planned, gaps := f.tryRelays(f.Relays)

@@ -8,6 +8,11 @@ import (
 
 // weighDirection has proposed relays do without direction, if that comes nearer to a plan than some gaps do. Many single-phase
 // inverters blur the residual voltage, so that a directional ground element cannot be relied on in weak faults.
+//
+// Where single-phase inverters blur the direction of ground faults, relays with no machine beyond them are also tried without
+// direction, unless `--relays` is given.
+//
+//reference:import Fitting
 func (f *fitter) weighDirection(gaps []Gap) {
 	if f.options.RelayList != "" || !slices.ContainsFunc(f.Sites, func(site grid.Site) bool { return site.Support && site.Leg != nil }) {
 		return

@@ -25,6 +25,11 @@ func tableOf[T any](list func(*grid.Grid) []T, entryOf func(*T) entry) table {
 func plain(name string, value any) key { return key{name: name, value: value} }
 
 // keepNetwork comes before the fitting, on which it bears. It returns the options with the user's own fault resistances.
+//
+// Every key of the limits is kept. So are a site's `kind`, `control`, `trips`, `limit_pu`, `support` and impedances, and a source's
+// impedances, `outage_factor` and `outage`.
+//
+//reference:import Edits that are kept
 func (e *edits) keepNetwork(d *draft.Draft, options Options) Options {
 	e.merge(d, limitKeys)
 	e.merge(d, tableOf(func(g *grid.Grid) []grid.Source { return g.Sources }, func(s *grid.Source) entry {
@@ -163,6 +168,10 @@ func (e *edits) keepSwitching(d *draft.Draft) {
 }
 
 // keepEquipment comes last.
+//
+// Every key of a feeder, a relay or a fuse is kept, with its name and settings. Relays are fitted before those edits are applied.
+//
+//reference:import Edits that are kept
 func (e *edits) keepEquipment(d *draft.Draft, options Options) {
 	e.merge(d, tableOf(func(g *grid.Grid) []grid.Transfer { return g.Transfers }, func(t *grid.Transfer) entry {
 		return entry{"transfer " + t.Name, []key{plain("restoration", &t.Restoration)}}

@@ -164,6 +164,10 @@ type kind[T any] struct {
 }
 
 // mergeWhole takes out the entries that the user took out, and adds those that they added. An edited one is both.
+//
+// Each relay, fuse, transfer, island or grounding bank that you have added, moved or taken out stays so.
+//
+//reference:import Edits that are kept
 func mergeWhole[T any](e *edits, d *draft.Draft, k kind[T]) {
 	stayed, names := map[string]bool{}, map[string]string{}
 	for _, was := range *k.list(e.earlier) {

@@ -107,8 +107,9 @@ func through(g *grid.Grid, t *tree) []float64 {
 	return t.sumBeyond(func(bus int) float64 { return kva[bus] })
 }
 
-// ctRatio returns that of the smallest usual 5 A current transformer that carries 1.5 times the load.
-// One under 400 A would keep a relay from being set above the fuses beyond it.
+// `ct_ratio` is written as `120` or `600/5`. The default is the smallest usual ratio, from 400/5, that carries 1.5 times the load.
+//
+//reference:import The list of relays
 func ctRatio(loadA float64) float64 {
 	for _, primaryA := range []float64{400, 600, 800, 1200, 2000, 3000} {
 		if primaryA >= 1.5*loadA {

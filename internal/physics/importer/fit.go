@@ -129,7 +129,10 @@ func (f *fitter) isSpent() bool { return f.options.Planner.Work() > searchWork }
 
 func (f *fitter) maySlow() bool { return f.mayAdd && f.accepting && !f.options.edits.holdsTimes() }
 
-// searchSlower allows a second more to clear a fault, so that the weakest are still cleared at all.
+// Step 6. The time limits go from 2 and 3 s to 3 and 4 s, so that the weakest faults are still cleared at all. This is skipped as
+// step 5 is.
+//
+//reference:import Fitting
 func (f *fitter) searchSlower(first []grid.Relay) bool {
 	if !f.maySlow() {
 		return false
@@ -144,6 +147,10 @@ func (f *fitter) searchSlower(first []grid.Relay) bool {
 }
 
 // lowerLimits lowers the resistance of the kinds of fault that were last out of reach, unless the user set it.
+//
+// Step 7. Or else the fault resistances fall, step by step, except one that a flag sets.
+//
+//reference:import Fitting
 func (f *fitter) lowerLimits(step int) (lowered bool) {
 	shares := []float64{0.8, 0.75, 0.6, 0.5, 0.25, 0}
 	if f.allowance() < 100 {
@@ -307,6 +314,11 @@ func (f *fitter) close(adding bool) bool {
 	return false
 }
 
+// Step 3. Where the time limits leave no room for a second relay, the first gets `no_backup`. With `--relays` or `--keep-settings`,
+// that is done only behind a transformer. With `--relays` alone it is also the last resort, if not even bolted faults can be backed
+// up.
+//
+//reference:import Fitting
 func (f *fitter) mayAccept(primary grid.Relay, gap Gap) bool {
 	return f.accepting || f.Buses[f.beyond[primary.Line]].KV != f.Buses[f.beyond[gap.Relay]].KV
 }

@@ -34,7 +34,9 @@ func (o Options) flags() []givenFlag {
 	}
 }
 
-// noteFlags says which data came from flags, and which flags found nothing to act on.
+// A flag that supplies data gets a note of what it was used for. One that finds nothing to act on gets a note that says why.
+//
+//reference:import Errors and notes
 func noteFlags(d *draft.Draft, options Options) {
 	for _, flag := range options.flags() {
 		switch flag.value {

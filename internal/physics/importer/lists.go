@@ -41,6 +41,11 @@ func (n names) find(row sheet.Row, column string) (int, bool) {
 }
 
 // resolve returns the key of what a name means. One that the model uses twice means nothing, and NAME~1 the first of them.
+//
+// Names of lines, buses and sites match in any letter case. A name that the model gives to two of them is an error: write `Mill~1`
+// for the first and `Mill~2` for the second.
+//
+//reference:import Lists
 func (n names) resolve(row sheet.Row, column, name string) string {
 	twins := n.draft.Twins(n.kind, name)
 	if len(twins) > 1 {

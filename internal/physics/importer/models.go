@@ -40,6 +40,9 @@ func readModels(paths []string, options Options) (*draft.Draft, error) {
 	return joined, readTypes(joined, options.TypeFile)
 }
 
+// `--types` names a TOML file with `version = 1`, and the `[[relay_type]]` and `[[curve]]` tables of a grid file.
+//
+//reference:import The list of relays
 func readTypes(d *draft.Draft, path string) error {
 	if path == "" {
 		return nil

@@ -20,6 +20,11 @@ import (
 
 const stiff = "new circuit.c basekv=12.47 bus1=s z1=[0 1] z0=[0 1]\n"
 
+// Scripts are read in any letter case, with abbreviations, values by position, `~` and `more`, both kinds of comment, `like`,
+// `edit`, `batchedit`, `enable`, `disable`, `open`, `close`, `reset`, `var` and inline arithmetic. Redirects resolve in any case,
+// and with either slash.
+//
+//reference:opendss The language
 func TestSpellingsOfOneLineGiveOneCurrent(t *testing.T) {
 	volts := 12470 / math.Sqrt(3)
 	for _, text := range []string{
@@ -65,6 +70,9 @@ func TestLoadsGrowWithTheYears(t *testing.T) {
 	require.InDelta(t, 121, g.Loads[0].KW, 1e-6)
 }
 
+// A model's own sites count at `nameplate`, and its inverters give reactive support, since nothing says otherwise.
+//
+//reference:import The list of sites
 func TestGeneratorsBecomeSites(t *testing.T) {
 	g, _ := read(t, save(t, "m.dss", stiff+`new generator.hydro bus1=s kw=1000 xdpp=0.15
 		new generator.inverter bus1=s kva=300 model=7 conn=delta
@@ -102,6 +110,10 @@ func TestRelaySettings(t *testing.T) {
 	require.Equal(t, []float64{0.07, 0.7}, []float64{fast.Phase.Time(500), recloser.Phase.Time(500)}, "curves A and D at 2.5 times pickup")
 }
 
+// Unless `--relays` replaces it, a fuse with no `RatedCurrent` is refused. With `--keep-settings`, so are a device that is left with
+// OpenDSS's pickup of 1 A, an element with no curve for some shot, and any relay type but `current`.
+//
+//reference:opendss What is refused
 func TestDevicesThatCannotBeKeptAreErrorsUnlessReplaced(t *testing.T) {
 	for text, want := range map[string]string{
 		"relay.r line.a phasecurve=very_inv":                          "it has no phasetrip",
@@ -124,6 +136,10 @@ func TestDevicesThatCannotBeKeptAreErrorsUnlessReplaced(t *testing.T) {
 	}
 }
 
+// A device at the far end of its line protects only what lies beyond. It gets a switch of its own, as does one on a transformer. One
+// that measures beyond its breaker is placed where it measures.
+//
+//reference:opendss Protective devices
 func TestDevicesSitWhereTheModelPutsThem(t *testing.T) {
 	g, _ := read(t, save(t, "m.dss", stiff+`new line.a s a
 		new line.b a b
@@ -142,6 +158,10 @@ func TestDevicesSitWhereTheModelPutsThem(t *testing.T) {
 	require.Len(t, g.Relays, 1, "a list replaces a device at either end of its line")
 }
 
+// For OpenDSS, `--inverter-limit` is 1.2 and `--machine-reactance` 0.2 unless given. Wherever a default sets an impedance or a
+// rating, a note says so.
+//
+//reference:import Missing data
 func TestDefaultsThatBearOnCurrentsAreNoted(t *testing.T) {
 	for text, want := range map[string]string{
 		"new line.l s e r1=0.3 x1=0.4":                                      "no r0 and x0, so OpenDSS's defaults give their zero sequence (supply --line-z0z1): line.l",
@@ -180,6 +200,10 @@ func TestRegulatorControls(t *testing.T) {
 	}
 }
 
+// These are errors: a source that is not three-phase or has its own Z2, user-written models, positive-sequence models, and one open
+// conductor of several. So is a source or a solution at another frequency than the circuit's.
+//
+//reference:opendss What is refused
 func TestWhatIsNotUnderstoodIsAnErrorWithItsLine(t *testing.T) {
 	for text, want := range map[string]string{
 		"frobnicate":                                    "is not an OpenDSS command",
@@ -227,6 +251,9 @@ func TestWhatIsNotUnderstoodIsAnErrorWithItsLine(t *testing.T) {
 	}
 }
 
+// A model may hold 64 MiB, 10,000 files and 2 million assignments in all. A file counts each time that it is read.
+//
+//reference:opendss The language
 func TestInputThatMultipliesItselfIsRefused(t *testing.T) {
 	folder := t.TempDir()
 	for i := range 40 {

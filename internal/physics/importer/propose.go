@@ -105,6 +105,11 @@ func (p *proposal) placeRelays(options Options) {
 	}
 }
 
+// If the model has no relays or reclosers, some are proposed where a relay or its backup would not see the weakest fault, up to 6 in
+// series and 60 on a feeder. Others go where they most cut line length times load interrupted, up to 4 in series and 20 on a feeder.
+// `--max-depth` and `--max-relays` replace those bounds.
+//
+//reference:import Proposed relays
 func (p *proposal) placeAlong(feeders [][]int, options Options) {
 	p.weakestA = p.weakestFaults(hasGroundedLoad(p.Grid))
 	p.Applies(draft.MaxDepth, p.Name)
@@ -125,6 +130,12 @@ func (p *proposal) isTransformers(r grid.Relay) bool {
 
 // addHeads adds a relay wherever a line has none at its own voltage, and returns the buses beyond the
 // first on each path that is at a feeder's voltage.
+//
+// Without `--relays`, the first line from each source gets a relay, and so does the first behind each transformer to another
+// voltage. A service transformer's secondary gets none, unless the model has no line above 1 kV. Jumpers at the source count as
+// busbar, unless there is nothing else.
+//
+//reference:import Proposed relays
 func (p *proposal) addHeads() (feeders [][]int) {
 	guard, ohm := p.protectors(p.Relays), make([]float64, len(p.Buses))
 	guardedKV, inFeeder := make([]float64, len(p.Buses)), make([]bool, len(p.Buses))

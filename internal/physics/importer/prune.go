@@ -27,6 +27,9 @@ func follow(index *int, moved []int) bool {
 	return *index != grid.None
 }
 
+// Lines, transformers, loads and devices that no source reaches are named in the grid's `left_out`.
+//
+//reference:import Errors and notes
 const unreached = "as no source reaches there"
 
 // dropDead removes whatever no source reaches in the normal topology. A switch may only be missing from the model, so the grid names it.

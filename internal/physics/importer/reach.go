@@ -23,8 +23,11 @@ const (
 // loadA is the peak current into a bus and all beyond it.
 func (p *proposal) loadA(bus int) float64 { return p.kva[bus] / (math.Sqrt(3) * p.Buses[bus].KV) }
 
-// limitReach lowers the fault resistances that must be cleared to what the heaviest feeder can tell from load.
-// The usual 20 ohms draw 120 A at 4.16 kV, a fifth of such a feeder's load.
+// Faults must be cleared up to 2 ohms between phases and 20 to ground, or else up to the resistance that draws six times the
+// heaviest feeder's peak load, if that is less. The ground limit stays at 20 ohms if no load is grounded, and is at most 2 ohms in a
+// low-voltage network.
+//
+//reference:import Fault resistance and damage
 func (p *proposal) limitReach(options Options) {
 	ohm := math.Inf(1)
 	for _, bus := range p.order {

@@ -15,6 +15,11 @@ import (
 
 // readRelays adds a list's devices, each in place of any that the model has on its line.
 // It returns the rows, by line.
+//
+// `relay` and `line` are required: the device's name, and the line at whose source end it sits. `feeder` names the feeder, and is
+// needed only on the row of its first relay.
+//
+//reference:import The list of relays
 func readRelays(d *draft.Draft, t *tree, options Options) (map[int]sheet.Row, error) {
 	lines, rows := lineNames(d), map[int]sheet.Row{}
 	var listed []grid.Relay
@@ -56,6 +61,11 @@ func replacesOnSeat(d *draft.Draft, t *tree, by, own *grid.Relay) bool {
 	return t.beyond[by.Line] != seat.To || own.Fixed == nil || draft.Key(own.Name) == draft.Key(by.Name)
 }
 
+// `kind` is `adaptive` (the default), `fixed` or `fuse`. `type` is `default`, `wide-range` or one from `--types`. `directional` is
+// `yes` or `no`; without it, an adaptive relay is as its type says. `groups` and `switch_ms` replace the type's groups and blind
+// time. `accept_blind`, `dwell_s`, `daily_switches`, `gateway`, `breaker_ms` and `no_backup` are as in the grid file.
+//
+//reference:import The list of relays
 func readRelay(d *draft.Draft, row sheet.Row, options Options) grid.Relay {
 	relay := grid.Relay{NoBackup: row.Text("no_backup")}
 	if slices.Contains([]string{"no", "n", "false", "0", "none", "n/a", "na", "-"}, strings.ToLower(relay.NoBackup)) {
@@ -109,7 +119,9 @@ func count(row sheet.Row, column string, otherwise, least, most int) int {
 	return otherwise
 }
 
-// readFuse reads a standard link, or a fuse with a curve of its own.
+// A fuse has `rating_a`, and a `link` of `T` (the default) or `K`. Or it has a `curve` and a `pickup_a` of its own.
+//
+//reference:import The list of relays
 func readFuse(d *draft.Draft, row sheet.Row) *protection.Settings {
 	if row.Bool("directional") {
 		row.Failf("directional", "a fuse cannot tell direction")
@@ -128,6 +140,10 @@ func readFuse(d *draft.Draft, row sheet.Row) *protection.Settings {
 	return settings
 }
 
+// `open1_s`, `open2_s` and so on are a recloser's times open before each reclosure. `fast_shots` is how many of its shots are fast,
+// and `fuses` whether they `save` fuses or `blow` them. The default is that of `--fuses`, or else `blow`.
+//
+//reference:import The list of relays
 func readReclosing(d *draft.Draft, row sheet.Row, relay *grid.Relay, options Options) {
 	for column := "open1_s"; row.Filled(column); column = fmt.Sprintf("open%d_s", len(relay.OpenS)+1) {
 		relay.OpenS = append(relay.OpenS, row.Positive(column))
@@ -161,6 +177,9 @@ func readFixed(d *draft.Draft, row sheet.Row, relay *grid.Relay) {
 	relay.Fixed, relay.OpenS, relay.FastShots = s, nil, 0
 }
 
+// `fast_curve` and `fast_tms` give a fixed recloser's fast shots. With `ground_` before them, they are for its ground element.
+//
+//reference:import The list of relays
 func readFast(d *draft.Draft, row sheet.Row, prefix string, e protection.Element) protection.Element {
 	e.Curve, e.Table = readCurve(d, row, prefix+"fast_curve")
 	e.TMS = row.Positive(prefix + "fast_tms")
@@ -182,6 +201,10 @@ func readCurve(d *draft.Draft, row sheet.Row, column string) (protection.Curve, 
 	return curve, table
 }
 
+// `curve`, `pickup_a`, `tms`, `highset_a` and `highset_s` give a fixed relay's phase element, in primary amps. With `ground_` before
+// them, they give its ground element. It is not directional unless its row says so.
+//
+//reference:import The list of relays
 func readElement(d *draft.Draft, row sheet.Row, prefix string) protection.Element {
 	var e protection.Element
 	e.Curve, e.Table = readCurve(d, row, prefix+"curve")

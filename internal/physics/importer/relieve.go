@@ -88,6 +88,12 @@ func (f *fitter) thin(spared int) {
 
 // searchRoundBanks leaves only a feeder's first relay before each grounding bank. A bank feeds every ground fault
 // through all three phases, so a relay before it must be set above that.
+//
+// Step 5. Only a feeder's first relay stays before a grounding bank, and on up to 300 buses the planner looks for single changes.
+// Either may leave a large transformer to a line's relay, which the proof names. This is skipped as step 4 is, and with
+// `--keep-settings`.
+//
+//reference:import Fitting
 func (f *fitter) searchRoundBanks(first []grid.Relay) bool {
 	f.barred = map[int]bool{}
 	defer func() { f.barred = nil }()

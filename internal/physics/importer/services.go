@@ -22,6 +22,11 @@ const (
 
 // protectTransformers gives each large service transformer with no link stated a relay of its own, if
 // relays may be added, or else the smallest link that suits it. A line's relays must wait for either.
+//
+// Step 1. A service transformer with no stated link gets the smallest that carries 1.25 times its rating. If that is above 65 A, and
+// `--relays` is not given, it gets a relay of its own, and its secondary is named as left out.
+//
+//reference:import Fitting
 func (f *fitter) protectTransformers() (changed bool) {
 	network := *f.Grid
 	network.Relays = nil

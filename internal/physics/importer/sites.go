@@ -13,6 +13,11 @@ import (
 )
 
 // readSites adds a list's sites, each in place of any that the model has of that name.
+//
+// `site`, `bus`, `kva` and `kind` are required. `kind` is `solar`, `wind`, `battery` or `machine`. `control` is `nameplate` (the
+// default), `permit` or `report`. `phase` is `abc` (the default), `a`, `b` or `c`.
+//
+//reference:import The list of sites
 func readSites(d *draft.Draft, options Options) error {
 	buses := namesOf(d, "bus", d.Buses, func(b grid.Bus) string { return b.Name })
 	sites := namesOf(d, "site", d.Sites, func(s grid.Site) string { return s.Name })
@@ -63,6 +68,11 @@ func readSites(d *draft.Draft, options Options) error {
 	return err
 }
 
+// An inverter may have `limit_pu`, and a `support` of `no` if its fault current follows its output. A machine has `x_pu` and `r_pu`.
+// If it is grounded it has `x0_pu` and `r0_pu` too, which include three times its neutral's impedance. Wind with `x_pu` is of type
+// 3.
+//
+//reference:import The list of sites
 func readSource(d *draft.Draft, row sheet.Row, site *grid.Site, options Options) {
 	if site.Kind != grid.Machine && (site.Kind != grid.Wind || !row.Filled("x_pu")) {
 		if row.Filled("limit_pu") {

@@ -138,7 +138,9 @@ func nextTap(g *grid.Grid, r draft.Regulator, flow *fault.Result) float64 {
 	return min(max(r.Tap+steps*r.Step, r.MinTap), r.MaxTap)
 }
 
-// noteIdealSources warns of a fault level that no feeder breaker could interrupt.
+// A fault level above 63 kA gets a note, since no feeder breaker could interrupt it.
+//
+//reference:import Errors and notes
 func noteIdealSources(d *draft.Draft) {
 	const largestBreakerA = 63_000
 	t := newTree(d.Grid)

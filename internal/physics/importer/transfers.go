@@ -47,7 +47,10 @@ func readTransfers(d *draft.Draft, t *tree, path string) error {
 	})
 }
 
-// proposeTransfers lets the section at each end of the chosen ties be fed from the other end.
+// `--propose-transfers` lets the section at each end of each three-phase tie between two feeders be fed from the other end, unless
+// it is a feeder's first.
+//
+//reference:import Services and transfers
 func proposeTransfers(d *draft.Draft, t *tree, chosen func(tie int) bool) {
 	guard := t.protectors(d.Relays)
 	for i, tie := range d.Lines {
@@ -70,7 +73,9 @@ func closing(d *draft.Draft, tie int) int {
 	return slices.IndexFunc(d.Transfers, func(move grid.Transfer) bool { return move.Close == tie })
 }
 
-// proposeOverListedTies gives the usual transfers to each listed relay whose tie has none.
+// A relay on a tie is part of the transfers over it, which are proposed if none is given.
+//
+//reference:import The list of relays
 func proposeOverListedTies(d *draft.Draft, t *tree, relays []grid.Relay, listed map[int]sheet.Row) {
 	for _, relay := range relays {
 		if _, isListed := listed[relay.Line]; !isListed || closing(d, relay.Line) >= 0 {

@@ -17,6 +17,10 @@ new line.head bus1=sub bus2=a linecode=oh length=1 units=km
 new line.tail bus1=a bus2=b linecode=oh length=1 units=km
 `
 
+// One run lists the first error of each bad record, up to 200 for each model. Ratings and voltages are judged once every record can
+// be read, so a second run may find more.
+//
+//reference:import Errors and notes
 func TestOneRunListsEveryBadRecordOfEveryModel(t *testing.T) {
 	slips := save(t, "slips.dss", hamlet+`new line.jumper bus1=b bus2=c linecode=lost
 new transformer.t1 phases=1 buses=[b.1 h1.1] kvs=[7.2 0.24] kvas=[37,5 37,5]
@@ -31,6 +35,10 @@ new load.shop bus1=b kw=many`)
 	require.Equal(t, 5, strings.Count(err.Error(), "\n"), err)
 }
 
+// When several models are joined, each keeps its own source, and lists use the names with their prefixes. The grid has one set of
+// limits, which suits them all.
+//
+//reference:import Errors and notes
 func TestJoinedModelsKeepTheirCurrentsAndTakeOneList(t *testing.T) {
 	small := save(t, "hamlet.dss", hamlet)
 	g, _, err := ReadAll([]string{small, "east=" + village, "west=" + village}, Options{RelayList: save(t, "r.csv", "relay,line\nCB,Hamlet.Head\n")})
@@ -57,6 +65,10 @@ func TestANewImportKeepsTheUsersKeysOrNamesThem(t *testing.T) {
 	require.InDelta(t, 1, g.Limits.PrimaryS, 0)
 }
 
+// Some models give each service transformer as a line at the feeder's voltage. `--services` lists those, in a column `line`. They
+// and all that they feed become `unprotected`, and no relay is graded against their links.
+//
+//reference:import Services and transfers
 func TestAListedServiceAndWhatItFeedsNeedNoRelay(t *testing.T) {
 	model := save(t, "m.dss", hamlet+"new line.drop bus1=b bus2=c linecode=oh length=9 units=km\nnew load.l bus1=a kw=900")
 	g, notes := read(t, model, Options{ServiceList: save(t, "s.csv", "Line\nTail\n")})
@@ -66,6 +78,10 @@ func TestAListedServiceAndWhatItFeedsNeedNoRelay(t *testing.T) {
 	require.Contains(t, notes, "stand for service transformers")
 }
 
+// A `Load` with negative power, or an `Isource`, becomes an inverter rated at the most that it gives, with a note. An `Isource`'s
+// angle is not read, so any power that it draws is named as left out.
+//
+//reference:opendss Sites
 func TestNegativeLoadsAndCurrentSourcesAreInverters(t *testing.T) {
 	g, notes := read(t, save(t, "m.dss", hamlet+`new loadshape.sun npts=2 mult=(0 2)
 new load.roof bus1=a kw=-40 kvar=30 daily=sun
@@ -75,6 +91,10 @@ new isource.barn bus1=b.2 phases=1 amps=10 angle=-120 daily=sun`), Options{})
 	require.Contains(t, notes, "the most that they give: load.roof, isource.barn")
 }
 
+// A shape with no points, or whose file is missing, is named in `left_out`, and its loads keep their stated power. If that shape is
+// in kW, a missing file is an error.
+//
+//reference:opendss Loads
 func TestAMissingShapeFileIsNamedUnlessItHoldsThePower(t *testing.T) {
 	const model = hamlet + "new loadshape.s npts=24 useactual=no mult=(file=D:/gone.csv)\nnew load.l bus1=b kw=70 daily=s"
 	g, notes := read(t, save(t, "m.dss", model), Options{})

@@ -28,10 +28,14 @@ const (
 // Element is one directional overcurrent element, in primary amps. It operates at the
 // earliest of its curve, its stages and its backstop. A zero PickupA turns it off.
 type Element struct {
-	Curve   Curve   `json:"curve"            toml:"curve"`
+	// Curve is a built-in curve, or one of the grid's.
+	Curve Curve `json:"curve"            toml:"curve"`
+	// PickupA is the current from which it times, in primary amps.
 	PickupA float64 `json:"pickup_a"         toml:"pickup_a"`
-	TMS     float64 `json:"tms"              toml:"tms"`
-	Stages  []Stage `json:"stages,omitempty" toml:"stages,omitempty"`
+	// TMS is the curve's multiplier or dial.
+	TMS float64 `json:"tms"              toml:"tms"`
+	// Stages are definite-time stages. Each operates after its `delay_s`, at or above its own `pickup_a`.
+	Stages []Stage `json:"stages,omitempty" toml:"stages,omitempty"`
 	// BackstopS is the longest that the element stays picked up before it operates; 0 is no limit.
 	BackstopS float64 `json:"backstop_s" toml:"backstop_s,omitempty"`
 
@@ -39,9 +43,9 @@ type Element struct {
 	Table *Table `json:"table,omitempty" toml:"-"`
 	// AdderS is added to the curve's time, and not to a stage's.
 	AdderS float64 `json:"adder_s,omitempty" toml:"adder_s,omitempty"`
-	// FlatAt is the multiple of pickup at which a relay's built-in curve goes flat; 0 stands for
-	// MaxMultiple. With FlatUpTo, the point is only known to lie between the two.
-	FlatAt   float64 `json:"flat_at,omitempty"    toml:"flat_at,omitempty"`
+	// FlatAt is the multiple of pickup from which a built-in curve is flat. A fixed device that states none has its type's.
+	FlatAt float64 `json:"flat_at,omitempty"    toml:"flat_at,omitempty"`
+	// FlatUpTo says that the point is only known to lie between FlatAt and this. With neither, it is MaxMultiple.
 	FlatUpTo float64 `json:"flat_up_to,omitempty" toml:"-"`
 	Reset    Reset   `json:"reset,omitempty"      toml:"-"`
 

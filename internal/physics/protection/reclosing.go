@@ -13,7 +13,8 @@ const MaxShots = 8
 type Reclosing struct {
 	// OpenS has the time that it stays open before each reclosure. It locks out at the trip after the last.
 	OpenS []float64 `json:"open_s" toml:"open_s"`
-	// Fast has the first shots. The rest use the group's own elements.
+	// Fast has an entry for each of the first shots, which replaces the `phase` or the `ground` element. The other shots use the group's
+	// own.
 	Fast []Shot `json:"fast,omitempty" toml:"fast,omitempty"`
 }
 

@@ -9,13 +9,15 @@ import (
 
 // Settings is one setting group. Forward is away from the substation in the normal topology.
 type Settings struct {
+	// Phase and Ground are the elements that look away from the substation, and ReversePhase and ReverseGround those that look towards
+	// it.
 	Phase         Element `json:"phase,omitzero"          toml:"phase,omitempty"`
 	Ground        Element `json:"ground,omitzero"         toml:"ground,omitempty"`
 	ReversePhase  Element `json:"reverse_phase,omitzero"  toml:"reverse_phase,omitempty"`
 	ReverseGround Element `json:"reverse_ground,omitzero" toml:"reverse_ground,omitempty"`
 	// Fuse marks any device with no sense of direction: its forward elements see current either way.
 	Fuse bool `json:"fuse,omitempty" toml:"fuse,omitempty"`
-	// Reclosing is nil for a device that locks out at its first trip.
+	// Reclosing is what it does after a trip. Without it, it locks out at the first.
 	Reclosing *Reclosing `json:"reclosing,omitempty" toml:"reclosing,omitempty"`
 }
 

@@ -7,10 +7,13 @@ import (
 
 // SourceTrips is what stops a site's own infeed. Levels are per unit of its rating, and 0 turns one off.
 type SourceTrips struct {
-	PhasePU        float64 `toml:"phase_pu,omitempty"`
-	PhaseS         float64 `toml:"phase_s,omitempty"`
-	ResidualPU     float64 `toml:"residual_pu,omitempty"`
-	ResidualS      float64 `toml:"residual_s,omitempty"`
+	// PhasePU is the phase current above which it trips, after PhaseS.
+	PhasePU float64 `toml:"phase_pu,omitempty"`
+	PhaseS  float64 `toml:"phase_s,omitempty"`
+	// ResidualPU is the residual current above which it trips, after ResidualS.
+	ResidualPU float64 `toml:"residual_pu,omitempty"`
+	ResidualS  float64 `toml:"residual_s,omitempty"`
+	// UndervoltagePU is the voltage below which it trips, after UndervoltageS.
 	UndervoltagePU float64 `toml:"undervoltage_pu,omitempty"`
 	UndervoltageS  float64 `toml:"undervoltage_s,omitempty"`
 	// IslandedS is the longest that it runs on once it is cut off from the grid; 0 stands for 2 s.

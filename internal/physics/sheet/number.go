@@ -49,6 +49,11 @@ func plainNumber(cell string) (float64, bool) {
 }
 
 // mayBeThousands reports whether a plain number's mark could also group thousands.
+//
+// Thousands separators are refused. So is a number such as `1,234`, or `1.234` where commas do not part the fields, unless the
+// file's other numbers show which mark it is.
+//
+//reference:import CSV files
 func mayBeThousands(cell string) bool {
 	digits := strings.TrimLeft(cell, "+-")
 	mark := strings.IndexAny(digits, ".,")

@@ -30,6 +30,10 @@ func currents(path string) (map[string]float64, error) {
 	return amps, table.Done()
 }
 
+// Columns may be in any order, case or spacing, so `CT Ratio` is `ct_ratio`. Fields may be parted by commas, semicolons, tabs or
+// bars. Title rows, empty rows, any line ends, a byte-order mark and decimal commas are accepted.
+//
+//reference:import CSV files
 func TestSpellingsGiveTheSameTable(t *testing.T) {
 	for name, text := range map[string]string{
 		"plain":         "relay,fault_a\na,1.125\nb,20.5\n",
@@ -113,6 +117,10 @@ func TestWholeKilowattsBesideTimesAreNoDecimals(t *testing.T) {
 	require.Equal(t, []float64{1000, 1000, 50}, values)
 }
 
+// In CSV that epochrelay writes, a name that a spreadsheet would run as a formula has an apostrophe before it. So has such a name
+// after a semicolon, a tab or a line break.
+//
+//reference:import CSV files
 func TestNamesStayTextAndComeBack(t *testing.T) {
 	var out strings.Builder
 	writer := NewWriter(&out, "relay", "fault_a")

@@ -7,6 +7,11 @@ import (
 )
 
 // remarks are the columns that any table may have for its human readers.
+//
+// A filled cell that has no effect is an error, whether its column is unknown or does not apply to its row. A column named `note` is
+// free.
+//
+//reference:import CSV files
 var remarks = []string{"note", "notes", "comment", "comments", "remark", "remarks", "description"}
 
 // Done ends the reading of a table. It returns the first problem with a cell, or else refuses the

@@ -34,6 +34,9 @@ func (s *Survey) Table(name string) (Table, error) {
 	return Table{}, fmt.Errorf("show: %q is none of buses, relays, lines and sources", name)
 }
 
+// `--show buses` gives the current into each fault. A phase that is missing gives 0.
+//
+//reference:faults What is shown
 func (s *Survey) buses(row func(...any)) {
 	write := func(place string, i [3]complex128) { row(place, amps(i[0]), amps(i[1]), amps(i[2])) }
 	if s.bus != grid.None || s.line != grid.None {
@@ -57,6 +60,9 @@ func carrying(row func(...any), names []any, currents ...complex128) {
 	}
 }
 
+// `--show relays` gives each relay's phase currents, and what its four directional elements see.
+//
+//reference:faults What is shown
 func (s *Survey) relays(row func(...any)) {
 	s.eachFault(func(f solved) {
 		for _, relay := range f.part.Relays {
@@ -68,6 +74,9 @@ func (s *Survey) relays(row func(...any)) {
 	})
 }
 
+// `--show lines` gives each line's currents at its `from` end.
+//
+//reference:faults What is shown
 func (s *Survey) lines(row func(...any)) {
 	s.eachFault(func(f solved) {
 		for _, line := range f.part.Lines {
@@ -77,6 +86,10 @@ func (s *Survey) lines(row func(...any)) {
 	})
 }
 
+// `--show sources` gives the current out of each source and site, and its share of the fault current. As phasors, the shares add up
+// to the fault current.
+//
+//reference:faults What is shown
 func (s *Survey) sources(row func(...any)) {
 	s.eachFault(func(f solved) {
 		for _, source := range f.part.Sources {

@@ -28,6 +28,12 @@ type tables struct {
 }
 
 // floors holds a lower bound on the multiplier for each relay and plug; +Inf rules the plug out.
+//
+// Slowing a relay can only force its backups to slow down. So for fixed plugs, raising multipliers from their minimum until no pair
+// objects gives the optimum, even with loops. Doing that for every plug at once, with each primary on its quickest, gives a lower
+// bound.
+//
+//reference:optimise Method
 type floors struct {
 	*tables
 	tms []float64

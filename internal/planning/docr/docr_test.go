@@ -127,6 +127,9 @@ func bruteForce(p *Problem, plugs []float64) float64 {
 	return best
 }
 
+// Small meshes are checked against a simplex solution of every choice of plugs.
+//
+//reference:optimise Method
 func TestAgreesWithSimplexOverEveryChoiceOfPlugs(t *testing.T) {
 	branched, infeasible := 0, 0
 	for seed := range uint64(60) {

@@ -16,12 +16,22 @@ import (
 const MaxPlugs = 1000
 
 // Relay is one directional relay. Its time at OwnFaultA counts in the total.
+//
+// `--relays` has a row for each relay, with the columns `relay`, `ct_ratio` and `own_fault_a`. Its time at that current counts in
+// the total.
+//
+//reference:optimise Input
 type Relay struct {
 	Name               string
 	CTRatio, OwnFaultA float64
 }
 
 // Pair is one fault that Backup must clear later than Primary. Both index the relays.
+//
+// `--pairs` has a row for each fault and backup, with the columns `primary`, `backup`, `primary_fault_a` and `backup_fault_a`.
+// Repeat a pair for other faults or configurations.
+//
+//reference:optimise Input
 type Pair struct {
 	Primary, Backup   int
 	PrimaryA, BackupA float64
@@ -49,17 +59,24 @@ type Setting struct {
 
 // Solution is the best set of settings found, and how good it is proven to be.
 type Solution struct {
-	TotalS   float64   `json:"total_s"`
+	// TotalS is the sum of the relays' own operate times.
+	TotalS float64 `json:"total_s"`
+	// Settings has each `relay`, with its `plug_a`, `tms` and `time_s`.
 	Settings []Setting `json:"settings"`
 	// No settings that keep the margin have a total below BoundS. Gap is 1 - BoundS/TotalS.
-	BoundS  float64 `json:"bound_s"`
-	Gap     float64 `json:"gap"`
-	Optimal bool    `json:"optimal"`
+	BoundS float64 `json:"bound_s"`
+	Gap    float64 `json:"gap"`
+	// Optimal says that no allowed settings are faster by more than 0.1 µs.
+	Optimal bool `json:"optimal"`
 	// Nodes counts the subproblems that the proof examined.
 	Nodes int `json:"nodes"`
 }
 
 // ErrInfeasible means that no allowed settings keep every margin.
+//
+// Exit status 1 means that no settings keep every margin, and 3 that time ran out before any were found.
+//
+//reference:optimise Output
 var ErrInfeasible = errors.New("no allowed settings keep every margin")
 
 func (p *Problem) validate() error {
@@ -83,6 +100,11 @@ func (p *Problem) validate() error {
 
 // unitTimes returns a relay's time at a current for each plug, at a multiplier of 1.
 // The curve is not flattened at high multiples: the classic problem does not do so.
+//
+// A plug is allowed only if the relay picks up on every current that the tables give it. `--curve` is any IEC or IEEE inverse curve,
+// and is not flattened at high currents.
+//
+//reference:optimise Input
 func (p *Problem) unitTimes(relay int, amps float64) []float64 {
 	times := make([]float64, len(p.PlugsA))
 	a, b, power := p.Curve.Constants()

@@ -16,6 +16,11 @@ func identity(name string) string {
 }
 
 // ReadTables fills the problem's relays and pairs from two CSV files.
+//
+// Currents are in primary amps. Any other filled column is an error, except for remarks and the labels `configuration`,
+// `published_plug_a` and `published_tms`.
+//
+//reference:optimise Input
 func (p *Problem) ReadTables(relaysPath, pairsPath string) error {
 	relays, err := sheet.Read(relaysPath, "relay", "ct_ratio", "own_fault_a")
 	if err != nil {

@@ -11,6 +11,11 @@ import (
 const toleranceS = 1e-7
 
 // search is a depth-first branch and bound over plugs.
+//
+// If each relay is a primary only at its own current, that bound is the answer. Otherwise plugs conflict, and branch and bound
+// settles them. On large systems, patches of 12 relays are first solved exactly.
+//
+//reference:optimise Method
 type search struct {
 	*floors
 	best Solution

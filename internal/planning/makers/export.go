@@ -128,6 +128,11 @@ func (t Templates) each(relays []Relay, visit func(Relay, []entry)) error {
 }
 
 // Export writes a row for each value. It counts them, and lists the names under which it wrote those for which a template has no setting.
+//
+// The table has the columns `feeder`, `relay`, `group`, `setting`, `value` and `unit`. The group is empty for a setting of the whole
+// relay. Fixed devices are included, and fuses are not.
+//
+//reference:settings What is exported
 func (t Templates) Export(out io.Writer, relays []Relay) (values int, unmapped []string, err error) {
 	w := sheet.NewWriter(out, "feeder", "relay", "group", "setting", "value", "unit", "note")
 	err = t.each(relays, func(r Relay, entries []entry) {

@@ -32,6 +32,10 @@ func (f *finding) place() string { return fmt.Sprintf("%s:%d", f.file, f.line) }
 const readAt = "read_at"
 
 // ReadFound reads tables, relays' own listings, and folders of either.
+//
+// Any number of files or folders may be given. What they say of one relay is put together.
+//
+//reference:settings What is compared
 func ReadFound(paths []string) (Found, error) {
 	found := Found{}
 	var problems []error
@@ -68,6 +72,9 @@ func (f Found) readFile(path string) error {
 	return fmt.Errorf("%s: expected a table (.csv), or a relay's own listing under its name (RELAY.txt)", path)
 }
 
+// A CSV table has the columns `relay`, `group`, `setting` and `value`. A `unit`, if it is given, must be the exported one.
+//
+//reference:settings What is compared
 func (f Found) readTable(path string) error {
 	const mostBytes = 256 << 20
 	text, err := files.ReadTextUpTo(path, mostBytes)

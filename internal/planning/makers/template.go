@@ -15,9 +15,20 @@ import (
 var shipped embed.FS
 
 // Shipped names the templates that are built in.
+//
+// `sel-351r` and `sel-651r` are for those recloser controls at 60 Hz. They name no setting for the stamp, the heartbeat, direction,
+// the longest time or the count of fast shots, which depend on your logic.
+//
+//reference:settings The built-in templates
 const Shipped = "sel-351r, sel-651r"
 
 // ShippedText returns a built-in template as it is written.
+//
+// The names in `sel-351r` come from public pages of the SEL-351P's and SEL-351A's manuals, and from third parties' programs. Those
+// in `sel-651r` come from a third party's notes, and its units are assumed to be those of other SEL relays. The curve codes C1 to
+// C4, and the forms of a listing, are partly from memory.
+//
+//reference:settings The built-in templates
 func ShippedText(name string) (string, error) {
 	text, err := shipped.ReadFile("templates/" + strings.ToLower(name) + ".toml")
 	if err != nil {
@@ -28,12 +39,16 @@ func ShippedText(name string) (string, error) {
 
 // template gives a maker's names and units.
 type template struct {
-	Version int     `toml:"version"`
-	Hz      float64 `toml:"hz"`
-	Off     string  `toml:"off"`
-	// Words has the maker's word for each of the plan's, such as its curves.
-	Words    map[string]string `toml:"words"`
-	Settings []setting         `toml:"setting"`
+	// Version must be 1.
+	Version int `toml:"version"`
+	// Hz is the frequency, for values in cycles.
+	Hz float64 `toml:"hz"`
+	// Off is what turns an element, a stage or a reclosure off, such as "OFF".
+	Off string `toml:"off"`
+	// Words has the maker's word for each of the plan's, such as `u3 = "U3"`.
+	Words map[string]string `toml:"words"`
+	// Settings has an entry for each of the maker's settings.
+	Settings []setting `toml:"setting"`
 
 	name string
 	// mapped has the quantities that some setting takes.
@@ -41,17 +56,23 @@ type template struct {
 }
 
 type setting struct {
+	// Name is the maker's name for it.
 	Name string `toml:"name"`
-	// Value names the plan's quantity. Without one, it is Fixed wherever the quantity With is on.
-	Value string  `toml:"value"`
-	Fixed string  `toml:"fixed"`
-	With  string  `toml:"with"`
-	Unit  string  `toml:"unit"`
-	Off   string  `toml:"off"`
-	Min   float64 `toml:"min"`
-	Max   float64 `toml:"max"`
-	Step  float64 `toml:"step"`
-	// Per is perRelay or perGroup.
+	// Value is the plan's name for it, such as "phase.pickup_a".
+	Value string `toml:"value"`
+	// Fixed is a constant, as text, in place of a value. If With names one of the plan's values, the constant is entered only where that
+	// is on.
+	Fixed string `toml:"fixed"`
+	With  string `toml:"with"`
+	// Unit is "primary A" or "secondary A" for a current, and "s", "ms" or "cycles" for a time. The default is the first.
+	Unit string `toml:"unit"`
+	// Off replaces the template's word for off.
+	Off string `toml:"off"`
+	// Min and Max bound what the relay takes, in that unit, and Step is its step.
+	Min  float64 `toml:"min"`
+	Max  float64 `toml:"max"`
+	Step float64 `toml:"step"`
+	// Per is "group" for a value of the whole relay that this make has in each group, or "relay" for a constant that is entered once.
 	Per string `toml:"per"`
 }
 

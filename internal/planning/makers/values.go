@@ -104,6 +104,11 @@ func (q *quantities) add(name string, n float64, ifZero role) {
 }
 
 // wide gives the quantities that belong to no one group.
+//
+// `stamp` and `ct_ratio` are for the whole relay. `default_group`, `timeout_s` and `fallback_delay_s` are D, T and S of its
+// heartbeat.
+//
+//reference:settings What is exported
 func (r Relay) wide() (q quantities) {
 	if r.Stamp != plan.NoStamp {
 		q.add(stamp, float64(r.Stamp), needed)
@@ -123,6 +128,10 @@ func (r Relay) wide() (q quantities) {
 func (r Relay) hasLeases() bool { return len(r.Ladder) > 1 }
 
 // groups gives the settings of each group from 1. A relay that is leased has its default's in those that are left over.
+//
+// A relay that is leased has its default's settings in each group that is left over.
+//
+//reference:settings What is exported
 func (r Relay) groups() (groups []*protection.Settings) {
 	for g := plan.Group(1); g <= r.Groups(); g++ {
 		groups = append(groups, r.Settings(g))
@@ -133,6 +142,10 @@ func (r Relay) groups() (groups []*protection.Settings) {
 	return groups
 }
 
+// `directional` is `yes` or `no`. `open1_s`, `open2_s` and so on are the times open before each reclosure. `shots` counts the trips
+// to lockout, and `fast_shots` those that are fast.
+//
+//reference:settings What is exported
 func ofGroup(s *protection.Settings) quantities {
 	q := quantities{{"directional", Value{Word: "yes"}, needed}}
 	if s.Fuse {
@@ -160,6 +173,12 @@ func ofGroup(s *protection.Settings) quantities {
 	return q
 }
 
+// An element has values such as `phase.pickup_a`, and likewise `.curve`, `.tms`, `.adder_s`, `.reset`, `.stage1_a` and `.stage1_s`.
+// `.backstop_s` is its longest time, and `.backstop_a` the pickup with which a spare stage can serve for that. The other elements
+// are `ground`, `reverse_phase`, `reverse_ground`, `fast_phase` and `fast_ground`. A second fast shot that differs has
+// `fast2_phase`, and so on.
+//
+//reference:settings What is exported
 func (q *quantities) element(name string, e *protection.Element) {
 	q.add(name+".pickup_a", e.PickupA, unused)
 	if e.PickupA == 0 {

@@ -37,12 +37,13 @@ const (
 type Mode struct {
 	// Name is unique in the zone. A switch's mode has the switch's name.
 	Name string `json:"name"`
-	Kind Kind   `json:"kind"`
-	// Switch, unless the mode is Ordered, is the place in Plan.Sites of the switch that may be Away once every move is made.
+	// Kind is what begins it: "order", "restoration" or "island".
+	Kind Kind `json:"kind"`
+	// Switch is the place among the plan's sites of the switch that may be away once every move is made. An ordered mode has none.
 	Switch int `json:"switch,omitempty"`
 	// From names the mode from which its moves start, and to which they return, if that is not normal.
 	From string `json:"from,omitempty"`
-	// Isolated says that the switch must not be Home from the first move there to the last move back.
+	// Isolated says that the switch must not be at home from the first move there to the last move back.
 	Isolated bool `json:"isolated,omitempty"`
 	// GivesUp names what it no longer rides through or does, such as "inrush".
 	GivesUp []string `json:"gives_up,omitempty"`
@@ -53,7 +54,7 @@ type Mode struct {
 	Unbacked []int `json:"unbacked,omitempty"`
 	// GroundOhm is the resistance to which ground faults are proven to be seen, if that is above the grid's.
 	GroundOhm float64 `json:"ground_ohm,omitempty"`
-	// Sheds lists the places in Plan.Sites of the machines that an island's switchgear must keep off while it is not Home.
+	// Sheds lists the places among the plan's sites of the machines that an island's switchgear must keep off while it is not at home.
 	Sheds []int `json:"sheds,omitempty"`
 	// Spares lists the relays of which any one may be bypassed. The others are then proven in the same order, and in normal.
 	Spares []int `json:"spares,omitempty"`

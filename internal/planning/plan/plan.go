@@ -53,7 +53,7 @@ type Zone struct {
 	Lacks []string `json:"lacks,omitempty"`
 	// Remedy says what would give it the fast trip that it lacks.
 	Remedy string `json:"remedy,omitempty"`
-	// LongestS is to normal's defaults what Mode.LongestS is to a mode.
+	// LongestS is the longest clearing time on normal's defaults. It is 0 in a plan of an earlier release, which proved none.
 	LongestS float64 `json:"longest_s,omitempty"`
 	// Compared says that its relays have their best fixed settings. An older plan's baselines lacked a mode's freedoms, and flatter it.
 	Compared bool `json:"compared,omitempty"`
@@ -82,8 +82,8 @@ type Relay struct {
 	Band *Band `json:"band,omitempty"`
 	// Stamp is entered with those groups.
 	Stamp Stamp `json:"stamp,omitempty"`
-	// Baseline is the best fixed setting for all of the feeder's topologies, and Selective the best with which every relay
-	// trips in normal running. Each is nil if it is the default. Only reports use them, and only if the zone is Compared.
+	// Baseline is the best fixed setting for all of the feeder's topologies, and Selective the best with which every relay trips in
+	// normal running. Each is absent if it is the default. Only reports use them, and only if the zone has `compared`.
 	Baseline  *protection.Settings `json:"baseline,omitempty"`
 	Selective *protection.Settings `json:"selective,omitempty"`
 	// Valid[g-1] is what group g needs, whatever its neighbours are on. The default needs nothing.
@@ -98,7 +98,8 @@ type Relay struct {
 	BlindExposes bool `json:"blind_exposes,omitempty"`
 	// OnTie says that its line is open in the normal topology.
 	OnTie bool `json:"on_tie,omitempty"`
-	// Pin is what keeps it from having other modes' groups, if anything. Like OnTie, it is given only in a zone with fire risk.
+	// Pin is what keeps it from having other modes' groups: "fixed", "one_group" or "blind". Like OnTie, it is given only in a zone with
+	// fire risk.
 	Pin Pin `json:"pin,omitempty"`
 	// Full says that it lacks a side step because it has no group to spare.
 	Full bool `json:"full,omitempty"`

@@ -36,6 +36,11 @@ const (
 )
 
 // GivesUp says whether the change gives up some protection. Such a one is tried only where nothing else will do.
+//
+// Taking out a fuse, accepting a missing backup, and accepting trips for a large transformer's faults are suggested only if no other
+// change will do.
+//
+//reference:planning Refusals
 func (c Change) GivesUp() bool {
 	return c.Kind == AcceptNoBackup || c.Kind == AcceptTrips || c.Fuse
 }

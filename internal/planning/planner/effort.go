@@ -15,6 +15,11 @@ const (
 )
 
 // affordable is how often a part like a study's can be bounded and given settings, with so much work.
+//
+// Each search for a remedy stops after a fixed amount of work, so the answer is the same on any machine. Together they take about a
+// minute on four cores. A large network gets fewer tries, and its lines' reach in coarser steps or not at all.
+//
+//reference:planning Refusals
 func affordable(s *study.Study, work fault.Work) int { return int(work / workOf(s)) }
 
 func workOf(s *study.Study) fault.Work {

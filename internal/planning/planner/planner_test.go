@@ -107,6 +107,11 @@ func differs(lower, upper *protection.Settings) (share float64) {
 	return share
 }
 
+// A group is kept only if it improves the mean time, a pickup, the backstop or a stage's reach against the group above: by 10% for
+// `solar-65`, 7.5% for `solar-30`, and 5% for the others. Those two are taken to cost 4 and 3 changes a day, `night` 2, `nameplate`
+// 0.5 and `off` 0.2.
+//
+//reference:planning How groups are chosen
 func TestEveryGroupIsWorthItsChanges(t *testing.T) {
 	g := utility(t, substation)
 	count := func(options planner.Options) (steps, slight int) {
@@ -130,6 +135,9 @@ func TestEveryGroupIsWorthItsChanges(t *testing.T) {
 	require.Positive(t, slight)
 }
 
+// `trust` is as `leases`, but every site is believed and none waits for a permit.
+//
+//reference:planning Schemes and kept settings
 func TestSchemes(t *testing.T) {
 	g := utility(t, substation)
 	leases, fixed := planned(t, g, planner.Leases), planned(t, g, planner.Fixed)
@@ -145,6 +153,10 @@ func TestSchemes(t *testing.T) {
 	require.ErrorContains(t, err, `"hope" is none of`)
 }
 
+// A relay has only its default if its type lacks a heartbeat or a backstop, or does not power up on its default. So has one on a
+// tie, and one whose blind time the defaults have no room for. They leave room for up to 20 ms wherever they can.
+//
+//reference:planning How groups are chosen
 func TestRelaysThatMustNotSwitchHaveOnlyTheirDefault(t *testing.T) {
 	for _, change := range []func(*grid.Relay){
 		func(r *grid.Relay) { r.Gateway = grid.Plain },
@@ -157,6 +169,10 @@ func TestRelaysThatMustNotSwitchHaveOnlyTheirDefault(t *testing.T) {
 	}
 }
 
+// A transfer that no settings can cover, on its own feeders or on others, is refused. The plan lists the reason, and the transfer is
+// never made.
+//
+//reference:planning How groups are chosen
 func TestATransferThatBreaksTheLimitIsRefusedAlone(t *testing.T) {
 	g := utility(t, substation)
 	before, tie := planned(t, g, ""), g.Transfers[0].Close

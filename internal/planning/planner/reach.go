@@ -67,6 +67,11 @@ func reaches(p *proof.Proof) (short []Reach, err error) {
 }
 
 // DescribeReaches gives a sentence for each set of lines that are protected alike, the worst first.
+//
+// A refusal says how far each line is protected with the best settings found, as in "R-A2, as primary, clears phase faults only up
+// to 0.3 ohm on a2". `verify --json` lists every line under `lines`.
+//
+//reference:planning Refusals
 func DescribeReaches(short []Reach) (sentences []string) {
 	const shown = 6
 	lines := map[Reach][]string{}

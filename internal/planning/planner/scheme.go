@@ -28,6 +28,11 @@ const (
 func Schemes() []Scheme { return []Scheme{Leases, Independent, Fixed, Trust, Modes} }
 
 // inherit takes the running plan's scheme unless another is given. Groups that were made in another way are not kept.
+//
+// `--after` and `amend` keep the running plan's scheme and its `--every-group`, unless `--scheme` is given. A scenario that plans
+// its own grid uses `leases`.
+//
+//reference:planning Schemes and kept settings
 func (options *Options) inherit() {
 	running, was := options.After.Plan, options.After.scheme()
 	if options.Scheme == "" {
@@ -38,6 +43,11 @@ func (options *Options) inherit() {
 }
 
 // scheme is the running plan's. Where the plan does not say, it is the safest one that could have made it.
+//
+// A plan from `verify` or from an earlier version records no scheme. It counts as `trust` if it believes sites that could wait, as
+// `leases` if it has an ordered pair, and otherwise as `independent`.
+//
+//reference:planning Schemes and kept settings
 func (r *Running) scheme() Scheme {
 	if r.Plan.Scheme != "" {
 		return Scheme(r.Plan.Scheme)

@@ -48,6 +48,11 @@ func Verify(g *grid.Grid, table Table, leaveOut []int, inspect Inspector) (*plan
 
 // lenient allows a table what Plan allows itself: to bar transfers that leave no plan, and to let fuses yield on a feeder that has none otherwise.
 // The bands are Plan's if the table keeps to those, and else the narrowest that it does keep to.
+//
+// `verify` allows bands on the same feeders as `plan`. It names the planner's if the table keeps to them, and otherwise the
+// narrowest that the table does keep to.
+//
+//reference:planning Large fuses
 func lenient(table Table, verify func(*grid.Part) outcome) func(*grid.Part) outcome {
 	barring := func(part *grid.Part) outcome { return orBarring(part, verify) }
 	return func(part *grid.Part) outcome {

@@ -51,6 +51,11 @@ func withBands(part *grid.Part, p *plan.Plan) *grid.Part {
 }
 
 // withNeededBands is withBands, but only on the feeders that still have no plan without any.
+//
+// A plan that keeps settings keeps the bands only of feeders that still have no plan without any. During a rollout, the bands of
+// both plans apply.
+//
+//reference:planning Large fuses
 func withNeededBands(part *grid.Part, p *plan.Plan) *grid.Part {
 	banded := withBands(part, p)
 	if banded.Grid == part.Grid {
@@ -160,6 +165,11 @@ func onFeeder(feeder int) func(*grid.Relay) bool {
 }
 
 // narrow has each relay wait in full for as many of its fuses as it can, the smallest first, and then longer for the rest.
+//
+// Each relay waits in full for as many of its fuses as it can, from the smallest up. For the rest, a feeder gets the longest wait
+// that will do: three quarters, a half, a quarter or an eighth of `primary_s`.
+//
+//reference:planning Large fuses
 func (n *narrowing) narrow() {
 	size := func(fuse *grid.Relay) float64 { return fuse.Fixed.Phase.CurveFrom(n.Part.Grid.Limits.PrimaryS) }
 	for _, fuses := range lineFuses(n.Part) {

@@ -66,6 +66,9 @@ type tie struct {
 	Transfers []string `json:"transfers"`
 }
 
+// The coordination table gives, for each two groups of `normal`, the limits on current within which they keep the margin.
+//
+//reference:planning The study
 type pair struct {
 	Primary    int                 `json:"primary"`
 	Backup     int                 `json:"backup"`

@@ -77,6 +77,11 @@ func (s *study) listSuppliers(part *grid.Part, st state, feeders []*feeder) erro
 }
 
 // modeRows says what each of a zone's modes achieves, normal first. Its first row holds the headings.
+//
+// Each mode has its longest time to trip, and what it gives up. A mode for fire also says whether it is a fast trip, and which
+// devices still reclose.
+//
+//reference:planning The study
 func modeRows(z *plan.Zone) [][]string {
 	rows := [][]string{{"Mode", "Longest time to trip", "Against fire", "Gives up", "Still recloses"}}
 	for number := range len(z.Modes) + 1 {

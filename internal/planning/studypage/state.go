@@ -17,6 +17,12 @@ import (
 )
 
 // state is a grid state that the study shows.
+//
+// The states are: sites off, in their middle band or at nameplate, and in `normal` each transfer that touches the feeder. A
+// restoration or an island has one state, in its own topology. The diagram shows each relay's group in that state, each section's
+// sites, and the ties.
+//
+//reference:planning The study
 type state struct {
 	name string
 	// share is how far up its bands each site is.

@@ -52,6 +52,12 @@ func (s Section) addTo(doc *page.Page) {
 }
 
 // Write saves the study of a grid's plan. The first section goes ahead of the feeders, and the rest, which may be long, after them.
+//
+// The study needs JavaScript. It opens with what an import assumed, any feeder that lacks its fast trip, normal's operate times, the
+// limits, each source's fault level and each mode's longest clearing time. After the feeders come what the proof leaves out, and
+// each change of mode.
+//
+//reference:planning The study
 func Write(path string, g *grid.Grid, p *plan.Plan, sections ...Section) error {
 	doc := page.New("Coordination study: " + g.Name)
 	doc.Text(fmt.Sprintf("%s Plan %s.", size(g), p.Digest))
@@ -158,6 +164,12 @@ func refusals(p *plan.Plan) Section {
 }
 
 // spotCheck sums up the margins of the faults that the plots mark.
+//
+// The marked faults are solved at the highest source voltage and at peak load, or at the least load in an island. They are no part
+// of the proof. The tightest margin among them in `normal` heads the page. In a fuse's band, the margin counts from the end of the
+// wait.
+//
+//reference:planning The study
 type spotCheck struct {
 	count int
 	// leastS is the margin with the least to spare over the neededS of its rule.

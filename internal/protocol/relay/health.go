@@ -83,6 +83,11 @@ func (s *state) afterRead(due node.Time, gap time.Duration, probe func(node.Time
 
 // watchLogic judges the device's heartbeat logic by a reading. continuous says that it answered the
 // command before too, and so has not restarted.
+//
+// A pass is revoked if the gateway has had to write a fallback that was overdue, starts to find the relay on a group whose lease is
+// long over, or sees a fallback come early. A sound relay can look so after a pickup that it did not show.
+//
+//reference:devices Commissioning and the pass
 func (s *state) watchLogic(now node.Time, cause node.Cause, continuous bool) {
 	stagger := node.AtMost(max(0, s.spec.Stagger))
 	switch {

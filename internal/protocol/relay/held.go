@@ -45,6 +45,11 @@ func (s *state) mayBeMoved() bool {
 }
 
 // waitOut watches a device that a held selection may move. It returns when to look again.
+//
+// If a selection does not show on a relay with neither `direct` nor a pass, its gateway neither writes nor answers its agents for 30
+// s. The relay shows as silent meanwhile. A gateway that restarts in mid-move waits too.
+//
+//reference:devices Moving a relay
 func (s *state) waitOut(now node.Time) node.Time {
 	due := min(s.held.until, s.sent+personInterval)
 	if !s.readable {

@@ -23,6 +23,12 @@ type inheritance struct {
 func (n *Node) complete() bool { return n.cfg.Memory.Get(completeFact) == n.tag|1 }
 
 // inherit opens the wait at the first grant, and ends it early if the memory proves sound.
+//
+// A gateway that may have forgotten a move waits up to 37 s, unless its agents can rule one out. That happens after a new, restored
+// or failing disk, a reboot, a move to another machine, or a change of profile. A selection that lands meanwhile looks like a
+// person's choice, so take the relay back with `ctl release`.
+//
+//reference:devices Moving a relay
 func (n *Node) inherit(now node.Time) {
 	h, s, memory := &n.inheritance, &n.state, n.cfg.Memory
 	if !h.told && n.waiting != nil {

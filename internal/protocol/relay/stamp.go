@@ -20,6 +20,11 @@ type stampCheck struct {
 }
 
 // vet returns the answer to a command that was sent at a time, less a reading that has the wrong stamp.
+//
+// A plan from an earlier version has no stamps, so its relays' settings show as `unchecked`. If such a relay's profile has a
+// `stamp`, that must read 0 until a plan gives it one.
+//
+//reference:devices Readings
 func (c *stampCheck) vet(sent node.Time, want plan.Stamp, answer device.Answer) device.Answer {
 	c.shown, c.asked = answer.Reading, sent
 	switch {

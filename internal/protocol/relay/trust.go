@@ -34,6 +34,11 @@ func Doubts(memory *node.Memory, pass uint64) bool {
 }
 
 // dropPass takes the pass out of a copy of a memory, which may be from before a doubt. One that is struck out stays so.
+//
+// A copy of a gateway's folder carries no pass, since the pass may have been revoked since. Changing a stopped gateway's files, as
+// by `chown`, counts as copying them. If only the log lacks the pass, `ctl pass` restores it without a new test.
+//
+//reference:devices Commissioning and the pass
 func dropPass(facts map[node.Fact]uint64) {
 	if pass := facts[passFact]; pass != struckOut(pass) {
 		delete(facts, passFact)
@@ -78,6 +83,11 @@ func (h *health) noteGivenUp(now node.Time, w *write) {
 
 // watchFence doubts a device that goes, with nobody seen at it, to a group whose selection was given up.
 // A person who came and went unseen looks the same. So the group stays theirs, and only the pass goes.
+//
+// A pass is revoked if the relay takes a write with no select, or goes to a group whose selection was given up in the last 30 s. The
+// gateway strikes out its own pass at once, whether or not it can tell its agents.
+//
+//reference:devices Commissioning and the pass
 func (s *state) watchFence(now node.Time, cause node.Cause) {
 	if s.local() {
 		clear(s.givenUp)

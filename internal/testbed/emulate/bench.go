@@ -167,6 +167,7 @@ func (b *Bench) power(on bool) {
 // Knobs returns the relay's knobs.
 func (b *Bench) Knobs() Knobs {
 	return b.withCommon(Knobs{
+		// With a group's number, a person takes control and chooses that group.
 		"panel": func(word string) (err error) {
 			b.Access(func(r *model.Relay) {
 				if group, bad := strconv.Atoi(word); bad != nil || group < 1 || group > len(r.Spec().Groups) {
@@ -177,6 +178,7 @@ func (b *Bench) Knobs() Knobs {
 			})
 			return err
 		},
+		// Enters another stamp.
 		"stamp": func(word string) error {
 			stamp, err := strconv.ParseUint(word, 10, 16)
 			if err != nil {
@@ -185,6 +187,7 @@ func (b *Bench) Knobs() Knobs {
 			b.Access(func(r *model.Relay) { r.Restamp(plan.Stamp(stamp)) })
 			return nil
 		},
+		// With `on`, a person takes control, and with `off` hands it back.
 		"local": toggle(func(on bool) {
 			if on {
 				b.Access(func(r *model.Relay) { r.TakeControl(r.Read().Group) })
@@ -192,15 +195,22 @@ func (b *Bench) Knobs() Knobs {
 				b.Access((*model.Relay).ReturnControl)
 			}
 		}),
+		// Turns its start signal `on` or `off`.
 		"pickup": toggle(func(on bool) { b.Access(func(r *model.Relay) { r.SetPickup(on) }) }),
-		"power":  toggle(b.power),
+		// Turns its power `off` or `on`, after which it boots.
+		"power": toggle(b.power),
+		// Cuts its power for a time, after which it boots.
 		"restart": lasting(func(outage time.Duration) {
 			b.power(false)
 			time.AfterFunc(outage, func() { b.power(true) })
 		}),
+		// With `off`, loses its reports and events.
 		"reports": toggle(func(on bool) { b.fail(func(f *model.Failures) { f.LosesReports = !on }) }),
-		"early":   lasting(func(delay time.Duration) { b.writes(model.WritesEarly, delay, delay > 0) }),
-		"linger":  lasting(func(time time.Duration) { b.fail(func(f *model.Failures) { f.Lingers = time }) }),
+		// Changes `ActSG` a time before its settings.
+		"early": lasting(func(delay time.Duration) { b.writes(model.WritesEarly, delay, delay > 0) }),
+		// After a fault, stays blocked for a time while it shows a dropout.
+		"linger": lasting(func(time time.Duration) { b.fail(func(f *model.Failures) { f.Lingers = time }) }),
+		// Breaks the heartbeat logic, with `never-falls-back` or `ignores-pulses`.
 		"watchdog": choice(func(word string) {
 			b.fail(func(f *model.Failures) {
 				f.NeverFallsBack, f.IgnoresPulses = word == "never-falls-back", word == "ignores-pulses"
@@ -212,13 +222,20 @@ func (b *Bench) Knobs() Knobs {
 // withCommon adds the knobs that every device with these ports has.
 func (b *served[M]) withCommon(knobs Knobs) Knobs {
 	maps.Copy(knobs, Knobs{
-		"drop":    lasting(b.drop),
-		"refuse":  toggle(func(on bool) { b.writes(model.WritesRefused, 0, on) }),
-		"slow":    lasting(func(delay time.Duration) { b.writes(model.WritesSlow, delay, delay > 0) }),
-		"late":    lasting(func(delay time.Duration) { b.writes(model.WritesLate, delay, delay > 0) }),
-		"unsure":  lasting(func(delay time.Duration) { b.writes(model.WritesUnsure, delay, delay > 0) }),
+		// Cuts every connection for a time.
+		"drop": lasting(b.drop),
+		// With `on`, turns down each write.
+		"refuse": toggle(func(on bool) { b.writes(model.WritesRefused, 0, on) }),
+		// Accepts a write, and acts on it a time later. With `--config`, that is W at most.
+		"slow": lasting(func(delay time.Duration) { b.writes(model.WritesSlow, delay, delay > 0) }),
+		// Hangs up on a write, and acts on it a time later.
+		"late": lasting(func(delay time.Duration) { b.writes(model.WritesLate, delay, delay > 0) }),
+		// Says that a write failed, and acts on it a time later.
+		"unsure": lasting(func(delay time.Duration) { b.writes(model.WritesUnsure, delay, delay > 0) }),
+		// Accepts a write, and acts on it a time later, whatever W is.
 		"overrun": lasting(func(delay time.Duration) { b.writes(model.WritesHeld, delay, delay > 0) }),
-		"writes":  choice(func(fate string) { b.writes(model.Writes(fate), 0, fate != "sound") }, "sound", "refused", "lost", "ignored", "failed"),
+		// Never answers a write (`lost`), accepts it and does nothing (`ignored`), turns it down (`refused`), or says that it `failed`.
+		"writes": choice(func(fate string) { b.writes(model.Writes(fate), 0, fate != "sound") }, "sound", "refused", "lost", "ignored", "failed"),
 	})
 	return b.withManners(knobs)
 }

@@ -14,6 +14,10 @@ import (
 )
 
 // limitStep is how finely an inverter on a bench follows a limit, in thousandths.
+//
+// It follows a limit to the 0.5% below, after `--obey`.
+//
+//reference:emulators The inverter
 const limitStep = 5
 
 // InverterBench is a modelled inverter with no grid around it, and its port.
@@ -128,29 +132,44 @@ func (b *InverterBench) failRead(word string) error {
 // Knobs returns the inverter's knobs.
 func (b *InverterBench) Knobs() Knobs {
 	return Knobs{
-		"sun":          share(b.Offer),
-		"drop":         lasting(b.Drop),
-		"refuse":       toggle(func(on bool) { b.writes(model.WritesRefused, 0, on) }),
-		"slow":         lasting(func(delay time.Duration) { b.writes(model.WritesSlow, delay, delay > 0) }),
-		"charge":       share(func(s plan.Status) { b.Offer(plan.Status{Connected: s.Connected, Output: -s.Output}) }),
-		"writes":       choice(func(fate string) { b.writes(model.Writes(fate), 0, fate != "sound") }, "sound", "refused", "lost", "ignored"),
+		// Sets what it could give: a share such as 0.7, or `off`.
+		"sun": share(b.Offer),
+		// Cuts every connection for a time.
+		"drop": lasting(b.Drop),
+		// With `on`, turns down each write.
+		"refuse": toggle(func(on bool) { b.writes(model.WritesRefused, 0, on) }),
+		// Accepts a write, and acts on it a time later.
+		"slow": lasting(func(delay time.Duration) { b.writes(model.WritesSlow, delay, delay > 0) }),
+		// Takes a share of its power.
+		"charge": share(func(s plan.Status) { b.Offer(plan.Status{Connected: s.Connected, Output: -s.Output}) }),
+		// Makes writes `lost`, `ignored` or `refused`, as for a relay.
+		"writes": choice(func(fate string) { b.writes(model.Writes(fate), 0, fate != "sound") }, "sound", "refused", "lost", "ignored"),
+		// Holds up every answer for a time.
 		"answer-after": lasting(func(wait time.Duration) { b.alter(func() { b.answerAfter = wait }) }),
-		"fail-read":    b.failRead,
-		"storage":      toggle(func(on bool) { b.alter(func() { b.storage = on }) }),
-		"restart":      lasting(b.restart),
+		// Gives exception 4 to the next read of a model's header, such as 123.
+		"fail-read": b.failRead,
+		// With `on`, shows a storage model with a rating.
+		"storage": toggle(func(on bool) { b.alter(func() { b.storage = on }) }),
+		// Forgets its limit, and is out of reach for a time.
+		"restart": lasting(b.restart),
+		// Restarts likewise, and comes back with another serial number.
 		"replace": lasting(func(away time.Duration) {
 			b.alter(func() { b.serial++ })
 			b.restart(away)
 		}),
+		// Its owner disconnects it, with a revert time.
 		"owner-off": lasting(func(lasts time.Duration) {
 			b.change(func(c *controls) exception {
 				c.connected, c.connRevert = 0, uint16(min(lasts/time.Second, math.MaxUint16-1))
 				return 0
 			})
 		}),
+		// Its owner limits it to a share, and leaves the revert time as it is.
 		"owner-bare": b.limitAsOwner(func(*controls) {}),
+		// Its owner limits it to a share for an hour.
 		"owner-hour": b.limitAsOwner(func(c *controls) { c.limitRevert = uint16(time.Hour.Seconds()) }),
 		// An owner sets the same points with no timer, so nothing but a gateway's care keeps them.
+		// A share limits it, `off` switches it off, and 1 hands it back.
 		"owner": share(func(most plan.Status) {
 			b.change(func(c *controls) exception {
 				*c = controls{connected: bit(most.Connected), limit: plan.FullOutput}

@@ -61,6 +61,11 @@ func (f *InverterFront) base() int {
 }
 
 // blocks is the whole map: the marker, each model with the controls last, and the end.
+//
+// The inverter has models 1, 103, 121, 122 and 123, from address 40000. `--quirks 700-series` gives models 701 to 704. Points that
+// the gateway does not use read 0.
+//
+//reference:emulators The inverter
 func (f *InverterFront) blocks(v *model.Inverter) [][]uint16 {
 	r, c := f.look(v), f.set
 	if r.Local {

@@ -59,19 +59,35 @@ func (b *served[M]) withManners(knobs Knobs) Knobs {
 		return lasting(func(length time.Duration) { b.behave(func(m *manners) { *field(m) = length }) })
 	}
 	maps.Copy(knobs, Knobs{
-		"quality":   word(func(m *manners) *string { return &m.quality }, false, "invalid", "old", "substituted", "chattering", "lost"),
-		"service":   word(func(m *manners) *string { return &m.service }, false, "off", "blocked"),
-		"controls":  word(func(m *manners) *string { return &m.controls }, true, "direct", "select", "enhanced", "select-enhanced"),
+		// Marks its start signal `invalid`, `old`, `substituted` or `chattering`, and that reads off. With `lost` it marks its group, which
+		// stays as it was.
+		"quality": word(func(m *manners) *string { return &m.quality }, false, "invalid", "old", "substituted", "chattering", "lost"),
+		// Sets `Beh` to `off` or `blocked`. On DNP3 those are device trouble and a corrupt configuration.
+		"service": word(func(m *manners) *string { return &m.service }, false, "off", "blocked"),
+		// Sets the MMS control model: `direct`, `select`, `enhanced` or `select-enhanced`. With `direct`, DNP3 knows no select.
+		"controls": word(func(m *manners) *string { return &m.controls }, true, "direct", "select", "enhanced", "select-enhanced"),
+		// Answers from a cache (`stores`), or on Modbus hands each reply to the next request (`behind`).
 		"converter": word(func(m *manners) *string { return &m.converter }, false, "stores", "behind"),
+		// On MMS, holds reports for 1 s (`late`), has `ActSG` as the data set's group (`actsg`), reports to any client (`unasked`), has no
+		// `q` in the data set (`no-quality`), or no trigger for one (`no-trigger`).
 		"reporting": word(func(m *manners) *string { return &m.reports }, true, "late", "actsg", "unasked", "no-quality", "no-trigger"),
-		"blocks":    word(func(m *manners) *string { return &m.blocks }, true, "apart"),
+		// With `apart`, gives `EMULATOROTHER` groups of its own.
+		"blocks": word(func(m *manners) *string { return &m.blocks }, true, "apart"),
+		// On DNP3, never clears its restart indication (`keeps-restart`), answers a repeated number from its cache (`repeats-answers`),
+		// sends each frame twice (`repeats-frames`), or leaves out a counter's flags unless asked (`unflagged`) or always (`never-flagged`).
 		"outstation": word(func(m *manners) *string { return &m.outstation }, true,
 			"keeps-restart", "repeats-answers", "repeats-frames", "unflagged", "never-flagged"),
-		"arming":       length(func(m *manners) *time.Duration { return &m.arming }),
-		"hold":         length(func(m *manners) *time.Duration { return &m.hold }),
+		// Refuses a write unless it was armed within a time. Without this, a relay that has once been armed allows its W.
+		"arming": length(func(m *manners) *time.Duration { return &m.arming }),
+		// Holds up each write for a time.
+		"hold": length(func(m *manners) *time.Duration { return &m.hold }),
+		// Holds up the answer to each write for a time.
 		"answer-after": length(func(m *manners) *time.Duration { return &m.answerAfter }),
-		"lag":          length(func(m *manners) *time.Duration { return &m.lag }),
-		"events":       length(func(m *manners) *time.Duration { return &m.events }),
+		// Holds up all that it sends for a time.
+		"lag": length(func(m *manners) *time.Duration { return &m.lag }),
+		// Changes a point that bears on nothing, at an interval.
+		"events": length(func(m *manners) *time.Duration { return &m.events }),
+		// Refuses reads: `once`, `on` or `off`.
 		"busy": choice(func(word string) {
 			b.behave(func(m *manners) { m.busy = map[string]int{"once": 1, "on": -1}[word] })
 		}, "once", "on", "off"),

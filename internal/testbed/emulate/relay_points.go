@@ -24,6 +24,11 @@ func translate[T any](err error, outOfRange, blocked, hedged T) (none T) {
 	return none
 }
 
+// DNP3: `select` is `analog-output:0`, and `active` is `counter:0` or `analog:0`. `stamp` is `analog:2`, `pickup` is `binary:0`,
+// `local` is `binary:1`, `pulse` is `binary-output:0`, and `was_leased` is `binary:34`. Group N is selected by `binary-output:N`,
+// and shown by binary N+1.
+//
+//reference:emulators Points of the relay
 func dnp3Profile() gateway.Device {
 	return gateway.Device{
 		Select: "analog-output:0", Active: "counter:0", Stamp: "analog:2", Pickup: []string{"binary:0"}, Local: "binary:1", Pulse: "binary-output:0",
@@ -86,6 +91,11 @@ const (
 	localItem   = "LLN0$ST$Loc$stVal"
 )
 
+// MMS, in `EMULATORPROT/`: `select` is `LLN0$SP$SGCB$ActSG`, `active` is `GGIO1$ST$IntIn1$stVal`, and `stamp` is
+// `GGIO1$ST$IntIn2$stVal`. `pickup` is `PTOC1$ST$Str$general`, `local` is `LLN0$ST$Loc$stVal`, `was_leased` is
+// `GGIO1$ST$Alm2$stVal`, and `report` is `LLN0$RP$Status01`.
+//
+//reference:emulators Points of the relay
 func mmsProfile() gateway.Device {
 	const in = logicalDevice + "/"
 	return gateway.Device{
@@ -107,6 +117,10 @@ func (c *client) mmsQuality(item string) string {
 	return string([]byte{unused, byte(bits >> 8), byte(bits)})
 }
 
+// MMS controls: `pulse` is `GAPC1$CO$SPCSO1$Oper`, and `arm` is `GAPC1$CO$SPCSO2$Oper`. Group N is selected by
+// `GGIO1$CO$SPCSON$Oper`, and shown by `GGIO1$ST$IndN$stVal`.
+//
+//reference:emulators Points of the relay
 func (c *client) serveMMS() error {
 	m := c.manners()
 	server := mms.Server{
@@ -192,6 +206,11 @@ func (c *client) addStatus(server *mms.Server) {
 	}
 }
 
+// Modbus: `select` is `holding:0`, `active` is `input:0`, and `stamp` is `input:1`. `pickup` is `discrete:0`, `local` is
+// `discrete:1`, `was_leased` is `discrete:34`, `pulse` is `coil:0`, and `arm` is `coil:100`. For `alive`, `input:2` counts and
+// `input:4` alternates. `healthy` is `input:3`. Group N is selected by `coil:N`, and shown by discrete N+1.
+//
+//reference:emulators Points of the relay
 func modbusProfile() gateway.Device {
 	return gateway.Device{
 		Select: "holding:0", Active: "input:0", Stamp: "input:1", Alive: "input:2", Pickup: []string{"discrete:0"}, Local: "discrete:1", Pulse: "coil:0",

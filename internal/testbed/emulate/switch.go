@@ -49,9 +49,11 @@ func (b *SwitchBench) Position() (position string) {
 // Knobs returns the switchgear's knobs.
 func (b *SwitchBench) Knobs() Knobs {
 	return b.withCommon(Knobs{
+		// With `on`, its control system asks for away, and with `off` for home.
 		"request": toggle(func(on bool) {
 			b.Access(func(s *model.Switch) { s.Set(device.SwitchReading{Position: s.Read().Position, Asks: on}) })
 		}),
+		// A person takes control, and moves it `away`, `open` or `home`.
 		"hand": choice(func(word string) {
 			b.Access(func(s *model.Switch) {
 				to := plan.Position(slices.Index(positions, word))
@@ -60,6 +62,7 @@ func (b *SwitchBench) Knobs() Knobs {
 				s.Set(device.SwitchReading{Position: to, Asks: to == plan.Away || to == plan.Open && s.Read().Asks})
 			})
 		}, positions...),
+		// With `on`, a person takes control, and with `off` hands it back.
 		"local": toggle(func(on bool) {
 			b.Access(func(s *model.Switch) {
 				b.local = on
@@ -70,6 +73,11 @@ func (b *SwitchBench) Knobs() Knobs {
 }
 
 // SwitchProfile is how a gateway reaches emulated switchgear, but for its address and switch_ms.
+//
+// Emulated switchgear has the relay's points. The bits of groups 1 to 3 are home, open and away, those of 4 and 5 are `ask` and
+// `withdraw`, and `pickup` is the request.
+//
+//reference:emulators Switchgear
 func SwitchProfile(protocol gateway.Protocol) gateway.Device {
 	d := gateway.Device{Protocol: protocol, Local: "binary:1"}
 	output, input, request, offset := "binary-output:%d", "binary:%d", "binary:0", 1

@@ -100,7 +100,7 @@ func TestTheTrialHoldsAFastTripToWhatItSays(t *testing.T) {
 	}))
 }
 
-// BenchmarkFastTrips gives the figures of docs/modes.md, for three seeds from -first on. It is run with -benchtime 1x.
+// BenchmarkFastTrips gives the figures of docs/gain.md, for three seeds from -first on. It is run with -benchtime 1x.
 func BenchmarkFastTrips(b *testing.B) {
 	for _, profile := range []string{"mixed", "fused"} {
 		for seed := *firstSeed; seed < *firstSeed+3; seed++ {

@@ -20,6 +20,10 @@ const (
 	jumperKm, jumperOhm = 0.01, 0.005
 )
 
+// Reach. A fault within the stated resistance must be covered, be cleared in time by its primary and its backup, and last no longer
+// than its mode's longest clearing time.
+//
+//reference:trials Checks
 func (s *search) checkFault(at spot) {
 	line, path := &s.g.Lines[at.line], s.pathTo(at.section)
 	f := fault.Fault{Type: pick(s.Bench, fault.TypesOn(line)), Line: at.line, At: s.edgy(0, 1)}
@@ -121,8 +125,10 @@ func (s *search) checkMachines(result *fault.Result, island int, batteryS float6
 	}
 }
 
-// checkNeighbours checks that no relay off a fault's path picks up. Where there is a machine, a capacitor or a grounding
-// bank, one may, if the fault is sure to be cleared, and it outwaits the longest that this may take, in all of its shots.
+// Neighbours. No relay off the fault's path may pick up. In a substation with a machine, a capacitor or a grounding bank it may, if
+// the fault is sure to be cleared, and it outwaits the limit by 0.3 s and all of the shots.
+//
+//reference:trials Checks
 func (s *search) checkNeighbours(result *fault.Result, f fault.Fault, path []*device, primary *device, clearS float64) {
 	cleared := f.Ohm <= s.reachOhm(f.Type) || f.Type >= fault.ABG && f.Type <= fault.CAG
 	if island := s.islandOf(s.tree.OfLine(f.Line)); island != grid.None {
@@ -145,6 +151,11 @@ func (s *search) checkNeighbours(result *fault.Result, f fault.Fault, path []*de
 }
 
 // checkPair tries every two groups that the plan allows, which covers every step of any switch.
+//
+// Margin. For any two groups that the plan allows, in any shot, a backup must trail its primary by 0.3 s and the blind time, or by
+// the rule for fuses. It must have that left after all of a recloser's shots too.
+//
+//reference:trials Checks
 func (s *search) checkPair(result, after *fault.Result, primary, backup *device) {
 	primaryA, backupA := result.Relay(primary.index), result.Relay(backup.index)
 	_, changing := s.stances[backup.Feeder]

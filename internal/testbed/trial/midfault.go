@@ -25,6 +25,11 @@ func (b *Bench) tripSites() (tripped bool) {
 }
 
 // checkStep has the sites trip at several times in a fault that lies beyond two relays.
+//
+// Mid-fault. A backup must have the margin left when its primary trips, if all or some of the sites trip at any of six times in the
+// fault.
+//
+//reference:trials Checks
 func (s *search) checkStep(before, after *fault.Result, primary, backup *device, primaryGroup, backupGroup *protection.Settings) {
 	if after == nil || primaryGroup.IsFuse() || backupGroup.IsFuse() {
 		return

@@ -141,7 +141,7 @@ func reportBackups(b *testing.B, p *plan.Plan) {
 	}
 }
 
-// BenchmarkModes gives the figures of docs/modes.md. It is run with -benchtime 1x.
+// BenchmarkModes gives the figures of docs/gain.md. It is run with -benchtime 1x.
 func BenchmarkModes(b *testing.B) {
 	eachSeed(b, func(b *testing.B, g *grid.Grid) {
 		start := time.Now()

@@ -94,6 +94,9 @@ func (b *Bench) newSearch() *search {
 	return &search{Bench: b, Verdict: Verdict{LeastMarginS: math.Inf(1)}, failed: map[string]bool{}, during: "in the plan"}
 }
 
+// Each state gets ten faults, of any type, on any live line, through up to 50 times the stated resistance.
+//
+//reference:trials States and faults
 func (s *search) checkState() {
 	const faultsPerState = 10
 	s.tripping = s.tripSites()
@@ -108,6 +111,11 @@ func (s *search) checkState() {
 }
 
 // checkAdrift tries faults that only machines feed. Those must stop themselves, but no relay may trip out of turn.
+//
+// Two kinds of state that a proof leaves out are tried too, and counted apart: several open devices under unbalanced loads, and
+// lines that only machines keep alive. In the second, relays can trip out of turn.
+//
+//reference:trials States and faults
 func (s *search) checkAdrift() {
 	s.solver.Set(s.state)
 	s.tripping = false
@@ -116,6 +124,9 @@ func (s *search) checkAdrift() {
 	}
 }
 
+// Type. Each relay must be able to take its settings.
+//
+//reference:trials Checks
 func (s *search) checkTypes() {
 	for _, d := range s.devices {
 		if spec := d.Spec(); len(d.groups) > spec.Groups || d.planned.Leased() && !spec.Leasable() {

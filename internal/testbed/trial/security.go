@@ -28,6 +28,11 @@ func (s *search) eachTrip(result *fault.Result, live bool, visit func(d *device,
 }
 
 // checkLoad ends a state, since it goes on to cold load: that after an outage, with every site off.
+//
+// Load. No relay or island's battery may trip on load, cold load or inrush. Inrush is not solved, but is the grid's multiple of the
+// transformers' ratings. An island's cold load is tried up to the share that it names.
+//
+//reference:trials Checks
 func (s *search) checkLoad() {
 	for _, s.during = range []string{"load", "cold load"} {
 		flow := s.solver.Flow()
@@ -46,12 +51,20 @@ func (s *search) checkLoad() {
 }
 
 // givesUp says whether a relay's zone is on its way to a mode that names something as given up.
+//
+// A fast trip is excused from inrush and transformer fuses, and its own groups from line fuses.
+//
+//reference:trials What is excused
 func (s *search) givesUp(d *device, what string) bool {
 	stance, changing := s.stances[d.Feeder]
 	return changing && slices.Contains(stance.GivesUp, what)
 }
 
 // unbacked says whether no backup is promised for a fault in a section: a mode names its primary, or a relay on its way is bypassed.
+//
+// A backup's reach is excused only for the relays that a mode names as unbacked, and while a relay is bypassed.
+//
+//reference:trials What is excused
 func (s *search) unbacked(section int, primary *device) bool {
 	for at := &s.tree.Sections[section]; at.Relay != grid.None; at = &s.tree.Sections[at.Parent] {
 		d := s.device(at.Relay)
@@ -153,7 +166,9 @@ func (b *Bench) sourceNames() map[int]naming {
 	return b.names
 }
 
-// checkServices checks that no relay beats a service transformer's link to a fault on its secondary.
+// Service transformers. Each relay must trail the link at its solved current, for three faults on secondaries in each state.
+//
+//reference:trials Checks
 func (s *search) checkServices() {
 	for i := 0; i < 3 && len(s.services) > 0; i++ {
 		service := pick(s.Bench, s.services)

@@ -27,6 +27,11 @@ func (b *Bench) edgy(least, most float64) float64 {
 
 func pick[T any](b *Bench, list []T) T { return list[b.random.IntN(len(list))] }
 
+// A state has a load, a source voltage, perhaps a lost source transformer, each site's status, switched capacitors, transfers,
+// islands and open devices. A feeder may be in any mode, or anywhere on its way to one. Half of the draws from each range are at one
+// of its ends.
+//
+//reference:trials States and faults
 func (b *Bench) drawState() error {
 	limits, r := &b.g.Limits, b.random
 	b.state = fault.State{

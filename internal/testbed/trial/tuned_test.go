@@ -43,6 +43,10 @@ func tuned(_ testing.TB, seed uint64) *grid.Grid {
 	return g
 }
 
+// `tuned` has cable feeders on a neutral reactor, which each open device retunes. The trial also opens lines that have no switch,
+// which a proof leaves out, and about 1 in 70 of these grids then fails.
+//
+//reference:trials Families of small grids
 func TestTunedSubstationsHoldOnTheTrueGrid(t *testing.T) {
 	require.Greater(t, searchFamily(t, tuned, 0, 40, 3000), 10)
 }

@@ -214,6 +214,11 @@ func (m *Master) fetch(points []Point, flags bool) ([]byte, error) {
 }
 
 // Read reads points in one request, if the outstation vouches for them all. A binary point is 0 or 1.
+//
+// A DNP3 reading needs the one flag ONLINE on each point, and no indication of device trouble or a corrupt configuration. The
+// gateway asks for variations with flags. If it gets none, it needs `alive` or `direct`.
+//
+//reference:devices Readings
 func (m *Master) Read(points ...Point) ([]int64, error) {
 	body, err := m.fetch(points, !m.refusesFlags)
 	if errors.Is(err, errRejected) && !m.refusesFlags {

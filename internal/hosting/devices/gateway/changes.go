@@ -35,6 +35,11 @@ func (s *SiteDriver) follows() bool {
 }
 
 // watchChanges learns from a reading, and gives it its floor.
+//
+// Until the output has risen with a raised limit, the agents count the higher limit. After that, which is remembered, limits fall
+// too. If the output stays on the old limit, the limit is lifted and set afresh.
+//
+//reference:devices Inverters
 func (s *SiteDriver) watchChanges(r sunspec.Reading, reading *device.SiteReading) {
 	c, top := &s.changes, s.levels.site.Top()
 	if s.levels.site.Control != plan.Permit || s.follows() {

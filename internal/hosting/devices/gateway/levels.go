@@ -112,6 +112,11 @@ func (l *levels) inherit(r sunspec.Restrictions, inverter *sunspec.Inverter) {
 }
 
 // judge says whose the restrictions are. A limit that no write of a gateway's can explain is the owner's.
+//
+// A disconnection is the owner's, and so are `ES` off in model 703 and a set-point in model 704. So is a limit that has no revert
+// time, or one over 13 s, or that is a percent or more from any that the gateway asked for.
+//
+//reference:devices Inverters
 func (l *levels) judge(r sunspec.Restrictions, inverter *sunspec.Inverter) device.SiteReading {
 	reading, limited := device.SiteReading{Level: l.site.Top(), Local: r.Owned}, r.Limit != sunspec.NoLimit
 	stillDoubted := l.doubted && r.Limit == l.shown
@@ -152,6 +157,11 @@ func (l *levels) judge(r sunspec.Restrictions, inverter *sunspec.Inverter) devic
 
 // lingers is how long the inverter must be left alone, if reads restart its timers, for what no write will lift to end.
 // A long restriction is first watched for its time, since reads may restart nothing.
+//
+// For an owner's timed restriction, the gateway sends nothing for its revert time and a second more. It does so at once for a time
+// of up to 13 s, and for a longer one once that has passed.
+//
+//reference:devices Inverters
 func (l *levels) lingers(r sunspec.Restrictions, local bool) (longest time.Duration) {
 	times := []time.Duration{r.OtherLasts, r.ConnLasts}
 	if !l.shadowed || l.unliftable {

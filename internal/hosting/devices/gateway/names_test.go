@@ -14,6 +14,9 @@ import (
 	"github.com/epochrelay/epochrelay/internal/hosting/host/hosttest"
 )
 
+// A device's name is looked up at each attempt to connect, for as long as that takes. Meanwhile its last addresses are used.
+//
+//reference:devices Connections
 func TestANameIsLookedUpApartFromTheDialAndItsLastAddressIsKept(t *testing.T) {
 	listener, err := net.Listen("tcp", hosttest.Subnet(t)+"1:0")
 	require.NoError(t, err)

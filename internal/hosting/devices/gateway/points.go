@@ -114,6 +114,10 @@ type points[P any] struct {
 }
 
 // opener parses a profile's points, and returns what opens a session on them.
+//
+// A `!` before a signal inverts it, as in `local = "!binary:4"`.
+//
+//reference:profiles Points
 func opener[P any](d Device, parse func(string, use) (P, error), open func(connection, *wiring[P], func(error)) (session[P], error)) (relayOpener, error) {
 	w, problems, keyOf := new(wiring[P]), []error(nil), map[string]string{}
 	list := func(key string, as use, one string, many ...string) (parsed []P) {
@@ -169,6 +173,10 @@ func (p *points[P]) firstGroup() int64 {
 // errBetween is what a relay with a bit for each group may show for a moment as it changes, and switchgear as it travels.
 var errBetween = doubt{errors.New("not exactly one of the bits for its groups or positions is on"), device.NoGroup}
 
+// Any reading needs one group, from 1 to 64. If the profile has those points, it also needs the right stamp, `healthy` on, and a
+// change in `alive`.
+//
+//reference:devices Readings
 func (p *points[P]) read() (sample, error) {
 	values, err := p.session.read()
 	if err != nil {
@@ -237,6 +245,12 @@ type status interface {
 }
 
 // written sorts the error of a write. Only an answer that the protocol defines as "not done" is a refusal.
+//
+// A write is done if the device accepts it, a control with enhanced security ends well, and a later reading agrees. It is not done,
+// and may be tried again, if it was never sent, or gets DNP3 status 2-4, 7-13, 15 or 17, Modbus exception 1-3 or 6, or MMS access
+// error 2-11. After anything else the gateway waits for W, and reads.
+//
+//reference:devices Writes
 func written(err error, sort func(error) error) error {
 	if s, is := errors.AsType[status](err); is && s.DidNothing() {
 		return refusal{err}

@@ -23,6 +23,10 @@ func dnp3Opener(d Device) (relayOpener, error) {
 	})
 }
 
+// A DNP3 point is `binary:N`, `counter:N`, `analog:N`, `binary-output:N` or `analog-output:N`. A pulse is on for 10 ms. Secure
+// authentication is not supported.
+//
+//reference:profiles Points
 func parseDNP3(text string, as use) (dnp3.Point, error) {
 	point, err := dnp3.ParsePoint(text)
 	switch kind := point.Kind; {

@@ -85,6 +85,10 @@ func mmsAddress(d Device) (mms.Address, error) {
 	return address, err
 }
 
+// An MMS point is `DEVICE/NODE$FC$OBJECT$ATTRIBUTE`, as in `BAY1PROT/LLN0$SP$SGCB$ActSG`. A pulse is a control of any model, as in
+// `BAY1PROT/GAPC1$CO$SPCSO1$Oper`.
+//
+//reference:profiles Points
 func parseMMS(text string, as use) (mms.Name, error) {
 	name, err := mms.ParseName(text)
 	switch {

@@ -41,6 +41,10 @@ func modbusOpener(d Device) (relayOpener, error) {
 	})
 }
 
+// A Modbus point is `holding:N`, `input:N`, `coil:N`, `discrete:N`, or one bit such as `input:7.3`. A pulse writes 1 to a coil or a
+// holding register, which the device must reset.
+//
+//reference:profiles Points
 func parseRegister(text string, as use) (register, error) {
 	name, place, _ := strings.Cut(text, ":")
 	digits, bitDigits, oneBit := strings.Cut(place, ".")

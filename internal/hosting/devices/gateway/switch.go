@@ -16,10 +16,11 @@ import (
 
 // SwitchPoints are those of the controller of a transfer's or an island's switches.
 type SwitchPoints struct {
-	// A pulse moves the switchgear to each position, and a signal is on while it is there.
+	// A pulse on ToHome, ToOpen or ToAway moves the switchgear to that position.
 	ToHome string `toml:"to_home" json:"to_home"`
 	ToOpen string `toml:"to_open" json:"to_open"`
 	ToAway string `toml:"to_away" json:"to_away"`
+	// The signal AtHome, AtOpen or AtAway is on while it is in that position.
 	AtHome string `toml:"at_home" json:"at_home"`
 	AtOpen string `toml:"at_open" json:"at_open"`
 	AtAway string `toml:"at_away" json:"at_away"`

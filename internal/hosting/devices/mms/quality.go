@@ -51,6 +51,11 @@ func (c *Client) Has(name Name) (bool, error) {
 
 // Read reads numbers and Booleans, if the server vouches for them all: each has a q with no bit set, and
 // is in a logical node that is on, as is each of the outputs.
+//
+// An MMS reading needs a `q` with no bit set for each status, and `Beh` on in each logical node that the profile uses. If the
+// logical devices of its groups and pickups each have an `ActSG`, those must agree.
+//
+//reference:devices Readings
 func (c *Client) Read(names, outputs []Name) ([]int64, error) {
 	var qualities, behaviours []Name
 	for _, name := range names {

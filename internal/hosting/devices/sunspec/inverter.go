@@ -6,6 +6,10 @@ import (
 )
 
 // idleShare is the most of WMax that a meter may show for an inverter that gives nothing.
+//
+// An inverter that gives over 0.5% of `WMax` is on the grid, whatever state it shows.
+//
+//reference:devices Inverters
 const idleShare = 0.005
 
 // Reading is an inverter's state. Powers are in watts.

@@ -92,6 +92,11 @@ func Read(path string, supplied draft.Supplied) (*draft.Draft, error) {
 }
 
 // refuseUnread refuses each thing on a section or a node that could change a current, and that is not read.
+//
+// These devices are refused: a machine, a motor, a reactor, a series capacitor, a network protector, an autotransformer, a grounding
+// bank, or a bank with three windings. Take it out, and give a generator with `--sites`.
+//
+//reference:cyme What is refused
 func (b *builder) refuseUnread() {
 	known := slices.Concat(lineTables(), seriesTables(), inverterTables(), []string{
 		"SECTION", "NODE", "SOURCE", "SOURCE EQUIVALENT", "LOAD EQUIVALENT", "LOADS", "CUSTOMER LOADS", capacitors,
@@ -172,6 +177,11 @@ func (b *builder) bus(r *row, column string) int {
 }
 
 // addSection puts a section's parts in series. A device in its middle cuts its line in two.
+//
+// A line takes the name of its section, and a device that of its device number. A switch beside a line is `SECTION.switch`. A device
+// in the middle of a section cuts its line in two.
+//
+//reference:cyme What is read
 func (b *builder) addSection(s *section) {
 	var first, second []*row
 	if s.wire != nil {

@@ -22,6 +22,11 @@ const (
 func lineTables() []string { return []string{overheadLines, cables, unbalancedLines, linesByPhase} }
 
 // addLine adds a share of a section's line.
+//
+// An overhead line, a cable or an unbalanced line has the stated impedances. A line by phase is worked out from its wires and their
+// places, at `R25`, and at `R50` in the weakest case.
+//
+//reference:cyme What is read
 func (b *builder) addLine(s *section, from, to int, share float64) {
 	r := s.wire
 	if r.number("Length") < 0 {

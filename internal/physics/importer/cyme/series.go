@@ -29,6 +29,10 @@ func seriesTables() []string {
 	return []string{"SWITCH SETTING", "SECTIONALIZER SETTING", "MISCELLANEOUS SETTING", breakers, reclosers, fuses, transformers, regulators}
 }
 
+// A switch or a sectionaliser is a switch on its closed phases, or a tie if it has none. A breaker or a recloser is an adaptive
+// relay too. An export has no curves, so give fixed settings with `--relays`.
+//
+//reference:cyme What is read
 func (b *builder) addSwitch(r *row, s *section, from, to int) {
 	closed := s.phases
 	if r.table != "MISCELLANEOUS SETTING" {
@@ -73,6 +77,11 @@ func orAll(some, all []grid.Node) []grid.Node {
 var linkName = regexp.MustCompile(`(?:^|[^0-9.])([1-9][0-9]{0,2})[ _-]?([KT])(?:$|[^A-Z])|(?:^|[^A-Z])([KT])[ _-]?([1-9][0-9]{0,2})(?:$|[^0-9.K])`)
 
 // linkOf takes a fuse's link from a name such as 65K or T-40.
+//
+// A fuse gets the K or T link that its `TCCRating` or its name suggests, or else a T link of its rated current. A note says which,
+// and `--relays` corrects it.
+//
+//reference:cyme What is read
 func (b *builder) linkOf(kind *row) protection.Link {
 	for _, column := range []string{"TCCRating", "ID"} {
 		if m := linkName.FindStringSubmatch(strings.ToUpper(kind.text(column))); m != nil {
@@ -93,7 +102,9 @@ func sides(r *row, s *section, from, to int) [2]int {
 	return [2]int{from, to}
 }
 
-// addRegulator adds a unit on each phase, on its exported tap.
+// A regulator in wye becomes a unit on each phase, on the exported tap.
+//
+//reference:cyme What is read
 func (b *builder) addRegulator(r *row, s *section, from, to int) {
 	kind, buses := r.equipment("EqID", "REGULATOR"), sides(r, s, from, to)
 	r.choice("Conn", "Y")
@@ -127,6 +138,10 @@ func legKV(connection string, lineKV float64) float64 {
 	return lineKV / math.Sqrt(3)
 }
 
+// A transformer with wye or delta windings is a bank on its fixed taps, with its Z0 and its neutrals' impedances. The low side of a
+// delta-wye bank lags by 30°. Its tap changer and its core are not read.
+//
+//reference:cyme What is read
 func (b *builder) addTransformer(r *row, s *section, from, to int) {
 	kind, buses := r.equipment("EqID", "TRANSFORMER"), sides(r, s, from, to)
 	kind.choice("VoltageUnit", "KVLL")

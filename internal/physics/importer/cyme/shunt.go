@@ -24,7 +24,10 @@ func (r *row) connection() string {
 	return names[r.choice("Connection", names...)]
 }
 
-// addLoads adds each customer's load on each phase, as the load model that gives it the most has it.
+// Each customer's load is a constant impedance on each phase, at the most that any load model gives it. A distributed load is half
+// at each end.
+//
+//reference:cyme What is read
 func (b *builder) addLoads() {
 	type demand struct {
 		*row
@@ -109,6 +112,10 @@ func shuntLegs(connection string, phases []grid.Node) []grid.Leg {
 }
 
 // addCapacitor reads a bank by phase, or as older releases give it. Its KV lies across each leg.
+//
+// A shunt capacitor becomes a fixed shunt, and a `switched` one.
+//
+//reference:cyme What is read
 func (b *builder) addCapacitor(r *row, s *section) {
 	buses, kv := s.busesFor(r), r.positive("KV")
 	bus, first := buses[len(buses)-1], len(b.Shunts)
@@ -148,6 +155,9 @@ func (s *section) phasesOf(r *row, column string) []grid.Node {
 	return orAll(r.phasesIn(column), s.phases)
 }
 
+// Solar, a battery or a converter generator becomes an inverter of its converter's rating, with `--inverter-limit`.
+//
+//reference:cyme What is read
 func (b *builder) addInverter(r *row, s *section) {
 	buses := s.busesFor(r)
 	site := grid.Site{Name: r.name(), Kind: grid.Solar, Bus: buses[len(buses)-1], LimitPU: b.AssumeLimit(b.supplied, r.name())}

@@ -10,6 +10,10 @@ import (
 )
 
 // addSources adds each source, and then the equivalent of each feeder that none of those reaches. It gives the buses their voltages.
+//
+// A source is read at phase A's operating voltage. So is the source equivalent of a feeder that no source reaches.
+//
+//reference:cyme What is read
 func (b *builder) addSources() {
 	spread := b.spreader()
 	for _, r := range b.tables["SOURCE"] {

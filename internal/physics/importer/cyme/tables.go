@@ -59,6 +59,11 @@ func readExport(path string) (*export, error) {
 }
 
 // join adds the one file beside the network's that has any of some tables. It looks first among those that are named alike.
+//
+// If a folder holds several exports, name each one's files alike, as `north_network.txt`, `north_equipment.txt` and
+// `north_load.txt`.
+//
+//reference:cyme What is read
 func (e *export) join(network, kind string, headings ...string) error {
 	isOfKind := func(tables map[string][]*row) bool {
 		return slices.ContainsFunc(headings, func(heading string) bool { return tables[heading] != nil })
@@ -98,6 +103,10 @@ func (e *export) join(network, kind string, headings ...string) error {
 	return fmt.Errorf("%s: the export's %s file must be in the same folder", network, kind)
 }
 
+// Columns are found by the `FORMAT_` lines. Other columns and tables are passed over, such as those for drawing, reliability and
+// harmonics.
+//
+//reference:cyme What is read
 func (e *export) parse(path string) (map[string][]*row, error) {
 	text, err := files.ReadText(path)
 	if err != nil {

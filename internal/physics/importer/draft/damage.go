@@ -1,6 +1,11 @@
 package draft
 
 // Covering is what limits how hot a wire may get in a fault.
+//
+// A bare wire is taken to stand 340 °C, a cable above 1 kV 250 °C, and a pandapower cable up to 1 kV 160 °C. The kA for one second,
+// times the ohms per km, is then 3.5, 2.45 and 1.95.
+//
+//reference:import Fault resistance and damage
 type Covering int
 
 // Bare wire anneals from about 340 degrees. XLPE and EPR stand 250, and PVC 160.

@@ -268,6 +268,11 @@ func SetImpedance(source *grid.Source, z1, z0 complex128) {
 }
 
 // SuppliedStrength gives the impedances of a source whose strength the user supplies.
+//
+// `--source-xr` is 10 and `--source-z0z1` is 1 unless given, plus any impedance of an OpenDSS source's earthing. For OpenDSS both
+// need `--source-mva`, and replace the model's values too.
+//
+//reference:import Missing data
 func (d *Draft) SuppliedStrength(supplied Supplied, source string, kv float64, earthing complex128) (z1, z0 complex128) {
 	z1 = Impedance(kv*kv/supplied.SourceMVA, cmp.Or(supplied.SourceXR, 10))
 	for _, flag := range []Flag{SourceMVA, SourceXR, SourceZ0Z1} {

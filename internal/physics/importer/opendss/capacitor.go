@@ -9,6 +9,10 @@ import (
 )
 
 // step is one stage of a capacitor bank, with any reactor in series.
+//
+// Each step of a capacitor has its own `kvar`, where OpenDSS uses the first's.
+//
+//reference:opendss Where it differs from OpenDSS
 type step struct{ kvar, microfarads, r, x, harmonic, on float64 }
 
 // capacitor is a bank as its properties leave it.

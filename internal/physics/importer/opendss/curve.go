@@ -36,6 +36,10 @@ func link(curve string, ratingA float64) protection.Link {
 }
 
 // element returns the element for a named curve, whose multiples are of baseA.
+//
+// Any `TCC_Curve` is taken point for point, and so are `A` and `D`. `mod_inv`, `very_inv` and `ext_inv` are the IEEE curves.
+//
+//reference:opendss Protective devices
 func (d device) element(name string, baseA, dial float64) protection.Element {
 	if baseA == 0 {
 		return protection.Element{}

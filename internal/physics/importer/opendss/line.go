@@ -83,6 +83,10 @@ func (s *span) takeLike(other span, whole bool) {
 }
 
 // replayLine returns a line as it stands after its last assignment.
+//
+// An edit always counts, however late, and each line has its own `rho` and earth model. OpenDSS may keep older matrices.
+//
+//reference:opendss Where it differs from OpenDSS
 func (b *builder) replayLine(o *script.Object, whole bool) span {
 	key := replayKey{o, whole}
 	if known := b.spans[key]; known != nil {
@@ -247,6 +251,11 @@ type placed struct {
 	switches [2]int
 }
 
+// A `Line` may have sequence values, matrices, a `LineCode`, a `LineGeometry` or a `LineSpacing`. It may have bare wires,
+// concentric-neutral or tape-shielded cables, and any of the three earth models. Wires and cables give it a `withstand_ka`, and a
+// line code does not.
+//
+//reference:opendss The network
 func (b *builder) addLine(o *script.Object) {
 	_, hasFrom := o.Last("bus1")
 	if _, hasTo := o.Last("bus2"); !hasFrom || !hasTo {

@@ -92,6 +92,10 @@ func (b *builder) demandOf(o *script.Object) demand {
 	return d
 }
 
+// A `Load` becomes a constant impedance at its peak, scaled by `LoadMult`, and by `%Growth` up to `Year`. An `exempt` load follows a
+// `LoadMult` above 1, as in a yearly run.
+//
+//reference:opendss Loads
 func (b *builder) addLoad(o *script.Object) {
 	if b.isCutOff(o, o.Int("phases", 3, 3)) {
 		return

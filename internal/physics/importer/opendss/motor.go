@@ -6,7 +6,9 @@ import (
 	"github.com/epochrelay/epochrelay/internal/physics/importer/script"
 )
 
-// readInduction makes a site the machine that an IndMach012 is.
+// An `IndMach012` becomes a machine. With a positive `kW` it is also a load, which starts behind the same reactance.
+//
+//reference:opendss Sites
 func readInduction(o *script.Object, site *grid.Site) {
 	site.Kind, site.KVA = grid.Machine, ratingOf(o)
 	rotor, core := o.Positive("puxr", 0.12), o.Positive("puxm", 4)

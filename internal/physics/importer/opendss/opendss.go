@@ -122,6 +122,9 @@ func (b *builder) try(o *script.Object, read func(*script.Object)) {
 	}
 }
 
+// A `Fault` is passed over, with a note.
+//
+//reference:opendss The network
 func (b *builder) addElement(o *script.Object) {
 	switch o.Class {
 	case "linecode", "linegeometry", "linespacing", "wiredata", "cndata", "tsdata", "xfmrcode", "tcc_curve", "loadshape",
@@ -189,6 +192,10 @@ func (b *builder) noteDefault(o *script.Object, names ...string) {
 }
 
 // isCutOff passes over an element through which no current can flow, since one of its terminals is open.
+//
+// Nothing is judged of an element that is disabled or cut off, or of a code that nothing uses.
+//
+//reference:opendss The language
 func (b *builder) isCutOff(o *script.Object, phases int) bool {
 	open := (o.Open(1, phases) || o.Open(2, phases)) && !b.wasDrawn(o)
 	if open {

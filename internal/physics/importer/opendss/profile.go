@@ -84,6 +84,12 @@ func (t *twins) plain(p profile) profile {
 }
 
 // setProfiles tells the loads that keep different hours apart. Only those that return through the neutral can unbalance a feeder by it.
+//
+// Loads on one or two phases, or behind open banks, unbalance the feeder differently at other hours. They get a `profile` for each
+// course, and the grid their `profile_spread`, if their shapes differ or they are added or changed unequally between solutions.
+// `LoadMult` and `Year` do that if some loads are `fixed`, `exempt`, motors or on shapes in kW.
+//
+//reference:opendss Loads
 func (b *builder) setProfiles() {
 	var habits []habit
 	names, given, shapes := map[string]string{}, map[int]string{}, twins{of: map[*shape]*shape{}}

@@ -22,6 +22,10 @@ func (b *builder) addControl(o *script.Object) {
 	}
 }
 
+// An overcurrent `Relay` or a `Recloser` becomes an adaptive relay or, with `--keep-settings`, a fixed device. Any other relay is
+// named in `left_out`, and so is a device on a loop, a load, a site or a capacitor.
+//
+//reference:opendss Protective devices
 func (b *builder) addDevice(o *script.Object) {
 	element, terminal := o.Switched()
 	if element == nil {

@@ -10,6 +10,10 @@ import (
 )
 
 // addLump adds a reactor or capacitor with the given ohms, in delta, in wye or in series.
+//
+// A `Reactor` or a `Capacitor` becomes shunts, or a line if it is in series.
+//
+//reference:opendss The network
 func (b *builder) addLump(o *script.Object, ohms wires.Matrix) {
 	phases := len(ohms)
 	br := branch{construction: o.String(), z: ohms.Scaled(1 / draft.LumpKm), lengthKm: draft.LumpKm}

@@ -8,6 +8,11 @@ import (
 	"github.com/epochrelay/epochrelay/internal/physics/importer/script"
 )
 
+// A `RegControl` gives the tap on which it settles at peak load, with the sites off. If power flows back through it, it follows
+// `Reversible`, `Cogen` and `RevNeutral`. `--fixed-taps` keeps the model's tap, and so does `ControlMode=OFF` if no `Solve` came
+// before it.
+//
+//reference:opendss The network
 func (b *builder) addRegulator(o *script.Object) {
 	name := o.Word("transformer", "")
 	t := b.banks[b.script.Find("transformer", name)]

@@ -43,6 +43,10 @@ func (d device) pickup(names ...string) float64 {
 	return max(p.Number(), 0)
 }
 
+// A `Fuse` becomes a fixed device, or the link of the service transformer that it is on. `TLink` and `KLink` are the standard links.
+// A `CurveMultiplier` gives its size, and its `RatedCurrent` is then only a label.
+//
+//reference:opendss Protective devices
 func (d device) readFuse() *protection.Settings {
 	usual, size := "tlink", "ratedcurrent"
 	if d.NewNames {

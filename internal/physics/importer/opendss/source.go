@@ -120,6 +120,9 @@ func (e *equivalent) derive() {
 	}
 }
 
+// A `Vsource` becomes a source, from fault levels, currents, ohms or per unit.
+//
+//reference:opendss The network
 func (b *builder) addSource(o *script.Object) {
 	if b.isCutOff(o, 3) {
 		return

@@ -19,6 +19,10 @@ type starPoint struct {
 
 // groundMachines gives each machine the impedance from its star point to ground. A site has no
 // star point of its own in a grid, so nothing else may use that node.
+//
+// A generator is refused if its star point is also joined to a line, a winding, a load or another generator.
+//
+//reference:opendss What is refused
 func (b *builder) groundMachines() {
 	for i, star := range b.stars {
 		site := &b.Sites[star.site]

@@ -175,6 +175,11 @@ func (t *bank) deltaStep() int {
 func (t *bank) coilKV(i int) float64 { return legKV(t.windings[i].kv, t.phases, t.windings[i].delta) }
 
 // addTransformer adds a bank. An autotransformer is the wye-wye bank that has the same terminal impedances, with one star point.
+//
+// A `Transformer`, with or without an `XfmrCode`, or an `AutoTrans` becomes a bank of two or three windings, in any connection, with
+// neutral and core impedances. An autotransformer's two sides share one star point, and each tap changes its own coil.
+//
+//reference:opendss The network
 func (b *builder) addTransformer(o *script.Object) {
 	t, ratio := b.replayBank(o), b.frequencyRatio(o)
 	t.index = len(b.Transformers)

@@ -85,6 +85,11 @@ func (b *builder) rate(o *script.Object, bus int, leg grid.Leg, kv float64) {
 
 // checkRatings refuses what is rated for another voltage than its bus has, such as volts for kV, or a
 // default that was left. A factor of the square root of 3, or of 2, is common in sound models.
+//
+// A `kv` must be within 0.4 to 2.5 times what its bus gives. A load or a site that is rated for the wrong one of phase and line
+// voltage keeps the impedance that follows, with a note.
+//
+//reference:opendss What is refused
 func (b *builder) checkRatings() {
 	const least, most = 0.4, 2.5
 	for _, r := range b.ratings {

@@ -29,6 +29,11 @@ func (b *builder) connect(r row, line grid.Line) int {
 	return len(b.Lines) - 1
 }
 
+// A `line` that is out of service is a tie. The outage case takes its resistance at `endtemp_degree`, or at
+// `temperature_degree_celsius` if that gives more. With `std_type` or `q_mm2` it has a `withstand_ka`, as a cable unless its `type`
+// is `ol`.
+//
+//reference:pandapower What is read
 func (b *builder) addLine(r row) {
 	from, to, km, parallel := r.bus("from_bus"), r.bus("to_bus"), r.number("length_km"), r.parallel()
 	if km < 0 {
@@ -119,6 +124,10 @@ type heated struct {
 	factor    float64
 }
 
+// An `impedance` is a line, if it is the same both ways and at one voltage. Without `rft0_pu` and `xft0_pu`, its zero sequence is
+// its positive one.
+//
+//reference:pandapower What is read
 func (b *builder) addImpedance(r row) {
 	from, to := r.bus("from_bus"), r.bus("to_bus")
 	series := func(sequence string, otherwise complex128) complex128 {

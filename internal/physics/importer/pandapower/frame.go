@@ -13,6 +13,10 @@ import (
 )
 
 // maxValues caps the memory that the tables take. A bus with its line and load has about 50.
+//
+// A file may hold 64 MiB, and 4 million values.
+//
+//reference:pandapower What is read
 const maxValues = 4_000_000
 
 // wrapped is how pandapower saves a Python object.

@@ -10,7 +10,7 @@ import (
 )
 
 func TestTheManualSaysWhyEachHarmlessNameIs(t *testing.T) {
-	manual, err := os.ReadFile("../../../../docs/pandapower.md")
+	manual, err := os.ReadFile("../../../../docs/reference/pandapower.md")
 	require.NoError(t, err)
 	for _, name := range slices.Concat(append(slices.Collect(maps.Values(harmlessColumns)), harmlessEntries)...) {
 		require.Contains(t, string(manual), "`"+name+"`")

@@ -27,6 +27,11 @@ func (b *builder) draw(r row, legs []grid.Leg, legPU float64, mva complex128) {
 	}
 }
 
+// A `load`, an `asymmetric_load` or a `ward` is a constant impedance at its scaled peak. If it is `controllable`, that covers
+// `max_p_mw` and `max_q_mvar`, which are not scaled. Where a dispatch or a series takes it below zero, it is a site or a `switched`
+// capacitor as well. Only an `asymmetric_load` can pass zero sequence.
+//
+//reference:pandapower What is read
 func (b *builder) addLoad(r row) {
 	if !r.has("p_mw") && r.seriesOf("p_mw") == nil {
 		b.LeaveOut("as its p_mw is no number", "the active power of "+r.String())
@@ -89,6 +94,9 @@ func (b *builder) addUnbalancedLoad(r row) {
 	})
 }
 
+// A `shunt` is a constant impedance. With several steps, or with one that is out, it is `switched`.
+//
+//reference:pandapower What is read
 func (b *builder) addShunt(r row) {
 	if r.flag("step_dependency_table", false) {
 		r.failf("steps that follow a table are not supported")

@@ -195,6 +195,9 @@ func (b *builder) missingData() error {
 	return fmt.Errorf("%s lacks data that fault currents depend on:%s", b.path, list.String())
 }
 
+// `bus` and `bus_geodata` give the buses, and their places.
+//
+//reference:pandapower What is read
 func (b *builder) addBuses() {
 	places := map[string][2]float64{}
 	for _, r := range b.table("bus_geodata") { // before version 3

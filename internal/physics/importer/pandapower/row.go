@@ -54,6 +54,11 @@ func (r row) cell(column string) any {
 }
 
 // moot passes over cells that the row's other cells, or the user's flags, leave without effect.
+//
+// Some cells do not enter their element's symmetrical current: tap data on the neutral tap, core data opposite a delta, an
+// inverter's `rx`, `kappa`, `max_ik_ka` and `lrc_pu`, and a `z_ohm` of up to 1 mΩ on a line's or a transformer's switch.
+//
+//reference:pandapower What is passed over
 func (r row) moot(columns ...string) {
 	for _, column := range columns {
 		r.cell(column)

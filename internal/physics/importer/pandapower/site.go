@@ -41,7 +41,10 @@ func (b *builder) keep(r row, site grid.Site) {
 	}
 }
 
-// inverter gives a site its current limit. One that is no current source follows its output.
+// An `sgen`, an `asymmetric_sgen` or a `storage` is an inverter that gives `k` times its rating. With `current_source` false, it
+// gives only its output.
+//
+//reference:pandapower What is read
 func (b *builder) inverter(r row, site grid.Site) grid.Site {
 	r.moot("rx", "kappa", "max_ik_ka", "lrc_pu") // of machines, and of peak currents
 	if site.Support = r.flag("current_source", true); !site.Support {
@@ -84,6 +87,11 @@ func (b *builder) addStaticGenerator(r row) {
 
 // drawn is what a generator takes from the grid, if its active or its reactive power goes below zero.
 // A limit for a dispatch may be a mere placeholder, and counts only up to the rating.
+//
+// A generator whose active or reactive power goes below zero is a load as well. If it is `controllable`, both the site and the load
+// count its `min_p_mw` and `max_p_mw`, and its `min_q_mvar` up to its rating.
+//
+//reference:pandapower What is read
 func (r row) drawn(p, q string) complex128 {
 	absorbed := -r.least(q)
 	if rated := r.size("sn_mva", 0); rated > 0 {
@@ -102,6 +110,10 @@ func behind(r row, site grid.Site, perUnit float64) grid.Site {
 }
 
 // doublyFed makes a site type-3 wind, behind the impedance that IEC 60909 derives from its peak current.
+//
+// An `sgen` of type `async_doubly_fed` is type-3 wind, behind the impedance that follows from `max_ik_ka` and `kappa`.
+//
+//reference:pandapower What is read
 func doublyFed(r row, site grid.Site) grid.Site {
 	r.moot("current_source", "k", "lrc_pu")
 	ohm := math.Sqrt2 * r.positive("kappa") * site.KV / (math.Sqrt(3) * r.positive("max_ik_ka"))
@@ -110,6 +122,10 @@ func doublyFed(r row, site grid.Site) grid.Site {
 }
 
 // induction makes a site a machine behind its locked-rotor impedance.
+//
+// An `sgen` of type `async`, or a `motor`, is a machine behind `1 / lrc_pu`. A motor is also a load, which starts at `lrc_pu`.
+//
+//reference:pandapower What is read
 func induction(r row, site grid.Site) grid.Site {
 	site.Kind = grid.Machine
 	if current := cmp.Or(r.size("lrc_pu", 0), r.size("k", 0)); current > 0 {
@@ -149,6 +165,9 @@ func (b *builder) drawAsMotor(r row, site grid.Site, mva complex128) {
 	})
 }
 
+// A `gen` is a machine behind `xdss_pu`.
+//
+//reference:pandapower What is read
 func (b *builder) addGenerator(r row) {
 	site := b.site(r, grid.Machine)
 	site.KV = r.ratedOrBus("vn_kv", site.Bus)

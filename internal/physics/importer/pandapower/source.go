@@ -49,6 +49,10 @@ func readStrength(r row, which string, s strength) strength {
 	return s
 }
 
+// An `ext_grid` is a source, whose `_min` columns give its outage case. A strength above 10 million MVA counts as that. Sources in
+// parallel are turned into phase, in steps of 30 degrees.
+//
+//reference:pandapower What is read
 func (b *builder) addSource(r row) {
 	if b.supplied.SourceMVA != 0 {
 		r.supersede("s_sc_max_mva", "s_sc_min_mva")

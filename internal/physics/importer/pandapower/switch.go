@@ -12,6 +12,10 @@ import (
 // negligibleOhm is more than the contacts of a switch or a fuse have.
 const negligibleOhm = 0.001
 
+// A `switch` between buses is a line with `z_ohm`. On a line or a transformer it opens only its own end, so the rest stays live and
+// is protected.
+//
+//reference:pandapower What is read
 func (b *builder) addSwitch(r row) {
 	closed, bus, ohm := r.flag("closed", true), r.bus("bus"), r.size("z_ohm", 0)
 	switch kind := r.text("et"); kind {
@@ -57,8 +61,10 @@ func (b *builder) refuseStraySwitches() {
 	}
 }
 
-// addProtection puts a device on its switch's line. Its curve is not read, so a fuse, or a relay
-// whose settings are to be kept, must be replaced by a row of the relay list.
+// In `protection`, an `OCRelay` is an adaptive relay on its switch's line. Curves are not read, so a fuse, or a relay under
+// `--keep-settings`, needs a row in `--relays`.
+//
+//reference:pandapower What is read
 func (b *builder) addProtection(r row) {
 	var saved wrapped
 	var device struct {

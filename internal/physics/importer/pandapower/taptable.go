@@ -7,6 +7,11 @@ import (
 )
 
 // followTable gives a transformer the ratio and the impedances that its table has for its present tap.
+//
+// A transformer with `tap_dependency_table` takes its ratio and impedances from the row for its tap. Any other element that follows
+// a table is refused.
+//
+//reference:pandapower What is read
 func (b *builder) followTable(r row, names []string, sides []side) {
 	if b.tapTable == nil {
 		b.tapTable = b.table("trafo_characteristic_table")

@@ -35,6 +35,11 @@ func percent(r row, size, resistive string) complex128 {
 }
 
 // sequences returns a test's impedance in both sequences. As in pandapower, zero stands for the positive one's value.
+//
+// Z0 is `vk0_percent`, or `vk_percent` if that is empty or 0. As in pandapower, the core's impedance is `mag0_percent` of Z0 in
+// files from version 3.4 on, and that many times Z0 in older ones.
+//
+//reference:pandapower Zero sequence of transformers
 func sequences(r row, test string) (z1, z0 complex128) {
 	z1 = percent(r, "vk"+test+"_percent", "vkr"+test+"_percent")
 	size, resistive := "vk0"+test+"_percent", "vkr0"+test+"_percent"
@@ -48,6 +53,10 @@ func sequences(r row, test string) (z1, z0 complex128) {
 	return z1, percent(r, size, resistive)
 }
 
+// A `trafo` or a `trafo3w` is a bank on its present tap, with its magnetising branch. A tap changer with no `tap_neutral` does
+// nothing. A `trafo3w` works on if one of its buses is out of service.
+//
+//reference:pandapower What is read
 func (b *builder) addTransformer(r row) {
 	k := &bank{sides: b.sides(r, "hv", "lv")}
 	if k.sides == nil {
@@ -61,6 +70,13 @@ func (b *builder) addTransformer(r row) {
 }
 
 // zeroSequence gives a two-winding bank the network that pandapower's fault study has for its vector group.
+//
+// `Dyn` and `YNd` have Z0 to ground. `Yyn` and `YNy` have Z0 and the core in series, to ground. `YNyn` has Z0 between the sides,
+// split by `si0_hv_partial`, and the core from there to ground. `rn_ohm` and `xn_ohm` are in the neutral of the grounded side. If
+// both are grounded, that is a zigzag's, or else the low side's, or the high side's of a `power_station_unit`. Each row has a star
+// point of its own.
+//
+//reference:pandapower Zero sequence of transformers
 func (b *builder) zeroSequence(r row, k *bank, z0 complex128) {
 	hv, lv := &k.sides[0], &k.sides[1]
 	var core *complex128
@@ -114,6 +130,9 @@ func (b *builder) zeroSequence(r row, k *bank, z0 complex128) {
 	}
 }
 
+// Three windings make a star of the three `vk0` tests, in which each delta leads to ground.
+//
+//reference:pandapower Zero sequence of transformers
 func (b *builder) addThreeWinding(r row) {
 	names := []string{"hv", "mv", "lv"}
 	k := &bank{sides: b.sides(r, names...), mva: r.positive("sn_hv_mva"), plain: true}

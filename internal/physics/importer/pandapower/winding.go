@@ -13,6 +13,11 @@ import (
 )
 
 // side is one winding: its connection (d, y, yn, z or zn), and how far it lags the first.
+//
+// `ZNd`, `ZNyn`, `Yzn` and `Dzn` have Z0 to ground on the zigzag's side. A grounded wye opposite it has Z0 and the core.
+// pandapower's own formulas for zigzags give other values.
+//
+//reference:pandapower Zero sequence of transformers
 type side struct {
 	connection string
 	bus        int

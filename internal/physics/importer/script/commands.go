@@ -153,6 +153,9 @@ func (s *Script) object(at Place, reference string) *Object {
 	return object
 }
 
+// A line that continues a `like` edits the copy, with a note. OpenDSS edits the original.
+//
+//reference:opendss Where it differs from OpenDSS
 func (s *Script) more(at Place, fields []field) {
 	if s.active == nil {
 		s.failf(at, "a continuation with no object before it")

@@ -15,9 +15,9 @@ func TestTheManualListsAllThatIsPassedOver(t *testing.T) {
 		of := strings.Replace(group.Of, "*", "any class", 1)
 		table += fmt.Sprintf("| %s | `%s` | %s |\n", of, strings.Join(strings.Fields(group.Names), " "), group.Why)
 	}
-	manual, err := os.ReadFile("../../../../docs/opendss.md")
+	manual, err := os.ReadFile("../../../../docs/reference/opendss.md")
 	require.NoError(t, err)
-	require.True(t, strings.Contains(string(manual), table), "docs/opendss.md should have these rows:\n%s", table)
+	require.True(t, strings.Contains(string(manual), table), "docs/reference/opendss.md should have these rows:\n%s", table)
 }
 
 func TestHarmlessNamesAreOpenDSSs(t *testing.T) {

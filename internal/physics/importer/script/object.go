@@ -152,6 +152,11 @@ func (o *Object) add(p Property) Property {
 const PartialCopy = "like makes a whole copy here, and OpenDSS does not, so it gives these other values"
 
 // isCopiedInPart reports whether OpenDSS's like loses an assignment, or one of its effects.
+//
+// `like` copies everything but the buses, with a note. OpenDSS loses a line's units, code and geometry, a code's matrices, a delta
+// connection and more.
+//
+//reference:opendss Where it differs from OpenDSS
 func isCopiedInPart(p Property) bool {
 	isDelta := p.Name == "conn" && (strings.HasPrefix(strings.ToLower(p.Text), "d") || strings.EqualFold(p.Text, "ll"))
 	return isDelta || listed(p.Name, "kwh kwhdays cfactor harm") || p.Code != nil && p.Code.InActualUnits()

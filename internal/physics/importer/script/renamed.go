@@ -16,6 +16,11 @@ var renamed = map[string]map[string]string{
 }
 
 // oldName translates a property's name, and records whether the object is written for current OpenDSS.
+//
+// Devices may have the property names of current OpenDSS, spelt in full, such as `PhFastCurve`. Such a device has no curve by
+// default, and its instantaneous stage cannot be kept.
+//
+//reference:opendss Protective devices
 func (o *Object) oldName(name string) string {
 	old, isRenamed := renamed[o.Class][name]
 	isNew := o.isGear() && listed(name, "curvemultiplier interruptingrating phfastpickup phslowpickup gndfastpickup gndslowpickup")

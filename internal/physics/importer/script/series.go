@@ -122,6 +122,12 @@ func (p Property) read(t table, content []byte, first, count int) [][]float64 {
 }
 
 // checkRow refuses a row whose columns may not be what they seem, or notes what is passed over. It reports whether reading may go on.
+//
+// A row of a shape's file is refused if it may hold a cut number, or has an empty cell. To read one column of several, pick it with
+// `mult=(file=NAME column=N)`. Columns that are not read, points beyond `npts`, and two columns of whole numbers that could be one
+// number get a note.
+//
+//reference:opendss What is refused
 func (p Property) checkRow(t table, row int, text string, fields []field) bool {
 	cells, isCut := strings.Split(text, ","), false
 	for i := range min(t.width, len(fields)-1) {

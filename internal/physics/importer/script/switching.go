@@ -8,6 +8,10 @@ type conductors uint32
 const allConductors = ^conductors(0)
 
 // terminals is what commands and switchgear have done to an element.
+//
+// `Open` or `Close` with no terminal takes the one last named, or the first, with a note. After a solution OpenDSS may take either.
+//
+//reference:opendss Where it differs from OpenDSS
 type terminals struct {
 	open [3]conductors
 	// active is the terminal that a command means if it names none, from 0.
@@ -34,6 +38,11 @@ func (o *Object) WhollyOpen(terminal, phases int) bool {
 }
 
 // operate runs Open or Close.
+//
+// `Open`, `Close`, a `SwtControl` and a device's `State` act on one terminal. A relay's `Normal` counts only after `Reset` or a
+// change of `Mode`.
+//
+//reference:opendss The network
 func (s *Script) operate(at Place, object *Object, open bool, args []field) {
 	numbers := [2]int{}
 	for i, f := range args[:min(len(args), 2)] {
@@ -110,6 +119,9 @@ func (o *Object) setGear(p Property) {
 	}
 }
 
+// A switch's `action` applies at once, and not after its delay.
+//
+//reference:opendss Where it differs from OpenDSS
 func (o *Object) setState(p Property) {
 	g := &o.gear
 	switch {

@@ -46,6 +46,11 @@ func (p Property) NoteEmpty() {
 }
 
 // requireWhole refuses a number that a comma or a space has cut in two, whose rest would go to the next property.
+//
+// A number that a comma or a space cuts in two is refused, as in `kw=1,200`, `Set LoadMult=1,5` or `mult=(0,4 1,95)`. So is an array
+// with more values than places. An empty array or `units` gets a note.
+//
+//reference:opendss What is refused
 func (p Property) requireWhole(f field, rest []field) {
 	if f.name == "" || len(rest) == 0 || listed(p.Name, "bus1 bus2 bus npts") || isHarmless(p.owner.Class, p.Name) {
 		return

@@ -83,7 +83,9 @@ func properties(class string) []string {
 	}[class])
 }
 
-// unmodelledClasses can be defined, but are an error unless they are disabled.
+// `VCCS`, `UPFC` and the other special sources can be defined, but are an error unless they are disabled.
+//
+//reference:opendss What is refused
 const unmodelledClasses = "vccs upfc vsconverter gicline gicsource gictransformer generic5"
 
 const commandNames = `new edit more m ~ select save show solve enable disable plot reset compile set dump open close

@@ -16,6 +16,11 @@ import (
 
 // guard widens every solved fault current, for the states between those solved: part load,
 // open breakers and switches, and fault resistances between those tried.
+//
+// Currents are bounded by superposition, for each type of fault, with no load and with peak load. They are then widened by 2% for
+// the states between.
+//
+//reference:planning How currents are bounded
 const guard = 1.02
 
 // negligibleA is what a branch with nothing but loads draws while they are off.

@@ -31,8 +31,9 @@ func endsOf(lines []int) (places []place) {
 	return places
 }
 
-// checkResonance refuses a series capacitor that cancels all the reactance before it, with no machine running or with all of them.
-// Faults then grow heavier along the line, up to where it resonates, and their currents lead as those of faults behind a relay do.
+// A series capacitor that cancels all the reactance before it is refused, since the line beyond resonates.
+//
+//reference:planning How currents are bounded
 func (t *topology) checkResonance() error {
 	var lines, machines []int
 	for _, sub := range t.sections {

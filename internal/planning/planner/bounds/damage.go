@@ -16,6 +16,11 @@ import (
 const damageStep = 1.04
 
 // exposure is what faults can do to one wire, and what a relay sees of that.
+//
+// Damage is left out for a conductor with no `withstand_ka`. It always is for neutrals and screens, and while a backup or an
+// island's battery clears the fault.
+//
+//reference:planning What is left out
 type exposure struct {
 	line int
 	// through are the places of those faults, if they lie beyond the wire's own section.
@@ -26,6 +31,12 @@ type exposure struct {
 
 // addDamage asks a relay to clear each fault on a section's lines before the wire is damaged. Each shot heats it further,
 // and the wires on the way there too, whose own relay may have fewer shots.
+//
+// Damage. A line's primary clears every fault before I²t reaches the square of `withstand_ka`. The time is that of the phase
+// element's slowest shot and the breaker, once for each shot. A recloser does the same for the protected wires on its way from the
+// source.
+//
+//reference:planning The checks
 func (t *topology) addDamage(section, by int, duty *study.Duty) {
 	t.addDamageUpTo(section, by, duty, t.g.Limits.PrimaryS)
 }

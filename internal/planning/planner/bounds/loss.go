@@ -21,6 +21,11 @@ func (l *loss) equal(other *loss) bool {
 
 // mixes gives the switched shunts of a state apart, where some of one sign lie below a relay and some do not. Those elsewhere
 // move its voltage, and those below its current as well, so each can be worst while the others are out.
+//
+// Each `switched` shunt is in or out, with those beyond a relay apart from the rest. Each set of phases is solved in and out, so
+// three single-phase banks take eight times as long to plan.
+//
+//reference:planning The states
 func (t *topology) mixes(section int) []loss {
 	var lowering, raising loss
 	placed, mixed := map[[2]bool]bool{}, false

@@ -71,6 +71,10 @@ func (t *topology) inEachState(state batch, section int, work func()) {
 
 // byLeg adds to some sets of machines each with the single-phase ones of only one leg, and of all legs but one: together their residuals cancel.
 // The single-phase ones below a relay also run with no others.
+//
+// Single-phase machines are on or off: those of each leg alone, and all but those.
+//
+//reference:planning The states
 func (t *topology) byLeg(sets [][]int, below []int) [][]int {
 	legs := map[int]grid.Leg{}
 	var order []grid.Leg

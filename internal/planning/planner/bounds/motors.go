@@ -11,6 +11,11 @@ import (
 )
 
 // addStarts adds a ride for each motor ahead of a relay, which starts with all the rest at its peak.
+//
+// Motors. No element trips within `start_s` on peak load plus 1.2 times one motor's start. It does not pick up either, unless that
+// leaves no plan.
+//
+//reference:planning The checks
 func (t *topology) addStarts(section int, duty *study.Duty) {
 	for _, index := range t.Part.Loads {
 		motor := &t.g.Loads[index]

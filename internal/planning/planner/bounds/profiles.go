@@ -220,6 +220,11 @@ func (t *topology) opposingA(sub *subtree, at protection.Phasors, levelA float64
 }
 
 // Hours gives a part with one source at the hours that unbalance it the most in each direction. It has none if its loads rise as one.
+//
+// Loads of different profiles are up to `profile_spread` apart, and those with none count as one more profile. An island's battery
+// is solved at the hours that unbalance it most, in 12 directions.
+//
+//reference:planning The states
 func Hours(part *grid.Part) (hours []*grid.Part) {
 	if !hasProfiles(part) {
 		return nil

@@ -139,6 +139,11 @@ const SwitchKm = 0.001
 // isSwitch says whether a line is a switch that opens every phase between its ends. One pole
 // of several is not: that is a broken conductor, on which a ground element should trip.
 // A line that a transfer or an island opens is a switch at any length.
+//
+// Breakers and switches may be open, and cut off any ground source behind them. A switch is a line of up to 1 m, an island's
+// boundary, or a transfer's line.
+//
+//reference:planning The states
 func isSwitch(part *grid.Part, w *wiring.Wiring, index int) bool {
 	g := part.Grid
 	if g.IsBoundary(index, part.Islands) || slices.ContainsFunc(part.Transfers, func(t int) bool {

@@ -30,6 +30,11 @@ func (t *topology) measureReturned() {
 	}
 }
 
+// Returned imbalance. Unbalanced load or generation elsewhere drives residual current through grounded transformers, machines and
+// loads beyond a relay. Its pickup is set above that too. So is that of a ground element that looks the other way, since this
+// current has no sure direction.
+//
+//reference:planning The checks
 func (t *topology) addReturned(sections []int, idle, peak *fault.Solver, rise float64) {
 	add := func(s int, amps span) {
 		t.sections[s].returned = append(t.sections[s].returned, span{scaled(amps[0], rise), scaled(amps[1], rise)})

@@ -79,6 +79,11 @@ func (r *rating) residual(less rating) (kva float64) {
 
 // energised gives the transformers beyond a line. A load that is drawn without its transformer
 // stands for one of its own size. Regulators do not count.
+//
+// Regulators. A regulator is taken to have no inrush. It is known by like windings between equal voltages, and at most 2% of
+// reactance.
+//
+//reference:planning The checks
 func (t *topology) energised(line int) rating {
 	if t.ratings == nil {
 		t.addUpRatings()

@@ -11,6 +11,10 @@ import (
 // spreadOverPhases counts single-phase inverters only on their own phases, in a bound on a phase element's current.
 // It takes those that always count at nameplate, so that only their total matters. A machine or a bank below
 // the relay would share their current among the phases, and they then all count on each.
+//
+// Single-phase inverters at nameplate add only to their own phases, unless a machine or a grounding bank lies beyond the same relay.
+//
+//reference:planning How currents are bounded
 func (t *topology) spreadOverPhases(phase *sum, section int, sites []int) {
 	// Loads between phases carry a little of one phase's current to the others.
 	const coupled, worthSaving = 0.1, 0.8

@@ -17,6 +17,10 @@ import (
 const followerSpread = 30 * math.Pi / 180
 
 // machineSpread is the same for a machine's output, which no control turns in a fault.
+//
+// A machine or type-3 wind is on or off, with any output within 10 degrees of unity power factor.
+//
+//reference:planning How currents are bounded
 const machineSpread = 10 * math.Pi / 180
 
 func (t *topology) site(i int) *grid.Site { return &t.g.Sites[t.Part.Sites[i]] }
@@ -28,6 +32,12 @@ func (t *topology) grounds(i int) bool {
 }
 
 // follows says whether a site's current reaches its relays as export, against their voltage.
+//
+// A battery's current may have any angle. So may that of an inverter with `support`, or one whose current reaches a relay between
+// two phases. With `support` it gives its limit whenever it is connected, and never absorbs reactive power in a fault that must be
+// cleared.
+//
+//reference:planning How currents are bounded
 func (t *topology) follows(i int) bool { return t.infeeds[i].follows }
 
 // infeed is what is asked of a site in every fault, kept close together.
@@ -118,6 +128,11 @@ func (t *topology) measureSites() {
 
 // siteAmps is the most that an inverter gives in a fault at each level. It holds its power as
 // its voltage sags, up to its limit.
+//
+// Solar or wind that follows its output gives up to `min(limit, cap / voltage)`, within 30 degrees of its pre-fault voltage. Caps
+// are 30%, 65% and 100%. It is assumed to keep unity power factor in a fault too weak to sag the voltage.
+//
+//reference:planning How currents are bounded
 func (t *topology) siteAmps(linear *fault.Linear, i int) [study.Levels]float64 {
 	site := t.site(i)
 	amps := atEveryLevel(injectedA(site))

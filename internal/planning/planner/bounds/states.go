@@ -31,6 +31,11 @@ type state struct {
 }
 
 // statesOf lists every state of a part for the relays of some feeders, with a transfer in force or none. The first is as the grid has it.
+//
+// Each site is anywhere from off to its cap. Load and source voltage are anywhere within the grid's limits. Each transfer that is
+// not refused is made or not.
+//
+//reference:planning The states
 func statesOf(part *grid.Part, transfer int, feeders []int) (states []state, err error) {
 	networks, err := networksOf(part)
 	if err != nil {
@@ -94,6 +99,11 @@ func networksOf(part *grid.Part) (networks []*grid.Part, err error) {
 
 // sourceCases gives the part itself, in which the normal source is solved as the strongest and its outage as the weakest.
 // That holds for a factor on a network without series capacitors. Otherwise each case is solved as both too.
+//
+// The source is normal, or in its outage case. With an `outage` table or a series capacitor, each is solved as both the strongest
+// and the weakest case.
+//
+//reference:planning The states
 func sourceCases(part *grid.Part) []*grid.Part {
 	compensated := hasCompensation(part)
 	if !slices.ContainsFunc(part.Sources, func(i int) bool {
@@ -116,6 +126,10 @@ func sourceCases(part *grid.Part) []*grid.Part {
 }
 
 // mostPositions bounds the positions of a part's rings that are solved.
+//
+// A ring has every position of its switches that leaves all buses fed, up to 256. A coupler between two sources closes a ring too.
+//
+//reference:planning The states
 const mostPositions = 256
 
 // RingPositions gives the part itself, and then with each set of switches open that leaves all of it fed. A coupler between two sources closes a ring too.

@@ -34,6 +34,11 @@ func (s *sum) most() float64 {
 
 // bound rounds up a sum for a section's relay. Sites that its zone cannot rely on count at nameplate,
 // as all do under a transfer. So does one that adds under an amp, which is not worth evaluating.
+//
+// A site counts at full size if it has `control = "nameplate"` or is on another busbar. Every site does while a transfer of the
+// relay's own feeder is permitted.
+//
+//reference:planning How currents are bounded
 func (t *topology) bound(section int, s *sum) *study.Bound {
 	var terms []plan.Term
 	base := s.base

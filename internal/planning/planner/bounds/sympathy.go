@@ -12,6 +12,11 @@ import (
 
 // sympathy is the most that each of a relay's elements sees of faults that are not ahead of it,
 // sites' output aside: away from the source, and in any direction.
+//
+// Neighbours' faults. No element picks up on a fault that is not ahead of it. In a substation with a machine, a capacitor or a
+// grounding bank it may, if that allows a much lower pickup, but it then takes 0.3 s longer than `primary_s`.
+//
+//reference:planning The checks
 type sympathy struct {
 	onward, any [2]float64
 	// fedA is the most onward phase current that is more than load, with the sites' output. A healthy

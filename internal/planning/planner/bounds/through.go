@@ -122,6 +122,11 @@ func (t *topology) addLinks(primary, backup int, duty *study.Duty) {
 }
 
 // against chooses the primary's element that one of the backup's is graded with.
+//
+// Elements. Phase is graded against phase, and ground against ground. Ground is graded against phase across a bank, where a fixed
+// primary has no ground element, and where inverters can blur a directional primary's residual voltage.
+//
+//reference:planning The checks
 func (t *topology) against(primary, backup int, kind study.Kind) study.Kind {
 	if t.lacksPhases(primary) && t.blurredA(primary) > 0 {
 		return study.Phase

@@ -159,6 +159,11 @@ func (t *topology) shed(section int, ofAside, ofBelow kinds) (lost loss) {
 }
 
 // retunings lists the losses that bound what a relay sees on a tuned busbar: the extremes on each side of it, and steps between them.
+//
+// Where cables, capacitors or reactors change a busbar's ground faults by over 2%, any share of those beside a relay may be off.
+// That includes resonance with a neutral reactor, whether or not some set of open devices gives it exactly.
+//
+//reference:planning The states
 func (t *topology) retunings(section int) []loss {
 	losses, known := t.retuned[section]
 	if known || !t.sections[t.root(section)].tuned {

@@ -24,6 +24,11 @@ func (t *topology) overtaker(section int) int {
 }
 
 // trailing lists the sections whose devices must trail a section's by themselves.
+//
+// A relay that may beat a fuse still trails each relay, fuse and service transformer's link next beyond the fuse, by the usual
+// margin.
+//
+//reference:planning Large fuses
 func (t *topology) trailing(section int) []int {
 	parent := t.tree.Sections[section].Parent
 	sections := append([]int{parent}, t.remembering(section)...)
@@ -34,6 +39,11 @@ func (t *topology) trailing(section int) []int {
 }
 
 // clearers lists the sections, from one towards the source, whose devices may have to clear its faults.
+//
+// In a fuse's band in `normal`, a second device clears within `backup_s`, unless the relay is the feeder's first or has `no_backup`.
+// Other modes name the fuse as unbacked where they leave its faults to the relay.
+//
+//reference:planning Large fuses
 func (t *topology) clearers(section int) (path []int) {
 	wanted := 2
 	if t.relay(section).NoBackup != "" {
@@ -72,6 +82,11 @@ const (
 )
 
 // takes gives a device's role in a fault of some section's, and what is owed after it.
+//
+// In a fuse's band, in every mode, the fuse or the relay clears each fault within `primary_s`, and before it damages a wire. The
+// band's current is the fuse's own. Relays wait for the fuse up to the stated time, and 0.12 s more.
+//
+//reference:planning Large fuses
 func (t *topology) takes(section, by int, owed role, weak *study.Weak) (own, left role) {
 	var seconds float64
 	if t.passesOn(by) {

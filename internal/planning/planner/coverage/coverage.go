@@ -105,6 +105,9 @@ func Of(s *study.Study) (*Account, []Gap) {
 	return &a.Account, a.gaps
 }
 
+// A service transformer's secondary is always left out. The lines behind any other transformer are protected.
+//
+//reference:planning What is left out
 func (a *audit) transformers() {
 	services := map[int]bool{}
 	for _, service := range a.Part.Services() {
@@ -133,6 +136,10 @@ func (a *audit) transformers() {
 }
 
 // line accounts for one line in one topology. It is counted only the first time.
+//
+// A line before the first relay is left out if it is no more than about 10 m long, or has `unprotected`.
+//
+//reference:planning What is left out
 func (a *audit) line(w *wiring.Wiring, index, transfer int, first bool) {
 	line, live := &a.g.Lines[index], w.Live(index)
 	var counted Account
@@ -174,6 +181,11 @@ func isJumper(g *grid.Grid, line *grid.Line) bool {
 	return line.LengthKm <= longestKm || line.LengthKm*math.Hypot(wire.ROhmPerKm[0][0], wire.XOhmPerKm[0][0]) < ohmPerKV*g.Buses[line.From].KV
 }
 
+// A site's reactive output is left out if it is a machine below a power factor of 0.98, or solar or wind without `support`. With
+// `support`, any angle is covered in a fault, but what it absorbs at other times must be given as a load. The margin is left out
+// while a report is on its way, for a site with `control = "report"` or under the scheme `trust`.
+//
+//reference:planning What is left out
 func (a *audit) sources() {
 	a.Sources = len(a.Part.Sources) + len(a.Part.Sites)
 	if len(a.Part.Sites) > 0 {
@@ -195,6 +207,10 @@ func (a *audit) sources() {
 	}
 }
 
+// A relay's backup is left out if it has `no_backup`. So is the margin between a fast shot and its fuses, if the recloser has `fuses
+// = "save"`, and the margin in a fuse's band.
+//
+//reference:planning What is left out
 func (a *audit) relays() {
 	for _, index := range a.Part.Relays {
 		relay := &a.g.Relays[index]
@@ -212,6 +228,13 @@ func (a *audit) relays() {
 }
 
 // Close adds what any proof of the grid leaves out, once its parts are in.
+//
+// Cold load and inrush are left out if the limits state none, and so is the start of a motor with no `start_kva`. Always left out
+// are a regulator's inrush, more residual inrush than the check counts, several motors that start at once, an open line that no
+// transfer closes, and whatever the grid's `left_out` lists. A shunt that is not `switched` is taken to stay out if it is `open`,
+// and otherwise to be lost only with the breaker or switch before it.
+//
+//reference:planning What is left out
 func (a *Account) Close(g *grid.Grid) {
 	a.Assumed, a.FaultLevels = g.Assumed, FaultLevels(g)
 	if len(g.LeftOut) > 0 {

@@ -12,10 +12,14 @@ import (
 
 // Clearing says how fast each mode is, and where a feeder with fire risk falls short.
 type Clearing struct {
-	Times      []ModeTime `json:"clearing_times"`
-	NoFastTrip []Gap      `json:"no_fast_trip"`
-	Reclosing  []Gap      `json:"still_reclosing"`
-	Bands      []FuseBand `json:"fuse_bands,omitempty"`
+	// Times has the longest clearing time of each mode of each feeder.
+	Times []ModeTime `json:"clearing_times"`
+	// NoFastTrip has each feeder with fire risk and no fast trip, with the cause and the remedy.
+	NoFastTrip []Gap `json:"no_fast_trip"`
+	// Reclosing has each device that goes on reclosing on a day of fire risk.
+	Reclosing []Gap `json:"still_reclosing"`
+	// Bands has each fuse that a relay may beat at low currents.
+	Bands []FuseBand `json:"fuse_bands,omitempty"`
 }
 
 // FuseBand is a fuse that the relays before it may beat at low currents.

@@ -27,10 +27,11 @@ type Summary struct {
 	Version int    `json:"version"`
 	Digest  string `json:"digest"`
 	Counts
+	// Coverage says what the proof covers and leaves out.
 	Coverage coverage.Account `json:"coverage"`
 	Clearing
-	// OperateS is the mean operate time of primaries, without the breaker's, over the planner's
-	// own faults and its model of a clear day. BoundS is the least that any settings could give.
+	// OperateS is the mean operate time of primaries, without the breaker's, over the planner's own faults and its model of a clear day.
+	// BoundS is the least that any settings could give. In each, the key `fixed` is for the defaults.
 	OperateS Both `json:"operate_s"`
 	BoundS   Both `json:"bound_s"`
 	// SelectiveS is OperateS for the best fixed setting with which every relay trips, if that was found for every feeder.
@@ -43,10 +44,11 @@ type Summary struct {
 	GroundOhm Spread `json:"ground_ohm"`
 	PhaseOhm  Spread `json:"phase_ohm"`
 	// WorstBlindingShare and WorstBlindingS are the largest of any relay.
-	WorstBlindingShare float64       `json:"worst_blinding_share"`
-	WorstBlindingS     Both          `json:"worst_blinding_s"`
-	Sympathy           Sympathy      `json:"sympathetic"`
-	Sensitivity        []Sensitivity `json:"sensitivity"`
+	WorstBlindingShare float64  `json:"worst_blinding_share"`
+	WorstBlindingS     Both     `json:"worst_blinding_s"`
+	Sympathy           Sympathy `json:"sympathetic"`
+	// Sensitivity has what each relay sees of faults at the weakest point of its section.
+	Sensitivity []Sensitivity `json:"sensitivity"`
 
 	limits grid.Limits
 }

@@ -34,6 +34,12 @@ func unsaved(s *study.Study, ladders []study.Ladder) coverage.Omission {
 
 // savedA is the widest range of a fuse's current over which all the fast shots, with their breaker's time, end within
 // the share of its melting time that leaves it unharmed. Both times fall as current rises, so each step proves an interval.
+//
+// With `fuses = "save"`, the fast shots are as fast as inrush and the relays beyond allow. A fuse counts as saved where they end,
+// with 0.1 s each for the breaker, within 75% of its melting time. That is judged on the phase element in `normal`, with no machine
+// feeding the fuse. At other currents the fuse may blow, and the recloser open as well.
+//
+//reference:planning How groups are chosen
 func savedA(s *study.Study, u study.Unit, link *study.Link, group *protection.Settings, fuse *protection.Element) (from, to float64) {
 	const step = 1.01
 	melt, shots, most := fuse.Fastest(), u.Shots(group, study.Phase)[:group.FastShots()], link.Through.At[s.Top()]/link.Ratio

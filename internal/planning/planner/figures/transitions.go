@@ -26,6 +26,10 @@ func (t Transition) String() string {
 }
 
 // Transitions lists a plan's ordered pairs, and those that are cut.
+//
+// `verify` lists the pairs that must switch in order, and those whose order it had to cut. All others may switch in any order.
+//
+//reference:planning groups.csv
 func Transitions(p *plan.Plan) (transitions []Transition) {
 	for _, zone := range p.Zones {
 		for _, pair := range zone.Pairs {

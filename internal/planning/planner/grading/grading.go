@@ -56,6 +56,10 @@ type Need struct {
 }
 
 // SecurityOf is how far a stage with some delay must keep from a current at which it would be too fast.
+//
+// In a restoration or an island, a stage of 0.2 s or more is graded as a pickup is, without the factor of 1.2.
+//
+//reference:modes What is proven
 func (n *Need) SecurityOf(delayS float64) float64 {
 	const offsetS = 0.2
 	if n.Tight && delayS >= offsetS {

@@ -29,6 +29,12 @@ func (s Step) Wider(other Step) Step { return Step{s.Up.wider(other.Up), s.Down.
 func (s Step) Includes(other Step) bool { return s.Wider(other) == s }
 
 // MidFault is what a need asks while its currents step.
+//
+// Once sites have tripped in mid-fault, three things are left out: the grading of fuses, a second such step, and a step down to just
+// where a primary drops out. In the last case its backup could stay picked up, over a range of current that is at most 3% of the
+// load between them.
+//
+//reference:planning What is left out
 type MidFault struct {
 	Step
 	// LeadS is the part of the margin that may pass before the step, as the primary's blind time does.

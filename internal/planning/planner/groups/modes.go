@@ -49,6 +49,10 @@ func (t *Table) modeNamed(row sheet.Row, text string, feeder int) string {
 }
 
 // CheckNames refuses a grid in which a table could not tell a switch's mode from another mode of its feeders.
+//
+// No transfer or island may be named exactly as a built-in mode, or as `bridge`.
+//
+//reference:modes Your own groups
 func CheckNames(g *grid.Grid) error {
 	t := New(g)
 	t.listSwitches()
@@ -86,6 +90,11 @@ func (t *Table) listSwitches() {
 }
 
 // readModes takes the cells that describe a whole group, which any of its rows may fill.
+//
+// The column `mode` lists the modes that a group serves, with spaces between, or `bridge` or `one-shot`. Empty is `normal`. Write a
+// space in a name as `_`. The column `fallback` is the number of the group's default, which outside `normal` is its own.
+//
+//reference:modes Your own groups
 func (t *Table) readModes(row sheet.Row, g *group, feeder int) {
 	var names []string
 	for _, text := range strings.Fields(row.Text("mode")) {

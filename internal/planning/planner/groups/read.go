@@ -13,6 +13,12 @@ import (
 )
 
 // Read reads groups for a grid. An element with no row is off.
+//
+// There is a row for each element of each group, and an element with no row is off. `relay` is the grid's name. `group` counts from
+// 1, the fastest, and the ladder's highest is the default. Devices that the grid fixes have no rows. A filled cell in an unknown
+// column is an error, unless the column is named `note`.
+//
+//reference:planning groups.csv
 func Read(path string, g *grid.Grid) (*Table, error) {
 	rows, err := sheet.Read(path, "relay", "group", "element", "curve", "tms")
 	if err != nil {
@@ -60,6 +66,10 @@ func Read(path string, g *grid.Grid) (*Table, error) {
 	return t, nil
 }
 
+// `envelope` is optional. The group must be safe in that envelope or, without one, in at least one. `feeder`, `ct_ratio` and `type`
+// are optional, and must match the grid.
+//
+//reference:planning groups.csv
 func (t *Table) readRow(row sheet.Row, index int) {
 	number := row.Int("group")
 	if number < 1 || number > grid.MaxGroups {
@@ -106,6 +116,10 @@ func (t *Table) readRow(row sheet.Row, index int) {
 	}
 }
 
+// `curve` is built in or one of the grid's, and `tms` is its multiplier or dial. `stage1_a`, `stage1_secondary_a` and `stage1_s`
+// give an optional definite-time stage, and likewise for `stage2`.
+//
+//reference:planning groups.csv
 func (t *Table) readElement(row sheet.Row, ctRatio float64) protection.Element {
 	if row.Text("ct_ratio") != "" && math.Abs(row.Ratio("ct_ratio")-ctRatio) > 1e-3*ctRatio {
 		row.Failf("ct_ratio", "the grid says %g", ctRatio)
@@ -133,6 +147,11 @@ func (t *Table) readElement(row sheet.Row, ctRatio float64) protection.Element {
 // readAmps gives a setting in primary amps, or 0 if both its cells are empty. If both are
 // filled they must agree, or one value would be proven and the other typed into the relay.
 // Where the secondary amps are rounded, it is those that are proven.
+//
+// Either of `pickup_a` and `pickup_secondary_a` will do. If both are given they must agree to 0.5%, and the secondary amps are
+// proven.
+//
+//reference:planning groups.csv
 func (t *Table) readAmps(row sheet.Row, setting string, ctRatio float64) float64 {
 	primary, secondary := setting+"_a", setting+"_secondary_a"
 	switch {

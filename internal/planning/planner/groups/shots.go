@@ -14,6 +14,10 @@ import (
 // A group's reclosing and direction follow from the grid and its mode. They must be entered too, so the table
 // gives them. If it states others it is refused, or one thing would be proven and another entered.
 
+// `reclose_s` gives the open times with spaces between, or `none`. `fast_shots` is how many shots use the fast elements, and
+// `directional` is `yes` or `no`. All are optional, and must match the grid, except that a fast trip does not reclose.
+//
+//reference:planning groups.csv
 func shotColumns() []string { return []string{"reclose_s", "fast_shots", "directional"} }
 
 // shotCells follows shotColumns. They are empty for a group that does not trip.

@@ -11,6 +11,11 @@ import (
 )
 
 // readStamp takes a relay's stamp, which any of its rows may give.
+//
+// `stamp` is entered in the relay with its settings. `verify --out` works it out anew, and fails if that leaves a table which states
+// another.
+//
+//reference:planning groups.csv
 func (t *Table) readStamp(row sheet.Row, name string) {
 	if row.Text("stamp") == "" {
 		return

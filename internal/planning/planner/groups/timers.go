@@ -14,6 +14,10 @@ import (
 
 // The proof works out a leased group's timers. A table that states others would have those entered in the relay.
 
+// `timeout_s` and `fallback_delay_s` are the two timers of a leased group's heartbeat. `verify` works them out anew, and fails if
+// the table states others, unless `--out` writes a new table.
+//
+//reference:planning groups.csv
 func timerColumns() []string { return []string{"timeout_s", "fallback_delay_s"} }
 
 // timer is a filled cell in one of timerColumns.

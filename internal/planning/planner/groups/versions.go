@@ -14,7 +14,10 @@ const (
 	version = 2
 )
 
-// versionOf takes a row that was typed by hand for one of the first version, unless it has a stamp.
+// `version` is 2. In a table of version 1, or one with neither a version nor stamps, a `backstop_s` or a stage's current of 0 stands
+// for none.
+//
+//reference:planning groups.csv
 func versionOf(row sheet.Row) float64 {
 	if row.Filled("stamp") {
 		return row.NumberOr("version", version)
@@ -23,6 +26,10 @@ func versionOf(row sheet.Row) float64 {
 }
 
 // readOptional gives a setting that may be off, which is 0.
+//
+// `backstop_s` is the longest time from pickup to trip. For none, leave it empty. A 0 is refused, since a relay would trip at once.
+//
+//reference:planning groups.csv
 func (t *Table) readOptional(row sheet.Row, column string) float64 {
 	value := row.NumberOr(column, 0)
 	switch {

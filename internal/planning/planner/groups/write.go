@@ -25,6 +25,10 @@ const everywhere = "default"
 // stageCount is how many definite-time stages an element has room for, besides its backstop.
 const stageCount = 2
 
+// `element` is `phase`, `ground`, `reverse_phase` or `reverse_ground`. For a recloser's fast shots it is `fast_phase` or
+// `fast_ground`.
+//
+//reference:planning groups.csv
 func elementNames() []string {
 	return []string{"phase", "ground", "reverse_phase", "reverse_ground", "fast_phase", "fast_ground"}
 }

@@ -24,6 +24,11 @@ func headsSideStep(p *plan.Plan) plan.Group {
 	return z.Modes[z.ForFastTrip()-1].SideStepOf(cb)
 }
 
+// A side step is the normal default's own last shot. A healthy change passes it by. It is also taken once a change has lasted 2 s
+// longer than its devices could need, and the relay goes straight back to its default if the order ends. A fast trip's bridges do
+// not reclose either.
+//
+//reference:modes Fast trips
 func TestARecloserThatMustWaitHasItsNormalCurvesWithOneShot(t *testing.T) {
 	g, _ := reclosingCanyon(t)
 	p, text := planned(t, g, planner.Independent)
@@ -51,6 +56,9 @@ func TestASideStepCostsNoModeAndItsLackIsNamed(t *testing.T) {
 	require.Contains(t, said(p), "CB goes on reclosing while a silent relay holds its fast trip up: CB has no group to spare")
 }
 
+// A group with `one-shot` alone is a side step. It must have the elements of normal's default, without the fast ones.
+//
+//reference:modes Your own groups
 func TestVerifyTakesOnlyACopyOfTheDefaultForASideStep(t *testing.T) {
 	g, table := reclosingCanyon(t)
 	var copied string

@@ -68,6 +68,10 @@ func (l *lone) end(r int) *modes.Group {
 	return &modes.Group{Settings: *l.plan.Zones[l.zone].Relays[r].Settings(l.paths[r][len(l.paths[r])-1])}
 }
 
+// The head's ground pickup must be above that of each relay that it trails. So a lateral that holds it up stops tripping, and leaves
+// its lines to the head and its spurs.
+//
+//reference:modes Fast trips
 func TestAHeavyLateralRestsSoThatTheHeadSeesFaintFaults(t *testing.T) {
 	l := planLone(t, 625, "F86")
 	require.InDelta(t, 40, l.mode.GroundOhm, 0)

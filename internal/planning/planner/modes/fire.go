@@ -15,6 +15,11 @@ import (
 // A mode is called a fast trip only if it is proven to be fast. This file decides what a feeder gets otherwise, and says why.
 
 // TripsOnce says whether a group does not reclose, by the modes that it serves: it is marked so, or they are all for fire.
+//
+// A group that serves only `fast-trip`, `fast-trip-head` or `no-reclose` does not reclose. Neither does one that lists `one-shot`,
+// such as `bridge one-shot`.
+//
+//reference:modes Your own groups
 func TripsOnce(names []string) bool {
 	allForFire := len(names) > 0 && !slices.ContainsFunc(names, func(name string) bool { return !plan.ForFire(name) && !plan.IsFireDay(name) })
 	return allForFire || slices.Contains(names, plan.OneShot)
@@ -93,6 +98,11 @@ func (d *designer) forFire(c *change) *proof.Failure {
 
 // noReclose turns a change into one that stops reclosing, and reports whether it could. Its relays trip as fast as the line
 // fuses let them, if that is well worth what it gives up. Otherwise they keep normal's curves.
+//
+// In `no-reclose`, relays keep normal's curves without their fast shots. They are made faster only if that saves a fifth of the mean
+// time, and the mode then gives up transformer fuses and inrush.
+//
+//reference:modes Fast trips
 func (d *designer) noReclose(c *change) bool {
 	const worthwhile = 0.8
 	bare := change{name: plan.NoReclose, kind: c.kind, feeder: c.feeder, shortfall: c.shortfall, renamed: true}

@@ -203,6 +203,11 @@ func gentlest(c *change, p paths, choosy []bool) (order, *hazard) {
 }
 
 // addRest gives an island the relays of its feeder that the grid still feeds, if any of them moves.
+//
+// An island that is not live is dead while its relays move, so only its last state is proven. Relays outside an island are proven on
+// the grid, in every state of its order.
+//
+//reference:modes What is proven
 func (p *part) addRest(c *change) error {
 	if c.kind != plan.Island {
 		return nil

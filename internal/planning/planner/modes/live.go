@@ -62,6 +62,10 @@ func liveOrder(home, island *world, paths paths, choosy []bool) (order, bool) {
 }
 
 // preferLive makes each island live that can be, unless the further groups would cost the part a mode.
+//
+// An island is made live unless that would change which relays trip in it, take over four waves, or cost another mode its groups.
+//
+//reference:modes Islands
 func (m *Modes) preferLive() {
 	admitted := func() int {
 		trial := &Modes{part: m.part, others: make([][]*Group, len(m.normal))}

@@ -53,6 +53,12 @@ func reaches(stances []stance, closures []big.Int, index map[stance]int) bool {
 }
 
 // prove returns what is unsafe in any state that an order can reach. It knows nothing of how the order was found.
+//
+// In every state that an order can reach, each tripping relay trails the next tripping ones, and each fuse beyond it unless its
+// group is a fast trip's. The first tripping relay clears each fault within `primary_s`, and the next within `backup_s` unless the
+// first is named as unbacked.
+//
+//reference:modes What is proven
 func (w *world) prove(p paths, o order) (failures []proof.Failure) {
 	closures, index := o.closures()
 	for _, h := range w.hazards(p) {

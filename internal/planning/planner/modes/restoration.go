@@ -10,6 +10,11 @@ import (
 )
 
 // transferred is the two topologies of a restoration.
+//
+// A supplier's states are proven with the tie open, and its last with the tie closed too. Lines beyond the tie are dead while their
+// relays move, so only their last state is proven.
+//
+//reference:modes What is proven
 type transferred struct {
 	// away has the tie closed. Live relays change in home, while the lines that are taken over are dead.
 	away, home *world
@@ -102,6 +107,11 @@ func (d *designer) restoration(c *change) *proof.Failure {
 }
 
 // thin tries each set of relays that may stop tripping, until one gives a short order.
+//
+// Back-fed reclosers and spurs stop tripping in a restoration. If need be so do others and, as a last resort, the laterals beyond
+// the tie, those of the last recloser first.
+//
+//reference:modes Restorations
 func (d *designer) thin(c *change, x *transferred) *proof.Failure {
 	var first *proof.Failure
 	for _, resting := range d.thinnings(x) {

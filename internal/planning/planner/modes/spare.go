@@ -18,6 +18,11 @@ func (p paths) without(relay int) paths {
 }
 
 // spares lists those of a zone's relays without which a change is proven, one at a time.
+//
+// A supplier's relay on the way to a tie is never spared. On a feeder without `fire_risk`, the first laterals are not tried. While a
+// relay is bypassed only the grid's resistances are proven, and not a fast trip's 40 Ω.
+//
+//reference:modes What is proven
 func (m *Modes) spares(c *change, zone int) (relays []int) {
 	home, err := m.home(zone, plan.Ordered, careful)
 	if err != nil {

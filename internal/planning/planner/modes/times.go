@@ -74,6 +74,10 @@ func (m *Modes) normalTimes() []float64 {
 	return times
 }
 
+// A longest clearing time runs until a relay trips or a fuse has cleared. Normal's is that of its defaults, with no transfer in
+// force.
+//
+//reference:modes What is proven
 func (w *world) normalS(post *bounds.Post) float64 {
 	seconds := slowest(post.Unit, w.normal[w.place(post)], post.Spans[post].Cover.Weakest)
 	return min(max(seconds[study.Phase], seconds[study.Ground]), w.sharedS(post, func(relay int) *Group { return w.normal[relay] }))

@@ -161,6 +161,10 @@ func (v *verifier) judge(c *change) []proof.Failure {
 }
 
 // pathsOf takes each relay straight to its group for a change, if it has one.
+//
+// A relay with no group for a mode that ends in `+fast-trip` stays on its group for `fast-trip`.
+//
+//reference:modes Your own groups
 func (v *verifier) pathsOf(c *change) paths {
 	p := v.still()
 	for r, given := range v.given {

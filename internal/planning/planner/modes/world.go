@@ -111,6 +111,11 @@ func (w *world) remember(q question, find func() *proof.Failure) *proof.Failure 
 }
 
 // secure checks that a group trips on no load, and on no fault behind it.
+//
+// No relay trips on load, cold load or a neighbour's fault. Nor does it trip on inrush or a fault behind a service transformer,
+// unless the mode gives those up.
+//
+//reference:modes What is proven
 func (w *world) secure(post *bounds.Post, group *Group) *proof.Failure {
 	return w.remember(question{post: post, group: group}, func() *proof.Failure {
 		failure := w.judge.Duty(post.Unit, w.kept(post.Own), &group.Settings)

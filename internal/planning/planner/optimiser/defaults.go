@@ -53,6 +53,11 @@ const (
 
 // chooseDefaults keeps the style with the fewest failures, and then the least mean time.
 // If it has any failure, the slower search may be tried. It reports whether there is none.
+//
+// The default is the fastest single setting found for all states and transfers. Each element has the lowest pickup that leaves its
+// room for growth, one of its type's curves, up to two stages and a backstop.
+//
+//reference:planning How groups are chosen
 func (o *optimiser) chooseDefaults(units []study.Unit, upTo resort) bool {
 	mayOutwait := upTo >= outwaiting && o.anyRide(units, sympathetic)
 	defaults, bestFailures, bestCost := o.tried, math.MaxInt, 0.0

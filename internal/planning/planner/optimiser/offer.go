@@ -75,6 +75,11 @@ func curvesOf(spec *grid.RelayType) (curves []curve) {
 	return curves
 }
 
+// Where the type leaves them free, pickups go in steps of 0.05 A secondary from 0.25 A, multipliers in steps of 0.01 from 0.05, and
+// delays in steps of 0.01 s from 0.03 s. Below four times pickup the least delay is 0.1 s. A ground pickup is always at least a
+// tenth of peak load.
+//
+//reference:planning How groups are chosen
 func newOffer(relay *grid.Relay, curves []curve) *offer {
 	spec := relay.Spec()
 	return &offer{

@@ -157,6 +157,10 @@ func (o *optimiser) groupsOf(u study.Unit, rungs []*group) (groups study.Ladder)
 }
 
 // settings completes a forward unit's group. The reverse elements are the same in each.
+//
+// Reverse elements and fast shots are the same in each group of a ladder.
+//
+//reference:planning How groups are chosen
 func (o *optimiser) settings(u study.Unit, rung *group) protection.Settings {
 	complete, reverse := *rung, &o.defaults[u^1]
 	complete.ReversePhase, complete.ReverseGround = reverse.ReversePhase, reverse.ReverseGround

@@ -52,6 +52,12 @@ func (o *optimiser) hopeless(units []study.Unit) bool {
 }
 
 // searchFor returns defaults for some units, or nil. If only room for changing group is in the way, it gives that up.
+//
+// If the usual design fails and ideal relays would not, a slower search tries the type's other settings, without the planner's own
+// least values or steps of current. Where a type has more than a few dozen pickups it tries only some, and it stops after a fixed
+// amount of work. It is not used for settings that `--after` must change, or only to cover a transfer.
+//
+//reference:planning How groups are chosen
 func (o *optimiser) searchFor(units []study.Unit) []group {
 	if o.hopeless(units) {
 		return nil

@@ -33,6 +33,11 @@ type graded struct {
 }
 
 // gradings gives every shot of a backup against every shot of its primary, since neither knows the other's count.
+//
+// Margin. The backup at its fastest trails the primary at its slowest, by the rule for those devices, plus the primary's blind time
+// and any slow breaker. That holds for every state in an envelope, and every two groups that the plan allows together.
+//
+//reference:planning The checks
 func (p *Proof) gradings(at setting) iter.Seq[graded] {
 	return func(yield func(graded) bool) {
 		primary, backup := at.Primary.Shots(p.group(at.Primary, at.primaryGroup), at.Against), p.group(at.backup, at.backupGroup)

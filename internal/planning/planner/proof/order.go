@@ -84,6 +84,12 @@ func (p *Proof) relies(pair *pair) bool {
 
 // time orders the pairs that a relay relies on, as far as its lease allows, and cuts the rest.
 // A cut costs gain and never safety: the table then asks what the primary's default needs.
+//
+// Under `leases`, a pair is ordered if the backup relies on its primary being off the default. The backup's lease must then end
+// first. Only one or two such pairs fit in series, and fewer as W grows, so the chain is cut where that loses least. Pairs across
+// feeders are never ordered.
+//
+//reference:planning Schemes and kept settings
 func (p *Proof) time(r int) {
 	u, pickupS := study.UnitOf(r, false), 0.0
 	for g := range p.top(r) {

@@ -22,6 +22,10 @@ func (p *Proof) secure(u study.Unit, duty *study.Duty, group, anchor int, kind s
 	return duty.Standing[kind].At[anchor] <= standingLimitA(p.pickupA(u, group, kind))
 }
 
+// Load. Each pickup is at least 1.2 times the load, infeed, imbalance and current of capacitors and reactors that its element can
+// see. It is also above cold load, with any one lateral open.
+//
+//reference:planning The checks
 func (p *Proof) checkStanding(u study.Unit, duty *study.Duty, group, anchor int) {
 	for _, kind := range study.Kinds() {
 		if amps := duty.Standing[kind].At[anchor]; !p.secure(u, duty, group, anchor, kind) {
@@ -77,6 +81,12 @@ func (p *Proof) checkRides(u study.Unit, duty *study.Duty, group int) {
 }
 
 // checkReach reports a duty's latest fault, if it is late.
+//
+// Reach. Faults up to the grid's resistances are cleared within its limits, by primary and by backup, in every shot, from the
+// weakest source and with sites hiding as much as they can. That covers every live line, and a transformer's terminal that a
+// transfer, an island or a ring's switch leaves live with no line.
+//
+//reference:planning The checks
 func (p *Proof) checkReach(u study.Unit, duty *study.Duty) {
 	var worst *study.Weak
 	worstS := grading.ToleranceS

@@ -16,6 +16,12 @@ type slip struct {
 
 // slips looks for one, on a link that holds at steady currents. A primary's faster group can do worse than a slower one,
 // if it counts on a stage that the step drops out. So each group that the table allows along with this one is tried too.
+//
+// Mid-fault. If any of the sites trip together, at any time in the fault, a relay still has the margin left when its primary trips.
+// A backup's curve keeps its travel as the currents step, and a backstop or a stage runs on down to 97% of its pickup. The step is
+// bounded with every site at nameplate.
+//
+//reference:planning The checks
 func (p *Proof) slips(at setting) *slip {
 	fastest := at.primaryGroup
 	if p.leased {

@@ -40,6 +40,12 @@ var steps = [...]struct {
 }
 
 // AnchorKeys lists the anchors' keys, from the least infeed to the most.
+//
+// A relay may get a group for each of five envelopes in the normal topology. `nameplate` has every site at full output. `solar-65`
+// and `solar-30` hold solar to those shares, `night` has it off, and `off` has every site off. With too few groups, those that last
+// longest in a clear day are kept.
+//
+//reference:planning How groups are chosen
 func AnchorKeys() (keys []string) {
 	for _, step := range steps {
 		keys = append(keys, step.key)
