@@ -17,6 +17,7 @@ func peopleChecks() []check {
 		{release, "WITHOUT=RELEASE_IN_LOG", misplaced},
 		{release, "WITHOUT=LAPSE_IS_A_RELEASE", misplaced},
 		{release, "WITHOUT=LAST_READING_COUNTS", misplaced},
+		{release, "WITHOUT=BASE_IS_ON_THE_WAY", stuck},
 		{begin, "WITHOUT=STAY_UNLESS_STATED", unasked},
 		{begin, "WITHOUT=STATED_NEEDS_ORDER", unproven},
 		{begin, "WITHOUT=STAY_UNDER_SWITCH", uncovered},

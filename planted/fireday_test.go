@@ -10,12 +10,14 @@ var (
 	tieGoesByTheOrder = change{"zone", "mo.zone.ModeFor(s.plan.Index, mo.in, mo.ordered)", "mo.zone.ModeFor(s.plan.Index, mo.ordered, mo.ordered)"}
 	tieEndsInNormal   = change{"zone", "mo.in = mo.zone.Base(mo.in)", "mo.in = 0"}
 	foundTieIsNoOrder = change{"zone", "ordered, isOrder = mo.zone.Base(goal), false", "ordered, isOrder = 0, false"}
+	baseIsRuledOut    = change{"zone", "pe.mayGoBy(mode) || pe.onTheWay(mode)", "pe.mayGoBy(mode)"}
 	anySupplierWillDo = change{"site", "return p.permits.Taken && !p.permits.FromFastTrip", "return false"}
 )
 
 var fireDayBugs = []bug{
 	planting("tie-leads-through-normal", "Invariants", tieThroughNormal...),
 	planting("supplier-recloses-onto-a-fast-trip", "Invariants", anySupplierWillDo),
+	planting("island-bars-the-way-to-a-ties-base", "Convergence", baseIsRuledOut),
 }
 
 var fireDayRules = []rule{
@@ -24,5 +26,6 @@ var fireDayRules = []rule{
 	without("TIE_KEEPS_ITS_MODE", "zone/AZoneKeepsTheModeThatItHasBegunForATie", tieGoesByTheOrder),
 	without("TIE_RETURNS_TO_BASE", "zone/AZoneInFastTripServesATieFromThereAndReturnsThere", tieEndsInNormal),
 	without("FOUND_TIE_KEEPS_BASE", "zone/ANewLogUnderATieKeepsTheFastTripThatItCameFrom", foundTieIsNoOrder),
+	without("BASE_IS_ON_THE_WAY", "zone/AReleasedRelayGoesByABaseThatIsRuledOut", baseIsRuledOut),
 	without("SUPPLIER_TRIPS_ONCE", "site/AFeederInFastTripIsFedOnlyByAnother", anySupplierWillDo),
 }

@@ -1,5 +1,5 @@
-/* protocol/switching/release.go and zone/release.go. People have left the relays on any groups, in a zone that is in normal
- * or in FIRST. An operator releases them in any order. A grant may land at any time until its relay has answered. */
+/* protocol/switching/release.go and zone/release.go. People have left the relays on any groups, in a zone that is in normal,
+ * in FIRST, or in ONWARD. An operator releases them in any order. A grant may land at any time until its relay has answered. */
 
 #include "../common.pml"
 #include "../orders.pml"
@@ -12,14 +12,24 @@
 #define RELEASE_IN_LOG 5
 #define LAPSE_IS_A_RELEASE 6
 #define LAST_READING_COUNTS 7
+#define BASE_IS_ON_THE_WAY 8
 
 /* Situations. */
 #define BACK_THROUGH_NORMAL 1
+
+/* ONWARD starts from the end of FIRST, as a tie's mode does from fast trip. The head moves to group 4, and then the middle. */
+#define ONWARD 4
+#define ON_ONWARD(s) ((s) == 111 -> 0 : ((s) == 411 -> 1 : ((s) == 441 -> 2 : NOWHERE)))
+#define MADE(mode, s) ((mode) == ONWARD -> ON_ONWARD(s) : ON(mode, s))
+#define ALL(mode) ((mode) == ONWARD -> 2 : MOVES(mode))
+#define ON_ANY(s) (PROVEN(s) || ON_ONWARD(s) != NOWHERE)
 
 /* A move takes the relays from a proven state to another; every relay is released, and yet the zone cannot get back to its mode. */
 byte Misplaced, Stuck;
 
 byte group[3], mode;
+/* An island or a bypass rules FIRST out, but no other mode. */
+bit ruledOut;
 /* grant is a group plus 1. */
 byte grant[3];
 
@@ -35,39 +45,46 @@ bit proven;
 
 #define ALONE (moving[0] + moving[1] + moving[2] == 0 || !RULE(ONE_AT_A_TIME) && !moving[r])
 
+#define PLACE (mode == ONWARD && r == 2 -> FIRST : mode)
+#define BY_FIRST (ON_FIRST(STATE(known)) != NOWHERE && (!ruledOut || RULE(BASE_IS_ON_THE_WAY)))
+
 /* turn sets to, as a group plus 1, if relay r may move. */
 inline turn() {
-	to = 0; made = ON(mode, STATE(known));
-	other = (ON_FIRST(STATE(known)) != NOWHERE -> FIRST : SECOND);
+	to = 0; made = MADE(mode, STATE(known));
+	other = (BY_FIRST -> FIRST : (ON_SECOND(STATE(known)) != NOWHERE -> SECOND : ONWARD));
 	if
-	:: made != NOWHERE && RULE(PUT_BACK_IN_ORDER) -> when(made < MOVES(mode) && MOVER(mode, made) == r, to = AFTER(mode, made) + 1)
-	:: made == NOWHERE && PROVEN(STATE(known)) && RULE(BACK_BY_OWN_ORDER) ->
-		made = ON(other, STATE(known)) - 1;
-		when(MOVER(other, made) == r, to = BEFORE(other, made) + 1; wentBack = 1)
-	:: else -> when(known[r] != mode && RULE(STRAIGHT_OFF_ORDER), to = mode + 1)
+	:: made != NOWHERE && RULE(PUT_BACK_IN_ORDER) -> when(made < ALL(mode) && MOVER(mode, made) == r, to = (mode == ONWARD -> ONWARD : AFTER(mode, made)) + 1)
+	:: made == NOWHERE && MADE(other, STATE(known)) != NOWHERE && RULE(BACK_BY_OWN_ORDER) ->
+		made = MADE(other, STATE(known));
+		if
+		:: mode == ONWARD && other == FIRST -> when(MOVER(FIRST, made) == r, to = AFTER(FIRST, made) + 1)
+		:: else -> when(made > 0 && MOVER(other, made - 1) == r, to = (other == ONWARD -> FIRST : BEFORE(other, made - 1)) + 1; wentBack = 1)
+		fi
+	:: else -> when(known[r] != PLACE && RULE(STRAIGHT_OFF_ORDER), to = PLACE + 1)
 	fi
 }
 
 /* turnBesideUnread is turn while a person's relay cannot be read, and so fits whichever order the leader tries. */
 inline turnBesideUnread() {
-	last = known[unread]; choose(known[unread], 0, 3); turn(); known[unread] = last;
+	last = known[unread]; choose(known[unread], 0, ONWARD); turn(); known[unread] = last;
 	if
-	:: to != 0 && PROVEN(STATE(known)) && RULE(LAST_READING_COUNTS) ->
-		last = known[r]; known[r] = to - 1; when(!PROVEN(STATE(known)), to = 0); known[r] = last
+	:: to != 0 && ON_ANY(STATE(known)) && RULE(LAST_READING_COUNTS) ->
+		last = known[r]; known[r] = to - 1; when(!ON_ANY(STATE(known)), to = 0); known[r] = last
 	:: else
 	fi
 }
 
 inline checkProgress() {
-	proven = ON(mode, STATE(known)) == MOVES(mode);
+	proven = MADE(mode, STATE(known)) == ALL(mode);
 	for (r : 0 .. 2) { turn(); proven = proven || to != 0 || !released[r] || moving[r] };
 	require(proven, Stuck)
 }
 
 init {
 	atomic {
-		choose(mode, NORMAL, FIRST);
-		for (r : 0 .. 2) { choose(group[r], 0, 3); known[r] = group[r] };
+		if :: mode = NORMAL :: mode = FIRST :: mode = ONWARD fi;
+		choose(ruledOut, 0, (mode != FIRST));
+		for (r : 0 .. 2) { choose(group[r], 0, ONWARD); known[r] = group[r] };
 		r = 0
 	}
 	do
@@ -75,14 +92,15 @@ init {
 		choose(r, 0, 2);
 		if
 		:: !released[r] -> grant[r] = 0; known[r] = group[r]; released[r] = 1 /* only a relay that has answered this leader */
-		:: !released[r] && group[r] == 0 && !RULE(LAPSE_IS_A_RELEASE) -> grant[r] = mode + 1 /* its node goes on from a lease that has ended */
+		:: !released[r] && group[r] == 0 && !RULE(LAPSE_IS_A_RELEASE) -> grant[r] = PLACE + 1 /* its node goes on from a lease that has ended */
 		:: released[r] && ALONE -> turn(); when(to != 0, grant[r] = to; moving[r] = 1)
 		:: released[r] && ALONE ->
 			choose(unread, 0, 2); when(!released[unread], turnBesideUnread());
 			when(to != 0, grant[r] = to; moving[r] = 1)
 		:: grant[r] != 0 ->
-			proven = PROVEN(STATE(group)); group[r] = grant[r] - 1; grant[r] = 0;
-			require(!proven || PROVEN(STATE(group)), Misplaced);
+			proven = ON_ANY(STATE(group)) && (!ruledOut || RULE(BASE_IS_ON_THE_WAY)); /* or there is no order to keep to */
+			group[r] = grant[r] - 1; grant[r] = 0;
+			proven = !proven || ON_ANY(STATE(group)); require(proven, Misplaced);
 			reach(BACK_THROUGH_NORMAL, wentBack && STATE(group) == 111)
 		:: moving[r] -> grant[r] = 0; known[r] = group[r]; moving[r] = 0 /* it answers, having moved or not */
 		:: leaders == 1 ->

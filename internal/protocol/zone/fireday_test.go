@@ -7,7 +7,9 @@ import (
 
 	"github.com/epochrelay/epochrelay/internal/physics/protection"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
+	"github.com/epochrelay/epochrelay/internal/protocol/link"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
+	"github.com/epochrelay/epochrelay/internal/protocol/wire"
 )
 
 const plainTie, onwardTie = 2, 3
@@ -53,4 +55,38 @@ func TestANewLogUnderATieKeepsTheFastTripThatItCameFrom(t *testing.T) {
 	l := electedOn(node.Modes{Unknown: true}, closed, suppliesOnAFireDay)
 	l.leases.relays[0].report.Group = 5
 	require.Equal(t, node.Modes{Ordered: fastTrip, In: onwardTie, Serves: boundary, Away: true}, l.next(long))
+}
+
+func TestAReleasedRelayGoesByABaseThatIsRuledOut(t *testing.T) {
+	const normal, fast, onward, islanded = 2, 3, 5, 6
+	hasAnIsland := func(z *plan.Zone) {
+		z.Sites = append(z.Sites, plan.Site{Index: 1, Transfer: true, Island: true, Control: plan.Switched, Bands: []uint16{plan.FullOutput}})
+		z.Modes = append(z.Modes, plan.Mode{Kind: plan.Island, Switch: 1, Moves: []plan.Move{{To: islanded}}})
+		z.Relays[0].Others = make([]protection.Settings, 4)
+	}
+	// With one relay, a single move would mend any state.
+	hasTwoRelays := func(z *plan.Zone) {
+		z.Relays = append(z.Relays, z.Relays[0])
+		for i, m := range z.Modes {
+			z.Modes[i].Moves = []plan.Move{m.Moves[0], {Relay: 1, To: m.Moves[0].To}}
+		}
+	}
+	inTie := node.Modes{In: onwardTie, Serves: boundary}
+	for name, c := range map[string]struct {
+		logged      node.Modes
+		tie, island plan.Position
+		from, to    plan.Group
+	}{
+		"up it, under an island":                {inTie, plan.Open, plan.Away, normal, fast},
+		"down it, under a tie closed by hand":   {node.Modes{}, plan.Away, plan.Home, fast, normal},
+		"past it, under the tie that is served": {inTie, plan.Away, plan.Home, normal, onward},
+	} {
+		l := electedOn(c.logged, wire.SwitchReport{Answered: 1, Position: c.tie}, suppliesOnAFireDay, hasAnIsland, hasTwoRelays)
+		l.switches.all[1].standing = wire.SwitchReport{Answered: 1, Position: c.island}
+		for r := range l.zone.Relays {
+			l.leases.hear(&link.Message{From: node.Relay(0, r), Newest: true}, &wire.RelayReport{Group: c.from, Local: true, Choices: 1})
+		}
+		l.releaseAt(long, 0)
+		require.Equal(t, c.to, l.people.turn(0).Group, name)
+	}
 }

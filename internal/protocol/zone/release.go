@@ -120,11 +120,9 @@ func (pe *people) turn(r int) switching.Turn {
 func (pe *people) standing() switching.Standing {
 	s := switching.Standing{Zone: pe.ordering, Mode: new(plan.Mode), Open: pe.modes.phase != node.Closed, Direction: pe.modes.direction()}
 	for mode := 1; mode <= len(pe.zone.Modes); mode++ {
-		// Nothing goes back by a switch's other order, since it may be closed.
-		twin := pe.modes.in != 0 && pe.zone.IsFor(pe.modes.in, pe.switches.serves.Index()) && pe.zone.IsFor(mode, pe.switches.serves.Index())
 		if mode == pe.modes.in {
 			s.Mode = pe.modes.moves(mode)
-		} else if !twin && pe.modes.spares(mode) && switching.ClosedAgainst(pe.zone, mode, pe.switches.positions()) == switching.Nobody {
+		} else if pe.mayGoBy(mode) || pe.onTheWay(mode) {
 			s.Others = append(s.Others, pe.modes.moves(mode))
 		}
 	}
@@ -132,6 +130,29 @@ func (pe *people) standing() switching.Standing {
 		s.Relays = append(s.Relays, pe.stand(other))
 	}
 	return s
+}
+
+// mayGoBy reports whether another mode's order is proven as the switches stand, and without the relay that is out.
+func (pe *people) mayGoBy(mode int) bool {
+	// Nothing goes back by a switch's other order, since it may be closed.
+	twin := pe.modes.in != 0 && pe.zone.IsFor(pe.modes.in, pe.switches.serves.Index()) && pe.zone.IsFor(mode, pe.switches.serves.Index())
+	return !twin && pe.modes.spares(mode) && switching.ClosedAgainst(pe.zone, mode, pe.switches.positions()) == switching.Nobody
+}
+
+// onTheWay reports whether a mode is the base of one whose order is in use. Nothing else joins that order to normal, so
+// an island or a bypass cannot rule the base out. The zone's own tie does while it may be closed, and relays then go straight.
+func (pe *people) onTheWay(base int) bool {
+	for mode := 1; mode <= len(pe.zone.Modes); mode++ {
+		switch {
+		case pe.zone.Base(mode) != base:
+		case mode == pe.modes.in:
+			tie := pe.switches.sites.places[pe.switches.serves.Index()]
+			return pe.switches.positions()[tie] != plan.Away
+		case pe.mayGoBy(mode):
+			return true
+		}
+	}
+	return false
 }
 
 // stand is where a relay really is, or will be once a person's leased group has ended.
