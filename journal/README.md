@@ -323,6 +323,7 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 | [A refused `--already` cancelled a waiting order](bug-refused-report-cancels-an-order.md) | `TestAReportThatIsRefusedCancelsNoOrder` |
 | [A section that was opened for a refused request barred nothing](bug-refused-request-bars.md) | `TestABypassThatNothingRemembersIsNamedAtTheBeginning`, `TestAClosingThatOutlastsALockoutRaisesAnAlarm`, `TestADeclinedRestorationSaysWhileItsSectionMustStayOpen`, `TestARefusedOrderForAModeLeavesNoTrace`, `TestASectionStaysOpenWithAnAlarmIfARelayIsLostAsItOpens`, `TestASectionThatTheInterlockRefusesCountsAsOpen`, `TestASectionThatThePlanRefusesBarsOthers`, `TestASectionThatWasOpenedForARefusedRequestBarsOthers`, `TestASwitchThatIsDeclinedAfterAskingStaysOpenUntilItIsAskedAgain` |
 | [A refused transfer freed itself once its zone was gone](bug-refused-transfer-frees-itself.md) | `TestARefusalOfATransferWhoseNodeHasRestartedOutlastsItsZone` |
+| [Released relays stayed below a tie's base](bug-released-below-a-ties-base.md) | `TestAFeederLeavesAFireDayTieFromNormalsGroupsUnderAnIsland`, `TestAReleasedRelayGoesByABaseThatIsRuledOut` |
 | [A reload ignored `record_days`](bug-reload-ignores-record-days.md) | `TestAReloadTakesANewNumberOfDaysToKeep` |
 | [A sound inverter was counted at nameplate for a moment](bug-renewal-behind-another-write.md) | `TestAZoneWaitsForOneWriteOfASlowInverter`, `TestAnInverterIsCountedAtALowerLimitOnlyOnceItHasFollowedOne` |
 | [A repeated pass was confirmed after its revocation](bug-repeat-confirms-a-revoked-pass.md) | `TestARepeatOfAPassThatHasBeenRevokedIsNotConfirmed` |

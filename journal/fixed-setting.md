@@ -73,6 +73,9 @@ Half of that rested on loads in delta. Nearly all came from the defaults' having
 
 ## The full results
 
+In normal running, "the plan" below is that of the scheme `leases`, which is no longer `plan`'s default. On the plain utility of seed 2901, at c7d43bfa,
+`BenchmarkGain` gives it a mean of 370.0 ms, and the default, `independent`, 387.9 ms.
+
 | | Is |
 |---|---|
 | `fixed` | The best one setting for all of a feeder's topologies: normal running, each permitted transfer and each island. It keeps every margin, trips on no load, and has every freedom that a mode has. Any relay, or one direction of it, may be left not tripping, and no backup is asked for |
