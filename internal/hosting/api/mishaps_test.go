@@ -81,7 +81,7 @@ type box struct {
 	recordFull, stopped bool
 }
 
-func (b *box) WallStep() time.Duration { return time.Duration(b.wrong.Load()) }
+func (b *box) Wall() time.Time { return time.Now().Add(time.Duration(b.wrong.Load())) }
 
 func (b *box) Write(write func() error) error {
 	if b.stateFull.Load() {

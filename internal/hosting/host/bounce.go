@@ -81,7 +81,7 @@ func (p *port) refusedAt(at netip.AddrPort) {
 	for id, others := range p.agents {
 		for gone, w := range others {
 			if n := p.nodes[id]; w.at == at && n != nil {
-				n.arrive(link.Bounce(gone), at, now, now)
+				n.arrive(link.Bounce(gone), at, now)
 			}
 		}
 	}

@@ -43,9 +43,9 @@ func newLoop(t *testing.T) *Loop {
 var peer = node.Site(1)
 
 // pair returns a node that can send to another, which runs machine.
-func pair(t *testing.T, loop *Loop, ip string, machine node.Machine, failures Failures) (from, to *Node) {
+func pair(t *testing.T, loop *Loop, ip string, machine node.Machine, surroundings Surroundings) (from, to *Node) {
 	anyPort := netip.AddrPortFrom(netip.MustParseAddr(ip), 0)
-	to, err := loop.Listen(peer, anyPort, failures)
+	to, err := loop.Listen(peer, anyPort, surroundings)
 	if errors.Is(err, unix.EADDRNOTAVAIL) || errors.Is(err, unix.EAFNOSUPPORT) {
 		t.Skip("this machine has no", ip)
 	}
@@ -114,9 +114,9 @@ func TestBusyNodeStarvesNoOne(t *testing.T) {
 func TestSuspendedNodeTakesItsInputsOnResume(t *testing.T) {
 	loop, machine := newLoop(t), &probe{next: 0}
 	from, to := pair(t, loop, hosttest.Subnet(t)+"1", machine, nil)
-	to.Suspend()
+	Suspend(to)
 	from.Send(peer, []byte("queued"))
-	to.Deliver(to.Now(), []byte("delayed"))
+	to.Deliver(to.Now(), []byte("delayed"), netip.AddrPort{})
 	loop.At(Now()+5*time.Millisecond, func() {
 		require.Equal(t, 1, machine.steps)
 		require.Empty(t, machine.received)
@@ -139,6 +139,8 @@ type fastAndDeaf struct{}
 
 func (fastAndDeaf) Local(host time.Duration) node.Time { return 2 * host }
 func (fastAndDeaf) Host(local node.Time) time.Duration { return (local + 1) / 2 }
+
+func (fastAndDeaf) Attached(Socket, int, func()) {}
 
 func (fastAndDeaf) Receiving(datagram []byte, _ time.Duration) []byte {
 	if string(datagram) != "kept" {

@@ -34,10 +34,8 @@ type port struct {
 	// obstacles has the last on the way to each address that has been asked about.
 	obstacles map[netip.AddrPort]metObstacle
 	// onMedium stands in for the socket, if the loop has a medium.
-	onMedium Port
-	// stamped says that the socket notes when each packet arrives, and dozing that it does not wake the loop.
-	stamped, dozing bool
-	nextOutdated    time.Duration
+	onMedium     Port
+	nextOutdated time.Duration
 }
 
 // portAt returns the loop's port at an address, which it opens if need be. Port 0 stands for a new one.
@@ -70,13 +68,13 @@ func (p *port) use(s Socket, err error) error {
 		s.Close()
 		return err
 	}
-	if p.stamped {
-		s.stampArrivals()
-	}
 	if p.keepsErrors {
 		s.keepErrors()
 	}
-	p.socket, p.dozing = s, false
+	p.socket = s
+	for _, n := range p.nodes {
+		n.attach()
+	}
 	return nil
 }
 
@@ -154,16 +152,14 @@ func (p *port) ready(s Socket) {
 }
 
 func (p *port) receive(s Socket) (took bool) {
-	inbox := p.loop.inbox
+	inbox := p.loop.Intake
 	for range batchesPerTurn {
-		count := inbox.Fill(s)
+		count, now := inbox.Fill(s)
 		if count == 0 {
 			return took
 		}
-		// In this order, so that no datagram seems older than it is.
-		wall, now := time.Now(), Now()
 		for i := range count {
-			p.deal(inbox.Datagram(i), inbox.source(i), now, now-inbox.age(i, wall))
+			p.deal(inbox.Datagram(i), inbox.Source(i), now)
 		}
 		took = true
 		if count < batch {
@@ -176,19 +172,19 @@ func (p *port) receive(s Socket) (took bool) {
 // arrive takes a packet from a Medium.
 func (p *port) arrive(packet []byte) {
 	if len(packet) <= datagramRoom {
-		p.loop.Post(func() { p.deal(packet, netip.AddrPort{}, p.loop.Now(), p.loop.Now()) })
+		p.loop.Post(func() { p.deal(packet, netip.AddrPort{}, p.loop.Now()) })
 	}
 }
 
 // deal gives each datagram of a packet to the node that it names.
-func (p *port) deal(packet []byte, source netip.AddrPort, now, reached time.Duration) {
+func (p *port) deal(packet []byte, source netip.AddrPort, now time.Duration) {
 	if from, outdated := link.Outdated(packet); outdated {
 		p.refuse(from, packet, now)
 		return
 	}
 	for to, datagram, rest := unbundle(packet); len(datagram) > 0; to, datagram, rest = unbundle(rest) {
 		if n := p.nodes[to]; n != nil {
-			n.arrive(datagram, source, now, reached)
+			n.arrive(datagram, source, now)
 		} else {
 			p.bounce(to, datagram)
 		}

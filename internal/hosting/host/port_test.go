@@ -74,7 +74,7 @@ func packets(t *testing.T, s Socket, count int) (got [][]byte) {
 	for in := NewInbox(2 * largestBundle); len(got) < count; {
 		ready, err := unix.Poll([]unix.PollFd{{Fd: int32(s), Events: unix.POLLIN}}, 20_000)
 		require.True(t, ready > 0 || err != nil, "only %d packets came", len(got))
-		for i := range in.Fill(s) {
+		for i := range in.Read(s) {
 			got = append(got, bytes.Clone(in.Datagram(i)))
 		}
 	}
@@ -90,7 +90,7 @@ func TestATurnsDatagramsForOneAddressShareBundles(t *testing.T) {
 	})
 	for _, packet := range packets(t, f.relays[0].port.socket, 2) {
 		require.Len(t, packet, largestBundle-lengthSize)
-		f.relays[0].port.deal(packet, netip.AddrPort{}, Now(), Now())
+		f.relays[0].port.deal(packet, netip.AddrPort{}, Now())
 	}
 	for i, p := range f.probes {
 		require.Equal(t, []string{fmt.Sprintf("%54d", i)}, p.received)
@@ -186,19 +186,19 @@ func TestAPortIsHeldUntilItsLastNodeCloses(t *testing.T) {
 func TestAFloodedOrPausedNodeStarvesNoNeighbour(t *testing.T) {
 	f := newField(t, 3)
 	flooded, paused := f.relays[0], f.relays[1]
-	paused.Suspend()
+	Suspend(paused)
 	var flood bundle
 	for range 80 {
 		flood.add(flooded.id, []byte("x"))
 		flood.add(paused.id, []byte("x"))
 	}
 	for range 40 {
-		flooded.port.deal(flood.bytes, netip.AddrPort{}, Now(), Now())
+		flooded.port.deal(flood.bytes, netip.AddrPort{}, Now())
 	}
 	require.Len(t, f.probes[0].received, datagramsPerStep)
 	require.Len(t, paused.backlog, longestBacklog)
 	flood.add(f.relays[2].id, []byte("last"))
-	flooded.port.deal(flood.bytes, netip.AddrPort{}, Now(), Now())
+	flooded.port.deal(flood.bytes, netip.AddrPort{}, Now())
 	await(t, f.Loop, f.probes[2], 1)
 	require.Len(t, f.probes[0].received, datagramsPerStep, "the neighbour was stepped in the same turn")
 	await(t, f.Loop, f.probes[0], datagramsPerStep+longestBacklog)
@@ -257,7 +257,7 @@ func TestAnOlderVersionsDatagramReachesThoseWhoCanRefuseItAndIsAnsweredInKind(t 
 	old, machine := f.agent.port, &answering{probe{next: node.Never}, f.relays[0]}
 	f.relays[0].machine = machine
 	require.NoError(t, f.relays[0].SetPeer(node.Site(0), f.here))
-	f.agent.Doze(true)
+	f.Unwatch(int(old.socket))
 	require.NoError(t, old.sendBare(f.agent.peers[f.relays[0].id].address, greetingFromS0))
 	await(t, f.Loop, &machine.probe, 1)
 	require.Equal(t, []string{string(greetingFromS0)}, machine.received)

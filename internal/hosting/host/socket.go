@@ -125,11 +125,6 @@ func (m *sender) send(s Socket, parcels []*parcel) (int, error) {
 	return int(sent), nil
 }
 
-// stampArrivals has the kernel note when each datagram reaches the socket.
-func (s Socket) stampArrivals() {
-	_ = unix.SetsockoptInt(int(s), unix.SOL_SOCKET, unix.SO_TIMESTAMPNS, 1)
-}
-
 // Close closes the socket.
 func (s Socket) Close() { _ = unix.Close(int(s)) }
 
@@ -138,12 +133,9 @@ type Inbox struct {
 	room    int
 	bytes   []byte
 	vectors [batch]unix.Iovec
-	headers [batch]message
+	// Headers are what the kernel is given, and fills in.
+	Headers [batch]message
 	sources [batch][unix.SizeofSockaddrInet6]byte
-	stamps  [batch]struct {
-		unix.Cmsghdr
-		wall unix.Timespec
-	}
 	// filled is the size of the last batch.
 	filled int
 }
@@ -154,37 +146,35 @@ func NewInbox(room int) *Inbox {
 	for i := range batch {
 		in.vectors[i].Base = &in.bytes[i*room]
 		in.vectors[i].SetLen(room)
-		in.headers[i].Iov = &in.vectors[i]
-		in.headers[i].SetIovlen(1)
-		in.headers[i].Name = &in.sources[i][0]
-		in.headers[i].Control = (*byte)(unsafe.Pointer(&in.stamps[i]))
+		in.Headers[i].Iov = &in.vectors[i]
+		in.Headers[i].SetIovlen(1)
+		in.Headers[i].Name = &in.sources[i][0]
 	}
 	return in
 }
 
-// Fill takes in a batch from a socket and returns its size.
-func (in *Inbox) Fill(s Socket) int {
-	for i := range in.filled {
-		in.headers[i].SetControllen(int(unsafe.Sizeof(in.stamps[i])))
-		in.headers[i].Namelen = unix.SizeofSockaddrInet6
+// Fill is Read, with the time of a batch that is not empty.
+func (in *Inbox) Fill(s Socket) (int, time.Duration) {
+	if count := in.Read(s); count > 0 {
+		return count, Now()
 	}
-	n, _, errno := unix.RawSyscall6(unix.SYS_RECVMMSG, uintptr(s), uintptr(unsafe.Pointer(&in.headers)), batch, 0, 0, 0)
+	return 0, 0
+}
+
+// Read takes in a batch from a socket and returns its size.
+func (in *Inbox) Read(s Socket) int {
+	for i := range in.filled {
+		in.Headers[i].Namelen = unix.SizeofSockaddrInet6
+	}
+	n, _, errno := unix.RawSyscall6(unix.SYS_RECVMMSG, uintptr(s), uintptr(unsafe.Pointer(&in.Headers)), batch, 0, 0, 0)
 	if in.filled = int(n); errno != 0 {
 		in.filled = 0
 	}
 	return in.filled
 }
 
-// age is how long one of the last batch had waited by a time, or 0 if its socket does not say.
-func (in *Inbox) age(i int, wall time.Time) time.Duration {
-	if in.headers[i].Controllen == 0 {
-		return 0
-	}
-	return max(0, time.Duration(wall.UnixNano()-in.stamps[i].wall.Nano()))
-}
-
-// source is where one of the last batch came from.
-func (in *Inbox) source(i int) netip.AddrPort {
+// Source is where one of the last batch came from.
+func (in *Inbox) Source(i int) netip.AddrPort {
 	raw := in.sources[i][:]
 	port := binary.BigEndian.Uint16(raw[2:])
 	if binary.NativeEndian.Uint16(raw) == unix.AF_INET {
@@ -195,8 +185,8 @@ func (in *Inbox) source(i int) netip.AddrPort {
 
 // Datagram returns one of the last batch, or nothing if it was too long.
 func (in *Inbox) Datagram(i int) []byte {
-	if in.headers[i].Flags&unix.MSG_TRUNC != 0 {
+	if in.Headers[i].Flags&unix.MSG_TRUNC != 0 {
 		return nil
 	}
-	return in.bytes[i*in.room:][:in.headers[i].length]
+	return in.bytes[i*in.room:][:in.Headers[i].length]
 }

@@ -116,7 +116,7 @@ func (l *life) open(m Member) error {
 
 func (l *life) listen(m Member) error {
 	n := l.node
-	if err := l.process.listen(n, m.Failures); err != nil {
+	if err := l.process.listen(n, m.Surroundings); err != nil {
 		return err
 	}
 	n.Unsent, n.Failed = n.Emit, l.fail

@@ -63,7 +63,7 @@ func liveOn(t *testing.T, c *Config, value uint64, meanwhile func(*Node)) (found
 	p, err := NewProcess()
 	require.NoError(t, err)
 	defer p.Close()
-	n, err := p.Open(c, nil)
+	n, err := Open(p, c, nil)
 	require.NoError(t, err)
 	defer n.Close()
 	found, lost = n.Setup.Memory.Get("fact"), n.Setup.Memory.Lost()
@@ -146,7 +146,7 @@ func TestAMemoryFollowsAMoveAfterANewKeyThoughNoFactHasChanged(t *testing.T) {
 	for name, rotate := range map[string]func(data string){
 		"at a start": func(data string) { live(t, "/etc/a", data, 2, 7) },
 		"by a reload": func(data string) {
-			liveOn(t, configured(t, id, "/etc/a", data, 1), 7, func(n *Node) { require.NoError(t, n.Reload(configured(t, id, "/etc/a", data, 2))) })
+			liveOn(t, configured(t, id, "/etc/a", data, 1), 7, func(n *Node) { require.NoError(t, Reload(n, configured(t, id, "/etc/a", data, 2))) })
 		},
 	} {
 		data := t.TempDir()

@@ -9,20 +9,13 @@ import (
 	"github.com/epochrelay/epochrelay/internal/protocol/wire"
 )
 
-func (a *Agent) wall() time.Time {
-	if a.faults != nil {
-		return time.Now().Add(a.faults.WallStep())
-	}
-	return time.Now()
-}
-
 func (a *Agent) calendar() node.TimeOfDay {
-	return a.clocks.TimeOfDay(a.node.Now(), a.wall(), a.node.Config.Zone.Agents)
+	return a.clocks.TimeOfDay(a.node.Now(), a.hardware.Wall(), a.node.Config.Zone.Agents)
 }
 
 // date returns the record's time of day, and tells the recorder how good that is.
 func (a *Agent) date() time.Time {
-	dating := a.clocks.Date(a.node.Now(), a.wall())
+	dating := a.clocks.Date(a.node.Now(), a.hardware.Wall())
 	a.recorder.Date(dating)
 	return dating.At
 }
@@ -31,7 +24,7 @@ func (a *Agent) record(event node.Event) {
 	switch e := event.(type) {
 	case node.Clocked:
 		if a.clocks.Hear(e); e.Reply {
-			a.node.Post(func(node.Time) { a.machine.TellClock(a.node.Now(), e.By, a.wall(), false) })
+			a.node.Post(func(node.Time) { a.machine.TellClock(a.node.Now(), e.By, a.hardware.Wall(), false) })
 		}
 	case node.Recovered:
 		a.node.Post(func(node.Time) { a.tellClock(true) })
@@ -61,7 +54,7 @@ func (a *Agent) flush() {
 func (a *Agent) tellClock(reply bool) {
 	for _, id := range node.Agents(a.node.Config.Zone) {
 		if id != a.node.Config.Node {
-			a.machine.TellClock(a.node.Now(), id, a.wall(), reply)
+			a.machine.TellClock(a.node.Now(), id, a.hardware.Wall(), reply)
 		}
 	}
 }
@@ -85,7 +78,7 @@ func (a *Agent) lookAround() {
 func (a *Agent) report() {
 	troubles := wire.Troubles{
 		StateDamaged: a.damaged.Load(), StateForeign: a.foreign.Load(), RecordFailing: a.recorder.Failing() || a.copyFailing.Load(), RecordBehind: a.copyBehind.Load(),
-		ClockSkewed: a.clocks.Date(a.node.Now(), a.wall()).Skewed, KeepsEarlier: a.keepsEarlier.Load(),
+		ClockSkewed: a.clocks.Date(a.node.Now(), a.hardware.Wall()).Skewed, KeepsEarlier: a.keepsEarlier.Load(),
 	}
 	if troubles.ClockSkewed && !a.skewed {
 		slog.Error("the time of day disagrees with another agent's or the API's", "node", a.node.Config.Node)

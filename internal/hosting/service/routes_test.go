@@ -22,7 +22,7 @@ func openEnd(t *testing.T, id node.ID, machine, stored string) *Node {
 	p, err := NewProcess()
 	require.NoError(t, err)
 	t.Cleanup(p.Close)
-	n, err := p.Open(c, nil)
+	n, err := Open(p, c, nil)
 	require.NoError(t, err)
 	t.Cleanup(n.Close)
 	return n
@@ -41,7 +41,7 @@ func TestAStoredRouteCountsOnlyForTheMachineThatWasFoundThere(t *testing.T) {
 	agent := node.Agent(0, 0)
 	found := map[node.ID]route{node.Relay(0, 0): {"pole", netip.MustParseAddrPort("127.0.0.9:4000")}}
 	n := openEnd(t, agent, "pole", firstRoutes)
-	require.NoError(t, n.Reload(n.Config))
+	require.NoError(t, Reload(n, n.Config))
 	require.Equal(t, found, n.routes.found)
 	require.Empty(t, openEnd(t, agent, "another-pole", firstRoutes).routes.found)
 	require.Empty(t, openEnd(t, agent, "pole", firstRoutes[:50]).routes.found)

@@ -34,7 +34,7 @@ func (n *Node) NewWork(log *slog.Logger) (Work, error) {
 	c := n.Config
 	switch role := c.Node.Role(); {
 	case role == node.RoleAgent:
-		work, err := n.AgentWork(nil)
+		work, err := n.AgentWork(ownHardware{})
 		if err != nil {
 			return Work{}, &DataError{err}
 		}

@@ -249,13 +249,13 @@ func (s *station) runStarter(verb world.Verb) error {
 	case err != nil || verb == world.Kill:
 		return err
 	case verb == world.Rekey && m.node != nil:
-		return m.node.Reload(config)
+		return service.Reload(m.node, config)
 	case verb == world.Rekey:
 		return nil
 	}
 	// A child that is being started holds the last starter's port, even for a moment after ForkExec has returned.
 	for deadline := time.Now().Add(10 * time.Second); ; time.Sleep(time.Millisecond) {
-		if m.node, err = s.Open(config, nil); !errors.Is(err, syscall.EADDRINUSE) || time.Now().After(deadline) {
+		if m.node, err = service.Open(s.Process, config, nil); !errors.Is(err, syscall.EADDRINUSE) || time.Now().After(deadline) {
 			break
 		}
 	}

@@ -240,7 +240,7 @@ func (m *machine) send(to int, n note) {
 }
 
 func (m *machine) receive() {
-	for i := range m.inbox.Fill(m.socket) {
+	for i := range m.inbox.Read(m.socket) {
 		datagram := m.inbox.Datagram(i)
 		end := max(0, len(datagram)-sha256.Size)
 		var n note

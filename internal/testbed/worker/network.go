@@ -51,10 +51,11 @@ func (m *member) Send(to node.ID, datagram []byte) {
 // relays and sites, and those datagrams stop with it.
 //
 //reference:testbed Failures on real processes
-func (m *member) Receiving(datagram []byte, reached time.Duration) []byte {
+func (m *member) Receiving(datagram []byte, read time.Duration) []byte {
 	if !m.joined {
 		return nil
 	}
+	reached := m.process.inbox.reached(read)
 	conditions, due := m.conditions.Load(), datagram[0] == played
 	if due {
 		datagram = datagram[1:]

@@ -1,6 +1,7 @@
 package worker
 
 import (
+	"github.com/epochrelay/epochrelay/internal/hosting/host"
 	"github.com/epochrelay/epochrelay/internal/hosting/service"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/testbed/world"
@@ -59,7 +60,7 @@ func (p *process) obey(o *Order) error {
 	case o.Verb == world.Kill:
 		m.kill()
 	case o.Verb == world.Pause:
-		m.Suspend()
+		host.Suspend(m.Node.Node)
 	case o.Verb == world.Resume:
 		m.Resume()
 	case o.Verb == world.Recondition:

@@ -25,7 +25,7 @@ func (m *member) seat() (Seat, error) {
 	if err != nil {
 		return Seat{}, err
 	}
-	n, err := m.process.Open(config, m)
+	n, err := service.Open(m.process.Process, config, m)
 	if err != nil {
 		return Seat{}, err
 	}

@@ -12,7 +12,7 @@ import (
 )
 
 // surroundings is a node's clock, network and disk, as the scenario has them. Through it a member
-// is its node's host.Failures and service.AgentFaults.
+// is its node's host.Surroundings and service.Hardware.
 //
 // A clock's drift scales the node's timers, and a step moves only its wall clock. With `slow_disk` or `full_disk`, each write
 // of an agent's state waits or fails.
@@ -39,7 +39,7 @@ func (s *surroundings) Local(at time.Duration) node.Time {
 
 func (s *surroundings) Host(local node.Time) time.Duration { return s.clock.When(local) }
 
-func (s *surroundings) WallStep() time.Duration { return s.conditions.Load().WallStep }
+func (s *surroundings) Wall() time.Time { return time.Now().Add(s.conditions.Load().WallStep) }
 
 func (s *surroundings) Write(write func() error) error {
 	// A slow disk that is healed is not slow for the write under way either.

@@ -2,9 +2,12 @@ package worker
 
 import (
 	"math/rand/v2"
+	"net/netip"
 	"slices"
 	"sort"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
@@ -27,8 +30,8 @@ type transit struct {
 	source rand.PCG
 	random *rand.Rand
 
-	// dozer, if set, is the agent that has kept the process's port from waking it.
-	dozer *member
+	// dozer, if set, is an agent's socket, in which packets wait without waking the loop.
+	dozer *socket
 	// least is the shortest delay of any member's link.
 	least time.Duration
 }
@@ -86,8 +89,7 @@ func (t *transit) awaitNext(m *member, now time.Duration) {
 	if m == nil || m.id.Role() != node.RoleAgent || t.process.members[m.id] != m {
 		t.rouse()
 	} else if delay := t.leastDelay(); delay > 0 && next <= now+delay+slack {
-		t.dozer = m
-		m.Doze(true)
+		t.doze(&m.socket)
 	} else {
 		t.rouse()
 	}
@@ -101,9 +103,17 @@ func (t *transit) slack() time.Duration {
 	return slack
 }
 
+func (t *transit) doze(s *socket) {
+	if t.dozer == nil || t.dozer.fd != s.fd {
+		t.rouse()
+		t.dozer = s
+		s.wakeOn(0)
+	}
+}
+
 func (t *transit) rouse() {
 	if t.dozer != nil {
-		t.dozer.Doze(false)
+		t.dozer.wakeOn(unix.EPOLLIN)
 		t.dozer = nil
 	}
 }
@@ -127,7 +137,7 @@ func (t *transit) reconsider() {
 // release passes on the held datagrams that are due.
 func (t *transit) release() {
 	if t.dozer != nil {
-		t.dozer.Collect()
+		t.dozer.receive()
 	}
 	now := host.Now()
 	// A node may answer at once, and so add to those held.
@@ -139,7 +149,7 @@ func (t *transit) release() {
 		m = p.member
 		m.noteLate("a datagram", now, p.due)
 		if p.to == 0 {
-			m.Deliver(m.Local(now), p.bytes)
+			m.Deliver(m.Local(now), p.bytes, netip.AddrPort{})
 		} else {
 			m.Node.Send(p.to, p.bytes)
 		}

@@ -29,6 +29,7 @@ type process struct {
 	log      *Log
 	tallies  *Tallies
 	runner   *service.Runner
+	inbox    *inbox
 	transit  transit
 	members  map[node.ID]*member
 	// queued has an entry for each node that is starting, stopping or reloading, with the orders that wait for that.
@@ -38,7 +39,7 @@ type process struct {
 }
 
 func newProcess(base *service.Process) *process {
-	p := &process{Process: base, runner: service.NewRunner(base), members: map[node.ID]*member{}, queued: map[node.ID][]*Order{}}
+	p := &process{Process: base, inbox: inboxOf(base.Loop), runner: service.NewRunner(base), members: map[node.ID]*member{}, queued: map[node.ID][]*Order{}}
 	p.transit.open(p)
 	return p
 }
