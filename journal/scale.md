@@ -122,7 +122,7 @@ the longest took 1.06 s. Clocks agreed to within 14 ms. That does not enter the 
 clock stamps both a change and its switches.
 
 The busiest site makes about a seventh of all changes, so its zones work harder as the utility grows. Where no
-machine was lost, every election was needless: a leader that [keeps work waiting](../docs/design.md#replacing-a-leader) for 25 ms is replaced.
+machine was lost, every election was needless: a leader that [keeps work waiting](../docs/reference/protocol.md#replacing-a-leader) for 25 ms is replaced.
 
 ### Cost for each 1,000 relays
 
