@@ -32,6 +32,7 @@ func (b *bench) play(l line, s *system, run int, r *result) error {
 	file, out := filepath.Join(dir, "scenario.toml"), filepath.Join(dir, "out")
 	t, err := b.prepare(l, r, file)
 	if err == nil && s.older {
+		l.utility.everyGroup = l.utility.everyGroup && !s.first
 		err = os.WriteFile(file, []byte(l.scenario(r.Seed, r.Grid, "")), 0o600)
 	}
 	if err == nil && s.rank == 1 {
@@ -66,7 +67,7 @@ func (b *bench) play(l line, s *system, run int, r *result) error {
 	if err == nil && s.rank < 2 {
 		err = r.read(out, s.rank > 0)
 	}
-	if err == nil && s.rank < 2 && !b.sim {
+	if err == nil && s.rank < 2 && !b.sim && !s.first {
 		err = r.readUsage(out)
 	}
 	if err != nil {
