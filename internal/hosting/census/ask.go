@@ -46,9 +46,12 @@ type roll struct {
 
 // Look does what is due for one of some equal shares of the machines.
 func (c *Census) Look(now time.Time, share, shares int) {
+	alone := c.aloneFor(2) // any machine could then show that the fault is not this API's, so none waits for its turn
 	for i := share; i < len(c.machines); i += shares {
 		m := c.machines[i]
-		if r := c.callRoll(now, m); len(m.members) > 0 && now.Sub(m.latest().began) >= m.gap(now, &r)-Tick/2 {
+		r := c.callRoll(now, m)
+		due := now.Sub(m.latest().began) >= m.gap(now, &r)-Tick/2 || alone && m.unanswered == 0 && !c.isOwn(m)
+		if due && len(m.members) > 0 {
 			c.ask(now, m, &r)
 		}
 	}

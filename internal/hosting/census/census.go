@@ -63,8 +63,9 @@ type machine struct {
 	// missed is how many of its nodes their zones missed, at the last round.
 	missed int
 	silence
-	lastWord time.Time
-	build    string
+	// spoke is the time of its last word to this API. lastWord also counts those that a leader has heard.
+	spoke, lastWord time.Time
+	build           string
 	// Its clock is ahead of this API's by skew, give or take blur.
 	skew, blur time.Duration
 	hints
@@ -137,6 +138,24 @@ func (c *Census) MachineOf(id node.ID) string {
 }
 
 func (c *Census) isOwn(m *machine) bool { return c.MachineOf(c.self) == m.Name }
+
+// aloneFor reports whether some machine has left more than so many rounds unanswered, and no other has spoken since the first of them.
+func (c *Census) aloneFor(rounds int) bool {
+	var spoke, silent time.Time
+	own := c.MachineOf(c.self)
+	for _, m := range c.machines {
+		if m.Name == own {
+			continue
+		}
+		if m.spoke.After(spoke) {
+			spoke = m.spoke
+		}
+		if m.unanswered > rounds && m.since.After(silent) {
+			silent = m.since
+		}
+	}
+	return silent.After(spoke)
+}
 
 func (m *machine) latest() *round { return &m.rounds[m.round%keptRounds] }
 

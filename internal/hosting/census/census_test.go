@@ -151,6 +151,48 @@ func TestAnAPIWhoseKeysFitNoMachineBlamesItsOwn(t *testing.T) {
 	require.Empty(t, w.causes())
 }
 
+// withAMeteredMachine has three machines besides the API's, of which m0 is metered.
+func withAMeteredMachine() *world {
+	w := newWorld(3, 1, false)
+	w.machines[1].Metered = true
+	return w
+}
+
+func TestAMeteredMachineDoesNotHideThatTheAPIIsCutOff(t *testing.T) {
+	for phase := range time.Duration(10) {
+		w := withAMeteredMachine()
+		w.run(time.Minute + phase*Tick)
+		w.reply = func(hail.Word) {}
+		for second := range 120 {
+			w.run(Tick)
+			if causes := w.causes(); len(causes) > 0 || second >= 12 {
+				require.Equal(t, map[string]Cause{"api": Silent, "m0": Unknown, "m1": Unknown, "m2": Unknown}, causes)
+			}
+		}
+		w.reply = w.answer
+		w.run(time.Minute)
+		require.Empty(t, w.causes())
+	}
+}
+
+// An API that has stopped hearing other machines asks every one at once, metered or not, before it blames its own.
+//
+//reference:deployment Finding a machine's trouble
+func TestAMeteredMachineThatAnswersClearsTheAPI(t *testing.T) {
+	w := withAMeteredMachine()
+	w.run(time.Minute)
+	w.reply = func(answer hail.Word) {
+		if answer.From.Zone() == 0 {
+			w.answer(answer)
+		}
+	}
+	for range 120 {
+		w.run(Tick)
+		require.NotContains(t, w.causes(), "api")
+	}
+	require.Equal(t, map[string]Cause{"m1": Silent, "m2": Silent}, w.causes())
+}
+
 // A metered machine is asked once an hour while its leaders hear its relays. That costs about 0.2 MB a month for each API.
 //
 //reference:deployment Finding a machine's trouble

@@ -96,6 +96,9 @@ func (n *member) heard(sent time.Time) {
 	n.end(sent)
 	m.end(sent)
 	m.noteWord(sent)
+	if sent.After(m.spoke) {
+		m.spoke = sent
+	}
 }
 
 func (m *machine) noteWord(at time.Time) {

@@ -82,12 +82,14 @@ func (m *machine) count(role node.Role) (count int) {
 // blameOwn names this API's machine, and no other, if it can work with none of several others. Their causes then show little.
 func (c *Census) blameOwn(found findings) {
 	own := slices.IndexFunc(c.machines, c.isOwn)
-	causes := map[Cause]bool{}
+	causes, alone := map[Cause]bool{}, c.aloneFor(patientRounds)
 	for i, m := range c.machines {
-		if i != own && len(found[m]) == 0 {
-			return
-		} else if i != own {
+		switch {
+		case i == own:
+		case len(found[m]) > 0:
 			causes[found[m][0].Cause] = true
+		case !alone: // or else it has not answered either, and is only slower to be missed
+			return
 		}
 	}
 	if own < 0 || len(c.machines) < 3 {
