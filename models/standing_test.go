@@ -2,8 +2,10 @@ package models_test
 
 func standingChecks() []check {
 	orders := configuration{"standing", "standing", ""}
+	editions := configuration{"editions", "editions", ""}
 	return []check{
 		{orders, "", holds},
+		{editions, "", holds},
 
 		{orders, "WITHOUT=STANDING_OPPOSES_PLAIN", "Misled"},
 		{orders, "WITHOUT=SAFEST_WINS", undone},
@@ -20,6 +22,13 @@ func standingChecks() []check {
 		{orders, "WITHOUT=LOGS_PASS_IT_ON", "Unfollowed"},
 		{orders, "WITHOUT=ORDER_IS_CARRIED", undone},
 		{orders, "WITHOUT=FOUND_MODE_STAYS", undone},
+		{editions, "WITHOUT=CANCELLING_OVERRULES", "Revived"},
+		{editions, "WITHOUT=CANCELLING_IS_DATED_AGAIN", "Revived"},
+		{editions, "WITHOUT=NO_EDITION_OUTLASTS", "Revived"},
+		{editions, "WITHOUT=DATE_FOLLOWS_THE_KNOWN", "Unfollowed"},
+		{editions, "WITHOUT=OVERRULED_COPY_ENDS", "Unfollowed"},
+		{editions, "WITHOUT=FOLLOWED_ORDER_STAYS", undone},
+		{editions, "WITHOUT=FOLLOWED_ORDER_RETURNS", "Unfollowed"},
 
 		{orders, "REACH=FOLLOWED_AFTER_THE_API", reached},
 		{orders, "REACH=ENDED_AFTER_A_LOST_LOG", reached},

@@ -42,5 +42,12 @@ var standingRules = []rule{
 	without("REPEAT_OUTDATES_CANCELLING", "ACancellingEndsNoLaterRepeat", change{"wire", "if n.Repeats != other.Repeats {", "if false {"}),
 	without("LOGS_PASS_IT_ON", "operator/AnyNodePassesOnWhatALogHas", change{"operator", "return outcome == wire.Taken && ", "return k.Unsaved && outcome == wire.Taken && "}),
 	without("ORDER_IS_CARRIED", "ANewLogKeepsAStandingOrder", change{"ledger", "if n.Lasts() && !found {", "if n.Stands() && !found {"}),
+	without("CANCELLING_OVERRULES", "operator/ACancellingKeepsOutWhatWasGivenBeforeIt", change{"ledger", "b.Overrules(order); overruled {", "b.Overrules(order); overruled && false {"}),
+	without("CANCELLING_IS_DATED_AGAIN", "operator/ARepeatedCancellingKeepsOutWhatWasGivenMeanwhile", change{"ledger", "order.Said > note.Said:", "false:"}),
+	without("NO_EDITION_OUTLASTS", "operator/ACancellingIsNotConfirmedBesideAnotherEdition", change{"ledger", "return c.Name() == n.Name()", "return c.Edition == n.Edition"}),
+	without("DATE_FOLLOWS_THE_KNOWN", "operator/OnlyALaterCancellingOfItsOwnersDropsAnOrderThatNoLogHas", change{"operator", "if known.ID == id {", "if known.ID == id && false {"}),
+	without("OVERRULED_COPY_ENDS", "operator/AKeptOrderThatItsWholeListOverrulesIsCancelled", change{"operator", "everywhere := true", "everywhere := false"}),
+	without("FOLLOWED_ORDER_STAYS", "operator/NoClockEndsAnOrderThatAFeederFollows", change{"operator", "everywhere = everywhere && overruled", ""}),
+	without("FOLLOWED_ORDER_RETURNS", "operator/NoClockEndsAnOrderThatAFeederFollows", change{"operator", "order.Said = latest.Said", ""}),
 	without("FOUND_MODE_STAYS", "AModeThatNoOrderExplainsStays", change{"zone", "if !explained {", "if !explained && false {"}),
 }

@@ -46,8 +46,12 @@ func withSecondAPI(w host.World) *network {
 }
 
 func runningTwo(t *testing.T, w host.World, utility func() (*grid.Grid, *plan.Plan)) *twoAPIs {
-	c := &twoAPIs{network: withSecondAPI(w)}
-	c.cluster = deployedOn(t, c.network, utility, nil).run()
+	n := withSecondAPI(w)
+	return bothAPIs(deployedOn(t, n, utility, nil).run(), n)
+}
+
+func bothAPIs(running *cluster, n *network) *twoAPIs {
+	c := &twoAPIs{cluster: running, network: n}
 	c.network.spoil(time.Millisecond, 2*time.Millisecond, 0)
 	for i := range c.urls {
 		c.urls[i] = c.nodes[node.Operator(i)].API.URL()

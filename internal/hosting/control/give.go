@@ -83,6 +83,7 @@ func (d *Client) admitOrder(ctx context.Context, order wire.Note, list orderList
 	defer d.mu.Unlock()
 	order, err := d.editionOf(order, list)
 	if err == nil {
+		order.Said = d.saidNow(order.ID)
 		d.remember(order)
 	}
 	return order, err
@@ -140,6 +141,20 @@ func (d *Client) saved(order wire.Note) bool {
 	return slices.ContainsFunc(d.zones, func(z *zone) bool { return z.hasLogged(order) })
 }
 
+// overruled reports whether the client has given up an order that no log has, for a later cancelling. It needs the lock.
+func (d *Client) overruled(order wire.Note) bool {
+	return !d.saved(order) && slices.ContainsFunc(d.zones, func(z *zone) bool {
+		_, overruled := z.book.Overrules(order)
+		return overruled
+	})
+}
+
+// lacksCancelling reports whether the zone has yet to log one, though it has the order or is on its list.
+func (z *zone) lacksCancelling(order wire.Note) bool {
+	note, has := z.book.Edition(order.Edition)
+	return note.Orders() || order.Zones.Has(z.plan.Index) && (!has || note.Said < order.Said)
+}
+
 func (z *zone) hasLogged(order wire.Note) bool {
 	note, has := z.book.Edition(order.Edition)
 	return has && (order.Lifted == 0 || note.Lifted != 0)
@@ -153,6 +168,8 @@ func (d *Client) orderStands(order wire.Note, read uint64) string {
 	defer d.mu.Unlock()
 	vouches := func(z *zone) bool { return z.hasLogged(order) && z.state(time.Now(), read) == Live }
 	switch saved := d.saved(order); {
+	case d.overruled(order):
+		return "the order " + order.ID + " is cancelled"
 	case order.Cancelled() && !saved:
 		return fmt.Sprintf("the cancelling of %s %s", order.ID, notSaved)
 	case !saved:
@@ -169,7 +186,7 @@ func (d *Client) orderStands(order wire.Note, read uint64) string {
 func (d *Client) awaitOutcomes(ctx context.Context, order wire.Note, zones []*zone, judge func(*zone) Ordered) []Ordered {
 	outcomes := make([]Ordered, len(zones))
 	d.awaitZones(ctx, func() (open []*zone) {
-		unsaved := !d.saved(order)
+		unsaved := !d.saved(order) && !d.overruled(order)
 		for i, z := range zones {
 			outcomes[i] = judge(z)
 			if outcomes[i].open || unsaved {
@@ -192,21 +209,37 @@ func (d *Client) CancelOrder(ctx context.Context, id string, who wire.Author, an
 	if err != nil {
 		return Ordering{}, err
 	}
-	for _, order := range orders {
-		d.spread(ctx, order, d.zonesWhere(func(z *zone) bool {
-			note, has := z.book.Edition(order.Edition)
-			return note.Orders() || !has && order.Zones.Has(z.plan.Index)
-		}))
+	last := orders[len(orders)-1]
+	result := Ordering{Mode: last.Mode, ID: id}
+	for again := true; again; again = again && ctx.Err() == nil {
+		result.Zones, again = d.cancelEditions(ctx, orders, read)
 	}
-	// Two APIs that are given one ID at once each draw an edition.
+	result.Message = strings.Join(append([]string{d.orderStands(last, read)}, result.remarks(nil)...), ". ")
+	return result, result.failure()
+}
+
+// cancelEditions sends the cancellings of one ID, of which two APIs may each have drawn an edition. Every listed zone must
+// log them, even one that never had the order, since a copy may be on its way. So if one that was missed is back, that is to be done again.
+func (d *Client) cancelEditions(ctx context.Context, orders []wire.Note, read uint64) (outcomes []Ordered, again bool) {
+	var missed []*zone
+	for _, order := range orders {
+		missed = append(missed, d.spread(ctx, order, d.zonesWhere(func(z *zone) bool { return z.lacksCancelling(order) }))...)
+	}
 	listing := func(z *zone) []wire.Note {
 		return slices.DeleteFunc(slices.Clone(orders), func(n wire.Note) bool { return !n.Zones.Has(z.plan.Index) })
 	}
-	last, zones := orders[len(orders)-1], d.zonesWhere(func(z *zone) bool { return len(listing(z)) > 0 && !z.plan.Retired })
-	result := Ordering{Mode: last.Mode, ID: id}
-	result.Zones = d.awaitOutcomes(ctx, last, zones, func(z *zone) Ordered { return z.judgeCancelling(listing(z), read) })
-	result.Message = strings.Join(append([]string{d.orderStands(last, read)}, result.remarks(nil)...), ". ")
-	return result, result.failure()
+	zones := d.zonesWhere(func(z *zone) bool { return len(listing(z)) > 0 && !z.plan.Retired })
+	outcomes = d.awaitOutcomes(ctx, orders[len(orders)-1], zones, func(z *zone) Ordered {
+		if !slices.ContainsFunc(listing(z), z.lacksCancelling) || !slices.Contains(missed, z) {
+			return z.judgeCancelling(listing(z), read)
+		}
+		outcome := z.lacking(read)
+		if z.state(time.Now(), 0) == Live {
+			outcome.open, again = false, true
+		}
+		return outcome
+	})
+	return outcomes, again
 }
 
 // unread reports whether the client has only just started, and has yet to hear what orders the zone's log has.
@@ -223,10 +256,11 @@ func (d *Client) admitCancelling(id string, who wire.Author, anyones bool, may f
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	editions := d.withID(id)
+	owns := func(order wire.Note) bool { return anyones || order.By == "" || order.By == who.By }
 	for _, k := range editions {
 		switch {
 		case !slices.ContainsFunc(d.zones, func(z *zone) bool { return k.Concerns(z.plan.Index, z.book) }):
-		case k.Cancelled() || anyones || k.By == "" || k.By == who.By:
+		case k.Cancelled() || owns(k.Note):
 			orders = append(orders, cancelling(k, who))
 		default:
 			err = Refuse(AnothersOrder, "nothing is cancelled, since %s is another person's; to cancel it all the same, add anyones", describe(k.Note))
@@ -246,8 +280,12 @@ func (d *Client) admitCancelling(id string, who wire.Author, anyones bool, may f
 			return nil, err
 		}
 	}
-	for _, order := range orders {
-		d.remember(order)
+	said := d.saidNow(id)
+	for i := range orders {
+		if owns(orders[i]) {
+			orders[i].Said = said
+		}
+		d.remember(orders[i])
 	}
 	return orders, nil
 }

@@ -47,12 +47,8 @@ func (d *Client) knownOrders() operator.Register {
 	if !d.register.outdated {
 		return d.register.known
 	}
-	books := make([]ledger.Book, len(d.zones))
-	for i, z := range d.zones {
-		books[i] = z.book
-	}
 	before := d.register
-	d.register = register{known: before.known.Read(books...), sighted: map[news]node.Time{}}
+	d.register = register{known: before.known.Read(d.books()...), sighted: map[news]node.Time{}}
 	sorted := d.register.known.Sorted()
 	for _, k := range sorted {
 		key := news{k.Edition, k.Repeats, k.Cancelled()}
@@ -74,6 +70,19 @@ func (d *Client) knownOrders() operator.Register {
 		z.takeErrands(append(listing[i], d.register.known.Lingering(z.book)...))
 	}
 	return d.register.known
+}
+
+func (d *Client) books() []ledger.Book {
+	books := make([]ledger.Book, len(d.zones))
+	for i, z := range d.zones {
+		books[i] = z.book
+	}
+	return books
+}
+
+// saidNow dates what a person says about an ID. It needs the lock.
+func (d *Client) saidNow(id string) int64 {
+	return d.knownOrders().Said(id, time.Now().UnixMilli(), d.books()...)
 }
 
 func (z *zone) takeErrands(orders []operator.Known) {
@@ -143,8 +152,8 @@ func (d *Client) passOn(now time.Time) {
 	})
 }
 
-// deliver gives one of so many zones a standing order or its cancelling, for as long as it has a leader.
-func (d *Client) deliver(ctx context.Context, z *zone, order wire.Note, zones int) {
+// deliver gives one of so many zones a standing order or its cancelling, for as long as it has a leader. It reports whether the zone has answered.
+func (d *Client) deliver(ctx context.Context, z *zone, order wire.Note, zones int) bool {
 	ctx = WithWanted(ctx, unrivalled{}) // the zone knows which is the later word
 	for ctx.Err() == nil && d.hears(z) {
 		attempt, cancel := context.WithTimeout(ctx, staleAfter)
@@ -152,9 +161,10 @@ func (d *Client) deliver(ctx context.Context, z *zone, order wire.Note, zones in
 		logged := err == nil && d.reach(attempt, z, view.Certificate.Epoch)
 		cancel()
 		if logged {
-			return
+			return true
 		}
 	}
+	return false
 }
 
 func (d *Client) hears(z *zone) bool {
@@ -163,14 +173,21 @@ func (d *Client) hears(z *zone) bool {
 	return z.state(time.Now(), 0) == Live
 }
 
-// spread delivers an order or its cancelling to some zones. Others then keep it too, if it would be in too few logs.
-func (d *Client) spread(ctx context.Context, order wire.Note, zones []*zone) {
+// spread delivers an order or its cancelling to some zones, and returns those that it missed. Others then keep it too, if it would be in too few logs.
+func (d *Client) spread(ctx context.Context, order wire.Note, zones []*zone) (missed []*zone) {
 	if many(len(zones)) {
 		d.expectOrders(zones)
 	}
-	inTurns(len(zones), func(i int) { d.deliver(ctx, zones[i], order, len(zones)) })
+	inTurns(len(zones), func(i int) {
+		if !d.deliver(ctx, zones[i], order, len(zones)) {
+			d.mu.Lock()
+			defer d.mu.Unlock()
+			missed = append(missed, zones[i])
+		}
+	})
 	keepers := d.chooseKeepers(order)
 	inTurns(len(keepers), func(i int) { d.deliver(ctx, keepers[i], order, len(keepers)) })
+	return missed
 }
 
 func (d *Client) chooseKeepers(order wire.Note) (chosen []*zone) {

@@ -269,11 +269,7 @@ func (z *zone) judgeCancelling(orders []wire.Note, read uint64) Ordered {
 		note, _ := z.book.Edition(order.Edition)
 		return note.Orders()
 	}
-	givenAgain := func(order wire.Note) bool {
-		note, _ := z.book.Edition(order.Edition)
-		return note.Orders() && note.Outdates(order)
-	}
-	if slices.ContainsFunc(orders, givenAgain) {
+	if z.book.Outlasts(orders) {
 		return Ordered{Zone: z.plan.Name, Outcome: overruled, Why: "the order has been given again since", Holds: z.holds()}
 	}
 	if z.state(time.Now(), read) != Live || slices.ContainsFunc(orders, stands) {
@@ -309,11 +305,16 @@ func (z *zone) orderDeeds(order wire.Note, after uint64) (news []deed) {
 	if order.Started != order.Placed {
 		tell(order.Started, "started", wire.Author{}, " starts")
 	}
-	tell(order.Repeated, "ordered", order.Author, " is given again")
+	if !order.CancelledAgain() {
+		tell(order.Repeated, "ordered", order.Author, " is given again")
+	}
 	if order.Lapsed {
 		tell(order.Lifted, "ended", wire.Author{}, " has reached its end")
 	} else {
 		tell(order.Lifted, "cancelled", order.Lifter, " is cancelled")
+	}
+	if order.CancelledAgain() && order.Repeated > after {
+		news = append(news, deed{count: order.Repeated}) // nothing has changed that people see
 	}
 	return news
 }

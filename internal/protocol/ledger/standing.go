@@ -53,6 +53,9 @@ func (b Book) Edition(edition uint64) (wire.Note, bool) {
 // Enter says what would come of a standing order, or of its cancelling, in a zone's book. The two may come in either
 // order, from any API and any number of times: a cancelling is noted even if it is first, and only a later repeat undoes it.
 func (b Book) Enter(order wire.Note, zone int) (wire.Note, wire.Outcome) {
+	if later, overruled := b.Overrules(order); overruled {
+		return later.Cancelling(later.Lifter), wire.Spent
+	}
 	note, found := b.Edition(order.Edition)
 	if !found {
 		note = wire.Note{Hold: wire.Hold{Subject: wire.StandingOrder}, Author: order.Author, ID: order.ID, Terms: order.Terms, Placed: b.Count() + 1}
@@ -61,6 +64,8 @@ func (b Book) Enter(order wire.Note, zone int) (wire.Note, wire.Outcome) {
 	switch {
 	case stale && order.Orders() && !note.Orders():
 		return note, wire.Spent
+	case stale && !note.Orders() && order.Said > note.Said: // it is cancelled again, which overrules what was given meanwhile
+		note.Repeated = b.Count() + 1
 	case stale:
 		return note, wire.Needless
 	case order.Lifted != 0:
@@ -72,8 +77,28 @@ func (b Book) Enter(order wire.Note, zone int) (wire.Note, wire.Outcome) {
 	case found:
 		note.Repeated, note.Lifted, note.Lifter = b.Count()+1, 0, wire.Author{}
 	}
-	note.Repeats = order.Repeats
+	note.Repeats, note.Said = max(note.Repeats, order.Repeats), max(note.Said, order.Said)
 	return note, wire.Taken
+}
+
+// Overrules returns the latest cancelling that keeps an order out of the book. None does so to an order that stands in it.
+func (b Book) Overrules(order wire.Note) (latest wire.Note, overruled bool) {
+	for i := range b {
+		if b[i].Said > max(latest.Said, order.Said) && b[i].Overrules(order) {
+			latest, overruled = b[i], true
+		}
+	}
+	note, _ := b.Edition(order.Edition)
+	return latest, overruled && order.Orders() && !note.Orders()
+}
+
+// Outlasts reports whether an order stands that has the name of some cancellings, and that none of them can end.
+func (b Book) Outlasts(cancellings []wire.Note) bool {
+	return slices.ContainsFunc(b, func(n wire.Note) bool {
+		names := func(c wire.Note) bool { return c.Name() == n.Name() }
+		ends := func(c wire.Note) bool { return c.Edition == n.Edition && !n.Outdates(c) }
+		return n.Orders() && slices.ContainsFunc(cancellings, names) && !slices.ContainsFunc(cancellings, ends)
+	})
 }
 
 func (b Book) hasRoom(order wire.Note, zone int) bool {

@@ -24,9 +24,9 @@ type Known struct {
 // Register has the standing orders by their editions.
 type Register map[uint64]Known
 
-// Read returns the register after some books. It keeps an order that none has yet, and a cancelling that one still needs.
+// Read returns the register after each zone's book. It keeps an order that none has yet, and a cancelling that one still needs.
 func (r Register) Read(books ...ledger.Book) Register {
-	next := Register{}
+	next, cancellings := Register{}, lastCancellings{}
 	for edition, known := range r {
 		if known.Unsaved {
 			next[edition] = known
@@ -40,29 +40,88 @@ func (r Register) Read(books ...ledger.Book) Register {
 					known = r[note.Edition]
 				}
 				next[note.Edition] = known.with(note)
+				cancellings.take(note)
 			}
 		}
 	}
-	maps.DeleteFunc(next, func(_ uint64, k Known) bool { return k.Unsaved && next.cancelledSince(r, k) })
+	for edition, known := range next {
+		switch last := cancellings[known.Name()]; {
+		case known.Ended() || last == nil || !last.Overrules(known.Note):
+		case known.Unsaved:
+			delete(next, edition)
+		default:
+			known.Note = settle(known.Note, books)
+			next[edition] = known
+		}
+	}
 	return next
 }
 
-// cancelledSince reports whether the owner of an order that no log has went to another node with its ID, and has had that one cancelled.
-// A cancelling that was known before is not that, whatever the other node's clock said.
-func (r Register) cancelledSince(before Register, waiting Known) bool {
-	for edition, other := range r {
-		same := other.ID == waiting.ID && other.By == waiting.By
-		news := other.Cancelled() && !before[edition].Cancelled()
-		if same && news && other.Lifter.At > waiting.At && waiting.Orders() {
-			return true
+// lastCancellings has the latest under each name.
+type lastCancellings map[wire.OrderName]*wire.Note
+
+func (l lastCancellings) take(note *wire.Note) {
+	if !note.Unwanted() {
+		return
+	}
+	if last := l[note.Name()]; last == nil || note.Said > last.Said {
+		l[note.Name()] = note
+	}
+}
+
+// settle says what becomes of a logged order whose name has been cancelled since, at an API that had not heard of it.
+// Only clocks say that the cancelling was the later, and they may not end what protects a feeder. So if one that the
+// cancelling has missed follows the order, it returns to its whole list. That cancelling was never confirmed.
+func settle(order wire.Note, books []ledger.Book) wire.Note {
+	var latest wire.Note
+	var followers []int
+	everywhere := true
+	for zone, book := range books {
+		if !order.Zones.Has(zone) {
+			continue
+		}
+		cancelling, overruled := book.Overrules(order)
+		if overruled && cancelling.Said > latest.Said {
+			latest = cancelling
+		}
+		if note, _ := book.Edition(order.Edition); note.Orders() {
+			followers = append(followers, zone)
+		}
+		everywhere = everywhere && overruled
+	}
+	switch {
+	case !latest.Overrules(order):
+	case everywhere || order.Waives():
+		return order.Cancelling(latest.Lifter)
+	case slices.ContainsFunc(followers, latest.Zones.Has):
+		order.Said = latest.Said
+	}
+	return order
+}
+
+// Said dates a word about an ID, as in wire.Note, given the time by this node's clock.
+func (r Register) Said(id string, now int64, books ...ledger.Book) int64 {
+	for _, known := range r {
+		if known.ID == id {
+			now = max(now, known.Said+1)
 		}
 	}
-	return false
+	for _, book := range books { // the register lacks a cancelling that a repeat has outdated
+		for i := range book {
+			if book[i].ID == id {
+				now = max(now, book[i].Said+1)
+			}
+		}
+	}
+	return now
 }
 
 func (k Known) with(note *wire.Note) Known {
 	if k.Edition == 0 || note.Outdates(k.Note) {
 		k.Note = *note
+	}
+	if !k.Outdates(*note) {
+		k.Said = max(k.Said, note.Said)
 	}
 	if k.Lapsed {
 		k.Lifted, k.Lapsed = 0, false

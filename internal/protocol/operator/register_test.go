@@ -43,20 +43,77 @@ func TestAnOrderThatAHeldZoneKeepsForWeeksConcernsNoOther(t *testing.T) {
 	require.False(t, operator.Register{}.Read(ledger.Book{forBoth}, later)[forBoth.Edition].Concerns(1, later))
 }
 
+// adas is an edition of Ada's order for both zones, given at a time.
+func adas(edition uint64, said int64) wire.Note {
+	order := forBoth
+	order.Edition, order.ID, order.By, order.Said = edition, "x", "Ada", said
+	return order
+}
+
+func cancelledAt(said int64) wire.Note { return adas(1, said).Cancelling(wire.Author{}) }
+
+// logged is the book of a zone that is sent some words in turn.
+func logged(words ...wire.Note) (book ledger.Book) {
+	for _, word := range words {
+		if note, outcome := book.Enter(word, 0); outcome == wire.Taken {
+			book = book.With(note)
+		}
+	}
+	return book
+}
+
 func TestOnlyALaterCancellingOfItsOwnersDropsAnOrderThatNoLogHas(t *testing.T) {
-	waiting := operator.Known{Note: forBoth, Unsaved: true}
-	waiting.Edition, waiting.Author = 2, wire.Author{By: "Ada", At: 10}
-	kept := func(owner string, cancelledAt int64, knownBefore bool) bool {
-		other, r := forBoth.Cancelling(wire.Author{At: cancelledAt}), operator.Register{}
+	kept := func(owner string, at int64, knownBefore bool) bool {
+		other, r := cancelledAt(at), operator.Register{}
 		other.By = owner
 		if knownBefore {
 			r = r.Read(ledger.Book{other})
 		}
-		r[waiting.Edition] = waiting
-		return r.Read(ledger.Book{other})[waiting.Edition].Unsaved
+		r[2] = operator.Known{Note: adas(2, r.Said("x", 10)), Unsaved: true}
+		return r.Read(ledger.Book{other})[2].Unsaved
 	}
 	require.False(t, kept("Ada", 11, false))
 	require.True(t, kept("Ada", 10, false))
 	require.True(t, kept("Bob", 11, false))
 	require.True(t, kept("Ada", 11, true))
+}
+
+func TestACancellingKeepsOutWhatWasGivenBeforeIt(t *testing.T) {
+	repeat := adas(1, 10)
+	repeat.Repeats = 3
+	require.Empty(t, logged(cancelledAt(11), adas(2, 10), repeat).Lasting())
+	require.NotEmpty(t, logged(cancelledAt(9), adas(2, 10)).Lasting())
+	require.NotEmpty(t, logged(cancelledAt(9), repeat).Lasting())
+}
+
+func TestARepeatedCancellingKeepsOutWhatWasGivenMeanwhile(t *testing.T) {
+	require.Empty(t, logged(cancelledAt(9), cancelledAt(11), adas(2, 10)).Lasting())
+}
+
+func TestACancellingIsNotConfirmedBesideAnotherEdition(t *testing.T) {
+	cancelling := cancelledAt(11)
+	require.True(t, logged(adas(2, 10), cancelling).Outlasts([]wire.Note{cancelling}))
+	require.False(t, logged(adas(1, 10)).Outlasts([]wire.Note{cancelling}))
+}
+
+func TestAKeptOrderThatItsWholeListOverrulesIsCancelled(t *testing.T) {
+	listed, keeper := logged(cancelledAt(11)), logged(adas(2, 10))
+	known := operator.Register{}.Read(listed, listed, keeper)[2]
+	require.True(t, known.Cancelled() && known.OwedTo(2, keeper))
+	require.False(t, operator.Register{}.Read(listed, nil, keeper)[2].Cancelled(), "the zone that is unheard may follow it")
+}
+
+func TestNoClockEndsAnOrderThatAFeederFollows(t *testing.T) {
+	follower, other := logged(adas(2, 10)), logged(cancelledAt(11))
+	known := operator.Register{}.Read(follower, other)[2]
+	require.True(t, known.Orders() && known.OwedTo(1, other))
+}
+
+func TestAnOrderDoesNotReturnPastACancellingThatMissedNoneOfItsOwnList(t *testing.T) {
+	cancelling := cancelledAt(11)
+	cancelling.Zones = wire.SetOf(1)
+	follower, other := logged(adas(2, 10)), logged(cancelling)
+	known := operator.Register{}.Read(follower, other)[2]
+	require.True(t, known.Orders())
+	require.False(t, known.OwedTo(1, other))
 }

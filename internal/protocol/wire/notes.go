@@ -63,8 +63,12 @@ type Note struct {
 	Terms
 	Started uint64
 	Lapsed  bool
-	// Repeats counts how often it has been given again, and Repeated is the place of the last. A cancelling ends only the repeats that it knew of.
+	// Repeats counts how often it has been given again, and a cancelling ends only the repeats that it knew of.
+	// Repeated is the place of the last repeat, of the order or of its cancelling.
 	Repeats, Repeated uint64
+	// Said is when a person last gave or cancelled it, in milliseconds since 1970. It is by their API's clock, but
+	// always after all that the API knew of the ID. So clocks compare only words that were said unaware of each other.
+	Said int64
 }
 
 // Stands reports whether a note is a hold that is in force.

@@ -57,6 +57,23 @@ func (n Note) Orders() bool { return n.Subject == StandingOrder && n.Lifted == 0
 // Cancelled reports whether a note is a standing order that a person has ended.
 func (n Note) Cancelled() bool { return n.Subject == StandingOrder && n.Lifted != 0 && !n.Lapsed }
 
+// CancelledAgain reports whether the last that was done to an order was to cancel it when it had already ended.
+func (n Note) CancelledAgain() bool { return n.Lifted != 0 && n.Repeated > n.Lifted }
+
+// OrderName is how people know a standing order. APIs that do not hear of each other give one name several editions.
+type OrderName struct{ ID, Owner string }
+
+// Name returns that of a standing order.
+func (n Note) Name() OrderName { return OrderName{n.ID, n.By} }
+
+// Unwanted reports whether people's last word in a note is a cancelling.
+func (n Note) Unwanted() bool { return n.Cancelled() || n.CancelledAgain() }
+
+// Overrules reports whether a note shows that an order's name was cancelled after the order was last given.
+func (n Note) Overrules(order Note) bool {
+	return n.Said > order.Said && n.Unwanted() && n.Name() == order.Name()
+}
+
 // Outdates reports whether a note on a standing order is people's later word than another on the same.
 func (n Note) Outdates(other Note) bool {
 	if n.Repeats != other.Repeats {
@@ -78,7 +95,11 @@ func standingOrder(c *codec.Codec, n *Note) {
 	codec.Whole(c, &n.From)
 	codec.Whole(c, &n.Until)
 	codec.Whole(c, &n.Started)
-	codec.Flags(c, &n.Lapsed)
+	dated := n.Said != 0
+	codec.Flags(c, &n.Lapsed, &dated)
+	if dated {
+		codec.Whole(c, &n.Said)
+	}
 	codec.Whole(c, &n.Repeats)
 	codec.Whole(c, &n.Repeated)
 	codec.Whole(c, &n.Turn)
