@@ -313,7 +313,7 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 | [What was proven was not what is entered or installed](bug-proven-is-not-entered.md) | `TestABackupIsLoadedBeforeARelayWithASlowerBreaker`, `TestAControlMakesEveryStepOfItsCapacitorSwitched`, `TestADiskIsLoadedBeforeARelayThatGainsShots`, `TestAListedRelayReplacesNoDeviceElsewhere`, `TestAListedSiteMayHaveItsClass`, `TestAListedSiteReplacesNoneOfAnotherClass`, `TestAWireMustStandTheShotsOfARecloserBeyondIt`, `TestAnAdaptiveRelayKeepsItsBreakersTime`, `TestAnAmendmentProvesARelayAsItWillBehave`, `TestAnIslandKeepsItsDutiesAgainstDamage`, `TestAnIslandNamesAMotorWhoseStartTripsItsBattery`, `TestErrorsNameThePlaceAndCause` |
 | [A reading gave a lapsed leave after an order's answer was lost](bug-reading-after-a-lost-answer.md) | `TestALeaveThatTheNetworkHoldsUpIsNotGiven`, `TestAReadingAfterALostAnswerGivesNoLapsedLeave`, `TestAReadingAfterALostAnswerGivesNoLeaveOntoALockout`, `TestAReadingShowsALeaveForAsLongAsItStands`, `TestAnOrderThatIsOvertakenGetsNoLapsedLeave` |
 | [`scripts/real-clock` seemed to hang](bug-real-clock-seems-to-hang.md) |  |
-| [`RecordBehind` ended before a new agent had the older days](bug-record-behind-ends-early.md) | `TestACopyThatIsSetAsideForAnEmptyOneIsFetchedInTheSameWalk`, `TestANewAgentIsBehindUntilItHasWhatNoOriginalHas` |
+| [`RecordBehind` ended before a new agent had the older days](bug-record-behind-ends-early.md) | `TestACopyThatIsSetAsideForAnEmptyOneIsFetchedInTheSameWalk`, `TestANewAgentIsBehindUntilItHasWhatNoOriginalHas`, `TestAnAgentOnANewDiskIsNeverShownAsSoundWithoutTheRecord`, `TestAnAgentThatHasYetToCompareItsRecordSaysSoWithinFiveSeconds` |
 | [The record was lost with a minority of disks](bug-record-copies-lag.md) | `TestACopyLeavesRoomForHeartbeatsOnANarrowLink`, `TestALostDiskCostsTheRecordTenSecondsOnABadLink`, `TestAPeerOfAnotherVersionIsRefusedByNameAndAForgeryIsNot`, `TestEveryAgentComesToHoldEachFile`, `TestTheRecordOutlivesEveryMachineIfTheyGoInTurn` |
 | [The record reached past the lines that a full disk had dropped](bug-record-reaches-past-dropped-lines.md) | `TestFailingDiskLosesABoundedSpanAndSaysSo`, `TestWhatADiskHasDroppedIsNotTakenForNoChange` |
 | [A record that was set aside, or edited](bug-record-set-aside-or-edited.md) | `TestAFreshInstallKeepsTheRecord`, `TestARecordThatAnEarlierReleaseSetAsideIsTakenOutOfHarmsWay`, `TestAnEditedRecordIsAnsweredWithDoubt`, `TestStoredLinesAreJudgedWithAndWithoutSeals`, `TestTheRecordsSignaturesAreCheckedThroughChangesOfKeys`, `TestWritesThatFailInARowHideNothingFromASearch` |
@@ -323,6 +323,7 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 | [A refused `--already` cancelled a waiting order](bug-refused-report-cancels-an-order.md) | `TestAReportThatIsRefusedCancelsNoOrder` |
 | [A section that was opened for a refused request barred nothing](bug-refused-request-bars.md) | `TestABypassThatNothingRemembersIsNamedAtTheBeginning`, `TestAClosingThatOutlastsALockoutRaisesAnAlarm`, `TestADeclinedRestorationSaysWhileItsSectionMustStayOpen`, `TestARefusedOrderForAModeLeavesNoTrace`, `TestASectionStaysOpenWithAnAlarmIfARelayIsLostAsItOpens`, `TestASectionThatTheInterlockRefusesCountsAsOpen`, `TestASectionThatThePlanRefusesBarsOthers`, `TestASectionThatWasOpenedForARefusedRequestBarsOthers`, `TestASwitchThatIsDeclinedAfterAskingStaysOpenUntilItIsAskedAgain` |
 | [A refused transfer freed itself once its zone was gone](bug-refused-transfer-frees-itself.md) | `TestARefusalOfATransferWhoseNodeHasRestartedOutlastsItsZone` |
+| [A release promised a move that could not come](bug-release-promises-a-move.md) | `TestAReleaseSaysThatABypassedRelayStays`, `TestAReleaseSaysThatItsRelayStaysWhileTheModeIsUnknown` |
 | [Released relays stayed below a tie's base](bug-released-below-a-ties-base.md) | `TestAFeederLeavesAFireDayTieFromNormalsGroupsUnderAnIsland`, `TestAReleasedRelayGoesByABaseThatIsRuledOut` |
 | [A reload ignored `record_days`](bug-reload-ignores-record-days.md) | `TestAReloadTakesANewNumberOfDaysToKeep` |
 | [A sound inverter was counted at nameplate for a moment](bug-renewal-behind-another-write.md) | `TestAZoneWaitsForOneWriteOfASlowInverter`, `TestAnInverterIsCountedAtALowerLimitOnlyOnceItHasFollowedOne` |

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/protocol/operator"
 	"github.com/epochrelay/epochrelay/internal/protocol/wire"
 )
@@ -66,9 +67,12 @@ func (d *Client) awaitHandBack(ctx context.Context, z *zone, r int) {
 
 // awaitReturn waits until a relay that a person had moved is back, or will not be until someone does more.
 func (d *Client) awaitReturn(ctx context.Context, z *zone, view *wire.View, r int, result *Holding) {
+	id := node.Relay(z.plan.Index, r)
 	view = d.watch(ctx, z, view, func(v *wire.View) bool {
 		first := &v.Relays[ahead(v, r)]
-		return first.Local && !first.Released || !v.Relays[r].Local && !v.Relays[r].Unheard
+		_, undecided := operator.Undecided(z.plan, v)
+		needsAPerson := first.Local && !first.Released || undecided || v.Modes.Doubted != 0 || v.Modes.Out == id
+		return needsAPerson || !v.Relays[r].Local && !v.Relays[r].Unheard
 	})
 	heard, name := &view.Relays[r], z.plan.Relays[r].Name
 	switch {
@@ -79,6 +83,11 @@ func (d *Client) awaitReturn(ctx context.Context, z *zone, view *wire.View, r in
 		result.PutBack, result.Message = notPutBack, result.Message+". "+name+" is NOT PUT BACK: have control handed back at the relay, and release it again"
 	case heard.Local && !heard.Released:
 		result.PutBack, result.Message = notPutBack, result.Message+". "+name+" is NOT PUT BACK, since a person may have been there since: release it again"
+	case view.Modes.Out == id:
+		result.PutBack, result.Message = toBePutBack, result.Message+". "+name+" is declared out, and WILL NOT MOVE until it is reinstated"
+	case view.Modes.Unknown:
+		result.PutBack = toBePutBack
+		result.Message += ". " + name + " is released, but WILL NOT MOVE until " + z.plan.Name + " knows its mode" + d.whyUnknown(z)
 	case heard.WaitsFor != 0:
 		first := ahead(view, r)
 		result.PutBack, result.WaitsFor = toBePutBack, z.plan.Relays[first].Name
@@ -90,6 +99,19 @@ func (d *Client) awaitReturn(ctx context.Context, z *zone, view *wire.View, r in
 		result.PutBack, result.Message = toBePutBack, result.Message+". "+name+" is released, and WILL MOVE as soon as it can"
 	}
 	result.Unconfirmed = []string{name}
+}
+
+// whyUnknown ends a sentence with what a zone needs to find its mode.
+func (d *Client) whyUnknown(z *zone) string {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if z.view == nil || !z.view.Modes.Unknown {
+		return ""
+	}
+	if text, undecided := z.undecided(); undecided {
+		return ": " + text
+	}
+	return ": " + z.change(time.Now()).waiting()
 }
 
 // ahead is the first of the relays that a released one waits for, or itself.
