@@ -20,5 +20,18 @@ and its history said `unknown`. In the one that I traced, `RecordBehind` had not
 The agent on the old disk fetches its own record from a peer's copy. That peer soon finds that the original differs, and sets the copy aside for an empty one.
 The walk took the file to have gone, ended, and began again only after 10 s, with no alarm meanwhile. It now lists the day again (`TestACopyThatIsSetAsideForAnEmptyOneIsFetchedInTheSameWalk`).
 
-The alarm still needs 5 s of fetching, and a busy agent may put its first question off for about 7 s. Raising it from every start would close that gap, but would warn after each sound restart too.
-I did not try that, and the manual gives the wait.
+## The alert began late
+
+The alert needed 5 s of fetching. Before that came up to 2 s of jitter and 5 s of giving way to a busy loop, and after it up to 2 s until the agent's next report. The manual had people wait 15 s.
+Even on an idle machine, a zone showed every agent ready and no alert while a new one had none of the record.
+
+| Option | Result |
+|---|---|
+| Ask the first question at once | Not built. A machine's agents would all copy together, in the burst that follows their start |
+| Raise it at every start | Not built. Each sound restart and each first deployment would warn, with two events for every agent |
+| **Raise it until the first comparison ends: at once on a lost disk, and otherwise within 5 s of the start** | Built. It does not depend on the copier having run |
+
+A disk that is old without showing it gets the 5 s, and so does a zone that has just been begun, which an agent cannot tell from a first deployment.
+The cost is a warning after a sound restart, if the machine is too busy to compare in that time or no other agent answers.
+
+The tests are `TestAnAgentOnANewDiskIsNeverShownAsSoundWithoutTheRecord` and `TestAnAgentThatHasYetToCompareItsRecordSaysSoWithinFiveSeconds`. The second holds the copier up with cut links, and not with a busy loop.

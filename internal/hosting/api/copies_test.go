@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/epochrelay/epochrelay/internal/hosting/control"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
 	"github.com/epochrelay/epochrelay/internal/hosting/record"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
@@ -61,5 +62,56 @@ func TestTheRecordOutlivesEveryMachineIfTheyGoInTurn(t *testing.T) {
 			time.Sleep(15 * time.Second)
 		}
 		require.Equal(t, answer, c.recorded(at))
+	})
+}
+
+// An agent that has lost its disk has `RecordBehind` from the moment that it recovers until it has the record. A sound restart raises nothing.
+//
+//reference:record Copies
+func TestAnAgentOnANewDiskIsNeverShownAsSoundWithoutTheRecord(t *testing.T) {
+	inBubble(t, func(t *testing.T, w host.World) {
+		network := newNetwork(w)
+		c := running(t, network).alone()
+		c.churn(5 * time.Second)
+		then := amid()
+		time.Sleep(5 * time.Second)
+		network.spoil(20*time.Millisecond, 25*time.Millisecond, 0)
+		for _, agent := range c.agents() {
+			c.stops[agent]()
+			c.start(agent)
+			time.Sleep(10 * time.Second)
+		}
+		require.NotContains(t, string(c.must("GET", "/v1/events", "")), "has yet to copy")
+		for _, agent := range c.agents() {
+			c.stops[agent]()
+			require.NoError(t, os.RemoveAll(filepath.Join(c.data, agent.String())))
+			time.Sleep(10 * time.Second)
+			c.start(agent)
+			c.await("a sound zone", func() bool {
+				zone := decoded[control.Zone](c, "GET", c.zone+longWait, "")
+				return zone.AgentsReady == len(c.agents()) && zone.RecordsBehind == 0
+			})
+			stay, err := record.Query([]string{c.recordOf(agent)}, node.Relay(0, 0), then)
+			require.True(t, err == nil && !stay.HeldUnknown, "%s lacks the record: %v", agent, err)
+		}
+	})
+}
+
+// Any agent has `RecordBehind` if it has not compared its record with the others' within 5 s of its start. Its disk may be an old one.
+//
+//reference:record Copies
+func TestAnAgentThatHasYetToCompareItsRecordSaysSoWithinFiveSeconds(t *testing.T) {
+	inBubble(t, func(t *testing.T, w host.World) {
+		network := newNetwork(w)
+		c := running(t, network).alone()
+		behind := func() int { return decoded[control.Zone](c, "GET", c.zone+longWait, "").RecordsBehind }
+		follower := c.agents()[(c.leader().Index()+1)%len(c.agents())]
+		c.stops[follower]()
+		heal := c.sever(network, follower, c.agents()...)
+		c.start(follower)
+		time.Sleep(5 * time.Second)
+		require.Equal(t, 1, behind())
+		heal()
+		c.await("the end of the alert", func() bool { return behind() == 0 })
 	})
 }

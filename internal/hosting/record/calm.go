@@ -31,7 +31,7 @@ func (s *stream) every() time.Duration {
 // finish ends a round that has left nothing to fetch.
 func (c *Copier) finish(now time.Time, s *stream) {
 	s.rest(now)
-	s.behind = time.Time{}
+	s.behind, s.compared = time.Time{}, true
 	if calm := c.term != 0 && now.Sub(c.termSeen) > calmAfter && now.Sub(s.fetched) > calmAfter; calm {
 		s.due = now.Add(calmEvery - time.Duration(c.drift.Int64N(int64(calmEvery/2))))
 	}

@@ -22,8 +22,8 @@ const (
 	leastPatience, firstPatience = 100 * time.Millisecond, 500 * time.Millisecond
 	// straggling is how long pieces are waited for that the last of their answer has overtaken.
 	straggling = 10 * time.Millisecond
-	// behindAfter is how long a copy may take to catch up before that is told.
-	behindAfter = 5 * time.Second
+	// BehindAfter is how long a copy may take to catch up before that is told.
+	BehindAfter = 5 * time.Second
 	// failingFor lets a failure, or being behind, outlast a peer that says nothing for a while.
 	failingFor = 20 * time.Second
 )
@@ -70,6 +70,8 @@ type stream struct {
 	// ended is set once the last reply to the question under way has come, which was about the offset lastAt.
 	ended  bool
 	lastAt int64
+	// compared is set once a round has ended.
+	compared bool
 	// It has had text to fetch from behind until fetched, and last could not write that at failed.
 	behind, fetched, failed time.Time
 }
@@ -94,9 +96,22 @@ func (c *Copier) Failing(now time.Time) bool {
 // Behind reports whether a copy has been catching up for some time, or has yet to have its turn.
 func (c *Copier) Behind(now time.Time) bool {
 	return slices.ContainsFunc(c.streams, func(s *stream) bool {
-		owed := s.inheritance != nil && s.putOff && !s.walked && now.Sub(s.began) > behindAfter
-		return owed || !s.behind.IsZero() && s.fetched.Sub(s.behind) > behindAfter && now.Sub(s.fetched) < failingFor
+		owed := s.inheritance != nil && s.putOff && !s.compared && now.Sub(s.began) > BehindAfter
+		return owed || !s.behind.IsZero() && s.fetched.Sub(s.behind) > BehindAfter && now.Sub(s.fetched) < failingFor
 	})
+}
+
+// Compared reports whether the copier has been through all that each peer has, but for those that do not answer. It needs one that does.
+func (c *Copier) Compared() bool {
+	compared := len(c.streams) == 0
+	for _, s := range c.streams {
+		silent := s.patience >= CopyEvery && c.stream(s.peer, true) == nil
+		if !s.compared && !silent {
+			return false
+		}
+		compared = compared || s.compared
+	}
+	return compared
 }
 
 // Due is when Step next has work.
@@ -171,7 +186,6 @@ func (c *Copier) ask(now time.Time, s *stream) (_ []Note, err error) {
 		s.rest(now) // an original comes first, and has the link to itself
 		return nil, nil
 	} else if n = c.inherit(now, s); n.File == "" && !n.List {
-		s.walked = true
 		c.finish(now, s)
 		return nil, nil
 	}

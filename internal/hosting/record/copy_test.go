@@ -257,7 +257,7 @@ func copyOnANarrowLink(t *testing.T, burst time.Duration) {
 	require.EqualValues(t, 200_000, copied.Size)
 }
 
-// `RecordBehind` is raised once an agent has been catching up for 5 s. On a busy machine, that can be 15 s after its start.
+// `RecordBehind` is raised once an agent has been catching up for 5 s.
 //
 //reference:record Copies
 func TestANewAgentIsBehindUntilItHasWhatNoOriginalHas(t *testing.T) {
@@ -271,7 +271,7 @@ func TestANewAgentIsBehindUntilItHasWhatNoOriginalHas(t *testing.T) {
 	}
 	z.run(time.Minute)
 	z.replace(0)
-	z.run(behindAfter + time.Second)
+	z.run(BehindAfter + time.Second)
 	z.watch = func() {
 		if !z.copiers[0].Behind(z.now) {
 			held := z.holds(0)

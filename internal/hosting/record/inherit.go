@@ -21,8 +21,8 @@ type inheritance struct {
 	began time.Time
 	// days counts those that it has moved on to since then.
 	days int
-	// putOff is set once its first walk has had to wait for an original, and walked once that has ended.
-	putOff, walked bool
+	// putOff is set once its first walk has had to wait for an original.
+	putOff bool
 	// listed says that wanted has the rest of the day's files. next is the day after.
 	listed bool
 	wanted []holding

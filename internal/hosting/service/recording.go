@@ -27,6 +27,8 @@ func (a *Agent) record(event node.Event) {
 			a.node.Post(func(node.Time) { a.machine.TellClock(a.node.Now(), e.By, a.hardware.Wall(), false) })
 		}
 	case node.Recovered:
+		a.replaced = a.diskLost && !e.Begun
+		a.reportSoon()
 		a.node.Post(func(node.Time) { a.tellClock(true) })
 	case node.Elected:
 		a.recorder.Observe(a.date(), event)
@@ -75,9 +77,11 @@ func (a *Agent) lookAround() {
 	})
 }
 
+func (a *Agent) reportSoon() { a.node.Post(func(node.Time) { a.report() }) }
+
 func (a *Agent) report() {
 	troubles := wire.Troubles{
-		StateDamaged: a.damaged.Load(), StateForeign: a.foreign.Load(), RecordFailing: a.recorder.Failing() || a.copyFailing.Load(), RecordBehind: a.copyBehind.Load(),
+		StateDamaged: a.damaged.Load(), StateForeign: a.foreign.Load(), RecordFailing: a.recorder.Failing() || a.copyFailing.Load(), RecordBehind: a.recordBehind(),
 		ClockSkewed: a.clocks.Date(a.node.Now(), a.hardware.Wall()).Skewed, KeepsEarlier: a.keepsEarlier.Load(),
 	}
 	if troubles.ClockSkewed && !a.skewed {

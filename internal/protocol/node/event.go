@@ -95,7 +95,11 @@ type Elected struct{ Term uint64 }
 type Deposed struct{ Term uint64 }
 
 // Recovered says that an agent has caught up after a start, and takes part again.
-type Recovered struct{ Term, LastIndex uint64 }
+type Recovered struct {
+	Term, LastIndex uint64
+	// Begun says that the log has been begun since that start.
+	Begun bool
+}
 
 // Refused says that a genuine peer was turned away. It is rate-limited.
 type Refused struct {

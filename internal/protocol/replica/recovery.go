@@ -208,5 +208,5 @@ func (r *Replica) adopt(d *durable, term uint64) {
 // rejoin starts Raft on the recovered log, which is now on disk.
 func (r *Replica) rejoin(now node.Time) {
 	r.startRaft(now)
-	r.cfg.Outside.Emit(node.Recovered{Term: r.log.term, LastIndex: r.log.last()})
+	r.cfg.Outside.Emit(node.Recovered{Term: r.log.term, LastIndex: r.log.last(), Begun: r.promise.base != 0})
 }
