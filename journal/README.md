@@ -40,6 +40,7 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 | [Drivers that decide nothing](device-drivers.md) |  |
 | [Gateways behind NAT](dialling-out.md) | `TestOrdersFinishBehindNAT` |
 | [Showing that a move of code changes nothing](digests.md) |  |
+| [From one fast trip to the other, without reclosing](direct-crossing.md) | `TestAFeederReachesTheOtherFastTripOnceARelayStopsIgnoringWrites`, `TestAFeederStaysInItsFastTripWhileAWriteMayBeHeld` |
 | [Followers sign straight to the relays that move](direct-signatures.md) |  |
 | [Relays and sites keep nothing on disk](diskless-relays-and-sites.md) |  |
 | [Edits that outlast an import, and three more kinds of input](edits-and-formats.md) | `TestAValueThatIsStatedAnewReplacesAnEdit`, `TestBoostersAreRegulators`, `TestEachEditOutlastsNewImports`, `TestLoadsAreAllocatedAsTheEngineDoes`, `TestWhatWasNotEditedFollowsTheModel` |

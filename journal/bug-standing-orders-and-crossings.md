@@ -36,5 +36,5 @@ The last showed in 4 of 900 random scenarios. Three rules were tried for it.
 
 The checker was left as it is. It still objects if the feeder passes through normal long after the order, or waits for a repeat. A proven order of moves straight from one fast trip to the other would remove both.
 
-That is a known issue (`TestAFeederReachesTheOtherFastTripOnceARelayStopsIgnoringWrites`). Of that case's first four seeds, all break convergence, and two also report `Reclosing`.
+That was a known issue until [the change became direct](direct-crossing.md) (`TestAFeederReachesTheOtherFastTripOnceARelayStopsIgnoringWrites`). Of that case's first four seeds, all break convergence, and two also report `Reclosing`.
 No count of tries mends it. Only a write that changes the group shows that such a relay has recovered, and the proven order may allow that write only once others reclose. So each try costs a spell of reclosing, and with none the feeder cannot follow.

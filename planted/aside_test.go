@@ -2,18 +2,16 @@ package planted_test
 
 // Changes to side steps.
 var (
-	neverHeldUp     = change{"zone", "mo.change.SetHeldUp(true)", "mo.change.SetHeldUp(false)"}
-	sideStepWaits   = change{"switching", "!c.waits(p, c.target(p, d))", "!c.waits(p, c.target(p, d)) && !(p.aside && c.waits(p, 2))"}
-	passOutOfTurn   = change{"switching", "!c.waits(p, c.target(p, d))", "!c.waits(p, p.sure+1)"}
-	countOneStep    = change{"switching", "\tstep := c.target(p, d)\n", "\tstep := p.sure + int(d)\n"}
-	stayAside       = change{"switching", "return p.most == p.sure && ", "return p.most == p.sure && !(p.aside && p.sure == sideStep) && "}
-	crossInASilence = change{"zone", "if !le.zone.Crosses(mo.in, mo.goal()) {", "if true {"}
+	neverHeldUp   = change{"zone", "mo.change.SetHeldUp(true)", "mo.change.SetHeldUp(false)"}
+	sideStepWaits = change{"switching", "!c.waits(p, c.target(p, d))", "!c.waits(p, c.target(p, d)) && !(p.aside && c.waits(p, 2))"}
+	passOutOfTurn = change{"switching", "!c.waits(p, c.target(p, d))", "!c.waits(p, p.sure+1)"}
+	countOneStep  = change{"switching", "\tstep := c.target(p, d)\n", "\tstep := p.sure + int(d)\n"}
+	stayAside     = change{"switching", "return p.most == p.sure && ", "return p.most == p.sure && !(p.aside && p.sure == sideStep) && "}
 )
 
 var asideBugs = []bug{
 	planting("reclose-beside-a-silent-relay", "Invariants", neverHeldUp),
 	planting("pass-a-side-step-out-of-turn", "P1", passOutOfTurn),
-	planting("reclose-between-two-fast-trips", "Invariants", crossInASilence),
 }
 
 var asideRules = []rule{
@@ -22,5 +20,4 @@ var asideRules = []rule{
 	without("PASSING_WAITS", "switching/AHealthyChangePassesTheSideStepByBothWays", passOutOfTurn),
 	without("COUNT_THE_PASSING", "switching/AHealthyChangePassesTheSideStepByBothWays", countOneStep),
 	without("BACK_FROM_ASIDE", "switching/ARelayThatIsHeldUpStepsAsideAndGoesEitherWayFromThere", stayAside),
-	without("NO_CROSSING_IN_SILENCE", "zone/SilenceKeepsAZoneInTheModeForFireThatItHas", crossInASilence),
 }

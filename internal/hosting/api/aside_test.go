@@ -1,6 +1,7 @@
 package api_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/epochrelay/epochrelay/internal/hosting/control"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
+	"github.com/epochrelay/epochrelay/internal/physics/grid"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
@@ -19,9 +21,13 @@ var withSideSteps = planned("testdata/fire.toml")
 
 // onLTE runs a test on links like LTE's.
 func onLTE(t *testing.T, test func(*testing.T, *cluster, *network)) {
+	plannedOnLTE(t, withSideSteps, test)
+}
+
+func plannedOnLTE(t *testing.T, planned func() (*grid.Grid, *plan.Plan), test func(*testing.T, *cluster, *network)) {
 	inBubble(t, func(t *testing.T, w host.World) {
 		links := newNetwork(w)
-		c := deployedOn(t, links, withSideSteps, nil).run()
+		c := deployedOn(t, links, planned, nil).run()
 		links.spoil(25*time.Millisecond, 75*time.Millisecond, 0.01)
 		time.Sleep(10 * time.Second)
 		test(t, c, links)
@@ -123,8 +129,8 @@ func TestANewLeaderTakesSideStepsKeepsThemAndUndoesThem(t *testing.T) {
 	})
 }
 
-// A silent relay keeps a feeder from changing to its other fast trip. `partial` then refers to the one that it still has, and
-// not to `ordered_mode`.
+// A silent relay keeps a feeder from changing to its other fast trip. It is then `partial`, and `shortfalls` also names
+// each relay that is still on its group for the first.
 //
 //reference:operations Modes
 func TestASilentRelayKeepsAFeederInTheFastTripThatItHas(t *testing.T) {
@@ -135,7 +141,10 @@ func TestASilentRelayKeepsAFeederInTheFastTripThatItHas(t *testing.T) {
 		time.Sleep(10 * time.Second)
 		refusal := c.turnedDown("PUT", c.zone+"/mode?wait=3s", `{"mode": "fast-trip-head"}`)
 		require.Contains(t, refusal.Message, c.plan.Zones[0].Relays[silent].Name+", which is silent")
-		c.throughout(5*time.Second, "the way through normal would stall", c.tripsFast)
+		c.throughout(5*time.Second, "fast trip", c.tripsFast)
+		zone := decoded[control.Zone](c, "GET", c.zone, "")
+		require.Equal(t, []string{"partial", plan.HeadAlone}, []string{*zone.Mode, *zone.OrderedMode})
+		require.Contains(t, fmt.Sprint(zone.Shortfalls), c.plan.Zones[0].Relays[0].Name+" is still on its group for fast-trip")
 		heal()
 		c.awaitGroups(c.inMode(plan.HeadAlone))
 	})
@@ -169,7 +178,7 @@ func TestNoCrossingBeginsBeforeEachRelayHasBeenRead(t *testing.T) {
 
 func TestAFeederLeavesNoFastTripForOneThatDoesNotSpareItsBypassedRelay(t *testing.T) {
 	inBubble(t, func(t *testing.T, w host.World) {
-		c := deployedOn(t, newNetwork(w), planned("testdata/spared.toml"), nil).run()
+		c := deployedOn(t, newNetwork(w), withAHeadThatSparesNone, nil).run()
 		zone := c.plan.Zones[0]
 		head, _ := zone.Takes(plan.HeadAlone)
 		spared := slices.DeleteFunc(slices.Clone(zone.Modes[zone.ForFastTrip()-1].Spares), func(r int) bool { return slices.Contains(zone.Modes[head-1].Spares, r) })
@@ -188,11 +197,30 @@ func TestAFeederLeavesNoFastTripForOneThatDoesNotSpareItsBypassedRelay(t *testin
 	})
 }
 
+func TestNothingReclosesWhileACrossingWaitsForARelayThatIgnoresWrites(t *testing.T) {
+	onLTE(t, func(t *testing.T, c *cluster, _ *network) {
+		c.must("PUT", c.zone+"/mode"+longWait, fastTrip)
+		stuck, _ := c.lastAwaited()
+		for _, name := range []string{plan.HeadAlone, plan.FastTrip} {
+			require.Equal(t, 2, decoded[control.Preview](c, "GET", "/v1/mode?mode="+name, "").Zones[0].Waves)
+			c.turn(node.Relay(0, stuck), "writes ignored")
+			require.Equal(t, control.NotFinished, c.call("PUT", c.zone+"/mode?wait=1s", fmt.Sprintf(`{"mode": %q}`, name)).code)
+			c.throughout(20*time.Second, "no reclosing", func() bool { return len(c.reclosersBut(-1)) == 0 })
+			change := decoded[control.Zone](c, "GET", c.zone, "").Change
+			require.Equal(t, []any{true, c.plan.Zones[0].Relays[stuck].Name, []string{}}, []any{change.Stalled, change.WaitsFor[0].Name, change.Reclosing})
+			require.Len(t, change.WaitsFor, 1)
+			c.turn(node.Relay(0, stuck), "writes sound")
+			c.awaitGroups(c.inMode(name))
+			time.Sleep(time.Second)
+		}
+	})
+}
+
 func TestACrossingTurnsBackFromARelayThatTakesNoWrites(t *testing.T) {
 	const head = `{"mode": "fast-trip-head"}`
 	for _, fate := range []string{"refused", "ignored"} {
 		t.Run(fate, func(t *testing.T) {
-			onLTE(t, func(t *testing.T, c *cluster, _ *network) {
+			plannedOnLTE(t, withNoDirectCrossing, func(t *testing.T, c *cluster, _ *network) {
 				c.must("PUT", c.zone+"/mode"+longWait, fastTrip)
 				stuck, _ := c.lastAwaited()
 				c.turn(node.Relay(0, stuck), "writes "+fate)
@@ -211,4 +239,33 @@ func TestACrossingTurnsBackFromARelayThatTakesNoWrites(t *testing.T) {
 			})
 		})
 	}
+}
+
+func withAHeadThatSparesNone() (*grid.Grid, *plan.Plan) {
+	return withAnotherHead("testdata/spared.toml", func(_ *plan.Zone, mode *plan.Mode, _ []plan.Group) { mode.Spares = nil })
+}
+
+// withNoDirectCrossing has the order for fast-trip-head that earlier releases planned: the others stop tripping, and then the head moves.
+func withNoDirectCrossing() (*grid.Grid, *plan.Plan) {
+	return withAnotherHead("testdata/fire.toml", func(zone *plan.Zone, mode *plan.Mode, ends []plan.Group) {
+		last := plan.Move{To: ends[0]}
+		mode.Moves = nil
+		for r := 1; r < len(ends); r++ {
+			if ends[r] != zone.Relays[r].Default() {
+				last.After, mode.Moves = append(last.After, len(mode.Moves)), append(mode.Moves, plan.Move{Relay: r, To: ends[r]})
+			}
+		}
+		mode.Moves = append(mode.Moves, last)
+	})
+}
+
+// withAnotherHead plans a grid, and edits the first feeder's fast-trip-head.
+func withAnotherHead(path string, edit func(zone *plan.Zone, mode *plan.Mode, ends []plan.Group)) (*grid.Grid, *plan.Plan) {
+	g, p := planned(path)()
+	number, _ := p.Zones[0].ModeNamed(plan.HeadAlone)
+	edit(p.Zones[0], &p.Zones[0].Modes[number-1], p.Zones[0].Ends(number))
+	if err := p.Seal(); err != nil {
+		panic(err)
+	}
+	return g, p
 }

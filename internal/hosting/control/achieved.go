@@ -92,16 +92,30 @@ func (d *Client) OrderedMode(zone int) string {
 	return *cmp.Or(d.zones[zone].orderedMode(), new(plan.Normal))
 }
 
+// shortfalls go with the mode. Partial names none, so in a zone that has yet to cross they have each relay that is still to move.
 func (z *zone) shortfalls() []achieved.Shortfall {
 	if !z.atRest() {
 		return nil
 	}
-	return z.standing().Shortfalls
+	s := z.standing()
+	if s.Mode() != achieved.Partial || !z.yetToCross() {
+		return s.Shortfalls
+	}
+	has := z.plan.Ends(z.view.Modes.In)
+	for r, ordered := range z.plan.Ends(z.goal()) {
+		if _, named := z.shortfall(r, has[r]); !named && ordered != has[r] {
+			s = s.With(achieved.Of(z.plan.Relays[r].Name, achieved.OtherGroup, "is still on its group for "+s.Gives, "see what the change waits for"))
+		}
+	}
+	return s.Shortfalls
 }
 
 // modeNotices tells of what the feeder lacks of its mode, or would lack if fast trip were ordered.
 func (z *zone) modeNotices() (notices []Notice) {
-	shortfalls := z.shortfalls()
+	var shortfalls []achieved.Shortfall
+	if z.atRest() {
+		shortfalls = z.standing().Shortfalls
+	}
 	if len(shortfalls) > 0 {
 		// Nothing but a new plan can stop a device beyond the head from reclosing, and an alarm would stand all season.
 		severity := "warning"

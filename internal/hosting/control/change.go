@@ -84,6 +84,9 @@ func (z *zone) route(to int) []Move {
 	if z.view != nil {
 		in = z.view.Modes.In
 	}
+	if z.plan.Direct(in, to) {
+		return z.directRoute(in, to)
+	}
 	add := func(mode int, back bool) {
 		before, leg := waves(moves), z.leg(mode, back, mode == in)
 		for i := range leg {
@@ -99,6 +102,22 @@ func (z *zone) route(to int) []Move {
 		add(to, false)
 	}
 	return moves
+}
+
+// directRoute is route between two modes of which one extends the other.
+func (z *zone) directRoute(in, to int) []Move {
+	if z.plan.Extends(to, in) {
+		moves := z.leg(to, false, true)
+		if z.atRest() {
+			passed := waves(z.leg(in, false, false))
+			for i := range moves {
+				moves[i].Wave -= passed
+			}
+		}
+		return slices.DeleteFunc(moves, func(m Move) bool { return m.Wave <= 0 })
+	}
+	kept := z.plan.Paths(&z.plan.Modes[to-1])
+	return slices.DeleteFunc(z.leg(in, true, true), func(m Move) bool { return slices.Contains(kept[m.index], m.From) })
 }
 
 func waves(moves []Move) int {

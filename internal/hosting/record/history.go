@@ -270,6 +270,8 @@ func (s *logState) period(vouched map[int]int) Period {
 		_, p.Exceptions = q.achieved()
 	case s.Aim != nil && s.Phase == "" && s.Mode != "":
 		p.Exceptions = []achieved.Shortfall{{Code: achieved.Switch, Text: s.Mode + " was in use, and came first"}}
+	case p.Achieved == achieved.Partial && stay.OrderedMode != p.Ordered:
+		p.Exceptions = append(p.Exceptions, achieved.Shortfall{Code: achieved.OtherGroup, Text: "the other relays were still on their groups for " + s.Mode})
 	case s.Phase == modeUnknown:
 		p.Doubt = "the zone had lost its log, and had yet to find its mode"
 	case p.Achieved == modeUnknown:

@@ -70,11 +70,6 @@ func (r *Relay) WhyHeld() Shortfall {
 	}
 }
 
-// Crosses reports whether a change is from one mode for fire to another.
-func (z *Zone) Crosses(from, to int) bool {
-	return from != to && ForFire(z.ModeName(from)) && ForFire(z.ModeName(to))
-}
-
 // Slowest is how long a change's writes and blind times may add up to.
 func (z *Zone) Slowest(mode *Mode) (took time.Duration) {
 	ends, own := make([]time.Duration, len(mode.Moves)), make([]time.Duration, len(z.Relays))

@@ -33,7 +33,7 @@ const (
 )
 
 // Mode is another default for each of a zone's relays, and the proven way there from normal's defaults.
-// The way back is the same order in reverse, and one mode leads to another only through normal.
+// The way back is the same order in reverse, and one mode leads to another only through normal, unless its order Extends that.
 type Mode struct {
 	// Name is unique in the zone. A switch's mode has the switch's name.
 	Name string `json:"name"`

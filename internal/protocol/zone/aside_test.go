@@ -13,11 +13,12 @@ import (
 )
 
 // waitsForATail gives the zone two modes for fire, in which its relay waits for a second, and has a side step to group 4.
+// The way between them leads through normal.
 func waitsForATail(z *plan.Zone) {
 	z.Relays[0].Others, z.Relays[0].SwitchTime = make([]protection.Settings, 2), time.Second
 	z.Relays = append(z.Relays, z.Relays[0])
 	for i, name := range []string{plan.FastTrip, plan.HeadAlone} {
-		z.Modes[i] = plan.Mode{Name: name, Kind: plan.Ordered, Moves: []plan.Move{{Relay: 1, To: 3}, {To: 3, After: []int{0}}}, SideSteps: []plan.SideStep{{To: 4}}}
+		z.Modes[i] = plan.Mode{Name: name, Kind: plan.Ordered, Moves: []plan.Move{{Relay: 1, To: plan.Group(3 + i)}, {To: 3, After: []int{0}}}, SideSteps: []plan.SideStep{{To: 4}}}
 	}
 }
 
@@ -33,15 +34,4 @@ func TestAChangeIsHeldUpBySilenceOrByOutlastingItsDevices(t *testing.T) {
 	require.Equal(t, 4, named(time.Second, true))
 	require.Equal(t, 3, named(3*time.Second, false), "slow relays are not made to switch twice")
 	require.Equal(t, 4, named(5*time.Second, false))
-}
-
-func TestSilenceKeepsAZoneInTheModeForFireThatItHas(t *testing.T) {
-	l := electedOn(node.Modes{Ordered: 2, In: fastTrip, Phase: node.Leaving}, wire.SwitchReport{}, waitsForATail)
-	require.Equal(t, node.Leaving, l.next(long).Phase)
-	l.leases.relays[1].lost = true
-	require.Equal(t, node.Entering, l.next(long).Phase)
-	l.leases.relays[1].lost, l.leases.relays[1].Answered = false, false
-	require.Equal(t, node.Entering, l.next(long).Phase)
-	l.leases.relays[1].Answered = true
-	require.Equal(t, node.Leaving, l.next(long).Phase)
 }

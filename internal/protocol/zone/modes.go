@@ -1,6 +1,7 @@
 package zone
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
@@ -53,7 +54,8 @@ type word struct {
 	letIn     bool
 	// sinceOrder is the number of the first grant since the last order for a mode.
 	sinceOrder uint64
-	balk       balk
+	// balks counts the times that it has turned a crossing back since.
+	balks int
 	// overruledAt is when an operator last said to set a relay that is out. A choice that is heard of later stays.
 	overruledAt node.Time
 }
@@ -209,11 +211,14 @@ func (mo *modes) steer(now node.Time) {
 		}
 		return
 	}
-	goal := mo.goal()
-	for r := range mo.leases.relays {
-		if mo.leases.barsCrossing(r) {
-			goal = mo.in
-		}
+	goal, way := mo.goal(), crossing{mo}
+	if way.changesOver(now) {
+		mo.in, mo.phase = goal, node.Entering
+		mo.change = mo.newChange(goal).Knowing(mo.change, switching.Nobody)
+		return
+	}
+	if way.stays() {
+		goal = mo.in
 	}
 	onward := mo.in == mo.zone.Base(goal)
 	if onward && mo.phase != node.Closed {
@@ -234,6 +239,9 @@ func (mo *modes) steer(now node.Time) {
 			mo.phase = node.Leaving
 		}
 	case turnsRound && mo.mayEnter(goal) && (!mo.zone.Modes[mo.in-1].Isolated || mo.switches.locked):
+		for _, r := range way.obstacles() {
+			mo.words[r].balks++
+		}
 		mo.phase = node.Entering
 	case mo.phase != node.Closed && !mo.leases.blinded(now) && len(mo.awaited()) == 0:
 		if mo.phase == node.Leaving {
@@ -281,7 +289,7 @@ func (mo *modes) named(r int) plan.Group {
 	if group := mo.people.turn(r).Group; group != plan.Inactive {
 		return group
 	}
-	return mo.change.Next(r, mo.direction())
+	return cmp.Or(crossing{mo}.haltedOn(r), mo.change.Next(r, mo.direction()))
 }
 
 // mayShift reports whether a relay may be granted a default.
@@ -315,6 +323,7 @@ func (mo *modes) stepUnder(r int, c *node.Certificate, phase node.Phase) offer {
 	case relay.report.Busy:
 	case relay.lost: // a move that is never answered would keep the others from going back, and a section from closing again
 	case mo.phase == node.Closed || mo.phase != phase:
+	case crossing{mo}.haltedOn(r) != plan.Inactive:
 	case target == mo.change.Next(r, mo.direction()) && mo.change.MayMove(r, mo.direction()) && !mo.people.anyLocal():
 		return offer{group: target, from: relay.report.Group, step: true, epoch: c.Epoch}
 	}
@@ -324,7 +333,7 @@ func (mo *modes) stepUnder(r int, c *node.Certificate, phase node.Phase) offer {
 // awaitReadings has an order wait until each relay has been read since.
 func (mo *modes) awaitReadings() {
 	for r := range mo.leases.relays {
-		mo.words[r].sinceOrder, mo.words[r].balk = mo.leases.relays[r].number+1, sound
+		mo.words[r].sinceOrder, mo.words[r].balks = mo.leases.relays[r].number+1, 0
 	}
 }
 

@@ -127,7 +127,7 @@ func Opposes(zone *plan.Zone, standing []int, mode int) bool {
 }
 
 // Safest returns the mode that wins among some that are ordered. Of two that are as safe, the first does. But a zone
-// keeps the present one if that is for fire, since the way to another leads through normal, and could stall there.
+// keeps the present one if that is for fire, since the way to another could stall.
 func Safest(zone *plan.Zone, present int, modes ...int) int {
 	best := slices.MaxFunc(modes, func(a, b int) int { return safety(zone, a) - safety(zone, b) })
 	stays := slices.Contains(modes, present) && safety(zone, present) == safety(zone, best)

@@ -22,7 +22,7 @@ func TestTheSaferModeWins(t *testing.T) {
 	require.Equal(t, fast, Safest(zone, storm, storm, fast, normal))
 	require.Equal(t, winter, Safest(zone, storm, winter, storm))
 	require.Equal(t, head, Safest(zone, normal, head, fast))
-	require.Equal(t, fast, Safest(zone, fast, head, fast), "the way to the other leads through normal")
+	require.Equal(t, fast, Safest(zone, fast, head, fast), "the way to the other could stall")
 	require.True(t, Opposes(zone, []int{normal, fast}, normal))
 	require.False(t, Opposes(zone, []int{normal, fast}, fast))
 }

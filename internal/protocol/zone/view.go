@@ -47,11 +47,11 @@ func (l *Leader) describeRelay(now node.Time, r int) wire.RelayView {
 	view.Astray = l.people.at[r].holder == astray
 	if l.modes.change != nil && l.modes.phase != node.Closed {
 		d := l.modes.direction()
-		view.Due = !l.modes.change.Arrived(r, d)
+		view.Due = !l.modes.change.Arrived(r, d) && crossing{l.modes}.haltedOn(r) == plan.Inactive
 		view.Awaited = view.Due && (relay.lost || l.people.have(r) || l.modes.change.MayMove(r, d))
 	}
 	view.Awaited = view.Awaited || l.switches.serving() && l.switches.atBaseOf(l.modes.goal()) && l.switches.obstructs(r, l.modes.goal())
-	view.Awaited = view.Awaited || l.leases.barsCrossing(r)
+	view.Awaited = view.Awaited || crossing{l.modes}.barredBy(r)
 	l.people.describeRelease(r, &view)
 	view.Spared = l.modes.unknown() && l.modes.declarable(now, relay.ID)
 	view.InPlace, view.Unasked = l.modes.readInPlace(now, r), relay.report.Answered < l.modes.words[r].sinceOrder

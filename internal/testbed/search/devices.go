@@ -222,6 +222,8 @@ func (s *script) againstRelays(turn uint64) func() {
 		return s.modemsDie
 	case s.modal && turn == 24:
 		return s.turnsAtASideStep
+	case s.modal && turn == 40:
+		return s.crossesAmidBadRelays
 	case !s.modal && turn == 34:
 		return s.pulsesGoUnheeded
 	case turn == 16:

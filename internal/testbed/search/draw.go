@@ -24,6 +24,8 @@ const (
 	remoteTurn = 12
 	// And so many later, one has inverters that restart.
 	restartTurn = 26
+	// One with modes only changes between fast trips, since the faults and switches of a workload excuse reclosing.
+	crossingTurn = 14
 	// Relays that take longer than slowSwitch to switch are given that time on top of P4's 500 ms.
 	slowSwitch = 100 * time.Millisecond
 )
@@ -85,6 +87,10 @@ func Scenario(seed uint64, planned *plan.Plan) string {
 	s.grid(seed)
 	s.line("\n[network]\ndelay = %q\njitter = %q", s.span(10*time.Microsecond, 5*time.Millisecond), s.span(10*time.Microsecond, 3*time.Millisecond))
 	s.cellular(seed)
+	if s.modal && seed%lateEvery == crossingTurn {
+		s.crossesAmidBadRelays()
+		return s.text.String()
+	}
 	s.workload()
 	if s.calm > 0 {
 		s.longAbsence()

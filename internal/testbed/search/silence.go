@@ -30,3 +30,24 @@ func (s *script) turnsAtASideStep() {
 		}
 	}
 }
+
+// crossesAmidBadRelays orders feeders from one fast trip to the other and back, while some relays cannot be moved and leaders are replaced.
+func (s *script) crossesAmidBadRelays() {
+	names, turn := [...]string{"fast-trip", "fast-trip-head"}, s.IntN(2)
+	var stands time.Duration
+	for at := time.Second; at < s.rough; at += stands {
+		turn++
+		stands = oneOf(s.Rand, s.blink(), s.span(time.Second, 4*time.Second), s.span(11*time.Second, 14*time.Second))
+		s.event(at, s.rough, "mode", "name = %q\nfraction = 1", names[turn%2])
+		begins, length := at+oneOf(s.Rand, -time.Second, 0, s.span(time.Millisecond, 50*time.Millisecond)), stands+s.span(time.Millisecond, 3*time.Second)
+		switch count := s.feeders * (1 + s.IntN(3)); s.IntN(4) {
+		case 0:
+			s.event(begins, length, oneOf(s.Rand, "partition", "pause", "kill"), "target = \"relay\"\ncount = %d", count)
+		case 1, 2:
+			s.event(begins, length, "bad_writes", "count = %d\nmode = %q", count, oneOf(s.Rand, "ignored", "ignored", "refused"))
+		}
+		if s.chance(0.2) {
+			s.event(at+s.blink(), time.Second, "kill", "target = \"leader\"\ncount = 100")
+		}
+	}
+}

@@ -116,7 +116,7 @@ func (t *Table) Write(out io.Writer, p *plan.Plan) error {
 	w, slots, paths := sheet.NewWriter(out, columns...), make([]int, len(t.g.Feeders)), make([][][][]plan.Group, len(t.g.Feeders))
 	for f := 0; hasModes && f < len(p.Zones); f++ {
 		for m := range p.Zones[f].Modes {
-			paths[f] = append(paths[f], p.Zones[f].Paths(&p.Zones[f].Modes[m]))
+			paths[f] = append(paths[f], p.Zones[f].OwnPaths(m+1))
 		}
 	}
 	for index, ladder := range t.relays {

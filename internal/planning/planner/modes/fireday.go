@@ -26,10 +26,10 @@ func (m *Modes) fireDays(plain *change) (changes []*change) {
 		return nil
 	}
 	for _, zone := range [...]int{plain.fed, plain.feeder} {
-		if i := slices.IndexFunc(m.list, func(c *change) bool { return c.name == plan.FastTrip && c.feeder == zone && c.refused == "" }); i >= 0 {
+		if base := m.fastTripOf(zone); base != nil {
 			changes = append(changes, &change{
 				name: plan.FireDayName(plain.name), kind: plain.kind, feeder: plain.feeder, fed: plain.fed, index: plain.index, site: plain.site,
-				base: m.list[i], plain: plain, ordered: plain.ordered.with(headlong),
+				base: base, plain: plain, ordered: plain.ordered.with(headlong),
 			})
 		}
 	}

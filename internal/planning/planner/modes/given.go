@@ -19,7 +19,7 @@ func GivenIn(zone *plan.Zone, relay int) Given {
 		}
 	}
 	for m := range zone.Modes {
-		name, path := zone.Modes[m].Name, zone.Paths(&zone.Modes[m])[relay][1:]
+		name, path := zone.Modes[m].Name, zone.OwnPaths(m + 1)[relay][1:]
 		if len(path) == 0 {
 			given.Stays = append(given.Stays, name)
 			continue

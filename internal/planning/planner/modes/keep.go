@@ -59,6 +59,11 @@ func (r running) keep(p *part, solved change) *change {
 	if c := r.prove(p, solved, kept); c != nil {
 		return c
 	}
+	if solved.name == plan.HeadAlone { // it may fail only on the groups that it shares with fast trip
+		if c := r.prove(p, solved, kept.straight()); c != nil {
+			return c
+		}
+	}
 	if solved.kind == plan.Restoration { // its groups may need the closer bounds
 		if away, err := p.away(solved.index, true); err == nil {
 			solved.ending = away
@@ -78,6 +83,15 @@ func (r running) keep(p *part, solved change) *change {
 	return nil
 }
 
+// straight returns the paths without the groups that they only pass.
+func (p paths) straight() paths {
+	less := slices.Clone(p)
+	for r, path := range p {
+		less[r] = slices.Compact([]*Group{path[0], path[len(path)-1]})
+	}
+	return less
+}
+
 // isLive says whether a change's running mode suits the normal topology too.
 func (r running) isLive(c *change) bool {
 	zone := r.plan.Zones[c.feeder]
@@ -92,6 +106,7 @@ func (r running) prove(p *part, c change, paths paths) *change {
 	if len(failures) > 0 || needsOutage || c.kind == plan.Ordered && !c.fast() {
 		return nil
 	}
+	c.kept = true
 	return &c
 }
 

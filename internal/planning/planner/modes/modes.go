@@ -41,6 +41,9 @@ type change struct {
 	live *change
 	// A restoration for a fire day moves one feeder, from its fast trip, which is base. plain is the same restoration on any other day.
 	base, plain *change
+	// first is the fast trip whose order it is to extend. kept says that it has its running groups.
+	first *change
+	kept  bool
 	// pairings are a restoration's other ends, with the other feeder in another change.
 	pairings []pairing
 
@@ -207,7 +210,7 @@ func (a *Ahead) Plan(s *study.Study, ladders []study.Ladder) (*Modes, error) {
 	}
 	m.preferLive()
 	for i, c := range m.list {
-		if m.admit(c); c.refused != "" && c.kind == plan.Island {
+		if m.admitExtended(c); c.refused != "" && c.kind == plan.Island {
 			m.list[i] = p.orUnmoved(c)
 		}
 	}
@@ -236,7 +239,7 @@ func (p *part) settle(c *change, r running) error {
 		return nil
 	}
 	solved, kept := *c, r.keep(p, *c)
-	if kept != nil && (c.kind != plan.Ordered || kept.twoLevels() && kept.brief()) {
+	if kept != nil && (c.kind != plan.Ordered || kept.twoLevels() && (kept.brief() || c.name == plan.HeadAlone)) {
 		*c = *kept
 		return nil
 	}

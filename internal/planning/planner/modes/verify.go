@@ -72,6 +72,9 @@ func Verify(s *study.Study, ladders []study.Ladder, given []Given) (*Modes, []pr
 		if c.forFire() {
 			judge = v.judgeForFire
 		}
+		if len(failures) == 0 {
+			c.first = m.firstOf(c)
+		}
 		found := judge(c)
 		for i := range found {
 			found[i].State = strings.TrimSuffix(fmt.Sprintf("mode %s; %s", name, found[i].State), "; ")
@@ -257,12 +260,16 @@ func (v *verifier) orderIsland(c *change) *proof.Failure {
 
 // order finds one for a change that is no island.
 func (v *verifier) order(c *change) *proof.Failure {
+	if v.extend(c) {
+		return nil
+	}
 	var stuck *hazard
 	if v.cross(c, c.ordered, func(p paths, choosy []bool) (order, bool) {
 		o, also := findOrder(p, c.ordered.hazards(p), choosy)
 		stuck = cmp.Or(stuck, also)
 		return o, also == nil
 	}) {
+		v.extend(c) // it has its bridges now
 		return nil
 	}
 	failure := *stuck.explain()

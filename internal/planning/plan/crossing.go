@@ -1,0 +1,36 @@
+package plan
+
+import "slices"
+
+// Crosses reports whether a change is from one mode for fire to another.
+func (z *Zone) Crosses(from, to int) bool {
+	return from != to && ForFire(z.ModeName(from)) && ForFire(z.ModeName(to))
+}
+
+// Extends reports whether the order of one mode for fire begins with the whole of another's. Each state
+// of the shorter order is then one of the longer, and the rest of the longer leads from one mode to the other.
+func (z *Zone) Extends(longer, shorter int) bool {
+	if !z.Crosses(longer, shorter) {
+		return false
+	}
+	long, short := &z.Modes[longer-1], &z.Modes[shorter-1]
+	return len(long.Moves) >= len(short.Moves) && slices.EqualFunc(long.Moves[:len(short.Moves)], short.Moves, func(a, b Move) bool {
+		return a.Relay == b.Relay && a.To == b.To && slices.Equal(a.After, b.After) && long.SideStepOf(a.Relay) == short.SideStepOf(a.Relay)
+	})
+}
+
+// Direct reports whether two modes for fire have a way between them that does not lead through normal.
+func (z *Zone) Direct(a, b int) bool { return z.Extends(a, b) || z.Extends(b, a) }
+
+// OwnPaths is Paths for a mode's number, without the groups that it passes only because its order extends fast trip's.
+func (z *Zone) OwnPaths(mode int) [][]Group {
+	paths := z.Paths(&z.Modes[mode-1])
+	if first, _ := z.ModeNamed(FastTrip); z.Extends(mode, first) {
+		for r, passed := range z.Paths(&z.Modes[first-1]) {
+			if len(passed) > 1 {
+				paths[r] = slices.Delete(paths[r], 1, min(len(passed), len(paths[r])-1))
+			}
+		}
+	}
+	return paths
+}
