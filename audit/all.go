@@ -94,7 +94,7 @@ func all(ctx context.Context, out io.Writer, dir string, seed uint64) error {
 	}
 	fmt.Fprintln(out, "This takes about ten minutes.")
 	var audits []live.Audit
-	for _, part := range []live.Part{live.Failures, live.Operations, live.Modes, live.Switchgear, live.Amendments} {
+	for _, part := range []live.Part{live.Failures, live.Operations, live.Modes, live.Switchgear, live.Amendments, live.Centres} {
 		audits = append(audits, b.audit(part, false), b.audit(part, true))
 	}
 	var names []string
@@ -113,7 +113,7 @@ func all(ctx context.Context, out io.Writer, dir string, seed uint64) error {
 	}
 	alongside.Wait()
 	errs, names = append(errs, runErr), append(names, "run-failures", "run-modes")
-	for _, scenario := range []string{"rollout.toml", "bypass.toml", "orders.toml", "fire-ties.toml", "chaos", "device-restarts", "partial-switch-partition", "restoration", "islands", "add-site"} {
+	for _, scenario := range []string{"rollout.toml", "bypass.toml", "orders.toml", "fire-ties.toml", "slow-boot.toml", "chaos", "device-restarts", "partial-switch-partition", "restoration", "islands", "add-site"} {
 		name := "sim-" + strings.TrimSuffix(scenario, ".toml")
 		errs, names = append(errs, b.play(ctx, name, "sim", scenario)), append(names, name)
 	}

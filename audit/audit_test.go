@@ -22,10 +22,10 @@ func TestAudit(t *testing.T) {
 		testLive(t, b)
 	})
 	for part, excused := range map[live.Part][]string{
-		live.Failures: nil, live.Operations: timedOperations, live.Modes: timedModes, live.Switchgear: timedModes, live.Amendments: timedAmendments,
+		live.Failures: nil, live.Operations: timedOperations, live.Modes: timedModes, live.Switchgear: timedModes, live.Amendments: timedAmendments, live.Centres: timedCentres,
 	} {
 		t.Run(string(part)+" served", func(t *testing.T) {
-			if slow := part == live.Operations || part == live.Amendments; slow && testing.Short() {
+			if slow := part == live.Operations || part == live.Amendments || part == live.Centres; slow && testing.Short() {
 				t.Skip("it takes minutes")
 			}
 			t.Parallel()
@@ -48,6 +48,10 @@ func TestAudit(t *testing.T) {
 		t.Parallel()
 		testAmendments(t, b)
 	})
+	t.Run("centres", func(t *testing.T) {
+		t.Parallel()
+		testCentres(t, b)
+	})
 	t.Run("history of modes", func(t *testing.T) {
 		t.Parallel()
 		dir, stream := forgeHistory(t, b, "modes", modeForgeries)
@@ -65,6 +69,10 @@ func TestAudit(t *testing.T) {
 	t.Run("history of bypasses", func(t *testing.T) {
 		t.Parallel()
 		forgeHistory(t, b, "bypass", []forgery{{"mode order", `"k":"bypassed"`, `"k":"load"`}})
+	})
+	t.Run("history of relays that boot slowly", func(t *testing.T) {
+		t.Parallel()
+		forgeHistory(t, b, "slow-boot", []forgery{{"mode reached", `^(\{"t":2\d{10},"k":)"active"(.*"cause":"grant")`, `$1"load"$2`}})
 	})
 	t.Run("history of tabulated curves", func(t *testing.T) {
 		t.Parallel()

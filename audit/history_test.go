@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/epochrelay/epochrelay/audit/coverage"
 	"github.com/epochrelay/epochrelay/audit/replay"
 	"github.com/epochrelay/epochrelay/audit/verdict"
 )
@@ -78,6 +79,7 @@ func forgeHistory(t *testing.T, b *bench, name string, forgeries []forgery) (dir
 	good, err := replay.Dir(dir)
 	require.NoError(t, err)
 	require.Empty(t, good.Failed())
+	require.Subset(t, coverage.Checks(), good.Names(), "each check belongs to a promise")
 
 	run, err := replay.Open(dir)
 	require.NoError(t, err)

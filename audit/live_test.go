@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/epochrelay/epochrelay/audit/coverage"
 	"github.com/epochrelay/epochrelay/audit/diary"
 	"github.com/epochrelay/epochrelay/audit/live"
 	"github.com/epochrelay/epochrelay/audit/spec"
@@ -22,6 +23,10 @@ import (
 
 // timed checks rest on a gateway or a device acting promptly, which a busy machine can prevent.
 // The whole audit judges them; here the history's checks do, in virtual time.
+//
+// `go test ./audit` leaves unjudged the checks that a busy machine can break, unless `EPOCHRELAY_REAL_CLOCK` is set. `audit all` judges every check.
+//
+//reference:audit What a check allows
 var timed = []string{
 	"P1 table", "P4 fallback", "P6 release", "record true", "readings true", "events true", "metrics true", "sound relay passes",
 	"P5 pickup" + diary.InTime, "P6 permits" + diary.InTime, "person wins" + diary.InTime, "commissioned" + diary.InTime,
@@ -45,6 +50,7 @@ func playShortAs(t *testing.T, audit live.Audit, excused []string) (*spec.Plan, 
 	for _, name := range sheet.Failed() {
 		assert.True(t, slices.Contains(excused, name), "%s: %q", name, sheet.Score(name).Examples)
 	}
+	assert.Subset(t, coverage.Checks(), sheet.Names(), "each check belongs to a promise")
 	requireUnfinishedRefused(t, dir)
 	return p, entries
 }

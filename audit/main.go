@@ -1,4 +1,4 @@
-// Command audit checks epochrelay's promises from outside. See docs/audit.md.
+// Command audit checks epochrelay's promises from outside. See README.md.
 package main
 
 import (
@@ -47,7 +47,8 @@ func newRoot() *cobra.Command {
 		newLive("operations", "Follow the manual's procedures on one, with devices that misbehave"),
 		newLive("modes", "Take one through fast trip, restorations and islands, and interrupt the changes"),
 		newLive("switchgear", "Be the controllers of its ties and its island, while their gateways drive them"),
-		newLive("amendments", "Add and remove a site and a relay, while another substation runs on"), newPrepare(), newAttend())
+		newLive("amendments", "Add and remove a site and a relay, while another substation runs on"),
+		newLive("centres", "Give standing orders from two control centres, lose each, and restore a backup"), newPrepare(), newAttend())
 	return root
 }
 

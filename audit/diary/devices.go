@@ -44,6 +44,7 @@ type judge struct {
 	modes
 	switchgear
 	restraint
+	centres
 }
 
 // Checks are those that a whole audit must have made, besides those that count only failures.
@@ -61,7 +62,7 @@ var Checks = []string{
 func Check(p *spec.Plan, entries []Entry) *verdict.Sheet {
 	j := &judge{
 		plan: p, sheet: new(verdict.Sheet), values: map[string][]Entry{}, picked: map[string]bool{}, denied: map[string][]Entry{},
-		outages: map[string]spec.Outage{}, judged: map[string]time.Duration{}, clients: newClients(), lives: newLives(),
+		outages: map[string]spec.Outage{}, judged: map[string]time.Duration{}, clients: newClients(), lives: newLives(), centres: newCentres(),
 		modes:      modes{positions: map[int]Entry{}, ordered: map[int]*spec.Mode{}, asked: map[int]int{}, out: map[int]Entry{}},
 		switchgear: switchgear{requests: map[string]Entry{}, moves: map[string][]Entry{}},
 		restraint:  restraint{barred: map[string][]string{}, unstated: map[int]bool{}},
@@ -80,6 +81,7 @@ func Check(p *spec.Plan, entries []Entry) *verdict.Sheet {
 		}
 		j.operate(e)
 		j.judgeRestraint(e)
+		j.judgeCentres(e)
 		j.take(e)
 		j.judgeCrews(e)
 		j.judgeModes(e)
@@ -120,7 +122,7 @@ func (j *judge) take(e Entry) {
 	case Days:
 		j.judgeRetention(e)
 	case Whole:
-		j.due = map[string][]string{"": Checks, "live": Checks, "modes": ModeChecks, "switchgear": SwitchgearChecks, "amendments": AmendmentChecks, "machines": machineChecks}[e.Op]
+		j.due = map[string][]string{"": Checks, "live": Checks, "modes": ModeChecks, "switchgear": SwitchgearChecks, "amendments": AmendmentChecks, "centres": CentreChecks, "machines": machineChecks}[e.Op]
 	case Bypass:
 		j.bypassed[e.Node], j.firstBypass = e.Value == 1, cmp.Or(j.firstBypass, e.T)
 	case Passed:

@@ -61,6 +61,11 @@ const (
 )
 
 // InTime ends the name of the part of a check that rests on a prompt answer. The rest holds whatever the timing.
+//
+// Once a gateway has read a pickup or local control, one selection that was on its way may follow. That it comes within the
+// write bound is a check of its own, whose name ends in `, in time`. So is the promptness of `P6 permits` and of `commissioned`.
+//
+//reference:audit What a check allows
 const InTime = ", in time"
 
 // Hasty ends the path of a request that gives up before any answer can be expected.
@@ -102,6 +107,8 @@ type Entry struct {
 	Says  string          `json:"says,omitzero"`
 	Body  json.RawMessage `json:"body,omitzero"`
 	Keys  spec.Keys       `json:"keys,omitzero"`
+	// Via is the number of the API that a call goes to.
+	Via int `json:"via,omitzero"`
 
 	// dark is when a relay that boots had lost its power.
 	dark time.Duration

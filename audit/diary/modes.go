@@ -104,7 +104,9 @@ func (j *judge) judgeKept(z *spec.Zone) {
 // concerns reports whether a request may change a zone's mode.
 func (j *judge) concerns(call Entry, z *spec.Zone) bool {
 	switch cmp.Or(call.Op, call.Kind) {
-	case "mode", "begin":
+	case Stand, Cancel:
+		return true
+	case "mode", "begin", Control:
 		return call.Node == "" || call.Node == fmt.Sprint("z", z.Index)
 	case "transfer", Requested:
 		return slices.Contains(j.site(call.Node).Zones, z.Index)

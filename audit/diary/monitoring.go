@@ -22,11 +22,14 @@ const notice = 5 * time.Second
 // An unwritable relay has turned down three writes of one kind over deniedFor, and the API has toShow to say so.
 const deniedFor, toShow = 2100 * time.Millisecond, 1500 * time.Millisecond
 
-// unheard is since when a relay has not answered its zone. One that only takes no write does answer.
+// unheard is since when a relay has not answered when its zone asked. One that only takes no write does answer.
 func (j *judge) unheard(node string) time.Duration {
 	outage := maps.Clone(j.outage(node))
 	delete(outage, "deny")
-	return outage.Since()
+	if since := outage.Since(); since != spec.Never {
+		return since + j.askedEvery[node]
+	}
+	return spec.Never
 }
 
 // unwritable reports whether a relay's gateway, with nothing else wrong, had found it so by some time, and it still is.

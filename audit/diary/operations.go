@@ -155,7 +155,7 @@ func (j *judge) operate(e Entry) {
 	case Outcome:
 		j.check(e.Op, e.Value == e.Code, "%s: %d, not %d", e.Path, e.Value, e.Code)
 	case Settled:
-		if j.change != nil {
+		if j.change != nil && j.part != "centres" { // whose relays have no leases
 			j.check("rollout finished", j.waiting == 0 && j.leased, "no relay has left its default under the new plan")
 			j.due = OperationChecks
 		}

@@ -52,6 +52,10 @@ func (j *judge) judgePerson(e Entry) {
 }
 
 // excused reports whether the promises leave a relay out. Its backups may keep their leases for a while after a person has gone.
+//
+// P1 leaves out a relay that a person has, and its pairs, until it is back on its default. It does so for 5 s more, unless its zone moves it first.
+//
+//reference:audit What a check allows
 func (j *judge) excused(node string) bool {
 	v := j.visits[node]
 	return v.local || v.chosen || v.left > 0 && j.now < v.left+spec.Fallback

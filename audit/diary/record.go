@@ -12,6 +12,10 @@ import (
 // This file checks the retained record.
 
 // around is how far the time that is given for a switch may be from the relay's own.
+//
+// `record true` and `events true` allow 0.5 s between a relay's switch and the time that is given for it.
+//
+//reference:audit What a check allows
 const around = 500 * time.Millisecond
 
 // groupsBetween lists the groups that a relay was on in a span.

@@ -28,14 +28,24 @@ func (c *cluster) apiFile(name string) string { return c.path("deployed", "machi
 
 const apiPort = 6470
 
-func (c *cluster) apiHost() string {
+func (c *cluster) apiHost(via int) string {
 	if c.Part == Machines {
 		return c.fleet.API
 	}
-	return c.subnet + "1"
+	return fmt.Sprint(c.subnet, 1+via)
 }
 
-func (c *cluster) apiAddress() string { return fmt.Sprintf("https://%s:%d", c.apiHost(), apiPort) }
+func (c *cluster) apiAddress(via int) string {
+	return fmt.Sprintf("https://%s:%d", c.apiHost(via), apiPort)
+}
+
+// apis gives every API's address, as --api takes them.
+func (c *cluster) apis() string {
+	if c.Part == Centres {
+		return c.apiAddress(0) + "," + c.apiAddress(1)
+	}
+	return c.apiAddress(0)
+}
 
 func (c *cluster) token(access string) string {
 	header, _ := c.tokens.Load(access)
@@ -43,14 +53,13 @@ func (c *cluster) token(access string) string {
 }
 
 func (c *cluster) readTokens() error {
-	for _, access := range []string{"read", "operate"} {
-		token, err := os.ReadFile(c.apiFile(access + ".token"))
-		if err != nil {
-			return err
-		}
-		c.tokens.Store(access, "Bearer "+strings.TrimSpace(string(token)))
-	}
-	return nil
+	return errors.Join(c.readToken("read", c.apiFile("read.token")), c.readToken("operate", c.apiFile("operate.token")))
+}
+
+func (c *cluster) readToken(name, file string) error {
+	token, err := os.ReadFile(file)
+	c.tokens.Store(name, "Bearer "+strings.TrimSpace(string(token)))
+	return err
 }
 
 // certificates are the API's, and another for later.
@@ -72,9 +81,9 @@ func (c *cluster) trustCertificates() error {
 func (c *cluster) writeCertificates() error {
 	for _, name := range certificates {
 		public, private, _ := ed25519.GenerateKey(nil) // the system's source does not fail
-		template := &x509.Certificate{NotAfter: c.start.Add(24 * time.Hour), DNSNames: []string{c.apiHost()}}
-		if ip := net.ParseIP(c.apiHost()); ip != nil {
-			template.DNSNames, template.IPAddresses = nil, []net.IP{ip}
+		template := &x509.Certificate{NotAfter: c.start.Add(24 * time.Hour), DNSNames: []string{c.apiHost(0)}}
+		if ip := net.ParseIP(c.apiHost(0)); ip != nil {
+			template.DNSNames, template.IPAddresses = nil, []net.IP{ip, net.ParseIP(c.apiHost(1))}
 		}
 		template.Subject.CommonName = name
 		certificate, err := x509.CreateCertificate(rand.Reader, template, template, public, private)
@@ -85,14 +94,24 @@ func (c *cluster) writeCertificates() error {
 			return err
 		}
 	}
-	return nil
+	return c.shareCertificate("deployed")
+}
+
+// shareCertificate puts the first API's in each API's part of a deployment's folder.
+func (c *cluster) shareCertificate(folder string) (err error) {
+	for _, node := range c.targets("api") {
+		for _, name := range []string{"api.crt", "api.key"} {
+			err = errors.Join(err, mirror(c.apiFile(name), c.path(folder, "machines", c.machineOf(node), name)))
+		}
+	}
+	return err
 }
 
 // newRequest takes a method and a path, which starts at /v1 and may climb out of it.
-func (c *cluster) newRequest(ctx context.Context, target, body string, header ...string) (*http.Request, error) {
+func (c *cluster) newRequest(ctx context.Context, via int, target, body string, header ...string) (*http.Request, error) {
 	method, rest, _ := strings.Cut(target, " ")
 	rest, query, _ := strings.Cut(rest, "?")
-	request, err := http.NewRequestWithContext(ctx, method, c.apiAddress()+path.Join("/v1", rest), strings.NewReader(body))
+	request, err := http.NewRequestWithContext(ctx, method, c.apiAddress(via)+path.Join("/v1", rest), strings.NewReader(body))
 	if err != nil {
 		return nil, err
 	}
@@ -107,26 +126,28 @@ func (c *cluster) newRequest(ctx context.Context, target, body string, header ..
 // request writes a call and its reply in the diary, and returns the answer if it was a good one.
 // An order gives the call's number as its reason, unless it has one: a hold that is repeated must keep its words.
 func (c *cluster) request(call diary.Entry, body string, header ...string) *diary.Answer {
-	return c.converse(call, func(id int) (int, []byte) {
-		request, err := c.newRequest(context.Background(), call.Path, body, header...)
-		if err != nil {
-			return 0, nil
-		}
-		if request.Method != http.MethodGet && !request.URL.Query().Has("reason") {
-			request.URL.RawQuery = strings.TrimPrefix(fmt.Sprint(request.URL.RawQuery, "&reason=", id), "&")
-		}
-		if request.Method != http.MethodGet {
-			request.Header.Set(ticketHeader, c.ticket())
-		}
-		return c.exchange(request)
-	})
+	return c.converse(call, func(id int) (int, []byte) { return c.transmit(id, call, body, header...) })
+}
+
+func (c *cluster) transmit(id int, call diary.Entry, body string, header ...string) (code int, answer []byte) {
+	request, err := c.newRequest(context.Background(), call.Via, call.Path, body, header...)
+	if err != nil {
+		return 0, nil
+	}
+	if request.Method != http.MethodGet && !request.URL.Query().Has("reason") {
+		request.URL.RawQuery = strings.TrimPrefix(fmt.Sprint(request.URL.RawQuery, "&reason=", id), "&")
+	}
+	if request.Method != http.MethodGet {
+		request.Header.Set(ticketHeader, c.ticket(call.Via))
+	}
+	return c.exchange(request)
 }
 
 const ticketHeader = "Epochrelay-Ticket"
 
 // ticket asks for a new one, so that each order is a single request in the API's log. An API that is down gives none.
-func (c *cluster) ticket() string {
-	response, err := c.client.Get(c.apiAddress() + "/healthz")
+func (c *cluster) ticket(via int) string {
+	response, err := c.client.Get(c.apiAddress(via) + "/healthz")
 	if err != nil {
 		return ""
 	}
@@ -175,7 +196,7 @@ func (c *cluster) exchange(request *http.Request) (code int, body []byte) {
 
 // ctl gives a ctl command that is let in, unless its own flags say otherwise.
 func (c *cluster) ctl(args ...string) []string {
-	return append([]string{"ctl", "--api", c.apiAddress(), "--ca", c.apiFile("api.crt"), "--token-file", c.apiFile("operate.token")}, args...)
+	return append([]string{"ctl", "--api", c.apis(), "--ca", c.apiFile("api.crt"), "--token-file", c.apiFile("operate.token")}, args...)
 }
 
 // replaceTokens replaces both tokens and the certificate as docs/reference/security.md says, under an open stream.
@@ -212,7 +233,7 @@ func (c *cluster) replaceTokens(ctx context.Context, _ time.Duration) error {
 	c.ran(ctx, outcome{check, 2, "valid token"}, c.ctl("utility", oldToken)...)
 	c.ran(ctx, outcome{check, 2, "valid token"}, c.ctl("utility", "--token-file", c.apiFile("old-read.token"))...)
 	c.ran(ctx, outcome{check, 3, "certificate"}, c.ctl("utility", oldCA)...)
-	c.ran(ctx, outcome{check, 3, "400"}, c.ctl("utility", "--api", strings.Replace(c.apiAddress(), "https", "http", 1))...)
+	c.ran(ctx, outcome{check, 3, "400"}, c.ctl("utility", "--api", strings.Replace(c.apiAddress(0), "https", "http", 1))...)
 
 	reading, zone := "--token-file="+c.apiFile("read.token"), c.plan.Zones[0]
 	c.ran(ctx, outcome{"ctl", 0, `"read"`}, c.ctl("utility", reading)...)

@@ -84,10 +84,11 @@ func (c *cluster) releaseZones(ctx context.Context) (err error) {
 	return err
 }
 
-// toCommission lists the relays that have leases. A short audit of one substation leaves those with long timers on their defaults.
+// toCommission lists the relays that have leases. A short audit of one substation leaves those with long timers on their defaults,
+// and the centres lease none.
 func (c *cluster) toCommission() []*relay {
 	return slices.DeleteFunc(slices.Clone(c.relays), func(r *relay) bool {
-		return r.planned.Timeout == 0 || c.Short && c.Part != Amendments && r.planned.Timeout > 2*time.Second
+		return r.planned.Timeout == 0 || c.Part == Centres || c.Short && c.Part != Amendments && r.planned.Timeout > 2*time.Second
 	})
 }
 

@@ -45,7 +45,7 @@ func (d dnp3Port) serve(conn net.Conn) {
 	for header, request := receiveFrame(conn); header != nil; header, request = receiveFrame(conn) {
 		o.mu.Lock()
 		if o.addresses = slices.Concat(header[6:8], header[4:6]); header[3]&0x0f == linkStatusRequest {
-			o.sendFrame(linkStatus, nil)
+			sendFrame(conn, linkStatus, o.addresses, nil)
 		} else if len(request) >= 3 && request[2] != confirm {
 			o.send(firstAndLast|request[1]&0x0f, response, o.answer(request[2], request[3:]))
 		} else if len(request) >= 3 && request[1]&0x0f == o.unsolicited&0x0f {
@@ -110,15 +110,15 @@ func binaryFlags(on bool) byte { return byte(online + 0x80*bit(on)) }
 func (o *outstation) send(control, function byte, rest []byte) {
 	const unconfirmedData = 0x44
 	o.segment++
-	o.sendFrame(unconfirmedData, append([]byte{firstAndLast | o.segment&0x3f, control, function, byte(0x80 * bit(o.restarted))}, rest...))
+	sendFrame(o.conn, unconfirmedData, o.addresses, append([]byte{firstAndLast | o.segment&0x3f, control, function, byte(0x80 * bit(o.restarted))}, rest...))
 }
 
-func (o *outstation) sendFrame(control byte, data []byte) {
-	frame := withCRC(append([]byte{5, 0x64, byte(5 + len(data)), control}, o.addresses...))
+func sendFrame(conn io.Writer, control byte, addresses, data []byte) {
+	frame := withCRC(append([]byte{5, 0x64, byte(5 + len(data)), control}, addresses...))
 	for block := range slices.Chunk(data, dnp3Block) {
 		frame = append(frame, withCRC(block)...)
 	}
-	_, _ = o.conn.Write(frame) // the next read fails too
+	_, _ = conn.Write(frame) // the next read fails too
 }
 
 // receiveFrame gives no header if the stream has ended, or a checksum is wrong.

@@ -70,7 +70,7 @@ func (c *cluster) targets(whom string) []string {
 		case "relays", "sites":
 			return node[0] != whom[0] || c.script.IntN(3) > 0
 		}
-		return whom != "everything"
+		return whom != "everything" && whom != c.machineOf(node)
 	})
 }
 

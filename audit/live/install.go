@@ -68,6 +68,8 @@ func (c *cluster) makePlan() error {
 		text = fmt.Sprintf(modesScenario, c.Short)
 	case Amendments:
 		text = fmt.Sprintf(amendmentScenario, c.groups())
+	case Centres:
+		text = centresScenario
 	case Machines:
 		text = c.fleet.scenario()
 	default:
@@ -96,7 +98,7 @@ func (c *cluster) makePlan() error {
 	if err := os.WriteFile(c.path("grid.toml"), grid, 0o644); err != nil {
 		return err
 	}
-	if err := c.command("plan", c.path("grid.toml"), fmt.Sprint("--every-group=", c.Part != Machines), "--scheme", "leases", "--out", c.path("plan")); err != nil {
+	if err := c.command("plan", c.path("grid.toml"), fmt.Sprint("--every-group=", c.Part != Machines && c.Part != Centres), "--scheme", "leases", "--out", c.path("plan")); err != nil {
 		return err
 	}
 	c.plan, err = spec.ReadPlan(c.path(diary.PlanFile))
@@ -110,6 +112,9 @@ func (c *cluster) deploy() error {
 	}
 	if c.Part == Machines {
 		text = c.fleet.inventory()
+	}
+	if c.Part == Centres {
+		text = fmt.Sprintf(centresInventory, c.subnet, []string{"node", "machine"}[bit(c.Serve)], behindNAT, metered, !c.Short)
 	}
 	if err := os.WriteFile(c.path("inventory.toml"), []byte(text+c.attach()), 0o644); err != nil {
 		return err
@@ -128,7 +133,7 @@ func (c *cluster) deployment(folder string) []string {
 
 // configs lists the nodes' configuration files, by node.
 func (c *cluster) configs() map[string]string {
-	paths, _ := filepath.Glob(c.path("deployed", "machines", "*", "*.json")) // the pattern is sound
+	paths, _ := filepath.Glob(c.path("deployed", "machines", "*", "?[0-9]*.json")) // the pattern is sound
 	configs := map[string]string{}
 	for _, path := range paths {
 		configs[strings.TrimSuffix(filepath.Base(path), ".json")] = path
@@ -160,9 +165,12 @@ func (c *cluster) rewire(node, path string, keys spec.Keys) error {
 		if key, _ := peer["signing"].(string); key != "" {
 			keys[name] = []string{key}
 		}
+		if peer["dials_from"] != nil {
+			continue // it is answered through its NAT
+		}
 		var address netip.AddrPort
 		if address, err = netip.ParseAddrPort(fmt.Sprint(peer["address"])); err == nil {
-			peer["address"], err = c.network.link(netip.MustParseAddr(c.subnet+"6"), node, name, address)
+			peer["address"], err = c.network.link(netip.MustParseAddr(c.subnet+"6"), node, name, address, config["dials_from"] != nil)
 		}
 	}
 	if err != nil {

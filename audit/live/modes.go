@@ -219,10 +219,7 @@ func (o *operator) overrule(ctx context.Context) {
 	move := z.Mode(fastTrip).Moves[0]
 	r := o.relaysOf(z)[move.Relay]
 	r.visit(ctx, move.To, o.scale(spec.Fallback)+time.Second)
-	o.try(await(ctx, r.name+" to be shown as a person's", func() bool {
-		answer := o.request(diary.Entry{Op: "relay", Path: "GET /relays/" + r.planned.Name}, "")
-		return answer != nil && (answer.Local || answer.Astray)
-	}))
+	o.awaitPerson(ctx, r)
 	o.orderMode(z, "fast-trip-head", "500ms")
 	o.orderMode(z, spec.Normal, "500ms")
 	o.try(o.slay(r.name))
@@ -235,13 +232,25 @@ func (o *operator) overrule(ctx context.Context) {
 	o.boot(r.name)
 	o.try(o.awaitAgents(ctx))
 	o.orderMode(z, spec.Normal, o.scale(6*time.Second).String())
+	o.takeBack(ctx, r)
+	o.insist(ctx, spec.Normal)
+	o.expectMode(ctx, "mode resumes", z, z.Mode(spec.Normal))
+}
+
+// takeBack releases a relay that a person has set.
+func (o *operator) takeBack(ctx context.Context, r *relay) {
 	o.try(await(ctx, "the release of "+r.name, func() bool {
 		// One that comes before the new leader has heard the relay must be repeated.
 		answer := o.byCommand(ctx, diary.Entry{Op: "release", Node: r.name}, o.ctl("release", "relay", r.planned.Name)...)
 		return answer != nil && len(answer.Unconfirmed) == 0
 	}))
-	o.insist(ctx, spec.Normal)
-	o.expectMode(ctx, "mode resumes", z, z.Mode(spec.Normal))
+}
+
+func (o *operator) awaitPerson(ctx context.Context, r *relay) {
+	o.try(await(ctx, r.name+" to be shown as a person's", func() bool {
+		answer := o.request(diary.Entry{Op: "relay", Path: "GET /relays/" + r.planned.Name}, "")
+		return answer != nil && (answer.Local || answer.Astray)
+	}))
 }
 
 // loseLogs empties every disk: in fast trip, and then with a tie closed.

@@ -2,6 +2,7 @@ package live
 
 import (
 	"bytes"
+	"cmp"
 	"net"
 	"net/netip"
 	"slices"
@@ -29,16 +30,19 @@ type wire struct {
 	from, to string
 	address  netip.AddrPort
 	socket   *net.UDPConn
-	down     atomic.Bool
-	mu       sync.Mutex
+	// outside is the socket that a NAT sends from, if the sender is behind one, and inside the sender's own address.
+	outside atomic.Pointer[net.UDPConn]
+	inside  atomic.Pointer[netip.AddrPort]
+	down    atomic.Bool
+	mu      sync.Mutex
 	// tape has the first datagrams that were put on it, greetings among them, and the latest.
 	tape [][]byte
 }
 
-const tapeStart, tapeLength = 20, 100
+const tapeStart, tapeLength, longestDatagram = 20, 100, 2048
 
 // link returns the address at which one node is to reach another, the same if it is asked again.
-func (n *network) link(host netip.Addr, from, to string, address netip.AddrPort) (string, error) {
+func (n *network) link(host netip.Addr, from, to string, address netip.AddrPort, nat bool) (string, error) {
 	for _, w := range n.wires {
 		if own := w.socket.LocalAddr().String(); w.from == from && w.to == to && (w.address == address || own == address.String()) {
 			return own, nil
@@ -50,27 +54,54 @@ func (n *network) link(host netip.Addr, from, to string, address netip.AddrPort)
 	}
 	w := &wire{from: from, to: to, address: address, socket: socket}
 	n.wires = append(n.wires, w)
+	if nat {
+		err = n.translate(w)
+	}
 	go n.carry(w)
-	return socket.LocalAddr().String(), nil
+	return socket.LocalAddr().String(), err
+}
+
+// translate gives a wire a new outside address, as a NAT that has forgotten it does. Only answers to that one get back in.
+func (n *network) translate(w *wire) error {
+	outside, err := net.ListenUDP("udp", &net.UDPAddr{IP: w.socket.LocalAddr().(*net.UDPAddr).IP})
+	if err != nil {
+		return err
+	}
+	if old := w.outside.Swap(outside); old != nil {
+		_ = old.Close()
+	}
+	go func() {
+		buffer := make([]byte, longestDatagram)
+		for size, err := outside.Read(buffer); err == nil; size, err = outside.Read(buffer) {
+			if inside := w.inside.Load(); inside != nil && !n.parts(w.to, w.from) && !w.down.Load() {
+				_, _ = w.socket.WriteToUDPAddrPort(buffer[:size], *inside) // a loss like any other
+			}
+		}
+	}()
+	return nil
+}
+
+// parts reports whether a failure keeps one node's datagrams from another.
+func (n *network) parts(from, to string) bool {
+	_, mute := n.mute.Load(from)
+	_, deaf := n.deaf.Load(to)
+	return mute || deaf
 }
 
 func (n *network) carry(w *wire) {
 	d := n.dice("wire", w.from, w.to)
-	cut := func() bool {
-		_, mute := n.mute.Load(w.from)
-		_, deaf := n.deaf.Load(w.to)
-		return mute || deaf || w.down.Load()
-	}
+	cut := func() bool { return n.parts(w.from, w.to) || w.down.Load() }
 	send := func(datagram []byte) {
 		if !cut() {
 			w.deliver(datagram)
 		}
 	}
-	for buffer := make([]byte, 2048); ; {
-		size, err := w.socket.Read(buffer)
+	for buffer := make([]byte, longestDatagram); ; {
+		size, sender, err := w.socket.ReadFromUDPAddrPort(buffer)
 		if err != nil {
 			return
 		}
+		w.inside.Store(&sender)
 		w.record(buffer[:size])
 		if word := n.word.Load(); word != nil && bytes.Contains(buffer[:size], *word) {
 			n.heard.Add(1)
@@ -95,7 +126,7 @@ func (n *network) listen(word string) (heard func() int) {
 
 func (w *wire) deliver(datagrams ...[]byte) {
 	for _, datagram := range datagrams {
-		_, _ = w.socket.WriteToUDPAddrPort(datagram, w.address) // a loss like any other
+		_, _ = cmp.Or(w.outside.Load(), w.socket).WriteToUDPAddrPort(datagram, w.address) // a loss like any other
 	}
 }
 
@@ -144,5 +175,8 @@ func mangle(d dice, datagram []byte, send func([]byte)) {
 func (n *network) close() {
 	for _, w := range n.wires {
 		_ = w.socket.Close()
+		if outside := w.outside.Load(); outside != nil {
+			_ = outside.Close()
+		}
 	}
 }

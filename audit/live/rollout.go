@@ -133,7 +133,7 @@ func (o *operator) takeSteps(ctx context.Context, list string, follow func(ctx c
 	site := o.path("site")
 	steps := regexp.MustCompile(`(?m)^(\d+)\. ([a-z-]+),`).FindAllStringSubmatch(list, -1)
 	take := func(number, wait string) []string {
-		return []string{"rollout", "step", site, number, "--ca", o.apiFile("api.crt"), "--wait", wait, "--loaded", "r*"} // only some relays show a stamp
+		return []string{"rollout", "step", site, number, "--api", o.apis(), "--ca", o.apiFile("api.crt"), "--wait", wait, "--loaded", "r*"} // only some relays show a stamp
 	}
 	o.refused(ctx, "step 1 is next", take("2", "0s")...)
 	o.awaitLease(ctx)
@@ -199,7 +199,7 @@ func (o *operator) follow(ctx context.Context, action string, nodes []string, ne
 		sleep(ctx, o.scale(1500*time.Millisecond))
 	case "change-sites":
 		for _, r := range o.relays {
-			if r.showsStamp {
+			if o.runs(r.name) {
 				nodes = append(nodes, r.name)
 			}
 		}

@@ -49,7 +49,7 @@ func servedFailures(brief bool) []failure {
 // enrol gives a node its own process, or its machine's.
 func (c *cluster) enrol(node, config string) {
 	p := newProcess(config)
-	if c.Serve && node != "o0" {
+	if c.Serve && node[0] != 'o' {
 		p.config = filepath.Dir(config)
 		for _, other := range c.processes {
 			if other.config == p.config {

@@ -60,6 +60,10 @@ func (o *operator) leasesTaken() (count int) {
 
 // quieten spares relays any pickup until the function that it returns is called. One that holds up a move ends
 // a lease at any time, so only without them does a lost lease show what an operation costs.
+//
+// `undisturbed` and `others run on` are judged with no pickups, and excuse nothing. A machine that keeps a node from a core for 0.2 s can fail them.
+//
+//reference:audit What a check allows
 func (o *operator) quieten(ctx context.Context, relays []*relay) (end func()) {
 	set := func(quiet bool) (picked bool) {
 		o.do(func() {

@@ -48,7 +48,7 @@ func (c *cluster) streamer(ctx context.Context) {
 func (c *cluster) stream(ctx context.Context, last *string) {
 	var life int
 	c.do(func() { life = c.apiLives })
-	request, err := c.newRequest(ctx, "GET /events/stream", "", "Authorization", c.token("read"))
+	request, err := c.newRequest(ctx, 0, "GET /events/stream", "", "Authorization", c.token("read"))
 	if err != nil {
 		return
 	}

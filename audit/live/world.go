@@ -13,6 +13,11 @@ import (
 
 // world puts all that happens into one order. Devices' timers are worked out when anything is
 // next written, and stamped with their due time, so a starved audit cannot make them late.
+//
+// The audit's devices work out their timers to the instant, however late they run.
+// A failure within 15 s of a stall of the audit itself names that stall, and still counts.
+//
+//reference:audit What a check allows
 type world struct {
 	mu     sync.Mutex
 	start  time.Time

@@ -167,6 +167,10 @@ func (p *part) judgePermit(s *site, r *record) {
 }
 
 // judgeFinish wants a calm zone to be in the mode that its switches or its orders call for.
+//
+// `mode reached` gives a zone 10 s from the end of its last failure. A relay's loss of power ends once it has booted.
+//
+//reference:audit What a check allows
 func (p *part) judgeFinish(z *zone) {
 	since, groups := p.now-spec.Patience, z.groups()
 	wanted := p.wanted(z, since)
@@ -177,7 +181,9 @@ func (p *part) judgeFinish(z *zone) {
 			wanted = []*spec.Mode{z.ServingOn(s.Index, groups)}
 		}
 	}
-	atRest := p.calm(z, since) && z.orderedAt < since && !slices.Contains(groups, spec.Anywhere)
+	// A change waits for a relay that has no power, so that failure lasts until it has booted.
+	booting := slices.ContainsFunc(z.relays, func(r *relay) bool { return r.group == 0 })
+	atRest := p.calm(z, since) && !booting && z.orderedAt < since && !slices.Contains(groups, spec.Anywhere)
 	if atRest && len(wanted) > 0 && z.log.Serves == "" == (wanted[0].Kind == "order") {
 		there := slices.ContainsFunc(wanted, func(m *spec.Mode) bool { return z.In(m, groups) })
 		p.check("mode reached", there, "%s is on %v, and not in %s", z.Name, groups, wanted[0].Name)

@@ -115,6 +115,10 @@ func (p *part) check(name string, held bool, format string, args ...any) bool {
 }
 
 // after makes a check once that many steps between machines can no longer be missing.
+//
+// Across machines, the order of two events is judged only beyond the clocks' error.
+//
+//reference:audit What a check allows
 func (p *part) after(hops int, check func()) {
 	if p.skew == 0 {
 		check()

@@ -223,6 +223,10 @@ func (p *part) noteIdle(z *zone) {
 }
 
 // Conclude makes the checks that need every stream.
+//
+// `P4 500 ms` needs 100 moves in zones with no failure for 5 s and no fault meanwhile. The time with nothing left out is shown beside it.
+//
+//reference:audit What a check allows
 func Conclude(sheet *verdict.Sheet) {
 	adapted, idle := sheet.Score("P3 group named").Made > 0, len(sheet.Samples(idleSeconds))
 	sheet.Check("adapts", adapted || idle < 10, "no relay ever left its default, in %d zone-seconds in which one could", idle)

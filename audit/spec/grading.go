@@ -8,6 +8,11 @@ import (
 
 // Grading judges pairs from their settings alone, for the states that no table covers. It holds,
 // by the names of primary and backup, the true currents of the faults that both have seen.
+//
+// No table covers a pair with a relay on each plan, so `rollout margin` compares curves. It takes the true currents of every fault in the
+// history, or in six simulated runs of a live cluster's grid, and weakens each in steps of 1% down to the backup's pickup.
+//
+//reference:audit What a check allows
 type Grading map[string]map[string][][2]Amps
 
 // Observe adds what a primary and its backup measured in one fault.

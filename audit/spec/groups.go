@@ -94,3 +94,21 @@ func (s Settings) On(other *Settings) *Settings {
 	s.Fuse = other.Fuse
 	return &s
 }
+
+// NotExported lists the stamps, curves, pickups, time multipliers and stages that a table of settings export lacks, or has otherwise.
+func (t Groups) NotExported(export Groups) (missing []string) {
+	exported := map[string]bool{}
+	for _, row := range export[1:] {
+		exported[strings.Join([]string{export.cell(row, "relay"), export.cell(row, "group"), export.cell(row, "setting"), export.cell(row, "value")}, " ")] = true
+	}
+	for _, row := range t[1:] {
+		due := []string{t.cell(row, "relay") + "  stamp " + t.cell(row, "stamp")}
+		for _, column := range []string{"curve", "pickup_a", "tms", "backstop_s", "stage1_a", "stage1_s", "stage2_a", "stage2_s"} {
+			if value := t.cell(row, column); value != "" {
+				due = append(due, fmt.Sprintf("%s %s %s.%s %s", t.cell(row, "relay"), t.cell(row, "group"), t.cell(row, "element"), column, value))
+			}
+		}
+		missing = append(missing, slices.DeleteFunc(due, func(value string) bool { return exported[value] })...)
+	}
+	return missing
+}

@@ -10,6 +10,8 @@ import (
 const (
 	// Agreement is how far apart clocks may be, and still time an order.
 	Agreement = 500 * time.Millisecond
+	// Metered is how long the silence of a relay on a metered link may go unnoticed.
+	Metered = 60 * time.Second
 	// HeldUp is how long a change is open before any side step.
 	HeldUp = 500 * time.Millisecond
 	// Reclosing may go on for so long under an order for fast trip.

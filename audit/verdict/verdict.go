@@ -68,16 +68,19 @@ func (s *Sheet) Samples(name string) []float64 {
 	return s.samples[name]
 }
 
+// Names lists the checks that were made.
+func (s *Sheet) Names() []string { return slices.Sorted(maps.Keys(s.scores)) }
+
 // Failed names the checks that failed.
 func (s *Sheet) Failed() []string {
-	return slices.DeleteFunc(slices.Sorted(maps.Keys(s.scores)), func(name string) bool { return s.scores[name].Failed == 0 })
+	return slices.DeleteFunc(s.Names(), func(name string) bool { return s.scores[name].Failed == 0 })
 }
 
 // Print writes the scores, the figures and the first failures.
 func (s *Sheet) Print(out io.Writer) {
 	table := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "  check\tmade\tfailed")
-	for _, name := range slices.Sorted(maps.Keys(s.scores)) {
+	for _, name := range s.Names() {
 		fmt.Fprintf(table, "  %s\t%d\t%d\n", name, s.scores[name].Made, s.scores[name].Failed)
 	}
 	fmt.Fprintln(table, "\n  figure\tsamples\tleast\tmean\tp99\tmost")
