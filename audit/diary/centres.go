@@ -3,6 +3,7 @@ package diary
 import (
 	"encoding/json"
 	"net/http"
+	"strings"
 	"time"
 )
 
@@ -102,6 +103,8 @@ func (j *judge) judgeReport(call, reply Entry) {
 	r := new(report)
 	_ = json.Unmarshal(reply.Body, r) // "answers readable" sees to that
 	switch {
+	case call.Op == Trespass && strings.HasPrefix(call.Path, "DELETE /orders/") && r.Error.Code == "unreachable":
+		// An API that hears no zone cannot tell whose the order is. "orders listed" sees that it still stands.
 	case call.Op == Trespass:
 		j.check("rights", reply.Code == call.Code && r.Error.Code == call.Says, "%s by %s gets %d, not %d %s: %s", call.Path, call.Node, reply.Code, call.Code, call.Says, reply.Body)
 	case call.Op == Stand, call.Op == Cancel:

@@ -69,6 +69,21 @@ type operations struct {
 	waiting  int
 	// restarted is when a site's node or the API last came back, and replanned when the last relay was loaded.
 	restarted, replanned time.Duration
+	past                 []pastPlan
+}
+
+// pastPlan is one that the relays held until some time.
+type pastPlan struct {
+	*spec.Plan
+	until time.Duration
+}
+
+// planAt is the plan that gave the groups their numbers at some time.
+func (j *judge) planAt(at time.Duration) *spec.Plan {
+	if i := slices.IndexFunc(j.past, func(p pastPlan) bool { return at < p.until }); i >= 0 {
+		return j.past[i].Plan
+	}
+	return j.plan
 }
 
 func (j *judge) mixed() bool { return j.waiting > 0 && j.waiting < len(j.settings) }
@@ -236,6 +251,7 @@ func (j *judge) load(e Entry) {
 
 // replan copies what it changes, since the caller's plan may serve again.
 func (j *judge) replan(zone, index int, relay spec.Relay) {
+	j.past = append(j.past, pastPlan{j.plan, j.now})
 	plan, z := *j.plan, *j.plan.Zones[zone]
 	plan.Zones, z.Relays = slices.Clone(plan.Zones), slices.Clone(z.Relays)
 	j.plan, plan.Zones[zone], z.Relays[index] = &plan, &z, relay
@@ -245,5 +261,6 @@ func (j *judge) replan(zone, index int, relay spec.Relay) {
 }
 
 func (j *judge) finishLoading() {
+	j.past = append(j.past, pastPlan{j.plan, j.now})
 	j.plan, j.waiting, j.leased, j.replanned = j.change.Plan, 0, false, j.now
 }

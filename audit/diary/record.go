@@ -44,7 +44,7 @@ func (j *judge) readRecord(call Entry, answer *Answer) {
 		j.check("record true", answer.Group == groups[0], "the record has %s on group %d at t=%v with no doubt, and it was on %d", call.Node, answer.Group, at, groups[0])
 	}
 	own, whole := j.inForce(call.Node, at, at), j.inForce(fmt.Sprint("z", zone), at, at)
-	j.judgeRecordedMode(j.plan.Zones[zone], at, answer)
+	j.judgeRecordedMode(j.planAt(at).Zones[zone], at, answer)
 	switch {
 	case answer.HeldUnknown || strings.Contains(answer.Doubt, "could not be read"):
 	case own != nil && own.held, whole != nil && whole.held:

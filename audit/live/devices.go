@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"math"
+	"os"
 	"slices"
 	"sync"
 	"time"
@@ -138,7 +139,8 @@ func (o *operator) abandon(ctx context.Context) error {
 	return all.Wait()
 }
 
-// jam has limited inverters take no write, while the gateways' own requests would keep the limits in force. Then the agents go.
+// jam has limited inverters take no write, and then the agents go. One is new, and has only the limit of its gateway's test,
+// which that gateway's own requests would keep in force.
 func (o *operator) jam(ctx context.Context) error {
 	if o.Short {
 		return nil
@@ -151,9 +153,20 @@ func (o *operator) jam(ctx context.Context) error {
 		})
 		return limited
 	}
+	exchange := func(restless bool) {
+		v := o.inverters["s0"]
+		o.halt(ctx, v.name)
+		v.own(0)
+		o.do(func() { v.restless = restless })
+		o.try(os.RemoveAll(o.path("disks", v.name)))
+		o.boot(v.name)
+	}
+	allLimited := func() bool { return count(false) == len(o.inverters) }
 	o.fixSun(200)
 	defer o.fixSun(0)
-	o.try(await(ctx, "every inverter to be limited", func() bool { return count(false) == len(o.inverters) }))
+	o.try(await(ctx, "every inverter to be limited", allLimited))
+	exchange(true)
+	o.try(await(ctx, "the new inverter to be tested", allLimited))
 	count(true)
 	sleep(ctx, spec.Fallback)
 	o.outcome("unwritable freed", bit(count(true) > 0), 1, "some inverter is still limited when the agents go")
@@ -163,6 +176,8 @@ func (o *operator) jam(ctx context.Context) error {
 	o.outcome("unwritable freed", count(false), 0, "inverters that are still limited, %v after the agents went", spec.Release)
 	o.boot(agents...)
 	o.recover(ctx, agents...)
+	exchange(false)
+	sleep(ctx, spec.Release) // by when its timer has passed the test
 	return ctx.Err()
 }
 

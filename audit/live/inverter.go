@@ -28,8 +28,8 @@ type inverter struct {
 	// owner is their limit, if they have set one. overruled counts the writes by a gateway that had read it.
 	owner, overruled int
 	ownerSeen        bool
-	// jammed has it turn down every write, and restart its timers on any request.
-	jammed bool
+	// A jammed one turns down every write, and a restless one restarts its timers on any request.
+	jammed, restless bool
 }
 
 func model(id, length uint16, points map[int]int) []uint16 {
@@ -114,7 +114,7 @@ func (v *inverter) restartTimers() {
 
 func (v *inverter) HandleHoldingRegisters(r *modbus.HoldingRegistersRequest) (values []uint16, err error) {
 	v.do(func() {
-		if v.jammed {
+		if v.restless {
 			v.restartTimers()
 		}
 		if err = modbus.ErrServerDeviceFailure; !r.IsWrite || v.fault != deny && !v.jammed {

@@ -154,7 +154,9 @@ func (o *operator) takeSteps(ctx context.Context, list string, follow func(ctx c
 		for _, line := range regexp.MustCompile(`(?m)^  (\S+)\t`).FindAllStringSubmatch(said, -1) {
 			nodes = append(nodes, line[1])
 		}
-		if step[2] == "stop-agents" {
+		if step[2] == "stop-agents" && o.Part == Centres { // whose APIs know of the change, for its waiver
+			o.refused(ctx, "copy its folder", o.nextStep...)
+		} else if step[2] == "stop-agents" {
 			o.refused(ctx, "still runs", o.nextStep...)
 		}
 		o.script.Shuffle(len(nodes), func(a, b int) { nodes[a], nodes[b] = nodes[b], nodes[a] })
