@@ -116,7 +116,7 @@ In ms; the [report](../docs/reference/report.md) defines each figure.
 | 10 | 240 | 9204 | 7, 29 | 9, 34 | 114 | 196 | 47 |
 | 10, with 11 machines lost | 240 | 9205 | 7, 38 | 10, 47 | 93 | 179 | 85 |
 
-P1 to P5 held in every run, no relay fell back, and the [audit](../docs/audit.md#results) passes all five. P6 was not put to
+P1 to P5 held in every run, no relay fell back, and the [audit](../audit/README.md) passes all five. P6 was not put to
 the test, since no zone lost its majority. At most 0.4% of `switching` samples were blocked, and are not in these times;
 the longest took 1.06 s. Clocks agreed to within 14 ms. That does not enter the settle times, since one
 clock stamps both a change and its switches.
@@ -157,7 +157,7 @@ That memory goes with the size of the grid, [not the length of the run](checker.
 | 24 feeders for 330 s with `spread`, `--pack 50`, seed 55579 | Six, 2 cores each | 24 power losses, 12 of them of all six at once; 13,531 changes, 229 transfers, 1,427 faults, and the scenario's kills, pauses and partitions | P1 to P6 held; none of 59,359 acknowledgements lost; least margin 0.302 s |
 
 All ran the code of commit 19406e2. The machines are virtual, and a power loss drops their unsynced writes. The
-[audit](../docs/audit.md) passes all three histories, but finds `chaos` too seldom calm to judge its 500 ms.
+[audit](../audit/README.md) passes all three histories, but finds `chaos` too seldom calm to judge its 500 ms.
 The six machines' clocks were known to within 29 ms, which left 6% of the checks of P2 and 8% of those of P3 [undecided](../docs/reference/report.md).
 Seed 9311 was played again on commit e60e09b, on 8 real cores, of which it used 4.9. It had 122,555 changes, 3,373 transfers, 105,050 failures and 17,952 faults.
 P1 to P6 held, with a least margin of 0.300 s.

@@ -9,7 +9,7 @@ import (
 	"github.com/epochrelay/epochrelay/audit/spec"
 )
 
-// This file has the controller of a tie or an island, with the rules of docs/devices.md.
+// This file has the controller of a tie or an island, with the rules of docs/switchgear.md.
 
 // Its points. Each position's follow home's.
 const (

@@ -10,7 +10,7 @@ import (
 	"github.com/epochrelay/epochrelay/audit/diary"
 )
 
-// This file has an inverter, built from docs/devices.md.
+// This file has an inverter, built from docs/inverters.md.
 
 // Offsets in SunSpec model 123, counted from its header.
 const (

@@ -68,7 +68,7 @@ func (s *Settings) OperateS(a Amps, edge Edge) float64 {
 		s.ReversePhase.operateS(a.ReversePhase, edge), s.ReverseGround.operateS(a.ReverseGround, edge))
 }
 
-// curves gives A, B and p of docs/relays.md.
+// curves gives A, B and p of docs/reference/grid.md.
 var curves = map[string][3]float64{
 	"iec-si": {0.14, 0, 0.02}, "iec-vi": {13.5, 0, 1}, "iec-ei": {80, 0, 2}, "iec-lti": {120, 0, 1},
 	"ieee-mi": {0.0515, 0.114, 0.02}, "ieee-vi": {19.61, 0.491, 2}, "ieee-ei": {28.2, 0.1217, 2},

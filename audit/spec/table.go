@@ -2,7 +2,7 @@ package spec
 
 import "math"
 
-// table is a tabulated curve of docs/relays.md. Each point is a multiple of pickup and its seconds.
+// table is a tabulated curve of docs/reference/grid.md. Each point is a multiple of pickup and its seconds.
 type table struct {
 	Points, Clearing [][2]float64
 	Fuse             bool
