@@ -66,7 +66,7 @@ func Check(p *spec.Plan, entries []Entry) *verdict.Sheet {
 		modes:      modes{positions: map[int]Entry{}, ordered: map[int]*spec.Mode{}, asked: map[int]int{}, out: map[int]Entry{}},
 		switchgear: switchgear{requests: map[string]Entry{}, moves: map[string][]Entry{}},
 		restraint:  restraint{barred: map[string][]string{}, unstated: map[int]bool{}},
-		operations: operations{lapses: map[string][]time.Duration{}, sun: map[string]int{}, dimmest: map[string]int{}},
+		operations: operations{lapses: map[string][]lapse{}, sun: map[string]int{}, dimmest: map[string]int{}},
 		healed:     map[string]time.Duration{}, visits: map[string]visit{}, passed: map[string]bool{}, off: map[string]bool{}, bypassed: map[string]bool{}, nearby: map[int][]*spec.Zone{},
 	}
 	for node := range j.names() {

@@ -28,6 +28,20 @@ type events struct {
 	pages [][2]time.Duration
 }
 
+// lapse is when a relay's timer ran out, as closely as its node can know.
+type lapse struct{ earliest, latest time.Duration }
+
+// A node that starts during a lease cannot know when that was last renewed. So `events true` takes any time
+// that the lease could have ended, if the event says that its time is in doubt.
+//
+//reference:audit What a check allows
+func (j *judge) lapseOf(e Entry) lapse {
+	if _, _, relay := j.relay(e.Node); j.starts[e.Node] > e.T-relay.Timeout {
+		return lapse{j.starts[e.Node], j.starts[e.Node] + relay.Timeout}
+	}
+	return lapse{e.T, e.T}
+}
+
 func (j *judge) streamed(e Entry) {
 	h := Happening{arrived: e.T, life: j.starts["o0"]}
 	j.check("answers readable", json.Unmarshal(e.Body, &h) == nil, "the stream has %s", e.Body)
@@ -66,7 +80,7 @@ func (j *judge) judgeEvents() {
 		for _, h := range j.listed {
 			if at := h.At.Sub(j.zero); h.Kind == "switched" && h.Relay == name && h.Group > 0 {
 				// A fallback that its node did not see is dated by the relay's timer, whatever pickup held it up, and must say so.
-				lapsed := h.Doubt != "" && j.onDefault(node, h.Group) && slices.ContainsFunc(j.lapses[node], func(t time.Duration) bool { return (t - at).Abs() < around })
+				lapsed := h.Doubt != "" && j.onDefault(node, h.Group) && slices.ContainsFunc(j.lapses[node], func(l lapse) bool { return l.earliest-around < at && at < l.latest+around })
 				// So is one of a relay that had no power, and then booted on that group.
 				next := slices.IndexFunc(j.values[node], func(e Entry) bool { return e.T > at })
 				booted := h.Doubt != "" && next >= 0 && j.values[node][next].dark < at+around && j.values[node][next].Kind == Power && j.values[node][next].Value == h.Group

@@ -57,7 +57,7 @@ type operations struct {
 	sun, dimmest map[string]int
 	steady       Entry
 	// lapses has when each relay's timer ran out while its node was failing.
-	lapses map[string][]time.Duration
+	lapses map[string][]lapse
 	// leased is set once a relay is off its default: in a steady spell, or under the new plan.
 	leased bool
 	// amending lasts from the stop of some zones' agents to the last step. adapting is set if another zone gives a lease meanwhile.
@@ -139,7 +139,7 @@ func (j *judge) operate(e Entry) {
 		j.judgeRestart(e)
 	case Lapse:
 		if len(j.outage(e.Node)) > 0 {
-			j.lapses[e.Node] = append(j.lapses[e.Node], e.T)
+			j.lapses[e.Node] = append(j.lapses[e.Node], j.lapseOf(e))
 		}
 		if j.steady.Value == 1 {
 			j.check("undisturbed", false, "%s loses its lease during %s", e.Node, j.steady.Op)
