@@ -82,7 +82,7 @@ func (r *room) master(ctx context.Context) {
 // latch reports whether a control succeeds. Unless due is 0, that is the status which it must get.
 func (r *room) latch(zone int, mode string, due int, functions ...byte) (succeeded bool) {
 	const latchOn = 3
-	call := diary.Entry{Op: diary.Control, Node: fmt.Sprint("z", zone), Says: mode, Value: due, Path: fmt.Sprint("a control for ", mode, " by the functions ", functions)}
+	call := diary.Entry{Op: diary.Control, Node: fmt.Sprint("z", zone), Says: mode, Value: due, Path: fmt.Sprintf("a control for %s by the functions %d", mode, functions)}
 	r.converse(call, func(int) (int, []byte) {
 		block := append([]byte{12, 1, 0x17, 1, byte(zone), byte(latchOn + bit(mode == spec.Normal)), 1}, make([]byte, 9)...)
 		echo := r.askOutstation("9", block, functions...)
