@@ -76,7 +76,7 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 | [One link layer for replay, boots and time](link.md) |  |
 | [A new log is told of a bypass, and takes no person's group for evidence](lost-bypass.md) |  |
 | [Commits that are named but not in the history](lost-commits.md) |  |
-| [Naming the machine and the cause](machines.md) | `TestAMachineThatNoLeaderMissesIsNamedIfAnAgentCannotReachIt`, `TestAMeteredMachineIsSeldomHailed`, `TestANewLeaderDoesNotVouchForADeadAgent`, `TestAnAPIThatHearsOnlyOneMachineIsNamedAndIsNoSpare`, `TestCanStopDoesNotCountAnAgentWhoseRecordFails`, `TestCanStopRefusesTheOnlyMachineThatReachesTheRelays`, `TestCtlNamesTheMachineAndTheCause`, `TestOneDeadMachineGivesOneNoticeThatNamesIt` |
+| [Naming the machine and the cause](machines.md) | `TestAMachineThatNoLeaderMissesIsNamedIfAnAgentCannotReachIt`, `TestAMeteredMachineDoesNotHideThatTheAPIIsCutOff`, `TestAMeteredMachineIsSeldomHailed`, `TestAMeteredMachineThatAnswersClearsTheAPI`, `TestANewLeaderDoesNotVouchForADeadAgent`, `TestAnAPIThatHearsOnlyOneMachineIsNamedAndIsNoSpare`, `TestCanStopDoesNotCountAnAgentWhoseRecordFails`, `TestCanStopRefusesTheOnlyMachineThatReachesTheRelays`, `TestCtlNamesTheMachineAndTheCause`, `TestOneDeadMachineGivesOneNoticeThatNamesIt` |
 | [A node's memory goes in two slots, and has its post](memory-in-slots.md) | `TestACopyThatKeepsItsInodeNumbersIsNoRestart`, `TestAGatewayKeepsALeaseOnlyWithinOneBootOfItsMachine`, `TestAGatewayThatMovesWithAnImageOfItsDiskEndsNoLeaseOfTheNew`, `TestAMemoryOutlastsAKillOrAFailureAtAnyStep` |
 | [A message costs its wake-ups](message-cost.md) | `TestEveryDatagramArrivesAndNoneEarly` |
 | [Metered links](metered-links.md) | `TestADeadNeighbourCostsAMeteredRelayLittle`, `TestAReaderFetchesTheHoldsOnTheThinnestLinksAndDisturbsNobody`, `TestAnIdleRelayCostsLittleOnAMeteredLink` |
@@ -196,6 +196,7 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 | [`rollout begin` took a relay's move in one step](bug-begin-takes-a-move.md) | `TestARolloutOfAPlainPlanDoesNotMoveARelay` |
 | [`begin` took silence for a new zone](bug-begin-unheld.md) | `TestABeginningThatIsRefusedBeginsNoZone`, `TestANodesMarkHoldsAZoneThatIsBegunAgainEvenIfItIsHeardLate`, `TestBeginWaitsForAFieldThatIsFarAway`, `TestEachPersonReleasesTheirOwnHold` |
 | [The zone counted on a relay that was bypassed, or on the wrong group](bug-bypass-counted-on.md) | `TestABypassOutlivesItsLog`, `TestABypassThatIsRememberedIsAskedAboutThoughAnotherRelayIsNamed`, `TestARelayStaysOutAfterAReinstateHasFailed`, `TestAnElectionDoesNotForgetThatAPersonHasARelay`, `TestReinstateSetsARelayThatWasNeverDeclaredOut`, `TestTheWordThatARelayIsInServiceOutlastsItsLeader` |
+| [A confirmed cancelling was undone by another API](bug-cancelling-undone-by-another-api.md) | `TestARestoredOrderThatWasCancelledEndsOnceLostLogIsReleased`, `TestNoTimingOfACutUndoesAConfirmedCancelling` |
 | [An agent's catch-up deposed its leader](bug-catch-up-fills-the-link.md) | `TestACopyLeavesRoomBehindAShaperThatLetsABurstThrough` |
 | [A changeover's cost grew with the fourth power of the grid](bug-changeover-compared-every-two-substations.md) | `TestNewNamesHideNoMoveOfARelay` |
 | [Three holes in the fixes for changes of plan](bug-changes-of-plan-second-test.md) | `TestATransferIsWithdrawnBeforeItsFeedersLoseTheirLastMode`, `TestAZoneServesNoSwitchThatItsPlanNoLongerLogs`, `TestAnEarlierReleasesKeysRestoreOnlyTheNodesThatTheyAreFor`, `TestAnEarlierReleasesPlanTakesNoOtherGridThoughItsDefaultsSuit` |

@@ -49,6 +49,12 @@ Each of 14 partitions and double failures was followed by `can-stop` for each ma
 
 `can-stop` could have asked each agent to reach every relay. Among a thousand modems one has always just dropped out, so it would seldom say yes.
 
+## A cut-off API beside a metered machine
+
+The audit found that one metered machine made a cut-off API blame all the rest. Any machine with no trouble counted as one that the API works with, and a metered one takes from a minute to over an hour to be missed.
+Leaving metered machines out would blame a sound API whose only living peers are metered. So an API that hears nobody now asks every machine at once, and only an answer clears it
+(`TestAMeteredMachineDoesNotHideThatTheAPIIsCutOff`, `TestAMeteredMachineThatAnswersClearsTheAPI`).
+
 ## Left as it was
 
 The event log and Prometheus's alerts still have an entry for each zone whose agent falls silent.

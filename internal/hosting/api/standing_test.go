@@ -321,8 +321,8 @@ func TestABeginningUndoesNeitherAStandingOrderNorOneBeneathIt(t *testing.T) {
 }
 
 // A log has room for 32 standing orders, and one more waits for room. It remembers the last 16 that ended. A zone that is
-// leaderless through more than that, and through a restart of every API, can come back with a cancelled order. That is listed
-// as unmet, and moves no other feeder. Cancel it again.
+// leaderless through more than that, and through the loss of every API's disk, can come back with a cancelled order. That
+// moves no other feeder, and is listed as unmet in any other on its list. Cancel it again.
 //
 //reference:operations Standing orders
 func TestStandingOrdersAreBoundedAndAForgottenOneDoesNotSpread(t *testing.T) {
@@ -338,7 +338,9 @@ func TestStandingOrdersAreBoundedAndAForgottenOneDoesNotSpread(t *testing.T) {
 		for i := range ledger.MostOrders {
 			c.must("DELETE", fmt.Sprint("/v1/orders/job-", i, longWait), "")
 		}
-		c.without(operator)()
+		start := c.without(operator)
+		require.NoError(t, os.RemoveAll(filepath.Join(c.data, operator.String())))
+		start()
 		mend()
 		c.throughout(10*time.Second, "normal", c.onLadders)
 		require.True(t, c.alarmed("may have ended it long ago"))

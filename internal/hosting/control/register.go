@@ -49,6 +49,7 @@ func (d *Client) knownOrders() operator.Register {
 	}
 	before := d.register
 	d.register = register{known: before.known.Read(d.books()...), sighted: map[news]node.Time{}}
+	d.exchangeCancellings()
 	sorted := d.register.known.Sorted()
 	for _, k := range sorted {
 		key := news{k.Edition, k.Repeats, k.Cancelled()}

@@ -1,0 +1,147 @@
+package control
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/epochrelay/epochrelay/internal/files"
+	"github.com/epochrelay/epochrelay/internal/protocol/ledger"
+	"github.com/epochrelay/epochrelay/internal/protocol/operator"
+	"github.com/epochrelay/epochrelay/internal/protocol/wire"
+)
+
+// A log soon forgets a cancelling. A feeder can come back with the order long after that, from an outage or from a backup,
+// so each API keeps cancellings on its own disk too. Nothing waits for that disk.
+
+const (
+	cancellingsFile    = "cancellings.json"
+	cancellingsVersion = 1
+	// keptCancellings is how many are kept that no log has any longer.
+	keptCancellings = 1000
+	// rewriteAfter follows a write that has failed.
+	rewriteAfter = time.Minute
+)
+
+// cancellings are those that the client has seen in some log, by their editions. The client's lock guards them.
+type cancellings struct {
+	Version int                       `json:"version"`
+	Of      map[uint64]keptCancelling `json:"cancellings"`
+	changed chan struct{}
+}
+
+type keptCancelling struct {
+	Repeats uint64 `json:"repeats"`
+	Said    int64  `json:"said"`
+	By      string `json:"by"`
+	Reason  string `json:"reason"`
+	At      int64  `json:"at"`
+}
+
+func newCancellings() cancellings {
+	return cancellings{cancellingsVersion, map[uint64]keptCancelling{}, make(chan struct{}, 1)}
+}
+
+// ending returns the one that ends an order, unless that has been given again since.
+func (c *cancellings) ending(order wire.Note) (keptCancelling, bool) {
+	kept, has := c.Of[order.Edition]
+	return kept, has && order.Repeats <= kept.Repeats && order.Said <= kept.Said
+}
+
+// exchangeCancellings keeps those of the register that are in a log, and gives it those that the logs have forgotten. It needs the lock.
+func (d *Client) exchangeCancellings() {
+	c, register := &d.cancellings, d.register.known
+	for edition, k := range register {
+		switch kept, ended := c.ending(k.Note); {
+		case ended && !k.Cancelled() && !d.awaitsReview(edition):
+			k.Note = k.Cancelling(wire.Author{By: kept.By, Reason: kept.Reason, At: kept.At})
+			register[edition] = k
+		case !ended && k.Cancelled() && d.saved(k.Note):
+			c.Of[edition] = keptCancelling{k.Repeats, k.Said, k.Lifter.By, k.Lifter.Reason, k.Lifter.At}
+			select {
+			case c.changed <- struct{}{}:
+			default:
+			}
+		}
+	}
+}
+
+// awaitsReview reports whether an order stands in a zone that has lost its log, and that no person has brought up to date.
+// A later order for the same mode may have been lost, and this one is then all that protects the feeder.
+func (d *Client) awaitsReview(edition uint64) bool {
+	return slices.ContainsFunc(d.inService, func(z *zone) bool {
+		note, _ := z.book.Edition(edition)
+		return note.Orders() && slices.ContainsFunc(z.book.Standing(), func(hold wire.Note) bool { return hold.ID == ledger.Relearned.ID })
+	})
+}
+
+func (c *cancellings) dropOldest(register operator.Register) {
+	forgotten := slices.DeleteFunc(slices.Collect(maps.Keys(c.Of)), func(edition uint64) bool { return register[edition].Cancelled() })
+	slices.SortFunc(forgotten, func(a, b uint64) int { return cmp.Compare(c.Of[a].Said, c.Of[b].Said) })
+	for _, edition := range forgotten[:max(0, len(forgotten)-keptCancellings)] {
+		delete(c.Of, edition)
+	}
+}
+
+func (d *Client) cancellingsPath() string { return filepath.Join(d.node.Config.Data, cancellingsFile) }
+
+// RecallCancellings reads what KeepCancellings wrote. It is called before the client runs.
+func (d *Client) RecallCancellings(log *slog.Logger) {
+	if d.node.Config.Data == "" {
+		return
+	}
+	var stored cancellings
+	path := d.cancellingsPath()
+	err := files.ReadJSON(path, &stored)
+	if err == nil && stored.Version != cancellingsVersion {
+		err = fmt.Errorf("it has version %d, and this program reads %d", stored.Version, cancellingsVersion)
+	}
+	if err == nil {
+		maps.Copy(d.cancellings.Of, stored.Of)
+	} else if !errors.Is(err, fs.ErrNotExist) {
+		log.Warn("old cancellings cannot be read, and are set aside", "file", path, "error", errors.Join(err, os.Rename(path, path+".damaged")))
+	}
+}
+
+// KeepCancellings writes them whenever there is a new one, until the context ends.
+func (d *Client) KeepCancellings(ctx context.Context, log *slog.Logger) {
+	if d.node.Config.Data == "" { // as in training
+		return
+	}
+	var retry <-chan time.Time
+	for ended := false; !ended; {
+		select {
+		case <-d.cancellings.changed:
+		case <-retry:
+		case <-ctx.Done():
+			if len(d.cancellings.changed) == 0 {
+				return
+			}
+			ended = true
+		}
+		retry = nil
+		if err := d.writeCancellings(); err != nil {
+			log.Warn("cancellings are not kept on this API's disk", "error", err)
+			retry = time.After(rewriteAfter)
+		}
+	}
+}
+
+func (d *Client) writeCancellings() error {
+	d.mu.Lock()
+	d.cancellings.dropOldest(d.register.known)
+	stored := cancellings{Version: cancellingsVersion, Of: maps.Clone(d.cancellings.Of)}
+	d.mu.Unlock()
+	if err := os.MkdirAll(d.node.Config.Data, 0o700); err != nil {
+		return err
+	}
+	return files.ReplaceJSON(d.cancellingsPath(), stored, files.Secret)
+}
