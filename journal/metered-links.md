@@ -39,4 +39,24 @@ Each of these had to be done another way.
 
 Sending every relay's age in each view made a reader on the thinnest link miss its time (`TestAReaderFetchesTheHoldsOnTheThinnestLinksAndDisturbsNobody`). Only metered relays have one.
 
-The search draws NAT and metered links in different seeds. With both at once, 2 of 153 seeds were late, after a relay's link had been cut or an agent's disk wiped: a knock can be 28 s away, and the checker takes the network for healthy sooner.
+## Behind NAT as well
+
+At first the search drew NAT and metered links in different seeds. With both at once, 2 of 153 seeds were late, and later 7 of 400, after a relay's link had been cut or agents' disks wiped.
+A node cannot tell that its address has changed. It knocked at all of its peers together, and then at none for 28 s. There were three causes.
+
+| Change | Alone, in this order | Idle MB in 30 days |
+|---|---|---|
+| None | Six shrunk cases fail | 19.1 to 26.7 |
+| Knock at one peer every 4.5 s, in turn. Any peer's probe already made the node knock at all | Four of the six pass | 28.6 |
+| Knock at all when a peer has restarted. Its probe names no boot, so the node had refused it, and only that peer found the node | All six pass, with turns of 4.6 s | 26.7 |
+| Keep asking a relay that is refused a lease for its slow link. Left alone, it gave no round trips that could end that | Seed 102101817 passes | What its lease would cost |
+
+So three agents and one API now cost what five did, for a sixth of the wait. On real processes that is 27.4 MB in 31 days, in both layouts. I first thought of knocking quickly once a busy leader falls quiet, and did not build it: it does nothing for an idle relay.
+
+Before the last change I played 1,018 seeds that have a cut or a wipe, with every node metered and behind NAT. Three failed: that one, and two that are still open (`TestAMeteredRelayBehindNATIsFoundInTime`).
+
+- An island forms just after an address has changed, and must be followed in 3 s. A knock every 3 s is 31 MB by itself.
+- Every agent loses its disk, and the relays are found after 5.9 s. The times fit a turn that went to the API, whose route was still good. Giving only agents turns would cost about 30.4 MB.
+
+Of 248 fresh seeds after the last change, one failed (102155897). It too had lost every disk.
+Neither remedy fits the budget. The turns are only timing, so the model of routes is as it was.

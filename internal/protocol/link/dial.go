@@ -1,6 +1,7 @@
 package link
 
 import (
+	"cmp"
 	"crypto/hmac"
 	"encoding/binary"
 	"slices"
@@ -22,6 +23,9 @@ const (
 	firstGap, longestGap = 250 * time.Millisecond, 2 * time.Second
 	// longestMeteredGap is just under the 30 s after which the hastier kinds of NAT forget a path.
 	longestMeteredGap = 28 * time.Second
+	// longestUntried is how long a node goes without trying any of its paths. It is under the 5 s in which a zone must get
+	// over a failure, and leaves a tenth of a metered link's 30 MB a month.
+	longestUntried = 4600 * time.Millisecond
 )
 
 // knocks is when a node last knocked at a peer, and how long it waits after that.
@@ -43,6 +47,9 @@ func (l *Link) Dial(now node.Time) node.Time {
 	if l.cfg.Routes == nil {
 		return next
 	}
+	if stalest, due := l.nextInTurn(); now >= due {
+		l.knock(now, stalest)
+	}
 	for _, id := range l.cfg.Routes.Dials() {
 		p := l.peer(id)
 		if p == nil {
@@ -53,13 +60,33 @@ func (l *Link) Dial(now node.Time) node.Time {
 		}
 		next = min(next, p.knockDue())
 	}
-	return next
+	_, due := l.nextInTurn()
+	return min(next, due)
 }
 
-// knockDue is put off only by talk in both directions. A NAT may ignore what comes in, and what goes out may be going unheard.
-func (p *peer) knockDue() node.Time {
-	return max(p.knocks.last, min(p.sentAt, p.stampArrived)) + p.knocks.gap
+// nextInTurn spreads a metered node's knocks over its peers. It cannot tell that its address has changed, but any
+// one peer can, and that one's probe has it knock at all the others.
+func (l *Link) nextInTurn() (stalest *peer, due node.Time) {
+	if !l.cfg.Metered {
+		return nil, node.Never
+	}
+	for _, id := range l.cfg.Routes.Dials() {
+		p := l.peer(id)
+		if p == nil {
+			continue
+		}
+		if stalest == nil || p.tried() < stalest.tried() {
+			stalest = p
+		}
+		due = max(due, p.tried()+longestUntried)
+	}
+	return stalest, cmp.Or(due, node.Never)
 }
+
+// tried is the time of the last knock, or of talk in both directions. A NAT may ignore what comes in, and what goes out may be going unheard.
+func (p *peer) tried() node.Time { return max(p.knocks.last, min(p.sentAt, p.stampArrived)) }
+
+func (p *peer) knockDue() node.Time { return p.tried() + p.knocks.gap }
 
 func (l *Link) knock(now node.Time, p *peer) {
 	longest := longestGap
@@ -102,6 +129,18 @@ func (l *Link) hearKnock(now node.Time, from node.ID, knock []byte) {
 // answerProbe gives a peer something fresh to follow. The others have probably lost this node too.
 func (l *Link) answerProbe(now node.Time, p *peer) {
 	l.Send(now, p.id, nil)
+	l.knockSoon()
+}
+
+// greetBoot answers a peer's new boot, which may not know this one yet. For that reason its probe, if it sent one, could not be accepted.
+func (l *Link) greetBoot(now node.Time, p *peer) {
+	l.Send(now, p.id, nil)
+	if l.cfg.Metered {
+		l.knockSoon()
+	}
+}
+
+func (l *Link) knockSoon() {
 	for _, other := range l.peers {
 		other.knocks.gap = firstGap
 	}

@@ -63,7 +63,7 @@ func (p *path) say(now node.Time) [][]byte {
 	return p.gateway.take()
 }
 
-// A node that dials out sends a small datagram, a knock, to each agent and API that it has not talked to for 2 s, or 28 s if it
+// A node that dials out sends a small datagram, a knock, to each agent and API that it has not talked to for 2 s, or up to 28 s if it
 // is metered. If its address has changed, they find it by that, and log `peer followed`.
 //
 //reference:deployment Cellular links
@@ -150,8 +150,8 @@ func TestOnlyASoundKnockFromANewAddressIsAnswered(t *testing.T) {
 	require.Empty(t, p.agent.take())
 }
 
-// An idle metered node knocks only every 28 s. It can be out of reach for that long after a lost knock, if its NAT forgets a
-// path in under a minute. So it can for an agent or an API that has lost its data folder.
+// An idle metered node knocks every 4.6 s, at each peer in turn. A knock that is lost, or that goes to a dead peer, costs another
+// turn. An agent or an API that has lost its data folder may wait up to 28 s for its own.
 //
 //reference:deployment Cellular links
 func TestAMeteredNodeKnocksSoonOnlyWhenABusyPeerFallsQuiet(t *testing.T) {
@@ -163,7 +163,7 @@ func TestAMeteredNodeKnocksSoonOnlyWhenABusyPeerFallsQuiet(t *testing.T) {
 		p.exchange(now)
 		now = next
 	}
-	for _, gap := range []time.Duration{28 * time.Second, 2 * time.Second} {
+	for _, gap := range []time.Duration{4600 * time.Millisecond, 2 * time.Second} {
 		now += time.Second
 		p.agent.Send(now, p.gateway.id, nil)
 		p.gateway.Send(now, p.agent.id, nil)

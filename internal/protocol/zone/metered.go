@@ -20,7 +20,8 @@ func (le *leases) mayBeLeft(r int) bool {
 	onItsDefault := assigned >= le.zone.Relays[r].Default() && relay.report.Group == assigned
 	upToDate := relay.report.Epoch >= le.notices.epoch // only an answer shows that a notice was not lost
 	zoneAtRest := le.modes.phase == node.Closed && !le.people.anyLocal()
-	needsNoLease := onItsDefault && (!relay.chained || le.modes.change != nil)
+	awaitsAFasterLink := relay.slow && le.leasable(r) // only its answers can show one
+	needsNoLease := onItsDefault && (!relay.chained && !awaitsAFasterLink || le.modes.change != nil)
 	return needsNoLease && upToDate && zoneAtRest && !relay.lost
 }
 
