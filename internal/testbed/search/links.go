@@ -66,7 +66,7 @@ func (s *script) largestState() {
 	}
 }
 
-// Of cellularEvery seeds, one has gateways behind NAT, and one has metered links. The number is prime, so that they meet every plot.
+// Of cellularEvery seeds, one has gateways behind NAT, one has metered links, and one has both. The number is prime, so that they meet every plot.
 const cellularEvery = 13
 
 // cellular takes no draw, so the rest of the seed is as it would be without it.
@@ -81,5 +81,7 @@ func (s *script) cellular(seed uint64) {
 		s.line("\n[links]\nnat = %v", share)
 	case 9:
 		s.line("\n[links]\nmetered = %v", share)
+	case 12:
+		s.line("\n[links]\nnat = 1\nmetered = %v", share)
 	}
 }
