@@ -115,8 +115,6 @@ func TestARecloserUsesItsFastShotsFirst(t *testing.T) {
 		require.InEpsilon(t, want, shot.Time(protection.Currents{Phase: 200}), 1e-9)
 		require.Equal(t, s.Ground, shot.Ground)
 	}
-	require.True(t, s.Stirs(protection.Currents{Phase: 59}))
-	require.False(t, s.Stirs(protection.Currents{Phase: 58, ReversePhase: 900}))
 	s.Reclosing.OpenS = nil
 	require.ErrorContains(t, s.Validate(), "no fewer than the 2 fast ones")
 }

@@ -127,17 +127,3 @@ func (t *Timer) Remaining() float64 {
 
 // Reset abandons any pickup, and any travel.
 func (t *Timer) Reset() { *t = Timer{} }
-
-// Stirs says whether currents could pick the group up in any shot, or keep it picked up.
-func (s *Settings) Stirs(c Currents) bool {
-	amps := s.seen(c)
-	for trips := range s.FastShots() + 1 {
-		shot := s.Shot(trips)
-		for i, e := range shot.Elements() {
-			if e.sees(amps[i] / DropoutRatio) {
-				return true
-			}
-		}
-	}
-	return false
-}
