@@ -47,7 +47,7 @@ func TestASiteWhoseNodeKeepsRestartingIsFreedWithoutACoordinator(t *testing.T) {
 	for life := range 6 {
 		r.boot(0, 1, 900)
 		r.w.run(4 * time.Second)
-		require.Equal(t, life >= 2, r.Limit() == 2, "in life %d", life)
+		require.Equal(t, life >= 2, site.LimitOf(r.Site) == 2, "in life %d", life)
 		r.machine = nil
 		r.w.run(time.Second)
 	}
@@ -66,7 +66,7 @@ func TestAnAbstentionOnAnotherClockFreesNoSite(t *testing.T) {
 		r.boot(0, 1, 900)
 		r.w.run(15 * time.Second)
 		r.boot(0, clock, 900)
-		require.Equal(t, want, r.Limit())
+		require.Equal(t, want, site.LimitOf(r.Site))
 	}
 }
 
@@ -88,7 +88,7 @@ func TestNoCopyOfItsMemoryLetsASiteRiseUnderFastRelays(t *testing.T) {
 		watch := func(most time.Duration) {
 			for range random.Int64N(int64(most / (10 * tick))) {
 				r.w.run(10 * tick)
-				require.False(t, r.machine != nil && r.Limit() == 2 && r.w.groups()[2] < 3, "seed %d at %v", seed, r.w.now)
+				require.False(t, r.machine != nil && site.LimitOf(r.Site) == 2 && r.w.groups()[2] < 3, "seed %d at %v", seed, r.w.now)
 			}
 		}
 		for range 8 {
@@ -101,7 +101,7 @@ func TestNoCopyOfItsMemoryLetsASiteRiseUnderFastRelays(t *testing.T) {
 				watch(time.Second)
 				r.boot(random.IntN(2)*random.IntN(4), 1, 900)
 				watch(9 * time.Second)
-				freed += int(r.Limit())
+				freed += int(site.LimitOf(r.Site))
 			}
 		}
 	}
@@ -115,7 +115,7 @@ func TestASiteWhoseNodeRestartsInAnOutageIsFreedOnePromiseLater(t *testing.T) {
 	r.w.run(3 * time.Second)
 	r.boot(0, 1, 900)
 	r.w.run(plan.Promise - time.Second)
-	require.Less(t, r.Limit(), plan.Level(2), "its last life may have promised until now")
+	require.Less(t, site.LimitOf(r.Site), plan.Level(2), "its last life may have promised until now")
 	r.w.run(15*time.Second - (plan.Promise - time.Second))
-	require.EqualValues(t, 2, r.Limit())
+	require.EqualValues(t, 2, site.LimitOf(r.Site))
 }

@@ -189,7 +189,7 @@ func besideSwitchgear(t *testing.T) (w *world, restart func()) {
 func leaveOf(t *testing.T, w *world) bool {
 	ask(t, w, &wire.Tell{Number: 1, Status: &plan.Status{Connected: true, Output: plan.FullOutput}}, func(*wire.Told) bool { return true }, node.Site(0))
 	w.run(plan.Promise + time.Second)
-	return w.members[node.Site(0)].machine.(*site.Site).Limit() > 0
+	return site.LimitOf(w.members[node.Site(0)].machine.(*site.Site)) > 0
 }
 
 func TestATransferWithoutLoggedPermitsCallsTheRoll(t *testing.T) {
@@ -202,7 +202,7 @@ func TestATransferWithoutLoggedPermitsCallsTheRoll(t *testing.T) {
 			}
 			require.False(t, leaveOf(t, w), "%s: %s", gone, energised)
 			w.play(t, back+"; run 5s")
-			require.Equal(t, !lockout, w.members[node.Site(0)].machine.(*site.Site).Limit() > 0, back)
+			require.Equal(t, !lockout, site.LimitOf(w.members[node.Site(0)].machine.(*site.Site)) > 0, back)
 		}
 	}
 }

@@ -124,7 +124,7 @@ func TestAnOvertakenReportIsNotBelieved(t *testing.T) {
 	require.Equal(t, []plan.Group{1, 1, 1}, w.groups())
 	w.flying = append(w.flying, late...)
 	w.run(tick)
-	require.EqualValues(t, 1, w.members[w.leader].machine.(*agent.Agent).Bounds(0).High)
+	require.EqualValues(t, 1, agent.Bounds(w.members[w.leader].machine.(*agent.Agent), 0).High)
 }
 
 func TestALateGrantStretchesNoLease(t *testing.T) {
@@ -238,9 +238,9 @@ func TestARestartedSiteKeepsAnyPromiseOfItsLastLife(t *testing.T) {
 	remote.Set(w.now, plan.Status{Connected: true, Output: 900})
 	m.machine, m.due = remote, 0
 	w.run(plan.Promise - time.Second)
-	require.Zero(t, remote.Limit())
+	require.Zero(t, site.LimitOf(remote))
 	w.run(2 * time.Second)
-	require.Positive(t, remote.Limit())
+	require.Positive(t, site.LimitOf(remote))
 }
 
 func TestASiteWaitsForEveryZone(t *testing.T) {

@@ -16,7 +16,9 @@ import (
 )
 
 // counted is the level at which the leader allows for the site in giving any permit.
-func (w *world) counted() plan.Level { return w.members[w.leader].machine.(*agent.Agent).Counts()[0] }
+func (w *world) counted() plan.Level {
+	return agent.Counts(w.members[w.leader].machine.(*agent.Agent))[0]
+}
 
 // restartRemote restarts the site's node with no equipment.
 func (w *world) restartRemote() {

@@ -113,7 +113,7 @@ func (d *Deployment) readdressAside(inv *inventory.Inventory, pins inventory.Pin
 	for _, id := range d.nodes() {
 		c, err := d.readConfig(pins[id].Machine, d.aside(id))
 		if err == nil && readdress(c, inv, pins) {
-			err = files.ReplaceJSON(d.aside(id), c, c.Mode())
+			err = c.Save(d.aside(id))
 		}
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err

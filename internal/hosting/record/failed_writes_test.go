@@ -15,6 +15,8 @@ import (
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
 
+func everyLine(f *dayFile, _ []*witness) []span { return f.whole() }
+
 // readingAll answers as a search would that passes nothing over.
 func readingAll(dir string, at time.Time) (Stay, error) {
 	return Gather(relay, at, func(search []byte) ([]byte, error) {
@@ -22,7 +24,7 @@ func readingAll(dir string, at time.Time) (Stay, error) {
 		if err != nil {
 			return nil, err
 		}
-		q.whole, q.lines = true, new(Searcher)
+		q.choose, q.lines = everyLine, new(Searcher)
 		return q.advance(dir)
 	})
 }

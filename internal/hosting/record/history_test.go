@@ -239,7 +239,9 @@ func TestThinningChangesNoHistoryAndNoAnswer(t *testing.T) {
 				stay, err := Gather(relay, at, func(search []byte) ([]byte, error) {
 					q, err := parseSearch(search)
 					require.NoError(t, err)
-					q.whole, q.lines = whole, lines
+					if q.lines = lines; whole {
+						q.choose = everyLine
+					}
 					return q.advance(f.settings.Dir)
 				})
 				require.NoError(t, err)

@@ -207,13 +207,19 @@ func (q *query) search(dir string) error {
 	return nil
 }
 
+// needed is as little of a file as answers the search.
+func (q *query) needed(f *dayFile, witnesses []*witness) []span {
+	if f.searchable() {
+		return q.excerpt(f, witnesses)
+	}
+	return f.whole()
+}
+
 func (q *query) searchFile(f *dayFile, name string) error {
 	f.lines = q.lines
 	q.sparse = name == q.At.UTC().Format(fileLayout) && f.firstHeader().Thin
-	spans, witnesses := f.whole(), q.witnesses()
-	if !q.whole && f.searchable() {
-		spans = q.excerpt(f, witnesses)
-	}
+	witnesses := q.witnesses()
+	spans := q.choose(f, witnesses)
 	var last word
 	read := map[string]bool{}
 	err := f.read(spans, func(e *entry, offset int64) {
@@ -321,8 +327,8 @@ type query struct {
 	// Rivals says that two groups are vouched for at that time, which only wrong clocks can cause.
 	Rivals bool `json:",omitempty"`
 
-	// whole has every line read, for a test of the excerpts.
-	whole bool
+	// choose says which parts of a file are read.
+	choose func(*dayFile, []*witness) []span
 	// sparse is set while a thinned file of the very day is read. The next mark may then be hours away.
 	sparse bool
 	lines  *Searcher
@@ -334,6 +340,7 @@ func (q *query) era() string { return (&entry{Term: q.InForce.Term, Stretch: q.S
 
 func parseSearch(search []byte) (*query, error) {
 	q := &query{Reach: map[uint64]time.Time{}, Led: map[string]time.Time{}, Vouched: map[int]int{}}
+	q.choose = q.needed
 	err := json.Unmarshal(search, q)
 	if err != nil || q.Version != version || q.Reach == nil || q.Led == nil || q.Vouched == nil || q.Second && q.Latest == nil || q.Latest != nil && q.Latest.Confirmed == nil {
 		return nil, errors.New("the search is not in this build's format")

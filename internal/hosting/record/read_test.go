@@ -94,7 +94,7 @@ func TestExcerptsGiveTheAnswerOfWholeFiles(t *testing.T) {
 				want, err := Gather(id, at, func(search []byte) (_ []byte, err error) {
 					for _, dir := range dirs {
 						q, _ := parseSearch(search)
-						q.whole = true
+						q.choose = everyLine
 						search, err = q.advance(dir)
 					}
 					return search, err

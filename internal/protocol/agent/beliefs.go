@@ -6,20 +6,20 @@ import (
 	"github.com/epochrelay/epochrelay/internal/protocol/zone"
 )
 
-// Bounds are zero unless this agent leads. A simulation compares them with the truth.
-func (a *Agent) Bounds(relay int) zone.Bounds {
+// Bounds are zero unless the agent leads. A simulation compares them with the truth.
+func Bounds(a *Agent, relay int) zone.Bounds {
 	if a.leader == nil {
 		return zone.Bounds{}
 	}
-	return a.leader.Bounds(relay)
+	return zone.BoundsOf(a.leader, relay)
 }
 
-// Counts returns the level up to which this agent allows for each of its zone's sites, if it is granting.
-func (a *Agent) Counts() plan.Envelope {
+// Counts returns the level up to which an agent allows for each of its zone's sites, if it is granting.
+func Counts(a *Agent) plan.Envelope {
 	if a.leader == nil || !a.leader.Granting() {
 		return nil
 	}
-	return a.leader.Counts()
+	return zone.Counts(a.leader)
 }
 
 // Heard is zone.Leader.Heard. It is empty unless the agent leads.

@@ -4,9 +4,9 @@ import "github.com/epochrelay/epochrelay/internal/protocol/node"
 
 // Holds returns the permits that a switch has from the zone in this place of its list. A simulation
 // compares them with where the relays stand.
-func (s Switch) Holds(zone int) (home, away bool) {
+func Holds(s Switch, zone int) (home, away bool) {
 	return s.zones[zone].permits.Home, s.zones[zone].permits.Away
 }
 
 // Halted reports whether a switch has no request, and needs an order to close at home. A simulation's operator gives that.
-func (s Switch) Halted() bool { return s.gear.State == node.Halted }
+func Halted(s *Site) bool { return s.gear.State == node.Halted }

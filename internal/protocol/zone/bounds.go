@@ -3,6 +3,7 @@ package zone
 import (
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
+	"github.com/epochrelay/epochrelay/internal/protocol/switching"
 )
 
 // Bounds is what the leader of a term takes a relay to be on, and when it takes its timer to run out.
@@ -15,10 +16,10 @@ type Bounds struct {
 	Asked node.Time
 }
 
-// Bounds returns those of a relay.
-func (l *Leader) Bounds(relay int) (b Bounds) {
+// BoundsOf returns those of a relay.
+func BoundsOf(l *Leader, relay int) (b Bounds) {
 	b.Term = l.term
-	b.Low, b.High = l.leases.known.May(relay)
+	b.Low, b.High = switching.May(l.leases.known, relay)
 	b.Earliest, b.Latest = l.leases.known.Deadline(relay)
 	if r := &l.leases.relays[relay]; r.Answered && !r.report.Unsure {
 		b.Read, b.Asked = r.report.Group, l.elected
@@ -30,4 +31,4 @@ func (l *Leader) Bounds(relay int) (b Bounds) {
 }
 
 // Counts returns the level up to which the leader allows for each site.
-func (l *Leader) Counts() plan.Envelope { return l.sites.permitted.caps }
+func Counts(l *Leader) plan.Envelope { return l.sites.permitted.caps }

@@ -34,7 +34,7 @@ func Sparable(zone *plan.Zone, id node.ID) bool {
 // read returns what the devices say, once all have been read but a relay that is out. A switch may have closed on the lost
 // log's permit, so it may stay silent only if that needed moves which have not been made, nor undone by a person.
 func (mo *modes) read(now node.Time, out node.ID) (g switching.Reading, complete bool) {
-	g = switching.Reading{Zone: mo.ordering, Positions: mo.switches.positions(), Out: switching.Nobody}
+	g = switching.Reading{Zone: mo.zone, Positions: mo.switches.positions(), Out: switching.Nobody}
 	for r := range mo.leases.relays {
 		relay, planned := &mo.leases.relays[r], &mo.zone.Relays[r]
 		g.Groups = append(g.Groups, planned.Default())

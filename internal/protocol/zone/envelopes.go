@@ -15,8 +15,12 @@ type table struct {
 	result          *plan.Table
 }
 
-func newTable(zone *plan.Zone) table {
-	return table{caps: make(plan.Envelope, len(zone.Sites)), result: zone.NewTable()}
+func newTable(t *tenure) table {
+	empty := t.zone.NewTable
+	if t.cfg != nil && t.cfg.Tables != nil {
+		empty = t.cfg.Tables.NewTable
+	}
+	return table{caps: make(plan.Envelope, len(t.zone.Sites)), result: empty()}
 }
 
 func (t *table) get() *plan.Table {

@@ -39,7 +39,7 @@ type Leader struct {
 // New returns the leader of a term that has just begun.
 func New(now node.Time, setup Setup) *Leader {
 	l := connect(&tenure{
-		cfg: setup.Config, zone: setup.Zone, ordering: setup.Ordering, term: setup.Replica.Term(), elected: now,
+		cfg: setup.Config, zone: setup.Zone, term: setup.Replica.Term(), elected: now,
 		link: setup.Link, replica: setup.Replica, pace: pace.New(len(setup.Zone.Sites)), alarm: new(node.Alarm),
 	}, setup.Replica.Head())
 	l.meet(setup.Overheard)

@@ -106,7 +106,7 @@ type relayState struct {
 }
 
 func (le *leases) meet() {
-	le.known = switching.New(le.elected, le.ordering)
+	le.known = switching.New(le.elected, le.zone)
 	le.relays = make([]relayState, len(le.zone.Relays))
 	for r := range le.relays {
 		relay, planned := &le.relays[r], &le.zone.Relays[r]
@@ -120,8 +120,8 @@ func (le *leases) meet() {
 		}
 		le.horizon = max(le.horizon, node.AtMost(planned.Lease+planned.Stagger))
 	}
-	for i := range le.ordering.Pairs {
-		if pair := &le.ordering.Pairs[i]; pair.Ordered {
+	for i := range le.zone.Pairs {
+		if pair := &le.zone.Pairs[i]; pair.Ordered {
 			le.relays[pair.Backup].pairs = append(le.relays[pair.Backup].pairs, i)
 			le.relays[pair.Backup].chained, le.relays[pair.Primary].chained = true, true
 		}

@@ -147,7 +147,7 @@ func Modal(zone *plan.Zone) bool {
 
 // moves is a mode's order, without the relay that is out.
 func (mo *modes) moves(mode int) *plan.Mode {
-	planned := &mo.ordering.Modes[mode-1]
+	planned := &mo.zone.Modes[mode-1]
 	if out := mo.out; out != 0 && mo.isOut(out.Index()) {
 		return planned.Without(out.Index())
 	}
@@ -155,7 +155,7 @@ func (mo *modes) moves(mode int) *plan.Mode {
 }
 
 func (mo *modes) newChange(mode int) *switching.Change {
-	return switching.NewChange(mo.ordering, mo.moves(mode))
+	return switching.NewChange(mo.zone, mo.moves(mode))
 }
 
 // goal is the mode that the zone is making for.

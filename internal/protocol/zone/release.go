@@ -118,7 +118,7 @@ func (pe *people) turn(r int) switching.Turn {
 }
 
 func (pe *people) standing() switching.Standing {
-	s := switching.Standing{Zone: pe.ordering, Mode: new(plan.Mode), Open: pe.modes.phase != node.Closed, Direction: pe.modes.direction()}
+	s := switching.Standing{Zone: pe.zone, Mode: new(plan.Mode), Open: pe.modes.phase != node.Closed, Direction: pe.modes.direction()}
 	for mode := 1; mode <= len(pe.zone.Modes); mode++ {
 		if mode == pe.modes.in {
 			s.Mode = pe.modes.moves(mode)

@@ -14,11 +14,10 @@ import (
 
 // Setup is what a leader is given for its term.
 type Setup struct {
-	Config *node.Config
-	// Ordering is the version of Zone whose pairs and moves say what waits for what.
-	Zone, Ordering *plan.Zone
-	Link           Link
-	Replica        Replica
+	Config  *node.Config
+	Zone    *plan.Zone
+	Link    Link
+	Replica Replica
 	// Overheard has the status that each site last waited with, by its index in the plan.
 	Overheard map[int]Alert
 }
@@ -57,10 +56,10 @@ type Replica interface {
 
 // tenure is what every part of a leader has: the facts of its term, and the means to send and to wait. It holds no decision.
 type tenure struct {
-	cfg            *node.Config
-	zone, ordering *plan.Zone
-	term           uint64
-	elected        node.Time
+	cfg     *node.Config
+	zone    *plan.Zone
+	term    uint64
+	elected node.Time
 
 	link    Link
 	replica Replica

@@ -75,7 +75,7 @@ type siteState struct {
 }
 
 func (si *sites) meet(overheard map[int]Alert) {
-	si.permitted, si.wished, si.trial, si.target = newTable(si.zone), newTable(si.zone), newTable(si.zone), newTable(si.zone)
+	si.permitted, si.wished, si.trial, si.target = newTable(si.tenure), newTable(si.tenure), newTable(si.tenure), newTable(si.tenure)
 	si.behind = make([]node.Time, len(si.zone.Relays))
 	si.all, si.places = make([]siteState, len(si.zone.Sites)), map[int]int{}
 	for i := range si.all {

@@ -2,7 +2,9 @@ package sim
 
 import (
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
+	"github.com/epochrelay/epochrelay/internal/protocol/agent"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
+	"github.com/epochrelay/epochrelay/internal/protocol/site"
 	"github.com/epochrelay/epochrelay/internal/protocol/zone"
 	"github.com/epochrelay/epochrelay/internal/testbed/history"
 )
@@ -33,7 +35,7 @@ func (p *process) notePermits() {
 	}
 	for i, feeder := range zones {
 		position := plan.Open
-		if home, away := p.field.Gear.Holds(i); away {
+		if home, away := site.Holds(*p.field.Gear, i); away {
 			position = plan.Away
 		} else if home {
 			position = plan.Home
@@ -51,15 +53,15 @@ func (p *process) noteBounds() {
 	if size := len(planned.Relays) + len(planned.Sites); len(p.beliefs) != size {
 		p.beliefs = make([]belief, size)
 	}
-	for i, level := range p.agent.Counts() {
-		if b, last := (belief{zone.Bounds{Term: p.agent.Bounds(0).Term}, level}), &p.beliefs[len(planned.Relays)+i]; b != *last {
+	for i, level := range agent.Counts(p.agent) {
+		if b, last := (belief{zone.Bounds{Term: agent.Bounds(p.agent, 0).Term}, level}), &p.beliefs[len(planned.Relays)+i]; b != *last {
 			*last = b
 			s.record = history.Record{At: s.now, Kind: history.Counted, Node: node.Site(planned.Sites[i].Index), Zone: feeder, Term: b.Term, Level: level}
 			s.Add(&s.record)
 		}
 	}
 	for r := range planned.Relays {
-		b := p.agent.Bounds(r)
+		b := agent.Bounds(p.agent, r)
 		if b.Term == 0 {
 			return
 		}

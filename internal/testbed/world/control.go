@@ -58,8 +58,12 @@ func (t *Turnstile) Pass(at time.Duration, n *scenario.Network) time.Duration {
 	return at
 }
 
-// Unordered returns the zone whose order of moves agents follow under that control: it has none.
-func Unordered(zone *plan.Zone) *plan.Zone {
+// AgentsZone returns what an agent is given of a doctored zone. Under the unordered control, no move in it waits for another.
+// The agent's tables must still come from the original, so that it heads for the right groups.
+func AgentsZone(zone *plan.Zone, control history.Control) *plan.Zone {
+	if control != history.Unordered {
+		return zone
+	}
 	z := *zone
 	z.Pairs, z.Modes = slices.Clone(z.Pairs), slices.Clone(z.Modes)
 	for i := range z.Pairs {

@@ -49,7 +49,7 @@ func (p *Plant) Step(now time.Duration, clock *Clock) time.Duration {
 		p.seq, p.toldAt, p.misled = f.Seq, local, false
 	}
 	next := clock.When(l.Step(local))
-	if l.Limit() != l.answer.Limit && !p.misled {
+	if site.LimitOf(l.Site) != l.answer.Limit && !p.misled {
 		l.tell(local, wire.Tell{}) // as if it asked without a pause
 	}
 	if limit := l.answer.Limit; p.told.Seq != p.seq || p.told.Level != limit {

@@ -7,13 +7,13 @@ import (
 
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
-	client "github.com/epochrelay/epochrelay/internal/protocol/operator"
 	"github.com/epochrelay/epochrelay/internal/protocol/relay"
 	"github.com/epochrelay/epochrelay/internal/protocol/wire"
 	"github.com/epochrelay/epochrelay/internal/testbed/history"
 	"github.com/epochrelay/epochrelay/internal/testbed/model"
 	"github.com/epochrelay/epochrelay/internal/testbed/scenario"
 	"github.com/epochrelay/epochrelay/internal/testbed/timeline"
+	"github.com/epochrelay/epochrelay/internal/testbed/zonestart"
 )
 
 // Starter is the operator's node that begins a station's zones, logs their relays' passes and orders their modes.
@@ -64,10 +64,10 @@ func (w *World) NewStarter(config node.Config, origin time.Time) node.Machine {
 	if w.again == nil {
 		w.again = slices.Clone(w.station.Zones)
 	}
-	var zones []client.Zone
+	var zones []zonestart.Zone
 	for _, listed := range w.again {
 		zone := w.Zone(listed.Index, config.ID)
-		starting := client.Zone{Index: zone.Index, Agents: zone.Agents, Out: w.named(zone.Index)}
+		starting := zonestart.Zone{Index: zone.Index, Agents: zone.Agents, Out: w.named(zone.Index)}
 		starting.Orders, starting.Plain = w.standing[zone.Index].carried(zone.Index, w.Origin), w.standing[zone.Index].logged.LastPlain()
 		begun := history.Record{At: w.now, Kind: history.Begun, Zone: zone.Index}
 		if w.standing[zone.Index].stated {
@@ -87,7 +87,7 @@ func (w *World) NewStarter(config node.Config, origin time.Time) node.Machine {
 			w.Add(&begun)
 		}
 	}
-	return &starter{Starter: client.NewStarter(config, origin, zones), world: w, life: w.life, turns: newTurns()}
+	return &starter{Starter: zonestart.NewStarter(config, origin, zones), world: w, life: w.life, turns: newTurns()}
 }
 
 // Pass is what a relay's node expects its zone's log to hold.
@@ -107,7 +107,7 @@ func GivePass(memory *node.Memory, spec *relay.Spec, pass uint64) {
 }
 
 type starter struct {
-	*client.Starter
+	*zonestart.Starter
 	world  *World
 	life   int
 	failed bool

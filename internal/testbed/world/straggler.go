@@ -29,7 +29,7 @@ func (p *Plant) straggle(local node.Time) {
 	if p.straggler == nil || p.toldAt <= time.Microsecond {
 		return
 	}
-	before := p.line.Limit()
+	before := site.LimitOf(p.line.Site)
 	p.straggler.tell(local, wire.Tell{Status: new(plan.Status), Wanted: p.toldAt - time.Microsecond})
-	p.misled = p.line.Limit() != before
+	p.misled = site.LimitOf(p.line.Site) != before
 }

@@ -1,4 +1,5 @@
-package operator
+// Package zonestart stands in for the person who begins a test's zones.
+package zonestart
 
 import (
 	"errors"
@@ -7,6 +8,7 @@ import (
 
 	"github.com/epochrelay/epochrelay/internal/protocol/codec"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
+	"github.com/epochrelay/epochrelay/internal/protocol/operator"
 	"github.com/epochrelay/epochrelay/internal/protocol/wire"
 )
 
@@ -26,21 +28,21 @@ type Zone struct {
 
 // Starter is a node.Machine that begins some zones and logs their passes, and then sends nothing more.
 type Starter struct {
-	*Operator
+	*operator.Operator
 	waiting map[int]bool
 	err     error
 }
 
 // NewStarter returns a starter whose clock read 0 at the time of day origin.
 func NewStarter(cfg node.Config, origin time.Time, zones []Zone) *Starter {
-	s := &Starter{Operator: New(cfg, func(node.ID, time.Duration, codec.Value) {}), waiting: map[int]bool{}}
+	s := &Starter{Operator: operator.New(cfg, func(node.ID, time.Duration, codec.Value) {}), waiting: map[int]bool{}}
 	for _, zone := range zones {
 		s.waiting[zone.Index] = true
 		agents := make([]node.ID, zone.Agents)
 		for i := range agents {
 			agents[i] = node.Agent(zone.Index, i)
 		}
-		s.Start(s.Begin(Beginning{Agents: agents, Origin: origin, Out: zone.Out, Mode: zone.Mode, Holds: zone.Orders, Plain: zone.Plain}, func(_ Begun, err error) {
+		s.Start(s.Begin(operator.Beginning{Agents: agents, Origin: origin, Out: zone.Out, Mode: zone.Mode, Holds: zone.Orders, Plain: zone.Plain}, func(_ operator.Begun, err error) {
 			switch {
 			case err != nil:
 				s.err = errors.Join(s.err, fmt.Errorf("zone %d: %w", zone.Index, err))
