@@ -85,8 +85,16 @@ func newCode() *code {
 	}
 }
 
-func loadLeader(t *testing.T) (c *code, held []*types.Package) {
-	listing, err := exec.CommandContext(t.Context(), "go", "list", "-export", "-deps", "-json=ImportPath,Dir,Export,GoFiles", "./protocol/agent").Output()
+func loadLeader(t *testing.T) (*code, []*types.Package) {
+	c, all := load(t, "./protocol/agent", func(name string) bool { return slices.Contains(slices.Concat(leaderPackages, valuePackages), name) })
+	return c, slices.DeleteFunc(all, func(p *types.Package) bool {
+		return !slices.Contains(leaderPackages, strings.TrimPrefix(p.Path(), prefix))
+	})
+}
+
+// load reads those that are wanted of a package and of the internal ones that it needs.
+func load(t *testing.T, root string, wanted func(name string) bool) (c *code, all []*types.Package) {
+	listing, err := exec.CommandContext(t.Context(), "go", "list", "-export", "-deps", "-json=ImportPath,Dir,Export,GoFiles", root).Output()
 	require.NoError(t, err)
 	c, exports := newCode(), map[string]string{}
 	imports := importer.ForCompiler(c.files, "gc", func(path string) (io.ReadCloser, error) { return os.Open(exports[path]) })
@@ -97,8 +105,7 @@ func loadLeader(t *testing.T) (c *code, held []*types.Package) {
 		}
 		require.NoError(t, list.Decode(&p))
 		exports[p.ImportPath] = p.Export
-		name := strings.TrimPrefix(p.ImportPath, prefix)
-		if !slices.Contains(slices.Concat(leaderPackages, valuePackages), name) {
+		if name, ours := strings.CutPrefix(p.ImportPath, prefix); !ours || !wanted(name) {
 			continue
 		}
 		var files []*ast.File
@@ -107,12 +114,9 @@ func loadLeader(t *testing.T) (c *code, held []*types.Package) {
 			require.NoError(t, err)
 			files = append(files, file)
 		}
-		checked := c.add(t, p.ImportPath, imports, files...)
-		if slices.Contains(leaderPackages, name) {
-			held = append(held, checked)
-		}
+		all = append(all, c.add(t, p.ImportPath, imports, files...))
 	}
-	return c, held
+	return c, all
 }
 
 // add takes in a package, after those that it imports.
@@ -131,6 +135,11 @@ func (c *code) add(t *testing.T, path string, imports types.Importer, files ...*
 			}
 		}
 	}
+	return p
+}
+
+// findChangers fills changers and fillers.
+func (c *code) findChangers() {
 	for known := -1; known < len(c.changers)+len(c.fillers); {
 		known = len(c.changers) + len(c.fillers)
 		for _, f := range c.functions {
@@ -144,7 +153,6 @@ func (c *code) add(t *testing.T, path string, imports types.Importer, files ...*
 			}
 		}
 	}
-	return p
 }
 
 // target is something that a function changes, perhaps by calling its method.
@@ -252,6 +260,7 @@ func holds(outer, inner types.Type) bool {
 
 // offences lists a package's types that have too many methods, and its changes to a field that neither its type nor that one's holder makes.
 func (c *code) offences(p *types.Package) (all []string) {
+	c.findChangers()
 	var declared []types.Type
 	for _, name := range p.Scope().Names() {
 		if named, ok := p.Scope().Lookup(name).(*types.TypeName); ok {
