@@ -70,3 +70,8 @@ Each had a test that was expected to fail, until [such inverters were only read]
 | A limit with a time that equals the gateway's | They wrote no time, and want the limit to last | `TestAnOwnersTimeThatEqualsTheGatewaysIsKept` |
 | A limit with no time, at the value of a lost write | That write landed, and must end for P6 | `TestAnOwnersLimitThatEqualsALostWriteLasts` |
 | A limit with no time, in 1.5 s of the test of a timer that reads restart | Any look would spoil the test. Afterwards: they ended it themselves, or the device reverts to a value of its own | `TestTheTestOfATimerThatReadsRestartEndsNoLimitOfAnOwners` |
+
+## A test's limit that cannot be lifted
+
+The audit had an inverter whose reads restart its timer take the test's limit of 99%, and then refuse every write. The gateway went on polling and retrying, which kept the limit up.
+Only a limit beside an owner's restriction was left to end when its lifting failed. Now the test's is too (`TestTheLimitOfATestThatCannotBeLiftedIsLeftToEnd`).

@@ -37,7 +37,7 @@ type levels struct {
 	// stray is set if that showed a limit of ours that keeps no promise, shadowed if one of ours beside a restriction
 	// of the owner's, overwritten if an owner's under our revert time, and doubted if one that may be either's.
 	stray, shadowed, overwritten, doubted bool
-	// unliftable is set once a shadowed limit could not be lifted.
+	// unliftable is set once a stray or shadowed limit could not be lifted.
 	unliftable bool
 }
 
@@ -121,7 +121,7 @@ func (l *levels) judge(r sunspec.Restrictions, inverter *sunspec.Inverter) devic
 	reading, limited := device.SiteReading{Level: l.site.Top(), Local: r.Owned}, r.Limit != sunspec.NoLimit
 	stillDoubted := l.doubted && r.Limit == l.shown
 	l.shown, l.stray, l.shadowed, l.overwritten, l.doubted = r.Limit, false, false, false, false
-	defer func() { l.unliftable = l.unliftable && l.shadowed }()
+	defer func() { l.unliftable = l.unliftable && (l.shadowed || l.stray) }()
 	if l.site.Control != plan.Permit || inverter.CanWrite() != nil {
 		reading.Local = r.Owned || limited
 		return reading
