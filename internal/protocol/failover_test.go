@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
 
@@ -52,5 +53,24 @@ func TestADistantMajorityReplacesANearLeader(t *testing.T) {
 			require.Greater(t, w.latest.Term, term, story)
 			require.Equal(t, 1, strings.Count(story, "leads term"), story)
 		}
+	}
+}
+
+// A follower times its way to the relays only as it starts, which may be the busiest moment that it ever sees.
+func TestASuccessorThatStartedInACrowdMovesNoRelay(t *testing.T) {
+	for _, delay := range []time.Duration{100 * tick, 300 * tick, 600 * tick} {
+		p := chain(3)
+		p.Zones[0].Relays[0].Lease, p.Zones[0].Relays[0].Timeout = plan.ShortestLease(50*tick), 320*tick
+		w := generating(worldOf(p))
+		heir := w.aliases["follower1"]
+		w.members[heir].start()
+		w.runSlow(4*time.Second, func(id node.ID) bool { return id == heir }, func() time.Duration { return delay })
+		w.run(time.Minute)
+		require.Equal(t, []plan.Group{2, 2, 2}, w.groups())
+		w.events = nil
+		w.succeed(t)
+		require.Equal(t, heir, w.leader)
+		w.run(3 * time.Second)
+		require.NotContains(t, strings.Join(w.events, ""), "on group", "after %v each way", delay)
 	}
 }

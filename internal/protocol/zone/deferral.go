@@ -83,7 +83,9 @@ func (l *Leader) deferralEnds() node.Time {
 		news = news || l.sites.all[i].spoke()
 	}
 	for r := range l.leases.relays {
-		if relay, planned := &l.leases.relays[r], &l.zone.Relays[r]; planned.Leased() && l.modes.change == nil && !relay.slow {
+		relay, planned := &l.leases.relays[r], &l.zone.Relays[r]
+		pinned := relay.slow && relay.floor == planned.Default() // one that only seems slow may have a lease
+		if planned.Leased() && l.modes.change == nil && !pinned {
 			spare = min(spare, planned.Lease-planned.WriteBound-2*relay.period-tripsToSpare*relay.trip)
 		}
 	}

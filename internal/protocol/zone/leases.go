@@ -173,6 +173,10 @@ func (le *leases) hear(m *link.Message, body codec.Value) {
 	if !relay.Awaited || report.Answered > relay.report.Answered {
 		relay.Progressed(m.Arrived)
 	}
+	if relay.onlySeemedSlow(le.link.LastTrip(relay.ID)) {
+		le.link.ForgetOlderTrips(relay.ID)
+		le.sweepNow(m.Arrived)
+	}
 	relay.Heard(m)
 	le.pace.Answered(m)
 	if report.Group != relay.report.Group && report.Group == relay.granted {
@@ -215,7 +219,7 @@ func (le *leases) watch(now node.Time) {
 			le.owing++
 		}
 		relay.starved = le.starves(now, r)
-		noLease := !leasing || relay.Answered && !le.leasable(r) || relay.slow
+		noLease := !leasing || relay.Answered && (!le.leasable(r) || relay.slow)
 		switch {
 		case unsteady || relay.starved || noLease || le.desk.relayHeld(r):
 			relay.floor = le.zone.Relays[r].Default()

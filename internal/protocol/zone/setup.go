@@ -30,6 +30,7 @@ type Link interface {
 
 	RoundTrip(to node.ID) time.Duration
 	LastTrip(to node.ID) time.Duration
+	ForgetOlderTrips(to node.ID)
 	Patience(to node.ID) time.Duration
 	Portion(to node.ID) int
 }

@@ -74,6 +74,12 @@ func (relay *relayState) fitLease(planned *plan.Relay, trip time.Duration) {
 	}
 }
 
+// onlySeemedSlow reports whether the trip of its first answer overturns that verdict. A follower times a relay only
+// when either of them starts, which may have been long ago, and on a crowded machine.
+func (relay *relayState) onlySeemedSlow(trip time.Duration) bool {
+	return relay.slow && !relay.Answered && trip < relay.trip/2
+}
+
 func (le *leases) sweepNow(now node.Time) { le.sweepAt = now }
 
 func (le *leases) sweepLength() time.Duration { return le.sweepAt - le.swept }
