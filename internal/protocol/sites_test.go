@@ -149,3 +149,23 @@ func TestARelayOnARadioLinkIsToldAgainOfAnEpochThatItMissed(t *testing.T) {
 		require.Equal(t, w.latest.Epoch, w.members[far].epoch, "at %v each way", each)
 	}
 }
+
+func TestOneAnswerAcknowledgesAFallAndItsLowerCap(t *testing.T) {
+	w := generating(newWorld(3))
+	w.setOutput(900)
+	w.run(time.Second)
+	for _, id := range w.agents() {
+		w.members[id].sync = 15 * tick // the inverter obeys sooner
+	}
+	w.tape, w.events = nil, nil
+	w.setOutput(100)
+	w.run(200 * tick)
+	require.Contains(t, strings.Join(w.events, ""), "saved")
+	require.EqualValues(t, 1, w.counted())
+	sent := map[[2]node.ID]int{}
+	for _, d := range w.tape {
+		sent[[2]node.ID{d.from, d.to}]++
+	}
+	require.Equal(t, 2, sent[[2]node.ID{solarSite, w.leader}], "its wish and its cap, and no repeat")
+	require.Equal(t, 1, sent[[2]node.ID{w.leader, solarSite}])
+}

@@ -153,7 +153,9 @@ func (si *sites) hear(m *link.Message, body codec.Value) {
 		status.Unbound = si.unbound(m.Arrived, s)
 		s.status = status
 	}
-	s.replyDue = s.replyDue || report.Saved < s.savedSeq() || report.Cap < s.permit || report.Lowered
+	// While its status is being saved, the word of that will acknowledge a lower cap too.
+	lowered := report.Lowered && report.Seq <= s.savedSeq()
+	s.replyDue = s.replyDue || report.Saved < s.savedSeq() || report.Cap < s.permit || lowered
 }
 
 // savedSeq is the newest status of the present boot that is certified.
