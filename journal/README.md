@@ -151,6 +151,7 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 | [Waves, and leases on radio](waves.md) |  |
 | [What the checker excuses](what-the-checker-excuses.md) | `TestFallbackAndRelease` |
 | [Three faults that no node can see](what-the-log-cannot-know.md) | `TestAnOrderThatAProxyDeliversLateWithNoTicketIsDropped`, `TestWrongClocksChangeNoAnswerOfTheRecord` |
+| [Where the milliseconds go in a burst](where-the-milliseconds-go.md) | `TestASuccessorThatStartedInACrowdMovesNoRelay`, `TestOneAnswerAcknowledgesAFallAndItsLowerCap` |
 | [An agent writes its whole state each time](whole-state-writes.md) |  |
 
 ## Measurements and checks

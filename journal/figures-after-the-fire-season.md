@@ -14,7 +14,7 @@ The commits took turns, on `-seed` 3170000, 4281000 and 5392000. The host was no
 Under `serve` the median gained a twelfth, and the p99s overlap. Up to 3 ms of that is the test bed's, which now delivers bundles more promptly, for the rival too.
 
 The other lines have one run of f6e5d11 each, on `-seed` 7720000, and are in [the manual](../docs/performance.md#figures). The corrected plans make storms move 680 to 2,200 relays, where they moved 9 to 71.
-**`mass-trip` had seemed to meet its aim, with 28 ms, and takes 138.** It is now the line furthest from its floor, with `storm-kill`, and neither has been traced on these plans.
+**`mass-trip` had seemed to meet its aim, with 28 ms, and takes 138.** It is now the line furthest from its floor, with `storm-kill`, and both were [traced later](where-the-milliseconds-go.md).
 
 These single runs were on the earlier plans, and were not repeated:
 
