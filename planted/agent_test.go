@@ -127,7 +127,7 @@ var agentRules = []rule{
 	without("OPEN_IN_LOG", "AChangeThatIsOpenOutlivesItsLeader", forgetOpenChange),
 	without("CLOSE_WHEN_ARRIVED", "zone/AChangeClosesOnceEveryRelayHasArrived", closeEarly),
 	without("OPEN_CHANGE_UNKNOWN", "zone/ANewLeaderTakesARelayOfAnOpenChangeToBeAnywhere", resumeAsClosed),
-	without("DEFERRAL_FITS_LEASE", "zone/ALeaseThatNeedsItsSpareTimeAllowsNoDeferral", change{"zone", "planned.Leased() && l.modes.change == nil && !pinned {", "false {"}),
+	without("DEFERRAL_FITS_LEASE", "zone/ALeaseThatNeedsItsSpareTimeAllowsNoDeferral", change{"zone", "planned.Leased() && l.modes.change == nil && !pinned {", "false && !pinned {"}),
 	without("DEFERRAL_FROM_LAST_WORD", "ANewLeaderAsksIdleRelaysLaterButTheyLearnItsEpochInTime", change{"zone", "l.deferral.begin(lastWord, ", "l.deferral.begin(min(lastWord, 1)*now, "}),
 	without("DEFERRAL_AFTER_SETTLED", "ALeaderThatFollowsAShortTermDefersNothing", change{"replica", "if !p.settled() {", "if false {"}),
 	without("EPOCH_SHOWS_A_STAMP", "zone/AMoveBetweenDefaultsNeedsAStamp", shiftAnyBoot),
