@@ -62,7 +62,7 @@ func (r *controlRoom) connect(ctx context.Context) (err error) {
 	if err := persist(ctx, func() error { return r.readPoints(ctx, append(scada, "points")) }); err != nil {
 		return err
 	}
-	if err := r.launch(0, "epochrelay-api@.service", "epochrelay", append(scada, "--listen", address)...); err != nil {
+	if err := r.launch(0, "epochrelay-api@.service", "epochrelay", append(scada, "--listen", address, "--allow", "127.0.0.1")...); err != nil {
 		return err
 	}
 	err = persist(ctx, func() error {

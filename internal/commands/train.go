@@ -58,7 +58,7 @@ func newTrain() *cobra.Command {
 			reading, _ := api.ReadToken(filepath.Join(folder, api.Read.TokenFile()))
 			fmt.Fprintf(cmd.OutOrStdout(), "Console: %s/#token=%s\nReading only: %[1]s/#token=%[3]s\nFor ctl: export EPOCHRELAY_API=%[1]s EPOCHRELAY_TOKEN_FILE=%[4]s\n",
 				url, token, reading, file)
-			fmt.Fprintf(cmd.OutOrStdout(), "For a DNP3 master: epochrelay scada --api %s --token-file %s\nCtrl-C stops it.\n", url, filepath.Join(folder, launch.SCADAToken))
+			fmt.Fprintf(cmd.OutOrStdout(), "For a DNP3 master: epochrelay scada --allow 127.0.0.1 --api %s --token-file %s\nCtrl-C stops it.\n", url, filepath.Join(folder, launch.SCADAToken))
 		}
 		return failed(launch.Train(ctx, t, options, training))
 	}

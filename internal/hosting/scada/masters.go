@@ -35,16 +35,16 @@ type Door struct {
 	tls     *tls.Config
 }
 
-// Door refuses options that would take controls from anyone on a network.
+// Door refuses options that would lend the token to any caller. On loopback, that is every user of the machine.
 func (o Options) Door() (*Door, error) {
 	d, secured := &Door{Options: o}, o.Certificate+o.Key+o.MasterCA != ""
-	listen, err := netip.ParseAddrPort(o.Listen)
+	_, err := netip.ParseAddrPort(o.Listen)
 	switch {
 	case err != nil:
 		return nil, fmt.Errorf("--listen: %q is not an IP address and a port, such as 10.0.0.5:20000", o.Listen)
 	case max(o.Address, o.MasterAddress) > dnp3.LastAddress || o.Address == o.MasterAddress:
 		return nil, fmt.Errorf("--address and --master-address must differ, and be at most %d", dnp3.LastAddress)
-	case !listen.Addr().IsLoopback() && !secured && len(o.Allow) == 0:
+	case !secured && len(o.Allow) == 0:
 		return nil, fmt.Errorf("anyone who reaches %s could give orders: give --certificate, --key and --master-ca, or name each master with --allow", o.Listen)
 	}
 	for _, text := range o.Allow {

@@ -146,7 +146,7 @@ func TestAControlSucceedsOnlyOnceItsZoneHasLoggedIt(t *testing.T) {
 	require.Equal(t, slices.Repeat([]api.Mode{{Mode: plan.Normal, Zones: []string{"A", "B"}}}, 2), s.orders)
 }
 
-// The outstation refuses the shared tokens. Off loopback, it does not start without TLS or `--allow`, and you can give both.
+// The outstation refuses the shared tokens. It does not start without TLS or `--allow`, even on loopback, and you can give both.
 //
 //reference:scada Device profile
 func TestASharedTokenOrAnOpenDoorIsRefused(t *testing.T) {
@@ -154,6 +154,7 @@ func TestASharedTokenOrAnOpenDoorIsRefused(t *testing.T) {
 	require.ErrorContains(t, err, "shared")
 	for want, o := range map[string]Options{
 		"anyone who reaches 0.0.0.0": {Listen: "0.0.0.0:20000"},
+		"anyone who reaches 127.0.0": {Listen: "127.0.0.1:20000"},
 		"anyone who reaches [::]":    {Listen: "[::]:20000"},
 		"not an IP address and":      {Listen: ":20000"},
 		"of one master":              {Listen: "0.0.0.0:20000", Allow: []string{"0.0.0.0/0"}},

@@ -259,6 +259,14 @@ func TestGroupsThatCrossNeedABridge(t *testing.T) {
 	require.Equal(t, []plan.Move{{Relay: 0, To: 3}, {Relay: 1, To: 2, After: []int{0}}, {Relay: 0, To: 2, After: []int{1}}}, p.Zones[0].Modes[0].Moves)
 }
 
+func TestNoChangeByHandIsAdvisedFromANormalThatFailsItsProof(t *testing.T) {
+	unsafe := strings.ReplaceAll(threeInARow, "definite,0.9", "definite,0.6")
+	_, err := verified(t, utility(t, generate.Shape{Feeders: 1, Relays: 3, Seed: 4}), unsafe+both("F1.R1,2,dry", "1.3", "700", "115")+"\n"+both("F1.R2,2,dry", "0.9", "500", "100"))
+	require.ErrorContains(t, err, "leaves no safe order of moves")
+	require.NotContains(t, err.Error(), "by hand")
+	require.ErrorContains(t, err, "mend the failures in normal first")
+}
+
 func TestAnUnsafeOrUnclearModeIsRefused(t *testing.T) {
 	for want, rows := range map[string][]string{
 		"trails F1.R2, group 1, by 0.299 s":  {both("F1.R1,2,x", "0.799", "700", "150")},
