@@ -99,7 +99,7 @@ func verifier(table Table, leaveOut []int) func(*grid.Part) outcome {
 			o.prove(s.Without(refused))
 		}
 		var failures []proof.Failure
-		if o.modes, failures, o.err = modes.Verify(o.proof.Study, o.proof.Ladders(), table.Given(s)); o.err == nil {
+		if o.modes, failures, o.err = modes.Verify(o.proof.Study, o.proof.Ladders(), table.Given(s), o.verdict(s) != nil); o.err == nil {
 			o.proof.Failures = append(o.proof.Failures, failures...)
 			o.err = o.verdict(s)
 		}

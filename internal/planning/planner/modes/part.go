@@ -32,6 +32,8 @@ type part struct {
 	aways map[int]map[bool]func() (*bounds.Chain, error)
 	// restsIn says whether a relay may stop tripping: in a fast trip, or in any other mode.
 	restsIn func(relay int, fastTrip bool) bool
+	// normalFails is set if the ladders have failed their own proof.
+	normalFails bool
 }
 
 const onTie = grid.None - 1

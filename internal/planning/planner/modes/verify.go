@@ -54,12 +54,13 @@ func newVerifier(s *study.Study, ladders []study.Ladder, given []Given) (*verifi
 
 // Verify proves the modes that some groups serve, and finds the order of each change. A relay with
 // no group for a mode keeps its normal default. A mode that the grid asks for and the groups do not
-// name is done without, as is a transfer that is barred.
-func Verify(s *study.Study, ladders []study.Ladder, given []Given) (*Modes, []proof.Failure, error) {
+// name is done without, as is a transfer that is barred. normalFails says that normal's own proof has failed.
+func Verify(s *study.Study, ladders []study.Ladder, given []Given, normalFails bool) (*Modes, []proof.Failure, error) {
 	v, err := newVerifier(s, ladders, given)
 	if err != nil {
 		return nil, nil, err
 	}
+	v.normalFails = normalFails
 	m, failures := &Modes{part: v.part, others: make([][]*Group, len(given))}, v.seat()
 	failures = append(failures, v.checkOneShots()...)
 	for r := range given {
@@ -279,6 +280,9 @@ func (v *verifier) order(c *change) *proof.Failure {
 		failure.Problem += fmt.Sprintf(". The other way round, %s, group %d, %s", other.Relay, other.Group, other.Problem)
 	}
 	failure.Advice = "add a bridge group to it or its primary; or, since each end is safe, change by hand with the feeder dead: " + v.deadOrder(c)
+	if v.normalFails {
+		failure.Advice = "mend the failures in normal first, since the change starts there"
+	}
 	return &failure
 }
 
