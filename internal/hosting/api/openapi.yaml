@@ -1393,6 +1393,8 @@ components:
             the feeder had been removed: An amendment had taken it out
             the record is lost: The time lies between a backup and its restore
             no agent has a record of that day: The day came before the feeder was deployed, or is no longer kept
+            it is from the record of an earlier deployment: A fresh install set it aside. Its signatures fit, but only by the keys that it lists itself
+            an agent that may keep: It did not answer, and no other has an earlier deployment's record of that time
             the records of: Most of the zone's agents could not be read, and the rest have nothing on that time
             the record is not signed: f9ef0a8 or an earlier version wrote it. The doubt gives the mode that it has
             the record says two things: Two signed files disagree, so a clock was wrong or an agent's key was misused
@@ -1431,6 +1433,7 @@ components:
           description: Who or what put it on that group. Left out in the record of an earlier release
         held_unknown: {type: boolean, description: "No leader's record reaches that time, or the clocks leave it open. `held` is then only as last recorded, and `mode` is `unknown`"}
         set_aside: {type: boolean, description: "It is from the record of an earlier deployment, which a fresh install set aside"}
+        unsigned: {type: boolean, description: "It rests on lines with no signature, as f9ef0a8 wrote them. An edit of those may not show"}
         doubt: {type: string, description: Why it may have been on another group}
     Events:
       type: object

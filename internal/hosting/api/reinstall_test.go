@@ -4,6 +4,7 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -35,8 +36,8 @@ func (c *cluster) reinstalled(heir func(node.ID) node.ID) *cluster {
 }
 
 // A fresh install moves the old record into a folder under `earlier`, where it is neither pruned nor copied, so back it up. A
-// search goes on there by the relay's name, and its answer has `set_aside`. A rehearsal's record is searched too, so move that
-// off the machine.
+// search goes on there by the relay's name, and its answer has `set_aside`. A history goes by the feeder's name, and has a
+// `doubt`, since only that record names the old keys. A rehearsal's record is read too, so move that off the machine.
 //
 //reference:record Earlier versions and deployments
 func TestAFreshInstallKeepsTheRecord(t *testing.T) {
@@ -73,6 +74,11 @@ func TestAFreshInstallKeepsTheRecord(t *testing.T) {
 				require.Zero(t, decoded[control.Zone](c, "GET", c.zone, "").StatesDamaged)
 				for then, stay := range want {
 					require.Equal(t, stay, c.recorded(then))
+					span := url.Values{"from": {then.Format(time.RFC3339Nano)}}
+					periods := decoded[struct{ Feeders []control.FeederHistory }](c, "GET", "/v1/history?"+span.Encode(), "").Feeders[0].Periods
+					require.Equal(t, "normal", periods[0].Achieved, periods[0].Doubt)
+					require.Contains(t, periods[0].Doubt, "earlier deployment")
+					require.True(t, slices.ContainsFunc(periods, func(p record.Period) bool { return p.Achieved == "normal" && p.Doubt == "" }))
 					if heir(node.Agent(0, 0)).Zone() == 0 {
 						offline, err := record.Query(folders, node.Relay(0, 0), then)
 						require.NoError(t, err)

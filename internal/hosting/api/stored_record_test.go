@@ -154,7 +154,7 @@ func TestAnEarlierReleasesRecordOfFastTripOutlastsItsPlan(t *testing.T) {
 				then := amid()
 				want := c.recorded(then)
 				require.Equal(t, []any{mode, plan.FastTrip, ""}, []any{want.Mode, want.OrderedMode, want.Doubt})
-				want.Certificate.Ordered = ""
+				want.Certificate.Ordered, want.Unsigned = "", true
 				c.ageRecords(t)
 				stay, err := record.Query(c.records(), node.Relay(0, 0), then)
 				require.NoError(t, err)

@@ -24,7 +24,7 @@ interface Preview { zones: ZonePreview[]; unproven: string[] }
 interface Found { found: { kind: string; name: string; zone?: string }[]; more: number }
 
 interface Stay {
-  group: number; since: string; moved_by?: string; epoch?: number; held?: boolean; held_unknown?: boolean; mode?: string; ordered_mode?: string; shortfalls?: Shortfall[]; doubt?: string; certificate?: { epoch: number; term: number; signatures: object };
+  group: number; since: string; moved_by?: string; epoch?: number; held?: boolean; held_unknown?: boolean; unsigned?: boolean; mode?: string; ordered_mode?: string; shortfalls?: Shortfall[]; doubt?: string; certificate?: { epoch: number; term: number; signatures: object };
 }
 
 interface Summary {

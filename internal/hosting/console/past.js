@@ -65,6 +65,7 @@ const stayText = (relay, at, stay) => [
     stay.ordered_mode && stay.ordered_mode !== stay.mode && ` The order was ${stay.ordered_mode}.`, stay.shortfalls && ` Short of it: ${stay.shortfalls.map(s => s.text).join('; ')}.`,
     stay.held_unknown ? ' Whether it was held is not known.' : stay.held && ' It was held.'),
   stay.doubt && html('p', { class: 'verdict' }, `In doubt: ${stay.doubt}.`),
+  stay.unsigned && html('p', { class: 'verdict' }, 'This part of the record is not signed, so an edit may not show.'),
   html('p', { class: 'note' }, moverText(stay))];
 
 /** @type {(name: string, at: string, text: string) => void} */

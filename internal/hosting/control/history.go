@@ -4,6 +4,7 @@ import (
 	"context"
 	"iter"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/epochrelay/epochrelay/internal/hosting/record"
@@ -53,12 +54,19 @@ func (d *Client) Histories(ctx context.Context, zones []int, from, to time.Time)
 	return func(yield func(FeederHistory) bool) {
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
+		var earlier earlierRecords
+		var finding sync.WaitGroup
+		finding.Go(func() { earlier = d.findEarlier(ctx) })
+		kept := func() earlierRecords {
+			finding.Wait()
+			return earlier
+		}
 		var ahead []chan FeederHistory
 		for zones := zones; len(zones)+len(ahead) > 0; ahead = ahead[1:] {
 			for ; len(zones) > 0 && len(ahead) < historiesAtOnce; zones = zones[1:] {
 				z, done := d.zones[zones[0]], make(chan FeederHistory, 1)
 				ahead = append(ahead, done)
-				go func() { done <- d.history(ctx, z, from, to) }()
+				go func() { done <- d.history(ctx, z, from, to, kept) }()
 			}
 			if next := <-ahead[0]; ctx.Err() != nil || !yield(next) {
 				return
@@ -67,16 +75,50 @@ func (d *Client) Histories(ctx context.Context, zones []int, from, to time.Time)
 	}
 }
 
-func (d *Client) history(ctx context.Context, z *zone, from, to time.Time) FeederHistory {
+func (d *Client) history(ctx context.Context, z *zone, from, to time.Time, kept func() earlierRecords) FeederHistory {
 	d.histories <- struct{}{}
 	defer func() { <-d.histories }()
 	h := record.NewHistory(from, to)
 	for i := range z.ids {
 		agent := z.ids[(i+z.plan.Index)%len(z.ids)] // the first does most of the work
-		h.Hear(agent, func(question []byte) []byte { return d.inquire(ctx, z, agent, question) })
+		h.Hear(agent, d.asking(ctx, agent))
+	}
+	if earlier := h.Earlier(z.plan.Name); earlier != nil {
+		earlier.Unread = slices.Clone(kept().unread)
+		for _, agent := range kept().holders[z.plan.Name] {
+			earlier.Hear(agent, d.asking(ctx, agent))
+		}
+		h.Prepend(earlier)
 	}
 	slices.Sort(h.Unread)
 	return FeederHistory{z.plan.Name, h.Unread, h.Periods()}
+}
+
+// earlierRecords says which agents have set each feeder's record aside, by its name, and which could not say.
+type earlierRecords struct {
+	holders map[string][]node.ID
+	unread  []node.ID
+}
+
+func (d *Client) findEarlier(ctx context.Context) earlierRecords {
+	const noZone = -1
+	_, agents := d.keepers(noZone)
+	feeders, errs := make([][]string, len(agents)), make([]error, len(agents))
+	inTurns(len(agents), func(i int) { feeders[i], errs[i] = record.FeedersKept(d.asking(ctx, agents[i])) })
+	kept := earlierRecords{holders: map[string][]node.ID{}}
+	for i, agent := range agents {
+		if errs[i] != nil {
+			kept.unread = append(kept.unread, agent)
+		}
+		for _, name := range feeders[i] {
+			kept.holders[name] = append(kept.holders[name], agent)
+		}
+	}
+	return kept
+}
+
+func (d *Client) asking(ctx context.Context, agent node.ID) record.Ask {
+	return func(question []byte) []byte { return d.inquire(ctx, d.zones[agent.Zone()], agent, question) }
 }
 
 func (d *Client) inquire(ctx context.Context, z *zone, agent node.ID, text []byte) []byte {

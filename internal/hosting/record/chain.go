@@ -138,6 +138,8 @@ func (k Keys) gave(s *signer, zone int) bool {
 	return k.Revoked.HasSigning(s.Agent, s.Key) || slices.ContainsFunc(k.Accepted, func(key keys.Public) bool { return key.ID == s.Agent && key.Signing == s.Key })
 }
 
+func (k Keys) admits(head *line, zone int) bool { return k.gave(head.Header.Signer, zone) }
+
 // passage is a header and the lines up to the next, as they are read.
 type passage struct {
 	head  *line
@@ -147,10 +149,12 @@ type passage struct {
 	unsigned  []*line
 }
 
-// genuine reports whether the lines as far as the last signature are as an agent of the zone wrote them.
-func (p *passage) genuine(told Keys, zone int, name string) bool {
-	s := p.head.Header.Signer
-	return told.gave(s, zone) && ed25519.Verify(s.Key[:], p.chain.statement(zone, name), p.signature[:])
+// misfit follows the name of a file that its signatures refute.
+const misfit = ", whose signature does not fit"
+
+// fits reports whether the lines as far as the last signature are as the header's signer wrote them.
+func (p *passage) fits(zone int, name string) bool {
+	return ed25519.Verify(p.head.Header.Signer.Key[:], p.chain.statement(zone, name), p.signature[:])
 }
 
 func (p *passage) add(l *line, keep func(*line)) {

@@ -106,7 +106,7 @@ func Origins(relay Sought, tour Tour) ([]Origin, error) {
 func GatherEarlier(relay Sought, at time.Time, tours map[Origin]Tour) (Stay, error) {
 	var stays []Stay
 	for origin, tour := range tours {
-		stay, err := gather(&query{Relay: origin.Relay, At: at, Sought: &relay, Origin: &origin}, tour)
+		stay, err := gather(query{Relay: origin.Relay, At: at, Sought: &relay, Origin: &origin}, tour)
 		if errors.Is(err, ErrUnknown) {
 			continue
 		}

@@ -58,6 +58,8 @@ type History struct {
 	// Unread lists the agents that did not give all that they have, out of asked.
 	Unread []node.ID
 	asked  int
+	// earlier is as in an inquiry.
+	earlier *string
 }
 
 // NewHistory returns one that has heard no agent.
@@ -70,7 +72,7 @@ func (h *History) Hear(agent node.ID, ask Ask) {
 	h.asked++
 	slices.SortFunc(h.read, func(a, b filePrint) int { return cmp.Compare(a.Day, b.Day) })
 	seen := slices.Clone(h.read)
-	q := inquiry{First: instant(h.span[0]).Format(fileLayout), Last: instant(h.span[1]).Add(dayLength).Format(fileLayout)}
+	q := inquiry{First: instant(h.span[0]).Format(fileLayout), Last: instant(h.span[1]).Add(dayLength).Format(fileLayout), Earlier: h.earlier}
 	for q.First != "" {
 		q.Seen = nil
 		for _, file := range seen {

@@ -150,8 +150,8 @@ func reseal(t *testing.T, path, pattern, with string) {
 }
 
 // An agent signs the last line of each write. The signature covers the zone, the file's date, and a SHA-256 chain over all
-// lines since the last header, except the needless marks. So in a history, a new seal can hide only an edit that changes no
-// period.
+// lines since the last header, except the needless marks. Histories and searches both check it, so a new seal can hide only an
+// edit that changes no answer. If all signs of signing are removed, a history is `unknown`, and a search says `unsigned`.
 //
 //reference:record Edits
 func TestAnEditWithNewSealsIsNeverTakenForProtection(t *testing.T) {
@@ -181,6 +181,15 @@ func TestAnEditWithNewSealsIsNeverTakenForProtection(t *testing.T) {
 					require.Contains(t, p.Doubt, edit[2])
 					require.True(t, p.Achieved == modeUnknown || p.To.Before(noon.Add(30*time.Second+time.Millisecond)), "%+v", p)
 				}
+				stay, err := Query([]string{f.settings.Dir}, relay, noon.Add(30500*time.Millisecond))
+				switch edit[2] {
+				case caught:
+					require.Contains(t, fmt.Sprint(stay.Doubt, err), caught)
+				case gap:
+					require.ErrorIs(t, err, ErrUnknown)
+				case unsigned:
+					require.True(t, stay.Unsigned)
+				}
 				withCopy := periodsIn(t, noon, noon.Add(time.Minute), "testdata/signed", f.settings.Dir)
 				require.Equal(t, lapse, achievedIn(withCopy))
 				require.Equal(t, edit[2] == caught, withCopy[0].Doubt != "")
@@ -189,8 +198,35 @@ func TestAnEditWithNewSealsIsNeverTakenForProtection(t *testing.T) {
 	}
 }
 
-// A history takes a key as an agent's only if the deployment's folder has it, in use or revoked. So new keys leave the history
-// whole, and nothing in the record can add a key. Someone who can write an agent's `revoked` can add one.
+// The chain leaves out headers and needless marks, so a word that is put into one breaks no signature.
+func TestASearchTakesNoWordFromALineThatTheChainLeavesOut(t *testing.T) {
+	const word = `"confirmed":{"relay":1,"group":2,"since":"2030-05-01T12:00:00Z","from":"2030-05-01T12:00:00Z","until":"2030-05-01T12:01:00Z"},`
+	for pattern, with := range map[string]string{`"term":0,("header")`: `"term":2,` + word + `$1`, `("heard":\{"until":"2030-05-01T12:00:5)`: word + `$1`} {
+		f := lapsed(t, firstKey)
+		reseal(t, f.file(noon), pattern, with)
+		stay, err := Query([]string{f.settings.Dir}, relay, noon.Add(30500*time.Millisecond))
+		require.NoError(t, err)
+		require.Contains(t, stay.Doubt, "edited or damaged", pattern)
+	}
+}
+
+func TestASearcherNoticesAnEditOfWhatItHasChecked(t *testing.T) {
+	f, s := lapsed(t, firstKey), new(Searcher)
+	doubt := func() string {
+		stay, err := s.Query([]string{f.settings.Dir}, relay, f.now.Add(-10*time.Second))
+		require.NoError(t, err)
+		return stay.Doubt
+	}
+	require.Empty(t, doubt())
+	f.pass(time.Hour)
+	require.Empty(t, doubt())
+	reseal(t, f.file(noon), `Ada`, `Bob`)
+	require.Contains(t, doubt(), "edited or damaged")
+}
+
+// A running agent takes a key as an agent's only if the deployment's folder has it, in use or revoked. So new keys leave the history
+// whole, and nothing in the record can add a key. Someone who can write an agent's `revoked` can add one. `epochrelay record` has
+// only the record's own list of keys.
 //
 //reference:record Edits
 func TestARecordCountsOnlyUnderItsOwnDateAndAKeyOfItsZone(t *testing.T) {
@@ -201,6 +237,14 @@ func TestARecordCountsOnlyUnderItsOwnDateAndAKeyOfItsZone(t *testing.T) {
 	periods := periodsIn(t, noon, noon.Add(time.Minute), f.settings.Dir)
 	require.Equal(t, []string{modeUnknown}, achievedIn(periods))
 	require.Contains(t, periods[0].Doubt, "whose signature does not fit")
+	stay, err := (&Searcher{Told: &Keys{Accepted: []keys.Public{firstKey.Public()}}}).Query([]string{f.settings.Dir}, relay, noon)
+	require.NoError(t, err)
+	require.Contains(t, stay.Doubt, "whose signature does not fit")
+	require.NoError(t, os.Remove(filepath.Join(f.settings.Dir, contextFile)))
+	require.NoError(t, f.settings.KeepContext(noon, Keys{Accepted: []keys.Public{firstKey.Public()}}))
+	stay, err = Query([]string{f.settings.Dir}, relay, noon)
+	require.NoError(t, err)
+	require.Contains(t, stay.Doubt, "whose signature does not fit", "with no deployment at hand, by the record's own list")
 
 	f = lapsed(t, firstKey)
 	require.NoError(t, os.Rename(f.file(noon), f.file(noon.Add(day))))

@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -32,6 +33,8 @@ type inquiry struct {
 	First, Last string
 	// Seen has the prints of files that another agent has read. Most of this one's are the same.
 	Seen []uint64
+	// Earlier has it read the records that were set aside, of the feeder of that name. With no days, it only lists their feeders.
+	Earlier *string `json:",omitempty"`
 }
 
 // testimony answers an inquiry, up to the day Next if that is set.
@@ -42,6 +45,8 @@ type testimony struct {
 	Next      string
 	// Earliest is the first day that the agent has.
 	Earliest string
+	// Feeders are those whose records it has set aside.
+	Feeders []string `json:",omitempty"`
 }
 
 type claimed struct {
@@ -58,12 +63,21 @@ type filePrint struct {
 // IsInquiry reports whether a question is for Testify, and not a search.
 func IsInquiry(question []byte) bool { return bytes.HasPrefix(question, []byte(inquiryHeading)) }
 
+// volume is one record's folder, with its zone and what judges its headers' keys.
+type volume struct {
+	dir    string
+	zone   int
+	admits func(head *line, zone int) bool
+}
+
+func (v volume) withCopies() []string { return append(copiesIn(v.dir), v.dir) }
+
 // witnessing is an agent's work on one inquiry.
 type witnessing struct {
 	inquiry
 	evidence
-	zone        int
-	told        Keys
+	// volume is the one that is being read.
+	volume
 	pause, tick func()
 	// buffer goes from one file to the next.
 	buffer []byte
@@ -75,13 +89,32 @@ type witnessing struct {
 
 // Testify answers an inquiry from the agent's record and its copies. It calls pause now and then.
 func (s Settings) Testify(question []byte, told Keys, pause func()) ([]byte, error) {
-	w := &witnessing{evidence: newEvidence(), zone: s.Zone, told: told, pause: pause, tick: nowAndThen(pause)}
-	dirs := append(copiesIn(s.Dir), s.Dir)
-	names, err := daysIn(dirs...)
-	if err = cmp.Or(err, json.Unmarshal(question[len(inquiryHeading):], &w.inquiry)); err != nil {
+	w := &witnessing{evidence: newEvidence(), pause: pause, tick: nowAndThen(pause)}
+	if err := json.Unmarshal(question[len(inquiryHeading):], &w.inquiry); err != nil {
 		return nil, err
 	}
-	var answer testimony
+	if w.Earlier == nil {
+		return w.testify(testimony{}, volume{s.Dir, s.Zone, told.admits})
+	}
+	kept, err := earlierVolumes(filepath.Dir(s.Dir))
+	if err != nil {
+		return nil, err
+	}
+	return w.testify(testimony{Feeders: slices.Sorted(maps.Keys(kept))}, kept[*w.Earlier]...)
+}
+
+func (w *witnessing) testify(answer testimony, volumes ...volume) ([]byte, error) {
+	var dirs []string
+	for _, v := range volumes {
+		dirs = append(dirs, v.withCopies()...)
+		for _, loss := range lossesIn(v.dir) {
+			w.add(claim{Kind: unrecorded, Text: "the record is lost, since it was restored from a backup"}, within(loss.From, loss.To))
+		}
+	}
+	names, err := daysIn(dirs...)
+	if err != nil {
+		return nil, err
+	}
 	if len(names) > 0 {
 		answer.Earliest = names[0]
 	}
@@ -90,12 +123,11 @@ func (s Settings) Testify(question []byte, told Keys, pause func()) ([]byte, err
 			answer.Next = name
 			break
 		}
-		if err := w.readDay(dirs, name); err != nil {
-			return nil, err
+		for _, w.volume = range volumes {
+			if err := w.readDay(name); err != nil {
+				return nil, err
+			}
 		}
-	}
-	for _, loss := range lossesIn(s.Dir) {
-		w.add(claim{Kind: unrecorded, Text: "the record is lost, since it was restored from a backup"}, within(loss.From, loss.To))
 	}
 	for c, all := range w.claims {
 		answer.Claims = append(answer.Claims, claimed{c, all.joined()})
@@ -104,8 +136,8 @@ func (s Settings) Testify(question []byte, told Keys, pause func()) ([]byte, err
 	return answer.pack()
 }
 
-func (w *witnessing) readDay(dirs []string, name string) error {
-	for _, dir := range dirs {
+func (w *witnessing) readDay(name string) error {
+	for _, dir := range w.withCopies() {
 		for _, path := range versions(filepath.Join(dir, name)) {
 			err := withFile(path, w.zone, func(f *dayFile) error { return w.readFile(f, name) })
 			if err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -126,10 +158,10 @@ func (w *witnessing) readFile(f *dayFile, name string) error {
 	r := newReading()
 	err := f.readPassages(w.tick, func(l *line) { r.take(l.entry) }, func(p *passage) {
 		switch unsigned := p.head.Header.Signer == nil; {
-		case unsigned || p.signature != nil && p.genuine(w.told, w.zone, name):
+		case unsigned || p.signature != nil && w.admits(p.head, w.zone) && p.fits(w.zone, name):
 			w.accept(r.finish(), name, unsigned)
 		case p.signature != nil:
-			forged = alteredAt(f.Name() + ", whose signature does not fit")
+			forged = alteredAt(f.Name() + misfit)
 		}
 		r = newReading()
 	})

@@ -9,9 +9,22 @@ const keptBytes = 8 << 20
 // and searches that come together read the same lines, in each copy and on each tour.
 // It belongs to one goroutine at a time.
 type Searcher struct {
+	// Told are the deployment's keys, if the caller has them. The record's own list counts otherwise.
+	Told *Keys
+	// Pause, if set, is called now and then in a long file.
+	Pause func()
+
+	// checks are by the file's path.
+	checks map[string]*check
 	// entries are shared, so nothing may change them.
 	entries map[string]*entry
 	bytes   int
+}
+
+func (s *Searcher) pause() {
+	if s.Pause != nil {
+		s.Pause()
+	}
 }
 
 func decodeLine(line []byte) (*entry, error) {

@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"maps"
 	"path/filepath"
+	"reflect"
 	"slices"
 	"time"
 
@@ -44,6 +45,8 @@ type Stay struct {
 	Shortfalls []achieved.Shortfall `json:"shortfalls,omitempty"`
 	// SetAside says that it is from the record of an earlier deployment.
 	SetAside bool `json:"set_aside,omitempty"`
+	// Unsigned says that it rests on lines with no signature, in which an edit may not show.
+	Unsigned bool `json:"unsigned,omitempty"`
 	// Doubt gives every reason why the relay may have been on another group at the time asked for.
 	Doubt string `json:"doubt,omitempty"`
 }
@@ -74,23 +77,39 @@ func Gather(relay node.ID, at time.Time, tour Tour) (Stay, error) {
 	if relay.Role() != node.RoleRelay {
 		return Stay{}, fmt.Errorf("%s is not a relay", relay)
 	}
-	return gather(&query{Relay: relay, At: at}, tour)
+	return gather(query{Relay: relay, At: at}, tour)
 }
 
-// gather makes two tours, so that a search holds only a few entries.
-func gather(q *query, tour Tour) (Stay, error) {
+// gather goes by the signed lines, and then sees whether any that an earlier release wrote say more.
+func gather(q query, tour Tour) (Stay, error) {
+	first := q
+	signed, err := first.run(tour)
+	if !first.MetPlain {
+		return signed, err
+	}
+	q.TakesPlain = true
+	stay, err := q.run(tour)
+	stay.Unsigned = err == nil && !reflect.DeepEqual(stay, signed)
+	return stay, err
+}
+
+// run makes two tours, so that a search holds only a few entries.
+func (q *query) run(tour Tour) (Stay, error) {
 	q.Version = version
 	for _, q.Second = range []bool{false, true} {
 		search, err := json.Marshal(q)
 		if err == nil {
 			search, err = tour(search)
 		}
+		var next *query
 		if err == nil {
-			q, err = parseSearch(search)
+			next, err = parseSearch(search)
 		}
-		switch {
-		case err != nil:
+		if err != nil {
 			return Stay{}, err
+		}
+		*q = *next
+		switch {
 		case q.Latest == nil && q.Altered != "":
 			return Stay{}, fmt.Errorf("%w at %s, and has nothing on that relay at that time", ErrAltered, q.Altered)
 		case q.Latest == nil:
@@ -221,8 +240,12 @@ func (q *query) searchFile(f *dayFile, name string) error {
 	witnesses := q.witnesses()
 	spans := q.choose(f, witnesses)
 	var last word
-	read := map[string]bool{}
+	read, signed := map[string]bool{}, q.lines.check(f, name)
+	q.MetPlain = q.MetPlain || len(signed.plain) > 0
 	err := f.read(spans, func(e *entry, offset int64) {
+		if signed.cut.have(offset) || signed.plain.have(offset) && !q.TakesPlain {
+			e = new(entry) // which ends each word, as a header does
+		}
 		if at := (place{name, offset}); q.Second {
 			q.findCertificate(e)
 			q.findMoves(e, at)
@@ -238,7 +261,18 @@ func (q *query) searchFile(f *dayFile, name string) error {
 		q.hear(w)
 	}
 	q.Altered = cmp.Or(q.Altered, f.altered)
+	if signed.forged || slices.ContainsFunc(signed.heads, q.namesAStranger) {
+		q.Altered = cmp.Or(q.Altered, f.Name()+misfit)
+	}
 	return err
+}
+
+// namesAStranger reports whether a header's key is known to be no agent's. Only the second tour has every folder's list of keys.
+func (q *query) namesAStranger(head *line) bool {
+	if q.Sought == nil && q.lines != nil && q.lines.Told != nil {
+		return !q.lines.Told.admits(head, q.Relay.Zone())
+	}
+	return q.Second && !q.Signers.admits(head, q.Relay.Zone())
 }
 
 // nearby is more than the time between two entries of a leader, and than a report lags.
@@ -296,8 +330,10 @@ type query struct {
 	Sought  *Sought  `json:",omitempty"`
 	Origins []Origin `json:",omitempty"`
 	Origin  *Origin  `json:",omitempty"`
-	// Altered is the file and line of the first broken seal.
+	// Altered is the place of the first broken seal or signature.
 	Altered string `json:",omitempty"`
+	// MetPlain says that a file has a passage that names no signer. Its lines count only with TakesPlain.
+	MetPlain, TakesPlain bool `json:",omitempty"`
 
 	// Latest is the last word from the relay about a stay that began by then.
 	Latest *entry

@@ -116,7 +116,7 @@ func TestExcerptsGiveTheAnswerOfWholeFiles(t *testing.T) {
 
 // Virtual time cannot see what a search costs, so damage shows where it has read.
 //
-// A search reads the lines around its time, and looks back for the relay's last word. It notices damage only there. A file
+// A search reads the lines around its time, and looks back for the relay's last word. It notices broken seals only there. A file
 // whose times do not rise is read whole.
 //
 //reference:record Answers

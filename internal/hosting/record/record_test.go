@@ -260,7 +260,7 @@ func TestStoredSample(t *testing.T) {
 	}
 	stay, err := query(sample)
 	require.NoError(t, err)
-	require.Equal(t, Stay{Group: 2, Since: noon.Add(time.Second / 2), Certificate: &Certificate{
+	require.Equal(t, Stay{Group: 2, Since: noon.Add(time.Second / 2), Unsigned: true, Certificate: &Certificate{
 		Plan: "ab", Epoch: 10, Term: 1, Entry: "cd", Groups: []int{1, 2}, Signatures: map[int]string{0: signature},
 	}}, stay)
 	_, err = query(strings.Replace(sample, `"certified":`, `"certi`, 1))

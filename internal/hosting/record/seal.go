@@ -9,7 +9,7 @@ import (
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
 
-// A search reads too few lines to check the signature of their chain. So each
+// A signature cannot say which line is damaged. So each
 // line ends with a seal, a checksum of its text and of its offset in the file. An edit breaks the
 // seal of its own line, and one that adds or removes text breaks every seal after it too.
 

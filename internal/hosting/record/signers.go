@@ -86,6 +86,14 @@ func (s *signers) Verify(agent node.ID, message []byte, signature node.Signature
 	return false
 }
 
+// knowsAll reports whether every key that can have signed at a time is among them.
+func (s *signers) knowsAll(at time.Time) bool { return s.Agents != 0 && !at.Before(s.Since) }
+
+// admits reports whether a header's key is among them, or may be one that they have missed.
+func (s *signers) admits(head *line, zone int) bool {
+	return !s.knowsAll(head.At) || Keys{Accepted: s.Keys}.admits(head, zone)
+}
+
 // refute reports whether a certificate, signed at about that time, is not as a majority signed it.
 //
 // A certificate is not verified if its keys may be missing. That applies to what was signed before the folders began to keep
@@ -94,7 +102,7 @@ func (s *signers) Verify(agent node.ID, message []byte, signature node.Signature
 //
 //reference:record Edits
 func (s *signers) refute(c *Certificate, zone int, signed time.Time) bool {
-	if c == nil || s.Agents == 0 || signed.Before(s.Since) {
+	if c == nil || !s.knowsAll(signed) {
 		return false
 	}
 	var digest node.Digest

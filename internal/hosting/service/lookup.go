@@ -60,10 +60,11 @@ func (l *lookup) forget() {
 }
 
 func (a *Agent) consult(searcher *record.Searcher, question []byte) ([]byte, error) {
+	told, _ := a.toldKeys()
 	if !record.IsInquiry(question) {
+		searcher.Told, searcher.Pause = &told, a.node.pause
 		return searcher.Advance(question, a.lookup.settings.Dir)
 	}
-	told, _ := a.toldKeys()
 	return a.lookup.settings.Testify(question, told, a.node.pause)
 }
 
