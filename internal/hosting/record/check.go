@@ -78,12 +78,16 @@ func (c *check) add(text []byte, zone int, name string) {
 	c.upto += int64(len(text))
 	switch e, err := skim(text); {
 	case err != nil: // torn, or else the next signature will not fit
-	case e.smuggles():
-		c.closed.forged = true
 	case e.Header != nil:
 		c.closed = c.verdict(start, zone, name)
 		c.open, c.signedTo = &passage{head: lineOf(e, text)}, c.upto
+		if e.Header.Signer == nil {
+			c.signedTo = start
+		} else if e.smuggles() {
+			c.closed.forged = true
+		}
 	case c.open != nil && c.open.head.Header.Signer != nil:
+		c.closed.forged = c.closed.forged || e.smuggles()
 		c.open.add(lineOf(e, text), func(*line) {})
 		if len(c.open.unsigned) == 0 {
 			c.signedTo = c.upto
