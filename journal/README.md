@@ -199,7 +199,7 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 | [The zone counted on a relay that was bypassed, or on the wrong group](bug-bypass-counted-on.md) | `TestABypassOutlivesItsLog`, `TestABypassThatIsRememberedIsAskedAboutThoughAnotherRelayIsNamed`, `TestARelayStaysOutAfterAReinstateHasFailed`, `TestAnElectionDoesNotForgetThatAPersonHasARelay`, `TestReinstateSetsARelayThatWasNeverDeclaredOut`, `TestTheWordThatARelayIsInServiceOutlastsItsLeader` |
 | [A confirmed cancelling was undone by another API](bug-cancelling-undone-by-another-api.md) | `TestARestoredOrderThatWasCancelledEndsOnceLostLogIsReleased`, `TestNoTimingOfACutUndoesAConfirmedCancelling` |
 | [An agent's catch-up deposed its leader](bug-catch-up-fills-the-link.md) | `TestACopyLeavesRoomBehindAShaperThatLetsABurstThrough` |
-| [Caveats that hid a bug](bug-caveats.md) | `TestACancellingOutlastsItsFeedersLongOutage`, `TestAFreshInstallKeepsTheRecord`, `TestASharedTokenOrAnOpenDoorIsRefused`, `TestAnEditWithNewSealsIsNeverTakenForProtection`, `TestNoChangeByHandIsAdvisedFromANormalThatFailsItsProof` |
+| [Caveats that hid a bug](bug-caveats.md) | `TestACancellingOutlastsTheLogsMemoryAndARestartOfItsAPI`, `TestAFreshInstallKeepsTheRecord`, `TestASharedTokenOrAnOpenDoorIsRefused`, `TestAnEditWithNewSealsIsNeverTakenForProtection`, `TestNoChangeByHandIsAdvisedFromANormalThatFailsItsProof` |
 | [A changeover's cost grew with the fourth power of the grid](bug-changeover-compared-every-two-substations.md) | `TestNewNamesHideNoMoveOfARelay` |
 | [Three holes in the fixes for changes of plan](bug-changes-of-plan-second-test.md) | `TestATransferIsWithdrawnBeforeItsFeedersLoseTheirLastMode`, `TestAZoneServesNoSwitchThatItsPlanNoLongerLogs`, `TestAnEarlierReleasesKeysRestoreOnlyTheNodesThatTheyAreFor`, `TestAnEarlierReleasesPlanTakesNoOtherGridThoughItsDefaultsSuit` |
 | [More holes in the changes of plan](bug-changes-of-plan-third-test.md) | `TestAMachineCanBeReplacedAtAnyStepOfAChange`, `TestAStepIsNotCheckedOnAnotherDeployment`, `TestAWithdrawnTransferTakesUpAMendedInventory`, `TestAnAPIThatHasRestartedVouchesForNoStoppedZone`, `TestAnEarlierReleasesFolderIsNamedBeforeItsKeysChange`, `TestTheFirstReleasesRolloutIsKnownByWhatItStaged` |

@@ -11,7 +11,7 @@ The generated reference was searched for words such as "cannot" and "lost", and 
 | With no options, the outstation lent its token to every user of the machine | Fixed. It needs TLS or `--allow` on loopback too. Serving only readings would still have leaked what the API keeps behind a token | `TestASharedTokenOrAnOpenDoorIsRefused` |
 | A search for one instant was sure of an edited line that had a new seal | Fixed. It checks the chain of signatures | `TestAnEditWithNewSealsIsNeverTakenForProtection` |
 | After a fresh install, a history was `unknown` though the agents had the record | Fixed. It goes on in `earlier`, by the feeder's name, for times before the present record | `TestAFreshInstallKeepsTheRecord` |
-| A cancelled order can come back after a long outage | **Open.** The manual said that it is then unmet. An order for that feeder alone is `met`, with no alarm | `TestACancellingOutlastsItsFeedersLongOutage` |
+| A cancelled order can come back after a long outage | [Fixed](bug-cancelling-undone-by-another-api.md). The manual said that it was then unmet, but an order for that feeder alone was `met` | `TestACancellingOutlastsTheLogsMemoryAndARestartOfItsAPI` |
 
 **The search.** The API could have checked each answer against a history, but `epochrelay record` would have stayed open, and each question would decode a whole day.
 So a search skims its files for the chain, and keeps the result while their text stays the same. Writing that showed one more hole: the chain leaves out headers and needless marks, and a search took a word that was put into one.
@@ -26,18 +26,11 @@ A file with every sign of signing removed looks like one of f9ef0a8. Doubting al
 
 **The history.** The API asks each agent that keeps an earlier record for its feeders, once for each request. A first version shared that through `sync.OnceValue`, whose lock stops virtual time, and its tests hung.
 
-**The cancelling.** Neither of these was built, since each only moves the bound:
-
-- A log could remember more endings.
-- An API could enter a forgotten cancelling again. That fails while no API runs, and 17 of them would push each other out for ever.
-
-The whole rule is that a log keeps a cancelling until it is told that every listed zone has it. That needs a new kind of entry, its model, and a search whose orders list several zones.
-
 ## Limits that hide nothing
 
 | Caveat | Why it stays |
 |---|---|
-| A restore follows an order that was cancelled after the backup | Nothing that survives knows of the cancelling, and dropping the backup's orders could end a fast trip. `restore` and the hold `lost-log` both say that later orders are lost |
+| A restore follows an order that was cancelled after the backup | An API whose disk survives repeats the cancelling. Otherwise nothing knows of it, and dropping the backup's orders could end a fast trip. `restore` and the hold `lost-log` both say that later orders are lost |
 | A new feeder is on no order's list | `amend` says so by name before the first step, and the last step says to give it its orders. `ctl orders` shows each list, and the feeder shows as normal. No alarm stands, since an order does not remember that it was given with `--all` |
 | An order that no zone has saved lives in one API | The command fails and says so, and `ctl orders` has `"saved": false`. Nothing was confirmed |
 | Events are lost when an API restarts | The answer has `gap`. Moves and orders are in the record |
