@@ -75,12 +75,20 @@ func TestTheDescriptionHasExactlyTheRoutes(t *testing.T) {
 	require.ElementsMatch(t, api.Codes(), codes)
 }
 
+var describedPaths = sync.OnceValue(func() map[*regexp.Regexp]any {
+	items, parameter := map[*regexp.Regexp]any{}, regexp.MustCompile(`\{\w+\}`)
+	for path, item := range at(description(), "paths") {
+		items[regexp.MustCompile("^"+parameter.ReplaceAllString(path, "[^/]+")+"$")] = item
+	}
+	return items
+})
+
 // conform checks a JSON answer against the description. A key that it leaves out fails too.
 func conform(t testing.TB, request *http.Request, a answer) {
 	t.Helper()
 	response := at(description(), "components", "responses", "Failure")
-	for path, item := range at(description(), "paths") {
-		if a.status == http.StatusOK && regexp.MustCompile("^"+regexp.MustCompile(`\{\w+\}`).ReplaceAllString(path, "[^/]+")+"$").MatchString(request.URL.EscapedPath()) {
+	for path, item := range describedPaths() {
+		if a.status == http.StatusOK && path.MatchString(request.URL.EscapedPath()) {
 			response = at(item, strings.ToLower(request.Method), "responses", "200")
 		}
 	}
@@ -89,16 +97,19 @@ func conform(t testing.TB, request *http.Request, a answer) {
 	match(t, request.URL.Path, at(response, "content", "application/json", "schema"), value)
 }
 
+var kinds = map[string]string{"object": "map[string]interface {}", "array": "[]interface {}", "string": "string", "boolean": "bool", "number": "float64", "integer": "float64"}
+
+// match sees every field of every answer, so it looks keys up itself: require.Contains would scan them by reflection.
 func match(t testing.TB, where string, schema object, value any) {
-	t.Helper()
-	kind := map[string]string{"object": "map[string]interface {}", "array": "[]interface {}", "string": "string", "boolean": "bool", "number": "float64", "integer": "float64"}
 	name := schema["type"]
 	if nullable := list(name); nullable != nil {
 		if name = nullable[0]; value == nil {
 			return
 		}
 	}
-	require.Equal(t, kind[fmt.Sprint(name)], fmt.Sprintf("%T", value), where)
+	if kinds[fmt.Sprint(name)] != fmt.Sprintf("%T", value) {
+		t.Fatalf("%s is %T, and is described as %v", where, value, name)
+	}
 	if options := list(schema["enum"]); options != nil {
 		require.Contains(t, options, value, where)
 	}
@@ -109,12 +120,16 @@ func match(t testing.TB, where string, schema object, value any) {
 	for _, part := range append(slices.Clone(list(schema["allOf"])), schema) {
 		maps.Copy(properties, at(part, "properties"))
 		for _, key := range list(at(part)["required"]) {
-			require.Contains(t, value, key, where)
+			if _, has := at(value)[key.(string)]; !has {
+				t.Fatalf("%s lacks %q", where, key)
+			}
 		}
 	}
 	for key, field := range at(value) {
 		if len(properties) > 0 {
-			require.Contains(t, properties, key, where)
+			if properties[key] == nil {
+				t.Fatalf("%s has %q, which is not described", where, key)
+			}
 			match(t, where+"."+key, at(properties[key]), field)
 		}
 	}
