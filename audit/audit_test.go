@@ -15,6 +15,9 @@ import (
 
 // TestAudit shares one build of the program among the parts of the short audit.
 func TestAudit(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes long: give -short=false")
+	}
 	b, err := newBench(t.Context(), filepath.Join(t.ArtifactDir(), "bench"))
 	require.NoError(t, err)
 	t.Run("live", func(t *testing.T) {

@@ -13,6 +13,7 @@ import (
 
 	"github.com/epochrelay/epochrelay/bench/pool"
 	"github.com/epochrelay/epochrelay/internal/commands"
+	"github.com/epochrelay/epochrelay/internal/files/sweeptest"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/testbed/check"
 	"github.com/epochrelay/epochrelay/internal/testbed/scenario"
@@ -116,7 +117,7 @@ func TestEveryLineHasFrozenPlansThatFitItsGrids(t *testing.T) {
 			continue
 		}
 		tried[l.utility] = true
-		for _, grid := range gridSeeds {
+		for _, grid := range gridSeeds[:sweeptest.Size(len(gridSeeds), 1)] {
 			_, err := frozen.Open("plans/" + l.utility.planName(grid))
 			require.NoError(t, err)
 			idle := line{name: l.name, utility: l.utility, length: second}

@@ -108,18 +108,31 @@ func (c check) search(t *testing.T) (verdict, output string) {
 		args = append(args, "-D"+define)
 	}
 	run("spin", append(args, "-a", source)...)
-	run("gcc", "-O2", "-w", "-DSAFETY", "-DNOREDUCE", "-DNOFAIR", "-DMEMLIM=4096", "-o", "pan", "pan.c")
+	compile := func(level, megabytes string) {
+		run("gcc", level, "-w", "-DSAFETY", "-DNOREDUCE", "-DNOFAIR", "-DMEMLIM="+megabytes, "-o", "pan", "pan.c")
+	}
+	verify := func(depth string) string { return run(filepath.Join(dir, "pan"), "-n", "-b", "-w22", depth) }
+	const violated = `assertion violated (\w+)`
+
+	// Most assertions fail sooner than the optimiser would end. The small memory ends a search that does not.
+	if c.verdict != holds {
+		compile("-O0", "80")
+		if output = verify("-m200000"); find(violated, output) == c.verdict {
+			return c.verdict, output
+		}
+	}
+	compile("-O2", "4096")
 
 	// The verifier takes its whole stack at the start, so it gets a deep one only if it needs it.
 	for _, depth := range []string{"-m200000", "-m4000000", "-m20000000"} {
-		if output = run(filepath.Join(dir, "pan"), "-n", "-b", "-w22", depth); !strings.Contains(output, "depth limit reached") {
+		if output = verify(depth); !strings.Contains(output, "depth limit reached") {
 			break
 		}
 	}
 	if strings.Contains(output, "errors: 0") && !strings.Contains(output, "Search not completed") {
 		return holds, output
 	}
-	return find(`assertion violated (\w+)`, output), output
+	return find(violated, output), output
 }
 
 // find returns what the pattern's one group matches, if anything.

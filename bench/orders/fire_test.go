@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/epochrelay/epochrelay/internal/files/sweeptest"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 )
 
@@ -19,6 +20,7 @@ func (s *fireSeason) shownWellInside(p *period) bool {
 }
 
 func TestAFireSeasonAgreesWithTheEmulatorsLogs(t *testing.T) {
+	sweeptest.Long(t)
 	s := &fireSeason{deployment: &deployment{options: options{programs: t.TempDir(), fire: true, amendments: 2, feeders: 24, yards: 6, seed: 7, rest: time.Second}}}
 	build(t, "-o", s.programs, "../../cmd/...")
 	defer s.close()

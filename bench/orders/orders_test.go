@@ -9,11 +9,13 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/epochrelay/epochrelay/internal/files/sweeptest"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 )
 
 // It has enough feeders for them to take their orders in turns.
 func TestEveryRelayIsOnItsGroupWhenAnOrderForManyFeedersIsAnswered(t *testing.T) {
+	sweeptest.Long(t)
 	d := &deployment{options: options{programs: t.TempDir(), feeders: 70, relays: 4, yards: 2, seed: 7, rounds: 1, season: 3, unthinned: time.Minute}}
 	build(t, "-o", d.programs, "../../cmd/...")
 	defer d.close()
@@ -28,6 +30,7 @@ func build(t *testing.T, args ...string) {
 }
 
 func TestAMasterThatIsNotOursOrdersFeedersAndSeesFailuresAsBadQuality(t *testing.T) {
+	sweeptest.Long(t)
 	d := &deployment{options: options{programs: t.TempDir(), masterProgram: filepath.Join(t.TempDir(), "master"), feeders: 8, relays: 4, yards: 2, seed: 7}}
 	build(t, "-o", d.programs, "../../cmd/...")
 	build(t, "-C", "../master", "-o", d.masterProgram)

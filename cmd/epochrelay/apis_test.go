@@ -15,6 +15,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/epochrelay/epochrelay/internal/files/sweeptest"
 	"github.com/epochrelay/epochrelay/internal/hosting/api"
 	"github.com/epochrelay/epochrelay/internal/hosting/host/hosttest"
 	"github.com/epochrelay/epochrelay/internal/hosting/service"
@@ -141,6 +142,7 @@ func (k *desks) loseEach() {
 }
 
 func TestTwoAPIsTakeCrossingOrdersWhileNodesAndAPIsFail(t *testing.T) {
+	sweeptest.Long(t)
 	inBothLayouts(t, "a process each", func(t *testing.T, layout string) {
 		k, h := deployTwoAPIs(t, layout == "--serve"), newRegisters(8)
 		d := k.deployment

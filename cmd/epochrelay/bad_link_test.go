@@ -6,12 +6,14 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/epochrelay/epochrelay/internal/files/sweeptest"
 	"github.com/epochrelay/epochrelay/internal/hosting/host/hosttest"
 	"github.com/epochrelay/epochrelay/internal/testbed/report"
 	"github.com/epochrelay/epochrelay/internal/testbed/report/reporttest"
 )
 
 func TestLeadersWithBadLinksMakeWay(t *testing.T) {
+	sweeptest.Long(t)
 	scenario := write(t, "links.toml", `seed = 5
 duration = "9s"
 grid = {feeders = 1, relays = 10, sites = 8, seed = 7, scheme = "leases", every_group = true}

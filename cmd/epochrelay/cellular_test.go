@@ -11,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/epochrelay/epochrelay/internal/files/sweeptest"
 	"github.com/epochrelay/epochrelay/internal/hosting/control"
 	"github.com/epochrelay/epochrelay/internal/hosting/host/hosttest"
 	"github.com/epochrelay/epochrelay/internal/hosting/record"
@@ -42,6 +43,7 @@ func (c *cellular) routeFiles() []string {
 }
 
 func TestOrdersFinishBehindNAT(t *testing.T) {
+	sweeptest.Long(t)
 	inBothLayouts(t, "alone", func(t *testing.T, layout string) {
 		const mappingLasts = 5 * time.Second
 		c, centres := newCellular(t, layout, false, mappingLasts), []string{"cc1", "cc2", "cc3"}
@@ -74,9 +76,7 @@ func TestOrdersFinishBehindNAT(t *testing.T) {
 //
 //reference:deployment Cellular links
 func TestAnIdleRelayOnAMeteredLinkKeepsToItsBudget(t *testing.T) {
-	if testing.Short() {
-		t.Skip("it takes four minutes of real time")
-	}
+	sweeptest.Long(t)
 	inBothLayouts(t, "alone", func(t *testing.T, layout string) {
 		c, centres := newCellular(t, layout, true, 30*time.Second), []string{"cc1", "cc2", "cc3"}
 		c.obeys("at first", "fast-trip")

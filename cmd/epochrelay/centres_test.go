@@ -214,10 +214,11 @@ func (c *centres) loseForLong(centre int) {
 }
 
 func TestOrdersGoOnWithoutEitherCentre(t *testing.T) {
+	sweeptest.Long(t)
 	inBothLayouts(t, "a process each", func(t *testing.T, layout string) {
 		c, h := deployCentres(t, layout == "--serve"), newRegisters(0)
 		requireLinearizable(t, c.deployment, h, c.storm(h), func(*rand.Rand) {
-			for centre := range sweeptest.Size(2, 1) {
+			for centre := range 2 {
 				c.loseForLong(centre)
 			}
 			c.loseBriefly(1)

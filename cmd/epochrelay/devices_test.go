@@ -11,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/epochrelay/epochrelay/internal/files/sweeptest"
 	"github.com/epochrelay/epochrelay/internal/hosting/host/hosttest"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
@@ -28,6 +29,7 @@ func causes(records recorded) map[node.Cause]int {
 }
 
 func TestEmulatedDevicesThroughEveryNamedFailure(t *testing.T) {
+	sweeptest.Long(t)
 	inBothLayouts(t, "--pack=1", emulateEveryNamedFailure)
 }
 

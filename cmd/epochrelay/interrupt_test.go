@@ -34,7 +34,7 @@ var (
 	// For kills and full disks at length, run `go test ./cmd/epochrelay -run 'AKilled|AFull' -interruptions 100 -timeout 1h`.
 	//
 	//reference:testbed Longer runs
-	interruptions = flag.Int("interruptions", 0, "how often each command that writes is killed, and given a full disk (3, or 1 under -short or if it plays in real time)")
+	interruptions = flag.Int("interruptions", 0, "how often each command that writes is killed, and given a full disk (3, or 1 if it plays in real time)")
 	ownMounts     = flag.Bool("own-mounts", false, "set by the test that starts itself again in a mount namespace")
 )
 
@@ -92,7 +92,7 @@ func (r *trial) rounds() int {
 	if r.plays() || r.name == "spread-play" {
 		return max(*interruptions, 1)
 	}
-	return cmp.Or(*interruptions, sweeptest.Size(3, 1))
+	return cmp.Or(*interruptions, 3)
 }
 
 func (r *trial) command(ctx context.Context, dir, line string) *exec.Cmd {
@@ -265,6 +265,7 @@ func awaitChanges(changes *os.File, count int) (seen int) {
 //
 //reference:files Outputs
 func TestAKilledCommandLeavesTheOldFilesOrTheNew(t *testing.T) {
+	sweeptest.Long(t)
 	eachWriter(t, func(r *trial) {
 		dir, killed, kept := r.t.TempDir(), 0, 0
 		for round := 0; killed < r.rounds(); round++ {
@@ -293,6 +294,7 @@ func TestAKilledCommandLeavesTheOldFilesOrTheNew(t *testing.T) {
 }
 
 func TestAFullDiskLeavesTheOldFilesOrTheNew(t *testing.T) {
+	sweeptest.Long(t)
 	if !*ownMounts {
 		rerunWithOwnMounts(t)
 		return
@@ -338,7 +340,7 @@ func rerunWithOwnMounts(t *testing.T) {
 	require.NoError(t, err)
 	_, only, _ := strings.Cut(flag.Lookup("test.run").Value.String(), "/")
 	cmd := exec.CommandContext(t.Context(), self, "-test.v", "-test.run=^"+t.Name()+"$/"+only, "-own-mounts",
-		"-test.parallel="+flag.Lookup("test.parallel").Value.String(), fmt.Sprint("-test.short=", testing.Short()), fmt.Sprint("-interruptions=", *interruptions))
+		"-test.parallel="+flag.Lookup("test.parallel").Value.String(), fmt.Sprint("-interruptions=", *interruptions))
 	cmd.SysProcAttr = &syscall.SysProcAttr{
 		Cloneflags: syscall.CLONE_NEWUSER, Unshareflags: syscall.CLONE_NEWNS, Pdeathsig: syscall.SIGKILL,
 		UidMappings: []syscall.SysProcIDMap{{HostID: os.Getuid(), Size: 1}}, GidMappings: []syscall.SysProcIDMap{{HostID: os.Getgid(), Size: 1}},

@@ -22,6 +22,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/epochrelay/epochrelay/internal/files/sweeptest"
 	"github.com/epochrelay/epochrelay/internal/hosting/host/hosttest"
 )
 
@@ -352,6 +353,7 @@ func (d *deployment) fail(random *rand.Rand) {
 // A reading that is called live has all that was confirmed before it began, and each order takes
 // effect once, while leaders are paused, cut off, deposed and killed.
 func TestReadsAndOrdersAreLinearizable(t *testing.T) {
+	sweeptest.Long(t)
 	for layout, served := range map[string]bool{"each": false, "served": true} {
 		t.Run(layout, func(t *testing.T) {
 			t.Parallel()

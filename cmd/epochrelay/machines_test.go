@@ -113,11 +113,12 @@ func (e estate) diagnosed(victim string, cause census.Cause) (found bool) {
 }
 
 func TestCtlNamesTheMachineAndTheCause(t *testing.T) {
+	sweeptest.Long(t)
 	inBothLayouts(t, "alone", func(t *testing.T, layout string) {
 		e, draw := newEstate(t, layout), rand.New(rand.NewPCG(*machinesSeed, uint64(len(layout))))
 		defer func() { t.Log("at the end:", e.machines().Attention) }()
 		all := ailments()
-		for _, i := range draw.Perm(sweeptest.Size(len(all), 4)) {
+		for _, i := range draw.Perm(len(all)) {
 			a, machines := all[i], strings.Fields(all[i].strikes)
 			victim := machines[draw.IntN(len(machines))]
 			t.Log(a.name, "at", victim)
@@ -132,6 +133,7 @@ func TestCtlNamesTheMachineAndTheCause(t *testing.T) {
 }
 
 func TestCtlFindsNothingInAHealthyStorm(t *testing.T) {
+	sweeptest.Long(t)
 	inBothLayouts(t, "alone", func(t *testing.T, layout string) {
 		e := newEstate(t, layout)
 		e.eventually("the storm's orders", func() bool {
@@ -139,7 +141,7 @@ func TestCtlFindsNothingInAHealthyStorm(t *testing.T) {
 			if hosttest.RealClock() { // or else a stall may have a node missed for a moment
 				require.Empty(t, e.machines().Attention)
 			}
-			return strings.Count(e.storm.output(), `"finished"`) >= sweeptest.Size(60, 20)
+			return strings.Count(e.storm.output(), `"finished"`) >= 60
 		})
 		for i, m := range e.machines().Machines {
 			require.Equal(t, everyMachine[i], m.Name)
@@ -151,6 +153,7 @@ func TestCtlFindsNothingInAHealthyStorm(t *testing.T) {
 }
 
 func TestCanStopAnswersByItsExitStatus(t *testing.T) {
+	sweeptest.Long(t)
 	inBothLayouts(t, "alone", func(t *testing.T, layout string) {
 		e := newEstate(t, layout) // which has had a yes for cc1 and for cc3
 		no := func(why string, machines ...string) {

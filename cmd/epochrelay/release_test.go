@@ -13,6 +13,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/epochrelay/epochrelay/internal/files/sweeptest"
 	"github.com/epochrelay/epochrelay/internal/hosting/host/hosttest"
 )
 
@@ -32,6 +33,7 @@ func (u *upgrade) shell(line string) *program {
 
 // TestTheReleaseRunsTheFiveMachineExample follows docs/deploy.md with nothing but the archive.
 func TestTheReleaseRunsTheFiveMachineExample(t *testing.T) {
+	sweeptest.Long(t)
 	t.Parallel()
 	u, dist := &upgrade{t: t, dir: t.TempDir(), hosts: hosttest.Subnet(t)}, t.TempDir()
 	startCommand(t, exec.CommandContext(t.Context(), "../../scripts/release", dist, runtime.GOARCH)).exits(0)

@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/epochrelay/epochrelay/internal/files/sweeptest"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/testbed/history"
 	"github.com/epochrelay/epochrelay/internal/testbed/report/reporttest"
@@ -42,6 +43,7 @@ func TestCtlGivesListsAndCancelsStandingOrders(t *testing.T) {
 }
 
 func TestStandingOrdersKeepTheirTimesThroughAnIslandAndALeadersDeath(t *testing.T) {
+	sweeptest.Long(t)
 	scenario := write(t, "standing.toml", `seed = 1
 duration = "14s"
 grid = {profile = "mixed", feeders = 2, relays = 16, sites = 4, seed = 3, fire_risk = 1, islands = 1}
@@ -59,6 +61,7 @@ event = [
 }
 
 func TestAnOrderStartsThoughACentreAndBothAPIsAreLostBeforeThen(t *testing.T) {
+	sweeptest.Long(t)
 	inBothLayouts(t, "a process each", func(t *testing.T, layout string) {
 		c := deployCentres(t, layout == "--serve")
 		allIn := func(mode string) func() bool {

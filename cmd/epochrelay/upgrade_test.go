@@ -14,6 +14,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/epochrelay/epochrelay/internal/files/sweeptest"
 	"github.com/epochrelay/epochrelay/internal/hosting/host/hosttest"
 )
 
@@ -163,6 +164,7 @@ func (u *upgrade) requireRecord(relay, folder string) {
 // TestADeploymentOfTheFirstReleaseIsUpgraded follows the changelog. The sample is the five-machine example with two
 // inverters, stopped with relays on lease, F1 at epoch 24, and holds on F1.R4, F2 and F2.solar2.
 func TestADeploymentOfTheFirstReleaseIsUpgraded(t *testing.T) {
+	sweeptest.Long(t)
 	t.Parallel()
 	u := unpack(t, "af57824", hosttest.Subnet(t))
 	defer u.stop("*")

@@ -11,11 +11,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/epochrelay/epochrelay/internal/commands"
+	"github.com/epochrelay/epochrelay/internal/files/sweeptest"
 	"github.com/epochrelay/epochrelay/internal/testbed/history"
 	"github.com/epochrelay/epochrelay/internal/testbed/report"
 )
 
 func TestCheckARecordedRun(t *testing.T) {
+	sweeptest.Long(t)
 	dir := t.TempDir()
 	call := func(status int, args ...string) string {
 		t.Helper()

@@ -11,6 +11,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/epochrelay/epochrelay/internal/files/sweeptest"
 )
 
 // feederStorm puts every promise to the test: churn, faults, a lost leader, and then a lost zone.
@@ -32,6 +34,7 @@ event = [
 var onProcesses = flag.Bool("processes", false, "take the public feeders through their storm on real processes, in real time")
 
 func TestPublicFeedersHoldEveryPromiseInAStorm(t *testing.T) {
+	sweeptest.Long(t)
 	const data = "../../../shared/data/"
 	if _, err := os.Stat(data); err != nil {
 		t.Skip("needs ../shared/data")

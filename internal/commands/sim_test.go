@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/epochrelay/epochrelay/internal/files/sweeptest"
 	"github.com/epochrelay/epochrelay/scenarios"
 )
 
@@ -30,19 +31,20 @@ at = "6s"
 target = "relay"
 count = 72
 `...), 0o600))
-	for _, c := range []struct {
+	cases := []struct {
 		args   []string
 		status int
 		says   string
 	}{
+		{[]string{"quick-start", "--control", "careless"}, exitBadInput, "not one of"},
+		{[]string{bad}, exitBadInput, "bad.toml: durration: unknown key"},
+		{[]string{"quick-start", "--out", filepath.Join(bad, "out")}, exitFailed, "not a directory"},
 		{[]string{"quick-start", "--seeds", "2"}, 0, "2 seeds, 0 failed"},
 		{[]string{"quick-start"}, 0, "Every promise held."},
 		{[]string{dead}, exitBroken, "without contact"},
 		{[]string{"quick-start", "--control", "unordered"}, exitBroken, "BROKEN"},
-		{[]string{"quick-start", "--control", "careless"}, exitBadInput, "not one of"},
-		{[]string{bad}, exitBadInput, "bad.toml: durration: unknown key"},
-		{[]string{"quick-start", "--out", filepath.Join(bad, "out")}, exitFailed, "not a directory"},
-	} {
+	}
+	for _, c := range cases[:sweeptest.Size(len(cases), 2)] {
 		var output strings.Builder
 		require.Equal(t, c.status, Main(append([]string{"sim", "--out", dir}, c.args...), &output, &output), output.String())
 		require.Contains(t, output.String(), c.says)

@@ -12,6 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/epochrelay/epochrelay/internal/files/sweeptest"
 	"github.com/epochrelay/epochrelay/internal/physics/grid"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/planning/planner/groups"
@@ -42,7 +43,8 @@ func (o *office) stamps(dir string) map[string]plan.Stamp {
 
 func TestAVerifiedTableHasThePlansStamps(t *testing.T) {
 	o := newOffice(t)
-	for i, g := range []string{o.at("first.toml"), "../hosting/api/testdata/modes.toml", "../hosting/api/testdata/substations.toml"} {
+	grids := []string{o.at("first.toml"), "../hosting/api/testdata/modes.toml", "../hosting/api/testdata/substations.toml"}
+	for i, g := range grids[:sweeptest.Size(len(grids), 2)] {
 		planned, verified := fmt.Sprint("planned", i), fmt.Sprint("verified", i)
 		o.run(0, "plan", g, "--scheme", "leases", "--every-group", "--out", o.at(planned))
 		o.run(0, "verify", g, "--groups", o.at(planned, groups.FileName), "--out", o.at(verified))

@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/epochrelay/epochrelay/internal/files/sweeptest"
 	"github.com/epochrelay/epochrelay/internal/physics/protection"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/codec"
@@ -105,7 +106,7 @@ func TestAnAgentCatchesUpOnThinLinksAndDisturbsNobody(t *testing.T) {
 		},
 	} {
 		for _, agents := range []int{3, 5} {
-			for _, delay := range []time.Duration{0, 10 * tick, 40 * tick} {
+			for _, delay := range []time.Duration{40 * tick, 10 * tick, 0}[:sweeptest.Size(3, 1)] {
 				w := newWorld(agents)
 				w.setOutput(100)
 				w.run(3 * time.Second)

@@ -1,4 +1,4 @@
-// Package sweeptest sizes the tests that sweep over many cases.
+// Package sweeptest sizes the tests that sweep over many cases, or play for long.
 package sweeptest
 
 import "testing"
@@ -9,4 +9,12 @@ func Size[N int | uint64](full, few N) N {
 		return min(full, few)
 	}
 	return full
+}
+
+// Long leaves a test out under -short. It is for a play or a study that takes long and has no smaller size.
+func Long(t *testing.T) {
+	t.Helper()
+	if testing.Short() {
+		t.Skip("it takes long: give -short=false")
+	}
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/epochrelay/epochrelay/internal/commands"
+	"github.com/epochrelay/epochrelay/internal/files/sweeptest"
 	"github.com/epochrelay/epochrelay/internal/hosting/api"
 	"github.com/epochrelay/epochrelay/internal/hosting/control"
 	"github.com/epochrelay/epochrelay/internal/hosting/deploy"
@@ -76,8 +77,8 @@ func (a *amender) ctl(command string) string {
 
 // inConsole does nothing where there is no browser, so that the rest of the test still runs.
 func (a *amender) inConsole(use func(*pagetest.Tab)) {
-	if !pagetest.Installed() {
-		a.t.Log("chromium is not installed, so the console is not checked")
+	if !pagetest.Available() {
+		a.t.Log("there is no browser, so the console is not checked")
 		return
 	}
 	if a.tab == nil {
@@ -164,6 +165,7 @@ func (a *amender) showsRelays(zone string) (names []string) {
 //
 //reference:rollout Amendments
 func TestAmendingLeavesTheOtherSubstationRunning(t *testing.T) {
+	sweeptest.Long(t)
 	inBubble(t, func(t *testing.T, w host.World) {
 		whole, _ := planned("testdata/substations.toml")()
 		comes, joins, goes, leaves := whole.Sites[1].Name, "F1.R3", whole.Sites[2].Name, "F1.R2"

@@ -52,7 +52,7 @@ func TestAnOrderThatWaitsIsNotSentAfterALaterOneThatSaysOtherwise(t *testing.T) 
 			require.Equal(t, control.Superseded, code)
 		},
 		"a machine's wish and its disconnection": func(t *testing.T, w host.World) {
-			c := deployedOn(t, w, planned("testdata/machine.toml"), nil).run()
+			c := deployedOn(t, w, withAMachine, nil).run()
 			thaw := c.freeze(node.Site(c.plan.Zones[0].Modes[0].Switch))
 			earlier := c.waiting("PUT", c.site+"/permit"+longWait, full)
 			later := c.waiting("PUT", c.site+"/status"+longWait, `{"connected": false}`)

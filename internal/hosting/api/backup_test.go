@@ -10,6 +10,7 @@ import (
 	"filippo.io/age"
 	"github.com/stretchr/testify/require"
 
+	"github.com/epochrelay/epochrelay/internal/files/sweeptest"
 	"github.com/epochrelay/epochrelay/internal/hosting/api"
 	"github.com/epochrelay/epochrelay/internal/hosting/backup"
 	"github.com/epochrelay/epochrelay/internal/hosting/control"
@@ -93,6 +94,7 @@ func (c *cluster) reasons() map[string]string {
 //
 //reference:deployment Backups
 func TestARestoreOnAFireDayMovesNoRelayAndSaysWhatIsLost(t *testing.T) {
+	sweeptest.Long(t)
 	for lost, survives := range map[string]func(node.ID) bool{"everything": nobody, "all but the gateways": func(id node.ID) bool { return id.Role() == node.RoleRelay }} {
 		t.Run(lost, func(t *testing.T) {
 			inEachLayout(t, func(t *testing.T, w host.World) {

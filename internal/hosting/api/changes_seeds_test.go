@@ -18,6 +18,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/epochrelay/epochrelay/internal/commands"
+	"github.com/epochrelay/epochrelay/internal/files/sweeptest"
 	"github.com/epochrelay/epochrelay/internal/hosting/control"
 	"github.com/epochrelay/epochrelay/internal/hosting/deploy"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
@@ -308,6 +309,7 @@ func (c *changer) operateAtRandom() {
 //
 //reference:testbed Longer runs
 func TestRandomChangesOfPlanKeepEveryMeaning(t *testing.T) {
+	sweeptest.Long(t)
 	changeAtRandom(t, func(w host.World) host.World { return w }, (*changer).carryOut)
 }
 

@@ -18,6 +18,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/epochrelay/epochrelay/internal/files/sweeptest"
 	"github.com/epochrelay/epochrelay/internal/hosting/control"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
 	"github.com/epochrelay/epochrelay/internal/hosting/inventory"
@@ -180,7 +181,7 @@ func (d *fireDay) untold(zone int, periods []record.Period) (all time.Duration) 
 }
 
 func TestTheHistoryAgreesWithTheDevicesOwnLogs(t *testing.T) {
-	for seed := range uint64(*historySeeds) {
+	for seed := range uint64(sweeptest.Size(*historySeeds, 1)) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			inBubble(t, func(t *testing.T, w host.World) {
 				network, metered := newLossy(w, seed), seed%4 >= 2
@@ -252,6 +253,7 @@ func (c *cluster) lapseUnderAnOrder() (from, lapse, to time.Time) {
 }
 
 func TestTheHistoryIsTheSameFromEachAPIThroughRestartsLossesAndNewKeys(t *testing.T) {
+	sweeptest.Long(t)
 	inBubble(t, func(t *testing.T, w host.World) {
 		c := runningTwo(t, w, withModes)
 		from, lapse, to := c.lapseUnderAnOrder()
@@ -302,6 +304,7 @@ func TestTheHistoryIsTheSameFromEachAPIThroughRestartsLossesAndNewKeys(t *testin
 //
 //reference:record Files
 func TestEveryAgentThinsADayAlikeAndNoAnswerChanges(t *testing.T) {
+	sweeptest.Long(t)
 	inBubble(t, func(t *testing.T, w host.World) {
 		time.Sleep(12*time.Hour - 2*time.Minute)
 		c, day := runningModes(t, w).alone(), time.Now().UTC().Format("2006-01-02.jsonl")
@@ -406,6 +409,7 @@ func TestTheHistorySaysWhatAnOrderWaitedFor(t *testing.T) {
 //
 //reference:rollout Amendments
 func TestTheHistoryOutlastsAFeederThatGoesAndComesAgain(t *testing.T) {
+	sweeptest.Long(t)
 	duringRedFlag(t, func(t *testing.T, a *amender, g *grid.Grid) {
 		feeders := func(at time.Time, query string) []control.FeederHistory {
 			return decoded[struct{ Feeders []control.FeederHistory }](a.cluster, "GET", "/v1/history"+spanning(at, at.Add(time.Second))+query, "").Feeders

@@ -26,7 +26,7 @@ func (c *cluster) alarmed(text string) bool {
 //reference:operations Ties and islands
 func TestAMachineThatAnIslandMustShedIsNamedAndWatched(t *testing.T) {
 	inBubble(t, func(t *testing.T, w host.World) {
-		c := deployedOn(t, w, planned("testdata/machine.toml"), nil).run()
+		c := deployedOn(t, w, withAMachine, nil).run()
 		s := decoded[control.Standing](c, "PUT", "/v1/islands/"+c.plan.Zones[0].Modes[0].Name+longWait, "")
 		require.Equal(t, []string{c.plan.Sites[0].Name}, s.Sheds)
 		require.False(t, c.alarmed("is connected in an island"))
@@ -37,7 +37,7 @@ func TestAMachineThatAnIslandMustShedIsNamedAndWatched(t *testing.T) {
 
 func TestAMachineHasNoPermitWhileAnIslandShedsIt(t *testing.T) {
 	inBubble(t, func(t *testing.T, w host.World) {
-		c := deployedOn(t, w, planned("testdata/machine.toml"), nil).run()
+		c := deployedOn(t, w, withAMachine, nil).run()
 		island := "/v1/islands/" + c.plan.Zones[0].Modes[0].Name
 		c.must("PUT", island+longWait, "")
 		require.Equal(t, control.Shed, c.call("PUT", c.site+"/permit"+longWait, full).code)
@@ -71,7 +71,7 @@ func TestAnIslandThatReturnsByItselfIsExposedUntilItsRelaysAreBack(t *testing.T)
 
 func TestALiveIslandMayCloseItsBoundaryWithNoLeader(t *testing.T) {
 	inBubble(t, func(t *testing.T, w host.World) {
-		c := deployedOn(t, w, planned("testdata/machine.toml"), nil).run()
+		c := deployedOn(t, w, withAMachine, nil).run()
 		path := "/v1/islands/" + c.plan.Zones[0].Modes[0].Name
 		s := decoded[control.Standing](c, "PUT", path+longWait, "")
 		require.True(t, s.Live)
@@ -90,7 +90,7 @@ func TestALiveIslandMayCloseItsBoundaryWithNoLeader(t *testing.T) {
 
 func TestAMachineHasNoPermitWhileTheNodeOfAnIslandThatShedsItIsSilent(t *testing.T) {
 	inBubble(t, func(t *testing.T, w host.World) {
-		c := deployedOn(t, w, planned("testdata/machine.toml"), nil).run()
+		c := deployedOn(t, w, withAMachine, nil).run()
 		c.must("PUT", c.site+"/permit"+longWait, full)
 		c.stops[node.Site(c.plan.Zones[0].Modes[0].Switch)]()
 		require.Equal(t, control.Shed, c.call("PUT", c.site+"/permit"+longWait, full).code, "it may have formed")
@@ -104,7 +104,7 @@ func TestAMachineHasNoPermitWhileTheNodeOfAnIslandThatShedsItIsSilent(t *testing
 func TestAMachineHasNoPermitOnAnOldViewOfItsIsland(t *testing.T) {
 	inBubble(t, func(t *testing.T, w host.World) {
 		network := newNetwork(w)
-		c := deployedOn(t, network, planned("testdata/machine.toml"), nil).run()
+		c := deployedOn(t, network, withAMachine, nil).run()
 		island := c.plan.Zones[0].Modes[0]
 		c.must("PUT", c.site+"/permit"+longWait, full)
 		c.sever(network, node.Operator(0), c.agents()...)

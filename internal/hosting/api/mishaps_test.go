@@ -3,6 +3,7 @@ package api_test
 import (
 	"bytes"
 	"errors"
+	"flag"
 	"log/slog"
 	"math/rand/v2"
 	"os"
@@ -20,6 +21,7 @@ import (
 	"github.com/epochrelay/epochrelay/internal/hosting/record"
 	"github.com/epochrelay/epochrelay/internal/hosting/service"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
+	"github.com/epochrelay/epochrelay/internal/testbed/report/reporttest"
 )
 
 // alone stops the other feeders' agents and relays, which only cost a long test time.
@@ -157,5 +159,8 @@ func (b *box) crash(unsynced int) {
 // TestMain keeps the agents' complaints about their machines out of a test's output.
 func TestMain(m *testing.M) {
 	slog.SetDefault(slog.New(slog.DiscardHandler))
+	if flag.Parse(); testing.Short() {
+		reporttest.TempDirsInMemory()
+	}
 	m.Run()
 }

@@ -14,6 +14,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/epochrelay/epochrelay/internal/files/sweeptest"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
 	"github.com/epochrelay/epochrelay/internal/hosting/record"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
@@ -60,7 +61,7 @@ type trial struct {
 //
 //reference:testbed Longer runs
 func TestEveryAnswerOfTheRecordIsTrueOrInDoubt(t *testing.T) {
-	for seed := range uint64(*recordSeeds) {
+	for seed := range uint64(sweeptest.Size(*recordSeeds, 1)) {
 		seed += uint64(*recordFirst)
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			inBubble(t, func(t *testing.T, w host.World) {

@@ -17,6 +17,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/epochrelay/epochrelay/internal/files/sweeptest"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
 	"github.com/epochrelay/epochrelay/internal/hosting/host/hosttest"
 	"github.com/epochrelay/epochrelay/internal/hosting/keys"
@@ -30,6 +31,7 @@ var recordedEvery = flag.Duration("record.every", 5*time.Minute, "how often a re
 
 // One agent has led for 90 days, and the others have copies. The second relay moves again and again, and the others never.
 func TestAHundredClientsQueryNinetyDaysAtOnce(t *testing.T) {
+	sweeptest.Long(t)
 	if hosttest.RealClock() { // in a bubble a search takes no time
 		queryNinetyDays(t, host.Linux{})
 	} else {

@@ -11,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/epochrelay/epochrelay/internal/files/sweeptest"
 	"github.com/epochrelay/epochrelay/internal/hosting/api"
 	"github.com/epochrelay/epochrelay/internal/hosting/control"
 	"github.com/epochrelay/epochrelay/internal/hosting/deploy"
@@ -106,6 +107,7 @@ func recordPath(relay string, at time.Time) string {
 //
 //reference:rollout Amendments
 func TestFeedersGoAndComeWhileTheOthersStayInFastTrip(t *testing.T) {
+	sweeptest.Long(t)
 	for feeder, c := range map[string]struct {
 		elsewhere   string
 		less, again []string

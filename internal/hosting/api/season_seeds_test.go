@@ -127,6 +127,7 @@ func (s *season) change() (finished bool) {
 }
 
 func TestRandomChangesInTheFireSeasonMoveOnlyWhatIsLoaded(t *testing.T) {
+	sweeptest.Long(t)
 	for seed := *changeFirst; seed < *changeFirst+*changeSeeds; seed++ {
 		t.Run(strconv.Itoa(seed), func(t *testing.T) {
 			inBubble(t, func(t *testing.T, w host.World) {
@@ -140,7 +141,7 @@ func TestRandomChangesInTheFireSeasonMoveOnlyWhatIsLoaded(t *testing.T) {
 					return g, p
 				})
 				s.must("PUT", redFlag, fastTrip)
-				for finished := 0; finished < sweeptest.Size(4, 1); {
+				for finished := 0; finished < 4; {
 					if s.change() {
 						finished++
 					}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/epochrelay/epochrelay/internal/files/sweeptest"
 	"github.com/epochrelay/epochrelay/internal/hosting/api"
 	"github.com/epochrelay/epochrelay/internal/hosting/control"
 	"github.com/epochrelay/epochrelay/internal/hosting/deploy"
@@ -28,6 +29,9 @@ func duringRedFlag(t *testing.T, test func(*testing.T, *amender, *grid.Grid)) {
 	layouts := map[string]func(host.World) host.World{"each": func(w host.World) host.World { return w }, "served": func(w host.World) host.World { return served{w} }}
 	for name, layout := range layouts {
 		t.Run(name, func(t *testing.T) {
+			if name == "each" {
+				sweeptest.Long(t)
+			}
 			inBubble(t, func(t *testing.T, w host.World) {
 				a := amending(t, layout(w), inSeason)
 				g, _ := inSeason()
@@ -215,6 +219,7 @@ func TestNoRelayIsLoadedOnceAWaiverIsCancelled(t *testing.T) {
 //
 //reference:rollout Modes and waivers
 func TestOrdersAreTakenDuringAChange(t *testing.T) {
+	sweeptest.Long(t)
 	inBubble(t, func(t *testing.T, w host.World) {
 		a := amending(t, w, inSeason)
 		g, _ := inSeason()
@@ -254,6 +259,7 @@ func TestARolloutAlsoConcernsASubstationWhoseInventoryDiffers(t *testing.T) {
 //
 //reference:rollout Modes and waivers
 func TestAWaiverDoesNotPassToTheNextChange(t *testing.T) {
+	sweeptest.Long(t)
 	inBubble(t, func(t *testing.T, w host.World) {
 		a := amending(t, w, inSeason)
 		g, _ := inSeason()

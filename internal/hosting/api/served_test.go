@@ -12,6 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/epochrelay/epochrelay/internal/files/sweeptest"
 	"github.com/epochrelay/epochrelay/internal/hosting/daemon"
 	"github.com/epochrelay/epochrelay/internal/hosting/deploy"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
@@ -118,6 +119,7 @@ func (c *changer) carryOutByReloads(next *grid.Grid, planFile string) bool {
 //
 //reference:rollout During a change
 func TestReloadsAloneCarryOutChangesOfPlanUnderServe(t *testing.T) {
+	sweeptest.Long(t)
 	changeAtRandom(t, func(w host.World) host.World { return served{w} }, (*changer).carryOutByReloads)
 }
 

@@ -13,6 +13,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/epochrelay/epochrelay/internal/files/sweeptest"
 	"github.com/epochrelay/epochrelay/internal/hosting/control"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
@@ -72,7 +73,7 @@ type reading struct {
 //reference:testbed Longer runs
 func TestAShiftOfOperators(t *testing.T) {
 	t.Parallel()
-	for seed := *shiftFirst; seed < *shiftFirst+*shiftSeeds; seed++ {
+	for seed := *shiftFirst; seed < *shiftFirst+sweeptest.Size(*shiftSeeds, 1); seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			inBubble(t, func(t *testing.T, w host.World) {
 				n := newNetwork(w)

@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/epochrelay/epochrelay/internal/files/sweeptest"
 	"github.com/epochrelay/epochrelay/internal/hosting/control"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
@@ -86,7 +87,7 @@ func (c *crossings) requireAgreement() {
 }
 
 func TestOrdersAndCancellingsThatCrossEndAsTheLastConfirmedOneSays(t *testing.T) {
-	for seed := range *crossedSeeds {
+	for seed := range sweeptest.Size(*crossedSeeds, 1) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			inBubble(t, func(t *testing.T, w host.World) {
 				c := &crossings{twoAPIs: runningTwo(t, w, withModes), random: rand.New(rand.NewPCG(uint64(seed), 0))}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/epochrelay/epochrelay/internal/files/sweeptest"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
@@ -80,7 +81,7 @@ func busyHours(t *testing.T, random *rand.Rand, firstRelease bool) (dirs []strin
 }
 
 func TestExcerptsGiveTheAnswerOfWholeFiles(t *testing.T) {
-	for seed := range 4 {
+	for seed := range sweeptest.Size(4, 1) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			random := rand.New(rand.NewPCG(uint64(seed), 2))

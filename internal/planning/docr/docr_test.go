@@ -14,6 +14,7 @@ import (
 	"gonum.org/v1/gonum/mat"
 	"gonum.org/v1/gonum/optimize/convex/lp"
 
+	"github.com/epochrelay/epochrelay/internal/files/sweeptest"
 	"github.com/epochrelay/epochrelay/internal/physics/protection"
 )
 
@@ -132,7 +133,7 @@ func bruteForce(p *Problem, plugs []float64) float64 {
 //reference:optimise Method
 func TestAgreesWithSimplexOverEveryChoiceOfPlugs(t *testing.T) {
 	branched, infeasible := 0, 0
-	for seed := range uint64(60) {
+	for seed := range sweeptest.Size[uint64](60, 14) {
 		p := mesh(seed, 4+int(seed%3), 0.8, 2, 4)
 		if seed%4 == 0 {
 			p.MaxTMS = 0.2
@@ -152,7 +153,7 @@ func TestAgreesWithSimplexOverEveryChoiceOfPlugs(t *testing.T) {
 			branched++
 		}
 	}
-	require.Greater(t, branched, 5)
+	require.Greater(t, branched, sweeptest.Size(5, 1))
 	require.Positive(t, infeasible)
 }
 

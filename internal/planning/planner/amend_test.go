@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/epochrelay/epochrelay/internal/files/sweeptest"
 	"github.com/epochrelay/epochrelay/internal/physics/generate"
 	"github.com/epochrelay/epochrelay/internal/physics/grid"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
@@ -58,7 +59,7 @@ func amended(t *testing.T, before, after *grid.Grid) int {
 
 func TestAnAmendmentIsProvenAtEveryStepAndTouchesOneSubstation(t *testing.T) {
 	var adding, removing int
-	for seed := range uint64(3) {
+	for seed := range sweeptest.Size[uint64](3, 1) {
 		g, err := generate.Utility(generate.Shape{Feeders: 5, Relays: 30, Sites: 10, Seed: seed})
 		require.NoError(t, err)
 		noSite, noRelay, noRelays := *g, *g, *g
@@ -76,7 +77,7 @@ func TestAnAmendmentIsProvenAtEveryStepAndTouchesOneSubstation(t *testing.T) {
 		require.ErrorContains(t, err, "on no feeder")
 	}
 	require.Positive(t, adding)
-	require.Less(t, removing, 6, "settings that suit a site mostly suit its absence")
+	require.Less(t, removing, sweeptest.Size(6, 2), "settings that suit a site mostly suit its absence")
 }
 
 func TestAnAmendmentDoesNotMoveARelay(t *testing.T) {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/epochrelay/epochrelay/internal/files/sweeptest"
 	"github.com/epochrelay/epochrelay/internal/physics/grid"
 	"github.com/epochrelay/epochrelay/internal/planning/planner"
 	"github.com/epochrelay/epochrelay/internal/testbed/trial"
@@ -26,7 +27,7 @@ func TestCornerCasesHoldOnTheTrueGrid(t *testing.T) {
 			t.Parallel()
 			g, err := grid.ReadFile(file)
 			require.NoError(t, err)
-			for _, options := range []planner.Options{{EveryGroup: true}, {Scheme: planner.Modes}} {
+			for _, options := range []planner.Options{{EveryGroup: true}, {Scheme: planner.Modes}}[:sweeptest.Size(2, 1)] {
 				p, err := planner.Plan(g, options)
 				mayRefuse := slices.Contains(refused, filepath.Base(file)) || filepath.Base(file) == refusedWithModes && options.Scheme == planner.Modes
 				if errors.As(err, new(*planner.Refusal)) && mayRefuse {

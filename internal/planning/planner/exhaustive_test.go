@@ -221,7 +221,7 @@ func missedPlans(t testing.TB, kind *grid.RelayType, seed uint64) (proven, misse
 }
 
 func TestThereIsAPlanWhereverVerifyCanProveOne(t *testing.T) {
-	for name, seeds := range map[string]uint64{"curves": sweeptest.Size[uint64](12, 4), "stages": 2} {
+	for name, seeds := range map[string]uint64{"curves": sweeptest.Size[uint64](12, 2), "stages": sweeptest.Size[uint64](2, 1)} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			var all int

@@ -6,12 +6,14 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/epochrelay/epochrelay/internal/files/sweeptest"
 	"github.com/epochrelay/epochrelay/internal/physics/grid/gridtest"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/planning/planner"
 )
 
 func TestAFeederGoesAndComesBack(t *testing.T) {
+	sweeptest.Long(t)
 	t.Parallel()
 	whole := fireSeason(t)
 	for name, concerned := range map[string][2][]int{"F2": {{0, 1, 2, 3, 4}, {0, 1, 2, 3}}, "F6": {{5}, {}}} {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/epochrelay/epochrelay/internal/files/sweeptest"
 	"github.com/epochrelay/epochrelay/internal/physics/generate"
 	"github.com/epochrelay/epochrelay/internal/physics/grid"
 	"github.com/epochrelay/epochrelay/internal/planning/planner"
@@ -47,6 +48,7 @@ func keptOn(t *testing.T, running *planner.Running, g *grid.Grid) map[string]str
 }
 
 func TestLoadsThatMoveALittleReloadNoRelay(t *testing.T) {
+	sweeptest.Long(t)
 	for name, g := range map[string]*grid.Grid{"plain": utility(t, generate.Shape{Feeders: 2, Relays: 60, Sites: 20, Seed: 7}), "mixed": withModes(t, 3)} {
 		running, draws := plannedWith(t, g, planner.Options{Scheme: planner.Independent}), rand.New(rand.NewPCG(1, 2))
 		for _, factor := range []func(int) float64{

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/epochrelay/epochrelay/internal/files/sweeptest"
 	"github.com/epochrelay/epochrelay/internal/physics/generate"
 	"github.com/epochrelay/epochrelay/internal/physics/grid"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
@@ -58,6 +59,7 @@ func TestAnUnchangedGridGetsTheSamePlan(t *testing.T) {
 
 // Planning afresh finds no defaults for this feeder that trail the running ones too.
 func TestAnUnchangedGridWithNoRoomToSpareGetsTheSamePlan(t *testing.T) {
+	sweeptest.Long(t)
 	const tight = 5
 	parts := utility(t, generate.Shape{Mixed: true, Feeders: 8, Relays: 160, Sites: 40, Seed: 31, Machines: new(0.5)}).Parts()
 	g := parts[slices.IndexFunc(parts, func(part *grid.Part) bool { return slices.Contains(part.Feeders, tight) })].Excerpt()
@@ -66,6 +68,7 @@ func TestAnUnchangedGridWithNoRoomToSpareGetsTheSamePlan(t *testing.T) {
 }
 
 func TestSettingsThatAreStillProvenStay(t *testing.T) {
+	sweeptest.Long(t)
 	for seed, scheme := range []planner.Scheme{planner.Independent, planner.Leases} {
 		g := withModes(t, uint64(seed))
 		running, easier := plannedWith(t, g, planner.Options{Scheme: scheme, EveryGroup: true}), new(*g)

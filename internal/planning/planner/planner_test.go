@@ -19,7 +19,10 @@ import (
 	"github.com/epochrelay/epochrelay/internal/planning/planner/figures"
 )
 
-var substation = generate.Shape{Feeders: 4, Relays: 80, Sites: 40, Seed: 1}
+func substation() generate.Shape {
+	feeders := sweeptest.Size(4, 2)
+	return generate.Shape{Feeders: feeders, Relays: 20 * feeders, Sites: 10 * feeders, Seed: 1}
+}
 
 func utility(t testing.TB, shape generate.Shape) *grid.Grid {
 	g, err := generate.Utility(shape)
@@ -41,7 +44,8 @@ func assignment(zone *plan.Zone, caps plan.Envelope) []plan.Group {
 }
 
 func TestThePlanIsTheSameOnAnyNumberOfCores(t *testing.T) {
-	g := utility(t, generate.Shape{Feeders: 9, Relays: 90, Sites: 45, Seed: 2})
+	feeders := sweeptest.Size(9, 5)
+	g := utility(t, generate.Shape{Feeders: feeders, Relays: 10 * feeders, Sites: 5 * feeders, Seed: 2})
 	many := planned(t, g, "")
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
 	require.Equal(t, many.Digest, planned(t, g, "").Digest)
@@ -74,7 +78,7 @@ func TestShapesRichInBatteriesHaveAPlan(t *testing.T) {
 
 func TestRaisingACapNeverLowersAGroup(t *testing.T) {
 	random, moves := rand.New(rand.NewPCG(1, 1)), 0
-	p, err := planner.Plan(utility(t, substation), planner.Options{EveryGroup: true})
+	p, err := planner.Plan(utility(t, substation()), planner.Options{EveryGroup: true})
 	require.NoError(t, err)
 	for _, zone := range p.Zones {
 		caps := make(plan.Envelope, len(zone.Sites))
@@ -91,7 +95,7 @@ func TestRaisingACapNeverLowersAGroup(t *testing.T) {
 			before = after
 		}
 	}
-	require.Greater(t, moves, 40)
+	require.Greater(t, moves, sweeptest.Size(40, 20))
 }
 
 // differs is the most time that a group saves over the next one, even if that one had 4% more current.
@@ -113,7 +117,7 @@ func differs(lower, upper *protection.Settings) (share float64) {
 //
 //reference:planning How groups are chosen
 func TestEveryGroupIsWorthItsChanges(t *testing.T) {
-	g := utility(t, substation)
+	g := utility(t, substation())
 	count := func(options planner.Options) (steps, slight int) {
 		p, err := planner.Plan(g, options)
 		require.NoError(t, err)
@@ -139,7 +143,7 @@ func TestEveryGroupIsWorthItsChanges(t *testing.T) {
 //
 //reference:planning Schemes and kept settings
 func TestSchemes(t *testing.T) {
-	g := utility(t, substation)
+	g := utility(t, substation())
 	leases, fixed := planned(t, g, planner.Leases), planned(t, g, planner.Fixed)
 	require.Positive(t, figures.Count(leases).OrderedPairs)
 	require.Zero(t, figures.Count(planned(t, g, planner.Independent)).OrderedPairs)
@@ -158,11 +162,12 @@ func TestSchemes(t *testing.T) {
 //
 //reference:planning How groups are chosen
 func TestRelaysThatMustNotSwitchHaveOnlyTheirDefault(t *testing.T) {
+	sweeptest.Long(t)
 	for _, change := range []func(*grid.Relay){
 		func(r *grid.Relay) { r.Gateway = grid.Plain },
 		func(r *grid.Relay) { r.SwitchTime = time.Second },
 	} {
-		g := utility(t, substation)
+		g := utility(t, substation())
 		require.Greater(t, len(planned(t, g, "").Zones[0].Relays[2].Ladder), 1)
 		change(&g.Relays[2])
 		require.Len(t, planned(t, g, "").Zones[0].Relays[2].Ladder, 1)
@@ -174,7 +179,8 @@ func TestRelaysThatMustNotSwitchHaveOnlyTheirDefault(t *testing.T) {
 //
 //reference:planning How groups are chosen
 func TestATransferThatBreaksTheLimitIsRefusedAlone(t *testing.T) {
-	g := utility(t, substation)
+	sweeptest.Long(t)
+	g := utility(t, substation())
 	before, tie := planned(t, g, ""), g.Transfers[0].Close
 	g.Lines[tie].LengthKm = 200
 	after := planned(t, g, "")
@@ -195,7 +201,7 @@ func TestATransferThatBreaksTheLimitIsRefusedAlone(t *testing.T) {
 }
 
 func TestARefusalSaysWhatWouldHelp(t *testing.T) {
-	g := utility(t, substation)
+	g := utility(t, substation())
 	g.Limits.GroundFaultOhm = 500
 	_, err := planner.Plan(g, planner.Options{})
 	var refusal *planner.Refusal

@@ -109,7 +109,7 @@ func TestALineThatNoRelayCoversIsRefusedOrNamed(t *testing.T) {
 }
 
 func TestCoverageDoesNotTakeTheBoundsOnTrust(t *testing.T) {
-	g := utility(t, substation)
+	g := utility(t, substation())
 	s, err := bounds.Study(g.Parts()[0])
 	require.NoError(t, err)
 	_, gaps := coverage.Of(s)

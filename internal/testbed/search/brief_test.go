@@ -7,6 +7,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/epochrelay/epochrelay/internal/files/sweeptest"
 )
 
 // Each is cut down to one substation, with as much load on each site as it had.
@@ -16,6 +18,7 @@ import (
 //
 //reference:scenarios Shipped scenarios
 func TestTheStormsMoveRelaysAndTestAllOfP4(t *testing.T) {
+	sweeptest.Long(t)
 	smaller := strings.NewReplacer(
 		"feeders = 1200\n", "feeders = 6\n", "relays = 48000\n", "relays = 240\n", "sites = 13000\n", "sites = 65\n", "rate = 5000\n", "rate = 25\n",
 		"feeders = 120\n", "feeders = 6\n", "relays = 4800\n", "relays = 240\n", "sites = 1300\n", "sites = 65\n", "rate = 50\n", "rate = 2.5\n",

@@ -14,15 +14,16 @@ import (
 )
 
 func TestOperations(t *testing.T) {
+	sweeptest.Long(t)
 	for _, procedure := range scenario.Procedures() {
 		s := &Search{Procedure: procedure}
-		sweep := Sweep{Count: sweeptest.Size[uint64](24, 3), Play: func(ctx context.Context, number uint64) (*report.Report, error) {
+		sweep := Sweep{Count: 24, Play: func(ctx context.Context, number uint64) (*report.Report, error) {
 			return s.Play(ctx, number*(seedsPerGrid+1)) // each on a grid of its own
 		}}
 		tally, err := sweep.Run(t.Context())
 		require.NoError(t, err)
 		require.Empty(t, tally.Failures, procedure)
-		require.Greater(t, tally.Faults, sweeptest.Size(200, 25), procedure)
+		require.Greater(t, tally.Faults, 200, procedure)
 	}
 }
 
@@ -55,7 +56,7 @@ func TestBlundersAreCaught(t *testing.T) {
 			require.NoError(t, err, c.blunder)
 			return r.Broken()
 		}
-		for seed := range c.seeds {
+		for seed := range sweeptest.Size(c.seeds, 1) {
 			require.NoError(t, play(seed, ""), c.blunder)
 			require.Regexp(t, c.breaks, fmt.Sprint(play(seed, fmt.Sprintf("blunder = %q", c.blunder))))
 		}

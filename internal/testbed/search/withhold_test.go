@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/epochrelay/epochrelay/internal/files/sweeptest"
 	"github.com/epochrelay/epochrelay/internal/testbed/sim"
 )
 
@@ -25,6 +26,7 @@ after = true
 // The blunder shows only if a fault of the run meets a pair with a default from each plan on a
 // transferred section, which happens under about two seeds in five.
 func TestARolloutWithholdsTransfers(t *testing.T) {
+	sweeptest.Long(t)
 	search, caught := new(Search), 0
 	for seed := range 16 {
 		text := fmt.Sprintf("seed = %d\n%s", seed, withholding)

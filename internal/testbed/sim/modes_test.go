@@ -33,6 +33,7 @@ const mixed = `profile = "mixed"; feeders = 3; relays = 120; sites = 12; seed = 
 //
 //reference:scenarios Shipped scenarios
 func TestAChangeOfModeSurvivesItsCoordinatorAtEachStep(t *testing.T) {
+	sweeptest.Long(t)
 	for kind, event := range map[string]string{
 		"fast trip":      `kind = "mode"; at = "1s"; for = "6s"; fraction = 0.1`,
 		"planned island": `kind = "island"; at = "1s"; for = "6s"; fraction = 0.1; planned = true`,
@@ -49,11 +50,10 @@ func TestAChangeOfModeSurvivesItsCoordinatorAtEachStep(t *testing.T) {
 			if kind == "bypass" {
 				events = append(events, `kind = "bypass"; at = "900ms"; for = "4s"`)
 			}
-			calm := prepare(t, "70s", utility, events...)
+			calm := prepareShared(t, "70s", utility, events...)
 			steps := stepsOf(t, calm)
 			require.Greater(t, len(steps), 30)
-			every := max(*stride, len(steps)/sweeptest.Size(len(steps), 2))
-			for i := 0; i < len(steps); i += every {
+			for i := 0; i < len(steps); i += *stride {
 				s := *calm.Scenario
 				s.Events = append(slices.Clip(s.Events), scenario.Event{Kind: scenario.Kill, Target: scenario.Agent, Count: 9, At: steps[i] + 1, For: 25 * time.Second})
 				r := play(t, calm.Playing(&s), sim.Options{Quick: true})
@@ -88,19 +88,21 @@ func stepsOf(t *testing.T, tl *timeline.Timeline) (steps []time.Duration) {
 }
 
 func TestControlsOfModesAreCaught(t *testing.T) {
+	sweeptest.Long(t)
 	faults := `kind = "short_circuit"; rate = 1; during_switch = true`
 	for control, events := range map[history.Control][]string{
 		history.Unordered: {faults, `kind = "mode"; at = "1s"; for = "10s"`,
 			`kind = "partition"; at = "900ms"; for = "8s"; target = "relay"; count = 12; same_feeder = true; with_mode = "fast-trip"`},
 		history.EarlyClose: {faults, `kind = "restoration"; for = "8s"; rate = 2`},
 	} {
-		tl := prepare(t, "20s", mixed, events...)
+		tl := prepareShared(t, "20s", mixed, events...)
 		require.NoError(t, play(t, tl, sim.Options{Quick: true}).Broken(), control)
 		require.False(t, play(t, tl, sim.Options{Quick: true, Control: control}).Promises.P1.Held, control)
 	}
 }
 
 func TestNoFaultOutlastsTheLimitInAnIslandWithAMachine(t *testing.T) {
+	sweeptest.Long(t)
 	tl := prepare(t, "60s", mixed+"; machines = 1", `kind = "island"; at = "1s"; for = "55s"; planned = true`, `kind = "short_circuit"; at = "2s"; for = "50s"; rate = 3`)
 	r := play(t, tl, sim.Options{Quick: true})
 	require.NoError(t, r.Broken())
@@ -125,7 +127,8 @@ func TestAFaultWhileARelayIsBlindForLongIsExposure(t *testing.T) {
 }
 
 func TestFaultsKeepTheirMarginsWhileARelayIsBypassed(t *testing.T) {
-	tl := prepare(t, "40s", mixed, `kind = "mode"; at = "1s"; for = "30s"`, `kind = "bypass"; at = "900ms"; for = "20s"`, `kind = "short_circuit"; at = "8s"; for = "12s"; rate = 10`)
+	sweeptest.Long(t)
+	tl := prepareShared(t, "40s", mixed, `kind = "mode"; at = "1s"; for = "30s"`, `kind = "bypass"; at = "900ms"; for = "20s"`, `kind = "short_circuit"; at = "8s"; for = "12s"; rate = 10`)
 	r := play(t, tl, sim.Options{Quick: true})
 	require.NoError(t, r.Broken())
 	require.Positive(t, r.ByMode["fast-trip"].Faults)

@@ -5,11 +5,14 @@ import (
 	"os"
 	"runtime"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/epochrelay/epochrelay/internal/physics/grid"
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/testbed/check"
 	"github.com/epochrelay/epochrelay/internal/testbed/history"
 	"github.com/epochrelay/epochrelay/internal/testbed/report"
@@ -22,16 +25,40 @@ const substation = "feeders = 4; relays = 48; sites = 24; seed = 7; every_group 
 
 // prepare takes a scenario's tables with "; " for the ends of lines.
 func prepare(t *testing.T, duration, grid string, events ...string) *timeline.Timeline {
+	s := parse(t, duration, grid, events)
+	g, p, err := s.Build()
+	require.NoError(t, err)
+	return timeline.New(s, g, p)
+}
+
+func parse(t *testing.T, duration, grid string, events []string) *scenario.Scenario {
 	text := "duration = \"" + duration + "\"; [network]; delay = \"2ms\"; jitter = \"1ms\"; [grid]; " + grid
 	for _, fields := range events {
 		text += "; [[event]]; " + fields
 	}
 	s, err := scenario.Parse("test.toml", strings.ReplaceAll(text, "; ", "\n"))
 	require.NoError(t, err)
-	g, p, err := s.Build()
-	require.NoError(t, err)
-	return timeline.New(s, g, p)
+	return s
 }
+
+// prepareShared is prepare for a grid whose plan takes longer than its plays. The test must not change that plan.
+func prepareShared(t *testing.T, duration, grid string, events ...string) *timeline.Timeline {
+	s := parse(t, duration, grid, events)
+	build, _ := utilities.LoadOrStore(grid, sync.OnceValues(func() (u utility, err error) {
+		u.grid, u.plan, err = s.Build()
+		return u, err
+	}))
+	u, err := build.(func() (utility, error))()
+	require.NoError(t, err)
+	return timeline.New(s, u.grid, u.plan)
+}
+
+type utility struct {
+	grid *grid.Grid
+	plan *plan.Plan
+}
+
+var utilities sync.Map
 
 func play(t *testing.T, tl *timeline.Timeline, options sim.Options) *report.Report {
 	r, err := sim.Play(t.Context(), tl, options)

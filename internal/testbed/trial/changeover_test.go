@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/epochrelay/epochrelay/internal/files/sweeptest"
 	"github.com/epochrelay/epochrelay/internal/physics/generate"
 	"github.com/epochrelay/epochrelay/internal/physics/grid"
 	"github.com/epochrelay/epochrelay/internal/physics/protection"
@@ -49,6 +50,7 @@ func holdsThroughout(t *testing.T, g *grid.Grid, from, to *plan.Plan, order []pl
 }
 
 func TestARolloutHoldsOnTheTrueGridAfterEachRelayAndItsReverseDoesNot(t *testing.T) {
+	sweeptest.Long(t)
 	t.Parallel()
 	ordered, caught := 0, 0
 	for seed := range uint64(20) {
@@ -86,6 +88,7 @@ func formedFindings(t *testing.T, g *grid.Grid, from, to *plan.Plan, order []pla
 }
 
 func TestAnIslandThatARolloutBearsKeepsItsMarginsAfterEachRelayAndNotInReverse(t *testing.T) {
+	sweeptest.Long(t)
 	t.Parallel()
 	for _, seed := range [...]uint64{1, 4} {
 		g := utility(t, mixed(generate.Shape{Feeders: 1, Relays: 12, Sites: 4, Seed: seed, NoTies: true, FireRisk: new(0.0), Islands: new(1.0)}))

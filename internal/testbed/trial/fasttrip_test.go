@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"gonum.org/v1/gonum/stat"
 
+	"github.com/epochrelay/epochrelay/internal/files/sweeptest"
 	"github.com/epochrelay/epochrelay/internal/physics/generate"
 	"github.com/epochrelay/epochrelay/internal/physics/grid"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
@@ -62,6 +63,7 @@ func smallFused(t *testing.T) (*grid.Grid, *plan.Plan) {
 }
 
 func TestFastTripsAreFastOnTheFusedUtility(t *testing.T) {
+	sweeptest.Long(t)
 	g, p := smallFused(t)
 	day := playFireDay(t, g, p)
 	require.Empty(t, day.misses)
@@ -82,6 +84,7 @@ func TestFastTripsAreFastWithFewFusedLaterals(t *testing.T) {
 }
 
 func TestTheTrialHoldsAFastTripToWhatItSays(t *testing.T) {
+	sweeptest.Long(t)
 	g, p := smallFused(t)
 	findings := func(spoil func(*plan.Mode)) string {
 		spoiled := *p

@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"gonum.org/v1/gonum/stat"
 
+	"github.com/epochrelay/epochrelay/internal/files/sweeptest"
 	"github.com/epochrelay/epochrelay/internal/physics/generate"
 	"github.com/epochrelay/epochrelay/internal/physics/grid"
 	"github.com/epochrelay/epochrelay/internal/physics/protection"
@@ -75,6 +76,7 @@ func searchFixed(t testing.TB, g *grid.Grid, p *plan.Plan, setting trial.Setting
 }
 
 func TestTheFixedSettingsKeepEveryMarginAndMissLittle(t *testing.T) {
+	sweeptest.Long(t)
 	for name, shape := range map[string]generate.Shape{
 		"plain": {Feeders: 2, Relays: 40, Sites: 12, Seed: 1},
 		"mixed": mixed(generate.Shape{Feeders: 4, Relays: 80, Sites: 24, Seed: 2, Islands: new(0.5)}),
@@ -142,7 +144,7 @@ func compare(b *testing.B, g *grid.Grid) {
 func TestTheFixedSettingsHoldOnOddEquipment(t *testing.T) {
 	compared := 0
 	for _, build := range []family{varied, grown, switched} {
-		for seed := range uint64(*oddSeeds) {
+		for seed := range uint64(sweeptest.Size(*oddSeeds, 1)) {
 			g := build(t, seed)
 			p, err := planner.Plan(g, planner.Options{Compare: planner.BestFixed})
 			if _, refused := errors.AsType[*planner.Refusal](err); refused {
@@ -159,11 +161,12 @@ func TestTheFixedSettingsHoldOnOddEquipment(t *testing.T) {
 			}
 		}
 	}
-	require.GreaterOrEqual(t, compared, *oddSeeds)
+	require.GreaterOrEqual(t, compared, sweeptest.Size(*oddSeeds, 1))
 }
 
 // A machine feeds faults behind a recloser, which must not trip before the battery has.
 func TestAFixedSettingOutwaitsAnIslandsBattery(t *testing.T) {
+	sweeptest.Long(t)
 	g := utility(t, mixed(larkspur(2902)))
 	feeder, parts := slices.IndexFunc(g.Feeders, func(f grid.Feeder) bool { return f.Name == "F95" }), g.Parts()
 	g = parts[slices.IndexFunc(parts, func(part *grid.Part) bool { return slices.Contains(part.Feeders, feeder) })].Excerpt()
@@ -186,6 +189,7 @@ func TestAFixedSettingOutwaitsAnIslandsBattery(t *testing.T) {
 
 // On one of these ties, resting a back-fed recloser gains only once the laterals are tuned to it: 378 ms, from 402.
 func TestTheSelectiveSettingRestsWhatSlowsItsLaterals(t *testing.T) {
+	sweeptest.Long(t)
 	g := utility(t, generate.Shape{Mixed: true, Feeders: 8, Relays: 320, Sites: 86, Seed: 7101})
 	meanS := make([]float64, len(g.Feeders))
 	_, err := planner.Plan(g, planner.Options{Compare: func(r *modes.Rival) error {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/epochrelay/epochrelay/internal/files/sweeptest"
 	"github.com/epochrelay/epochrelay/internal/physics/generate"
 	"github.com/epochrelay/epochrelay/internal/planning/planner"
 )
@@ -14,6 +15,7 @@ import (
 var islandSeeds = flag.Int("island-seeds", 1, "how many utilities are tried in which every feeder can island")
 
 func TestIslandsHoldOnTheTrueGrid(t *testing.T) {
+	sweeptest.Long(t)
 	for seed := range uint64(*islandSeeds) {
 		g := utility(t, mixed(generate.Shape{Feeders: 4, Relays: 160, Sites: 44, Seed: 900 + seed, NoTies: true, FireRisk: new(0.0), Islands: new(1.0), Machines: new(0.5)}))
 		p := planned(t, g, planner.Leases)
@@ -31,6 +33,7 @@ func TestIslandsHoldOnTheTrueGrid(t *testing.T) {
 }
 
 func TestAChangeIsUnsafeWithoutARelayThatItDoesNotSpare(t *testing.T) {
+	sweeptest.Long(t)
 	g := utility(t, mixed(generate.Shape{Feeders: 2, Relays: 40, Sites: 8, Seed: 2, FireRisk: new(1.0)}))
 	p := planned(t, g, planner.Leases)
 	require.Empty(t, search(t, g, p, 10_000).Findings)

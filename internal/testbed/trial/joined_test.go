@@ -162,7 +162,7 @@ func (j *joiner) bank(bus int) {
 //
 //reference:trials Families of small grids
 func TestJoinedSubstationsHoldOnTheTrueGrid(t *testing.T) {
-	require.Greater(t, searchFamily(t, joined, 0, sweeptest.Size[uint64](24, 6), 3000), sweeptest.Size(10, 2))
+	require.Greater(t, searchFamily(t, joined, 0, sweeptest.Size[uint64](24, 2), 3000), sweeptest.Size(10, 0))
 }
 
 // Each of these was once proven, and failed.
@@ -183,6 +183,7 @@ func TestJoinedCornersHoldOnTheTrueGrid(t *testing.T) {
 
 // Such lines have lost their supply, so the trial lists those trips apart, and the proof names them as left out.
 func TestTripsOnLinesThatOnlyMachinesFeedAreNoFailureOfTheProof(t *testing.T) {
+	sweeptest.Long(t)
 	g := joined(t, 86)
 	v := search(t, g, planned(t, g, planner.Leases), 30_000)
 	require.Empty(t, v.Findings)

@@ -20,6 +20,7 @@ func mixed(shape generate.Shape) generate.Shape {
 }
 
 func TestTheMixedUtilityHoldsOnTheTrueGrid(t *testing.T) {
+	sweeptest.Long(t)
 	g := utility(t, mixed(generate.Shape{Feeders: 8, Relays: 160, Sites: 60, Seed: 1, Machines: new(0.5)}))
 	v := search(t, g, planned(t, g, planner.Leases), 8000)
 	holds(t, v)
@@ -28,11 +29,12 @@ func TestTheMixedUtilityHoldsOnTheTrueGrid(t *testing.T) {
 
 // A machine of 5 MVA on a rural feeder hides most of a far fault from the backup, and leaves the bounds no room to spare.
 func TestRuralFeedersWithLargeMachinesHavePlansThatHold(t *testing.T) {
+	sweeptest.Long(t)
 	feeders := []struct {
 		seed uint64
 		name string
 	}{{0, "F115"}, {8, "F100"}, {28, "F112"}, {35, "F97"}}
-	for _, c := range feeders[:sweeptest.Size(len(feeders), 2)] {
+	for _, c := range feeders {
 		t.Run(c.name, func(t *testing.T) {
 			t.Parallel()
 			g := utility(t, mixed(larkspur(c.seed)))

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"gonum.org/v1/gonum/stat"
 
+	"github.com/epochrelay/epochrelay/internal/files/sweeptest"
 	"github.com/epochrelay/epochrelay/internal/physics/generate"
 	"github.com/epochrelay/epochrelay/internal/physics/grid"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
@@ -19,6 +20,7 @@ import (
 )
 
 func TestEveryStateOfEveryChangeHoldsOnTheTrueGrid(t *testing.T) {
+	sweeptest.Long(t)
 	g := utility(t, mixed(generate.Shape{Feeders: 6, Relays: 150, Sites: 50, Seed: 2, FireRisk: new(0.5), Islands: new(0.5)}))
 	p := planned(t, g, planner.Leases)
 	kinds := map[plan.Kind]bool{}

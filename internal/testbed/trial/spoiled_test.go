@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/epochrelay/epochrelay/internal/files/sweeptest"
 	"github.com/epochrelay/epochrelay/internal/physics/generate"
 	"github.com/epochrelay/epochrelay/internal/physics/grid"
 	"github.com/epochrelay/epochrelay/internal/physics/protection"
@@ -87,6 +88,7 @@ func slowGround(p *plan.Plan, relay *grid.Relay) {
 //
 //reference:trials Directed sweeps and spoiled plans
 func TestEachCheckCatchesAPlanSpoiledForIt(t *testing.T) {
+	sweeptest.Long(t)
 	shape := mixed(generate.Shape{Feeders: 2, Relays: 30, Sites: 8, Seed: 1, FireRisk: new(1.0), Islands: new(1.0)})
 	proven, err := json.Marshal(planned(t, utility(t, shape), planner.Leases))
 	require.NoError(t, err)

@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/epochrelay/epochrelay/internal/files/sweeptest"
 	"github.com/epochrelay/epochrelay/internal/physics/grid"
 	"github.com/epochrelay/epochrelay/internal/physics/protection"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
@@ -171,6 +172,7 @@ func TestAMarginHoldsWithOneOfTwoTertiariesCutOff(t *testing.T) {
 }
 
 func TestManyTiesAreAllPermitted(t *testing.T) {
+	sweeptest.Long(t)
 	refusesNothing(t, planned(t, small(t, "many-ties-refused"), planner.Leases))
 }
 

@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/epochrelay/epochrelay/internal/files/sweeptest"
 	"github.com/epochrelay/epochrelay/internal/physics/generate"
 	"github.com/epochrelay/epochrelay/internal/physics/grid"
 	"github.com/epochrelay/epochrelay/internal/physics/protection"
@@ -71,6 +72,7 @@ func TestABackupSeesNoFaultThatABatteryHidesFromItsPrimary(t *testing.T) {
 
 // TestMixedEquipment gives generated feeders what the generator does not.
 func TestMixedEquipment(t *testing.T) {
+	sweeptest.Long(t)
 	for name, change := range map[string]func(*grid.Grid){
 		"machines": func(g *grid.Grid) {
 			for i := 0; i < len(g.Sites); i += 4 {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/epochrelay/epochrelay/internal/files/sweeptest"
 	"github.com/epochrelay/epochrelay/internal/physics/grid"
 	"github.com/epochrelay/epochrelay/internal/planning/planner"
 )
@@ -48,6 +49,7 @@ func tuned(_ testing.TB, seed uint64) *grid.Grid {
 //
 //reference:trials Families of small grids
 func TestTunedSubstationsHoldOnTheTrueGrid(t *testing.T) {
+	sweeptest.Long(t)
 	require.Greater(t, searchFamily(t, tuned, 0, 40, 3000), 10)
 }
 

@@ -16,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/epochrelay/epochrelay/internal/files/sweeptest"
 	"github.com/epochrelay/epochrelay/internal/physics/fault"
 	"github.com/epochrelay/epochrelay/internal/physics/generate"
 	"github.com/epochrelay/epochrelay/internal/physics/grid"
@@ -189,7 +190,7 @@ func searchFamily(t testing.TB, build family, first, count uint64, faults int) i
 //
 //reference:trials Families of small grids
 func TestVariedEquipmentHoldsOnTheTrueGrid(t *testing.T) {
-	require.Greater(t, searchFamily(t, varied, 0, 30, 1000), 20)
+	require.Greater(t, searchFamily(t, varied, 0, sweeptest.Size[uint64](30, 2), 1000), sweeptest.Size(20, 0))
 }
 
 // `grown` has random trees with regulators, step-down banks, open wyes, switches, laterals of one or two phases, and every kind of
@@ -197,7 +198,7 @@ func TestVariedEquipmentHoldsOnTheTrueGrid(t *testing.T) {
 //
 //reference:trials Families of small grids
 func TestGrownFeedersHoldOnTheTrueGrid(t *testing.T) {
-	require.Greater(t, searchFamily(t, grown, 0, 60, 1000), 30)
+	require.Greater(t, searchFamily(t, grown, 0, sweeptest.Size[uint64](60, 12), 1000), sweeptest.Size(30, 4))
 }
 
 // switched is crowded, with a control on each capacitor.

@@ -9,17 +9,17 @@ import (
 	"testing"
 )
 
-// Installed reports whether there is a browser.
-func Installed() bool {
+// Available reports whether there is a browser to use. It takes seconds to start, so -short has none.
+func Available() bool {
 	_, err := exec.LookPath("chromium")
-	return err == nil
+	return err == nil && !testing.Short()
 }
 
 // command returns Chromium, kept off the network. It skips the test if there is none.
 func command(t testing.TB, more ...string) *exec.Cmd {
 	t.Helper()
-	if !Installed() {
-		t.Skip("chromium is not installed")
+	if !Available() {
+		t.Skip("it needs chromium, and -short=false")
 	}
 	args := []string{
 		"--headless", "--disable-gpu", "--disable-quic", "--no-first-run", "--disable-background-networking",

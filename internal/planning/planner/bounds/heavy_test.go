@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/epochrelay/epochrelay/internal/files/sweeptest"
 	"github.com/epochrelay/epochrelay/internal/physics/fault"
 	"github.com/epochrelay/epochrelay/internal/physics/generate"
 	"github.com/epochrelay/epochrelay/internal/physics/grid"
@@ -35,6 +36,7 @@ func weakState(random *rand.Rand, part *grid.Part, transfer int, post *bounds.Po
 }
 
 func TestCloseBoundsAreHigherAndStillBelowTheTrueCurrents(t *testing.T) {
+	sweeptest.Long(t)
 	g, err := generate.Utility(generate.Shape{Mixed: true, Feeders: 8, Relays: 200, Sites: 90, Seed: 1, Machines: new(0.4)})
 	require.NoError(t, err)
 	random, leastRatio, mostGain := rand.New(rand.NewPCG(1, 1)), math.Inf(1), 0.0

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/epochrelay/epochrelay/internal/files/sweeptest"
 	"github.com/epochrelay/epochrelay/internal/physics/fault"
 	"github.com/epochrelay/epochrelay/internal/physics/generate"
 	"github.com/epochrelay/epochrelay/internal/physics/grid"
@@ -97,6 +98,7 @@ func TestAHeadSeesFaintFaultsAndStillRidesThroughColdLoad(t *testing.T) {
 }
 
 func TestColdLoadIsNeverGivenUpForFainterFaults(t *testing.T) {
+	sweeptest.Long(t)
 	l := planLone(t, 621, "F80")
 	require.Less(t, l.mode.GroundOhm, 40.0)
 	require.Greater(t, l.end(0).Ground.PickupA, l.coldResidualA())
@@ -117,6 +119,7 @@ func (l *lone) coldResidualA() (amps float64) {
 }
 
 func TestAHeadTakesABridgeWithinThreeWaves(t *testing.T) {
+	sweeptest.Long(t)
 	l := planLoneIn(t, aroundIn(t, generate.Shape{Seed: 625, FireRisk: new(1.0)}, "F109"), "F109")
 	require.Len(t, l.paths[0], 3)
 	require.LessOrEqual(t, slices.Max(l.mode.Waves()), 3)
@@ -142,6 +145,7 @@ func TestARecloserThatOutwaitsAMachineCostsNoMoreWaves(t *testing.T) {
 }
 
 func TestWhereTheHeadCannotSeeTheFarTrunkAFastTripStillHasTwoLevels(t *testing.T) {
+	sweeptest.Long(t)
 	l := planLone(t, 403, "F117")
 	require.InDelta(t, 0.34, l.end(0).Phase.BackstopS, 0)
 	require.InDelta(t, 0.03, max(l.end(1).Phase.BackstopS, l.end(2).Phase.BackstopS), 0, "a recloser")

@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/epochrelay/epochrelay/internal/files/sweeptest"
 	"github.com/epochrelay/epochrelay/internal/physics/generate"
 	"github.com/epochrelay/epochrelay/internal/physics/grid"
 	"github.com/epochrelay/epochrelay/internal/physics/protection"
@@ -179,6 +180,7 @@ func TestAnIslandThatCouldResonateIsRefused(t *testing.T) {
 }
 
 func TestATransferThatNormalCannotCoverBecomesARestoration(t *testing.T) {
+	sweeptest.Long(t)
 	g := twoFeeders(t)
 	g.Transfers[0].Restoration, g.Transfers[1].Restoration = false, false
 	p, text := planned(t, g, planner.Leases)

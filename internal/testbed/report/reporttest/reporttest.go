@@ -19,13 +19,25 @@ import (
 	"github.com/epochrelay/epochrelay/internal/testbed/timeline"
 )
 
+const memory = "/dev/shm"
+
+func memoryHas(room uint64) bool {
+	var use unix.Statfs_t
+	return unix.Access(memory, unix.W_OK) == nil && unix.Statfs(memory, &use) == nil && use.Bavail*uint64(use.Bsize) >= room
+}
+
+// TempDirsInMemory moves every t.TempDir of this process to memory, if there is ample room. A sync is free there.
+func TempDirsInMemory() {
+	if memoryHas(1 << 30) {
+		_ = os.Setenv("TMPDIR", memory)
+	}
+}
+
 // Dir is t.TempDir for agents' disks, in memory if there is room. A disk that others keep busy can take
 // seconds to sync, and a run does not wait. Under hosttest.RealClock it is on the disk.
 func Dir(t *testing.T) string {
 	t.Helper()
-	const memory, room = "/dev/shm", 48 << 20
-	var use unix.Statfs_t
-	if hosttest.RealClock() || unix.Statfs(memory, &use) != nil || use.Bavail*uint64(use.Bsize) < room {
+	if hosttest.RealClock() || !memoryHas(48<<20) {
 		return t.TempDir()
 	}
 	dir, err := os.MkdirTemp(memory, "epochrelay-test")
