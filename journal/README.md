@@ -239,6 +239,7 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 | [A new machine's first epoch was never checked](bug-first-epoch-of-a-new-machine.md) | `TestTheRecordsSignaturesAreCheckedThroughChangesOfKeys` |
 | [A stream said nothing of the switches before a late first view](bug-first-view-hides-switches.md) | `TestSwitchesBeforeALateFirstViewAreSaidToBeMissed` |
 | [A follower was dated by when its zone heard of it](bug-follower-dated-by-its-hearing.md) | `TestASwitchFollowsAnotherThoughItsZoneHearsOfThatLate`, `TestATripThatIsHeardLateDoesNotFollowASwitchThatWaitedForIt` |
+| [A little loss made a sound follower silent](bug-follower-silent-by-chance.md) | `TestAFollowerThatMissesThreeQuestionsIsNotSilent`, `TestNoMachineIsTroubledByAStormOnLossyLinksOrByARelayThatCannotBeRead` |
 | [A directional relay saw a neighbour's fault as forward](bug-forward-on-a-neighbours-fault.md) | `TestARecloserSpeedsUpBetweenTheHeadsTwoBridges`, `TestARecloserThatOutwaitsAMachineCostsNoMoreWaves`, `TestARelayIsProvenAgainstAllThatItSeesOfANeighboursFault` |
 | [A new leader renewed a lease that its relay had overstayed](bug-found-lease-hides-dead-logic.md) | `TestAFallbackThatIsMissedRevokesThePassThoughTheLeaderIsNew`, `TestASoundRelayThatRestartsWithItsLeaderKeepsItsPass` |
 | [Missing events read as "nothing happened"](bug-gaps-read-as-nothing.md) | `TestAReaderFromALifeWithALaterClockIsToldOfAGap`, `TestAZonesNotableEventsOutlastItsRoutineOnes`, `TestAnExportKnowsWhatOnlyAZonesOwnListHad`, `TestAnExportOfAnUnwatchedTimeSaysSo`, `TestTheConsoleTakesOnlyTimesThatHaveBeen` |

@@ -136,6 +136,23 @@ func TestNoMachineIsTroubledByAStormOnLossyLinksOrByARelayThatCannotBeRead(t *te
 	})
 }
 
+// The gaps begin a little later each time, so that one of them takes three of the follower's routine questions.
+func TestAFollowerThatMissesThreeQuestionsIsNotSilent(t *testing.T) {
+	inBubble(t, func(t *testing.T, w host.World) {
+		network := newNetwork(w)
+		c := running(t, network)
+		time.Sleep(5 * time.Second)
+		follower, before := after(c.leader(), 1), len(c.events("agent"))
+		for range 30 {
+			heal := c.sever(network, node.Operator(0), follower)
+			time.Sleep(2450 * time.Millisecond)
+			heal()
+			time.Sleep(2390 * time.Millisecond)
+		}
+		require.Len(t, c.events("agent"), before)
+	})
+}
+
 func TestANodeThatIsStoppedUnderServeIsNamed(t *testing.T) {
 	inBubble(t, func(t *testing.T, w host.World) {
 		c := running(t, served{w})
