@@ -18,11 +18,11 @@ import (
 )
 
 // claimSampleHosts waits its turn for the sample's own addresses, since a pass names that of its device.
-func claimSampleHosts(t *testing.T) string {
-	block, err := loopback.ClaimAt(sampleHosts)
+func claimSampleHosts(t *testing.T, hosts string) string {
+	block, err := loopback.ClaimAt(hosts)
 	for errors.Is(err, syscall.EADDRINUSE) {
 		time.Sleep(time.Second)
-		block, err = loopback.ClaimAt(sampleHosts)
+		block, err = loopback.ClaimAt(hosts)
 	}
 	require.NoError(t, err)
 	t.Cleanup(block.Close)
@@ -76,9 +76,35 @@ func (u *upgrade) awaitMode(zone, mode string, want []int) shownZone {
 //reference:formats Stored
 func TestADeploymentOfF9ef0a8IsUpgraded(t *testing.T) {
 	t.Parallel()
-	u := unpack(t, "f9ef0a8", claimSampleHosts(t))
+	u := unpack(t, "f9ef0a8", claimSampleHosts(t, sampleHosts))
 	u.keepInPlace()
 	defer u.stop("*")
+	u.requireCarriedOver()
+	require.Empty(t, u.glob("disks/r*/memory-*/facts.json"))
+	u.requireObeying("--id crew-7")
+}
+
+// TestADeploymentOf253d071IsUpgraded follows the changelog, on a sample like f9ef0a8's. Its holds had no ids.
+func TestADeploymentOf253d071IsUpgraded(t *testing.T) {
+	t.Parallel()
+	u := unpack(t, "253d071", claimSampleHosts(t, "127.201.8."))
+	u.keepInPlace()
+	defer u.stop("*")
+	key := u.read(u.path("site/keys/r0.0.key"))
+	u.edit(u.path("inventory.toml"), `pulse = "coil:0"`, "pulse = 'coil:0'\ndirect = true")
+	u.command("deploy ./plan/plan.jsonl.gz --out ./site --grid ./grid.toml --inventory ./inventory.toml").exits(0)
+	require.Equal(t, key, u.read(u.path("site/machines/yard/r0.0.key")))
+	for _, shown := range u.glob("shown/*.json") {
+		u.edit(shown, `"by": "Ada"`, `"id": "db87e74a", "by": "Ada"`)
+		u.edit(shown, `"by": "Bo"`, `"id": "8fbb6626", "by": "Bo"`)
+	}
+	u.requireCarriedOver()
+	u.requireObeying("")
+}
+
+// requireCarriedOver compares the logs, modes, holds, passes and records with what the earlier version showed.
+func (u *upgrade) requireCarriedOver() {
+	t := u.t
 	_, normal := u.shown("F1").groups()
 	fastTrip, _ := u.shown("F2").groups()
 	knobs := u.load()
@@ -105,10 +131,14 @@ func TestADeploymentOfF9ef0a8IsUpgraded(t *testing.T) {
 			u.requireRecord(zone+".R1", "answers/"+zone+".R1")
 		}
 	}
-	require.Empty(t, u.glob("disks/r*/memory-*/facts.json"))
+}
 
-	u.command("ctl $API release relay F1.R4 --id crew-7 --by Ada" + patiently()).exits(0)
-	require.Contains(t, string(u.awaitMode("F1", "normal", normal).Holds), "new CT", "the other hold on that relay stands")
+// requireObeying ends Ada's hold, with some flags, and changes modes.
+func (u *upgrade) requireObeying(flags string) {
+	_, normal := u.shown("F1").groups()
+	fastTrip, _ := u.shown("F2").groups()
+	u.command("ctl $API release relay F1.R4 --by Ada " + flags + patiently()).exits(0)
+	require.Contains(u.t, string(u.awaitMode("F1", "normal", normal).Holds), "new CT", "the other hold on that relay stands")
 	_, normal = u.shown("F2").groups()
 	u.command("ctl $API mode normal F2" + patiently()).exits(0)
 	u.awaitMode("F2", "normal", normal)
