@@ -25,3 +25,11 @@ With relays on lease, one set of nodes took the new program, both inverters were
 gateways of relays; sites; the two primaries' gateways; two agents of each three; all but the sites. In all six the emulators' logs show backups reaching their
 defaults before their primaries, every relay that was cut off on its default within 5 s, and no inverter rising except on the old leader's permit or after the last fallback.
 The zones then went on from their own logs. These runs need the old program, so only the stored deployment is a test.
+
+## One step from any version
+
+The five-machine example was run with each of af57824, 253d071 and f9ef0a8, and given holds and a record. The last two also had passes and a feeder in fast trip.
+Each was stopped, deployed again if it was older than f9ef0a8, and started with the new programs while its emulated relays ran on. Logs, holds, modes and the record's answers were kept, and passes showed as `void`.
+Each then took a new plan by a rollout, and leased its first feeder again after commissioning. So no version in between is needed.
+
+We had expected that a tie must be returned first. Under 253d071 a hand-operated restoration was left in force. Both feeders kept its groups through the upgrade, and returned to normal on `ctl withdraw`.
