@@ -14,3 +14,25 @@ Compiling the models at `-O0` saves 2 to 7 s each, but the two searches that wer
 
 **A short `scripts/test`.** It passes `-short`, under which a long sweep plays a few of its cases, and a count that shows that it tried something shrinks with it. `.ci/run` and `scripts/real-clock` play them all.
 Skipping the sweeps was rejected, since one could then break unseen until CI. The cases that once failed always run, and are now most of the time of `search` and `planner`.
+
+## Ten minutes on two cores
+
+**The problem.** `scripts/test` should pass in ten minutes on two cores, which is 1,200 s of processor time. At cc2ab66 its 2,303 tests took over 4,250 s, each in a process of its own.
+That counts shared plans many times, and the audit was stopped after eight minutes. Every figure here is from a busy machine, and from one run.
+
+| Change | Processor time |
+|---|---|
+| The audit, the browser, and 75 long plays and studies are left to `-short=false`, and more sweeps have a short size | Most of the gain. The audit took over 440 s |
+| No `go vet`, which CI runs | 40 s less |
+| A hash stands in for a signature in the whole-zone tests | From 126 s to 90 s, with `GOGC=300` |
+| The API's short tests keep their files in memory | System time from 93 s to 21 s, with fewer tests too |
+| The planners run at low priority beside the clusters, and nothing is compiled twice for cgo | Not timed alone. Both cores are now 99% busy |
+
+**The result is a miss:** 654 s on two cores from a clean clone, with only the program in the build cache. Building that takes 77 s more. The tests use 1,070 s of processor time, and
+compiling and linking them 220 s. A run with 17 more tests took 679 s.
+
+The first guess was that cheaper work would be enough. But four fifths of the search's regressions is planning, and their 169 cases have 157 different grids, so there is little to share.
+Every stored scenario and corner grid still runs, the planner's corners under one of their two schemes. Some cases that plan a whole substation, at up to 90 s each, now run only at full size.
+
+**CI.** A model that must fail is first compiled at `-O0` with little memory: 0.4 to 1.5 s in place of 2 to 12 s, for 323 of 403 checks. With `GOGC=400` a planted bug's program
+builds in 13 s in place of 21 s. Without inlining it built in 11 s, but ran a third slower. The race detector has 8 of 32 cores in place of 6. The whole was not timed again.
