@@ -79,7 +79,7 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 | [Naming the machine and the cause](machines.md) | `TestAMachineThatNoLeaderMissesIsNamedIfAnAgentCannotReachIt`, `TestAMeteredMachineDoesNotHideThatTheAPIIsCutOff`, `TestAMeteredMachineIsSeldomHailed`, `TestAMeteredMachineThatAnswersClearsTheAPI`, `TestANewLeaderDoesNotVouchForADeadAgent`, `TestAnAPIThatHearsOnlyOneMachineIsNamedAndIsNoSpare`, `TestCanStopDoesNotCountAnAgentWhoseRecordFails`, `TestCanStopRefusesTheOnlyMachineThatReachesTheRelays`, `TestCtlNamesTheMachineAndTheCause`, `TestOneDeadMachineGivesOneNoticeThatNamesIt` |
 | [A node's memory goes in two slots, and has its post](memory-in-slots.md) | `TestACopyThatKeepsItsInodeNumbersIsNoRestart`, `TestAGatewayKeepsALeaseOnlyWithinOneBootOfItsMachine`, `TestAGatewayThatMovesWithAnImageOfItsDiskEndsNoLeaseOfTheNew`, `TestAMemoryOutlastsAKillOrAFailureAtAnyStep` |
 | [A message costs its wake-ups](message-cost.md) | `TestEveryDatagramArrivesAndNoneEarly` |
-| [Metered links](metered-links.md) | `TestADeadNeighbourCostsAMeteredRelayLittle`, `TestAMeteredRelayBehindNATIsFoundInTime`, `TestAReaderFetchesTheHoldsOnTheThinnestLinksAndDisturbsNobody`, `TestAnIdleRelayCostsLittleOnAMeteredLink` |
+| [Metered links](metered-links.md) | `TestADeadNeighbourCostsAMeteredRelayLittle`, `TestAReaderFetchesTheHoldsOnTheThinnestLinksAndDisturbsNobody`, `TestAnIdleRelayCostsLittleOnAMeteredLink`, `TestAnIslandIsFollowedJustAfterAMeteredRelayChangesAddress`, `TestMeteredRelaysBehindNATAreFoundWhenTheirZoneIsBegun` |
 | [The margin is proven while sites trip in mid-fault](mid-fault.md) |  |
 | [Moves down that starve](moves-down-under-churn.md) |  |
 | [People have names](named-people.md) | `TestNobodyActsUnderAnothersNameOrOutsideTheirZones` |

@@ -53,10 +53,16 @@ A node cannot tell that its address has changed. It knocked at all of its peers 
 
 So three agents and one API now cost what five did, for a sixth of the wait. On real processes that is 27.4 MB in 31 days, in both layouts. I first thought of knocking quickly once a busy leader falls quiet, and did not build it: it does nothing for an idle relay.
 
-Before the last change I played 1,018 seeds that have a cut or a wipe, with every node metered and behind NAT. Three failed: that one, and two that are still open (`TestAMeteredRelayBehindNATIsFoundInTime`).
+Before the last change I played 1,018 seeds that have a cut or a wipe, with every node metered and behind NAT. Three failed: that one, and these two.
 
 - An island forms just after an address has changed, and must be followed in 3 s. A knock every 3 s is 31 MB by itself.
 - Every agent loses its disk, and the relays are found after 5.9 s. The times fit a turn that went to the API, whose route was still good. Giving only agents turns would cost about 30.4 MB.
 
 Of 248 fresh seeds after the last change, one failed (102155897). It too had lost every disk.
-Neither remedy fits the budget. The turns are only timing, so the model of routes is as it was.
+Neither remedy fits the budget, so each got another.
+
+- **A feeder with an island saves no data** (`TestAnIslandIsFollowedJustAfterAMeteredRelayChangesAddress`). Until its relays have moved, faults in the island can go unseen, and that outweighs the bill. `deploy` names those relays.
+  Having only the leader ask them every 3 s did not do: a metered node's gap doubles to 4 s after one knock.
+- **The API probes a zone's relays when it has begun the zone** (`TestMeteredRelaysBehindNATAreFoundWhenTheirZoneIsBegun`). It still has its routes, and a probed node knocks at every peer. That costs nothing while idle.
+
+All of this is only the timing of knocks and probes, so the model of routes is as it was.

@@ -6,11 +6,12 @@ import (
 
 	"github.com/epochrelay/epochrelay/internal/hosting/inventory"
 	"github.com/epochrelay/epochrelay/internal/hosting/service"
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
 
 // link tells each node what kind of link its machine has, and which of its peers dial out.
-func (l *Layout) link(inv *inventory.Inventory) error {
+func (l *Layout) link(p *plan.Plan, inv *inventory.Inventory) error {
 	dialsFrom := map[node.ID]string{}
 	for i := range inv.Machines {
 		m := &inv.Machines[i]
@@ -22,7 +23,10 @@ func (l *Layout) link(inv *inventory.Inventory) error {
 			if m.Metered && !inField {
 				return fmt.Errorf("machine %s cannot be metered, since it has %s: agents and the API talk all the time", m.Name, c.Node)
 			}
-			giveLink(c, m)
+			giveLink(c, m, !node.MustStayInReach(p, c.Node))
+			if m.Metered && (!c.Metered || c.Site != nil || c.Relay.Leased()) {
+				l.costly = append(l.costly, c.Node)
+			}
 			dialsFrom[c.Node] = c.DialsFrom
 		}
 	}
@@ -36,23 +40,15 @@ func (l *Layout) link(inv *inventory.Inventory) error {
 	return nil
 }
 
-func giveLink(c *service.Config, m *inventory.Machine) {
-	c.DialsFrom, c.Metered = m.DialsFrom(), m.Metered
+func giveLink(c *service.Config, m *inventory.Machine, maySave bool) {
+	c.DialsFrom, c.Metered = m.DialsFrom(), m.Metered && maySave
 }
 
 // meteredNotes names the nodes that can use a metered link as much as any other.
 func (l *Layout) meteredNotes() []string {
-	var costly []node.ID
-	for _, configs := range l.machines {
-		for _, c := range configs {
-			if c.Metered && (c.Site != nil || c.Relay.Leased()) {
-				costly = append(costly, c.Node)
-			}
-		}
-	}
-	if len(costly) == 0 {
+	if len(l.costly) == 0 {
 		return nil
 	}
-	slices.Sort(costly)
-	return []string{"these nodes can use hundreds of MB a month on their metered links, since they are sites, or relays that may be leased: " + Spaced(costly)}
+	return []string{"these nodes can use hundreds of MB a month on their metered links, since they are sites, " +
+		"or relays that may be leased or whose feeder has an island: " + Spaced(slices.Sorted(slices.Values(l.costly)))}
 }

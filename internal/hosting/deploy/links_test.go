@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/epochrelay/epochrelay/internal/hosting/deploy"
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
 )
 
 const yardsHost, farmsHost = `host = "127.0.1.4"`, `host = "127.0.1.5"`
@@ -19,7 +20,7 @@ func TestAMachineWithNoHostComesFromAnywhere(t *testing.T) {
 	require.NoError(t, err)
 	yard, one := deploy.End{Machine: "yard", Address: "*:*"}, deploy.End{Machine: "one", Address: "127.0.1.1:7001"}
 	require.Subset(t, layout.Flows(), []deploy.Flow{{From: yard, To: one}, {From: one, To: yard}})
-	require.Contains(t, layout.Notes(), "these nodes can use hundreds of MB a month on their metered links, since they are sites, or relays that may be leased: r0.0")
+	require.Contains(t, layout.Notes(), "these nodes can use hundreds of MB a month on their metered links, since they are sites, or relays that may be leased or whose feeder has an island: r0.0")
 
 	dir := t.TempDir()
 	write(t, dir, cellular...)
@@ -39,4 +40,12 @@ func TestOnlyTheFieldCanDialOutOrBeMetered(t *testing.T) {
 		_, err := lay(t, smallPlan(), replacements...)
 		require.ErrorContains(t, err, want)
 	}
+}
+
+func TestNoRelayOfAFeederWithAnIslandSavesData(t *testing.T) {
+	p := smallPlan()
+	p.Zones[0].Modes = []plan.Mode{{Name: "island", Kind: plan.Island, Switch: 1}}
+	layout, err := lay(t, p, yardsHost, "metered = true")
+	require.NoError(t, err)
+	require.Regexp(t, `has an island: r0\.0 r0\.1\b`, layout.Notes())
 }

@@ -91,7 +91,7 @@ func readdress(c *service.Config, inv *inventory.Inventory, pins inventory.Pins)
 	before := keyless(c)
 	if m := inv.MachineOf(pins[c.Node]); m >= 0 {
 		c.Listen, c.Moves = inv.Machines[m].ListenAddress(pins[c.Node].Port), movesOn(inv, m, c.Node, pins[c.Node])
-		giveLink(c, &inv.Machines[m])
+		giveLink(c, &inv.Machines[m], c.Metered) // only its plan could show that it may start to save
 	}
 	for i, peer := range c.Peers {
 		if m := inv.MachineOf(pins[peer.ID]); m >= 0 {

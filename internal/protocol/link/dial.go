@@ -120,9 +120,29 @@ func (l *Link) hearKnock(now node.Time, from node.ID, knock []byte) {
 	}
 	sender, tag := knock[:knockSize-knockTagSize], knock[knockSize-knockTagSize:]
 	if slices.ContainsFunc(p.secrets, func(s secret) bool { return hmac.Equal(s.knockTag(sender), tag) }) {
-		h := p.header(now)
-		h.probe = true
-		l.reply(p, h)
+		l.reply(p, p.probe(now))
+	}
+}
+
+func (p *peer) probe(now node.Time) header {
+	h := p.header(now)
+	h.probe = true
+	return h
+}
+
+// Summon probes each known relay of a zone, so that it knocks at all of its peers.
+func (l *Link) Summon(now node.Time, zone int) {
+	var relays []node.ID
+	for id := range l.peers {
+		if id.Role() == node.RoleRelay && id.Zone() == zone {
+			relays = append(relays, id)
+		}
+	}
+	slices.Sort(relays)
+	for _, id := range relays {
+		if p := l.peer(id); p != nil {
+			l.seal(p, p.probe(now), nil)
+		}
 	}
 }
 

@@ -86,7 +86,11 @@ func (o *Operator) Begin(b Beginning, done func(Begun, error)) *Request {
 		switch {
 		case !ok:
 		case view.Certificate != nil && view.Read >= ask.Read:
-			done(Begun{View: view, Now: first != 0 && view.Began >= first}, nil)
+			begun := Begun{View: view, Now: first != 0 && view.Began >= first}
+			if begun.Now { // agents that lost their disks have lost their routes too
+				o.link.Summon(now, from.Zone())
+			}
+			done(begun, nil)
 			return true
 		case view.Unbegun == nil || view.Unbegun.Founding:
 		case order != nil && view.Unbegun.Refused == order.Base:
