@@ -178,6 +178,8 @@ func (o *operator) jam(ctx context.Context) error {
 	o.recover(ctx, agents...)
 	exchange(false)
 	sleep(ctx, spec.Release) // by when its timer has passed the test
+	o.fixSun(600)
+	sleep(ctx, spec.Fallback) // a limit is lowered only once the output has followed a rise
 	return ctx.Err()
 }
 
