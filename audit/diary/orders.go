@@ -64,7 +64,7 @@ func (j *judge) takeOrder(call Entry) {
 		for _, other := range j.standing {
 			delete(other.met, o.Zones[0])
 		}
-	case call.Op == Cancel:
+	case call.Op == Cancel && o != nil:
 		o.cancelling = min(o.cancelling, call.T)
 	case call.Op == Control && call.Says == fastTrip && call.Value == 0:
 		j.latched[call.Node] = true
@@ -84,6 +84,9 @@ func (j *judge) loseSinceBackup() {
 func (j *judge) confirmOrder(call Entry, code int, r *report) {
 	switch o := j.standing[call.Says]; {
 	case o == nil: // a waiver
+	case call.Op == Cancel && code == http.StatusNotFound && o.confirmed == spec.Never:
+		// Its time ran out before any zone had it. An API that was cut off may still log it, and the zone then ends it.
+		delete(j.standing, call.Says)
 	case call.Op == Cancel && (code == http.StatusOK || code == http.StatusNotFound):
 		o.cancelled = min(o.cancelled, j.now)
 	case call.Op == Stand && (code == http.StatusOK || strings.HasPrefix(r.Error.Message, "the order "+call.Says+" stands")):

@@ -156,6 +156,10 @@ func (o *operator) jam(ctx context.Context) error {
 	exchange := func(restless bool) {
 		v := o.inverters["s0"]
 		o.halt(ctx, v.name)
+		o.try(await(ctx, "the old inverter's limit to end", func() (ended bool) {
+			o.do(func() { ended = v.cap == diary.Unrestricted })
+			return ended
+		}))
 		v.own(0)
 		o.do(func() { v.restless = restless })
 		o.try(os.RemoveAll(o.path("disks", v.name)))
