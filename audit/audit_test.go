@@ -28,9 +28,6 @@ func TestAudit(t *testing.T) {
 		live.Failures: nil, live.Operations: timedOperations, live.Modes: timedModes, live.Switchgear: timedModes, live.Amendments: timedAmendments, live.Centres: timedCentres,
 	} {
 		t.Run(string(part)+" served", func(t *testing.T) {
-			if slow := part == live.Operations || part == live.Amendments || part == live.Centres; slow && testing.Short() {
-				t.Skip("it takes minutes")
-			}
 			t.Parallel()
 			playShortAs(t, b.audit(part, true), slices.Concat(timed, excused))
 		})

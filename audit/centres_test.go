@@ -18,9 +18,6 @@ import (
 var timedCentres = []string{"centre lost", "NAT followed", "control followed", "controls true", "shown protected", "points true", "machines true", "history true", "history kept", "mode recorded"}
 
 func testCentres(t *testing.T, b *bench) {
-	if testing.Short() {
-		t.Skip("it takes half a minute")
-	}
 	p, good := playShort(t, b, live.Centres, slices.Concat(timed, timedCentres))
 	// The forgeries follow on from before the first failure, when the feeders are in normal and Bo has an order for tomorrow.
 	good = good[:slices.IndexFunc(good, func(e diary.Entry) bool { return e.Kind == diary.Stopping })]

@@ -161,6 +161,7 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 |---|---|
 | [Auditing lost leases, switchgear and lost bypasses](audit-of-leases-and-switchgear.md) |  |
 | [The audit follows the manual](audit-of-operations.md) |  |
+| [Auditing a day of fire risk from two control centres](audit-of-two-centres.md) |  |
 | [Auditing real machines, amendments and bypasses](audit-on-machines.md) | `TestOperationsOnRealProcesses` |
 | [The leads that tests of the connectors left](device-leads.md) | `TestAModesGroupThatFallsBackGetsNoPass`, `TestAnInverterThatGivesNoWMaxAsleepIsLimitedOnceItWakes`, `TestSwitchgearThatStaysOpenRaisesAnAlert` |
 | [The figures after `serve` and the new rules](figures-after-serve.md) |  |
