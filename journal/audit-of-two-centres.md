@@ -62,5 +62,6 @@ All were on ten shared cores of a machine whose load was 45 to 225.
 | `fbda66a` | `centres --serve`, seed 2875221314 | The fourth bug. `orders listed` failed too, since it still took a 404 for the cancelling of an order that was never confirmed |
 | `fbda66a` | `operations --serve`, seed 708911701 | The third bug. `P1 table` failed too, since the audit lifted a promised limit as it exchanged the inverter |
 | `1148a79` | The inverters' chapters of `operations --serve` alone, seed 1481357604 | Every check held |
+| `1148a79` | `centres --short`, in both layouts | Both stopped, since the outstation now starts only with `--allow` or TLS. The audit now gives it that |
 
 `all` was not repeated in this work.

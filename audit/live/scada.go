@@ -33,7 +33,8 @@ func (r *room) startOutstation(ctx context.Context) {
 	}
 	defer func() { _ = log.Close() }()
 	ctx, cancel := context.WithCancel(ctx)
-	cmd := exec.CommandContext(ctx, r.Program, "scada", "--listen", r.outstationAddress(), "--api", r.apis(), "--ca", r.apiFile("api.crt"), "--token-file", r.tokenFile("scada"))
+	cmd := exec.CommandContext(ctx, r.Program, "scada", "--listen", r.outstationAddress(), "--allow", r.subnet+"8,"+r.subnet+"9",
+		"--api", r.apis(), "--ca", r.apiFile("api.crt"), "--token-file", r.tokenFile("scada"))
 	cmd.Stderr, cmd.SysProcAttr = log, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	r.try(cmd.Start())
 	r.stopOutstation = func() {
