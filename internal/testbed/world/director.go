@@ -199,6 +199,8 @@ func (d *Director) orders(f timeline.Failure, targets []node.ID, before State) (
 		verb := Recondition
 		if kind.OfDevice() {
 			verb = Alter
+		} else if f.End && f.Node == 0 {
+			targets = Nodes(d.station) // the starter may have restarted under this failure
 		}
 		for _, id := range targets {
 			orders = append(orders, Order{Node: id, Verb: verb})
