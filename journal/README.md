@@ -258,6 +258,7 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 | [Loads behind a delta hid the residual inrush before it](bug-inrush-behind-a-delta.md) |  |
 | [A gateway undid an inverter's owner, or held the plant back for good](bug-inverters-and-their-owners.md) | `TestABatteryThatWakesLaterIsNoticed`, `TestAGatewaysOwnLateWriteKeepsItsTimer`, `TestAGatewaysTimerEndsNoLimitThatAnOwnerWritesUnderIt`, `TestALastLifesTimeEndsNoLimitOfAnOwnerWhoHasDisconnected`, `TestALimitBesideAnOwnersDisconnectionIsWatchedAndThenLifted`, `TestALimitThatIsFoundExcusesNoTestOfTheTimer`, `TestALimitThatTheInverterRoundsIsStillTheGateways`, `TestARestartTakesNoOwnersTimedLimitForItsOwn`, `TestASiteThatIsOnlyReadLeavesItsOwnersLimitToEnd`, `TestATimeThatALastLifeLeftIsCleared`, `TestAnInverterThatIsNotBeingReadIsNotShownAsKnown`, `TestAnOwnersLimitThatEqualsARecentBandLasts`, `TestAnotherInverterAtTheSameAddressIsTested`, `TestEveryInverterIsLimitedAndFreesItself`, `TestOneFailedReadDoesNotEndTheListOfModels`, `TestReadsEachLayout`, `TestStorageThatComesWithAnotherInverterIsNoticed`, `TestTheLimitOfATestThatCannotBeLiftedIsLeftToEnd`, `TestTheNodeIsToldToLeaveAnOwnersTimedDisconnectionToEnd` |
 | [An island's relay saw less of a fault than its corners claimed](bug-island-corners.md) | `TestTheCornersOfAnUnevenIslandHold` |
+| [An island that forms as its request is withdrawn returns a second late](bug-island-forms-as-it-is-withdrawn.md) | `TestAnIslandThatFormsAsItIsWithdrawnReturnsInTime` |
 | [An island that formed between waves stopped a rollout](bug-island-stuck-in-rollout.md) | `TestAnIslandStopsAWaveThatIsNotProvenInIt`, `TestAnIslandThatFormsBetweenWavesStopsNoStep` |
 | [What a kept plan, a new import and a comparison passed over](bug-kept-bands-and-keys.md) | `TestAFeederThatIsBlindWithoutItsSwitchedCablesHasNoPlan`, `TestAGroupsValueThatIsFoundInNoGroupIsADifference`, `TestANegativeLoadIsTakenAtItsMostInEveryShapeAndSolve`, `TestCompareGivesTheSelectiveTimeOrSaysThatItHasNone`, `TestEachEditOutlastsNewImports`, `TestImportKeepsTheKeysOfAGridInEitherOfTOMLsLayouts`, `TestJoinedModelsTakeOneFileOfTypes`, `TestKeepDropsABandThatItsFeederNoLongerNeeds`, `TestWhatACurrentSourceMayDrawIsNamedAsLeftOut` |
 | [A zone with many holds never restarted](bug-large-state.md) | `TestALargeStateThatKeepsChangingCrossesAShortQueue`, `TestALogOfManyLargeEntriesIsSentInAFewDatagrams`, `TestHoldsAreBoundedByTheirSizeYetEverythingCanBeHeld`, `TestLargeMessagesTravelInPartsThatFit`, `TestTheRepeatsOfALongMessageFillEachOthersGaps`, `TestTheViewOfTheLargestZoneCrossesAShortQueue` |
@@ -354,6 +355,7 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 | [An earlier solution hid the imbalance that a script ends with](bug-solutions-hide-imbalance.md) | `TestAFaultStudyHasTheLoadsThatTheScriptEndsWith`, `TestALoadCountsWithTheShapesAndPropertiesOfEachSolution`, `TestALoadThatWasASourceInAnEarlierSolutionIsNamed`, `TestLoadsThatDifferBetweenSolutionsHaveProfilesOfTheirOwn`, `TestNoGroundElementPicksUpAsLoadsPartCompany`, `TestTheSpreadIsTheWidestOfAnyOneSolution` |
 | [A restarted API took a sound log for one that was put back](bug-sound-log-called-put-back.md) | `TestAPassThatTheAPIsLastLifeOrderedShowsNoOldLog`, `TestAViewSaysWhileAnothersOrderIsBeingSaved` |
 | [Standing orders and crossings, tested apart from their design](bug-standing-orders-and-crossings.md) | `TestACrossingTurnsBackFromARelayThatTakesNoWrites`, `TestAFeederLeavesNoFastTripForOneThatDoesNotSpareItsBypassedRelay`, `TestAFeederReachesTheOtherFastTripOnceARelayStopsIgnoringWrites`, `TestAHoldPutsOffTheEndOfAnyModeThatStopsReclosing`, `TestANewLeaderBeginsNoCrossingBesideARelayThatItHasNotHeard`, `TestAnAPIThatIsCutOffDoesNotAnswerFromWhatItRemembers`, `TestAnOrderForNormalThatStartsMeanwhileKeepsNoEndFromBeingCalledBack`, `TestAnOrderThatWaitsAtOneAPIDoesNotComeBackAfterItsRepeatIsCancelled`, `TestClocksStayInDoubtThroughElectionsAndRestarts`, `TestNoCrossingBeginsBeforeEachRelayHasBeenRead`, `TestOrdersAndCancellingsThatCrossEndAsTheLastConfirmedOneSays` |
+| [The test bed's operator kept a bad network after it had healed](bug-starter-kept-a-bad-network.md) |  |
 | [Relays that had to slow down waited for their timers](bug-starved-lease.md) |  |
 | [False or missing statements of the planner](bug-statements-of-a-proof.md) | `TestALineThatShortsARegulatorIsNamed`, `TestAMarginMayBeKeptExactly` |
 | [Four false statements of the API and the console](bug-statements-second-test.md) | `TestAReinstatementsOutcomeFollowsItsRelay`, `TestARelayThatIsAstrayIsCountedAsOne`, `TestFaultsAreSolvedOnlyForGroupsThatTheRelaysHave`, `TestWhatARelayDidUnheardIsDatedWithDoubt` |
