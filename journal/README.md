@@ -53,6 +53,7 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 | [The fire season as a shipped example](fire-season-example.md) | `TestAFireSeasonAgreesWithTheEmulatorsLogs`, `TestAMoveByGrantIsNoLapseOfTheOrderBefore`, `TestEpochsThatAreCloserThanTheClocksAreNoContradiction` |
 | [The fixed setting](fixed-setting.md) |  |
 | [Floods and rushes](floods-and-rushes.md) |  |
+| [Following the manual](following-the-manual.md) |  |
 | [The benchmark's plans are frozen](frozen-plans.md) | `TestEveryLineHasFrozenPlansThatFitItsGrids` |
 | [A relay may beat a large fuse, in a named band](fuse-bands.md) | `TestARelayMayBeatAFuseOnlyInItsBand`, `TestFeedersWithLargeFusesHoldOnTheTrueGrid`, `TestTheTrialHoldsARelayToTheBand` |
 | [Gateways hold back what their device has not borne out](gateways.md) |  |
@@ -253,6 +254,7 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 | [A hold was still recorded before it was asked for](bug-hold-dated-before-the-api-is-heard.md) | `TestAHoldThatFollowsTheAPIsStartIsNotRecordedBeforeItWasAskedFor`, `TestAnAPIsClockThatIsNotHeardMayDifferByAllThatAgreeingClocksDo` |
 | [Relays tripped on what they carried for loads and sites elsewhere](bug-imbalance-from-elsewhere.md) | `TestKvarThatChangesSignHasAPeakEachWay`, `TestUnevenCornersHoldOnTheTrueGrid` |
 | [An import lost what an earlier `Solve` drew](bug-import-loses-an-opened-load.md) | `TestWhatAnEarlierSolutionDrewIsKeptHoweverItEnds` |
+| [An import's blind time outranked a type that was given later](bug-import-outranks-a-later-type.md) |  |
 | [Imports that assumed in silence](bug-imports-assume-in-silence.md) | `TestAGeneratorCountsAsEachSolutionHadIt`, `TestANumberThatACommaMayCutIsRefusedOrNamed`, `TestAShapesFileIsReadWholeHoweverItsTextIsSaved`, `TestASiteFeedsAFaultAsInItsStrongestSolution`, `TestATimeSeriesCountsInEveryFormThatPandapowerWrites`, `TestATimeSeriesThatIsNotWhollyFollowedIsNamed`, `TestAnEmptyValueThatLeavesADefaultIsNamed`, `TestNoFlagOfImportIsIgnoredInSilence`, `TestProfilesAndLoadCasesThatAreNotFollowedAreNamed`, `TestTheLeastLoadOfAModelLowersMinLoad`, `TestWhatAnImportAssumedGoesWithEveryProof` |
 | [An import dropped what the model states](bug-imports-drop-what-is-stated.md) | `TestAFlagForMissingDataReplacesNothingThatIsStated`, `TestALimitOfADispatchIsNotScaled`, `TestALoadCountsAtTheMostThatAnySolutionHad`, `TestAShapesFileIsFoundInTheScriptsFolderOfThatMoment`, `TestAnotherStrengthCoversAStatedRatioAndANeutralReactor`, `TestAnotherStrengthLeavesAnExternalGridsEarthing` |
 | [Loads behind a delta hid the residual inrush before it](bug-inrush-behind-a-delta.md) |  |

@@ -1,6 +1,7 @@
 package grid
 
 import (
+	"cmp"
 	"fmt"
 	"path/filepath"
 
@@ -99,7 +100,8 @@ type relayEntry struct {
 	Directional *bool `toml:"directional,omitempty"`
 	// Link makes it a fuse, such as "65T".
 	Link protection.Link `toml:"link,omitempty"`
-	// SwitchTimeText is how long it is blind when it changes group, such as "4ms". With a `type` or a `default_type` it may be left out.
+	// SwitchTimeText is how long it is blind when it changes group, such as "4ms". It outranks its type's `blind`.
+	// With a `type` or a `default_type`, or in an imported grid, it may be left out.
 	SwitchTimeText string `toml:"switch_time,omitempty"`
 	// DwellText is how long it must have been on its group, and its node have run, before it goes to a faster one. It then goes from one
 	// leased group to another only while its lease is sure to outlast the write.
@@ -192,9 +194,16 @@ func Parse(path, text string) (*Grid, error) {
 // Text returns the file of a valid grid.
 func (g *Grid) Text() ([]byte, error) { return toml.Marshal(g.file()) }
 
-// WriteFile stores a valid grid.
+// WriteFile stores a valid grid. An imported one leaves out each blind time that is only its type's,
+// which would otherwise outrank a type that is given or corrected later.
 func (g *Grid) WriteFile(path string) error {
-	text, err := g.Text()
+	f := g.file()
+	for i, r := range g.Relays {
+		if g.Marks != "" && r.SwitchTime == cmp.Or(r.Type, defaultType).Blind {
+			f.Relays[i].SwitchTimeText = ""
+		}
+	}
+	text, err := toml.Marshal(f)
 	if err != nil {
 		return fmt.Errorf("%s: %w", path, err)
 	}

@@ -59,6 +59,7 @@ type resolver struct {
 	// declared holds the file's curves and types.
 	declared    Grid
 	defaultType *RelayType
+	imported    bool
 }
 
 func (r *resolver) learn(table string, names []string) {

@@ -123,6 +123,7 @@ func (r *resolver) declare(f *file, folder string) {
 	r.declared.RelayTypes = each(f.RelayTypes, r.relayType)
 	r.table = ""
 	r.defaultType = r.typeNamed("default_type", f.DefaultType)
+	r.imported = f.Imported.Marks != ""
 }
 
 func (r *resolver) curve(e curveEntry, folder string) NamedCurve {
@@ -204,6 +205,8 @@ func (r *resolver) relay(e relayEntry) Relay {
 	} else if e.Type = cmp.Or(e.Type, r.defaultType); e.Type != nil {
 		e.Groups = cmp.Or(e.Groups, e.Type.Groups)
 		e.SwitchTimeText = cmp.Or(e.SwitchTimeText, e.Type.Blind.String())
+	} else if r.imported {
+		e.SwitchTimeText = cmp.Or(e.SwitchTimeText, defaultType.Blind.String())
 	}
 	r.need(e.SwitchTimeText != "" || e.Groups <= 1 || e.Fixed != nil, "switch_time", "is missing")
 	e.SwitchTime = r.duration("switch_time", cmp.Or(e.SwitchTimeText, "0"))

@@ -261,7 +261,7 @@ func (p Pin) Explain(names ...string) Shortfall {
 	case BlindForLong:
 		return Shortfall{
 			fmt.Sprintf("a change of group leaves %s blind for over %d ms", list, BlindAllowance.Milliseconds()),
-			"give " + list + " accept_blind, or a shorter switch_time if that is true, and plan again",
+			"give " + list + " accept_blind, or a shorter switch_time (blind, in a relay type) if that is true, and plan again",
 		}
 	}
 	return Shortfall{"the mode has no group for " + list, "give " + list + " a group for the mode"}
