@@ -76,3 +76,18 @@ func TestAnAPIStartsThoughItsCancellingsAreDamaged(t *testing.T) {
 		}
 	})
 }
+
+func TestAnAPIThatStopsWritesTheCancellingsThatItsDiskHadRefused(t *testing.T) {
+	onFireDay(t, func(t *testing.T, c *cluster) {
+		path := filepath.Join(c.data, operator.String(), "cancellings.json")
+		require.NoError(t, os.MkdirAll(filepath.Join(path, "in-the-way"), 0o700))
+		c.must("PUT", redFlag, fastTrip)
+		c.must("DELETE", redFlag, "")
+		time.Sleep(time.Second)
+		require.NoError(t, os.RemoveAll(path))
+		c.without(operator)
+		written, err := os.ReadFile(path)
+		require.NoError(t, err)
+		require.Contains(t, string(written), `"by":"Ada"`)
+	})
+}

@@ -122,7 +122,7 @@ func (d *Client) KeepCancellings(ctx context.Context, log *slog.Logger) {
 		case <-d.cancellings.changed:
 		case <-retry:
 		case <-ctx.Done():
-			if len(d.cancellings.changed) == 0 {
+			if len(d.cancellings.changed) == 0 && retry == nil {
 				return
 			}
 			ended = true
