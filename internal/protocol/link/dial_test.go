@@ -17,11 +17,13 @@ type path struct {
 	address, route, source string
 	metered                bool
 	replies                [][]byte
+	// others are further peers that the gateway dials.
+	others []node.ID
 }
 
 func (p *path) Elsewhere(peer node.ID) bool { return peer == p.gateway.id && p.source != p.route }
 func (p *path) Follow(node.ID)              { p.route = p.source }
-func (p *path) Dials() []node.ID            { return []node.ID{p.agent.id} }
+func (p *path) Dials() []node.ID            { return append([]node.ID{p.agent.id}, p.others...) }
 func (p *path) Reply(_ node.ID, datagram []byte) {
 	p.replies = append(p.replies, bytes.Clone(datagram))
 }
@@ -170,4 +172,21 @@ func TestAMeteredNodeKnocksSoonOnlyWhenABusyPeerFallsQuiet(t *testing.T) {
 		p.exchange(now)
 		require.Equal(t, now+gap, p.gateway.Dial(now))
 	}
+}
+
+func TestAMeteredNodeKnocksAtEachOfManyPeersBeforeANATForgetsIt(t *testing.T) {
+	p := &path{metered: true}
+	for zone := range 9 {
+		p.others = append(p.others, node.Agent(1+zone, 0))
+	}
+	p.gateway, p.agent = p.start(node.Site(0), 1), p.start(node.Agent(0, 0), 2)
+	now := time.Second
+	knocksUntil := func(end node.Time) int {
+		for now < end {
+			now = p.gateway.Dial(now)
+		}
+		return len(p.gateway.take())
+	}
+	knocksUntil(10 * time.Minute)
+	require.Equal(t, 10*len(p.Dials()), knocksUntil(10*time.Minute+10*28*time.Second))
 }

@@ -34,6 +34,8 @@ type modes struct {
 	goal, left int
 	// steered is when the goal last changed.
 	steered time.Duration
+	// islandBarred holds while an open tie keeps an island from going home.
+	islandBarred spell
 	// changing holds while a relay is not on the default that the goal gives it.
 	changing spell
 	// overlapped holds from when a goal is set in mid-change until the zone stands at one.

@@ -27,7 +27,7 @@ func (r *relay) judgePromptness(m move, o outcome) {
 		return
 	}
 	onLadder := !m.switchover.modal || m.to < r.top
-	if r.cutFrom(m.delivery) || r.aimedElsewhere(m) || onLadder && r.heldUp(m.at) || modal && (r.pickupAhead(m, zones) || z.islandBarred(m.at)) {
+	if r.cutFrom(m.delivery) || r.aimedElsewhere(m) || onLadder && r.heldUp(m.at) || modal && (r.pickupAhead(m, zones) || z.islandBarred.since(m.at)) {
 		return
 	}
 	if p.options.SlowRelays {
@@ -109,17 +109,25 @@ func (s *site) keptStill(since time.Duration) bool {
 	return s.Control == plan.Switched && s.faultedWhileDue.since(since)
 }
 
-// islandBarred reports whether, since a moment, an island has been unable to go home because a tie's section was open.
-func (z *zone) islandBarred(since time.Duration) bool {
-	return slices.ContainsFunc(z.links, func(l *link) bool { return l.site.Island && l.site.returning.since(since) }) &&
-		slices.ContainsFunc(z.links, func(l *link) bool { return !l.site.Island && l.site.standsOpen.since(since) })
+// reviewBarred follows whether an island cannot go home because a tie, which has not been withdrawn, stands open.
+func (z *zone) reviewBarred() {
+	returns := func(l *link) bool { return l.site.Island && l.site.returning.on }
+	standsOpen := func(l *link) bool {
+		s := l.site
+		return !s.Island && s.Control == plan.Switched && s.status.Connected && s.position == plan.Open
+	}
+	z.islandBarred.set(slices.ContainsFunc(z.links, returns) && slices.ContainsFunc(z.links, standsOpen), z.part.now)
 }
 
 // reviewDue follows whether a fault burns while the switch is not where it is asked to be.
 func (s *site) reviewDue() {
 	s.faultedWhileDue.set(s.part.burning.on && s.heldBack(), s.part.now)
 	s.returning.set(s.Control == plan.Switched && s.wish == 0 && s.position != plan.Home, s.part.now)
-	s.standsOpen.set(s.Control == plan.Switched && s.status.Connected && s.position == plan.Open, s.part.now)
+	if s.Control == plan.Switched {
+		for _, z := range s.zones() {
+			z.reviewBarred()
+		}
+	}
 }
 
 // precedes reports whether the proven order puts a move of this relay before another's.

@@ -38,8 +38,6 @@ type site struct {
 	unreported   []*change
 	// skipped is set once its node has missed a status, as when it leaves an inverter alone to let its limit lapse.
 	skipped bool
-	// standsOpen holds while a switch is open and has not been withdrawn.
-	standsOpen spell
 	// boots numbers its boot ids in order of appearance, and lives counts them.
 	boots map[uint64]serial
 	lives serial

@@ -69,7 +69,7 @@ func (z *zone) turnIsDue() bool {
 			return o.cancelled <= p.now || o.mayEnd(p)
 		}
 		waits := o.logged == "" || o.logged == node.OrderScheduled
-		return waits && o.mayStart(p)
+		return waits && !o.spent && o.mayStart(p)
 	})
 }
 
