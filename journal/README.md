@@ -124,6 +124,7 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 | [Rules in place of cases, where people, holds and switches meet](rules-for-people.md) | `TestReleasesInAnyOrderKeepToProvenStatesAndFinish` |
 | [A DNP3 outstation for the control room](scada.md) | `TestAMasterThatIsNotOursOrdersFeedersAndSeesFailuresAsBadQuality` |
 | [Four ways to adapt](schemes.md) |  |
+| [A second look at crossings, cancellings and the checks' excuses](second-look-at-crossings.md) |  |
 | [Making the search find things](seeded-search.md) |  |
 | [One process for a machine](serve.md) | `TestALeadersPanicCostsItsNeighboursNothing`, `TestAPanicRestartsOnlyItsNodeAsANewBoot`, `TestAReloadRestartsOnlyTheNodesThatNeedIt`, `TestNodesWhoseDisksHangDelayNoNeighbour`, `TestOldKeysAloneKeepTheirNodesMachines`, `TestReloadsAloneCarryOutChangesOfPlanUnderServe`, `TestServeTellsSystemdAndOutlivesANodeThatCannotStart`, `TestTheReleaseRunsTheFiveMachineExample` |
 | [Processor time under `serve`](served-processor-time.md) |  |

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/epochrelay/epochrelay/internal/files/bugtest"
 	"github.com/epochrelay/epochrelay/internal/hosting/control"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
 	"github.com/epochrelay/epochrelay/internal/physics/grid"
@@ -22,6 +23,13 @@ var withSideSteps = planned("testdata/fire.toml")
 // onLTE runs a test on links like LTE's.
 func onLTE(t *testing.T, test func(*testing.T, *cluster, *network)) {
 	plannedOnLTE(t, withSideSteps, test)
+}
+
+// onEitherCrossing is onLTE for a plan with the direct change between its fast trips, and for one without.
+func onEitherCrossing(t *testing.T, test func(*testing.T, *cluster, *network)) {
+	t.Parallel()
+	t.Run("direct", func(t *testing.T) { onLTE(t, test) })
+	t.Run("through normal", func(t *testing.T) { plannedOnLTE(t, withNoDirectCrossing, test) })
 }
 
 func plannedOnLTE(t *testing.T, planned func() (*grid.Grid, *plan.Plan), test func(*testing.T, *cluster, *network)) {
@@ -134,7 +142,7 @@ func TestANewLeaderTakesSideStepsKeepsThemAndUndoesThem(t *testing.T) {
 //
 //reference:operations Modes
 func TestASilentRelayKeepsAFeederInTheFastTripThatItHas(t *testing.T) {
-	onLTE(t, func(t *testing.T, c *cluster, links *network) {
+	onEitherCrossing(t, func(t *testing.T, c *cluster, links *network) {
 		c.must("PUT", c.zone+"/mode"+longWait, fastTrip)
 		silent, _ := c.lastAwaited()
 		heal := links.cut(node.Relay(0, silent))
@@ -151,7 +159,7 @@ func TestASilentRelayKeepsAFeederInTheFastTripThatItHas(t *testing.T) {
 }
 
 func TestANewLeaderBeginsNoCrossingBesideARelayThatItHasNotHeard(t *testing.T) {
-	onLTE(t, func(t *testing.T, c *cluster, links *network) {
+	onEitherCrossing(t, func(t *testing.T, c *cluster, links *network) {
 		c.must("PUT", c.zone+"/mode"+longWait, fastTrip)
 		silent, _ := c.lastAwaited()
 		links.cut(node.Relay(0, silent))
@@ -163,7 +171,7 @@ func TestANewLeaderBeginsNoCrossingBesideARelayThatItHasNotHeard(t *testing.T) {
 }
 
 func TestNoCrossingBeginsBeforeEachRelayHasBeenRead(t *testing.T) {
-	onLTE(t, func(t *testing.T, c *cluster, links *network) {
+	onEitherCrossing(t, func(t *testing.T, c *cluster, links *network) {
 		c.must("PUT", redFlag, between(0, 30*time.Second))
 		ends := c.standingOrders()[0].Until
 		require.Equal(t, control.NotFinished, c.call("PUT", "/v1/orders/head", `{"mode": "fast-trip-head"}`).code)
@@ -213,6 +221,20 @@ func TestNothingReclosesWhileACrossingWaitsForARelayThatIgnoresWrites(t *testing
 			c.awaitGroups(c.inMode(name))
 			time.Sleep(time.Second)
 		}
+	})
+}
+
+// Its way leads through normal, and only a write that moves a relay shows that it ignores them.
+func TestAnEarlierPlanChangesFastTripWithoutReclosing(t *testing.T) {
+	bugtest.Open(t, "no reclosing")
+	plannedOnLTE(t, withNoDirectCrossing, func(t *testing.T, c *cluster, _ *network) {
+		c.must("PUT", c.zone+"/mode"+longWait, fastTrip)
+		stuck, _ := c.lastAwaited()
+		c.turn(node.Relay(0, stuck), "writes ignored")
+		c.call("PUT", c.zone+"/mode?wait=1s", `{"mode": "fast-trip-head"}`)
+		c.throughout(30*time.Second, "no reclosing", func() bool { return len(c.reclosersBut(-1)) == 0 })
+		c.turn(node.Relay(0, stuck), "writes sound")
+		c.awaitGroups(c.inMode(plan.HeadAlone))
 	})
 }
 
