@@ -324,6 +324,7 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 | [What was proven was not what is entered or installed](bug-proven-is-not-entered.md) | `TestABackupIsLoadedBeforeARelayWithASlowerBreaker`, `TestAControlMakesEveryStepOfItsCapacitorSwitched`, `TestADiskIsLoadedBeforeARelayThatGainsShots`, `TestAListedRelayReplacesNoDeviceElsewhere`, `TestAListedSiteMayHaveItsClass`, `TestAListedSiteReplacesNoneOfAnotherClass`, `TestAWireMustStandTheShotsOfARecloserBeyondIt`, `TestAnAdaptiveRelayKeepsItsBreakersTime`, `TestAnAmendmentProvesARelayAsItWillBehave`, `TestAnIslandKeepsItsDutiesAgainstDamage`, `TestAnIslandNamesAMotorWhoseStartTripsItsBattery`, `TestErrorsNameThePlaceAndCause` |
 | [A reading gave a lapsed leave after an order's answer was lost](bug-reading-after-a-lost-answer.md) | `TestALeaveThatTheNetworkHoldsUpIsNotGiven`, `TestAReadingAfterALostAnswerGivesNoLapsedLeave`, `TestAReadingAfterALostAnswerGivesNoLeaveOntoALockout`, `TestAReadingShowsALeaveForAsLongAsItStands`, `TestAnOrderThatIsOvertakenGetsNoLapsedLeave` |
 | [`scripts/real-clock` seemed to hang](bug-real-clock-seems-to-hang.md) |  |
+| [One overtaken datagram left a restarting inverter counted at its cap](bug-recanting-is-overtaken.md) |  |
 | [`RecordBehind` ended before a new agent had the older days](bug-record-behind-ends-early.md) | `TestACopyThatIsSetAsideForAnEmptyOneIsFetchedInTheSameWalk`, `TestANewAgentIsBehindUntilItHasWhatNoOriginalHas`, `TestAnAgentOnANewDiskIsNeverShownAsSoundWithoutTheRecord`, `TestAnAgentThatHasYetToCompareItsRecordSaysSoWithinFiveSeconds` |
 | [The record was lost with a minority of disks](bug-record-copies-lag.md) | `TestACopyLeavesRoomForHeartbeatsOnANarrowLink`, `TestALostDiskCostsTheRecordTenSecondsOnABadLink`, `TestAPeerOfAnotherVersionIsRefusedByNameAndAForgeryIsNot`, `TestEveryAgentComesToHoldEachFile`, `TestTheRecordOutlivesEveryMachineIfTheyGoInTurn` |
 | [The record reached past the lines that a full disk had dropped](bug-record-reaches-past-dropped-lines.md) | `TestFailingDiskLosesABoundedSpanAndSaysSo`, `TestWhatADiskHasDroppedIsNotTakenForNoChange` |
@@ -368,6 +369,7 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 | [Switchgear that refused to close raised no alarm](bug-stranded-without-an-alarm.md) | `TestASwitchThatIsBarredWithItsLoadCutOffIsStranded`, `TestASwitchWhoseGatewayDiesAsItOpensIsStranded`, `TestSwitchgearThatRefusesToCloseRaisesAnAlarm` |
 | [A stranger's disk replaced a zone's log](bug-strangers-disk.md) | `TestADeploymentKeepsItsIdentityAndSharesItWithNoOther`, `TestADeploymentThatIsInstalledOnAnothersDisksBeginsHeld`, `TestALogWithNoLabelCountsUntilLabelledOnesShowItAStrangers`, `TestASpareMachinesDiskFromARehearsalIsSetAside` |
 | [`--source-mva` dropped a lone `s_sc_min_mva`](bug-supplied-strength-drops-the-outage.md) | `TestASuppliedStrengthKeepsAWeakerOutageCase` |
+| [Failing seeds that are still open](bug-sweep-cases-that-stay.md) |  |
 | [A switch closed on an order that was refused, withdrawn or overtaken](bug-switch-closes-without-an-order.md) | `TestALockoutKeepsTheFeedersOtherSwitchesFromClosing`, `TestARefusalOutlastsRestarts`, `TestASwitchThatWasOpenedByAnotherClosesNeitherWayUntilANewOrder`, `TestAfterALockoutAnOperatorsOrderClosesEitherWay`, `TestAnOrderThatIsWaitingDoesNotOutlastALockoutAndARestart`, `TestNoMoveRestsOnAReadingFromBeforeAPause`, `TestNothingClosesAsALockoutEnds` |
 | [A switch was known by its place in a list](bug-switch-known-by-place.md) | `TestATransferIsWithdrawnBeforeItsFeedersGetTheirFirstMode`, `TestATransferKeepsItsNumberAndItsName` |
 | [Switchgear on an old disk carried out an order from before a lockout](bug-switch-order-and-an-old-disk.md) | `TestALockoutThatNoZoneHeardOfOutlastsAClosingByHand`, `TestALoggedOrderMovesNothingAfterARestartWhileItsWithdrawalIsHeldUp`, `TestAWithdrawnTieStaysClosedWhateverKeepsItsRelaysFromGoingBack`, `TestAnOrderEndsWithARestartOfItsGateway` |
