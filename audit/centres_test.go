@@ -92,6 +92,7 @@ func forgedCentres(p *spec.Plan, end time.Time) map[string][]diary.Entry {
 		"orders listed: lost":           slices.Concat(met, restored, zone(`"orders":[{"id":"tomorrow"}]`)),
 		"orders listed: back":           slices.Concat(met, cancel, listed),
 		"rights":                        says(diary.Entry{Op: diary.Trespass, Code: 403}, "{}"),
+		"rights: by role alone":         says(diary.Entry{Op: diary.Trespass, Code: 403, Path: "DELETE /orders/x"}, `{"error":{"code":"unreachable"}}`),
 		"rights: a trace":               zone(`"hold_list":[{"id":"trespass"}]`),
 		"names":                         zone(`"orders":[{"id":"tomorrow","by":"user:ada"}]`),
 		"names: in the history":         history(0, "unknown", `,"orders":[{"id":"tomorrow","given":{"by":"bo"}}]`),

@@ -3,7 +3,6 @@ package diary
 import (
 	"encoding/json"
 	"net/http"
-	"strings"
 	"time"
 )
 
@@ -20,7 +19,7 @@ const (
 	Stand    = "stand"    // gives the standing order Says, with the Terms in Body
 	Cancel   = "cancel"   // cancels it
 	Orders   = "orders"   // lists them
-	Trespass = "trespass" // is beyond its sender's rights, and due the status Code and the error Says. Any id in it is this word too
+	Trespass = "trespass" // is beyond its sender's rights, and due the status Code and the error Says. Any id in it is this word too. Value is 1 if only the logs show that
 	History  = "history"  // asks for every feeder's; what was told of the first Value ms must be told again
 	CanStop  = "can-stop" // asks about the machines in Says
 	Machines = "machines" // lists them
@@ -103,7 +102,7 @@ func (j *judge) judgeReport(call, reply Entry) {
 	r := new(report)
 	_ = json.Unmarshal(reply.Body, r) // "answers readable" sees to that
 	switch {
-	case call.Op == Trespass && strings.HasPrefix(call.Path, "DELETE /orders/") && r.Error.Code == "unreachable":
+	case call.Op == Trespass && call.Value == 1 && r.Error.Code == "unreachable":
 		// An API that hears no zone cannot tell whose the order is. "orders listed" sees that it still stands.
 	case call.Op == Trespass:
 		j.check("rights", reply.Code == call.Code && r.Error.Code == call.Says, "%s by %s gets %d, not %d %s: %s", call.Path, call.Node, reply.Code, call.Code, call.Says, reply.Body)

@@ -67,6 +67,9 @@ func (r *room) trespasser(ctx context.Context) {
 		if i := d.IntN(len(tries) + 2); i < len(tries) {
 			call = trespass(call.Via, tries[i][0], http.StatusForbidden, "forbidden", tries[i][1], tries[i][2])
 		}
+		if call.Says == "anothers_order" || call.Node == "di" && call.Path == cancel+"?anyones=true" {
+			call.Value = 1 // the others are refused by their roles alone
+		}
 		r.replacing.RLock()
 		r.send(call)
 		r.replacing.RUnlock()
