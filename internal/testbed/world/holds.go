@@ -94,10 +94,13 @@ func (w *World) handOver(o holdOrder) {
 }
 
 func (d *desk) Receive(now node.Time, datagram []byte) {
-	if now >= d.deafUntil {
+	if !d.Deaf(now) {
 		d.Operator.Receive(now, datagram)
 	}
 }
+
+// Deaf reports whether the desk drops datagrams unread.
+func (d *desk) Deaf(now node.Time) bool { return now < d.deafUntil }
 
 func (d *desk) Step(now node.Time) node.Time {
 	for i := 0; i < len(d.waiting); {
