@@ -369,7 +369,7 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 | [Switchgear that refused to close raised no alarm](bug-stranded-without-an-alarm.md) | `TestASwitchThatIsBarredWithItsLoadCutOffIsStranded`, `TestASwitchWhoseGatewayDiesAsItOpensIsStranded`, `TestSwitchgearThatRefusesToCloseRaisesAnAlarm` |
 | [A stranger's disk replaced a zone's log](bug-strangers-disk.md) | `TestADeploymentKeepsItsIdentityAndSharesItWithNoOther`, `TestADeploymentThatIsInstalledOnAnothersDisksBeginsHeld`, `TestALogWithNoLabelCountsUntilLabelledOnesShowItAStrangers`, `TestASpareMachinesDiskFromARehearsalIsSetAside` |
 | [`--source-mva` dropped a lone `s_sc_min_mva`](bug-supplied-strength-drops-the-outage.md) | `TestASuppliedStrengthKeepsAWeakerOutageCase` |
-| [Failing seeds that are still open](bug-sweep-cases-that-stay.md) |  |
+| [Six sweeps, and what each failing seed was](bug-sweep-cases-that-stay.md) | `TestACopyOfAnUnreadDatagramIsKeptBack`, `TestAMeteredNodeBehindNATIsFoundAfterAnOutage`, `TestAMeteredRelayBehindNATMovesInTimeAfterAnOutage`, `TestAMeteredZoneHealsAfterItsLeaderGoesDeaf`, `TestARestartingInverterCountsAtNameplateInTime`, `TestReclosingStopsInTimeAfterLateWrites`, `TestReclosingStopsInTimeAfterLocalControl`, `TestRelaysMoveInTimeForAnIslandAmidFaults` |
 | [A switch closed on an order that was refused, withdrawn or overtaken](bug-switch-closes-without-an-order.md) | `TestALockoutKeepsTheFeedersOtherSwitchesFromClosing`, `TestARefusalOutlastsRestarts`, `TestASwitchThatWasOpenedByAnotherClosesNeitherWayUntilANewOrder`, `TestAfterALockoutAnOperatorsOrderClosesEitherWay`, `TestAnOrderThatIsWaitingDoesNotOutlastALockoutAndARestart`, `TestNoMoveRestsOnAReadingFromBeforeAPause`, `TestNothingClosesAsALockoutEnds` |
 | [A switch was known by its place in a list](bug-switch-known-by-place.md) | `TestATransferIsWithdrawnBeforeItsFeedersGetTheirFirstMode`, `TestATransferKeepsItsNumberAndItsName` |
 | [Switchgear on an old disk carried out an order from before a lockout](bug-switch-order-and-an-old-disk.md) | `TestALockoutThatNoZoneHeardOfOutlastsAClosingByHand`, `TestALoggedOrderMovesNothingAfterARestartWhileItsWithdrawalIsHeldUp`, `TestAWithdrawnTieStaysClosedWhateverKeepsItsRelaysFromGoingBack`, `TestAnOrderEndsWithARestartOfItsGateway` |
