@@ -259,7 +259,7 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 | [Imports that assumed in silence](bug-imports-assume-in-silence.md) | `TestAGeneratorCountsAsEachSolutionHadIt`, `TestANumberThatACommaMayCutIsRefusedOrNamed`, `TestAShapesFileIsReadWholeHoweverItsTextIsSaved`, `TestASiteFeedsAFaultAsInItsStrongestSolution`, `TestATimeSeriesCountsInEveryFormThatPandapowerWrites`, `TestATimeSeriesThatIsNotWhollyFollowedIsNamed`, `TestAnEmptyValueThatLeavesADefaultIsNamed`, `TestNoFlagOfImportIsIgnoredInSilence`, `TestProfilesAndLoadCasesThatAreNotFollowedAreNamed`, `TestTheLeastLoadOfAModelLowersMinLoad`, `TestWhatAnImportAssumedGoesWithEveryProof` |
 | [An import dropped what the model states](bug-imports-drop-what-is-stated.md) | `TestAFlagForMissingDataReplacesNothingThatIsStated`, `TestALimitOfADispatchIsNotScaled`, `TestALoadCountsAtTheMostThatAnySolutionHad`, `TestAShapesFileIsFoundInTheScriptsFolderOfThatMoment`, `TestAnotherStrengthCoversAStatedRatioAndANeutralReactor`, `TestAnotherStrengthLeavesAnExternalGridsEarthing` |
 | [Loads behind a delta hid the residual inrush before it](bug-inrush-behind-a-delta.md) |  |
-| [A gateway undid an inverter's owner, or held the plant back for good](bug-inverters-and-their-owners.md) | `TestABatteryThatWakesLaterIsNoticed`, `TestAGatewaysOwnLateWriteKeepsItsTimer`, `TestAGatewaysTimerEndsNoLimitThatAnOwnerWritesUnderIt`, `TestALastLifesTimeEndsNoLimitOfAnOwnerWhoHasDisconnected`, `TestALimitBesideAnOwnersDisconnectionIsWatchedAndThenLifted`, `TestALimitThatIsFoundExcusesNoTestOfTheTimer`, `TestALimitThatTheInverterRoundsIsStillTheGateways`, `TestARestartTakesNoOwnersTimedLimitForItsOwn`, `TestASiteThatIsOnlyReadLeavesItsOwnersLimitToEnd`, `TestATimeThatALastLifeLeftIsCleared`, `TestAnInverterThatIsNotBeingReadIsNotShownAsKnown`, `TestAnOwnersLimitThatEqualsARecentBandLasts`, `TestAnotherInverterAtTheSameAddressIsTested`, `TestEveryInverterIsLimitedAndFreesItself`, `TestOneFailedReadDoesNotEndTheListOfModels`, `TestReadsEachLayout`, `TestStorageThatComesWithAnotherInverterIsNoticed`, `TestTheLimitOfATestThatCannotBeLiftedIsLeftToEnd`, `TestTheNodeIsToldToLeaveAnOwnersTimedDisconnectionToEnd` |
+| [A gateway undid an inverter's owner, or held the plant back for good](bug-inverters-and-their-owners.md) | `TestABatteryThatWakesLaterIsNoticed`, `TestAGatewaysOwnLateWriteKeepsItsTimer`, `TestAGatewaysTimerEndsNoLimitThatAnOwnerWritesUnderIt`, `TestALastLifesTimeEndsNoLimitOfAnOwnerWhoHasDisconnected`, `TestALimitBesideAnOwnersDisconnectionIsWatchedAndThenLifted`, `TestALimitThatIsFoundExcusesNoTestOfTheTimer`, `TestALimitThatTheInverterRoundsIsStillTheGateways`, `TestARestartTakesNoOwnersTimedLimitForItsOwn`, `TestASiteThatIsOnlyReadLeavesItsOwnersLimitToEnd`, `TestATimeThatALastLifeLeftIsCleared`, `TestAnInverterThatIsNotBeingReadIsNotShownAsKnown`, `TestAnOwnersLimitThatEqualsARecentBandLasts`, `TestAnotherInverterAtTheSameAddressIsTested`, `TestEveryInverterIsLimitedAndFreesItself`, `TestNoLimitOfTheTimersTestOutlastsALeadersWord`, `TestOneFailedReadDoesNotEndTheListOfModels`, `TestReadsEachLayout`, `TestStorageThatComesWithAnotherInverterIsNoticed`, `TestTheLimitOfATestThatCannotBeLiftedIsLeftToEnd`, `TestTheNodeIsToldToLeaveAnOwnersTimedDisconnectionToEnd` |
 | [An island's relay saw less of a fault than its corners claimed](bug-island-corners.md) | `TestTheCornersOfAnUnevenIslandHold` |
 | [An island that forms as its request is withdrawn returns a second late](bug-island-forms-as-it-is-withdrawn.md) | `TestAnIslandThatFormsAsItIsWithdrawnReturnsInTime` |
 | [An island that formed between waves stopped a rollout](bug-island-stuck-in-rollout.md) | `TestAnIslandStopsAWaveThatIsNotProvenInIt`, `TestAnIslandThatFormsBetweenWavesStopsNoStep` |

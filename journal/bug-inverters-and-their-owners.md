@@ -75,3 +75,9 @@ Each had a test that was expected to fail, until [such inverters were only read]
 
 The audit had an inverter whose reads restart its timer take the test's limit of 99%, and then refuse every write. The gateway went on polling and retrying, which kept the limit up.
 Only a limit beside an owner's restriction was left to end when its lifting failed. Now the test's is too (`TestTheLimitOfATestThatCannotBeLiftedIsLeftToEnd`).
+
+## A test that outlasted the agents
+
+In the audit, a node on an empty disk began the timer's test 6.2 s after every agent had stopped. Its second half held the site at 30% until 15.4 s, which breaks P6. The test's writes took no account of the leader.
+Each command now carries the age of a leader's last word, and the test is put off rather than write a limit that would end over 13 s after that (`TestNoLimitOfTheTimersTestOutlastsALeadersWord`). The rest of P6's time is for the write's wait.
+Ending the test's limits with the promise would need no new field. It was not tried, since what is left of a promise can be shorter than a slow inverter's test while agents are running.

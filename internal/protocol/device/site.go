@@ -19,6 +19,8 @@ type SiteCommand struct {
 	Level plan.Level
 	// Revert is how long after the write the equipment lifts the limit by itself, in whole seconds.
 	Revert time.Duration
+	// Unheard is the age of the leader's word on which a limit rests.
+	Unheard time.Duration
 }
 
 // SiteReading is the state of a site's equipment. Powers are in thousandths of the site's size in the plan.

@@ -52,6 +52,8 @@ type driver struct {
 	failures int
 	// restUntil, unless it is 0, is the end of a time in which the equipment is sent nothing.
 	restUntil node.Time
+	// heard is when a leader last asked for a promise.
+	heard node.Time
 }
 
 // newDriver assumes that the node's previous life wrote to the equipment in its last instant.
@@ -234,6 +236,7 @@ func (l *driver) drive(now node.Time, level plan.Level, until node.Time) node.Ti
 		if level < l.site.Top() {
 			// Rounded up, so that no write shortens what an earlier one was trusted for.
 			command.Revert = (until - now + time.Second - 1).Truncate(time.Second)
+			command.Unheard = now - l.heard
 		}
 	case l.kept > level:
 		// An earlier limit, on the way to this one, is obeyed sooner.

@@ -31,6 +31,8 @@ type trials struct {
 	// level is the last that a trial stood in the way of. due is set until that trial starts, and running while it runs.
 	level        plan.Level
 	due, running bool
+	// heard is when a leader last asked for a limit, on the node's clock.
+	heard node.Time
 	// fault is why the last one failed. There is no other before next.
 	fault error
 	next  time.Time
@@ -90,6 +92,7 @@ func (s *SiteDriver) try(ctx context.Context) error {
 		}
 		return s.attend(ctx, until)
 	}}
+	trial.Left = func() time.Duration { return t.heard + sunspec.LongestRevert - s.host.Now() } // for P6
 	var err error
 	if s.told.Level < top || s.levels.stray {
 		if err = s.lift(); err == nil && s.told.Local {
