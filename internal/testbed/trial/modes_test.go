@@ -74,6 +74,9 @@ func measureModes(b *testing.B, g *grid.Grid, p *plan.Plan) map[string]*modeFigu
 				if mode.Name == plan.NoReclose {
 					continue // BenchmarkFastTrips counts it as a miss
 				}
+				if plan.IsFireDay(mode.Name) {
+					continue // it starts from fast trip, and the tie's other feeder may have none
+				}
 				require.NoError(b, bench.Clear(&f.Clearing, zone, number, true, 300))
 				moved := slices.DeleteFunc(z.Paths(&mode), func(path []plan.Group) bool { return len(path) == 1 })
 				f.moved, f.waves = append(f.moved, float64(len(moved))), append(f.waves, float64(slices.Max(append(mode.Waves(), 0))))
