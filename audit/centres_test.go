@@ -69,6 +69,9 @@ func forgedCentres(p *spec.Plan, end time.Time) map[string][]diary.Entry {
 	dark := entries{{T: 2 * time.Second, Kind: diary.Power, Node: last.Node}, {T: time.Second, Kind: diary.Power, Node: last.Node, Value: last.Value}}
 	met, timed := slices.Concat(fast, stand("", "finished")), slices.Concat(fast, stand(`,"until":"`+at(30)+`"`, "finished"))
 	cancel, listed := says(diary.Entry{Op: diary.Cancel, Says: "x"}, "{}"), zone(`"orders":[{"id":"tomorrow","by":"user:bo"},{"id":"x","by":"user:ada"}]`)
+	notFound := slices.Clone(cancel)
+	notFound[1].Code = 404
+	lapsed := slices.Concat(stand(`,"until":"`+at(0)+`"`, "")[:1], notFound)
 	protected, vouched := zone(`"mode":"fast-trip"`), history(0, "fast-trip", "")
 	canStop := func(machines string) entries {
 		return says(diary.Entry{Op: diary.CanStop, Says: machines}, `{"safe":true}`)
@@ -87,14 +90,17 @@ func forgedCentres(p *spec.Plan, end time.Time) map[string][]diary.Entry {
 		"order stands: restored":        slices.Concat(met, restored, back),
 		"order called for: early":       fast,
 		"order called for: cancelled":   slices.Concat(stand("", "scheduled"), cancel, fast),
+		"order called for: lapsed":      slices.Concat(lapsed, fast),
 		"order met":                     stand("", "finished"),
 		"order met: in the list":        says(diary.Entry{Op: diary.Orders}, `{"orders":[{"id":"tomorrow","state":"met","zones":["F1"]}]}`),
 		"orders listed: lost":           slices.Concat(met, restored, zone(`"orders":[{"id":"tomorrow"}]`)),
 		"orders listed: back":           slices.Concat(met, cancel, listed),
+		"orders listed: with no end":    slices.Concat(stand("", "")[:1], notFound, listed),
 		"rights":                        says(diary.Entry{Op: diary.Trespass, Code: 403}, "{}"),
 		"rights: by role alone":         says(diary.Entry{Op: diary.Trespass, Code: 403, Path: "DELETE /orders/x"}, `{"error":{"code":"unreachable"}}`),
 		"rights: a trace":               zone(`"hold_list":[{"id":"trespass"}]`),
 		"names":                         zone(`"orders":[{"id":"tomorrow","by":"user:ada"}]`),
+		"names: lapsed":                 slices.Concat(lapsed, zone(`"orders":[{"id":"x","by":"user:bo"}]`)),
 		"names: in the history":         history(0, "unknown", `,"orders":[{"id":"tomorrow","given":{"by":"bo"}}]`),
 		"shown protected: a person":     slices.Concat(fast, visit[:1], later, protected),
 		"shown protected: silent":       slices.Concat(fast, dead("r0.1"), later, protected),

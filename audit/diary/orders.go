@@ -35,14 +35,18 @@ type standingOrder struct {
 	Terms
 	owner                            string
 	confirmed, cancelling, cancelled time.Duration
+	// lapsed says that its time ran out before any zone had it. An API that was cut off may still log it, but no relay may move for it.
+	lapsed bool
 	// met has the zones that have been said to follow it.
 	met map[string]bool
 }
 
 // stands reports whether an order was confirmed by some time, and nothing can have ended it since.
 func (j *judge) stands(o *standingOrder, since time.Duration) bool {
-	return o.confirmed < since && o.cancelling == spec.Never && (o.Until.IsZero() || !j.reached(o.Until))
+	return o.confirmed < since && o.cancelling == spec.Never && !j.isOver(o)
 }
+
+func (j *judge) isOver(o *standingOrder) bool { return !o.Until.IsZero() && j.reached(o.Until) }
 
 // reached reports whether a clock that agrees with the audit's can have reached a time.
 //
@@ -84,9 +88,8 @@ func (j *judge) loseSinceBackup() {
 func (j *judge) confirmOrder(call Entry, code int, r *report) {
 	switch o := j.standing[call.Says]; {
 	case o == nil: // a waiver
-	case call.Op == Cancel && code == http.StatusNotFound && o.confirmed == spec.Never:
-		// Its time ran out before any zone had it. An API that was cut off may still log it, and the zone then ends it.
-		delete(j.standing, call.Says)
+	case call.Op == Cancel && code == http.StatusNotFound && o.confirmed == spec.Never && j.isOver(o):
+		o.lapsed = true
 	case call.Op == Cancel && (code == http.StatusOK || code == http.StatusNotFound):
 		o.cancelled = min(o.cancelled, j.now)
 	case call.Op == Stand && (code == http.StatusOK || strings.HasPrefix(r.Error.Message, "the order "+call.Says+" stands")):
@@ -111,7 +114,7 @@ func (j *judge) judgeOrderedMove(e Entry) {
 	z, subject := j.plan.Zones[zone], fmt.Sprint("z", zone)
 	calledFor := j.latched[subject]
 	for id, o := range j.standing {
-		calledFor = calledFor || slices.Contains(o.Zones, z.Name) && o.cancelled == spec.Never && j.reached(o.At)
+		calledFor = calledFor || slices.Contains(o.Zones, z.Name) && o.cancelled == spec.Never && !o.lapsed && j.reached(o.At)
 		putOff := j.holds[subject] && o.cancelling == spec.Never
 		if o.met[z.Name] && (j.stands(o, j.now) || putOff) {
 			j.check("order stands", e.Value == z.Defaults(z.Mode(fastTrip))[index], "%s goes to group %d, while %s stands", e.Node, e.Value, id)
