@@ -31,3 +31,8 @@ I took out the one relay that `plan` named, so there are 47,999.
 - **Power.** No promise was broken. The checker left 1,218 of 2.6 million checks of P2 undecided, and 29,492 of 49 million of P3.
 
 A process for each node was not run. By [Larkspur's run](larkspur-on-90-machines.md) it would need about 900 such machines, and 200 GiB in all, for a p99 of 400 to 500 ms.
+
+## The second question
+
+Those runs had a harder plan than the benchmark's, and most of their elections had a cause that is gone. What is the p99 on the benchmark's kind of plan, are elections now rare, and does a loss of power still lose nothing?
+The same 400 machines answer that, so that the figures compare, with one more to merge the histories.
