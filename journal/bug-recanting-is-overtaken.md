@@ -6,3 +6,7 @@
 In a trace of the second seed, a later datagram overtook that report, so the leader dropped it as old. A loss would do the same.
 
 **Wrong guess.** We suspected the change that acknowledges a fall and its cap in one answer. Both cases fail before it too.
+
+**Fix.** The first repeat comes after the link's patience, and the gap then doubles up to a second. The cases are `inverters-restart.toml` and `recanting-is-overtaken.toml`.
+
+**What is left.** A node that is cut off as well can tell nobody, however often it repeats.
