@@ -29,7 +29,7 @@ var otherBugs = []bug{
 
 var otherRules = []rule{
 	without("SEALED_TO_BOOT", "link/APreviousLifeIsNeverHeardAgain", change{"link", "if h.toBoot != l.cfg.Boot ||", "if h.toBoot == 0 ||"}),
-	without("KNOCK_MOVES_NOTHING", "link/NoCopyMovesARoute", change{"link", "h.probe = true", "l.cfg.Routes.Follow(p.id)"}),
+	without("KNOCK_MOVES_NOTHING", "link/NoCopyMovesARoute", change{"link", "l.reply(p, p.probe(now))", "l.cfg.Routes.Follow(p.id)"}),
 	without("FOLLOW_THIS_BOOT", "link/NoCopyMovesARoute", change{"link", "if h.toBoot != l.cfg.Boot ||", "if h.toBoot == 0 ||"}),
 	without("FOLLOW_THE_NEWEST", "link/NoCopyMovesARoute", change{"link", "\t\tl.follow(now, p, h)\n\t}", "\t}\n\tl.follow(now, p, h)"}),
 	without("FOLLOW_THE_FRESH", "link/NoCopyMovesARoute", followAtAnyAge),

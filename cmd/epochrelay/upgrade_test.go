@@ -153,7 +153,9 @@ func (u *upgrade) requireRecord(relay, folder string) {
 		var then, now map[string]any
 		require.NoError(u.t, json.Unmarshal([]byte(u.read(answer)), &then))
 		require.NoError(u.t, json.Unmarshal([]byte(u.command("ctl $API record "+relay+" "+filepath.Base(answer)).exits(0)), &now))
-		delete(now, "ordered_mode") // the one key that answers have gained
+		require.Equal(u.t, true, now["unsigned"])
+		delete(now, "unsigned") // answers have gained these two keys
+		delete(now, "ordered_mode")
 		require.Equal(u.t, then, now)
 		feeder, _, _ := strings.Cut(relay, ".")
 		rows := strings.Split(u.command("ctl $API history --csv --zone "+feeder+" --from "+filepath.Base(answer)).exits(0), "\n")

@@ -15,9 +15,12 @@ import (
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
 
+// withNoIsland is for metered links, since no relay of a feeder with an island is metered.
+var withNoIsland = planned("testdata/no-islands.toml")
+
 // meteredInFastTrip has every relay on a metered link, 30 s after an order. Each was last read during it, or up to 5 s later for its closing epoch.
 func meteredInFastTrip(t *testing.T, w host.World) *cluster {
-	c := deployedOn(t, w, withModes, func(_ *plan.Plan, inv *inventory.Inventory) {
+	c := deployedOn(t, w, withNoIsland, func(_ *plan.Plan, inv *inventory.Inventory) {
 		yard, err := inv.Find("yard")
 		require.NoError(t, err)
 		inv.Machines[yard].Metered = true
