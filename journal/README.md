@@ -169,7 +169,9 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 | [The figures after `serve` and the new rules](figures-after-serve.md) |  |
 | [The figures after the fire season's features](figures-after-the-fire-season.md) |  |
 | [The main job after the fixes of wrong answers](figures-after-the-slots.md) |  |
+| [The manual's figures before febebc6](figures-not-repeated.md) | `TestOrdersGoOnWithoutEitherCentre` |
 | [The benchmark's figures of aa5a477](figures-of-aa5a477.md) |  |
+| [The figures of febebc6](figures-of-febebc6.md) |  |
 | [Larkspur on 90 one-core machines](larkspur-on-90-machines.md) |  |
 | [Leads about operation, and what came of them](leads-about-operation.md) |  |
 | [Suspected bugs of switches, and what became of them](leads-about-switches.md) |  |
@@ -369,7 +371,7 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 | [Switchgear that refused to close raised no alarm](bug-stranded-without-an-alarm.md) | `TestASwitchThatIsBarredWithItsLoadCutOffIsStranded`, `TestASwitchWhoseGatewayDiesAsItOpensIsStranded`, `TestSwitchgearThatRefusesToCloseRaisesAnAlarm` |
 | [A stranger's disk replaced a zone's log](bug-strangers-disk.md) | `TestADeploymentKeepsItsIdentityAndSharesItWithNoOther`, `TestADeploymentThatIsInstalledOnAnothersDisksBeginsHeld`, `TestALogWithNoLabelCountsUntilLabelledOnesShowItAStrangers`, `TestASpareMachinesDiskFromARehearsalIsSetAside` |
 | [`--source-mva` dropped a lone `s_sc_min_mva`](bug-supplied-strength-drops-the-outage.md) | `TestASuppliedStrengthKeepsAWeakerOutageCase` |
-| [Six sweeps, and what each failing seed was](bug-sweep-cases-that-stay.md) | `TestACopyOfAnUnreadDatagramIsKeptBack`, `TestAMeteredNodeBehindNATIsFoundAfterAnOutage`, `TestAMeteredRelayBehindNATMovesInTimeAfterAnOutage`, `TestAMeteredZoneHealsAfterItsLeaderGoesDeaf`, `TestARestartingInverterCountsAtNameplateInTime`, `TestReclosingStopsInTimeAfterLateWrites`, `TestReclosingStopsInTimeAfterLocalControl`, `TestRelaysMoveInTimeForAnIslandAmidFaults` |
+| [Six sweeps, and what each failing seed was](bug-sweep-cases-that-stay.md) | `TestACopyOfAnUnreadDatagramIsKeptBack`, `TestAMeteredNodeBehindNATIsFoundAfterAnOutage`, `TestAMeteredRelayBehindNATMovesInTimeAfterAnOutage`, `TestAMeteredZoneHealsAfterItsLeaderGoesDeaf`, `TestReclosingStopsInTimeAfterLateWrites`, `TestReclosingStopsInTimeAfterLocalControl`, `TestRelaysMoveInTimeForAnIslandAmidFaults` |
 | [A switch closed on an order that was refused, withdrawn or overtaken](bug-switch-closes-without-an-order.md) | `TestALockoutKeepsTheFeedersOtherSwitchesFromClosing`, `TestARefusalOutlastsRestarts`, `TestASwitchThatWasOpenedByAnotherClosesNeitherWayUntilANewOrder`, `TestAfterALockoutAnOperatorsOrderClosesEitherWay`, `TestAnOrderThatIsWaitingDoesNotOutlastALockoutAndARestart`, `TestNoMoveRestsOnAReadingFromBeforeAPause`, `TestNothingClosesAsALockoutEnds` |
 | [A switch was known by its place in a list](bug-switch-known-by-place.md) | `TestATransferIsWithdrawnBeforeItsFeedersGetTheirFirstMode`, `TestATransferKeepsItsNumberAndItsName` |
 | [Switchgear on an old disk carried out an order from before a lockout](bug-switch-order-and-an-old-disk.md) | `TestALockoutThatNoZoneHeardOfOutlastsAClosingByHand`, `TestALoggedOrderMovesNothingAfterARestartWhileItsWithdrawalIsHeldUp`, `TestAWithdrawnTieStaysClosedWhateverKeepsItsRelaysFromGoingBack`, `TestAnOrderEndsWithARestartOfItsGateway` |

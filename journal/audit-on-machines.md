@@ -74,7 +74,7 @@ The others are of that code too, and test neither.
 | History | Acknowledgements | Least margin | Moves in calm zones, p99 |
 |---|---|---|---|
 | 6 machines, 24 power losses, seed 55579 | 59,359 | 0.302 s | 44 ms, with 29 ms of clock error |
-| [24 and 72 machines](../docs/scale.md), seeds 9201 and 9202 | 38,761 and 106,960 | 0.304 s | 29 and 33 ms |
+| [24 and 72 machines](figures-not-repeated.md), seeds 9201 and 9202 | 38,761 and 106,960 | 0.304 s | 29 and 33 ms |
 | 240 machines, seeds 9203 and 9204 | 316,246 and 314,265 | 0.304 s | 39 and 36 ms |
 | 240 machines, 11 of them lost, seed 9205 | 311,244 | 0.304 s | 43 ms |
 

@@ -7,7 +7,7 @@
 | b742ebd | 110055000 | 12,500 | 1 |
 | 1148a79 | 110067500 | 22,500 | 5 |
 | febebc6 | 110090000 | 27,500 | 2 |
-| ffe515e | 110117500 | 90,000 | 15 |
+| ffe515e | 110117500 | 95,000 | 16 |
 
 ## Passing now
 
@@ -16,14 +16,13 @@
 - **110083895:** an island was followed late. The seed passes at 32302ae4; we did not trace it.
 - **110129382 and 110175805:** "a copy of an old datagram has moved the route". The simulator was wrong. An operator's desk that is made deaf drops datagrams, which the simulator took for read, and copied at once. No node can tell such a copy from its original, so it now waits like that of any unread datagram (`TestACopyOfAnUnreadDatagramIsKeptBack`).
   We first suspected `Summon`, since both seeds pass at 1148a79. But no zone is begun in the shrunk case.
+- **Restarting inverters:** [110112026 and 110119026](bug-recanting-is-overtaken.md) broke P1 for 5 ms. 110189826 shrinks to the same failure, and broke it for 105 ms, by 2 A.
 
 ## Open
 
-Shrunk cases are in `internal/testbed/search/testdata/open`. Only the first two causes have been traced.
+Shrunk cases are in `internal/testbed/search/testdata/open`. Only the first cause has been traced.
 
 **An island that [forms as it is withdrawn](bug-island-forms-as-it-is-withdrawn.md):** 110028603.
-
-**Restarting inverters** (`TestARestartingInverterCountsAtNameplateInTime`). [110112026 and 110119026](bug-recanting-is-overtaken.md) broke P1 for 5 ms. 110189826 shrinks to the same failure, and broke it for 105 ms, by 2 A.
 
 **Metered nodes behind NAT** (`TestAMeteredNodeBehindNATIsFoundAfterAnOutage`). Nine seeds broke convergence, or left an island unfollowed: 110071649, 110073560, 110080918, 110083700, 110107802, 110123077, 110128485, 110144878 and 110058493.
 Each has such nodes, and agents that were cut off or lost their disks. We ran the first three with only NAT and with only metering, and all then passed.

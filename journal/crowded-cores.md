@@ -61,7 +61,7 @@ The tunnels' delay of a first packet was not measured.
 
 ## At Larkspur's size
 
-With a core for each substation, as in [docs/scale.md](../docs/scale.md), and the builds in turn on seeds 16401 to 16403:
+With a core for each substation, as in [docs/scale.md](figures-not-repeated.md), and the builds in turn on seeds 16401 to 16403:
 
 | | `feeder` p99, ms | Median | Cores |
 |---|---|---|---|

@@ -1,6 +1,6 @@
 # Ten times Larkspur on a thousand machines
 
-The aim: 48,000 relays at 5,000 changes a second, with a p99 of 100 ms. [docs/scale.md](../docs/scale.md)
+The aim: 48,000 relays at 5,000 changes a second, with a p99 of 100 ms. [docs/scale.md](figures-not-repeated.md)
 has the method and the present figures. Zones share nothing, so size alone adds no work to any
 machine. Skew does: the busiest site makes about a seventh of all changes, and each of them is an epoch
 in all four zones of its substation. Every bottleneck below was in the busiest few substations.

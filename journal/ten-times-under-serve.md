@@ -14,7 +14,7 @@ Zones share nothing, so size alone adds no work to a machine. Skew does: the bus
 
 ## The runs
 
-They are of fc0a296, and [the manual](../docs/scale.md#ten-times-larkspur) has the method. Both grids that I generated had one feeder with no safe plan, which f9ef0a8 refuses too in the one that I tried.
+They are of fc0a296, and [the manual](figures-not-repeated.md#ten-times-larkspur) has the method. Both grids that I generated had one feeder with no safe plan, which f9ef0a8 refuses too in the one that I tried.
 I took out the one relay that `plan` named, so there are 47,999.
 
 | | `feeder` median / p99 | Saving | Elections in 20 s |
@@ -36,3 +36,6 @@ A process for each node was not run. By [Larkspur's run](larkspur-on-90-machines
 
 Those runs had a harder plan than the benchmark's, and most of their elections had a cause that is gone. What is the p99 on the benchmark's kind of plan, are elections now rare, and does a loss of power still lose nothing?
 The same 400 machines answer that, so that the figures compare, with one more to merge the histories.
+
+At febebc6, on the same grid with `--scheme leases`, the `feeder` medians and p99s were 70 / 171, 70 / 188 and 72 / 204. Saving had p99s of 241, 104 and 93, and there were 8, 9 and 0 elections.
+No promise was broken. **The aim of 150 is still missed.** The plan, the code and the machines all changed, so the gain cannot be shared out among them. Time ran out before the loss of power, which was not repeated.
