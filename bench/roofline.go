@@ -12,7 +12,7 @@ import (
 
 func ms(d time.Duration) float64 { return float64(d) / float64(time.Millisecond) }
 
-// roofline prints the tables of docs/performance.md.
+// roofline prints the floors beside what was measured.
 func (b *bench) roofline(w io.Writer) {
 	if !b.sim {
 		b.machine.print(w)

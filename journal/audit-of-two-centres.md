@@ -65,3 +65,12 @@ All were on ten shared cores of a machine whose load was 45 to 225.
 | `1148a79` | `centres --short`, in both layouts | Both stopped, since the outstation now starts only with `--allow` or TLS. The audit now gives it that |
 
 `all` was not repeated in this work.
+
+## The whole audit at 0f46919
+
+Seed 3157454308, on 14 cores of a busy machine, exited with 1. These failures, both under `serve`, have not been traced:
+
+    FAILED events true: t=261.975 s: an event has r0.0 go to group 6 at t=2m21.860535813s
+    FAILED P6 release: t=352.399 s: s3 is still at 300, 15.00650561s after losing contact
+    FAILED P6 release: t=352.413 s: s3 is still at 300, 15.020783379s after losing contact
+    FAILED P6 release: t=352.415 s: s3 is still at 300, 15.02333341s after losing contact

@@ -15,7 +15,7 @@
 - **110034934:** a metered relay was refused a lease for a trip that spanned a pause, and was not asked again.
 - **110083895:** an island was followed late. The seed passes at 32302ae4; we did not trace it.
 - **110129382 and 110175805:** "a copy of an old datagram has moved the route". The simulator was wrong. An operator's desk that is made deaf drops datagrams, which the simulator took for read, and copied at once. No node can tell such a copy from its original, so it now waits like that of any unread datagram (`TestACopyOfAnUnreadDatagramIsKeptBack`).
-  We first suspected `Summon`, since both seeds pass at 1148a79. But no zone is begun in the shrunk case.
+  We first suspected `Summon`, since both seeds pass at 1148a79. But no zone is begun in the shrunk case. 110208825 has the same message, and was not replayed.
 - **Restarting inverters:** [110112026 and 110119026](bug-recanting-is-overtaken.md) broke P1 for 5 ms. 110189826 shrinks to the same failure, and broke it for 105 ms, by 2 A.
 
 ## Open
