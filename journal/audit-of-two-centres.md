@@ -66,9 +66,9 @@ All were on ten shared cores of a machine whose load was 45 to 225.
 
 `all` was not repeated in this work.
 
-## The whole audit at 0f46919
+## The whole audit at ce64397
 
-Seed 3157454308, on 14 cores of a busy machine, exited with 1. These failures, both under `serve`, have not been traced:
+Seed 3157454308, on 14 cores of a busy machine, exited with 1. It lacked the fix of 0f46919 for P6. These failures, both under `serve`, have not been traced:
 
     FAILED events true: t=261.975 s: an event has r0.0 go to group 6 at t=2m21.860535813s
     FAILED P6 release: t=352.399 s: s3 is still at 300, 15.00650561s after losing contact
