@@ -38,3 +38,5 @@ Each version made its own plan, and in the storm the two oldest moved up to thre
 **In this layout 253d071 still moves a feeder sooner.** It neither read a relay before a move nor stored each step of a change, and both were added to fix wrong answers.
 
 `feeder` took half as long again at febebc6 as here. Those runs did not take turns, and this line mostly times the machine's disk, so they do not show whether the code slowed.
+Later cc2ab66 and 8e11b95 took turns. With a process each they gave 335, 466 and 292 against 500, 335 and 671, and under `serve` 88, 68 and 67 against 63, 83 and 95.
+The runs of 500 and 671 broke P4. They and that of 466 had the busiest host, so this does not settle it either.
