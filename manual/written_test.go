@@ -17,7 +17,11 @@ import (
 )
 
 func TestTheWrittenManualIsShortEnoughToRead(t *testing.T) {
-	words := func(name string) int { return len(strings.Fields(read(t, name))) }
+	// A limit on length must never be a reason to leave a bug unlisted.
+	knownIssues := regexp.MustCompile(`(?s)\n## Known issues\n.*?\n## `)
+	words := func(name string) int {
+		return len(strings.Fields(knownIssues.ReplaceAllString(read(t, name), "\n## ")))
+	}
 	names, err := fs.Glob(repository, "docs/*.md")
 	require.NoError(t, err)
 	require.NotEmpty(t, names)
