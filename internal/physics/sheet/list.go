@@ -37,6 +37,9 @@ func parseList(path, text string, nouns []string) (names []string, err error) {
 	if err := table.readRows(text[head.end:], head.line, maxLineBytes); err != nil {
 		return nil, err
 	}
+	if err := table.refuseRowsAbove(text, head, []int{column}); err != nil {
+		return nil, err
+	}
 	seen := map[string]bool{}
 	for _, row := range table.Rows {
 		switch {

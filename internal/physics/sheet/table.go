@@ -73,7 +73,14 @@ func Parse(path, text string, required ...string) (*Table, error) {
 		}
 		table.columns[key(name)] = i
 	}
-	return table, table.readRows(text[head.end:], head.line, len(head.names))
+	if err := table.readRows(text[head.end:], head.line, len(head.names)); err != nil {
+		return nil, err
+	}
+	places := make([]int, len(required))
+	for i, name := range required {
+		places[i] = table.columns[key(name)]
+	}
+	return table, table.refuseRowsAbove(text, head, places)
 }
 
 func checkText(path, text string) error {
