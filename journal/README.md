@@ -266,6 +266,7 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 | [An island that forms as its request is withdrawn returns a second late](bug-island-forms-as-it-is-withdrawn.md) | `TestAnIslandThatFormsAsItIsWithdrawnReturnsInTime` |
 | [An island that formed between waves stopped a rollout](bug-island-stuck-in-rollout.md) | `TestAnIslandStopsAWaveThatIsNotProvenInIt`, `TestAnIslandThatFormsBetweenWavesStopsNoStep` |
 | [What a kept plan, a new import and a comparison passed over](bug-kept-bands-and-keys.md) | `TestAFeederThatIsBlindWithoutItsSwitchedCablesHasNoPlan`, `TestAGroupsValueThatIsFoundInNoGroupIsADifference`, `TestANegativeLoadIsTakenAtItsMostInEveryShapeAndSolve`, `TestCompareGivesTheSelectiveTimeOrSaysThatItHasNone`, `TestEachEditOutlastsNewImports`, `TestImportKeepsTheKeysOfAGridInEitherOfTOMLsLayouts`, `TestJoinedModelsTakeOneFileOfTypes`, `TestKeepDropsABandThatItsFeederNoLongerNeeds`, `TestWhatACurrentSourceMayDrawIsNamedAsLeftOut` |
+| [`plan --keep` proved a mode on a curve's old points](bug-kept-groups-keep-old-curves.md) | `TestAPlanThatFollowsAnotherIsVerifiedFromItsTableAlone`, `TestVerifyMovesNoBlindRelayUnasked` |
 | [A zone with many holds never restarted](bug-large-state.md) | `TestALargeStateThatKeepsChangingCrossesAShortQueue`, `TestALogOfManyLargeEntriesIsSentInAFewDatagrams`, `TestHoldsAreBoundedByTheirSizeYetEverythingCanBeHeld`, `TestLargeMessagesTravelInPartsThatFit`, `TestTheRepeatsOfALongMessageFillEachOthersGaps`, `TestTheViewOfTheLargestZoneCrossesAShortQueue` |
 | [One late datagram made a restarting zone give up sound logs](bug-late-answer-loses-the-log.md) | `TestOnlyAnswersThatFollowAWitnessCanShowThatALogIsOld` |
 | [A late order became another mode](bug-late-order-becomes-another-mode.md) | `TestAModeThatAnotherPlanNumberedIsNotTakenForThisOnes` |
@@ -351,6 +352,7 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 | [What the search found once inverters restarted in it](bug-restarting-inverters.md) | `TestAnInverterThatGoesOutOfReachInMidFallCountsAtNameplate`, `TestAnInverterThatIsBackInReachLapsesNoMore` |
 | [A site whose node kept restarting was held back for ever](bug-restarting-site.md) | `TestASiteWhoseNodeRestartsInAnOutageIsFreedOnePromiseLater` |
 | [Three leads of a review were bugs](bug-review-leads.md) | `TestARelayThatCannotHearIsShownAsSilent`, `TestNamesStayTextAndComeBack`, `TestPrometheusAcceptsTheMetricsAndRules`, `TestTheConsoleTakesOnlyTimesThatHaveBeen` |
+| [Rows above a table's header vanished](bug-rows-above-the-header.md) | `TestARowAboveTheHeaderIsRefused`, `TestATitleIsNotTakenForARow` |
 | [A control acted twice, and one that acted was called inhibited](bug-scada-control-acts-twice.md) | `TestAControlThatIsTakenSucceedsThoughItsFeederFallsShort`, `TestAControlWhoseAnswerIsLostUndoesNoLaterOrder` |
 | [A search of the record passed what lay before a repeated state](bug-search-passes-a-repeated-state.md) | `TestAStateThatIsRepeatedInMidFileHidesNothingBeforeIt`, `TestLinesThatWaitedForAFullDiskAreFound` |
 | [A node's own failures stopped it, or were not shown](bug-silent-local-failures.md) | `TestAFeederWithMoreRelaysThanCanBeNumberedIsRefused` |

@@ -150,6 +150,14 @@ func (t *RelayType) Stamp(s protection.Settings) protection.Settings {
 	return s.Map(t.StampElement)
 }
 
+// WithPoints gives an element the points that the type has for its curve, if it offers that.
+func (t *RelayType) WithPoints(e protection.Element) protection.Element {
+	if offer := t.Offer(e.Curve); offer != nil {
+		e.Table = offer.Table
+	}
+	return e
+}
+
 // StampElement is Stamp for one element. One that states where it goes flat keeps that.
 func (t *RelayType) StampElement(e protection.Element) protection.Element {
 	if e.IsFuse() {

@@ -112,7 +112,7 @@ func changeover(parts []*grid.Part, from, to *Running) (route Route, err error) 
 
 // loadingTo studies a running part on its way to the next plan, and gives its relays' ladders before and after.
 func (r *Running) loadingTo(to *Running, part *grid.Part) (l loading, old, next []study.Ladder, err error) {
-	old, next = laddersOf(part, r.Plan), laddersOf(part, to.Plan, r.Plan)
+	old, next = r.inForce(part), laddersOf(part, to.Plan, r.Plan)
 	l, err = studyLoading(to.permitting(r.permitting(part)), to.Grid, old, next)
 	return l, old, next, err
 }
@@ -139,6 +139,18 @@ func laddersOf(part *grid.Part, plans ...*plan.Plan) []study.Ladder {
 					ladders[r] = append(ladders[r], study.Group{Settings: settings, Anchor: study.Unstated, Only: only})
 				}
 			}
+		}
+	}
+	return ladders
+}
+
+// inForce gives the ladders of a running part. Its grid has the last word on a curve's points, which may have been corrected since the plan.
+func (r *Running) inForce(part *grid.Part) []study.Ladder {
+	ladders := laddersOf(part, r.Plan)
+	for i, ladder := range ladders {
+		spec := part.Grid.Relays[part.Relays[i]].Spec()
+		for group := range ladder {
+			ladder[group].Settings = ladder[group].Map(spec.WithPoints)
 		}
 	}
 	return ladders

@@ -2,10 +2,13 @@ package planner
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/epochrelay/epochrelay/internal/physics/grid"
+	"github.com/epochrelay/epochrelay/internal/physics/protection"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/planning/planner/proof"
+	"github.com/epochrelay/epochrelay/internal/planning/planner/study"
 )
 
 // explain gives a reason for each running relay of a part whose settings change. Kept is the outcome of proving the running ones.
@@ -18,7 +21,7 @@ func (r *Running) explain(part *grid.Part, kept *outcome, next *plan.Plan, tell 
 			continue
 		}
 		switch failure := kept.failureOf(place); {
-		case keepable[place] == nil:
+		case keepable[place] == nil || behavesOtherwise(relay, was):
 			tell(relay.Name, "the grid describes the device otherwise")
 		case failure != nil:
 			tell(relay.Name, fmt.Sprintf("group %d %s", failure.Group, failure.Problem))
@@ -26,6 +29,11 @@ func (r *Running) explain(part *grid.Part, kept *outcome, next *plan.Plan, tell 
 			tell(relay.Name, r.follows(next, next.Zones[relay.Feeder], was, is))
 		}
 	}
+}
+
+// behavesOtherwise says whether the values of any planned group mean something else on a grid's relay.
+func behavesOtherwise(relay *grid.Relay, planned *plan.Relay) bool {
+	return slices.ContainsFunc(slices.Concat(planned.Ladder, planned.Others), func(s protection.Settings) bool { return !sameJSON(s, study.Reenter(relay, s)) })
 }
 
 // failureOf is the first failure of a relay's, or nil.

@@ -156,7 +156,7 @@ func (r *Running) verify(before, part *grid.Part) outcome {
 	for _, transfer := range refused {
 		o.refused[transfer] = r.transfer(transfer).Refused
 	}
-	old := laddersOf(before, r.Plan)
+	old := r.inForce(before)
 	mixtures, err := studyLoading(r.permitting(before), part.Grid, old, nil)
 	if err == nil && !o.suits(mixtures.without(r.refuses), old) {
 		err = ErrNoOrder
@@ -169,10 +169,10 @@ func (r *Running) verify(before, part *grid.Part) outcome {
 type runningTable struct{ *Running }
 
 func (t runningTable) Ladders(s *study.Study) ([]study.Ladder, error) {
-	ladders := laddersOf(s.Part, t.Plan)
+	ladders := t.keepable(s.Part)
 	for r, ladder := range ladders {
 		relay := s.Relay(study.UnitOf(r, false))
-		if ladder == nil || relay.Fixed == nil && !behavesAsBefore(s.Part.Grid, relay, *ladder.Default()) {
+		if plannedFor(t.Plan, relay) == nil || relay.Fixed == nil && ladder == nil {
 			return nil, fmt.Errorf("%s is new, or has changed", relay.Name)
 		}
 		if relay.Fixed != nil {
@@ -191,7 +191,7 @@ func (t runningTable) Given(s *study.Study) []modes.Given {
 		zone.Modes = slices.DeleteFunc(slices.Clone(zone.Modes), func(m plan.Mode) bool {
 			return m.Kind == plan.Restoration && !slices.ContainsFunc(s.Part.Grid.Transfers, func(t grid.Transfer) bool { return t.Name == m.Name || plan.FireDayName(t.Name) == m.Name })
 		})
-		given[r] = modes.GivenIn(zone, slices.IndexFunc(zone.Relays, func(planned plan.Relay) bool { return planned.Name == relay.Name }))
+		given[r] = modes.GivenIn(zone, slices.IndexFunc(zone.Relays, func(planned plan.Relay) bool { return planned.Name == relay.Name }), relay)
 	}
 	return given
 }

@@ -3,7 +3,6 @@ package planner
 import (
 	"errors"
 	"fmt"
-	"reflect"
 	"slices"
 
 	"github.com/epochrelay/epochrelay/internal/physics/grid"
@@ -45,7 +44,7 @@ func (r *Running) solver(part *grid.Part, choices optimiser.Options, afresh bool
 		return nil, err
 	}
 	return func(s *study.Study) outcome {
-		old := laddersOf(before, r.Plan)
+		old := r.inForce(before)
 		mixtures, err := studyLoading(r.permitting(before), part.Grid, old, nil)
 		if err != nil {
 			return outcome{err: err}
@@ -149,13 +148,11 @@ func (o *outcome) loaded(running *study.Study, old []study.Ladder) []study.Ladde
 	return ladders
 }
 
-// keepable gives the running ladders of a part's relays. It has nil for a relay that is new, is fixed, or would behave otherwise on its own.
+// keepable gives the running ladders as they behave on a part's relays. It has nil for a relay that is new, is fixed, or cannot take its own.
 func (r *Running) keepable(part *grid.Part) []study.Ladder {
 	ladders := laddersOf(part, r.Plan)
 	for i, index := range part.Relays {
-		if relay := &part.Grid.Relays[index]; ladders[i] == nil || relay.Fixed != nil || !behavesAsBefore(part.Grid, relay, *ladders[i].Default()) {
-			ladders[i] = nil
-		}
+		ladders[i] = reentered(&part.Grid.Relays[index], ladders[i])
 	}
 	return ladders
 }
@@ -192,16 +189,17 @@ func (o *outcome) keeping(old []study.Ladder) outcome {
 	return kept
 }
 
-// behavesAsBefore says whether a planned group's numbers mean the same on a grid's relay: with its curves' points, its flat point, its reset, its direction and its shots.
-func behavesAsBefore(g *grid.Grid, relay *grid.Relay, planned protection.Settings) bool {
-	entered := planned.Map(func(e protection.Element) protection.Element {
-		e.FlatAt, e.FlatUpTo, e.Reset = 0, 0, ""
-		_, e.Table, _ = g.CurveNamed(string(e.Curve))
-		return e
-	})
-	entered.Fuse = false
-	return slices.Equal(openS(&planned), relay.OpenS) && planned.FastShots() == relay.FastShots &&
-		reflect.DeepEqual(study.Complete(relay, entered), planned.Map(func(e protection.Element) protection.Element { return e }))
+// reentered is nil unless a relay can take a planned ladder, with its shots.
+func reentered(relay *grid.Relay, planned study.Ladder) (ladder study.Ladder) {
+	for _, group := range planned {
+		sameShots := slices.Equal(openS(&group.Settings), relay.OpenS) && group.FastShots() == relay.FastShots
+		if relay.Fixed != nil || !sameShots || relay.Takes(&group.Settings) != nil {
+			return nil
+		}
+		group.Settings = study.Reenter(relay, group.Settings)
+		ladder = append(ladder, group)
+	}
+	return ladder
 }
 
 func openS(s *protection.Settings) []float64 {

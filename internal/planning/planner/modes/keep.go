@@ -36,7 +36,7 @@ func (r running) pathsOf(p *part, c *change) paths {
 				continue
 			}
 			for _, number := range path[1:] {
-				group := &Group{Settings: *zone.Relays[i].Settings(number), Number: len(p.ladders[place]) + 1}
+				group := &Group{Settings: study.Reenter(p.relay(place), *zone.Relays[i].Settings(number)), Number: len(p.ladders[place]) + 1}
 				if !group.Trips() {
 					group = resting
 				}

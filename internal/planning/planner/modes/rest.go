@@ -12,7 +12,7 @@ func MayRest(s *study.Study, ladders []study.Ladder, zone *plan.Zone, names []st
 	given := make([]Given, len(ladders))
 	for i := range zone.Relays {
 		if place := s.RelayNamed(zone.Relays[i].Name); place >= 0 {
-			given[place] = GivenIn(zone, i)
+			given[place] = GivenIn(zone, i, s.Relay(study.UnitOf(place, false)))
 		}
 	}
 	v, err := newVerifier(s, ladders, given)

@@ -104,6 +104,9 @@ func (v *verifier) seat() (failures []proof.Failure) {
 		if count := len(v.ladders[r]) + len(groups); len(groups) > 0 && count > relay.Groups {
 			fail(count, "has more groups than the relay can switch between")
 		}
+		if used := slices.IndexFunc(groups, func(g GivenGroup) bool { return len(g.Modes) > 0 }); used >= 0 && pinOf(relay) == plan.BlindForLong {
+			fail(groups[used].Number, fmt.Sprintf("is for a mode, but the relay is blind for %v when it changes group, and has no accept_blind", relay.SwitchTime))
+		}
 		for i := range groups {
 			if g := &groups[i]; g.Trips() {
 				g.Settings = complete(relay, g.Settings, TripsOnce(g.Modes))

@@ -1,0 +1,24 @@
+package study
+
+import (
+	"github.com/epochrelay/epochrelay/internal/physics/grid"
+	"github.com/epochrelay/epochrelay/internal/physics/protection"
+)
+
+// Reenter returns a group of an earlier plan as it behaves on a relay of today's grid.
+//
+// An earlier plan gives only the values that were entered. A curve's points, where it goes flat, its reset and the sense of direction
+// come from the new grid, in every group.
+//
+//reference:planning Schemes and kept settings
+func Reenter(relay *grid.Relay, planned protection.Settings) protection.Settings {
+	if !planned.Trips() {
+		return planned
+	}
+	spec := relay.Spec()
+	planned.Fuse = false
+	return Complete(relay, planned.Map(func(e protection.Element) protection.Element {
+		e.FlatAt, e.FlatUpTo, e.Reset = 0, 0, ""
+		return spec.WithPoints(e)
+	}))
+}
