@@ -10,6 +10,7 @@ func deviceChecks() []check {
 		longTimeout = configuration{"long-timeout", "device", "T=6"}
 		person      = configuration{"person", "device", "PERSON=1 RESTARTS=1"}
 		unfenced    = configuration{"unfenced", "held", ""}
+		closing     = configuration{"held-closing", "closing", ""}
 		pass        = configuration{"pass", "pass", ""}
 	)
 	return []check{
@@ -50,6 +51,11 @@ func deviceChecks() []check {
 		{unfenced, "REACH=BLANK_START_IS_FREE", reached},
 		{unfenced, "REACH=LANDS_LATE", reached},
 		{unfenced, "REACH=LANDS_IN_NEXT_LIFE", reached},
+
+		{closing, "", holds},
+		{closing, "WITHOUT=HELD_CLOSING_IS_SILENT", unforeseen},
+		{closing, "WITHOUT=START_ASSUMES_CLOSING", unforeseen},
+		{closing, "REACH=CLOSES_AFTER_REVOKING", reached},
 
 		{pass, "", holds},
 		{pass, "WITHOUT=TRUST_IS_STORED", overstayed},

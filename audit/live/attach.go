@@ -115,12 +115,11 @@ func (c *cluster) attachController(site spec.Site) string {
 			switchProfile("mms", func(n int) string { return "BAYPROT/" + mmsSignals[n] }, func(n int) string { return "BAYPROT/" + mmsBits[n] })
 	}
 	return c.connect(&g.device, site.Name, "modbus-switch", modbusPort{g}, nil) +
-		switchProfile("modbus", func(n int) string { return fmt.Sprint("discrete:", n) }, func(n int) string { return fmt.Sprint("coil:", n) }) +
-		"direct = true\n"
+		switchProfile("modbus", func(n int) string { return fmt.Sprint("discrete:", n) }, func(n int) string { return fmt.Sprint("coil:", n) })
 }
 
 func switchProfile(protocol string, signal, bit func(number int) string) string {
-	text := fmt.Sprintf("[profile.%s-switch]\nprotocol = %[1]q\nswitch_ms = %d\nlocal = %q\n", protocol, switchTime.Milliseconds(), signal(localSignal))
+	text := fmt.Sprintf("[profile.%s-switch]\nprotocol = %[1]q\ndirect = true\nswitch_ms = %d\nlocal = %q\n", protocol, switchTime.Milliseconds(), signal(localSignal))
 	for position, name := range []string{"home", "open", "away"} {
 		text += fmt.Sprintf("switch.at_%s = %q\nswitch.to_%[1]s = %[3]q\n", name, signal(homeSignal+position), bit(homeBit+position))
 	}

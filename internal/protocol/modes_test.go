@@ -88,6 +88,7 @@ type gear struct {
 	lag, waited time.Duration
 	// moving, if set, sees each move before it is made.
 	moving func(plan.Position)
+	converter
 }
 
 func (g *gear) Do(command device.SwitchCommand) { g.command = &command }
@@ -109,13 +110,21 @@ func (m *member) advanceSwitch() {
 		m.gear.waited = 0
 		if m.gear.command = nil; c.Move && m.gear.stuck || c.Writes() && m.gear.Local {
 			outcome = device.Refused
-		} else if c.Move {
-			m.move(c.To)
-		} else if c.Ask {
-			m.gear.Asks = c.To == plan.Away
+		} else if m.gear.catches(*c) {
+			outcome = device.Unknown
+		} else {
+			m.obey(*c)
 		}
-		m.machine.(site.Switch).Answered(m.w.now, device.SwitchAnswer{Outcome: outcome, Reading: new(m.gear.SwitchReading)})
+		m.machine.(site.Switch).Answered(m.w.now, device.SwitchAnswer{Outcome: outcome, Reading: new(m.gear.SwitchReading), Unfenced: m.gear.unfenced})
 		m.due = 0
+	}
+}
+
+func (m *member) obey(c device.SwitchCommand) {
+	if c.Move {
+		m.move(c.To)
+	} else if c.Ask {
+		m.gear.Asks = c.To == plan.Away
 	}
 }
 

@@ -40,6 +40,8 @@ type SwitchAnswer struct {
 	Reading *SwitchReading
 	// Unvouched is as in Answer.
 	Unvouched bool `json:",omitempty"`
+	// Unfenced says that a converter may hold a write. No select counts, since nothing tests that of switchgear.
+	Unfenced bool `json:",omitempty"`
 	// Local says that there is no reading, as in travel, but that the signal for a person or a lockout is on.
 	Local bool `json:",omitempty"`
 }

@@ -6,42 +6,23 @@ import (
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
 
-// held is a selection that a converter may be holding, for a device that has no fence. Nothing can call it back, and no
-// reading tells it from a lost one. So the node waits it out: the zone allows for a move until its grant is answered.
-// One that lands meanwhile looks just like a person's choice, and counts as one.
+// held is a selection that a converter may be holding. The node waits it out: the zone allows for a move until its
+// grant is answered. One that lands meanwhile looks just like a person's choice, and counts as one.
 type held struct {
+	device.Held
 	// group is Inactive if the node has lost its memory, and so cannot tell.
 	group plan.Group
-	// until is 0 once a reading has followed it, or the selection is known to have arrived.
-	until node.Time
-	// earlier is that time for the copies before the last, of which its arrival says nothing.
-	earlier node.Time
 }
-
-func (h *held) open() bool { return h.until != 0 }
 
 // sent takes in a selection that was not refused.
 func (h *held) sent(now node.Time, group plan.Group) {
-	*h = held{group: group, until: now + node.AtMost(device.LongestHold), earlier: h.until}
-}
-
-// shown takes in that a copy has reached the device. It is known to be the last if that was accepted, or is the only one.
-func (h *held) shown(accepted bool) {
-	if accepted || h.earlier == 0 {
-		h.until, h.earlier = h.earlier, 0
-	}
-}
-
-// expire takes in when the last command was sent.
-func (h *held) expire(asked node.Time) {
-	if asked >= h.until {
-		*h = held{}
-	}
+	h.Sent(now)
+	h.group = group
 }
 
 // mayBeMoved reports whether a held selection could change what the device last showed. A device in local control refuses it.
 func (s *state) mayBeMoved() bool {
-	return s.held.open() && s.Group != s.held.group && !s.Local
+	return s.held.Open() && s.Group != s.held.group && !s.Local
 }
 
 // waitOut watches a device that a held selection may move. It returns when to look again.
@@ -51,7 +32,7 @@ func (s *state) mayBeMoved() bool {
 //
 //reference:devices Moving a relay
 func (s *state) waitOut(now node.Time) node.Time {
-	due := min(s.held.until, s.sent+personInterval)
+	due := min(s.held.Until(), s.sent+personInterval)
 	if !s.readable {
 		due = s.sent + retryInterval
 	}

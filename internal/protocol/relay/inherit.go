@@ -40,7 +40,7 @@ func (n *Node) inherit(now node.Time) {
 	if h.proof != 0 && memory.Last() >= h.proof {
 		h.proof, s.held = 0, held{}
 	}
-	if !s.held.open() {
+	if !s.held.Open() {
 		h.proof = 0
 	}
 }
@@ -48,7 +48,7 @@ func (n *Node) inherit(now node.Time) {
 func (n *Node) awaitUnknownMove(now node.Time) {
 	s, memory := &n.state, n.cfg.Memory
 	switch {
-	case n.complete() && s.held.open(): // it remembers the move
+	case n.complete() && s.held.Open(): // it remembers the move
 		return
 	case n.complete():
 		memory.Touch()
@@ -61,7 +61,7 @@ func (n *Node) awaitUnknownMove(now node.Time) {
 
 // rememberComplete comes with the place, so that both are in one write.
 func (n *Node) rememberComplete() {
-	if held := &n.state.held; n.inheritance.told && (!held.open() || held.group != plan.Inactive) {
+	if held := &n.state.held; n.inheritance.told && (!held.Open() || held.group != plan.Inactive) {
 		n.cfg.Memory.Set(completeFact, n.tag|1)
 	}
 }

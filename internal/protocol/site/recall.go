@@ -18,7 +18,11 @@ const (
 // remember keeps how switchgear stands for the node's next life.
 func (s *Site) remember() {
 	g, memory, alone := s.gear, s.cfg.Memory, uint64(0)
-	if s.seq == 0 || g.State == node.Unrecalled {
+	if s.seq == 0 {
+		return
+	}
+	g.held.remember(memory)
+	if g.State == node.Unrecalled {
 		return
 	}
 	if s.all(func(p permits) bool { return !p.Shared && !p.Barred }) {

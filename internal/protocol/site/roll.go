@@ -87,14 +87,14 @@ func (s *Site) callEarly(now node.Time) {
 
 // next is where the switch may move to now, or else where it is.
 func (s *Site) next(now node.Time) plan.Position {
-	if to := s.destination(now); to != s.gear.Position && s.cleared(now, to) {
+	if to := s.destination(now); to != s.gear.Position && s.gear.mayMove(to) && s.cleared(now, to) {
 		return to
 	}
 	return s.gear.Position
 }
 
 // speaks reports whether a switch's zones may be told how it stands. One that has called its roll is owed a later reading.
-func (g *gear) speaks() bool { return g.known && (g.equipment == nil || g.readAt >= g.rolledAt) }
+func (g *gear) speaks() bool { return g.settled() && (g.equipment == nil || g.readAt >= g.rolledAt) }
 
 // rolledInterval is the time between readings while another switch may move on this one's answer.
 const rolledInterval = 20 * time.Millisecond

@@ -79,7 +79,7 @@ func (b *SwitchBench) Knobs() Knobs {
 //
 //reference:emulators Switchgear
 func SwitchProfile(protocol gateway.Protocol) gateway.Device {
-	d := gateway.Device{Protocol: protocol, Local: "binary:1"}
+	d := gateway.Device{Protocol: protocol, Local: "binary:1", Direct: true}
 	output, input, request, offset := "binary-output:%d", "binary:%d", "binary:0", 1
 	switch protocol {
 	case gateway.Modbus:

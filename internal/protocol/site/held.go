@@ -1,0 +1,129 @@
+package site
+
+import (
+	"slices"
+
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
+	"github.com/epochrelay/epochrelay/internal/protocol/device"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+)
+
+// heldFact has a bit for each of switchWrites that may still land. It counts under any later profile.
+const heldFact node.Fact = "switch.held"
+
+// switchWrites are all that switchgear can be sent. Their order is stored.
+var switchWrites = [...]device.SwitchCommand{
+	{Move: true, To: plan.Home}, {Move: true, To: plan.Open}, {Move: true, To: plan.Away},
+	{Ask: true, To: plan.Home}, {Ask: true, To: plan.Away},
+}
+
+// heldWrites has, for each of switchWrites, the copies that a converter may be holding.
+type heldWrites [len(switchWrites)]heldWrite
+
+type heldWrite struct {
+	device.Held
+	// ours is set while the last copy is of this life, and has not been seen to land. accepted says that it was answered so.
+	ours, accepted bool
+}
+
+func (h *heldWrites) of(write device.SwitchCommand) *heldWrite {
+	write.By = 0
+	return &h[slices.Index(switchWrites[:], write)]
+}
+
+// awaits reports whether a write of this life's has yet to show, and still may.
+func (h *heldWrites) awaits(write device.SwitchCommand) bool { return h.of(write).ours }
+
+func (h *heldWrites) sent(now node.Time, write device.SwitchCommand, accepted bool) {
+	w := h.of(write)
+	w.Sent(now)
+	w.ours, w.accepted = true, accepted
+}
+
+// see takes in a reading. All that had reached the switchgear by a time has had its effect in it. A person's move shows nothing.
+func (h *heldWrites) see(r device.SwitchReading, reached node.Time) {
+	for i, write := range switchWrites {
+		w := &h[i]
+		if w.ours && write.Shown(r) && !r.Local {
+			w.ours = false
+			// A converter that has not answered may be repeating the write. That does no harm only if it opens.
+			if w.accepted || write.To == plan.Open {
+				w.Shown(w.accepted)
+			}
+		}
+		w.Expire(reached)
+		w.ours = w.ours && w.Open()
+	}
+}
+
+// movesFrom reports whether a write could take the switchgear from a position.
+func (h *heldWrites) movesFrom(position plan.Position) bool {
+	for i, write := range switchWrites {
+		if write.Move && write.To != position && h[i].Open() {
+			return true
+		}
+	}
+	return false
+}
+
+func (h *heldWrites) remember(memory *node.Memory) {
+	var bits uint64
+	for i := range h {
+		if h[i].Open() {
+			bits |= 1 << i
+		}
+	}
+	memory.Set(heldFact, bits)
+}
+
+// inheritWrites comes with the first reading. No disk is sure to have the last life's last write, so with no fence any may
+// be on its way. But switchgear that is where its request asks was sent no closing there, unless it moves without opening.
+//
+// Switchgear with no `direct` takes no change of its request for an order in its gateway's first 30 s, unless an operator gave it.
+// If it is found open or at odds with its request, or is an island that forms without opening, it also closes nothing for that long.
+//
+//reference:devices Switchgear
+func (s *Site) inheritWrites(r device.SwitchReading, unfenced bool) {
+	atRest := r.Position != plan.Open && r.Asks == (r.Position == plan.Away) && !r.Local && !s.live()
+	for i, write := range switchWrites {
+		remembered := s.cfg.Memory.Get(heldFact)>>i&1 == 1
+		if remembered || unfenced && (write.Ask || !atRest) {
+			s.gear.held[i].Sent(s.requests.started)
+		}
+	}
+}
+
+// settled reports whether its zones and operators may go by the reading. They always allow for an opening from Away.
+//
+// Without `direct`, a move that is not both accepted and shown may land for 30 s. Meanwhile the position is unknown unless it is
+// away, the agents keep its permits, a hold names the switch, and the gateway makes no move but to open it from away.
+//
+//reference:devices Switchgear
+func (g *gear) settled() bool {
+	onlyOpens := g.Position == plan.Away && !g.held.awaits(moveTo(plan.Home))
+	return g.known && (onlyOpens || !g.held.movesFrom(g.Position))
+}
+
+// mayMove reports whether a move may be sent beside those that may be held.
+func (g *gear) mayMove(to plan.Position) bool {
+	cutsSupply := g.Position == plan.Away && to == plan.Open
+	return cutsSupply || !g.held.movesFrom(g.Position) && !g.held.movesFrom(to)
+}
+
+func moveTo(position plan.Position) device.SwitchCommand {
+	return device.SwitchCommand{Move: true, To: position}
+}
+
+// asking is the write that turns the request on or off.
+func asking(on bool) device.SwitchCommand {
+	if on {
+		return device.SwitchCommand{Ask: true, To: plan.Away}
+	}
+	return device.SwitchCommand{Ask: true, To: plan.Home}
+}
+
+// strayRequest reports whether a change of the request may be a held write for which no order is waiting.
+func (g *gear) strayRequest(was, is device.SwitchReading) bool {
+	awaited := g.ordered && !g.dropped && g.wanted == is.Asks
+	return is.Asks != was.Asks && g.held.of(asking(is.Asks)).Open() && !awaited
+}
