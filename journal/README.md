@@ -237,6 +237,7 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 | [A bound on export cost the benchmark's grid 4177 its plan](bug-export-beside-a-grounded-machine.md) | `TestAMachineThatReturnsLittleOnHealthyPhasesCostsItsFeederNoPlan` |
 | [Export hid a faint fault beside a load between two phases](bug-export-beside-a-pair-load.md) | `TestABackupSeesNoFaintFaultThatExportHidesBesideALoadBetweenTwoPhases`, `TestALoadLagsBesideExportAsItsServiceTransformerIsConnected` |
 | [Export tripped a backup backwards, between two sampled resistances](bug-export-peaks-between-samples.md) | `TestExportTripsNoBackupBackwardsAtAnyFaultResistance` |
+| [A cancelling that had failed ended a later order](bug-failed-cancelling-ends-a-later-order.md) | `TestACancellingThatFailedEndsNoRepeatThatItNeverSaw` |
 | [A relay whose logic had failed kept its pass](bug-failed-logic-keeps-its-pass.md) | `TestAFallbackThatIsMissedWhileTheNodeIsDownRevokesThePass`, `TestAMemoryThatIsLostOrEmptyTrustsNothing`, `TestAMissedFallbackOutlastsARestartUntilTheLogHasIt`, `TestANodeThatStartsBesideADeadLogicRevokesItsPass`, `TestARefusedWriteExcusesNoMissedFallback`, `TestFallbacksWhileTheNodeIsDownCountAgainstTheBudget`, `TestNodesThatShareADataFolderKeepTheirOwnFacts`, `TestTheDailyBudgetOutlastsARestart`, `TestTheFirstEarlyFallbackEndsThePass` |
 | [A failed `reinstate` undid a later choice](bug-failed-reinstate-stays-armed.md) | `TestAReinstateThatHasFailedUndoesNoLaterChoice`, `TestAReinstateThatNeverSetItsRelayUndoesNoLaterChoice` |
 | [What fast trip got wrong on feeders unlike the generated ones](bug-fast-trip-on-other-feeders.md) | `TestAFeederThatTripsAtOnceInNormalGetsAFastTripForFainterFaults`, `TestAFuseThatHasClearedSparesTheOneBeforeIt`, `TestARemedyNamesAllThatKeepsARelayFromChangingGroup`, `TestAStoredFastTripThatLeavesItsSlowestRelayAsItWasIsNone`, `TestAnOrderForFastTripReachesTheZonesThatOnlyStopReclosing` |
@@ -306,6 +307,7 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 | [253d071's keys alone pass after an amendment that added something](bug-old-keys-alone-renumber.md) | `TestARestoreKeepsTheRevocationsOfNodesThatHaveGone`, `TestAnEarlierReleasesKeysAloneRenumberNothingAfterAnAddition` |
 | [A backup gave an old plan's transfer leave to close](bug-old-plan-gives-a-transfer.md) | `TestALeaveThatTheNetworkHoldsUpIsNotGiven`, `TestASecondTryIsNotAbandonedOnceTheFirstHasLoadedARelay`, `TestASwitchThatIsRefusedDuringAChangeOfPlanCountsAsOpen`, `TestASwitchThatIsRefusedForAnotherPlanCountsAsOpen`, `TestATransferBesideDeadGatewaysWaitsForThemOnce`, `TestATransferOnAnOldPlanGivesNoLeaveToClose`, `TestAWithdrawnTransferRemembersThatFromItsRestart`, `TestAnOlderAbandonmentLiftsNoNewerFence`, `TestSwitchgearThatHasForgottenItsFenceGetsNoPermit` |
 | [One data folder could stop a zone, or lose its orders in silence](bug-one-folder-stops-a-zone.md) | `TestABackupThatMovesTheTimeOfChangeBreaksNoSealForLong`, `TestAHoldOutlastsTheRemovalOfEveryRunningAgentsState`, `TestASocketOnAnyIPv6AddressTakesIPv4WhateverTheSystemsDefault`, `TestAStrangersDiskThatCannotBeSetAsideIsKeptUntilItCan`, `TestNoDamageToOneDataFolderKeepsAZoneDown`, `TestReloadsOutlastAShortageOfDescriptors`, `TestTendingEndsNoDoubt` |
+| [An operator ended another person's order](bug-operator-ends-anothers-order.md) | `TestAnOperatorCannotCancelAnothersOrderThatHasRunOut`, `TestAnOperatorEndsNothingThatHasNoName` |
 | [The simulated operator did not repeat a release that had become void](bug-operator-forgets-a-void-release.md) | `TestReleasedRelaysComeBackFromAnotherModesGroups` |
 | [The simulated operator gave up on a relay that its zone could not show](bug-operator-gives-up-on-an-unheard-relay.md) | `TestRegressions` |
 | [An order finishes past a silent relay that a person has moved](bug-order-finishes-past-a-silent-relay.md) | `TestAnOrderDoesNotFinishPastASilentRelayThatAPersonHasMoved` |
@@ -344,6 +346,7 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 | [A reload ignored `record_days`](bug-reload-ignores-record-days.md) | `TestAReloadTakesANewNumberOfDaysToKeep` |
 | [A sound inverter was counted at nameplate for a moment](bug-renewal-behind-another-write.md) | `TestAZoneWaitsForOneWriteOfASlowInverter`, `TestAnInverterIsCountedAtALowerLimitOnlyOnceItHasFollowedOne` |
 | [A repeated pass was confirmed after its revocation](bug-repeat-confirms-a-revoked-pass.md) | `TestARepeatOfAPassThatHasBeenRevokedIsNotConfirmed` |
+| [A repeated request acted twice](bug-repeated-request-acts-twice.md) |  |
 | [A switch that had closed without a permit read as permitted](bug-reported-switch-reads-permitted.md) | `TestASwitchThatIsOnlyReportedIsNotPermittedUntilItsRelaysHaveMoved` |
 | [A restart dropped the later order, and kept the older](bug-restart-drops-the-later-order.md) | `TestALoggedOrderMovesNothingAfterARestartWhileItsWithdrawalIsHeldUp`, `TestAnOrderThatOutlastsARestartIsStillUndoneByALaterOne` |
 | [A gateway's restart hid a lockout](bug-restart-hides-a-lockout.md) | `TestARequestThatIsFoundOffIsNoOrder`, `TestASwitchThatWasHaltedAwayStaysSoWhateverItsDiskSays`, `TestAWithdrawnTieStaysClosedWhateverKeepsItsRelaysFromGoingBack`, `TestAnIslandThatFormsAsItsGatewayStartsIsNotUndone`, `TestAnOrderThatWaitedForARestartIsDroppedWhereverItsSwitchStands` |
@@ -352,6 +355,7 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 | [A node's restart revived a request that had been overtaken](bug-restart-revives-a-request.md) | `TestADisconnectionThatWasOvertakenIsToldSoThoughItsNodeRestarts`, `TestARequestThatStillWaitsUndoesNoLaterReportOfAnIsland`, `TestARestartOfASitesNodeRevivesNoRequestThatWasOvertaken`, `TestARetractionUndoesNoReportThatCameAfterItsRequest` |
 | [What the search found once inverters restarted in it](bug-restarting-inverters.md) | `TestAnInverterThatGoesOutOfReachInMidFallCountsAtNameplate`, `TestAnInverterThatIsBackInReachLapsesNoMore` |
 | [A site whose node kept restarting was held back for ever](bug-restarting-site.md) | `TestASiteWhoseNodeRestartsInAnOutageIsFreedOnePromiseLater` |
+| [A cancelling picked the wrong orders of a reused id](bug-reused-id.md) | `TestAnUnfinishedCancellingHasNoBearingOnAnothersOrderOfItsID`, `TestCancellingAReusedIDLeavesTheOrderThatGuardsACrew` |
 | [Three leads of a review were bugs](bug-review-leads.md) | `TestARelayThatCannotHearIsShownAsSilent`, `TestNamesStayTextAndComeBack`, `TestPrometheusAcceptsTheMetricsAndRules`, `TestTheConsoleTakesOnlyTimesThatHaveBeen` |
 | [Rows above a table's header vanished](bug-rows-above-the-header.md) | `TestARowAboveTheHeaderIsRefused`, `TestATitleIsNotTakenForARow` |
 | [A control acted twice, and one that acted was called inhibited](bug-scada-control-acts-twice.md) | `TestAControlThatIsTakenSucceedsThoughItsFeederFallsShort`, `TestAControlWhoseAnswerIsLostUndoesNoLaterOrder` |

@@ -3,9 +3,11 @@ package models_test
 func standingChecks() []check {
 	orders := configuration{"standing", "standing", ""}
 	editions := configuration{"editions", "editions", ""}
+	words := configuration{"words", "words", ""}
 	return []check{
 		{orders, "", holds},
 		{editions, "", holds},
+		{words, "", holds},
 
 		{orders, "WITHOUT=STANDING_OPPOSES_PLAIN", "Misled"},
 		{orders, "WITHOUT=SAFEST_WINS", undone},
@@ -29,6 +31,9 @@ func standingChecks() []check {
 		{editions, "WITHOUT=OVERRULED_COPY_ENDS", "Unfollowed"},
 		{editions, "WITHOUT=FOLLOWED_ORDER_STAYS", undone},
 		{editions, "WITHOUT=FOLLOWED_ORDER_RETURNS", "Unfollowed"},
+		{words, "WITHOUT=CANCELLING_ENDS_ONLY_THE_SEEN", undone},
+		{words, "WITHOUT=KNOWN_GIVING_IS_NO_WORD", "Revived"},
+		{words, "WITHOUT=KNOWN_CANCELLING_IS_NO_WORD", undone},
 
 		{orders, "REACH=FOLLOWED_AFTER_THE_API", reached},
 		{orders, "REACH=ENDED_AFTER_A_LOST_LOG", reached},

@@ -39,7 +39,7 @@ var standingRules = []rule{
 	without("HOLD_CALLS_THE_END_BACK", "AHoldCallsBackATimedEndThatHasStalled", change{"zone", "\td.callBack()\n", ""}),
 	without("END_IS_NOT_PASSED_ON", "operator/ATimedEndIsNotPassedOn", change{"operator", "if k.Lapsed {\n\t\tk.Lifted, k.Lapsed = 0, false", "if note.Lapsed {\nk.Lifted, k.Lapsed = 1, false"}),
 	without("CANCELLING_IS_KEPT", "AnOrderThatComesAfterItsCancellingIsSpent", dropAnEarlyCancelling),
-	without("REPEAT_OUTDATES_CANCELLING", "ACancellingEndsNoLaterRepeat", change{"wire", "if n.Repeats != other.Repeats {", "if false {"}),
+	without("REPEAT_OUTDATES_CANCELLING", "ACancellingEndsNoLaterRepeat", change{"wire", "joined.stand(nil) {", "false {"}),
 	without("LOGS_PASS_IT_ON", "operator/AnyNodePassesOnWhatALogHas", change{"operator", "return outcome == wire.Taken && ", "return k.Unsaved && outcome == wire.Taken && "}),
 	without("ORDER_IS_CARRIED", "ANewLogKeepsAStandingOrder", change{"ledger", "if n.Lasts() && !found {", "if n.Stands() && !found {"}),
 	without("CANCELLING_OVERRULES", "operator/ACancellingKeepsOutWhatWasGivenBeforeIt", change{"ledger", "b.Overrules(order); overruled {", "b.Overrules(order); overruled && false {"}),
@@ -49,5 +49,9 @@ var standingRules = []rule{
 	without("OVERRULED_COPY_ENDS", "operator/AKeptOrderThatItsWholeListOverrulesIsCancelled", change{"operator", "everywhere := true", "everywhere := false"}),
 	without("FOLLOWED_ORDER_STAYS", "operator/NoClockEndsAnOrderThatAFeederFollows", change{"operator", "everywhere = everywhere && overruled", ""}),
 	without("FOLLOWED_ORDER_RETURNS", "operator/NoClockEndsAnOrderThatAFeederFollows", change{"operator", "order.Said = latest.Said", ""}),
+	without("CANCELLING_ENDS_ONLY_THE_SEEN", "operator/PartedCentresAgreeWhateverTheOrderOfTheirWords", change{"wire", "joined.stand(nil) {", "joined.stand(nil) && len(n.Words) != len(other.Words) {"}),
+	without("KNOWN_GIVING_IS_NO_WORD", "operator/AGivingThatWasCancelledAtOneAPIIsSpentAtAnother", change{"wire", "w.Key == all[i].Key && w.Ended", "w.Key == all[i].Key && w.From == all[i].From && w.Ended"},
+		change{"wire", "!beyond.Has(w.Key)", "!slices.Contains(beyond, w)"}),
+	without("KNOWN_CANCELLING_IS_NO_WORD", "../hosting/api/ARepeatedCancellingEndsNoLaterOrder", change{"../hosting/control", "d.admitCancelling(request, d.keyOf(ctx), read)", "d.admitCancelling(request, d.keyOf(context.Background()), read)"}),
 	without("FOUND_MODE_STAYS", "AModeThatNoOrderExplainsStays", change{"zone", "if !explained {", "if !explained && false {"}),
 }

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/url"
 	"os"
 	"time"
 
@@ -94,8 +95,13 @@ func (f *modeFlags) readTerms(order *api.Order) error {
 }
 
 func (o *ctlOptions) cancelCommand() *cobra.Command {
+	query := url.Values{}
 	cmd := o.command("cancel ID", "End a standing order, and wait until every relay has moved", 1, func(args []string) (ctlCall, error) {
-		return ctlCall{method: http.MethodDelete, path: []string{"orders", args[0]}}, api.CheckID(args[0])
+		return ctlCall{method: http.MethodDelete, path: []string{"orders", args[0]}, query: query}, api.CheckID(args[0])
+	})
+	cmd.Flags().Func("given-at", "pick one of several orders with that id, by the `time` in its given_at", func(at string) error {
+		query.Set("given_at", at)
+		return nil
 	})
 	cmd.Flags().Bool("anyones", false, "cancel it though it is another person's")
 	return cmd

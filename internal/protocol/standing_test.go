@@ -113,7 +113,7 @@ func TestAnOrderThatComesAfterItsCancellingIsSpent(t *testing.T) {
 
 func TestACancellingEndsNoLaterRepeat(t *testing.T) {
 	again, cancelling := allSeason, allSeason.Cancelling(wire.Author{})
-	again.Repeats++
+	again.Words = wire.Words{{Key: 1}}
 	for _, words := range [][]wire.Note{{allSeason, again, cancelling}, {allSeason, cancelling, again}, {cancelling, again, allSeason}} {
 		w := fireDay()
 		for _, word := range words {

@@ -55,7 +55,7 @@ func statuses() map[control.Code]int {
 		control.TransferRefused: 409, control.TransferConflict: 409, control.TransferUnknown: 409, control.ClockBehind: 409,
 		control.TransferDeclined: 409, control.ModeRefused: 409, control.ModeUnknown: 409, control.BypassRefused: 409, control.TooManyHolds: 409, control.Shed: 409,
 		control.AnothersOrder: 409, control.TooManyOrders: 409,
-		control.WhichHold: 409, control.AnothersHold: 409, control.FallsShort: 409, control.NoSuchMode: 404, control.NotFinished: 504,
+		control.WhichHold: 409, control.WhichOrder: 409, control.AnothersHold: 409, control.FallsShort: 409, control.NoSuchMode: 404, control.NotFinished: 504,
 		late: 409, tooLarge: 413, busy: 429, internal: 500, notReady: 503,
 		control.Unreachable: 504, control.NotSaved: 504, control.NotPermitted: 504, control.NotCertified: 504, control.NotBegun: 504,
 		control.NotTaken: 504,

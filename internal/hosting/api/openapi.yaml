@@ -223,7 +223,8 @@ paths:
       operationId: cancelOrder
       summary: End a standing order, and wait until each of its feeders has the mode that is left to it
       security: [{token: [operate]}]
-      parameters: [$ref: "#/components/parameters/wait", $ref: "#/components/parameters/reason", $ref: "#/components/parameters/by", $ref: "#/components/parameters/anyones"]
+      parameters: [$ref: "#/components/parameters/wait", $ref: "#/components/parameters/reason", $ref: "#/components/parameters/by", $ref: "#/components/parameters/anyones",
+                   {name: given_at, in: query, schema: {type: string, format: date-time}, description: "Picks one of several orders that have the id, by its `given_at`"}]
       responses:
         "200": {description: The answer, content: {application/json: {schema: {$ref: "#/components/schemas/Ordering"}}}}
         default: {$ref: "#/components/responses/Failure"}
@@ -728,7 +729,7 @@ components:
                      not_governed, has_device, not_taken, superseded, transfer_refused, transfer_conflict, transfer_unknown, too_large, busy,
                      internal, not_ready, unreachable, not_saved, not_permitted, not_certified, not_begun, clock_behind,
                      transfer_declined, no_such_mode, mode_refused, falls_short, mode_unknown, bypass_refused, not_finished, too_many_holds, late, shed, which_hold, anothers_hold,
-                     anothers_order, too_many_orders]
+                     anothers_order, which_order, too_many_orders]
               x-enumDescriptions:
                 bad_request: The request is malformed or out of range, or has an unknown or repeated key or parameter
                 unauthenticated: It has no valid token
@@ -767,6 +768,7 @@ components:
                 which_hold: A release with no id fits several holds
                 anothers_hold: That id is of another person's hold, or of one with other words
                 anothers_order: That id is of another person's standing order, or of one with other terms
+                which_order: The last order of that id is cancelled already, and an earlier one is overdue. To cancel that too, add its `given_at`
                 too_many_orders: Every feeder of the list has 32 standing orders
             zones: {type: array, items: {$ref: "#/components/schemas/Ordered"}, description: "After an order for a mode, or one about a hold that not every zone has taken"}
             hold_list: {$ref: "#/components/schemas/Holds"}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/epochrelay/epochrelay/internal/hosting/control"
 	"github.com/epochrelay/epochrelay/internal/hosting/users"
+	"github.com/epochrelay/epochrelay/internal/protocol/ledger"
 )
 
 // This file keeps a named person to their own name, role and zones.
@@ -87,7 +88,11 @@ func (s *Server) reachOf(rt route, c *call) (reach, error) {
 	switch strings.Split(rt.path, "/")[2] {
 	case "zones":
 		_, err := d.FindZone(c.name)
-		return reach{feeders: []string{c.name}}, err
+		r := reach{feeders: []string{c.name}}
+		if c.query.Get("id") == ledger.Relearned.ID {
+			r.reserved = "place or release " + ledger.Relearned.ID
+		}
+		return r, err
 	case "relays":
 		relay, err := d.FindRelay(c.name)
 		if err != nil {

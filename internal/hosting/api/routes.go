@@ -84,7 +84,7 @@ func (s *Server) routes() []route {
 		{http.MethodPost, "/v1/list", Read, nil, longestList, readList},
 		read("/v1/orders", s.orders, "unmet", "wait"),
 		listing(orderPath, s.giveOrder),
-		order(http.MethodDelete, orderPath, s.cancelOrder, "anyones"),
+		order(http.MethodDelete, orderPath, s.cancelOrder, "anyones", "given_at"),
 		read("/v1/history", s.history("application/json", report.asJSON), "zone", "from", "to"),
 		read("/v1/history.csv", s.history("text/csv; charset=utf-8", report.asCSV), "zone", "from", "to"),
 		read("/v1/events.csv", s.export, "zone", "around", "span"),

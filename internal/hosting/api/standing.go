@@ -84,10 +84,14 @@ func (s *Server) previewProposal(c *call) (any, error) {
 
 func (s *Server) cancelOrder(c *call) (any, error) {
 	anyones, err := c.flag("anyones")
+	request := control.CancelRequest{ID: c.name, Author: c.author, Anyones: anyones, May: c.mayActIn}
+	if err == nil && c.query.Has("given_at") {
+		request.GivenAt, err = c.time("given_at")
+	}
 	if err != nil {
 		return nil, err
 	}
-	return s.Client.CancelOrder(c, c.name, c.author, anyones, c.mayActIn)
+	return s.Client.CancelOrder(c, request)
 }
 
 func (s *Server) orders(c *call) (any, error) {

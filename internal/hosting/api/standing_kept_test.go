@@ -67,7 +67,7 @@ func TestAnAPIStartsThoughItsCancellingsAreDamaged(t *testing.T) {
 			start := c.without(operator)
 			written, err := os.ReadFile(path)
 			require.NoError(t, err)
-			require.Regexp(t, `^{"version":1,"cancellings":{"\d+":{"repeats":0,"said":\d+,"by":"Ada","reason":"","at":\d+}`, string(written))
+			require.Regexp(t, `^{"version":1,"cancellings":{"\d+":{"repeats":0,"said":\d+,"by":"Ada","reason":"","at":\d+,"words":\[{"key":`, string(written))
 			require.NoError(t, os.WriteFile(path, []byte(damaged), 0o600))
 			start()
 			kept, err := os.ReadFile(path + ".damaged")

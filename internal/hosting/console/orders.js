@@ -31,7 +31,8 @@ function formProblem(filled) {
 }
 
 /** @type {(thing: string, owner: string) => (by: string) => string | false} */
-const anothers = (thing, owner) => by => owner !== '' && by !== owner && `This is the ${thing} of ${owner}, not yours. Tick to say that it may go all the same.`;
+const anothers = (thing, owner) => by => (owner !== '' || Boolean(now.utility?.user)) && by !== owner &&
+  `This is the ${thing} of ${owner || 'someone who gave no name'}, not yours. Tick to say that it may go all the same.`;
 
 /**
  * Asks for a name and a reason in a dialog, with anything else that the order needs.

@@ -59,9 +59,19 @@ const standingFacts = (id, terms, names) => async answer => {
   return { contradict: answer ? !met : met, detail: text, present: { met, text } };
 };
 
-/** @type {(id: string, names: string[]) => Facts} */
-const cancellingFacts = (id, names) => async answer => {
-  const parts = await partsOf(id, names), met = parts.length === 0, named = new Set(names);
+/**
+ * An order whose time is up may share its id with a later one, and is cancelled by itself.
+ * @param {ZoneOrder} terms
+ * @returns {Record<string, string>}
+ */
+const editionOf = terms => terms.until && Date.parse(terms.until) <= Date.now() ? { given_at: terms.given_at } : {};
+
+/** @type {(terms: ZoneOrder, names: string[]) => Promise<ZoneOrder[]>} */
+const partsToCancel = async (terms, names) => (await partsOf(terms.id, names)).filter(p => editionOf(p).given_at === editionOf(terms).given_at);
+
+/** @type {(terms: ZoneOrder, names: string[]) => Facts} */
+const cancellingFacts = (terms, names) => async answer => {
+  const parts = await partsToCancel(terms, names), met = parts.length === 0, named = new Set(names);
   const modes = [...modeCounts((await currentUtility()).zones.filter(z => named.has(z.name)))].map(([mode, count]) => `${number(count)} ${mode}`);
   const text = met ? `the order has ended; its feeders: ${modes.join(', ')}` : `the order still stands: ${partsText(parts)}`;
   return { contradict: Boolean(answer) && !met, detail: text, present: { met: met && !modes.some(mode => mode.includes('stalled')), text } };
@@ -117,11 +127,11 @@ function standingForm(zones) {
 /** @param {ZoneOrder} standing */
 const cancelButton = standing => orderButton('Cancel…', `Cancel the order ${standing.id}`, async () => {
   const { id, by: owner, mode, reason } = standing, what = `Cancel the order ${id}`;
-  const names = (await partsOf(id, []).catch(() => [])).map(p => p.zone);
+  const names = (await partsToCancel(standing, []).catch(() => [])).map(p => p.zone);
   const form = await confirmOrder(what, [html('p', {}, `It orders ${mode} ${windowText(standing)}.${reason && ` Its reason: ${reason}`}`),
     html('p', {}, `It ends on its whole list, held feeders too. Each goes back to normal, unless another order keeps it. ${names.length > 0 ? `The list has ${feeders(names.length)}: ${names.join(', ')}` : ''}`)],
   anothers('order', owner), 'End the order');
-  if (form) order(what, modeOrdered, cancellingFacts(id, [standing.zone, ...names]), ['orders', id], { ...signed(form), wait: orderWait, anyones: String(form.has('warned')) }, 'DELETE');
+  if (form) order(what, modeOrdered, cancellingFacts(standing, [standing.zone, ...names]), ['orders', id], { ...signed(form), ...editionOf(standing), wait: orderWait, anyones: String(form.has('warned')) }, 'DELETE');
 });
 
 /**

@@ -63,6 +63,8 @@ func (d *Client) Bypass(ctx context.Context, relay node.ID, who wire.Author) (By
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	switch m := view.Modes; {
+	case view.Outcome == wire.Needless && m.Out != relay:
+		return Bypassing{}, Refuse(Superseded, "%s was declared out, and has been reinstated since", name)
 	case !view.Declined:
 		return Bypassing{name, true, []Epoch{{z.plan.Name, view.Certificate.Epoch}}}, nil
 	case m.Out != 0 && m.Unknown:
@@ -103,13 +105,16 @@ func (d *Client) Reinstate(ctx context.Context, relay node.ID, who wire.Author) 
 		return Bypassing{}, err
 	}
 	job.Prepared(view)
-	why, began := "no leader says how far it is", view.Began
+	why, began, asked := "no leader says how far it is", view.Began, view.Noted
+	d.reach(ctx, z, view.Certificate.Epoch)
 	for pause := time.Duration(0); job.Progress(view) != operator.Back; pause = min(2*pause+time.Millisecond, longestPause) {
 		switch progress := job.Progress(view); {
 		case progress == operator.NoPlace:
 			return Bypassing{}, Refuse(BypassRefused, "keep %s bypassed: it has no place until %s has been read and has finished changing mode", name, z.plan.Name)
 		case ctx.Err() != nil:
 			return Bypassing{}, Refuse(NotFinished, "keep %s bypassed, and ask again: %s", name, why)
+		case d.bypassedSince(z, r, asked):
+			return Bypassing{}, Refuse(Superseded, "keep %s bypassed: it has been declared out since this was first asked", name)
 		case progress == operator.InPlace:
 			last, err := d.order(ctx, z, job.LastWord())
 			if err != nil {
@@ -131,4 +136,12 @@ func (d *Client) Reinstate(ctx context.Context, relay node.ID, who wire.Author) 
 		d.mu.Unlock()
 	}
 	return Bypassing{name, false, []Epoch{{z.plan.Name, view.Certificate.Epoch}}}, nil
+}
+
+// bypassedSince reports whether a relay has been declared out after a count of deeds.
+func (d *Client) bypassedSince(z *zone, r int, count uint64) bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	_, found := z.book.Since(count).Find(func(n wire.Note) bool { return n.Hold == wire.Hold{Subject: wire.OutOrder, Index: r} })
+	return found
 }

@@ -39,33 +39,47 @@ type cancellings struct {
 }
 
 type keptCancelling struct {
-	Repeats uint64 `json:"repeats"`
-	Said    int64  `json:"said"`
-	By      string `json:"by"`
-	Reason  string `json:"reason"`
-	At      int64  `json:"at"`
+	// Repeats is what an earlier version wrote in place of Words.
+	Repeats uint32     `json:"repeats"`
+	Said    int64      `json:"said"`
+	By      string     `json:"by"`
+	Reason  string     `json:"reason"`
+	At      int64      `json:"at"`
+	Words   wire.Words `json:"words"`
 }
 
 func newCancellings() cancellings {
 	return cancellings{cancellingsVersion, map[uint64]keptCancelling{}, make(chan struct{}, 1)}
 }
 
-// ending returns the one that ends an order, unless that has been given again since.
-func (c *cancellings) ending(order wire.Note) (keptCancelling, bool) {
+// ending returns the one that is kept for an order.
+func (c *cancellings) ending(order wire.Note) (wire.Note, bool) {
 	kept, has := c.Of[order.Edition]
-	return kept, has && order.Repeats <= kept.Repeats && order.Said <= kept.Said
+	order.Words, order.Said = kept.Words.With(wire.CountedWords(kept.Repeats, true)...), kept.Said
+	return order.Cancelling(wire.Author{By: kept.By, Reason: kept.Reason, At: kept.At}), has
+}
+
+// have reports whether any has the word of a request.
+func (c *cancellings) have(key uint64) bool {
+	for _, kept := range c.Of {
+		if kept.Words.Has(key) {
+			return true
+		}
+	}
+	return false
 }
 
 // exchangeCancellings keeps those of the register that are in a log, and gives it those that the logs have forgotten. It needs the lock.
 func (d *Client) exchangeCancellings() {
 	c, register := &d.cancellings, d.register.known
 	for edition, k := range register {
-		switch kept, ended := c.ending(k.Note); {
-		case ended && !k.Cancelled() && !d.awaitsReview(edition):
-			k.Note = k.Cancelling(wire.Author{By: kept.By, Reason: kept.Reason, At: kept.At})
-			register[edition] = k
-		case !ended && k.Cancelled() && d.saved(k.Note):
-			c.Of[edition] = keptCancelling{k.Repeats, k.Said, k.Lifter.By, k.Lifter.Reason, k.Lifter.At}
+		kept, has := c.ending(k.Note)
+		words := kept.Words.With(k.Words...)
+		switch upToDate := has && slices.Equal(words, kept.Words); {
+		case has && !k.Cancelled() && !d.awaitsReview(edition):
+			register[edition] = k.Joined(&kept)
+		case !upToDate && k.Cancelled() && d.saved(k.Note):
+			c.Of[edition] = keptCancelling{Said: k.Said, By: k.Lifter.By, Reason: k.Lifter.Reason, At: k.Lifter.At, Words: words}
 			select {
 			case c.changed <- struct{}{}:
 			default:

@@ -4,18 +4,15 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"math/rand/v2"
 	"slices"
-	"strings"
 	"time"
 
-	"github.com/epochrelay/epochrelay/internal/files/words"
 	"github.com/epochrelay/epochrelay/internal/protocol/ledger"
 	"github.com/epochrelay/epochrelay/internal/protocol/operator"
 	"github.com/epochrelay/epochrelay/internal/protocol/wire"
 )
 
-// This file gives standing orders and cancels them.
+// This file gives standing orders.
 
 // ModeRequest is an order for a mode. With an ID it stands.
 type ModeRequest struct {
@@ -45,7 +42,7 @@ func (r ModeRequest) note(list orderList, key uint64) wire.Note {
 	for _, z := range list.all() {
 		zones = append(zones, z.plan.Index)
 	}
-	edition := 1 + cmp.Or(key, rand.Uint64())%wire.MaxBase //nolint:gosec // it is no secret
+	edition := 1 + key%wire.MaxBase
 	return wire.Note{
 		Hold: wire.Hold{Subject: wire.StandingOrder}, Author: r.Author, ID: r.ID,
 		Terms: wire.Terms{Edition: edition, Mode: r.Mode, Zones: wire.SetOf(zones...), From: millis(r.From), Until: millis(r.Until), Turn: r.Turn, Change: r.Change},
@@ -58,7 +55,8 @@ func (d *Client) GiveOrder(ctx context.Context, request ModeRequest) (Ordering, 
 	if err != nil {
 		return Ordering{}, err
 	}
-	order, err := d.admitOrder(ctx, request.note(list, d.originOf(ctx).Key), list)
+	key := d.keyOf(ctx)
+	order, err := d.admitOrder(ctx, request.note(list, key), key, list)
 	if err != nil {
 		return Ordering{}, err
 	}
@@ -71,7 +69,7 @@ func (d *Client) GiveOrder(ctx context.Context, request ModeRequest) (Ordering, 
 }
 
 // admitOrder returns the edition that is to be given: the one that stands already, if this is its repeat.
-func (d *Client) admitOrder(ctx context.Context, order wire.Note, list orderList) (wire.Note, error) {
+func (d *Client) admitOrder(ctx context.Context, order wire.Note, key uint64, list orderList) (wire.Note, error) {
 	d.mu.Lock()
 	inUse := len(d.withID(order.ID)) > 0 // another API may have cancelled it just now
 	d.mu.Unlock()
@@ -81,9 +79,16 @@ func (d *Client) admitOrder(ctx context.Context, order wire.Note, list orderList
 	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
+	given := withKey(d.withID(order.ID), key)
+	if len(given) > 0 && !given[0].Cancelled() {
+		return given[0].Note, nil // the same request again is no new word
+	}
+	if len(given) > 0 || d.cancellings.have(key) {
+		return order, Refuse(Superseded, "the order %s was given, and has been cancelled since; give it anew if it is still meant", order.ID)
+	}
 	order, err := d.editionOf(order, list)
 	if err == nil {
-		order.Said = d.saidNow(order.ID)
+		order = d.withWord(order, key)
 		d.remember(order)
 	}
 	return order, err
@@ -99,9 +104,8 @@ func (d *Client) editionOf(order wire.Note, list orderList) (wire.Note, error) {
 			terms.Zones = old.Zones
 		}
 		switch {
-		case old.Ended():
+		case old.Cancelled() || timeIsUp(old):
 		case old.Terms == terms && old.By == order.By:
-			old.Repeats++ // so that no cancelling that was given up before this can end it
 			if old.Unsaved {
 				old.At = order.At
 			}
@@ -136,6 +140,20 @@ func (d *Client) withID(id string) []operator.Known {
 	return slices.DeleteFunc(d.knownOrders().Sorted(), func(k operator.Known) bool { return k.ID != id })
 }
 
+// withKey returns those of some editions that a request has been about.
+func withKey(editions []operator.Known, key uint64) []operator.Known {
+	return those(editions, func(k operator.Known) bool { return k.Words.Has(key) })
+}
+
+func those(editions []operator.Known, fits func(operator.Known) bool) []operator.Known {
+	return slices.DeleteFunc(slices.Clone(editions), func(k operator.Known) bool { return !fits(k) })
+}
+
+// timeIsUp goes by any zone's clock, or this API's. It ends nothing.
+func timeIsUp(k operator.Known) bool {
+	return k.Over || k.Until != 0 && k.Until <= time.Now().UnixMilli()
+}
+
 // saved reports whether any zone's log has an order, or its cancelling if it is that. It needs the lock.
 func (d *Client) saved(order wire.Note) bool {
 	return slices.ContainsFunc(d.zones, func(z *zone) bool { return z.hasLogged(order) })
@@ -147,12 +165,6 @@ func (d *Client) overruled(order wire.Note) bool {
 		_, overruled := z.book.Overrules(order)
 		return overruled
 	})
-}
-
-// lacksCancelling reports whether the zone has yet to log one, though it has the order or is on its list.
-func (z *zone) lacksCancelling(order wire.Note) bool {
-	note, has := z.book.Edition(order.Edition)
-	return note.Orders() || order.Zones.Has(z.plan.Index) && (!has || note.Said < order.Said)
 }
 
 func (z *zone) hasLogged(order wire.Note) bool {
@@ -198,50 +210,6 @@ func (d *Client) awaitOutcomes(ctx context.Context, order wire.Note, zones []*zo
 	return outcomes
 }
 
-// CancelOrder ends the standing order of an ID, and waits until its feeders have the modes that are left to them.
-// may gives the caller's own refusal of an order's list.
-func (d *Client) CancelOrder(ctx context.Context, id string, who wire.Author, anyones bool, may func(feeders []string) error) (Ordering, error) {
-	read := d.lookFirst(ctx, d.zones...)
-	if err := d.inTurn(ctx, id, false); err != nil {
-		return Ordering{}, err
-	}
-	orders, err := d.admitCancelling(id, who, anyones, may, read)
-	if err != nil {
-		return Ordering{}, err
-	}
-	last := orders[len(orders)-1]
-	result := Ordering{Mode: last.Mode, ID: id}
-	for again := true; again; again = again && ctx.Err() == nil {
-		result.Zones, again = d.cancelEditions(ctx, orders, read)
-	}
-	result.Message = strings.Join(append([]string{d.orderStands(last, read)}, result.remarks(nil)...), ". ")
-	return result, result.failure()
-}
-
-// cancelEditions sends the cancellings of one ID, of which two APIs may each have drawn an edition. Every listed zone must
-// log them, even one that never had the order, since a copy may be on its way. So if one that was missed is back, that is to be done again.
-func (d *Client) cancelEditions(ctx context.Context, orders []wire.Note, read uint64) (outcomes []Ordered, again bool) {
-	var missed []*zone
-	for _, order := range orders {
-		missed = append(missed, d.spread(ctx, order, d.zonesWhere(func(z *zone) bool { return z.lacksCancelling(order) }))...)
-	}
-	listing := func(z *zone) []wire.Note {
-		return slices.DeleteFunc(slices.Clone(orders), func(n wire.Note) bool { return !n.Zones.Has(z.plan.Index) })
-	}
-	zones := d.zonesWhere(func(z *zone) bool { return len(listing(z)) > 0 && !z.plan.Retired })
-	outcomes = d.awaitOutcomes(ctx, orders[len(orders)-1], zones, func(z *zone) Ordered {
-		if !slices.ContainsFunc(listing(z), z.lacksCancelling) || !slices.Contains(missed, z) {
-			return z.judgeCancelling(listing(z), read)
-		}
-		outcome := z.lacking(read)
-		if z.state(time.Now(), 0) == Live {
-			outcome.open, again = false, true
-		}
-		return outcome
-	})
-	return outcomes, again
-}
-
 // unread reports whether the client has only just started, and has yet to hear what orders the zone's log has.
 func (z *zone) unread() bool { return z.view == nil && !z.stale && !z.unbegun(time.Now()) }
 
@@ -249,53 +217,6 @@ func (d *Client) zonesWhere(fits func(*zone) bool) []*zone {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	return slices.DeleteFunc(slices.Clone(d.zones), func(z *zone) bool { return !fits(z) })
-}
-
-// admitCancelling returns what to send. If no order of that ID stands, it repeats the end of the last.
-func (d *Client) admitCancelling(id string, who wire.Author, anyones bool, may func([]string) error, read uint64) (orders []wire.Note, err error) {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	editions := d.withID(id)
-	owns := func(order wire.Note) bool { return anyones || order.By == "" || order.By == who.By }
-	for _, k := range editions {
-		switch {
-		case !slices.ContainsFunc(d.zones, func(z *zone) bool { return k.Concerns(z.plan.Index, z.book) }):
-		case k.Cancelled() || owns(k.Note):
-			orders = append(orders, cancelling(k, who))
-		default:
-			err = Refuse(AnothersOrder, "nothing is cancelled, since %s is another person's; to cancel it all the same, add anyones", describe(k.Note))
-		}
-	}
-	switch {
-	case len(orders) > 0:
-	case err != nil:
-		return nil, err
-	case len(editions) == 0:
-		return nil, d.noSuchOrder(id, read)
-	default:
-		orders = []wire.Note{cancelling(editions[len(editions)-1], who)}
-	}
-	for _, order := range orders {
-		if err := may(d.namesOf(slices.Collect(order.Zones.All()))); err != nil {
-			return nil, err
-		}
-	}
-	said := d.saidNow(id)
-	for i := range orders {
-		if owns(orders[i]) {
-			orders[i].Said = said
-		}
-		d.remember(orders[i])
-	}
-	return orders, nil
-}
-
-// cancelling keeps the name of whoever was first.
-func cancelling(k operator.Known, who wire.Author) wire.Note {
-	if k.Cancelled() {
-		return k.Note
-	}
-	return k.Cancelling(who)
 }
 
 // unheard names the zones that have not answered a reading. It needs the lock.
@@ -307,17 +228,6 @@ func (d *Client) unheard(read uint64) []string {
 		}
 	}
 	return names
-}
-
-func (d *Client) noSuchOrder(id string, read uint64) error {
-	unheard, code := d.unheard(read), NotFound
-	if len(unheard) == 0 {
-		return Refuse(code, "no order %q stands", id)
-	}
-	if len(unheard) >= min(leastLogs, len(d.inService)) {
-		code = Unreachable
-	}
-	return Refuse(code, "no zone that answers has an order %q; nothing is known of %s: %s", id, words.Count(len(unheard), "zone"), listed(unheard, ", "))
 }
 
 // describe names a standing order for people.

@@ -38,6 +38,12 @@ func wordsOf(order wire.Ask) wire.Ask {
 	return order
 }
 
+// standsFor reports whether an order has the same words, and no other key that the log must have.
+func (u *unconfirmed) standsFor(order wire.Ask, key uint64) bool {
+	sameKey := key == 0 || u.Dating == nil || u.Dating.Key == key
+	return sameKey && reflect.DeepEqual(wordsOf(u.Ask), wordsOf(order))
+}
+
 // many reports whether so many zones have to take turns.
 func many(zones int) bool { return zones > orderedAtOnce }
 
@@ -117,8 +123,8 @@ func (d *Client) order(ctx context.Context, z *zone, order wire.Ask) (*wire.View
 // orderAmong is order for one of so many zones that are given theirs together.
 func (d *Client) orderAmong(ctx context.Context, z *zone, order wire.Ask, zones int) (*wire.View, error) {
 	origin := d.originOf(ctx)
-	if b := order.Bypass; b != nil && !b.Out && !b.InService {
-		origin.Key = 0 // a reinstatement is several orders
+	if b := order.Bypass; b != nil && *b == (wire.Bypass{Relay: b.Relay}) {
+		origin.Key = 0 // a reinstatement is several orders, and the first has its key
 	}
 	for {
 		view, err := d.orderOnce(ctx, z, order, origin, zones)
@@ -140,14 +146,14 @@ func (d *Client) orderOnce(ctx context.Context, z *zone, order wire.Ask, origin 
 	given, repeated := order, false
 	if !d.give(ctx, z, order.Mode != nil || order.Standing != nil, func(now node.Time) *operator.Request {
 		// A repeat of an order that has just timed out goes on waiting for that one.
-		if last := z.unconfirmed; last != nil && now-last.asked < repeatWithin && reflect.DeepEqual(wordsOf(last.Ask), wordsOf(order)) {
+		if last := z.unconfirmed; last != nil && now-last.asked < repeatWithin && last.standsFor(order, origin.Key) {
 			order, repeated = last.Ask, true
 		} else {
 			order.Number = d.operator.Next()
 			order.Dating = &wire.Dating{Seen: z.rivals.seenBy(origin.Waited()), Key: origin.Key}
 		}
 		if order.Standing != nil {
-			order.Dating = nil // it and its cancelling come to the same in either order
+			order.Dating = nil // its words have its key, and come to the same in any order
 		}
 		z.unconfirmed = &unconfirmed{order, now}
 		z.notePasses(&order)

@@ -31,6 +31,7 @@ const (
 	WhichHold        Code = "which_hold"
 	AnothersHold     Code = "anothers_hold"
 	AnothersOrder    Code = "anothers_order"
+	WhichOrder       Code = "which_order"
 	TooManyOrders    Code = "too_many_orders"
 	ClockBehind      Code = "clock_behind"
 	NotFinished      Code = "not_finished"

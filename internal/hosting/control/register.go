@@ -3,6 +3,7 @@ package control
 import (
 	"cmp"
 	"context"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -29,8 +30,19 @@ type register struct {
 }
 
 type news struct {
-	edition, repeats uint64
-	cancelled        bool
+	edition, key uint64
+	cancelled    bool
+}
+
+// newsOf lists the order itself, and each of its words.
+func newsOf(k operator.Known) []news {
+	all := []news{{k.Edition, 0, k.Cancelled()}}
+	for _, word := range k.Words {
+		if word.Ended == k.Cancelled() {
+			all = append(all, news{k.Edition, word.Key, k.Cancelled()})
+		}
+	}
+	return all
 }
 
 // errands are a zone's part of that.
@@ -52,8 +64,9 @@ func (d *Client) knownOrders() operator.Register {
 	d.exchangeCancellings()
 	sorted := d.register.known.Sorted()
 	for _, k := range sorted {
-		key := news{k.Edition, k.Repeats, k.Cancelled()}
-		d.register.sighted[key] = cmp.Or(before.sighted[key], d.node.Now())
+		for _, key := range newsOf(k) {
+			d.register.sighted[key] = cmp.Or(before.sighted[key], d.node.Now())
+		}
 	}
 	// Most of the register may have ended long ago, so each zone is asked only about its own.
 	listing := make([][]operator.Known, len(d.zones))
@@ -86,6 +99,18 @@ func (d *Client) saidNow(id string) int64 {
 	return d.knownOrders().Said(id, time.Now().UnixMilli(), d.books()...)
 }
 
+// withWord returns an order, or its cancelling, with the word of a request that is said now. It needs the lock.
+func (d *Client) withWord(order wire.Note, key uint64) wire.Note {
+	order.Said = d.saidNow(order.ID)
+	order.Words = order.Words.With(wire.Word{Key: key, From: d.node.Config.Node, Said: order.Said, Ended: order.Cancelled()})
+	return order
+}
+
+// keyOf is a request's own key, or else a new one.
+func (d *Client) keyOf(ctx context.Context) uint64 {
+	return cmp.Or(d.originOf(ctx).Key, rand.Uint64()|1) //nolint:gosec // it is no secret
+}
+
 func (z *zone) takeErrands(orders []operator.Known) {
 	if len(z.owed) == 0 {
 		z.owedSince = time.Now()
@@ -106,10 +131,17 @@ func (d *Client) inTurn(ctx context.Context, id string, cancelled bool) error {
 	var rival node.Time
 	d.mu.Lock()
 	for _, k := range d.withID(id) {
-		rival = max(rival, d.register.sighted[news{k.Edition, k.Repeats, cancelled}])
+		for _, key := range newsOf(k) {
+			if key.cancelled == cancelled {
+				rival = max(rival, d.register.sighted[key])
+			}
+		}
 	}
 	d.mu.Unlock()
-	if origin := d.originOf(ctx); rival > origin.Waited() {
+	origin := d.originOf(ctx)
+	// A new ticket does not make a cancelling newer: it may have acted already, in zones that this API does not hear.
+	predates := !cancelled && rival > origin.Born+crossing
+	if rival > origin.Waited() || predates {
 		if err := origin.renew("a feeder of "+id, rival, rival); err != nil {
 			return err
 		}
@@ -123,10 +155,8 @@ func (d *Client) inTurn(ctx context.Context, id string, cancelled bool) error {
 // remember puts an order that this client is given, or its cancelling, into the register.
 func (d *Client) remember(order wire.Note) {
 	known, logged := d.knownOrders()[order.Edition]
-	if !logged || order.Outdates(known.Note) {
-		known.Note, known.Unsaved = order, known.Unsaved || !logged
-	}
-	d.register.known[order.Edition], d.register.outdated = known, true
+	known.Unsaved = known.Unsaved || !logged
+	d.register.known[order.Edition], d.register.outdated = known.Joined(&order), true
 }
 
 // passOn gives each zone that has a leader the first thing that it is owed. It needs the lock.

@@ -147,7 +147,7 @@ func orderNotices(orders []ZoneOrder) []Notice {
 func (z *zone) partOf(k operator.Known, read uint64) OrderPart {
 	now := time.Now()
 	part, live := OrderPart{Zone: z.plan.Name, State: OrderOverdue}, z.state(now, read) == Live
-	outcome, over := z.judgeOrder(k.Note, read), k.Over || k.Until != 0 && k.Until <= now.UnixMilli()
+	outcome, over := z.judgeOrder(k.Note, read), timeIsUp(k)
 	note, _ := z.book.Edition(k.Edition)
 	switch {
 	case k.Cancelled():
@@ -263,13 +263,13 @@ func (z *zone) opposition(mode string) string {
 	return why
 }
 
-// judgeCancelling says how far the zone is with the end of some editions of an order.
-func (z *zone) judgeCancelling(orders []wire.Note, read uint64) Ordered {
+// judgeCancelling says how far the zone is with the end of some editions of an order, of which some others are spared.
+func (z *zone) judgeCancelling(orders []wire.Note, spared []operator.Known, read uint64) Ordered {
 	stands := func(order wire.Note) bool {
 		note, _ := z.book.Edition(order.Edition)
 		return note.Orders()
 	}
-	if z.book.Outlasts(orders) {
+	if slices.DeleteFunc(z.book.Lasting(), func(n wire.Note) bool { return among(spared, n) }).Outlasts(orders) {
 		return Ordered{Zone: z.plan.Name, Outcome: overruled, Why: "the order has been given again since", Holds: z.holds()}
 	}
 	if z.state(time.Now(), read) != Live || slices.ContainsFunc(orders, stands) {

@@ -5,10 +5,12 @@ import (
 	"strings"
 
 	"golang.org/x/text/unicode/norm"
+
+	"github.com/epochrelay/epochrelay/internal/protocol/wire"
 )
 
 // It is the checked names that are marked in the record. So nothing given with a shared token passes for a person's, even from before they were added.
-const checked, unchecked = "user:", "shared token: "
+const checked, unchecked = wire.Checked, "shared token: "
 
 // Recorded is the name that the record has for all that they do.
 func (u *User) Recorded() string { return checked + u.Name }

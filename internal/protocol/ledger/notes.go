@@ -155,6 +155,18 @@ func (b Book) withID(hold wire.Hold, id string) (wire.Note, bool) {
 	return b.Find(func(n wire.Note) bool { return n.Hold == hold && n.ID == id })
 }
 
+// MayEnd reports whether someone may end a hold or a standing order. What has no name is the shared token's,
+// except for the hold Relearned, which is nobody's.
+func MayEnd(note wire.Note, who wire.Author, anyones bool) bool {
+	if anyones || note.By == who.By {
+		return true
+	}
+	return note.By == "" && (!who.IsPerson() || IsRelearned(note))
+}
+
+// IsRelearned reports whether a note is on the hold Relearned.
+func IsRelearned(n wire.Note) bool { return n.Hold == Relearned.Hold && n.ID == Relearned.ID }
+
 // Lift says what would come of a release, and returns the note that it is about. With no ID, that is the
 // releaser's only hold on the thing. Another person's is lifted only by its ID, and with anyones.
 func (b Book) Lift(hold wire.Hold, id string, who wire.Author, anyones bool) (wire.Note, wire.Outcome) {
@@ -169,7 +181,7 @@ func (b Book) Lift(hold wire.Hold, id string, who wire.Author, anyones bool) (wi
 	switch {
 	case !found || !note.Stands():
 		return note, wire.Needless
-	case note.By != who.By && note.By != "" && !anyones:
+	case !MayEnd(note, who, anyones):
 		return note, wire.Another
 	}
 	note.Lifted, note.Lifter = b.Count()+1, who

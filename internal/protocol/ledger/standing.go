@@ -51,7 +51,7 @@ func (b Book) Edition(edition uint64) (wire.Note, bool) {
 }
 
 // Enter says what would come of a standing order, or of its cancelling, in a zone's book. The two may come in either
-// order, from any API and any number of times: a cancelling is noted even if it is first, and only a later repeat undoes it.
+// order, from any API and any number of times: a cancelling is noted even if it is first, and only a giving that it has not seen undoes it.
 func (b Book) Enter(order wire.Note, zone int) (wire.Note, wire.Outcome) {
 	if later, overruled := b.Overrules(order); overruled {
 		return later.Cancelling(later.Lifter), wire.Spent
@@ -77,7 +77,7 @@ func (b Book) Enter(order wire.Note, zone int) (wire.Note, wire.Outcome) {
 	case found:
 		note.Repeated, note.Lifted, note.Lifter = b.Count()+1, 0, wire.Author{}
 	}
-	note.Repeats, note.Said = max(note.Repeats, order.Repeats), max(note.Said, order.Said)
+	note.Words, note.Said = note.Words.With(order.Words...), max(note.Said, order.Said)
 	return note, wire.Taken
 }
 

@@ -12,7 +12,7 @@ import (
 // Every log that has a standing order has its whole list. So any operator's node can work out from the logs
 // alone which zones lack an order or its cancelling, whoever gave it, and pass that on.
 
-// Known is a standing order as all the logs together have it. It is cancelled if any says so, unless another has a later repeat.
+// Known is a standing order as all the logs together have it. It is cancelled if any says so, unless another has a giving that the cancelling has not seen.
 type Known struct {
 	wire.Note
 	// Over says that some zone has seen its time run out. That is not passed on, since a held zone keeps it for longer.
@@ -116,13 +116,21 @@ func (r Register) Said(id string, now int64, books ...ledger.Book) int64 {
 	return now
 }
 
-func (k Known) with(note *wire.Note) Known {
+// Joined returns the order after another copy of it, or of its cancelling.
+func (k Known) Joined(note *wire.Note) Known {
+	words, said, alike := k.Words.With(note.Words...), max(k.Said, note.Said), k.Cancelled() == note.Cancelled()
 	if k.Edition == 0 || note.Outdates(k.Note) {
 		k.Note = *note
 	}
-	if !k.Outdates(*note) {
-		k.Said = max(k.Said, note.Said)
+	k.Words = words
+	if alike {
+		k.Said = said
 	}
+	return k
+}
+
+func (k Known) with(note *wire.Note) Known {
+	k = k.Joined(note)
 	if k.Lapsed {
 		k.Lifted, k.Lapsed = 0, false
 	}

@@ -80,7 +80,7 @@ func TestOnlyALaterCancellingOfItsOwnersDropsAnOrderThatNoLogHas(t *testing.T) {
 
 func TestACancellingKeepsOutWhatWasGivenBeforeIt(t *testing.T) {
 	repeat := adas(1, 10)
-	repeat.Repeats = 3
+	repeat.Words = wire.Words{{Key: 3}}
 	require.Empty(t, logged(cancelledAt(11), adas(2, 10), repeat).Lasting())
 	require.NotEmpty(t, logged(cancelledAt(9), adas(2, 10)).Lasting())
 	require.NotEmpty(t, logged(cancelledAt(9), repeat).Lasting())

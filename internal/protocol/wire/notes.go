@@ -1,6 +1,8 @@
 package wire
 
 import (
+	"strings"
+
 	"github.com/epochrelay/epochrelay/internal/protocol/codec"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
@@ -49,6 +51,12 @@ type Author struct {
 	At int64
 }
 
+// Checked begins the name of a person whom a token has identified. Any other name came with the shared token.
+const Checked = "user:"
+
+// IsPerson reports whether the name is a Checked one.
+func (a Author) IsPerson() bool { return strings.HasPrefix(a.By, Checked) }
+
 // Note is one hold, or the memory of another order. A thing stays held while any note on it stands.
 type Note struct {
 	Hold
@@ -63,9 +71,10 @@ type Note struct {
 	Terms
 	Started uint64
 	Lapsed  bool
-	// Repeats counts how often it has been given again, and a cancelling ends only the repeats that it knew of.
+	// Words are the requests that have given it or cancelled it. A cancelling ends only the givings that it has seen.
+	Words Words
 	// Repeated is the place of the last repeat, of the order or of its cancelling.
-	Repeats, Repeated uint64
+	Repeated uint64
 	// Said is when a person last gave or cancelled it, in milliseconds since 1970. It is by their API's clock, but
 	// always after all that the API knew of the ID. So clocks compare only words that were said unaware of each other.
 	Said int64

@@ -74,17 +74,18 @@ func (n Note) Overrules(order Note) bool {
 	return n.Said > order.Said && n.Unwanted() && n.Name() == order.Name()
 }
 
-// Outdates reports whether a note on a standing order is people's later word than another on the same.
+// Outdates reports whether a note on a standing order changes another on the same: it has a new giving, or it
+// is a cancelling that leaves none.
 func (n Note) Outdates(other Note) bool {
-	if n.Repeats != other.Repeats {
-		return n.Repeats > other.Repeats
+	if joined := other.Words.With(n.Words...); joined.stand(nil) {
+		return joined.stand(other.Words)
 	}
 	return n.Cancelled() && !other.Cancelled()
 }
 
 // Cancelling returns what tells a zone that someone has cancelled a standing order.
 func (n Note) Cancelling(who Author) Note {
-	n.Lifted, n.Lifter, n.Lapsed = 1, who, false
+	n.Lifted, n.Lifter, n.Lapsed, n.Words = 1, who, false, n.Words.Ended()
 	return n
 }
 
@@ -95,15 +96,21 @@ func standingOrder(c *codec.Codec, n *Note) {
 	codec.Whole(c, &n.From)
 	codec.Whole(c, &n.Until)
 	codec.Whole(c, &n.Started)
-	dated := n.Said != 0
-	codec.Flags(c, &n.Lapsed, &dated)
+	dated, worded := n.Said != 0, len(n.Words) > 0
+	codec.Flags(c, &n.Lapsed, &dated, &worded)
 	if dated {
 		codec.Whole(c, &n.Said)
 	}
-	codec.Whole(c, &n.Repeats)
+	var repeats uint32
+	if codec.Whole(c, &repeats); repeats > 0 {
+		n.Words = CountedWords(repeats, n.Cancelled())
+	}
 	codec.Whole(c, &n.Repeated)
 	codec.Whole(c, &n.Turn)
 	if n.Waives() {
 		codec.Whole(c, &n.Change)
+	}
+	if worded {
+		codec.List(c, (*[]Word)(&n.Words), word)
 	}
 }

@@ -1,0 +1,190 @@
+package control
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/epochrelay/epochrelay/internal/files/words"
+	"github.com/epochrelay/epochrelay/internal/protocol/ledger"
+	"github.com/epochrelay/epochrelay/internal/protocol/operator"
+	"github.com/epochrelay/epochrelay/internal/protocol/wire"
+)
+
+// This file cancels standing orders. One ID may have several editions, so a cancelling first picks those that it means.
+
+// CancelRequest asks for the end of a standing order.
+type CancelRequest struct {
+	ID string
+	wire.Author
+	// Anyones lets it be another person's. GivenAt, unless it is zero, picks one of the orders that have had the ID.
+	Anyones bool
+	GivenAt time.Time
+	// May gives the caller's own refusal of an order's list.
+	May func(feeders []string) error
+}
+
+// CancelOrder ends a standing order, and waits until its feeders have the modes that are left to them.
+func (d *Client) CancelOrder(ctx context.Context, request CancelRequest) (Ordering, error) {
+	read := d.lookFirst(ctx, d.zones...)
+	if err := d.inTurn(ctx, request.ID, false); err != nil {
+		return Ordering{}, err
+	}
+	orders, spared, err := d.admitCancelling(request, d.keyOf(ctx), read)
+	if err != nil {
+		return Ordering{}, err
+	}
+	last := orders[len(orders)-1]
+	result := Ordering{Mode: last.Mode, ID: request.ID}
+	for again := true; again; again = again && ctx.Err() == nil {
+		result.Zones, again = d.cancelEditions(ctx, orders, spared, read)
+	}
+	opening := d.orderStands(last, read)
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	result.Message = strings.Join(slices.Concat([]string{opening}, d.stillStanding(spared), result.remarks(nil)), ". ")
+	return result, result.failure()
+}
+
+// admitCancelling returns what to send, and the other editions that are left alone on purpose.
+func (d *Client) admitCancelling(r CancelRequest, key, read uint64) (orders []wire.Note, spared []operator.Known, err error) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	editions := d.withID(r.ID)
+	meant := withKey(editions, key)
+	repeated := len(meant) > 0
+	switch {
+	case !repeated && d.cancellings.have(key), len(those(meant, operator.Known.Ended)) < len(meant):
+		err = Refuse(Superseded, "that cancelling of %s has been overtaken by later orders; give it anew if it is still meant", r.ID)
+	case !repeated:
+		meant, err = d.meantBy(r, editions, read)
+	}
+	for i := 0; i < len(meant) && err == nil; i++ {
+		err = r.May(d.namesOf(slices.Collect(meant[i].Zones.All())))
+	}
+	if err != nil {
+		return nil, nil, err
+	}
+	for _, k := range meant {
+		order := cancelling(k, r.Author)
+		if !repeated && r.mayEnd(k) {
+			order = d.withWord(order, key)
+		}
+		if !r.GivenAt.IsZero() {
+			order.Said = k.Said // so that it overrules no other edition
+		}
+		d.remember(order)
+		orders = append(orders, order)
+	}
+	spared = those(editions, func(k operator.Known) bool {
+		return !among(meant, k.Note) && (timeIsUp(k) || !r.GivenAt.IsZero() || !r.mayEnd(k))
+	})
+	return orders, spared, nil
+}
+
+func (r CancelRequest) mayEnd(k operator.Known) bool {
+	return ledger.MayEnd(k.Note, r.Author, r.Anyones)
+}
+
+func among(editions []operator.Known, order wire.Note) bool {
+	return slices.ContainsFunc(editions, func(k operator.Known) bool { return k.Edition == order.Edition })
+}
+
+// meantBy picks the editions that a new cancelling is about. One whose time is up may be guarding a crew, so it is not
+// meant once the ID has passed to a later order. If none stands, the end of the last is repeated. It needs the lock.
+func (d *Client) meantBy(r CancelRequest, editions []operator.Known, read uint64) ([]operator.Known, error) {
+	editions = those(editions, func(k operator.Known) bool { return r.GivenAt.IsZero() || k.At == r.GivenAt.Unix() })
+	if len(editions) == 0 {
+		return nil, d.noSuchOrder(r.ID, read)
+	}
+	open := those(editions, func(k operator.Known) bool { return len(d.concerned(k)) > 0 })
+	own, last := those(open, r.mayEnd), editions[len(editions)-1]
+	overdue := those(own, func(k operator.Known) bool { return timeIsUp(k) && !k.Cancelled() })
+	replaced := those(overdue, func(old operator.Known) bool {
+		return slices.ContainsFunc(editions, func(k operator.Known) bool {
+			return r.mayEnd(k) && k.Said > old.Said && (k.Cancelled() || !timeIsUp(k))
+		})
+	})
+	switch meant := those(own, func(k operator.Known) bool { return !among(replaced, k.Note) }); {
+	case len(meant) > 0:
+		return meant, nil
+	case len(own) > 0:
+		return nil, Refuse(WhichOrder, "the last order %s is cancelled already, and nothing more is. %s", r.ID, strings.Join(d.stillStanding(own), ". "))
+	case len(open) > 0:
+		last = open[len(open)-1]
+	case last.Cancelled() || r.mayEnd(last):
+		return []operator.Known{last}, nil
+	}
+	return nil, Refuse(AnothersOrder, "nothing is cancelled, since %s is another person's; to cancel it all the same, add anyones", describe(last.Note))
+}
+
+// concerned names the zones that follow an order, or are to. It needs the lock.
+func (d *Client) concerned(k operator.Known) (names []string) {
+	for _, z := range d.inService {
+		if k.Concerns(z.plan.Index, z.book) {
+			names = append(names, z.plan.Name)
+		}
+	}
+	return names
+}
+
+// stillStanding says where each of some editions does, and how to end it. It needs the lock.
+func (d *Client) stillStanding(editions []operator.Known) (remarks []string) {
+	for _, k := range editions {
+		if names := d.concerned(k); len(names) > 0 && !k.Cancelled() {
+			remarks = append(remarks, fmt.Sprintf("Under the same id, %s STILL STANDS on %s; to cancel that, add its given_at, %s", describe(k.Note), listed(names, ", "), instant(1000*k.At)))
+		}
+	}
+	return remarks
+}
+
+// cancelling keeps the name of whoever was first.
+func cancelling(k operator.Known, who wire.Author) wire.Note {
+	if k.Cancelled() {
+		return k.Note
+	}
+	return k.Cancelling(who)
+}
+
+// cancelEditions sends the cancellings of one ID, of which two APIs may each have drawn an edition. Every listed zone must
+// log them, even one that never had the order, since a copy may be on its way. So if one that was missed is back, that is to be done again.
+func (d *Client) cancelEditions(ctx context.Context, orders []wire.Note, spared []operator.Known, read uint64) (outcomes []Ordered, again bool) {
+	var missed []*zone
+	for _, order := range orders {
+		missed = append(missed, d.spread(ctx, order, d.zonesWhere(func(z *zone) bool { return z.lacksCancelling(order) }))...)
+	}
+	listing := func(z *zone) []wire.Note {
+		return slices.DeleteFunc(slices.Clone(orders), func(n wire.Note) bool { return !n.Zones.Has(z.plan.Index) })
+	}
+	zones := d.zonesWhere(func(z *zone) bool { return len(listing(z)) > 0 && !z.plan.Retired })
+	outcomes = d.awaitOutcomes(ctx, orders[len(orders)-1], zones, func(z *zone) Ordered {
+		if !slices.ContainsFunc(listing(z), z.lacksCancelling) || !slices.Contains(missed, z) {
+			return z.judgeCancelling(listing(z), spared, read)
+		}
+		outcome := z.lacking(read)
+		if z.state(time.Now(), 0) == Live {
+			outcome.open, again = false, true
+		}
+		return outcome
+	})
+	return outcomes, again
+}
+
+// lacksCancelling reports whether the zone has yet to log one, though it has the order or is on its list.
+func (z *zone) lacksCancelling(order wire.Note) bool {
+	note, has := z.book.Edition(order.Edition)
+	return note.Orders() || order.Zones.Has(z.plan.Index) && (!has || note.Said < order.Said)
+}
+
+func (d *Client) noSuchOrder(id string, read uint64) error {
+	unheard, code := d.unheard(read), NotFound
+	if len(unheard) == 0 {
+		return Refuse(code, "no order %q stands", id)
+	}
+	if len(unheard) >= min(leastLogs, len(d.inService)) {
+		code = Unreachable
+	}
+	return Refuse(code, "no zone that answers has an order %q; nothing is known of %s: %s", id, words.Count(len(unheard), "zone"), listed(unheard, ", "))
+}
