@@ -43,7 +43,7 @@ func newBackup() *cobra.Command {
 			case partial:
 				printNotes(cmd, []string{"holds and record may be missing, since " + lack})
 			default:
-				return fmt.Errorf("%s: give those machines' data folders too, or --partial to do without", lack)
+				return fmt.Errorf("%s: give those machines' data folders too, fetched since their last change, or --partial to do without", lack)
 			}
 			if err := sources.Write(out, key); err != nil {
 				return backupError(err)
@@ -70,11 +70,15 @@ func newRestore() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			taken, err := backup.Restore(args[0], key, out)
+			restored, err := backup.Restore(args[0], key, out)
 			if err != nil {
 				return backupError(err)
 			}
-			fmt.Fprintf(cmd.OutOrStdout(), afterRestore, taken.Format(time.RFC3339), filepath.Join(out, backup.DataFolder), service.StateFolder, filepath.Join(out, backup.SiteFolder))
+			if len(restored.Missing) > 0 {
+				printNotes(cmd, []string{fmt.Sprintf("the backup lacks these files, or has them damaged, as kept in %s. Give epochrelay deploy again before you install anything:\n  %s",
+					filepath.Join(out, backup.DamagedFolder), strings.Join(restored.Missing, "\n  "))})
+			}
+			fmt.Fprintf(cmd.OutOrStdout(), afterRestore, restored.Taken.Format(time.RFC3339), filepath.Join(out, backup.DataFolder), service.StateFolder, filepath.Join(out, backup.SiteFolder))
 			return nil
 		},
 	}

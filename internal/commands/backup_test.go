@@ -25,7 +25,7 @@ func TestBackupAndRestoreSayWhatIsWrongAndWhatIsLost(t *testing.T) {
 		{restore, "wrong", 2, "the passphrase is wrong"},
 		{restore, "right", 0, "the record since then are lost"},
 		{"deploy @r/plan.jsonl.gz --grid @r/grid.toml --inventory @r/inventory.toml --out @r/site", "", 0, "machines/witness"},
-		{backup + " --out @next", "right", 2, "on cc2, witness: give those machines' data folders too"},
+		{backup + " --out @next", "right", 2, "on cc1, cc2, witness: give those machines' data folders too"},
 		{backup + " --out @next --partial", "short", 2, "at least 16 characters"},
 		{backup + " --out @right --partial", "right", 2, "input"},
 		{backup + " --out @r/inventory.toml --partial", "right", 2, "input"},

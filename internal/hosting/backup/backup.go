@@ -22,12 +22,10 @@ import (
 	"github.com/epochrelay/epochrelay/internal/files/words"
 	"github.com/epochrelay/epochrelay/internal/hosting/api"
 	"github.com/epochrelay/epochrelay/internal/hosting/deploy"
-	"github.com/epochrelay/epochrelay/internal/hosting/disk"
 	"github.com/epochrelay/epochrelay/internal/hosting/inventory"
 	"github.com/epochrelay/epochrelay/internal/hosting/record"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
-	"github.com/epochrelay/epochrelay/internal/protocol/replica"
 )
 
 // Sources is what a backup is made of.
@@ -39,30 +37,45 @@ type Sources struct {
 	zones           map[int][]*agent
 }
 
-// agent is one of the deployment's. folder is empty unless its log has been found.
+// mostFlaws are named in an error.
+const mostFlaws = 5
+
+// agent is one of the deployment's, with the best of its folders that has been found.
 type agent struct {
-	id              node.ID
-	machine, folder string
-	blob            []byte
-	log             replica.Copy
+	deploy.Agent
+	folder
 }
 
 // agentsOf lists a deployment's agents by zone.
-func agentsOf(d *deploy.Deployment) map[int][]*agent {
+func agentsOf(d *deploy.Deployment) (map[int][]*agent, error) {
+	agents, err := d.Agents()
 	zones := map[int][]*agent{}
-	for _, machine := range slices.Sorted(maps.Keys(d.Machines)) {
-		for _, id := range d.Machines[machine] {
-			if id.Role() == node.RoleAgent {
-				zones[id.Zone()] = append(zones[id.Zone()], &agent{id: id, machine: machine})
-			}
-		}
+	for _, a := range agents {
+		zones[a.ID.Zone()] = append(zones[a.ID.Zone()], &agent{Agent: a})
 	}
-	return zones
+	return zones, err
+}
+
+// openWhole refuses a deployment of which a restore could give back only a part.
+func openWhole(site string) (*deploy.Deployment, error) {
+	d, err := deploy.Open(site)
+	if err != nil {
+		return nil, err
+	}
+	if flaws := d.Flaws(); len(flaws) > 0 {
+		return nil, mistake("%s could not be restored whole, so no backup is written. Put these files back, or remove them and give epochrelay deploy again:\n  %s",
+			site, strings.Join(words.First(flaws.Causes(), mostFlaws), "\n  "))
+	}
+	return d, nil
 }
 
 // Find reads a deployment, and looks for its agents in some machines' data folders. Those may be copies, or be in use.
 func Find(site, inventoryFile string, data []string) (*Sources, error) {
-	d, err := deploy.Open(site)
+	d, err := openWhole(site)
+	if err != nil {
+		return nil, err
+	}
+	zones, err := agentsOf(d)
 	if err != nil {
 		return nil, err
 	}
@@ -70,7 +83,7 @@ func Find(site, inventoryFile string, data []string) (*Sources, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &Sources{site: site, inventory: inventoryFile, data: data, taken: time.Now().UTC(), zones: agentsOf(d)}
+	s := &Sources{site: site, inventory: inventoryFile, data: data, taken: time.Now().UTC(), zones: zones}
 	for _, machine := range slices.Sorted(maps.Keys(d.Machines)) {
 		if slices.ContainsFunc(d.Machines[machine], func(id node.ID) bool { return id.Role() == node.RoleOperator }) {
 			s.apiFolder = d.Folder(machine)
@@ -84,7 +97,7 @@ func Find(site, inventoryFile string, data []string) (*Sources, error) {
 			return nil, err
 		}
 		for _, a := range s.agents() {
-			if err := a.lookIn(filepath.Join(dir, a.id.String()), d); err != nil {
+			if err := a.lookIn(filepath.Join(dir, a.ID.String()), d); err != nil {
 				return nil, err
 			}
 		}
@@ -99,46 +112,41 @@ func (s *Sources) agents() (all []*agent) {
 	return all
 }
 
-// lookIn takes a folder for the agent's if it has the newest log so far. An agent that has moved has left an older one.
-func (a *agent) lookIn(folder string, d *deploy.Deployment) error {
-	found, err := disk.Read(folder)
-	if err != nil {
-		return fmt.Errorf("%s: %w", folder, err)
+// lookIn takes a folder for the agent's if it is the best so far.
+func (a *agent) lookIn(path string, d *deploy.Deployment) error {
+	found, err := readFolder(path, &a.Agent, d)
+	if err == nil && found.better(&a.folder) {
+		a.folder = found
 	}
-	if len(found.Blob) == 0 {
+	return err
+}
+
+// lacking lists the agents whose folders do not count, unless most of the zone's do.
+func lacking(agents []*agent) []*agent {
+	missing := slices.DeleteFunc(slices.Clone(agents), func(a *agent) bool { return a.counts })
+	if len(agents)-len(missing) >= node.Majority(len(agents)) {
 		return nil
 	}
-	log, err := replica.ReadCopy(found.Blob)
-	if err != nil {
-		return fmt.Errorf("%s: %w", folder, err)
-	}
-	owner := replica.Owner{Label: replica.Label{Deployment: d.Deployment, Feeder: log.Feeder}, Upgraded: d.Upgraded}
-	if owner.Disowns(log.Label) {
-		return fmt.Errorf("%s is another deployment's", folder)
-	}
-	if a.folder == "" || log.Newer(a.log) {
-		a.folder, a.blob, a.log = folder, found.Blob, log
-	}
-	return nil
+	return missing
 }
 
 // Lack says whose folders are needed for every zone to have most of its agents', or is empty. Fewer may miss a confirmed hold.
 func (s *Sources) Lack() string {
 	short, machines := 0, map[string]bool{}
 	for _, agents := range s.zones {
-		missing := slices.DeleteFunc(slices.Clone(agents), func(a *agent) bool { return a.folder != "" })
-		if len(agents)-len(missing) >= node.Majority(len(agents)) {
+		missing := lacking(agents)
+		if missing == nil {
 			continue
 		}
 		short++
 		for _, a := range missing {
-			machines[a.machine] = true
+			machines[a.Machine] = true
 		}
 	}
 	if short == 0 {
 		return ""
 	}
-	return fmt.Sprintf("no log could be read for most agents of %s. Those agents are on %s", words.Count(short, "zone"), strings.Join(slices.Sorted(maps.Keys(machines)), ", "))
+	return fmt.Sprintf("no up-to-date log could be read for most agents of %s. Those agents are on %s", words.Count(short, "zone"), strings.Join(slices.Sorted(maps.Keys(machines)), ", "))
 }
 
 // Write makes the backup. An earlier file of that name stays until the new one is whole.
@@ -187,7 +195,7 @@ func (s *Sources) fill(to archive) error {
 	}
 	for _, a := range s.found() {
 		for _, name := range []string{record.MembersFile, record.Folder, record.EarlierFolder} {
-			if err := to.add(path.Join(dataOf(a.machine, a.id), name), filepath.Join(a.folder, name)); err != nil {
+			if err := to.add(path.Join(dataOf(a.Machine, a.ID), name), filepath.Join(a.path, name)); err != nil {
 				return err
 			}
 		}
@@ -209,14 +217,18 @@ func (s *Sources) addSite(to archive) error {
 }
 
 func (s *Sources) found() []*agent {
-	return slices.DeleteFunc(s.agents(), func(a *agent) bool { return a.folder == "" })
+	return slices.DeleteFunc(s.agents(), func(a *agent) bool { return a.path == "" })
 }
 
+// newestLogs falls back on folders that do not count only for a zone that has too few others.
 func (s *Sources) newestLogs() map[int][]byte {
-	blobs, logs := map[int][]byte{}, map[int]replica.Copy{}
-	for _, a := range s.found() {
-		if zone := a.id.Zone(); blobs[zone] == nil || a.log.Newer(logs[zone]) {
-			blobs[zone], logs[zone] = a.blob, a.log
+	blobs := map[int][]byte{}
+	for zone, agents := range s.zones {
+		newest, short := new(folder), lacking(agents) != nil
+		for _, a := range agents {
+			if (a.counts || short) && a.hasNewerLog(newest) {
+				newest, blobs[zone] = &a.folder, a.blob
+			}
 		}
 	}
 	return blobs

@@ -18,8 +18,11 @@ import (
 	"github.com/epochrelay/epochrelay/internal/files"
 	"github.com/epochrelay/epochrelay/internal/hosting/backup"
 	"github.com/epochrelay/epochrelay/internal/hosting/disk"
+	"github.com/epochrelay/epochrelay/internal/hosting/keys"
 	"github.com/epochrelay/epochrelay/internal/hosting/record"
+	"github.com/epochrelay/epochrelay/internal/hosting/service"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
+	"github.com/epochrelay/epochrelay/internal/protocol/replica"
 )
 
 // sample is a backup of version 1, of one feeder with agents on cc1, cc2 and witness. Every later release must open it.
@@ -32,9 +35,9 @@ func restoreSample(t *testing.T) (restored, time.Time) {
 	key, err := age.NewScryptIdentity(passphrase)
 	require.NoError(t, err)
 	dir := t.TempDir()
-	taken, err := backup.Restore(sample, key, dir)
+	result, err := backup.Restore(sample, key, dir)
 	require.NoError(t, err)
-	return restored(dir), taken
+	return restored(dir), result.Taken
 }
 
 func (r restored) path(name string) string { return filepath.Join(string(r), name) }
@@ -57,6 +60,22 @@ func (r restored) find(machines ...string) (*backup.Sources, error) {
 		machines[i] = r.path("data/" + machine)
 	}
 	return backup.Find(r.path("site"), r.path("inventory.toml"), machines)
+}
+
+// run leaves some machines' folders as their agents would once the zone is begun: trusted, and under their new keys.
+func (r restored) run(t *testing.T, machines ...string) {
+	for _, machine := range machines {
+		store, blob, err := disk.Open(r.agent(t, machine))
+		require.NoError(t, err)
+		label, err := replica.LabelOf(blob)
+		require.NoError(t, err)
+		var id node.ID
+		require.NoError(t, id.UnmarshalText([]byte(filepath.Base(r.agent(t, machine)))))
+		key, err := keys.Load(r.path("site/keys/"+keys.FileName(id)), id)
+		require.NoError(t, err)
+		require.NoError(t, store.Write(bytes.Replace(blob, []byte(label.Key), []byte(service.KeyLabel(key.Public())), 1)))
+		require.NoError(t, store.Close())
+	}
 }
 
 // backUp returns the name of a new backup, under a key that is quick to use.
@@ -178,6 +197,10 @@ func TestABackupThatFailsLeavesTheLastOne(t *testing.T) {
 func TestABackupNeedsMostOfTheDeploymentsOwnAgents(t *testing.T) {
 	r, _ := restoreSample(t)
 	sources, err := r.find("cc1", "witness")
+	require.NoError(t, err)
+	require.NotEmpty(t, sources.Lack(), "a disk that has survived may have more than the restored ones")
+	r.run(t, "cc1", "witness")
+	sources, err = r.find("cc1", "witness")
 	require.NoError(t, err)
 	require.Empty(t, sources.Lack())
 	sources, err = r.find("cc1", "cc1")

@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"filippo.io/age"
@@ -20,27 +21,43 @@ import (
 	"github.com/epochrelay/epochrelay/internal/hosting/record"
 )
 
-// Restore fills an empty folder from a backup, whole or not at all, and returns when that was taken.
-func Restore(file string, key age.Identity, dir string) (taken time.Time, err error) {
+// DamagedFolder, in a restored folder, has those of the site's files that could not be read.
+const DamagedFolder = "damaged"
+
+// Restored is what a backup turned out to be.
+type Restored struct {
+	Taken time.Time
+	// Missing says why each of some of the site's files is not restored. Only an earlier release wrote such backups.
+	Missing []string
+}
+
+// Restore fills an empty folder from a backup, with all that it has or not at all.
+func Restore(file string, key age.Identity, dir string) (result Restored, err error) {
 	entries, _ := os.ReadDir(dir) // writing will show the failure
 	if slices.ContainsFunc(entries, func(e fs.DirEntry) bool { return e.Name() != files.Staging }) {
-		return taken, mistake("%s is not empty, and a restore replaces nothing: give a new folder", dir)
+		return result, mistake("%s is not empty, and a restore replaces nothing: give a new folder", dir)
 	}
 	sealed, err := files.Open(file)
 	if err != nil {
-		return taken, Mistake{err}
+		return result, Mistake{err}
 	}
 	defer sealed.Close() //nolint:errcheck // read only
 	r := &reader{file: file}
 	if err := r.open(sealed, key); err != nil {
-		return taken, err
+		return result, err
 	}
-	return r.Taken, files.ReplaceSet(dir, nil, func(stage string) error {
+	result.Taken = r.Taken
+	err = files.ReplaceSet(dir, nil, func(stage string) error {
 		if err := r.unpack(stage); err != nil {
 			return err
 		}
-		return r.revive(stage)
+		flaws, err := r.revive(stage)
+		for _, cause := range flaws.Causes() {
+			result.Missing = append(result.Missing, strings.ReplaceAll(cause, stage, filepath.Clean(dir)))
+		}
+		return err
 	})
+	return result, err
 }
 
 // reader is a backup that is being read.
@@ -122,23 +139,25 @@ func (r *reader) unpack(dir string) error {
 
 // revive stores each log as an old one, so that its zone waits to be begun and then takes its holds over.
 // Every key is replaced, since any may have been revoked after the backup, and a machine that was given up for lost may start again.
-func (h *head) revive(dir string) error {
+func (h *head) revive(dir string) (deploy.Flaws, error) {
 	d, err := deploy.Open(filepath.Join(dir, SiteFolder))
 	if err != nil {
-		return err
+		return nil, err
+	}
+	flaws, err := d.Salvage(filepath.Join(dir, DamagedFolder))
+	if err != nil {
+		return nil, err
+	}
+	agents, err := d.Agents()
+	if err != nil {
+		return nil, err
 	}
 	loss := record.Loss{From: h.Taken, To: time.Now().UTC()}
-	for zone, agents := range agentsOf(d) {
-		for _, a := range agents {
-			folder := filepath.Join(dir, dataOf(a.machine, a.id))
-			if err := errors.Join(record.NoteLoss(filepath.Join(folder, record.Folder), loss), disk.PutBack(folder, h.Logs[zone], h.Taken)); err != nil {
-				return err
-			}
+	for _, a := range agents {
+		folder := filepath.Join(dir, dataOf(a.Machine, a.ID))
+		if err := errors.Join(record.NoteLoss(filepath.Join(folder, record.Folder), loss), disk.PutBack(folder, h.Logs[a.ID.Zone()], h.Taken)); err != nil {
+			return nil, err
 		}
 	}
-	everyone, err := d.Select([]string{"*"})
-	if err != nil {
-		return err
-	}
-	return errors.Join(d.Revoke(everyone), d.RevokeUsers())
+	return flaws, nil
 }

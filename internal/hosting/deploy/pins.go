@@ -64,9 +64,10 @@ func (d *Deployment) readConfig(machine, file string) (*service.Config, error) {
 	return c, c.JoinAPIs(d.Folder(machine))
 }
 
-// movesOn is the count of a node's moves once it is on a machine. Only a relay's node needs it.
+// movesOn is the count of a node's moves once it is on a machine. Only an agent and a relay's node need it.
 func movesOn(inv *inventory.Inventory, machine int, id node.ID, pin inventory.Pin) uint64 {
-	if id.Role() == node.RoleRelay && pin.Machine != "" && (machine != inv.MachineOf(pin) || pin.Host != "" && pin.Host != inv.Machines[machine].Host) {
+	counted := id.Role() == node.RoleAgent || id.Role() == node.RoleRelay
+	if counted && pin.Machine != "" && (machine != inv.MachineOf(pin) || pin.Host != "" && pin.Host != inv.Machines[machine].Host) {
 		return pin.Moves + 1
 	}
 	return pin.Moves

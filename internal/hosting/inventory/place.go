@@ -25,7 +25,7 @@ type Placement map[node.ID]Place
 type Pin struct {
 	Machine string `json:"machine"`
 	Port    int    `json:"port"`
-	// Moves counts the hosts that a relay's node had before.
+	// Moves counts the hosts that an agent or a relay's node had before.
 	Moves uint64 `json:"moves,omitempty"`
 	// Host, if it is known, finds a machine that has been renamed.
 	Host string `json:"-"`

@@ -208,6 +208,9 @@ func (l *life) reload(c *Config, err error) error {
 func essence(c *Config) [sha256.Size]byte {
 	fixed := *c
 	fixed.Peers, fixed.Machines, fixed.RecordDays, fixed.Identity = nil, nil, 0, Identity{}
+	if c.Zone != nil {
+		fixed.Moves = 0 // an agent only labels its state with it
+	}
 	text, _ := json.Marshal(&fixed) // it is plain data
 	return sha256.Sum256(text)
 }

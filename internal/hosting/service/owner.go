@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 
+	"github.com/epochrelay/epochrelay/internal/hosting/keys"
 	"github.com/epochrelay/epochrelay/internal/hosting/record"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/protocol/replica"
@@ -35,8 +36,12 @@ func (a *Agent) relabel() {
 
 func (a *Agent) ownerByKeys() replica.Owner {
 	c, key := a.node.Config, a.node.keys.public
-	return replica.Owner{Label: replica.Label{Deployment: a.node.keys.deployment, Feeder: c.Zone.Name, Key: string(key.Exchange[:])}, Upgraded: c.Upgraded}
+	label := replica.Label{Deployment: a.node.keys.deployment, Feeder: c.Zone.Name, Key: KeyLabel(key), Moves: a.node.keys.moves}
+	return replica.Owner{Label: label, Upgraded: c.Upgraded}
 }
+
+// KeyLabel is how an agent's stored state names its key.
+func KeyLabel(key keys.Public) string { return string(key.Exchange[:]) }
 
 // claim makes the data folder this agent's, and returns the stored blob unless that was a stranger's.
 func (a *Agent) claim(stored []byte) ([]byte, error) {

@@ -20,6 +20,8 @@ type Label struct {
 	Feeder     string `json:"feeder,omitempty"`
 	// Key names the agent's key. A deployment with no identity has not changed its keys since its upgrade, since that gives it one.
 	Key string `json:"-"`
+	// Moves counts the machines that the agent had before. It tells its folder from one that it has left behind.
+	Moves uint64 `json:"-"`
 }
 
 // Owner is whom an agent keeps its state for.
@@ -55,12 +57,15 @@ func (l *labelled) Fields(c *codec.Codec) {
 		*text = string(raw)
 	}
 	codec.Bytes(c, &l.state)
+	if c.Reading() || l.Moves > 0 {
+		codec.Whole(c, &l.Moves)
+	}
 }
 
 // decodeStored reads a blob of this version or an earlier one.
 func decodeStored(blob []byte) (Label, *durable, error) {
 	l := labelled{state: blob}
-	if version, _ := binary.Uvarint(blob); version == labelledVersion && (codec.Decode(blob, &l) != nil || len(l.state) == 0) {
+	if version, _ := binary.Uvarint(blob); version == labelledVersion && (new(codec.Scratch).DecodeRecord(blob, &l) != nil || len(l.state) == 0) {
 		return Label{}, nil, errUnreadable
 	}
 	d, err := decodeDurable(l.state)

@@ -18,13 +18,13 @@ func TestOpensVersionThree(t *testing.T) {
 	require.NoError(t, err)
 	want, err := decodeDurable(state)
 	require.NoError(t, err)
-	require.Equal(t, []any{Label{"d", "F1", "k"}, want}, []any{label, d})
+	require.Equal(t, []any{Label{Deployment: "d", Feeder: "F1", Key: "k"}, want}, []any{label, d})
 }
 
 func TestOnlyAnUpgradedDeploymentTakesWhatHasNoLabel(t *testing.T) {
-	own := Label{"d", "F1", "k"}
+	own := Label{Deployment: "d", Feeder: "F1", Key: "k"}
 	for label, want := range map[Label][2]bool{
-		own: {false, false}, {"e", "F1", "k"}: {true, true}, {"d", "F2", "k"}: {true, true}, {"", "F2", "k"}: {true, true}, {"", "F1", "k"}: {true, false}, {}: {true, false},
+		own: {false, false}, {"e", "F1", "k", 0}: {true, true}, {"d", "F2", "k", 0}: {true, true}, {"", "F2", "k", 0}: {true, true}, {"", "F1", "k", 0}: {true, false}, {}: {true, false},
 	} {
 		require.Equal(t, want, [2]bool{Owner{Label: own}.Disowns(label), Owner{Label: own, Upgraded: true}.Disowns(label)}, label)
 	}
@@ -44,7 +44,7 @@ func TestALogWithNoLabelCountsUntilLabelledOnesShowItAStrangers(t *testing.T) {
 		"a majority that has them": {wire.Recovery{State: log(0, 1), Labelled: true}, 1},
 	} {
 		s := newStage(3)
-		s.Own(Owner{Label: Label{"d", "F1", "k"}, Upgraded: true})
+		s.Own(Owner{Label: Label{Deployment: "d", Feeder: "F1", Key: "k"}, Upgraded: true})
 		s.answer(wire.Recovery{State: log(0, min(9, c.term)), Labelled: true}, 1)
 		s.answer(c.second, 2)
 		require.Equal(t, []any{true, c.term}, []any{s.Recovered(), s.Term()}, name)
@@ -52,7 +52,7 @@ func TestALogWithNoLabelCountsUntilLabelledOnesShowItAStrangers(t *testing.T) {
 }
 
 func TestAnAgentWithNoIdentityTellsALabelByItsKey(t *testing.T) {
-	owner := Owner{Label: Label{"", "F1", "k"}}
-	require.False(t, owner.Disowns(Label{"d", "F1", "k"}))
-	require.True(t, owner.Disowns(Label{"d", "F1", "another"}))
+	owner := Owner{Label: Label{Deployment: "", Feeder: "F1", Key: "k"}}
+	require.False(t, owner.Disowns(Label{Deployment: "d", Feeder: "F1", Key: "k"}))
+	require.True(t, owner.Disowns(Label{Deployment: "d", Feeder: "F1", Key: "another"}))
 }
