@@ -198,6 +198,7 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 | [The audit took a repeated status for a new save](bug-audit-takes-a-repeat-for-a-save.md) |  |
 | [A transfer was proven that left a bank's delta terminal ungrounded](bug-backfed-delta-terminal.md) |  |
 | [A backup restarted the old plan on loaded relays](bug-backup-lifts-the-fence.md) | `TestABackupGivesAWithdrawnTransferNoOldPlanBack`, `TestABackupLiftsNoFenceOfSwitchgear`, `TestABackupThatIsPutBackInMidRolloutLiftsNoFence` |
+| [A backup succeeded, and lost holds or could not be restored](bug-backup-that-lost-holds.md) | `TestABackupCountsNoFolderThatAnAgentHasLeft`, `TestNoFlawOfTheSiteCostsARestoreItsLog` |
 | [`begin` depended on the API's clock](bug-begin-and-clocks.md) | `TestALogThatWasBegunTooLowWithoutTheFieldIsBegunAgain`, `TestATransferOnAnOldPlanGivesNoLeaveToClose`, `TestAZoneBeginsAboveEveryNumberThatANodeKnowsWhateverTheClock`, `TestAZoneThatWasOnceBegunOnAFastClockCanBeBegunAgain`, `TestNoClockUsesUpTheNumbers`, `TestOldDisksAreSeenAfterABlackout` |
 | [A zone with long holds could not be begun on a bad link](bug-begin-outbids-itself.md) | `TestABeginningThatARestartSpoilsMakesWayForTheNext`, `TestAZoneWithLongHoldsIsBegunOnBadLinksByAnOrderThatIsRepeated` |
 | [`rollout begin` took a relay's move in one step](bug-begin-takes-a-move.md) | `TestARolloutOfAPlainPlanDoesNotMoveARelay` |

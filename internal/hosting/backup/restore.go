@@ -21,7 +21,7 @@ import (
 	"github.com/epochrelay/epochrelay/internal/hosting/record"
 )
 
-// DamagedFolder, in a restored folder, has those of the site's files that could not be read.
+// DamagedFolder is in a restored folder, and has those of the site's files that could not be read.
 const DamagedFolder = "damaged"
 
 // Restored is what a backup turned out to be.
