@@ -282,6 +282,7 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 | [`deploy` took a link-local IPv6 host, on which no node could listen](bug-link-local-hosts.md) |  |
 | [The linter's cache failed CI](bug-linters-cache.md) |  |
 | [A live feeder was opened, and left dead](bug-live-feeder-left-dead.md) | `TestASectionClosesAgainThoughARelayHasFallenSilentSinceItOpened`, `TestEventsDoNotKeepSwitchgearFromMoving`, `TestLoadIsNotCutOffWhileARelayThatMustMoveIsSilent` |
+| [Readers understated load with no word](bug-load-is-understated.md) | `TestRelaysRideTheInrushOfALoadsConnectedKVA` |
 | [Two loads that an OpenDSS import took too small](bug-loads-that-imports-took-too-small.md) | `TestAMotorCountsAsEachSolutionHadIt`, `TestAnExemptLoadWithNoShapeFollowsLoadMultInAYearlyRun` |
 | [Another switch energised a line that was locked out](bug-locked-out-line-energised.md) | `TestAFeederThatIsCutOffSuppliesNoOther`, `TestALiveIslandDoesNotCloseALineThatMayBeLockedOut`, `TestALockoutBarsOthersWhateverIsAskedOfItsSwitch`, `TestALockoutOutlastsALostLog`, `TestALockoutUnderAnOrderBarsOthersUntilItIsWithdrawn`, `TestANewLogDoesNotTakeASilentRelayToBeInNormal`, `TestASwitchThatIsDeclinedWhileOpenKeepsItsLineOpen`, `TestASwitchThatTripsWhileAnotherIsInForceDoesNotFollowIt`, `TestASwitchWaitsForSwitchgearThatIsSlowToRead`, `TestAWithdrawnTieStaysClosedWhileItsRelaysCannotGoBack`, `TestAWithdrawnTieStaysClosedWhileItsSectionMayNot`, `TestAnAnswerToARollDoesNotLastLongerForAMoveThatIsRefused`, `TestNoSwitchClosesALineWhoseOtherSwitchIsNotHeard`, `TestNoSwitchWaitsForADeadNodeThatTheLogHasWithNoSwitchgear`, `TestSwitchesInAnyOrder` |
 | [A lockout stopped orders only at open](bug-lockout-counted-only-when-open.md) | `TestALockoutStopsASwitchThatWasClosedByHandWithNoRequest`, `TestALockoutStopsAnOrderWhereverItsSwitchStands`, `TestAnOrderFromBeforeALockoutsEndIsDroppedWhereverItsSwitchStands` |
@@ -329,6 +330,7 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 | [A plan was not tied to its grid](bug-plan-not-tied-to-grid.md) | `TestARelayWithNewCTsIsLoadedAndCommissionedAgain`, `TestARolloutLeavesTheGridThatItsPlanWasMadeFor`, `TestDeployRefusesAGridThatWasNotPlanned` |
 | [A pandapower profile counted only by its size](bug-profiles-counted-by-size.md) | `TestAProfileCountsWithItsSignAndItsHours` |
 | [What was proven was not what is entered or installed](bug-proven-is-not-entered.md) | `TestABackupIsLoadedBeforeARelayWithASlowerBreaker`, `TestAControlMakesEveryStepOfItsCapacitorSwitched`, `TestADiskIsLoadedBeforeARelayThatGainsShots`, `TestAListedRelayReplacesNoDeviceElsewhere`, `TestAListedSiteMayHaveItsClass`, `TestAListedSiteReplacesNoneOfAnotherClass`, `TestAWireMustStandTheShotsOfARecloserBeyondIt`, `TestAnAdaptiveRelayKeepsItsBreakersTime`, `TestAnAmendmentProvesARelayAsItWillBehave`, `TestAnIslandKeepsItsDutiesAgainstDamage`, `TestAnIslandNamesAMotorWhoseStartTripsItsBattery`, `TestErrorsNameThePlaceAndCause` |
+| [Readers dropped shots and a source's second level](bug-readers-drop-shots-and-levels.md) |  |
 | [A reading gave a lapsed leave after an order's answer was lost](bug-reading-after-a-lost-answer.md) | `TestALeaveThatTheNetworkHoldsUpIsNotGiven`, `TestAReadingAfterALostAnswerGivesNoLapsedLeave`, `TestAReadingAfterALostAnswerGivesNoLeaveOntoALockout`, `TestAReadingShowsALeaveForAsLongAsItStands`, `TestAnOrderThatIsOvertakenGetsNoLapsedLeave` |
 | [`scripts/real-clock` seemed to hang](bug-real-clock-seems-to-hang.md) |  |
 | [One overtaken datagram left a restarting inverter counted at its cap](bug-recanting-is-overtaken.md) |  |

@@ -211,6 +211,8 @@ type Load struct {
 	KVAr float64 `toml:"kvar"`
 	// LegKV is the voltage across each leg at which it draws its stated power.
 	LegKV float64 `toml:"leg_kv"`
+	// ConnectedKVA is the rating of its transformers, where the grid does not have those. It sets their inrush, if it is above the load.
+	ConnectedKVA float64 `toml:"connected_kva,omitempty"`
 	// Customers is how many it supplies. The default is one for every 4 kW.
 	Customers int `toml:"customers,omitempty"`
 	// Profile names the loads that rise and fall with it, apart from those of other profiles.

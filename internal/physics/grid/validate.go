@@ -200,6 +200,7 @@ func (c *checker) load(g *Grid, l *Load) {
 	c.finite("kvar", l.KVAr)
 	c.positive("leg_kv", l.LegKV)
 	c.within("customers", float64(l.Customers), 0, 1e7)
+	c.notNegative("connected_kva", l.ConnectedKVA)
 	c.notNegative("start_kva", l.StartKVA)
 	c.within("start_s", l.StartS, 0, 600)
 	c.need(l.StartS == 0 || l.StartKVA > 0, "start_s", "applies only with start_kva")

@@ -47,6 +47,10 @@ func TestACYMEExportIsTheSameHoweverItIsSaved(t *testing.T) {
 		{"network.txt", "Red.TXT", "equipment.txt", "Equipo.txt", "load.txt", "Carga.txt"},
 	} {
 		got, _ := read(t, savedExport(t, pairs...), Options{})
+		if len(pairs) > 2 {
+			require.Contains(t, got.Assumed[len(want.Assumed)], "named otherwise: Equipo.txt, Carga.txt")
+			got.Assumed = got.Assumed[:len(got.Assumed)-1]
+		}
 		require.Equal(t, want, got, "%q", pairs)
 	}
 }

@@ -49,6 +49,7 @@ func (e *edits) keepNetwork(d *draft.Draft, options Options) Options {
 	}))
 	e.merge(d, tableOf(func(g *grid.Grid) []grid.Load { return g.Loads }, func(l *grid.Load) entry {
 		return entry{"load " + l.Name, []key{
+			plain("connected_kva", &l.ConnectedKVA),
 			plain("start_kva", &l.StartKVA), plain("start_s", &l.StartS), plain("customers", &l.Customers), {"profile", &l.Profile, nil, chosen},
 		}}
 	}))

@@ -61,7 +61,10 @@ func TestAgreesWithOpenDSS(t *testing.T) {
 }
 
 func TestLoadMultiplierSparesFixedLoads(t *testing.T) {
-	g, _ := read(t, save(t, "m.dss", stiff+"new load.a 3 s kw=100\nnew load.b 3 s kw=100 status=fixed\nset loadmult=0.5"), Options{})
+	const loads = stiff + "new load.a 3 s kw=100\nnew load.b 3 s kw=100 status=fixed\n"
+	g, _ := read(t, save(t, "m.dss", loads+"set loadmult=2"), Options{})
+	require.Equal(t, []float64{200, 100}, []float64{g.Loads[0].KW, g.Loads[1].KW})
+	g, _ = read(t, save(t, "m.dss", loads+"set loadmult=0.5"), Options{CurrentsOnly: true})
 	require.Equal(t, []float64{50, 100}, []float64{g.Loads[0].KW, g.Loads[1].KW})
 }
 

@@ -96,7 +96,8 @@ func TestOtherSeriesWidenTheGrid(t *testing.T) {
 	require.Equal(t, 200.0, gridOf("new generator.g bus1=f kw=100 daily=both").Loads[0].KW, "it draws, too")
 	require.Equal(t, 125.0, gridOf("new storage.b bus1=f kwrated=100 kva=125 daily=s").Sites[0].KVA, "the engine holds it to that")
 	require.Contains(t, gridOf("new load.f bus1=f kw=100 daily=both").LeftOut[0], "the export of load f")
-	require.Equal(t, 3.0, gridOf("new load.f bus1=f kw=100;set loadmult=1.5;solve;set loadmult=0.5;solve").Limits.MaxLoad)
+	lighter := gridOf("new load.f bus1=f kw=100;set loadmult=1.5;solve;set loadmult=0.5;solve")
+	require.Equal(t, 150.0, lighter.Limits.MaxLoad*totalKW(lighter))
 	require.Equal(t, 2.5, gridOf("new load.f bus1=f kw=100;set ldcurve=s").Limits.MaxLoad)
 
 	limits := gridOf("new loadshape.v npts=2 mult=(0.875 1.125);edit vsource.source daily=v").Limits

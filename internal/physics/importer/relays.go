@@ -39,15 +39,39 @@ func readRelays(d *draft.Draft, t *tree, options Options) (map[int]sheet.Row, er
 		rows[line], listed = row, append(listed, relay)
 	})
 	d.Relays = slices.DeleteFunc(d.Relays, func(r grid.Relay) bool {
-		replaced := slices.ContainsFunc(listed, func(by grid.Relay) bool { return by.Line == r.Line || replacesOnSeat(d, t, &by, &r) })
-		if replaced {
+		by := slices.IndexFunc(listed, func(by grid.Relay) bool { return by.Line == r.Line || replacesOnSeat(d, t, &by, &r) })
+		if by >= 0 {
+			if !rows[listed[by].Line].Has("open1_s") {
+				inheritShots(d, &listed[by], &r)
+			}
 			delete(d.Unset, r.Name)
 			d.Note("the list of relays replaces these devices of the model's", r.Name)
 		}
-		return replaced
+		return by >= 0
 	})
 	d.Relays = append(d.Relays, listed...)
 	return rows, err
+}
+
+// In a list with no column `open1_s`, a relay has the open times of the model's device that it replaces. An empty cell gives it none.
+//
+//reference:import The list of relays
+func inheritShots(d *draft.Draft, listed, modelled *grid.Relay) {
+	openS := modelled.OpenS
+	if modelled.Fixed != nil && modelled.Fixed.Reclosing != nil {
+		openS = modelled.Fixed.Reclosing.OpenS
+	}
+	switch {
+	case len(openS) == 0 || isFuse(*listed):
+		return
+	case listed.Fixed != nil:
+		listed.Fixed.Reclosing = &protection.Reclosing{OpenS: openS}
+	case modelled.Fixed != nil:
+		listed.OpenS = openS
+	default:
+		listed.OpenS, listed.FastShots, listed.Fuses = openS, modelled.FastShots, modelled.Fuses
+	}
+	d.Note("the list of relays has no column open1_s, so these reclose as the model's devices do", listed.Name)
 }
 
 // replacesOnSeat says whether a listed device replaces one that was given a switch at an end of its line.

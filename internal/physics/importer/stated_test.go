@@ -185,7 +185,7 @@ func TestALimitOfADispatchIsNotScaled(t *testing.T) {
 	for _, site := range g.Sites {
 		sites[site.Name] = site.KVA
 	}
-	require.InDeltaSlice(t, []float64{5000, 300, 1000, 2000}, []float64{loads["load 0"].KW, loads["load 0"].KVAr, sites["load 0"], loads["sgen 0"].KW}, 1e-6)
+	require.InDeltaSlice(t, []float64{5000, 1000, 1000, 2000}, []float64{loads["load 0"].KW, loads["load 0"].KVAr, sites["load 0"], loads["sgen 0"].KW}, 1e-6)
 }
 
 func TestAnExemptLoadWithNoShapeFollowsLoadMultInAYearlyRun(t *testing.T) {
@@ -232,8 +232,7 @@ func TestWhatDoesNotFollowLoadMultPartsFromTheLoadsThatDo(t *testing.T) {
 	}
 }
 
-// `max_load` covers a `Solve` at a higher `LoadMult` or `Year` than the script ends with, any `LDCurve`, and a mode that ignores a
-// `LoadMult` below 1, such as `PeakDay`.
+// `max_load` covers a `Solve` at a higher `LoadMult` or `Year` than the script ends with, and any `LDCurve`.
 //
 //reference:opendss Loads
 func TestEveryLevelThatAModeOfSolutionSetsIsCovered(t *testing.T) {
@@ -242,13 +241,14 @@ func TestEveryLevelThatAModeOfSolutionSetsIsCovered(t *testing.T) {
 		"set ldcurve=high;solve mode=ld1;set ldcurve=low;solve":                                     3,
 		"set ldcurve=high;solve mode=ld1;edit loadshape.high mult=(1 1)":                            3,
 		"set ldcurve=high %growth=100 year=2;solve mode=ld1;set year=1;solve":                       6,
-		"set loadmult=0.25;solve;solve mode=peakday":                                                4,
-		"set loadmult=0.25;solve mode=autoadd":                                                      4,
+		"set loadmult=0.25;solve;solve mode=peakday":                                                1,
+		"set loadmult=0.25;solve mode=autoadd":                                                      1,
 		"edit load.f status=fixed;set loadmult=0.25 %growth=100 year=2;solve;set loadmult=1 year=1": 2,
-		"set loadmult=0.25;solve mode=m2":                                                           4,
+		"set loadmult=0.25;solve mode=m2":                                                           1,
 		"set loadmult=0.25;solve mode=daily;solve mode=mf":                                          1,
 	} {
-		require.InDelta(t, want, scripted(t, first+script, draft.Supplied{}).Limits.MaxLoad, 1e-9, script)
+		g := scripted(t, first+script, draft.Supplied{})
+		require.InDelta(t, 400*want, g.Limits.MaxLoad*totalKW(g), 1e-9, script)
 	}
 	require.Contains(t, scripted(t, first+"solve mode=m1", draft.Supplied{}).LeftOut[0], "Monte Carlo")
 }

@@ -29,6 +29,12 @@ func (r Row) Filled(column string) bool {
 	return ok && i < len(r.cells) && r.cells[i] != ""
 }
 
+// Has reports whether the row's table has a column.
+func (r Row) Has(column string) bool {
+	_, ok := r.table.columns[key(column)]
+	return ok
+}
+
 // Text returns a cell, or "" if it is empty or its column is absent.
 func (r Row) Text(column string) string {
 	if !r.Filled(column) {

@@ -105,7 +105,7 @@ func (s *search) checkInrush() {
 	}
 	for _, index := range s.part.Loads {
 		if load := &s.g.Loads[index]; s.g.Buses[load.Bus].KV > grid.LowVoltageKV {
-			add(load.Bus, math.Hypot(load.KW, load.KVAr), load.Legs)
+			add(load.Bus, max(load.ConnectedKVA, math.Hypot(load.KW, load.KVAr)), load.Legs)
 		}
 	}
 	s.during = "inrush"

@@ -88,6 +88,10 @@ func Read(path string, supplied draft.Supplied) (*draft.Draft, error) {
 	for _, table := range inverterTables() {
 		b.eachConnected(table, b.addInverter)
 	}
+	b.noteUnread()
+	for _, name := range e.guessed {
+		b.NoteInFull("these files are taken to be part of the export, though they are named otherwise", name)
+	}
 	return b.Draft, b.problems.Err()
 }
 

@@ -56,6 +56,7 @@ func (b *builder) addSwitch(r *row, s *section, from, to int) {
 			r.failf("EqID", "%v", err)
 		}
 	case breakers, reclosers:
+		relay.OpenS = b.openTimes(r)
 		b.Applies(draft.KeepSettings, relay.Name)
 		b.Note("an export has no curves, so the planner sets these", relay.Name)
 		if b.supplied.KeepSettings {
@@ -65,6 +66,36 @@ func (b *builder) addSwitch(r *row, s *section, from, to int) {
 		return
 	}
 	b.Relays = append(b.Relays, relay)
+}
+
+// A breaker or a recloser recloses after each `SeqReclosingTime`, up to its `SeqOpLockout`, unless `EnableReclosing` is off. Times that
+// are not given are taken to be 2 s, for four shots, with a note. A breaker that says nothing is taken not to reclose.
+//
+//reference:cyme What is read
+func (b *builder) openTimes(r *row) (openS []float64) {
+	const usualS, usualReclosures = 2.0, 3
+	for i := range protection.MaxShots - 1 {
+		if seconds := r.numberOr(fmt.Sprint("SeqReclosingTime", i+1), 0); seconds > 0 {
+			openS = append(openS, seconds)
+		}
+	}
+	shots := int(max(r.numberOr("SeqOpLockoutPhase", 0), r.numberOr("SeqOpLockoutGround", 0), 0))
+	switch stated := r.text("EnableReclosing") != ""; {
+	case stated && !r.flag("EnableReclosing"), shots == 1:
+		return nil
+	case shots > protection.MaxShots:
+		r.failf("SeqOpLockoutPhase", "there may be %d shots at most", protection.MaxShots)
+		return nil
+	case shots > len(openS)+1:
+		return b.AssumeShots(r.name(), append(openS, slices.Repeat([]float64{usualS}, shots-1-len(openS))...)...)
+	case shots > 0:
+		return openS[:shots-1]
+	case openS != nil:
+		return openS
+	case stated || r.table == reclosers:
+		return b.AssumeShots(r.name(), slices.Repeat([]float64{usualS}, usualReclosures)...)
+	}
+	return b.AssumeShots(r.name())
 }
 
 func orAll(some, all []grid.Node) []grid.Node {

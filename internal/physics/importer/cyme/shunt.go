@@ -2,6 +2,7 @@ package cyme
 
 import (
 	"cmp"
+	"maps"
 	"math"
 	"math/cmplx"
 	"slices"
@@ -14,10 +15,11 @@ import (
 const (
 	capacitors = "SHUNT CAPACITOR SETTING"
 	converters = "ELECTRONIC CONVERTER GENERATOR SETTING"
+	solar      = "PHOTOVOLTAIC SETTINGS"
 	batteries  = "BESS SETTINGS"
 )
 
-func inverterTables() []string { return []string{"PHOTOVOLTAIC SETTINGS", converters, batteries} }
+func inverterTables() []string { return []string{solar, converters, batteries} }
 
 func (r *row) connection() string {
 	names := []string{grounded, floating, delta}
@@ -34,6 +36,9 @@ func (b *builder) addLoads() {
 		section *section
 		byModel map[string]complex128
 		models  []string
+		// connected has the transformers' kVA, by load model.
+		connected map[string]float64
+		kwh       float64
 	}
 	deviceOf := func(r *row) string {
 		return strings.ToUpper(r.text("SectionID") + "\n" + r.text("DeviceNumber") + "\n" + r.text("LoadType"))
@@ -46,10 +51,12 @@ func (b *builder) addLoads() {
 	b.eachConnected("CUSTOMER LOADS", func(r *row, s *section) {
 		key, model := [3]string{deviceOf(r), r.text("CustomerNumber"), r.text("LoadPhase")}, r.text("LoadModelID")
 		if known[key] == nil {
-			known[key] = &demand{row: r, section: s, byModel: map[string]complex128{}}
+			known[key] = &demand{row: r, section: s, byModel: map[string]complex128{}, connected: map[string]float64{}}
 			demands = append(demands, known[key])
 		}
 		known[key].byModel[model] += r.power()
+		known[key].connected[model] += r.notNegative("ConnectedKVA")
+		known[key].kwh += r.numberOr("KWH", 0)
 		known[key].models = append(known[key].models, model)
 	})
 	for _, d := range demands {
@@ -64,8 +71,32 @@ func (b *builder) addLoads() {
 		most := slices.MaxFunc(d.models, func(one, other string) int {
 			return cmp.Compare(cmplx.Abs(d.byModel[one]), cmplx.Abs(d.byModel[other]))
 		})
-		b.addLoad(d.row, device.connection(), d.section.busesFor(device), d.byModel[most])
+		kva, connectedKVA := d.byModel[most], slices.Max(slices.Collect(maps.Values(d.connected)))
+		if kva == 0 {
+			kva = b.unallocated(d.row, connectedKVA, d.kwh)
+		}
+		b.addLoad(d.row, device.connection(), d.section.busesFor(device), kva, connectedKVA)
 	}
+}
+
+// unallocated is the power of a load that states none.
+//
+// `ConnectedKVA` is a load's `connected_kva`. A load with no power yet is taken to draw anything up to that, with a note. If it has
+// only `KWH`, it is refused.
+//
+//reference:cyme What is read
+func (b *builder) unallocated(r *row, connectedKVA, kwh float64) complex128 {
+	const powerFactor = 0.9
+	switch {
+	case b.supplied.Snapshot:
+	case connectedKVA > 0:
+		b.Note("these loads have no power yet, and are taken to draw up to their ConnectedKVA (allocate them, and export again)", r.name())
+		b.CoverLeastLoad(0)
+		return cmplx.Rect(connectedKVA, math.Acos(powerFactor))
+	case kwh > 0:
+		r.failf("Value1", "it has KWH, but no power and no ConnectedKVA; allocate the loads, and export again")
+	}
+	return 0
 }
 
 // power is in kW and kvar. A power factor is in per cent, and leads if it is negative.
@@ -89,7 +120,7 @@ func (r *row) power() complex128 {
 	return 0
 }
 
-func (b *builder) addLoad(r *row, connection string, buses []int, kva complex128) {
+func (b *builder) addLoad(r *row, connection string, buses []int, kva complex128, connectedKVA float64) {
 	if kva == 0 {
 		return
 	}
@@ -98,7 +129,7 @@ func (b *builder) addLoad(r *row, connection string, buses []int, kva complex128
 		b.Loads = append(b.Loads, grid.Load{
 			Name: b.Unique("load", r.name()+"."+strings.ToUpper(r.text("LoadPhase"))), Bus: bus, Legs: shuntLegs(connection, r.phasesIn("LoadPhase")),
 			KW: draft.Round(real(kva)), KVAr: draft.Round(imag(kva)), LegKV: draft.Round(legKV(connection, b.Buses[bus].KV)),
-			Customers: int(r.numberOr("NumberOfCustomer", 0)) / len(buses),
+			Customers: int(r.numberOr("NumberOfCustomer", 0)) / len(buses), ConnectedKVA: draft.Round(connectedKVA / float64(len(buses))),
 		})
 	}
 }
@@ -111,13 +142,16 @@ func shuntLegs(connection string, phases []grid.Node) []grid.Leg {
 	return legsOf(connection, phases)
 }
 
-// addCapacitor reads a bank by phase, or as older releases give it. Its KV lies across each leg.
+// addCapacitor reads a bank by phase, or as older releases give it. Its KV lies across each leg, and a KVLN from phase to neutral.
 //
 // A shunt capacitor becomes a fixed shunt, and a `switched` one.
 //
 //reference:cyme What is read
 func (b *builder) addCapacitor(r *row, s *section) {
-	buses, kv := s.busesFor(r), r.positive("KV")
+	buses, kv := s.busesFor(r), r.positive(r.column("KV", "KVLN"))
+	if r.column("KV", "KVLN") == "KVLN" && r.connection() == delta {
+		kv *= math.Sqrt(3)
+	}
 	bus, first := buses[len(buses)-1], len(b.Shunts)
 	if ratio := legKV(r.connection(), b.Buses[bus].KV) / kv; ratio > 0 && math.Abs(ratio-1) > 0.25 {
 		b.Note("these capacitors are rated for another voltage than they get, and keep the impedance that the rating gives", r.name())
@@ -162,7 +196,7 @@ func (b *builder) addInverter(r *row, s *section) {
 	buses := s.busesFor(r)
 	site := grid.Site{Name: r.name(), Kind: grid.Solar, Bus: buses[len(buses)-1], LimitPU: b.AssumeLimit(b.supplied, r.name())}
 	site.KV = b.Buses[site.Bus].KV
-	if converter := b.find("CONVERTER", "DeviceNumber", r.name()); converter != nil {
+	if converter := b.converterOf(r); converter != nil {
 		site.KVA = converter.positive("ConverterRating")
 	} else if r.table == converters {
 		site.KVA = r.equipment(r.column("EqID", "EquipmentID"), "ELECTRONIC CONVERTER GENERATOR").positive("KVA")
@@ -183,4 +217,15 @@ func (b *builder) addInverter(r *row, s *section) {
 		b.AddSite(site)
 	}
 	b.JoinLegs(first)
+}
+
+// converterOf is nil if an inverter has none. Devices of different kinds may share a number, and their DeviceType then tells them apart.
+func (b *builder) converterOf(r *row) *row {
+	tables := map[string]string{"45": solar, "80": batteries}
+	all := b.findAll("CONVERTER", "DeviceNumber", r.name())
+	own := slices.DeleteFunc(slices.Clone(all), func(c *row) bool { return cmp.Or(tables[c.text("DeviceType")], converters) != r.table })
+	if len(own) == 0 {
+		own = all
+	}
+	return onlyOf(own, "DeviceNumber")
 }

@@ -3,7 +3,9 @@ package cyme
 import (
 	"cmp"
 	"math"
+	"math/cmplx"
 	"slices"
+	"strings"
 
 	"github.com/epochrelay/epochrelay/internal/physics/grid"
 	"github.com/epochrelay/epochrelay/internal/physics/importer/draft"
@@ -20,12 +22,18 @@ func (b *builder) addSources() {
 		kind := r.equipment("SourceID", "SUBSTATION")
 		kind.choice(kind.column("Conn", "Connection"), grounded)
 		kv := cmp.Or(math.Sqrt(3)*r.numberOr("OperatingVoltageA", 0), r.numberOr("DesiredVoltage", 0), kind.numberOr("KVLLdesired", 0), kind.positive("KVLL"))
-		spread(b.addSource(r, kind, kind.positive("KVLL"), grid.Source{KV: kv, AngleDeg: kind.numberOr("PhaseAngle", 0)}), kind.positive("KVLL"))
+		levels := []*row{kind}
+		for _, equivalent := range b.findAll("SOURCE EQUIVALENT", "NodeID", r.text("NodeID")) {
+			if unit := strings.ToUpper(equivalent.text("ImpedanceUnit")); slices.Contains([]string{"", "0", "OHMS"}, unit) && equivalent.numberOr("Voltage", 0) == kind.positive("KVLL") {
+				levels = append(levels, equivalent)
+			}
+		}
+		spread(b.addSource(r, levels, kind.positive("KVLL"), grid.Source{KV: kv, AngleDeg: kind.numberOr("PhaseAngle", 0)}), kind.positive("KVLL"))
 	}
 	for _, r := range b.tables["SOURCE EQUIVALENT"] {
 		if bus := b.bus(r, "NodeID"); b.Buses[bus].KV == 0 {
 			kv := cmp.Or(math.Sqrt(3)*r.numberOr("OperatingVoltage1", 0), r.positive("Voltage"))
-			spread(b.addSource(r, r, r.positive("Voltage"), grid.Source{KV: kv, AngleDeg: r.numberOr("OperatingAngle1", 0)}), r.positive("Voltage"))
+			spread(b.addSource(r, b.findAll(r.table, "NodeID", r.text("NodeID")), r.positive("Voltage"), grid.Source{KV: kv, AngleDeg: r.numberOr("OperatingAngle1", 0)}), r.positive("Voltage"))
 		}
 	}
 	for _, r := range b.tables["LOAD EQUIVALENT"] {
@@ -35,23 +43,56 @@ func (b *builder) addSources() {
 	}
 }
 
-// addSource completes a source with the impedance that another row may hold, and returns its bus.
-func (b *builder) addSource(r, strength *row, ratedKV float64, source grid.Source) int {
+// addSource completes a source with the impedances that some rows hold, and returns its bus.
+//
+// Where a source has two levels, or equivalents at its node that differ, it has the strongest in each sequence. The weakest is its `outage`.
+//
+//reference:cyme What is read
+func (b *builder) addSource(r *row, strengths []*row, ratedKV float64, source grid.Source) int {
 	const idealOhm = 1e-4i
-	strength.choice("ImpedanceUnit", "OHMS")
-	ohm := func(sequence, name string) complex128 {
-		return strength.impedance(strength.column("R"+sequence, "FirstLevelR"+sequence, name+"SequenceResistance"),
-			strength.column("X"+sequence, "FirstLevelX"+sequence, name+"SequenceReactance"))
-	}
-	r.choice("UseSecondLevelImpedance", "FALSE")
 	source.Name, source.Bus, source.KV = b.Unique("source", r.text("NodeID")), b.bus(r, "NodeID"), draft.Round(source.KV)
-	z1, z0 := ohm("1", "Positive"), ohm("0", "Zero")
+	usesSecond := func(r *row) bool { return r.flag("UseSecondLevelImpedance") }
+	positive, zero := levelsOf(strengths, usesSecond(r) || slices.ContainsFunc(strengths, usesSecond))
+	z1, z0, weak1, weak0 := positive[0], zero[0], positive[len(positive)-1], zero[len(zero)-1]
+	hasOutage := weak1 != z1 || weak0 != z0
 	if b.supplied.SourceMVA > 0 {
 		z1, z0 = b.SuppliedStrength(b.supplied, source.Name, ratedKV, draft.Earthing(z1, z0))
+		hasOutage = hasOutage && cmplx.Abs(weak1) > cmplx.Abs(z1)
+	}
+	if z0 == 0 && z1 != 0 {
+		strengths[0].failf("R0", "it has no zero sequence (supply --source-mva)")
+	}
+	if hasOutage {
+		source.Outage = &grid.Sequences{R1Ohm: real(weak1), X1Ohm: imag(weak1), R0Ohm: real(weak0), X0Ohm: imag(weak0)}
 	}
 	draft.SetImpedance(&source, cmp.Or(z1, idealOhm), cmp.Or(z0, idealOhm))
 	b.Sources = append(b.Sources, source)
 	return source.Bus
+}
+
+// levelsOf lists a source's impedances in each sequence, the smallest first. A level of zeros counts only if it is the one in use.
+func levelsOf(rows []*row, usesSecond bool) (positive, zero []complex128) {
+	add := func(z1, z0 complex128, inUse bool) {
+		if inUse || z1 != 0 || z0 != 0 {
+			positive, zero = append(positive, z1), append(zero, z0)
+		}
+	}
+	for i, r := range rows {
+		r.choice("ImpedanceUnit", "OHMS")
+		first := func(sequence, name string) complex128 {
+			return r.impedance(r.column("R"+sequence, "FirstLevelR"+sequence, name+"SequenceResistance"),
+				r.column("X"+sequence, "FirstLevelX"+sequence, name+"SequenceReactance"))
+		}
+		second := func(sequence string) complex128 {
+			return complex(r.numberOr("SecondLevelR"+sequence, 0), r.numberOr("SecondLevelX"+sequence, 0))
+		}
+		add(first("1", "Positive"), first("0", "Zero"), i == 0 && !usesSecond)
+		add(second("1"), second("0"), i == 0 && usesSecond)
+	}
+	for _, ohms := range [...][]complex128{positive, zero} {
+		slices.SortFunc(ohms, func(a, b complex128) int { return cmp.Compare(cmplx.Abs(a), cmplx.Abs(b)) })
+	}
+	return positive, zero
 }
 
 // spreader returns a function that gives a voltage to a bus and to all that it feeds.

@@ -4,8 +4,6 @@ import (
 	"encoding/csv"
 	"fmt"
 	"math"
-	"os"
-	"path/filepath"
 	"regexp"
 	"slices"
 	"strconv"
@@ -29,7 +27,11 @@ func Is(path string) bool {
 type export struct {
 	tables   map[string][]*row
 	problems files.Problems
-	indexes  map[[2]string]map[string]*row
+	indexes  map[[2]string]map[string][]*row
+	// asked has each table and column that has been read, in any row.
+	asked map[[2]string]bool
+	// guessed names the files that were taken although they are not named as the network's is.
+	guessed []string
 }
 
 type row struct {
@@ -40,11 +42,13 @@ type row struct {
 	// columns are in lower case.
 	columns, cells []string
 	flawed         bool
+	// used is set once another row has named it.
+	used bool
 }
 
 // readExport reads a network file, and the files of equipment and of loads beside it.
 func readExport(path string) (*export, error) {
-	e := &export{indexes: map[[2]string]map[string]*row{}}
+	e := &export{indexes: map[[2]string]map[string][]*row{}, asked: map[[2]string]bool{}}
 	var err error
 	if e.tables, err = e.parse(path); err != nil {
 		return nil, err
@@ -58,53 +62,8 @@ func readExport(path string) (*export, error) {
 	return e, e.join(path, "load", "CUSTOMER LOADS", "CUSTOMER CLASS")
 }
 
-// join adds the one file beside the network's that has any of some tables. It looks first among those that are named alike.
-//
-// If a folder holds several exports, name each one's files alike, as `north_network.txt`, `north_equipment.txt` and
-// `north_load.txt`.
-//
-//reference:cyme What is read
-func (e *export) join(network, kind string, headings ...string) error {
-	isOfKind := func(tables map[string][]*row) bool {
-		return slices.ContainsFunc(headings, func(heading string) bool { return tables[heading] != nil })
-	}
-	if isOfKind(e.tables) {
-		return nil
-	}
-	entries, err := os.ReadDir(filepath.Dir(network))
-	if err != nil {
-		return err
-	}
-	before, after, _ := strings.Cut(strings.ToLower(filepath.Base(network)), "network")
-	for _, ends := range [][2]string{{before + kind, after}, {"", ".txt"}} {
-		var names []string
-		for _, entry := range entries {
-			name, path := strings.ToLower(entry.Name()), filepath.Join(filepath.Dir(network), entry.Name())
-			if !strings.HasPrefix(name, ends[0]) || !strings.HasSuffix(name, ends[1]) || !Is(path) {
-				continue
-			}
-			tables, err := e.parse(path)
-			if err != nil {
-				return err
-			}
-			if isOfKind(tables) && tables["SECTION"] == nil {
-				names = append(names, entry.Name())
-				for heading, rows := range tables {
-					e.tables[heading] = append(e.tables[heading], rows...)
-				}
-			}
-		}
-		if len(names) == 1 {
-			return nil
-		} else if len(names) > 1 {
-			return fmt.Errorf("%s: both %s and %s could be its %s file; put each export in a folder of its own", network, names[0], names[1], kind)
-		}
-	}
-	return fmt.Errorf("%s: the export's %s file must be in the same folder", network, kind)
-}
-
-// Columns are found by the `FORMAT_` lines. Other columns and tables are passed over, such as those for drawing, reliability and
-// harmonics.
+// Columns are found by the `FORMAT_` lines. Those for drawing, reliability, ratings and harmonics are passed over. A note names each
+// other column that holds something and is not read, and each such table.
 //
 //reference:cyme What is read
 func (e *export) parse(path string) (map[string][]*row, error) {
@@ -163,19 +122,35 @@ func cellsOf(line string) []string {
 
 // find returns the row of a table that has an ID in a column, in any letter case, or nil.
 func (e *export) find(table, column, id string) *row {
+	return onlyOf(e.findAll(table, column, id), column)
+}
+
+// findAll is find for an ID that several rows may have.
+func (e *export) findAll(table, column, id string) []*row {
 	index := e.indexes[[2]string{table, column}]
 	if index == nil {
-		index = map[string]*row{}
+		index = map[string][]*row{}
 		for _, r := range e.tables[table] {
 			key := strings.ToUpper(r.text(column))
-			if first := index[key]; first != nil && !slices.Equal(first.cells, r.cells) {
-				r.failf(column, "line %d has the same", first.line)
-			}
-			index[key] = r
+			index[key] = append(index[key], r)
 		}
 		e.indexes[[2]string{table, column}] = index
 	}
-	return index[strings.ToUpper(id)]
+	rows := index[strings.ToUpper(id)]
+	for _, r := range rows {
+		r.used = true
+	}
+	return rows
+}
+
+// onlyOf returns one of some rows that have the same ID, or nil. It fails unless they all say the same.
+func onlyOf(rows []*row, column string) (only *row) {
+	for _, only = range rows {
+		if !slices.Equal(rows[0].cells, only.cells) {
+			only.failf(column, "line %d has the same", rows[0].line)
+		}
+	}
+	return only
 }
 
 // failf records a row's first problem.
@@ -202,6 +177,7 @@ func (r *row) text(column string) string {
 func (r *row) hasComment() bool { return strings.Trim(r.cell("comments"), "0123456789.-") != "" }
 
 func (r *row) cell(column string) string {
+	r.export.asked[[2]string{r.table, column}] = true
 	if i := slices.Index(r.columns, column); i >= 0 && i < len(r.cells) {
 		return r.cells[i]
 	}
@@ -232,6 +208,16 @@ func (r *row) positive(column string) float64 {
 	}
 	return r.number(column)
 }
+
+// notNegative is 0 for an empty cell.
+func (r *row) notNegative(column string) float64 {
+	if r.numberOr(column, 0) < 0 {
+		r.failf(column, "must not be below zero")
+	}
+	return max(0, r.numberOr(column, 0))
+}
+
+func (r *row) flag(column string) bool { return r.choice(column, "FALSE", "TRUE") == 1 }
 
 func (r *row) impedance(resistance, reactance string) complex128 {
 	return complex(r.number(resistance), r.number(reactance))

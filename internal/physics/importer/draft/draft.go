@@ -9,6 +9,7 @@ import (
 	"math/cmplx"
 	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/epochrelay/epochrelay/internal/files/words"
 	"github.com/epochrelay/epochrelay/internal/physics/grid"
@@ -118,6 +119,7 @@ type Draft struct {
 	conductors map[string]int
 	noted      map[string]*[]string
 	topics     []string
+	inFull     map[string]bool
 	applied    map[Flag][]string
 }
 
@@ -126,7 +128,7 @@ func New(name string) *Draft {
 	d := &Draft{
 		GridForming: map[string]Former{}, Links: map[string]protection.Link{}, Unset: map[string]error{}, LegOf: map[string]string{}, CTs: map[string]LineEnd{},
 		Classed: map[string]string{}, taken: map[[2]string][]string{}, conductors: map[string]int{}, noted: map[string]*[]string{},
-		applied: map[Flag][]string{}, OpenPoints: map[string]string{},
+		applied: map[Flag][]string{}, OpenPoints: map[string]string{}, inFull: map[string]bool{},
 	}
 	d.Grid = &grid.Grid{Name: d.Unique("grid", name), Limits: grid.DefaultLimits()}
 	return d
@@ -149,6 +151,12 @@ func (d *Draft) Note(topic, item string) {
 	*d.noted[topic] = appendNew(*d.noted[topic], item)
 }
 
+// NoteInFull is Note for a topic of which no item may be left unnamed.
+func (d *Draft) NoteInFull(topic, item string) {
+	d.Note(topic, item)
+	d.inFull[topic] = true
+}
+
 // LeaveOut is Note for something that a proof would otherwise be taken to cover. The grid keeps its name.
 func (d *Draft) LeaveOut(why, item string) {
 	d.Note("left out, "+why, item)
@@ -167,7 +175,11 @@ func (d *Draft) CoverLeastLoad(share float64) {
 func (d *Draft) AllNotes() []string {
 	notes := slices.Clone(d.Notes)
 	for _, topic := range d.topics {
-		notes = append(notes, topic+": "+Some(*d.noted[topic]))
+		items := Some(*d.noted[topic])
+		if d.inFull[topic] {
+			items = strings.Join(*d.noted[topic], ", ")
+		}
+		notes = append(notes, topic+": "+items)
 	}
 	return notes
 }
@@ -251,6 +263,16 @@ func (d *Draft) FuseChoice(supplied Supplied, recloser string) string {
 		d.Note("fast shots must wait for the fuses beyond them, unless they are meant to save those (supply --fuses save)", recloser)
 	}
 	return cmp.Or(supplied.Fuses, grid.BlowFuses)
+}
+
+// AssumeShots returns the open times of a device whose own data give none. They may be none at all.
+func (d *Draft) AssumeShots(device string, openS ...float64) []float64 {
+	assumed := "not to reclose"
+	if len(openS) > 0 {
+		assumed = fmt.Sprintf("to reclose after %v s", openS)
+	}
+	d.Note("these give no open times, and are taken "+assumed+" (supply open1_s with --relays)", device)
+	return openS
 }
 
 // AssumeLimit is the fault current, over rated current, of an inverter whose own data do not say.

@@ -93,7 +93,7 @@ func (b *builder) demandOf(o *script.Object) demand {
 }
 
 // A `Load` becomes a constant impedance at its peak, scaled by `LoadMult`, and by `%Growth` up to `Year`. An `exempt` load follows a
-// `LoadMult` above 1, as in a yearly run.
+// `LoadMult` above 1, as in a yearly run. `xfkVA` is its `connected_kva`.
 //
 //reference:opendss Loads
 func (b *builder) addLoad(o *script.Object) {
@@ -121,13 +121,17 @@ func (b *builder) addLoad(o *script.Object) {
 	legs := slices.DeleteFunc(slices.Clone(c.legs), func(leg grid.Leg) bool { return leg[0] == leg[1] })
 	scale := float64(len(legs)) / float64(len(c.legs))
 	customers := int(min(max(o.Number("numcust", 0), 0), 1e6))
+	var connectedKVA float64
+	for _, solves := range b.drawnCases(o) {
+		connectedKVA = max(connectedKVA, draft.Round(scale*o.In(solves).Number("xfkva", 0)))
+	}
 	add := func(kw, kvar float64, h habit) {
-		if scale != 0 && (kw != 0 || kvar != 0) {
+		if scale != 0 && (kw != 0 || kvar != 0 || connectedKVA > 0) {
 			b.habits, b.Loads = append(b.habits, h), append(b.Loads, grid.Load{
-				Name: b.Unique("load", o.Name), Bus: c.bus, Legs: legs, Customers: customers,
+				Name: b.Unique("load", o.Name), Bus: c.bus, Legs: legs, Customers: customers, ConnectedKVA: connectedKVA,
 				KW: draft.Round(kw * scale), KVAr: draft.Round(kvar * scale / ratio), LegKV: draft.Round(c.legKV),
 			})
-			customers = 0
+			customers, connectedKVA = 0, 0
 		}
 	}
 	if slices.Equal(ofKW, ofKVAr) || kvar == 0 || len(legs) >= 3 {

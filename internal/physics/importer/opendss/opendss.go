@@ -63,6 +63,7 @@ func Read(path string, supplied draft.Supplied, settle Settle) (*draft.Draft, er
 		return nil, fmt.Errorf("%s: --source-xr and --source-z0z1 apply to an OpenDSS model only with --source-mva", path)
 	}
 	b := newBuilder(s, supplied)
+	b.coverStatedLoad()
 	if err := b.build(); err != nil {
 		return nil, err
 	}

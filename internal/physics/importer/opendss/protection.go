@@ -74,6 +74,7 @@ func (b *builder) addDevice(o *script.Object) {
 		if o.Class == "relay" { // its breaker's time is no setting
 			relay.BreakerS = o.Number("breakertime", 0)
 		}
+		d.readShots(&relay)
 		b.pass(o, "the planner replaces the model's settings (--keep-settings keeps them, as fixed devices)")
 	case kind == "doc":
 		d.refuse("a relay of type=doc trips only on reverse flow, by a characteristic that is not supported")
@@ -136,6 +137,27 @@ type device struct {
 	*builder
 	*script.Object
 	name string
+}
+
+// readShots gives an adaptive relay its reclosing, which the planner does not choose.
+//
+// An adaptive device keeps its `Shots`, `RecloseIntervals` and a stated `NumFast`. With neither of the first two, a `Recloser` has
+// OpenDSS's four shots and a `Relay` has one, with a note.
+//
+//reference:opendss Protective devices
+func (d device) readShots(relay *grid.Relay) {
+	switch _, stated := d.Last("shots", "recloseintervals"); {
+	case stated:
+		relay.OpenS = append(relay.OpenS, d.intervals()...)
+	case d.Class == "recloser":
+		relay.OpenS = d.AssumeShots(d.String(), d.intervals()...)
+	default:
+		d.AssumeShots(d.String())
+	}
+	// Where every shot is fast, all are alike.
+	if p, stated := d.Last("numfast"); stated && p.Int(0, 100) > 0 && p.Int(0, 100) <= len(relay.OpenS) {
+		relay.FastShots, relay.Fuses = p.Int(0, 100), d.FuseChoice(d.supplied, d.String())
+	}
 }
 
 // refuse records why the settings cannot be kept, which is an error unless a list replaces the device.

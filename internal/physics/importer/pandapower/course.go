@@ -50,8 +50,8 @@ func (r row) course(column string, otherwise float64) span {
 }
 
 // peak is a cell's value, or the furthest from zero that a time series gives it.
-func (r row) peak(column string, otherwise float64) float64 {
-	return r.course(column, otherwise).peak()
+func (r row) peak(column string) float64 {
+	return r.course(column, 0).peak()
 }
 
 // A profile has one column under its name, or one for each kind of power.
@@ -79,12 +79,26 @@ func (r row) hasProfile() bool {
 // factors covers what the element's scaling and profile multiply a cell by.
 func (r row) factors(column string) span {
 	profile := r.profile("", "_"+column[:1]+"load").with(point(math.Abs(r.profile(profileSuffixes...).peak())))
-	return r.course("scaling", 1).times(profile)
+	return r.scalings().times(profile)
+}
+
+// scalings covers the element's own column.
+//
+// A load's or a motor's `scaling` below 1 may lower `min_load`. The power that it states counts as well.
+//
+//reference:pandapower What is read
+func (r row) scalings() span {
+	own, draws := r.course("scaling", 1), strings.HasSuffix(r.name, "load") || r.name == "motor"
+	if !draws || own.peak() < 0 || own.peak() >= 1 || r.builder.supplied.Snapshot {
+		return own
+	}
+	r.builder.Note("these are taken at their stated power, though their scaling is below 1", r.String())
+	return own.with(point(1))
 }
 
 // scaling is the most by which an element's power is multiplied: by its own column, and by its profile.
 func (r row) scaling() float64 {
-	return math.Abs(r.profile(profileSuffixes...).peak()) * r.peak("scaling", 1)
+	return math.Abs(r.profile(profileSuffixes...).peak()) * r.scalings().peak()
 }
 
 // keepsHours says whether a controller or a profile changes the element's power.

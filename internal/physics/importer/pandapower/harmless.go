@@ -37,7 +37,7 @@ var harmlessColumns = map[string][]string{
 	// A rating, a load flow's aim, IEC 60909's corrections, and the place of the magnetising branch.
 	"trafo*": strings.Fields(`df tap_set_vm_pu oltc pt_percent leakage_*_ratio_hv`),
 	// Its power is given directly, and in a fault every load is a constant impedance.
-	"*load": strings.Fields(`sn_*mva cos_phi const_*_percent`),
+	"*load": strings.Fields(`cos_phi const_*_percent`),
 	// They steer a load flow, or enter only IEC 60909's corrections.
 	"gen": strings.Fields(`vm_pu slack cos_phi pg_percent power_station_trafo`),
 	// The proof covers every output up to the rating.

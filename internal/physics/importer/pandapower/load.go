@@ -9,22 +9,36 @@ import (
 	"github.com/epochrelay/epochrelay/internal/physics/importer/draft"
 )
 
-func (r row) power(p, q string) complex128 { return complex(r.peak(p, 0), r.peak(q, 0)) }
+func (r row) power(p, q string) complex128 { return complex(r.peak(p), r.peak(q)) }
 
 // drawBalanced adds a three-phase load. Like pandapower's, it passes no zero sequence.
 func (b *builder) drawBalanced(r row, mva complex128) { b.draw(r, grid.Delta(), 1, mva) }
 
 func (b *builder) draw(r row, legs []grid.Leg, legPU float64, mva complex128) {
 	bus := r.bus("bus")
-	if kva := mva * 1000; kva != 0 {
+	if kva, rated := mva*1000, r.connectedKVA(legs); kva != 0 || rated > 0 {
 		b.Loads = append(b.Loads, grid.Load{
-			Name: b.Unique("load", r.title()), Bus: bus, Legs: legs,
+			Name: b.Unique("load", r.title()), Bus: bus, Legs: legs, ConnectedKVA: rated,
 			KW: draft.Round(real(kva)), KVAr: draft.Round(imag(kva)), LegKV: draft.Round(b.Buses[bus].KV * legPU),
 		})
 		if load := &b.Loads[len(b.Loads)-1]; len(legs) == 1 && r.keepsHours() {
 			load.Profile = load.Name
 		}
 	}
+}
+
+// A load's `sn_mva` is its `connected_kva`.
+//
+//reference:pandapower What is read
+func (r row) connectedKVA(legs []grid.Leg) float64 {
+	if !strings.HasSuffix(r.name, "load") {
+		return 0
+	}
+	mva := r.numberOr("sn_mva", 0)
+	if len(legs) == 1 {
+		mva = max(mva/3, r.numberOr("sn_"+"abc"[legs[0][0]-grid.A:][:1]+"_mva", 0))
+	}
+	return draft.Round(1000 * max(mva, 0))
 }
 
 // A `load`, an `asymmetric_load` or a `ward` is a constant impedance at its scaled peak. If it is `controllable`, that covers

@@ -19,7 +19,7 @@ func (b *builder) site(r row, kind grid.Kind) grid.Site {
 		b.Note("sites with no sn_mva are rated at their output", r.String())
 	}
 	const wrongUnit = 100
-	switch given := max(math.Abs(r.peak("p_mw", 0)*r.scaling()), math.Abs(r.peak("q_mvar", 0)*r.scaling()), dispatched); {
+	switch given := max(math.Abs(r.peak("p_mw")*r.scaling()), math.Abs(r.peak("q_mvar")*r.scaling()), dispatched); {
 	case given > wrongUnit*mva:
 		r.failf("it gives %g MW, which is far above its sn_mva of %g", given, mva)
 	case given > mva:
@@ -69,7 +69,7 @@ func (b *builder) addStaticGenerator(r row) {
 	case model == "async", kind == "motor":
 		r.moot("current_source", "kappa", "max_ik_ka")
 		if site = induction(r, site); kind == "motor" || r.least("p_mw") < 0 {
-			b.drawAsMotor(r, site, complex(max(math.Abs(r.peak("p_mw", 0)*r.scaling()), -r.least("p_mw")), math.Abs(r.peak("q_mvar", 0)*r.scaling())))
+			b.drawAsMotor(r, site, complex(max(math.Abs(r.peak("p_mw")*r.scaling()), -r.least("p_mw")), math.Abs(r.peak("q_mvar")*r.scaling())))
 			b.keep(r, site)
 			return
 		}
@@ -95,7 +95,7 @@ func (b *builder) addStaticGenerator(r row) {
 func (r row) drawn(p, q string) complex128 {
 	absorbed := -r.least(q)
 	if rated := r.size("sn_mva", 0); rated > 0 {
-		absorbed = min(absorbed, max(rated, math.Abs(r.peak(q, 0)*r.scaling())))
+		absorbed = min(absorbed, max(rated, math.Abs(r.peak(q)*r.scaling())))
 	}
 	return complex(-r.least(p), absorbed)
 }

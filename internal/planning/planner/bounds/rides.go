@@ -78,7 +78,7 @@ func (r *rating) residual(less rating) (kva float64) {
 }
 
 // energised gives the transformers beyond a line. A load that is drawn without its transformer
-// stands for one of its own size. Regulators do not count.
+// stands for one of its connected kVA, or at least of its own size. Regulators do not count.
 //
 // Regulators. A regulator is taken to have no inrush. It is known by like windings between equal voltages, and at most 2% of
 // reactance.
@@ -108,7 +108,7 @@ func (t *topology) addUpRatings() {
 	}
 	for _, index := range t.Part.Loads {
 		if load := &t.g.Loads[index]; t.g.Buses[load.Bus].KV > grid.LowVoltageKV {
-			add(load.Bus, math.Hypot(load.KW, load.KVAr), load.Legs)
+			add(load.Bus, max(load.ConnectedKVA, math.Hypot(load.KW, load.KVAr)), load.Legs)
 		}
 	}
 	for _, bus := range slices.Backward(t.wiring.Order) {
