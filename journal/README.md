@@ -385,6 +385,7 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 | [A switch closed on an order that was refused, withdrawn or overtaken](bug-switch-closes-without-an-order.md) | `TestALockoutKeepsTheFeedersOtherSwitchesFromClosing`, `TestARefusalOutlastsRestarts`, `TestASwitchThatWasOpenedByAnotherClosesNeitherWayUntilANewOrder`, `TestAfterALockoutAnOperatorsOrderClosesEitherWay`, `TestAnOrderThatIsWaitingDoesNotOutlastALockoutAndARestart`, `TestNoMoveRestsOnAReadingFromBeforeAPause`, `TestNothingClosesAsALockoutEnds` |
 | [A switch was known by its place in a list](bug-switch-known-by-place.md) | `TestATransferIsWithdrawnBeforeItsFeedersGetTheirFirstMode`, `TestATransferKeepsItsNumberAndItsName` |
 | [Switchgear on an old disk carried out an order from before a lockout](bug-switch-order-and-an-old-disk.md) | `TestALockoutThatNoZoneHeardOfOutlastsAClosingByHand`, `TestALoggedOrderMovesNothingAfterARestartWhileItsWithdrawalIsHeldUp`, `TestAWithdrawnTieStaysClosedWhateverKeepsItsRelaysFromGoingBack`, `TestAnOrderEndsWithARestartOfItsGateway` |
+| [A timed end restored reclosing on a held feeder](bug-timed-end-on-a-held-feeder.md) | `TestAHoldCallsBackNoOrderOfAnEarlierDay`, `TestAHoldCallsBackTheOrderThatWonThoughAnotherEndedLast` |
 | [An event was told twice, or an order never](bug-told-twice-or-never.md) | `TestAnOrderIsLoggedBeforeItsAnswer`, `TestSwitchesAreToldOnceThoughAnOrderWaited` |
 | [Proven relays that trip on load or inrush](bug-trips-on-load-and-inrush.md) | `TestEveryStateOfASmallGridIsProven` |
 | [Two holds with one name and reason were one](bug-two-holds-merged.md) | `TestAHoldThatTimesOutGivesTheIDToRepeatItWith`, `TestHoldsDoNotLoadALink`, `TestHoldsThat253d071StoredCarryOver`, `TestOneCrewsReleaseEndsNoHoldOfAnother` |

@@ -1,6 +1,7 @@
 package zone
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -51,15 +52,41 @@ func (d *desk) timeOrders(now node.Time) {
 	}
 }
 
-// callBack has an order stand again if a hold comes after its timed end, and before the relays have left its mode, as in a stalled change.
+// callBack has an order stand again if a hold comes after its timed end, and before the relays are back where they reclose, as in a stalled change.
 func (d *desk) callBack() {
-	last, _ := d.book.Find(func(n wire.Note) bool { return n.Subject == wire.ModeOrder || d.guardsACrew(n) })
-	mode, _ := d.zone.Takes(last.Mode)
-	leaving := (d.modes.in == mode || d.zone.Base(d.modes.in) == mode) && d.modes.ordered != mode
-	if last.Lapsed && mode != 0 && leaving && d.guardsACrew(last) {
-		last.Started, last.Lifted, last.Lapsed, last.Lifter = d.book.Count()+1, 0, false, wire.Author{}
-		d.write(last)
+	present := cmp.Or(d.zone.Base(d.modes.in), d.modes.in)
+	limits := func(mode int) bool { return d.zone.LimitsReclosing(d.zone.OrderOf(mode)) }
+	stillAsked := present == d.modes.ordered || slices.Contains(d.modes.standing, present)
+	if stillAsked || !limits(present) || d.book.Waived() {
+		return
 	}
+	lapsed := d.endedByTheClock()
+	i := slices.IndexFunc(lapsed, func(order wire.Note) bool { return order.Mode == d.zone.OrderOf(present) })
+	if len(lapsed) == 0 || i < 0 && limits(d.modes.ordered) {
+		return
+	}
+	order := lapsed[max(0, i)]
+	order.Started, order.Lifted, order.Lapsed, order.Lifter = d.book.Count()+1, 0, false, wire.Author{}
+	d.write(order)
+}
+
+// endedByTheClock returns the orders that would guard a crew, and that have run out since a person last ended any, newest first.
+func (d *desk) endedByTheClock() (lapsed []wire.Note) {
+	var since uint64
+	for _, n := range slices.Backward(d.book) {
+		switch {
+		case n.Subject == wire.ModeOrder:
+			return lapsed
+		case !d.guardsACrew(n):
+		case n.Cancelled():
+			since = max(since, n.Lifted)
+		case n.CancelledAgain():
+			since = max(since, n.Started)
+		case n.Lifted > since:
+			lapsed = append(lapsed, n)
+		}
+	}
+	return lapsed
 }
 
 func (d *desk) guardsACrew(order wire.Note) bool {

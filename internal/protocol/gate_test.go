@@ -1,0 +1,51 @@
+package protocol_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+	"github.com/epochrelay/epochrelay/internal/protocol/wire"
+)
+
+// holdOnTheWayBack holds the feeder while a silent relay stalls what end begins, and returns the groups once that relay is back.
+func (w *world) holdOnTheWayBack(t *testing.T, end func()) []plan.Group {
+	tail := w.members[node.Relay(0, 2)]
+	tail.cut = true
+	end()
+	w.give(t, wire.Ask{Place: []wire.Hold{zoneHold}})
+	tail.cut = false
+	w.run(8 * time.Second)
+	return w.groups()
+}
+
+func TestAHoldCallsBackTheOrderThatWonThoughAnotherEndedLast(t *testing.T) {
+	w, loser := fireDay(), allDay
+	loser.Edition, loser.Mode = 3, plan.HeadAlone
+	w.enter(t, allDay)
+	w.enter(t, loser)
+	require.True(t, w.clocksSay(morning, morning))
+	require.Equal(t, fastGroups, w.holdOnTheWayBack(t, func() { w.clocksSay(evening, evening) }))
+}
+
+func TestAHoldCallsBackNoOrderOfAnEarlierDay(t *testing.T) {
+	for _, runsOutFirst := range []bool{false, true} {
+		w, next := fireDay(), allDay
+		next.Edition, next.Until = 3, evening.Add(time.Hour).UnixMilli()
+		w.enter(t, allDay)
+		w.clocksSay(morning, morning)
+		w.clocksSay(evening, evening)
+		w.enter(t, next)
+		require.True(t, w.clocksSay(evening, evening))
+		require.NotEqual(t, fastGroups, w.holdOnTheWayBack(t, func() {
+			if runsOutFirst {
+				w.clocksSay(evening.Add(time.Hour), evening.Add(time.Hour))
+			}
+			next.Said = 1
+			w.enter(t, next.Cancelling(wire.Author{}))
+		}))
+	}
+}
