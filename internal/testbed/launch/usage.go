@@ -7,6 +7,7 @@ import (
 	"maps"
 	"os"
 	"runtime"
+	"runtime/debug"
 	"slices"
 	"text/tabwriter"
 	"time"
@@ -154,13 +155,27 @@ func procNumber(path, label string) (number int) {
 	return number
 }
 
+// threadsOf estimates the threads of so many nodes. Each has four, a few start a fifth, and cgo costs each another.
+func threadsOf(processes int, cgo bool) int {
+	threads := 4*processes + processes/4
+	if cgo {
+		threads += processes
+	}
+	return threads
+}
+
+func hasCgo() bool {
+	build, _ := debug.ReadBuildInfo()
+	return slices.Contains(build.Settings, debug.BuildSetting{Key: "CGO_ENABLED", Value: "1"})
+}
+
 // checkRoom refuses a run that would exhaust the machine, before it starts anything.
 //
 // A run that would exhaust the machine's threads, open files or memory is refused before it starts.
 //
 //reference:testbed Real processes
 func checkRoom(processes int) error {
-	const spare, threadsEach, kibEach = 200, 4, 2500
+	const spare, kibEach = 200, 2500
 	var files unix.Rlimit
 	_ = unix.Getrlimit(unix.RLIMIT_NOFILE, &files)
 	for _, limit := range []struct {
@@ -168,7 +183,7 @@ func checkRoom(processes int) error {
 		need, have int
 	}{
 		{"open files (ulimit -n)", processes + spare, int(min(files.Cur, 1<<30))},
-		{"threads (kernel.pid_max)", processes*threadsEach + procNumber("/proc/loadavg", "/"), procNumber("/proc/sys/kernel/pid_max", "")},
+		{"threads (kernel.pid_max)", threadsOf(processes, hasCgo()) + procNumber("/proc/loadavg", "/"), procNumber("/proc/sys/kernel/pid_max", "")},
 		{"MiB of free memory", processes * kibEach >> 10, procNumber("/proc/meminfo", "MemAvailable:") >> 10},
 	} {
 		if limit.have > 0 && limit.need > limit.have {
