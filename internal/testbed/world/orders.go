@@ -44,6 +44,8 @@ type standing struct {
 
 // release is an order to release something, and when it was given.
 type release struct {
+	// order is its number in the history, if it lifts a hold.
+	order int
 	wire.Hold
 	at time.Duration
 }
@@ -117,8 +119,13 @@ func (w *World) want(zone int) {
 
 // release has the operator release something.
 func (w *World) release(zone int, hold wire.Hold) {
-	want := w.standing[zone]
-	want.releases = append(want.releases, &release{hold, w.now})
+	want, r := w.standing[zone], &release{Hold: hold, at: w.now}
+	if hold.Subject == wire.WholeZone { // any other only takes a relay back
+		w.holding.orders++
+		r.order = w.holding.orders
+		w.Add(&history.Record{At: w.now, Kind: history.Lift, Zone: zone, ID: r.order, Text: "a lost log"})
+	}
+	want.releases = append(want.releases, r)
 	w.driver.Obey(Order{Node: Starter(w.station), Verb: Wake})
 }
 
@@ -169,6 +176,9 @@ func (s *starter) giveRelease(now node.Time, zone *plan.Zone, r *release, end fu
 	order := wire.Ask{Release: []wire.Hold{r.Hold}, Given: now - node.AtMost(s.world.now-r.at)}
 	send := func() {
 		s.give(zone, order, func(view *wire.View) {
+			if r.order != 0 && slices.Contains(want.releases, r) {
+				s.world.Add(&history.Record{At: s.world.now, Kind: history.Answered, Zone: zone.Index, ID: r.order})
+			}
 			want.relays = view.Relays
 			want.releases = slices.DeleteFunc(want.releases, func(other *release) bool { return other == r })
 			end()
