@@ -385,6 +385,7 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 | [A switch closed on an order that was refused, withdrawn or overtaken](bug-switch-closes-without-an-order.md) | `TestALockoutKeepsTheFeedersOtherSwitchesFromClosing`, `TestARefusalOutlastsRestarts`, `TestASwitchThatWasOpenedByAnotherClosesNeitherWayUntilANewOrder`, `TestAfterALockoutAnOperatorsOrderClosesEitherWay`, `TestAnOrderThatIsWaitingDoesNotOutlastALockoutAndARestart`, `TestNoMoveRestsOnAReadingFromBeforeAPause`, `TestNothingClosesAsALockoutEnds` |
 | [A switch was known by its place in a list](bug-switch-known-by-place.md) | `TestATransferIsWithdrawnBeforeItsFeedersGetTheirFirstMode`, `TestATransferKeepsItsNumberAndItsName` |
 | [Switchgear on an old disk carried out an order from before a lockout](bug-switch-order-and-an-old-disk.md) | `TestALockoutThatNoZoneHeardOfOutlastsAClosingByHand`, `TestALoggedOrderMovesNothingAfterARestartWhileItsWithdrawalIsHeldUp`, `TestAWithdrawnTieStaysClosedWhateverKeepsItsRelaysFromGoingBack`, `TestAnOrderEndsWithARestartOfItsGateway` |
+| [A run that would exhaust the threads was not refused](bug-threads-under-cgo.md) | `TestLarkspurFitsTheUsualThreadsOnlyWithoutCgo` |
 | [A timed end restored reclosing on a held feeder](bug-timed-end-on-a-held-feeder.md) | `TestAHoldCallsBackNoOrderOfAnEarlierDay`, `TestAHoldCallsBackTheOrderThatWonThoughAnotherEndedLast` |
 | [An event was told twice, or an order never](bug-told-twice-or-never.md) | `TestAnOrderIsLoggedBeforeItsAnswer`, `TestSwitchesAreToldOnceThoughAnOrderWaited` |
 | [Proven relays that trip on load or inrush](bug-trips-on-load-and-inrush.md) | `TestEveryStateOfASmallGridIsProven` |
@@ -396,6 +397,7 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 | [Paused agents closed a tie in mid-rollout](bug-unfenced-switchgear.md) | `TestNoRelayIsLoadedUntilSwitchgearIsFenced`, `TestSwitchgearThatMustStayAtHomeHearsNoAgentThatWasNotStopped` |
 | [An unknown mode read as normal](bug-unknown-mode-read-as-normal.md) | `TestAModeThatIsNotRecordedIsUnknownThoughThePlanHasNone` |
 | [One bad sector kept a zone down](bug-unreadable-slot.md) | `TestASlotWithABadSectorIsReadAsADamagedOne` |
+| [The checker failed a sound run after a lost log](bug-unrecorded-release.md) | `TestRegressions` |
 | [The record put an unseen move down to a person, at a guessed time](bug-unseen-move-put-down-to-a-person.md) | `TestAMoveThatNoReadingSawIsNotPutDownToAPerson` |
 | [The upgrade's `deploy` refused the grid that was planned](bug-upgrade-refuses-the-planned-grid.md) | `TestAnUpgradeKeepsTheGridThatAnEarlierReleaseGenerated`, `TestAnUpgradeRefusesTheTrueGridIfTheOldProofWasFalse` |
 | [A leader made way for a follower with no field](bug-useless-heir.md) | `TestALeaderMakesWayOnlyForTheFollowerThatDoesBetter`, `TestALeaderNamesAnotherHeirIfOneCannotWin`, `TestAnHeirThatHasJustMadeWayItselfIsElected` |

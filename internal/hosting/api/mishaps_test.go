@@ -117,8 +117,8 @@ func (b *box) start() {
 	b.stopped = false
 	b.c.stops[b.id] = sync.OnceFunc(func() {
 		b.stopped = true
-		if err := stop(); err != nil { // its disk may be full
-			require.NotContains(b.c.t, err.Error(), "panic")
+		if err := stop(); err != nil {
+			require.True(b.c.t, errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.ENOTDIR), "no mishap explains %v", err)
 		}
 	})
 	b.c.t.Cleanup(b.c.stops[b.id])
