@@ -219,6 +219,7 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 | [A closing that never showed was repeated without end](bug-closing-repeated-without-end.md) | `TestAClosingThatNeverShowsIsGivenUp`, `TestALiveIslandsClosingThatNeverShowsIsGivenUp` |
 | [Commands threw away what was stored](bug-commands-throw-away.md) | `TestACopyOfTheKeysRestoresADeployment`, `TestARefusedAmendmentLeavesItsOutputAlone`, `TestAReloadThatFailsIsNoSuccess`, `TestARevokedTokenEndsThoughTheReloadIsRefused`, `TestAnAmendmentSwapsNoDevices`, `TestOlderKeysAreRefusedBeforeAnythingStopsAndCanBeRevokedAfter`, `TestTheDaysOfTheRecordOutlastEveryCommand`, `TestTheKeyOfANodeThatDeployDropsDoesNotComeBack`, `TestTheTokensFollowTheAPIToAnotherFolder` |
 | [Commissioning passed what it had not seen](bug-commissioning-passes-too-much.md) | `TestAChangeOfGroupMustRestartTheTimer`, `TestAConverterWhoseStoreExpiresGetsNoPass`, `TestALinkThatDropsDoesNotPassForAPowerCut`, `TestAModesGroupThatFallsBackGetsNoPass`, `TestAPortThatComesUpLateHidesNoWrongGroup`, `TestARelayThatIsDeafAtFirstAndTakesOnlyFunction16IsMoved`, `TestASpellOfDoubtDoesNotPassForAPowerCut`, `TestCommissioningLeavesARelayOnTheModesGroupThatItFound`, `TestNoTestTakesTheGroupThatAKilledOneLeftForTheRelaysMode` |
+| [A concentrator's old values invented a person](bug-concentrator-invents-a-person.md) | `TestAConcentratorsOldValuesInventNoPerson`, `TestAPassVouchesForTheAgeOfFlaggedReadings`, `TestAStoredReadingNeverDeniesAMove`, `TestAnUnshownMoveIsRepeatedForGoodOnlyBehindGoodFlags` |
 | [The console took switchgear for a switch that is worked by hand](bug-console-takes-switchgear-for-manual.md) | `TestTheConsoleDoesNotTakeASilentGatewayForNoSwitchgear` |
 | [A copy of the record overran a shaper](bug-copy-overruns-a-shaper.md) | `TestACopyLeavesRoomBehindAShaperThatLetsABurstThrough` |
 | [An agent copied one file of the record without end](bug-copy-without-end.md) | `TestACopyThatIsSetAsideOnceListedIsFetchedOnce`, `TestEveryAnswerOfTheRecordIsTrueOrInDoubt` |
@@ -358,6 +359,7 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 | [A node's restart revived a request that had been overtaken](bug-restart-revives-a-request.md) | `TestADisconnectionThatWasOvertakenIsToldSoThoughItsNodeRestarts`, `TestARequestThatStillWaitsUndoesNoLaterReportOfAnIsland`, `TestARestartOfASitesNodeRevivesNoRequestThatWasOvertaken`, `TestARetractionUndoesNoReportThatCameAfterItsRequest` |
 | [What the search found once inverters restarted in it](bug-restarting-inverters.md) | `TestAnInverterThatGoesOutOfReachInMidFallCountsAtNameplate`, `TestAnInverterThatIsBackInReachLapsesNoMore` |
 | [A site whose node kept restarting was held back for ever](bug-restarting-site.md) | `TestASiteWhoseNodeRestartsInAnOutageIsFreedOnePromiseLater` |
+| [A converter's retry passed for a refusal](bug-retry-passes-for-a-refusal.md) | `TestAConvertersRetryLeavesNoHeadOnFastTrip`, `TestARefusalThroughAConverterMayBeOfItsRetry`, `TestAnUnvouchedRelayIsNotTakenToHaveStayed` |
 | [A cancelling picked the wrong orders of a reused id](bug-reused-id.md) | `TestAnUnfinishedCancellingHasNoBearingOnAnothersOrderOfItsID`, `TestCancellingAReusedIDLeavesTheOrderThatGuardsACrew` |
 | [Three leads of a review were bugs](bug-review-leads.md) | `TestARelayThatCannotHearIsShownAsSilent`, `TestNamesStayTextAndComeBack`, `TestPrometheusAcceptsTheMetricsAndRules`, `TestTheConsoleTakesOnlyTimesThatHaveBeen` |
 | [Rows above a table's header vanished](bug-rows-above-the-header.md) | `TestARowAboveTheHeaderIsRefused`, `TestATitleIsNotTakenForARow` |

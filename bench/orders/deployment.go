@@ -211,6 +211,7 @@ func (d *deployment) deploy(ctx context.Context, u utility) error {
 const inventoryText = `version = 1
 [profile.emulator]
 protocol = "dnp3"
+direct = true
 select = "analog-output:0"
 active = "counter:0"
 pickup = ["binary:0"]

@@ -32,7 +32,7 @@ func onABench(t *testing.T, spec relay.Spec, knob string, adapt func(*gateway.De
 	require.NoError(t, err)
 	require.NoError(t, bench.Knobs().Turn(knob))
 	profile := front.Device()
-	profile.TimeoutMS = 5000
+	profile.Direct, profile.TimeoutMS = false, 5000
 	adapt(&profile)
 	config = filepath.Join(dir, "r0.0.json")
 	require.NoError(t, files.ReplaceJSON(config, &service.Config{

@@ -28,6 +28,11 @@ func struckOut(pass uint64) uint64 { return pass &^ 1 }
 // Trust puts a pass in the memory of a stopped node, or with NoPass takes the last one out.
 func Trust(memory *node.Memory, pass uint64) { memory.Set(passFact, pass) }
 
+// Trusts reports whether a node has a pass.
+func Trusts(memory *node.Memory, pass uint64) bool {
+	return pass != NoPass && memory.Get(passFact) == pass
+}
+
 // Doubts reports whether a node has struck a pass out.
 func Doubts(memory *node.Memory, pass uint64) bool {
 	return pass != NoPass && memory.Get(passFact) == struckOut(pass)

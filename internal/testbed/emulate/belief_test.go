@@ -135,14 +135,14 @@ func TestARelayThatDoesNotVouchForItselfIsInDoubt(t *testing.T) {
 }
 
 func TestAValueWithNoFlagsIsNotTakenForGood(t *testing.T) {
-	on("dnp3", "outstation unflagged").meet(t, "unless asked", func(t *testing.T, m meeting) {
+	on("dnp3", "outstation unflagged").with(converted).meet(t, "unless asked", func(t *testing.T, m meeting) {
 		m.showsItsDefault()
 		m.turn("quality lost")
 		require.Equal(t, device.Answer{Doubt: device.BadPoint}, m.read())
 	})
 	never := on("dnp3", "outstation never-flagged")
-	never.meet(t, "ever", func(t *testing.T, m meeting) { require.Equal(t, device.Answer{Doubt: device.BadPoint}, m.read()) })
-	never.with(func(d *gateway.Device) { d.Direct = true }).meet(t, "direct", func(_ *testing.T, m meeting) { m.showsItsDefault() })
+	never.with(converted).meet(t, "ever", func(t *testing.T, m meeting) { require.Equal(t, device.Answer{Doubt: device.BadPoint}, m.read()) })
+	never.meet(t, "direct", func(_ *testing.T, m meeting) { m.showsItsDefault() })
 }
 
 func TestWhatIsNoGroupIsUnknown(t *testing.T) {
@@ -369,7 +369,9 @@ func TestAnUnvouchedRelayIsNotTakenToHaveStayed(t *testing.T) {
 		m.moves(2)
 		require.True(t, m.unvouched)
 		m.turn("writes refused")
-		require.Equal(t, device.Answer{Outcome: device.Refused, Reading: &device.Reading{Group: 2}}, m.do(device.Select, 3))
+		require.Nil(t, m.do(device.Select, 3).Reading)
+		time.Sleep(device.LongestHold + time.Second)
+		require.Equal(t, &device.Reading{Group: 2}, m.read().Reading)
 		m.turn("slow 300ms")
 		require.Nil(t, m.do(device.Select, 3).Reading)
 		m.turn("converter stores")
@@ -391,15 +393,14 @@ func TestALateReplyGivesAnUnvouchedRelayNoFalseGroup(t *testing.T) {
 }
 
 func TestOnlyASelectOrTheWantOfAConverterFencesAWrite(t *testing.T) {
-	converted := func(d *gateway.Device) { d.Direct = false }
 	for name, c := range map[string]struct {
 		occasion
 		unfenced bool
 	}{
-		"a DNP3 select":            {on("dnp3"), false},
+		"a DNP3 select":            {on("dnp3").with(converted), false},
 		"an MMS select":            {on("mms-bits", "controls select").with(converted), false},
 		"direct":                   {on("modbus"), false},
-		"DNP3 with no select":      {on("dnp3", "controls direct"), true},
+		"DNP3 with no select":      {on("dnp3", "controls direct").with(converted), true},
 		"a direct control":         {on("mms-bits").with(converted), true},
 		"ActSG, though armed":      {on("mms", "controls select").with(converted), true},
 		"a register, though armed": {on("modbus").with(converted), true},
@@ -415,7 +416,7 @@ func TestOnlyASelectOrTheWantOfAConverterFencesAWrite(t *testing.T) {
 }
 
 func TestAWriteThatWasNeverSentIsNotWaitedFor(t *testing.T) {
-	on("dnp3").meet(t, "", func(t *testing.T, m meeting) {
+	on("dnp3").with(converted).meet(t, "", func(t *testing.T, m meeting) {
 		m.showsItsDefault()
 		m.turn("lag 1m") // its select gets no answer
 		require.Equal(t, device.Unknown, m.do(device.Select, 2).Outcome)

@@ -185,11 +185,13 @@ func (c *client) reach(use func(panel) (mute, cut bool)) {
 	c.mute, c.cut = mute, cut
 }
 
+const converterPoll = 2 * time.Second
+
 // refresh sets shown. A connection from before a restart is ended, as the relay's reset would end it.
 func (c *client) refresh() {
 	c.stir()
 	m := c.manners()
-	if m.converter == "stores" && c.scans > 0 {
+	if m.converter == "stores" && c.scans > 0 || m.converter == "polls" && time.Since(c.scanned) < converterPoll {
 		return
 	}
 	c.reach(func(r panel) (bool, bool) {
@@ -227,7 +229,7 @@ func (c *client) write(op device.Op, group plan.Group) (err error) {
 	}
 	c.reach(func(r panel) (mute, cut bool) {
 		outcome := r.Write(op, group)
-		if outcome == device.Refused {
+		if outcome == device.Refused || m.converter == "retries" {
 			err = errBlocked
 		} else if outcome == device.Unknown && r.Failures().Hedges() {
 			err = errHedged

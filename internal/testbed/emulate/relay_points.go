@@ -32,7 +32,7 @@ func translate[T any](err error, outOfRange, blocked, hedged T) (none T) {
 func dnp3Profile() gateway.Device {
 	return gateway.Device{
 		Select: "analog-output:0", Active: "counter:0", Stamp: "analog:2", Pickup: []string{"binary:0"}, Local: "binary:1", Pulse: "binary-output:0",
-		WasLeased: "binary:34",
+		WasLeased: "binary:34", Direct: true,
 	}
 }
 

@@ -28,13 +28,6 @@ type front struct {
 	dropped bool
 }
 
-// Device states that no converter stands before a DNP3 port, as the other protocols' profiles do. A scenario's limits allow for none.
-func (f *front) Device() gateway.Device {
-	d := f.port.Device()
-	d.Direct = d.Direct || d.Protocol == gateway.DNP3
-	return d
-}
-
 type port interface {
 	Device() gateway.Device
 	Drop(time.Duration)

@@ -247,8 +247,8 @@ type status interface {
 // written sorts the error of a write. Only an answer that the protocol defines as "not done" is a refusal.
 //
 // A write is done if the device accepts it, a control with enhanced security ends well, and a later reading agrees. It is not done,
-// and may be tried again, if it was never sent, or gets DNP3 status 2-4, 7-13, 15 or 17, Modbus exception 1-3 or 6, or MMS access
-// error 2-11. After anything else the gateway waits for W, and reads.
+// and may be tried again, if it was never sent, or a `direct` device gives DNP3 status 2-4, 7-13, 15 or 17, Modbus exception 1-3
+// or 6, or MMS access error 2-11. After anything else the gateway waits for W, and reads.
 //
 //reference:devices Writes
 func written(err error, sort func(error) error) error {

@@ -37,7 +37,7 @@ func newModbus(d Device, conn net.Conn) *modbus.Client {
 func modbusOpener(d Device) (relayOpener, error) {
 	many := new(bool)
 	return opener(d, parseRegister, func(conn connection, w *wiring[register], _ func(error)) (session[register], error) {
-		return modbusSession{newModbus(d, conn), w.inputs, d.unvouched(), many}, nil
+		return modbusSession{newModbus(d, conn), w.inputs, !d.vouched(), many}, nil
 	})
 }
 

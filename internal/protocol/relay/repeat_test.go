@@ -1,0 +1,41 @@
+package relay
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/epochrelay/epochrelay/internal/protocol/device"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+)
+
+func TestAnUnshownMoveIsRepeatedForGoodOnlyBehindGoodFlags(t *testing.T) {
+	for _, c := range []struct {
+		outcome device.Outcome
+		flagged bool
+		seconds []int
+	}{
+		{device.Done, false, []int{1, 2, 3, 4}},
+		{device.Done, true, []int{30, 60}},
+		{device.Unknown, true, []int{1, 2, 3, 4, 34, 64}},
+	} {
+		spec, p := Spec{Default: 1, Others: 1, WriteBound: 50 * ms}, &puppet{}
+		p.state = newState(p.now, &spec, p)
+		p.look(device.Reading{Group: 1})
+		unmoved := device.Answer{Outcome: c.outcome, Unfenced: true, Unmoved: true, Flagged: c.flagged}
+		p.choose(p.now, 2, 0, node.CauseGrant)
+		p.answered(p.now, unmoved)
+		var seconds []int
+		for second := 1; second < 70; second++ {
+			p.now += time.Second
+			p.read(p.now)
+			if p.answered(p.now, unmoved); p.mayRepeat(p.now) {
+				seconds = append(seconds, second)
+				p.repeat(p.now)
+				p.answered(p.now, unmoved)
+			}
+		}
+		require.Equal(t, c.seconds, seconds)
+	}
+}

@@ -1,0 +1,14 @@
+# A converter's retry passed for a refusal
+
+**Found by** an independent test of gateways, with a converter that repeats a request whose serial reply is garbled.
+
+**How it showed.** A head took its selection for fast trip, and answered the repeat with "busy". The feeder went back to normal, and the head then went fast above it.
+
+**Cause.** An answer that the protocol defines as "not done" closed the write, whoever had passed it on.
+
+**Fix.** Without `direct`, a write that was sent is never refused, on any protocol, for relays and switchgear. It is waited for like one with no answer.
+Modbus exception 1 costs only W, since that is how a node learns which function its device takes.
+
+**Cost.** A true refusal costs 30 s on a device with neither `direct` nor a pass, and W with a pass.
+
+**Tests.** `TestARefusalThroughAConverterMayBeOfItsRetry` and `TestAConvertersRetryLeavesNoHeadOnFastTrip`. `TestAnUnvouchedRelayIsNotTakenToHaveStayed` had required the bug.
