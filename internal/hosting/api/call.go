@@ -238,7 +238,7 @@ func parseTime(name, text string) (time.Time, error) {
 	if err != nil {
 		return at, control.Refuse(badRequest, "%s must be a time with its zone, such as 2030-05-01T12:00:00Z; in a query, write + as %%2B", name)
 	}
-	return at, nil
+	return node.Bounded(at), nil
 }
 
 func (c *call) readBody(w http.ResponseWriter, rt route) (err error) {
@@ -314,6 +314,14 @@ func (s *Server) finish(w http.ResponseWriter, c *call, answer any, err error) {
 		}
 		code, status, answer = refusal.Code, StatusOf(refusal.Code), Failure{refusal}
 	}
+	var text bytes.Buffer
+	own, isOwn := answer.(http.Handler)
+	if !isOwn {
+		if err := json.NewEncoder(&text).Encode(answer); err != nil {
+			s.finish(w, c, nil, fmt.Errorf("the outcome is %s, but the answer cannot be written: %w", code, err))
+			return
+		}
+	}
 	if c.request.ContentLength != 0 && c.body == nil {
 		w.Header().Set("Connection", "close") // or the answer would wait for the body
 	}
@@ -325,13 +333,13 @@ func (s *Server) finish(w http.ResponseWriter, c *call, answer any, err error) {
 	w.Header().Set(ticketHeader, s.gate.ticket())
 	w.Header().Set("Cache-Control", "no-store")
 	w.Header().Set("X-Content-Type-Options", "nosniff")
-	if own, ok := answer.(http.Handler); ok {
+	if isOwn {
 		own.ServeHTTP(w, c.request)
 		return
 	}
 	w.Header().Set("Content-Type", "application/json")
 	w.WriteHeader(status)
-	_ = json.NewEncoder(w).Encode(answer) // it fails only if the client has gone
+	_, _ = text.WriteTo(w) // it fails only if the client has gone
 }
 
 // logCall keeps readings to the debug level. Orders are logged with their outcome.

@@ -117,6 +117,8 @@ func (s *Server) export(c *call) (any, error) {
 	return document("text/csv; charset=utf-8", out.Bytes()), err
 }
 
+const gapEvent = "event: gap\ndata: {\"kind\":\"gap\",\"text\":\"some events were missed\"}\n\n"
+
 // stream sends server-sent events, for as long as the client keeps up and its token is good.
 func (s *Server) stream(c *call) (any, error) {
 	f, err := s.filter(c)
@@ -138,10 +140,15 @@ func (s *Server) stream(c *call) (any, error) {
 			}
 			_ = out.SetWriteDeadline(time.Now().Add(heartbeat + patience))
 			if f.After = page.Last; page.Gap {
-				fmt.Fprint(w, "event: gap\ndata: {\"kind\":\"gap\",\"text\":\"some events were missed\"}\n\n")
+				fmt.Fprint(w, gapEvent)
 			}
 			for _, e := range page.Events {
-				data, _ := json.Marshal(e) // text and numbers cannot fail
+				data, err := json.Marshal(e)
+				if err != nil {
+					s.log.Error("an event cannot be written", "id", e.ID, "error", err)
+					fmt.Fprint(w, gapEvent)
+					continue
+				}
 				fmt.Fprintf(w, "id: %d\ndata: %s\n\n", e.ID, data)
 			}
 			if out.Flush() != nil {

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -76,9 +77,10 @@ func (s *Server) paced(feeders iter.Seq[control.FeederHistory], out *http.Respon
 // asJSON gives each period a line.
 func (r report) asJSON(out io.Writer) error {
 	text := fmt.Appendf(nil, `{"from": %q, "to": %q, "feeders": [`, milliseconds(r.from), milliseconds(r.to))
+	var unwritten error
 	add := func(before string, value any) {
-		encoded, _ := json.Marshal(value) // it is plain data
-		text = append(append(text, before...), encoded...)
+		encoded, err := json.Marshal(value)
+		text, unwritten = append(append(text, before...), encoded...), cmp.Or(unwritten, err)
 	}
 	between := ""
 	for feeder := range r.feeders {
@@ -90,6 +92,9 @@ func (r report) asJSON(out io.Writer) error {
 		for i := range feeder.Periods { // there is always one
 			add(between+"\n    ", &feeder.Periods[i])
 			between = ","
+		}
+		if unwritten != nil {
+			return unwritten
 		}
 		if _, err := out.Write(append(text, "\n  ]}"...)); err != nil {
 			return err

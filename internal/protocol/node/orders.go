@@ -54,5 +54,16 @@ func FromMillis(ms int64) time.Time {
 	if ms == 0 {
 		return time.Time{}
 	}
-	return time.UnixMilli(ms).UTC()
+	return Bounded(time.UnixMilli(ms).UTC())
+}
+
+// Bounded is the nearest time whose year has four digits in UTC, as JSON demands.
+func Bounded(at time.Time) time.Time {
+	switch year := at.UTC().Year(); {
+	case year < 0:
+		return time.Date(0, time.January, 1, 0, 0, 0, 0, time.UTC)
+	case year > 9999:
+		return time.Date(9999, time.December, 31, 23, 59, 59, 0, time.UTC)
+	}
+	return at
 }

@@ -1,0 +1,28 @@
+package api_test
+
+import (
+	"encoding/json"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/epochrelay/epochrelay/internal/hosting/host"
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
+)
+
+// A time that lies after the year 9999 in UTC stands for that year's last second.
+//
+//reference:operations Standing orders
+func TestAnOrderForEverIsShownAndRecorded(t *testing.T) {
+	inBubble(t, func(t *testing.T, w host.World) {
+		c := runningModes(t, w)
+		c.must("PUT", redFlag, `{"mode": "fast-trip", "at": "0000-01-01T00:00:00+23:00", "until": "9999-12-31T23:59:59-08:00"}`)
+		require.Contains(t, string(c.must("GET", "/v1/orders", "")), `"9999-12-31T23:59:59Z"`)
+		for _, path := range []string{"/v1/utility", "/v1/events", c.zone} {
+			require.True(t, json.Valid(c.must("GET", path, "")), path)
+		}
+		recorded := c.recorded(amid())
+		require.Empty(t, recorded.Doubt)
+		require.Equal(t, plan.FastTrip, recorded.Mode)
+	})
+}
