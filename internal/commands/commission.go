@@ -41,15 +41,12 @@ Exit status 1 means that the relay failed.`,
 				return err
 			}
 			c.KeepIn(data)
-			if modes && c.Relay != nil {
-				c.Relay.Timeout = 0 // as if the plan never leased it
-			}
-			bench, err := service.OpenBench(c, slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), &slog.HandlerOptions{Level: slog.LevelWarn})))
+			bench, err := service.OpenBench(c, modes, slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), &slog.HandlerOptions{Level: slog.LevelWarn})))
 			if err != nil {
 				return fmt.Errorf("%s: %w", args[0], err)
 			}
 			defer bench.Close()
-			if !c.Relay.Leased() {
+			if modes || !c.Relay.Leased() {
 				return commissionModes(cmd, c, bench)
 			}
 			if offline {
@@ -71,18 +68,18 @@ Exit status 1 means that the relay failed.`,
 	return cmd
 }
 
-// commissionModes tests a relay that is never leased.
+// commissionModes tests no lease.
 func commissionModes(cmd *cobra.Command, c *service.Config, bench *service.Bench) error {
 	fmt.Fprintf(cmd.OutOrStdout(), "Only the modes of %s are tested.\n", c.Name)
-	if err := watchRelay(cmd, c, bench); err != nil {
+	if err := watchRelay(cmd, c, bench, relay.CommissionModes); err != nil {
 		return err
 	}
 	fmt.Fprintf(cmd.OutOrStdout(), "%s took and kept the group of each mode. Modes need no pass, so none is logged.\n", c.Name)
 	return nil
 }
 
-func watchRelay(cmd *cobra.Command, c *service.Config, bench *service.Bench) error {
-	if err := relay.Commission(c.Spec(), bench, func(step string) { fmt.Fprintln(cmd.OutOrStdout(), step) }); err != nil {
+func watchRelay(cmd *cobra.Command, c *service.Config, bench *service.Bench, test func(relay.Spec, relay.Bench, func(string)) error) error {
+	if err := test(c.Spec(), bench, func(step string) { fmt.Fprintln(cmd.OutOrStdout(), step) }); err != nil {
 		return broken(fmt.Errorf("%s failed: %w", c.Name, err))
 	}
 	return nil
@@ -108,7 +105,7 @@ func commission(cmd *cobra.Command, c *service.Config, bench *service.Bench, cli
 	}
 	fmt.Fprintf(out, "%s must fall back to group %d, %v after its last pulse.\n", c.Name, c.Relay.Default, c.Relay.Timeout)
 	bench.Ask = func() { fmt.Fprintln(out, "Cut the relay's power now, and restore it at once.") }
-	if err := watchRelay(cmd, c, bench); err != nil {
+	if err := watchRelay(cmd, c, bench, relay.Commission); err != nil {
 		return err
 	}
 	if err := service.KeepPass(c, c.Pass()); err != nil {

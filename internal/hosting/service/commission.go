@@ -33,13 +33,13 @@ type Bench struct {
 var _ relay.Bench = (*Bench)(nil)
 
 // OpenBench connects to a node's relay. It holds the node's claim, so that the node cannot run meanwhile.
-func OpenBench(c *Config, log *slog.Logger) (*Bench, error) {
+func OpenBench(c *Config, modesAlone bool, log *slog.Logger) (*Bench, error) {
 	switch why := c.Unleased(); {
 	case c.Relay == nil || c.Device == nil:
 		return nil, errors.New("it is not the configuration of a relay with a device")
-	case why != "" && c.Relay.Leased():
+	case why != "" && c.Relay.Leased() && !modesAlone:
 		return nil, fmt.Errorf("the relay cannot be leased, because %s. With --modes its modes alone are tested", why)
-	case !c.Relay.Leased() && c.Relay.Others == 0:
+	case (modesAlone || !c.Relay.Leased()) && c.Relay.Others == 0:
 		return nil, relay.ErrNothingToTest
 	}
 	b := &Bench{answers: make(chan device.Answer, 1), direct: c.Device.Direct, note: noteOf(c, log)}

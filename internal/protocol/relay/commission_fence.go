@@ -92,7 +92,7 @@ func (c commissioning) refusesPulse() error {
 // fencesMode holds the selection of a default, from another. A relay that is never leased needs no fence: its node waits
 // for a write that a converter may hold. But the relay is taken to keep to its write bound, so a select that it has must work.
 func (c commissioning) fencesMode(group plan.Group) error {
-	if !c.Leased() && c.Direct() {
+	if !c.forLeases && c.Direct() {
 		return nil
 	}
 	from, err := c.look()
@@ -104,7 +104,7 @@ func (c commissioning) fencesMode(group plan.Group) error {
 	switch found, err := c.look(); {
 	case err != nil:
 		return err
-	case unfenced && c.Leased():
+	case unfenced && c.forLeases:
 		return errNoFence
 	case !unfenced && found != from:
 		return errTakenLate
