@@ -12,6 +12,9 @@ import (
 // confirmPatience is how long a Station waits for a master to confirm a fragment.
 const confirmPatience = 5 * time.Second
 
+// announceAfter lets a master that polls on a new connection learn of a restart from its answer.
+const announceAfter = 500 * time.Millisecond
+
 // Station is an outstation for a control room: thousands of binary inputs with timed events of class 1, and latches that must be selected first.
 // Outstation stands in for one relay instead, faults and all.
 type Station struct {
@@ -26,7 +29,20 @@ type Station struct {
 type Seat struct {
 	// confirmed counts the table's events that the master has, or that came before its time.
 	confirmed int
-	restarted bool
+	// restarted is the indication. announced is set once the master has confirmed an empty response that had it.
+	restarted, announced bool
+	subscribed           bool
+	// sequence numbers the last unsolicited response, which is offered until it is confirmed.
+	sequence byte
+	offered  *offer
+	// lastRequest gets lastAnswer again if it is repeated, so that no control runs twice.
+	lastRequest, lastAnswer []byte
+}
+
+// offer is a fragment that waits for its confirmation. It has the events from one count up to another.
+type offer struct {
+	fragment   []byte
+	from, upto int
 }
 
 // NewSeat is for a master that has not connected before.
@@ -41,18 +57,19 @@ type sitting struct {
 	inbox
 	link link
 	// next is a request that came during the wait for a confirmation.
-	next       []byte
-	subscribed bool
-	sequence   byte
-	selection  selection
-	// lastRequest gets lastAnswer again if it is repeated, so that no control runs twice.
-	lastRequest, lastAnswer []byte
+	next      []byte
+	selection selection
+	// unasked fires while no answer on this connection has shown the master the indications.
+	unasked <-chan time.Time
 }
 
 // Serve answers a master until the connection fails. The caller must then close it. A seat has one connection at a time.
 func (s *Station) Serve(conn io.ReadWriter, seat *Seat) (err error) {
 	t := &sitting{Station: s, Seat: seat, link: link{in: bufio.NewReader(conn), out: conn, addressed: true, own: s.Address, peer: s.MasterAddress}}
-	t.inbox = t.link.listen()
+	t.inbox, t.unasked = t.link.listen(), time.After(announceAfter)
+	if t.lastRequest != nil && t.lastRequest[1] != operate {
+		t.lastRequest = nil // a master that has restarted may begin with any other
+	}
 	defer close(t.done)
 	for err == nil {
 		err = t.step()
@@ -74,18 +91,37 @@ func (s *sitting) step() error {
 		return err
 	case s.next = <-s.requests:
 	case <-now.outdated:
+	case <-s.unasked:
+		return s.announce()
 	}
 	return nil
 }
 
-// Unsolicited responses begin once a master enables class 1 on its connection. There is no empty one at the start.
+// announcement is the control byte of the empty unsolicited response.
+const announcement = onlyFragment | wantsConfirm | unsolicited
+
+// After a restart, a master that connects and asks nothing for 0.5 s gets an empty unsolicited response, every 5 s until it confirms that.
+//
+//reference:scada Device profile
+func (s *sitting) announce() error {
+	if !s.restarted || s.announced {
+		return nil
+	}
+	s.unasked = time.After(confirmPatience)
+	return s.link.send(s.fragment(announcement, unsolicitedResponse, 0, part{}))
+}
+
+// Unsolicited events go on from when a master enables class 1 until it disables it, across connections. A retry is unchanged.
 //
 //reference:scada Device profile
 func (s *sitting) volunteer(now snapshot) error {
-	r := s.newReply(now)
-	r.addEvents(eventsPerFragment)
-	s.sequence++
-	_, err := s.deliver(onlyFragment|unsolicited|s.sequence&fragmentSequence, unsolicitedResponse, 0, r.fragments()[0])
+	if s.offered == nil || s.offered.from != s.confirmed {
+		r := s.newReply(now)
+		r.addEvents(eventsPerFragment)
+		s.sequence++
+		s.offered = s.offer(onlyFragment|unsolicited|s.sequence&fragmentSequence, unsolicitedResponse, 0, r.fragments()[0])
+	}
+	_, err := s.deliver(s.offered)
 	return err
 }
 
@@ -104,11 +140,16 @@ func (s *sitting) fragment(control, function byte, indications uint16, p part) [
 	return append(binary.BigEndian.AppendUint16([]byte{control, function}, indications), p.body...)
 }
 
-// deliver sends a part, and waits for its confirmation. Without that, its events stay owed.
-func (s *sitting) deliver(control, function byte, indications uint16, p part) (confirmed bool, err error) {
-	err = s.link.send(s.fragment(control|wantsConfirm, function, indications, p))
+func (s *sitting) offer(control, function byte, indications uint16, p part) *offer {
+	return &offer{s.fragment(control|wantsConfirm, function, indications, p), s.confirmed, p.upto}
+}
+
+// deliver sends an offer, and waits for its confirmation. Without that, its events stay owed.
+func (s *sitting) deliver(o *offer) (confirmed bool, err error) {
+	control, function := o.fragment[0], o.fragment[1]
+	err = s.link.send(o.fragment)
 	overdue := time.After(confirmPatience)
-	for err == nil {
+	for err == nil && (function == response || s.subscribed) {
 		select {
 		case err = <-s.lost:
 		case <-overdue:
@@ -116,7 +157,7 @@ func (s *sitting) deliver(control, function byte, indications uint16, p part) (c
 		case request := <-s.requests:
 			switch {
 			case bytes.Equal(request, confirmationOf(control)):
-				s.confirmed = max(s.confirmed, p.upto)
+				s.confirmed = max(s.confirmed, o.upto)
 				return true, nil
 			case request[1] == confirm:
 			case function == response: // the master has given this answer up
@@ -138,6 +179,9 @@ func (s *sitting) deliver(control, function byte, indications uint16, p part) (c
 func (s *sitting) answer(request []byte) error {
 	sequence, function := request[0]&fragmentSequence, request[1]
 	switch {
+	case bytes.Equal(request, confirmationOf(announcement)):
+		s.announced = true
+		return nil
 	case function == confirm, request[0]&onlyFragment != onlyFragment:
 		return nil
 	case function != read && bytes.Equal(request, s.lastRequest):
@@ -145,11 +189,12 @@ func (s *sitting) answer(request []byte) error {
 	}
 	selected := s.selection
 	s.selection, s.lastRequest = selection{}, nil
-	if function == read {
-		return s.answerRead(sequence, request[requestHeader:])
-	}
 	if unanswered(function) {
 		return nil
+	}
+	s.unasked = nil
+	if function == read {
+		return s.answerRead(sequence, request[requestHeader:])
 	}
 	body, rejected := s.obey(slices.Clone(request), selected)
 	s.lastRequest, s.lastAnswer = request, s.fragment(onlyFragment|sequence, response, rejected, part{body: body})
@@ -184,7 +229,7 @@ func (s *sitting) obey(request []byte, selected selection) (body []byte, rejecte
 	case len(headers) != 1 || !headers[0].clearsRestart():
 		return nil, badParameter
 	default:
-		s.restarted = false
+		s.restarted, s.offered = false, nil // a retry would show the restart again
 	}
 	return nil, 0
 }
@@ -208,7 +253,7 @@ func (s *sitting) answerRead(sequence byte, objects []byte) error {
 		if last && p.upto == 0 {
 			return s.link.send(s.fragment(control, response, r.rejected, p))
 		}
-		if confirmed, err := s.deliver(control, response, r.rejected, p); !confirmed {
+		if confirmed, err := s.deliver(s.offer(control, response, r.rejected, p)); !confirmed {
 			return err
 		}
 	}
