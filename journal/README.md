@@ -251,6 +251,7 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 | [A little loss made a sound follower silent](bug-follower-silent-by-chance.md) | `TestAFollowerThatMissesThreeQuestionsIsNotSilent`, `TestNoMachineIsTroubledByAStormOnLossyLinksOrByARelayThatCannotBeRead` |
 | [A directional relay saw a neighbour's fault as forward](bug-forward-on-a-neighbours-fault.md) | `TestARecloserSpeedsUpBetweenTheHeadsTwoBridges`, `TestARecloserThatOutwaitsAMachineCostsNoMoreWaves`, `TestARelayIsProvenAgainstAllThatItSeesOfANeighboursFault` |
 | [A new leader renewed a lease that its relay had overstayed](bug-found-lease-hides-dead-logic.md) | `TestAFallbackThatIsMissedRevokesThePassThoughTheLeaderIsNew`, `TestASoundRelayThatRestartsWithItsLeaderKeepsItsPass` |
+| [A logger's stored output was believed](bug-frozen-logger.md) | `TestALoggersRegistersAreBelievedOnlyWhileTheyChange` |
 | [Missing events read as "nothing happened"](bug-gaps-read-as-nothing.md) | `TestAReaderFromALifeWithALaterClockIsToldOfAGap`, `TestAZonesNotableEventsOutlastItsRoutineOnes`, `TestAnExportKnowsWhatOnlyAZonesOwnListHad`, `TestAnExportOfAnUnwatchedTimeSaysSo`, `TestTheConsoleTakesOnlyTimesThatHaveBeen` |
 | [The guard against late orders refused good ones](bug-gate-refuses-too-much.md) | `TestAnOrderIsOvertakenOnlyByOneAboutTheSameThing`, `TestAnOrderThatAProxyDeliversLateWithNoTicketIsDropped`, `TestAnOrderThatMayHaveBeenOvertakenNeedsItsClientToAnswer`, `TestAnOrderThatWaitedForAReadingDoesNotUndoALaterOne`, `TestTLSAndNewTokens` |
 | [A gateway that was left running ended its successor's lease](bug-gateway-left-running.md) | `TestAGatewayThatHasMovedStillEndsALeaseThatDeadLogicKeeps`, `TestAGatewayThatIsLeftRunningOnItsOldMachineEndsNoLeaseOfTheNew`, `TestAGatewayThatMovesWithAnImageOfItsDiskEndsNoLeaseOfTheNew` |
@@ -292,10 +293,12 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 | [With no agent, a logger's reads kept a plant limited for good](bug-logger-keeps-a-limit.md) | `TestAnInverterThatALoggerReadsIsFreedInFifteenSeconds` |
 | [A stale gateway wrote, because its machine also had an agent](bug-lone-agent-frees-a-stale-gateway.md) | `TestAGatewayThatMissesARolloutWithItsAgentsSelectsNoGroup`, `TestANodeThatHearsOnlyALoneAgentSelectsNoGroup` |
 | [A lone node that knew a higher log stayed silent](bug-lone-node-stays-silent.md) | `TestALoneNodeShowsThatALogWasBegunTooLowThoughItsFounderHasRestarted` |
+| [A SCADA master kept a false "achieved"](bug-master-keeps-a-false-achieved.md) |  |
 | [A node's memory was lost, shared or kept too long](bug-memory-misplaced.md) | `TestADataFolderThatCannotBeListedIsNotTakenForEmpty`, `TestADiskThatHangsHoldsUpNoRevocation`, `TestADoubtOutlastsTheLossOfTheWholeDataFolder`, `TestAMemoryFollowsAMoveAfterANewKeyThoughNoFactHasChanged`, `TestAMemoryFollowsItsDeploymentThroughANewKeyAndAMoveAtOnce`, `TestAMemoryThatCannotBeRenamedIsNotLost`, `TestANodeThatRestartsWaitsForTheMoveThatItRemembers`, `TestCommissioningAsRootLeavesTheMemoryToItsNode`, `TestCommissioningChangesThePassAndNothingElseOrSaysThatItCannot`, `TestNodesThatShareADataFolderChangePlanOneByOne`, `TestOnlyCommissioningEndsADoubtThatNoLeaderHeard` |
 | [A relay on a radio link was never told of an epoch that it missed](bug-missed-notice-on-radio.md) | `TestARelayOnARadioLinkIsToldAgainOfAnEpochThatItMissed` |
 | [Nodes of 253d071 could not read updated ones](bug-mixed-releases.md) | `TestOpensVersionTwo` |
 | [Imported models were misread, with no note](bug-models-misread.md) | `TestABankWorksWithoutOneOfItsThreeBuses`, `TestAGeneratorThatMayBeDispatchedBelowZeroIsALoad`, `TestAListsRowReplacesEveryLegOfASite`, `TestALoadThatMayBeDispatchedBelowZeroIsASiteToo`, `TestAMachineIsGroundedThroughItsNeutralImpedance`, `TestANameThatFitsTwoThingsIsAnError`, `TestARelayMayMeasureInABanksBushings`, `TestARelayProtectsOnlyWhatLiesBeyondItsCTs`, `TestARelayThatMeasuresAcrossABankIsRefused`, `TestARelayThatMeasuresAnotherBranchOfItsBusIsRefused`, `TestARelayThatMeasuresInABankDoesNotProtectTheLineBeforeIt`, `TestATapWithNoNeutralDoesNothing`, `TestAnAutotransformerHasOneStarPoint`, `TestAnAutotransformersTapChangesOneCoil`, `TestAnyGeneratorWithNegativePowerIsALoad`, `TestExternalGridsAreInPhaseAcrossABank`, `TestPandapowerErrors`, `TestReactivePowerCountsAtBothEndsOfItsRange`, `TestWhatASiteIsSetToAbsorbIsALoad` |
+| [Commissioning passed a relay that fell out of fast trip](bug-modes-test-did-not-wait.md) | `TestAnInterruptedTestOfLeasesRemembersTheMode`, `TestTheTestOfModesAloneOutlastsTheHeartbeat` |
 | [A relay's move passed in one step](bug-moved-relay-on-a-split-line.md) | `TestAnAmendmentDoesNotMoveARelay` |
 | [Moves that never end on radio links](bug-moves-on-radio.md) |  |
 | [A person who changed nothing stalled a change of mode until a release](bug-needless-release-as-a-change-begins.md) |  |
@@ -316,6 +319,7 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 | [An order finishes past a silent relay that a person has moved](bug-order-finishes-past-a-silent-relay.md) | `TestAnOrderDoesNotFinishPastASilentRelayThatAPersonHasMoved` |
 | [An order that the network held through a lockout counted as new](bug-order-held-by-the-network.md) | `TestAnOrderIsNotAgedByTheWaitForTheLastAnswer`, `TestAnOrderThatTheNetworkHoldsThroughALockoutIsDropped`, `TestAnOrderWithNoDateThatTheNetworkHoldsThroughALockoutIsDropped` |
 | [An order from before the end of a lockout closed the switch](bug-order-outlasts-lockout.md) | `TestARepeatGivesNoLeaveToCloseOntoALockout`, `TestARequestThatLandsAfterALockoutIsNoOrder`, `TestARequestThatLapsesBarsAsALockoutDoes`, `TestARequestThatMayHaveChangedInALockoutIsNoOrder`, `TestASectionThatOpensUnseenVoidsItsOrderThoughItsDiskIsLost`, `TestAnOpeningThatWasRefusedIsNotTakenForTheGatewaysOwn`, `TestAnOrderLapsesWhileItsNodeWaitsForTheLog`, `TestAnOrderThatMayHaveWaitedForTheAPIThroughALockoutIsDropped`, `TestAnOrderThatWaitedForItsGatewayThroughALockoutIsDropped`, `TestSwitchesInAnyOrder` |
+| [An order "until 9999" stopped a feeder's record](bug-order-until-9999.md) | `TestAnOrderForEverIsShownAndRecorded`, `TestEveryTimeThatALogMayHoldCanBeRecorded` |
 | [A relay moved out of turn after people had set another mode's groups](bug-out-of-turn-after-people.md) | `TestRelaysThatANewChoiceStrandsGoBackBeforeAnyGoesStraight` |
 | [A restarted API's pages of holds ended leases](bug-pages-fill-the-link.md) | `TestADistantFollowerDoesNotSlowAReaderOfTheHolds`, `TestAReaderFetchesTheHoldsOnTheThinnestLinksAndDisturbsNobody` |
 | [The study and the report mixed one mode with another](bug-pages-mix-modes.md) | `TestAViolationOfAModesOrderNamesARelayThatLagged`, `TestEverySettingAndCurveOfTheStudyIsThePlans`, `TestOnlyARelayThatWasBypassedIsDrawnSo`, `TestTheStudySaysWhereFastTripFallsShort` |
@@ -367,6 +371,7 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 | [A search of the record passed what lay before a repeated state](bug-search-passes-a-repeated-state.md) | `TestAStateThatIsRepeatedInMidFileHidesNothingBeforeIt`, `TestLinesThatWaitedForAFullDiskAreFound` |
 | [A node's own failures stopped it, or were not shown](bug-silent-local-failures.md) | `TestAFeederWithMoreRelaysThanCanBeNumberedIsRefused` |
 | [A permit counted a site at less than it might give](bug-site-counted-too-low.md) | `TestAHeldSiteCountsAtNameplateForPermits`, `TestAMachineHasNoPermitWhileAnIslandShedsIt`, `TestAReportingSiteCountsAtNameplateFromItsRestartUntilItsNextReport` |
+| [A generating or charging site was shown as off](bug-site-shown-as-off.md) |  |
 | [A proven ground pickup tripped on a neighbour's fault](bug-sites-in-the-base.md) | `TestTheLowestGroundPickupThatIsProvenRidesANeighboursFaultInPartSun` |
 | [One slow site made relays switch for ever](bug-slow-site.md) | `TestALinkThatKeepsDroppingOutStopsMovingRelays`, `TestASiteWithAnyDelayAndJitterStopsMovingRelays`, `TestASlowSiteCostsGainOnce`, `TestCutOffRelaysFallBackAndCatchUp` |
 | [Slow switchgear took an order from a lockout](bug-slow-switchgear-takes-an-old-order.md) | `TestSlowSwitchgearTakesNoOrderFromWhenItWasReadToBeLockedOut` |

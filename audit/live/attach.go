@@ -37,6 +37,7 @@ poll_ms = %[1]d
 ` + dnp3Points + `[profile.inverter]
 protocol = "sunspec"
 sole_writer = true
+direct = true
 switch_ms = %[2]d
 `
 

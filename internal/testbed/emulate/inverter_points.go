@@ -17,6 +17,7 @@ import (
 const (
 	missing, missingSigned = 0xffff, 0x8000
 	tenthsOfPercent        = 0xffff // a scale factor of -1
+	hundredths             = 0xfffe
 )
 
 // block returns a model's registers. Points that are not given are left at 0.
@@ -62,8 +63,8 @@ func (f *InverterFront) base() int {
 
 // blocks is the whole map: the marker, each model with the controls last, and the end.
 //
-// The inverter has models 1, 103, 121, 122 and 123, from address 40000. `--quirks 700-series` gives models 701 to 704. Points that
-// the gateway does not use read 0.
+// The inverter has models 1, 103, 121, 122 and 123, from address 40000. `--quirks 700-series` gives models 701 to 704. The frequency
+// wanders, and other points that the gateway does not use read 0.
 //
 //reference:emulators The inverter
 func (f *InverterFront) blocks(v *model.Inverter) [][]uint16 {
@@ -102,9 +103,9 @@ func (f *InverterFront) blocks(v *model.Inverter) [][]uint16 {
 			all = append(all, block(id, length, points))
 		}
 	}
-	old := !f.has(Series700)
-	add(old, 103, 50, map[int]uint16{14: watts, 15: scale, 38: 1 + operatingState(r)})
-	add(!old, 701, 153, map[int]uint16{3: bit(r.Output.Connected), 4: operatingState(r), 5: bit(r.Output.Connected), 10: watts, 116: scale})
+	old, hertz := !f.has(Series700), uint16(5997+time.Now().UnixMilli()/130%7)
+	add(old, 103, 50, map[int]uint16{14: watts, 15: scale, 16: hertz, 17: hundredths, 38: 1 + operatingState(r)})
+	add(!old, 701, 153, map[int]uint16{3: bit(r.Output.Connected), 4: operatingState(r), 5: bit(r.Output.Connected), 10: watts, 18: hertz, 115: hundredths, 116: scale})
 	rating := bit(f.storage) * power(f.wMax())
 	add(old && (f.storage || f.has(EmptyStorage)), 124, 24, map[int]uint16{2: rating})
 	add(!old && (f.storage || f.has(EmptyStorage)), 713, 7, map[int]uint16{2: cmp.Or(rating, missing)})

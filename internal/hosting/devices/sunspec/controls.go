@@ -213,6 +213,9 @@ func (v *Inverter) Restrict(limit float64, revert time.Duration) (Reading, error
 	if err != nil || limit == NoLimit || reading.Owned {
 		return reading, err
 	}
+	if err := v.CanWrite(); err != nil { // it may have fallen asleep since
+		return reading, err
+	}
 	if v.Revert() != revert {
 		return reading, fmt.Errorf("a revert time of %d s does not read back", seconds)
 	}

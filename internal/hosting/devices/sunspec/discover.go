@@ -7,6 +7,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/epochrelay/epochrelay/internal/hosting/devices/modbus"
 )
@@ -41,6 +42,8 @@ type Inverter struct {
 	// last has the polled models as they were last read, and wMax the last WMax that was given.
 	last map[uint16][]uint16
 	wMax float64
+	// stirred is when a reading last differed from the one before, or zero.
+	stirred time.Time
 }
 
 // span is a model's registers, up to the last that is needed.
@@ -60,7 +63,7 @@ func isRefusal(err error) bool {
 
 // Discover walks a device's models.
 func Discover(registers Registers) (*Inverter, error) {
-	v := &Inverter{Registers: registers, models: map[uint16]int{}, ledger: ledger{faithful: map[float64]bool{}}}
+	v := &Inverter{Registers: registers, ledger: ledger{faithful: map[float64]bool{}}}
 	err := v.walk()
 	if err == nil {
 		v.identity, err = v.readIdentity()
@@ -79,7 +82,7 @@ func Discover(registers Registers) (*Inverter, error) {
 	m := meters[v.meter]
 	needed := maps.Clone(storageRatings)
 	maps.Copy(needed, map[uint16]int{
-		v.meter: max(m.scale, m.state), modelSettings: settingsWMaxScale, modelStatus: statusWAvailScale, modelControls: limitScale,
+		v.meter: max(m.scale, m.varScale, m.state), modelSettings: settingsWMaxScale, modelStatus: statusWAvailScale, modelControls: limitScale,
 		modelCapacity: capacityScale, modelEnterService: servicePermitted, modelDERControls: derScale,
 	})
 	for id, last := range needed {
@@ -101,16 +104,18 @@ func (v *Inverter) walk() error {
 	if err != nil {
 		return err
 	}
-	for count := 0; count < mostModels && address+modelHeader <= math.MaxUint16; count++ {
+	var listed []span
+	for len(listed) < mostModels && address+modelHeader <= math.MaxUint16 {
 		header, err := v.readHeader(address)
-		switch {
-		case err != nil || header == nil:
-			v.end = address
+		if err != nil {
 			return err
-		case v.has(header[0]) && (header[0] == modelControls || header[0] == modelDERControls):
-			return errors.New("several inverters share this unit ID; a site must be one")
 		}
-		v.models[header[0]] = address
+		if header == nil {
+			v.end = address
+			v.models, err = inverterAmong(listed)
+			return err
+		}
+		listed = append(listed, span{model: header[0], address: address})
 		address += modelHeader + int(header[1])
 	}
 	return errors.New("the list of SunSpec models does not end")

@@ -2,15 +2,22 @@ package sunspec
 
 import (
 	"errors"
+	"fmt"
 	"math"
+	"slices"
+	"time"
 )
 
 // idleShare is the most of WMax that a meter may show for an inverter that gives nothing.
 //
-// An inverter that gives over 0.5% of `WMax` is on the grid, whatever state it shows.
+// An inverter that gives or takes over 0.5% of `WMax`, in watts or vars, is on the grid whatever state it shows. So is one whose
+// storage is operating. A power of over twice `WMax` is not believed.
 //
 //reference:devices Inverters
-const idleShare = 0.005
+const idleShare, absurdShare = 0.005, 2
+
+// standbyWatts is more than an inverter draws while it is asleep. It serves until one has given its WMax.
+const standbyWatts = 1000
 
 // Reading is an inverter's state. Powers are in watts.
 type Reading struct {
@@ -34,6 +41,7 @@ func (v *Inverter) Read() (r Reading, err error) {
 	if err != nil {
 		return r, err
 	}
+	v.noteChange(found)
 	v.last = found
 	if v.controls() == modelDERControls { // although the device may have model 123 too
 		v.pollLast(v.models[modelDERControls])
@@ -41,11 +49,11 @@ func (v *Inverter) Read() (r Reading, err error) {
 	m, points := meters[v.meter], v.last[v.meter]
 	state := points[m.state] - m.firstState
 	r.OnGrid = state != stateOff && state != stateSleeping && state != stateFault && state != stateStandby
-	r.Output, r.Ready, r.Throttled = m.output(points), true, state == stateThrottled
+	r.Output, r.Ready, r.Throttled = m.power(points, m.watts, m.scale), true, state == stateThrottled
 	// An inverter that is asleep may give no values.
 	if most := v.readWMax(); most > 0 {
 		v.wMax = most
-	} else if r.OnGrid || v.wMax == 0 && r.Output > 0 {
+	} else if r.OnGrid || v.wMax == 0 && (r.Output > 0 || r.Output < -standbyWatts) {
 		return r, ErrNoWMax
 	}
 	if r.WMax = v.wMax; math.IsNaN(r.Output) || math.IsInf(r.Output, 0) {
@@ -53,10 +61,19 @@ func (v *Inverter) Read() (r Reading, err error) {
 			return r, errors.New("the inverter is running, and gives no W")
 		}
 	}
+	if r.WMax > 0 && math.Abs(r.Output) > absurdShare*r.WMax {
+		return r, fmt.Errorf("the inverter shows %g W, and its WMax is %g", r.Output, r.WMax)
+	}
 	// A plant may show the state of its worst unit, and a state that is not implemented may read as off.
-	r.OnGrid = r.OnGrid || r.Output > idleShare*r.WMax
+	flows := func(power float64) bool { return r.WMax > 0 && math.Abs(power) > idleShare*r.WMax }
+	r.OnGrid = r.OnGrid || flows(r.Output) || flows(m.power(points, m.vars, m.varScale))
 	if status := v.last[modelStatus]; status != nil {
-		r.Ready = r.OnGrid || status[statusPVConn]&pvAvailable != 0
+		storage := status[statusStorConn]
+		if storage == noUnsigned {
+			storage = 0
+		}
+		r.OnGrid = r.OnGrid || storage&connOperating != 0
+		r.Ready = r.OnGrid || (status[statusPVConn]|storage)&connAvailable != 0
 		if available := unsigned(status[statusWAvail], status[statusWAvailScale]); available > 0 {
 			r.Available = available
 		}
@@ -72,14 +89,25 @@ func (v *Inverter) Read() (r Reading, err error) {
 	return r, nil
 }
 
-func (m meter) output(points []uint16) float64 {
+func (v *Inverter) noteChange(found map[uint16][]uint16) {
+	for model, before := range v.last {
+		if !slices.Equal(before, found[model]) {
+			v.stirred = time.Now()
+		}
+	}
+}
+
+// Stirred is when any register was last seen to change. It is zero until one has.
+func (v *Inverter) Stirred() time.Time { return v.stirred }
+
+func (m meter) power(points []uint16, at, scale int) float64 {
 	switch {
 	case m.float:
-		return float64(math.Float32frombits(long(points[m.watts:])))
-	case points[m.watts] == noSigned:
+		return float64(math.Float32frombits(long(points[at:])))
+	case points[at] == noSigned:
 		return math.NaN()
 	}
-	return scaled(float64(int16(points[m.watts])), points[m.scale])
+	return scaled(float64(int16(points[at])), points[scale])
 }
 
 func long(points []uint16) uint32 { return uint32(points[0])<<16 | uint32(points[1]) }

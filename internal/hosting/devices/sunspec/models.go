@@ -24,19 +24,19 @@ const modelCommon, commonText = 1, 64
 
 // meter is a model that gives output and operating state.
 type meter struct {
-	watts, scale, state int
-	// float says that watts is a floating-point number, with no scale.
+	watts, scale, vars, varScale, state int
+	// float says that watts and vars are floating-point numbers, with no scale.
 	float bool
 	// firstState is the number of the state "off".
 	firstState uint16
 }
 
 var (
-	integerMeter = meter{watts: 14, scale: 15, state: 38, firstState: 1}
-	floatMeter   = meter{watts: 22, state: 48, float: true, firstState: 1}
+	integerMeter = meter{watts: 14, scale: 15, vars: 20, varScale: 21, state: 38, firstState: 1}
+	floatMeter   = meter{watts: 22, vars: 28, state: 48, float: true, firstState: 1}
 	meters       = map[uint16]meter{
 		101: integerMeter, 102: integerMeter, 103: integerMeter, 111: floatMeter, 112: floatMeter, 113: floatMeter,
-		701: {watts: 10, scale: 116, state: 4},
+		701: {watts: 10, scale: 116, vars: 12, varScale: 119, state: 4},
 	}
 )
 
@@ -65,9 +65,12 @@ const (
 )
 
 const (
-	modelStatus       = 122
-	statusPVConn      = 2
-	pvAvailable       = 1 << 1
+	modelStatus    = 122
+	statusPVConn   = 2
+	statusStorConn = 3
+	// These are bits of both.
+	connAvailable     = 1 << 1
+	connOperating     = 1 << 2
 	statusWAvail      = 31
 	statusWAvailScale = 32
 
