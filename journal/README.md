@@ -187,6 +187,7 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 
 | Entry | Tests that it names |
 |---|---|
+| [A new import dropped edits with no word](bug-a-new-import-drops-edits.md) | `TestNoEditOfAnyFieldVanishes` |
 | [`plan --after` made a plan that could not be rolled out](bug-after-plan-has-no-order.md) | `TestAPlanThatIsMadeAfterAnotherHasASafeOrder` |
 | [`amend` moved a relay unproven](bug-amend-moves-a-relay.md) | `TestAnAmendmentDoesNotMoveARelay` |
 | [Three answers gave a leave that the zone had not](bug-answers-that-give-leave.md) | `TestADeclinedRestorationSaysWhileItsSectionMustStayOpen`, `TestAMachineHasNoPermitOnAnOldViewOfItsIsland`, `TestAMachineHasNoPermitWhileTheNodeOfAnIslandThatShedsItIsSilent`, `TestARepeatGivesNoLeaveToCloseThatAFirstRequestWouldNotGet` |

@@ -77,14 +77,14 @@ func earlierGrid(keep, out string) (*grid.Grid, error) {
 	}
 	defer files.Release(out)
 	if keep != "" {
-		return grid.ReadFile(keep)
+		return grid.ReadAsWritten(keep)
 	}
 	text, err := files.ReadText(out)
 	isGrid := strings.Contains(text, "[[feeder]]") || files.HasTOMLKey(text, "feeder") // the first holds for a damaged one too
 	if err == nil && !isGrid {
 		return nil, nil
 	}
-	return grid.ReadFile(out)
+	return grid.ReadAsWritten(out)
 }
 
 // networkFlags binds the flags that supply what a model lacks.

@@ -1,7 +1,6 @@
 package grid
 
 import (
-	"cmp"
 	"fmt"
 	"path/filepath"
 
@@ -159,16 +158,23 @@ type shuntEntry struct {
 }
 
 // ReadFile reads and validates a grid file.
-func ReadFile(path string) (*Grid, error) {
+func ReadFile(path string) (*Grid, error) { return readFile(path, false) }
+
+// ReadAsWritten is ReadFile for a grid that is only to be written again. It keeps its DefaultType apart from its relays.
+func ReadAsWritten(path string) (*Grid, error) { return readFile(path, true) }
+
+func readFile(path string, asWritten bool) (*Grid, error) {
 	text, err := files.ReadTextUpTo(path, MaxBytes)
 	if err != nil {
 		return nil, err
 	}
-	return Parse(path, text)
+	return parse(path, text, asWritten)
 }
 
 // Parse reads and validates a grid file's text. Path names it in errors.
-func Parse(path, text string) (*Grid, error) {
+func Parse(path, text string) (*Grid, error) { return parse(path, text, false) }
+
+func parse(path, text string, asWritten bool) (*Grid, error) {
 	f := file{Limits: DefaultLimits()}
 	err := files.DecodeTOML(path, text, &f)
 	// Another version's keys are not mistakes, so the version is named first.
@@ -181,7 +187,7 @@ func Parse(path, text string) (*Grid, error) {
 	if err != nil {
 		return nil, err
 	}
-	g, err := f.grid(filepath.Dir(path))
+	g, err := f.grid(filepath.Dir(path), asWritten)
 	if err == nil {
 		err = g.Validate()
 	}
@@ -199,7 +205,7 @@ func (g *Grid) Text() ([]byte, error) { return toml.Marshal(g.file()) }
 func (g *Grid) WriteFile(path string) error {
 	f := g.file()
 	for i, r := range g.Relays {
-		if g.Marks != "" && r.SwitchTime == cmp.Or(r.Type, defaultType).Blind {
+		if g.Marks != "" && r.SwitchTime == g.TypeOf(&r).Blind {
 			f.Relays[i].SwitchTimeText = ""
 		}
 	}

@@ -12,6 +12,8 @@ type Grid struct {
 	Assumed []string
 	// Marks are digests of what an import wrote, by which the next one tells a user's edits. Nothing else reads them.
 	Marks string
+	// DefaultType is set only in an import, whose relays are yet to take it. Parse gives it to them, and leaves this empty.
+	DefaultType string
 
 	Buses        []Bus
 	Conductors   []Conductor

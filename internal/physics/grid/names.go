@@ -20,7 +20,7 @@ func each[From, To any](list []From, convert func(From) To) []To {
 func (g *Grid) file() *file {
 	bus := func(i int) string { return g.Buses[i].Name }
 	return &file{
-		Version: Version, Name: g.Name, Limits: g.Limits, LeftOut: g.LeftOut, Assumed: g.Assumed, Imported: imported{g.Marks},
+		Version: Version, Name: g.Name, Limits: g.Limits, LeftOut: g.LeftOut, Assumed: g.Assumed, Imported: imported{g.Marks}, DefaultType: g.DefaultType,
 		Feeders: g.Feeders, Conductors: g.Conductors, Buses: g.Buses,
 		Sources: each(g.Sources, func(s Source) sourceEntry { return sourceEntry{s, bus(s.Bus)} }),
 		Sites: each(g.Sites, func(s Site) siteEntry {
@@ -46,7 +46,7 @@ func (g *Grid) file() *file {
 		}),
 		Relays:     each(g.Relays, g.relayEntry),
 		RelayTypes: each(g.ownTypes(), entryOfType),
-		Curves: each(g.ownCurves(), func(c NamedCurve) curveEntry {
+		Curves: each(g.OwnCurves(), func(c NamedCurve) curveEntry {
 			return curveEntry{Name: string(c.Name), Points: lists(c.Table.Points), Fuse: c.Table.Fuse, Clearing: lists(c.Table.Clearing)}
 		}),
 	}
@@ -60,6 +60,8 @@ type resolver struct {
 	declared    Grid
 	defaultType *RelayType
 	imported    bool
+	// asWritten leaves a relay without the default type.
+	asWritten bool
 }
 
 func (r *resolver) learn(table string, names []string) {
@@ -92,8 +94,8 @@ func (r *resolver) duration(key, text string) time.Duration {
 	return value
 }
 
-func (f *file) grid(folder string) (*Grid, error) {
-	r := &resolver{indexes: map[string]map[string]int{}}
+func (f *file) grid(folder string, asWritten bool) (*Grid, error) {
+	r := &resolver{indexes: map[string]map[string]int{}, asWritten: asWritten}
 	r.learn("bus", each(f.Buses, func(b Bus) string { return b.Name }))
 	r.learn("conductor", each(f.Conductors, func(c Conductor) string { return c.Name }))
 	r.learn("line", each(f.Lines, func(l lineEntry) string { return l.Name }))
@@ -112,6 +114,9 @@ func (f *file) grid(folder string) (*Grid, error) {
 		Transformers: each(f.Transformers, r.transformer),
 		Relays:       each(f.Relays, r.relay),
 		Transfers:    each(f.Transfers, r.transfer),
+	}
+	if asWritten {
+		g.DefaultType = f.DefaultType
 	}
 	return g, r.err
 }

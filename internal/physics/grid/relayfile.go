@@ -88,8 +88,8 @@ func (g *Grid) ownTypes() []*RelayType {
 	return types
 }
 
-// ownCurves lists the curves that the file must declare. Two that differ may have one name, which Validate refuses.
-func (g *Grid) ownCurves() []NamedCurve {
+// OwnCurves lists the curves that the file must declare. Two that differ may have one name, which Validate refuses.
+func (g *Grid) OwnCurves() []NamedCurve {
 	curves, byName := slices.Clone(g.Curves), map[protection.Curve]*protection.Table{}
 	for _, c := range curves {
 		byName[c.Name] = c.Table
@@ -195,16 +195,23 @@ func (r *resolver) relay(e relayEntry) Relay {
 	}
 	e.Type = r.typeNamed("type", e.TypeName)
 	if e.Fixed != nil {
-		*e.Fixed = e.Fixed.Map(func(element protection.Element) protection.Element {
+		e.Fixed = new(e.Fixed.Map(func(element protection.Element) protection.Element {
 			element.Curve, element.Table, _ = r.declared.CurveNamed(string(element.Curve))
 			return element
-		})
-		if e.Type == nil && r.defaultType != nil && !e.Fixed.IsFuse() {
+		}))
+		switch {
+		case e.Type != nil || r.defaultType == nil || e.Fixed.IsFuse():
+		case !r.asWritten:
 			e.takeDefault(r.defaultType)
+		case e.Directional != nil && *e.Directional: // this alone could not be written again
+			r.need(r.defaultType.Directional, "directional", "default_type cannot tell direction; give the device a type that can")
 		}
-	} else if e.Type = cmp.Or(e.Type, r.defaultType); e.Type != nil {
-		e.Groups = cmp.Or(e.Groups, e.Type.Groups)
-		e.SwitchTimeText = cmp.Or(e.SwitchTimeText, e.Type.Blind.String())
+	} else if t := cmp.Or(e.Type, r.defaultType); t != nil {
+		e.Groups = cmp.Or(e.Groups, t.Groups)
+		e.SwitchTimeText = cmp.Or(e.SwitchTimeText, t.Blind.String())
+		if !r.asWritten {
+			e.Type = t
+		}
 	} else if r.imported {
 		e.SwitchTimeText = cmp.Or(e.SwitchTimeText, defaultType.Blind.String())
 	}

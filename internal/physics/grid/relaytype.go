@@ -121,6 +121,11 @@ func (g *Grid) TypeNamed(name string) *RelayType {
 	return nil
 }
 
+// TypeOf is the type that a relay has, or will take when its grid is read.
+func (g *Grid) TypeOf(r *Relay) *RelayType {
+	return cmp.Or(r.Type, g.TypeNamed(g.DefaultType), defaultType)
+}
+
 // Leasable says whether a relay of the type comes back to its default by itself, whatever fails.
 func (t *RelayType) Leasable() bool { return t.Heartbeat && t.PowerUp == OnDefault && t.Groups > 1 }
 

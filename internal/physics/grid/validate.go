@@ -11,6 +11,13 @@ import (
 
 // Validate names the first thing that would keep the grid from being solved or planned.
 func (g *Grid) Validate() error {
+	if g.DefaultType != "" {
+		typed, err := g.file().grid("", false)
+		if err != nil {
+			return err
+		}
+		return typed.Validate()
+	}
 	c := &checker{}
 	c.limits(g.Limits)
 	c.need(len(g.Sources) > 0, "source", "the grid has none")
@@ -32,7 +39,7 @@ func (g *Grid) Validate() error {
 		c.start("feeder", feeder.Name)
 		c.need(feeder.Agents == 3 || feeder.Agents == 5, "agents", "must be 3 or 5")
 	}
-	checkEach(c, g, g.ownCurves(), (*checker).curve)
+	checkEach(c, g, g.OwnCurves(), (*checker).curve)
 	checkEach(c, g, g.ownTypes(), (*checker).relayType)
 	checkEach(c, g, g.Islands, (*checker).island)
 	checkEach(c, g, g.Relays, (*checker).relay)

@@ -26,12 +26,17 @@ func plain(name string, value any) key { return key{name: name, value: value} }
 
 // keepNetwork comes before the fitting, on which it bears. It returns the options with the user's own fault resistances.
 //
-// Every key of the limits is kept. So are a site's `kind`, `control`, `trips`, `limit_pu`, `support` and impedances, and a source's
-// impedances, `outage_factor` and `outage`.
+// Every key of the limits is kept. So are a source's impedances, `outage_factor` and `outage`.
 //
 //reference:import Edits that are kept
 func (e *edits) keepNetwork(d *draft.Draft, options Options) Options {
 	e.merge(d, limitKeys)
+	mergeWhole(e, d, kind[grid.Source]{
+		list:     func(g *grid.Grid) *[]grid.Source { return &g.Sources },
+		describe: func(_ *grid.Grid, s *grid.Source) (string, string) { return "source " + s.Name, "" },
+		move:     func(s *grid.Source) bool { return e.moveBus(d, &s.Bus) },
+		proposed: true, witness: "x1_ohm",
+	})
 	e.merge(d, tableOf(func(g *grid.Grid) []grid.Source { return g.Sources }, func(s *grid.Source) entry {
 		return entry{"source " + s.Name, []key{
 			plain("outage_factor", &s.OutageFactor), plain("outage", &s.Outage),
@@ -56,12 +61,7 @@ func (e *edits) keepNetwork(d *draft.Draft, options Options) Options {
 	e.merge(d, tableOf(func(g *grid.Grid) []grid.Shunt { return g.Shunts }, func(s *grid.Shunt) entry {
 		return entry{"shunt " + s.Name, []key{plain("switched", &s.Switched)}}
 	}))
-	e.merge(d, tableOf(func(g *grid.Grid) []grid.Site { return g.Sites }, func(s *grid.Site) entry {
-		return entry{"site " + s.Name, []key{
-			plain("trips", &s.Trips), {"control", &s.Control, grid.Nameplate, stated}, plain("kind", &s.Kind), plain("limit_pu", &s.LimitPU),
-			{"support", &s.Support, nil, chosen}, plain("x_pu", &s.XPU), plain("r_pu", &s.RPU), plain("x0_pu", &s.X0PU), plain("r0_pu", &s.R0PU),
-		}}
-	}))
+	e.keepSites(d)
 	mergeWhole(e, d, kind[grid.Grounding]{
 		list: func(g *grid.Grid) *[]grid.Grounding { return &g.Groundings },
 		describe: func(g *grid.Grid, bank *grid.Grounding) (string, string) {
@@ -76,6 +76,40 @@ func (e *edits) keepNetwork(d *draft.Draft, options Options) Options {
 		options.GroundFaultOhm = cmp.Or(options.GroundFaultOhm, new(d.Limits.GroundFaultOhm))
 	}
 	return options
+}
+
+// A site or a source that you have added is kept, and so is every key of a site. The model never lowers a `kva` that you have raised.
+//
+//reference:import Edits that are kept
+func (e *edits) keepSites(d *draft.Draft) {
+	mergeWhole(e, d, kind[grid.Site]{
+		list:     func(g *grid.Grid) *[]grid.Site { return &g.Sites },
+		describe: func(_ *grid.Grid, s *grid.Site) (string, string) { return "site " + s.Name, "" },
+		move:     func(s *grid.Site) bool { return e.moveBus(d, &s.Bus) },
+		needed:   true, witness: "kind",
+	})
+	// A site that loses these counts in full.
+	e.merge(d, tableOf(func(g *grid.Grid) []grid.Site { return g.Sites }, func(s *grid.Site) entry {
+		return entry{"site " + s.Name, []key{{"control", &s.Control, grid.Nameplate, stated}, {"support", &s.Support, nil, chosen}}}
+	}))
+	e.mustMerge(d, func(g *grid.Grid) (entries []entry) {
+		for i := range g.Sites {
+			s := &g.Sites[i]
+			bus := link{g.Buses[s.Bus].Name, func(name string) bool {
+				at := slices.IndexFunc(g.Buses, func(b grid.Bus) bool { return b.Name == name })
+				if at >= 0 {
+					s.Bus = at
+				}
+				return at >= 0
+			}}
+			entries = append(entries, entry{"site " + s.Name, []key{
+				plain("trips", &s.Trips), plain("kind", &s.Kind), plain("limit_pu", &s.LimitPU),
+				plain("x_pu", &s.XPU), plain("r_pu", &s.RPU), plain("x0_pu", &s.X0PU), plain("r0_pu", &s.R0PU),
+				{"kva", &s.KVA, nil, rated}, {"bus", bus, nil, placed}, {"kv", &s.KV, nil, placed}, {"leg", &s.Leg, nil, placed},
+			}})
+		}
+		return entries
+	})
 }
 
 func (e *edits) holdsTimes() bool {
@@ -135,11 +169,50 @@ func (e *edits) keepFeeders(d *draft.Draft) {
 		}
 		return entries
 	})
-	e.merge(d, tableOf(func(g *grid.Grid) []grid.Feeder { return g.Feeders }, func(f *grid.Feeder) entry {
+	e.keepZones(d, false)
+	dropEmptyFeeders(d)
+	e.mustMerge(d, tableOf(func(g *grid.Grid) []grid.Feeder { return g.Feeders }, func(f *grid.Feeder) entry {
 		return entry{"feeder " + f.Name, []key{
 			plain("fire_risk", &f.FireRisk), plain("rural", &f.Rural), {"agents", &f.Agents, defaultAgents, stated}, {"substation", &f.Substation, nil, guessed},
 		}}
 	}))
+}
+
+// keepZones keeps the feeder of each relay on a tie, or on any other line. It adds a feeder that the user has made.
+func (e *edits) keepZones(d *draft.Draft, onTies bool) {
+	e.merge(d, func(g *grid.Grid) (entries []entry) {
+		for i := range g.Relays {
+			r := &g.Relays[i]
+			keys := []key{{"feeder", link{g.Feeders[r.Feeder].Name, func(name string) bool {
+				if r.Feeder = slices.IndexFunc(g.Feeders, func(f grid.Feeder) bool { return f.Name == name }); r.Feeder < 0 {
+					r.Feeder, g.Feeders = len(g.Feeders), append(g.Feeders, grid.Feeder{Name: name, Agents: defaultAgents})
+				}
+				return true
+			}}, nil, placed}}
+			if onTies { // any other sits at its line's source end
+				keys = append(keys, key{"at_to", &r.AtTo, nil, placed})
+			}
+			if line := &g.Lines[r.Line]; line.Open == onTies {
+				entries = append(entries, entry{deviceOn + line.Name, keys})
+			}
+		}
+		return entries
+	})
+}
+
+// dropEmptyFeeders takes out those whose relays the user gave to others. Only relays refer to feeders yet.
+func dropEmptyFeeders(d *draft.Draft) {
+	for feeder := range slices.Backward(d.Feeders) {
+		if slices.ContainsFunc(d.Relays, func(r grid.Relay) bool { return r.Feeder == feeder }) {
+			continue
+		}
+		d.Feeders = slices.Delete(d.Feeders, feeder, feeder+1)
+		for i := range d.Relays {
+			if d.Relays[i].Feeder > feeder {
+				d.Relays[i].Feeder--
+			}
+		}
+	}
 }
 
 // keepSwitching keeps the user's transfers and islands.
@@ -189,18 +262,27 @@ func (e *edits) keepEquipment(d *draft.Draft, options Options) {
 	if options.RelayList != "" {
 		ratio, rest = chosen, chosen
 	}
-	e.merge(d, relaysOf(false, func(r *grid.Relay) []key {
-		usual := grid.DefaultType()
-		return []key{
-			{"ct_ratio", &r.CTRatio, nil, ratio}, {"type", &r.Type, nil, rest}, {"groups", &r.Groups, usual.Groups, rest}, {"switch_time", &r.SwitchTime, usual.Blind, rest},
-			{"directional", &r.NonDirectional, nil, rest}, {"accept_blind", &r.AcceptBlind, nil, rest}, {"dwell", &r.Dwell, nil, rest},
-			{"daily_switches", &r.DailySwitches, nil, rest}, {"gateway", &r.Gateway, nil, rest}, {"breaker_s", &r.BreakerS, nil, rest},
-			{"open_s", &r.OpenS, nil, rest}, {"fast_shots", &r.FastShots, nil, rest}, {"fuses", &r.Fuses, nil, rest}, {"no_backup", &r.NoBackup, nil, rest},
-		}
-	}))
-	e.merge(d, relaysOf(true, func(r *grid.Relay) []key {
-		return []key{{"fixed", &r.Fixed, nil, chosen}, {"fuses", &r.Fuses, nil, chosen}, {"breaker_s", &r.BreakerS, nil, rest}, {"no_backup", &r.NoBackup, nil, rest}}
-	}))
+	e.keepZones(d, true)
+	leaveToTypes(d.Grid)
+	e.merge(d, func(g *grid.Grid) []entry {
+		return []entry{{"the grid", []key{{"name", &g.Name, nil, placed}, plain("default_type", &g.DefaultType)}}}
+	})
+	for _, fixed := range [...]bool{false, true} {
+		e.mustMerge(d, relaysOf(fixed, func(r *grid.Relay) []key {
+			ratio, own, fuses := ratio, rest, rest
+			if fixed {
+				ratio, own, fuses = described, described, chosen
+			}
+			return []key{
+				{"ct_ratio", &r.CTRatio, nil, ratio}, {"type", &r.Type, nil, own}, {"directional", &r.NonDirectional, nil, own},
+				{"accept_blind", &r.AcceptBlind, nil, own}, {"dwell", &r.Dwell, nil, own}, {"daily_switches", &r.DailySwitches, nil, own},
+				{"gateway", &r.Gateway, nil, own}, {"open_s", &r.OpenS, nil, own}, {"fast_shots", &r.FastShots, nil, own},
+				{"groups", &r.Groups, nil, own}, {"switch_time", &r.SwitchTime, typesBlind, own},
+				{"fixed", &r.Fixed, nil, chosen}, {"fuses", &r.Fuses, nil, fuses}, {"breaker_s", &r.BreakerS, nil, rest}, {"no_backup", &r.NoBackup, nil, rest},
+			}
+		}))
+	}
+	e.bindRelays(d)
 }
 
 func relaysOf(fixed bool, keysOf func(*grid.Relay) []key) table {

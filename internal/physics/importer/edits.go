@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"encoding/base64"
 	"encoding/json"
+	"fmt"
 	"maps"
 	"reflect"
 	"slices"
@@ -22,6 +23,10 @@ type edits struct {
 	// kept has the text of each value that is the user's.
 	kept   map[place]string
 	merged []table
+	// unkept has the edits that may not be lost, and have no place or are in doubt.
+	unkept []string
+	// curves declares every curve that a relay may have.
+	curves grid.Grid
 }
 
 // table lists the entries of one kind in a grid, with the keys that a user may edit.
@@ -49,6 +54,15 @@ const (
 	chosen
 	// guessed values always are, and never replace the user's.
 	guessed
+
+	// The rest are stated, but the first marks did not cover them. Where a grid with those differs, it is unknown who changed the value.
+
+	// described values are then refused, unless only the user gives one.
+	described
+	// rated values are then the larger. Nor does a new statement lower one that the user has raised.
+	rated
+	// placed values are then the import's, with a note.
+	placed
 )
 
 type place struct{ entry, key string }
@@ -59,10 +73,13 @@ const (
 	markKey     = "key"
 	markGiven   = "given"
 	markWritten = "written"
+	// markAll says that the marks cover the whole grid.
+	markAll = "all"
 )
 
 const (
 	keptNote = " is kept from the earlier grid (--fresh keeps nothing)"
+	backNote = "these were taken out of the earlier grid, and are back"
 	lostNote = "these keys of the earlier grid are lost, as nothing has that name now"
 )
 
@@ -70,11 +87,30 @@ func newEdits(earlier *grid.Grid) *edits {
 	if earlier == nil {
 		earlier = &grid.Grid{Limits: grid.DefaultLimits()}
 	}
-	e := &edits{earlier: earlier, old: map[string]bool{}, next: map[string]bool{}, kept: map[place]string{}}
+	earlier = new(*earlier)
+	earlier.Relays = slices.Clone(earlier.Relays)
+	leaveToTypes(earlier)
+	e := &edits{earlier: earlier, old: map[string]bool{}, next: map[string]bool{mark(markAll): true}, kept: map[place]string{}}
 	for each := range strings.FieldsSeq(earlier.Marks) {
 		e.old[each] = true
 	}
 	return e
+}
+
+// knowsAll is false for a grid that was written by hand, or that has only the first marks.
+func (e *edits) knowsAll() bool { return e.old[mark(markAll)] }
+
+func (e *edits) marks() string { return strings.Join(slices.Sorted(maps.Keys(e.next)), " ") }
+
+// An import is refused if an edit to a feeder, a relay, a fuse or a site has no place in the new grid. So it is for a site, a source, a
+// transfer, an island or a grounding bank that you have added.
+//
+//reference:import Edits that are kept
+func (e *edits) refusal() error {
+	if e.unkept == nil {
+		return nil
+	}
+	return fmt.Errorf("these edits of the earlier grid cannot be kept; make it agree with the model and the lists, or give --fresh:\n  %s", strings.Join(e.unkept, "\n  "))
 }
 
 func mark(parts ...string) string {
@@ -87,15 +123,52 @@ func textOf(value any) string {
 	return string(text)
 }
 
+// link is a key's value that names another entry, whose index differs from grid to grid.
+type link struct {
+	name string
+	// follow points it at what has a name, and reports whether there is such a thing.
+	follow func(name string) bool
+}
+
+func (l link) MarshalText() ([]byte, error) { return []byte(l.name), nil }
+
 func (k key) isUsual() bool {
 	if k.usual != nil {
 		return textOf(k.value) == textOf(k.usual)
 	}
-	return reflect.ValueOf(k.value).Elem().IsZero()
+	return reflect.Indirect(reflect.ValueOf(k.value)).IsZero()
 }
 
-// merge gives a table's entries the keys that the user edited in those of the same names.
+// take gives a key another's value, and reports whether it could.
+func (k key) take(other key) bool {
+	if l, isLink := k.value.(link); isLink {
+		return l.follow(other.value.(link).name)
+	}
+	reflect.ValueOf(k.value).Elem().Set(reflect.ValueOf(other.value).Elem())
+	return true
+}
+
+// merge gives a table's entries the keys that the user edited in those of the same names. It names an edit that has no such entry.
 func (e *edits) merge(d *draft.Draft, t table) {
+	for _, at := range e.mergeKeys(d, t) {
+		d.NoteInFull(lostNote, at.String())
+	}
+}
+
+// mustMerge is merge for edits that may not be lost. Without marks nothing is known to be an edit.
+func (e *edits) mustMerge(d *draft.Draft, t table) {
+	if len(e.old) == 0 {
+		e.merge(d, t)
+		return
+	}
+	for _, at := range e.mergeKeys(d, t) {
+		e.unkept = append(e.unkept, at.String()+" has no place now")
+	}
+}
+
+func (at place) String() string { return at.key + " of " + at.entry }
+
+func (e *edits) mergeKeys(d *draft.Draft, t table) (lost []place) {
 	e.merged = append(e.merged, t)
 	now := map[string][]key{}
 	for _, entry := range t(d.Grid) {
@@ -108,25 +181,49 @@ func (e *edits) merge(d *draft.Draft, t table) {
 	}
 	for _, entry := range t(e.earlier) {
 		for i, was := range entry.keys {
-			switch {
-			case !e.isEdited(entry.name, was):
-			case now[entry.name] == nil:
-				d.Note(lostNote, was.name+" of "+entry.name)
-			case e.isRestated(entry.name, now[entry.name][i]):
-				if textOf(was.value) != textOf(now[entry.name][i].value) {
-					noteReplaced(d, place{entry.name, was.name})
+			switch at, keys := (place{entry.name, was.name}), now[entry.name]; {
+			case !e.isEdited(entry.name, was), keys == nil && (e.isInDoubt(was) || isOnlyATypes(was)):
+			case keys == nil:
+				lost = append(lost, at)
+			case !e.prevails(at, was, keys[i]):
+				if textOf(was.value) != textOf(keys[i].value) {
+					noteReplaced(d, at)
 				}
+			case keys[i].take(was):
+				e.kept[at] = textOf(was.value)
 			default:
-				reflect.ValueOf(now[entry.name][i].value).Elem().Set(reflect.ValueOf(was.value).Elem())
-				e.kept[place{entry.name, was.name}] = textOf(was.value)
+				lost = append(lost, at)
 			}
 		}
 	}
+	return lost
 }
 
-// noteReplaced gives each key a note of its own, since a note shows only its first few items.
+func (e *edits) isInDoubt(k key) bool { return k.origin >= described && !e.knowsAll() }
+
+// prevails says whether an edited value stands over the import's.
+func (e *edits) prevails(at place, was, is key) bool {
+	switch {
+	case was.origin == rated && *was.value.(*float64) > *is.value.(*float64):
+		return true
+	case was.origin == rated && e.knowsAll() && textOf(was.value) == textOf(is.value): // that of a site which the user added
+		return true
+	case !e.isInDoubt(was):
+		return !e.isRestated(at.entry, is)
+	case was.origin != described || textOf(was.value) == textOf(is.value):
+		return false
+	case !is.isUsual():
+		e.doubt(at.String())
+	}
+	return true
+}
+
+func (e *edits) doubt(what string) {
+	e.unkept = append(e.unkept, what+" differs, and the grid does not show whether you changed it")
+}
+
 func noteReplaced(d *draft.Draft, at place) {
-	d.Note("the import replaces "+at.key+" of the earlier grid", at.entry)
+	d.NoteInFull("the import replaces "+at.key+" of the earlier grid", at.entry)
 }
 
 // isEdited says whether a key of the earlier grid was set, changed or taken out by hand. With no marks, any that is set may have been.
@@ -161,6 +258,10 @@ type kind[T any] struct {
 	move func(*T) bool
 	// proposed is set if an import makes such entries up, so that only marks can tell the user's.
 	proposed bool
+	// needed is set if an entry that was taken out comes back.
+	needed bool
+	// witness is a key that every entry has. By that the first marks, which covered none of these whole, tell the imported ones.
+	witness string
 }
 
 // mergeWhole takes out the entries that the user took out, and adds those that they added. An edited one is both.
@@ -181,26 +282,33 @@ func mergeWhole[T any](e *edits, d *draft.Draft, k kind[T]) {
 		}
 		made := mark(markEntry, name, rest)
 		e.next[made] = true
-		if !e.old[made] || stayed[made] {
+		switch {
+		case !e.old[made] || stayed[made]:
 			names[name] = made
-		} else if !stayed[name] {
-			d.Note("these were taken out of the earlier grid, and stay out (--fresh keeps nothing)", name)
+		case stayed[name]:
+		case k.needed:
+			names[name] = made
+			d.NoteInFull(backNote, name)
+		default:
+			d.NoteInFull("these were taken out of the earlier grid, and stay out (--fresh keeps nothing)", name)
 		}
 		return names[name] != ""
 	})
 	for _, was := range *k.list(e.earlier) {
 		name, rest := k.describe(e.earlier, &was)
 		made := mark(markEntry, name, rest)
-		isImported := e.old[made] || k.proposed && len(e.old) == 0
+		isImported := e.old[made] || k.proposed && len(e.old) == 0 || !e.knowsAll() && e.old[mark(markKey, name, k.witness)]
 		switch {
 		case name == "" || isImported || names[name] == made:
+		case names[name] != "" && k.needed && !e.knowsAll():
+			e.doubt(name)
 		case names[name] != "":
 			noteReplaced(d, place{name, "all"})
 		case k.move(&was):
 			*k.list(d.Grid) = append(*k.list(d.Grid), was)
-			d.Note("all of each of these"+keptNote, name)
+			d.NoteInFull("all of each of these"+keptNote, name)
 		default:
-			d.Note("these entries of the earlier grid are lost, as they have no place now", name)
+			e.unkept = append(e.unkept, name+" has no place now")
 		}
 	}
 }
@@ -214,12 +322,12 @@ func (e *edits) finish(d *draft.Draft) {
 			}
 		}
 	}
-	d.Marks = strings.Join(slices.Sorted(maps.Keys(e.next)), " ")
+	takeFromTypes(d.Grid)
 }
 
 func (e *edits) finishKey(d *draft.Draft, at place, k key) {
 	if own := e.kept[at]; own == textOf(k.value) {
-		d.Note(at.key+keptNote, at.entry)
+		d.NoteInFull(at.key+keptNote, at.entry)
 		return
 	} else if own != "" {
 		noteReplaced(d, at)

@@ -37,7 +37,7 @@ type Options struct {
 	CurrentsOnly bool
 	// Planner, if set, has what is proposed altered until there is a plan.
 	Planner Planner
-	// Earlier, if set, is a grid whose user's own keys are kept.
+	// Earlier, if set, is a grid whose user's own keys are kept. It comes from grid.ReadAsWritten.
 	Earlier *grid.Grid
 	// Progress, if set, is told of each stage, from any goroutine.
 	Progress func(stage string)
@@ -80,10 +80,14 @@ func ReadAll(paths []string, options Options) (g *grid.Grid, notes []string, err
 		return nil, nil, err
 	}
 	path := draft.Some(paths)
+	options.edits.keepTypes(d)
 	if err := equip(d, options); err != nil {
 		return nil, nil, err
 	}
 	options.edits.keepEquipment(d, options)
+	if err := options.edits.refusal(); err != nil {
+		return nil, nil, err
+	}
 	options.edits.finish(d)
 	if err := validate(path, d); err != nil {
 		return nil, nil, err
@@ -93,9 +97,14 @@ func ReadAll(paths []string, options Options) (g *grid.Grid, notes []string, err
 	}
 	noteIdealSources(d)
 	noteFlags(d, options)
+	if !options.CurrentsOnly {
+		options.edits.nameTheRest(d)
+	}
 	for _, note := range d.AllNotes() {
 		d.Assumed = append(d.Assumed, strings.ToValidUTF8(note, "?")) // a path need not be
 	}
+	options.edits.keepRemarks(d)
+	d.Marks = options.edits.marks()
 	return d.Grid, d.Assumed, nil
 }
 
