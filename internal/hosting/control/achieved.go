@@ -28,11 +28,12 @@ func (z *zone) atRest() bool {
 func (z *zone) standing() achieved.Standing {
 	m := z.view.Modes
 	s := z.planned(m.In)
-	if m.In == 0 || z.plan.Modes[m.In-1].Kind != plan.Ordered {
-		if m.Ordered != 0 && z.goal() != m.Ordered {
-			s.Ordered = z.plan.OrderOf(m.Ordered)
-			s = s.With(achieved.Shortfall{Code: achieved.Switch, Text: "a transfer or an island comes first", Remedy: "return it"})
-		}
+	inOrderedMode := m.In != 0 && z.plan.Modes[m.In-1].Kind == plan.Ordered
+	if !inOrderedMode && m.Ordered != 0 && z.goal() != m.Ordered {
+		s.Ordered = z.plan.OrderOf(m.Ordered)
+		s = s.With(achieved.Shortfall{Code: achieved.Switch, Text: "a transfer or an island comes first", Remedy: "return it"})
+	}
+	if m.In == 0 {
 		return s
 	}
 	for r, end := range z.plan.Ends(m.In) {
@@ -58,6 +59,8 @@ func (z *zone) shortfall(r int, want plan.Group) (_ achieved.Shortfall, short bo
 		return achieved.Of(wait.Name, achieved.WrongSettings, wait.Why, wait.Remedy), true
 	case word.silent || heard.Unreadable:
 		return achieved.Of(wait.Name, achieved.Unheard, wait.Why, wait.Remedy), true
+	case word.outdated:
+		return achieved.Of(wait.Name, achieved.Unheard, "has not been read lately", "wait for the leader to hear it"), true
 	case group != want:
 		return achieved.Of(wait.Name, achieved.OtherGroup, fmt.Sprintf("is on group %d, and not on %d", group, want), wait.Remedy), true
 	case heard.Unvouched:

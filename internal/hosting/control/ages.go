@@ -3,8 +3,29 @@ package control
 import (
 	"time"
 
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/protocol/wire"
 )
+
+// unheardFor is how long a relay may go unheard by any leader. Each counts silence afresh, so the client counts it across them.
+const unheardFor = 3 * time.Second
+
+// age takes in whether a view's leader has heard the relay, and reports whether leaders have long failed to.
+func (w *lastWord) age(now time.Time, unheard bool) (long bool) {
+	if !unheard {
+		w.missed, w.outdated = time.Time{}, false
+		return false
+	}
+	if w.missed.IsZero() {
+		w.missed = now
+	}
+	limit := unheardFor
+	if w.metered {
+		limit = node.MeteredSilence
+	}
+	w.outdated = now.Sub(w.heard) > limit
+	return now.Sub(w.missed) > unheardFor
+}
 
 // takeAge notes how old a metered relay's reading was in a view, which was made no earlier than a time.
 func (w *lastWord) takeAge(made time.Time, is *wire.RelayView) {

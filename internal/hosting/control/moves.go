@@ -25,6 +25,9 @@ type lastWord struct {
 	read            time.Time
 	epoch           uint64
 	silent, metered bool
+	// missed is since when leaders have not heard it, if they have not. outdated is set once the word is too old to stand meanwhile.
+	missed   time.Time
+	outdated bool
 	// fuse and normal, its default, repeat the plan, whose ladders are too far apart in memory to read for every view.
 	fuse   bool
 	normal plan.Group
@@ -123,13 +126,14 @@ func (z *zone) compareRelays(unseen span, before *wire.View) {
 			word.silent = is.Silent || is.Unheard
 		}
 		if is.Unheard {
-			// A new leader has yet to hear it, so its last word stands.
-			is.Local, is.Unwritable, is.Digest = was.Local, was.Unwritable, was.Digest
+			// A new leader has yet to hear it, so its last word stands for what the log does not have.
+			is.Unwritable, is.Digest = was.Unwritable, was.Digest
 		} else {
 			word.epoch = is.Epoch
 		}
+		longUnheard := word.age(now, is.Unheard)
 		switch {
-		case is.Silent && !word.silent:
+		case (is.Silent || longUnheard) && !word.silent:
 			word.silent = true
 			z.notable(tell("silent", "is silent, and loses any lease"))
 		case word.silent && !is.Silent && !is.Unheard && !is.Unreadable:

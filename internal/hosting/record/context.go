@@ -37,16 +37,17 @@ func readContext(dir string) (c context) {
 	return c
 }
 
-// KeepContext stores what is new of the agents' keys, and the plan's terms if it has none. A record that has yet to begin needs neither.
+// KeepContext stores what is new of the agents' keys, and any terms that it lacks of its first plan. A record that has yet to begin needs neither.
 func (s Settings) KeepContext(now time.Time, told Keys) error {
 	c := readContext(s.Dir)
 	before, _ := json.Marshal(&c) // it was read from JSON
 	if c.Version == 0 {
-		c = context{Version: version, Plan: s.Plan, Terms: map[string]*terms{}}
+		c = context{Version: version, Plan: s.Plan}
+	}
+	if c.Plan == s.Plan && len(c.Terms) < len(s.Planned.Modes) {
+		c.Terms = map[string]*terms{}
 		for i, mode := range s.Planned.Modes {
-			if t := termsOf(s.Planned, i+1, 0); t != nil {
-				c.Terms[mode.Name] = t
-			}
+			c.Terms[mode.Name] = termsOf(s.Planned, i+1, 0)
 		}
 	}
 	c.Signers.learn(now.UTC(), s.Planned, told)

@@ -266,12 +266,14 @@ func (s *logState) period(vouched map[int]int) Period {
 	q := query{InForce: &Certificate{Ordered: s.Ordered, Mode: s.Mode, Phase: s.Phase}, Terms: s.Terms, Vouched: vouched}
 	q.judgeMode(&stay)
 	p := Period{Ordered: cmp.Or(s.Ordered, plan.Normal), Achieved: cmp.Or(stay.Mode, plan.Normal), Orders: s.Under, Exceptions: stay.Shortfalls}
+	overruled := s.Aim != nil && s.Phase == "" && s.Mode != ""
+	if overruled {
+		p.Exceptions = append(p.Exceptions, achieved.Shortfall{Code: achieved.Switch, Text: s.Mode + " was in use, and came first"})
+	}
 	switch {
 	case s.Aim != nil && p.Achieved == modeChanging:
 		q.Terms = s.Aim
 		_, p.Exceptions = q.achieved()
-	case s.Aim != nil && s.Phase == "" && s.Mode != "":
-		p.Exceptions = []achieved.Shortfall{{Code: achieved.Switch, Text: s.Mode + " was in use, and came first"}}
 	case p.Achieved == achieved.Partial && stay.OrderedMode != p.Ordered:
 		p.Exceptions = append(p.Exceptions, achieved.Shortfall{Code: achieved.OtherGroup, Text: "the other relays were still on their groups for " + s.Mode})
 	case s.Phase == modeUnknown:

@@ -155,7 +155,7 @@ func (j *journal) keep(e *epoch, timed bool) entry {
 			kept.Terms = termsOf(j.zone, m.In, m.Out)
 		}
 	}
-	if c.Ordered != "" && kept.Terms == nil {
+	if c.Ordered != "" && (kept.Terms == nil || kept.Terms.Switched) {
 		kept.Aim = termsOf(j.zone, m.Ordered, m.Out)
 	}
 	if c.Phase = map[node.Phase]string{node.Entering: "entering", node.Leaving: "leaving"}[m.Phase]; m.Unknown {

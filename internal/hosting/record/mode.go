@@ -17,20 +17,22 @@ const (
 	modeUnknown  = "unknown"
 )
 
-// terms say what an operator's mode took and gave, by the plan of that time.
+// terms say what a mode took and gave, by the plan of that time.
 type terms struct {
 	achieved.Standing
 	// Relays has each one's name, or "" if it has no node. Groups has its group for the mode.
 	Relays []string `json:"relays"`
 	Groups []int    `json:"groups"`
+	// Switched marks the mode of a transfer or an island, which no order names.
+	Switched bool `json:"switched,omitzero"`
 }
 
-// termsOf is nil unless a mode is one that operators order.
+// termsOf is nil for normal.
 func termsOf(zone *plan.Zone, mode int, out node.ID) *terms {
-	if mode == 0 || zone.Modes[mode-1].Kind != plan.Ordered {
+	if mode == 0 {
 		return nil
 	}
-	t := &terms{Standing: achieved.Planned(zone, mode), Relays: make([]string, len(zone.Relays))}
+	t := &terms{Standing: achieved.Planned(zone, mode), Relays: make([]string, len(zone.Relays)), Switched: zone.Modes[mode-1].Kind != plan.Ordered}
 	for r, end := range zone.Ends(mode) {
 		t.Groups = append(t.Groups, int(end))
 		switch relay := &zone.Relays[r]; {
@@ -87,15 +89,20 @@ func (q *query) judgeMode(stay *Stay) {
 	case c.Phase != "":
 		stay.Mode = modeChanging
 	case q.Terms != nil:
-		stay.OrderedMode = q.Terms.Ordered
+		if !q.Terms.Switched {
+			stay.OrderedMode = q.Terms.Ordered
+		}
 		stay.Mode, stay.Shortfalls = q.achieved()
 	case plan.ForFire(c.Mode):
 		stay.Mode, stay.OrderedMode = modeUnknown, c.Mode
 		stay.Shortfalls = []achieved.Shortfall{{
 			Code: achieved.Unrecorded, Text: "an earlier release recorded that, and did not say whether its groups were fast or went on reclosing",
 		}}
-	default:
-		stay.Mode = c.Mode
+	case c.Mode != "":
+		stay.Mode = modeUnknown
+		stay.Shortfalls = []achieved.Shortfall{{
+			Code: achieved.Unrecorded, Text: "an earlier release recorded that the log was in " + c.Mode + ", and did not say which groups that needs",
+		}}
 	}
 }
 

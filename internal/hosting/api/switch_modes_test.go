@@ -1,0 +1,39 @@
+package api_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/epochrelay/epochrelay/internal/hosting/control"
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
+	"github.com/epochrelay/epochrelay/internal/protocol/achieved"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+)
+
+// The mode of a tie or an island is judged by its relays, as an operator's mode is.
+//
+//reference:operations Modes
+func TestATiesModeIsOnlyPartialWhileARelayIsOffItsGroup(t *testing.T) {
+	onFireDay(t, func(t *testing.T, c *cluster) {
+		c.switchesAreHome()
+		c.must("PUT", redFlag, fastTrip)
+		require.True(t, decoded[control.Standing](c, "PUT", givenInFire, "").Permitted)
+		head, name := node.Relay(0, 0), plan.FireDayName("F2-to-F1")
+		requireShown := func(mode string, named bool) {
+			then := amid()
+			zone, period, stay := decoded[control.Zone](c, "GET", c.zone, ""), c.periodAt(then), c.recorded(then)
+			require.Equal(t, []string{mode, mode, mode}, []string{*zone.Mode, period.Achieved, stay.Mode})
+			require.Equal(t, []string{plan.FastTrip, plan.FastTrip}, []string{period.Ordered, stay.OrderedMode})
+			for _, shortfalls := range [][]achieved.Shortfall{zone.Shortfalls, period.Exceptions, stay.Shortfalls} {
+				require.Equal(t, named, slices.ContainsFunc(shortfalls, func(s achieved.Shortfall) bool { return s.Relay == c.nameOf(head) }))
+			}
+			require.Contains(t, fmt.Sprint(period.Exceptions), name+" was in use")
+		}
+		requireShown(name, false)
+		c.setAtPanel(head, c.defaults()[0])
+		requireShown(achieved.Partial, true)
+	})
+}
