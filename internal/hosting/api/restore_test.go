@@ -148,7 +148,7 @@ func TestAnAPIThatWasOutOfReachRemovesAPassThatCameBack(t *testing.T) {
 }
 
 // Agents that start with no running majority ask the relays, sites and APIs for newer certificates. They wait for the first
-// answer, and 1 s more. A late answer still stops the zone, unless that has passed its numbers. An API that then finds orders
+// answer, and 1 s more. A late answer still stops the zone, unless every agent has restarted again. An API that then finds orders
 // missing holds the zone, and names the lost holds.
 //
 //reference:deployment Data folders

@@ -65,6 +65,7 @@ func (a *Agent) hearOutsider(now node.Time, m *link.Message, body codec.Value) {
 	case *wire.Ask:
 		clock.Origin = body.Origin
 	}
+	a.replica.Question(now, m.From)
 	if clock.Origin != 0 && m.Newest {
 		a.cfg.Outside.Emit(node.Clocked{
 			By: m.From, Wall: time.UnixMicro(int64(clock.Origin)).Add(m.Stamp), SentAfter: m.SentAfter, Arrived: m.Arrived, Reply: clock.Reply,

@@ -7,6 +7,18 @@ import (
 	"time"
 )
 
+// Progress is a term that a node met at least Since ago, and the highest epoch that it had before it met another.
+type Progress struct {
+	Term, Epoch uint64
+	Since       time.Duration
+}
+
+// progress is a Progress on the node's clock.
+type progress struct {
+	term, epoch uint64
+	met         Time
+}
+
 // KnownLeader is the leader that a relay or a site follows in one zone.
 type KnownLeader struct {
 	Zone, Agents int
@@ -18,6 +30,8 @@ type KnownLeader struct {
 	keptAt    Time
 	// storeAt is when what it has noted must be stored, or 0.
 	storeAt Time
+	// present is as of the last Keep, and before as of the last in another term.
+	present, before progress
 }
 
 const (
@@ -38,6 +52,7 @@ func (a *KnownLeader) Admit(cfg *Config, from ID, term uint64, proof *Certificat
 	if term > a.Term && term >= cfg.Memory.Get(a.fact("last_term")) && proof != nil && proof.Term == term && from == Agent(a.Zone, proof.Leader) &&
 		proof.Verify(cfg.Keys, cfg.Plan, a.Zone, a.Agents) {
 		sameLog := a.Term != 0 && term < a.Term+nextTerms
+		a.before, a.present = a.present, progress{}
 		a.Term, a.Leader, a.keptEpoch = term, from, proof.Epoch
 		cfg.Memory.Set(a.fact("first_term"), cmp.Or(a.First(cfg), term))
 		cfg.Memory.Note(a.fact("last_term"), term)
@@ -55,6 +70,11 @@ func (a *KnownLeader) First(cfg *Config) uint64 { return cfg.Memory.Get(a.fact("
 
 // Keep stores a new term when that is due, and now and then the epoch that the node has reached. It returns when it is next due.
 func (a *KnownLeader) Keep(now Time, cfg *Config, epoch uint64) Time {
+	if a.present.met == 0 {
+		a.present.term, a.present.epoch = a.Known(cfg, epoch)
+		a.present.met = now
+	}
+	a.present.epoch = max(a.present.epoch, epoch)
 	if epoch > a.keptEpoch && (a.keptAt == 0 || now >= a.keptAt+keepEvery) {
 		cfg.Memory.Note(a.fact("last_epoch"), epoch)
 		a.keptEpoch, a.keptAt = epoch, now
@@ -73,6 +93,11 @@ func (a *KnownLeader) Keep(now Time, cfg *Config, epoch uint64) Time {
 // Known is the last term that any life of the node has followed, and an epoch that the zone has reached. Disks that lack them are old.
 func (a *KnownLeader) Known(cfg *Config, reached uint64) (term, epoch uint64) {
 	return cmp.Or(a.Term, cfg.Memory.Get(a.fact("last_term"))), max(reached, cfg.Memory.Get(a.fact("last_epoch")))
+}
+
+// Past is how long the node has known its last term, and how far it had got before. A new leader's epochs would otherwise hide that the log has gone back.
+func (a *KnownLeader) Past(now Time) (since time.Duration, before Progress) {
+	return now - cmp.Or(a.present.met, now), Progress{a.before.term, a.before.epoch, now - cmp.Or(a.before.met, now)}
 }
 
 // IsOfALog reports whether a fact says how far a zone's log has gone.

@@ -129,6 +129,9 @@ func (r *Replica) takeRecovery(now node.Time, m *link.Message, body *wire.Recove
 func (r *Replica) conclude(now node.Time) {
 	switch t := r.tally(); {
 	case t.everyone && !t.unbegun || t.withLeader || t.withPartner:
+		if t.stopped && !t.running {
+			r.survey.resume(r.recovery.met, t.best)
+		}
 		if t.running || r.witnessed(now, t.best) {
 			r.adopt(t.best, t.term)
 		}
@@ -149,6 +152,8 @@ type tally struct {
 	unbegun bool
 	// running is set if no witness need be asked: a majority has recovered already, or the log is new.
 	running bool
+	// stopped is set if none has recovered.
+	stopped bool
 }
 
 func (r *Replica) tally() tally {
@@ -191,6 +196,7 @@ func (r *Replica) tally() tally {
 		withLeader: counted >= node.Majority(r.agents) && leaderTerm == countedTerm,
 		unbegun:    logs < node.Majority(r.agents) && !r.promise.awaits(best),
 		running:    recovered >= node.Majority(r.agents) || r.promise.awaits(best),
+		stopped:    recovered == 0,
 	}
 }
 

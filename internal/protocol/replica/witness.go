@@ -13,6 +13,8 @@ import (
 // node that outlives the disks, may have seen a certificate that no log has.
 //
 // Either way the log counts as none, so the zone waits to be begun. What it has still carries over.
+//
+// A zone that goes on soon passes a late witness's numbers. So that is judged by where the log ended when no agent ran.
 
 const (
 	// witnessWait is how long, round trips apart, a silent witness can hold up a recovery, once another has answered.
@@ -34,6 +36,28 @@ type survey struct {
 	term, epoch uint64
 	by          node.ID
 	heard       node.Time
+	// resumed is where the log ended, if it was found with no agent running.
+	resumed logEnd
+	// beyond is a witness that knows the log with the base short to have gone further.
+	beyond node.ID
+	short  uint64
+}
+
+// logEnd is the last entry of the log that has a base. No agent has led it since at, but in a later term.
+type logEnd struct {
+	base, term, index uint64
+	at                node.Time
+}
+
+// lacks reports whether a node has got further under one of the leaders before that.
+func (e logEnd) lacks(now node.Time, known node.Progress) bool {
+	earlier := known.Term <= e.term || now-node.AtLeast(known.Since) < e.at
+	return e.term != 0 && known.Term != 0 && earlier && (known.Term > e.term || known.Epoch > e.index)
+}
+
+// resume notes the end of a log that no agent has run on since a time.
+func (s *survey) resume(at node.Time, d *durable) {
+	s.resumed = logEnd{d.state.Began, d.lastTerm(), d.lastIndex(), at}
 }
 
 // outruns reports whether the witnesses know a certificate that a log lacks.
@@ -115,6 +139,13 @@ func (r *Replica) askWitnesses(now node.Time) node.Time {
 	return s.askAt
 }
 
+// Question asks a witness that has come into reach, so that it has answered before a leader can move it.
+func (r *Replica) Question(now node.Time, id node.ID) {
+	if s := &r.survey; s.resumed.term != 0 && r.Recovered() && slices.Contains(s.unheard, id) {
+		r.link.Send(now, id, &wire.Recover{})
+	}
+}
+
 // HearWitness takes in what a node that is no agent remembers.
 func (r *Replica) HearWitness(now node.Time, from node.ID, known *wire.Recovery) {
 	s := &r.survey
@@ -123,6 +154,9 @@ func (r *Replica) HearWitness(now node.Time, from node.ID, known *wire.Recovery)
 	}
 	if s.unanswered() {
 		s.started, s.askAt = now, min(s.askAt, now+witnessInterval)
+	}
+	if s.resumed.lacks(now, node.Progress{Term: known.Term, Epoch: known.Epoch, Since: known.Since}) || s.resumed.lacks(now, known.Before) {
+		s.beyond, s.short = from, s.resumed.base
 	}
 	s.unheard = slices.DeleteFunc(s.unheard, func(id node.ID) bool { return id == from })
 	if known.Term > s.term || known.Epoch > s.epoch {
@@ -139,6 +173,9 @@ func (r *Replica) heedWitnesses(now node.Time) {
 	ofAnotherLog := r.Recovered() && s.term > r.log.term+mostTerms
 	if shouldHaveAll && lacksOne || ofAnotherLog {
 		r.outdate(r.log.state.Began+1, s.by)
+	}
+	if r.Recovered() && s.beyond != 0 {
+		r.outdate(s.short+1, s.beyond)
 	}
 	if r.Recovered() && r.log.state.Began < r.oldestBase && r.writer.idle() {
 		r.raft, r.lead, r.flight, r.promise = nil, 0, nil, promise{}
