@@ -8,6 +8,7 @@ func stampChecks() []check {
 		{stamps, "WITHOUT=CHECK_THE_STAMP", unproven},
 		{stamps, "WITHOUT=STAMPS_DIFFER", misplaced},
 		{stamps, "WITHOUT=WRONG_ENDS_LEASES", unproven},
+		{stamps, "WITHOUT=WRONG_IN_LOG", unproven},
 		{stamps, "WITHOUT=STEP_NEEDS_STAMP", misplaced},
 		{stamps, "WITHOUT=ABANDON_NEEDS_STAMP", misplaced},
 		{stamps, "WITHOUT=FENCED_STOPS_PERMITS", unproven},

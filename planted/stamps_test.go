@@ -15,6 +15,7 @@ var stampRules = []rule{
 	without("CHECK_THE_STAMP", "../hosting/api/AGatewayThatMissesARolloutWithItsAgentsSelectsNoGroup", believeAnyStamp),
 	without("STAMPS_DIFFER", "../planning/planner/AStampChangesIfAndOnlyIfTheSettingsDo", change{"../planning/planner", "case was.Stamp == stamps[0], ", "case "}),
 	without("WRONG_ENDS_LEASES", "../hosting/api/AWrongStampEndsEveryLeaseAndIsToldOf", leaseBesideAny),
+	without("WRONG_IN_LOG", "../hosting/api/AWrongStampOutlastsItsNodeAndItsLeader", change{"zone", "\tle.meetHazards()\n", ""}),
 	without("STEP_NEEDS_STAMP", "../hosting/api/AWaveThatWasNeverLoadedStopsTheNextStep", change{"../hosting/ready", "case *g.Stamp != loading.Stamp:", "case false:"}),
 	without("ABANDON_NEEDS_STAMP", "../hosting/api/ABackupFromBeforeTheFirstWaveIsNotAbandonedAfterIt", change{"../hosting/ready", "err = s.unloaded(ctx)", ""}),
 	without("FENCED_STOPS_PERMITS", "../hosting/api/SwitchgearThatHasForgottenItsFenceGetsNoPermit", change{"zone", "{ return relay.fenced }", "{ return false }"}),

@@ -12,6 +12,7 @@
 #define ABANDON_NEEDS_STAMP 5
 #define FENCED_STOPS_PERMITS 6
 #define PERMIT_NEEDS_A_GATEWAY 7
+#define WRONG_IN_LOG 8
 
 /* Situations. */
 #define LEASED_ON_THE_NEW_PLAN 1
@@ -35,6 +36,7 @@ typedef Relay {
 	bit holds; /* the plan that is entered in it */
 	bit plan, fenced, up; /* its gateway's */
 	bit read; /* that has a reading which it believes, and may follow it with one write */
+	bit logged; /* a leader of the present one's plan has been told of a wrong stamp, and none since of the right one */
 	byte told
 }
 
@@ -49,6 +51,8 @@ byte waves; /* that the deployment's folder shows as begun */
 #define BELIEVES (SHOWS(r, R.plan) || !RULE(CHECK_THE_STAMP))
 #define HEARD (R.up && R.plan == leads)
 #define ANY(word) (relay[0].told == word || relay[1].told == word)
+#define LOGGED (relay[0].logged || relay[1].logged)
+#define MISSET (ANY(WRONG) || LOGGED && RULE(WRONG_IN_LOG))
 /* The leader has waited for each gateway that can answer. */
 #define CURRENT(i) (relay[i].told != NOTHING || !relay[i].up || relay[i].plan != leads)
 
@@ -73,7 +77,7 @@ inline gatewayActs() {
 	:: R.up -> R.fenced = 1; R.read = 0; R.told = NOTHING
 	:: HEARD && R.fenced -> R.told = FENCED
 	:: HEARD && !R.fenced ->
-		R.read = BELIEVES; R.told = (R.read -> SOUND : WRONG);
+		R.read = BELIEVES; R.told = (R.read -> SOUND : WRONG); R.logged = !R.read;
 		reach(OLD_GATEWAY_DOUBTS, R.plan == OLD && !R.read)
 	:: R.read -> require(R.holds == R.plan, Unproven); R.read = 0
 	fi
@@ -81,11 +85,16 @@ inline gatewayActs() {
 
 inline leaderActs() {
 	if
-	:: choose(leads, OLD, NEW); relay[0].told = NOTHING; relay[1].told = NOTHING
-	:: R.told == SOUND && (!ANY(WRONG) || !RULE(WRONG_ENDS_LEASES)) -> /* a lease */
+	:: relay[0].told = NOTHING; relay[1].told = NOTHING;
+		if
+		:: leads = 1 - leads; relay[0].logged = 0; relay[1].logged = 0
+		:: skip
+		fi
+	:: R.told == SOUND && (!MISSET || !RULE(WRONG_ENDS_LEASES)) -> /* a lease */
+		require(relay[1 - r].holds == leads || !relay[1 - r].logged, Unproven);
 		require(relay[1 - r].holds == leads || relay[1 - r].told == NOTHING || relay[1 - r].told == FENCED, Unproven);
 		reach(LEASED_ON_THE_NEW_PLAN, relay[0].holds == NEW && relay[1].holds == NEW)
-	:: CURRENT(0) && CURRENT(1) && !ANY(WRONG) && (!ANY(FENCED) || !RULE(FENCED_STOPS_PERMITS)) &&
+	:: CURRENT(0) && CURRENT(1) && !MISSET && (!ANY(FENCED) || !RULE(FENCED_STOPS_PERMITS)) &&
 		(ANY(SOUND) || ANY(FENCED) || !RULE(PERMIT_NEEDS_A_GATEWAY)) -> /* a permit */
 		require(relay[0].holds == leads || relay[1].holds == leads, Unproven);
 		require(relay[0].holds == leads || !relay[0].up || relay[0].plan != leads, Unproven)

@@ -43,6 +43,8 @@ type Entry struct {
 	Origin Origin
 	// Absent is the agent that is out, or 0. The other two then make up every majority.
 	Absent node.ID
+	// Hazards are all that stand, in order of relay.
+	Hazards []Hazard
 
 	// allNotes is set in an entry of version 2 that has an order, since its notes replace all others.
 	allNotes bool
@@ -107,7 +109,8 @@ func (e *Entry) Fields(c *codec.Codec) {
 	}
 	codec.Whole(c, &e.Began)
 	chosen, origin, preceded := len(e.Chosen) > 0, e.Origin.Epoch != 0, len(e.Precedents) > 0
-	codec.Flags(c, &old.declined, &chosen, &origin, &preceded)
+	hazards := len(e.Hazards) > 0
+	codec.Flags(c, &old.declined, &chosen, &origin, &preceded, &hazards)
 	wire.Modes(c, &e.Modes)
 	if v == 2 {
 		codec.List(c, &old.notes, wire.NoteHead)
@@ -140,6 +143,9 @@ func (e *Entry) Fields(c *codec.Codec) {
 	}
 	if preceded {
 		precedents(c, &e.Precedents)
+	}
+	if hazards {
+		codec.List(c, &e.Hazards, hazardFields)
 	}
 }
 
@@ -264,4 +270,5 @@ func (e *Entry) Fold(later *Entry) {
 	e.Holds, e.Floors, e.Groups, e.Modes, e.Chosen = later.Holds, later.Floors, later.Groups, later.Modes, later.Chosen
 	e.Released, e.Switches, e.Origin = later.Released, later.Switches, later.Origin
 	e.Absent = later.Absent
+	e.Hazards = later.Hazards
 }

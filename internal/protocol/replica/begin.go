@@ -114,12 +114,12 @@ func (r *Replica) found(now node.Time, t *tally) {
 	if !promisedByAll || t.term != f.at {
 		return
 	}
-	// Statuses and holds carry over from a log that is left, and a bypass as a doubt. Passes do not: a revocation may be lost.
+	// Statuses, holds and hazards carry over from a log that is left, and a bypass as a doubt. Passes do not: a revocation may be lost.
 	left, holds := t.best.head(), f.holds
 	if !t.best.isBlank() && t.best.lastIndex() > left.Began {
 		holds = append(holds, ledger.Relearned)
 	}
-	state := ledger.Entry{Changes: left.Changes, Began: f.at, Modes: f.modes}
+	state := ledger.Entry{Changes: left.Changes, Began: f.at, Modes: f.modes, Hazards: left.Hazards}
 	state.Modes.Doubted = cmp.Or(f.modes.Doubted, left.Modes.Out, left.Modes.Doubted)
 	state.Notes = ledger.Carried(left, holds)
 	state.Holds = state.Notes.Holds()

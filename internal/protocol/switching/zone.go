@@ -123,6 +123,9 @@ func (z *Zone) Granted(now node.Time, r int, number uint64, g plan.Group, latest
 	relay.may, relay.latest = relay.may.with(span{g, g}), max(relay.latest, latest)
 }
 
+// Distrust notes that an earlier leader could not trust a relay's device to fall back.
+func (z *Zone) Distrust(r int) { z.relays[r].stuck = true }
+
 // Restarted notes a new boot, which no earlier grant can reach.
 func (z *Zone) Restarted(r int) { z.relays[r].on, z.relays[r].unanswered = plan.Inactive, nil }
 

@@ -22,6 +22,8 @@ func (l *Leader) propose(now node.Time) {
 	due = due || !slices.Equal(releases, l.log.saved.Released) || !slices.Equal(logged, l.log.saved.Switches)
 	absent := l.replica.Absent(now, l.log.saved.Absent)
 	due = due || absent != l.log.saved.Absent
+	seen := hazards{l.leases}.logged()
+	due = due || !slices.Equal(seen, l.log.saved.Hazards)
 	reported := false
 	for i := range l.sites.all {
 		reported = reported || l.sites.due(now, i)
@@ -39,6 +41,7 @@ func (l *Leader) propose(now node.Time) {
 	}
 	entry := &ledger.Entry{Holds: l.desk.holds, Modes: l.modes.next(), Chosen: chosen, Released: releases, Origin: l.people.origin(), Switches: logged, Passes: l.desk.newPasses()}
 	entry.Absent = absent
+	entry.Hazards = seen
 	l.leases.draft(entry)
 	if idle := !due && slices.Equal(entry.Groups, l.log.saved.Groups); idle && !l.reached(now, l.pace.IdleEpochAt(now)) {
 		return

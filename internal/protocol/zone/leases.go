@@ -126,6 +126,7 @@ func (le *leases) meet() {
 			le.relays[pair.Backup].chained, le.relays[pair.Primary].chained = true, true
 		}
 	}
+	le.meetHazards()
 }
 
 func (le *leases) hear(m *link.Message, body codec.Value) {
