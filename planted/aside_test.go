@@ -15,7 +15,7 @@ var asideBugs = []bug{
 }
 
 var asideRules = []rule{
-	without("ASIDE_WHEN_HELD", "zone/AChangeIsHeldUpBySilenceOrByOutlastingItsDevices", neverHeldUp),
+	without("ASIDE_WHEN_HELD", "zone/AChangeIsHeldUpBySilenceOrByLastingTooLong", neverHeldUp),
 	without("ASIDE_WAITS_FOR_NOBODY", "switching/ARelayThatIsHeldUpStepsAsideAndGoesEitherWayFromThere", sideStepWaits),
 	without("PASSING_WAITS", "switching/AHealthyChangePassesTheSideStepByBothWays", passOutOfTurn),
 	without("COUNT_THE_PASSING", "switching/AHealthyChangePassesTheSideStepByBothWays", countOneStep),

@@ -12,6 +12,8 @@ import (
 const (
 	// LeastSilence is how long a node may owe an answer on the fastest link.
 	LeastSilence = 300 * time.Millisecond
+	// QuickWrite is the longest write bound that a node may wait out without a word.
+	QuickWrite = 150 * time.Millisecond
 	// longestRetry bounds the time to find a node that has come back.
 	longestRetry = 500 * time.Millisecond
 	// maxUnconfirmed is more than the renewals in one round trip of the slowest link.
@@ -38,7 +40,10 @@ type Contact struct {
 	AskedAt            node.Time
 	lastAsked, retryAt node.Time
 	retries            int
-	patience, silence  time.Duration
+	patience           time.Duration
+	// excused is until when its word that it waits for its device stands for an answer. working is the grant that that named.
+	excused node.Time
+	working uint64
 }
 
 // Stamp is a reading of a node's clock, and when that was on the leader's.
@@ -56,7 +61,7 @@ func (c *Contact) Meet(m *link.Message) bool {
 	if m.Boot == c.Boot {
 		return false
 	}
-	*c = Contact{ID: c.ID, Boot: m.Boot, write: c.write, Awaited: c.Awaited, AskedAt: c.AskedAt, silence: c.silence}
+	*c = Contact{ID: c.ID, Boot: m.Boot, write: c.write, Awaited: c.Awaited, AskedAt: c.AskedAt, patience: c.patience}
 	return true
 }
 
@@ -95,7 +100,7 @@ func (c *Contact) Asked(now node.Time, patience time.Duration, alarm *node.Alarm
 	if !c.Awaited {
 		c.Awaited, c.AskedAt = true, now
 	}
-	c.patience, c.silence = patience, max(LeastSilence, 3*patience+3*c.write)
+	c.patience = patience
 	c.retryAt = now + max(patience, min(longestRetry, patience<<(c.retries/2)))
 	c.lastAsked, c.retries = now, min(c.retries+1, 12)
 	alarm.Reached(now, c.retryAt)
@@ -119,7 +124,20 @@ func (c *Contact) Overdue(now node.Time, queued time.Duration, alarm *node.Alarm
 	return owes && alarm.Reached(now, c.retryAt) && (c.retries == 0 || alarm.Reached(now, c.lastAsked+queued))
 }
 
-// Silent reports whether the node has owed an answer for too long.
+// Working notes the node's word that it has a grant, and waits for its device. That outlasts the loss of two more.
+func (c *Contact) Working(at node.Time, grant uint64) {
+	if grant > c.working {
+		c.working, c.excused = grant, at+c.silence(longestRetry)
+	}
+}
+
+// silence is how long three tries take, if each takes a time besides the link's.
+func (c *Contact) silence(each time.Duration) time.Duration {
+	return max(LeastSilence, 3*c.patience+3*each)
+}
+
+// Silent reports whether the node has owed an answer for too long. A slow device gets its time only while its node is heard.
 func (c *Contact) Silent(now node.Time, alarm *node.Alarm) bool {
-	return c.Awaited && alarm.Reached(now, c.AskedAt+c.silence)
+	least, most := c.AskedAt+c.silence(min(c.write, QuickWrite)), c.AskedAt+c.silence(c.write)
+	return c.Awaited && alarm.Reached(now, min(max(least, c.excused), most))
 }

@@ -12,8 +12,8 @@ import (
 const (
 	// heldBySilence outlasts a healthy change, so that a busy machine's late answers make no more work for it.
 	heldBySilence = 500 * time.Millisecond
-	// heldAnyway, on top of the devices' own times, is for a relay that answers and does not move.
-	heldAnyway = 2 * time.Second
+	// heldAnyway is for a relay that answers and has not moved, however slow it may be. It is half of what is promised.
+	heldAnyway = 2500 * time.Millisecond
 )
 
 // watchHoldUp tells an open change whether its relays hold it up.
@@ -29,11 +29,7 @@ func (mo *modes) watchHoldUp(now node.Time) {
 		return
 	}
 	stuck := slices.ContainsFunc(mo.awaited(), func(r int) bool { return mo.leases.relays[r].lost || mo.leases.relays[r].report.Unwritable })
-	timed := mo.in
-	if first := mo.zone.ForFastTrip(); mo.zone.Extends(mo.in, first) {
-		timed = first // reclosing has stopped by the end of that
-	}
-	if stuck || mo.reached(now, mo.phased+heldAnyway+mo.zone.Slowest(&mo.zone.Modes[timed-1])) {
+	if stuck || mo.reached(now, mo.phased+heldAnyway) {
 		mo.change.SetHeldUp(true)
 	}
 }

@@ -22,7 +22,7 @@ func waitsForATail(z *plan.Zone) {
 	}
 }
 
-func TestAChangeIsHeldUpBySilenceOrByOutlastingItsDevices(t *testing.T) {
+func TestAChangeIsHeldUpBySilenceOrByLastingTooLong(t *testing.T) {
 	named := func(now node.Time, silent bool) int {
 		l := electedOn(node.Modes{Ordered: fastTrip, In: fastTrip, Phase: node.Entering}, wire.SwitchReport{}, waitsForATail)
 		l.modes.change.Answered(0, 0, 2)
@@ -32,6 +32,6 @@ func TestAChangeIsHeldUpBySilenceOrByOutlastingItsDevices(t *testing.T) {
 	}
 	require.Equal(t, 3, named(400*time.Millisecond, true))
 	require.Equal(t, 4, named(time.Second, true))
-	require.Equal(t, 3, named(3*time.Second, false), "slow relays are not made to switch twice")
-	require.Equal(t, 4, named(5*time.Second, false))
+	require.Equal(t, 3, named(2*time.Second, false), "relays that take a second are not made to switch twice")
+	require.Equal(t, 4, named(3*time.Second, false))
 }

@@ -5,6 +5,7 @@ import (
 
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
+	"github.com/epochrelay/epochrelay/internal/protocol/peer"
 	"github.com/epochrelay/epochrelay/internal/protocol/wire"
 )
 
@@ -28,12 +29,12 @@ func (a *attempt) granted(group plan.Group, number uint64) {
 }
 
 // takes is how long to leave a grant before repeating it. A write that keeps failing keeps the node busy for its bound, with a reading on each side.
-// On the ladder there is no such wait, since a lease may hang on the repeat.
+// On the ladder there is no such wait, since a lease may hang on the repeat. Only a repeat shows that a slow relay's link is up.
 func (a *attempt) takes(planned *plan.Relay, betweenModes bool) time.Duration {
 	if a.waited == 0 || !betweenModes {
 		return 0
 	}
-	return 3 * planned.WriteBound
+	return 3 * min(planned.WriteBound, peer.QuickWrite)
 }
 
 // answered takes in a report, and returns how long to leave the relay if it shows another failure. It need not answer

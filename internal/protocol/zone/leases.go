@@ -146,6 +146,9 @@ func (le *leases) hear(m *link.Message, body codec.Value) {
 	if _, fenced := body.(*wire.Fenced); fenced && m.Newest {
 		relay.fenced = true
 	}
+	if w, ok := body.(*wire.Working); ok && w.Term == le.term && w.Number <= relay.number {
+		relay.Working(m.Arrived, w.Number)
+	}
 	report, ok := body.(*wire.RelayReport)
 	if !ok || !m.Newest || report.Term != le.term {
 		return

@@ -24,8 +24,8 @@ func headsSideStep(p *plan.Plan) plan.Group {
 	return z.Modes[z.ForFastTrip()-1].SideStepOf(cb)
 }
 
-// A side step is the normal default's own last shot. A healthy change passes it by. It is also taken once a change has lasted 2 s
-// longer than its devices could need, and the relay goes straight back to its default if the order ends. A fast trip's bridges do
+// A side step is the normal default's own last shot. A healthy change passes it by. It is also taken once a change has lasted 2.5 s,
+// however slow its devices are, and the relay goes straight back to its default if the order ends. A fast trip's bridges do
 // not reclose either.
 //
 //reference:modes Fast trips
