@@ -233,7 +233,9 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 | [A distant follower kept a zone without a leader for 50 s](bug-distant-follower.md) | `TestADistantFollowerThatAStreamOfLongHoldsLeftBehindSoonServesANewLeader` |
 | [One DNP3 point that took no select turned off every select](bug-dnp3-select-dropped.md) | `TestAPointThatTakesNoSelectCostsNoOtherItsSelect` |
 | [One slow write left a zone leaderless for 5 s after its disks were sound](bug-election-after-a-slow-write.md) |  |
+| [An election forgot a wrong stamp](bug-election-forgets-a-wrong-stamp.md) | `TestAWrongStampOutlastsItsNodeAndItsLeader` |
 | [An election forgot an island](bug-election-forgets-an-island.md) | `TestAFormedIslandOutlastsItsNodeAndItsLeader`, `TestASwitchWithNoModeIsUncoveredUntilItHasItsPermit`, `TestRelaysRestWhileAFormedIslandsNodeCannotReadIt` |
+| [Elections hid a silent relay](bug-elections-hide-a-silent-relay.md) | `TestAnAPIThatMissedAVisitShowsThePersonThatTheLogHas`, `TestElectionsDoNotHideASilentRelay` |
 | [`exempt` loads passed for being in step with the rest](bug-exempt-loads-in-step.md) | `TestAnExemptLoadWithAShapeLeavesTheOthersAtAnyLoadMultButOne` |
 | [A backup saw a faint fault that its primary took for reverse](bug-export-behind-a-delta.md) |  |
 | [Export hid a fault from its primary, beside loads behind delta-wye services](bug-export-behind-delta-wye-services.md) | `TestABackupSeesNoFaintFaultThatExportHidesBesideLoadsBehindDeltaWyeServices`, `TestExportHidesNoFaultFromAPrimary` |
@@ -277,6 +279,7 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 | [One late datagram made a restarting zone give up sound logs](bug-late-answer-loses-the-log.md) | `TestOnlyAnswersThatFollowAWitnessCanShowThatALogIsOld` |
 | [A late order became another mode](bug-late-order-becomes-another-mode.md) | `TestAModeThatAnotherPlanNumberedIsNotTakenForThisOnes` |
 | [A request that was given up undid a later one](bug-late-request.md) | `TestAProofShowsNothingAboutAnOrderThatPassesMeanwhile`, `TestAnOrderThatWaitedForAReadingDoesNotUndoALaterOne` |
+| [A late witness was outrun, and a hold was lost with no alarm](bug-late-witness-is-outrun.md) |  |
 | [Leaders made way for nothing after a launch](bug-leaders-make-way-after-a-launch.md) | `TestALeaderStaysIfTheFieldComesBackWhileTheAgentsCount` |
 | [Leaders made way for an API that had been quiet](bug-leaders-make-way-for-a-quiet-api.md) | `TestALeaderStaysForAnAPIThatGivesOneOrderAndFallsSilent` |
 | [Levels of load that an OpenDSS import missed](bug-levels-that-imports-missed.md) | `TestALoadIsTakenAtItsPeak`, `TestALoadsFirstDailyShapeStaysItsYearlyOne`, `TestEveryLevelThatAModeOfSolutionSetsIsCovered`, `TestWhatDoesNotFollowLoadMultPartsFromTheLoadsThatDo` |
@@ -374,6 +377,7 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 | [A permit counted a site at less than it might give](bug-site-counted-too-low.md) | `TestAHeldSiteCountsAtNameplateForPermits`, `TestAMachineHasNoPermitWhileAnIslandShedsIt`, `TestAReportingSiteCountsAtNameplateFromItsRestartUntilItsNextReport` |
 | [A generating or charging site was shown as off](bug-site-shown-as-off.md) |  |
 | [A proven ground pickup tripped on a neighbour's fault](bug-sites-in-the-base.md) | `TestTheLowestGroundPickupThatIsProvenRidesANeighboursFaultInPartSun` |
+| [A slow relay's silence was seen 15 s late](bug-slow-relay-hides-silence.md) |  |
 | [One slow site made relays switch for ever](bug-slow-site.md) | `TestALinkThatKeepsDroppingOutStopsMovingRelays`, `TestASiteWithAnyDelayAndJitterStopsMovingRelays`, `TestASlowSiteCostsGainOnce`, `TestCutOffRelaysFallBackAndCatchUp` |
 | [Slow switchgear took an order from a lockout](bug-slow-switchgear-takes-an-old-order.md) | `TestSlowSwitchgearTakesNoOrderFromWhenItWasReadToBeLockedOut` |
 | [An earlier solution hid the imbalance that a script ends with](bug-solutions-hide-imbalance.md) | `TestAFaultStudyHasTheLoadsThatTheScriptEndsWith`, `TestALoadCountsWithTheShapesAndPropertiesOfEachSolution`, `TestALoadThatWasASourceInAnEarlierSolutionIsNamed`, `TestLoadsThatDifferBetweenSolutionsHaveProfilesOfTheirOwn`, `TestNoGroundElementPicksUpAsLoadsPartCompany`, `TestTheSpreadIsTheWidestOfAnyOneSolution` |
@@ -392,6 +396,7 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 | [Six sweeps, and what each failing seed was](bug-sweep-cases-that-stay.md) | `TestACopyOfAnUnreadDatagramIsKeptBack`, `TestAMeteredNodeBehindNATIsFoundAfterAnOutage`, `TestAMeteredRelayBehindNATMovesInTimeAfterAnOutage`, `TestAMeteredZoneHealsAfterItsLeaderGoesDeaf`, `TestReclosingStopsInTimeAfterLateWrites`, `TestReclosingStopsInTimeAfterLocalControl`, `TestRelaysMoveInTimeForAnIslandAmidFaults` |
 | [A switch closed on an order that was refused, withdrawn or overtaken](bug-switch-closes-without-an-order.md) | `TestALockoutKeepsTheFeedersOtherSwitchesFromClosing`, `TestARefusalOutlastsRestarts`, `TestASwitchThatWasOpenedByAnotherClosesNeitherWayUntilANewOrder`, `TestAfterALockoutAnOperatorsOrderClosesEitherWay`, `TestAnOrderThatIsWaitingDoesNotOutlastALockoutAndARestart`, `TestNoMoveRestsOnAReadingFromBeforeAPause`, `TestNothingClosesAsALockoutEnds` |
 | [A switch was known by its place in a list](bug-switch-known-by-place.md) | `TestATransferIsWithdrawnBeforeItsFeedersGetTheirFirstMode`, `TestATransferKeepsItsNumberAndItsName` |
+| [A tie's mode was shown as achieved whatever its relays did](bug-switch-mode-hides-its-relays.md) | `TestATiesModeIsOnlyPartialWhileARelayIsOffItsGroup` |
 | [Switchgear on an old disk carried out an order from before a lockout](bug-switch-order-and-an-old-disk.md) | `TestALockoutThatNoZoneHeardOfOutlastsAClosingByHand`, `TestALoggedOrderMovesNothingAfterARestartWhileItsWithdrawalIsHeldUp`, `TestAWithdrawnTieStaysClosedWhateverKeepsItsRelaysFromGoingBack`, `TestAnOrderEndsWithARestartOfItsGateway` |
 | [A run that would exhaust the threads was not refused](bug-threads-under-cgo.md) | `TestLarkspurFitsTheUsualThreadsOnlyWithoutCgo` |
 | [A timed end restored reclosing on a held feeder](bug-timed-end-on-a-held-feeder.md) | `TestAHoldCallsBackNoOrderOfAnEarlierDay`, `TestAHoldCallsBackTheOrderThatWonThoughAnotherEndedLast` |
