@@ -205,6 +205,7 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 | [`rollout begin` took a relay's move in one step](bug-begin-takes-a-move.md) | `TestARolloutOfAPlainPlanDoesNotMoveARelay` |
 | [`begin` took silence for a new zone](bug-begin-unheld.md) | `TestABeginningThatIsRefusedBeginsNoZone`, `TestANodesMarkHoldsAZoneThatIsBegunAgainEvenIfItIsHeardLate`, `TestBeginWaitsForAFieldThatIsFarAway`, `TestEachPersonReleasesTheirOwnHold` |
 | [The zone counted on a relay that was bypassed, or on the wrong group](bug-bypass-counted-on.md) | `TestABypassOutlivesItsLog`, `TestABypassThatIsRememberedIsAskedAboutThoughAnotherRelayIsNamed`, `TestARelayStaysOutAfterAReinstateHasFailed`, `TestAnElectionDoesNotForgetThatAPersonHasARelay`, `TestReinstateSetsARelayThatWasNeverDeclaredOut`, `TestTheWordThatARelayIsInServiceOutlastsItsLeader` |
+| [An old cancelling ended a fast trip under `lost-log`](bug-cancelling-passed-on-under-lost-log.md) | `TestACancellingInAnotherZonesLogWaitsForLostLogToBeReleased`, `TestUnderLostLogOnlyAPersonCancels` |
 | [A confirmed cancelling was undone by another API](bug-cancelling-undone-by-another-api.md) | `TestARestoredOrderThatWasCancelledEndsOnceLostLogIsReleased`, `TestNoTimingOfACutUndoesAConfirmedCancelling` |
 | [An agent's catch-up deposed its leader](bug-catch-up-fills-the-link.md) | `TestACopyLeavesRoomBehindAShaperThatLetsABurstThrough` |
 | [Caveats that hid a bug](bug-caveats.md) | `TestACancellingOutlastsTheLogsMemoryAndARestartOfItsAPI`, `TestAFreshInstallKeepsTheRecord`, `TestASharedTokenOrAnOpenDoorIsRefused`, `TestAnEditWithNewSealsIsNeverTakenForProtection`, `TestNoChangeByHandIsAdvisedFromANormalThatFailsItsProof` |
@@ -236,6 +237,7 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 | [An election forgot a wrong stamp](bug-election-forgets-a-wrong-stamp.md) | `TestAWrongStampOutlastsItsNodeAndItsLeader` |
 | [An election forgot an island](bug-election-forgets-an-island.md) | `TestAFormedIslandOutlastsItsNodeAndItsLeader`, `TestASwitchWithNoModeIsUncoveredUntilItHasItsPermit`, `TestRelaysRestWhileAFormedIslandsNodeCannotReadIt` |
 | [Elections hid a silent relay](bug-elections-hide-a-silent-relay.md) | `TestAnAPIThatMissedAVisitShowsThePersonThatTheLogHas`, `TestElectionsDoNotHideASilentRelay` |
+| [An end overtook the order that replaced it](bug-end-overtakes-its-replacement.md) | `TestAZoneThatHadNoLeaderEndsNoFastTripUntilItKnowsWhatItMissed`, `TestNoEndOvertakesTheOrderThatReplacesIt` |
 | [`exempt` loads passed for being in step with the rest](bug-exempt-loads-in-step.md) | `TestAnExemptLoadWithAShapeLeavesTheOthersAtAnyLoadMultButOne` |
 | [A backup saw a faint fault that its primary took for reverse](bug-export-behind-a-delta.md) |  |
 | [Export hid a fault from its primary, beside loads behind delta-wye services](bug-export-behind-delta-wye-services.md) | `TestABackupSeesNoFaintFaultThatExportHidesBesideLoadsBehindDeltaWyeServices`, `TestExportHidesNoFaultFromAPrimary` |
@@ -322,6 +324,7 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 | [The simulated operator gave up on a relay that its zone could not show](bug-operator-gives-up-on-an-unheard-relay.md) | `TestRegressions` |
 | [An order finishes past a silent relay that a person has moved](bug-order-finishes-past-a-silent-relay.md) | `TestAnOrderDoesNotFinishPastASilentRelayThatAPersonHasMoved` |
 | [An order that the network held through a lockout counted as new](bug-order-held-by-the-network.md) | `TestAnOrderIsNotAgedByTheWaitForTheLastAnswer`, `TestAnOrderThatTheNetworkHoldsThroughALockoutIsDropped`, `TestAnOrderWithNoDateThatTheNetworkHoldsThroughALockoutIsDropped` |
+| [An order that stood was never passed on](bug-order-never-passed-on.md) | `TestAnOrderThatWaitsForRoomIsPassedOnThoughManyEndAtOnce` |
 | [An order from before the end of a lockout closed the switch](bug-order-outlasts-lockout.md) | `TestARepeatGivesNoLeaveToCloseOntoALockout`, `TestARequestThatLandsAfterALockoutIsNoOrder`, `TestARequestThatLapsesBarsAsALockoutDoes`, `TestARequestThatMayHaveChangedInALockoutIsNoOrder`, `TestASectionThatOpensUnseenVoidsItsOrderThoughItsDiskIsLost`, `TestAnOpeningThatWasRefusedIsNotTakenForTheGatewaysOwn`, `TestAnOrderLapsesWhileItsNodeWaitsForTheLog`, `TestAnOrderThatMayHaveWaitedForTheAPIThroughALockoutIsDropped`, `TestAnOrderThatWaitedForItsGatewayThroughALockoutIsDropped`, `TestSwitchesInAnyOrder` |
 | [An order "until 9999" stopped a feeder's record](bug-order-until-9999.md) | `TestAnOrderForEverIsShownAndRecorded`, `TestEveryTimeThatALogMayHoldCanBeRecorded` |
 | [A relay moved out of turn after people had set another mode's groups](bug-out-of-turn-after-people.md) | `TestRelaysThatANewChoiceStrandsGoBackBeforeAnyGoesStraight` |

@@ -4,10 +4,12 @@ func standingChecks() []check {
 	orders := configuration{"standing", "standing", ""}
 	editions := configuration{"editions", "editions", ""}
 	words := configuration{"words", "words", ""}
+	owed := configuration{"owed", "owed", ""}
 	return []check{
 		{orders, "", holds},
 		{editions, "", holds},
 		{words, "", holds},
+		{owed, "", holds},
 
 		{orders, "WITHOUT=STANDING_OPPOSES_PLAIN", "Misled"},
 		{orders, "WITHOUT=SAFEST_WINS", undone},
@@ -34,8 +36,13 @@ func standingChecks() []check {
 		{words, "WITHOUT=CANCELLING_ENDS_ONLY_THE_SEEN", undone},
 		{words, "WITHOUT=KNOWN_GIVING_IS_NO_WORD", "Revived"},
 		{words, "WITHOUT=KNOWN_CANCELLING_IS_NO_WORD", undone},
+		{owed, "WITHOUT=OWED_GOES_TOGETHER", undone},
+		{owed, "WITHOUT=GAP_PUTS_OFF_THE_END", undone},
+		{owed, "WITHOUT=GAP_IS_LOGGED", undone},
+		{owed, "WITHOUT=LOST_LOG_PUTS_OFF_CANCELLINGS", undone},
 
 		{orders, "REACH=FOLLOWED_AFTER_THE_API", reached},
 		{orders, "REACH=ENDED_AFTER_A_LOST_LOG", reached},
+		{owed, "REACH=ENDED_AFTER_A_GAP", reached},
 	}
 }

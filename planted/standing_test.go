@@ -13,7 +13,7 @@ var (
 	endUnderAHold         = change{"zone", "d.anyRelayHeld() && d.zone.LimitsReclosing(order.Mode)", "false"}
 	dropAnEarlyCancelling = change{"ledger", "case stale:", "case stale || order.Lifted != 0 && !found:"}
 	successorKeepsNoTime  = change{"zone", "d.certifiedPasses = slices.Clone(d.passes)", "d.certifiedPasses, d.ordersDue = slices.Clone(d.passes), node.Never"}
-	unstart               = change{"zone", "case over && !d.guardsACrew(order):", "case order.Started != 0 && !d.hasCome(now, order.From, day.Latest) && order.From != 0:\norder.Started = 0\nd.write(order)\ncase over && !d.guardsACrew(order):"}
+	unstart               = change{"zone", "case over && d.clockMayEnd(order):", "case order.Started != 0 && !d.hasCome(now, order.From, day.Latest) && order.From != 0:\norder.Started = 0\nd.write(order)\ncase over && d.clockMayEnd(order):"}
 )
 
 var standingBugs = []bug{
@@ -53,5 +53,9 @@ var standingRules = []rule{
 	without("KNOWN_GIVING_IS_NO_WORD", "operator/AGivingThatWasCancelledAtOneAPIIsSpentAtAnother", change{"wire", "w.Key == all[i].Key && w.Ended", "w.Key == all[i].Key && w.From == all[i].From && w.Ended"},
 		change{"wire", "!beyond.Has(w.Key)", "!slices.Contains(beyond, w)"}),
 	without("KNOWN_CANCELLING_IS_NO_WORD", "../hosting/api/ARepeatedCancellingEndsNoLaterOrder", change{"../hosting/control", "d.admitCancelling(request, d.keyOf(ctx), read)", "d.admitCancelling(request, d.keyOf(context.Background()), read)"}),
+	without("OWED_GOES_TOGETHER", "ACancellingAndWhatReplacesItAreTakenTogether", change{"zone", "\td.takeOwed(ask.Owed)\n", ""}),
+	without("GAP_PUTS_OFF_THE_END", "AZoneThatHadNoMajorityEndsNoOrderUntilItIsBriefed", change{"zone", "d.unbriefed = true", "d.unbriefed = false"}),
+	without("GAP_IS_LOGGED", "AZoneThatHadNoMajorityEndsNoOrderUntilItIsBriefed", change{"zone", "d.unbriefed = saved.Unbriefed", ""}),
+	without("LOST_LOG_PUTS_OFF_CANCELLINGS", "UnderLostLogOnlyAPersonCancels", change{"zone", " && !d.book.PutsOff(order)", ""}),
 	without("FOUND_MODE_STAYS", "AModeThatNoOrderExplainsStays", change{"zone", "if !explained {", "if !explained && false {"}),
 }

@@ -49,3 +49,40 @@ func TestAHoldCallsBackNoOrderOfAnEarlierDay(t *testing.T) {
 		}))
 	}
 }
+
+func TestACancellingAndWhatReplacesItAreTakenTogether(t *testing.T) {
+	w, next := fireDay(), allSeason
+	next.Edition = 3
+	w.enter(t, allSeason)
+	require.NotZero(t, w.give(t, wire.Ask{Standing: new(allSeason.Cancelling(wire.Author{})), Owed: []wire.Note{next}}).Modes.Ordered)
+}
+
+func TestAZoneThatHadNoMajorityEndsNoOrderUntilItIsBriefed(t *testing.T) {
+	w := fireDay()
+	w.enter(t, allDay)
+	require.True(t, w.clocksSay(morning, morning))
+	for _, cut := range []bool{true, false} {
+		for _, id := range w.agents() {
+			w.members[id].cut = cut
+		}
+		w.run(5 * time.Second)
+	}
+	w.members[w.leader].start()
+	w.run(8 * time.Second)
+	require.True(t, w.clocksSay(evening, evening))
+	w.give(t, wire.Ask{Briefs: true})
+	require.False(t, w.clocksSay(evening, evening))
+}
+
+func TestUnderLostLogOnlyAPersonCancels(t *testing.T) {
+	w, cancelling := fireDay(), allSeason.Cancelling(wire.Author{})
+	w.enter(t, allSeason)
+	lostLog := wire.Ask{Place: []wire.Hold{zoneHold}, ID: "lost-log"}
+	w.give(t, lostLog)
+	w.give(t, wire.Ask{Release: lostLog.Place, ID: lostLog.ID})
+	w.give(t, lostLog)
+	w.give(t, wire.Ask{Owed: []wire.Note{cancelling}})
+	require.Equal(t, fastGroups, w.groups())
+	w.enter(t, cancelling)
+	require.NotEqual(t, fastGroups, w.groups())
+}

@@ -14,7 +14,6 @@ import (
 	"time"
 
 	"github.com/epochrelay/epochrelay/internal/files"
-	"github.com/epochrelay/epochrelay/internal/protocol/ledger"
 	"github.com/epochrelay/epochrelay/internal/protocol/operator"
 	"github.com/epochrelay/epochrelay/internal/protocol/wire"
 )
@@ -76,7 +75,7 @@ func (d *Client) exchangeCancellings() {
 		kept, has := c.ending(k.Note)
 		words := kept.Words.With(k.Words...)
 		switch upToDate := has && slices.Equal(words, kept.Words); {
-		case has && !k.Cancelled() && !d.awaitsReview(edition):
+		case has && !k.Cancelled():
 			register[edition] = k.Joined(&kept)
 		case !upToDate && k.Cancelled() && d.saved(k.Note):
 			c.Of[edition] = keptCancelling{Said: k.Said, By: k.Lifter.By, Reason: k.Lifter.Reason, At: k.Lifter.At, Words: words}
@@ -86,15 +85,6 @@ func (d *Client) exchangeCancellings() {
 			}
 		}
 	}
-}
-
-// awaitsReview reports whether an order stands in a zone that has lost its log, and that no person has brought up to date.
-// A later order for the same mode may have been lost, and this one is then all that protects the feeder.
-func (d *Client) awaitsReview(edition uint64) bool {
-	return slices.ContainsFunc(d.inService, func(z *zone) bool {
-		note, _ := z.book.Edition(edition)
-		return note.Orders() && slices.ContainsFunc(z.book.Standing(), func(hold wire.Note) bool { return hold.ID == ledger.Relearned.ID })
-	})
 }
 
 func (c *cancellings) dropOldest(register operator.Register) {

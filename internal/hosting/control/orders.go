@@ -144,7 +144,8 @@ func (d *Client) orderAmong(ctx context.Context, z *zone, order wire.Ask, zones 
 func (d *Client) orderOnce(ctx context.Context, z *zone, order wire.Ask, origin Origin, zones int) (view *wire.View, err error) {
 	order.Given = d.given(ctx)
 	given, repeated := order, false
-	if !d.give(ctx, z, order.Mode != nil || order.Standing != nil, func(now node.Time) *operator.Request {
+	if !d.give(ctx, z, order.Mode != nil || given.AboutStanding(), func(now node.Time) *operator.Request {
+		order.Owed = z.owedBefore(&given)
 		// A repeat of an order that has just timed out goes on waiting for that one.
 		if last := z.unconfirmed; last != nil && now-last.asked < repeatWithin && last.standsFor(order, origin.Key) {
 			order, repeated = last.Ask, true
@@ -152,7 +153,7 @@ func (d *Client) orderOnce(ctx context.Context, z *zone, order wire.Ask, origin 
 			order.Number = d.operator.Next()
 			order.Dating = &wire.Dating{Seen: z.rivals.seenBy(origin.Waited()), Key: origin.Key}
 		}
-		if order.Standing != nil {
+		if given.AboutStanding() {
 			order.Dating = nil // its words have its key, and come to the same in any order
 		}
 		z.unconfirmed = &unconfirmed{order, now}

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/ledger"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/protocol/operator"
@@ -16,6 +17,8 @@ import (
 const (
 	// passOnAfter leaves an order to the request that gives it, and lets an API that has just started, or was cut off, hear of any cancelling.
 	passOnAfter = time.Second
+	// keepersWait is how long a zone that had no leader is left unbriefed for the sake of others, which may keep its orders, and are unheard.
+	keepersWait = 10 * time.Second
 	// leastLogs is how many zones that have a leader are given an order, though its list has fewer.
 	leastLogs = 3
 )
@@ -112,7 +115,7 @@ func (d *Client) keyOf(ctx context.Context) uint64 {
 }
 
 func (z *zone) takeErrands(orders []operator.Known) {
-	if len(z.owed) == 0 {
+	if !z.isOwed() {
 		z.owedSince = time.Now()
 	}
 	z.concerning, z.owed = nil, nil
@@ -157,38 +160,53 @@ func (d *Client) remember(order wire.Note) {
 	known, logged := d.knownOrders()[order.Edition]
 	known.Unsaved = known.Unsaved || !logged
 	d.register.known[order.Edition], d.register.outdated = known.Joined(&order), true
+	d.knownOrders()
 }
 
-// passOn gives each zone that has a leader the first thing that it is owed. It needs the lock.
+// passOn gives each zone that has a leader all that it is owed. It needs the lock.
 func (d *Client) passOn(now time.Time) {
-	if len(d.knownOrders()) == 0 {
-		return
-	}
+	d.knownOrders()
+	unheard := len(d.unheard(0))
 	var zones []*zone
-	var orders []wire.Note
+	var asks []wire.Ask
 	for _, z := range d.zones {
-		if len(z.owed) > 0 && z.state(now, 0) != Live {
+		if z.state(now, 0) != Live || !z.isOwed() {
 			z.owedSince = now
+			continue
 		}
-		due := len(z.owed) > 0 && now.Sub(z.owedSince) >= passOnAfter
-		if due && !z.passingOn {
-			z.passingOn, zones, orders = true, append(zones, z), append(orders, z.owed[0])
+		waited := now.Sub(z.owedSince)
+		knowsAll := unheard == 0 || waited >= keepersWait && 2*unheard < len(d.inService)
+		ask := wire.Ask{Owed: z.owed, Briefs: z.view.Unbriefed && knowsAll}
+		if waited >= passOnAfter && ask.AboutStanding() && !z.passingOn {
+			z.passingOn, zones, asks = true, append(zones, z), append(asks, ask)
 		}
 	}
 	go inTurns(len(zones), func(i int) {
-		d.deliver(context.Background(), zones[i], orders[i], len(zones))
+		d.deliver(context.Background(), zones[i], asks[i], len(zones))
 		d.mu.Lock()
 		defer d.mu.Unlock()
 		zones[i].passingOn = false
 	})
 }
 
-// deliver gives one of so many zones a standing order or its cancelling, for as long as it has a leader. It reports whether the zone has answered.
-func (d *Client) deliver(ctx context.Context, z *zone, order wire.Note, zones int) bool {
+func (z *zone) isOwed() bool { return len(z.owed) > 0 || z.view != nil && z.view.Unbriefed }
+
+// owedBefore returns the protection that the zone is owed, if an order could take away what that is to replace. It needs the lock.
+func (z *zone) owedBefore(order *wire.Ask) []wire.Note {
+	cancels := order.Standing != nil && order.Standing.Cancelled()
+	weakens := order.Mode != nil && z.plan.Guard(*order.Mode) != plan.TripsFast
+	if !cancels && !weakens && len(order.Release) == 0 {
+		return order.Owed
+	}
+	return slices.DeleteFunc(slices.Clone(z.owed), func(n wire.Note) bool { return !n.Orders() || !z.plan.LimitsReclosing(n.Mode) })
+}
+
+// deliver gives one of so many zones standing orders or their cancellings, for as long as it has a leader. It reports whether the zone has answered.
+func (d *Client) deliver(ctx context.Context, z *zone, ask wire.Ask, zones int) bool {
 	ctx = WithWanted(ctx, unrivalled{}) // the zone knows which is the later word
 	for ctx.Err() == nil && d.hears(z) {
 		attempt, cancel := context.WithTimeout(ctx, staleAfter)
-		view, err := d.orderAmong(attempt, z, wire.Ask{Standing: &order}, zones)
+		view, err := d.orderAmong(attempt, z, ask, zones)
 		logged := err == nil && d.reach(attempt, z, view.Certificate.Epoch)
 		cancel()
 		if logged {
@@ -210,14 +228,14 @@ func (d *Client) spread(ctx context.Context, order wire.Note, zones []*zone) (mi
 		d.expectOrders(zones)
 	}
 	inTurns(len(zones), func(i int) {
-		if !d.deliver(ctx, zones[i], order, len(zones)) {
+		if !d.deliver(ctx, zones[i], wire.Ask{Standing: &order}, len(zones)) {
 			d.mu.Lock()
 			defer d.mu.Unlock()
 			missed = append(missed, zones[i])
 		}
 	})
 	keepers := d.chooseKeepers(order)
-	inTurns(len(keepers), func(i int) { d.deliver(ctx, keepers[i], order, len(keepers)) })
+	inTurns(len(keepers), func(i int) { d.deliver(ctx, keepers[i], wire.Ask{Standing: &order}, len(keepers)) })
 	return missed
 }
 

@@ -150,6 +150,8 @@ func (z *zone) partOf(k operator.Known, read uint64) OrderPart {
 	outcome, over := z.judgeOrder(k.Note, read), timeIsUp(k)
 	note, _ := z.book.Edition(k.Edition)
 	switch {
+	case k.Cancelled() && z.book.PutsOff(k.Note):
+		part.Why = "it is cancelled, but a later order may have been lost with the zone's log; release " + ledger.Relearned.ID + ", or cancel it again"
 	case k.Cancelled():
 		part.Why = "it is cancelled, and the zone has yet to log that"
 	case over && !live:
@@ -160,6 +162,8 @@ func (z *zone) partOf(k operator.Known, read uint64) OrderPart {
 		part.State, part.Why = OrderUnmet, outcome.Why
 	case over && z.plan.LimitsReclosing(k.Mode) && slices.ContainsFunc(z.view.Holds, func(h wire.Hold) bool { return h.Subject != wire.OneSite }):
 		part.Why = "its time is up, but the feeder is held, so reclosing stays off until the hold is released or the order is cancelled"
+	case over && z.view.Unbriefed:
+		part.Why = "its time is up, but the zone has been without a leader, and waits for any orders that other zones have kept for it; mend those, or cancel it"
 	case over:
 		part.Why = "its time is up, but the zone's clocks do not agree on that; mend them, or cancel it"
 	default:

@@ -43,6 +43,8 @@ type Entry struct {
 	Origin Origin
 	// Absent is the agent that is out, or 0. The other two then make up every majority.
 	Absent node.ID
+	// Unbriefed is set from a time with no leader until an API has passed on all that the zone missed.
+	Unbriefed bool
 	// Hazards are all that stand, in order of relay.
 	Hazards []Hazard
 
@@ -110,7 +112,7 @@ func (e *Entry) Fields(c *codec.Codec) {
 	codec.Whole(c, &e.Began)
 	chosen, origin, preceded := len(e.Chosen) > 0, e.Origin.Epoch != 0, len(e.Precedents) > 0
 	hazards := len(e.Hazards) > 0
-	codec.Flags(c, &old.declined, &chosen, &origin, &preceded, &hazards)
+	codec.Flags(c, &old.declined, &chosen, &origin, &preceded, &hazards, &e.Unbriefed)
 	wire.Modes(c, &e.Modes)
 	if v == 2 {
 		codec.List(c, &old.notes, wire.NoteHead)
@@ -269,6 +271,7 @@ func (e *Entry) Fold(later *Entry) {
 	e.Precedents = e.Precedents.With(later.Precedents...)
 	e.Holds, e.Floors, e.Groups, e.Modes, e.Chosen = later.Holds, later.Floors, later.Groups, later.Modes, later.Chosen
 	e.Released, e.Switches, e.Origin = later.Released, later.Switches, later.Origin
+	e.Unbriefed = later.Unbriefed
 	e.Absent = later.Absent
 	e.Hazards = later.Hazards
 }

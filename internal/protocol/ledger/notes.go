@@ -112,7 +112,7 @@ func (b Book) With(changed ...wire.Note) Book {
 	// A leader goes by these two as well, for as long as a node may remember a lost log.
 	relearned, _ := all.withID(Relearned.Hold, Relearned.ID)
 	inService, _ := all.Find(func(n wire.Note) bool { return n.Subject == wire.InServiceOrder })
-	excessEnded := len(all.ended()) - keptEnded
+	excessEnded := all.forgetEnded()
 	excess := len(all) - len(all.Standing()) - len(all.StandingOrders()) - KeptPast
 	return all.where(func(n wire.Note) bool {
 		if n.Lasts() {
@@ -130,6 +130,7 @@ func (b Book) With(changed ...wire.Note) Book {
 // Place says what would come of a hold, and returns the note that stands for it. Only one with its ID is taken to be the same.
 func (b Book) Place(hold wire.Note) (wire.Note, wire.Outcome) {
 	switch old, found := b.withID(hold.Hold, hold.ID); {
+	case !old.Stands() && IsRelearned(hold): // a log can go back more than once
 	case found && !old.Stands():
 		return old, wire.Spent
 	case found && old.By == hold.By && old.Reason == hold.Reason:

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/wire"
 )
 
@@ -119,5 +120,39 @@ func (b Book) Outlived(order wire.Note) bool {
 func (b Book) MayHaveForgotten(order wire.Note) bool {
 	ended := b.ended()
 	_, has := b.Edition(order.Edition)
-	return !has && len(ended) >= keptEnded && order.At < ended[0].Lifter.At
+	return !has && len(ended) >= keptEnded && order.At <= ended.forgot()
+}
+
+// forgot is the latest At of any order that was dropped before some ended ones.
+func (b Book) forgot() (at int64) {
+	if !slices.ContainsFunc(b[0].Words, func(w wire.Word) bool { return w.From != 0 }) {
+		at = b[0].Lifter.At - 1 // an earlier version logged it, and kept no account
+	}
+	for i := range b {
+		at = max(at, b[i].Forgot)
+	}
+	return at
+}
+
+// forgetEnded returns how many ended orders are to be dropped, and has the oldest that is left account for them. It writes to the book.
+func (b Book) forgetEnded() (excess int) {
+	ended := b.ended()
+	if excess = len(ended) - keptEnded; excess > 0 {
+		oldest := &b[slices.IndexFunc(b, func(n wire.Note) bool { return n.Placed == ended[excess].Placed })]
+		oldest.Forgot = ended.forgot()
+		for _, dropped := range ended[:excess] {
+			oldest.Forgot = max(oldest.Forgot, dropped.At)
+		}
+	}
+	return excess
+}
+
+// PutsOff reports whether a word is not taken while it is only passed on. An order may be one whose end the book has
+// forgotten. And after a log was lost, an old order may be all that is left of a later one, so it takes a person to end it.
+func (b Book) PutsOff(order wire.Note) bool {
+	if !order.Cancelled() {
+		return b.MayHaveForgotten(order)
+	}
+	note, _ := b.Edition(order.Edition)
+	return note.Orders() && note.Mode != plan.Normal && slices.ContainsFunc(b.Standing(), IsRelearned)
 }

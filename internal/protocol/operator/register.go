@@ -175,11 +175,11 @@ func (k Known) Concerns(zone int, book ledger.Book) bool {
 func (k Known) OwedTo(zone int, book ledger.Book) bool {
 	if k.Cancelled() {
 		note, _ := book.Edition(k.Edition)
-		return note.Orders() || k.Unsaved && k.Zones.Has(zone)
+		return (note.Orders() || k.Unsaved && k.Zones.Has(zone)) && !book.PutsOff(k.Note)
 	}
 	if !k.Concerns(zone, book) {
 		return false
 	}
 	_, outcome := book.Enter(k.Note, zone)
-	return outcome == wire.Taken && !book.MayHaveForgotten(k.Note)
+	return outcome == wire.Taken && !book.PutsOff(k.Note)
 }

@@ -78,6 +78,8 @@ type Note struct {
 	// Said is when a person last gave or cancelled it, in milliseconds since 1970. It is by their API's clock, but
 	// always after all that the API knew of the ID. So clocks compare only words that were said unaware of each other.
 	Said int64
+	// Forgot, in the oldest of a book's ended orders, is the latest At of any that the book has dropped.
+	Forgot int64
 }
 
 // Stands reports whether a note is a hold that is in force.

@@ -96,8 +96,8 @@ func standingOrder(c *codec.Codec, n *Note) {
 	codec.Whole(c, &n.From)
 	codec.Whole(c, &n.Until)
 	codec.Whole(c, &n.Started)
-	dated, worded := n.Said != 0, len(n.Words) > 0
-	codec.Flags(c, &n.Lapsed, &dated, &worded)
+	dated, worded, forgot := n.Said != 0, len(n.Words) > 0, n.Forgot != 0
+	codec.Flags(c, &n.Lapsed, &dated, &worded, &forgot)
 	if dated {
 		codec.Whole(c, &n.Said)
 	}
@@ -112,5 +112,8 @@ func standingOrder(c *codec.Codec, n *Note) {
 	}
 	if worded {
 		codec.List(c, (*[]Word)(&n.Words), word)
+	}
+	if forgot {
+		codec.Whole(c, &n.Forgot)
 	}
 }

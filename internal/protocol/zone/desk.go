@@ -32,6 +32,9 @@ type desk struct {
 	dates []wire.Date
 	// ordersDue is when a standing order may next start or end.
 	ordersDue node.Time
+	// led is the last time at which the zone is known to have had a leader, or 0. unbriefed is as the next epoch will have it.
+	led       node.Time
+	unbriefed bool
 }
 
 // meet takes up the log's notes, holds and passes.
@@ -39,6 +42,7 @@ func (d *desk) meet() {
 	saved := d.log.saved
 	d.book, d.orders, d.holds = saved.Notes, saved.Orders, saved.Holds
 	d.precedents = saved.Precedents
+	d.unbriefed = saved.Unbriefed
 	for _, note := range saved.Notes.Unnoted(saved.Holds) {
 		d.write(note)
 	}
@@ -104,6 +108,7 @@ func (d *desk) close() {
 func (d *desk) handOver(entry *ledger.Entry) {
 	entry.Orders, entry.Notes, d.newOrders, d.newNotes = d.newOrders, d.newNotes, nil, nil
 	entry.Precedents, d.newPrecedents = d.newPrecedents, nil
+	entry.Unbriefed = d.unbriefed
 }
 
 // date notes that an epoch has taken the count of deeds from one number to another.

@@ -52,11 +52,11 @@ func (d *desk) takeOrder(m *link.Message, ask *wire.Ask) {
 	if ask.ID == "" && !d.taking.Outcome.Refused() {
 		d.takeRestore(m, ask)
 	}
+	if ask.AboutStanding() {
+		d.takeStanding(m.Arrived, ask)
+	}
 	if ask.Mode != nil {
 		d.takeMode(m.Arrived, *ask.Mode, ask.Author)
-	}
-	if ask.Standing != nil {
-		d.takeStanding(m.Arrived, *ask.Standing)
 	}
 	if ask.Bypass != nil {
 		d.takeBypass(m, ask)
@@ -138,9 +138,10 @@ func (d *desk) hearOfLogs(first uint64) {
 	if first == 0 || d.log.saved.Began <= first && first <= d.term {
 		return
 	}
-	if note, outcome := d.book.Place(ledger.Relearned); outcome == wire.Taken {
+	_, known := d.book.Find(ledger.IsRelearned)
+	if note, outcome := d.book.Place(ledger.Relearned); outcome == wire.Taken && !known {
 		d.write(note)
-		d.holds = d.book.Holds()
+		d.holds, d.ordersDue = d.book.Holds(), 0
 	}
 }
 

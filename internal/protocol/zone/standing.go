@@ -17,17 +17,22 @@ import (
 // calendarEvery is the longest that a leader goes without the time of day while an order waits for one, since that may step.
 const calendarEvery = time.Second
 
-// takeStanding logs a standing order, or its cancelling.
-func (d *desk) takeStanding(now node.Time, order wire.Note) {
-	d.decide(d.book.Enter(order, d.zone.Index))
-	if order.Zones.Has(d.zone.Index) {
-		d.modes.awaitReadings()
+// takeStanding logs all the standing orders and cancellings that a message has, and only then works out the mode.
+func (d *desk) takeStanding(now node.Time, ask *wire.Ask) {
+	if ask.Standing != nil {
+		d.decide(d.book.Enter(*ask.Standing, d.zone.Index))
+		if ask.Standing.Zones.Has(d.zone.Index) {
+			d.modes.awaitReadings()
+		}
 	}
+	d.takeOwed(ask.Owed)
+	d.unbriefed = d.unbriefed && !ask.Briefs
 	d.timeOrders(now)
 }
 
 // watchOrders starts and ends the standing orders whose time has come.
 func (d *desk) watchOrders(now node.Time) {
+	d.watchForGaps(now)
 	if d.reached(now, d.ordersDue) {
 		d.timeOrders(now)
 	}
@@ -89,6 +94,12 @@ func (d *desk) endedByTheClock() (lapsed []wire.Note) {
 	return lapsed
 }
 
+// clockMayEnd reports whether an order may end just because its time is up.
+func (d *desk) clockMayEnd(order wire.Note) bool {
+	mayBeReplaced := d.unbriefed && order.Started != 0 && d.mayLetReclose(order)
+	return !mayBeReplaced && !d.guardsACrew(order)
+}
+
 func (d *desk) guardsACrew(order wire.Note) bool {
 	return order.Started != 0 && d.anyRelayHeld() && d.zone.LimitsReclosing(order.Mode)
 }
@@ -111,7 +122,7 @@ func (d *desk) timeOrder(now node.Time, order wire.Note, day node.TimeOfDay) {
 	switch {
 	case order.Waives() && d.cfg.Turn >= order.Turn:
 		d.lapse(order, d.cfg.Calendar().Latest)
-	case over && !d.guardsACrew(order):
+	case over && d.clockMayEnd(order):
 		d.lapse(order, day.Sure)
 	case d.hasYetToStart(order) && (order.From == 0 || d.hasCome(now, order.From, startsBy)):
 		order.Started = d.book.Count() + 1
@@ -189,6 +200,7 @@ func (d *desk) listOrders(event *node.Certified, notes ledger.Book) {
 	deed := func(who wire.Author) node.Deed {
 		return node.Deed{By: who.By, Reason: who.Reason, At: node.FromMillis(1000 * who.At)}
 	}
+	event.Unbriefed = d.log.saved.Unbriefed
 	for _, n := range notes {
 		order := node.Order{Began: d.log.saved.Began, Count: n.Changed(), State: stateOf(n), Given: deed(n.Author)}
 		switch {

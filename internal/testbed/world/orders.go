@@ -19,6 +19,8 @@ type standing struct {
 	mode string
 	// orders are the standing ones.
 	orders []*standingOrder
+	// unbriefedIn is an epoch in which the zone waited to be briefed, until it has been.
+	unbriefedIn uint64
 	// releases are those that are yet to be answered.
 	releases []*release
 	// putOff is an order that waits for a rollout.
@@ -141,6 +143,9 @@ func (s *starter) giveOrders(now node.Time) {
 		}
 		for _, order := range want.orders {
 			s.giveStanding(zone, order)
+		}
+		if want.unbriefedIn != 0 {
+			s.takeUp(&want.unbriefedIn, func(end func()) { s.brief(zone, end) })
 		}
 		for _, r := range want.releases {
 			s.takeUp(r, func(end func()) { s.giveRelease(now, zone, r, end) })

@@ -67,9 +67,13 @@ func (w *World) waive(zone int) bool {
 }
 
 // followOrders takes in those of a zone's newest epoch. As an API does, the operator repeats a cancelling that a lost log has taken along.
-func (w *World) followOrders(want *standing, logged map[uint64]node.OrderState) {
+func (w *World) followOrders(want *standing, logged *history.Certificate) {
+	if logged.Unbriefed {
+		want.unbriefedIn = want.epoch
+		w.driver.Obey(Order{Node: Starter(w.station), Verb: Wake})
+	}
 	for _, order := range want.orders {
-		state, changed := logged[uint64(order.Number)]
+		state, changed := logged.Orders[uint64(order.Number)]
 		if !changed {
 			continue
 		}
@@ -130,4 +134,15 @@ func (s *starter) giveStanding(zone *plan.Zone, order *standingOrder) {
 	if order.toGive {
 		send(&order.toGive, order.note(zone.Index, w.Origin))
 	}
+}
+
+// brief tells a zone that has been without a leader that it has missed nothing more. Its orders have gone ahead.
+func (s *starter) brief(zone *plan.Zone, end func()) {
+	want := s.world.standing[zone.Index]
+	s.give(zone, wire.Ask{Briefs: true}, func(view *wire.View) {
+		if !view.Unbriefed && view.Certificate.Epoch > want.unbriefedIn {
+			want.unbriefedIn = 0
+		}
+		end()
+	})
 }

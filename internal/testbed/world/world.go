@@ -283,7 +283,7 @@ func (w *World) Observe(r *history.Record) {
 			want.epoch, want.groups = r.Epoch, r.Certificate.Groups
 			w.followBeginning(r.Node.Zone(), r.Certificate.Modes)
 			w.followLog(want, r.Certificate.Modes)
-			w.followOrders(want, r.Certificate.Orders)
+			w.followOrders(want, r.Certificate)
 		}
 	case history.Recovered:
 		w.recovered[r.Node] = !w.State(r.Node).Dead

@@ -1,0 +1,264 @@
+package api_test
+
+import (
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/epochrelay/epochrelay/internal/files/sweeptest"
+	"github.com/epochrelay/epochrelay/internal/hosting/control"
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+)
+
+var (
+	orderSeeds     = flag.Int("orders.seeds", 4, "how many random days of orders, repeats and failures at two APIs to play")
+	firstOrderSeed = flag.Int("orders.seed", 0, "the first of those")
+)
+
+// orderDay has clients give, cancel and repeat orders for fast trip, while the network and the nodes fail.
+// It knows only what they were told, and holds the first feeder's devices against that.
+type orderDay struct {
+	*twoAPIs
+	random *rand.Rand
+	// mends has what ends each failure that stands, and disturbed counts all but those of the first feeder.
+	mends     [failures]func()
+	disturbed int
+	// done are the requests that were confirmed.
+	done []dayRequest
+
+	mu   sync.Mutex
+	told [2]toldOfID
+	held bool
+}
+
+// The failures that last.
+const (
+	firstLeaderless = iota
+	secondLeaderless
+	eastCutOff
+	westCutOff
+	centresParted
+	failures
+)
+
+// toldOfID is what clients can count on for one id.
+type toldOfID struct {
+	// The feeder may not reclose until a time, or while the hold stands if that came before.
+	until   time.Time
+	outlast bool
+	// keptAt is set, to disturbed, if only the other feeder had the order.
+	keptAt *int
+	// cancelled says that the last word was a confirmed cancelling.
+	cancelled bool
+}
+
+type dayRequest struct {
+	method, path, body string
+	given              time.Time
+}
+
+func (d *orderDay) tell(change func()) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	change()
+}
+
+func (d *orderDay) guarded() bool {
+	return slices.ContainsFunc(d.told[:], func(id toldOfID) bool { return id.outlast || time.Now().Before(id.until) })
+}
+
+func (d *orderDay) watch() (stop func()) {
+	var watcher sync.WaitGroup
+	done := make(chan struct{})
+	watcher.Go(func() {
+		for safe := true; safe; {
+			select {
+			case <-done:
+				return
+			case <-time.After(10 * time.Millisecond):
+			}
+			d.tell(func() { safe = !d.guarded() || assert.Empty(d.t, d.reclosersBut(-1), "reclosing at %v", time.Now()) })
+		}
+	})
+	return sync.OnceFunc(func() { close(done); watcher.Wait() })
+}
+
+func (d *orderDay) try(r dayRequest) answer {
+	api, wait := d.random.IntN(2), pick(d.random, "300ms", "3s", "3s")
+	d.url = d.urls[api]
+	a := d.call(r.method, r.path+"&wait="+wait, r.body, "Epochrelay-Order", fmt.Sprint(r.given.UnixNano()), "Epochrelay-Given", fmt.Sprint(-time.Since(r.given).Milliseconds()))
+	d.t.Logf("%s API %d: %s %s %s of %s: %.300s", time.Now().Format(time.StampMilli), api, r.method, r.path, r.body, r.given.Format(time.StampMilli), a.body)
+	return a
+}
+
+// send makes a new request, and may repeat it if it times out.
+func (d *orderDay) send(method, path, body string) answer {
+	r := dayRequest{method, path, body, time.Now()}
+	a := d.try(r)
+	for a.status == 504 && d.random.IntN(2) == 0 {
+		a = d.try(r)
+	}
+	if a.code == "" {
+		d.done = append(d.done, r)
+	}
+	return a
+}
+
+func pathOfDay(id int) string { return fmt.Sprintf("/v1/orders/day-%d?by=Ada", id) }
+
+func (d *orderDay) give(id int) {
+	body, until := fastTrip, time.Now().Add(time.Hour)
+	if d.random.IntN(4) < 3*id {
+		until = time.Now().Add(12 * time.Second).Truncate(time.Second)
+		body = fmt.Sprintf(`{"mode": "fast-trip", "until": %q}`, until.Format(time.RFC3339))
+	}
+	a := d.send("PUT", pathOfDay(id), body)
+	d.tell(func() {
+		told := &d.told[id]
+		told.cancelled = false
+		kept := d.mends[firstLeaderless] != nil && d.guarded() && strings.Contains(string(a.body), "stands until")
+		if a.code == "" {
+			*told = toldOfID{until: until, outlast: d.held}
+		} else if kept && until.After(told.until) {
+			*told = toldOfID{until: until, keptAt: new(d.disturbed)}
+		}
+	})
+}
+
+// forgetTheKept drops the orders that an API which ends another may not have heard of.
+func (d *orderDay) forgetTheKept() {
+	troubled := slices.ContainsFunc(d.mends[secondLeaderless:], func(mend func()) bool { return mend != nil })
+	for id, told := range d.told {
+		if told.keptAt != nil && (troubled || *told.keptAt != d.disturbed) {
+			d.told[id] = toldOfID{}
+		}
+	}
+}
+
+func (d *orderDay) cancel(id int) {
+	d.tell(func() { d.told[id] = toldOfID{}; d.forgetTheKept() })
+	a := d.send("DELETE", pathOfDay(id), "")
+	d.tell(func() { d.told[id].cancelled = a.code == "" })
+}
+
+func (d *orderDay) hold() {
+	if d.send("PUT", d.zone+"/hold?id=crew", "").code != "" {
+		return
+	}
+	d.tell(func() {
+		d.held = true
+		for id, told := range d.told {
+			d.told[id].outlast = told.outlast || told.keptAt == nil && time.Now().Before(told.until)
+		}
+	})
+}
+
+func (d *orderDay) toggle(failure int) {
+	mend := &d.mends[failure]
+	d.t.Log(time.Now().Format(time.StampMilli), "failure", failure, "begins:", *mend == nil)
+	d.disturbed += min(failure, 1)
+	switch {
+	case *mend != nil:
+		(*mend)()
+		*mend = nil
+	case failure <= secondLeaderless:
+		*mend = d.without(node.Agent(failure, 0), node.Agent(failure, 1))
+	case failure == centresParted:
+		d.sever(d.network, node.Operator(0), node.Agents(d.plan.Zones[1])...)
+		*mend = d.sever(d.network, node.Operator(1), d.agents()...)
+	default:
+		*mend = d.network.cut(node.Operator(failure - eastCutOff))
+	}
+}
+
+func (d *orderDay) mendAll() {
+	for failure, mend := range d.mends {
+		if mend != nil {
+			d.toggle(failure)
+		}
+	}
+}
+
+func (d *orderDay) step() {
+	switch draw, either := d.random.IntN(24), d.random.IntN(2); {
+	case draw < 9:
+		d.give(either)
+	case draw < 14:
+		d.cancel(either)
+	case draw < 16 && len(d.done) > 0:
+		d.try(d.done[d.random.IntN(len(d.done))])
+	case draw < 20:
+		d.toggle(pick(d.random, firstLeaderless, firstLeaderless, secondLeaderless, eastCutOff, westCutOff, centresParted, centresParted))
+	case draw < 22:
+		d.mendAll()
+	case draw == 22:
+		d.t.Log("restart of API", either)
+		d.disturbed++
+		d.reboot(node.Operator(either))
+	default:
+		d.hold()
+	}
+	time.Sleep(pick(d.random, time.Millisecond, 700*time.Millisecond, 3*time.Second))
+}
+
+// requireRest has every failure healed, and every end time long past.
+func (d *orderDay) requireRest() {
+	for _, d.url = range d.urls {
+		var listed []string
+		for _, order := range d.standingOrders() {
+			listed = append(listed, order.Zones...)
+			if order.Until.IsZero() {
+				require.Equal(d.t, control.OrderMet, order.State, "%+v", order)
+				require.False(d.t, d.told[order.ID[len(order.ID)-1]-'0'].cancelled, "%s stands though it was cancelled", order.ID)
+				continue
+			}
+			require.Contains(d.t, order.Unmet[0].Why, "the feeder is held")
+		}
+		for _, zone := range d.plan.Zones {
+			require.Equal(d.t, slices.Contains(listed, zone.Name), d.isIn(zone.Name, plan.FastTrip), zone.Name)
+		}
+	}
+}
+
+// `go test ./internal/hosting/api -run ADayOfOrders -orders.seeds 1000` has clients give, cancel and repeat orders at two APIs,
+// while links, leaders and APIs fail. Each seed ends in a restore.
+//
+//reference:testbed Longer runs
+func TestADayOfOrders(t *testing.T) {
+	t.Parallel()
+	for i := range sweeptest.Size(*orderSeeds, 1) {
+		seed := uint64(*firstOrderSeed + i)
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			withTwoAPIs(t, func(t *testing.T, c *twoAPIs) {
+				d := &orderDay{twoAPIs: c, random: rand.New(rand.NewPCG(seed, 0))}
+				stop := d.watch()
+				defer stop()
+				var restore func(func(node.ID) bool)
+				for range 2 {
+					restore = d.archive()
+					for range 16 {
+						d.step()
+					}
+					d.mendAll()
+					time.Sleep(20 * time.Second)
+					d.requireRest()
+				}
+				stop()
+				if d.tripsFast() {
+					restore(func(id node.ID) bool { return id.Role() == node.RoleAgent && id.Zone() == 1 })
+					d.beginRestored()
+					d.throughout(5*time.Second, "fast trip under lost-log", d.tripsFast)
+				}
+			})
+		})
+	}
+}

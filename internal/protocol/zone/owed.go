@@ -1,0 +1,43 @@
+package zone
+
+import (
+	"slices"
+	"time"
+
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+	"github.com/epochrelay/epochrelay/internal/protocol/wire"
+)
+
+// While a zone has no leader, other zones keep its orders. One of those may replace an order whose time has come since.
+// So the zone is then unbriefed, and no clock restores reclosing until an API has passed on all that it is owed.
+
+// longestGap is how long a zone may go without a majority, besides its links' delay, and still miss no order.
+// An API takes longer to give a zone up.
+const longestGap = time.Second
+
+// watchForGaps notes a time in which the zone could take no order, if it has one that a clock could end.
+func (d *desk) watchForGaps(now node.Time) {
+	if d.led == 0 {
+		d.led, _ = d.replica.Predecessor()
+	}
+	gap := d.led == 0 || now-d.led > longestGap+2*min(d.replica.RoundTrip(), longestGap)
+	if gap && slices.ContainsFunc(d.book, d.mayLetReclose) {
+		d.unbriefed = true
+	}
+	d.led = max(d.elected, d.replica.Confirmed())
+}
+
+// mayLetReclose reports whether a standing order has an end time that could restore reclosing.
+func (d *desk) mayLetReclose(order wire.Note) bool {
+	return order.Orders() && order.Until != 0 && order.Zones.Has(d.zone.Index) && d.zone.LimitsReclosing(order.Mode)
+}
+
+// takeOwed logs what an API passes on. It is no part of the open order's outcome.
+func (d *desk) takeOwed(owed []wire.Note) {
+	for _, order := range owed {
+		if note, outcome := d.book.Enter(order, d.zone.Index); outcome == wire.Taken && !d.book.PutsOff(order) {
+			d.write(note)
+			d.modes.awaitReadings()
+		}
+	}
+}

@@ -1,0 +1,46 @@
+/* protocol/zone/owed.go and hosting/control/register.go. A feeder follows an order for fast trip. A second is given to replace it, and only then
+ * is the first cancelled, or its time up. Other zones keep what the feeder misses. It may lose its leader at any time, and once be restored from a backup. */
+
+#include "../common.pml"
+
+/* Rules. */
+#define OWED_GOES_TOGETHER 1
+#define GAP_PUTS_OFF_THE_END 2
+#define GAP_IS_LOGGED 3
+#define LOST_LOG_PUTS_OFF_CANCELLINGS 4
+
+/* Situations. */
+#define ENDED_AFTER_A_GAP 1
+
+/* The feeder leaves fast trip. */
+byte Undone;
+
+bit first = 1, second, unbriefed, lostLog; /* the feeder's log */
+bit led = 1, hadGap, restored;
+bit given, kept, cancelled, timeUp;
+
+active proctype world() {
+end:
+	do
+	:: atomic {
+		if
+		:: led -> led = 0
+		:: !led -> led = 1; hadGap = 1; unbriefed = RULE(GAP_PUTS_OFF_THE_END)
+		:: led -> unbriefed = unbriefed && RULE(GAP_IS_LOGGED) /* an election with no gap */
+		:: given && !restored -> restored = 1; first = 1; second = 0; lostLog = 1; choose(kept, 0, kept)
+		:: lostLog && led -> second = 1; lostLog = 0 /* a person brings the orders up to date */
+
+		:: !given -> given = 1; kept = 1; second = led
+		:: given -> cancelled = 1
+		:: given -> timeUp = 1
+
+		:: led -> second = second || kept; unbriefed = 0
+		:: led && cancelled && !(lostLog && RULE(LOST_LOG_PUTS_OFF_CANCELLINGS)) ->
+			first = 0;
+			second = second || kept && RULE(OWED_GOES_TOGETHER)
+		:: led && timeUp && !unbriefed && !lostLog -> reach(ENDED_AFTER_A_GAP, first && hadGap); first = 0
+		fi;
+		require(first || second, Undone)
+	}
+	od
+}
