@@ -139,6 +139,7 @@ func (c *cluster) transmit(id int, call diary.Entry, body string, header ...stri
 	}
 	if request.Method != http.MethodGet {
 		request.Header.Set(ticketHeader, c.ticket(call.Via))
+		request.Header.Set("Epochrelay-Given", "0")
 	}
 	return c.exchange(request)
 }

@@ -38,6 +38,8 @@ type Origin struct {
 	Key uint64
 	// Born is when the order first reached any API.
 	Born node.Time
+	// Undated says that its client has not said when it first gave the order.
+	Undated bool
 }
 
 type originKey struct{}
@@ -115,8 +117,9 @@ type attemptKey struct{}
 
 // attempt dates all that one try of an order tells a site.
 type attempt struct {
-	wanted node.Time
-	key    uint64
+	wanted  node.Time
+	key     uint64
+	undated bool
 }
 
 // untilInTurn tries an order for a site, with all of its checks, until no other API's has come between.
@@ -124,7 +127,7 @@ func (d *Client) untilInTurn(ctx context.Context, site int, try func(context.Con
 	origin := d.originOf(ctx)
 	for tries := 0; ; tries++ {
 		began := d.node.Now()
-		s, err := try(context.WithValue(ctx, attemptKey{}, attempt{origin.Waited(), origin.Key}))
+		s, err := try(context.WithValue(ctx, attemptKey{}, attempt{origin.Waited(), origin.Key, origin.Undated}))
 		rival, overtaken := errors.AsType[overtakenError](err)
 		if !overtaken {
 			return s, err
@@ -145,6 +148,6 @@ func dateRequest(ctx context.Context, tell *wire.Tell) {
 	a, _ := ctx.Value(attemptKey{}).(attempt)
 	tell.Wanted = a.wanted
 	if tell.Status != nil && !tell.Opened {
-		tell.Key = a.key
+		tell.Key, tell.Undated = a.key, a.undated
 	}
 }

@@ -41,7 +41,7 @@ func (d *Client) awaitSwitches(ctx context.Context, z *zone, view *wire.View, re
 			result.Closed = append(result.Closed, name)
 			result.Message += ". " + name + " HAD CLOSED, or been given leave to, and stays so"
 		}
-		if s.MayClose && (s.Position != plan.Away || !s.Positioned) {
+		if s.MayClose && (s.Position != plan.Away || !s.Positioned || s.Course.State.Homing()) {
 			result.Unconfirmed = append(result.Unconfirmed, name)
 			result.Message += ". " + name + " has not answered, and MAY STILL CLOSE"
 		}

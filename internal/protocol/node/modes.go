@@ -83,6 +83,7 @@ const (
 	ClosedLate
 	OtherPlan
 	WouldReclose
+	FireOrdered
 )
 
 func (r Reason) String() string {
@@ -93,7 +94,8 @@ func (r Reason) String() string {
 		"it stood open for a while in which its gateway could not see whether a person had it", "it was told to close again and again, and did not stay closed",
 		"a closing that was on its way has landed after a lockout or a person's visit",
 		"the feeder's relays may hold another plan: one has the wrong stamp, or its gateway is fenced",
-		"the feeder is not in fast trip, and would reclose onto one that is; order fast trip for both"}
+		"the feeder is not in fast trip, and would reclose onto one that is; order fast trip for both",
+		"fast trip was ordered for the feeder before the switchgear had moved"}
 	if int(r) >= len(texts) {
 		return "a reason that this release does not know"
 	}

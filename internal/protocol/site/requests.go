@@ -38,6 +38,8 @@ type requests struct {
 	// taken is the last that was taken. keys ends with its key.
 	taken request
 	keys  []uint64
+	// firstAt is when that request first came, if it is a repeat that its key shows.
+	firstAt node.Time
 	// predates says that it is for switchgear, and that an earlier life may have taken another operator's since it was wanted.
 	predates bool
 }
@@ -78,7 +80,7 @@ func (q *requests) admit(m *link.Message, tell *wire.Tell, several bool) bool {
 		own.overtaken = rival
 		return false
 	default:
-		q.keys = append(q.keys[max(0, len(q.keys)-keptKeys+1):], tell.Key)
+		q.keys, q.firstAt = append(q.keys[max(0, len(q.keys)-keptKeys+1):], tell.Key), m.Arrived
 	}
 	q.taken, own.tookAt = r, m.Arrived
 	return true

@@ -42,6 +42,10 @@ type Permits struct {
 	// Cleared is its last call since which the zone has heard all that these permits rest on. Roll rises when it must answer another's, with a new reading.
 	Cleared, Roll uint64
 	Lead          Lead
+	// Hold numbers the newest hold on the lines that it energises at home, or is 0. It rises with each new one.
+	Hold uint64
+	// Closed says that the zone has it Away, though its node presumes otherwise.
+	Closed bool
 }
 
 // Lead says whether another switch may have opened a switch's line. With 0, none has.
@@ -77,7 +81,8 @@ func switchGrant(c *codec.Codec, g *SwitchGrant) {
 	codec.Whole(c, &g.Cleared)
 	codec.Whole(c, &g.Roll)
 	codec.Whole(c, &g.Lead)
-	codec.Flags(c, &g.Taken, &g.FromFastTrip)
+	codec.Flags(c, &g.Taken, &g.FromFastTrip, &g.Closed)
+	codec.Whole(c, &g.Hold)
 }
 
 // SwitchReport is the part of a SiteReport that only a switch gives. No move of its own is on its way,
@@ -95,6 +100,8 @@ type SwitchReport struct {
 	Attended bool
 	// Supplied says that its section is in another zone.
 	Supplied bool
+	// Presumed says that it has no switchgear, and is taken to be open only because it has been asked for. That may have been a repeat.
+	Presumed bool
 	// Left is when it was seen to leave home, on its node's clock. It is 0 at home, and if this life did not see that.
 	Left node.Time
 }
@@ -102,7 +109,7 @@ type SwitchReport struct {
 func switchReport(c *codec.Codec, r *SwitchReport) {
 	codec.Whole(c, &r.Answered)
 	codec.Whole(c, &r.Position)
-	codec.Flags(c, &r.Asking, &r.Attended, &r.Supplied)
+	codec.Flags(c, &r.Asking, &r.Attended, &r.Supplied, &r.Presumed)
 	Course(c, &r.Course)
 	codec.Whole(c, &r.Cut)
 	codec.Whole(c, &r.Call)

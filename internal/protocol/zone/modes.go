@@ -186,7 +186,8 @@ func (mo *modes) orderMode(now node.Time, mode int) bool {
 	if mode > len(mo.zone.Modes) {
 		return false
 	}
-	if mode > 0 && (mo.zone.Modes[mode-1].Kind != plan.Ordered || mo.switches.serves != 0 || !mo.spares(mode)) {
+	taken := mo.switches.serves != 0 && (!mo.switches.served().unmoved() || mo.zone.Guard(mode) == plan.Unguarded)
+	if mode > 0 && (mo.zone.Modes[mode-1].Kind != plan.Ordered || taken || !mo.spares(mode)) {
 		return false
 	}
 	mo.plain = mode

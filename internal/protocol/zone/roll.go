@@ -44,7 +44,7 @@ func (sw *switches) hearStanding(m *link.Message, i int, report wire.SwitchRepor
 	if s.standing.Position != plan.Open && report.Position == plan.Open {
 		s.openedAt = now
 	}
-	s.standing = report
+	s.believe(report)
 	return report.Answered < s.owed
 }
 

@@ -1,6 +1,8 @@
 package zone
 
 import (
+	"cmp"
+
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/protocol/wire"
@@ -42,6 +44,10 @@ type switchState struct {
 	owed uint64
 	// homeAt and awayAt are the numbers of the last grants that had those permits.
 	homeAt, awayAt uint64
+	// heldAt is the number of the first grant that told of the newest hold.
+	heldAt uint64
+	// mistaken is set while its node presumes it to be open, and the zone has it Away.
+	mistaken bool
 
 	rollCall
 }
@@ -113,6 +119,8 @@ func (sw *switches) declines(s *switchState) node.Reason {
 	mode := s.modeIn(sw.modes)
 	atItsBase := sw.zone.Base(mode) == sw.modes.ordered && sw.modes.phase == node.Closed
 	switch {
+	case s.yieldsToFire(sw):
+		return cmp.Or(sw.stops(s), node.FireOrdered)
 	case sw.serves == s.ID:
 		if why := sw.stops(s); s.standing.Position != plan.Away || why == node.Islanded {
 			return why
@@ -157,12 +165,13 @@ func (sw *switches) stops(s *switchState) (why node.Reason) {
 }
 
 // mayClose reports whether a switch that needs a mode may hold a permit to close Away: it has yet to answer a grant that is newer than every one.
+// So it does if it may close at home on a withdrawal from before a hold.
 func (sw *switches) mayClose(s *switchState) bool {
 	if s.plan.Control != plan.Switched || sw.zone.ModeOf(s.plan.Index) == 0 {
 		return false
 	}
 	m := &sw.log.saved.Modes
-	return (m.Unknown || m.Serves == s.ID && m.Away) && s.standing.Answered <= s.awayAt
+	return s.mayReturn(sw) || (m.Unknown || m.Serves == s.ID && m.Away) && s.standing.Answered <= s.awayAt
 }
 
 // mayBeAway reports whether the zone's tables must allow for a switch.
@@ -181,6 +190,7 @@ func (sw *switches) permits(now node.Time, s *switchState) wire.Permits {
 	p := wire.Permits{Taken: next.Serves == s.ID, Accepted: saved.Serves == s.ID, Barred: sw.bars(s, next, saved, flying), Kept: sw.keeps(now, s)}
 	p.FromFastTrip = p.Taken && sw.zone.Base(s.modeIn(sw.modes)) != 0
 	p.Logged, p.LoggedCut = s.recalled()
+	p.Hold, p.Closed = s.newestHold(sw), s.mistaken
 	p.Shared, p.Cleared, p.Roll, p.Lead = sw.anyOther(s, (*switchState).geared), sw.cleared(now, s), s.roll, sw.lead(now, s)
 	if unknown := next.Unknown || saved.Unknown; unknown || !s.Answered {
 		p.Obstructed = !s.inForce() || unknown && (sw.isolates(s) || p.Barred)
@@ -212,6 +222,9 @@ func (sw *switches) number(s *switchState, p wire.Permits) *wire.SwitchGrant {
 	s.sent.Number++
 	if p.Roll != s.sent.Roll {
 		s.rolledAt = s.sent.Number
+	}
+	if p.Hold > s.sent.Hold {
+		s.heldAt = s.sent.Number
 	}
 	if p != s.sent.Permits {
 		s.sent.Permits, s.owed = p, s.sent.Number

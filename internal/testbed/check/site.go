@@ -344,6 +344,8 @@ func (s *site) move(r *history.Record) {
 	}
 	if r.ByHand {
 		s.movedByHand = p.now
+	} else if s.Control == plan.Switched && !s.attended() {
+		s.judgeLateMove(position)
 	}
 	s.returned = r.ByHand && s.Island && position == plan.Home && slices.ContainsFunc(s.zones(), func(z *zone) bool { return z.routes[z.needs(s)].Isolated })
 	for _, z := range s.zones() {

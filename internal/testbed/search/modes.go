@@ -24,6 +24,7 @@ var modePlots = []func(s *script, at time.Duration){
 	(*script).stepsGoAhead,
 	(*script).ordersPileUp,
 	(*script).orderAmidFailures,
+	(*script).orderMeetsAWaitingSwitch,
 }
 
 // request asks for a mode of any kind, and for normal again after a while.

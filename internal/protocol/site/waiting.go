@@ -1,0 +1,38 @@
+package site
+
+import (
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
+	"github.com/epochrelay/epochrelay/internal/protocol/device"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+)
+
+// What a switch does when its order, which has waited, meets a later one or a log that knows better. zone/waiting.go is the other half.
+
+// declinedBy reports whether a zone turns the present request down. A fast trip stops only switchgear that is read at home,
+// since any other would leave its load dead.
+func (s *Site) declinedBy(p promise) bool {
+	g, why := s.gear, p.permits.Declined
+	unmoved := g.equipment != nil && g.settled() && g.Position == plan.Home
+	return why != 0 && p.permits.wishNumber == s.wishNumber && (why != node.FireOrdered || unmoved)
+}
+
+// hearHold takes in a zone's word of a new hold.
+func (g *gear) hearHold(now node.Time) {
+	g.heldAt, g.unheeded, g.rolledAt, g.stale = now, true, now, true
+}
+
+// heedHold ends a withdrawal from before a hold. The controller's may show only in the first reading since.
+func (s *Site) heedHold(now node.Time) {
+	g := s.gear
+	if g.unheeded && g.State.Homing() {
+		s.enter(now, node.Course{State: node.Halted, Reason: node.Held})
+	}
+	g.unheeded = g.unheeded && g.equipment != nil && !g.speaks()
+}
+
+// heedLogs has a remote switch that is only presumed to be open count as closed, if a zone has it so.
+func (s *Site) heedLogs(now node.Time) {
+	if g := s.gear; g.presumed && g.Position != plan.Away && !s.all(func(p permits) bool { return !p.Closed }) {
+		s.stand(now, device.SwitchReading{Position: plan.Away, Asks: true})
+	}
+}

@@ -1,0 +1,46 @@
+package site
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
+	"github.com/epochrelay/epochrelay/internal/protocol/device"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+	"github.com/epochrelay/epochrelay/internal/protocol/wire"
+)
+
+func remoteIsland() *Site {
+	return New(0, node.Config{Outside: deaf{}}, Spec{Site: island, Agents: []int{3}, Remote: true})
+}
+
+// grant gives a switch its zone's next permits, and returns its state.
+func (s *Site) grant(permits wire.Permits) node.SwitchState {
+	p := &s.zones[0]
+	s.permit(0, p, &wire.SiteGrant{WishNumber: s.wishNumber, Switch: &wire.SwitchGrant{Number: p.permits.Number + 1, Permits: permits}})
+	s.advance(0)
+	return s.gear.State
+}
+
+func TestAFireOrderStopsOnlySwitchgearThatIsReadAtHome(t *testing.T) {
+	s, fire := remoteIsland(), wire.Permits{Declined: node.FireOrdered}
+	g := s.gear
+	g.equipment, g.State = struct{ device.Switch }{}, node.Requested
+	require.True(t, s.grant(fire).Ordered(), "an opening may be on its way")
+	g.known, g.Position = true, plan.Open
+	require.True(t, s.grant(fire).Ordered(), "its load is dead")
+	g.Position = plan.Home
+	require.Equal(t, node.Void, s.grant(fire))
+}
+
+func TestEachNewHoldStopsAWithdrawalOnce(t *testing.T) {
+	s := remoteIsland()
+	for _, step := range []struct {
+		hold uint64
+		want node.SwitchState
+	}{{3, node.Halted}, {3, node.Returning}, {5, node.Halted}, {3, node.Returning}, {0, node.Returning}} {
+		s.tell(0, false, false)
+		require.Equal(t, step.want, s.grant(wire.Permits{Hold: step.hold}), step)
+	}
+}

@@ -1,0 +1,49 @@
+package zone
+
+import (
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
+	"github.com/epochrelay/epochrelay/internal/protocol/wire"
+)
+
+// A request or a withdrawal can wait for hours, and meet a later order. Only the switch's node knows whether it has
+// moved, so the zone tells it, and goes on serving it until it reports that it has stopped. site/waiting.go is the other half.
+
+// yieldsToFire reports whether a switch that the zone serves would keep it from the mode for fire that is ordered, and may yet stop.
+func (s *switchState) yieldsToFire(sw *switches) bool {
+	ordered := sw.modes.ordered
+	return sw.serves == s.ID && s.unmoved() && sw.zone.Base(s.modeIn(sw.modes)) != ordered && sw.zone.Guard(ordered) != plan.Unguarded
+}
+
+// unmoved reports whether switchgear was last heard to be at home. An operator opens their switch before they ask.
+func (s *switchState) unmoved() bool { return s.geared() && s.standing.Position == plan.Home }
+
+// newestHold numbers the last hold that stands on lines which a switch energises as it closes at home. It rises from
+// log to log, and is 0 if there is none.
+func (s *switchState) newestHold(sw *switches) (newest uint64) {
+	if !sw.desk.anyRelayHeld() || sw.zone.ModeOf(s.plan.Index) == 0 || !sw.cutsOff(s) {
+		return 0
+	}
+	for _, note := range sw.log.saved.Notes {
+		if note.Stands() && note.Subject != wire.OneSite {
+			newest = max(newest, sw.log.saved.Began+note.Placed)
+		}
+	}
+	return newest
+}
+
+// mayReturn reports whether a withdrawal from before a hold may still close a switch at home. One that the log does
+// not have yet cannot, since the grant that says that it is saved tells of the hold too.
+func (s *switchState) mayReturn(sw *switches) bool {
+	hold := s.newestHold(sw)
+	heard := s.sent.Hold == hold && s.standing.Answered >= s.heldAt
+	return hold != 0 && s.course.State.Homing() && !heard
+}
+
+// believe takes in a report, but for a position that its node only presumes. Only a withdrawal says that a closed switch is open.
+func (s *switchState) believe(report wire.SwitchReport) {
+	s.mistaken = report.Presumed && report.Position != plan.Away && s.standing.Position == plan.Away
+	if was := s.standing; s.mistaken {
+		report.Position, report.Asking, report.Course, report.Cut = was.Position, was.Asking, was.Course, was.Cut
+	}
+	s.standing = report
+}

@@ -1,0 +1,20 @@
+package planted_test
+
+// Changes to what becomes of a switch's order that has waited.
+var (
+	requestOutlastsFire    = change{"zone", "case s.yieldsToFire(sw):", "case false:"}
+	withdrawalOutlastsHold = change{"site", "if g.unheeded && g.State.Homing() {", "if false {"}
+)
+
+var waitingBugs = []bug{
+	planting("request-outlasts-a-fire-order", "Invariants", requestOutlastsFire),
+	planting("withdrawal-outlasts-a-hold", "Invariants", withdrawalOutlastsHold),
+}
+
+var waitingRules = []rule{
+	without("FIRE_STOPS_A_REQUEST", "zone/AZoneServesARequestUntilItHasStoppedForFire", requestOutlastsFire),
+	without("FIRE_STOPS_ONLY_AT_HOME", "site/AFireOrderStopsOnlySwitchgearThatIsReadAtHome", change{"site", "|| unmoved)", "|| unmoved || true)"}),
+	without("HOLD_STOPS_A_WITHDRAWAL", "site/EachNewHoldStopsAWithdrawalOnce", withdrawalOutlastsHold),
+	without("HOLD_AWAITS_A_WITHDRAWAL", "zone/AHoldAwaitsASwitchThatIsOnItsWayHome", change{"zone", "s.mayReturn(sw) || ", ""}),
+	without("LOG_KEEPS_IT_CLOSED", "zone/OnlyAWithdrawalOpensAClosedHandOperatedSwitch", change{"zone", "s.mistaken = report.Presumed &&", "s.mistaken = false &&"}),
+}
