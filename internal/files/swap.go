@@ -170,7 +170,7 @@ func (s swap) settle() error {
 			return err
 		}
 	}
-	return os.RemoveAll(s.in())
+	return Remove(s.in())
 }
 
 func absent(path string) bool {

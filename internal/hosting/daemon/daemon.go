@@ -89,9 +89,16 @@ func APIWork(n *service.Node, log *slog.Logger) (service.Work, error) {
 }
 
 func workOf(n *service.Node, server *api.Server) service.Work {
-	return service.Work{Machine: server.Client, Prepare: server.Prepare, Revoke: server.Revoke, Talk: func(ctx context.Context) {
+	return service.Work{Machine: server.Client, Prepare: server.Prepare, Revoke: server.Revoke, Files: filesOfAPI, Talk: func(ctx context.Context) {
 		if err := server.Serve(ctx); err != nil {
 			n.Fail(err)
 		}
 	}}
+}
+
+func filesOfAPI(c *service.Config) (paths []string) {
+	for _, name := range append(api.Files(), c.API.Certificate, c.API.Key) {
+		paths = append(paths, c.Path(name))
+	}
+	return paths
 }

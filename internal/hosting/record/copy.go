@@ -3,7 +3,6 @@ package record
 import (
 	"cmp"
 	"errors"
-	"io/fs"
 	"maps"
 	"math/rand/v2"
 	"os"
@@ -166,11 +165,7 @@ func (c *Copier) sync(now time.Time) (err error) {
 	if now.Sub(c.synced) < syncEvery {
 		return nil
 	}
-	for path := range c.unsynced {
-		if failure := files.Sync(path); !errors.Is(failure, fs.ErrNotExist) {
-			err = errors.Join(err, failure)
-		}
-	}
+	err = files.SyncEach(slices.Collect(maps.Keys(c.unsynced))...)
 	c.synced = now
 	clear(c.unsynced)
 	return err
@@ -309,7 +304,9 @@ func (c *Copier) takeOwn(now time.Time, s *stream, n note) (fits bool, err error
 	case n.Differs:
 		// After a lost or rolled-back disk, the copy may be all that is left of some terms.
 		clear(s.early)
-		err = errors.Join(os.Rename(s.path, setAside(s.path, len(versions(s.path)))), appendTo(s.path, nil))
+		aside := setAside(s.path, len(versions(s.path)))
+		c.unsynced[aside], c.unsynced[filepath.Dir(aside)] = true, true
+		err = errors.Join(os.Rename(s.path, aside), appendTo(s.path, nil))
 	}
 	return fits, err
 }

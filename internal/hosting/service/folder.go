@@ -89,7 +89,7 @@ func (f *Folder) Reload() error {
 	f.mu.Lock()
 	f.listed = maps.Clone(found)
 	f.mu.Unlock()
-	return eachNode(slices.DeleteFunc(all, func(id node.ID) bool { return f.parked[id] }), func(id node.ID) error {
+	err = eachNode(slices.DeleteFunc(all, func(id node.ID) bool { return f.parked[id] }), func(id node.ID) error {
 		switch {
 		case !found[id]:
 			return <-gone[id]
@@ -98,6 +98,8 @@ func (f *Folder) Reload() error {
 		}
 		return f.start(id)
 	})
+	// A reboot starts those that a person has stopped, and must not start those that have gone.
+	return errors.Join(err, syncCopied(filesOf(f.dir, union(f.parked)...)))
 }
 
 func (f *Folder) start(id node.ID) error { return <-f.runner.Start(f.member(id)) }

@@ -111,6 +111,9 @@ func (l *life) open(m Member) error {
 	if l.work, err = build(n, l.log); err != nil {
 		return fmt.Errorf("%s: %w", c.Node, err)
 	}
+	if err := l.syncFiles(c); err != nil {
+		l.log.Error("the node starts on files that may not be on disk", "error", err)
+	}
 	return nil
 }
 
@@ -201,7 +204,10 @@ func (l *life) reload(c *Config, err error) error {
 			l.log.Warn("its own address or its device has changed, which takes a restart")
 		}
 	})
-	return err
+	if err != nil {
+		return err
+	}
+	return l.syncFiles(c) // last, so that no revocation waits for the disk
 }
 
 // essence is a digest of all in a configuration that only a restart takes up.

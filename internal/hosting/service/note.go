@@ -51,7 +51,7 @@ func (n note) Leave(home plan.Group) (end func(back bool)) {
 	return func(back bool) {
 		if signal.Stop(held); back {
 			for _, path := range n.paths {
-				_ = os.Remove(path) // one that stays is named to the person
+				_ = files.Remove(path) // one that stays is named to the person
 			}
 		}
 	}

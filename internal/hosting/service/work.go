@@ -24,6 +24,8 @@ type Work struct {
 	Prepare func(*Config) (adopt func(), err error)
 	// Revoke, if set, gives up whatever has been revoked. It is called off the loop at each reload, even a refused one.
 	Revoke func()
+	// Files, if set, lists those that it needs to start, besides every node's.
+	Files func(*Config) []string
 }
 
 // DataError is a failure to start that lies in an agent's data folder, and not in its configuration.

@@ -1,0 +1,44 @@
+package api_test
+
+import (
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/epochrelay/epochrelay/internal/files/filestest"
+	"github.com/epochrelay/epochrelay/internal/hosting/host"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+)
+
+// recopied copies the files that match a pattern over themselves, and returns them.
+func recopied(t *testing.T, pattern ...string) []string {
+	paths, _ := filepath.Glob(filepath.Join(pattern...))
+	require.NotEmpty(t, paths)
+	filestest.Recopy(t, paths...)
+	return paths
+}
+
+func TestWhatWasCopiedToAMachineIsOnDiskOnceItsNodesRunOnIt(t *testing.T) {
+	inBubble(t, func(t *testing.T, w host.World) {
+		c := deployed(t, w, nil)
+		installed := recopied(t, c.deployment.Folder("*"), "*.*")
+		c.run()
+		require.Empty(t, filestest.Unsynced(t, installed...), "after a start")
+
+		filestest.Recopy(t, installed...)
+		for id, d := range c.nodes {
+			require.NoError(t, d.Reload(id))
+		}
+		require.Empty(t, filestest.Unsynced(t, installed...), "after a reload")
+
+		time.Sleep(10 * time.Second)
+		agent := node.Agent(0, 0)
+		c.stops[agent]()
+		recopied(t, c.data, agent.String(), "state.*")
+		restored := recopied(t, c.data, agent.String(), "record", "*", "*.json*")
+		c.start(agent)
+		require.Empty(t, filestest.Unsynced(t, restored...), "after a restore")
+	})
+}
