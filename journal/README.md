@@ -36,7 +36,7 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 | [Whole feeders on a crowded core](crowded-cores.md) |  |
 | [What the API and the record may call true](current-answers.md) | `TestReadsAndOrdersAreLinearizable` |
 | [Bounding currents over an envelope](current-bounds.md) |  |
-| [`plan` makes no ordered pairs unless it is asked to](default-scheme.md) | `TestAPlanThatFollowsAnotherKeepsItsScheme`, `TestARelayThatBeginsToIgnorePulsesNeverFallsBackUnderItsBackup` |
+| [`plan` makes no ordered pairs unless it is asked to](default-scheme.md) | `TestAPlanThatFollowsAnotherKeepsItsSchemeUnlessThatOrdersPairs`, `TestARelayThatBeginsToIgnorePulsesNeverFallsBackUnderItsBackup` |
 | [Drivers that decide nothing](device-drivers.md) |  |
 | [Gateways behind NAT](dialling-out.md) | `TestOrdersFinishBehindNAT` |
 | [Showing that a move of code changes nothing](digests.md) |  |
@@ -190,6 +190,7 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 | [A new import dropped edits with no word](bug-a-new-import-drops-edits.md) | `TestNoEditOfAnyFieldVanishes` |
 | [`plan --after` made a plan that could not be rolled out](bug-after-plan-has-no-order.md) | `TestAPlanThatIsMadeAfterAnotherHasASafeOrder` |
 | [`amend` moved a relay unproven](bug-amend-moves-a-relay.md) | `TestAnAmendmentDoesNotMoveARelay` |
+| [The documented upgrade kept an unsafe scheme and an old proof](bug-an-upgrade-keeps-an-unsafe-plan.md) | `TestAFeederWithAnOutdatedProofNeedsAttention`, `TestAnOutdatedProofIsMarkedUntilItsTableIsVerified`, `TestPairsAreOrderedOnlyIfTheSchemeIsNamed` |
 | [Three answers gave a leave that the zone had not](bug-answers-that-give-leave.md) | `TestADeclinedRestorationSaysWhileItsSectionMustStayOpen`, `TestAMachineHasNoPermitOnAnOldViewOfItsIsland`, `TestAMachineHasNoPermitWhileTheNodeOfAnIslandThatShedsItIsSilent`, `TestARepeatGivesNoLeaveToCloseThatAFirstRequestWouldNotGet` |
 | [Any write passed for travel](bug-any-write-passed-for-travel.md) | `TestOnlyItsOwnOpeningExcusesOpenSwitchgearForGoingUnread` |
 | [The API listed a lost hold as standing](bug-api-keeps-a-lost-book.md) | `TestALogThatWasPutBackAndHasCountedAsFarAgainIsSeen`, `TestARepeatedHoldHasOneIDThoughItWasSentToOnlyOneOfItsZones`, `TestAStatusThatIsNotKnownIsNull`, `TestAnIdentityThatComesWithAReloadGoesOnTheDisk` |

@@ -18,4 +18,4 @@ An older plan's scheme is read from what it has: believed sites, or ordered pair
 A group now names the only primaries that it may count on. The audit also lost its leased relays with the new default, and now asks for `leases`.
 
 **Tests.** `TestARelayThatBeginsToIgnorePulsesNeverFallsBackUnderItsBackup` moved from the protocol's tests to the commands'. It plays the default plan, and requires that a `leases` plan breaks P1 in the same run.
-`TestAPlanThatFollowsAnotherKeepsItsScheme` has the rest.
+`TestAPlanThatFollowsAnotherKeepsItsSchemeUnlessThatOrdersPairs` has the rest.

@@ -158,7 +158,7 @@ func (a *amender) begin(ctx context.Context) string {
 	a.grid, a.inventory = without(a.grid, a.gone...), without(a.inventory, a.gone...)
 	err := errors.Join(os.WriteFile(a.path("next.toml"), a.grid, 0o644), os.WriteFile(a.path(nextInventory), a.inventory, 0o644))
 	a.try(err)
-	said := a.give(ctx, "amend", a.path("site"), "--grid", a.path("next.toml"), "--inventory", a.path(nextInventory), "--every-group", "--out", a.path("next"))
+	said := a.give(ctx, "amend", a.path("site"), "--grid", a.path("next.toml"), "--inventory", a.path(nextInventory), "--every-group", "--scheme", "leases", "--out", a.path("next"))
 	if a.next, err = spec.ReadPlan(a.path(nextPlan)); err != nil || a.err != nil {
 		a.try(err)
 		return ""

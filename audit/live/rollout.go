@@ -32,7 +32,7 @@ func (o *operator) revise(ctx context.Context) {
 	grid, err := os.ReadFile(o.path("grid.toml"))
 	next := strings.NewReplacer("max_load = 1.0", "max_load = 1.3", fmt.Sprint("groups = ", o.groups()), fmt.Sprint("groups = ", 2*o.groups()/3)).Replace(string(grid))
 	o.try(errors.Join(err, os.WriteFile(o.path("next.toml"), []byte(next), 0o644)))
-	o.give(ctx, "plan", o.path("next.toml"), "--every-group", "--out", o.path("next"), "--after", o.path(diary.PlanFile), "--after-grid", o.path("grid.toml"))
+	o.give(ctx, "plan", o.path("next.toml"), "--every-group", "--scheme", "leases", "--out", o.path("next"), "--after", o.path(diary.PlanFile), "--after-grid", o.path("grid.toml"))
 }
 
 // study gives the checker the next plan, and faults under every transfer that has not been withdrawn.

@@ -21,7 +21,7 @@ const mill = "[[load]]\nname = 'F2.mill'\nbus = 'F2.B6'\nkw = 1500\nlegs = [[1, 
 func (r *room) checkSettings(ctx context.Context) {
 	grid, err := os.ReadFile(r.path("grid.toml"))
 	r.try(errors.Join(err, os.WriteFile(r.path("next.toml"), append(grid, mill...), 0o644)))
-	kept := r.give(ctx, "plan", r.path("next.toml"), "--keep", r.path(diary.PlanFile), "--out", r.path("next"))
+	kept := r.give(ctx, "plan", r.path("next.toml"), "--scheme", "leases", "--keep", r.path(diary.PlanFile), "--out", r.path("next"))
 	r.give(ctx, "settings", "export", r.path("plan"), "--out", r.path("found.csv"))
 	status, differences := r.run(ctx, "settings", "compare", r.path("next"), r.path("found.csv"))
 	next, err := spec.ReadPlan(r.path(nextPlan))

@@ -45,7 +45,7 @@ func newAmend() *cobra.Command {
 	requiredText(cmd, &o.gridFile, "grid", "the grid `file`, with the change made")
 	requiredText(cmd, &o.inventoryFile, "inventory", "the `file` that lists machines and devices, with the change made")
 	requiredText(cmd, &o.out, "out", "the directory for the new plan, and the groups of the substations concerned")
-	cmd.Flags().StringVar(&o.scheme, "scheme", "", "as for plan (default the running plan's)")
+	cmd.Flags().StringVar(&o.scheme, "scheme", "", "as for plan")
 	cmd.Flags().BoolVar(&o.everyGroup, "every-group", false, "as for plan")
 	o.addFlags(cmd)
 	return cmd
@@ -95,7 +95,7 @@ func (o *amendOptions) begin(cmd *cobra.Command, d *deploy.Deployment, g *grid.G
 		progress := showProgress(cmd.ErrOrStderr())
 		defer progress.stop()
 		next, route, err := planner.Amend(running, g, planner.Options{
-			Scheme: planner.Scheme(o.scheme), EveryGroup: o.everyGroup, Inspect: out.inspect, Progress: progress.set, Explain: why.add,
+			Scheme: planner.Scheme(o.scheme), Cautious: true, EveryGroup: o.everyGroup, Inspect: out.inspect, Progress: progress.set, Explain: why.add,
 		})
 		if err != nil {
 			return nil, unproven(o.gridFile, err)

@@ -55,7 +55,7 @@ func newPlan() *cobra.Command {
 		err = out.save(dir, planFiles(), func() (*plan.Plan, error) {
 			progress := showProgress(cmd.ErrOrStderr())
 			defer progress.stop()
-			options := planner.Options{Scheme: planner.Scheme(scheme), EveryGroup: everyGroup, After: after, Afresh: afresh, Inspect: out.inspect, Progress: progress.set, Explain: why.add}
+			options := planner.Options{Scheme: planner.Scheme(scheme), Cautious: true, EveryGroup: everyGroup, After: after, Afresh: afresh, Inspect: out.inspect, Progress: progress.set, Explain: why.add}
 			if compare {
 				options.Compare = planner.BestFixed
 			}
@@ -87,7 +87,7 @@ func newPlan() *cobra.Command {
 		return nil
 	}
 	requiredText(cmd, &dir, "out", "the directory to write into")
-	cmd.Flags().StringVar(&scheme, "scheme", "", fmt.Sprintf("how to adapt: one of %v (default %s, or with --after the running plan's)", planner.Schemes(), planner.Independent))
+	cmd.Flags().StringVar(&scheme, "scheme", "", fmt.Sprintf("how to adapt: one of %v (default %s, or the running plan's if that orders no pairs)", planner.Schemes(), planner.Independent))
 	cmd.Flags().BoolVar(&everyGroup, "every-group", false, "keep groups that buy too little to be worth their changes")
 	cmd.Flags().BoolVar(&compare, "compare", false, "also find the best fixed settings, for the gain in the report of a run on this plan")
 	cmd.Flags().StringVar(&afterPlan, "after", "", "the plan `file` that is running, so that the new one can be rolled out from it")

@@ -9,6 +9,8 @@ import (
 
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/planning/planner"
+	"github.com/epochrelay/epochrelay/internal/planning/planner/figures"
+	"github.com/epochrelay/epochrelay/internal/testbed/scenario"
 )
 
 const twoFeeders = "[grid]\nfeeders = 2\nrelays = 40\nsites = 20\nseed = 7\n"
@@ -39,10 +41,17 @@ event = [{kind = "dead_watchdog", mode = "ignores_pulses", at = "5s", for = "1h"
 	require.Regexp(t, `P1: .*BROKEN`, play(exitBroken, planWith(t, grid, "--every-group", "--scheme", "leases")), "ordered pairs rely on pulses")
 }
 
-func TestAPlanThatFollowsAnotherKeepsItsScheme(t *testing.T) {
+func TestAPlanThatFollowsAnotherKeepsItsSchemeUnlessThatOrdersPairs(t *testing.T) {
 	grid := savedAs(t, "grid.toml", twoFeeders)
 	for _, scheme := range planner.Schemes() {
 		running := planWith(t, grid, "--scheme", string(scheme))
+		if scheme == planner.Trust {
+			require.Contains(t, exitsWith(t, exitBadInput, "plan", grid, "--keep", running, "--out", t.TempDir()), "--scheme")
+			continue
+		}
+		if scheme == planner.Leases {
+			scheme = planner.Independent
+		}
 		next := func() planner.Scheme {
 			return planner.Scheme(loadPlan(t, planWith(t, grid, "--after", running, "--after-grid", grid)).Scheme)
 		}
@@ -55,4 +64,24 @@ func TestAPlanThatFollowsAnotherKeepsItsScheme(t *testing.T) {
 		require.NoError(t, unmarked.Save(running))
 		require.Equal(t, scheme, next(), "an earlier version's plan")
 	}
+}
+
+func TestPairsAreOrderedOnlyIfTheSchemeIsNamed(t *testing.T) {
+	grid := savedAs(t, "grid.toml", twoFeeders)
+	running := planWith(t, grid, "--every-group", "--scheme", "leases")
+	g, err := scenario.ReadGrid(grid)
+	require.NoError(t, err)
+	g.Limits.GroundFaultOhm /= 2
+	require.NoError(t, g.WriteFile(grid))
+	ordered := func(flags ...string) int {
+		next, dir := planWith(t, grid, append(flags, "--keep", running)...), t.TempDir()
+		exitsWith(t, 0, "verify", grid, "--groups", filepath.Join(filepath.Dir(next), "groups.csv"))
+		exitsWith(t, 0, "verify", grid, "--groups", filepath.Join(filepath.Dir(next), "groups.csv"), "--out", dir)
+		require.Equal(t, figures.Count(loadPlan(t, next)).OrderedPairs, figures.Count(loadPlan(t, filepath.Join(dir, plan.FileName))).OrderedPairs)
+		return figures.Count(loadPlan(t, next)).OrderedPairs
+	}
+	require.Positive(t, ordered("--every-group", "--scheme", "leases"))
+	require.Zero(t, ordered())
+	running = planWith(t, savedAs(t, "grid.toml", twoFeeders), "--every-group")
+	require.Zero(t, ordered())
 }

@@ -62,6 +62,11 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.zone }} has fire risk, and no fast trip. Its zone gives the cause and the remedy."
+      - alert: EpochrelayProofOutdated
+        expr: epochrelay_zone_proof_outdated > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "Only an earlier release has proven the settings of {{ $labels.zone }}. Verify them, or plan again."
       - alert: EpochrelayExposure
         expr: epochrelay_zone_exposures > epochrelay_relays_local
         labels: {severity: critical}

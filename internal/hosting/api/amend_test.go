@@ -16,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/epochrelay/epochrelay/internal/commands"
+	"github.com/epochrelay/epochrelay/internal/files"
 	"github.com/epochrelay/epochrelay/internal/files/sweeptest"
 	"github.com/epochrelay/epochrelay/internal/hosting/api"
 	"github.com/epochrelay/epochrelay/internal/hosting/control"
@@ -60,11 +61,20 @@ func (a *amender) write(g *grid.Grid) {
 	require.NoError(a.t, g.WriteFile(filepath.Join(a.scratch, "grid.toml")))
 }
 
+// sameScheme names the running plan's, so that a change keeps its ordered pairs.
+func (a *amender) sameScheme() string {
+	file := filepath.Join(a.folder, plan.FileName)
+	defer files.Release(file)
+	running, err := plan.Load(file)
+	require.NoError(a.t, err)
+	return "--scheme=" + running.Scheme
+}
+
 // give runs the command with some lines typed into it.
 func (a *amender) give(status int, typed string, more ...string) string {
 	a.t.Helper()
 	var said bytes.Buffer
-	args := []string{"amend", a.dir, "--api", a.url, "--grid", filepath.Join(a.scratch, "grid.toml"), "--inventory", filepath.Join(a.scratch, "inventory.toml"), "--out", a.scratch}
+	args := []string{"amend", a.dir, "--api", a.url, "--grid", filepath.Join(a.scratch, "grid.toml"), "--inventory", filepath.Join(a.scratch, "inventory.toml"), "--out", a.scratch, a.sameScheme()}
 	require.Equal(a.t, status, commands.Converse(append(args, more...), strings.NewReader(typed), &said, &said), "%s", &said)
 	return said.String()
 }

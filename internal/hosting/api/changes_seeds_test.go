@@ -87,11 +87,11 @@ func (c *changer) propose() (next *grid.Grid, planFile string, begun bool) {
 	var status int
 	var said string
 	if kind <= 3 {
-		status, said = c.main("amend", c.dir, "--grid", gridFile, "--inventory", inventoryFile, "--out", out)
+		status, said = c.main("amend", c.dir, "--grid", gridFile, "--inventory", inventoryFile, "--out", out, c.sameScheme())
 	} else {
 		now := filepath.Join(out, "now.toml")
 		require.NoError(c.t, c.truth.WriteFile(now))
-		planning := []string{"plan", gridFile, "--out", out, "--after", c.planFile, "--after-grid", now}
+		planning := []string{"plan", gridFile, "--out", out, "--after", c.planFile, "--after-grid", now, c.sameScheme()}
 		if harmful {
 			planning = planning[:4]
 		}

@@ -64,7 +64,7 @@ func lacking(g *grid.Grid, feeders []string) *grid.Grid {
 func (s *season) begin(amends bool) (status int, said string) {
 	gridFile, inventoryFile := filepath.Join(s.scratch, "grid.toml"), filepath.Join(s.scratch, "inventory.toml")
 	if amends {
-		return s.main("amend", s.dir, "--grid", gridFile, "--inventory", inventoryFile, "--out", s.scratch)
+		return s.main("amend", s.dir, "--grid", gridFile, "--inventory", inventoryFile, "--out", s.scratch, s.sameScheme())
 	}
 	return s.tryRollout()
 }

@@ -59,7 +59,7 @@ func (a *amender) says(want int, args ...string) string {
 // tryRollout plans the grid that was last written after the running one, and begins to roll that out.
 func (a *amender) tryRollout() (status int, said string) {
 	running, now := filepath.Join(a.folder, plan.FileName), filepath.Join(a.folder, api.GridFile)
-	status, said = a.main("plan", filepath.Join(a.scratch, "grid.toml"), "--out", a.scratch, "--after", running, "--after-grid", now)
+	status, said = a.main("plan", filepath.Join(a.scratch, "grid.toml"), "--out", a.scratch, "--after", running, "--after-grid", now, a.sameScheme())
 	if status != 0 {
 		return status, said
 	}

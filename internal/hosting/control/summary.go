@@ -46,6 +46,8 @@ type Summary struct {
 	PlainOrder string `json:"plain_order,omitempty"`
 	// NoFastTrip is set for a feeder with fire risk whose plan has none.
 	NoFastTrip *plan.Shortfall `json:"no_fast_trip,omitempty"`
+	// ProofOutdated says that only an earlier release has proven its settings.
+	ProofOutdated bool `json:"proof_outdated,omitempty"`
 	// Modes are those that can be ordered, if there is a choice.
 	Modes  []string `json:"modes,omitempty"`
 	Change *Change  `json:"change,omitempty"`
@@ -125,7 +127,7 @@ func (d *Client) summary(now time.Time, z *zone, read uint64) Summary {
 func (d *Client) summaryBesides(told absences, now time.Time, z *zone, read uint64) Summary {
 	s := Summary{
 		Name: z.plan.Name, Number: z.plan.Index, Substation: d.Grid.Feeders[d.Place(z.plan.Index)].Substation, State: z.state(now, read),
-		AgeS: seconds(now.Sub(z.heard)), Counts: z.count(now), NoFastTrip: z.noFastTrip, Orders: d.ordersOf(z, read),
+		AgeS: seconds(now.Sub(z.heard)), Counts: z.count(now), NoFastTrip: z.noFastTrip, ProofOutdated: z.plan.Outdated, Orders: d.ordersOf(z, read),
 	}
 	s.Attention = orderNotices(s.Orders)
 	if z.view != nil {
@@ -185,6 +187,9 @@ func (d *Client) summaryBesides(told absences, now time.Time, z *zone, read uint
 		s.Attention = append(s.Attention, z.modeNotices()...)
 		say("warning", s.Silent-told.relays, "1 relay is silent", "relays are silent")
 		say("warning", s.Uncommissioned, "1 relay is not commissioned", "relays are not commissioned")
+	}
+	if s.ProofOutdated {
+		s.Attention = append(s.Attention, Notice{"warning", "only an earlier release has proven its settings: verify them, or plan again"})
 	}
 	s.Attention = append(s.Attention, troubles...)
 	say("warning", s.DisksFailing, "1 agent's disk fails", "agents' disks fail")

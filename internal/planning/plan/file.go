@@ -13,6 +13,7 @@ import (
 	"io"
 	"os"
 	"runtime"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 
@@ -35,6 +36,9 @@ type header struct {
 	Scheme     string `json:"scheme,omitempty"`
 	EveryGroup bool   `json:"every_group,omitempty"`
 	Sites      []Site `json:"sites"`
+	// Proof is that of every zone but the Outdated ones.
+	Proof    int   `json:"proof,omitempty"`
+	Outdated []int `json:"outdated,omitempty"`
 	// ZoneDigests are the SHA-256 of each zone's line, and ZoneBytes its compressed size.
 	ZoneDigests []string `json:"zone_digests"`
 	ZoneBytes   []int64  `json:"zone_bytes,omitempty"`
@@ -48,6 +52,7 @@ func sum(line []byte) string {
 // digest covers the content, and not how it was compressed.
 func (h header) digest() string {
 	h.Digest, h.Grid, h.Scheme, h.EveryGroup, h.ZoneBytes = "", "", "", false, nil
+	h.Proof, h.Outdated = 0, nil
 	line, _ := json.Marshal(h) // strings and integers cannot fail
 	return sum(line)
 }
@@ -105,6 +110,16 @@ func (p *Plan) Save(path string) error {
 	}
 	if h.Digest != p.Digest {
 		return errors.New("the plan has changed since it was sealed")
+	}
+	for z, zone := range p.Zones {
+		if zone.Outdated {
+			h.Outdated = append(h.Outdated, z)
+		} else {
+			h.Proof = Proof
+		}
+	}
+	if h.Proof == 0 {
+		h.Outdated = nil
 	}
 	for _, member := range members[1:] {
 		h.ZoneBytes = append(h.ZoneBytes, int64(len(member)))
@@ -176,6 +191,7 @@ func read(file *os.File) (*Plan, error) {
 		if err := files.DecodeJSON(line, p.Zones[zone]); err != nil {
 			return fmt.Errorf("zone %d: %w", zone, err)
 		}
+		p.Zones[zone].Outdated = h.Proof < Proof || slices.Contains(h.Outdated, zone)
 		return nil
 	})
 	if err != nil {

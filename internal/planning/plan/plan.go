@@ -13,6 +13,9 @@ import (
 // Version is the version of the plan format.
 const Version = 1
 
+// Proof counts the releases that have mended a proof which could be false. A zone from before the last is Outdated.
+const Proof = 1
+
 // Group numbers a rung of a relay's ladder from 1, the fastest, up to the default.
 type Group uint8
 
@@ -57,6 +60,8 @@ type Zone struct {
 	LongestS float64 `json:"longest_s,omitempty"`
 	// Compared says that its relays have their best fixed settings. An older plan's baselines lacked a mode's freedoms, and flatter it.
 	Compared bool `json:"compared,omitempty"`
+	// Outdated says that only an earlier release has proven it. The file keeps that in its header, outside the digest.
+	Outdated bool `json:"-"`
 	// Retired is set by a Roster, for a feeder that the plan does not have. Its agents only keep its record.
 	Retired bool `json:"retired,omitempty"`
 }

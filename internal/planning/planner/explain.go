@@ -23,6 +23,8 @@ func (r *Running) explain(part *grid.Part, kept *outcome, next *plan.Plan, tell 
 		switch failure := kept.failureOf(place); {
 		case keepable[place] == nil || behavesOtherwise(relay, was):
 			tell(relay.Name, "the grid describes the device otherwise")
+		case r.unordered && hasOrderedPair(r.Plan.Zones[relay.Feeder]) && (failure == nil || failure.Group < len(was.Ladder)):
+			tell(relay.Name, "its feeder had pairs that must fall back in order, which only --scheme leases keeps")
 		case failure != nil:
 			tell(relay.Name, fmt.Sprintf("group %d %s", failure.Group, failure.Problem))
 		default:

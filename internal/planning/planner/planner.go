@@ -30,6 +30,8 @@ import (
 type Options struct {
 	// Scheme, if it is left out, is that of After, or else Leases. EveryGroup is then kept from After too.
 	Scheme Scheme
+	// Cautious takes from After no scheme that orders pairs.
+	Cautious bool
 	// EveryGroup keeps groups that are not worth their changes.
 	EveryGroup bool
 	// After, if set, makes defaults that a Changeover can reach from those that are running.
@@ -63,7 +65,9 @@ type Inspector func(*study.Study, []study.Ladder)
 // *Refusal. A transfer that no settings can cover is marked as refused, and the rest is planned.
 func Plan(g *grid.Grid, options Options) (*plan.Plan, error) {
 	if options.After != nil {
-		options.inherit()
+		if err := options.inherit(); err != nil {
+			return nil, err
+		}
 	}
 	options.Scheme = cmp.Or(options.Scheme, Leases)
 	if !slices.Contains(Schemes(), options.Scheme) {

@@ -19,6 +19,8 @@ type Running struct {
 	Plan *plan.Plan
 	// amending lets the new grid have other feeders, sites and relays.
 	amending bool
+	// unordered lets no kept group count on a primary's lease.
+	unordered bool
 }
 
 // partLike finds the running part that one of the next grid replaces.
@@ -153,6 +155,9 @@ func (r *Running) keepable(part *grid.Part) []study.Ladder {
 	ladders := laddersOf(part, r.Plan)
 	for i, index := range part.Relays {
 		ladders[i] = reentered(&part.Grid.Relays[index], ladders[i])
+		for group := 0; r.unordered && group < len(ladders[i]); group++ {
+			ladders[i][group].Only = []string{}
+		}
 	}
 	return ladders
 }

@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"errors"
 	"slices"
 
 	"github.com/epochrelay/epochrelay/internal/physics/grid"
@@ -29,17 +30,28 @@ func Schemes() []Scheme { return []Scheme{Leases, Independent, Fixed, Trust, Mod
 
 // inherit takes the running plan's scheme unless another is given. Groups that were made in another way are not kept.
 //
-// `--after` and `amend` keep the running plan's scheme and its `--every-group`, unless `--scheme` is given. A scenario that plans
-// its own grid uses `leases`.
+// `--keep`, `--after` and `amend` keep the running plan's scheme and its `--every-group`, unless `--scheme` is given. But pairs are
+// ordered only if it is: `leases` is followed by `independent`, and `trust` must be named. A scenario that plans its own grid uses `leases`.
 //
 //reference:planning Schemes and kept settings
-func (options *Options) inherit() {
+func (options *Options) inherit() error {
 	running, was := options.After.Plan, options.After.scheme()
+	cautious := options.Cautious && options.Scheme == ""
 	if options.Scheme == "" {
 		options.Scheme, options.EveryGroup = was, options.EveryGroup || running.EveryGroup
 	}
 	recorded := running.Scheme != ""
 	options.Afresh = options.Afresh || options.Scheme != was || recorded && options.EveryGroup != running.EveryGroup
+	switch {
+	case cautious && was == Trust:
+		return errors.New("the running plan's scheme is trust, which does not promise the margin; name the new plan's with --scheme")
+	case cautious && was == Leases:
+		options.Scheme = Independent
+	}
+	// An amendment may have left ordered pairs in a plan of any scheme.
+	options.After = new(*options.After)
+	options.After.unordered = options.Scheme != Leases && options.Scheme != Trust
+	return nil
 }
 
 // scheme is the running plan's. Where the plan does not say, it is the safest one that could have made it.
@@ -58,10 +70,12 @@ func (r *Running) scheme() Scheme {
 			return Trust
 		}
 	}
-	for _, zone := range r.Plan.Zones {
-		if slices.ContainsFunc(zone.Pairs, func(pair plan.Pair) bool { return pair.Ordered }) {
-			return Leases
-		}
+	if slices.ContainsFunc(r.Plan.Zones, hasOrderedPair) {
+		return Leases
 	}
 	return Independent
+}
+
+func hasOrderedPair(zone *plan.Zone) bool {
+	return slices.ContainsFunc(zone.Pairs, func(pair plan.Pair) bool { return pair.Ordered })
 }
