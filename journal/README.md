@@ -218,6 +218,7 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 | [The checker asked for a group that needs an inverter to stay off](bug-checker-expects-a-sleeping-inverter-off.md) | `TestASimulatedInverterKeepsItsLowestBandAsARealOneDoes`, `TestAnInverterThatMayWakeIsJudgedAtItsLowestBand`, `TestOperationsOnRealProcesses` |
 | [The checker stopped on a relay that had the next plan's groups](bug-checker-stops-between-plans.md) |  |
 | [The checks seldom caught a rollout in the wrong order](bug-checks-miss-a-wrong-order.md) | `TestARolloutHoldsOnTheTrueGridAfterEachRelayAndItsReverseDoesNot` |
+| [A client was shut out by its API, or by another client](bug-client-shut-out.md) |  |
 | [Clients starved each other, and themselves](bug-clients-starve.md) |  |
 | [A closing that never showed was repeated without end](bug-closing-repeated-without-end.md) | `TestAClosingThatNeverShowsIsGivenUp`, `TestALiveIslandsClosingThatNeverShowsIsGivenUp` |
 | [Commands threw away what was stored](bug-commands-throw-away.md) | `TestACopyOfTheKeysRestoresADeployment`, `TestARefusedAmendmentLeavesItsOutputAlone`, `TestAReloadThatFailsIsNoSuccess`, `TestARevokedTokenEndsThoughTheReloadIsRefused`, `TestAnAmendmentSwapsNoDevices`, `TestOlderKeysAreRefusedBeforeAnythingStopsAndCanBeRevokedAfter`, `TestTheDaysOfTheRecordOutlastEveryCommand`, `TestTheKeyOfANodeThatDeployDropsDoesNotComeBack`, `TestTheTokensFollowTheAPIToAnotherFolder` |
@@ -311,6 +312,7 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 | [Moves that never end on radio links](bug-moves-on-radio.md) |  |
 | [A person who changed nothing stalled a change of mode until a release](bug-needless-release-as-a-change-begins.md) |  |
 | [New defaults did not allow for two kinds of old neighbour](bug-new-defaults-and-old-neighbours.md) | `TestALittleMoreLoadWithholdsNoTransfer`, `TestAmendingLeavesTheOtherSubstationRunning`, `TestNewDefaultsLeadARelayThatIsToBeTakenOut`, `TestRandomChangesOfPlanKeepEveryMeaning` |
+| [A new feeder was outside an order for all, with no alarm](bug-new-feeder-outside-an-order.md) | `TestFeedersGoAndComeWhileTheOthersStayInFastTrip` |
 | [New names hid a relay's move](bug-new-names-hide-a-move.md) | `TestARolloutOnAGridWhereARelayHasMovedNamesWhatThatBroke`, `TestNewNamesHideNoMoveOfARelay` |
 | [A withdrawn transfer that got switchgear stayed fenced](bug-new-switchgear-stays-fenced.md) | `TestAWithdrawnTransferTakesUpAMendedInventory`, `TestAWithdrawnTransferThatGetsSwitchgearIsRestartedPastItsFence` |
 | [A rollout had no way on, and none back](bug-no-way-on-or-back.md) | `TestARolloutRefusesWhatItCannotBearAndHasAWayBack`, `TestAnAmendmentTakesUpAMendedInventory`, `TestAnAmendmentThatLeavesThePlanAsItIsFinishes` |
@@ -337,6 +339,7 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 | [A pause cost a sound relay its pass](bug-pause-costs-a-pass.md) |  |
 | [Switches during a leader's pause were dated to its end](bug-pause-misdates-switches.md) | `TestAMoveThatWasUnwatchedAndHeldUpHasBothDoubts`, `TestAReportThatWaitedOutAPauseIsInDoubtAndIsDatedAgain` |
 | [Paused agents passed for stopped](bug-paused-agents-pass-for-stopped.md) | `TestAgentsThatWereOnlyPausedMoveNoRelayInARollout`, `TestNoRelayIsLoadedUntilEveryGatewayIsFenced` |
+| [A permit succeeded with nothing saved](bug-permit-not-saved.md) | `TestAPermitThatNoZoneHasSavedIsNoSuccess` |
 | [A person's choice was undone](bug-persons-choice-undone.md) | `TestAPersonsChoiceOfTheDefaultStaysUntilItIsReleased`, `TestAReleaseThatWaitsUndoesNoLaterChoice` |
 | [A released Modbus profile could not be leased](bug-plain-modbus-profile-unleased.md) | `TestADirectModbusRelayIsLeasedWithoutAlive` |
 | [One lost write stalled a change of mode on plain Modbus](bug-plain-modbus-stalls.md) | `TestALostWriteDoesNotStallAPlainModbusRelay`, `TestAMoveThatIsNotShownIsRepeatedOnlyForAWhile`, `TestAnEarlierReleasesPassIsVoidAndItsRelayStillChangesMode` |
@@ -428,6 +431,7 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 | [Open switchgear closed after a visit that its gateway missed](bug-visit-while-the-gateway-is-down.md) | `TestASectionStaysOpenWhileAnotherSwitchNeedsIt`, `TestAVisitToOpenSwitchgearThatItsGatewayMissesStopsItsOrder`, `TestAnOpenSwitchsOrderOutlastsItsLeader`, `TestAnOrderEndsWithARestartOfItsGateway`, `TestNoMoveRestsOnAReadingFromBeforeAPause`, `TestSwitchgearClosesOnlyOnceItsRelaysAreReady` |
 | [An order that waited in the API undid a later one](bug-waiting-order-undoes-a-later-one.md) | `TestAnOrderThatWaitsIsNotSentAfterALaterOneThatSaysOtherwise` |
 | [A tie that was only asked for blocked a fast trip](bug-waiting-tie-blocks-fast-trip.md) | `TestAFastTripLeavesNoSectionDark`, `TestAFastTripStopsARequestThatHasMovedNothing` |
+| [A waiver outlasted its cancelling by a wrong clock](bug-waiver-outlasts-its-cancelling.md) | `TestNoClockKeepsAnUnsavedWaiverPastACancellingThatItNeverSaw` |
 | [A waiting withdrawal closed a held feeder's section](bug-withdrawal-outlasts-a-hold.md) | `TestAHoldEndsTheWaitOfAHandOperatedWithdrawal`, `TestAHoldNamesAWithdrawnSwitchThatHasNotHeardOfIt`, `TestAHoldStopsAWithdrawalThatWaits` |
 | [A gateway wrote over a person, on an old reading](bug-write-on-an-old-reading.md) | `TestAChoiceMadeWhileTheNodeWasDownStaysInAnOpenChange`, `TestAHiddenVisitLetsNoSelectionOvertakeAnother`, `TestAMoveRestsOnAReadingMadeAfterItsGrant`, `TestANodeThatThawsUndoesNoPerson`, `TestASwitchWhileANodeWasDownIsDatedWithADoubt` |
 | [groups.csv wrote "no longest time" as 0](bug-zero-for-none.md) | `TestAVerifiedTableHasThePlansStamps`, `TestNoneIsNeverWrittenAsZero`, `TestNumbersHaveNoStrayDigits` |

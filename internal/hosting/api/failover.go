@@ -2,10 +2,12 @@ package api
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -59,6 +61,39 @@ func (c *Client) doAnywhere(ctx context.Context, r *request) (io.ReadCloser, err
 		e.readyAt.Store(new(time.Time))
 		failures = errors.Join(failures, err)
 	}
+}
+
+// doWhereHeard repeats a request that has timed out, at each API that hears a zone which the one in use does not.
+// Unless that succeeds, the first failure stands, since it says that the order may yet take effect.
+func (c *Client) doWhereHeard(ctx context.Context, r *request, failure error) (io.ReadCloser, error) {
+	first := c.inUse.Load()
+	missed, _ := c.unheardAt(ctx, first)
+	for _, e := range c.endpoints {
+		if e == first || len(missed) == 0 {
+			continue
+		}
+		unheard, err := c.unheardAt(ctx, e)
+		if err != nil || !slices.ContainsFunc(missed, func(zone string) bool { return !slices.Contains(unheard, zone) }) {
+			continue
+		}
+		if answer, err := c.doWatched(ctx, e, r); err == nil {
+			c.inUse.Store(e)
+			return answer, nil
+		}
+	}
+	return nil, failure
+}
+
+func (c *Client) unheardAt(ctx context.Context, e *endpoint) ([]string, error) {
+	ctx, cancel := context.WithTimeout(ctx, 2*checkWait)
+	defer cancel()
+	answer, err := c.send(ctx, e, &request{method: http.MethodGet, path: fmt.Sprint("/v1/orders?wait=", checkWait), given: time.Now()})
+	if err != nil {
+		return nil, err
+	}
+	var orders control.StandingOrders
+	err = errors.Join(json.NewDecoder(answer).Decode(&orders), answer.Close())
+	return orders.Unheard, err
 }
 
 // doWatched gives a request up, with the reading of its answer, once another API is to be preferred.

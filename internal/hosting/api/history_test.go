@@ -419,7 +419,7 @@ func TestTheHistoryOutlastsAFeederThatGoesAndComesAgain(t *testing.T) {
 		a.amendTo(gridtest.WithoutFeeder(g, "F2"), "F6")
 		gone := amid()
 		require.ElementsMatch(t, want, feeders(before, ""))
-		a.amendTo(g, "F6")
+		a.amendTo(g, "F6", "F2")
 		require.Equal(t, want[1], feeders(before, "&zone=F2")[1])
 		require.Equal(t, plan.FastTrip, want[1].Periods[0].Achieved)
 		meanwhile := feeders(gone, "&zone=F2")

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"net"
 	"path"
 	"strconv"
 	"sync"
@@ -45,11 +46,18 @@ func (l *lane) enter() (leave func(), err error) {
 }
 
 // lanes are a server's. An export is a history, or a list of events that may be longer than a batch, and a glance is any other.
-type lanes struct{ holds, exports, glances *lane }
+type lanes struct {
+	holds, exports, glances *lane
+	// clients has each one's own lane to that of holds.
+	clients *sync.Map
+}
+
+func newHoldsLane() *lane { return newLane("holds", 32, 200*time.Millisecond) }
 
 func newLanes() lanes {
 	return lanes{
-		holds:   newLane("holds", 32, 200*time.Millisecond),
+		holds:   newHoldsLane(),
+		clients: new(sync.Map),
 		exports: newLane("exports", 8, patience),
 		glances: newLane("lists of events", 4, 50*time.Millisecond),
 	}
@@ -60,11 +68,31 @@ func (l lanes) enter(rt route, c *call) (leave func(), err error) {
 	limit, _ := strconv.Atoi(c.query.Get("limit")) // a bad one is refused later
 	switch kind := path.Base(rt.path); {
 	case kind == "hold":
-		return l.holds.enter()
+		return l.enterHolds(c)
 	case kind == "events.csv", kind == "history", kind == "history.csv", kind == "events" && limit > batch:
 		return l.exports.enter()
 	case kind == "events":
 		return l.glances.enter()
 	}
 	return func() {}, nil
+}
+
+// enterHolds has a client queue among its own requests first, so that its flood leaves others their turn.
+func (l lanes) enterHolds(c *call) (leave func(), err error) {
+	client, _, _ := net.SplitHostPort(c.request.RemoteAddr)
+	if c.user != nil {
+		client = c.user.Recorded()
+	}
+	stored, _ := l.clients.LoadOrStore(client, newHoldsLane())
+	own, _ := stored.(*lane)
+	leaveOwn, err := own.enter()
+	if err != nil {
+		return nil, err
+	}
+	leaveShared, err := l.holds.enter()
+	if err != nil {
+		leaveOwn()
+		return nil, err
+	}
+	return func() { leaveShared(); leaveOwn() }, nil
 }

@@ -55,7 +55,7 @@ func (a *amender) scrapRemoved() {
 }
 
 // amendTo carries out a whole amendment, while a feeder elsewhere takes orders. It waives those of the feeders that must be in normal, and no other's relay may move.
-func (a *amender) amendTo(g *grid.Grid, elsewhere string) (said string) {
+func (a *amender) amendTo(g *grid.Grid, elsewhere string, added ...string) (said string) {
 	a.equip(g)
 	a.write(g)
 	said = a.give(0, "")
@@ -68,9 +68,16 @@ func (a *amender) amendTo(g *grid.Grid, elsewhere string) (said string) {
 	})
 	a.scrapRemoved()
 	a.reportSwitches()
-	a.awaitRedFlagAlone()
+	a.awaitRedFlagBut(added)
 	stillInFastTrip()
 	return said
+}
+
+// awaitRedFlagBut requires the only order to be unmet on just the feeders that were added after it.
+func (c *cluster) awaitRedFlagBut(added []string) {
+	c.await("the red flag to be met on its list", func() bool {
+		return slices.Equal(slices.Sorted(maps.Keys(c.unmet())), added) && len(c.standingOrders()) == 1
+	})
 }
 
 // waiveWhatIsLoaded returns the stillness of the other feeders.
@@ -136,10 +143,12 @@ func TestFeedersGoAndComeWhileTheOthersStayInFastTrip(t *testing.T) {
 				wasInFastTrip()
 				require.Contains(t, decoded[record.Stay](a.cluster, "GET", recordPath(head, meanwhile), "").Doubt, "its feeder has been removed")
 
-				require.Contains(t, a.amendTo(g, c.elsewhere), feeder+"\tis a new feeder")
+				require.Contains(t, a.amendTo(g, c.elsewhere, feeder), feeder+"\tis a new feeder")
 				require.Equal(t, c.again, a.feederNames())
 				a.must("PUT", "/v1/begin"+longWait, `{"all": true}`)
+				require.Contains(t, string(a.must("GET", "/v1/zones/"+feeder, "")), "the order red-flag for fast-trip is unmet: the feeder was added")
 				a.must("PUT", "/v1/orders/all"+longWait, fastTrip)
+				require.Empty(t, a.unmet())
 				require.True(t, a.isIn(feeder, plan.FastTrip))
 				require.Contains(t, string(a.call("GET", "/v1/zones/"+feeder+"/study", "").body), feeder+".R2")
 				wasInFastTrip()

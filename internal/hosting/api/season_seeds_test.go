@@ -106,6 +106,7 @@ func (s *season) change() (finished bool) {
 	}
 	stillInFastTrip := s.waiveWhatIsLoaded()
 	finished = s.carryOut()
+	wereAbsent := slices.Clone(s.absent)
 	if finished {
 		adopt()
 	}
@@ -117,7 +118,7 @@ func (s *season) change() (finished bool) {
 			s.must("PUT", "/v1/sites/"+url.PathEscape(site.Name)+"/status"+longWait, `{"connected": false}`)
 		}
 	}
-	s.awaitRedFlagAlone()
+	s.awaitRedFlagBut(slices.DeleteFunc(wereAbsent, func(name string) bool { return slices.Contains(s.absent, name) }))
 	s.orderAgain()
 	stillInFastTrip()
 	for _, zone := range s.plan.InService() {

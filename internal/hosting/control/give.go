@@ -45,7 +45,7 @@ func (r ModeRequest) note(list orderList, key uint64) wire.Note {
 	edition := 1 + key%wire.MaxBase
 	return wire.Note{
 		Hold: wire.Hold{Subject: wire.StandingOrder}, Author: r.Author, ID: r.ID,
-		Terms: wire.Terms{Edition: edition, Mode: r.Mode, Zones: wire.SetOf(zones...), From: millis(r.From), Until: millis(r.Until), Turn: r.Turn, Change: r.Change},
+		Terms: wire.Terms{Edition: edition, Mode: r.Mode, Zones: wire.SetOf(zones...), All: r.Zones == nil, From: millis(r.From), Until: millis(r.Until), Turn: r.Turn, Change: r.Change},
 	}
 }
 
@@ -99,7 +99,7 @@ func (d *Client) editionOf(order wire.Note, list orderList) (wire.Note, error) {
 	var refusal error
 	for _, old := range d.withID(order.ID) {
 		terms := order.Terms
-		terms.Edition = old.Edition
+		terms.Edition, terms.All = old.Edition, old.All
 		if d.remaining(old.Zones) == terms.Zones {
 			terms.Zones = old.Zones
 		}

@@ -30,6 +30,8 @@ type register struct {
 	outdated bool
 	// sighted is when the client first knew of each order, and of its cancelling.
 	sighted map[news]node.Time
+	// forAll are the orders that stand, and were meant for every feeder.
+	forAll []operator.Known
 }
 
 type news struct {
@@ -76,6 +78,9 @@ func (d *Client) knownOrders() operator.Register {
 	for _, k := range sorted {
 		if k.Ended() && !k.Unsaved {
 			continue
+		}
+		if k.All && !k.Ended() {
+			d.register.forAll = append(d.register.forAll, k)
 		}
 		for index := range k.Zones.All() {
 			if index < len(listing) {

@@ -95,6 +95,8 @@ func (d *Client) Orders(ctx context.Context) StandingOrders {
 			if k.Zones.Has(z.plan.Index) && k.Concerns(z.plan.Index, z.book) {
 				order.add(z.partOf(k, read))
 				order.MeteredAgeS = max(order.MeteredAgeS, z.meteredAgeS(time.Now()))
+			} else if part, outside := z.outsideOf(k); outside {
+				order.add(part)
 			}
 		}
 		if len(order.Zones) > 0 {
@@ -121,7 +123,27 @@ func (d *Client) ordersOf(z *zone, read uint64) (orders []ZoneOrder) {
 	for _, k := range z.concerning {
 		orders = append(orders, ZoneOrder{termsOf(k.Note), z.partOf(k, read), k.Unsaved})
 	}
+	for _, k := range d.register.forAll {
+		if part, outside := z.outsideOf(k); outside {
+			orders = append(orders, ZoneOrder{termsOf(k.Note), part, k.Unsaved})
+		}
+	}
 	return orders
+}
+
+// outsideOf reports whether an order for every feeder misses the zone, which is newer, and no other order makes up for that.
+func (z *zone) outsideOf(k operator.Known) (OrderPart, bool) {
+	if !k.All || k.Ended() || k.Zones.Has(z.plan.Index) {
+		return OrderPart{}, false
+	}
+	part := OrderPart{z.plan.Name, OrderUnmet, "the feeder was added after the order was given; give it an order of its own"}
+	if k.From > time.Now().UnixMilli() {
+		part.State = OrderScheduled
+	}
+	mode, takes := z.plan.Takes(k.Mode)
+	ordered := slices.ContainsFunc(z.concerning, func(other operator.Known) bool { return other.Mode == k.Mode })
+	ordered = ordered || z.view != nil && z.view.Modes.Ordered == mode
+	return part, takes && !ordered
 }
 
 // OrdersIn counts the zone's standing orders that are in a state.

@@ -46,7 +46,10 @@ func (r Register) Read(books ...ledger.Book) Register {
 	}
 	for edition, known := range next {
 		switch last := cancellings[known.Name()]; {
-		case known.Ended() || last == nil || !last.Overrules(known.Note):
+		case known.Ended() || last == nil:
+		case known.Unsaved && known.Waives() && r.lacks(last): // no clock may say that it came later, since it ends a fast trip
+			delete(next, edition)
+		case !last.Overrules(known.Note):
 		case known.Unsaved:
 			delete(next, edition)
 		default:
@@ -55,6 +58,12 @@ func (r Register) Read(books ...ledger.Book) Register {
 		}
 	}
 	return next
+}
+
+// lacks reports whether a cancelling is news.
+func (r Register) lacks(cancelling *wire.Note) bool {
+	known := r[cancelling.Edition]
+	return !known.Ended() || known.Said < cancelling.Said
 }
 
 // lastCancellings has the latest under each name.

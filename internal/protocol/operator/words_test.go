@@ -54,3 +54,12 @@ func TestRepeatsThatAnEarlierVersionCountedKeepTheirMeaning(t *testing.T) {
 		}
 	}
 }
+
+func TestNoClockKeepsAnUnsavedWaiverPastACancellingThatItNeverSaw(t *testing.T) {
+	waiver, book := adas(2, 1000), ledger.Book{cancelledAt(11)}
+	waiver.Turn = 1
+	for seen, r := range map[bool]operator.Register{false: {}, true: operator.Register{}.Read(book)} {
+		r[2] = operator.Known{Note: waiver, Unsaved: true}
+		require.Equal(t, seen, r.Read(book)[2].Unsaved)
+	}
+}

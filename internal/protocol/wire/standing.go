@@ -13,6 +13,8 @@ type Terms struct {
 	// Mode is a name, which outlasts a change of plan.
 	Mode  string
 	Zones ZoneSet
+	// All says that those were all that had the mode, since it named none.
+	All bool
 	// From and Until are in milliseconds since 1970, or 0 for no start and no end.
 	From, Until int64
 	// Turn makes it a waiver: an order for normal that outranks all others, until the zone has been through the change of plan of that number.
@@ -97,7 +99,7 @@ func standingOrder(c *codec.Codec, n *Note) {
 	codec.Whole(c, &n.Until)
 	codec.Whole(c, &n.Started)
 	dated, worded, forgot := n.Said != 0, len(n.Words) > 0, n.Forgot != 0
-	codec.Flags(c, &n.Lapsed, &dated, &worded, &forgot)
+	codec.Flags(c, &n.Lapsed, &dated, &worded, &forgot, &n.All)
 	if dated {
 		codec.Whole(c, &n.Said)
 	}
