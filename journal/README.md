@@ -117,7 +117,7 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 | [Recovery needs the leader, or everyone](recovery.md) |  |
 | [Relay types, and what an old grid file means](relay-types.md) |  |
 | [A relay with no watchdog gets one group](relays-without-a-watchdog.md) |  |
-| [Tests that have been replaced](replaced-tests.md) | `TestABypassThatNothingRemembersIsNamedAtTheBeginning`, `TestADirectModbusRelayIsLeasedWithoutAlive`, `TestAHeadTakesABridgeWithinThreeWaves`, `TestAHeldMoveBetweenModesLandsInOrder`, `TestALeasedRelayRefusesAHeldWrite`, `TestALinkThatDropsDoesNotPassForAPowerCut`, `TestALoggedOrderMovesNothingAfterARestartWhileItsWithdrawalIsHeldUp`, `TestALostWriteCostsTheWaitOnlyWithNoFence`, `TestALostWriteDoesNotStallAPlainModbusRelay`, `TestAMemoryThatIsLostOrEmptyTrustsNothing`, `TestANodeThatRestartsWaitsForTheMoveThatItRemembers`, `TestAPortThatComesUpLateHidesNoWrongGroup`, `TestAReadingShowsALeaveForAsLongAsItStands`, `TestARefusedOrderForAModeLeavesNoTrace`, `TestARelayKeepsItsGroupThroughAPickupOnlyForItsTimeoutAndStagger`, `TestARequestThatIsFoundOffIsNoOrder`, `TestASiteWhoseNodeRestartsInAnOutageIsFreedOnePromiseLater`, `TestASwitchThatIsDeclinedAfterAskingStaysOpenUntilItIsAskedAgain`, `TestASwitchThatWasHaltedAwayStaysSoWhateverItsDiskSays`, `TestATransferOnAnOldPlanGivesNoLeaveToClose`, `TestAnArmBehindAConverterGetsNoPass`, `TestAnEarlierReleasesPassIsVoidAndItsRelayStillChangesMode`, `TestAnInverterThatALoggerReadsIsFreedInFifteenSeconds`, `TestAnInverterThatIsOnlyReadCountsAtNameplate`, `TestAnInverterWhoseReadsRestartItsTimerIsNeverLimited`, `TestAnOpenSwitchsOrderOutlastsItsLeader`, `TestAnOrderEndsWithARestartOfItsGateway`, `TestAnUnwritableInverterIsGovernedAgainWhenTheAgentsReturn`, `TestCommissioningChangesThePassAndNothingElseOrSaysThatItCannot`, `TestEveryTestThatIsNamedExists`, `TestNoMoveFollowsWhileACopyOfTheLastMayBeHeld`, `TestNothingIsWrittenToAnInverterThatHasOtherWriters`, `TestRegressions`, `TestTheChosenSetsOfManyTransfersCoverEverySet` |
+| [Tests that have been replaced](replaced-tests.md) | `TestABypassThatNothingRemembersIsNamedAtTheBeginning`, `TestADirectModbusRelayIsLeasedWithoutAlive`, `TestAHeadTakesABridgeWithinThreeWaves`, `TestAHeldMoveBetweenModesLandsInOrder`, `TestALeasedRelayRefusesAHeldWrite`, `TestALinkThatDropsDoesNotPassForAPowerCut`, `TestALoggedOrderMovesNothingAfterARestartWhileItsWithdrawalIsHeldUp`, `TestALostWriteCostsTheWaitOnlyWithNoFence`, `TestALostWriteDoesNotStallAPlainModbusRelay`, `TestAMemoryThatIsLostOrEmptyTrustsNothing`, `TestANodeThatCanRuleAHeldMoveOutDoesNotWait`, `TestANodeThatRestartsWaitsForTheMoveThatItRemembers`, `TestAPortThatComesUpLateHidesNoWrongGroup`, `TestAReadingShowsALeaveForAsLongAsItStands`, `TestARefusedOrderForAModeLeavesNoTrace`, `TestARelayKeepsItsGroupThroughAPickupOnlyForItsTimeoutAndStagger`, `TestARequestThatIsFoundOffIsNoOrder`, `TestASiteWhoseNodeRestartsInAnOutageIsFreedOnePromiseLater`, `TestASwitchThatIsDeclinedAfterAskingStaysOpenUntilItIsAskedAgain`, `TestASwitchThatWasHaltedAwayStaysSoWhateverItsDiskSays`, `TestATransferOnAnOldPlanGivesNoLeaveToClose`, `TestAnArmBehindAConverterGetsNoPass`, `TestAnEarlierReleasesPassIsVoidAndItsRelayStillChangesMode`, `TestAnInverterThatALoggerReadsIsFreedInFifteenSeconds`, `TestAnInverterThatIsOnlyReadCountsAtNameplate`, `TestAnInverterWhoseReadsRestartItsTimerIsNeverLimited`, `TestAnOpenSwitchsOrderOutlastsItsLeader`, `TestAnOrderEndsWithARestartOfItsGateway`, `TestAnUnwritableInverterIsGovernedAgainWhenTheAgentsReturn`, `TestCommissioningChangesThePassAndNothingElseOrSaysThatItCannot`, `TestEveryTestThatIsNamedExists`, `TestNoMoveFollowsWhileACopyOfTheLastMayBeHeld`, `TestNothingIsWrittenToAnInverterThatHasOtherWriters`, `TestRegressions`, `TestTheChosenSetsOfManyTransfersCoverEverySet` |
 | [The retained record is each leader's own](retained-record.md) |  |
 | [The direct rival, and a benchmark that pools](rival.md) |  |
 | [What a rollout can see](rollout-checks.md) |  |
@@ -251,12 +251,13 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 | [A relay whose logic had failed kept its pass](bug-failed-logic-keeps-its-pass.md) | `TestAFallbackThatIsMissedWhileTheNodeIsDownRevokesThePass`, `TestAMemoryThatIsLostOrEmptyTrustsNothing`, `TestAMissedFallbackOutlastsARestartUntilTheLogHasIt`, `TestANodeThatStartsBesideADeadLogicRevokesItsPass`, `TestARefusedWriteExcusesNoMissedFallback`, `TestFallbacksWhileTheNodeIsDownCountAgainstTheBudget`, `TestNodesThatShareADataFolderKeepTheirOwnFacts`, `TestTheDailyBudgetOutlastsARestart`, `TestTheFirstEarlyFallbackEndsThePass` |
 | [A failed `reinstate` undid a later choice](bug-failed-reinstate-stays-armed.md) | `TestAReinstateThatHasFailedUndoesNoLaterChoice`, `TestAReinstateThatNeverSetItsRelayUndoesNoLaterChoice` |
 | [What fast trip got wrong on feeders unlike the generated ones](bug-fast-trip-on-other-feeders.md) | `TestAFeederThatTripsAtOnceInNormalGetsAFastTripForFainterFaults`, `TestAFuseThatHasClearedSparesTheOneBeforeIt`, `TestARemedyNamesAllThatKeepsARelayFromChangingGroup`, `TestAStoredFastTripThatLeavesItsSlowestRelayAsItWasIsNone`, `TestAnOrderForFastTripReachesTheZonesThatOnlyStopReclosing` |
-| [A simulated fence came and went](bug-fence-comes-and-goes.md) | `TestALostWriteCostsTheWaitOnlyWithNoFence`, `TestANodeWaitsOnlyIfBothItsZoneAndItsMemoryLeaveADoubt`, `TestRegressions`, `TestRelay` |
+| [A simulated fence came and went](bug-fence-comes-and-goes.md) | `TestALostWriteCostsTheWaitOnlyWithNoFence`, `TestRegressions`, `TestRelay` |
 | [A remembered fence outlived its rollout](bug-fence-outlives-its-rollout.md) | `TestAnAbandonmentFollowsAGatewayToAnotherMachine`, `TestTheLastStepWaitsForAGatewayThatIsStillFenced` |
 | [A new machine's first epoch was never checked](bug-first-epoch-of-a-new-machine.md) | `TestTheRecordsSignaturesAreCheckedThroughChangesOfKeys` |
 | [A stream said nothing of the switches before a late first view](bug-first-view-hides-switches.md) | `TestSwitchesBeforeALateFirstViewAreSaidToBeMissed` |
 | [A follower was dated by when its zone heard of it](bug-follower-dated-by-its-hearing.md) | `TestASwitchFollowsAnotherThoughItsZoneHearsOfThatLate`, `TestATripThatIsHeardLateDoesNotFollowASwitchThatWaitedForIt` |
 | [A little loss made a sound follower silent](bug-follower-silent-by-chance.md) | `TestAFollowerThatMissesThreeQuestionsIsNotSilent`, `TestNoMachineIsTroubledByAStormOnLossyLinksOrByARelayThatCannotBeRead` |
+| [A held write or a revoked pass was forgotten with a node's memory](bug-forgotten-with-a-memory.md) | `TestADiskThatCannotStoreARevocationBringsNoLeaseBack`, `TestAHeldMoveOutlastsBothItsNodesFolderAndItsLeader`, `TestANodeThatMayHaveForgottenAHeldMoveWaitsForIt` |
 | [A directional relay saw a neighbour's fault as forward](bug-forward-on-a-neighbours-fault.md) | `TestARecloserSpeedsUpBetweenTheHeadsTwoBridges`, `TestARecloserThatOutwaitsAMachineCostsNoMoreWaves`, `TestARelayIsProvenAgainstAllThatItSeesOfANeighboursFault` |
 | [A new leader renewed a lease that its relay had overstayed](bug-found-lease-hides-dead-logic.md) | `TestAFallbackThatIsMissedRevokesThePassThoughTheLeaderIsNew`, `TestASoundRelayThatRestartsWithItsLeaderKeepsItsPass` |
 | [A logger's stored output was believed](bug-frozen-logger.md) | `TestALoggersRegistersAreBelievedOnlyWhileTheyChange` |
@@ -264,7 +265,7 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 | [The guard against late orders refused good ones](bug-gate-refuses-too-much.md) | `TestAnOrderIsOvertakenOnlyByOneAboutTheSameThing`, `TestAnOrderThatAProxyDeliversLateWithNoTicketIsDropped`, `TestAnOrderThatMayHaveBeenOvertakenNeedsItsClientToAnswer`, `TestAnOrderThatWaitedForAReadingDoesNotUndoALaterOne`, `TestTLSAndNewTokens` |
 | [A gateway that was left running ended its successor's lease](bug-gateway-left-running.md) | `TestAGatewayThatHasMovedStillEndsALeaseThatDeadLogicKeeps`, `TestAGatewayThatIsLeftRunningOnItsOldMachineEndsNoLeaseOfTheNew`, `TestAGatewayThatMovesWithAnImageOfItsDiskEndsNoLeaseOfTheNew` |
 | [A gateway on another plan than its relay's selected groups by number](bug-gateway-on-another-plan.md) | `TestANodeRefusesAPlanThatItHasBeenTakenFrom`, `TestANodeThatHasHeardNoAgentSelectsNoGroup` |
-| [A held write that nobody waits for](bug-held-write-is-forgotten.md) | `TestALeaderRemembersAHeldMoveForANodeThatLosesItsFolder`, `TestANodeThatMayHaveForgottenAHeldMoveWaitsForIt`, `TestANodeWaitsOnlyIfBothItsZoneAndItsMemoryLeaveADoubt`, `TestASelectThatWasNeverTestedIsNoFence`, `TestAnOrderNamesARelayThatMayBeAnsweredForInEveryMode` |
+| [A held write that nobody waits for](bug-held-write-is-forgotten.md) | `TestALeaderRemembersAHeldMoveForANodeThatLosesItsFolder`, `TestANodeThatMayHaveForgottenAHeldMoveWaitsForIt`, `TestASelectThatWasNeverTestedIsNoFence`, `TestAnOrderNamesARelayThatMayBeAnsweredForInEveryMode` |
 | [A held write moved switchgear with no permit](bug-held-write-moves-switchgear.md) | `TestAHeldClosingKeepsItsRelaysAndIsNamedByAHold`, `TestAHeldMoveThatLandsFinishesItsOrder`, `TestAHeldRequestDoesNotUndoALaterOrder`, `TestATieOpensThoughAWriteIsHeld` |
 | [A sound relay lost its pass, where the checker did not expect it](bug-hidden-pickup-outlasts-its-failure.md) | `TestRegressions` |
 | [A hold was still recorded before it was asked for](bug-hold-dated-before-the-api-is-heard.md) | `TestAHoldThatFollowsTheAPIsStartIsNotRecordedBeforeItWasAskedFor`, `TestAnAPIsClockThatIsNotHeardMayDifferByAllThatAgreeingClocksDo` |

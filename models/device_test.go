@@ -46,9 +46,10 @@ func deviceChecks() []check {
 		{unfenced, "WITHOUT=START_WAITS_FOR_MOVE", unforeseen},
 		{unfenced, "WITHOUT=EVERY_COPY_COUNTS", unforeseen},
 		{unfenced, "WITHOUT=NO_MOVE_UNDER_A_COPY", unforeseen},
-		{unfenced, "WITHOUT=BLANK_START_ASKS_ZONE", unforeseen},
+		{unfenced, "WITHOUT=START_ASKS_ZONE", unforeseen},
+		{unfenced, "WITHOUT=BLANK_START_WAITS", unforeseen},
 		{unfenced, "WITHOUT=LEADER_KEEPS_HOLDING", unforeseen},
-		{unfenced, "REACH=BLANK_START_IS_FREE", reached},
+		{unfenced, "REACH=START_IS_FREE", reached},
 		{unfenced, "REACH=LANDS_LATE", reached},
 		{unfenced, "REACH=LANDS_IN_NEXT_LIFE", reached},
 

@@ -25,6 +25,12 @@ var mishaps = map[string]func(*member) func(){
 		m.diskFull = true
 		return func() { putBack(false) }
 	},
+	"its disk mends over a restart": func(m *member) func() {
+		putBack := m.backUpMemory()
+		m.diskFull = true
+		return func() { putBack(false); m.diskFull = false }
+	},
+	"its profile gains direct": func(m *member) func() { return func() { m.setFence(true) } },
 }
 
 func TestANodeThatMayHaveForgottenAHeldMoveWaitsForIt(t *testing.T) {
@@ -47,29 +53,42 @@ func TestANodeThatMayHaveForgottenAHeldMoveWaitsForIt(t *testing.T) {
 	}
 }
 
-// The node has answered, since a person has put the relay on that very group. Only the leader is left to know of the write.
-func TestALeaderRemembersAHeldMoveForANodeThatLosesItsFolder(t *testing.T) {
+// forgetsAfterAnswering has the node answer with a copy still held, since a person has put the relay on that very group.
+func forgetsAfterAnswering(t *testing.T, mishap, meanwhile string) {
 	w := holdingHead(t, 25*time.Second)
 	head := w.members[headRelay]
-	w.play(t, "order fast-trip; run 1s; writes- r0.0")
+	befall := mishaps[mishap](head)
+	w.play(t, "order fast-trip; run 3s; writes- r0.0")
 	head.visit(4)
 	w.play(t, "run 2s; order r0.0; run 2s")
 	require.Equal(t, provenRoute[4], w.groups(), "the zone must be at rest")
-	w.play(t, "kill r0.0")
-	head.memory = nil
+	w.play(t, "kill r0.0; "+meanwhile)
+	befall()
 	w.play(t, "start r0.0; run 1s; order normal")
 	require.Subset(t, provenRoute, w.states(45*time.Second))
 	require.Equal(t, provenRoute[0], w.groups())
 }
 
-func TestANodeWaitsOnlyIfBothItsZoneAndItsMemoryLeaveADoubt(t *testing.T) {
+func TestALeaderRemembersAHeldMoveForANodeThatLosesItsFolder(t *testing.T) {
+	forgetsAfterAnswering(t, "its folder is lost", "run 1ms")
+	forgetsAfterAnswering(t, "its disk mends over a restart", "run 1ms")
+}
+
+func TestAHeldMoveOutlastsBothItsNodesFolderAndItsLeader(t *testing.T) {
+	forgetsAfterAnswering(t, "its folder is lost", "kill leader; start leader; run 3s")
+}
+
+func TestANodeRemembersAHeldMoveForANewLeader(t *testing.T) {
+	forgetsAfterAnswering(t, "its profile is changed", "kill leader; start leader; run 3s")
+}
+
+func TestANodeThatCanRuleAHeldMoveOutDoesNotWait(t *testing.T) {
 	for name, c := range map[string]struct {
 		before       string
 		lost, fenced bool
 	}{
-		"a first start, or a new disk at rest": {before: "run 1s", lost: true},
-		"a sound memory in mid-change":         {before: "order fast-trip; run 1s; kill leader; start leader; run 3s"},
-		"a relay with no converter":            {before: "order fast-trip; run 1s; kill leader; start leader; run 3s", lost: true, fenced: true},
+		"a sound memory at rest":    {before: "run 1s"},
+		"a relay with no converter": {before: "order fast-trip; run 1s; kill leader; start leader; run 3s", lost: true, fenced: true},
 	} {
 		w := holdingHead(t, time.Hour)
 		head := w.members[headRelay]

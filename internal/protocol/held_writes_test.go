@@ -31,7 +31,7 @@ func holdingHead(t *testing.T, delay time.Duration) *world {
 	head := w.members[headRelay]
 	head.memory, head.post = nil, 1
 	head.unfence()
-	w.play(t, "start r0.0; run 2s")
+	w.play(t, "start r0.0; run 32s")
 	head.device.Fail(model.Failures{Writes: model.WritesStranded, Delay: delay})
 	return w
 }

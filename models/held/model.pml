@@ -11,13 +11,14 @@
 #define START_WAITS_FOR_MOVE 2
 #define EVERY_COPY_COUNTS 3
 #define NO_MOVE_UNDER_A_COPY 4
-#define BLANK_START_ASKS_ZONE 5
+#define START_ASKS_ZONE 5
 #define LEADER_KEEPS_HOLDING 6
+#define BLANK_START_WAITS 7
 
 /* Situations. */
 #define LANDS_LATE 1
 #define LANDS_IN_NEXT_LIFE 2
-#define BLANK_START_IS_FREE 3
+#define START_IS_FREE 3
 
 /* The relay is on a group that the leader has ruled out. */
 byte Unforeseen;
@@ -30,6 +31,8 @@ Write writes[2];
 /* The leader's knowledge: a bit for each group, and its grant on the way. */
 byte may = 1 << 1, granted;
 bit holding;
+/* A leader has been lost under a held write. No disk then drops a move, and mends. */
+bit forgot;
 
 /* The node. open is its selection within W, and held the one that it waits out. next is on its disk. */
 byte open, quiet, held, heldFor, next;
@@ -80,17 +83,21 @@ active proctype world() {
 		:: SETTLED && open == 0 && current -> may = 1 << group; holding = heldFor > 0
 		:: SETTLED && open == 0 && heldFor == 0 -> next = 0; held = 0; several = 0; complete = 1
 		:: !told -> told = 1;
-			reach(BLANK_START_IS_FREE, !complete && !UNSETTLED);
-			when(!complete && UNSETTLED && RULE(BLANK_START_ASKS_ZONE), held = 0; heldFor = HOLD + 1)
+			reach(START_IS_FREE, complete && !UNSETTLED && heldFor == 0);
+			when(heldFor == 0 && (!complete && RULE(BLANK_START_WAITS) || UNSETTLED && RULE(START_ASKS_ZONE)), held = 0; heldFor = HOLD + 1)
 		:: printf("the node restarts\n");
 			writes[0].old = writes[0].group != 0; writes[1].old = writes[1].group != 0;
 			if
 			:: printf("its memory is lost\n"); next = 0; complete = 0
+			:: printf("so is its leader\n"); next = 0; complete = 0; holding = 0; forgot = 1
+			:: next != 0 -> printf("only its leader is lost\n"); holding = 0; forgot = 1
+			:: complete && !forgot -> printf("its disk had dropped the move\n"); next = 0
 			:: skip
 			fi;
 			told = 0; open = 0; current = 0; several = 0; quiet = W + 1;
 			held = next; heldFor = (next != 0 && RULE(START_WAITS_FOR_MOVE) -> HOLD + 1 : 0)
 		fi;
+		when(writes[0].group == 0 && writes[1].group == 0, forgot = 0);
 		require(HAS(may, group), Unforeseen);
 		i = 0
 	}

@@ -12,6 +12,8 @@ type held struct {
 	device.Held
 	// group is Inactive if the node has lost its memory, and so cannot tell.
 	group plan.Group
+	// recalled says that an earlier life sent one with no fence, so that a fence of this life's shows nothing.
+	recalled bool
 }
 
 // sent takes in a selection that was not refused.
@@ -52,10 +54,10 @@ func (s *state) lacksFence(a device.Answer) bool {
 	return a.Unfenced || a.BySelect && s.trust != trusted
 }
 
-// learnFence takes in what a read says of the device. With a fence, no earlier life can have left a selection on its way.
+// learnFence takes in what a read says of the device. A fence ends the wait for an earlier life's selection.
 func (s *state) learnFence(unfenced bool) {
 	s.unfenced = unfenced
-	if !unfenced && s.wrote == longAgo {
+	if !unfenced && s.wrote == longAgo && !s.held.recalled {
 		s.held = held{}
 	}
 }

@@ -5,35 +5,44 @@ import (
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
 
-// A starting node must wait for a selection of an earlier life's that a converter may still hold. Its memory has that move, unless
-// the memory is new, a copy, from another machine or for another profile, or its disk takes no write. So the leader says whether
-// it can rule such a move out, and a node that has neither word waits. A first start, in a zone at rest, does not.
+// A starting node must wait for a selection of an earlier life's that a converter may still hold. Its memory may lack that
+// move, and its leader may be new, or have lost its log. So it is spared the wait only if both rule a move out.
 
-// completeFact is the place's tag while the memory has every move that may be on its way.
-const completeFact node.Fact = "place_is_complete"
+const (
+	// completeFact is set while the memory has every move that may be on its way. An earlier release stored the place's tag.
+	completeFact node.Fact = "place_is_complete"
+	// heldFact is set while one of those had no fence. It counts under any later profile or plan.
+	heldFact node.Fact = "move_may_be_held"
+)
 
 // inheritance is how far a life has got with what its earlier ones may have left on its way.
 type inheritance struct {
-	// told is set by its first grant.
-	told bool
+	began node.Time
+	// told is set by its first grant, whose Unsettled it keeps. judged is set once it has read the device too.
+	told, unsettled, judged bool
 	// proof, unless it is 0, numbers the write that will show its disk to work, and so its memory to be believed.
-	proof uint64
+	// passProof is the same for its pass.
+	proof, passProof uint64
 }
 
-func (n *Node) complete() bool { return n.cfg.Memory.Get(completeFact) == n.tag|1 }
+// Vouch states that no move is on its way that a memory lacks.
+func Vouch(memory *node.Memory) { memory.Set(completeFact, 1) }
 
-// inherit opens the wait at the first grant, and ends it early if the memory proves sound.
+// inherit opens the wait, and ends it early if the memory proves sound.
 //
-// A gateway that may have forgotten a move waits up to 37 s, unless its agents can rule one out. That happens after a new, restored
-// or failing disk, a reboot, a move to another machine, or a change of profile. A selection that lands meanwhile looks like a
-// person's choice, so take the relay back with `ctl release`.
+// The gateway of a relay with neither `direct` nor a pass waits up to 37 s as it starts, unless both its folder and its agents rule
+// a move out. A folder does not if it is new, restored or failing, or after a reboot or a move to another machine. A selection that
+// lands meanwhile looks like a person's choice, so take the relay back with `ctl release`.
 //
 //reference:devices Moving a relay
 func (n *Node) inherit(now node.Time) {
 	h, s, memory := &n.inheritance, &n.state, n.cfg.Memory
 	if !h.told && n.waiting != nil {
-		h.told = true
-		if n.waiting.Unsettled && s.mayLackFence() {
+		h.told, h.unsettled = true, n.waiting.Unsettled
+	}
+	if h.told && !h.judged && s.readable {
+		h.judged = true
+		if s.unfenced && s.movesUntested() {
 			n.awaitUnknownMove(now)
 		}
 	}
@@ -46,25 +55,33 @@ func (n *Node) inherit(now node.Time) {
 }
 
 func (n *Node) awaitUnknownMove(now node.Time) {
+	h, memory, since := &n.inheritance, n.cfg.Memory, n.inheritance.began
+	switch complete := memory.Get(completeFact) != 0; {
+	case complete && n.state.held.Open(): // it remembers the move
+		return
+	case complete && !h.unsettled:
+		memory.Touch()
+		h.proof = memory.Next()
+	case h.unsettled && n.successor.moved:
+		since = now + repeatFor + leaveWithin // on another machine, its forerunner may still be sending
+	}
+	n.state.held.sent(since, plan.Inactive)
+}
+
+// rememberHeld comes with the place, so that both are in one write.
+func (n *Node) rememberHeld() {
 	s, memory := &n.state, n.cfg.Memory
 	switch {
-	case n.complete() && s.held.Open(): // it remembers the move
-		return
-	case n.complete():
-		memory.Touch()
-		n.inheritance.proof = memory.Next()
-	case n.successor.waits:
-		now += repeatFor + leaveWithin // on another machine, its forerunner may still be sending
-	}
-	s.held.sent(now, plan.Inactive)
-}
-
-// rememberComplete comes with the place, so that both are in one write.
-func (n *Node) rememberComplete() {
-	if held := &n.state.held; n.inheritance.told && (!held.Open() || held.group != plan.Inactive) {
-		n.cfg.Memory.Set(completeFact, n.tag|1)
+	case n.inheritance.proof != 0:
+	case s.held.Open() || s.unfenced && n.next != plan.Inactive:
+		memory.Set(heldFact, 1)
+	default:
+		memory.Set(heldFact, 0)
+		if n.inheritance.judged {
+			Vouch(memory)
+		}
 	}
 }
 
-// mayLackFence holds until a reading has shown that no converter stands before the device, unless its fence has been tested.
-func (s *state) mayLackFence() bool { return s.trust != trusted && (s.unfenced || !s.started) }
+// movesUntested reports whether the relay changes group with no pass to show that its fence works.
+func (s *state) movesUntested() bool { return s.trust != trusted && s.spec.Others > 0 }
