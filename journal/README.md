@@ -240,6 +240,7 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 | [An election forgot a wrong stamp](bug-election-forgets-a-wrong-stamp.md) | `TestAWrongStampOutlastsItsNodeAndItsLeader` |
 | [An election forgot an island](bug-election-forgets-an-island.md) | `TestAFormedIslandOutlastsItsNodeAndItsLeader`, `TestASwitchWithNoModeIsUncoveredUntilItHasItsPermit`, `TestRelaysRestWhileAFormedIslandsNodeCannotReadIt` |
 | [Elections hid a silent relay](bug-elections-hide-a-silent-relay.md) | `TestAnAPIThatMissedAVisitShowsThePersonThatTheLogHas`, `TestElectionsDoNotHideASilentRelay` |
+| [Elections put off the end of reclosing](bug-elections-put-off-side-steps.md) | `TestElectionsDoNotStartTheWaitForASideStepAfresh` |
 | [An end overtook the order that replaced it](bug-end-overtakes-its-replacement.md) | `TestAZoneThatHadNoLeaderEndsNoFastTripUntilItKnowsWhatItMissed`, `TestNoEndOvertakesTheOrderThatReplacesIt` |
 | [`exempt` loads passed for being in step with the rest](bug-exempt-loads-in-step.md) | `TestAnExemptLoadWithAShapeLeavesTheOthersAtAnyLoadMultButOne` |
 | [A backup saw a faint fault that its primary took for reverse](bug-export-behind-a-delta.md) |  |
@@ -352,6 +353,7 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 | [A reading gave a lapsed leave after an order's answer was lost](bug-reading-after-a-lost-answer.md) | `TestALeaveThatTheNetworkHoldsUpIsNotGiven`, `TestAReadingAfterALostAnswerGivesNoLapsedLeave`, `TestAReadingAfterALostAnswerGivesNoLeaveOntoALockout`, `TestAReadingShowsALeaveForAsLongAsItStands`, `TestAnOrderThatIsOvertakenGetsNoLapsedLeave` |
 | [`scripts/real-clock` seemed to hang](bug-real-clock-seems-to-hang.md) |  |
 | [One overtaken datagram left a restarting inverter counted at its cap](bug-recanting-is-overtaken.md) |  |
+| [A feeder went on reclosing beside a person](bug-reclosing-beside-a-person.md) | `TestReclosingStopsBesideAPerson` |
 | [`RecordBehind` ended before a new agent had the older days](bug-record-behind-ends-early.md) | `TestACopyThatIsSetAsideForAnEmptyOneIsFetchedInTheSameWalk`, `TestANewAgentIsBehindUntilItHasWhatNoOriginalHas`, `TestAnAgentOnANewDiskIsNeverShownAsSoundWithoutTheRecord`, `TestAnAgentThatHasYetToCompareItsRecordSaysSoWithinFiveSeconds` |
 | [The record was lost with a minority of disks](bug-record-copies-lag.md) | `TestACopyLeavesRoomForHeartbeatsOnANarrowLink`, `TestALostDiskCostsTheRecordTenSecondsOnABadLink`, `TestAPeerOfAnotherVersionIsRefusedByNameAndAForgeryIsNot`, `TestEveryAgentComesToHoldEachFile`, `TestTheRecordOutlivesEveryMachineIfTheyGoInTurn` |
 | [The record reached past the lines that a full disk had dropped](bug-record-reaches-past-dropped-lines.md) | `TestFailingDiskLosesABoundedSpanAndSaysSo`, `TestWhatADiskHasDroppedIsNotTakenForNoChange` |
@@ -405,7 +407,7 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 | [Switchgear that refused to close raised no alarm](bug-stranded-without-an-alarm.md) | `TestASwitchThatIsBarredWithItsLoadCutOffIsStranded`, `TestASwitchWhoseGatewayDiesAsItOpensIsStranded`, `TestSwitchgearThatRefusesToCloseRaisesAnAlarm` |
 | [A stranger's disk replaced a zone's log](bug-strangers-disk.md) | `TestADeploymentKeepsItsIdentityAndSharesItWithNoOther`, `TestADeploymentThatIsInstalledOnAnothersDisksBeginsHeld`, `TestALogWithNoLabelCountsUntilLabelledOnesShowItAStrangers`, `TestASpareMachinesDiskFromARehearsalIsSetAside` |
 | [`--source-mva` dropped a lone `s_sc_min_mva`](bug-supplied-strength-drops-the-outage.md) | `TestASuppliedStrengthKeepsAWeakerOutageCase` |
-| [Six sweeps, and what each failing seed was](bug-sweep-cases-that-stay.md) | `TestACopyOfAnUnreadDatagramIsKeptBack`, `TestAMeteredNodeBehindNATIsFoundAfterAnOutage`, `TestAMeteredRelayBehindNATMovesInTimeAfterAnOutage`, `TestAMeteredZoneHealsAfterItsLeaderGoesDeaf`, `TestReclosingStopsInTimeAfterLateWrites`, `TestReclosingStopsInTimeAfterLocalControl`, `TestRelaysMoveInTimeForAnIslandAmidFaults` |
+| [Six sweeps, and what each failing seed was](bug-sweep-cases-that-stay.md) | `TestACopyOfAnUnreadDatagramIsKeptBack`, `TestAMeteredNodeBehindNATIsFoundAfterAnOutage`, `TestAMeteredRelayBehindNATMovesInTimeAfterAnOutage`, `TestAMeteredZoneHealsAfterItsLeaderGoesDeaf`, `TestRelaysMoveInTimeForAnIslandAmidFaults` |
 | [A switch closed on an order that was refused, withdrawn or overtaken](bug-switch-closes-without-an-order.md) | `TestALockoutKeepsTheFeedersOtherSwitchesFromClosing`, `TestARefusalOutlastsRestarts`, `TestASwitchThatWasOpenedByAnotherClosesNeitherWayUntilANewOrder`, `TestAfterALockoutAnOperatorsOrderClosesEitherWay`, `TestAnOrderThatIsWaitingDoesNotOutlastALockoutAndARestart`, `TestNoMoveRestsOnAReadingFromBeforeAPause`, `TestNothingClosesAsALockoutEnds` |
 | [A switch was known by its place in a list](bug-switch-known-by-place.md) | `TestATransferIsWithdrawnBeforeItsFeedersGetTheirFirstMode`, `TestATransferKeepsItsNumberAndItsName` |
 | [A tie's mode was shown as achieved whatever its relays did](bug-switch-mode-hides-its-relays.md) | `TestATiesModeIsOnlyPartialWhileARelayIsOffItsGroup` |

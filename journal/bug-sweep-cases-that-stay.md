@@ -34,9 +34,9 @@ Our guess is that the leader has no route to the node, which tries only one peer
 **A deaf leader on metered links** (`TestAMeteredZoneHealsAfterItsLeaderGoesDeaf`). In 110161450 each leader stops hearing the field for good. Others are elected, but the checker never counts the zones as healed. It does without metering. We do not know whether the product or the checker is wrong.
 The shrinker turned the cut into a full one, which fails for the plain reason that it never ends. The kept case has the drawn cut.
 
-**Fast trip after late writes** (`TestReclosingStopsInTimeAfterLateWrites`). In 110131798, writes to three relays of a feeder land late, after an order for fast trip has been taken back. Fast trip is ordered again 21 s later, and the head relay still recloses after 5 s.
+**Fast trip after late writes** ([since fixed](bug-reclosing-beside-a-person.md)). In 110131798, writes to three relays of a feeder land late, after an order for fast trip has been taken back. Fast trip is ordered again 21 s later, and the head relay still recloses after 5 s.
 The feeder does not log that it is in fast trip.
 
-**Fast trip after local control** (`TestReclosingStopsInTimeAfterLocalControl`). In 110156222 a person takes a relay while its feeder enters fast trip. Its connection drops as it is given back, and the head relay still recloses 5 s later.
+**Fast trip after local control** ([since fixed](bug-reclosing-beside-a-person.md)). In 110156222 a person takes a relay while its feeder enters fast trip. Its connection drops as it is given back, and the head relay still recloses 5 s later.
 
 **An island amid faults** (`TestRelaysMoveInTimeForAnIslandAmidFaults`). In 110165228 an island is asked for 0.5 s after the head relay has tripped, and one relay has not moved 500 ms later. No node or link fails.

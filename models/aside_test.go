@@ -2,7 +2,9 @@ package models_test
 
 func asideChecks() []check {
 	one, two := configuration{"aside", "aside", ""}, configuration{"aside-succession", "aside", "TERMS=2"}
+	countdown := configuration{"countdown", "countdown", ""}
 	return []check{
+		{countdown, "", holds},
 		{one, "", holds},
 		{two, "", holds},
 
@@ -12,7 +14,12 @@ func asideChecks() []check {
 		{one, "WITHOUT=COUNT_THE_PASSING", unproven},
 		{one, "WITHOUT=BACK_FROM_ASIDE", stuck},
 		{one, "WITHOUT=NO_CROSSING_IN_SILENCE", "Recloses"},
+		{one, "WITHOUT=ASIDE_BESIDE_A_PERSON", "Recloses"},
+		{one, "WITHOUT=ONLY_ASIDE_BESIDE_A_PERSON", unproven},
+		{countdown, "WITHOUT=COUNTDOWN_ENDS_LEASES", unproven},
+		{countdown, "WITHOUT=PROPOSAL_ENDS_LEASES", unproven},
 
+		{countdown, "REACH=ENTERS_ON_THE_COUNT", reached},
 		{one, "REACH=PASSES_BY", reached},
 		{two, "REACH=SUCCESSOR_GOES_ON", reached},
 	}

@@ -20,4 +20,8 @@ var asideRules = []rule{
 	without("PASSING_WAITS", "switching/AHealthyChangePassesTheSideStepByBothWays", passOutOfTurn),
 	without("COUNT_THE_PASSING", "switching/AHealthyChangePassesTheSideStepByBothWays", countOneStep),
 	without("BACK_FROM_ASIDE", "switching/ARelayThatIsHeldUpStepsAsideAndGoesEitherWayFromThere", stayAside),
+	without("ASIDE_BESIDE_A_PERSON", "ReclosingStopsBesideAPerson", change{"zone", "to == pe.zone.OneShotStep(pe.modes.in, r)", "false"}),
+	without("ONLY_ASIDE_BESIDE_A_PERSON", "ReclosingStopsBesideAPerson", change{"zone", "to == pe.zone.OneShotStep(pe.modes.in, r)", "true"}),
+	without("COUNTDOWN_ENDS_LEASES", "zone/NoLeaseIsGrantedWhileALaterLeaderMayCountOnTheirEnd", change{"zone", "return g.saved.Countdowns.Leases.Set || ", "return "}),
+	without("PROPOSAL_ENDS_LEASES", "zone/NoLeaseIsGrantedWhileALaterLeaderMayCountOnTheirEnd", change{"zone", " || g.flight != nil && g.flight.Countdowns.Leases.Set", ""}),
 }

@@ -1,5 +1,5 @@
 /* Side steps: protocol/switching/change.go, and aside.go in protocol/zone. The head waits for the tail, and has a side step.
- * The tail may fall silent for good. With one leader, its last two grants to a relay may both be on their way. */
+ * The tail may fall silent, or be taken by a person, for good. With one leader, its last two grants to a relay may both be on their way. */
 
 #include "../common.pml"
 
@@ -14,6 +14,8 @@
 #define COUNT_THE_PASSING 4
 #define BACK_FROM_ASIDE 5
 #define NO_CROSSING_IN_SILENCE 6
+#define ASIDE_BESIDE_A_PERSON 7
+#define ONLY_ASIDE_BESIDE_A_PERSON 8
 
 /* Situations. */
 #define PASSES_BY 1
@@ -55,7 +57,7 @@ byte phase[TERMS], elected = 1;
 byte place[2], follows[2];
 byte told[2]; /* a step plus 1, in an answer to the newest grant */
 byte ordered;
-bit silent;
+bit silent, manned;
 
 /* Scratch, zero between steps. */
 byte l, n, what, i;
@@ -63,7 +65,8 @@ bit held;
 
 #define REACHABLE (n == HEAD || !silent)
 #define TAIL_IS_THERE (KNOWN(TAIL).least == 1)
-#define WANTED (ordered == THIS || ordered == ANOTHER && (phase[l] == NORMAL || silent && RULE(NO_CROSSING_IN_SILENCE)))
+#define PEOPLE_ALLOW (!manned || n == HEAD && RULE(ASIDE_BESIDE_A_PERSON) && (what == ASIDE || !RULE(ONLY_ASIDE_BESIDE_A_PERSON)))
+#define WANTED (ordered == THIS || ordered == ANOTHER && (phase[l] == NORMAL || (silent || manned) && RULE(NO_CROSSING_IN_SILENCE)))
 
 inline send(content) {
 	when(TERMS == 1 && KNOWN(n).grant > ASK, KNOWN(n).older = KNOWN(n).grant);
@@ -73,9 +76,10 @@ inline send(content) {
 
 inline forward() {
 	what = AT(n) + 1;
-	when(n == HEAD && what == ASIDE && KNOWN(n).most != ASIDE && !(KNOWN(n).most == 0 && held && RULE(ASIDE_WHEN_HELD) && !TAIL_IS_THERE), what = 2);
+	when(n == HEAD && what == ASIDE && KNOWN(n).most != ASIDE && !(KNOWN(n).most == 0 && held && RULE(ASIDE_WHEN_HELD) && (manned || !TAIL_IS_THERE)), what = 2);
 	if
-	:: n == TAIL || TAIL_IS_THERE || what == ASIDE && RULE(ASIDE_WAITS_FOR_NOBODY) || AT(n) == 0 && !RULE(PASSING_WAITS) ->
+	:: (n == TAIL || TAIL_IS_THERE || what == ASIDE && RULE(ASIDE_WAITS_FOR_NOBODY) || AT(n) == 0 && !RULE(PASSING_WAITS)) && PEOPLE_ALLOW ->
+		require(!manned || what == ASIDE, Unproven);
 		send(MOVE(AT(n), what));
 		KNOWN(n).most = MAX(KNOWN(n).most, (RULE(COUNT_THE_PASSING) -> what : AT(n) + 1))
 	:: else -> send(ASK)
@@ -85,7 +89,7 @@ inline forward() {
 inline turnToRelay() {
 	if
 	:: KNOWN(n).sure && phase[l] == ENTERING && AT(n) < LAST(n) && KNOWN(n).least == AT(n) -> forward()
-	:: KNOWN(n).sure > 1 && phase[l] == LEAVING && KNOWN(n).most == AT(n) && (n == HEAD -> AT(n) != ASIDE || RULE(BACK_FROM_ASIDE) : KNOWN(HEAD).most < 2) ->
+	:: !manned && KNOWN(n).sure > 1 && phase[l] == LEAVING && KNOWN(n).most == AT(n) && (n == HEAD -> AT(n) != ASIDE || RULE(BACK_FROM_ASIDE) : KNOWN(HEAD).most < 2) ->
 		send(MOVE(AT(n), 0)); KNOWN(n).least = 0
 	:: else -> send(ASK)
 	fi
@@ -132,13 +136,13 @@ inline elect() {
 
 /* The newest leader does all that it can, and nothing is lost. */
 inline settle() {
-	held = silent;
+	held = silent || manned;
 	for (i : 1 .. 10) {
 		steer();
 		for (n : HEAD .. TAIL) { turnToRelay(); take(KNOWN(n).grant, 1); answer(); hear() }
 	};
 	require(ordered == NOTHING || place[HEAD] != 0, Recloses);
-	require(ordered != NOTHING || place[HEAD] == 0, Stuck)
+	require(ordered != NOTHING || manned || place[HEAD] == 0, Stuck)
 }
 
 active proctype world() {
@@ -154,7 +158,8 @@ active proctype world() {
 		:: true -> answer()
 		:: true -> hear()
 		:: choose(ordered, NOTHING, ANOTHER)
-		:: silent = 1
+		:: !manned -> silent = 1
+		:: !silent && TERMS == 1 -> manned = 1
 		:: l == 1 -> l = 0; take(KNOWN(n).grant, 0)
 		:: true -> steer()
 		:: n == HEAD -> settle()

@@ -61,7 +61,7 @@ func (c *cluster) stopsWithin(silent int) time.Duration {
 }
 
 // In a stalled fast trip, the reclosers that can be reached stop reclosing within 5 s, or within 10 s if a silent relay's lease
-// must run out first. Those times count from the order, or from a later election.
+// must run out first. Each election adds its time without a leader, and up to a second.
 //
 //reference:operations Modes
 func TestWhicheverRelayIsSilentTheOthersStopReclosing(t *testing.T) {

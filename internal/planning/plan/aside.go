@@ -2,12 +2,13 @@ package plan
 
 import (
 	"fmt"
+	"reflect"
 	"slices"
 	"time"
 )
 
-// A change can be held up for ever by one silent relay. On a day of fire risk the others must not go on
-// reclosing meanwhile, so each that has to wait has a side step, which waits for nobody.
+// A change can be held up for ever by one silent relay, or by a person. On a day of fire risk the others must not go on
+// reclosing meanwhile, so each has a side step, which waits for nobody.
 
 // OneShot names the use of a side step's group, and marks any other group that does not reclose though its modes' names would let it.
 const OneShot = "one-shot"
@@ -59,7 +60,34 @@ func (z *Zone) HeldReclosers(mode int) (relays []int) {
 	return slices.Compact(relays)
 }
 
-// WhyHeld says why a relay is one of the HeldReclosers.
+// OneShotStep is the group on which a relay can stop reclosing for a mode for fire with no change of curve, or Inactive.
+// It is that of its side step, or else of a first move that is as good as one.
+func (z *Zone) OneShotStep(mode, relay int) Group {
+	m := &z.Modes[mode-1]
+	first := slices.IndexFunc(m.Moves, func(move Move) bool { return move.Relay == relay })
+	if aside := m.SideStepOf(relay); aside != Inactive || first < 0 || !ForFire(m.Name) {
+		return aside
+	}
+	if move := m.Moves[first]; len(move.After) == 0 && z.Relays[relay].isOneShot(move.To) {
+		return move.To
+	}
+	return Inactive
+}
+
+func (r *Relay) isOneShot(group Group) bool {
+	normal, once := *r.Settings(r.Default()), *r.Settings(group)
+	stops := normal.Recloses() && !once.Recloses()
+	normal.Reclosing = once.Reclosing
+	return stops && reflect.DeepEqual(normal, once)
+}
+
+// ReclosersBesideAPerson lists the relays that stop reclosing in a mode, but not while a person has another relay.
+func (z *Zone) ReclosersBesideAPerson(mode int) []int {
+	never := z.Reclosers(mode)
+	return slices.DeleteFunc(z.Reclosers(0), func(r int) bool { return slices.Contains(never, r) || z.OneShotStep(mode, r) != Inactive })
+}
+
+// WhyHeld says why a relay is one of those, or of the HeldReclosers.
 func (r *Relay) WhyHeld() Shortfall {
 	if r.Full {
 		return Shortfall{r.Name + " has no group to spare", "give " + r.Name + " one more setting group, or its feeder fewer modes, and plan again"}

@@ -46,7 +46,8 @@ type Entry struct {
 	// Unbriefed is set from a time with no leader until an API has passed on all that the zone missed.
 	Unbriefed bool
 	// Hazards are all that stand, in order of relay.
-	Hazards []Hazard
+	Hazards    []Hazard
+	Countdowns Countdowns
 
 	// allNotes is set in an entry of version 2 that has an order, since its notes replace all others.
 	allNotes bool
@@ -111,8 +112,8 @@ func (e *Entry) Fields(c *codec.Codec) {
 	}
 	codec.Whole(c, &e.Began)
 	chosen, origin, preceded := len(e.Chosen) > 0, e.Origin.Epoch != 0, len(e.Precedents) > 0
-	hazards := len(e.Hazards) > 0
-	codec.Flags(c, &old.declined, &chosen, &origin, &preceded, &hazards, &e.Unbriefed)
+	hazards, counting := len(e.Hazards) > 0, e.Countdowns != Countdowns{}
+	codec.Flags(c, &old.declined, &chosen, &origin, &preceded, &hazards, &e.Unbriefed, &counting)
 	wire.Modes(c, &e.Modes)
 	if v == 2 {
 		codec.List(c, &old.notes, wire.NoteHead)
@@ -148,6 +149,9 @@ func (e *Entry) Fields(c *codec.Codec) {
 	}
 	if hazards {
 		codec.List(c, &e.Hazards, hazardFields)
+	}
+	if counting {
+		e.Countdowns.fields(c)
 	}
 }
 
@@ -273,5 +277,5 @@ func (e *Entry) Fold(later *Entry) {
 	e.Released, e.Switches, e.Origin = later.Released, later.Switches, later.Origin
 	e.Unbriefed = later.Unbriefed
 	e.Absent = later.Absent
-	e.Hazards = later.Hazards
+	e.Hazards, e.Countdowns = later.Hazards, later.Countdowns
 }

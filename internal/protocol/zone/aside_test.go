@@ -25,6 +25,7 @@ func waitsForATail(z *plan.Zone) {
 func TestAChangeIsHeldUpBySilenceOrByLastingTooLong(t *testing.T) {
 	named := func(now node.Time, silent bool) int {
 		l := electedOn(node.Modes{Ordered: fastTrip, In: fastTrip, Phase: node.Entering}, wire.SwitchReport{}, waitsForATail)
+		l.modes.countdowns.inherited.HoldUp.Set = false // as if it had opened the change itself
 		l.modes.change.Answered(0, 0, 2)
 		l.leases.relays[1].lost = silent
 		l.modes.watchHoldUp(now)

@@ -77,6 +77,6 @@ func (c crossing) barredBy(r int) bool {
 		return false
 	}
 	unread := mo.phase != node.Leaving && (mo.leases.unseen(r) || relay.report.Answered < mo.words[r].sinceOrder)
-	stuck := relay.lost || relay.report.Unwritable || mo.words[r].balks >= mostBalks
+	stuck := relay.lost || mo.people.have(r) || relay.report.Unwritable || mo.words[r].balks >= mostBalks
 	return (stuck || unread) && (mo.mustMove(r, mo.in) || mo.mustMove(r, goal))
 }

@@ -23,7 +23,7 @@ func (l *Leader) propose(now node.Time) {
 	absent := l.replica.Absent(now, l.log.saved.Absent)
 	due = due || absent != l.log.saved.Absent || l.desk.unbriefed != l.log.saved.Unbriefed
 	seen := hazards{l.leases}.logged()
-	due = due || !slices.Equal(seen, l.log.saved.Hazards)
+	due = due || !slices.Equal(seen, l.log.saved.Hazards) || l.modes.countdowns.due(now)
 	reported := false
 	for i := range l.sites.all {
 		reported = reported || l.sites.due(now, i)
@@ -41,7 +41,7 @@ func (l *Leader) propose(now node.Time) {
 	}
 	entry := &ledger.Entry{Holds: l.desk.holds, Modes: l.modes.next(), Chosen: chosen, Released: releases, Origin: l.people.origin(), Switches: logged, Passes: l.desk.newPasses()}
 	entry.Absent = absent
-	entry.Hazards = seen
+	entry.Hazards, entry.Countdowns = seen, l.modes.countdowns.next(now)
 	l.leases.draft(entry)
 	if idle := !due && slices.Equal(entry.Groups, l.log.saved.Groups); idle && !l.reached(now, l.pace.IdleEpochAt(now)) {
 		return
@@ -54,6 +54,7 @@ func (l *Leader) propose(now node.Time) {
 	node.Assert(entry.Follows(l.log.saved), "an older status never replaces a newer one")
 	l.desk.handOver(entry)
 	l.log.proposed(entry)
+	l.modes.countdowns.proposed(now, entry.Countdowns)
 	l.announceMoves(now)
 	l.replica.Propose(now, entry)
 }

@@ -126,7 +126,7 @@ func (le *leases) starves(now node.Time, r int) bool {
 func (le *leases) offer(now node.Time, t *plan.Table, r int, group plan.Group) offer {
 	relay := &le.relays[r]
 	lease := le.zone.Relays[r].Lease
-	if !relay.Usable.Set {
+	if !relay.Usable.Set || le.log.endsLeases() {
 		lease = 0 // it can still move within the lease that it has, unless it has just started
 	}
 	if group == plan.Inactive || !relay.Usable.Set && relay.report.Epoch == 0 {
@@ -175,7 +175,7 @@ func (le *leases) number(now node.Time, r int, o offer) *wire.Grant {
 	relay := &le.relays[r]
 	node.Assert(o.lease == 0 || relay.Usable.Set, "a lease counts from a stamp that a majority has confirmed")
 	node.Assert(o.lease == 0 || le.modes.in == 0 && !le.modes.unknown(), "a lease is granted only in normal")
-	node.Assert(!o.step || le.modes.phase != node.Closed && !le.people.anyLocal(), "a step needs an open change, and no person at any relay")
+	node.Assert(!o.step || le.modes.phase != node.Closed && le.people.allow(r, o.group), "a step needs an open change, and changes no curve beside a person")
 	relay.number++
 	relay.sent, relay.toldOut = now, le.log.saved.Modes.Out
 	grant := &wire.Grant{Term: le.term, Number: relay.number, Out: le.log.saved.Modes.Out, Unknown: le.log.saved.Modes.Unknown}

@@ -301,7 +301,7 @@ func (le *leases) leasing() bool {
 func (le *leases) ended(now node.Time) bool {
 	ended := true
 	for r := range le.relays {
-		ended = (le.modes.isOut(r) || le.reached(now, le.known.OnDefault(r))) && ended
+		ended = (le.modes.isOut(r) || le.reached(now, le.modes.countdowns.onDefault(r))) && ended
 	}
 	return ended
 }

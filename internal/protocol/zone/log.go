@@ -39,3 +39,8 @@ func (g *log) nextEpoch() uint64 {
 	}
 	return g.certificate.Epoch + 1
 }
+
+// endsLeases reports whether a later leader may find an entry by which no more lease is granted.
+func (g *log) endsLeases() bool {
+	return g.saved.Countdowns.Leases.Set || g.flight != nil && g.flight.Countdowns.Leases.Set
+}

@@ -35,6 +35,8 @@ type modes struct {
 	// phased is when this leader last certified another phase, or was elected.
 	phased node.Time
 	words  []word
+
+	countdowns *countdowns
 }
 
 // certainty says whether a zone knows its mode.
@@ -117,6 +119,8 @@ func (mo *modes) meet(now node.Time) {
 			mo.change.Closed(switching.Forward)
 		}
 	}
+	mo.countdowns = &countdowns{modes: mo}
+	mo.countdowns.meet()
 }
 
 // modeID and a mode's name are the ID of a note on its order. An older log's has some other.
@@ -230,7 +234,7 @@ func (mo *modes) steer(now node.Time) {
 	case mo.in == 0 || onward:
 		// No relay leaves normal's defaults while another has a lease, or a switch could close where the mode does not cover it.
 		bound := goal != 0 && mo.mayEnter(goal) && (!mo.switches.away || mo.switches.serving())
-		ready := bound && mo.leases.ended(now) && !mo.people.anyLocal()
+		ready := bound && mo.leases.ended(now) && mo.people.allowEntering(goal)
 		if ready && (mo.switches.locked || !mo.zone.Modes[goal-1].Isolated) {
 			mo.in, mo.phase = goal, node.Entering
 			mo.change = mo.newChange(goal).Closed(switching.Back)
@@ -325,7 +329,7 @@ func (mo *modes) stepUnder(r int, c *node.Certificate, phase node.Phase) offer {
 	case relay.lost: // a move that is never answered would keep the others from going back, and a section from closing again
 	case mo.phase == node.Closed || mo.phase != phase:
 	case crossing{mo}.haltedOn(r) != plan.Inactive:
-	case target == mo.change.Next(r, mo.direction()) && mo.change.MayMove(r, mo.direction()) && !mo.people.anyLocal():
+	case target == mo.change.Next(r, mo.direction()) && mo.change.MayMove(r, mo.direction()) && mo.people.allow(r, target):
 		return offer{group: target, from: relay.report.Group, step: true, epoch: c.Epoch}
 	}
 	return offer{}

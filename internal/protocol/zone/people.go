@@ -250,7 +250,7 @@ func (pe *people) chosen() (groups []plan.Group) {
 	return groups
 }
 
-// anyLocal reports whether a person has one of the zone's relays. The zone then ends its leases, starts no move and permits no switch to close.
+// anyLocal reports whether a person has one of the zone's relays. The zone then ends its leases, changes no curve and permits no switch to close.
 func (pe *people) anyLocal() bool {
 	for r := range pe.at {
 		if p := &pe.at[r]; (p.local() || p.puttingBack != 0 || p.detoured) && !pe.modes.isOut(r) {

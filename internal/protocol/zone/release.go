@@ -173,7 +173,11 @@ func (pe *people) stand(r int) switching.Stand {
 		moved := p.release != nil && p.holder == astray && !relay.report.Found
 		return switching.Stand{May: []plan.Group{planned.Fallback(group)}, Theirs: theirs, Leased: group < planned.Default(), Moved: moved}
 	}
-	return switching.Stand{May: pe.given(r)}
+	may := pe.given(r)
+	if in := pe.modes.in; in != 0 && p.release == nil && may[len(may)-1] == pe.zone.Modes[in-1].SideStepOf(r) {
+		may = []plan.Group{planned.Default()} // to every order the two are the same
+	}
+	return switching.Stand{May: may}
 }
 
 // given lists the defaults on which the zone may have left a relay.

@@ -35,7 +35,7 @@ func (z *zone) judgeReclosing() {
 	in := z.epoch(z.latest()).Modes.In
 	for i := range z.relays {
 		r := &z.relays[i]
-		if r.keptBack(since) || z.mayGoOnReclosing(i, z.goal) || in != 0 && z.mayGoOnReclosing(i, in) {
+		if r.keptBack(since) || z.mayGoOnReclosing(i, z.goal, since) || in != 0 && z.mayGoOnReclosing(i, in, since) {
 			continue
 		}
 		p.verdicts[invariants].Checked++
@@ -66,13 +66,13 @@ func (z *zone) noteAnotherMode() {
 	}
 }
 
-// onlyRelaysFail reports whether the zone has had one leader, sound links and no person since a moment, and every lease ends by itself.
+// onlyRelaysFail reports whether the zone has had one leader and sound links since a moment, and every lease ends by itself.
 func (z *zone) onlyRelaysFail(since time.Duration) bool {
 	n := z.part.header.Network
 	linksWillDo := workable(n) && n.Delay+n.Jitter <= slowestCellular
 	led := z.elected < since && !z.stalled.since(since) && !z.harmedBeyondRelays.since(since)
 	stuck := slices.ContainsFunc(z.relays, func(r relay) bool { return r.watchdogDead || r.doubted })
-	return linksWillDo && led && !stuck && !z.manned.since(since)
+	return linksWillDo && led && !stuck
 }
 
 // keptBack reports whether anything of its own has kept a relay from moving since a moment.
@@ -81,10 +81,13 @@ func (r *relay) keptBack(since time.Duration) bool {
 	if r.zone.part.convertersHold {
 		failedSince -= heldWriteWait
 	}
-	return r.away.since(failedSince) || r.impaired.since(failedSince) || r.picked.since(since) || !r.armed()
+	return r.away.since(failedSince) || r.impaired.since(failedSince) || r.picked.since(since) || r.out.since(since) || !r.armed()
 }
 
 // mayGoOnReclosing reports whether the plan says so of a relay.
-func (z *zone) mayGoOnReclosing(relay, mode int) bool {
+func (z *zone) mayGoOnReclosing(relay, mode int, since time.Duration) bool {
+	if z.manned.since(since) && slices.Contains(z.ReclosersBesideAPerson(mode), relay) {
+		return true
+	}
 	return z.Relays[relay].OnTie || slices.Contains(z.Reclosers(mode), relay) || slices.Contains(z.HeldReclosers(mode), relay)
 }

@@ -16,6 +16,14 @@ func (s *script) modemsDie() {
 	if s.chance(0.6) {
 		s.event(ordered+s.span(100*time.Millisecond, 9*time.Second), s.rough, "mode", "name = \"fast-trip-head\"")
 	}
+	switch s.IntN(4) {
+	case 0:
+		s.event(s.span(time.Millisecond, ordered+time.Second), s.rough/2, "local_control", "count = %d", s.feeders)
+	case 1:
+		for at := ordered + s.blink(); at < ordered+8*time.Second; at += s.span(500*time.Millisecond, 2*time.Second) {
+			s.event(at, 300*time.Millisecond, "pause", "target = \"leader\"\ncount = 100")
+		}
+	}
 }
 
 // turnsAtASideStep has silent relays come back, and orders turn round, at about the time that the others step aside.

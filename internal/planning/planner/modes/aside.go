@@ -26,13 +26,21 @@ func (p *part) isOneShot(r int, group *Group) bool {
 	return reflect.DeepEqual(group.Settings, p.oneShot(r).Settings)
 }
 
+// holder is what keeps a relay waiting. A silent relay holds up those that come after it, and a person all.
+type holder uint8
+
+const (
+	silence holder = iota
+	person
+)
+
 // waitingReclosers lists the relays that a change for fire can keep waiting on a normal default which recloses.
-func (c *change) waitingReclosers() (relays []int) {
+func (c *change) waitingReclosers(by holder) (relays []int) {
 	if c.refused != "" || !c.forFire() {
 		return nil
 	}
 	for _, move := range c.order {
-		if move.step == 1 && len(move.after) > 0 && c.paths[move.relay][0].Recloses() {
+		if move.step == 1 && (by == person || len(move.after) > 0) && c.paths[move.relay][0].Recloses() {
 			relays = append(relays, move.relay)
 		}
 	}
@@ -40,12 +48,15 @@ func (c *change) waitingReclosers() (relays []int) {
 }
 
 // addOneShots gives those relays the groups for their side steps, where there is room.
-func (m *Modes) addOneShots(c *change) {
-	for _, r := range c.waitingReclosers() {
-		if m.oneShotOf(r) == nil && !m.full(r) {
-			m.others[r] = append(slices.Clip(m.others[r]), m.oneShot(r))
+func (m *Modes) addOneShots(by holder, kept running) {
+	for _, c := range m.list {
+		for _, r := range c.waitingReclosers(by) {
+			if m.oneShotOf(r) == nil && !m.full(r) {
+				m.others[r] = append(slices.Clip(m.others[r]), m.oneShot(r))
+			}
 		}
 	}
+	m.spareVisits(kept)
 }
 
 func (m *Modes) full(r int) bool { return len(m.ladders[r])+len(m.others[r]) >= m.relay(r).Groups }
@@ -77,7 +88,7 @@ func (m *Modes) spareVisits(kept running) {
 
 // sideSteps lists those of a change.
 func (m *Modes) sideSteps(c *change, slots []int) (steps []plan.SideStep) {
-	for _, r := range c.waitingReclosers() {
+	for _, r := range c.waitingReclosers(person) {
 		if aside := m.oneShotOf(r); aside != nil && !slices.Contains(c.paths[r], aside) {
 			steps = append(steps, plan.SideStep{Relay: slots[m.Part.Relays[r]], To: m.numberOf(r, aside)})
 		}

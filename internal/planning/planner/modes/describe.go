@@ -113,6 +113,11 @@ func describeFireGaps(zone *plan.Zone) (sentences []string) {
 	for _, r := range zone.HeldReclosers(mode) {
 		sentences = append(sentences, fmt.Sprintf("%s goes on reclosing while a silent relay holds its fast trip up: %v.", zone.Relays[r].Name, zone.Relays[r].WhyHeld()))
 	}
+	for _, r := range zone.ReclosersBesideAPerson(mode) {
+		if !slices.Contains(zone.HeldReclosers(mode), r) {
+			sentences = append(sentences, fmt.Sprintf("%s goes on reclosing while a person holds its fast trip up: %v.", zone.Relays[r].Name, zone.Relays[r].WhyHeld()))
+		}
+	}
 	return sentences
 }
 

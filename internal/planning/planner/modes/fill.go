@@ -51,7 +51,7 @@ func (m *Modes) Fill(p *plan.Plan, slots []int) {
 		}
 	}
 	for _, c := range m.list {
-		for _, r := range c.waitingReclosers() {
+		for _, r := range c.waitingReclosers(person) {
 			p.Zones[c.feeder].Relays[slots[m.Part.Relays[r]]].Full = m.oneShotOf(r) == nil && m.full(r)
 		}
 	}

@@ -214,11 +214,9 @@ func (a *Ahead) Plan(s *study.Study, ladders []study.Ladder) (*Modes, error) {
 			m.list[i] = p.orUnmoved(c)
 		}
 	}
-	for _, c := range m.list {
-		m.addOneShots(c)
-	}
-	m.spareVisits(a.running)
+	m.addOneShots(silence, a.running)
 	a.crew.Do(crew.First/2+a.urgency, func() { m.planFireDays(a.running) })
+	m.addOneShots(person, a.running)
 	return m, nil
 }
 

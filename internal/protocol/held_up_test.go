@@ -1,0 +1,50 @@
+package protocol_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
+)
+
+// While a person has a relay, the other reclosers take their side steps and no other move is made. They stay aside until that relay is back.
+//
+//reference:operations Modes
+func TestReclosingStopsBesideAPerson(t *testing.T) {
+	p := withASideStep()
+	p.Zones[0].Modes[0].Moves = []plan.Move{{Relay: 1, To: 4}, {Relay: 2, To: 4}, {Relay: 0, To: 4, After: []int{0, 1}}}
+	p.Zones[0].Modes[0].SideSteps = []plan.SideStep{{Relay: 0, To: aside}, {Relay: 1, To: aside}}
+	w := worldOf(p)
+	w.play(t, "panel-5 r0.2; run 1s; order fast-trip; run 1s")
+	require.Equal(t, []plan.Group{aside, aside, 5}, w.groups())
+	w.play(t, "kill leader; run 1s; order normal")
+	require.Equal(t, [][]plan.Group{{aside, aside, 5}}, w.states(5*time.Second))
+	w.play(t, "order fast-trip; run 1s; hand-back r0.2; run 1s; order r0.2; run 2s")
+	require.Equal(t, []plan.Group{4, 4, 4}, w.groups())
+}
+
+// electEvery cuts each leader off after a term, until another leads.
+func (w *world) electEvery(term time.Duration, until func() bool) {
+	for !until() {
+		deposed := w.members[w.leader]
+		for deposed.cut = true; w.leader == deposed.id && !until(); {
+			w.run(tick)
+		}
+		deposed.cut = false
+		for end := w.now + term; w.now < end && !until(); {
+			w.run(tick)
+		}
+	}
+}
+
+func TestElectionsDoNotStartTheWaitForASideStepAfresh(t *testing.T) {
+	for term, within := range map[time.Duration]time.Duration{2 * time.Second: 10 * time.Second, 700 * tick: 10 * time.Second, 250 * tick: 20 * time.Second} {
+		w := worldOf(withASideStep())
+		w.play(t, "cut r0.2; order fast-trip; run 100ms")
+		due := w.now + within
+		w.electEvery(term, func() bool { return w.groups()[0] == aside || w.now > due })
+		require.Equal(t, []plan.Group{aside, 3, 3}, w.groups(), "with terms of %v", term)
+	}
+}
