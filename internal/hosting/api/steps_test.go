@@ -451,7 +451,7 @@ func islandAfterAWave(t *testing.T, w host.World, begin func(*amender, *grid.Gri
 }
 
 // An island can form by itself during a rollout. `--after` and `amend` choose an order that keeps the margins there too, so
-// finish the rollout. That holds for a feeder in normal. One that has kept another mode is exposed until its agents start.
+// finish the rollout. A feeder may keep another mode only if that has its margins in the island as well.
 //
 //reference:rollout During a change
 func TestAnIslandThatFormsBetweenWavesStopsNoStep(t *testing.T) {
