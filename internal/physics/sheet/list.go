@@ -40,6 +40,11 @@ func parseList(path, text string, nouns []string) (names []string, err error) {
 	if err := table.refuseRowsAbove(text, head, []int{column}); err != nil {
 		return nil, err
 	}
+	named := *table
+	named.Rows = slices.DeleteFunc(slices.Clone(table.Rows), func(row Row) bool { return row.at(column) == "" })
+	if err := named.refuseNamesAbove(text, head, column); err != nil {
+		return nil, err
+	}
 	seen := map[string]bool{}
 	for _, row := range table.Rows {
 		switch {
@@ -48,7 +53,9 @@ func parseList(path, text string, nouns []string) (names []string, err error) {
 			return nil, fmt.Errorf("%s:%d: there are several columns, and none is headed %s", path, row.Line, strings.Join(nouns, " or "))
 		case head.names != nil && len(row.cells) > len(head.names):
 			return nil, fmt.Errorf("%s:%d: there are more fields than headings; put quotes round a value that holds %q", path, row.Line, head.separator)
-		case column >= len(row.cells) || row.cells[column] == "": // a total, or a note
+		case row.at(column) == "" && len(named.Rows) > 0 && named.strayName(row, head, column) != noName:
+			return nil, fmt.Errorf("%s:%d: this row seems to have its name outside the column %s; move it there, or start a note with \"# \"", path, row.Line, head.names[column])
+		case row.at(column) == "": // a total, or a note
 		case !seen[row.cells[column]]:
 			seen[row.cells[column]], names = true, append(names, row.cells[column])
 		}
@@ -87,4 +94,37 @@ func findList(text string, nouns []string) (head header, column int) {
 		head.separator = rune(text[i])
 	}
 	return head, 0
+}
+
+// stray is how much a cell outside a list's column looks like one of its names.
+type stray int
+
+const (
+	noName stray = iota
+	maybeName
+	surelyName
+)
+
+// strayName judges a row that may come from a list with other columns.
+func (t *Table) strayName(row Row, head header, column int) stray {
+	for i := range row.cells {
+		switch cell := row.at(i); {
+		case t.likeness(cell, column) > 1 && (i == column || t.likeness(cell, i) <= 0):
+			return surelyName
+		case filled(header{names: row.cells}) == 1 && i == 0 && t.couldName(cell, column, head.names[column]) && !strings.Contains(key(cell), "total"):
+			return maybeName
+		}
+	}
+	return noName
+}
+
+// refuseNamesAbove refuses another list that was pasted above the heading. One short line there is a title.
+func (t *Table) refuseNamesAbove(text string, head header, column int) error {
+	var sum stray
+	for _, row := range t.rowsAbove(text, head) {
+		if sum += t.strayName(row, head, column); sum >= surelyName {
+			return t.errAbove(row, head)
+		}
+	}
+	return nil
 }

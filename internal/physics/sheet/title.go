@@ -43,24 +43,35 @@ func formOf(cell string) form {
 //reference:import CSV files
 func (t *Table) refuseRowsAbove(text string, head header, required []int) error {
 	lines := strings.Split(text[:head.end], "\n")[:head.line]
-	isEmpty := func(line string) bool { return strings.Trim(line, separators+" ") == "" }
-	spaced := func(line string) bool { return strings.Contains(line, string(t.separator)+" ") }
-	for i := range head.line - 1 {
-		line := lines[i]
-		if isEmpty(line) || slices.ContainsFunc([]string{"# ", "sep=", "```"}, func(start string) bool { return strings.HasPrefix(strings.TrimLeft(line, `"`), start) }) {
+	spaced := func(number int) bool { return strings.Contains(lines[number-1], string(t.separator)+" ") }
+	for _, row := range t.rowsAbove(text, head) {
+		setApart := slices.ContainsFunc(lines[row.Line:], isEmpty) || spaced(row.Line) && !spaced(head.line)
+		if t.couldHold(row, required, setApart, head) {
+			return t.errAbove(row, head)
+		}
+	}
+	return nil
+}
+
+func (t *Table) errAbove(row Row, head header) error {
+	return fmt.Errorf("%s:%d: this row is above the header, which is on line %d; move the header to the top, or start a title with \"# \"", t.Path, row.Line, head.line)
+}
+
+func isEmpty(line string) bool { return strings.Trim(line, separators+" ") == "" }
+
+// rowsAbove splits the lines above the header, but for those that are empty or marked as no data.
+func (t *Table) rowsAbove(text string, head header) (rows []Row) {
+	for i, line := range strings.Split(text[:head.end], "\n")[:max(0, head.line-1)] {
+		marks := func(start string) bool { return strings.HasPrefix(strings.TrimLeft(line, `"`), start) }
+		if isEmpty(line) || slices.ContainsFunc([]string{"# ", "sep=", "```"}, marks) {
 			continue
 		}
 		reader := newReader(line, t.separator)
 		reader.LazyQuotes = true
 		cells, _ := reader.Read() // with lazy quotes, any line can be read
-		above := Row{cells: cells}
-		setApart := slices.ContainsFunc(lines[i:], isEmpty) || spaced(line) && !spaced(lines[head.line-1])
-		if t.couldHold(above, required, setApart, head) {
-			return fmt.Errorf("%s:%d: this row is above the header, which is on line %d; move the header to the top, or start a title with \"# \"",
-				t.Path, i+1, head.line)
-		}
+		rows = append(rows, Row{Line: i + 1, cells: cells})
 	}
-	return nil
+	return rows
 }
 
 // at gives a cell by its place.

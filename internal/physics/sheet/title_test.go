@@ -47,3 +47,16 @@ func TestATitleIsNotTakenForARow(t *testing.T) {
 	_, err := ReadSeries(saved(t, "Latitude,38.5\ntime,output\n12:00,0.6\n12:01,0.7\n"), "output")
 	require.NoError(t, err)
 }
+
+func TestListsThatWereJoinedLoseNoName(t *testing.T) {
+	for _, text := range []string{
+		"circuit\nF1\nF2\nfeeder,tier\nF3,2\n", "circuit\nOak\nfeeder,tier\nElm,2\n", "Oak\nPine\n\ntier,feeder\n2,Elm\n", "F1\ntier,feeder\n2,F2\n",
+		"F1,2\ntier,feeder,wind\n2,F2,40\n", "tier,feeder\n2,F1\nF2\nF3\n", "tier,feeder\n2,Elm\nOak\n", "tier,wind,feeder\n2,40,F1\nF2,2\n",
+	} {
+		_, err := PastedList(text, "feeder", "circuit")
+		require.ErrorContains(t, err, ": this row ", text)
+	}
+	names, err := PastedList("Feeders\ntier,feeder,wind\n2,Elm,40\nTotal,,40\nChecked by the duty officer\n", "feeder")
+	require.NoError(t, err)
+	require.Equal(t, []string{"Elm"}, names)
+}
