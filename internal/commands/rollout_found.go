@@ -22,15 +22,10 @@ func (b *readBack) addFlags(cmd *cobra.Command) {
 	templateFlag(cmd, &b.choices)
 }
 
-// loaded lists the relays of the last step that have since been found to hold the new plan. It refuses the next step for any other that was found.
+// loaded lists the relays of the last step that have since been found to hold the new plan. It refuses the next step for any relay that was
+// found to differ, unless its wave is yet to come, and for a name that the plan lacks.
 func (b *readBack) loaded(cmd *cobra.Command, d *deploy.Deployment) ([]node.ID, error) {
-	wave := map[string]node.ID{}
-	for id, loading := range d.Rollout.Loadings {
-		if loading.Step == d.Rollout.Taken {
-			wave[loading.Name] = id
-		}
-	}
-	if len(b.paths) == 0 || len(wave) == 0 {
+	if len(b.paths) == 0 {
 		return nil, nil
 	}
 	p, planErr := d.NextPlan()
@@ -45,23 +40,28 @@ func (b *readBack) loaded(cmd *cobra.Command, d *deploy.Deployment) ([]node.ID, 
 	if err != nil {
 		return nil, err
 	}
-	maps.DeleteFunc(wave, func(name string, _ node.ID) bool { return found[name] == nil })
-	relays = slices.DeleteFunc(relays, func(r makers.Relay) bool {
-		_, isRead := wave[r.Name]
-		return !isRead
-	})
+	strangers := found.Strangers(relays)
+	wave := map[string]node.ID{}
+	for id, loading := range d.Rollout.Loadings {
+		if loading.Step > d.Rollout.Taken {
+			delete(found, loading.Name)
+		} else if loading.Step == d.Rollout.Taken && found[loading.Name] != nil {
+			wave[loading.Name] = id
+		}
+	}
+	relays = slices.DeleteFunc(relays, func(r makers.Relay) bool { return found[r.Name] == nil })
 	c, err := templates.Compare(relays, found, false)
 	if err != nil {
 		return nil, err
 	}
 	noteUncompared(cmd, c)
 	var causes []string
-	for _, r := range relays {
-		if err := found.ReadBetween(r.Name, stepped, time.Now()); err != nil {
+	for _, name := range slices.Sorted(maps.Keys(wave)) {
+		if err := found.ReadBetween(name, stepped, time.Now()); err != nil {
 			causes = append(causes, err.Error())
 		}
 	}
-	for _, difference := range c.Differences {
+	for _, difference := range slices.Concat(strangers, c.Differences) {
 		causes = append(causes, difference.String())
 	}
 	if causes != nil {

@@ -84,3 +84,15 @@ func TestAStepRefusesAReadingThatIsStaleOrDiffers(t *testing.T) {
 	require.Contains(t, step("next", "2999-01-01T00:00:00Z"), "read it again")
 	require.Contains(t, step("first", time.Now().Format(time.RFC3339)), "F1.R1, ct_ratio: planned")
 }
+
+func TestAStepRefusesAnyDifferenceThatWasFound(t *testing.T) {
+	o := newOffice(t)
+	o.grid("next", func(g *grid.Grid) { g.Relays[0].CTRatio *= 2 })
+	o.run(0, o.amendment("next", "next")...)
+	o.upTo(deploy.ChangeSites)
+	o.run(0, "settings", "export", o.at("first"), "--out", o.at("found.csv"))
+	o.replace("found.csv", "F1.R2,", "r0.1,")
+	said := o.run(2, "rollout", "step", o.at("site"), strconv.Itoa(o.open().Rollout.Taken+1), "--found", o.at("found.csv"))
+	require.Contains(t, said, "F1.R1, ct_ratio: planned", "its wave is over")
+	require.Contains(t, said, "r0.1: planned nothing")
+}
