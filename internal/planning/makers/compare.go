@@ -89,7 +89,11 @@ func (c *Comparison) judge(t *template, r Relay, entries []entry, findings []fin
 			continue
 		}
 		hasOtherUnit := f.unit != "" && planned.unit != "" && !strings.EqualFold(f.unit, planned.unit)
-		if hasOtherUnit || f.Number != planned.Number || !strings.EqualFold(f.Word, planned.Word) {
+		due := planned.Value
+		if due.Word != "" {
+			due = parse(due.Word) // a curve may have a number for a name
+		}
+		if hasOtherUnit || f.Number != due.Number || !strings.EqualFold(f.Word, due.Word) {
 			c.Differences = append(c.Differences, Difference{r.Name, f.group, f.name, withUnit(planned.Value, planned.unit), withUnit(f.Value, f.unit), f.place()})
 		}
 	}

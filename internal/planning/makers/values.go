@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"reflect"
 	"regexp"
+	"slices"
 	"strconv"
 	"sync"
 
@@ -165,9 +166,15 @@ func ofGroup(s *protection.Settings) quantities {
 		if i > 0 {
 			prefix = "fast" + strconv.Itoa(i+1) + "_"
 		}
-		if i == 0 || !reflect.DeepEqual(shot, &s.Reclosing.Fast[0]) {
-			q.element(prefix+"phase", &shot.Phase)
-			q.element(prefix+"ground", &shot.Ground)
+		first := len(q)
+		q.element(prefix+"phase", &shot.Phase)
+		q.element(prefix+"ground", &shot.Ground)
+		if i > 0 && reflect.DeepEqual(shot, &s.Reclosing.Fast[0]) {
+			repeated := slices.DeleteFunc(q[first:], func(own quantity) bool { return own.role == unused })
+			for j := range repeated {
+				repeated[j].role = derived
+			}
+			q = q[:first+len(repeated)]
 		}
 	}
 	return q
@@ -175,8 +182,8 @@ func ofGroup(s *protection.Settings) quantities {
 
 // An element has values such as `phase.pickup_a`, and likewise `.curve`, `.tms`, `.adder_s`, `.reset`, `.stage1_a` and `.stage1_s`.
 // `.backstop_s` is its longest time, and `.backstop_a` the pickup with which a spare stage can serve for that. The other elements
-// are `ground`, `reverse_phase`, `reverse_ground`, `fast_phase` and `fast_ground`. A second fast shot that differs has
-// `fast2_phase`, and so on.
+// are `ground`, `reverse_phase`, `reverse_ground`, `fast_phase` and `fast_ground`. A second fast shot has `fast2_phase`,
+// and so on. If it repeats the first, it is listed only where a template names it.
 //
 //reference:settings What is exported
 func (q *quantities) element(name string, e *protection.Element) {
