@@ -187,7 +187,10 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 
 | Entry | Tests that it names |
 |---|---|
+| [A closed bypass round a regulator was blamed on a load](bug-a-bypassed-regulator.md) | `TestAClosedBypassRoundAWorkingRegulatorIsNamed` |
+| [A mode was kept through a rollout with no proof for its island](bug-a-kept-mode-in-an-island.md) | `TestAFeederKeepsNoModeThatLosesAMarginInItsIsland` |
 | [A new import dropped edits with no word](bug-a-new-import-drops-edits.md) | `TestNoEditOfAnyFieldVanishes` |
+| [`rollout step --found` ignored differences](bug-a-step-ignores-what-was-found.md) | `TestAStepRefusesAnyDifferenceThatWasFound` |
 | [`plan --after` made a plan that could not be rolled out](bug-after-plan-has-no-order.md) | `TestAPlanThatIsMadeAfterAnotherHasASafeOrder` |
 | [`amend` moved a relay unproven](bug-amend-moves-a-relay.md) | `TestAnAmendmentDoesNotMoveARelay` |
 | [The documented upgrade kept an unsafe scheme and an old proof](bug-an-upgrade-keeps-an-unsafe-plan.md) | `TestAFeederWithAnOutdatedProofNeedsAttention`, `TestAnOutdatedProofIsMarkedUntilItsTableIsVerified`, `TestPairsAreOrderedOnlyIfTheSchemeIsNamed` |
@@ -280,6 +283,7 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 | [An island's relay saw less of a fault than its corners claimed](bug-island-corners.md) | `TestTheCornersOfAnUnevenIslandHold` |
 | [An island that forms as its request is withdrawn returns a second late](bug-island-forms-as-it-is-withdrawn.md) | `TestAnIslandThatFormsAsItIsWithdrawnReturnsInTime` |
 | [An island that formed between waves stopped a rollout](bug-island-stuck-in-rollout.md) | `TestAnIslandStopsAWaveThatIsNotProvenInIt`, `TestAnIslandThatFormsBetweenWavesStopsNoStep` |
+| [Lists that were pasted together lost feeders](bug-joined-lists-lose-feeders.md) | `TestListsThatWereJoinedLoseNoName` |
 | [What a kept plan, a new import and a comparison passed over](bug-kept-bands-and-keys.md) | `TestAFeederThatIsBlindWithoutItsSwitchedCablesHasNoPlan`, `TestAGroupsValueThatIsFoundInNoGroupIsADifference`, `TestANegativeLoadIsTakenAtItsMostInEveryShapeAndSolve`, `TestCompareGivesTheSelectiveTimeOrSaysThatItHasNone`, `TestEachEditOutlastsNewImports`, `TestImportKeepsTheKeysOfAGridInEitherOfTOMLsLayouts`, `TestJoinedModelsTakeOneFileOfTypes`, `TestKeepDropsABandThatItsFeederNoLongerNeeds`, `TestWhatACurrentSourceMayDrawIsNamedAsLeftOut` |
 | [`plan --keep` proved a mode on a curve's old points](bug-kept-groups-keep-old-curves.md) | `TestAPlanThatFollowsAnotherIsVerifiedFromItsTableAlone`, `TestVerifyMovesNoBlindRelayUnasked` |
 | [A zone with many holds never restarted](bug-large-state.md) | `TestALargeStateThatKeepsChangingCrossesAShortQueue`, `TestALogOfManyLargeEntriesIsSentInAFewDatagrams`, `TestHoldsAreBoundedByTheirSizeYetEverythingCanBeHeld`, `TestLargeMessagesTravelInPartsThatFit`, `TestTheRepeatsOfALongMessageFillEachOthersGaps`, `TestTheViewOfTheLargestZoneCrossesAShortQueue` |
@@ -386,6 +390,7 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 | [Rows above a table's header vanished](bug-rows-above-the-header.md) | `TestARowAboveTheHeaderIsRefused`, `TestATitleIsNotTakenForARow` |
 | [A control acted twice, and one that acted was called inhibited](bug-scada-control-acts-twice.md) | `TestAControlThatIsTakenSucceedsThoughItsFeederFallsShort`, `TestAControlWhoseAnswerIsLostUndoesNoLaterOrder` |
 | [A search of the record passed what lay before a repeated state](bug-search-passes-a-repeated-state.md) | `TestAStateThatIsRepeatedInMidFileHidesNothingBeforeIt`, `TestLinesThatWaitedForAFullDiskAreFound` |
+| [A second fast shot was exported as off](bug-second-fast-shot-is-exported-off.md) |  |
 | [A node's own failures stopped it, or were not shown](bug-silent-local-failures.md) | `TestAFeederWithMoreRelaysThanCanBeNumberedIsRefused` |
 | [A permit counted a site at less than it might give](bug-site-counted-too-low.md) | `TestAHeldSiteCountsAtNameplateForPermits`, `TestAMachineHasNoPermitWhileAnIslandShedsIt`, `TestAReportingSiteCountsAtNameplateFromItsRestartUntilItsNextReport` |
 | [A generating or charging site was shown as off](bug-site-shown-as-off.md) |  |

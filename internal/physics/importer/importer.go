@@ -143,6 +143,9 @@ func settle(path string, d *draft.Draft, options Options) error {
 	if err := d.Consistent(); err != nil {
 		return fmt.Errorf("%s: %w", path, err)
 	}
+	if err := refuseBypasses(d, options.FixedTaps); err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	}
 	if d.FreeAngles {
 		alignSources(d)
 	}
