@@ -12,5 +12,5 @@
 - Leaving the key out of every grid's text would change each grid's digest, which stored plans hold.
 - Chosen: an imported grid's file leaves out a time that is only its type's. The digest stays, and a grid written by hand must still state a time or a type.
 
-**Left.** A grid that was imported earlier has the key, which cannot be told from a stated one. The changelog says to delete it.
+**Earlier grids** have the key, which cannot be told from a stated one. A new import drops it where the type is slower, and every proof names a `switch_time` below its type's.
 `groups` is still written. A type with fewer is refused, and one with more has only that many used.

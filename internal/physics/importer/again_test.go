@@ -251,3 +251,24 @@ func TestNoEditOfAnyFieldVanishes(t *testing.T) {
 		Sources.Bus Groundings.Star Relays.AtTo Relays.FastShots Transfers.From Transfers.To Transfers.Close Islands.Feeder Islands.Site
 		RelayTypes Curves`), untried, "these cannot change alone, or are tried above")
 }
+
+func TestARelayThatWasAddedKeepsItsTypesBlindTime(t *testing.T) {
+	for _, keys := range []string{"", "type = 'fleet'", "groups = 4", "switch_time = '30ms'", "switch_time = '4ms'"} {
+		i := newImporting(t)
+		i.edit(i.out, "version = 1\n", "version = 1\ndefault_type = 'fleet'\n")
+		i.edit(i.out, "[imported]", "[[relay]]\nname = 'own'\nfeeder = 'CB'\nline = 'stub'\nct_ratio = 80\n"+keys+"\n[imported]")
+		want := relaysByName(i.grid())
+		for range 2 {
+			i.mustAgain()
+			require.Equal(t, want, relaysByName(i.grid()), keys)
+		}
+	}
+}
+
+func TestTheBlindTimeThatAnEarlyImportWroteGivesWayToTheTypes(t *testing.T) {
+	i := newImporting(t)
+	i.edit(i.out, mark(markAll), "")
+	i.edit(i.out, "[[relay]]\nname = 'CB'\n", "[[relay]]\nname = 'CB'\ntype = 'fleet'\nswitch_time = '4ms'\n")
+	i.mustAgain()
+	require.Equal(t, "12ms", relaysByName(i.grid())["CB"].SwitchTime.String())
+}

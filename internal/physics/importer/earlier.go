@@ -142,6 +142,7 @@ func (e *edits) keepPlaces(d *draft.Draft, t *tree, onTies bool) {
 	mergeWhole(e, d, kind[grid.Relay]{
 		list: func(g *grid.Grid) *[]grid.Relay { return &g.Relays }, describe: describe, proposed: true,
 		move: func(r *grid.Relay) bool {
+			takeFromType(d.Grid, r)
 			if onTies {
 				return e.moveLine(d, &r.Line) && d.Lines[r.Line].Open && e.moveFeeder(d, &r.Feeder)
 			}

@@ -94,6 +94,12 @@ func newEdits(earlier *grid.Grid) *edits {
 	for each := range strings.FieldsSeq(earlier.Marks) {
 		e.old[each] = true
 	}
+	for i := range earlier.Relays {
+		// Early imports wrote the usual blind time on every relay, where it outranks a slower type's.
+		if r := &earlier.Relays[i]; !e.knowsAll() && r.SwitchTime == grid.DefaultType().Blind && earlier.TypeOf(r).Blind > r.SwitchTime {
+			r.SwitchTime = typesBlind
+		}
+	}
 	return e
 }
 

@@ -93,12 +93,15 @@ func leaveToTypes(g *grid.Grid) {
 // takeFromTypes undoes leaveToTypes.
 func takeFromTypes(g *grid.Grid) {
 	for i := range g.Relays {
-		r := &g.Relays[i]
-		groups, blind := typesValues(g, r)
-		r.Groups = cmp.Or(r.Groups, groups)
-		if r.SwitchTime == typesBlind {
-			r.SwitchTime = blind
-		}
+		takeFromType(g, &g.Relays[i])
+	}
+}
+
+func takeFromType(g *grid.Grid, r *grid.Relay) {
+	groups, blind := typesValues(g, r)
+	r.Groups = cmp.Or(r.Groups, groups)
+	if r.SwitchTime == typesBlind {
+		r.SwitchTime = blind
 	}
 }
 

@@ -237,6 +237,15 @@ func (a *audit) relays() {
 //reference:planning What is left out
 func (a *Account) Close(g *grid.Grid) {
 	a.Assumed, a.FaultLevels = g.Assumed, FaultLevels(g)
+	var quicker []string
+	for _, relay := range g.Relays {
+		if relay.Type != nil && relay.Groups > 1 && relay.SwitchTime < relay.Type.Blind {
+			quicker = append(quicker, relay.Name)
+		}
+	}
+	if quicker != nil {
+		a.Assumed = append(slices.Clip(a.Assumed), "these relays are blind for only their switch_time, which is less than their type's blind: "+words.List(quicker, 10))
+	}
 	if len(g.LeftOut) > 0 {
 		a.omit("what the grid file says that it lacks", g.LeftOut...)
 	}
