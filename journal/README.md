@@ -223,10 +223,12 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 | [The checks seldom caught a rollout in the wrong order](bug-checks-miss-a-wrong-order.md) | `TestARolloutHoldsOnTheTrueGridAfterEachRelayAndItsReverseDoesNot` |
 | [A client was shut out by its API, or by another client](bug-client-shut-out.md) |  |
 | [Clients starved each other, and themselves](bug-clients-starve.md) |  |
+| [An alarm called a live line dead](bug-closed-tie-called-open.md) | `TestASwitchThatMayHaveClosedIsNotCalledOpen` |
 | [A closing that never showed was repeated without end](bug-closing-repeated-without-end.md) | `TestAClosingThatNeverShowsIsGivenUp`, `TestALiveIslandsClosingThatNeverShowsIsGivenUp` |
 | [Commands threw away what was stored](bug-commands-throw-away.md) | `TestACopyOfTheKeysRestoresADeployment`, `TestARefusedAmendmentLeavesItsOutputAlone`, `TestAReloadThatFailsIsNoSuccess`, `TestARevokedTokenEndsThoughTheReloadIsRefused`, `TestAnAmendmentSwapsNoDevices`, `TestOlderKeysAreRefusedBeforeAnythingStopsAndCanBeRevokedAfter`, `TestTheDaysOfTheRecordOutlastEveryCommand`, `TestTheKeyOfANodeThatDeployDropsDoesNotComeBack`, `TestTheTokensFollowTheAPIToAnotherFolder` |
 | [Commissioning passed what it had not seen](bug-commissioning-passes-too-much.md) | `TestAChangeOfGroupMustRestartTheTimer`, `TestAConverterWhoseStoreExpiresGetsNoPass`, `TestALinkThatDropsDoesNotPassForAPowerCut`, `TestAModesGroupThatFallsBackGetsNoPass`, `TestAPortThatComesUpLateHidesNoWrongGroup`, `TestARelayThatIsDeafAtFirstAndTakesOnlyFunction16IsMoved`, `TestASpellOfDoubtDoesNotPassForAPowerCut`, `TestCommissioningLeavesARelayOnTheModesGroupThatItFound`, `TestNoTestTakesTheGroupThatAKilledOneLeftForTheRelaysMode` |
 | [A concentrator's old values invented a person](bug-concentrator-invents-a-person.md) | `TestAConcentratorsOldValuesInventNoPerson`, `TestAPassVouchesForTheAgeOfFlaggedReadings`, `TestAStoredReadingNeverDeniesAMove`, `TestAnUnshownMoveIsRepeatedForGoodOnlyBehindGoodFlags` |
+| [The console dropped a hold's warning that a switch may close](bug-console-drops-may-still-close.md) | `TestTheConsoleKeepsSayingThatASwitchMayCloseOnAHold` |
 | [The console took switchgear for a switch that is worked by hand](bug-console-takes-switchgear-for-manual.md) | `TestTheConsoleDoesNotTakeASilentGatewayForNoSwitchgear` |
 | [A power cut emptied the files that had just been copied](bug-copied-files-were-not-synced.md) | `TestWhatWasCopiedToAMachineIsOnDiskOnceItsNodesRunOnIt` |
 | [A copy of the record overran a shaper](bug-copy-overruns-a-shaper.md) | `TestACopyLeavesRoomBehindAShaperThatLetsABurstThrough` |
@@ -240,6 +242,7 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 | [A distant follower kept a zone without a leader for 50 s](bug-distant-follower.md) | `TestADistantFollowerThatAStreamOfLongHoldsLeftBehindSoonServesANewLeader` |
 | [One DNP3 point that took no select turned off every select](bug-dnp3-select-dropped.md) | `TestAPointThatTakesNoSelectCostsNoOtherItsSelect` |
 | [One slow write left a zone leaderless for 5 s after its disks were sound](bug-election-after-a-slow-write.md) |  |
+| [An election ended an exposure's alarm](bug-election-ends-an-exposure.md) | `TestAnElectionEndsNoExposure` |
 | [An election forgot a wrong stamp](bug-election-forgets-a-wrong-stamp.md) | `TestAWrongStampOutlastsItsNodeAndItsLeader` |
 | [An election forgot an island](bug-election-forgets-an-island.md) | `TestAFormedIslandOutlastsItsNodeAndItsLeader`, `TestASwitchWithNoModeIsUncoveredUntilItHasItsPermit`, `TestRelaysRestWhileAFormedIslandsNodeCannotReadIt` |
 | [Elections hid a silent relay](bug-elections-hide-a-silent-relay.md) | `TestAnAPIThatMissedAVisitShowsThePersonThatTheLogHas`, `TestElectionsDoNotHideASilentRelay` |
@@ -308,6 +311,7 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 | [With no agent, a logger's reads kept a plant limited for good](bug-logger-keeps-a-limit.md) | `TestAnInverterThatALoggerReadsIsFreedInFifteenSeconds` |
 | [A stale gateway wrote, because its machine also had an agent](bug-lone-agent-frees-a-stale-gateway.md) | `TestAGatewayThatMissesARolloutWithItsAgentsSelectsNoGroup`, `TestANodeThatHearsOnlyALoneAgentSelectsNoGroup` |
 | [A lone node that knew a higher log stayed silent](bug-lone-node-stays-silent.md) | `TestALoneNodeShowsThatALogWasBegunTooLowThoughItsFounderHasRestarted` |
+| [A lost log forgot an open section](bug-lost-log-forgets-an-open-section.md) | `TestASwitchWhosePositionWasLostBarsOthers` |
 | [A SCADA master kept a false "achieved"](bug-master-keeps-a-false-achieved.md) |  |
 | [A node's memory was lost, shared or kept too long](bug-memory-misplaced.md) | `TestADataFolderThatCannotBeListedIsNotTakenForEmpty`, `TestADiskThatHangsHoldsUpNoRevocation`, `TestADoubtOutlastsTheLossOfTheWholeDataFolder`, `TestAMemoryFollowsAMoveAfterANewKeyThoughNoFactHasChanged`, `TestAMemoryFollowsItsDeploymentThroughANewKeyAndAMoveAtOnce`, `TestAMemoryThatCannotBeRenamedIsNotLost`, `TestANodeThatRestartsWaitsForTheMoveThatItRemembers`, `TestCommissioningAsRootLeavesTheMemoryToItsNode`, `TestCommissioningChangesThePassAndNothingElseOrSaysThatItCannot`, `TestNodesThatShareADataFolderChangePlanOneByOne`, `TestOnlyCommissioningEndsADoubtThatNoLeaderHeard` |
 | [A relay on a radio link was never told of an epoch that it missed](bug-missed-notice-on-radio.md) | `TestARelayOnARadioLinkIsToldAgainOfAnEpochThatItMissed` |
@@ -345,6 +349,7 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 | [A pause cost a sound relay its pass](bug-pause-costs-a-pass.md) |  |
 | [Switches during a leader's pause were dated to its end](bug-pause-misdates-switches.md) | `TestAMoveThatWasUnwatchedAndHeldUpHasBothDoubts`, `TestAReportThatWaitedOutAPauseIsInDoubtAndIsDatedAgain` |
 | [Paused agents passed for stopped](bug-paused-agents-pass-for-stopped.md) | `TestAgentsThatWereOnlyPausedMoveNoRelayInARollout`, `TestNoRelayIsLoadedUntilEveryGatewayIsFenced` |
+| [A tie that was not proven beside a bypass got a permit](bug-permit-beside-a-bypass.md) | `TestAClosedSwitchGetsNoPermitWithoutARelayThatItsModeNeeds` |
 | [A permit succeeded with nothing saved](bug-permit-not-saved.md) | `TestAPermitThatNoZoneHasSavedIsNoSuccess` |
 | [A person's choice was undone](bug-persons-choice-undone.md) | `TestAPersonsChoiceOfTheDefaultStaysUntilItIsReleased`, `TestAReleaseThatWaitsUndoesNoLaterChoice` |
 | [A released Modbus profile could not be leased](bug-plain-modbus-profile-unleased.md) | `TestADirectModbusRelayIsLeasedWithoutAlive` |
@@ -377,6 +382,7 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 | [A repeated request took feeders off a closed tie's groups](bug-repeat-opens-a-closed-tie.md) | `TestARepeatedRequestLeavesTheRelaysOnAClosedSwitchsGroups` |
 | [A repeated request acted twice](bug-repeated-request-acts-twice.md) |  |
 | [A switch that had closed without a permit read as permitted](bug-reported-switch-reads-permitted.md) | `TestASwitchThatIsOnlyReportedIsNotPermittedUntilItsRelaysHaveMoved` |
+| [A waiting request outlasted a hold that its node never heard of](bug-request-outlasts-a-hold.md) | `TestAHoldThatCameAndWentUnheardStopsAWaitingRequest` |
 | [A restart dropped the later order, and kept the older](bug-restart-drops-the-later-order.md) | `TestALoggedOrderMovesNothingAfterARestartWhileItsWithdrawalIsHeldUp`, `TestAnOrderThatOutlastsARestartIsStillUndoneByALaterOne` |
 | [A gateway's restart hid a lockout](bug-restart-hides-a-lockout.md) | `TestARequestThatIsFoundOffIsNoOrder`, `TestASwitchThatWasHaltedAwayStaysSoWhateverItsDiskSays`, `TestAWithdrawnTieStaysClosedWhateverKeepsItsRelaysFromGoingBack`, `TestAnIslandThatFormsAsItsGatewayStartsIsNotUndone`, `TestAnOrderThatWaitedForARestartIsDroppedWhereverItsSwitchStands` |
 | [A node's restart lost a person's choice, or made one up](bug-restart-mistakes-a-choice.md) | `TestAChoiceOfTheDefaultOutlastsARestartInMidVisit`, `TestAMoveThatADropOutHidesCountsAgainstTheBudget`, `TestAMoveThatItsNodeDoesNotLiveToSeeCountsAgainstTheBudget`, `TestANodeThatCannotStoreSaysSoAndSpendsNoBudget`, `TestAnOldMemoryMakesNoPersonsGroupOfTheZonesOwn`, `TestTheDailyCountAgesADayHoweverOftenTheNodeRestarts` |
@@ -418,8 +424,10 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 | [A tie's mode was shown as achieved whatever its relays did](bug-switch-mode-hides-its-relays.md) | `TestATiesModeIsOnlyPartialWhileARelayIsOffItsGroup` |
 | [Switchgear on an old disk carried out an order from before a lockout](bug-switch-order-and-an-old-disk.md) | `TestALockoutThatNoZoneHeardOfOutlastsAClosingByHand`, `TestALoggedOrderMovesNothingAfterARestartWhileItsWithdrawalIsHeldUp`, `TestAWithdrawnTieStaysClosedWhateverKeepsItsRelaysFromGoingBack`, `TestAnOrderEndsWithARestartOfItsGateway` |
 | [A run that would exhaust the threads was not refused](bug-threads-under-cgo.md) | `TestLarkspurFitsTheUsualThreadsOnlyWithoutCgo` |
+| [A tie closed in fast trip through a relay that reclosed](bug-tie-from-a-partial-fast-trip.md) | `TestATieFromFastTripNeedsTheRelaysOfThatTooToBeHeard` |
 | [A timed end restored reclosing on a held feeder](bug-timed-end-on-a-held-feeder.md) | `TestAHoldCallsBackNoOrderOfAnEarlierDay`, `TestAHoldCallsBackTheOrderThatWonThoughAnotherEndedLast` |
 | [An event was told twice, or an order never](bug-told-twice-or-never.md) | `TestAnOrderIsLoggedBeforeItsAnswer`, `TestSwitchesAreToldOnceThoughAnOrderWaited` |
+| [A tie closed with no new order after 8 s unread](bug-travel-excuses-an-outage.md) | `TestOnlyTravelThatIsSeenExcusesAnOpeningThatShowsLate` |
 | [Proven relays that trip on load or inrush](bug-trips-on-load-and-inrush.md) | `TestEveryStateOfASmallGridIsProven` |
 | [Two holds with one name and reason were one](bug-two-holds-merged.md) | `TestAHoldThatTimesOutGivesTheIDToRepeatItWith`, `TestHoldsDoNotLoadALink`, `TestHoldsThat253d071StoredCarryOver`, `TestOneCrewsReleaseEndsNoHoldOfAnother` |
 | [Two seeds that broke P4's 500 ms](bug-two-late-moves.md) | `TestALostWriteCostsTheWaitOnlyWithNoFence` |

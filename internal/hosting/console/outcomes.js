@@ -117,10 +117,13 @@ function holdNow(zone, thing, holds, id, answer) {
     return { met: false, lost: !answer, text: others ? `your hold does NOT stand; ${thing} is held only by ${others}` : `${thing} is NOT held` };
   }
   const unconfirmed = zone.relays.filter(r => answer?.unconfirmed.includes(r.name) && (r.stale || r.local || r.group !== r.assigned)).map(r => r.name);
-  const closed = zone.sites.filter(s => s.connected && answer?.closed?.includes(s.name)).map(s => s.name);
+  const closed = zone.sites.filter(s => (s.connected || s.position === 'away') && answer?.closed?.includes(s.name)).map(s => s.name);
+  // Only a repeat of the hold shows that a switch has heard of it since.
+  const unheard = zone.sites.filter(s => answer?.unconfirmed.includes(s.name)).map(s => s.name);
   return {
-    met: unconfirmed.length === 0,
+    met: unconfirmed.length + unheard.length === 0,
     text: ['your hold stands', others && `beside that of ${others}`, unconfirmed.length > 0 && `but ${unconfirmed.join(', ')} is not known to be on its default`,
+      unheard.length > 0 && `but ${unheard.join(', ')} had not answered, and MAY HAVE CLOSED or may still close`,
       closed.length > 0 && `but ${closed.join(', ')} may still be in force`].filter(part => part).join(', '),
   };
 }

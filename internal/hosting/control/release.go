@@ -35,6 +35,11 @@ func (d *Client) watch(ctx context.Context, z *zone, view *wire.View, done func(
 
 // awaitSwitches waits until no switch can close on a feeder whose hold is certified, and says if one had.
 func (d *Client) awaitSwitches(ctx context.Context, z *zone, view *wire.View, result *Holding) {
+	d.mu.Lock()
+	if z.view != nil && z.view.Certificate.Epoch >= view.Certificate.Epoch {
+		view = z.view // the relays may have used up the wait
+	}
+	d.mu.Unlock()
 	for i, s := range d.watch(ctx, z, view, func(v *wire.View) bool { return !v.MayClose() }).Sites {
 		name := z.plan.Sites[i].Name
 		if s.Position == plan.Away {

@@ -18,8 +18,9 @@ func (z *zone) uncovered() (names []string) {
 		mode := z.plan.ModeFor(site.Index, m.In, m.Ordered)
 		// With no mode of its own, only its permit shows that the relays are on groups which allow for it.
 		covered := m.In == mode && m.Phase == node.Closed && site.Refused == "" && (mode != 0 || i == z.served() && m.Away)
+		covered = covered && (z.out() < 0 || mode != 0 && z.plan.MayBypass(z.out(), mode))
 		if heard.Position == plan.Away && !covered ||
-			heard.Position == plan.Home && heard.Positioned && mode > 0 && m.In == mode && z.plan.Modes[mode-1].Isolated {
+			heard.Position == plan.Home && (heard.Positioned || heard.Saved.Seq > 0) && mode > 0 && m.In == mode && z.plan.Modes[mode-1].Isolated {
 			names = append(names, site.Name)
 		}
 	}
@@ -70,7 +71,7 @@ func (z *zone) stopped() (notices []Notice) {
 		case heard.Stranded && course.State == node.Barred:
 			notices = append(notices, Notice{"alarm", barred(&z.plan.Sites[i], positions[heard.Position], z)})
 		case heard.Stranded:
-			notices = append(notices, Notice{"alarm", name + " has cut its load off, and has not closed again: its switchgear refuses, or its gateway or a relay holds it up"})
+			notices = append(notices, Notice{"alarm", name + " has cut its load off, and is not known to have closed again: its switchgear refuses, a relay holds it up, or its gateway is not heard or cannot read it. Its lines may be live"})
 		case course.State == node.Barred:
 			notices = append(notices, Notice{"warning", barred(&z.plan.Sites[i], positions[heard.Position], z)})
 		case course.State != node.Void && course.State != node.Halted || heard.Position == plan.Away:

@@ -44,6 +44,8 @@ type SwitchAnswer struct {
 	Unfenced bool `json:",omitempty"`
 	// Local says that there is no reading, as in travel, but that the signal for a person or a lockout is on.
 	Local bool `json:",omitempty"`
+	// Travels says that there is no reading only because no position shows.
+	Travels bool `json:",omitempty"`
 }
 
 // Switch takes commands. Do neither blocks nor calls back into the node.

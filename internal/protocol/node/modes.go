@@ -84,6 +84,8 @@ const (
 	OtherPlan
 	WouldReclose
 	FireOrdered
+	// PositionLost turns nothing down. It marks a switch that only counts as open.
+	PositionLost
 )
 
 func (r Reason) String() string {
@@ -95,7 +97,8 @@ func (r Reason) String() string {
 		"a closing that was on its way has landed after a lockout or a person's visit",
 		"the feeder's relays may hold another plan: one has the wrong stamp, or its gateway is fenced",
 		"the feeder is not in fast trip, and would reclose onto one that is; order fast trip for both",
-		"fast trip was ordered for the feeder before the switchgear had moved"}
+		"fast trip was ordered for the feeder before the switchgear had moved",
+		"it only counts as open, since its position was lost with the feeder's log"}
 	if int(r) >= len(texts) {
 		return "a reason that this release does not know"
 	}

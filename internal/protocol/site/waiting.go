@@ -4,6 +4,7 @@ import (
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/device"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
+	"github.com/epochrelay/epochrelay/internal/protocol/wire"
 )
 
 // What a switch does when its order, which has waited, meets a later one or a log that knows better. zone/waiting.go is the other half.
@@ -16,9 +17,17 @@ func (s *Site) declinedBy(p promise) bool {
 	return why != 0 && p.permits.wishNumber == s.wishNumber && (why != node.FireOrdered || unmoved)
 }
 
-// hearHold takes in a zone's word of a new hold.
-func (g *gear) hearHold(now node.Time) {
-	g.heldAt, g.unheeded, g.rolledAt, g.stale = now, true, now, true
+// hearHolds stops an order if a zone's next permits tell of a new hold, even one that has come and gone unheard.
+func (s *Site) hearHolds(now node.Time, p *promise, next wire.Permits) {
+	g, first := s.gear, p.permits.Number == 0
+	isNew := next.Hold > p.permits.newestHold && (next.Held || !first)
+	p.permits.newestHold = max(p.permits.newestHold, next.Hold)
+	if isNew && g.State.Ordered() {
+		s.enterFor(now, node.Course{State: node.Void, Reason: node.Held}, p.leader.Zone)
+	}
+	if isNew && s.hasSection(p.permits) {
+		g.heldAt, g.unheeded, g.rolledAt, g.stale = now, true, now, true
+	}
 }
 
 // heedHold ends a withdrawal from before a hold. The controller's may show only in the first reading since.

@@ -41,6 +41,6 @@ func TestEachNewHoldStopsAWithdrawalOnce(t *testing.T) {
 		want node.SwitchState
 	}{{3, node.Halted}, {3, node.Returning}, {5, node.Halted}, {3, node.Returning}, {0, node.Returning}} {
 		s.tell(0, false, false)
-		require.Equal(t, step.want, s.grant(wire.Permits{Hold: step.hold}), step)
+		require.Equal(t, step.want, s.grant(wire.Permits{Hold: step.hold, Held: step.hold != 0}), step)
 	}
 }

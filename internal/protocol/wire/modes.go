@@ -42,8 +42,9 @@ type Permits struct {
 	// Cleared is its last call since which the zone has heard all that these permits rest on. Roll rises when it must answer another's, with a new reading.
 	Cleared, Roll uint64
 	Lead          Lead
-	// Hold numbers the newest hold on the lines that it energises at home, or is 0. It rises with each new one.
+	// Hold numbers the newest hold on the feeder or a relay, released or not, if the switch needs a mode. Held says that one stands.
 	Hold uint64
+	Held bool
 	// Closed says that the zone has it Away, though its node presumes otherwise.
 	Closed bool
 }
@@ -81,7 +82,7 @@ func switchGrant(c *codec.Codec, g *SwitchGrant) {
 	codec.Whole(c, &g.Cleared)
 	codec.Whole(c, &g.Roll)
 	codec.Whole(c, &g.Lead)
-	codec.Flags(c, &g.Taken, &g.FromFastTrip, &g.Closed)
+	codec.Flags(c, &g.Taken, &g.FromFastTrip, &g.Closed, &g.Held)
 	codec.Whole(c, &g.Hold)
 }
 

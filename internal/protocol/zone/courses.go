@@ -105,8 +105,15 @@ func (sw *switches) adopt(m node.Modes) {
 	sw.serves, sw.away, sw.locked = m.Serves, m.Away, m.Locked
 }
 
-// serveFoundAway has a new log serve the switch that is Away, if any.
+// serveFoundAway has a new log serve the switch that is Away, if any. One that has not been heard may have been open in a lost log.
 func (sw *switches) serveFoundAway(g switching.Reading) {
+	_, lost := sw.desk.book.Find(ledger.IsRelearned)
+	for i := range sw.all {
+		if s := &sw.all[i]; lost && s.plan.Control == plan.Switched && !s.Answered && sw.cutsOff(s) {
+			s.course, s.cut = node.Course{State: node.Halted, Reason: node.PositionLost}, node.Opened
+			s.standing.Position, s.standing.Course, s.standing.Cut = plan.Open, s.course, s.cut
+		}
+	}
 	if away := slices.Index(g.Positions, plan.Away); away >= 0 {
 		sw.serves = sw.all[away].ID
 	}

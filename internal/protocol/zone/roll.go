@@ -78,7 +78,7 @@ func (sw *switches) callRolls(now node.Time) {
 func (sw *switches) callRelays(now node.Time, s *switchState) {
 	s.relaysCalled = map[int]uint64{}
 	for r := range sw.leases.relays {
-		if sw.isolates(s) && s.standing.Position != plan.Open && sw.modes.mustMove(r, s.modeIn(sw.modes)) {
+		if sw.isolates(s) && s.standing.Position != plan.Open && sw.leases.relays[r].underlies(sw.modes, s.modeIn(sw.modes)) {
 			s.relaysCalled[r] = sw.leases.readNow(now, r)
 		}
 	}

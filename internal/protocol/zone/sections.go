@@ -124,10 +124,15 @@ func (sw *switches) anyReturning() bool {
 // unheard reports whether a relay's group is in doubt.
 func (r *relayState) unheard() bool { return !r.Answered || r.lost }
 
-// doubts reports whether a relay that a mode moves is not known to be there still.
+// underlies reports whether a relay must have moved for a mode, or for the one that it starts from.
+func (r *relayState) underlies(mo *modes, mode int) bool {
+	return mo.mustMove(r.ID.Index(), mode) || mo.mustMove(r.ID.Index(), mo.zone.Base(mode))
+}
+
+// doubts reports whether a relay that underlies a mode is not known to be there still.
 func (sw *switches) doubts(mode int) bool {
 	for r := range sw.leases.relays {
-		if sw.leases.relays[r].unheard() && sw.modes.mustMove(r, mode) {
+		if relay := &sw.leases.relays[r]; relay.unheard() && relay.underlies(sw.modes, mode) {
 			return true
 		}
 	}
@@ -173,6 +178,9 @@ func (sw *switches) wayIsClear(now node.Time, s *switchState) bool {
 		if sw.obstructs(r, mode) {
 			return false
 		}
+	}
+	if sw.doubts(mode) {
+		return false
 	}
 	served := sw.serves == s.ID && sw.serving()
 	ready := served && (sw.modes.in == mode || sw.atBaseOf(mode) && sw.leases.ended(now))

@@ -190,7 +190,8 @@ func (sw *switches) permits(now node.Time, s *switchState) wire.Permits {
 	p := wire.Permits{Taken: next.Serves == s.ID, Accepted: saved.Serves == s.ID, Barred: sw.bars(s, next, saved, flying), Kept: sw.keeps(now, s)}
 	p.FromFastTrip = p.Taken && sw.zone.Base(s.modeIn(sw.modes)) != 0
 	p.Logged, p.LoggedCut = s.recalled()
-	p.Hold, p.Closed = s.newestHold(sw), s.mistaken
+	p.Hold, p.Held = s.newestHold(sw)
+	p.Closed = s.mistaken
 	p.Shared, p.Cleared, p.Roll, p.Lead = sw.anyOther(s, (*switchState).geared), sw.cleared(now, s), s.roll, sw.lead(now, s)
 	if unknown := next.Unknown || saved.Unknown; unknown || !s.Answered {
 		p.Obstructed = !s.inForce() || unknown && (sw.isolates(s) || p.Barred)
@@ -207,6 +208,7 @@ func (sw *switches) permits(now node.Time, s *switchState) wire.Permits {
 	unopposed := awayLogged && s.wants() && sw.stops(s) == 0
 	p.Away = s.Usable.Set && unopposed && !sw.people.anyLocal() && !sw.doubts(sw.modes.goal())
 	p.Away = p.Away && !sw.leases.replanned()
+	p.Away = p.Away && sw.modes.spares(sw.modes.goal()) // one that was closed by hand is followed all the same
 	wayOutIsBlocked := ours && sw.isolates(s) && s.standing.Position == plan.Home && !sw.wayIsClear(now, s)
 	p.Obstructed, p.Declined = wayOutIsBlocked || sw.wayHomeIsBlocked(s), sw.declines(s)
 	return p

@@ -17,26 +17,25 @@ func (s *switchState) yieldsToFire(sw *switches) bool {
 // unmoved reports whether switchgear was last heard to be at home. An operator opens their switch before they ask.
 func (s *switchState) unmoved() bool { return s.geared() && s.standing.Position == plan.Home }
 
-// newestHold numbers the last hold that stands on lines which a switch energises as it closes at home. It rises from
-// log to log, and is 0 if there is none.
-func (s *switchState) newestHold(sw *switches) (newest uint64) {
-	if !sw.desk.anyRelayHeld() || sw.zone.ModeOf(s.plan.Index) == 0 || !sw.cutsOff(s) {
-		return 0
+// newestHold numbers the last hold that stops a switch's order, and says whether any stands. The numbers rise from log to log.
+func (s *switchState) newestHold(sw *switches) (newest uint64, stands bool) {
+	if sw.zone.ModeOf(s.plan.Index) == 0 {
+		return 0, false
 	}
 	for _, note := range sw.log.saved.Notes {
-		if note.Stands() && note.Subject != wire.OneSite {
-			newest = max(newest, sw.log.saved.Began+note.Placed)
+		if note.Subject == wire.WholeZone || note.Subject == wire.OneRelay {
+			newest, stands = max(newest, sw.log.saved.Began+note.Placed), stands || note.Stands()
 		}
 	}
-	return newest
+	return newest, stands
 }
 
 // mayReturn reports whether a withdrawal from before a hold may still close a switch at home. One that the log does
 // not have yet cannot, since the grant that says that it is saved tells of the hold too.
 func (s *switchState) mayReturn(sw *switches) bool {
-	hold := s.newestHold(sw)
+	hold, stands := s.newestHold(sw)
 	heard := s.sent.Hold == hold && s.standing.Answered >= s.heldAt
-	return hold != 0 && s.course.State.Homing() && !heard
+	return stands && sw.cutsOff(s) && s.course.State.Homing() && !heard
 }
 
 // believe takes in a report, but for a position that its node only presumes. Only a withdrawal says that a closed switch is open.

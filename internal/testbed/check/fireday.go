@@ -2,6 +2,7 @@ package check
 
 import (
 	"slices"
+	"time"
 
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
@@ -13,6 +14,9 @@ import (
 type fireDay struct {
 	// loggedIn is the mode on whose order the newest epoch has the relays.
 	loggedIn int
+	// loggedOrder is the mode that the epochs have had as ordered since loggedOrderAt.
+	loggedOrder   int
+	loggedOrderAt time.Duration
 	// guardedBy is the mode for fire that it has reached with no switch to serve, for as long as that stays ordered and no switch forces its way.
 	guardedBy int
 }
@@ -35,6 +39,9 @@ func (z *zone) logFireDay(m *node.Modes) {
 		z.violate(invariants, z.part.now, "Reclosing: the feeder left %s for a transfer, though it was still ordered", z.ModeName(m.In))
 	}
 	z.loggedIn = m.In
+	if m.Ordered != z.loggedOrder {
+		z.loggedOrder, z.loggedOrderAt = m.Ordered, z.part.now
+	}
 	if slices.ContainsFunc(z.links, func(l *link) bool { return l.site.wish > 0 && z.hasFireDay(l.site) && z.serving(l.site) != z.goal }) {
 		z.steer(nil)
 	}

@@ -13,7 +13,7 @@ import (
 func (s *site) judgeLateMove(to plan.Position) {
 	for _, z := range s.zones() {
 		switch {
-		case s.position == plan.Home && to != plan.Home && s.asked < s.part.now: // a controller may open along with its request
+		case s.position == plan.Home && to != plan.Home:
 			z.judgeSettingOut(s)
 		case s.position != plan.Home && to == plan.Home && z.routes[z.needs(s)].Isolated:
 			z.judgeReturn(s)
@@ -24,8 +24,12 @@ func (s *site) judgeLateMove(to plan.Position) {
 // judgeSettingOut requires that no switchgear takes a zone from a mode for fire, of whose order its node has had time to hear.
 func (z *zone) judgeSettingOut(s *site) {
 	since := z.part.now - followWithin
-	if z.part.header.Virtual && z.Guard(z.ordered) != plan.Unguarded && z.orderedAt < since && z.quiet(since) && z.Base(z.serving(s)) != z.ordered {
-		z.violate(invariants, z.part.now, "Reclosing: %s set out %v after %s was ordered", s, (z.part.now - z.orderedAt).Round(time.Millisecond), z.ModeName(z.ordered))
+	if s.asked > since || z.part.burning.since(since) {
+		return // a controller may open along with its request, and the test bed puts that off during a fault
+	}
+	heard := z.part.header.Virtual && z.loggedOrderAt < since && z.onlyRelaysFail(since) && !s.away.since(since)
+	if fire := z.loggedOrder; heard && z.Guard(fire) != plan.Unguarded && z.Base(z.ModeFor(s.Index, z.loggedIn, fire)) != fire {
+		z.violate(invariants, z.part.now, "Reclosing: %s set out %v after %s was ordered", s, (z.part.now - z.loggedOrderAt).Round(time.Millisecond), z.ModeName(fire))
 	}
 }
 
