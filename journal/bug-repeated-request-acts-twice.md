@@ -12,6 +12,7 @@ In each case the key from `Epochrelay-Order` never reached the log. Standing ord
 
 - A standing order's words have the keys of its givings and cancellings. A known key only finishes its delivery.
 - A cancelling that `Epochrelay-Given` dates over 2 s before an order does not end that, even at an API that does not know its key.
+- A key that was cancelled is spent in every edition of its name. A test of this fix had repeated one at an API that drew a new edition. An order of an earlier version is known by its edition, which came from its key.
 - A request joins an unconfirmed one only if it has no other key.
 - A reinstatement's first step has the key, and a later bypass supersedes it. A bypass that is repeated after a reinstatement no longer answers that the relay is out.
 

@@ -12,7 +12,7 @@ A cancelling took every edition of the id that concerned any zone, whoever owned
 
 A cancelling picks only editions that its author may end. It leaves out an overdue one once the id has passed to a later order, and says where that still stands. `given_at` picks it on purpose, and the console's button sends that.
 
-A second plain cancelling gets `which_order`, since a repeat must not end the crew's guard. Refusing the id instead would have delayed today's protection for yesterday's sake.
+A second plain cancelling gets `which_order`, and so, after a test of this fix, does one that comes after the later order's end. That is since a repeat must not end the crew's guard. Refusing the id instead would have delayed today's protection for yesterday's sake.
 
 ## The cost
 

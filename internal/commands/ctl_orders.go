@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"net/url"
 	"os"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -64,9 +65,20 @@ func (f *modeFlags) call(args []string) (ctlCall, error) {
 	case f.preview:
 		return ctlCall{method: http.MethodPost, path: []string{"preview"}, body: body}, err
 	case body.ID != nil:
-		return ctlCall{method: http.MethodPut, path: []string{"orders", f.id}, body: body.Order}, err
+		return ctlCall{method: http.MethodPut, path: []string{"orders", f.id}, body: body.Order, toRepeat: f.fixedTimes(body.Order)}, err
 	}
 	return ctlCall{method: http.MethodPut, path: []string{"mode"}, body: body.Mode}, err
+}
+
+// fixedTimes gives each time that was counted from now as it was sent.
+func (f *modeFlags) fixedTimes(order api.Order) error {
+	fixed := func(flag, typed string, sent *string) error {
+		if sent == nil || !strings.HasPrefix(typed, "+") {
+			return nil
+		}
+		return fmt.Errorf("to repeat this order, give --%s %s in place of %s", flag, *sent, typed)
+	}
+	return errors.Join(fixed("at", f.at, order.At), fixed("until", f.until, order.Until))
 }
 
 // zones is nil for --all.

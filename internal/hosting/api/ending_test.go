@@ -89,3 +89,15 @@ func TestAnUnfinishedCancellingHasNoBearingOnAnothersOrderOfItsID(t *testing.T) 
 		require.False(t, c.isIn("F2", plan.FastTrip))
 	})
 }
+
+func TestCancellingAReusedIDJustTooLateLeavesTheOrderThatGuardsACrew(t *testing.T) {
+	onFireDay(t, func(t *testing.T, c *cluster) {
+		c.must("PUT", dailyOrder, c.firstFor(10*time.Second))
+		c.must("PUT", c.zone+"/hold"+longWait, "")
+		time.Sleep(12 * time.Second)
+		c.must("PUT", dailyOrder, fmt.Sprintf(`{"mode": "fast-trip", "zones": ["F2"], "until": %q}`, time.Now().Add(5*time.Second).Format(time.RFC3339)))
+		time.Sleep(6 * time.Second)
+		require.Equal(t, control.WhichOrder, c.call("DELETE", dailyOrder, "").code)
+		require.True(t, c.tripsFast())
+	})
+}

@@ -125,7 +125,8 @@ func (s *Server) stream(c *call) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	if f.Most = batch; f.After == 0 {
+	fresh := f.After == 0
+	if f.Most = batch; fresh {
 		f.After = s.Client.Events.Last()
 	}
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
@@ -133,6 +134,9 @@ func (s *Server) stream(c *call) (any, error) {
 		w.Header().Set("X-Accel-Buffering", "no") // or nginx may keep events back until its buffer is full
 		out, beat := http.NewResponseController(w), time.NewTicker(heartbeat)
 		defer beat.Stop()
+		if fresh { // its client can then resume, though it has had no event
+			fmt.Fprintf(w, "id: %d\n\n", f.After)
+		}
 		for s.credentials.Load().accessOf(r) >= Read {
 			page, grown := s.Client.Events.Read(f)
 			if len(page.Events) > 0 {

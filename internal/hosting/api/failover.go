@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"slices"
 	"strings"
@@ -46,21 +47,39 @@ func answered(err error) bool {
 // doAnywhere sends a request to one API after another, until one answers it.
 func (c *Client) doAnywhere(ctx context.Context, r *request) (io.ReadCloser, error) {
 	var failures error
+	sent := false
 	for left := len(c.endpoints); ; left-- {
 		e, err := c.choose(ctx, c.inUse.Load())
 		if err != nil {
 			return nil, errors.Join(failures, err)
 		}
 		if left == 0 { // all may be merely slow, so the last try runs its course
-			return c.doAt(ctx, e, r)
+			answer, err := c.doAt(ctx, e, r)
+			return answer, afterFailures(err, failures, sent)
 		}
 		answer, err := c.doWatched(ctx, e, r)
 		if answered(err) || ctx.Err() != nil {
-			return answer, err
+			return answer, afterFailures(err, failures, sent)
 		}
+		op, failed := errors.AsType[*net.OpError](err)
+		unsent := failed && op.Op == "dial"
+		sent = sent || !unsent && (r.method == http.MethodPut || r.method == http.MethodDelete)
 		e.readyAt.Store(new(time.Time))
 		failures = errors.Join(failures, err)
 	}
+}
+
+// afterFailures keeps an API's own refusal from saying that nothing was done, if an earlier API may have taken the order.
+func afterFailures(err, failures error, sent bool) error {
+	refusal, refused := errors.AsType[*control.Refusal](err)
+	if !refused || !sent || len(refusal.Zones) > 0 {
+		return err
+	}
+	status := StatusOf(refusal.Code)
+	if byAZone := status == http.StatusConflict && refusal.Code != late; byAZone || status == http.StatusGatewayTimeout {
+		return err
+	}
+	return control.Refuse(control.NotCertified, "the order MAY HAVE BEEN CARRIED OUT by an API whose answer was lost: %v. The next refused it: %v", failures, err)
 }
 
 // doWhereHeard repeats a request that has timed out, at each API that hears a zone which the one in use does not.

@@ -112,3 +112,28 @@ func TestARepeatUndoesNeitherALaterBypassNorALaterReinstatement(t *testing.T) {
 		require.Equal(t, name, c.shown().Bypassed)
 	})
 }
+
+func TestARepeatAtAnAPIThatNeverKnewTheOrderDoesNotUndoItsCancelling(t *testing.T) {
+	withTwoAPIs(t, func(t *testing.T, c *twoAPIs) {
+		heal := c.network.cut(operator)
+		c.must("PUT", redFlag, c.firstOnly())
+		require.Empty(t, c.keyed(1, "again", "PUT", redFlag, c.firstOnly()))
+		c.must("DELETE", redFlag, "")
+		require.Equal(t, control.NotCertified, c.keyed(0, "again", "PUT", hastyRedFlag, c.firstOnly()))
+		heal()
+		c.throughout(5*time.Second, "normal", c.onLadders)
+		require.Empty(t, c.standingOrders())
+	})
+}
+
+func TestAnOrderThatFollowsOneThatTimedOutHasEveryRelayReadAgain(t *testing.T) {
+	withTwoAPIs(t, func(t *testing.T, c *twoAPIs) {
+		c.network.spoil(50*time.Millisecond, 51*time.Millisecond, 0)
+		require.Equal(t, control.NotCertified, c.call("PUT", c.zone+"/mode?wait=100ms", fastTrip).code)
+		c.network.spoil(time.Millisecond, 2*time.Millisecond, 0)
+		time.Sleep(7 * time.Second)
+		require.True(t, c.tripsFast())
+		c.network.cut(node.Relay(0, 0))
+		require.Equal(t, control.NotFinished, c.call("PUT", c.zone+"/mode?wait=1s", fastTrip).code)
+	})
+}

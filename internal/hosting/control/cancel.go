@@ -104,14 +104,14 @@ func (d *Client) meantBy(r CancelRequest, editions []operator.Known, read uint64
 	overdue := those(own, func(k operator.Known) bool { return timeIsUp(k) && !k.Cancelled() })
 	replaced := those(overdue, func(old operator.Known) bool {
 		return slices.ContainsFunc(editions, func(k operator.Known) bool {
-			return r.mayEnd(k) && k.Said > old.Said && (k.Cancelled() || !timeIsUp(k))
+			return r.mayEnd(k) && k.Said > old.Said && k.Until != old.Until
 		})
 	})
 	switch meant := those(own, func(k operator.Known) bool { return !among(replaced, k.Note) }); {
 	case len(meant) > 0:
 		return meant, nil
 	case len(own) > 0:
-		return nil, Refuse(WhichOrder, "the last order %s is cancelled already, and nothing more is. %s", r.ID, strings.Join(d.stillStanding(own), ". "))
+		return nil, Refuse(WhichOrder, "the last order %s has ended already, and nothing more is cancelled. %s", r.ID, strings.Join(d.stillStanding(own), ". "))
 	case len(open) > 0:
 		last = open[len(open)-1]
 	case last.Cancelled() || r.mayEnd(last):

@@ -60,8 +60,8 @@ func (c *cancellings) ending(order wire.Note) (wire.Note, bool) {
 
 // have reports whether any has the word of a request.
 func (c *cancellings) have(key uint64) bool {
-	for _, kept := range c.Of {
-		if kept.Words.Has(key) {
+	for edition, kept := range c.Of {
+		if kept.Words.Has(key) || edition == editionBy(key) {
 			return true
 		}
 	}

@@ -42,12 +42,14 @@ func (r ModeRequest) note(list orderList, key uint64) wire.Note {
 	for _, z := range list.all() {
 		zones = append(zones, z.plan.Index)
 	}
-	edition := 1 + key%wire.MaxBase
 	return wire.Note{
 		Hold: wire.Hold{Subject: wire.StandingOrder}, Author: r.Author, ID: r.ID,
-		Terms: wire.Terms{Edition: edition, Mode: r.Mode, Zones: wire.SetOf(zones...), All: r.Zones == nil, From: millis(r.From), Until: millis(r.Until), Turn: r.Turn, Change: r.Change},
+		Terms: wire.Terms{Edition: editionBy(key), Mode: r.Mode, Zones: wire.SetOf(zones...), All: r.Zones == nil, From: millis(r.From), Until: millis(r.Until), Turn: r.Turn, Change: r.Change},
 	}
 }
+
+// editionBy is the edition of an order that a request is the first to give. An earlier version kept no more of its key.
+func editionBy(key uint64) uint64 { return 1 + key%wire.MaxBase }
 
 // GiveOrder gives an order that stands. It waits for the feeders that can follow it now, and the rest do so by themselves.
 func (d *Client) GiveOrder(ctx context.Context, request ModeRequest) (Ordering, error) {
@@ -142,7 +144,7 @@ func (d *Client) withID(id string) []operator.Known {
 
 // withKey returns those of some editions that a request has been about.
 func withKey(editions []operator.Known, key uint64) []operator.Known {
-	return those(editions, func(k operator.Known) bool { return k.Words.Has(key) })
+	return those(editions, func(k operator.Known) bool { return k.Words.Has(key) || k.Edition == editionBy(key) })
 }
 
 func those(editions []operator.Known, fits func(operator.Known) bool) []operator.Known {

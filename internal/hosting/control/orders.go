@@ -38,9 +38,13 @@ func wordsOf(order wire.Ask) wire.Ask {
 	return order
 }
 
-// standsFor reports whether an order has the same words, and no other key that the log must have.
+// standsFor reports whether an order has the same words, and no other key that the log must have. A new order for a mode
+// has every relay read again, so only its key shows it to be a repeat.
 func (u *unconfirmed) standsFor(order wire.Ask, key uint64) bool {
-	sameKey := key == 0 || u.Dating == nil || u.Dating.Key == key
+	sameKey := u.Dating == nil || u.Dating.Key == key
+	if key == 0 {
+		sameKey = order.Mode == nil
+	}
 	return sameKey && reflect.DeepEqual(wordsOf(u.Ask), wordsOf(order))
 }
 

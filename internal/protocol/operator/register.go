@@ -26,7 +26,7 @@ type Register map[uint64]Known
 
 // Read returns the register after each zone's book. It keeps an order that none has yet, and a cancelling that one still needs.
 func (r Register) Read(books ...ledger.Book) Register {
-	next, cancellings := Register{}, lastCancellings{}
+	next, cancellings := Register{}, cancellingsByName{}
 	for edition, known := range r {
 		if known.Unsaved {
 			next[edition] = known
@@ -45,13 +45,16 @@ func (r Register) Read(books ...ledger.Book) Register {
 		}
 	}
 	for edition, known := range next {
-		switch last := cancellings[known.Name()]; {
+		switch last := cancellings.of(known.Note); {
 		case known.Ended() || last == nil:
 		case known.Unsaved && known.Waives() && r.lacks(last): // no clock may say that it came later, since it ends a fast trip
 			delete(next, edition)
 		case !last.Overrules(known.Note):
 		case known.Unsaved:
 			delete(next, edition)
+		case last.Spends(known.Note):
+			known.Note = known.Cancelling(last.Lifter)
+			next[edition] = known
 		default:
 			known.Note = settle(known.Note, books)
 			next[edition] = known
@@ -66,16 +69,34 @@ func (r Register) lacks(cancelling *wire.Note) bool {
 	return !known.Ended() || known.Said < cancelling.Said
 }
 
-// lastCancellings has the latest under each name.
-type lastCancellings map[wire.OrderName]*wire.Note
+type cancellingsByName map[wire.OrderName]map[uint64]*wire.Note
 
-func (l lastCancellings) take(note *wire.Note) {
+// take keeps the latest of each edition.
+func (c cancellingsByName) take(note *wire.Note) {
 	if !note.Unwanted() {
 		return
 	}
-	if last := l[note.Name()]; last == nil || note.Said > last.Said {
-		l[note.Name()] = note
+	editions := c[note.Name()]
+	if editions == nil {
+		editions = map[uint64]*wire.Note{}
+		c[note.Name()] = editions
 	}
+	if last := editions[note.Edition]; last == nil || note.Said > last.Said {
+		editions[note.Edition] = note
+	}
+}
+
+// of returns the one that has spent an order's requests, or else the latest of its name, or nil.
+func (c cancellingsByName) of(order wire.Note) (last *wire.Note) {
+	for _, note := range c[order.Name()] {
+		if note.Spends(order) {
+			return note
+		}
+		if last == nil || note.Said > last.Said {
+			last = note
+		}
+	}
+	return last
 }
 
 // settle says what becomes of a logged order whose name has been cancelled since, at an API that had not heard of it.

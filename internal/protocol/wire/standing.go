@@ -73,7 +73,12 @@ func (n Note) Unwanted() bool { return n.Cancelled() || n.CancelledAgain() }
 
 // Overrules reports whether a note shows that an order's name was cancelled after the order was last given.
 func (n Note) Overrules(order Note) bool {
-	return n.Said > order.Said && n.Unwanted() && n.Name() == order.Name()
+	return n.Unwanted() && n.Name() == order.Name() && (n.Said > order.Said || n.Spends(order))
+}
+
+// Spends reports whether a note has ended every request that gave an order, though perhaps in another edition.
+func (n Note) Spends(order Note) bool {
+	return n.Unwanted() && order.Words.stand(nil) && !order.Words.stand(n.Words)
 }
 
 // Outdates reports whether a note on a standing order changes another on the same: it has a new giving, or it

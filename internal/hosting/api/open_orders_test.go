@@ -1,0 +1,51 @@
+package api_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/epochrelay/epochrelay/internal/files/bugtest"
+	"github.com/epochrelay/epochrelay/internal/hosting/control"
+	"github.com/epochrelay/epochrelay/internal/protocol/ledger"
+)
+
+func TestACancellingEndsAnOrderThatOnlyACutOffAPIHas(t *testing.T) {
+	bugtest.Open(t, "the order outlasts its cancelling")
+	withTwoAPIs(t, func(t *testing.T, c *twoAPIs) {
+		heal := c.network.cut(operator)
+		require.Equal(t, control.NotCertified, c.keyed(0, "give", "PUT", hastyRedFlag, fastTrip))
+		c.keyed(1, "end", "DELETE", redFlag, "")
+		heal()
+		time.Sleep(5 * time.Second)
+		require.Empty(t, c.standingOrders(), "the order outlasts its cancelling")
+	})
+}
+
+func TestARepeatThatTheZoneHasForgottenLiftsNoNewerHold(t *testing.T) {
+	bugtest.Open(t, "the newer hold is lifted")
+	withTwoAPIs(t, func(t *testing.T, c *twoAPIs) {
+		hold := c.zone + "/hold" + longWait + "&by=Ada"
+		c.must("PUT", hold, "")
+		require.Empty(t, c.keyed(1, "done", "DELETE", hold, ""))
+		for i := range ledger.KeptPast + 1 {
+			c.must("DELETE", fmt.Sprint(hold, i), "")
+		}
+		c.must("PUT", hold, "")
+		c.keyed(1, "done", "DELETE", hold, "")
+		require.True(t, *c.shown().Held, "the newer hold is lifted")
+	})
+}
+
+func TestAnOrderEndsWithNoAPIThoughItsZoneHasBeenWithoutALeader(t *testing.T) {
+	bugtest.Open(t, "the order is overdue")
+	onFireDay(t, func(t *testing.T, c *cluster) {
+		c.must("PUT", redFlag, between(0, 15*time.Second))
+		c.without(operator)
+		c.without(c.agents()...)()
+		time.Sleep(25 * time.Second)
+		require.True(t, c.onLadders(), "the order is overdue")
+	})
+}
