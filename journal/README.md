@@ -194,6 +194,7 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 | [`plan --after` made a plan that could not be rolled out](bug-after-plan-has-no-order.md) | `TestAPlanThatIsMadeAfterAnotherHasASafeOrder` |
 | [`amend` moved a relay unproven](bug-amend-moves-a-relay.md) | `TestAnAmendmentDoesNotMoveARelay` |
 | [The documented upgrade kept an unsafe scheme and an old proof](bug-an-upgrade-keeps-an-unsafe-plan.md) | `TestAFeederWithAnOutdatedProofNeedsAttention`, `TestAnOutdatedProofIsMarkedUntilItsTableIsVerified`, `TestPairsAreOrderedOnlyIfTheSchemeIsNamed` |
+| [Wrong answers after a lost one](bug-answers-after-a-lost-one.md) | `TestAnOrderThatFollowsOneThatTimedOutHasEveryRelayReadAgain`, `TestAnOrderWithARelativeTimeSaysHowToRepeatIt` |
 | [Three answers gave a leave that the zone had not](bug-answers-that-give-leave.md) | `TestADeclinedRestorationSaysWhileItsSectionMustStayOpen`, `TestAMachineHasNoPermitOnAnOldViewOfItsIsland`, `TestAMachineHasNoPermitWhileTheNodeOfAnIslandThatShedsItIsSilent`, `TestARepeatGivesNoLeaveToCloseThatAFirstRequestWouldNotGet` |
 | [Any write passed for travel](bug-any-write-passed-for-travel.md) | `TestOnlyItsOwnOpeningExcusesOpenSwitchgearForGoingUnread` |
 | [The API listed a lost hold as standing](bug-api-keeps-a-lost-book.md) | `TestALogThatWasPutBackAndHasCountedAsFarAgainIsSeen`, `TestARepeatedHoldHasOneIDThoughItWasSentToOnlyOneOfItsZones`, `TestAStatusThatIsNotKnownIsNull`, `TestAnIdentityThatComesWithAReloadGoesOnTheDisk` |
@@ -257,6 +258,7 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 | [A cancelling that had failed ended a later order](bug-failed-cancelling-ends-a-later-order.md) | `TestACancellingThatFailedEndsNoRepeatThatItNeverSaw` |
 | [A relay whose logic had failed kept its pass](bug-failed-logic-keeps-its-pass.md) | `TestAFallbackThatIsMissedWhileTheNodeIsDownRevokesThePass`, `TestAMemoryThatIsLostOrEmptyTrustsNothing`, `TestAMissedFallbackOutlastsARestartUntilTheLogHasIt`, `TestANodeThatStartsBesideADeadLogicRevokesItsPass`, `TestARefusedWriteExcusesNoMissedFallback`, `TestFallbacksWhileTheNodeIsDownCountAgainstTheBudget`, `TestNodesThatShareADataFolderKeepTheirOwnFacts`, `TestTheDailyBudgetOutlastsARestart`, `TestTheFirstEarlyFallbackEndsThePass` |
 | [A failed `reinstate` undid a later choice](bug-failed-reinstate-stays-armed.md) | `TestAReinstateThatHasFailedUndoesNoLaterChoice`, `TestAReinstateThatNeverSetItsRelayUndoesNoLaterChoice` |
+| [A lost log dropped a fast trip during an island](bug-fast-trip-lost-in-an-island.md) | `TestAFastTripOutlastsALogThatIsLostInAnIsland` |
 | [What fast trip got wrong on feeders unlike the generated ones](bug-fast-trip-on-other-feeders.md) | `TestAFeederThatTripsAtOnceInNormalGetsAFastTripForFainterFaults`, `TestAFuseThatHasClearedSparesTheOneBeforeIt`, `TestARemedyNamesAllThatKeepsARelayFromChangingGroup`, `TestAStoredFastTripThatLeavesItsSlowestRelayAsItWasIsNone`, `TestAnOrderForFastTripReachesTheZonesThatOnlyStopReclosing` |
 | [A simulated fence came and went](bug-fence-comes-and-goes.md) | `TestALostWriteCostsTheWaitOnlyWithNoFence`, `TestRegressions`, `TestRelay` |
 | [A remembered fence outlived its rollout](bug-fence-outlives-its-rollout.md) | `TestAnAbandonmentFollowsAGatewayToAnotherMachine`, `TestTheLastStepWaitsForAGatewayThatIsStillFenced` |
@@ -425,6 +427,7 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 | [Switchgear on an old disk carried out an order from before a lockout](bug-switch-order-and-an-old-disk.md) | `TestALockoutThatNoZoneHeardOfOutlastsAClosingByHand`, `TestALoggedOrderMovesNothingAfterARestartWhileItsWithdrawalIsHeldUp`, `TestAWithdrawnTieStaysClosedWhateverKeepsItsRelaysFromGoingBack`, `TestAnOrderEndsWithARestartOfItsGateway` |
 | [A run that would exhaust the threads was not refused](bug-threads-under-cgo.md) | `TestLarkspurFitsTheUsualThreadsOnlyWithoutCgo` |
 | [A tie closed in fast trip through a relay that reclosed](bug-tie-from-a-partial-fast-trip.md) | `TestATieFromFastTripNeedsTheRelaysOfThatTooToBeHeard` |
+| [A tie made a feeder in `fast-trip-head` reclose](bug-tie-from-fast-trip-head.md) | `TestATieThatIsClosedByHandMakesNoFeederInFastTripHeadReclose` |
 | [A timed end restored reclosing on a held feeder](bug-timed-end-on-a-held-feeder.md) | `TestAHoldCallsBackNoOrderOfAnEarlierDay`, `TestAHoldCallsBackTheOrderThatWonThoughAnotherEndedLast` |
 | [An event was told twice, or an order never](bug-told-twice-or-never.md) | `TestAnOrderIsLoggedBeforeItsAnswer`, `TestSwitchesAreToldOnceThoughAnOrderWaited` |
 | [A tie closed with no new order after 8 s unread](bug-travel-excuses-an-outage.md) | `TestOnlyTravelThatIsSeenExcusesAnOpeningThatShowsLate` |

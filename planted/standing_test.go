@@ -5,7 +5,7 @@ var (
 	plainIsTaken          = change{"zone", "if !d.modes.unknown() && Opposes(", "if false && Opposes("}
 	plainWins             = change{"zone", "mo.plain = mode\n\tmo.follow(mo.standing)", "mo.plain, mo.ordered = mode, mode"}
 	forgetThePlainOrder   = change{"zone", "mo.standing = standing", "if mo.standing = standing; len(standing) > 0 {\nmo.plain = 0\n}"}
-	orderEndsASwitch      = change{"zone", "if mo.switches.serving() {\n\t\treturn mo.switches.served()", "if mo.switches.serving() && len(mo.standing) == 0 {\n\t\treturn mo.switches.served()"}
+	orderEndsASwitch      = change{"zone", "if mo.switches.serving() {\n\t\treturn mo.zone.FirstGoal(", "if mo.switches.serving() && len(mo.standing) == 0 {\n\t\treturn mo.zone.FirstGoal("}
 	leaveUnderASwitch     = change{"zone", "if !mo.switches.away {\n", "if !mo.switches.away || len(mo.standing) > 0 {\n"}
 	refuseOnATie          = change{"zone", "if ask.Standing != nil {", "if ask.Standing != nil && (d.modes.switches.serves == 0 || ask.Standing.Lifted != 0) {"}
 	endByAnyClock         = change{"zone", "d.hasCome(now, order.Until, day.Sure)", "d.hasCome(now, order.Until, day.Latest)\nday.Sure = day.Latest"}

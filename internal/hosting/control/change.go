@@ -67,7 +67,7 @@ func (z *zone) goal() int {
 	m := z.view.Modes
 	if i := z.served(); i >= 0 {
 		if s := &z.view.Sites[i]; s.Saved.Status.Connected && s.Course.State != node.Void || s.Position == plan.Away {
-			return z.plan.ModeFor(m.Serves.Index(), m.In, m.Ordered)
+			return z.plan.FirstGoal(m.In, z.plan.ModeFor(m.Serves.Index(), m.In, m.Ordered))
 		}
 	}
 	return m.Ordered

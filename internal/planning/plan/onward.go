@@ -73,6 +73,9 @@ func (z *Zone) ModeFor(site, in, ordered int) int {
 	if z.IsFor(in, site) {
 		return in
 	}
+	if fast, _ := z.ModeNamed(FastTrip); z.Extends(in, fast) {
+		in = fast // the way there does not reclose
+	}
 	if onward := z.ModeFrom(in, site); onward != 0 && ordered != 0 {
 		return onward
 	}
@@ -91,4 +94,12 @@ func (z *Zone) validateBase(m *Mode) error {
 		return errors.New("starts from another mode, and has no like one that starts from normal")
 	}
 	return nil
+}
+
+// FirstGoal is a switch's mode, or the fast trip that it starts from, if a zone in another mode for fire must cross to that first.
+func (z *Zone) FirstGoal(in, mode int) int {
+	if z.Crosses(in, z.Base(mode)) {
+		return z.Base(mode)
+	}
+	return mode
 }

@@ -123,10 +123,8 @@ func (r *Replica) found(now node.Time, t *tally) {
 	state.Modes.Doubted = cmp.Or(f.modes.Doubted, left.Modes.Out, left.Modes.Doubted)
 	state.Notes = ledger.Carried(left, holds)
 	state.Holds = state.Notes.Holds()
-	state.Modes.Standing, state.Modes.Plain = len(state.Notes.Followed()) > 0, 0
-	if state.Modes.Standing {
-		state.Modes.Plain = cmp.Or(f.modes.Plain, left.Modes.LastPlain())
-	}
+	state.Modes.Plain = cmp.Or(f.modes.Plain, left.Modes.LastPlain())
+	state.Modes.Standing = len(state.Notes.Followed()) > 0 || state.Modes.Plain != 0
 	r.adopt(&durable{index: f.at, logTerm: f.at, state: state}, f.at)
 	for _, id := range r.others {
 		r.serve(now, id, new(wire.Recover))

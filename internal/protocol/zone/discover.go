@@ -118,6 +118,9 @@ func (mo *modes) takeUp(g switching.Reading, order, goal int) {
 	// A standing order that explains the mode can still end it. Otherwise the mode stays, as if it had been ordered with no ID.
 	explained := !isOrder && slices.Contains(mo.standing, cmp.Or(ordered, goal))
 	mo.certainty, mo.ordered = certain, ordered
+	// A switch's groups show nothing of what was ordered, so there a remembered order for fire stays.
+	hidden := goal != 0 && ordered == 0 && plan.ForFire(mo.zone.ModeName(mo.plain))
+	explained = explained || hidden
 	if !explained {
 		mo.plain = mo.ordered
 	}

@@ -71,7 +71,7 @@ func (mo *modes) next() node.Modes {
 		Unknown: mo.unknown(), Stated: mo.certainty == stated, Doubted: mo.doubted,
 		Serves: mo.switches.serves, Away: mo.switches.away, Locked: mo.switches.locked,
 	}
-	if len(mo.standing) > 0 {
+	if len(mo.standing) > 0 || mo.unknown() && mo.plain != 0 {
 		m.Standing, m.Plain = true, mo.plain
 	}
 	return m
@@ -165,7 +165,7 @@ func (mo *modes) newChange(mode int) *switching.Change {
 // goal is the mode that the zone is making for.
 func (mo *modes) goal() int {
 	if mo.switches.serving() {
-		return mo.switches.served().modeIn(mo)
+		return mo.zone.FirstGoal(mo.in, mo.switches.served().modeIn(mo))
 	}
 	return mo.ordered
 }
