@@ -24,14 +24,14 @@ Shrunk cases are in `internal/testbed/search/testdata/open`. Only the first caus
 
 **An island that [forms as it is withdrawn](bug-island-forms-as-it-is-withdrawn.md):** 110028603.
 
-**Metered nodes behind NAT** (`TestAMeteredNodeBehindNATIsFoundAfterAnOutage`). Nine seeds broke convergence, or left an island unfollowed: 110071649, 110073560, 110080918, 110083700, 110107802, 110123077, 110128485, 110144878 and 110058493.
+**Metered nodes behind NAT** ([since fixed](bug-metered-node-is-found-late.md)). Nine seeds broke convergence, or left an island unfollowed: 110071649, 110073560, 110080918, 110083700, 110107802, 110123077, 110128485, 110144878 and 110058493.
 Each has such nodes, and agents that were cut off or lost their disks. We ran the first three with only NAT and with only metering, and all then passed.
 110163624, 110170553 and 110176078 have such nodes too, and pass without NAT. We did not shrink them.
 Our guess is that the leader has no route to the node, which tries only one peer every 4.6 s.
 
-**A late move of such a relay** (`TestAMeteredRelayBehindNATMovesInTimeAfterAnOutage`). In 110142889 one takes over 500 ms, 5 s after every agent has restarted. It needs both NAT and metering, so the cause may be the same.
+**A late move of such a relay** ([since fixed](bug-metered-node-is-found-late.md)). In 110142889 one takes over 500 ms, 5 s after every agent has restarted. It needs both NAT and metering, so the cause may be the same.
 
-**A deaf leader on metered links** (`TestAMeteredZoneHealsAfterItsLeaderGoesDeaf`). In 110161450 each leader stops hearing the field for good. Others are elected, but the checker never counts the zones as healed. It does without metering. We do not know whether the product or the checker is wrong.
+**A deaf leader on metered links** ([since fixed](bug-metered-node-is-found-late.md)). In 110161450 each leader stops hearing the field for good. Others are elected, but the checker never counts the zones as healed. It does without metering. We do not know whether the product or the checker is wrong.
 The shrinker turned the cut into a full one, which fails for the plain reason that it never ends. The kept case has the drawn cut.
 
 **Fast trip after late writes** ([since fixed](bug-reclosing-beside-a-person.md)). In 110131798, writes to three relays of a feeder land late, after an order for fast trip has been taken back. Fast trip is ordered again 21 s later, and the head relay still recloses after 5 s.

@@ -32,6 +32,8 @@ const (
 type knocks struct {
 	last node.Time
 	gap  time.Duration
+	// unsureUntil ends the time in which the peer may have lost this node, and is knocked at as if the link were free.
+	unsureUntil node.Time
 }
 
 // heardAfter takes in the time between two of a peer's datagrams. If a busy peer falls quiet, the path may be lost, so it is soon tried.
@@ -90,10 +92,10 @@ func (p *peer) knockDue() node.Time { return p.tried() + p.knocks.gap }
 
 func (l *Link) knock(now node.Time, p *peer) {
 	longest := longestGap
-	if l.cfg.Metered {
+	if l.cfg.Metered && now >= p.knocks.unsureUntil {
 		longest = longestMeteredGap
 	}
-	p.knocks = knocks{now, min(longest, max(firstGap, 2*p.knocks.gap))}
+	p.knocks.last, p.knocks.gap = now, min(longest, max(firstGap, 2*p.knocks.gap))
 	for i := range p.secrets {
 		l.datagram = binary.BigEndian.AppendUint32(l.datagram[:0], uint32(l.cfg.ID))
 		l.datagram = append(l.datagram, p.secrets[i].knockTag(l.datagram)...)
@@ -146,10 +148,13 @@ func (l *Link) Summon(now node.Time, zone int) {
 	}
 }
 
-// answerProbe gives a peer something fresh to follow. The others have probably lost this node too.
+// answerProbe gives a peer something fresh to follow. The others have probably lost this node too, and may be out of reach for a while.
 func (l *Link) answerProbe(now node.Time, p *peer) {
 	l.Send(now, p.id, nil)
 	l.knockSoon()
+	for _, other := range l.peers {
+		other.knocks.unsureUntil = now + longestMeteredGap
+	}
 }
 
 // greetBoot answers a peer's new boot, which may not know this one yet. For that reason its probe, if it sent one, could not be accepted.

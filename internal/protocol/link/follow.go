@@ -16,6 +16,7 @@ func (l *Link) elsewhere(p *peer) bool { return l.cfg.Routes != nil && l.cfg.Rou
 func (l *Link) follow(now node.Time, p *peer, h *header) {
 	if l.elsewhere(p) && now-h.sentAfter(now) <= freshWithin {
 		l.cfg.Routes.Follow(p.id)
+		l.seal(p, p.probe(now), nil) // it cannot tell that it has moved, and its other peers have lost it
 	}
 }
 

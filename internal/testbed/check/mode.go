@@ -175,11 +175,12 @@ func (z *zone) objections(mode int, also any) (found []objection) {
 	counts := func(r int) bool { return !z.relays[r].out.on || everyRelay && !z.relays[r].bypassed.on }
 	for i := range z.relays {
 		r := &z.relays[i]
-		if steps[i] = w.step(i, r.resting); steps[i] < 0 && counts(i) {
+		resting := z.countsAs(r, w)
+		if steps[i] = w.step(i, resting); steps[i] < 0 && counts(i) {
 			objectf("Unproven: %s was on group %d", r, r.resting)
 			return found // it is on another route altogether
 		}
-		moved = moved || r.resting != w.paths[i][0] && counts(i)
+		moved = moved || resting != w.paths[i][0] && counts(i)
 	}
 	lacking := -1
 	for m, move := range w.Moves {
@@ -220,6 +221,16 @@ func (z *zone) objections(mode int, also any) (found []objection) {
 		}
 	}
 	return found
+}
+
+// countsAs is a relay's default on a route. People may have put others on a route that lacks its one-shot copy of normal's.
+func (z *zone) countsAs(r *relay, w *route) plan.Group {
+	for mode := 1; z.manned.on && !r.out.on && w.step(r.index, r.resting) < 0 && mode < len(z.routes); mode++ {
+		if z.OneShotStep(mode, r.index) == r.resting {
+			return r.top
+		}
+	}
+	return r.resting
 }
 
 // objects gives the first objection to a route in words, or "".

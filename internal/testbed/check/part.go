@@ -68,6 +68,7 @@ func (p *part) Add(r *history.Record) {
 		p.reject("machine %d has no measured clock error", r.Machine)
 		return
 	}
+	p.sweepUntil(r.At)
 	p.runRetries(r.At)
 	if !p.ended {
 		p.now = r.At
@@ -149,6 +150,15 @@ func (p *part) take(r *history.Record) {
 	case history.Load:
 	default:
 		p.unexpected(r)
+	}
+}
+
+// sweepUntil makes the sweeps that fall in a long time with no record, as on quiet metered links.
+func (p *part) sweepUntil(at time.Duration) {
+	for ; !p.ended && p.nextSweep != 0 && p.nextSweep+sweepEvery < at; p.nextSweep += sweepEvery {
+		p.runRetries(p.nextSweep)
+		p.now = p.nextSweep
+		p.sweep()
 	}
 }
 
