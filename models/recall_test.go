@@ -7,6 +7,7 @@ func recallChecks() []check {
 
 		{memories, "WITHOUT=ACCOUNT_IN_A_CHANGE", invented},
 		{memories, "WITHOUT=ACCOUNT_FROM_LAST_STEP", invented},
+		{memories, "WITHOUT=STEPS_IN_LOG", invented},
 		{memories, "WITHOUT=ORIGIN_IN_LOG", invented},
 		{memories, "WITHOUT=COPY_HAS_NO_PLACE", invented},
 		{memories, "WITHOUT=NEWER_MEMORY_DECIDES", undone},

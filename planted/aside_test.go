@@ -22,6 +22,7 @@ var asideRules = []rule{
 	without("BACK_FROM_ASIDE", "switching/ARelayThatIsHeldUpStepsAsideAndGoesEitherWayFromThere", stayAside),
 	without("ASIDE_BESIDE_A_PERSON", "ReclosingStopsBesideAPerson", change{"zone", "to == pe.zone.OneShotStep(pe.modes.in, r)", "false"}),
 	without("ONLY_ASIDE_BESIDE_A_PERSON", "ReclosingStopsBesideAPerson", change{"zone", "to == pe.zone.OneShotStep(pe.modes.in, r)", "true"}),
+	without("STEPS_IN_LOG", "AMoveThatALeaderHasReadInventsNoPersonAfterAPowerCut", change{"zone", "pe.movedOn(now, pe.log.saved.Origin)", "pe.log.saved.Origin"}),
 	without("COUNTDOWN_ENDS_LEASES", "zone/NoLeaseIsGrantedWhileALaterLeaderMayCountOnTheirEnd", change{"zone", "return g.saved.Countdowns.Leases.Set || ", "return "}),
 	without("PROPOSAL_ENDS_LEASES", "zone/NoLeaseIsGrantedWhileALaterLeaderMayCountOnTheirEnd", change{"zone", " || g.flight != nil && g.flight.Countdowns.Leases.Set", ""}),
 }

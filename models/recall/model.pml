@@ -13,6 +13,7 @@
 #define NEWER_MEMORY_DECIDES 4
 #define AGREEING_MEMORY_DECIDES 5
 #define COPY_HAS_NO_PLACE 6
+#define STEPS_IN_LOG 7
 
 /* Situations. */
 #define OLD_MEMORY_MEETS_NEW_LEADER 1
@@ -74,6 +75,9 @@ init {
 			when(!open, origin = goal; originEpoch = epoch);
 			open = 1; goal = !goal; epoch++
 		:: epoch < EPOCHS && open && may == 1 << goal -> open = 0; moved = 0; originEpoch = 0; epoch++
+		:: epoch < EPOCHS && open && sure && ONLY && may != 1 << origin -> /* a stalled change logs a step that has been read */
+			when(RULE(STEPS_IN_LOG), origin = !origin; originEpoch = epoch + (origin == goal));
+			moved = 0; epoch++
 		:: open && sure && may == 1 << !goal -> /* a step, which may be lost */
 			when(RULE(ACCOUNT_FROM_LAST_STEP), left = !goal; until = epoch);
 			may = BOTH; when(up, granted = goal; grantEpoch = epoch)

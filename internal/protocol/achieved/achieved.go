@@ -132,9 +132,9 @@ func (s Standing) With(more Shortfall) Standing {
 	return s
 }
 
-// Mode is the one word that is true of the whole feeder. As in normal itself, single relays make no exception to normal.
+// Mode is the one word that is true of the whole feeder. A feeder that gets nothing of its order is simply in normal.
 func (s Standing) Mode() string {
-	if s.Gives != plan.Normal && slices.ContainsFunc(s.Shortfalls, func(f Shortfall) bool { return f.Relay != "" }) {
+	if (s.Gives != plan.Normal || s.Ordered == plan.Normal) && slices.ContainsFunc(s.Shortfalls, func(f Shortfall) bool { return f.Relay != "" }) {
 		return Partial
 	}
 	return s.Gives

@@ -59,6 +59,8 @@ type Origin struct {
 	Epoch uint64
 	// Groups has each relay's default as of then, or Inactive if that was not known.
 	Groups []plan.Group
+	// Later, unless it is empty, has for each relay how many more epochs are known not to have taken it off that.
+	Later []uint64
 }
 
 // Manned stands in Chosen for a relay that a person has, on a group that needs no release. No relay has such a group.
@@ -112,8 +114,9 @@ func (e *Entry) Fields(c *codec.Codec) {
 	}
 	codec.Whole(c, &e.Began)
 	chosen, origin, preceded := len(e.Chosen) > 0, e.Origin.Epoch != 0, len(e.Precedents) > 0
+	later := len(e.Origin.Later) > 0
 	hazards, counting := len(e.Hazards) > 0, e.Countdowns != Countdowns{}
-	codec.Flags(c, &old.declined, &chosen, &origin, &preceded, &hazards, &e.Unbriefed, &counting)
+	codec.Flags(c, &old.declined, &chosen, &origin, &preceded, &hazards, &e.Unbriefed, &counting, &later)
 	wire.Modes(c, &e.Modes)
 	if v == 2 {
 		codec.List(c, &old.notes, wire.NoteHead)
@@ -149,6 +152,10 @@ func (e *Entry) Fields(c *codec.Codec) {
 	}
 	if hazards {
 		codec.List(c, &e.Hazards, hazardFields)
+	}
+	if later {
+		codec.Plain(c, &e.Origin.Later, codec.Whole)
+		c.Require(len(e.Origin.Later) == len(e.Origin.Groups))
 	}
 	if counting {
 		e.Countdowns.fields(c)

@@ -24,6 +24,8 @@ func (l *Leader) propose(now node.Time) {
 	due = due || absent != l.log.saved.Absent || l.desk.unbriefed != l.log.saved.Unbriefed
 	seen := hazards{l.leases}.logged()
 	due = due || !slices.Equal(seen, l.log.saved.Hazards) || l.modes.countdowns.due(now)
+	origin := l.people.origin(now)
+	due = due || !slices.Equal(origin.Groups, l.log.saved.Origin.Groups)
 	reported := false
 	for i := range l.sites.all {
 		reported = reported || l.sites.due(now, i)
@@ -39,7 +41,7 @@ func (l *Leader) propose(now node.Time) {
 	if !due && !reported {
 		return
 	}
-	entry := &ledger.Entry{Holds: l.desk.holds, Modes: l.modes.next(), Chosen: chosen, Released: releases, Origin: l.people.origin(), Switches: logged, Passes: l.desk.newPasses()}
+	entry := &ledger.Entry{Holds: l.desk.holds, Modes: l.modes.next(), Chosen: chosen, Released: releases, Origin: origin, Switches: logged, Passes: l.desk.newPasses()}
 	entry.Absent = absent
 	entry.Hazards, entry.Countdowns = seen, l.modes.countdowns.next(now)
 	l.leases.draft(entry)

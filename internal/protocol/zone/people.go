@@ -1,6 +1,8 @@
 package zone
 
 import (
+	"slices"
+
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/ledger"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
@@ -184,16 +186,35 @@ func (pe *people) noteLeaving(r int, epoch uint64) {
 }
 
 // origin is where the open change set out from, for the next epoch. A new leader knows no more than that.
-func (pe *people) origin() ledger.Origin {
+func (pe *people) origin(now node.Time) ledger.Origin {
 	if pe.modes.phase == node.Closed || pe.log.certificate == nil && pe.log.saved.Modes.Phase == node.Closed {
 		return ledger.Origin{}
 	}
 	if pe.log.saved.Modes.Phase != node.Closed {
-		return pe.log.saved.Origin
+		return pe.movedOn(now, pe.log.saved.Origin)
 	}
 	origin := ledger.Origin{Epoch: pe.log.certificate.Epoch, Groups: make([]plan.Group, len(pe.at))}
 	for r := range pe.at {
 		origin.Groups[r] = pe.onlyPlace(r)
+	}
+	return origin
+}
+
+// movedOn adds the steps that have been read since, once a change has stalled. A node whose disk has failed knows them no better than a new leader.
+func (pe *people) movedOn(now node.Time, origin ledger.Origin) ledger.Origin {
+	if pe.log.certificate == nil || len(origin.Groups) != len(pe.at) || !pe.reached(now, pe.modes.phased+heldBySilence) {
+		return origin
+	}
+	for r := range pe.at {
+		if group := pe.onlyPlace(r); group != plan.Inactive && group != origin.Groups[r] {
+			later := make([]uint64, len(pe.at))
+			copy(later, origin.Later)
+			origin.Groups, origin.Later = slices.Clone(origin.Groups), later
+			origin.Groups[r], origin.Later[r] = group, pe.log.certificate.Epoch-origin.Epoch
+			if pe.log.certificate.Groups[r] == group {
+				origin.Later[r]++ // only a later epoch can take it on
+			}
+		}
 	}
 	return origin
 }
@@ -208,6 +229,9 @@ func (pe *people) meetOrigin() {
 		if group != plan.Inactive {
 			pe.at[r].left = wire.Place{Group: group, Until: origin.Epoch}
 		}
+	}
+	for r, later := range origin.Later {
+		pe.at[r].left.Until += later
 	}
 }
 
