@@ -8,3 +8,6 @@ They looked at relays only in modes that operators order. They now judge every m
 An earlier release recorded no terms for a switch's mode. They are taken from the plan if that is still the one with which the record's context was begun. Otherwise such a time is `unknown`, and its exception names the log's mode.
 
 It costs one list of relays and groups in the record for each epoch in such a mode. `TestATiesModeIsOnlyPartialWhileARelayIsOffItsGroup` shows it.
+
+A later test found the same of normal, with a relay that a person had put on another mode's group. The API and the history now give `partial` and name it
+(`TestNormalIsOnlyPartialWhileARelayIsOnAnotherModesGroup`). Such a word carries its relay's name, so that epochs in normal still need no terms. A search for one relay at one instant gives no mode in normal, and still does not read the others.

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/epochrelay/epochrelay/internal/hosting/control"
+	"github.com/epochrelay/epochrelay/internal/hosting/host"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/achieved"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
@@ -35,5 +36,23 @@ func TestATiesModeIsOnlyPartialWhileARelayIsOffItsGroup(t *testing.T) {
 		requireShown(name, false)
 		c.setAtPanel(head, c.defaults()[0])
 		requireShown(achieved.Partial, true)
+	})
+}
+
+// In normal, only a relay that a person has put on another mode's group makes the mode `partial`.
+//
+//reference:operations Modes
+func TestNormalIsOnlyPartialWhileARelayIsOnAnotherModesGroup(t *testing.T) {
+	inBubble(t, func(t *testing.T, w host.World) {
+		c, head := runningSideSteps(t, w), node.Relay(0, 0)
+		requireShown := func(mode string, exceptions int) {
+			then := amid()
+			zone, period := decoded[control.Zone](c, "GET", c.zone, ""), c.periodAt(then)
+			require.Equal(t, []any{mode, mode, exceptions, exceptions}, []any{*zone.Mode, period.Achieved, len(zone.Shortfalls), len(period.Exceptions)})
+		}
+		c.setAtPanel(head, c.inMode(plan.FastTrip)[0])
+		requireShown(achieved.Partial, 1)
+		c.putBack(head)
+		requireShown(plan.Normal, 0)
 	})
 }

@@ -33,10 +33,11 @@ func (z *zone) standing() achieved.Standing {
 		s.Ordered = z.plan.OrderOf(m.Ordered)
 		s = s.With(achieved.Shortfall{Code: achieved.Switch, Text: "a transfer or an island comes first", Remedy: "return it"})
 	}
-	if m.In == 0 {
-		return s
-	}
 	for r, end := range z.plan.Ends(m.In) {
+		// Every group of a ladder is normal's, and a relay that is not heard falls back to one.
+		if m.In == 0 && (z.words[r].Group <= end || !z.view.Relays[r].Local) {
+			continue
+		}
 		if shortfall, short := z.shortfall(r, end); short {
 			s = s.With(shortfall)
 		}

@@ -162,7 +162,7 @@ func (d *Client) summaryBesides(told absences, now time.Time, z *zone, read uint
 		s.Attention = append(s.Attention, troubles...)
 		return s
 	case Leaderless:
-		say("alarm", 1, "no leader answers; without one its relays go to their defaults", "")
+		say("alarm", 1, "no leader answers; it keeps its mode and takes no order, and any leases run out", "")
 	default:
 		if s.Bypassed != "" {
 			say("alarm", 1, s.Bypassed+" is declared out, and must stay bypassed until it is reinstated", "")

@@ -112,6 +112,8 @@ type confirmed struct {
 	Left time.Time `json:"left,omitzero"`
 	// By is as in a Stay.
 	By string `json:"by,omitempty"`
+	// Stray is the relay's name, if the group is another mode's than normal and no grant is known to have chosen it.
+	Stray string `json:"stray,omitempty"`
 }
 
 // Who or what put a relay on a group.

@@ -235,10 +235,24 @@ func judgeSigned(facts []*fact) (p Period, known bool) {
 	}
 	glimpses := state.addGlimpses(vouched, facts)
 	p = state.period(vouched)
+	if strays := straysIn(facts); p.Achieved == plan.Normal && state.Terms == nil && len(strays) > 0 {
+		p.Achieved, p.Exceptions = achieved.Partial, append(p.Exceptions, strays...)
+	}
 	if glimpses {
 		p.Doubt = "a relay was read on another group at about this time, but too briefly to say for how long"
 	}
 	return p, true
+}
+
+// straysIn lists the relays that are exceptions to normal.
+func straysIn(facts []*fact) (strays []achieved.Shortfall) {
+	for _, f := range facts {
+		if f.Kind == onGroup && f.Text != "" && !f.Unsigned {
+			strays = append(strays, achieved.Of(f.Text, achieved.OtherGroup, fmt.Sprintf("was on group %d, which is not one of normal's", f.Group), ""))
+		}
+	}
+	slices.SortFunc(strays, func(a, b achieved.Shortfall) int { return cmp.Compare(a.Text, b.Text) })
+	return strays
 }
 
 // addGlimpses adds each relay that vouches for nothing, but was seen off its group for the mode. It reports whether there is any.

@@ -82,6 +82,9 @@ func (j *journal) observe(now time.Time, event node.Event) {
 			Relay: e.Relay, Group: e.Group, Epoch: e.Epoch, By: moverName(e.Mover),
 			Since: now.Add(-e.Since), From: now.Add(j.dating.Slack - e.From), Until: j.until(now, e.Until),
 		}
+		if j.zone != nil && e.Mover != node.ByGrant && e.Relay < len(j.zone.Relays) && e.Group > j.zone.Relays[e.Relay].Default() {
+			word.Stray = j.zone.Relays[e.Relay].Name
+		}
 		leaving := word
 		if e.Left != node.Never {
 			leaving.Left = j.until(now, e.Left)
