@@ -2,7 +2,7 @@ package planted_test
 
 // Changes to protocol/agent and protocol/zone.
 var (
-	originUnlogged      = change{"zone", "Origin: l.people.origin(), ", ""}
+	originUnlogged      = change{"zone", "origin := l.people.origin(now)", "origin := ledger.Origin{}"}
 	trustLapsing        = change{"zone", "s.promised >= now+si.leases.horizon", "s.promised >= now"}
 	renewUnconfirmed    = change{"zone", "confirmed := t.replica.Confirmed()", "confirmed := node.Never"}
 	moveWithoutStamp    = change{"zone", " || !relay.Usable.Set && relay.report.Epoch == 0", ""}

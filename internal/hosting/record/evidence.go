@@ -57,6 +57,8 @@ const (
 	unrecorded
 	// tampered has a reason to distrust one of its files.
 	tampered
+	// strayed: the relay named in Text was on a Group that would be an exception to normal.
+	strayed
 )
 
 const changedWithin = "an order or the mode changed within this time"
@@ -188,7 +190,10 @@ func (r *reading) endWord(relay int) {
 	if word.From.IsZero() {
 		return
 	}
-	c, during := claim{Kind: onGroup, Text: word.Stray, Relay: relay, Group: int(word.Group)}, within(later(word.Since, word.From), word.Until)
+	c, during := claim{Kind: onGroup, Relay: relay, Group: int(word.Group)}, within(later(word.Since, word.From), word.Until)
+	if word.Stray != "" {
+		r.add(claim{Kind: strayed, Text: word.Stray, Group: c.Group}, during)
+	}
 	// A move by grant is no lapse, though a slow link can date it to before its own epoch.
 	if during.empty() && word.prompt && word.By != ByGrant {
 		c.Kind, during = glimpsed, interval{during[1], during[0] + 1}
@@ -255,12 +260,12 @@ func (c change) meets(next change) (until, from time.Time) {
 	return until, from
 }
 
-// finish returns the evidence, without the words that are no exception to a time in normal. Leases make many of those.
+// finish returns the evidence, without the words of times in normal. Leases make many of those.
 func (r *reading) finish() evidence {
 	r.endEra()
 	normal := r.normal.joined()
 	for c, all := range r.claims {
-		if (c.Kind == onGroup || c.Kind == glimpsed) && c.Text == "" {
+		if c.Kind == onGroup || c.Kind == glimpsed {
 			r.claims[c] = slices.DeleteFunc(all, normal.cover)
 		}
 	}

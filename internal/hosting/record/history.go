@@ -247,7 +247,7 @@ func judgeSigned(facts []*fact) (p Period, known bool) {
 // straysIn lists the relays that are exceptions to normal.
 func straysIn(facts []*fact) (strays []achieved.Shortfall) {
 	for _, f := range facts {
-		if f.Kind == onGroup && f.Text != "" && !f.Unsigned {
+		if f.Kind == strayed && !f.Unsigned {
 			strays = append(strays, achieved.Of(f.Text, achieved.OtherGroup, fmt.Sprintf("was on group %d, which is not one of normal's", f.Group), ""))
 		}
 	}

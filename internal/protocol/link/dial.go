@@ -153,7 +153,9 @@ func (l *Link) answerProbe(now node.Time, p *peer) {
 	l.Send(now, p.id, nil)
 	l.knockSoon()
 	for _, other := range l.peers {
-		other.knocks.unsureUntil = now + longestMeteredGap
+		if other != p {
+			other.knocks.unsureUntil = now + longestMeteredGap
+		}
 	}
 }
 
