@@ -256,6 +256,7 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 | [Export hid a faint fault beside a load between two phases](bug-export-beside-a-pair-load.md) | `TestABackupSeesNoFaintFaultThatExportHidesBesideALoadBetweenTwoPhases`, `TestALoadLagsBesideExportAsItsServiceTransformerIsConnected` |
 | [Export tripped a backup backwards, between two sampled resistances](bug-export-peaks-between-samples.md) | `TestExportTripsNoBackupBackwardsAtAnyFaultResistance` |
 | [A cancelling that had failed ended a later order](bug-failed-cancelling-ends-a-later-order.md) | `TestACancellingThatFailedEndsNoRepeatThatItNeverSaw` |
+| [A failed disk and a power cut invented people](bug-failed-disk-invents-a-person.md) | `TestAMoveThatALeaderHasReadInventsNoPersonAfterAPowerCut` |
 | [A relay whose logic had failed kept its pass](bug-failed-logic-keeps-its-pass.md) | `TestAFallbackThatIsMissedWhileTheNodeIsDownRevokesThePass`, `TestAMemoryThatIsLostOrEmptyTrustsNothing`, `TestAMissedFallbackOutlastsARestartUntilTheLogHasIt`, `TestANodeThatStartsBesideADeadLogicRevokesItsPass`, `TestARefusedWriteExcusesNoMissedFallback`, `TestFallbacksWhileTheNodeIsDownCountAgainstTheBudget`, `TestNodesThatShareADataFolderKeepTheirOwnFacts`, `TestTheDailyBudgetOutlastsARestart`, `TestTheFirstEarlyFallbackEndsThePass` |
 | [A failed `reinstate` undid a later choice](bug-failed-reinstate-stays-armed.md) | `TestAReinstateThatHasFailedUndoesNoLaterChoice`, `TestAReinstateThatNeverSetItsRelayUndoesNoLaterChoice` |
 | [A lost log dropped a fast trip during an island](bug-fast-trip-lost-in-an-island.md) | `TestAFastTripOutlastsALogThatIsLostInAnIsland` |
@@ -316,6 +317,8 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 | [A lost log forgot an open section](bug-lost-log-forgets-an-open-section.md) | `TestASwitchWhosePositionWasLostBarsOthers` |
 | [A SCADA master kept a false "achieved"](bug-master-keeps-a-false-achieved.md) |  |
 | [A node's memory was lost, shared or kept too long](bug-memory-misplaced.md) | `TestADataFolderThatCannotBeListedIsNotTakenForEmpty`, `TestADiskThatHangsHoldsUpNoRevocation`, `TestADoubtOutlastsTheLossOfTheWholeDataFolder`, `TestAMemoryFollowsAMoveAfterANewKeyThoughNoFactHasChanged`, `TestAMemoryFollowsItsDeploymentThroughANewKeyAndAMoveAtOnce`, `TestAMemoryThatCannotBeRenamedIsNotLost`, `TestANodeThatRestartsWaitsForTheMoveThatItRemembers`, `TestCommissioningAsRootLeavesTheMemoryToItsNode`, `TestCommissioningChangesThePassAndNothingElseOrSaysThatItCannot`, `TestNodesThatShareADataFolderChangePlanOneByOne`, `TestOnlyCommissioningEndsADoubtThatNoLeaderHeard` |
+| [A metered node behind NAT was found over 10 s late](bug-metered-node-is-found-late.md) |  |
+| [Events were dated before they happened](bug-missed-events-are-backdated.md) | `TestWhatWasMissedInAnOutageIsNotDatedToItsFirstSwitch` |
 | [A relay on a radio link was never told of an epoch that it missed](bug-missed-notice-on-radio.md) | `TestARelayOnARadioLinkIsToldAgainOfAnEpochThatItMissed` |
 | [Nodes of 253d071 could not read updated ones](bug-mixed-releases.md) | `TestOpensVersionTwo` |
 | [Imported models were misread, with no note](bug-models-misread.md) | `TestABankWorksWithoutOneOfItsThreeBuses`, `TestAGeneratorThatMayBeDispatchedBelowZeroIsALoad`, `TestAListsRowReplacesEveryLegOfASite`, `TestALoadThatMayBeDispatchedBelowZeroIsASiteToo`, `TestAMachineIsGroundedThroughItsNeutralImpedance`, `TestANameThatFitsTwoThingsIsAnError`, `TestARelayMayMeasureInABanksBushings`, `TestARelayProtectsOnlyWhatLiesBeyondItsCTs`, `TestARelayThatMeasuresAcrossABankIsRefused`, `TestARelayThatMeasuresAnotherBranchOfItsBusIsRefused`, `TestARelayThatMeasuresInABankDoesNotProtectTheLineBeforeIt`, `TestATapWithNoNeutralDoesNothing`, `TestAnAutotransformerHasOneStarPoint`, `TestAnAutotransformersTapChangesOneCoil`, `TestAnyGeneratorWithNegativePowerIsALoad`, `TestExternalGridsAreInPhaseAcrossABank`, `TestPandapowerErrors`, `TestReactivePowerCountsAtBothEndsOfItsRange`, `TestWhatASiteIsSetToAbsorbIsALoad` |
@@ -420,10 +423,10 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 | [Switchgear that refused to close raised no alarm](bug-stranded-without-an-alarm.md) | `TestASwitchThatIsBarredWithItsLoadCutOffIsStranded`, `TestASwitchWhoseGatewayDiesAsItOpensIsStranded`, `TestSwitchgearThatRefusesToCloseRaisesAnAlarm` |
 | [A stranger's disk replaced a zone's log](bug-strangers-disk.md) | `TestADeploymentKeepsItsIdentityAndSharesItWithNoOther`, `TestADeploymentThatIsInstalledOnAnothersDisksBeginsHeld`, `TestALogWithNoLabelCountsUntilLabelledOnesShowItAStrangers`, `TestASpareMachinesDiskFromARehearsalIsSetAside` |
 | [`--source-mva` dropped a lone `s_sc_min_mva`](bug-supplied-strength-drops-the-outage.md) | `TestASuppliedStrengthKeepsAWeakerOutageCase` |
-| [Six sweeps, and what each failing seed was](bug-sweep-cases-that-stay.md) | `TestACopyOfAnUnreadDatagramIsKeptBack`, `TestAMeteredNodeBehindNATIsFoundAfterAnOutage`, `TestAMeteredRelayBehindNATMovesInTimeAfterAnOutage`, `TestAMeteredZoneHealsAfterItsLeaderGoesDeaf`, `TestRelaysMoveInTimeForAnIslandAmidFaults` |
+| [Six sweeps, and what each failing seed was](bug-sweep-cases-that-stay.md) | `TestACopyOfAnUnreadDatagramIsKeptBack`, `TestRelaysMoveInTimeForAnIslandAmidFaults` |
 | [A switch closed on an order that was refused, withdrawn or overtaken](bug-switch-closes-without-an-order.md) | `TestALockoutKeepsTheFeedersOtherSwitchesFromClosing`, `TestARefusalOutlastsRestarts`, `TestASwitchThatWasOpenedByAnotherClosesNeitherWayUntilANewOrder`, `TestAfterALockoutAnOperatorsOrderClosesEitherWay`, `TestAnOrderThatIsWaitingDoesNotOutlastALockoutAndARestart`, `TestNoMoveRestsOnAReadingFromBeforeAPause`, `TestNothingClosesAsALockoutEnds` |
 | [A switch was known by its place in a list](bug-switch-known-by-place.md) | `TestATransferIsWithdrawnBeforeItsFeedersGetTheirFirstMode`, `TestATransferKeepsItsNumberAndItsName` |
-| [A tie's mode was shown as achieved whatever its relays did](bug-switch-mode-hides-its-relays.md) | `TestATiesModeIsOnlyPartialWhileARelayIsOffItsGroup` |
+| [A tie's mode was shown as achieved whatever its relays did](bug-switch-mode-hides-its-relays.md) | `TestATiesModeIsOnlyPartialWhileARelayIsOffItsGroup`, `TestNormalIsOnlyPartialWhileARelayIsOnAnotherModesGroup` |
 | [Switchgear on an old disk carried out an order from before a lockout](bug-switch-order-and-an-old-disk.md) | `TestALockoutThatNoZoneHeardOfOutlastsAClosingByHand`, `TestALoggedOrderMovesNothingAfterARestartWhileItsWithdrawalIsHeldUp`, `TestAWithdrawnTieStaysClosedWhateverKeepsItsRelaysFromGoingBack`, `TestAnOrderEndsWithARestartOfItsGateway` |
 | [A run that would exhaust the threads was not refused](bug-threads-under-cgo.md) | `TestLarkspurFitsTheUsualThreadsOnlyWithoutCgo` |
 | [A tie closed in fast trip through a relay that reclosed](bug-tie-from-a-partial-fast-trip.md) | `TestATieFromFastTripNeedsTheRelaysOfThatTooToBeHeard` |
