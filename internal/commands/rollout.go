@@ -63,17 +63,29 @@ func (o *stepOptions) abandon(cmd *cobra.Command, args []string) error {
 	if err != nil {
 		return deployError(err)
 	}
-	if gate != nil && !o.unchecked {
-		if _, err := o.await(cmd, d, gate); err != nil {
-			return err
-		}
+	var found ready.Findings
+	if !o.unchecked {
+		found, err = o.await(cmd, d, gate)
 	}
-	restored, err := d.Abandon()
+	_, asked := errors.AsType[*ready.TooEarly](err)
+	switch {
+	case err != nil && (d.StoppedAgents() || len(found.Fences) > 0 || cmd.Context().Err() != nil):
+		return err
+	case err != nil && !asked:
+		printNotes(cmd, []string{"the running system was not checked. If the folder is from a backup, and a later rollout has stopped agents, give this again with --api"})
+	}
+	abandoned := d.Rollout
+	restored, err := d.Abandon(found.Fences)
 	if err != nil {
 		return deployError(err)
 	}
+	if abandoned != nil && abandoned.Taken > 0 && abandoned.Steps[abandoned.Taken-1].Action == deploy.LoadRelays {
+		printNotes(cmd, []string{"call the crews off before you copy anything. No stamp shows whether a fuse's link or a CT has been changed"})
+	}
 	if len(restored) > 0 {
-		fmt.Fprintf(cmd.OutOrStdout(), "Copy every machine's folder to it. Then start those of these agents that are stopped, and restart any transfer's node: %s\n", deploy.Spaced(restored))
+		fmt.Fprintf(cmd.OutOrStdout(), "Copy every machine's folder to it. Then start those of these nodes that are stopped, and restart any transfer's node: %s\n", deploy.Spaced(restored))
+	} else if len(found.Fences) > 0 {
+		fmt.Fprintln(cmd.OutOrStdout(), "A rollout that the folder had lost is abandoned. Copy every machine's folder to it, and start any node that is stopped.")
 	}
 	return printRollout(cmd.OutOrStdout(), d, nil)
 }
@@ -123,32 +135,32 @@ func (o *stepOptions) addCheckFlags(cmd *cobra.Command) {
 }
 
 // await checks the running system until it passes a gate, or the wait is over.
-func (o *stepOptions) await(cmd *cobra.Command, d *deploy.Deployment, gate *ready.Gate) ([]node.ID, error) {
+func (o *stepOptions) await(cmd *cobra.Command, d *deploy.Deployment, gate *ready.Gate) (found ready.Findings, err error) {
 	const advice = "the running system cannot be checked: %w\nSay where its API is with --api, or check it yourself and give --unchecked"
 	address, tokenFile, err := d.LocalAPI()
 	if err != nil {
-		return nil, fmt.Errorf(advice, err)
+		return found, fmt.Errorf(advice, err)
 	}
 	o.address, o.tokenFile = cmp.Or(o.address, os.Getenv("EPOCHRELAY_API"), address), cmp.Or(o.tokenFile, os.Getenv("EPOCHRELAY_TOKEN_FILE"), tokenFile)
 	apis, err := o.eachAPI()
 	if err != nil {
-		return nil, fmt.Errorf(advice, err)
+		return found, fmt.Errorf(advice, err)
 	}
 	if gate.Loaded, err = d.SelectNext(o.loaded); err != nil {
-		return nil, fmt.Errorf("--loaded: %w", err)
+		return found, fmt.Errorf("--loaded: %w", err)
 	}
 	matching, err := o.found.loaded(cmd, d)
 	if err != nil {
-		return nil, err
+		return found, err
 	}
 	gate.Loaded = append(gate.Loaded, matching...)
 	answeredFor, err := d.Select(o.unheard)
 	if err != nil {
-		return nil, fmt.Errorf("--unheard: %w", err)
+		return found, fmt.Errorf("--unheard: %w", err)
 	}
 	gate.Unseen = slices.Concat(gate.Unseen, answeredFor)
 	for deadline := time.Now().Add(o.wait); ; {
-		unseen, err := gate.CheckAll(cmd.Context(), d.APIs(), apis)
+		found, err = gate.CheckAll(cmd.Context(), d.APIs(), apis)
 		early, known := errors.AsType[*ready.TooEarly](err)
 		pause := time.Second
 		switch {
@@ -157,14 +169,14 @@ func (o *stepOptions) await(cmd *cobra.Command, d *deploy.Deployment, gate *read
 			fmt.Fprintf(cmd.ErrOrStderr(), "Waiting: %s.\n", early.Causes[0])
 		case err != nil && time.Now().Before(deadline):
 		case err != nil && !known:
-			return nil, fmt.Errorf(advice, err)
+			return found, fmt.Errorf(advice, err)
 		default:
-			return unseen, err
+			return found, err
 		}
 		select {
 		case <-time.After(pause):
 		case <-cmd.Context().Done():
-			return nil, failed(cmd.Context().Err())
+			return found, failed(cmd.Context().Err())
 		}
 	}
 }
@@ -191,9 +203,11 @@ func (o *stepOptions) step(cmd *cobra.Command, d *deploy.Deployment, number int)
 		if err != nil {
 			return deployError(err)
 		}
-		if unseen, err = o.await(cmd, d, gate); err != nil {
+		found, err := o.await(cmd, d, gate)
+		if err != nil {
 			return err
 		}
+		unseen = found.Unseen
 	}
 	if len(unseen) > 0 {
 		printNotes(cmd, []string{"no step can check these nodes, so see to them yourself, and let none start before it has its new folder: " + deploy.Spaced(unseen)})

@@ -154,7 +154,9 @@ func TestNoSwitchClosesOnAMeteredGatewaysOldWord(t *testing.T) {
 		w := worldOf(p)
 		pole := w.meter(1)
 		require.Greater(t, w.view(t).Relays[2].AgeMS, int64(5000))
-		pole.machine.(*relay.Node).Fence(fenced)
+		if fenced {
+			pole.machine.(*relay.Node).Fence([]int{1})
+		}
 		w.members[tie].request("asks")
 		w.run(2 * time.Second)
 		require.Equal(t, !fenced, w.position(tie) == plan.Away)

@@ -951,6 +951,7 @@ components:
               group: {type: [integer, "null"], description: Null unless it has read its relay in the last 5 s}
               default: {type: integer}
               obeys: {type: boolean, description: "An agent could still move its relay: no change of plan has fenced it, or it has heard one in the last 13 s"}
+              fences: {type: array, items: {type: integer}, description: The numbers of the changes of plan that have it ignore its agents}
               settings: {type: string, enum: [checked, unchecked, wrong, unknown], description: As for a relay}
               stamp: {type: [integer, "null"], description: "What its relay shows, or 0 if its profile has no point for that. Null if `group` is"}
     Found:

@@ -1,6 +1,7 @@
 package deploy
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -8,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 
+	"github.com/epochrelay/epochrelay/internal/hosting/ready"
 	"github.com/epochrelay/epochrelay/internal/hosting/service"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
@@ -21,6 +23,41 @@ func (d *Deployment) aside(id node.ID) string {
 
 // reversible reports whether a step leaves the relays and the grid as they were.
 func (s Step) reversible() bool { return s.Action == Withdraw || s.Action == StopAgents }
+
+// lastWithWayBack is the last step after which every relay may still be as it was. The first wave only asks for loading, and the next step finds it done.
+func (r *Rollout) lastWithWayBack() int {
+	first := slices.IndexFunc(r.Steps, func(s Step) bool { return !s.reversible() })
+	if r.Steps[first].Action == LoadRelays {
+		return first + 1
+	}
+	return first
+}
+
+// StoppedAgents reports whether a rollout under way has come so far.
+func (d *Deployment) StoppedAgents() bool { return d.Rollout != nil && d.Rollout.has(StopAgents) }
+
+// WayBack returns the check before Abandon. The folder may be from a backup, and know nothing of the last rollout, so only the relays can say that none was loaded.
+func (d *Deployment) WayBack() (*ready.Gate, error) {
+	if d.Rollout == nil {
+		return &ready.Gate{Needs: ready.Unloaded, Deployment: d.Deployment, From: d.Plan}, nil
+	}
+	gate, err := d.Gate()
+	if err = cmp.Or(d.Rollout.abandonable(), err); err != nil {
+		return nil, err
+	}
+	// A word that was given for going on says nothing of going back.
+	gate.Step, gate.Needs, gate.Turning, gate.Unseen = 0, ready.Unloaded, false, slices.DeleteFunc(slices.Clone(gate.Unseen), isRelay)
+	return gate, nil
+}
+
+func isRelay(id node.ID) bool { return id.Role() == node.RoleRelay }
+
+func (r *Rollout) abandonable() error {
+	if last := r.lastWithWayBack(); r.Taken > last {
+		return fmt.Errorf("after step %d, %s, there is no way back but to finish: %w", last+1, r.Steps[last].Action, ErrRollout)
+	}
+	return nil
+}
 
 // setAside keeps some nodes' configurations for the way back, unless it has already.
 func (d *Deployment) setAside(nodes []node.ID) error {
@@ -49,15 +86,18 @@ func (d *Deployment) eachOf(nodes []node.ID, do func(machine string, id node.ID)
 	return nil
 }
 
-// Abandon forgets a rollout that has yet to touch a relay or the grid. It returns the nodes that have their files back.
-func (d *Deployment) Abandon() (restored []node.ID, err error) {
-	err = d.change(func(draft *Deployment) error {
-		for i := 0; d.Rollout != nil && i < d.Rollout.Taken; i++ {
-			step := d.Rollout.Steps[i]
-			if !step.reversible() {
-				return fmt.Errorf("after step %d, %s, there is no way back but to finish: %w", i+1, step.Action, ErrRollout)
+// Abandon forgets a rollout that has yet to touch a relay or the grid, and lifts the lost fences that WayBack has found.
+// It returns the nodes that have their files back.
+func (d *Deployment) Abandon(lost map[node.ID][]int) (restored []node.ID, err error) {
+	err = d.changeAsRead(func(draft *Deployment) error {
+		r := cmp.Or(d.Rollout, new(Rollout))
+		if r.Taken > 0 {
+			if err := r.abandonable(); err != nil {
+				return err
 			}
-			restored = append(restored, step.Nodes...)
+		}
+		for _, step := range r.Steps[:r.Taken] {
+			restored = append(restored, r.unwatched(step)...)
 		}
 		draft.Rollout = nil
 		if len(restored) > 0 {
@@ -65,7 +105,7 @@ func (d *Deployment) Abandon() (restored []node.ID, err error) {
 				return err
 			}
 		}
-		return errors.Join(draft.liftFences(), draft.fence(), draft.tellAPI())
+		return errors.Join(draft.liftFences(), draft.liftLost(lost, r.concerns), draft.fence(), draft.tellAPI())
 	})
 	return restored, err
 }

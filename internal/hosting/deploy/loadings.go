@@ -67,23 +67,10 @@ func (r *Rollout) unwatched(step Step) []node.ID {
 // SelectNext is Select among the nodes that the rollout under way will leave.
 func (d *Deployment) SelectNext(patterns []string) ([]node.ID, error) {
 	next := *d
-	if d.Rollout.Machines != nil {
+	if d.Rollout != nil && d.Rollout.Machines != nil {
 		next.Machines = d.Rollout.Machines
 	}
 	return next.Select(patterns)
-}
-
-// WayBack returns the check before Abandon, or nil if no step has stopped the agents. The folders may be from a backup, so only the relays can say that none was loaded.
-func (d *Deployment) WayBack() (*ready.Gate, error) {
-	r := d.Rollout
-	if r == nil || !r.has(StopAgents) || !r.Steps[r.Taken-1].reversible() {
-		return nil, nil
-	}
-	gate, err := d.Gate()
-	if err == nil {
-		gate.Step, gate.Needs, gate.Turning = 0, ready.Unloaded, false
-	}
-	return gate, err
 }
 
 // unchecked names the relays whose stamp no gateway reads.

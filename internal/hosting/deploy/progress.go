@@ -31,7 +31,7 @@ func (d *Deployment) Gate() (*ready.Gate, error) {
 func (d *Deployment) gate(next *plan.Plan) *ready.Gate {
 	r := d.Rollout
 	g := &ready.Gate{Step: r.Taken + 1, Deployment: d.Deployment, From: d.Plan, To: r.Plan, Turn: r.turn(), Zones: r.Zones, Unseen: r.Unseen, Home: r.Home, Moving: r.Moving, Taken: map[node.ID]int{}}
-	g.Modes, g.Loadings = r.Modes, map[node.ID]ready.Loading{}
+	g.Fence, g.Modes, g.Loadings = r.Fence, r.Modes, map[node.ID]ready.Loading{}
 	g.Needs = map[Action]ready.Stage{
 		Withdraw: ready.Normal, StopAgents: ready.Withdrawn, LoadRelays: ready.Stopped, ChangeGrid: ready.Stopped, ChangeSites: ready.Stopped, StartAgents: ready.Restarted,
 	}[r.Steps[r.Taken].Action]

@@ -34,6 +34,8 @@ type Rollout struct {
 	Steps []Step `json:"steps"`
 	// Taken counts the steps that the machines' folders show.
 	Taken int `json:"taken"`
+	// Fence is the number of every node's. It is drawn at the first step.
+	Fence int `json:"fence,omitempty"`
 	// Unseen are the gateways and sites that did not answer the API, and that the operator has answered for.
 	Unseen []node.ID `json:"unseen,omitempty"`
 	// Home are the switches that normal's defaults do not cover under both plans. Moving are the sites that get other zones.
@@ -136,8 +138,9 @@ func (d *Deployment) take(r Rollout, number int) error {
 	var err error
 	r.Taken, d.Rollout = number, &r
 	step := r.Steps[number-1]
-	if step.reversible() {
-		if err := d.setAside(step.Nodes); err != nil {
+	r.Fence = cmp.Or(r.Fence, drawFence())
+	if r.lastWithWayBack() >= number {
+		if err := d.setAside(r.unwatched(step)); err != nil {
 			return err
 		}
 	}

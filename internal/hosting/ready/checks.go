@@ -54,6 +54,9 @@ func (s *survey) discount(ctx context.Context) error {
 //
 //reference:rollout What each step checks
 func (s *survey) running(ctx context.Context) error {
+	if err := s.judgeByRelays(ctx); err != nil {
+		return err
+	}
 	for i := range s.zones {
 		if z := &s.zones[i]; z.State == control.Live {
 			s.atRest(z)
@@ -157,7 +160,7 @@ func (s *survey) unfenced(name string, id node.ID) {
 //
 //reference:rollout What each step checks
 func (s *survey) stopped(ctx context.Context) (remaining time.Duration, err error) {
-	if err := errors.Join(s.guarded(ctx), s.logs(ctx)); err != nil {
+	if err := errors.Join(s.guarded(ctx), s.logs(ctx), s.judgeByRelays(ctx)); err != nil {
 		return 0, err
 	}
 	for i := range s.zones {

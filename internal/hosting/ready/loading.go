@@ -98,7 +98,7 @@ func (s *survey) unloaded(ctx context.Context) error {
 		switch {
 		case holdsOtherSettings(g):
 			s.object("%s (%s) does not show the old plan's stamp: finish the change, or load it with that plan again", g.Name, g.Node)
-		case g.Stamp == nil:
+		case g.Stamp == nil || s.Loadings[g.Node].NeedsWord():
 			s.miss(g.Node, g.Name)
 		}
 	})

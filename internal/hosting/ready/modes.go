@@ -1,6 +1,7 @@
 package ready
 
 import (
+	"context"
 	"fmt"
 	"hash/crc32"
 	"maps"
@@ -29,6 +30,37 @@ func (g *Gate) Change() uint64 { return uint64(crc32.ChecksumIEEE(fmt.Append(nil
 
 const orWaive = "To hold it in normal until the change is over, copy each API's folder and give: epochrelay ctl mode normal --for-rollout --id ID FEEDER..."
 
+// judgeByRelays takes out of the zones' summaries a change of mode that a lost rollout keeps from ending, since
+// fenced nodes tell their agents nothing. The relays' own readings then say whether the feeder is at rest.
+//
+// After a restore, a zone may be unable to learn or to change its mode, since its relays' nodes are fenced or stopped. Each
+// relay must then be on its default in normal, or in a mode that the feeder may keep.
+//
+//reference:rollout What each step checks
+func (s *survey) judgeByRelays(ctx context.Context) error {
+	var changing []*control.Summary
+	for i := range s.zones {
+		if s.zones[i].Change != nil && !s.committed() {
+			changing = append(changing, &s.zones[i])
+		}
+	}
+	return each(changing, func(z *control.Summary) error {
+		gateways, err := s.gatewaysOf(ctx, z.Name)
+		unread := func(g control.Gateway) bool {
+			return z.Change.Step == "reading" && !g.Answers && slices.Contains(s.Unseen, g.Node)
+		}
+		cutOff := slices.ContainsFunc(gateways, s.hasLostFence) || slices.ContainsFunc(gateways, unread)
+		heard := slices.DeleteFunc(gateways, func(g control.Gateway) bool { return !g.Answers })
+		if cutOff && onDefaults(heard) == len(heard) {
+			z.Change = nil
+		}
+		return err
+	})
+}
+
+// committed reports whether a relay may have been loaded, or the grid changed.
+func (g *Gate) committed() bool { return g.Needs == Stopped && !g.Turning }
+
 // atRest objects to a zone whose relays do not all fall back to defaults that the order was proven for.
 func (s *survey) atRest(z *control.Summary) {
 	ordered := plan.Normal
@@ -38,7 +70,7 @@ func (s *survey) atRest(z *control.Summary) {
 	waitsForSwitch := slices.ContainsFunc(z.Shortfalls, func(f achieved.Shortfall) bool { return f.Code == achieved.Switch })
 	inSwitchsMode := z.Mode != nil && *z.Mode != plan.Normal && (ordered == plan.Normal || waitsForSwitch)
 	// A fenced gateway follows no later order, and an order is no reason to stop where there is no way back.
-	committed := s.Needs == Stopped && !s.Turning
+	committed := s.committed()
 	switch {
 	case z.Change != nil && committed:
 	case z.Change != nil:

@@ -93,6 +93,8 @@ type Gate struct {
 	Zones []int  `json:"zones,omitempty"`
 	// Turn is the API's under the new plan. It tells the two apart if their digests are the same.
 	Turn int `json:"turn,omitempty"`
+	// Fence is the number of the rollout's own, from its first step.
+	Fence int `json:"fence,omitempty"`
 	// Sites have nodes in those zones under the new plan, and Gone have none any more.
 	Sites []Site `json:"sites,omitempty"`
 	Gone  []Site `json:"gone,omitempty"`
@@ -136,6 +138,15 @@ type survey struct {
 	mu     sync.Mutex
 	causes []string
 	silent map[node.ID]string
+	fences map[node.ID][]int
+}
+
+// Findings are what a check has learned, whether it passed or not.
+type Findings struct {
+	// Unseen are those of the gate's that it has had to take on trust, since silence shows nothing.
+	Unseen []node.ID
+	// Fences are those of other changes that stand at relays' nodes. The deployment's folder has lost those changes, as in a restore.
+	Fences map[node.ID][]int
 }
 
 func (s *survey) object(format string, args ...any) {
@@ -182,17 +193,16 @@ func each[T any](things []T, look func(T) error) error {
 	return looking.Wait()
 }
 
-// Check asks the API whether the step before the gate's is done everywhere, and returns a *TooEarly if it is
-// not. Silence shows nothing, so it also returns those of Unseen that it has had to take on trust.
-func (g *Gate) Check(ctx context.Context, api API) (unseen []node.ID, err error) {
-	s := &survey{Gate: g, api: api, silent: map[node.ID]string{}}
+// Check asks the API whether the step before the gate's is done everywhere, and returns a *TooEarly if it is not.
+func (g *Gate) Check(ctx context.Context, api API) (found Findings, err error) {
+	s := &survey{Gate: g, api: api, silent: map[node.ID]string{}, fences: map[node.ID][]int{}}
 	utility, err := get[struct {
 		Plan, Deployment string
 		Turn             int
 		Zones            []control.Summary
 	}](ctx, s, "utility")
 	if err != nil {
-		return nil, err
+		return found, err
 	}
 	for _, summary := range utility.Zones {
 		if g.Concerns(summary.Number) {
@@ -201,7 +211,7 @@ func (g *Gate) Check(ctx context.Context, api API) (unseen []node.ID, err error)
 		}
 	}
 	if err := s.discount(ctx); err != nil {
-		return nil, err
+		return found, err
 	}
 	early := &TooEarly{Step: g.Step}
 	switch {
@@ -221,22 +231,38 @@ func (g *Gate) Check(ctx context.Context, api API) (unseen []node.ID, err error)
 		err = s.running(ctx)
 	}
 	slices.Sort(s.causes)
-	unseen = s.unanswered()
+	found = Findings{s.unanswered(), s.fences}
 	if early.Causes = s.causes; err == nil && len(early.Causes) > 0 {
 		err = early
 	}
-	return unseen, err
+	return found, err
 }
 
 func (s *survey) gateways(ctx context.Context, look func(control.Gateway)) error {
 	return each(s.zones, func(z control.Summary) error {
-		zone, err := get[control.Gateways](ctx, s, "zones/"+url.PathEscape(z.Name)+"/gateways"+silence)
-		s.expectKept(z.Name, zone.Gateways)
-		for _, gateway := range zone.Gateways {
+		gateways, err := s.gatewaysOf(ctx, z.Name)
+		for _, gateway := range gateways {
 			look(gateway)
 		}
 		return err
 	})
+}
+
+func (s *survey) gatewaysOf(ctx context.Context, name string) ([]control.Gateway, error) {
+	zone, err := get[control.Gateways](ctx, s, "zones/"+url.PathEscape(name)+"/gateways"+silence)
+	s.expectKept(name, zone.Gateways)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, gateway := range zone.Gateways {
+		if s.hasLostFence(gateway) {
+			s.fences[gateway.Node] = gateway.Fences
+		}
+	}
+	return zone.Gateways, err
+}
+
+func (g *Gate) hasLostFence(gateway control.Gateway) bool {
+	return slices.ContainsFunc(gateway.Fences, func(number int) bool { return number != g.Fence })
 }
 
 // sites asks each site that has a node under the API's plan. The standing of one that is silent is nil.
