@@ -222,8 +222,7 @@ func (m *Master) fetch(points []Point, flags bool) ([]byte, error) {
 func (m *Master) Read(points ...Point) ([]int64, error) {
 	body, err := m.fetch(points, !m.refusesFlags)
 	if errors.Is(err, errRejected) && !m.refusesFlags {
-		body, err = m.fetch(points, false)
-		m.refusesFlags = err == nil
+		body, err = m.fetchAfterRefusal(points)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("reading %v: %w", points, err)
@@ -237,6 +236,20 @@ func (m *Master) Read(points ...Point) ([]int64, error) {
 		return nil, ErrTrouble
 	}
 	return m.pick(points, body)
+}
+
+// fetchAfterRefusal does without flags only if they are refused after a read has worked. An outstation refuses everything as it boots.
+func (m *Master) fetchAfterRefusal(points []Point) ([]byte, error) {
+	plain, err := m.fetch(points, false)
+	if err != nil {
+		return nil, err
+	}
+	flagged, err := m.fetch(points, true)
+	m.refusesFlags = errors.Is(err, errRejected)
+	if m.refusesFlags {
+		return plain, nil
+	}
+	return flagged, err
 }
 
 func (m *Master) pick(points []Point, body []byte) ([]int64, error) {

@@ -87,8 +87,8 @@ type layout struct {
 	// flags says that a byte of them comes first. A binary point's state is among them.
 	flags bool
 	// width is the bytes of the number, and rest of what follows it. With nothing at all, objects are single bits.
-	width, rest int
-	float       bool
+	width, rest   int
+	float, signed bool
 }
 
 func (l layout) size() int {
@@ -105,9 +105,10 @@ var layouts = map[[2]byte]layout{
 	{groupBinaryControl, 1}: {width: 1, rest: 10},
 
 	{20, 1}: {flags: true, width: 4}, {20, 2}: {flags: true, width: 2}, {20, 5}: {width: 4}, {20, 6}: {width: 2},
-	{30, 1}: {flags: true, width: 4}, {30, 2}: {flags: true, width: 2}, {30, 3}: {width: 4}, {30, 4}: {width: 2},
+	{30, 1}: {flags: true, width: 4, signed: true}, {30, 2}: {flags: true, width: 2, signed: true},
+	{30, 3}: {width: 4, signed: true}, {30, 4}: {width: 2, signed: true},
 	{30, 5}: {flags: true, width: 4, float: true}, {30, 6}: {flags: true, width: 8, float: true},
-	{40, 1}: {flags: true, width: 4}, {40, 2}: {flags: true, width: 2},
+	{40, 1}: {flags: true, width: 4, signed: true}, {40, 2}: {flags: true, width: 2, signed: true},
 
 	{groupAnalogControl, 1}: {width: 4, rest: 1}, {groupAnalogControl, 2}: {width: 2, rest: 1},
 	{groupAnalogControl, 3}: {width: 4, rest: 1, float: true}, {groupAnalogControl, 4}: {width: 8, rest: 1, float: true},
@@ -209,6 +210,9 @@ func parseHeaders(body []byte, withObjects bool) (headers []header, err error) {
 	return headers, nil
 }
 
+// noWholeNumber is the value of a fraction. It is no group and no stamp.
+const noWholeNumber = math.MinInt32 - 1
+
 func (l layout) decode(index uint16, raw []byte) object {
 	o, c := object{index: index, flagged: l.flags, raw: raw}, cursor{rest: raw}
 	if l.flags {
@@ -218,16 +222,17 @@ func (l layout) decode(index uint16, raw []byte) object {
 	if l.width == 0 {
 		return o
 	}
-	// Nothing here is ever negative, so a sign only makes a number too large.
 	bits := c.number(l.width)
 	if o.value = int64(bits); l.float {
 		float := math.Float64frombits(bits)
 		if l.width == 4 {
 			float = float64(math.Float32frombits(uint32(bits)))
 		}
-		if o.value = -1; float == math.Trunc(float) && math.Abs(float) <= math.MaxInt32 {
+		if o.value = noWholeNumber; float == math.Trunc(float) && math.Abs(float) <= math.MaxInt32 {
 			o.value = int64(float)
 		}
+	} else if spare := 64 - 8*l.width; l.signed {
+		o.value = o.value << spare >> spare
 	}
 	return o
 }

@@ -96,8 +96,8 @@ type wiring[P any] struct {
 	inputs                                        []P
 	alive, active, stamp, pickups, local, healthy span
 	inverted                                      []bool
-	// latch comes first, so that no data set needs it.
-	latch span
+	// These come first, so that no data set needs them. wasHealthy is healthy again: a relay may finish booting in mid-reading.
+	latch, wasHealthy span
 }
 
 // span is where a key's points are among the inputs.
@@ -151,12 +151,13 @@ func opener[P any](d Device, parse func(string, use) (P, error), open func(conne
 	w.selectors = slices.Concat(list("select", writeNumber, d.Select), list("select_bits", pulseBit, "", d.SelectBits...))
 	w.heartbeat, w.arm = list("pulse", pulseBit, d.Pulse), list("arm", pulseBit, d.Arm)
 	w.latch = input(list("was_leased", readBit, d.WasLeased))
+	w.wasHealthy = input(list("healthy", readBit, d.Healthy))
 	w.alive = input(list("alive", readAny, d.Alive))
 	w.active = input(list("active", readNumber, d.Active), list("active_bits", readBit, "", d.ActiveBits...))
 	w.stamp = input(list("stamp", readStamp, d.Stamp), list("stamp_bits", readBit, "", d.StampBits...))
 	w.pickups = input(list("pickup", readBit, "", d.Pickup...))
 	w.local = input(list("local", readBit, d.Local))
-	w.healthy = input(list("healthy", readBit, d.Healthy))
+	w.healthy, w.inverted = input(within(w.inputs, w.wasHealthy)), append(w.inverted, within(w.inverted, w.wasHealthy)...)
 	return func(conn connection, notify func(error)) (relayPort, error) {
 		s, err := open(conn, w, notify)
 		return &points[P]{s, w, d, d.early()}, err
@@ -188,7 +189,7 @@ func (p *points[P]) read() (sample, error) {
 	}
 	// A lockout counts though the rest is in doubt.
 	s := sample{Reading: device.Reading{Local: slices.Contains(within(on, p.local), true)}}
-	if slices.Contains(within(on, p.healthy), false) {
+	if slices.Contains(within(on, p.wasHealthy), false) || slices.Contains(within(on, p.healthy), false) {
 		return s, doubt{fmt.Errorf("healthy, which is %s, is off", p.device.Healthy), device.OutOfService}
 	}
 	shown := values[p.active.from]
