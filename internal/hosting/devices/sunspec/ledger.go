@@ -86,6 +86,11 @@ func (v *Inverter) Explains(limit float64) bool {
 	})
 }
 
+// IsLast reports whether a limit is the last that was written.
+func (v *Inverter) IsLast(limit float64) bool {
+	return v.ledger.last.limit != NoLimit && Near(limit, v.ledger.last.limit)
+}
+
 // lostItsTime reports whether a limit with no revert time may be the last that was written, and a late write have cleared that.
 func (v *Inverter) lostItsTime(limit float64) bool {
 	l := &v.ledger

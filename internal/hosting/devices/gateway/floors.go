@@ -1,0 +1,69 @@
+package gateway
+
+import (
+	"time"
+
+	"github.com/epochrelay/epochrelay/internal/hosting/devices/sunspec"
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
+	"github.com/epochrelay/epochrelay/internal/protocol/device"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+)
+
+// brokeFact identifies the inverter, and its firmware, that has given more than its limit.
+const brokeFact node.Fact = "limit_broken"
+
+// floors is what keeps a driver from counting on a low limit, though that reads back.
+type floors struct {
+	// broke is the identity that has broken a limit.
+	broke uint64
+	// limit has read back, with no gap, since a time.
+	limit float64
+	since time.Time
+	// held has, for each level, the writes of it that a converter may be holding.
+	held map[plan.Level]device.Held
+}
+
+// watchBreach follows each reading. The output is read before the controls, so it is judged by the limit of the reading before.
+//
+// An inverter that gives 5% of `WMax` more than a limit, `switch_ms` after that has read back, counts at nameplate until its
+// firmware or serial number changes, or its gateway's folder is emptied.
+//
+//reference:devices Inverters
+func (s *SiteDriver) watchBreach(r sunspec.Reading, reading device.SiteReading, lastRead time.Time) {
+	f := &s.floors
+	if r.Limit != f.limit || s.told == nil || reading.Level == s.levels.site.Top() {
+		f.limit, f.since = r.Limit, time.Now()
+		return
+	}
+	overdue := lastRead.Sub(f.since) > s.device.SiteSpec().Obey
+	if identity := s.trials.identity; overdue && r.Output > (r.Limit+clearly)*r.WMax && f.broke != identity {
+		f.broke = identity
+		s.log.Error("the inverter is never limited", "because", "it has given more than its limit")
+		s.host.Post(func(node.Time) { s.host.Memory.Set(brokeFact, identity) })
+	}
+}
+
+// mayLandLate takes in a write that was sent, and was not both accepted and shown.
+//
+// Without `direct`, a limit that is refused, unanswered or not shown may land for 30 s. No lower one is counted on meanwhile.
+//
+//reference:devices Inverters
+func (s *SiteDriver) mayLandLate(level plan.Level) {
+	if held := s.floors.held[level]; !s.device.Direct {
+		held.Sent(s.host.Now())
+		s.floors.held[level] = held
+	}
+}
+
+// floor is the lowest level to which the inverter can be relied on to keep.
+func (s *SiteDriver) floor() (floor plan.Level) {
+	if s.floors.broke == s.trials.identity && s.levels.site.Control == plan.Permit {
+		return s.levels.site.Top()
+	}
+	for level, held := range s.floors.held {
+		if s.host.Now() < held.Until() {
+			floor = max(floor, level)
+		}
+	}
+	return floor
+}

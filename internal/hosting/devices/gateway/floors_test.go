@@ -1,0 +1,55 @@
+package gateway
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestAnInverterThatBrokeItsLimitCountsAtNameplateUntilItIsReplaced(t *testing.T) {
+	const atWatts = 84
+	withMock(t, asItIs, func(m *mock) {
+		require.True(t, m.governs(1))
+		for _, watts := range []uint16{300, 950, 100} {
+			m.set(map[int]uint16{atWatts: watts})
+			time.Sleep(2 * time.Second)
+			require.Equal(t, watts == 300, m.told.Load().Floor == 0)
+		}
+		m.restart()
+		time.Sleep(20 * time.Second)
+		require.EqualValues(t, 3, m.told.Load().Floor)
+		m.set(map[int]uint16{atSerial: 2})
+		time.Sleep(20 * time.Second)
+		require.Zero(t, m.told.Load().Floor)
+	})
+}
+
+func TestNoLimitCountsBelowOneThatAConverterMayHold(t *testing.T) {
+	for _, unheard := range []bool{false, true} {
+		withMock(t, func(m *mock) { m.converted = true }, func(m *mock) {
+			require.True(t, m.governs(1))
+			m.strand(2, unheard)
+			for _, floor := range []int{2, 2, 2, 0} {
+				time.Sleep(7 * time.Second)
+				require.EqualValues(t, floor, m.write(1).Reading.Floor)
+			}
+		})
+	}
+}
+
+func TestOneWrongReadingStopsNoTimer(t *testing.T) {
+	withMock(t, asItIs, func(m *mock) {
+		require.True(t, m.governs(1))
+		for m.set(map[int]uint16{atLimit: 3}); !m.told.Load().Local; {
+			time.Sleep(time.Millisecond)
+		}
+		m.set(map[int]uint16{atLimit: 30})
+		time.Sleep(15 * time.Second)
+		require.EqualValues(t, 100, m.limit())
+	})
+}
+
+func TestATimerThatIgnoresNewTimesFailsItsTest(t *testing.T) {
+	withMock(t, func(m *mock) { m.latches, m.requests = true, 20 }, func(m *mock) { require.False(t, m.governs(1)) })
+}
