@@ -44,6 +44,9 @@ func (e Entered) Stamps() [2]Stamp {
 	return [2]Stamp{Stamp(1 + n), Stamp(1 + (n+1)%math.MaxUint16)}
 }
 
+// In names the relay too, so that two with the same settings cannot pass for each other. Earlier plans' stamps lack that.
+func (e Entered) In(relay string) Entered { return e + Entered(" in "+relay) }
+
 type entering struct{ strings.Builder }
 
 func (e *entering) numbers(name string, values ...float64) {

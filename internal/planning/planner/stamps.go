@@ -39,13 +39,16 @@ func (options *Options) stamp(next Running) {
 	running := options.After.Loadings()
 	next.eachRelay(func(wired *grid.Relay, planned *plan.Relay) {
 		entered, was := planned.Entered(wired), running[wired.Name]
-		stamps, same := entered.Stamps(), entered == was.Entered
+		stamps, nameless, same := entered.In(wired.Name).Stamps(), entered.Stamps(), entered == was.Entered
+		valid, stated := slices.Concat(stamps[:], nameless[:]), options.stated[wired.Name]
 		switch {
-		case same && slices.Contains(stamps[:], was.Stamp):
+		case same && slices.Contains(valid, was.Stamp):
 			planned.Stamp = was.Stamp
 		case same && was.Stamp == plan.NoStamp && options.After.amending:
 			planned.Stamp = plan.NoStamp // an amendment does not load it, so nobody would enter one
-		case was.Stamp == stamps[0], options.stated[wired.Name] == stamps[1]:
+		case stated != was.Stamp && slices.Contains(valid, stated):
+			planned.Stamp = stated
+		case was.Stamp == stamps[0]:
 			planned.Stamp = stamps[1]
 		default:
 			planned.Stamp = stamps[0]
