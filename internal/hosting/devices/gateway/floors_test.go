@@ -31,7 +31,7 @@ func TestNoLimitCountsBelowOneThatAConverterMayHold(t *testing.T) {
 			require.True(t, m.governs(1))
 			m.strand(2, unheard)
 			for _, floor := range []int{2, 2, 2, 0} {
-				time.Sleep(7 * time.Second)
+				time.Sleep(8 * time.Second)
 				require.EqualValues(t, floor, m.write(1).Reading.Floor)
 			}
 		})

@@ -119,8 +119,7 @@ func (l *levels) inherit(r sunspec.Restrictions, inverter *sunspec.Inverter) {
 //reference:devices Inverters
 func (l *levels) judge(r sunspec.Restrictions, inverter *sunspec.Inverter) device.SiteReading {
 	reading, limited := device.SiteReading{Level: l.site.Top(), Local: r.Owned}, r.Limit != sunspec.NoLimit
-	again := r.Limit == l.shown
-	stillDoubted := l.doubted && again
+	stillDoubted := l.doubted && r.Limit == l.shown
 	l.shown, l.stray, l.shadowed, l.overwritten, l.doubted = r.Limit, false, false, false, false
 	defer func() { l.unliftable = l.unliftable && (l.shadowed || l.stray) }()
 	if l.site.Control != plan.Permit || inverter.CanWrite() != nil {
@@ -139,8 +138,7 @@ func (l *levels) judge(r sunspec.Restrictions, inverter *sunspec.Inverter) devic
 	case i < 0 || !brief:
 		inherited := !l.first && inverter.MayHaveLanded(l.found) && find(l.writable(inverter), r.Limit) >= 0
 		l.doubted = brief && (stillDoubted || inherited || inverter.Explains(r.Limit) || inverter.HasOwnTime() && inverter.IsLast(r.Limit))
-		// One reading may be wrong, as when a scale factor changes before its value.
-		l.overwritten, l.untidy = again && !l.doubted && inverter.HasOwnTime(), l.untidy || l.doubted
+		l.overwritten, l.untidy = !l.doubted && inverter.HasOwnTime(), l.untidy || l.doubted
 		reading.Local, l.asked, i = true, nil, -1
 	case r.Owned:
 		l.shadowed = true
