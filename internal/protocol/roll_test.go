@@ -117,12 +117,12 @@ func TestATripThatIsHeardLateDoesNotFollowASwitchThatWaitedForIt(t *testing.T) {
 		w := sharingALine(false)
 		w.run(time.Second)
 		w.members[boundary].mute = true
+		w.members[tie].gear.moving = func(to plan.Position) { require.NotEqual(t, plan.Home, to, "%s: %s", meanwhile, energised) }
 		w.play(t, "ask s2; run 2s")
 		w.members[boundary].handle(plan.Open, false)
 		w.play(t, "run 10s; "+meanwhile)
 		w.members[boundary].mute = false
-		w.play(t, "run 5s; withdraw s2")
-		require.NotContains(t, w.moves(tie, 3*time.Second), plan.Home, "%s: %s", meanwhile, energised)
+		w.play(t, "run 5s; withdraw s2; run 3s")
 	}
 }
 
@@ -134,7 +134,7 @@ func TestASwitchFollowsAnotherThoughItsZoneHearsOfThatLate(t *testing.T) {
 		{"cut s2", "run 5s; heal s2"},
 		{"cut s1; kill leader", "run 5s; heal s1"},
 		{"cut s2; kill leader", "run 5s; heal s2"},
-		{"run 1ms", "run 5s; start s1; run 1s; start s2; run 1s; kill leader"},
+		{"run 1ms", "run 5s; start s2; run 1s; kill leader"},
 	} {
 		w := sharingALine(false)
 		for w.play(t, "run 1s; ask s2"); w.position(tie) == plan.Home; {
