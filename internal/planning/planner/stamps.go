@@ -11,14 +11,18 @@ import (
 type Loading struct {
 	plan.Entered
 	Stamp plan.Stamp
+	relay string
 }
+
+// Stamps are the two that a new plan may give it.
+func (l Loading) Stamps() [2]plan.Stamp { return l.In(l.relay).Stamps() }
 
 // Loadings gives each relay's by its name. The receiver may be nil.
 func (r *Running) Loadings() map[string]Loading {
 	loadings := map[string]Loading{}
 	if r != nil {
 		r.eachRelay(func(wired *grid.Relay, planned *plan.Relay) {
-			loadings[wired.Name] = Loading{planned.Entered(wired), planned.Stamp}
+			loadings[wired.Name] = Loading{planned.Entered(wired), planned.Stamp, wired.Name}
 		})
 	}
 	return loadings

@@ -21,8 +21,8 @@ func TestAStampChangesIfAndOnlyIfTheSettingsDo(t *testing.T) {
 		(&Options{After: &running}).stamp(next)
 		return next.Loadings()["R"].Stamp
 	}
-	own := new(utility(1)).Loadings()["R"].In("R").Stamps()
-	nameless := new(utility(1)).Loadings()["R"].Stamps()[0]
+	own := new(utility(1)).Loadings()["R"].Stamps()
+	nameless := new(utility(1)).Loadings()["R"].Entered.Stamps()[0]
 	require.Equal(t, nameless, after(1, nameless), "no relay is loaded only to have its name in its stamp")
 	require.Equal(t, own, [2]plan.Stamp{after(1, own[0]), after(1, own[1])}, "the same settings")
 	require.Equal(t, own, [2]plan.Stamp{after(2, own[1]), after(2, own[0])}, "other settings")
