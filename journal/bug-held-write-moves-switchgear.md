@@ -11,12 +11,13 @@ A held pulse on `ask` ran a transfer again after it had been withdrawn.
 
 - While a held move could change the position, the node says nothing to its zones. They already keep a silent switch's permits, and a hold already names it.
 - It makes no move meanwhile, but to open from away.
-- A change of the request that a held write could explain is an order only if an operator's order is waiting for it.
-- A starting node assumes held writes, so no write waits for the disk. Its memory only adds to that, as for a profile that has gained `direct`.
+- A change of the request that a held write could explain is an order only if an operator's order is waiting for it. No order that it could undo is confirmed.
+- A starting node assumes held writes unless it finds the switch at rest, so no write waits for the disk. Its memory only adds to that, as for a profile that has gained `direct`.
 
-**Cost.** Without `direct`, a move that is lost or refused is tried again after 30 s. A scheme's own request in a node's first 30 s must be given again. A sound move costs nothing.
+**Cost.** Without `direct`, a move that is lost or refused is tried again after 30 s. A sound move costs nothing.
 
 **Left.** Switchgear that is found where its request asks is not assumed to have a move on its way, or every start would hold restorations up.
 That is wrong only if the folder is lost too, and within those 30 s a person has moved the switch, or the converter repeats an unanswered closing.
+With a lost folder, a held request can also undo an order that was never confirmed, until that is given again.
 
 **Tests.** `TestAHeldClosingKeepsItsRelaysAndIsNamedByAHold`, `TestAHeldRequestDoesNotUndoALaterOrder`, `TestAHeldMoveThatLandsFinishesItsOrder`, `TestATieOpensThoughAWriteIsHeld`, and `models/closing`.

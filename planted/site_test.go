@@ -40,7 +40,7 @@ var siteRules = []rule{
 	without("TRANSFER_KEEPS_CAP", "ARestartedRemoteSiteIsNeverTakenToBeOff", tieSeemsOpen),
 	without("SWITCH_AT_REST", "ASwitchSaysNothingWhileAMoveMayLand", reportInMidMove),
 	without("HELD_CLOSING_IS_SILENT", "AHeldClosingKeepsItsRelaysAndIsNamedByAHold", change{"site", "\t\tif a.Unfenced {", "if false {"}),
-	without("START_ASSUMES_CLOSING", "AHeldClosingKeepsItsRelaysAndIsNamedByAHold", change{"site", "(write.Ask || !atRest)", "(write.Ask && !atRest)"}),
+	without("START_ASSUMES_CLOSING", "AHeldClosingKeepsItsRelaysAndIsNamedByAHold", change{"site", "unfenced && !atRest,", "false && !atRest,"}),
 	without("HOME_WHEN_UNLOCKED", "site/AnOperatorsWordIsNoPermitToCloseAgain", change{"site", " || g.byHand {", " {"}),
 	without("FOUND_IS_NO_ORDER", "ARefusalOutlastsRestarts", foundIsOrder),
 	without("FOUND_OFF_IS_NO_ORDER", "ARequestThatIsFoundOffIsNoOrder", change{"site", "course.State = node.Unrecalled //", "//"}),

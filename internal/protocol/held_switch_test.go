@@ -88,9 +88,11 @@ func TestAHeldRequestDoesNotUndoALaterOrder(t *testing.T) {
 				w.run(2 * time.Second)
 				require.Equal(t, to, w.position(boundary))
 			}
-			if require.True(t, m.gear.caught); restarts {
+			require.True(t, w.unread(t, boundary), "the last order must not be confirmed")
+			if restarts {
 				m.memory = nil
 				w.play(t, "start s1; run 1s")
+				w.orderAgain(t, boundary, last)
 			}
 			m.obey(m.gear.holds)
 			require.Equal(t, []plan.Position{last}, w.moves(boundary, 35*time.Second))
@@ -100,8 +102,10 @@ func TestAHeldRequestDoesNotUndoALaterOrder(t *testing.T) {
 
 func TestSwitchgearThatIsFoundAtRestTakesAnOrderAtOnce(t *testing.T) {
 	w, _ := behindConverter(boundary, device.SwitchCommand{})
-	w.play(t, "start s1; run 1s")
-	w.orderAgain(t, boundary, plan.Away)
-	w.run(2 * time.Second)
+	w.play(t, "start s1; run 1s; ask s1; run 3s")
 	require.Equal(t, plan.Away, w.position(boundary))
+	w.play(t, "start s1; run 1s")
+	w.orderAgain(t, boundary, plan.Home)
+	w.run(2 * time.Second)
+	require.Equal(t, plan.Home, w.position(boundary))
 }

@@ -24,7 +24,12 @@ type heldWrite struct {
 	device.Held
 	// ours is set while the last copy is of this life, and has not been seen to land. accepted says that it was answered so.
 	ours, accepted bool
+	// guessedUntil is Until for a copy of an earlier life's of which there is no sign.
+	guessedUntil node.Time
 }
+
+// suspected reports whether it is open for a better reason than that.
+func (w *heldWrite) suspected() bool { return w.Until() > w.guessedUntil }
 
 func (h *heldWrites) of(write device.SwitchCommand) *heldWrite {
 	write.By = 0
@@ -69,7 +74,7 @@ func (h *heldWrites) movesFrom(position plan.Position) bool {
 func (h *heldWrites) remember(memory *node.Memory) {
 	var bits uint64
 	for i := range h {
-		if h[i].Open() {
+		if h[i].suspected() {
 			bits |= 1 << i
 		}
 	}
@@ -79,21 +84,25 @@ func (h *heldWrites) remember(memory *node.Memory) {
 // inheritWrites comes with the first reading. No disk is sure to have the last life's last write, so with no fence any may
 // be on its way. But switchgear that is where its request asks was sent no closing there, unless it moves without opening.
 //
-// Switchgear with no `direct` takes no change of its request for an order in its gateway's first 30 s, unless an operator gave it.
-// If it is found open or at odds with its request, or is an island that forms without opening, it also closes nothing for that long.
+// A gateway that finds switchgear with no `direct` open, in local control or at odds with its request closes nothing for 30 s. Nor
+// does that of an island that forms without opening. In that time no change of the request undoes an operator's order.
 //
 //reference:devices Switchgear
 func (s *Site) inheritWrites(r device.SwitchReading, unfenced bool) {
-	atRest := r.Position != plan.Open && r.Asks == (r.Position == plan.Away) && !r.Local && !s.live()
+	atRest := r.Position != plan.Open && r.Asks == (r.Position == plan.Away) && !r.Local
 	for i, write := range switchWrites {
 		remembered := s.cfg.Memory.Get(heldFact)>>i&1 == 1
-		if remembered || unfenced && (write.Ask || !atRest) {
-			s.gear.held[i].Sent(s.requests.started)
+		switch w := &s.gear.held[i]; {
+		case remembered, unfenced && !atRest, unfenced && write.Move && s.live():
+			w.Sent(s.requests.started)
+		case unfenced && write.Ask:
+			w.Sent(s.requests.started)
+			w.guessedUntil = w.Until()
 		}
 	}
 }
 
-// settled reports whether its zones and operators may go by the reading. They always allow for an opening from Away.
+// settled reports whether its zones may go by the reading. They always allow for an opening from Away.
 //
 // Without `direct`, a move that is not both accepted and shown may land for 30 s. Meanwhile the position is unknown unless it is
 // away, the agents keep its permits, a hold names the switch, and the gateway makes no move but to open it from away.
@@ -123,7 +132,15 @@ func asking(on bool) device.SwitchCommand {
 }
 
 // strayRequest reports whether a change of the request may be a held write for which no order is waiting.
-func (g *gear) strayRequest(was, is device.SwitchReading) bool {
-	awaited := g.ordered && !g.dropped && g.wanted == is.Asks
-	return is.Asks != was.Asks && g.held.of(asking(is.Asks)).Open() && !awaited
+// A mere guess protects only an order to this life: no earlier life confirmed one that a held write could undo.
+func (s *Site) strayRequest(was, is device.SwitchReading) bool {
+	g := s.gear
+	held, wanted := g.held.of(asking(is.Asks)), g.wanted == is.Asks
+	if awaited := g.ordered && !g.dropped && wanted; is.Asks == was.Asks || awaited {
+		return false
+	}
+	return held.suspected() || held.Open() && s.requests.taken.from != 0 && !wanted
 }
+
+// confirmable reports whether an operator may be told how it stands.
+func (g *gear) confirmable() bool { return g.settled() && !g.held.of(asking(!g.Asks)).suspected() }
