@@ -286,6 +286,7 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 | [An import dropped what the model states](bug-imports-drop-what-is-stated.md) | `TestAFlagForMissingDataReplacesNothingThatIsStated`, `TestALimitOfADispatchIsNotScaled`, `TestALoadCountsAtTheMostThatAnySolutionHad`, `TestAShapesFileIsFoundInTheScriptsFolderOfThatMoment`, `TestAnotherStrengthCoversAStatedRatioAndANeutralReactor`, `TestAnotherStrengthLeavesAnExternalGridsEarthing` |
 | [Loads behind a delta hid the residual inrush before it](bug-inrush-behind-a-delta.md) |  |
 | [A gateway undid an inverter's owner, or held the plant back for good](bug-inverters-and-their-owners.md) | `TestABatteryThatWakesLaterIsNoticed`, `TestAGatewaysOwnLateWriteKeepsItsTimer`, `TestAGatewaysTimerEndsNoLimitThatAnOwnerWritesUnderIt`, `TestALastLifesTimeEndsNoLimitOfAnOwnerWhoHasDisconnected`, `TestALimitBesideAnOwnersDisconnectionIsWatchedAndThenLifted`, `TestALimitThatIsFoundExcusesNoTestOfTheTimer`, `TestALimitThatTheInverterRoundsIsStillTheGateways`, `TestARestartTakesNoOwnersTimedLimitForItsOwn`, `TestASiteThatIsOnlyReadLeavesItsOwnersLimitToEnd`, `TestATimeThatALastLifeLeftIsCleared`, `TestAnInverterThatIsNotBeingReadIsNotShownAsKnown`, `TestAnOwnersLimitThatEqualsARecentBandLasts`, `TestAnotherInverterAtTheSameAddressIsTested`, `TestEveryInverterIsLimitedAndFreesItself`, `TestNoLimitOfTheTimersTestOutlastsALeadersWord`, `TestOneFailedReadDoesNotEndTheListOfModels`, `TestReadsEachLayout`, `TestStorageThatComesWithAnotherInverterIsNoticed`, `TestTheLimitOfATestThatCannotBeLiftedIsLeftToEnd`, `TestTheNodeIsToldToLeaveAnOwnersTimedDisconnectionToEnd` |
+| [Inverters were trusted too far](bug-inverters-trusted-too-far.md) | `TestATimerThatIgnoresNewTimesFailsItsTest`, `TestAnInverterThatBrokeItsLimitCountsAtNameplateUntilItIsReplaced`, `TestNoLimitCountsBelowOneThatAConverterMayHold`, `TestOneWrongReadingStopsNoTimer` |
 | [An island's relay saw less of a fault than its corners claimed](bug-island-corners.md) | `TestTheCornersOfAnUnevenIslandHold` |
 | [An island that forms as its request is withdrawn returns a second late](bug-island-forms-as-it-is-withdrawn.md) | `TestAnIslandThatFormsAsItIsWithdrawnReturnsInTime` |
 | [An island that formed between waves stopped a rollout](bug-island-stuck-in-rollout.md) | `TestAnIslandStopsAWaveThatIsNotProvenInIt`, `TestAnIslandThatFormsBetweenWavesStopsNoStep` |
@@ -335,6 +336,7 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 | [A notice left just before the epoch that had waited for it](bug-notice-just-misses-its-epoch.md) | `TestDevicesKeepNoInverterOff` |
 | [A fall was reported late if the site fell again before it had obeyed](bug-obeyed-limit-seen-late.md) |  |
 | [A change of plan was not proven with its new relays on the running network](bug-old-and-new-relays.md) | `TestALossOfDirectionIsProvenOnTheRunningNetwork`, `TestASlowBreakerCanBeReplaced`, `TestEveryStateOfAnUpgradeOfRelaysIsProven`, `TestNewShotsAreProvenOnTheRunningNetwork` |
+| [An old disk forgot a lockout](bug-old-disk-forgets-a-lockout.md) | `TestALockoutThatAnOldDiskHidesStillBarsARestoration`, `TestASwitchFollowsAnotherThoughItsZoneHearsOfThatLate` |
 | [253d071's keys alone pass after an amendment that added something](bug-old-keys-alone-renumber.md) | `TestARestoreKeepsTheRevocationsOfNodesThatHaveGone`, `TestAnEarlierReleasesKeysAloneRenumberNothingAfterAnAddition` |
 | [A backup gave an old plan's transfer leave to close](bug-old-plan-gives-a-transfer.md) | `TestALeaveThatTheNetworkHoldsUpIsNotGiven`, `TestASecondTryIsNotAbandonedOnceTheFirstHasLoadedARelay`, `TestASwitchThatIsRefusedDuringAChangeOfPlanCountsAsOpen`, `TestASwitchThatIsRefusedForAnotherPlanCountsAsOpen`, `TestATransferBesideDeadGatewaysWaitsForThemOnce`, `TestATransferOnAnOldPlanGivesNoLeaveToClose`, `TestAWithdrawnTransferRemembersThatFromItsRestart`, `TestAnOlderAbandonmentLiftsNoNewerFence`, `TestSwitchgearThatHasForgottenItsFenceGetsNoPermit` |
 | [One data folder could stop a zone, or lose its orders in silence](bug-one-folder-stops-a-zone.md) | `TestABackupThatMovesTheTimeOfChangeBreaksNoSealForLong`, `TestAHoldOutlastsTheRemovalOfEveryRunningAgentsState`, `TestASocketOnAnyIPv6AddressTakesIPv4WhateverTheSystemsDefault`, `TestAStrangersDiskThatCannotBeSetAsideIsKeptUntilItCan`, `TestNoDamageToOneDataFolderKeepsAZoneDown`, `TestReloadsOutlastAShortageOfDescriptors`, `TestTendingEndsNoDoubt` |
@@ -365,6 +367,7 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 | [What was proven was not what is entered or installed](bug-proven-is-not-entered.md) | `TestABackupIsLoadedBeforeARelayWithASlowerBreaker`, `TestAControlMakesEveryStepOfItsCapacitorSwitched`, `TestADiskIsLoadedBeforeARelayThatGainsShots`, `TestAListedRelayReplacesNoDeviceElsewhere`, `TestAListedSiteMayHaveItsClass`, `TestAListedSiteReplacesNoneOfAnotherClass`, `TestAWireMustStandTheShotsOfARecloserBeyondIt`, `TestAnAdaptiveRelayKeepsItsBreakersTime`, `TestAnAmendmentProvesARelayAsItWillBehave`, `TestAnIslandKeepsItsDutiesAgainstDamage`, `TestAnIslandNamesAMotorWhoseStartTripsItsBattery`, `TestErrorsNameThePlaceAndCause` |
 | [Readers dropped shots and a source's second level](bug-readers-drop-shots-and-levels.md) |  |
 | [A reading gave a lapsed leave after an order's answer was lost](bug-reading-after-a-lost-answer.md) | `TestALeaveThatTheNetworkHoldsUpIsNotGiven`, `TestAReadingAfterALostAnswerGivesNoLapsedLeave`, `TestAReadingAfterALostAnswerGivesNoLeaveOntoALockout`, `TestAReadingShowsALeaveForAsLongAsItStands`, `TestAnOrderThatIsOvertakenGetsNoLapsedLeave` |
+| [Readings went wrong around a relay's boot, and with a signed stamp](bug-readings-around-a-boot.md) | `TestAGroupThatWasReadDuringABootIsNotBelieved`, `TestARefusalDuringABootCostsNoFlags`, `TestAnAnalogKeepsItsSign` |
 | [`scripts/real-clock` seemed to hang](bug-real-clock-seems-to-hang.md) |  |
 | [One overtaken datagram left a restarting inverter counted at its cap](bug-recanting-is-overtaken.md) |  |
 | [A feeder went on reclosing beside a person](bug-reclosing-beside-a-person.md) | `TestReclosingStopsBesideAPerson` |
@@ -436,6 +439,7 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 | [An event was told twice, or an order never](bug-told-twice-or-never.md) | `TestAnOrderIsLoggedBeforeItsAnswer`, `TestSwitchesAreToldOnceThoughAnOrderWaited` |
 | [A tie closed with no new order after 8 s unread](bug-travel-excuses-an-outage.md) | `TestOnlyTravelThatIsSeenExcusesAnOpeningThatShowsLate` |
 | [Proven relays that trip on load or inrush](bug-trips-on-load-and-inrush.md) | `TestEveryStateOfASmallGridIsProven` |
+| [Two relays with one stamp could be swapped unseen](bug-twins-share-a-stamp.md) | `TestRelaysWithTheSameSettingsHaveDifferentStamps` |
 | [Two holds with one name and reason were one](bug-two-holds-merged.md) | `TestAHoldThatTimesOutGivesTheIDToRepeatItWith`, `TestHoldsDoNotLoadALink`, `TestHoldsThat253d071StoredCarryOver`, `TestOneCrewsReleaseEndsNoHoldOfAnother` |
 | [Two seeds that broke P4's 500 ms](bug-two-late-moves.md) | `TestALostWriteCostsTheWaitOnlyWithNoFence` |
 | [Two sites that go slow together swing a relay seven times](bug-two-slow-sites.md) |  |

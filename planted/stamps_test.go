@@ -13,7 +13,7 @@ var stampBugs = []bug{
 
 var stampRules = []rule{
 	without("CHECK_THE_STAMP", "../hosting/api/AGatewayThatMissesARolloutWithItsAgentsSelectsNoGroup", believeAnyStamp),
-	without("STAMPS_DIFFER", "../planning/planner/AStampChangesIfAndOnlyIfTheSettingsDo", change{"../planning/planner", "case was.Stamp == stamps[0], ", "case "}),
+	without("STAMPS_DIFFER", "../planning/planner/AStampChangesIfAndOnlyIfTheSettingsDo", change{"../planning/planner", "case was.Stamp == stamps[0]:", "case false:"}),
 	without("WRONG_ENDS_LEASES", "../hosting/api/AWrongStampEndsEveryLeaseAndIsToldOf", leaseBesideAny),
 	without("WRONG_IN_LOG", "../hosting/api/AWrongStampOutlastsItsNodeAndItsLeader", change{"zone", "\tle.meetHazards()\n", ""}),
 	without("STEP_NEEDS_STAMP", "../hosting/api/AWaveThatWasNeverLoadedStopsTheNextStep", change{"../hosting/ready", "case *g.Stamp != loading.Stamp:", "case false:"}),
