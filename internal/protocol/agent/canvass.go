@@ -135,10 +135,20 @@ func (a *Agent) stepCanvass(now node.Time) node.Time {
 	return c.askAt
 }
 
+// askOperatorsEvery is in rounds, and gives each API six tries.
+const askOperatorsEvery = tallyRounds / 6
+
 func (a *Agent) helpCanvass(now node.Time) {
-	if c := &a.canvass; c.tally.complete() {
+	c := &a.canvass
+	// An API counts only if it still speaks.
+	for _, id := range a.misgiving.operators {
+		if a.link.Echoed(id) < c.started && c.tally.rounds()%askOperatorsEvery == 1 {
+			a.link.Send(now, id, &wire.Recover{})
+		}
+	}
+	if c.tally.complete() {
 		c.stage, c.Done, c.Answers = over, true, c.tally.total
-		c.Operators = min(c.Operators, a.operatorsSince(now-operatedWithin))
+		c.Operators = min(c.Operators, a.operatorsSince(c.started-1))
 		a.link.Send(now, c.asker, &c.Canvass)
 	}
 }

@@ -1,0 +1,28 @@
+package protocol_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/epochrelay/epochrelay/internal/protocol/agent"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+	"github.com/epochrelay/epochrelay/internal/protocol/wire"
+)
+
+// It stops before any canvass. One that answers a canvass still speaks, and a leader that cannot reach it should make way.
+func TestALeaderStaysForAnAPIThatFallsSilentBeforeItsEcho(t *testing.T) {
+	w := newWorld(3)
+	term, api := w.latest.Term, w.desk(0)
+	for _, id := range w.agents() {
+		w.members[id].machine.(*agent.Agent).AddWitness(node.Operator(0))
+	}
+	w.run(6 * time.Second)
+	api.Start(api.Order(w.agents(), wire.Ask{Place: []wire.Hold{{Subject: wire.WholeZone}}}, func(*wire.View) {}))
+	w.members[node.Operator(0)].due = 0
+	w.runWithout(40*tick, func(d datagram) bool { return d.from == w.leader && d.to == node.Operator(0) })
+	w.members[node.Operator(0)].machine = nil
+	w.run(6 * time.Second)
+	require.Equal(t, term, w.latest.Term, "the leader made way")
+}
