@@ -230,6 +230,7 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 | [Commissioning passed what it had not seen](bug-commissioning-passes-too-much.md) | `TestAChangeOfGroupMustRestartTheTimer`, `TestAConverterWhoseStoreExpiresGetsNoPass`, `TestALinkThatDropsDoesNotPassForAPowerCut`, `TestAModesGroupThatFallsBackGetsNoPass`, `TestAPortThatComesUpLateHidesNoWrongGroup`, `TestARelayThatIsDeafAtFirstAndTakesOnlyFunction16IsMoved`, `TestASpellOfDoubtDoesNotPassForAPowerCut`, `TestCommissioningLeavesARelayOnTheModesGroupThatItFound`, `TestNoTestTakesTheGroupThatAKilledOneLeftForTheRelaysMode` |
 | [A concentrator's old values invented a person](bug-concentrator-invents-a-person.md) | `TestAConcentratorsOldValuesInventNoPerson`, `TestAPassVouchesForTheAgeOfFlaggedReadings`, `TestAStoredReadingNeverDeniesAMove`, `TestAnUnshownMoveIsRepeatedForGoodOnlyBehindGoodFlags` |
 | [The console dropped a hold's warning that a switch may close](bug-console-drops-may-still-close.md) | `TestTheConsoleKeepsSayingThatASwitchMayCloseOnAHold` |
+| [The console misled in small ways](bug-console-misleads.md) |  |
 | [The console took switchgear for a switch that is worked by hand](bug-console-takes-switchgear-for-manual.md) | `TestTheConsoleDoesNotTakeASilentGatewayForNoSwitchgear` |
 | [A power cut emptied the files that had just been copied](bug-copied-files-were-not-synced.md) | `TestWhatWasCopiedToAMachineIsOnDiskOnceItsNodesRunOnIt` |
 | [A copy of the record overran a shaper](bug-copy-overruns-a-shaper.md) | `TestACopyLeavesRoomBehindAShaperThatLetsABurstThrough` |
@@ -298,6 +299,7 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 | [A late order became another mode](bug-late-order-becomes-another-mode.md) | `TestAModeThatAnotherPlanNumberedIsNotTakenForThisOnes` |
 | [A request that was given up undid a later one](bug-late-request.md) | `TestAProofShowsNothingAboutAnOrderThatPassesMeanwhile`, `TestAnOrderThatWaitedForAReadingDoesNotUndoALaterOne` |
 | [A late witness was outrun, and a hold was lost with no alarm](bug-late-witness-is-outrun.md) |  |
+| [A leader made way for an API that had stopped](bug-leader-makes-way-for-a-stopped-api.md) | `TestALeaderStaysForAnAPIThatFallsSilentBeforeItsEcho` |
 | [Leaders made way for nothing after a launch](bug-leaders-make-way-after-a-launch.md) | `TestALeaderStaysIfTheFieldComesBackWhileTheAgentsCount` |
 | [Leaders made way for an API that had been quiet](bug-leaders-make-way-for-a-quiet-api.md) | `TestALeaderStaysForAnAPIThatGivesOneOrderAndFallsSilent` |
 | [Levels of load that an OpenDSS import missed](bug-levels-that-imports-missed.md) | `TestALoadIsTakenAtItsPeak`, `TestALoadsFirstDailyShapeStaysItsYearlyOne`, `TestEveryLevelThatAModeOfSolutionSetsIsCovered`, `TestWhatDoesNotFollowLoadMultPartsFromTheLoadsThatDo` |

@@ -46,7 +46,7 @@ async function readEvents(feeder) {
 }
 
 /** @param {ZoneEvent} e */
-const eventText = e => `${e.text}${e.doubt ? ` (${e.doubt})` : ''}${e.by || e.reason ? ` (${[e.by, e.reason].filter(part => part).join(': ')})` : ''}`;
+const eventText = e => `${inLocalTime(e.text)}${e.doubt ? ` (${e.doubt})` : ''}${e.by || e.reason ? ` (${[e.by, e.reason].filter(part => part).join(': ')})` : ''}`;
 
 /** @type {(e: ZoneEvent, named: boolean) => Element} */
 const eventRow = (e, named) => html('tr', { class: e.kind === 'gap' ? 'note' : e.notable && `notable ${e.kind}` }, html('td', {}, clock(e.at)),

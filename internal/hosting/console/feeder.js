@@ -201,7 +201,7 @@ function feederView(watch, { drills, lastDrill, events, redraw }) {
     zone.agents.map(a => chip(a.leads ? 'good' : a.health === 'ready' ? '' : 'warning', `${a.node} ${a.leads ? 'leads' : a.health.replace('_', ' ')}${a.out ? ', out' : ''}${a.health === 'ready' ? '' : onMachine(a)}`)),
     html('span', { class: 'actions' }, drills, holdButton(zone.name)));
   const troubled = zone.relays.filter(r => r.silent || r.group === 0).map(r => r.name);
-  const notices = html('div', { class: 'notices' }, zone.attention.map(n => chip(n.severity, n.text)),
+  const notices = html('div', { class: 'notices' }, zone.attention.map(n => chip(n.severity, inLocalTime(n.text))),
     live && troubled.length > 0 && chip('warning', shorten(troubled.join(', '), 80)),
     zone.held && chip('note', 'the whole feeder is held'), zone.attention.length === 0 && chip('good', 'nothing needs attention'),
     zone.metered_age_s !== undefined && chip('note', `relays on metered links were read up to ${age(zone.metered_age_s)} ago`),

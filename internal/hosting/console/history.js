@@ -9,10 +9,32 @@ let shownHistory;
 const mostPeriods = 500, historyPatienceMs = 60000;
 
 /**
- * Reads a time as pastTime does, or a date for the start of that day.
+ * A date alone stands for the start of that day.
  * @param {string} text
  */
-const pastDayOrTime = text => pastTime(/^\d{4}-\d\d-\d\d$/.test(text) ? `${text} 00:00` : text).toISOString();
+const withTime = text => /^\d{4}-\d\d-\d\d$/.test(text) ? `${text} 00:00` : text;
+
+/**
+ * Reads the ends of a span. One that has yet to end is cut short by the API.
+ * @param {string} fromText
+ * @param {string} toText
+ * @returns {Record<string, string>}
+ */
+function historySpan(fromText, toText) {
+  const from = (fromText ? pastTime(withTime(fromText)) : new Date(Date.now() - dayMs)).toISOString(), start = Date.parse(from);
+  if (!toText) return { from };
+  // A time with no date is the first such after the start or, if no start was given, the nearest.
+  const after = fromText ? start : Date.now() - dayMs / 2, days = [-1, 0, 1, 2].map(ahead => new Date(after + ahead * dayMs).toISOString().slice(0, 10));
+  const to = writtenTime(withTime(toText), '14:05, or 2026-05-01 14:05', days, times => times.find(at => at.getTime() > after) ?? times[0]);
+  if (withTime(toText) !== toText && to.getTime() <= start) to.setDate(to.getDate() + 1); // the rest of that day is meant
+  return { from, to: to.toISOString() };
+}
+
+/** @param {number} seconds */
+function lengthText(seconds) {
+  const whole = Math.round(seconds), parts = { h: Math.floor(whole / 3600), min: Math.floor(whole / 60) % 60, s: whole % 60 };
+  return seconds < 10 ? `${seconds} s` : Object.entries(parts).filter(([, count]) => count > 0).map(([unit, count]) => `${count} ${unit}`).join(' ');
+}
 
 /** @param {PastOrder} order */
 const pastOrderText = ({ id, given, cancelled }) =>
@@ -22,7 +44,7 @@ const pastOrderText = ({ id, given, cancelled }) =>
 function periodRow(p) {
   const seconds = (Date.parse(p.to) - Date.parse(p.from)) / 1000;
   const remarks = [...(p.exceptions ?? []).map(e => e.text), ...p.doubt ? [`In doubt: ${p.doubt}`] : []];
-  const cells = [clock(p.from), seconds < 10 ? `${seconds} s` : age(seconds),
+  const cells = [clock(p.from), lengthText(seconds),
     [p.ordered, p.orders?.map(order => html('div', { class: 'note' }, pastOrderText(order)))],
     [p.achieved, remarks.map(text => html('div', { class: 'note' }, text))]];
   return html('tr', { class: (remarks.length > 0 || p.achieved !== p.ordered) && 'lost' }, cells.map(cell => html('td', {}, cell)));
@@ -53,7 +75,7 @@ function historyPanel(zone) {
     const [from, to] = [...new FormData(/** @type {HTMLFormElement} */(event.target)).values()].map(text => String(text).trim());
     const shown = shownHistory = { zone, answer: /** @type {Child} */('Looking…') };
     await showAnswer(shown, () => {
-      const query = { zone, from: from ? pastDayOrTime(from) : new Date(Date.now() - dayMs).toISOString(), ...to && { to: pastDayOrTime(to) } };
+      const query = { zone, ...historySpan(from, to) };
       return event.submitter?.id === 'export-history' ? exportHistory(query) : periodTable(query);
     });
   };

@@ -31,6 +31,7 @@ async function poll() {
   } catch (failure) {
     if (turn !== now.polls) return; // it may have had an older token
     now.failure = /** @type {Error} */(failure);
+    if (failure instanceof Refusal && now.watch?.zone.name !== feeder) now.watch = undefined;
     if (failure instanceof Refusal && failure.code === 'unauthenticated') sessionStorage.removeItem('token');
   }
   if (turn !== now.polls) return; // the choice has changed, and another poll has taken over
@@ -62,6 +63,7 @@ function content() {
   const { utility, watch } = now;
   if (!utility) return undefined;
   if (now.machines) return machinesView(now.machines, now.search);
+  if (!watch && now.failure && choices.get('feeder') !== null) return undefined;
   if (!watch) return choices.get('orders') === null ? overview(utility, now.search, now.found, eventPanel(null)) : ordersView(utility);
   const events = eventPanel(watch.zone.name), drill = eventLog(watch.zone.name).events.findLast(e => e.kind === 'drill');
   const drills = utility.access === 'operate' && utility.drills.map(name => html('button',

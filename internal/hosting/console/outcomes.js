@@ -93,7 +93,7 @@ const isUnmet = o => o.state === 'failed' && o.present?.met === false;
 // One that is still waited for cannot be dismissed, or its failure would never be seen.
 function outcomeList() {
   return outcomes.map(o => html('p', { class: `outcome ${o.state} ${o.past && !isUnmet(o) ? 'past' : ''}`, 'data-key': o.key },
-    html('span', {}, html('time', { datetime: o.at }, clock(o.at).slice(0, -4)), ` ${o.what}: ${outcomeText(o)}`),
+    html('span', {}, html('time', { datetime: o.at }, clock(o.at).slice(0, -4)), ` ${o.what}: ${inLocalTime(outcomeText(o))}`),
     o.past && isUnmet(o) && o.present?.lost && o.repeat && html('button', { onclick: o.repeat, 'aria-label': `Repeat: ${o.what}` }, 'Repeat it'),
     o.state !== 'waiting' && html('button', { onclick: () => setOutcomes(outcomes.filter(other => other !== o)) }, 'Dismiss')));
 }

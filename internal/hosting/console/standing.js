@@ -28,6 +28,12 @@ function comingTime(what, text) {
 /** @param {string} at */
 const zonedTime = at => `${new Date(at).toLocaleString('sv')} ${new Date(at).toLocaleTimeString('en', { timeZoneName: 'short' }).split(' ').at(-1)}`;
 
+/**
+ * The API's sentences give times in UTC, and the page gives all others in the browser's zone.
+ * @param {string} text
+ */
+const inLocalTime = text => text.replace(/\d{4}-\d\d-\d\dT[\d:.]+Z/g, zonedTime);
+
 /** @param {OrderTerms & {for_rollout?: boolean}} terms */
 const windowText = ({ at, until, for_rollout: waiver }) =>
   `${at ? `from ${zonedTime(at)} ` : ''}until ${until ? zonedTime(until) : waiver ? 'the change of plan is over' : 'it is cancelled'}`;
@@ -54,6 +60,10 @@ const standingFacts = (id, terms, names) => async answer => {
   const gist = t => String([t.mode, Date.parse(t.at ?? ''), Date.parse(t.until ?? '')]);
   const parts = (await partsOf(id, names)).filter(p => gist(p) === gist(terms));
   const listed = new Set(parts.map(p => p.zone)), unlisted = names.filter(name => !listed.has(name));
+  if (answer && Date.parse(terms.until ?? '') <= Date.now()) {
+    const text = parts.length === 0 ? 'its time is up, and the order has ended' : `its time is up, but it still stands: ${partsText(parts)}`;
+    return { contradict: true, detail: text, present: { met: parts.length === 0, text } };
+  }
   const met = unlisted.length === 0 && parts.every(p => !p.unsaved && (p.state === 'met' || p.state === 'scheduled' && !p.why));
   const text = parts.length === 0 ? 'the order does NOT stand' : partsText(parts) + (unlisted.length > 0 ? `. It is NOT for ${unlisted.join(', ')}` : '');
   return { contradict: answer ? !met : met, detail: text, present: { met, text } };
@@ -120,7 +130,7 @@ function standingForm(zones) {
     field('Id', 'order', 'such as red-flag'), field('Start', 'at', 'now'), field('End', 'until', 'when it is cancelled'),
     html('p', { class: 'note' }, `Write 06:00, 2030-05-01 06:00 or +90m. Times are in this browser's zone, ${Intl.DateTimeFormat().resolvedOptions().timeZone}.`),
     html('label', {}, 'Feeders', html('textarea', { name: 'list', rows: 8, spellcheck: 'false', placeholder: listHint })),
-    html('div', { role: 'status' }, draftProblem && html('p', { class: 'verdict' }, `Nothing is ordered: ${draftProblem}`)),
+    html('div', { role: 'status' }, draftProblem && html('p', { class: 'verdict' }, `Nothing is ordered: ${draftProblem.replace(/^nothing is ordered, since /, '')}`)),
     html('p', { class: 'actions' }, html('button', { type: 'button', onclick: listAll }, 'List every feeder that has the mode'), html('button', { class: 'confirm' }, 'Preview…'))));
 }
 

@@ -171,7 +171,11 @@ func (d *Client) Preview(ctx context.Context, request ModeRequest) (Preview, err
 	preview := Preview{Mode: name, Unproven: whyLeftOut(list.missed, name), BadNames: list.whyBad(), At: request.From.UTC(), Until: request.Until.UTC()}
 	for _, z := range zones {
 		part := z.preview(name, z.state(time.Now(), read) == Live)
-		part.Obstacles = append(part.Obstacles, z.rivalOrders(request)...)
+		rivals := z.rivalOrders(request)
+		part.Obstacles = append(part.Obstacles, rivals...)
+		if len(rivals) > 0 {
+			part.Relays, part.Waves, part.Moves = 0, 0, []Move{}
+		}
 		if len(zones) > 1 {
 			part.Moves = nil
 		}
