@@ -11,3 +11,5 @@
 **Cost.** A script must date the order with which it restarts such switchgear. `ctl` and the console always did. The tests' own client now dates its orders to switches, as they do.
 
 **Test.** `TestAScriptsRepeatClosesNothingAfterALockout`.
+
+**An independent test of the fix** found that a repeat still revived a request that a hold or a fast trip had stopped. That stop is now dated too: `TestARepeatRevivesNoRequestThatAHoldHasStopped`.

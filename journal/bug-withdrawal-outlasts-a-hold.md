@@ -13,3 +13,7 @@ A withdrawal that is still being waited for gets 409, since a timeout would invi
 **Cost.** The section stays open, with an alarm, until it is withdrawn again. The hold of a lost log has that effect too.
 
 **Tests.** `TestAHoldStopsAWithdrawalThatWaits`, `TestAHoldNamesAWithdrawnSwitchThatHasNotHeardOfIt`, `TestAHoldEndsTheWaitOfAHandOperatedWithdrawal` and the model `waiting`. The search finds `withdrawal-outlasts-a-hold`.
+
+**An independent test of the fix** found two more cases. A repeat of a hand-operated withdrawal from before the hold got leave to close. And a hold that the node heard of late stopped a withdrawal that was given after it.
+The grant now gives the hold's age, and a hand-operated switch compares that with when its order was given. Switchgear cannot, since its controller does not date a withdrawal, so it still stops.
+The tests are `TestARepeatGivesNoLeaveToCloseAHeldSectionByHand` and `TestAHoldThatIsHeardLateStopsNoLaterWithdrawalByHand`. The model has no times.

@@ -1,7 +1,6 @@
 package api_test
 
 import (
-	"slices"
 	"testing"
 	"time"
 
@@ -12,7 +11,6 @@ import (
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
 	"github.com/epochrelay/epochrelay/internal/planning/page/pagetest"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
-	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
 
 func TestAHoldThatCameAndWentUnheardStopsAWaitingRequest(t *testing.T) {
@@ -45,7 +43,7 @@ func TestASwitchWhosePositionWasLostBarsOthers(t *testing.T) {
 		time.Sleep(time.Second)
 		require.Equal(t, control.TransferDeclined, g.call("PUT", tie, "").code)
 		g.turn("local off")
-		g.loseLog(0, node.Site(slices.IndexFunc(g.plan.Sites, func(s plan.Site) bool { return s.Name == name })))
+		g.loseLog(0, g.nodeOfSwitch(name))
 		g.must("PUT", "/v1/begin"+longWait, `{"all": true}`)
 		time.Sleep(10 * time.Second)
 		g.call("DELETE", g.path, "")

@@ -1,7 +1,6 @@
 package api_test
 
 import (
-	"slices"
 	"testing"
 	"time"
 
@@ -11,7 +10,6 @@ import (
 	"github.com/epochrelay/epochrelay/internal/hosting/devices/gateway"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
-	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
 
 // A fast trip stops a request whose switchgear is still at home. You may ask for the switch again from fast trip.
@@ -101,14 +99,11 @@ func TestAHoldNamesAWithdrawnSwitchThatHasNotHeardOfIt(t *testing.T) {
 	inBubble(t, func(t *testing.T, w host.World) {
 		n := newNetwork(w)
 		g := runningGeared(t, n, plan.Restoration, gateway.Modbus)
-		mends := []func(){g.withdrawalWaits("away")}
-		for a := range g.plan.Zones[0].Agents {
-			mends = append(mends, g.sever(n, node.Agent(0, a), g.id))
-		}
+		mend := g.withdrawalWaits("away")
+		heal := g.partFromItsZone(n, g.id)
 		require.Contains(t, decoded[control.Holding](g.cluster, "PUT", g.zone+"/hold?id=crew", "").Unconfirmed, g.name)
-		for _, mend := range mends {
-			mend()
-		}
+		mend()
+		heal()
 		time.Sleep(10 * time.Second)
 		g.made("open", "away")
 	})
@@ -140,7 +135,7 @@ func TestARepeatedRequestLeavesTheRelaysOnAClosedSwitchsGroups(t *testing.T) {
 				onFireDay(t, func(t *testing.T, c *cluster) {
 					c.switchesAreHome()
 					name := c.switchOf(kind)
-					id := node.Site(slices.IndexFunc(c.plan.Sites, func(s plan.Site) bool { return s.Name == name }))
+					id := c.nodeOfSwitch(name)
 					if how == "restarted" {
 						c.must("PUT", path+name+longWait, "")
 					}
@@ -160,37 +155,5 @@ func TestARepeatedRequestLeavesTheRelaysOnAClosedSwitchsGroups(t *testing.T) {
 				})
 			})
 		}
-	}
-}
-
-// Switchgear that a lockout, a person, a hold or a restart has stopped takes only an order with `Epochrelay-Given`.
-// Any other may be a script's repeat of an order from before, and gets `not_taken`.
-//
-//reference:requests Tickets
-func TestAScriptsRepeatClosesNothingAfterALockout(t *testing.T) {
-	for name, headers := range map[string][]string{
-		"undated":      nil,
-		"dated afresh": {"Epochrelay-Given", "0", "Epochrelay-Order", "restore-1"},
-	} {
-		t.Run(name, func(t *testing.T) {
-			inBubble(t, func(t *testing.T, w host.World) {
-				g := runningGeared(t, w, plan.Restoration, gateway.Modbus)
-				script := func() control.Code {
-					return g.call("PUT", g.path+"?wait=8s", "", append([]string{"Epochrelay-Ticket", g.ticket()}, headers...)...).code
-				}
-				mover := g.moverOf(g.name)
-				g.cluster.turn(mover, "pickup on")
-				require.Equal(t, control.NotPermitted, script())
-				g.made("open")
-				g.turn("local on")
-				time.Sleep(time.Second)
-				g.turn("local off")
-				g.cluster.turn(mover, "pickup off")
-				time.Sleep(2 * time.Second)
-				require.Equal(t, control.NotTaken, script())
-				g.made()
-				g.must("PUT", g.path+longWait, "")
-			})
-		})
 	}
 }

@@ -3,6 +3,7 @@ package site
 import (
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/device"
+	"github.com/epochrelay/epochrelay/internal/protocol/link"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/protocol/wire"
 )
@@ -12,13 +13,14 @@ import (
 // declinedBy reports whether a zone turns the present request down. A fast trip stops only switchgear that is read at home,
 // since any other would leave its load dead.
 func (s *Site) declinedBy(p promise) bool {
-	g, why := s.gear, p.permits.Declined
-	unmoved := g.equipment != nil && g.settled() && g.Position == plan.Home
-	return why != 0 && p.permits.wishNumber == s.wishNumber && (why != node.FireOrdered || unmoved)
+	why := p.permits.Declined
+	return why != 0 && p.permits.wishNumber == s.wishNumber && (why != node.FireOrdered || s.gear.unmoved())
 }
 
-// hearHolds stops an order if a zone's next permits tell of a new hold, even one that has come and gone unheard.
-func (s *Site) hearHolds(now node.Time, p *promise, next wire.Permits) {
+func (g *gear) unmoved() bool { return g.equipment != nil && g.settled() && g.Position == plan.Home }
+
+// hearOrders takes in a zone's word of a new fast trip, or of a new hold, even one that has come and gone unheard.
+func (s *Site) hearOrders(now node.Time, p *promise, next *wire.SwitchGrant) {
 	g, first := s.gear, p.permits.Number == 0
 	isNew := next.Hold > p.permits.newestHold && (next.Held || !first)
 	p.permits.newestHold = max(p.permits.newestHold, next.Hold)
@@ -26,17 +28,42 @@ func (s *Site) hearHolds(now node.Time, p *promise, next wire.Permits) {
 		s.enterFor(now, node.Course{State: node.Void, Reason: node.Held}, p.leader.Zone)
 	}
 	if isNew && s.hasSection(p.permits) {
-		g.heldAt, g.unheeded, g.rolledAt, g.stale = now, true, now, true
+		g.heldAt, g.unheeded, g.rolledAt, g.stale = now-next.HeldFor, true, now, true
+	}
+	if next.Fire && !p.permits.Fire && !first {
+		g.firedIn = p.leader.Zone + 1
+	}
+}
+
+// heedFire stops a request from before a fast trip, which its zone may not have heard until after that.
+func (s *Site) heedFire(now node.Time) {
+	g := s.gear
+	if g.firedIn != 0 && g.unmoved() && g.State.Ordered() {
+		s.enterFor(now, node.Course{State: node.Void, Reason: node.FireOrdered}, g.firedIn-1)
+	}
+	if g.settled() {
+		g.firedIn = 0
+	}
+}
+
+// dateOrder notes when a remote switch's order was given, give or take an answer's way to its client.
+// One with no date may be a repeat of the withdrawal that a hold has stopped.
+func (s *Site) dateOrder(m *link.Message, tell *wire.Tell) {
+	if g := s.gear; !tell.Undated || g.Course != (node.Course{State: node.Halted, Reason: node.Held}) {
+		g.toldAt = min(s.requests.firstAt, m.Arrived-waited(m, tell)+freshFor)
 	}
 }
 
 // heedHold ends a withdrawal from before a hold. The controller's may show only in the first reading since.
 func (s *Site) heedHold(now node.Time) {
 	g := s.gear
+	if g.equipment == nil {
+		g.unheeded = g.heldAt != 0 && g.toldAt < g.heldAt
+	}
 	if g.unheeded && g.State.Homing() {
 		s.enter(now, node.Course{State: node.Halted, Reason: node.Held})
 	}
-	g.unheeded = g.unheeded && g.equipment != nil && !g.speaks()
+	g.unheeded = g.unheeded && !g.speaks()
 }
 
 // heedLogs has a remote switch that is only presumed to be open count as closed, if a zone has it so.

@@ -18,7 +18,7 @@ func remoteIsland() *Site {
 // grant gives a switch its zone's next permits, and returns its state.
 func (s *Site) grant(permits wire.Permits) node.SwitchState {
 	p := &s.zones[0]
-	s.permit(0, p, &wire.SiteGrant{WishNumber: s.wishNumber, Switch: &wire.SwitchGrant{Number: p.permits.Number + 1, Permits: permits}})
+	s.permit(s.gear.toldAt+1, p, &wire.SiteGrant{WishNumber: s.wishNumber, Switch: &wire.SwitchGrant{Number: p.permits.Number + 1, Permits: permits}})
 	s.advance(0)
 	return s.gear.State
 }
@@ -40,6 +40,7 @@ func TestEachNewHoldStopsAWithdrawalOnce(t *testing.T) {
 		hold uint64
 		want node.SwitchState
 	}{{3, node.Halted}, {3, node.Returning}, {5, node.Halted}, {3, node.Returning}, {0, node.Returning}} {
+		s.gear.toldAt++
 		s.tell(0, false, false)
 		require.Equal(t, step.want, s.grant(wire.Permits{Hold: step.hold, Held: step.hold != 0}), step)
 	}

@@ -45,6 +45,8 @@ type Permits struct {
 	// Hold numbers the newest hold on the feeder or a relay, released or not, if the switch needs a mode. Held says that one stands.
 	Hold uint64
 	Held bool
+	// Fire says that a mode for fire is ordered.
+	Fire bool
 	// Closed says that the zone has it Away, though its node presumes otherwise.
 	Closed bool
 }
@@ -70,6 +72,8 @@ func Text(c *codec.Codec, s *string) { text(c, s) }
 // SwitchGrant is the part of a SiteGrant that only a switch gets. Numbers rise within a term.
 type SwitchGrant struct {
 	Number uint64
+	// HeldFor is the least time since the newest hold was placed.
+	HeldFor node.Time
 	Permits
 }
 
@@ -82,7 +86,8 @@ func switchGrant(c *codec.Codec, g *SwitchGrant) {
 	codec.Whole(c, &g.Cleared)
 	codec.Whole(c, &g.Roll)
 	codec.Whole(c, &g.Lead)
-	codec.Flags(c, &g.Taken, &g.FromFastTrip, &g.Closed, &g.Held)
+	codec.Flags(c, &g.Taken, &g.FromFastTrip, &g.Closed, &g.Held, &g.Fire)
+	codec.Whole(c, &g.HeldFor)
 	codec.Whole(c, &g.Hold)
 }
 

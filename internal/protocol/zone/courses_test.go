@@ -58,7 +58,7 @@ func TestARollWaitsForANodeThatHasYetToRecallItsState(t *testing.T) {
 		l.switches.callRolls(long)
 		require.Zero(t, l.switches.cleared(0, &l.switches.all[tieAt]), "they have not been asked")
 		for i := range l.switches.all {
-			l.switches.number(&l.switches.all[i], l.switches.permits(long, &l.switches.all[i]))
+			l.switches.number(long, &l.switches.all[i], l.switches.permits(long, &l.switches.all[i]))
 		}
 		require.Equal(t, want, l.switches.cleared(0, &l.switches.all[tieAt]))
 	}

@@ -297,7 +297,7 @@ func (si *sites) answer(now node.Time) {
 			grant.Certificate = si.log.certificate
 		}
 		if s.plan.Transfer {
-			grant.Switch = si.switches.number(gear, permits)
+			grant.Switch = si.switches.number(now, gear, permits)
 		}
 		if news := s.replyDue || gear.owed == gear.sent.Number; news && s.plan.Control == plan.Switched {
 			si.link.Insist(now, s.ID, grant)

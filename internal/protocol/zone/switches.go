@@ -46,6 +46,8 @@ type switchState struct {
 	homeAt, awayAt uint64
 	// heldAt is the number of the first grant that told of the newest hold.
 	heldAt uint64
+	// heldSince is when that was sent.
+	heldSince node.Time
 	// mistaken is set while its node presumes it to be open, and the zone has it Away.
 	mistaken bool
 
@@ -191,7 +193,7 @@ func (sw *switches) permits(now node.Time, s *switchState) wire.Permits {
 	p.FromFastTrip = p.Taken && sw.zone.Base(s.modeIn(sw.modes)) != 0
 	p.Logged, p.LoggedCut = s.recalled()
 	p.Hold, p.Held = s.newestHold(sw)
-	p.Closed = s.mistaken
+	p.Closed, p.Fire = s.mistaken, plan.ForFire(sw.zone.ModeName(saved.Ordered))
 	p.Shared, p.Cleared, p.Roll, p.Lead = sw.anyOther(s, (*switchState).geared), sw.cleared(now, s), s.roll, sw.lead(now, s)
 	if unknown := next.Unknown || saved.Unknown; unknown || !s.Answered {
 		p.Obstructed = !s.inForce() || unknown && (sw.isolates(s) || p.Barred)
@@ -215,7 +217,7 @@ func (sw *switches) permits(now node.Time, s *switchState) wire.Permits {
 }
 
 // number makes permits the next grant to a switch, and notes what it may lead to.
-func (sw *switches) number(s *switchState, p wire.Permits) *wire.SwitchGrant {
+func (sw *switches) number(now node.Time, s *switchState, p wire.Permits) *wire.SwitchGrant {
 	saved := &sw.log.saved.Modes
 	lockedOut := saved.Serves == s.ID && saved.Locked && sw.isolates(s)
 	node.Assert(!p.Away || saved.Serves == s.ID && saved.Away, "a permit to close Away is logged before it is sent")
@@ -237,6 +239,7 @@ func (sw *switches) number(s *switchState, p wire.Permits) *wire.SwitchGrant {
 	if p.Away {
 		s.awayAt = s.sent.Number
 	}
+	s.dateHold(now)
 	return &s.sent
 }
 

@@ -2,6 +2,7 @@ package zone
 
 import (
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/protocol/wire"
 )
 
@@ -28,6 +29,16 @@ func (s *switchState) newestHold(sw *switches) (newest uint64, stands bool) {
 		}
 	}
 	return newest, stands
+}
+
+// dateHold adds the age of its hold to the grant that has just been numbered.
+func (s *switchState) dateHold(now node.Time) {
+	if s.heldAt == s.sent.Number {
+		s.heldSince = now
+	}
+	if s.heldAt != 0 {
+		s.sent.HeldFor = node.AtLeast(now - s.heldSince)
+	}
 }
 
 // mayReturn reports whether a withdrawal from before a hold may still close a switch at home. One that the log does

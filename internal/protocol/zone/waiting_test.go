@@ -27,7 +27,7 @@ func TestAHoldAwaitsASwitchThatIsOnItsWayHome(t *testing.T) {
 	s.course.State, s.sent.Number = node.Returning, 1
 	l.desk.holds, l.log.saved.Notes = []wire.Hold{hold}, ledger.Book{{Hold: hold, Placed: 1}}
 	require.True(t, l.switches.mayClose(s))
-	grant := l.switches.number(s, l.switches.permits(long, s))
+	grant := l.switches.number(long, s, l.switches.permits(long, s))
 	require.True(t, l.switches.mayClose(s))
 	s.standing.Answered = grant.Number
 	require.False(t, l.switches.mayClose(s))
