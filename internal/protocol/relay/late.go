@@ -31,9 +31,13 @@ func (s *state) premature(now node.Time, a device.Answer) bool {
 	if r == nil {
 		return false
 	}
-	if !r.Early || r.Local || r.Group == s.Group || r.Group == s.announced && s.sent >= s.announcedUntil {
+	if !r.Early || r.Group == s.Group || r.Group == s.announced && s.sent >= s.announcedUntil {
 		s.announced = plan.Inactive
 		return false
+	}
+	if r.Local || s.Local {
+		s.announceChoice(now, a)
+		return true
 	}
 	s.pending = false
 	if s.command.Op != device.Read {
@@ -48,6 +52,22 @@ func (s *state) premature(now node.Time, a device.Answer) bool {
 	s.quietUntil = max(s.quietUntil, s.announcedUntil)
 	s.asked = min(s.asked, s.quietUntil-1)
 	return true
+}
+
+// announceChoice is premature for a person's group. The zone hears of the person at once, and then that the group is unknown.
+func (s *state) announceChoice(now node.Time, a device.Answer) {
+	arrival := *a.Reading
+	if arrival.Group != s.announced {
+		s.announced, s.announcedUntil = arrival.Group, now+node.AtMost(s.spec.WriteBound)
+	}
+	if s.Local || s.Group == plan.Inactive {
+		a.Reading = nil
+		s.answered(now, a)
+		return
+	}
+	arrival.Group, a.Reading = s.Group, &arrival
+	s.answered(now, a)
+	s.stale, s.looked = true, false
 }
 
 // timeAnswer takes in how long a write that was accepted has kept the node from answering its leader.
