@@ -10,9 +10,14 @@
 Three additions keep released profiles working:
 
 - On DNP3 and MMS a pass vouches too, since commissioning times the readings. Adding `direct` would have voided that pass.
-- There a relay's unshown move is repeated every 30 s for good, as often as its zone used to try again. Time alone never ends the doubt.
-- A move of which the device refused every copy is given up after 30 s. Otherwise one failed check of synchronism would stall switchgear until a restart.
+- A move that the device refused, or there left unanswered, is given up after 30 s. Otherwise one dropped connection would leave a section dead until a restart.
+- Time never ends the doubt about a move that it accepted. There a relay's is made again every 30 s while the leader asks, and switchgear counts as watched meanwhile.
 
-**Cost.** Such a feeder reaches fast trip, but shows as `partial` until its profiles have either key. A write to such switchgear that is lost stalls the change, with an alarm.
+A second independent test broke the first version, which repeated any move for good: onto a spare with another stamp, and after a later order.
 
-**Tests.** `TestAConcentratorsOldValuesInventNoPerson`, `TestAStoredReadingNeverDeniesAMove`, `TestAPassVouchesForTheAgeOfFlaggedReadings`, `TestAnUnshownMoveIsRepeatedForGoodOnlyBehindGoodFlags`.
+**Cost.** Such a feeder reaches fast trip, but shows as `partial` until its profiles have either key. A move that such switchgear accepts and never makes stalls the change, with an alarm.
+
+**Left.** An unanswered move that is made, behind a store that keeps good flags on values over 30 s old, still passes for a person's.
+A move that was accepted and dropped is made again even if its order has been taken back, since its zone cannot go on without it.
+
+**Tests.** `TestAConcentratorsOldValuesInventNoPerson`, `TestAStoredReadingNeverDeniesAMove`, `TestAPassVouchesForTheAgeOfFlaggedReadings`, `TestAnUnshownMoveIsRepeatedLateOnlyIfTheLeaderStillAsks`, `TestARestorationFinishesBehindAConcentrator`, `TestAFailedClosingStrandsNoSectionBehindAConcentrator`.

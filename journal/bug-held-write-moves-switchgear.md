@@ -21,3 +21,5 @@ That is wrong only if the folder is lost too, and within those 30 s a person has
 With a lost folder, a held request can also undo an order that was never confirmed, until that is given again.
 
 **Tests.** `TestAHeldClosingKeepsItsRelaysAndIsNamedByAHold`, `TestAHeldRequestDoesNotUndoALaterOrder`, `TestAHeldMoveThatLandsFinishesItsOrder`, `TestATieOpensThoughAWriteIsHeld`, and `models/closing`.
+
+A second independent test found that a held withdrawal still counted after a hold: `TestAHeldWithdrawalDoesNotOutlastAHold`.

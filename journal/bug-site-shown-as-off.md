@@ -14,3 +14,5 @@ The offsets were checked against SunSpec's published models.
 **Cost.** A site with two inverters in one map counts at nameplate.
 
 **Tests.** Those in `sunspec/devices_test.go`.
+
+A second independent test found that only a limited inverter's map was ever checked again. Now every map is, for two requests in 10 s: `TestASecondInverterThatJoinsAMapIsNoticed`.

@@ -109,3 +109,14 @@ func TestSwitchgearThatIsFoundAtRestTakesAnOrderAtOnce(t *testing.T) {
 	w.run(2 * time.Second)
 	require.Equal(t, plan.Home, w.position(boundary))
 }
+
+func TestAHeldWithdrawalDoesNotOutlastAHold(t *testing.T) {
+	w, m := behindConverter(boundary, device.SwitchCommand{Ask: true, To: plan.Home})
+	w.play(t, "ask s1; run 2s")
+	ask(t, w, &wire.Tell{Number: 1, Status: new(plan.Status)}, func(*wire.Told) bool { return true }, boundary)
+	delete(w.members, node.Operator(0))
+	w.play(t, "run 2s; order hold; run 2s")
+	require.True(t, m.gear.caught && m.gear.Asks)
+	m.obey(m.gear.holds)
+	require.Equal(t, []plan.Position{plan.Away}, w.moves(boundary, 5*time.Second))
+}

@@ -2,6 +2,7 @@ package api_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -9,6 +10,7 @@ import (
 	"github.com/epochrelay/epochrelay/internal/hosting/devices/gateway"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
+	"github.com/epochrelay/epochrelay/internal/testbed/emulate"
 )
 
 func TestAConcentratorsOldValuesInventNoPerson(t *testing.T) {
@@ -39,4 +41,55 @@ func TestAConvertersRetryLeavesNoHeadOnFastTrip(t *testing.T) {
 		require.Equal(t, c.defaults()[0], c.groups()[0])
 		require.False(t, decoded[control.Relay](c, "GET", path, "").Local)
 	})
+}
+
+func TestARestorationFinishesBehindAConcentrator(t *testing.T) {
+	inBubble(t, func(t *testing.T, w host.World) {
+		profile := emulate.SwitchProfile(gateway.DNP3)
+		profile.Direct = false
+		g := runningGearedAs(t, w, plan.Restoration, profile)
+		g.turn("converter polls")
+		time.Sleep(time.Second)
+		g.must("PUT", g.path+"?wait=20s", "")
+		g.must("DELETE", g.path+"?wait=20s", "")
+		g.made("open", "away", "open", "home")
+	})
+}
+
+func TestAFailedClosingStrandsNoSectionBehindAConcentrator(t *testing.T) {
+	for _, fate := range []string{"lost", "refused"} {
+		t.Run(fate, func(t *testing.T) {
+			inBubble(t, func(t *testing.T, w host.World) {
+				profile := emulate.SwitchProfile(gateway.DNP3)
+				profile.Direct = false
+				g := runningGearedAs(t, w, plan.Restoration, profile)
+				mend := g.withdrawalWaits("open")
+				g.turn("writes " + fate)
+				mend()
+				time.Sleep(5 * time.Second)
+				require.Equal(t, "open", g.gear.Position())
+				g.turn("writes sound")
+				g.await("the section to close", func() bool { return g.gear.Position() == "home" })
+			})
+		})
+	}
+}
+
+func TestAFailedSelectionIsMadeAgainBehindAConverter(t *testing.T) {
+	for _, c := range []struct {
+		protocol gateway.Protocol
+		fate     string
+		within   time.Duration
+	}{{gateway.Modbus, "refused", 2 * time.Second}, {gateway.DNP3, "ignored", 40 * time.Second}} {
+		t.Run(c.fate, func(t *testing.T) {
+			inBubble(t, func(t *testing.T, w host.World) {
+				feeder, id, _ := headOn(t, w, c.protocol, func(d *gateway.Device) { d.Direct, d.WasLeased = false, "" })
+				feeder.turn(id, "writes "+c.fate)
+				feeder.call("PUT", feeder.zone+"/mode?wait=2s", fastTrip)
+				feeder.turn(id, "writes sound")
+				time.Sleep(c.within)
+				require.Equal(t, feeder.inMode(plan.FastTrip), feeder.groups())
+			})
+		})
+	}
 }

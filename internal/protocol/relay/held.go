@@ -41,10 +41,12 @@ func (s *state) waitOut(now node.Time) node.Time {
 	switch {
 	case s.mayRepeat(now):
 		s.repeat(now)
+	case now >= s.retryAt(now):
+		s.choose(now, s.held.group, 0, node.CauseGrant)
 	case now >= due || s.stale:
 		s.read(now)
 	default:
-		return due
+		return min(due, s.retryAt(now))
 	}
 	return node.Never
 }

@@ -3,13 +3,14 @@ package relay
 import (
 	"time"
 
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/device"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
 
 // A device whose answers may be stored ones is in doubt until it shows its last move, so a lost write would stall its zone.
 // The zone still allows for that move, and making it again is safe. But a store would hide a person too, so the tries soon end.
-// Behind good flags they go on, but so seldom that a slow store has shown the last one, or a person.
+// A move that was accepted behind good flags is most likely only slow to show. It is made again much later, if a leader is still waiting.
 const repeatInterval, repeatFor = time.Second, 5 * time.Second
 
 func (s *state) mayRepeat(now node.Time) bool {
@@ -17,11 +18,28 @@ func (s *state) mayRepeat(now node.Time) bool {
 	if !justRead || !s.unmoved || !s.selecting() || s.spec.leases(s.write.Group) {
 		return false
 	}
-	early := now < s.write.sent+repeatFor
-	if s.flagged && (s.write.accepted || !early) {
-		return s.sent >= s.wrote+device.LongestHold
+	if s.flagged && s.write.accepted {
+		awaited := now < s.grantedAt+repeatFor && !s.fenced
+		return awaited && s.sent >= s.wrote+device.LongestHold
 	}
-	return early && s.sent >= s.wrote+repeatInterval
+	return now < s.write.sent+repeatFor && s.sent >= s.wrote+repeatInterval
+}
+
+// turnedDown is a selection that the device has turned down, and that may be made again until a time.
+type turnedDown struct {
+	from    plan.Group
+	choices uint64
+	until   node.Time
+}
+
+// retryAt is when to make that again. A held copy would do the same, so only a move to another group has to wait for it.
+func (s *state) retryAt(now node.Time) node.Time {
+	r := s.turnedDown
+	undisturbed := s.readable && !s.PickedUp && s.Group == r.from && s.choices == r.choices
+	if !undisturbed || s.spec.leases(s.held.group) || now >= r.until || s.write != nil {
+		return node.Never
+	}
+	return s.wrote + freshFor
 }
 
 func (s *state) repeat(now node.Time) {

@@ -10,15 +10,15 @@ import (
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
 
-func TestAnUnshownMoveIsRepeatedForGoodOnlyBehindGoodFlags(t *testing.T) {
+func TestAnUnshownMoveIsRepeatedLateOnlyIfTheLeaderStillAsks(t *testing.T) {
 	for _, c := range []struct {
 		outcome device.Outcome
 		flagged bool
 		seconds []int
 	}{
 		{device.Done, false, []int{1, 2, 3, 4}},
-		{device.Done, true, []int{30, 60}},
-		{device.Unknown, true, []int{1, 2, 3, 4, 34, 64}},
+		{device.Done, true, []int{30}},
+		{device.Unknown, true, []int{1, 2, 3, 4}},
 	} {
 		spec, p := Spec{Default: 1, Others: 1, WriteBound: 50 * ms}, &puppet{}
 		p.state = newState(p.now, &spec, p)
@@ -29,6 +29,9 @@ func TestAnUnshownMoveIsRepeatedForGoodOnlyBehindGoodFlags(t *testing.T) {
 		var seconds []int
 		for second := 1; second < 70; second++ {
 			p.now += time.Second
+			if second < 50 { // the leader then falls silent
+				p.grantedAt = p.now
+			}
 			p.read(p.now)
 			if p.answered(p.now, unmoved); p.mayRepeat(p.now) {
 				seconds = append(seconds, second)

@@ -39,6 +39,11 @@ func (h *heldWrites) of(write device.SwitchCommand) *heldWrite {
 // awaits reports whether a write of this life's has yet to show, and still may.
 func (h *heldWrites) awaits(write device.SwitchCommand) bool { return h.of(write).ours }
 
+// underway is awaits for one that was accepted. It is most likely only slow to show, and a second copy would have to be waited out.
+func (h *heldWrites) underway(write device.SwitchCommand) bool {
+	return h.awaits(write) && h.of(write).accepted
+}
+
 func (h *heldWrites) sent(now node.Time, write device.SwitchCommand, accepted bool) {
 	w := h.of(write)
 	w.Sent(now)
@@ -136,7 +141,8 @@ func asking(on bool) device.SwitchCommand {
 func (s *Site) strayRequest(was, is device.SwitchReading) bool {
 	g := s.gear
 	held, wanted := g.held.of(asking(is.Asks)), g.wanted == is.Asks
-	if awaited := g.ordered && !g.dropped && wanted; is.Asks == was.Asks || awaited {
+	overtaken := g.heldAt > g.orderedAt || is.Asks && g.overruledAt > g.orderedAt
+	if awaited := g.ordered && !g.dropped && wanted && !overtaken; is.Asks == was.Asks || awaited {
 		return false
 	}
 	return held.suspected() || held.Open() && s.requests.taken.from != 0 && !wanted

@@ -39,3 +39,11 @@ func TestAStoredReadingNeverDeniesAMove(t *testing.T) {
 		})
 	}
 }
+
+func TestAnotherStampShowsThoughAMoveHasNot(t *testing.T) {
+	on("dnp3", "writes ignored").with(withNeitherKey).meet(t, "", func(t *testing.T, m meeting) {
+		require.Nil(t, m.do(device.Select, 2).Reading)
+		m.turn("stamp 7")
+		require.Equal(t, &device.Reading{Group: 4, Stamp: 7}, m.read().Reading)
+	})
+}

@@ -137,6 +137,7 @@ type switchAnswers struct {
 
 func (s switchAnswers) Answered(now node.Time, a device.Answer) {
 	answer := device.SwitchAnswer{Outcome: a.Outcome, Local: a.Local, Travels: a.Doubt == device.NoGroup, Unvouched: a.Unvouched, Unfenced: a.Unfenced || a.BySelect}
+	answer.Unmoved = a.Flagged
 	if s.driver.withheld {
 		answer.Outcome = device.Refused
 	}
