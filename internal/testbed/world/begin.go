@@ -67,6 +67,14 @@ func (w *World) followBeginning(zone int, m node.Modes) {
 	}
 }
 
+// followLateHold has the operator lift the hold of a lost log that came only after their release, as the field was heard.
+func (w *World) followLateHold(zone int, held bool) {
+	if want := w.standing[zone]; held && want.releasedEarly {
+		want.releasedEarly = false
+		w.chores.Add(w.now, func() { w.release(zone, wire.Hold{Subject: wire.WholeZone}) })
+	}
+}
+
 func (w *World) wantedMode(zone int) int {
 	number, _ := w.Zone(zone, Starter(w.station)).ModeNamed(cmp.Or(w.standing[zone].mode, plan.Normal))
 	return number

@@ -16,6 +16,9 @@ import (
 
 // standing is what the operator wants of a zone.
 type standing struct {
+	// releasedEarly is set if the release of a lost log's hold has found the zone not held.
+	releasedEarly bool
+
 	mode string
 	// orders are the standing ones.
 	orders []*standingOrder
@@ -183,6 +186,7 @@ func (s *starter) giveRelease(now node.Time, zone *plan.Zone, r *release, end fu
 		s.give(zone, order, func(view *wire.View) {
 			if r.order != 0 && slices.Contains(want.releases, r) {
 				s.world.Add(&history.Record{At: s.world.now, Kind: history.Answered, Zone: zone.Index, ID: r.order})
+				want.releasedEarly = view.Outcome == wire.Needless && !slices.Contains(view.Holds, r.Hold)
 			}
 			want.relays = view.Relays
 			want.releases = slices.DeleteFunc(want.releases, func(other *release) bool { return other == r })

@@ -283,6 +283,7 @@ func (w *World) Observe(r *history.Record) {
 			want.epoch, want.groups = r.Epoch, r.Certificate.Groups
 			w.followBeginning(r.Node.Zone(), r.Certificate.Modes)
 			w.followLog(want, r.Certificate.Modes)
+			w.followLateHold(r.Node.Zone(), r.Certificate.ZoneHeld)
 			w.followOrders(want, r.Certificate)
 		}
 	case history.Recovered:
