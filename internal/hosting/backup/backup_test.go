@@ -17,6 +17,7 @@ import (
 
 	"github.com/epochrelay/epochrelay/internal/files"
 	"github.com/epochrelay/epochrelay/internal/hosting/backup"
+	"github.com/epochrelay/epochrelay/internal/hosting/deploy"
 	"github.com/epochrelay/epochrelay/internal/hosting/disk"
 	"github.com/epochrelay/epochrelay/internal/hosting/keys"
 	"github.com/epochrelay/epochrelay/internal/hosting/record"
@@ -126,9 +127,14 @@ func TestARestoreReplacesEverySecret(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, files.Secret, info.Mode())
 	}
-	for _, kept := range []string{"inventory.toml", "site/deployment.json", "site/machines/cc1/plan.jsonl.gz"} {
+	for _, kept := range []string{"inventory.toml", "site/machines/cc1/plan.jsonl.gz"} {
 		require.Equal(t, first.read(t, kept), second.read(t, kept))
 	}
+	was, wasErr := deploy.Open(first.path("site"))
+	is, isErr := deploy.Open(second.path("site"))
+	require.NoError(t, errors.Join(wasErr, isErr))
+	was.Losses = append(was.Losses, is.Losses[1])
+	require.EqualExportedValues(t, was, is, "it has gained only its restore")
 	_, err = backup.Restore(file, key, string(second))
 	require.ErrorContains(t, err, "is not empty")
 }

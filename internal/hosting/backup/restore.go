@@ -144,7 +144,8 @@ func (h *head) revive(dir string) (deploy.Flaws, error) {
 	if err != nil {
 		return nil, err
 	}
-	flaws, err := d.Salvage(filepath.Join(dir, DamagedFolder))
+	loss := record.Loss{From: h.Taken, To: time.Now().UTC()}
+	flaws, err := d.Salvage(filepath.Join(dir, DamagedFolder), loss)
 	if err != nil {
 		return nil, err
 	}
@@ -152,7 +153,6 @@ func (h *head) revive(dir string) (deploy.Flaws, error) {
 	if err != nil {
 		return nil, err
 	}
-	loss := record.Loss{From: h.Taken, To: time.Now().UTC()}
 	for _, a := range agents {
 		folder := filepath.Join(dir, dataOf(a.Machine, a.ID))
 		if err := errors.Join(record.NoteLoss(filepath.Join(folder, record.Folder), loss), disk.PutBack(folder, h.Logs[a.ID.Zone()], h.Taken)); err != nil {

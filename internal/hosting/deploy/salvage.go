@@ -12,6 +12,7 @@ import (
 
 	"github.com/epochrelay/epochrelay/internal/hosting/api"
 	"github.com/epochrelay/epochrelay/internal/hosting/keys"
+	"github.com/epochrelay/epochrelay/internal/hosting/record"
 	"github.com/epochrelay/epochrelay/internal/hosting/service"
 	"github.com/epochrelay/epochrelay/internal/hosting/users"
 	"github.com/epochrelay/epochrelay/internal/physics/grid"
@@ -82,7 +83,7 @@ func (r *Rollout) mayWithhold(id node.ID) bool {
 }
 
 // Salvage replaces every key and token of a restored deployment. It first moves what cannot be read to another folder, and returns that.
-func (d *Deployment) Salvage(aside string) (Flaws, error) {
+func (d *Deployment) Salvage(aside string, loss record.Loss) (Flaws, error) {
 	flaws := d.Flaws()
 	for file := range flaws {
 		if _, err := os.Stat(file); err != nil {
@@ -95,6 +96,7 @@ func (d *Deployment) Salvage(aside string) (Flaws, error) {
 		}
 	}
 	err := d.change(func(draft *Deployment) error {
+		draft.Losses = append(slices.Clip(draft.Losses), loss)
 		if err := draft.revoke(draft.nodes()); err != nil {
 			return err
 		}

@@ -15,17 +15,18 @@ type check struct {
 	// upto is the end of those lines, and sum stands for their text.
 	upto int64
 	sum  uint64
-	// open is the last passage, whose signatures reach to signedTo.
-	open     *passage
-	signedTo int64
-	closed   verdict
+	// open is the last passage, which starts at opened, and whose signatures reach to signedTo.
+	open             *passage
+	opened, signedTo int64
+	closed           verdict
 }
 
 // verdict is on some passages.
 type verdict struct {
 	forged bool
-	// heads are the headers of those that are signed.
-	heads []*line
+	// heads are the headers of those that are signed, and signed has their lines.
+	heads  []*line
+	signed spanList
 	// cut has the lines after each one's last signature. plain has the passages that name no signer.
 	cut, plain spanList
 }
@@ -80,7 +81,7 @@ func (c *check) add(text []byte, zone int, name string) {
 	case err != nil: // torn, or else the next signature will not fit
 	case e.Header != nil:
 		c.closed = c.verdict(start, zone, name)
-		c.open, c.signedTo = &passage{head: lineOf(e, text)}, c.upto
+		c.open, c.opened, c.signedTo = &passage{head: lineOf(e, text)}, start, c.upto
 		if e.Header.Signer == nil {
 			c.signedTo = start
 		} else if e.smuggles() {
@@ -104,6 +105,7 @@ func (c *check) verdict(end int64, zone int, name string) verdict {
 		v.plain = append(slices.Clip(v.plain), rest)
 	default:
 		v.heads, v.cut = append(slices.Clip(v.heads), c.open.head), append(slices.Clip(v.cut), rest)
+		v.signed = append(slices.Clip(v.signed), span{from: c.opened, to: end})
 		v.forged = v.forged || c.open.signature != nil && !c.open.fits(zone, name)
 	}
 	return v

@@ -79,6 +79,8 @@ type witnessing struct {
 	// volume is the one that is being read.
 	volume
 	pause, tick func()
+	// losses are the deployment's and the volumes'.
+	losses []Loss
 	// buffer goes from one file to the next.
 	buffer []byte
 	read   []filePrint
@@ -89,7 +91,7 @@ type witnessing struct {
 
 // Testify answers an inquiry from the agent's record and its copies. It calls pause now and then.
 func (s Settings) Testify(question []byte, told Keys, pause func()) ([]byte, error) {
-	w := &witnessing{evidence: newEvidence(), pause: pause, tick: nowAndThen(pause)}
+	w := &witnessing{evidence: newEvidence(), pause: pause, tick: nowAndThen(pause), losses: slices.Clip(told.Losses)}
 	if err := json.Unmarshal(question[len(inquiryHeading):], &w.inquiry); err != nil {
 		return nil, err
 	}
@@ -108,6 +110,7 @@ func (w *witnessing) testify(answer testimony, volumes ...volume) ([]byte, error
 	for _, v := range volumes {
 		dirs = append(dirs, v.withCopies()...)
 		for _, loss := range lossesIn(v.dir) {
+			w.losses = append(w.losses, loss)
 			w.add(claim{Kind: unrecorded, Text: "the record is lost, since it was restored from a backup"}, within(loss.From, loss.To))
 		}
 	}
@@ -160,6 +163,8 @@ func (w *witnessing) readFile(f *dayFile, name string) error {
 		switch unsigned := p.head.Header.Signer == nil; {
 		case unsigned || p.signature != nil && w.admits(p.head, w.zone) && p.fits(w.zone, name):
 			w.accept(r.finish(), name, unsigned)
+		case p.signature != nil && lostKeys(w.losses, p.head.At) && p.fits(w.zone, name):
+			w.accept(r.finish(), name, true)
 		case p.signature != nil:
 			forged = alteredAt(f.Name() + misfit)
 		}

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/epochrelay/epochrelay/internal/files"
@@ -15,6 +16,18 @@ const lossesFile = "context/lost.json"
 type Loss struct {
 	From time.Time `json:"from"`
 	To   time.Time `json:"to"`
+}
+
+// restoreTakes is how long after a restore a machine that survived may still have its earlier keys.
+const restoreTakes = dayLength
+
+// lostKeys reports whether keys may have been in use at a time that the deployment has since lost, with a backup that lacked them.
+//
+// Lines that were signed between a backup and its restore, with a key that the backup lacks, count as `unsigned`.
+//
+//reference:record Edits
+func lostKeys(losses []Loss, at time.Time) bool {
+	return slices.ContainsFunc(losses, func(l Loss) bool { return at.After(l.From) && at.Before(l.To.Add(restoreTakes)) })
 }
 
 type losses struct {
@@ -37,11 +50,20 @@ func NoteLoss(dir string, loss Loss) error {
 	return errors.Join(os.MkdirAll(filepath.Dir(path), 0o700), files.ReplaceJSON(path, losses{version, append(lossesIn(dir), loss)}, files.Public))
 }
 
-// findLoss notes the loss that covers the time asked for, if a record has one.
+// findLoss gathers a record's losses and the deployment's, and notes the one of the record's that covers the time asked for.
 func (q *query) findLoss(dir string) {
-	for _, loss := range lossesIn(dir) {
+	all := lossesIn(dir)
+	for _, loss := range all {
 		if q.At.After(loss.From) && q.At.Before(loss.To) {
 			q.Loss = &loss
+		}
+	}
+	if q.lines != nil && q.lines.Told != nil {
+		all = append(all, q.lines.Told.Losses...)
+	}
+	for _, loss := range all {
+		if !slices.ContainsFunc(q.Losses, func(known Loss) bool { return known.To.Equal(loss.To) }) {
+			q.Losses = append(q.Losses, loss)
 		}
 	}
 }

@@ -157,9 +157,9 @@ func (q *query) alteration() string {
 	switch zone := q.Relay.Zone(); {
 	case q.Altered != "":
 		return q.Altered
-	case q.Signers.refute(q.InForce, zone, q.InForceAt):
+	case q.Signers.refute(q.InForce, zone, q.InForceAt) && !lostKeys(q.Losses, q.InForceAt):
 		return fmt.Sprintf(unsigned, q.InForce.Epoch)
-	case q.Signers.refute(q.Certificate, zone, q.CertifiedAt):
+	case q.Signers.refute(q.Certificate, zone, q.CertifiedAt) && !lostKeys(q.Losses, q.CertifiedAt):
 		return fmt.Sprintf(unsigned, q.Certificate.Epoch)
 	}
 	return ""
@@ -240,7 +240,7 @@ func (q *query) searchFile(f *dayFile, name string) error {
 	witnesses := q.witnesses()
 	spans := q.choose(f, witnesses)
 	var last word
-	read, signed := map[string]bool{}, q.lines.check(f, name)
+	read, signed := map[string]bool{}, q.judgeSigners(q.lines.check(f, name))
 	q.MetPlain = q.MetPlain || len(signed.plain) > 0
 	err := f.read(spans, func(e *entry, offset int64) {
 		if signed.cut.have(offset) || signed.plain.have(offset) && !q.TakesPlain {
@@ -261,10 +261,24 @@ func (q *query) searchFile(f *dayFile, name string) error {
 		q.hear(w)
 	}
 	q.Altered = cmp.Or(q.Altered, f.altered)
-	if signed.forged || slices.ContainsFunc(signed.heads, q.namesAStranger) {
+	if signed.forged {
 		q.Altered = cmp.Or(q.Altered, f.Name()+misfit)
 	}
 	return err
+}
+
+// judgeSigners takes a stranger's passage for forged, or for one with no signature if a restore may have lost its key.
+func (q *query) judgeSigners(v verdict) verdict {
+	for i, head := range v.heads {
+		switch {
+		case !q.namesAStranger(head):
+		case lostKeys(q.Losses, head.At):
+			v.plain = append(slices.Clip(v.plain), v.signed[i])
+		default:
+			v.forged = true
+		}
+	}
+	return v
 }
 
 // namesAStranger reports whether a header's key is known to be no agent's. Only the second tour has every folder's list of keys.
@@ -360,6 +374,8 @@ type query struct {
 	Changing bool `json:",omitempty"`
 	// Loss is set if that time lies between a backup and its restore.
 	Loss *Loss `json:",omitempty"`
+	// Losses are all that it has met.
+	Losses []Loss `json:",omitempty"`
 	// Rivals says that two groups are vouched for at that time, which only wrong clocks can cause.
 	Rivals bool `json:",omitempty"`
 

@@ -23,6 +23,8 @@ type Keys struct {
 	Revoked  keys.Revoked
 	// Unlisted says that the deployment is older than its list of revoked keys.
 	Unlisted bool
+	// Losses are its restores. Keys that were made between a backup and its restore are in neither list.
+	Losses []Loss
 }
 
 // signers are the keys of a zone's agents, past and present.
