@@ -15,32 +15,39 @@ import (
 // searchedAtOnce bounds the searches of one zone's record. Others wait their turn here, and not in its agents' sockets.
 const searchedAtOnce = 6
 
-// FindRecorded returns the nodes of the relay that has a name and of those that had it on feeders that have gone, the newest first.
+// FindRecorded returns the nodes of the relay that has a name and then of those that had it before.
 func (d *Client) FindRecorded(name string) (relays []node.ID, err error) {
 	relay, err := d.FindRelay(name)
 	if err == nil {
 		relays = append(relays, relay)
 	}
-	for z, zone := range slices.Backward(d.Plan.Zones) {
-		if !zone.Retired {
-			continue
-		}
-		if r := d.node.Config.Roster.Relay(z, name); r >= 0 {
-			relays, err = append(relays, node.Relay(z, r)), nil
+	for _, gone := range slices.Backward(d.node.Config.Roster.Gone(d.Plan)) {
+		if gone.Name == name {
+			relays, err = append(relays, node.Relay(gone.Zone, gone.Number)), nil
 		}
 	}
 	return relays, err
 }
 
-// RecordedOfAny is Recorded for the first of some relays whose record covers the time.
-func (d *Client) RecordedOfAny(ctx context.Context, relays []node.ID, at time.Time) (stay record.Stay, err error) {
+// RecordedOfAny is Recorded for the one of some relays that had their name at the time: the last to have been recorded by then.
+func (d *Client) RecordedOfAny(ctx context.Context, relays []node.ID, at time.Time) (record.Stay, error) {
+	var stays []record.Stay
+	var unrecorded error
 	for _, relay := range relays {
-		stay, err = d.Recorded(ctx, relay, at)
-		if refusal, refused := errors.AsType[*Refusal](err); !refused || refusal.Code != NotRecorded {
-			break
+		stay, err := d.Recorded(ctx, relay, at)
+		switch refusal, refused := errors.AsType[*Refusal](err); {
+		case refused && refusal.Code == NotRecorded:
+			unrecorded = err
+		case err != nil || stay.Doubt == "":
+			return stay, err
+		default:
+			stays = append(stays, stay)
 		}
 	}
-	return stay, err
+	if stays == nil {
+		return record.Stay{}, unrecorded
+	}
+	return slices.MaxFunc(stays, func(a, b record.Stay) int { return a.Since.Compare(b.Since) }), nil
 }
 
 // Recorded says which group a relay was on at a time, from the records that its agents keep.
@@ -59,6 +66,8 @@ func (d *Client) Recorded(ctx context.Context, relay node.ID, at time.Time) (rec
 	}
 	if z.plan.Retired && stay.Doubt != "" {
 		stay.AddDoubt("its feeder has been removed, perhaps before that time")
+	} else if stay.Doubt != "" && z.plan.Relays[relay.Index()].Vacant() {
+		stay.AddDoubt("it has been removed, perhaps before that time")
 	}
 	gap := fmt.Sprintf("the records of %v could not be read, and may say otherwise", missing)
 	switch {
@@ -75,10 +84,12 @@ func (d *Client) Recorded(ctx context.Context, relay node.ID, at time.Time) (rec
 }
 
 func (d *Client) recordedName(relay node.ID) string {
-	if zone := d.Plan.Zones[relay.Zone()]; !zone.Retired {
-		return zone.Relays[relay.Index()].Name
+	for _, gone := range d.node.Config.Roster.Gone(d.Plan) {
+		if node.Relay(gone.Zone, gone.Number) == relay {
+			return gone.Name
+		}
 	}
-	return d.node.Config.Roster.Relays[relay.Zone()][relay.Index()]
+	return d.Plan.Zones[relay.Zone()].Relays[relay.Index()].Name
 }
 
 // tour takes a search to some agents, but for those that are missing. It adds any that does not answer to those.

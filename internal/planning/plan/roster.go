@@ -19,6 +19,15 @@ type Roster struct {
 	Relays [][]string `json:"relays"`
 	// Digests has, for each zone, that of the plan which its nodes were last given. Empty stands for the present one.
 	Digests []string `json:"digests,omitempty"`
+	// Former has the relays that have left feeders in service, oldest first, for their record.
+	Former []Former `json:"former,omitempty"`
+}
+
+// Former is a relay that has left its number vacant.
+type Former struct {
+	Name   string `json:"name"`
+	Zone   int    `json:"zone"`
+	Number int    `json:"number"`
 }
 
 // Listed is a feeder of a roster.
@@ -52,7 +61,7 @@ func (r *Relay) Vacant() bool { return r.Name == "" }
 func (r *Roster) With(p *Plan) *Roster {
 	more := new(Roster)
 	if r != nil {
-		*more = Roster{slices.Clone(r.Feeders), slices.Clone(r.Sites), slices.Clone(r.Relays), slices.Clone(r.Digests)}
+		*more = Roster{slices.Clone(r.Feeders), slices.Clone(r.Sites), slices.Clone(r.Relays), slices.Clone(r.Digests), r.Former}
 	}
 	listed := more.siteNumbers()
 	for i := range p.Sites {
@@ -80,7 +89,7 @@ func (r *Roster) With(p *Plan) *Roster {
 // Only returns the roster without the names that a plan lacks. Their numbers stay unused, so
 // that other equipment of the same name inherits nothing. A feeder that has gone keeps its relays' names, for its record.
 func (r *Roster) Only(p *Plan) *Roster {
-	only, has := &Roster{Sites: make([]string, len(r.Sites)), Digests: r.Digests}, new(Roster).With(p).siteNumbers()
+	only, has := &Roster{Sites: make([]string, len(r.Sites)), Digests: r.Digests, Former: slices.Clip(r.Former)}, new(Roster).With(p).siteNumbers()
 	for number, listing := range r.Sites {
 		if _, stays := has[listing]; stays {
 			only.Sites[number] = listing
@@ -94,8 +103,8 @@ func (r *Roster) Only(p *Plan) *Roster {
 		z := r.Zone(zone)
 		only.Feeders[z].Gone, only.Relays[z] = false, slices.Clone(r.Relays[z])
 		for number, name := range r.Relays[z] {
-			if zone.RelayNamed(name) == nil {
-				only.Relays[z][number] = ""
+			if name != "" && zone.RelayNamed(name) == nil {
+				only.Relays[z][number], only.Former = "", append(only.Former, Former{name, z, number})
 			}
 		}
 	}
@@ -143,6 +152,21 @@ func (r *Roster) SiteAt(number int) (kind, name string) {
 
 // Relay is the number of a zone's relay, or -1.
 func (r *Roster) Relay(zone int, name string) int { return slices.Index(r.Relays[zone], name) }
+
+// Gone lists the relays that have left, alone or with their feeders, by a plan in the roster's numbers. The receiver may be nil.
+func (r *Roster) Gone(p *Plan) (gone []Former) {
+	if r == nil {
+		return nil
+	}
+	for z, zone := range p.Zones {
+		for number, name := range r.Relays[z] {
+			if name != "" && (zone.Retired || zone.Relays[number].Vacant()) {
+				gone = append(gone, Former{name, z, number})
+			}
+		}
+	}
+	return append(gone, r.Former...)
+}
 
 // Digest is the one that a zone's nodes have, while p is the utility's plan. The receiver may be nil.
 func (r *Roster) Digest(p *Plan, zone int) string {
