@@ -327,6 +327,7 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 | [Nodes of 253d071 could not read updated ones](bug-mixed-releases.md) | `TestOpensVersionTwo` |
 | [Imported models were misread, with no note](bug-models-misread.md) | `TestABankWorksWithoutOneOfItsThreeBuses`, `TestAGeneratorThatMayBeDispatchedBelowZeroIsALoad`, `TestAListsRowReplacesEveryLegOfASite`, `TestALoadThatMayBeDispatchedBelowZeroIsASiteToo`, `TestAMachineIsGroundedThroughItsNeutralImpedance`, `TestANameThatFitsTwoThingsIsAnError`, `TestARelayMayMeasureInABanksBushings`, `TestARelayProtectsOnlyWhatLiesBeyondItsCTs`, `TestARelayThatMeasuresAcrossABankIsRefused`, `TestARelayThatMeasuresAnotherBranchOfItsBusIsRefused`, `TestARelayThatMeasuresInABankDoesNotProtectTheLineBeforeIt`, `TestATapWithNoNeutralDoesNothing`, `TestAnAutotransformerHasOneStarPoint`, `TestAnAutotransformersTapChangesOneCoil`, `TestAnyGeneratorWithNegativePowerIsALoad`, `TestExternalGridsAreInPhaseAcrossABank`, `TestPandapowerErrors`, `TestReactivePowerCountsAtBothEndsOfItsRange`, `TestWhatASiteIsSetToAbsorbIsALoad` |
 | [Commissioning passed a relay that fell out of fast trip](bug-modes-test-did-not-wait.md) | `TestAnInterruptedTestOfLeasesRemembersTheMode`, `TestTheTestOfModesAloneOutlastsTheHeartbeat` |
+| [A relay that was removed or moved lost its past](bug-moved-relay-lost-its-past.md) | `TestARelaysPastFollowsItsName` |
 | [A relay's move passed in one step](bug-moved-relay-on-a-split-line.md) | `TestAnAmendmentDoesNotMoveARelay` |
 | [Moves that never end on radio links](bug-moves-on-radio.md) |  |
 | [A person who changed nothing stalled a change of mode until a release](bug-needless-release-as-a-change-begins.md) |  |
@@ -413,12 +414,14 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 | [A permit counted a site at less than it might give](bug-site-counted-too-low.md) | `TestAHeldSiteCountsAtNameplateForPermits`, `TestAMachineHasNoPermitWhileAnIslandShedsIt`, `TestAReportingSiteCountsAtNameplateFromItsRestartUntilItsNextReport` |
 | [A generating or charging site was shown as off](bug-site-shown-as-off.md) | `TestASecondInverterThatJoinsAMapIsNoticed` |
 | [A proven ground pickup tripped on a neighbour's fault](bug-sites-in-the-base.md) | `TestTheLowestGroundPickupThatIsProvenRidesANeighboursFaultInPartSun` |
+| [A failed reload, a damaged list or an interruption stopped a machine's nodes](bug-slips-that-stopped-a-machine.md) | `TestACallerWithNoTokenCannotFillTheLog`, `TestADamagedListOfStoppedNodesStopsNoMachine`, `TestANodeIsNotStoppedForAnAddressThatIsInUse`, `TestAnAmendmentThatIsGivenAgainLeavesNoLinks` |
 | [A slow relay's silence was seen 15 s late](bug-slow-relay-hides-silence.md) |  |
 | [One slow site made relays switch for ever](bug-slow-site.md) | `TestALinkThatKeepsDroppingOutStopsMovingRelays`, `TestASiteWithAnyDelayAndJitterStopsMovingRelays`, `TestASlowSiteCostsGainOnce`, `TestCutOffRelaysFallBackAndCatchUp` |
 | [Slow switchgear took an order from a lockout](bug-slow-switchgear-takes-an-old-order.md) | `TestSlowSwitchgearTakesNoOrderFromWhenItWasReadToBeLockedOut` |
 | [Power cuts undid removals, spoiled new slots, and lost over 10 s of record](bug-small-losses-in-power-cuts.md) | `TestANewSlotIsWholeWhenItTakesItsName`, `TestAQuietLeadersLastLinesAreSyncedInTime` |
 | [An earlier solution hid the imbalance that a script ends with](bug-solutions-hide-imbalance.md) | `TestAFaultStudyHasTheLoadsThatTheScriptEndsWith`, `TestALoadCountsWithTheShapesAndPropertiesOfEachSolution`, `TestALoadThatWasASourceInAnEarlierSolutionIsNamed`, `TestLoadsThatDifferBetweenSolutionsHaveProfilesOfTheirOwn`, `TestNoGroundElementPicksUpAsLoadsPartCompany`, `TestTheSpreadIsTheWidestOfAnyOneSolution` |
 | [A restarted API took a sound log for one that was put back](bug-sound-log-called-put-back.md) | `TestAPassThatTheAPIsLastLifeOrderedShowsNoOldLog`, `TestAViewSaysWhileAnothersOrderIsBeingSaved` |
+| [A sound record was called edited, after a restore or in a rotation](bug-sound-record-called-edited.md) | `TestARestartInARotationSpoilsNoRecord`, `TestKeysThatARestoreHasLostSpoilNoRecord` |
 | [Standing orders and crossings, tested apart from their design](bug-standing-orders-and-crossings.md) | `TestACrossingTurnsBackFromARelayThatTakesNoWrites`, `TestAFeederLeavesNoFastTripForOneThatDoesNotSpareItsBypassedRelay`, `TestAFeederReachesTheOtherFastTripOnceARelayStopsIgnoringWrites`, `TestAHoldPutsOffTheEndOfAnyModeThatStopsReclosing`, `TestANewLeaderBeginsNoCrossingBesideARelayThatItHasNotHeard`, `TestAnAPIThatIsCutOffDoesNotAnswerFromWhatItRemembers`, `TestAnOrderForNormalThatStartsMeanwhileKeepsNoEndFromBeingCalledBack`, `TestAnOrderThatWaitsAtOneAPIDoesNotComeBackAfterItsRepeatIsCancelled`, `TestClocksStayInDoubtThroughElectionsAndRestarts`, `TestNoCrossingBeginsBeforeEachRelayHasBeenRead`, `TestOrdersAndCancellingsThatCrossEndAsTheLastConfirmedOneSays` |
 | [The test bed's operator kept a bad network after it had healed](bug-starter-kept-a-bad-network.md) |  |
 | [Relays that had to slow down waited for their timers](bug-starved-lease.md) |  |

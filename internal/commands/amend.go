@@ -52,7 +52,7 @@ func newAmend() *cobra.Command {
 }
 
 func (o *amendOptions) run(cmd *cobra.Command, args []string) error {
-	d, openErr := deploy.Open(args[0])
+	d, openErr := deploy.Resume(args[0])
 	g, gridErr := scenario.ReadGrid(o.gridFile)
 	inv, inventoryErr := inventory.Read(o.inventoryFile)
 	err := errors.Join(openErr, gridErr, inventoryErr)

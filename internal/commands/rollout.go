@@ -34,7 +34,7 @@ func newRollout() *cobra.Command {
 	cmd.AddCommand(newRolloutBegin(), newRolloutStep(), &cobra.Command{
 		Use: "status DIR", Short: "List the steps, and what the present one asks for",
 		Args: cobra.ExactArgs(1), RunE: func(cmd *cobra.Command, args []string) error {
-			d, err := deploy.Open(args[0])
+			d, err := deploy.Resume(args[0])
 			if err != nil {
 				return err
 			}

@@ -43,7 +43,7 @@ func newRolloutBegin() *cobra.Command {
 }
 
 func (o *beginOptions) run(cmd *cobra.Command, args []string) error {
-	d, openErr := deploy.Open(args[0])
+	d, openErr := deploy.Resume(args[0])
 	from, fromErr := plan.Load(o.fromFile)
 	to, toErr := plan.Load(o.toFile)
 	g, gridErr := scenario.ReadGrid(o.gridFile)

@@ -60,6 +60,17 @@ func (s swap) alone(members []string, write func(stage string) error, start func
 	})
 }
 
+// Settle tidies up after a writer of a set that was interrupted. One that still runs is left to do that itself.
+func Settle(dir string) error {
+	if absent(swap(dir).in()) {
+		return nil
+	}
+	if err := Locked(dir, swap(dir).settle); !errors.Is(err, ErrBusy) {
+		return err
+	}
+	return nil
+}
+
 // Locked works on a folder while no other command can change its set.
 func Locked(dir string, work func() error) error {
 	folder, err := os.Open(dir)

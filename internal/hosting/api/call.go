@@ -352,6 +352,13 @@ func (s *Server) logCall(c *call, code control.Code, answer any) {
 	case r.Method != http.MethodGet && c.access == Operate && code != busy:
 		level, fields = slog.LevelInfo, slices.Concat(fields, c.words(), []any{"answer", answer})
 	}
+	if level > slog.LevelDebug && c.access == Public {
+		omitted, admitted := s.strangers.admit(time.Now())
+		if !admitted {
+			return
+		}
+		fields = append(fields, "unlogged", omitted)
+	}
 	s.log.Log(r.Context(), level, "request", fields...)
 }
 

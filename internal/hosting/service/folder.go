@@ -42,8 +42,9 @@ type parkedNodes struct {
 func OpenFolder(r *Runner, dir, marks string, member func(node.ID) Member) (*Folder, error) {
 	f := &Folder{runner: r, dir: dir, member: member, marks: marks, parked: map[node.ID]bool{}}
 	kept := parkedNodes{Version: Version}
-	if err := files.ReadJSON(marks, &kept); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return nil, err
+	if err := files.ReadJSON(marks, &kept); err != nil && !errors.Is(err, fs.ErrNotExist) && kept.Version == Version {
+		slog.Error("the list of stopped nodes is damaged, so every node starts, as after a reboot", "error", err)
+		kept.Nodes = nil
 	}
 	if kept.Version != Version {
 		return nil, fmt.Errorf("%s: version is %d, and this build reads %d", marks, kept.Version, Version)

@@ -9,9 +9,11 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"net/netip"
 	"reflect"
 	"sync"
 
+	"github.com/epochrelay/epochrelay/internal/hosting/host"
 	"github.com/epochrelay/epochrelay/internal/hosting/task"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
@@ -224,6 +226,9 @@ func essence(c *Config) [sha256.Size]byte {
 
 // couldRestart makes those checks of a start that change nothing, while the node still runs.
 func (n *Node) couldRestart(c *Config) error {
+	if err := n.couldListen(c); err != nil {
+		return fmt.Errorf("%s: %w", c.Node, err)
+	}
 	n.keys.Lock()
 	defer n.keys.Unlock()
 	n.keys.learn()
@@ -231,4 +236,23 @@ func (n *Node) couldRestart(c *Config) error {
 	_, badPlan := parseDigest(c.Plan)
 	known, path, _ := readTurns(c) // a list that cannot be read stops no start
 	return cmp.Or(badKey, badPlan, known.admit(c, path), staysWithdrawn(c))
+}
+
+// couldListen binds a new address for a moment.
+func (n *Node) couldListen(c *Config) error {
+	old := n.addresses.listen
+	next, err := resolveIn(host.OrLinux(c.World), c.Listen)
+	if err != nil || next == old {
+		return err
+	}
+	if next.Port() == old.Port() && (next.Addr().IsUnspecified() || old.Addr().IsUnspecified()) {
+		next = netip.AddrPortFrom(next.Addr(), 0) // its own socket is in the way, so only the host can be tried
+	}
+	return n.life.process.Call(func() error {
+		trial, err := n.life.process.Listen(c.Node, next, nil)
+		if err == nil {
+			trial.Close()
+		}
+		return err
+	})
 }
