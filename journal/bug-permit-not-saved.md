@@ -10,13 +10,13 @@ A permit failed only if the site's limit was too low, so that a dead zone would 
 
 ## The fix
 
-It gets 504 `not_saved`, as a status does, and the error gives the limit. The site is still not held back.
+If the site's zones have leaders, it gets 504 `not_saved`, as a status does, and the error gives the limit.
 
-A transfer that needs no mode still succeeds once its promise has run out, with `"saved": false`. A failure would tell its crew that the tie may not close.
+It still succeeds, with `"saved": false`, if a zone is down or the site's promise has run out. A first fix failed those too, and the audit showed that this breaks P6. A transfer that needs no mode succeeds in the same way once its promise has run out.
 
 ## The cost
 
-A client whose zone is down now reads its limit from the site, or from the error.
+None.
 
 ## Tests
 
