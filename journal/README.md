@@ -188,8 +188,10 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 | Entry | Tests that it names |
 |---|---|
 | [A closed bypass round a regulator was blamed on a load](bug-a-bypassed-regulator.md) | `TestAClosedBypassRoundAWorkingRegulatorIsNamed` |
+| [A blind time that was dropped was said to be kept](bug-a-dropped-blind-time-is-called-kept.md) | `TestABlindTimeThatGoesIsNotSaidToBeKept` |
 | [A mode was kept through a rollout with no proof for its island](bug-a-kept-mode-in-an-island.md) | `TestAFeederKeepsNoModeThatLosesAMarginInItsIsland` |
 | [A new import dropped edits with no word](bug-a-new-import-drops-edits.md) | `TestNoEditOfAnyFieldVanishes` |
+| [A new import doubled a renamed source](bug-a-renamed-source-is-doubled.md) | `TestARenamedSourceOrSiteIsStillTheModels` |
 | [`rollout step --found` ignored differences](bug-a-step-ignores-what-was-found.md) | `TestAStepRefusesAnyDifferenceThatWasFound` |
 | [`plan --after` made a plan that could not be rolled out](bug-after-plan-has-no-order.md) | `TestAPlanThatIsMadeAfterAnotherHasASafeOrder` |
 | [`amend` moved a relay unproven](bug-amend-moves-a-relay.md) | `TestAnAmendmentDoesNotMoveARelay` |
@@ -277,6 +279,7 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 | [The guard against late orders refused good ones](bug-gate-refuses-too-much.md) | `TestAnOrderIsOvertakenOnlyByOneAboutTheSameThing`, `TestAnOrderThatAProxyDeliversLateWithNoTicketIsDropped`, `TestAnOrderThatMayHaveBeenOvertakenNeedsItsClientToAnswer`, `TestAnOrderThatWaitedForAReadingDoesNotUndoALaterOne`, `TestTLSAndNewTokens` |
 | [A gateway that was left running ended its successor's lease](bug-gateway-left-running.md) | `TestAGatewayThatHasMovedStillEndsALeaseThatDeadLogicKeeps`, `TestAGatewayThatIsLeftRunningOnItsOldMachineEndsNoLeaseOfTheNew`, `TestAGatewayThatMovesWithAnImageOfItsDiskEndsNoLeaseOfTheNew` |
 | [A gateway on another plan than its relay's selected groups by number](bug-gateway-on-another-plan.md) | `TestANodeRefusesAPlanThatItHasBeenTakenFrom`, `TestANodeThatHasHeardNoAgentSelectsNoGroup` |
+| [Half a second level made a CYME source ideal](bug-half-a-level-makes-an-ideal-source.md) | `TestASecondLevelCountsOnlyWhereItIsFilledAndDiffers` |
 | [A held write that nobody waits for](bug-held-write-is-forgotten.md) | `TestALeaderRemembersAHeldMoveForANodeThatLosesItsFolder`, `TestANodeThatMayHaveForgottenAHeldMoveWaitsForIt`, `TestASelectThatWasNeverTestedIsNoFence`, `TestAnOrderNamesARelayThatMayBeAnsweredForInEveryMode` |
 | [A held write moved switchgear with no permit](bug-held-write-moves-switchgear.md) | `TestAHeldClosingKeepsItsRelaysAndIsNamedByAHold`, `TestAHeldMoveThatLandsFinishesItsOrder`, `TestAHeldRequestDoesNotUndoALaterOrder`, `TestAHeldWithdrawalDoesNotOutlastAHold`, `TestATieOpensThoughAWriteIsHeld` |
 | [A sound relay lost its pass, where the checker did not expect it](bug-hidden-pickup-outlasts-its-failure.md) | `TestRegressions` |
@@ -331,10 +334,12 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 | [A relay's move passed in one step](bug-moved-relay-on-a-split-line.md) | `TestAnAmendmentDoesNotMoveARelay` |
 | [Moves that never end on radio links](bug-moves-on-radio.md) |  |
 | [A person who changed nothing stalled a change of mode until a release](bug-needless-release-as-a-change-begins.md) |  |
+| [A negative growth lowered the peak load](bug-negative-growth-lowers-the-peak.md) | `TestALoadThatShrinksCountsAtItsStatedPower` |
 | [New defaults did not allow for two kinds of old neighbour](bug-new-defaults-and-old-neighbours.md) | `TestALittleMoreLoadWithholdsNoTransfer`, `TestAmendingLeavesTheOtherSubstationRunning`, `TestNewDefaultsLeadARelayThatIsToBeTakenOut`, `TestRandomChangesOfPlanKeepEveryMeaning` |
 | [A new feeder was outside an order for all, with no alarm](bug-new-feeder-outside-an-order.md) | `TestFeedersGoAndComeWhileTheOthersStayInFastTrip` |
 | [New names hid a relay's move](bug-new-names-hide-a-move.md) | `TestARolloutOnAGridWhereARelayHasMovedNamesWhatThatBroke`, `TestNewNamesHideNoMoveOfARelay` |
 | [A withdrawn transfer that got switchgear stayed fenced](bug-new-switchgear-stays-fenced.md) | `TestAWithdrawnTransferTakesUpAMendedInventory`, `TestAWithdrawnTransferThatGetsSwitchgearIsRestartedPastItsFence` |
+| [Values that were newly read replaced the user's](bug-newly-read-values-replace-edits.md) | `TestOnlyAWeakerOutageReplacesTheUsers`, `TestOnlyNewlyStatedOpenTimesReplaceTheUsers` |
 | [A rollout had no way on, and none back](bug-no-way-on-or-back.md) | `TestARolloutRefusesWhatItCannotBearAndHasAWayBack`, `TestAnAmendmentTakesUpAMendedInventory`, `TestAnAmendmentThatLeavesThePlanAsItIsFinishes` |
 | [A node's own fallback could come after 5 s](bug-node-falls-back-late.md) | `TestANodeFallsBackForADeadWatchdogWithinFiveSeconds` |
 | [A notice left just before the epoch that had waited for it](bug-notice-just-misses-its-epoch.md) | `TestDevicesKeepNoInverterOff` |

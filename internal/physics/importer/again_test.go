@@ -133,12 +133,16 @@ func TestEachLostEditOfTheNetworkIsNamed(t *testing.T) {
 	require.NotContains(t, i.mustAgain(), "earlier grid")
 }
 
+func (i *importing) useFirstMarks() {
+	text, err := os.ReadFile("testdata/first-marks.toml")
+	require.NoError(i.t, err)
+	i.out = save(i.t, "grid.toml", string(text))
+}
+
 func TestAGridWithTheFirstMarksLosesNoEdit(t *testing.T) {
 	first := func(was, is string) *importing {
 		i := newImporting(t)
-		text, err := os.ReadFile("testdata/first-marks.toml")
-		require.NoError(t, err)
-		i.out = save(t, "grid.toml", string(text))
+		i.useFirstMarks()
 		i.edit(i.out, was, is)
 		return i
 	}

@@ -31,18 +31,7 @@ func plain(name string, value any) key { return key{name: name, value: value} }
 //reference:import Edits that are kept
 func (e *edits) keepNetwork(d *draft.Draft, options Options) Options {
 	e.merge(d, limitKeys)
-	mergeWhole(e, d, kind[grid.Source]{
-		list:     func(g *grid.Grid) *[]grid.Source { return &g.Sources },
-		describe: func(_ *grid.Grid, s *grid.Source) (string, string) { return "source " + s.Name, "" },
-		move:     func(s *grid.Source) bool { return e.moveBus(d, &s.Bus) },
-		proposed: true, witness: "x1_ohm",
-	})
-	e.merge(d, tableOf(func(g *grid.Grid) []grid.Source { return g.Sources }, func(s *grid.Source) entry {
-		return entry{"source " + s.Name, []key{
-			plain("outage_factor", &s.OutageFactor), plain("outage", &s.Outage),
-			plain("r1_ohm", &s.R1Ohm), plain("x1_ohm", &s.X1Ohm), plain("r0_ohm", &s.R0Ohm), plain("x0_ohm", &s.X0Ohm),
-		}}
-	}))
+	e.keepSources(d)
 	e.merge(d, tableOf(func(g *grid.Grid) []grid.Line { return g.Lines }, func(l *grid.Line) entry {
 		return entry{"line " + l.Name, []key{plain("unprotected", &l.Unprotected)}}
 	}))
@@ -82,12 +71,18 @@ func (e *edits) keepNetwork(d *draft.Draft, options Options) Options {
 //
 //reference:import Edits that are kept
 func (e *edits) keepSites(d *draft.Draft) {
-	mergeWhole(e, d, kind[grid.Site]{
+	sites := kind[grid.Site]{
 		list:     func(g *grid.Grid) *[]grid.Site { return &g.Sites },
 		describe: func(_ *grid.Grid, s *grid.Site) (string, string) { return "site " + s.Name, "" },
 		move:     func(s *grid.Site) bool { return e.moveBus(d, &s.Bus) },
 		needed:   true, witness: "kind",
-	})
+	}
+	e.siteNames = findRenamed(e, d, sites, func(s *grid.Site) (*string, int) { return &s.Name, s.Bus })
+	e.earlier.Islands = slices.Clone(e.earlier.Islands)
+	for i, island := range e.earlier.Islands {
+		e.earlier.Islands[i].Site = e.siteNames.modelled(island.Site)
+	}
+	mergeWhole(e, d, sites)
 	// A site that loses these counts in full.
 	e.merge(d, tableOf(func(g *grid.Grid) []grid.Site { return g.Sites }, func(s *grid.Site) entry {
 		return entry{"site " + s.Name, []key{{"control", &s.Control, grid.Nameplate, stated}, {"support", &s.Support, nil, chosen}}}
@@ -126,7 +121,7 @@ func limitKeys(g *grid.Grid) []entry {
 		{"cold_load", &l.ColdLoad, usual.ColdLoad, stated}, {"inrush", &l.Inrush, usual.Inrush, stated}, {"inrush_s", &l.InrushS, usual.InrushS, stated},
 		{"phase_fault_ohm", &l.PhaseFaultOhm, usual.PhaseFaultOhm, guessed}, {"ground_fault_ohm", &l.GroundFaultOhm, usual.GroundFaultOhm, guessed},
 		{"primary_s", &l.PrimaryS, usual.PrimaryS, guessed}, {"backup_s", &l.BackupS, usual.BackupS, guessed},
-		{"min_load", &l.MinLoad, usual.MinLoad, chosen}, {"max_load", &l.MaxLoad, usual.MaxLoad, chosen}, {"profile_spread", &l.ProfileSpread, usual.ProfileSpread, chosen},
+		{"min_load", &l.MinLoad, usual.MinLoad, least}, {"max_load", &l.MaxLoad, usual.MaxLoad, chosen}, {"profile_spread", &l.ProfileSpread, usual.ProfileSpread, chosen},
 		{"min_source_pu", &l.MinSourcePU, usual.MinSourcePU, chosen}, {"max_source_pu", &l.MaxSourcePU, usual.MaxSourcePU, chosen},
 	}}}
 }
@@ -248,6 +243,7 @@ func (e *edits) keepSwitching(d *draft.Draft) {
 //
 //reference:import Edits that are kept
 func (e *edits) keepEquipment(d *draft.Draft, options Options) {
+	unstated := e.unstatedShots(d)
 	e.merge(d, tableOf(func(g *grid.Grid) []grid.Transfer { return g.Transfers }, func(t *grid.Transfer) entry {
 		return entry{"transfer " + t.Name, []key{plain("restoration", &t.Restoration)}}
 	}))
@@ -274,12 +270,18 @@ func (e *edits) keepEquipment(d *draft.Draft, options Options) {
 			if fixed {
 				ratio, own, fuses = described, described, chosen
 			}
+			shots, settings := own, chosen
+			if unstated[r] && !fixed {
+				shots, fuses = yielding, yielding
+			} else if unstated[r] && e.gainsOnlyShots(r) {
+				settings = described
+			}
 			return []key{
 				{"ct_ratio", &r.CTRatio, nil, ratio}, {"type", &r.Type, nil, own}, {"directional", &r.NonDirectional, nil, own},
 				{"accept_blind", &r.AcceptBlind, nil, own}, {"dwell", &r.Dwell, nil, own}, {"daily_switches", &r.DailySwitches, nil, own},
-				{"gateway", &r.Gateway, nil, own}, {"open_s", &r.OpenS, nil, own}, {"fast_shots", &r.FastShots, nil, own},
+				{"gateway", &r.Gateway, nil, own}, {"open_s", &r.OpenS, nil, shots}, {"fast_shots", &r.FastShots, nil, shots},
 				{"groups", &r.Groups, nil, own}, {"switch_time", &r.SwitchTime, typesBlind, own},
-				{"fixed", &r.Fixed, nil, chosen}, {"fuses", &r.Fuses, nil, fuses}, {"breaker_s", &r.BreakerS, nil, rest}, {"no_backup", &r.NoBackup, nil, rest},
+				{"fixed", &r.Fixed, nil, settings}, {"fuses", &r.Fuses, nil, fuses}, {"breaker_s", &r.BreakerS, nil, rest}, {"no_backup", &r.NoBackup, nil, rest},
 			}
 		}))
 	}

@@ -27,6 +27,10 @@ type edits struct {
 	unkept []string
 	// curves declares every curve that a relay may have.
 	curves grid.Grid
+	// staleBlind names the relays whose switch_time gave way to their type's.
+	staleBlind map[string]bool
+
+	sourceNames, siteNames renames
 }
 
 // table lists the entries of one kind in a grid, with the keys that a user may edit.
@@ -54,6 +58,10 @@ const (
 	chosen
 	// guessed values always are, and never replace the user's.
 	guessed
+	// yielding values never replace the earlier grid's, even if that has no marks.
+	yielding
+	// least values are chosen, but never raise one that the user has lowered.
+	least
 
 	// The rest are stated, but the first marks did not cover them. Where a grid with those differs, it is unknown who changed the value.
 
@@ -89,22 +97,19 @@ func newEdits(earlier *grid.Grid) *edits {
 	}
 	earlier = new(*earlier)
 	earlier.Relays = slices.Clone(earlier.Relays)
-	leaveToTypes(earlier)
 	e := &edits{earlier: earlier, old: map[string]bool{}, next: map[string]bool{mark(markAll): true}, kept: map[place]string{}}
 	for each := range strings.FieldsSeq(earlier.Marks) {
 		e.old[each] = true
 	}
-	for i := range earlier.Relays {
-		// Early imports wrote the usual blind time on every relay, where it outranks a slower type's.
-		if r := &earlier.Relays[i]; !e.knowsAll() && r.SwitchTime == grid.DefaultType().Blind && earlier.TypeOf(r).Blind > r.SwitchTime {
-			r.SwitchTime = typesBlind
-		}
-	}
+	e.readFirstBlindTimes()
+	leaveToTypes(earlier)
 	return e
 }
 
 // knowsAll is false for a grid that was written by hand, or that has only the first marks.
 func (e *edits) knowsAll() bool { return e.old[mark(markAll)] }
+
+func (e *edits) hasFirstMarks() bool { return len(e.old) > 0 && !e.knowsAll() }
 
 func (e *edits) marks() string { return strings.Join(slices.Sorted(maps.Keys(e.next)), " ") }
 
@@ -210,13 +215,15 @@ func (e *edits) isInDoubt(k key) bool { return k.origin >= described && !e.knows
 // prevails says whether an edited value stands over the import's.
 func (e *edits) prevails(at place, was, is key) bool {
 	switch {
+	case is.origin == yielding, is.origin == least && *was.value.(*float64) < *is.value.(*float64):
+		return true
 	case was.origin == rated && *was.value.(*float64) > *is.value.(*float64):
 		return true
 	case was.origin == rated && e.knowsAll() && textOf(was.value) == textOf(is.value): // that of a site which the user added
 		return true
-	case !e.isInDoubt(was):
+	case !e.isInDoubt(is):
 		return !e.isRestated(at.entry, is)
-	case was.origin != described || textOf(was.value) == textOf(is.value):
+	case is.origin != described || textOf(was.value) == textOf(is.value):
 		return false
 	case !is.isUsual():
 		e.doubt(at.String())
@@ -270,6 +277,20 @@ type kind[T any] struct {
 	witness string
 }
 
+func (k kind[T]) names(g *grid.Grid) map[string]bool {
+	names := map[string]bool{}
+	for _, item := range *k.list(g) {
+		name, _ := k.describe(g, &item)
+		names[name] = true
+	}
+	return names
+}
+
+// wasImported says whether the earlier import made an entry.
+func (k kind[T]) wasImported(e *edits, name, rest string) bool {
+	return e.old[mark(markEntry, name, rest)] || k.proposed && len(e.old) == 0 || !e.knowsAll() && e.old[mark(markKey, name, k.witness)]
+}
+
 // mergeWhole takes out the entries that the user took out, and adds those that they added. An edited one is both.
 //
 // Each relay, fuse, transfer, island or grounding bank that you have added, moved or taken out stays so.
@@ -303,9 +324,8 @@ func mergeWhole[T any](e *edits, d *draft.Draft, k kind[T]) {
 	for _, was := range *k.list(e.earlier) {
 		name, rest := k.describe(e.earlier, &was)
 		made := mark(markEntry, name, rest)
-		isImported := e.old[made] || k.proposed && len(e.old) == 0 || !e.knowsAll() && e.old[mark(markKey, name, k.witness)]
 		switch {
-		case name == "" || isImported || names[name] == made:
+		case name == "" || k.wasImported(e, name, rest) || names[name] == made:
 		case names[name] != "" && k.needed && !e.knowsAll():
 			e.doubt(name)
 		case names[name] != "":
@@ -329,6 +349,7 @@ func (e *edits) finish(d *draft.Draft) {
 		}
 	}
 	takeFromTypes(d.Grid)
+	e.noteStaleBlindTimes(d)
 }
 
 func (e *edits) finishKey(d *draft.Draft, at place, k key) {

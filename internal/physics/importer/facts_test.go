@@ -86,16 +86,15 @@ func TestARecloserKeepsItsShots(t *testing.T) {
 }
 
 func TestASourcesWeakerLevelIsItsOutage(t *testing.T) {
-	const second = "X0,SecondLevelR1,SecondLevelX1,SecondLevelR0,SecondLevelX0,Connection"
 	for _, pairs := range [][]string{
-		{"X0,Connection", second, "1.0,6.0,2.0,9.0", "1,6,2,9,3,18,4,27"},
-		{"X0,Connection", second, "1.0,6.0,2.0,9.0", "3,18,4,27,1,6,2,9"},
+		{"X0,Connection", secondLevel, "1.0,6.0,2.0,9.0", "1,6,2,9,3,18,4,27"},
+		{"X0,Connection", secondLevel, "1.0,6.0,2.0,9.0", "3,18,4,27,1,6,2,9"},
 		{"[SECTION]", "[SOURCE EQUIVALENT]\nFORMAT_SOURCEEQUIVALENT=NodeID,Voltage,R1,X1,R0,X0\nhv,69,3,18,4,27\n[SECTION]"},
 	} {
 		g, _ := read(t, savedExport(t, pairs...), Options{})
 		require.Equal(t, []any{6.0, 9.0, &grid.Sequences{R1Ohm: 3, X1Ohm: 18, R0Ohm: 4, X0Ohm: 27}}, []any{g.Sources[0].X1Ohm, g.Sources[0].X0Ohm, g.Sources[0].Outage})
 	}
-	g, _ := read(t, savedExport(t, "X0,Connection", second, "1.0,6.0,2.0,9.0", "1,6,2,9,0,0,0,0"), Options{})
+	g, _ := read(t, savedExport(t, "X0,Connection", secondLevel, "1.0,6.0,2.0,9.0", "1,6,2,9,0,0,0,0"), Options{})
 	require.Nil(t, g.Sources[0].Outage)
 	_, _, err := Read(savedExport(t, "1.0,6.0,2.0,9.0", "1,6,0,0"), Options{})
 	require.ErrorContains(t, err, "GRID: R0: it has no zero sequence")

@@ -104,6 +104,7 @@ func ReadAll(paths []string, options Options) (g *grid.Grid, notes []string, err
 		d.Assumed = append(d.Assumed, strings.ToValidUTF8(note, "?")) // a path need not be
 	}
 	options.edits.keepRemarks(d)
+	options.edits.restoreNames(d)
 	d.Marks = options.edits.marks()
 	return d.Grid, d.Assumed, nil
 }

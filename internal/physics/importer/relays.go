@@ -49,6 +49,11 @@ func readRelays(d *draft.Draft, t *tree, options Options) (map[int]sheet.Row, er
 		}
 		return by >= 0
 	})
+	for _, r := range listed {
+		if rows[r.Line].Has("open1_s") {
+			d.Shots[r.Name] = draft.ListedShots
+		}
+	}
 	d.Relays = append(d.Relays, listed...)
 	return rows, err
 }
@@ -71,6 +76,7 @@ func inheritShots(d *draft.Draft, listed, modelled *grid.Relay) {
 	default:
 		listed.OpenS, listed.FastShots, listed.Fuses = openS, modelled.FastShots, modelled.Fuses
 	}
+	d.Shots[listed.Name] = d.Shots[modelled.Name]
 	d.Note("the list of relays has no column open1_s, so these reclose as the model's devices do", listed.Name)
 }
 

@@ -90,6 +90,37 @@ func leaveToTypes(g *grid.Grid) {
 	}
 }
 
+// readFirstBlindTimes finds those that are no edits in a grid of an earlier version. Its marks have a type's time as a number. And
+// early imports wrote the usual time on every relay, where it outranks a slower type's.
+func (e *edits) readFirstBlindTimes() {
+	if e.knowsAll() {
+		return
+	}
+	e.staleBlind = map[string]bool{}
+	for i := range e.earlier.Relays {
+		r := &e.earlier.Relays[i]
+		written := func(value time.Duration) string {
+			return mark(markWritten, "relay "+r.Name, "switch_time", textOf(value))
+		}
+		_, blind := typesValues(e.earlier, r)
+		isUnedited := r.SwitchTime == blind && e.old[written(blind)]
+		if r.SwitchTime == grid.DefaultType().Blind && blind > r.SwitchTime {
+			r.SwitchTime, e.staleBlind[r.Name], isUnedited = blind, true, true
+		}
+		if isUnedited && e.hasFirstMarks() {
+			e.old[written(typesBlind)] = true
+		}
+	}
+}
+
+func (e *edits) noteStaleBlindTimes(d *draft.Draft) {
+	for i := range d.Relays {
+		if r := &d.Relays[i]; e.staleBlind[r.Name] && r.SwitchTime != grid.DefaultType().Blind {
+			noteReplaced(d, place{"relay " + r.Name, "switch_time"})
+		}
+	}
+}
+
 // takeFromTypes undoes leaveToTypes.
 func takeFromTypes(g *grid.Grid) {
 	for i := range g.Relays {

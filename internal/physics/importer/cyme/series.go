@@ -93,6 +93,7 @@ func (b *builder) openTimes(r *row) (openS []float64) {
 	case openS != nil:
 		return openS
 	case stated || r.table == reclosers:
+		b.Shots[r.name()] = draft.AssumedShots
 		return b.AssumeShots(r.name(), slices.Repeat([]float64{usualS}, usualReclosures)...)
 	}
 	return b.AssumeShots(r.name())

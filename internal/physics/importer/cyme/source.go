@@ -52,7 +52,8 @@ func (b *builder) addSource(r *row, strengths []*row, ratedKV float64, source gr
 	const idealOhm = 1e-4i
 	source.Name, source.Bus, source.KV = b.Unique("source", r.text("NodeID")), b.bus(r, "NodeID"), draft.Round(source.KV)
 	usesSecond := func(r *row) bool { return r.flag("UseSecondLevelImpedance") }
-	positive, zero := levelsOf(strengths, usesSecond(r) || slices.ContainsFunc(strengths, usesSecond))
+	second := usesSecond(r) || slices.ContainsFunc(strengths, usesSecond)
+	positive, zero := levelsOf(strengths, second, "1", "Positive"), levelsOf(strengths, second, "0", "Zero")
 	z1, z0, weak1, weak0 := positive[0], zero[0], positive[len(positive)-1], zero[len(zero)-1]
 	hasOutage := weak1 != z1 || weak0 != z0
 	if b.supplied.SourceMVA > 0 {
@@ -61,6 +62,8 @@ func (b *builder) addSource(r *row, strengths []*row, ratedKV float64, source gr
 	}
 	if z0 == 0 && z1 != 0 {
 		strengths[0].failf("R0", "it has no zero sequence (supply --source-mva)")
+	} else if z1 == 0 && z0 != 0 {
+		strengths[0].failf("R1", "it has no positive sequence (supply --source-mva)")
 	}
 	if hasOutage {
 		source.Outage = &grid.Sequences{R1Ohm: real(weak1), X1Ohm: imag(weak1), R0Ohm: real(weak0), X0Ohm: imag(weak0)}
@@ -70,29 +73,27 @@ func (b *builder) addSource(r *row, strengths []*row, ratedKV float64, source gr
 	return source.Bus
 }
 
-// levelsOf lists a source's impedances in each sequence, the smallest first. A level of zeros counts only if it is the one in use.
-func levelsOf(rows []*row, usesSecond bool) (positive, zero []complex128) {
-	add := func(z1, z0 complex128, inUse bool) {
-		if inUse || z1 != 0 || z0 != 0 {
-			positive, zero = append(positive, z1), append(zero, z0)
+// levelsOf lists a source's impedances in one sequence, the smallest first. The level in use always counts. Any other does where it is
+// filled, and differs by more than a rounding.
+func levelsOf(rows []*row, usesSecond bool, sequence, name string) (ohms []complex128) {
+	const rounding = 1e-4
+	add := func(r *row, reactance string, z complex128, inUse bool) {
+		switch {
+		case slices.ContainsFunc(ohms, func(other complex128) bool { return cmplx.Abs(z-other) <= rounding*cmplx.Abs(z) }):
+		case inUse || imag(z) != 0:
+			ohms = append(ohms, z)
+		case z != 0:
+			r.failf(reactance, "it has a resistance and no reactance")
 		}
 	}
 	for i, r := range rows {
 		r.choice("ImpedanceUnit", "OHMS")
-		first := func(sequence, name string) complex128 {
-			return r.impedance(r.column("R"+sequence, "FirstLevelR"+sequence, name+"SequenceResistance"),
-				r.column("X"+sequence, "FirstLevelX"+sequence, name+"SequenceReactance"))
-		}
-		second := func(sequence string) complex128 {
-			return complex(r.numberOr("SecondLevelR"+sequence, 0), r.numberOr("SecondLevelX"+sequence, 0))
-		}
-		add(first("1", "Positive"), first("0", "Zero"), i == 0 && !usesSecond)
-		add(second("1"), second("0"), i == 0 && usesSecond)
+		first, second := r.column("X"+sequence, "FirstLevelX"+sequence, name+"SequenceReactance"), "SecondLevelX"+sequence
+		add(r, first, r.impedance(r.column("R"+sequence, "FirstLevelR"+sequence, name+"SequenceResistance"), first), i == 0 && !usesSecond)
+		add(r, second, complex(r.numberOr("SecondLevelR"+sequence, 0), r.numberOr(second, 0)), i == 0 && usesSecond)
 	}
-	for _, ohms := range [...][]complex128{positive, zero} {
-		slices.SortFunc(ohms, func(a, b complex128) int { return cmp.Compare(cmplx.Abs(a), cmplx.Abs(b)) })
-	}
-	return positive, zero
+	slices.SortFunc(ohms, func(a, b complex128) int { return cmp.Compare(cmplx.Abs(a), cmplx.Abs(b)) })
+	return ohms
 }
 
 // spreader returns a function that gives a voltage to a bus and to all that it feeds.

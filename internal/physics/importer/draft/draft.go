@@ -98,6 +98,8 @@ type Draft struct {
 	Regulators []Regulator
 	// Unset says, by relay name, why a fixed device's settings could not be read. A relay list must replace it.
 	Unset map[string]error
+	// Shots says, by relay name, where its open times come from.
+	Shots map[string]ShotSource
 	// Links gives, by relay name, the standard link that a fuse is.
 	Links map[string]protection.Link
 	// GridForming has, by the Key of their names, the batteries that can supply their feeder as an island.
@@ -127,7 +129,7 @@ type Draft struct {
 func New(name string) *Draft {
 	d := &Draft{
 		GridForming: map[string]Former{}, Links: map[string]protection.Link{}, Unset: map[string]error{}, LegOf: map[string]string{}, CTs: map[string]LineEnd{},
-		Classed: map[string]string{}, taken: map[[2]string][]string{}, conductors: map[string]int{}, noted: map[string]*[]string{},
+		Shots: map[string]ShotSource{}, Classed: map[string]string{}, taken: map[[2]string][]string{}, conductors: map[string]int{}, noted: map[string]*[]string{},
 		applied: map[Flag][]string{}, OpenPoints: map[string]string{}, inFull: map[string]bool{},
 	}
 	d.Grid = &grid.Grid{Name: d.Unique("grid", name), Limits: grid.DefaultLimits()}
@@ -264,6 +266,16 @@ func (d *Draft) FuseChoice(supplied Supplied, recloser string) string {
 	}
 	return cmp.Or(supplied.Fuses, grid.BlowFuses)
 }
+
+// ShotSource is where a device's open times come from.
+type ShotSource int
+
+// The model gives them or their number, or nothing does, or the list of relays does.
+const (
+	ModelledShots ShotSource = iota
+	AssumedShots
+	ListedShots
+)
 
 // AssumeShots returns the open times of a device whose own data give none. They may be none at all.
 func (d *Draft) AssumeShots(device string, openS ...float64) []float64 {

@@ -84,6 +84,9 @@ func (d *Draft) joinNames(other *Draft, named func(string) string) {
 	for name, err := range other.Unset {
 		d.Unset[named(name)] = err
 	}
+	for name, source := range other.Shots {
+		d.Shots[named(name)] = source
+	}
 	for name, link := range other.Links {
 		d.Links[named(name)] = link
 	}

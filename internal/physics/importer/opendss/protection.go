@@ -150,6 +150,7 @@ func (d device) readShots(relay *grid.Relay) {
 	case stated:
 		relay.OpenS = append(relay.OpenS, d.intervals()...)
 	case d.Class == "recloser":
+		d.Shots[d.name] = draft.AssumedShots
 		relay.OpenS = d.AssumeShots(d.String(), d.intervals()...)
 	default:
 		d.AssumeShots(d.String())
