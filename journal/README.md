@@ -410,7 +410,7 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 | [A converter's retry passed for a refusal](bug-retry-passes-for-a-refusal.md) | `TestAConvertersRetryLeavesNoHeadOnFastTrip`, `TestARefusalThroughAConverterMayBeOfItsRetry`, `TestAnUnvouchedRelayIsNotTakenToHaveStayed` |
 | [A cancelling picked the wrong orders of a reused id](bug-reused-id.md) | `TestAnUnfinishedCancellingHasNoBearingOnAnothersOrderOfItsID`, `TestCancellingAReusedIDLeavesTheOrderThatGuardsACrew` |
 | [Three leads of a review were bugs](bug-review-leads.md) | `TestARelayThatCannotHearIsShownAsSilent`, `TestNamesStayTextAndComeBack`, `TestPrometheusAcceptsTheMetricsAndRules`, `TestTheConsoleTakesOnlyTimesThatHaveBeen` |
-| [A rollout could be neither finished nor abandoned](bug-rollout-with-no-way-out.md) | `TestARolloutThatARestoreHasLostCanBeAbandoned`, `TestARolloutThatARestoreHasLostCanBeFinished`, `TestASecondTryIsNotAbandonedOnceTheFirstHasLoadedARelay`, `TestAWaveOfWhichARelayIsLoadedCannotBeAbandoned`, `TestAWaveOfWhichNoRelayIsLoadedCanBeAbandoned` |
+| [A rollout could be neither finished nor abandoned](bug-rollout-with-no-way-out.md) | `TestARolloutThatARestoreHasLostCanBeAbandoned`, `TestARolloutThatARestoreHasLostCanBeFinished`, `TestASecondTryIsNotAbandonedOnceTheFirstHasLoadedARelay`, `TestAWaveOfWhichARelayIsLoadedCannotBeAbandoned`, `TestAWaveOfWhichNoRelayIsLoadedCanBeAbandoned`, `TestNoAbandonmentAfterARestoreTakesSilenceForConsent` |
 | [Rows above a table's header vanished](bug-rows-above-the-header.md) | `TestARowAboveTheHeaderIsRefused`, `TestATitleIsNotTakenForARow` |
 | [A control acted twice, and one that acted was called inhibited](bug-scada-control-acts-twice.md) | `TestAControlThatIsTakenSucceedsThoughItsFeederFallsShort`, `TestAControlWhoseAnswerIsLostUndoesNoLaterOrder` |
 | [A search of the record passed what lay before a repeated state](bug-search-passes-a-repeated-state.md) | `TestAStateThatIsRepeatedInMidFileHidesNothingBeforeIt`, `TestLinesThatWaitedForAFullDiskAreFound` |

@@ -14,6 +14,8 @@ The first wave can be abandoned on the same check. A word that was given for a s
 
 Lifting every fence made before some time lost, since a wrong clock could then let an old folder lift a new fence.
 
+A second independent test found that the first fix let `abandon` succeed with no word while every relay's node was down. After a restore its check must now pass: `TestNoAbandonmentAfterARestoreTakesSilenceForConsent`.
+
 **Cost.** The answer of a relay's node to `Recover` gains a field. `abandon` may need `--unheard` again.
 
 **Left.** If a rollout is lost between `withdraw` and `stop-agents`, no relay's node knows its number. A withdrawn transfer's node then refuses the old plan until the change is finished.

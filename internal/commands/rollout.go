@@ -67,12 +67,11 @@ func (o *stepOptions) abandon(cmd *cobra.Command, args []string) error {
 	if !o.unchecked {
 		found, err = o.await(cmd, d, gate)
 	}
-	_, asked := errors.AsType[*ready.TooEarly](err)
 	switch {
-	case err != nil && (d.StoppedAgents() || len(found.Fences) > 0 || cmd.Context().Err() != nil):
+	case err != nil && (d.MayHaveFences() || len(found.Fences) > 0 || cmd.Context().Err() != nil):
 		return err
-	case err != nil && !asked:
-		printNotes(cmd, []string{"the running system was not checked. If the folder is from a backup, and a later rollout has stopped agents, give this again with --api"})
+	case err != nil:
+		printNotes(cmd, []string{"not every relay was found on this plan. If the folder is an older copy, and a later rollout has stopped agents, give this again once the API hears them all"})
 	}
 	abandoned := d.Rollout
 	restored, err := d.Abandon(found.Fences)

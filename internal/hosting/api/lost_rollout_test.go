@@ -126,3 +126,11 @@ func TestAWaveOfWhichARelayIsLoadedCannotBeAbandoned(t *testing.T) {
 		require.Contains(t, a.abandon(2), "does not show the old plan's stamp", "from a folder that knows of no rollout")
 	})
 }
+
+func TestNoAbandonmentAfterARestoreTakesSilenceForConsent(t *testing.T) {
+	inBubble(t, func(t *testing.T, w host.World) {
+		a, _ := lostRollout(t, w)
+		a.stopMachine("yard")
+		require.Contains(t, a.abandon(2), "does not hear")
+	})
+}

@@ -33,8 +33,10 @@ func (r *Rollout) lastWithWayBack() int {
 	return first
 }
 
-// StoppedAgents reports whether a rollout under way has come so far.
-func (d *Deployment) StoppedAgents() bool { return d.Rollout != nil && d.Rollout.has(StopAgents) }
+// MayHaveFences reports whether a rollout has stopped agents, or a restore can have lost one that has.
+func (d *Deployment) MayHaveFences() bool {
+	return d.Rollout != nil && d.Rollout.has(StopAgents) || len(d.Losses) > 0
+}
 
 // WayBack returns the check before Abandon. The folder may be from a backup, and know nothing of the last rollout, so only the relays can say that none was loaded.
 func (d *Deployment) WayBack() (*ready.Gate, error) {
