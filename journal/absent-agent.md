@@ -43,3 +43,9 @@ On real processes and overloaded cores, a hold was confirmed 1.4 to 1.7 s after 
 
 **Tests.** `TestAZoneGoesOnWhenAnAgentRestartsWhileAnotherIsDead`, `TestBothSurvivorsGoOnAfterAPowerCut`, `TestAnAgentIsOutOnlyAfterALongSilence`, `TestAnAgentThatReturnsCountsAgain`,
 `TestOneSurvivorIsEnoughOnceBothOthersAreReplaced`, `TestTwoSurvivorsThatArePutBackTogetherWait` and `TestTheAbsenceModel`.
+
+## The price was looked at again
+
+A review showed it as a bug: C returns after B has died, so a majority runs, and takes no order (`TestAnAgentThatWasOutMakesAMajorityWithOneSurvivor`). It is still open.
+Suppose that A and C went on, and B was only cut off. They commit an entry, A loses its disk, and C is cut off again. B sees just what it sees when C is dead and A restarts, so it would let A recover without that entry.
+No rule without a clock serves both cases. With one, B's word would have to lapse, and a survivor that is down for longer, or a power cut, would again wait for the dead agent. That was not built or modelled.
