@@ -1,10 +1,13 @@
 package record
 
 import (
+	"bufio"
+	"bytes"
 	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"maps"
 	"path/filepath"
@@ -306,20 +309,42 @@ func (q *query) excerpt(f *dayFile, witnesses []*witness) []span {
 			spans = slices.Concat(spans, []span{then}, f.lastBefore(then.from, []byte(`certified":`)))
 		}
 		for _, w := range witnesses {
-			spans = append(spans, f.wordsAround(now, w.Relay)...)
+			spans = append(spans, f.wordsAround(now, w.Relay, q.At)...)
 		}
 		return spans
 	}
 	if best := (word{q.Latest, q.Place, q.Until}); best.entry == nil || best.rank(q.At) < sure {
-		spans = append(spans, f.wordsAround(now, q.Relay)...)
+		spans = append(spans, f.wordsAround(now, q.Relay, q.At)...)
 	}
 	return spans
 }
 
-// wordsAround picks a relay's last word before a span, and its next ones after it.
-func (f *dayFile) wordsAround(s span, relay node.ID) []span {
+// wordsAround picks a relay's last word before a span, the lines that extend that to a time in it, and its next words.
+func (f *dayFile) wordsAround(s span, relay node.ID, at time.Time) []span {
 	text := fmt.Appendf(nil, `relay":%d,`, relay.Index())
-	return append(f.lastBefore(s.from, text), f.firstFrom(s.to, text, 2)...)
+	s.to = max(s.to, f.heardAfter(s.from, at, relay.Index(), text))
+	return slices.Concat(f.lastBefore(s.from, text), []span{s}, f.firstFrom(s.to, text, 2))
+}
+
+// heardAfter is the end of the first line that has a relay as heard at a time or later. For a metered relay, that can be a minute on.
+// It is 0 for one that stays silent. wordText is in each of the relay's words.
+func (f *dayFile) heardAfter(offset int64, at time.Time, relay int, wordText []byte) int64 {
+	for lines := bufio.NewReader(io.NewSectionReader(f, offset, f.size-offset)); ; {
+		text, err := lines.ReadBytes('\n')
+		written := timeOf(text)
+		if err != nil || written.Sub(at) > node.MeteredSilence+nearby {
+			return 0
+		}
+		offset += int64(len(text))
+		if written.Before(at) || !bytes.Contains(text, wordText) && !bytes.Contains(text, []byte(`"heard":`)) {
+			continue
+		}
+		switch e, err := f.lines.decode(text); {
+		case err != nil:
+		case e.Heard != nil && e.Heard.covers(relay) && !e.Heard.Until.Before(at), e.Confirmed != nil && !e.Confirmed.Until.Before(at):
+			return offset
+		}
+	}
 }
 
 // place is where an entry stands, in the original and in every copy.
