@@ -325,11 +325,13 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 | [A SCADA master kept a false "achieved"](bug-master-keeps-a-false-achieved.md) |  |
 | [A node's memory was lost, shared or kept too long](bug-memory-misplaced.md) | `TestADataFolderThatCannotBeListedIsNotTakenForEmpty`, `TestADiskThatHangsHoldsUpNoRevocation`, `TestADoubtOutlastsTheLossOfTheWholeDataFolder`, `TestAMemoryFollowsAMoveAfterANewKeyThoughNoFactHasChanged`, `TestAMemoryFollowsItsDeploymentThroughANewKeyAndAMoveAtOnce`, `TestAMemoryThatCannotBeRenamedIsNotLost`, `TestANodeThatRestartsWaitsForTheMoveThatItRemembers`, `TestCommissioningAsRootLeavesTheMemoryToItsNode`, `TestCommissioningChangesThePassAndNothingElseOrSaysThatItCannot`, `TestNodesThatShareADataFolderChangePlanOneByOne`, `TestOnlyCommissioningEndsADoubtThatNoLeaderHeard` |
 | [A metered node behind NAT was found over 10 s late](bug-metered-node-is-found-late.md) |  |
+| [A large file did not vouch for a metered relay](bug-metered-record-in-doubt.md) | `TestALargeFileVouchesForARelayThatIsHeardOnceAMinute` |
 | [Events were dated before they happened](bug-missed-events-are-backdated.md) | `TestWhatWasMissedInAnOutageIsNotDatedToItsFirstSwitch` |
 | [A relay on a radio link was never told of an epoch that it missed](bug-missed-notice-on-radio.md) | `TestARelayOnARadioLinkIsToldAgainOfAnEpochThatItMissed` |
 | [Nodes of 253d071 could not read updated ones](bug-mixed-releases.md) | `TestOpensVersionTwo` |
 | [Imported models were misread, with no note](bug-models-misread.md) | `TestABankWorksWithoutOneOfItsThreeBuses`, `TestAGeneratorThatMayBeDispatchedBelowZeroIsALoad`, `TestAListsRowReplacesEveryLegOfASite`, `TestALoadThatMayBeDispatchedBelowZeroIsASiteToo`, `TestAMachineIsGroundedThroughItsNeutralImpedance`, `TestANameThatFitsTwoThingsIsAnError`, `TestARelayMayMeasureInABanksBushings`, `TestARelayProtectsOnlyWhatLiesBeyondItsCTs`, `TestARelayThatMeasuresAcrossABankIsRefused`, `TestARelayThatMeasuresAnotherBranchOfItsBusIsRefused`, `TestARelayThatMeasuresInABankDoesNotProtectTheLineBeforeIt`, `TestATapWithNoNeutralDoesNothing`, `TestAnAutotransformerHasOneStarPoint`, `TestAnAutotransformersTapChangesOneCoil`, `TestAnyGeneratorWithNegativePowerIsALoad`, `TestExternalGridsAreInPhaseAcrossABank`, `TestPandapowerErrors`, `TestReactivePowerCountsAtBothEndsOfItsRange`, `TestWhatASiteIsSetToAbsorbIsALoad` |
 | [Commissioning passed a relay that fell out of fast trip](bug-modes-test-did-not-wait.md) | `TestAnInterruptedTestOfLeasesRemembersTheMode`, `TestTheTestOfModesAloneOutlastsTheHeartbeat` |
+| [Agents that were moved by the manual left the record behind](bug-moved-agents-leave-record.md) | `TestCanStopKeepsTheOnlyMachineWithTheWholeRecord` |
 | [A relay that was removed or moved lost its past](bug-moved-relay-lost-its-past.md) | `TestARelaysPastFollowsItsName` |
 | [A relay's move passed in one step](bug-moved-relay-on-a-split-line.md) | `TestAnAmendmentDoesNotMoveARelay` |
 | [Moves that never end on radio links](bug-moves-on-radio.md) |  |
@@ -393,6 +395,7 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 | [A release promised a move that could not come](bug-release-promises-a-move.md) | `TestAReleaseSaysThatABypassedRelayStays`, `TestAReleaseSaysThatItsRelayStaysWhileTheModeIsUnknown` |
 | [Released relays stayed below a tie's base](bug-released-below-a-ties-base.md) | `TestAFeederLeavesAFireDayTieFromNormalsGroupsUnderAnIsland`, `TestAReleasedRelayGoesByABaseThatIsRuledOut` |
 | [A reload ignored `record_days`](bug-reload-ignores-record-days.md) | `TestAReloadTakesANewNumberOfDaysToKeep` |
+| [A removed feeder never had `RecordBehind`](bug-removed-feeder-record-unwatched.md) | `TestARemovedFeedersRecordIsWatched` |
 | [A sound inverter was counted at nameplate for a moment](bug-renewal-behind-another-write.md) | `TestAZoneWaitsForOneWriteOfASlowInverter`, `TestAnInverterIsCountedAtALowerLimitOnlyOnceItHasFollowedOne` |
 | [A script's repeat closed a switch after a lockout](bug-repeat-after-a-lockout.md) | `TestARepeatRevivesNoRequestThatAHoldHasStopped`, `TestAScriptsRepeatClosesNothingAfterALockout` |
 | [A repeated pass was confirmed after its revocation](bug-repeat-confirms-a-revoked-pass.md) | `TestARepeatOfAPassThatHasBeenRevokedIsNotConfirmed` |

@@ -30,7 +30,7 @@ func one(set bool) int { return map[bool]int{true: 1}[set] }
 
 func zoneMetrics() []zoneMetric {
 	type z = *control.Summary
-	return []zoneMetric{
+	return append([]zoneMetric{
 		{"zone_live", "1 if the zone's leader answers.", false, func(s z) int { return one(s.State == control.Live) }},
 		{"zone_unbegun", "1 if the zone has no log or an old one, and waits to be begun.", false, func(s z) int { return one(s.State == control.Unbegun) }},
 		{"zone_epoch", "The newest certified epoch.", true, func(s z) int { return int(*s.Epoch) }},
@@ -60,6 +60,13 @@ func zoneMetrics() []zoneMetric {
 		{"agents_ready", "Agents that answer, have recovered, can write, and are heard by their leader.", false, func(s z) int { return s.AgentsReady }},
 		{"agents_spare", "How many more agents the zone can be without.", true, func(s z) int { return s.Spare() }},
 		{"agents_disk_failing", "Agents whose disk fails.", false, func(s z) int { return s.DisksFailing }},
+	}, keeperMetrics()...)
+}
+
+// keeperMetrics are those that a removed feeder has too.
+func keeperMetrics() []zoneMetric {
+	type z = *control.Summary
+	return []zoneMetric{
 		{"agents_state_damaged", "Agents that found their stored state corrupt.", false, func(s z) int { return s.StatesDamaged }},
 		{"agents_record_failing", "Agents that cannot write the retained record.", false, func(s z) int { return s.RecordsFailing }},
 		{"agents_record_behind", "Agents whose copies of the retained record are catching up.", false, func(s z) int { return s.RecordsBehind }},
@@ -69,7 +76,7 @@ func zoneMetrics() []zoneMetric {
 
 // scrape is a prometheus.Collector of one reading.
 type scrape struct {
-	zones            []control.Summary
+	zones, removed   []control.Summary
 	machines         control.Machines
 	saving, settling wire.Histogram
 }
@@ -80,15 +87,20 @@ func describe(name, help string, labels ...string) *prometheus.Desc {
 	return prometheus.NewDesc("epochrelay_"+name, help, labels, nil)
 }
 
-func (s *scrape) Collect(out chan<- prometheus.Metric) {
-	for _, m := range zoneMetrics() {
+func collectZones(out chan<- prometheus.Metric, metrics []zoneMetric, zones []control.Summary) {
+	for _, m := range metrics {
 		series := describe(m.name, m.help, "zone")
-		for i := range s.zones {
-			if z := &s.zones[i]; !m.fresh || z.State == control.Live {
+		for i := range zones {
+			if z := &zones[i]; !m.fresh || z.State == control.Live {
 				out <- prometheus.MustNewConstMetric(series, prometheus.GaugeValue, float64(m.value(z)), z.Name)
 			}
 		}
 	}
+}
+
+func (s *scrape) Collect(out chan<- prometheus.Metric) {
+	collectZones(out, zoneMetrics(), s.zones)
+	collectZones(out, keeperMetrics(), s.removed)
 	age := describe("zone_age_seconds", "Time since the leader's last answer.", "zone")
 	switches := describe("switches_total", "Changes of group that were seen.", "zone")
 	elections := describe("elections_total", "Changes of leader that were seen.", "zone")
@@ -139,7 +151,7 @@ func histogram(series *prometheus.Desc, h *wire.Histogram) prometheus.Metric {
 }
 
 func (s *Server) metrics(c *call) (any, error) {
-	reading, registry := &scrape{zones: s.Client.Summaries(c)}, prometheus.NewRegistry()
+	reading, registry := &scrape{zones: s.Client.Summaries(c), removed: s.Client.Removed()}, prometheus.NewRegistry()
 	reading.saving, reading.settling = s.Client.Times()
 	reading.machines, _ = s.Client.Machines() // an API that knows none has no such series
 	registry.MustRegister(reading, s.answers)

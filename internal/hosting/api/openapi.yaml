@@ -1092,11 +1092,12 @@ components:
               zone: {type: string}
               effect:
                 type: string
-                enum: [stops, cannot_recover, stalls, unknown]
+                enum: [stops, cannot_recover, stalls, lacks_record, unknown]
                 x-enumDescriptions:
                   stops: The zone would lose its majority, and go on once the machines are back
                   cannot_recover: The zone would stop, and then still wait for an agent that is silent now
                   stalls: The zone is changing its mode, and would lose a relay's or a switch's node
+                  lacks_record: Every agent that would stay has yet to copy all of the record. This can be a removed feeder
                   unknown: The zone has no leader that answers, or an agent that it needs did not reply or reach a relay in time
               why: {type: string}
         last_api: {type: boolean, description: "It stops an API, and leaves none that is known to work"}

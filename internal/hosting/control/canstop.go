@@ -20,7 +20,9 @@ const (
 	// wouldWait is for one that would then still wait for another agent.
 	wouldWait = "cannot_recover"
 	// wouldStall is for one whose change of mode may need a gateway that goes.
-	wouldStall    = "stalls"
+	wouldStall = "stalls"
+	// wouldLack is for one whose other agents have all yet to copy its record.
+	wouldLack     = "lacks_record"
 	effectUnknown = "unknown"
 )
 
@@ -70,6 +72,12 @@ func (d *Client) CanStop(ctx context.Context, machines []string) (Stopping, erro
 	for _, z := range o.zones {
 		if effect, why := d.effectOn(z, o, read); effect != "" {
 			s.Zones = append(s.Zones, StoppedZone{z.plan.Name, effect, why})
+		}
+	}
+	for _, z := range d.zones {
+		listed := func(s StoppedZone) bool { return s.Zone == z.title() }
+		if o.takesRecord(z) && !slices.ContainsFunc(s.Zones, listed) {
+			s.Zones = append(s.Zones, StoppedZone{z.title(), wouldLack, "no agent that would stay is known to have copied all of its record"})
 		}
 	}
 	s.LastAPI = o.leavesNoAPI()
@@ -164,6 +172,21 @@ func (o *outage) takesGateway(z *zone) bool {
 		}
 	}
 	return o.takesAny(node.Relays(z.plan))
+}
+
+// takesRecord reports whether a zone would lose an agent, and all that stay and are heard are still copying.
+func (o *outage) takesRecord(z *zone) bool {
+	copying := false
+	for i, id := range z.ids {
+		switch a := &z.agents[i]; {
+		case o.goes[id], a.healthAt(time.Now()) == agentSilent:
+		case a.troubles.RecordBehind:
+			copying = true
+		default:
+			return false
+		}
+	}
+	return copying && o.takesAny(z.ids)
 }
 
 func (o *outage) leavesNoAPI() bool {
@@ -265,7 +288,8 @@ func (z *zone) flawOf(now time.Time, i int, o *outage) string {
 func (s *Stopping) sumUp() string {
 	var harms []string
 	for _, effect := range [][2]string{
-		{wouldStop, "would stop"}, {wouldWait, "would stop, and could not recover"}, {wouldStall, "would stall in a change of mode"}, {effectUnknown, "cannot be confirmed"},
+		{wouldStop, "would stop"}, {wouldWait, "would stop, and could not recover"}, {wouldStall, "would stall in a change of mode"},
+		{wouldLack, "would lack part of the record"}, {effectUnknown, "cannot be confirmed"},
 	} {
 		var names []string
 		for _, z := range s.Zones {

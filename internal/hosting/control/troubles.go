@@ -74,3 +74,24 @@ func (z *zone) troubles(now time.Time) (counts Troubled, notices []Notice) {
 	}
 	return counts, notices
 }
+
+// title tells a removed feeder's zone from any other that has had its name.
+func (z *zone) title() string {
+	if z.plan.Retired {
+		return fmt.Sprintf("%s (removed, zone %d)", z.plan.Name, z.plan.Index)
+	}
+	return z.plan.Name
+}
+
+// Removed has only the troubles of removed feeders' agents, which still keep their records.
+func (d *Client) Removed() (all []Summary) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for _, z := range d.zones {
+		if z.plan.Retired {
+			counts, _ := z.troubles(time.Now())
+			all = append(all, Summary{Name: z.title(), Counts: Counts{Troubled: counts}})
+		}
+	}
+	return all
+}
