@@ -468,6 +468,7 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 | [A leader made way for a follower with no field](bug-useless-heir.md) | `TestALeaderMakesWayOnlyForTheFollowerThatDoesBetter`, `TestALeaderNamesAnotherHeirIfOneCannotWin`, `TestAnHeirThatHasJustMadeWayItselfIsElected` |
 | [A leader that could do no work stayed](bug-useless-leader.md) |  |
 | [Wrong verdicts on faults](bug-verdicts-on-faults.md) | `TestAnIslandExcusesNoFaultThatTheGridFeeds` |
+| [`verify` cleared the alarm of a plan with ordered pairs](bug-verify-clears-the-alarm-on-ordered-pairs.md) | `TestVerifyLeavesTheAlarmOnOrderedPairsUntilTheyAreAccepted` |
 | [`verify` refused `plan`'s own table for an island](bug-verify-island-bridges.md) | `TestVerifyCrossesTheBridgesOfALiveIsland` |
 | [Open switchgear closed after a visit that its gateway missed](bug-visit-while-the-gateway-is-down.md) | `TestASectionStaysOpenWhileAnotherSwitchNeedsIt`, `TestAVisitToOpenSwitchgearThatItsGatewayMissesStopsItsOrder`, `TestAnOpenSwitchsOrderOutlastsItsLeader`, `TestAnOrderEndsWithARestartOfItsGateway`, `TestNoMoveRestsOnAReadingFromBeforeAPause`, `TestSwitchgearClosesOnlyOnceItsRelaysAreReady` |
 | [An order that waited in the API undid a later one](bug-waiting-order-undoes-a-later-one.md) | `TestAnOrderThatWaitsIsNotSentAfterALaterOneThatSaysOtherwise` |

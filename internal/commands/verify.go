@@ -30,6 +30,7 @@ func newVerify() *cobra.Command {
 		path, dir string
 		without   []string
 		asJSON    bool
+		ordered   bool
 	)
 	cmd := &cobra.Command{
 		Use:   "verify GRID --groups GROUPS.csv",
@@ -65,6 +66,9 @@ func newVerify() *cobra.Command {
 			if err := table.Runnable(); err != nil {
 				return fmt.Errorf("--out: %s: %w", path, err)
 			}
+			if !ordered {
+				noteOrderedPairs(cmd, planner.DoubtOrderedPairs(p))
+			}
 			if err := out.save(dir, verifiedFiles(dir, path), func() (*plan.Plan, error) { return p, nil }); err != nil {
 				return err
 			}
@@ -81,9 +85,17 @@ func newVerify() *cobra.Command {
 	flags.StringVar(&path, "groups", "", "the table of groups")
 	flags.StringVar(&dir, "out", "", "if they pass, write what plan would into this directory, ready to run")
 	flags.StringArrayVar(&without, "without-transfer", nil, "refuse this transfer instead of proving it; may be repeated")
+	flags.BoolVar(&ordered, "ordered-pairs", false, "accept pairs that must fall back in order, so that they raise no alarm")
 	flags.BoolVar(&asJSON, "json", false, "print JSON")
 	requireFlags(cmd, "groups")
 	return cmd
+}
+
+func noteOrderedPairs(cmd *cobra.Command, feeders int) {
+	if feeders > 0 {
+		printNotes(cmd, []string{"ProofOutdated is raised for " + words.Count(feeders, "feeder") + " whose pairs must fall back in order, which relies on every pulse: " +
+			"roll out a plan from plan --after, or accept those with --ordered-pairs"})
+	}
 }
 
 // checkKept judges what a table states besides its groups. Stamps count only against a plan that is saved.

@@ -66,7 +66,7 @@ groups:
         expr: epochrelay_zone_proof_outdated > 0
         labels: {severity: warning}
         annotations:
-          summary: "Only an earlier release has proven the settings of {{ $labels.zone }}. Verify them, or plan again."
+          summary: "Only an earlier release has proven the settings of {{ $labels.zone }}, or its ordered pairs are not accepted. Verify them, or plan again."
       - alert: EpochrelayExposure
         expr: epochrelay_zone_exposures > epochrelay_relays_local
         labels: {severity: critical}

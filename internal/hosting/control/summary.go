@@ -46,7 +46,7 @@ type Summary struct {
 	PlainOrder string `json:"plain_order,omitempty"`
 	// NoFastTrip is set for a feeder with fire risk whose plan has none.
 	NoFastTrip *plan.Shortfall `json:"no_fast_trip,omitempty"`
-	// ProofOutdated says that only an earlier release has proven its settings.
+	// ProofOutdated says that only an earlier release has proven its settings, or that nobody has accepted its ordered pairs.
 	ProofOutdated bool `json:"proof_outdated,omitempty"`
 	// Modes are those that can be ordered, if there is a choice.
 	Modes  []string `json:"modes,omitempty"`
@@ -189,7 +189,7 @@ func (d *Client) summaryBesides(told absences, now time.Time, z *zone, read uint
 		say("warning", s.Uncommissioned, "1 relay is not commissioned", "relays are not commissioned")
 	}
 	if s.ProofOutdated {
-		s.Attention = append(s.Attention, Notice{"warning", "only an earlier release has proven its settings: verify them, or plan again"})
+		s.Attention = append(s.Attention, Notice{"warning", "only an earlier release has proven its settings, or its ordered pairs are not accepted: verify them, or plan again"})
 	}
 	s.Attention = append(s.Attention, troubles...)
 	say("warning", s.DisksFailing, "1 agent's disk fails", "agents' disks fail")

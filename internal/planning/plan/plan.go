@@ -60,7 +60,8 @@ type Zone struct {
 	LongestS float64 `json:"longest_s,omitempty"`
 	// Compared says that its relays have their best fixed settings. An older plan's baselines lacked a mode's freedoms, and flatter it.
 	Compared bool `json:"compared,omitempty"`
-	// Outdated says that only an earlier release has proven it. The file keeps that in its header, outside the digest.
+	// Outdated says that only an earlier release has proven it, or that nobody has accepted its ordered pairs.
+	// The file keeps that in its header, outside the digest.
 	Outdated bool `json:"-"`
 	// Retired is set by a Roster, for a feeder that the plan does not have. Its agents only keep its record.
 	Retired bool `json:"retired,omitempty"`

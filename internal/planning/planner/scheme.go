@@ -79,3 +79,19 @@ func (r *Running) scheme() Scheme {
 func hasOrderedPair(zone *plan.Zone) bool {
 	return slices.ContainsFunc(zone.Pairs, func(pair plan.Pair) bool { return pair.Ordered })
 }
+
+// DoubtOrderedPairs marks the zones that have any as outdated, and counts them. A table does not show whether anybody chose such
+// pairs, and earlier releases made them unasked.
+//
+// A feeder that `verify` proves with ordered pairs raises `ProofOutdated`, unless `--ordered-pairs` accepts them.
+//
+//reference:planning Schemes and kept settings
+func DoubtOrderedPairs(p *plan.Plan) (zones int) {
+	for _, zone := range p.Zones {
+		if hasOrderedPair(zone) {
+			zone.Outdated = true
+			zones++
+		}
+	}
+	return zones
+}
