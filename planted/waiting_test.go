@@ -4,10 +4,15 @@ package planted_test
 var (
 	requestOutlastsFire    = change{"zone", "case s.yieldsToFire(sw):", "case false:"}
 	withdrawalOutlastsHold = change{"site", "if g.unheeded && g.State.Homing() {", "if false {"}
+	// The zone declines the request, and the node also stops it on the news of the hold.
+	holdSparesTheServed = []change{
+		{"zone", "\t\treturn node.Held\n", "if sw.serves != s.ID {\nreturn node.Held\n}\n"},
+		{"site", "if isNew && g.State.Ordered() {", "if false {"},
+	}
 )
 
 var waitingBugs = []bug{
-	planting("request-outlasts-a-fire-order", "Invariants", requestOutlastsFire),
+	planting("request-outlasts-a-fire-order", "Invariants", requestOutlastsFire, change{"site", "if g.firedIn != 0 &&", "if false &&"}),
 	planting("withdrawal-outlasts-a-hold", "Invariants", withdrawalOutlastsHold),
 }
 
