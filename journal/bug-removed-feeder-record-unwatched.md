@@ -6,7 +6,7 @@
 
 **Cause.** The metrics listed only the feeders in service, though a removed feeder's agents go on keeping its record.
 
-**Fix.** A removed feeder has the four series of its agents' troubles, under a label such as `F1 (removed, zone 0)`. The number keeps it apart from a later feeder of that name.
+**Fix.** A removed feeder has the four series of its agents' troubles, under a label such as `F1/removed/0`. Its zone's number keeps it apart from a later feeder of that name.
 
 **Cost.** Four series for each removed feeder. The console and `ctl utility` still list only the feeders in service.
 

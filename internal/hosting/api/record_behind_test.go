@@ -67,7 +67,7 @@ func TestARemovedFeedersRecordIsWatched(t *testing.T) {
 		a.give(0, "")
 		a.takeSteps(func(deploy.Action) {})
 		keeper := a.leaveBehind(network, 5)
-		require.Contains(t, string(a.must("GET", "/metrics", "")), `epochrelay_agents_record_behind{zone="F6 (removed, zone 5)"} 2`)
-		require.Contains(t, a.canStop(keeper).Message, "1 zone (F6 (removed, zone 5)) would lack part of the record")
+		require.Contains(t, string(a.must("GET", "/metrics", "")), `epochrelay_agents_record_behind{zone="F6/removed/5"} 2`)
+		require.Contains(t, a.canStop(keeper).Message, "1 zone (F6/removed/5) would lack part of the record")
 	})
 }

@@ -78,7 +78,7 @@ func (z *zone) troubles(now time.Time) (counts Troubled, notices []Notice) {
 // title tells a removed feeder's zone from any other that has had its name.
 func (z *zone) title() string {
 	if z.plan.Retired {
-		return fmt.Sprintf("%s (removed, zone %d)", z.plan.Name, z.plan.Index)
+		return fmt.Sprintf("%s/removed/%d", z.plan.Name, z.plan.Index)
 	}
 	return z.plan.Name
 }
