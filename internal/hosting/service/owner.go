@@ -137,6 +137,7 @@ func (a *Agent) watchOwner(stored []byte) {
 		switch event.(type) {
 		case node.Recovered:
 			a.unproven.Store(false)
+			a.node.Go(a.adoptLeftovers)
 		case node.Disowned:
 			// The list of members is this agent's own by now, and says nothing of that record.
 			a.beforeWriting("the stored state cannot be set aside", func() error { return a.setAside(stored, replica.Label{}, record.Folder) })
