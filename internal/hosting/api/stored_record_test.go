@@ -141,8 +141,8 @@ func (c *cluster) reloadAll() {
 }
 
 // f9ef0a8 recorded only a mode's name, with no bypasses, seals or signatures. An upgraded agent therefore stores in `context`
-// what its plan's modes do, and those times are judged by that. An earlier fast trip is `unknown` under an older plan, or if no
-// folder has that context.
+// what its plan's modes do, and those times are judged by that, with a `doubt`. An earlier fast trip is `unknown` under an older
+// plan, or if no folder has that context.
 //
 //reference:record Earlier versions and deployments
 func TestAnEarlierReleasesRecordOfFastTripOutlastsItsPlan(t *testing.T) {
@@ -155,6 +155,7 @@ func TestAnEarlierReleasesRecordOfFastTripOutlastsItsPlan(t *testing.T) {
 				want := c.recorded(then)
 				require.Equal(t, []any{mode, plan.FastTrip, ""}, []any{want.Mode, want.OrderedMode, want.Doubt})
 				want.Certificate.Ordered, want.Unsigned = "", true
+				want.Doubt = "an earlier release recorded that mode, and did not say whether a relay was bypassed"
 				c.ageRecords(t)
 				stay, err := record.Query(c.records(), node.Relay(0, 0), then)
 				require.NoError(t, err)

@@ -93,6 +93,9 @@ func (q *query) judgeMode(stay *Stay) {
 			stay.OrderedMode = q.Terms.Ordered
 		}
 		stay.Mode, stay.Shortfalls = q.achieved()
+		if q.Inferred {
+			stay.AddDoubt("an earlier release recorded that mode, and did not say whether a relay was bypassed")
+		}
 	case plan.ForFire(c.Mode):
 		stay.Mode, stay.OrderedMode = modeUnknown, c.Mode
 		stay.Shortfalls = []achieved.Shortfall{{

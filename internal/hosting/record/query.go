@@ -390,6 +390,8 @@ type query struct {
 	// Terms are those of InForce. Vouched has, by index, the group that each of their relays vouches for.
 	Terms   *terms      `json:",omitempty"`
 	Vouched map[int]int `json:",omitempty"`
+	// Inferred says that Terms are from the plan, since the line has none.
+	Inferred bool `json:",omitempty"`
 	// Plan is that of the leader which recorded Latest.
 	Plan string `json:",omitempty"`
 	// Stretch is that of InForce. Led is how far the leader of each era is known to have led.
@@ -520,7 +522,7 @@ func (q *query) findState(e *entry, read map[string]bool) {
 			q.InForce, q.InForceAt, q.Stretch, q.Terms = e.Certified, e.At, e.Stretch, nil
 		}
 		if q.Terms == nil && e.Certified.Epoch == q.InForce.Epoch {
-			q.Terms = q.context.termsIn(e)
+			q.Terms, q.Inferred = q.context.termsIn(e), e.Terms == nil
 		}
 	case e.LostSince != nil:
 		q.Lost = q.Lost || !e.LostSince.After(q.At) && !q.At.After(e.At)
