@@ -274,6 +274,7 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 | [A held write or a revoked pass was forgotten with a node's memory](bug-forgotten-with-a-memory.md) | `TestADiskThatCannotStoreARevocationBringsNoLeaseBack`, `TestAHeldMoveOutlastsBothItsNodesFolderAndItsLeader`, `TestANodeThatMayHaveForgottenAHeldMoveWaitsForIt` |
 | [A directional relay saw a neighbour's fault as forward](bug-forward-on-a-neighbours-fault.md) | `TestARecloserSpeedsUpBetweenTheHeadsTwoBridges`, `TestARecloserThatOutwaitsAMachineCostsNoMoreWaves`, `TestARelayIsProvenAgainstAllThatItSeesOfANeighboursFault` |
 | [A new leader renewed a lease that its relay had overstayed](bug-found-lease-hides-dead-logic.md) | `TestAFallbackThatIsMissedRevokesThePassThoughTheLeaderIsNew`, `TestASoundRelayThatRestartsWithItsLeaderKeepsItsPass` |
+| [A fresh install missed the old record under other numbers](bug-fresh-install-misses-old-folders.md) | `TestAFreshInstallFindsTheRecordUnderOtherNumbers` |
 | [A logger's stored output was believed](bug-frozen-logger.md) | `TestALoggersRegistersAreBelievedOnlyWhileTheyChange` |
 | [Missing events read as "nothing happened"](bug-gaps-read-as-nothing.md) | `TestAReaderFromALifeWithALaterClockIsToldOfAGap`, `TestAZonesNotableEventsOutlastItsRoutineOnes`, `TestAnExportKnowsWhatOnlyAZonesOwnListHad`, `TestAnExportOfAnUnwatchedTimeSaysSo`, `TestTheConsoleTakesOnlyTimesThatHaveBeen` |
 | [The guard against late orders refused good ones](bug-gate-refuses-too-much.md) | `TestAnOrderIsOvertakenOnlyByOneAboutTheSameThing`, `TestAnOrderThatAProxyDeliversLateWithNoTicketIsDropped`, `TestAnOrderThatMayHaveBeenOvertakenNeedsItsClientToAnswer`, `TestAnOrderThatWaitedForAReadingDoesNotUndoALaterOne`, `TestTLSAndNewTokens` |
@@ -348,6 +349,7 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 | [A fall was reported late if the site fell again before it had obeyed](bug-obeyed-limit-seen-late.md) |  |
 | [A change of plan was not proven with its new relays on the running network](bug-old-and-new-relays.md) | `TestALossOfDirectionIsProvenOnTheRunningNetwork`, `TestASlowBreakerCanBeReplaced`, `TestEveryStateOfAnUpgradeOfRelaysIsProven`, `TestNewShotsAreProvenOnTheRunningNetwork` |
 | [An old disk forgot a lockout](bug-old-disk-forgets-a-lockout.md) | `TestALockoutThatAnOldDiskHidesStillBarsARestoration`, `TestASwitchFollowsAnotherThoughItsZoneHearsOfThatLate` |
+| [f9ef0a8's record showed a fast trip with no doubt](bug-old-fast-trip-without-doubt.md) | `TestAnEarlierReleasesRecordOfFastTripOutlastsItsPlan` |
 | [253d071's keys alone pass after an amendment that added something](bug-old-keys-alone-renumber.md) | `TestARestoreKeepsTheRevocationsOfNodesThatHaveGone`, `TestAnEarlierReleasesKeysAloneRenumberNothingAfterAnAddition` |
 | [A backup gave an old plan's transfer leave to close](bug-old-plan-gives-a-transfer.md) | `TestALeaveThatTheNetworkHoldsUpIsNotGiven`, `TestASecondTryIsNotAbandonedOnceTheFirstHasLoadedARelay`, `TestASwitchThatIsRefusedDuringAChangeOfPlanCountsAsOpen`, `TestASwitchThatIsRefusedForAnotherPlanCountsAsOpen`, `TestATransferBesideDeadGatewaysWaitsForThemOnce`, `TestATransferOnAnOldPlanGivesNoLeaveToClose`, `TestAWithdrawnTransferRemembersThatFromItsRestart`, `TestAnOlderAbandonmentLiftsNoNewerFence`, `TestSwitchgearThatHasForgottenItsFenceGetsNoPermit` |
 | [One data folder could stop a zone, or lose its orders in silence](bug-one-folder-stops-a-zone.md) | `TestABackupThatMovesTheTimeOfChangeBreaksNoSealForLong`, `TestAHoldOutlastsTheRemovalOfEveryRunningAgentsState`, `TestASocketOnAnyIPv6AddressTakesIPv4WhateverTheSystemsDefault`, `TestAStrangersDiskThatCannotBeSetAsideIsKeptUntilItCan`, `TestNoDamageToOneDataFolderKeepsAZoneDown`, `TestReloadsOutlastAShortageOfDescriptors`, `TestTendingEndsNoDoubt` |
