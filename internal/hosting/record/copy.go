@@ -41,6 +41,8 @@ type Copier struct {
 	numbered uint64
 	unsynced map[string]bool
 	synced   time.Time
+	// unsyncable is set from a sync that fails until one works.
+	unsyncable bool
 	// term has been the agent's since termSeen.
 	term     uint64
 	termSeen time.Time
@@ -89,7 +91,7 @@ func NewCopier(s Settings, self node.ID, agents []node.ID) *Copier {
 
 // Failing reports whether the last piece of a copy could not be written.
 func (c *Copier) Failing(now time.Time) bool {
-	return slices.ContainsFunc(c.streams, func(s *stream) bool { return now.Sub(s.failed) < failingFor })
+	return c.unsyncable || slices.ContainsFunc(c.streams, func(s *stream) bool { return now.Sub(s.failed) < failingFor })
 }
 
 // Behind reports whether a copy has been catching up for some time, or has yet to have its turn.
@@ -166,8 +168,10 @@ func (c *Copier) sync(now time.Time) (err error) {
 		return nil
 	}
 	err = files.SyncEach(slices.Collect(maps.Keys(c.unsynced))...)
-	c.synced = now
-	clear(c.unsynced)
+	c.synced, c.unsyncable = now, err != nil
+	if err == nil {
+		clear(c.unsynced)
+	}
 	return err
 }
 

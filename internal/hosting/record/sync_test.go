@@ -1,6 +1,8 @@
 package record
 
 import (
+	"errors"
+	"os"
 	"path/filepath"
 	"testing"
 	"time"
@@ -22,4 +24,20 @@ func TestAQuietLeadersLastLinesAreSyncedInTime(t *testing.T) {
 		}
 		require.Empty(t, filestest.Unsynced(t, filepath.Join(l.settings.Dir, noon.Format(fileLayout))), start)
 	}
+}
+
+func TestACopierFailsForAsLongAsItCannotSync(t *testing.T) {
+	l, follower := elect(t, 1, 0), elect(t, 0, 0)
+	switching(l, 0)
+	copier, copies := copierOf(follower, following), follower.settings.copiesOf(leading)
+	copyRound(t, l, copier, 0, 100)
+	// A file in the place of their folder keeps the copies from being opened for the sync.
+	require.NoError(t, errors.Join(os.Rename(copies, copies+".away"), os.WriteFile(copies, nil, 0o600)))
+	for _, at := range []time.Duration{syncEvery, time.Minute} {
+		require.Error(t, copier.sync(noon.Add(at)))
+		require.True(t, copier.Failing(noon.Add(at)))
+	}
+	require.NoError(t, errors.Join(os.Remove(copies), os.Rename(copies+".away", copies)))
+	require.NoError(t, copier.sync(noon.Add(time.Hour)))
+	require.False(t, copier.Failing(noon.Add(time.Hour)))
 }

@@ -81,7 +81,7 @@ func (a *Agent) reportSoon() { a.node.Post(func(node.Time) { a.report() }) }
 
 func (a *Agent) report() {
 	troubles := wire.Troubles{
-		StateDamaged: a.damaged.Load(), StateForeign: a.foreign.Load(), RecordFailing: a.recorder.Failing() || a.copyFailing.Load(), RecordBehind: a.recordBehind(),
+		StateDamaged: a.damaged.Load(), StateForeign: a.foreign.Load(), RecordFailing: a.recorder.Failing() || a.copyFailing.Load() || a.copyWork.hangs(), RecordBehind: a.recordBehind(),
 		ClockSkewed: a.clocks.Date(a.node.Now(), a.hardware.Wall()).Skewed, KeepsEarlier: a.keepsEarlier.Load(),
 	}
 	if troubles.ClockSkewed && !a.skewed {
