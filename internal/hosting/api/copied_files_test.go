@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/epochrelay/epochrelay/internal/files/filestest"
+	"github.com/epochrelay/epochrelay/internal/hosting/disk"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
@@ -36,8 +37,11 @@ func TestWhatWasCopiedToAMachineIsOnDiskOnceItsNodesRunOnIt(t *testing.T) {
 		time.Sleep(10 * time.Second)
 		agent := node.Agent(0, 0)
 		c.stops[agent]()
-		recopied(t, c.data, agent.String(), "state.*")
-		restored := recopied(t, c.data, agent.String(), "record", "*", "*.json*")
+		folder := filepath.Join(c.data, agent.String())
+		found, err := disk.Read(folder)
+		require.NoError(t, err)
+		require.NoError(t, disk.PutBack(folder, found.Blob, time.Now()))
+		restored := recopied(t, folder, "record", "context", "*") // the agent appends to the rest
 		c.start(agent)
 		require.Empty(t, filestest.Unsynced(t, restored...), "after a restore")
 	})
