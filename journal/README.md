@@ -212,6 +212,8 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 | [`rollout begin` took a relay's move in one step](bug-begin-takes-a-move.md) | `TestARolloutOfAPlainPlanDoesNotMoveARelay` |
 | [`begin` took silence for a new zone](bug-begin-unheld.md) | `TestABeginningThatIsRefusedBeginsNoZone`, `TestANodesMarkHoldsAZoneThatIsBegunAgainEvenIfItIsHeardLate`, `TestBeginWaitsForAFieldThatIsFarAway`, `TestEachPersonReleasesTheirOwnHold` |
 | [The zone counted on a relay that was bypassed, or on the wrong group](bug-bypass-counted-on.md) | `TestABypassOutlivesItsLog`, `TestABypassThatIsRememberedIsAskedAboutThoughAnotherRelayIsNamed`, `TestARelayStaysOutAfterAReinstateHasFailed`, `TestAnElectionDoesNotForgetThatAPersonHasARelay`, `TestReinstateSetsARelayThatWasNeverDeclaredOut`, `TestTheWordThatARelayIsInServiceOutlastsItsLeader` |
+| [`can-stop` said yes beside a broken link](bug-can-stop-and-broken-links.md) | `TestCanStopNeedsAnAPIThatHearsEveryZone`, `TestCanStopTriesTheLinkBetweenTheAgentsThatStay` |
+| [`can-stop` counted a follower whose disk hung or failed every sync](bug-can-stop-beside-a-bad-disk.md) | `TestACopierFailsForAsLongAsItCannotSync`, `TestWorkThatHangsOnTheDiskIsSeenUntilItEnds` |
 | [An old cancelling ended a fast trip under `lost-log`](bug-cancelling-passed-on-under-lost-log.md) | `TestACancellingInAnotherZonesLogWaitsForLostLogToBeReleased`, `TestUnderLostLogOnlyAPersonCancels` |
 | [A confirmed cancelling was undone by another API](bug-cancelling-undone-by-another-api.md) | `TestARestoredOrderThatWasCancelledEndsOnceLostLogIsReleased`, `TestNoTimingOfACutUndoesAConfirmedCancelling` |
 | [An agent's catch-up deposed its leader](bug-catch-up-fills-the-link.md) | `TestACopyLeavesRoomBehindAShaperThatLetsABurstThrough` |

@@ -55,7 +55,8 @@ type outage struct {
 	otherAPIs []node.ID
 	answered  []func() bool
 	began     time.Time
-	probing   *census.Probing
+	// probing goes from the agents that stay to the relays, and linking to each other.
+	probing, linking *census.Probing
 }
 
 // CanStop counts only agents and APIs that answer after it began, in zones whose leaders a majority then confirms.
@@ -125,7 +126,7 @@ func (d *Client) planOutage(names []string, s *Stopping) (*outage, error) {
 		}
 	}
 	d.hailOtherAPIs(o)
-	o.probing = d.census.Probe(o.relaysToReach())
+	o.probing, o.linking = d.census.Probe(o.relaysToReach()), d.census.Probe(o.fellowsToReach())
 	return o, nil
 }
 
@@ -146,6 +147,18 @@ func (o *outage) relaysToReach() map[node.ID][]node.ID {
 	return relays
 }
 
+// fellowsToReach has, for each ready agent that stays in a zone that loses one, the others of those.
+func (o *outage) fellowsToReach() map[node.ID][]node.ID {
+	fellows := map[node.ID][]node.ID{}
+	for _, z := range o.zones {
+		staying := slices.DeleteFunc(slices.Clone(z.ids), func(id node.ID) bool { return o.goes[id] || z.agents[id.Index()].healthAt(o.began) != agentReady })
+		for i := 0; i < len(staying) && o.takesAny(z.ids); i++ {
+			fellows[staying[i]] = slices.Concat(staying[i+1:], staying[:i])
+		}
+	}
+	return fellows
+}
+
 func (d *Client) hailOtherAPIs(o *outage) {
 	taken := d.census
 	d.node.Post(func(node.Time) {
@@ -153,7 +166,7 @@ func (d *Client) hailOtherAPIs(o *outage) {
 		defer d.mu.Unlock()
 		for _, id := range o.otherAPIs {
 			if id == d.node.Config.Node {
-				o.answered = append(o.answered, d.hearsMajority)
+				o.answered = append(o.answered, d.hearsEveryMajority)
 			} else if o.stopsAPI {
 				o.answered = append(o.answered, taken.AskAPI(time.Now(), id))
 			}
@@ -202,7 +215,7 @@ func (d *Client) hearSurvivors(ctx context.Context, o *outage) {
 	awaited := func(z *zone) bool {
 		return o.takesAny(z.ids) && slices.ContainsFunc(z.ids, func(id node.ID) bool {
 			a := &z.agents[id.Index()]
-			unproven := a.spoke.Before(o.began) || o.probing.Awaits(id)
+			unproven := a.spoke.Before(o.began) || o.probing.Awaits(id) || o.linking.Awaits(id)
 			return !o.goes[id] && unproven && a.healthAt(time.Now()) != agentSilent
 		})
 	}
@@ -210,17 +223,18 @@ func (d *Client) hearSurvivors(ctx context.Context, o *outage) {
 		d.mu.Lock()
 		defer d.mu.Unlock()
 		o.probing.Send(time.Now())
+		o.linking.Send(time.Now())
 	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	d.rollCalls = append(d.rollCalls, o.probing)
+	d.rollCalls = append(d.rollCalls, o.probing, o.linking)
 	for time.Since(o.began) < patience && ctx.Err() == nil && (o.leavesNoAPI() || slices.ContainsFunc(o.zones, awaited)) {
 		d.mu.Unlock()
 		d.node.Post(probe)
 		time.Sleep(firstRetry)
 		d.mu.Lock()
 	}
-	d.rollCalls = slices.DeleteFunc(d.rollCalls, func(p *census.Probing) bool { return p == o.probing })
+	d.rollCalls = slices.DeleteFunc(d.rollCalls, func(p *census.Probing) bool { return p == o.probing || p == o.linking })
 }
 
 // effectOn is empty if a zone would go on. Its agents that restart then recover from the majority that has run on.
@@ -240,7 +254,7 @@ func (d *Client) effectOn(z *zone, o *outage, read uint64) (effect, why string) 
 		case flaw == "":
 			left++
 			continue
-		case flaw == notConfirmed, flaw == reachesNoRelay:
+		case flaw == notConfirmed, flaw == reachesNoRelay, flaw == reachesNoFellow:
 			unconfirmed++
 		case flaw == agentSilent, flaw == agentCutOff:
 			waits = true // without a running majority, an agent that restarts must hear every other that is not out
@@ -263,8 +277,9 @@ func (d *Client) effectOn(z *zone, o *outage, read uint64) (effect, why string) 
 }
 
 const (
-	notConfirmed   = "not answering"
-	reachesNoRelay = "not reaching any relay, as when a firewall or an old key parts them"
+	notConfirmed    = "not answering"
+	reachesNoFellow = "not reaching any other agent that would stay"
+	reachesNoRelay  = "not reaching any relay, as when a firewall or an old key parts them"
 )
 
 // flawOf says why an agent cannot be counted on, if it cannot.
@@ -281,6 +296,8 @@ func (z *zone) flawOf(now time.Time, i int, o *outage) string {
 		return notConfirmed
 	case o.probing.Awaits(z.ids[i]):
 		return reachesNoRelay
+	case o.linking.Awaits(z.ids[i]):
+		return reachesNoFellow
 	}
 	return ""
 }

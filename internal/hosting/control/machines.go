@@ -54,17 +54,28 @@ func (d *Client) Blind() bool {
 }
 
 // hearsMajority reports whether some zone would still be heard after any stop that it can bear.
-func (d *Client) hearsMajority() bool {
-	now := time.Now()
-	return slices.ContainsFunc(d.inService, func(z *zone) bool {
-		heard := 0
-		for i := range z.agents {
-			if z.agents[i].healthAt(now) != agentSilent {
-				heard++
-			}
+func (d *Client) hearsMajority() bool { return slices.ContainsFunc(d.inService, (*zone).mostAreHeard) }
+
+// Partial implements service.Hailer.
+func (d *Client) Partial() bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return !d.hearsEveryMajority()
+}
+
+// hearsEveryMajority is hearsMajority for every zone.
+func (d *Client) hearsEveryMajority() bool {
+	return !slices.ContainsFunc(d.inService, func(z *zone) bool { return !z.mostAreHeard() })
+}
+
+func (z *zone) mostAreHeard() bool {
+	now, heard := time.Now(), 0
+	for i := range z.agents {
+		if z.agents[i].healthAt(now) != agentSilent {
+			heard++
 		}
-		return z.state(now, 0) == Live && heard >= node.Majority(len(z.agents))
-	})
+	}
+	return z.state(now, 0) == Live && heard >= node.Majority(len(z.agents))
 }
 
 func (d *Client) undelivered(to netip.AddrPort, why host.Obstacle) {

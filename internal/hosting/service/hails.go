@@ -42,6 +42,8 @@ type Hailer interface {
 	Hear(w *hail.Word, authentic bool)
 	// Blind reports whether no zone has lately answered through its leader and most of its agents.
 	Blind() bool
+	// Partial reports whether some zone has not.
+	Partial() bool
 }
 
 // hailed is a node's machine, behind the part that answers hails. That sends only to where a peer is known to be.
@@ -80,7 +82,7 @@ func (h *hailed) Receive(now node.Time, datagram []byte) {
 	case w.Kind != hail.Question || w.From.Role() != node.RoleOperator:
 	case authentic:
 		h.tell(w.From, &hail.Word{
-			Kind: hail.Answer, Nonce: w.Nonce, Blind: isAPI && api.Blind(),
+			Kind: hail.Answer, Nonce: w.Nonce, Blind: isAPI && api.Blind(), Partial: isAPI && api.Partial(),
 			About: w.About, Obstacle: uint8(h.node.ObstacleTo(w.About)), Contact: h.watch(now, w),
 		})
 	case h.mayRebuff(now, w.From):

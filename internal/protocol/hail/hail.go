@@ -76,6 +76,8 @@ type Word struct {
 	Contact Contact
 	// Blind is set by an API that hears too few of any zone's agents.
 	Blind bool
+	// Partial is set by an API that hears too few of some zone's agents.
+	Partial bool
 	// Version is that of the sender's links, and Build that of its program.
 	Version int
 	Build   []byte
@@ -98,7 +100,7 @@ func (w *Word) Fields(c *codec.Codec) {
 		codec.Fixed(c, k.Print[:])
 	})
 	codec.Whole(c, &w.Contact)
-	codec.Flags(c, &w.Watch, &w.Blind)
+	codec.Flags(c, &w.Watch, &w.Blind, &w.Partial)
 	codec.Whole(c, &w.Version)
 	codec.Bytes(c, &w.Build)
 	codec.Fixed(c, w.Plan[:])
@@ -117,11 +119,11 @@ func (w *Word) Onward(at node.ID) (to node.ID, next *Word) {
 	return 0, nil
 }
 
-func isWay(api, agent, gateway node.ID) bool {
-	return api.Role() == node.RoleOperator && agent.Role() == node.RoleAgent && Echoes(gateway)
+func isWay(api, agent, end node.ID) bool {
+	return api.Role() == node.RoleOperator && agent.Role() == node.RoleAgent && (Echoes(end) || end.Role() == node.RoleAgent)
 }
 
-// Echoes reports whether a probe may go to a node.
+// Echoes reports whether a node is a gateway, to which a probe may go.
 func Echoes(id node.ID) bool { return id.Role() == node.RoleRelay || id.Role() == node.RoleSite }
 
 // Is reports whether a datagram is this package's.

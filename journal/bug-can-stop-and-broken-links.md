@@ -1,0 +1,15 @@
+# `can-stop` said yes beside a broken link
+
+**Found by** two independent tests of the operator's tools, on real processes.
+
+**How it showed.** For 12 s after the link between two followers failed, the leader's machine was called safe. So was that of the only API which reached some zone. After either stop, a fast trip failed.
+
+**Cause.** The link between agents was judged by a report that takes 12 s. Another API counted if it heard any one zone.
+
+**Fix.** After the question, each agent that would stay must reach another, by the probe that already goes to the relays. An API counts only if it hears most agents of every zone.
+
+**Cost.** While any zone is down, no API's machine gets a yes.
+
+**Left.** With five agents, two pairs that are parted from each other still pass for those 12 s.
+
+**Tests.** `TestCanStopTriesTheLinkBetweenTheAgentsThatStay` and `TestCanStopNeedsAnAPIThatHearsEveryZone`.
