@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/epochrelay/epochrelay/internal/hosting/devices/mms"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
@@ -135,15 +136,30 @@ func (s *mmsSession) survey() error {
 	return nil
 }
 
+// If `healthy` is an MMS `Health`, `PhyHealth` or `EEHealth`, it is on at ok and at warning, and off at alarm.
+//
+//reference:devices Readings
+func inAlarm(name mms.Name, value int64) bool {
+	const alarm = 3
+	return value == alarm && strings.HasSuffix(name.Item, "Health$stVal")
+}
+
+// read surveys only after a reading has worked, and again after one has failed: a booting device may lack a logical device.
 func (s *mmsSession) read() ([]int64, error) {
-	if !s.surveyed {
-		if err := s.survey(); err != nil {
-			return nil, mmsDoubt(err)
+	values, err := s.Read(slices.Concat(s.inputs, s.blocks), slices.Concat(s.selectors, s.heartbeat, s.arm))
+	if err == nil && !s.surveyed {
+		if err = s.survey(); err == nil && len(s.blocks) > 1 {
+			return s.read()
 		}
 	}
-	values, err := s.Read(slices.Concat(s.inputs, s.blocks), slices.Concat(s.selectors, s.heartbeat, s.arm))
 	if err != nil {
+		s.blocks, s.surveyed = nil, false
 		return nil, mmsDoubt(err)
+	}
+	for i := s.healthy.from; i < s.healthy.to; i++ {
+		if inAlarm(s.inputs[i], values[i]) || inAlarm(s.inputs[i], values[s.wasHealthy.from]) {
+			values[i] = 0
+		}
 	}
 	if groups := values[len(s.inputs):]; len(groups) > 1 && slices.Min(groups) != slices.Max(groups) {
 		return nil, doubt{fmt.Errorf("%v read %v: select the groups of the logical device that has the pickups", s.blocks, groups), device.NoGroup}

@@ -1,0 +1,82 @@
+package gateway
+
+import (
+	"net"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/epochrelay/epochrelay/internal/hosting/devices/mms"
+)
+
+// twoBlocks is a relay whose LD0 is on group 2, and whose PROT has an ActSG of its own.
+type twoBlocks struct {
+	// absentFor counts the requests for which PROT does not exist yet.
+	absentFor, group, health atomic.Int64
+}
+
+func (r *twoBlocks) open(t *testing.T) relayPort {
+	number := func(domain, item string, read func() int64) mms.Variable {
+		return mms.Variable{Domain: domain, Item: item, Type: mms.Integer, Size: 8, Read: read}
+	}
+	good := func(domain, item string) mms.Variable {
+		return mms.Variable{Domain: domain, Item: item, Type: mms.Bits, Size: -13, Fixed: "\x03\x00\x00"}
+	}
+	on := func() int64 { return mms.BehaviourOn }
+	all := []mms.Variable{
+		number("", "LLN0$SP$SGCB$ActSG", func() int64 { return 2 }), number("", "LLN0$ST$Beh$stVal", on),
+		number("", "LLN0$ST$Health$stVal", r.health.Load), good("", "LLN0$ST$Health$q"),
+		number("PROT", "LLN0$SP$SGCB$ActSG", r.group.Load), number("PROT", "LLN0$ST$Beh$stVal", on), number("PROT", "PTOC1$ST$Beh$stVal", on),
+		{Domain: "PROT", Item: "PTOC1$ST$Str$general", Type: mms.Boolean}, good("PROT", "PTOC1$ST$Str$q"),
+	}
+	server := &mms.Server{Domain: "LD0"}
+	server.Refresh = func() {
+		if server.Variables = all; r.absentFor.Add(-1) >= 0 {
+			server.Variables = all[:4]
+		}
+	}
+	near, far := net.Pipe()
+	go func() { _ = server.Serve(far) }() // it ends with the pipe
+	t.Cleanup(func() { require.NoError(t, near.Close()) })
+	open, err := mmsOpener(Device{
+		Select: "LD0/LLN0$SP$SGCB$ActSG", Active: "LD0/LLN0$SP$SGCB$ActSG", Healthy: "LD0/LLN0$ST$Health$stVal", Pickup: []string{"PROT/PTOC1$ST$Str$general"},
+	})
+	require.NoError(t, err)
+	port, err := open(connection{Conn: near, unsent: new(atomic.Pointer[guard]), behind: new(atomic.Int64)}, func(error) {})
+	require.NoError(t, err)
+	return port
+}
+
+func TestGroupsAreComparedWheneverABootEnds(t *testing.T) {
+	for requests := range int64(8) {
+		synctest.Test(t, func(t *testing.T) {
+			var relay twoBlocks
+			relay.absentFor.Store(requests)
+			relay.group.Store(1)
+			relay.health.Store(1)
+			port := relay.open(t)
+			for range 10 {
+				_, err := port.read()
+				require.Error(t, err, "after a boot of %d requests", requests)
+			}
+			relay.group.Store(2)
+			_, err := port.read()
+			require.NoError(t, err)
+		})
+	}
+}
+
+func TestAHealthOfAlarmIsNotHealthy(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var relay twoBlocks
+		relay.group.Store(2)
+		port := relay.open(t)
+		for _, health := range []int64{1, 2, 3, 1} {
+			relay.health.Store(health)
+			_, err := port.read()
+			require.Equal(t, health == 3, err != nil, "Health is %d: %v", health, err)
+		}
+	})
+}
