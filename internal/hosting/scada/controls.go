@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"net/url"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/epochrelay/epochrelay/internal/hosting/api"
@@ -31,7 +32,8 @@ func (o *Outstation) selectable(latches []dnp3.Latch) []dnp3.Status {
 	return statuses
 }
 
-// operate gives an order with no id for the feeders that are latched on, and then one for the rest.
+// operate gives an order with no id for the feeders that are latched on, and one for the rest. They go side by side, or a dead
+// zone in the first would use up the time of the second.
 func (o *Outstation) operate(ctx context.Context, master string, latches []dnp3.Latch) []dnp3.Status {
 	ctx, cancel := context.WithTimeout(ctx, answerWithin)
 	defer cancel()
@@ -42,7 +44,15 @@ func (o *Outstation) operate(ctx context.Context, master string, latches []dnp3.
 			lists[latch.On] = append(lists[latch.On], p.feeders[latch.Index].Name)
 		}
 	}
-	outcomes := map[bool]map[string]dnp3.Status{true: o.order(ctx, master, o.mode, lists[true]), false: o.order(ctx, master, plan.Normal, lists[false])}
+	var first sync.WaitGroup
+	var on map[string]dnp3.Status
+	first.Go(func() { on = o.order(ctx, master, o.mode, lists[true]) })
+	if slices.ContainsFunc(lists[true], func(name string) bool { return slices.Contains(lists[false], name) }) {
+		first.Wait() // two orders for one feeder must not race
+	}
+	off := o.order(ctx, master, plan.Normal, lists[false])
+	first.Wait()
+	outcomes := map[bool]map[string]dnp3.Status{true: on, false: off}
 	for i, latch := range latches {
 		if statuses[i] == 0 {
 			statuses[i] = outcomes[latch.On][p.feeders[latch.Index].Name]
