@@ -243,6 +243,7 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 | [`ctl` and the API gave wrong answers to odd input](bug-ctl-answers.md) | `TestCtlTakesFeedersToFastTripAndBack`, `TestEventsThatCannotBeWrittenEndTheCommand`, `TestEveryFeederThatIsNotInItsModeIsNamed`, `TestRefusedRequestsChangeNothing` |
 | [A cut-off agent counted as a spare](bug-cut-off-agent-counts-as-spare.md) | `TestAnAgentThatCannotCatchUpIsNoSpare`, `TestAnAgentThatItsLeaderDoesNotHearIsNoSpare` |
 | [A relay that had died could not be removed](bug-dead-relay-cannot-go.md) | `TestACopyOfTheKeysRestoresWhatWasRevoked`, `TestARelayThatHasDiedCanBeRemoved`, `TestAnAmendmentListsASiteThatGrows` |
+| [A dead zone kept another feeder from its latch off](bug-dead-zone-starves-a-latch.md) | `TestADeadZoneKeepsNoOtherFromItsLatchOff` |
 | [A relay that could not hear passed for heard](bug-deaf-relay-passes-for-heard.md) | `TestARelayIsNotSilentThroughAPickupThatMeetsItsMove`, `TestARelayThatCannotHearStaysSilent` |
 | [Faults of devices that no node can prevent](bug-devices-past-recall.md) | `TestAZoneGoesOnPastARelayWhoseLogicAndNodeAreBothDead`, `TestAnArmBehindAConverterGetsNoPass`, `TestAnIdleModbusRelayThatDiesBehindAStoreIsSeen`, `TestAnUnseenChoiceOfAGroupThatWasGivenUpStays` |
 | [A distant follower kept a zone without a leader for 50 s](bug-distant-follower.md) | `TestADistantFollowerThatAStreamOfLongHoldsLeftBehindSoonServesANewLeader` |
@@ -332,6 +333,7 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 | [Events were dated before they happened](bug-missed-events-are-backdated.md) | `TestWhatWasMissedInAnOutageIsNotDatedToItsFirstSwitch` |
 | [A relay on a radio link was never told of an epoch that it missed](bug-missed-notice-on-radio.md) | `TestARelayOnARadioLinkIsToldAgainOfAnEpochThatItMissed` |
 | [Nodes of 253d071 could not read updated ones](bug-mixed-releases.md) | `TestOpensVersionTwo` |
+| [Two checks of an MMS relay passed when they should have failed](bug-mms-checks-that-passed.md) | `TestAHealthOfAlarmIsNotHealthy`, `TestGroupsAreComparedWheneverABootEnds` |
 | [Imported models were misread, with no note](bug-models-misread.md) | `TestABankWorksWithoutOneOfItsThreeBuses`, `TestAGeneratorThatMayBeDispatchedBelowZeroIsALoad`, `TestAListsRowReplacesEveryLegOfASite`, `TestALoadThatMayBeDispatchedBelowZeroIsASiteToo`, `TestAMachineIsGroundedThroughItsNeutralImpedance`, `TestANameThatFitsTwoThingsIsAnError`, `TestARelayMayMeasureInABanksBushings`, `TestARelayProtectsOnlyWhatLiesBeyondItsCTs`, `TestARelayThatMeasuresAcrossABankIsRefused`, `TestARelayThatMeasuresAnotherBranchOfItsBusIsRefused`, `TestARelayThatMeasuresInABankDoesNotProtectTheLineBeforeIt`, `TestATapWithNoNeutralDoesNothing`, `TestAnAutotransformerHasOneStarPoint`, `TestAnAutotransformersTapChangesOneCoil`, `TestAnyGeneratorWithNegativePowerIsALoad`, `TestExternalGridsAreInPhaseAcrossABank`, `TestPandapowerErrors`, `TestReactivePowerCountsAtBothEndsOfItsRange`, `TestWhatASiteIsSetToAbsorbIsALoad` |
 | [Commissioning passed a relay that fell out of fast trip](bug-modes-test-did-not-wait.md) | `TestAnInterruptedTestOfLeasesRemembersTheMode`, `TestTheTestOfModesAloneOutlastsTheHeartbeat` |
 | [Agents that were moved by the manual left the record behind](bug-moved-agents-leave-record.md) | `TestCanStopKeepsTheOnlyMachineWithTheWholeRecord` |

@@ -1,0 +1,23 @@
+package control
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/epochrelay/epochrelay/internal/files/bugtest"
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
+	"github.com/epochrelay/epochrelay/internal/protocol/wire"
+)
+
+func TestAPassThatComesBackIsSeenThoughAnotherAPIHasLoggedOne(t *testing.T) {
+	bugtest.Open(t, "seen with another's pass in epoch 6")
+	for _, epoch := range []uint64{0, 6} {
+		z := newZone(&plan.Zone{Agents: 3}, newLog(1), time.Now())
+		z.checkLog(&wire.View{Ordered: 5, Relays: []wire.RelayView{{HadPass: true}, {}}}, &wire.View{
+			Term: 1, Ordered: 5, Rivals: wire.Rivals{Ordered: epoch, Passed: epoch}, Relays: []wire.RelayView{{Pass: 7}, {Pass: epoch}},
+		})
+		require.True(t, z.copied.Forked, "the old log must be seen with another's pass in epoch %d", epoch)
+	}
+}

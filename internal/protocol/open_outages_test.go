@@ -1,0 +1,41 @@
+package protocol_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/epochrelay/epochrelay/internal/files/bugtest"
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
+	"github.com/epochrelay/epochrelay/internal/protocol/device"
+)
+
+// An inverter that lost power with its node may give its full output 7 s later.
+func TestNoLeaseOutlastsTheRestartOfASiteThatLostPower(t *testing.T) {
+	bugtest.Open(t, "a lease still counts on the limit")
+	for phase := time.Duration(0); phase < 4*time.Second; phase += 500 * tick {
+		w := newWorld(3)
+		w.play(t, "output 100; run 5s")
+		w.run(phase)
+		require.EqualValues(t, 2, w.groups()[2])
+		w.play(t, "kill s0; run 3500ms; kill leader follower1 follower2; run 3500ms")
+		require.EqualValues(t, 3, w.groups()[2], "a lease still counts on the limit")
+	}
+}
+
+func TestAHeldMoveOutlastsBothAMendedDiskAndItsLeader(t *testing.T) {
+	bugtest.Open(t, "does not contain []plan.Group{0x4, 0x3, 0x3}")
+	forgetsAfterAnswering(t, "its disk mends over a restart", "kill leader; start leader; run 3s")
+}
+
+func TestAHeldClosingIsNamedThoughItsSwitchIsFoundAtRestWithNoFolder(t *testing.T) {
+	bugtest.Open(t, "the hold names no switch")
+	w, m := behindConverter(tie, device.SwitchCommand{Move: true, To: plan.Away})
+	w.play(t, "ask s2; run 1s; kill s2; withdraw s2")
+	require.True(t, m.gear.caught)
+	m.stand(plan.Home)
+	m.memory = nil
+	w.play(t, "start s2; order hold; run 15s")
+	require.True(t, w.view(t).MayClose(), "the hold names no switch")
+}
