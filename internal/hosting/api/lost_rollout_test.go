@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/epochrelay/epochrelay/internal/files/bugtest"
 	"github.com/epochrelay/epochrelay/internal/hosting/deploy"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
 	"github.com/epochrelay/epochrelay/internal/hosting/inventory"
@@ -132,5 +133,19 @@ func TestNoAbandonmentAfterARestoreTakesSilenceForConsent(t *testing.T) {
 		a, _ := lostRollout(t, w)
 		a.stopMachine("yard")
 		require.Contains(t, a.abandon(2), "does not hear")
+	})
+}
+
+func TestARolloutThatWasLostAfterWithdrawCanBeAbandoned(t *testing.T) {
+	bugtest.Open(t, "was withdrawn")
+	inBubble(t, func(t *testing.T, w host.World) {
+		a, tie, begin, _ := withdrawing(t, w)
+		older := a.backUp(a.dir)
+		begin()
+		a.next(0, "--wait", "30s")
+		a.restart(tie)
+		older()
+		a.abandon(0)
+		a.restart(tie)
 	})
 }
