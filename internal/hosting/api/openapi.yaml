@@ -1146,7 +1146,7 @@ components:
         ordered_mode: {type: [string, "null"], description: "The mode that the orders in its log come to, or null if that is not known"}
         plain_order: {type: string, description: "Its last order with no id. Left out for normal"}
         shortfalls: {$ref: "#/components/schemas/Shortfalls"}
-        proof_outdated: {type: boolean, description: Only an earlier release has proven its settings}
+        proof_outdated: {type: boolean, description: "Only an earlier release has proven its settings, or its ordered pairs are not accepted"}
         no_fast_trip:
           description: Present if the feeder has fire risk, and its plan has no fast trip
           type: object
