@@ -480,6 +480,6 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 | [An order that waited in the API undid a later one](bug-waiting-order-undoes-a-later-one.md) | `TestAnOrderThatWaitsIsNotSentAfterALaterOneThatSaysOtherwise` |
 | [A tie that was only asked for blocked a fast trip](bug-waiting-tie-blocks-fast-trip.md) | `TestAFastTripLeavesNoSectionDark`, `TestAFastTripStopsARequestThatHasMovedNothing`, `TestAFastTripStopsARequestThatItsZoneHadNotHeard` |
 | [A waiver outlasted its cancelling by a wrong clock](bug-waiver-outlasts-its-cancelling.md) | `TestNoClockKeepsAnUnsavedWaiverPastACancellingThatItNeverSaw` |
-| [A waiting withdrawal closed a held feeder's section](bug-withdrawal-outlasts-a-hold.md) | `TestAHoldEndsTheWaitOfAHandOperatedWithdrawal`, `TestAHoldNamesAWithdrawnSwitchThatHasNotHeardOfIt`, `TestAHoldStopsAWithdrawalThatWaits`, `TestAHoldThatIsHeardLateStopsNoLaterWithdrawalByHand`, `TestARepeatGivesNoLeaveToCloseAHeldSectionByHand` |
+| [A waiting withdrawal closed a held feeder's section](bug-withdrawal-outlasts-a-hold.md) | `TestAFastTripThatCameAndWentUnheardStopsARequest`, `TestAFastTripThatIsHeardLateStopsOnlyARequestFromBeforeIt`, `TestAHoldEndsTheWaitOfAHandOperatedWithdrawal`, `TestAHoldNamesAWithdrawnSwitchThatHasNotHeardOfIt`, `TestAHoldStopsAWithdrawalThatWaits`, `TestAHoldThatIsHeardLateStopsNoLaterWithdrawalByHand`, `TestARepeatGivesNoLeaveToCloseAHeldSectionByHand`, `TestARepeatRevivesNoHandOperatedRequestThatAHoldHasStopped`, `TestARequestThatNeverArrivedIsNotRepeatedAfterAHold`, `TestWhatSwitchgearHearsLateStopsNoLaterOrder` |
 | [A gateway wrote over a person, on an old reading](bug-write-on-an-old-reading.md) | `TestAChoiceMadeWhileTheNodeWasDownStaysInAnOpenChange`, `TestAHiddenVisitLetsNoSelectionOvertakeAnother`, `TestAMoveRestsOnAReadingMadeAfterItsGrant`, `TestANodeThatThawsUndoesNoPerson`, `TestASwitchWhileANodeWasDownIsDatedWithADoubt` |
 | [groups.csv wrote "no longest time" as 0](bug-zero-for-none.md) | `TestAVerifiedTableHasThePlansStamps`, `TestNoneIsNeverWrittenAsZero`, `TestNumbersHaveNoStrayDigits` |

@@ -15,5 +15,9 @@ A withdrawal that is still being waited for gets 409, since a timeout would invi
 **Tests.** `TestAHoldStopsAWithdrawalThatWaits`, `TestAHoldNamesAWithdrawnSwitchThatHasNotHeardOfIt`, `TestAHoldEndsTheWaitOfAHandOperatedWithdrawal` and the model `waiting`. The search finds `withdrawal-outlasts-a-hold`.
 
 **An independent test of the fix** found two more cases. A repeat of a hand-operated withdrawal from before the hold got leave to close. And a hold that the node heard of late stopped a withdrawal that was given after it.
-The grant now gives the hold's age, and a hand-operated switch compares that with when its order was given. Switchgear cannot, since its controller does not date a withdrawal, so it still stops.
+The grant now gives the hold's age, and the node compares that with when its order was given. A withdrawal that only the switchgear's controller has made has no date, so it still stops.
 The tests are `TestARepeatGivesNoLeaveToCloseAHeldSectionByHand` and `TestAHoldThatIsHeardLateStopsNoLaterWithdrawalByHand`. The model has no times.
+
+A second such test found the same for switchgear and for a fast trip, and that a request which had never arrived could be repeated after a hold.
+See `TestWhatSwitchgearHearsLateStopsNoLaterOrder`, `TestAFastTripThatIsHeardLateStopsOnlyARequestFromBeforeIt` and `TestARequestThatNeverArrivedIsNotRepeatedAfterAHold`.
+Two of its finds are still open, with no fix tried: `TestARepeatRevivesNoHandOperatedRequestThatAHoldHasStopped` and `TestAFastTripThatCameAndWentUnheardStopsARequest`.

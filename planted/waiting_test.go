@@ -3,11 +3,11 @@ package planted_test
 // Changes to what becomes of a switch's order that has waited.
 var (
 	requestOutlastsFire    = change{"zone", "case s.yieldsToFire(sw):", "case false:"}
-	withdrawalOutlastsHold = change{"site", "if g.unheeded && g.State.Homing() {", "if false {"}
+	withdrawalOutlastsHold = change{"site", "if g.unheeded && g.State.Homing()", "if false"}
 	// The zone declines the request, and the node also stops it on the news of the hold.
 	holdSparesTheServed = []change{
 		{"zone", "\t\treturn node.Held\n", "if sw.serves != s.ID {\nreturn node.Held\n}\n"},
-		{"site", "if isNew && g.State.Ordered() {", "if false {"},
+		{"site", "if isNew && g.State.Ordered()", "if false"},
 	}
 )
 

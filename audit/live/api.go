@@ -139,7 +139,9 @@ func (c *cluster) transmit(id int, call diary.Entry, body string, header ...stri
 	}
 	if request.Method != http.MethodGet {
 		request.Header.Set(ticketHeader, c.ticket(call.Via))
-		request.Header.Set("Epochrelay-Given", "0")
+	}
+	if path := request.URL.Path; strings.HasPrefix(path, "/v1/transfers/") || strings.HasPrefix(path, "/v1/islands/") {
+		request.Header.Set("Epochrelay-Given", "0") // switchgear that has been stopped takes no other order
 	}
 	return c.exchange(request)
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/epochrelay/epochrelay/internal/files/bugtest"
 	"github.com/epochrelay/epochrelay/internal/hosting/control"
 	"github.com/epochrelay/epochrelay/internal/hosting/devices/gateway"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
@@ -122,5 +123,65 @@ func TestAFastTripStopsARequestThatItsZoneHadNotHeard(t *testing.T) {
 		time.Sleep(10 * time.Second)
 		g.made()
 		require.Contains(t, string(g.must("GET", g.zone, "")), node.FireOrdered.String())
+	})
+}
+
+func TestWhatSwitchgearHearsLateStopsNoLaterOrder(t *testing.T) {
+	inBubble(t, func(t *testing.T, w host.World) {
+		n := newNetwork(w)
+		g := runningGeared(t, n, plan.Restoration, gateway.Modbus)
+		after := func(unheard func(), method string) answer {
+			heal := g.partFromItsZone(n, g.id)
+			unheard()
+			time.Sleep(3 * time.Second)
+			time.AfterFunc(2*time.Second, heal)
+			return g.call(method, g.path+longWait, "")
+		}
+		hold := func() { g.must("PUT", g.zone+"/hold", "") }
+		require.Empty(t, after(func() { hold(); g.must("DELETE", g.zone+"/hold", "") }, "PUT").code)
+		require.Empty(t, after(hold, "DELETE").code)
+	})
+}
+
+func TestARequestThatNeverArrivedIsNotRepeatedAfterAHold(t *testing.T) {
+	inBubble(t, func(t *testing.T, w host.World) {
+		g := runningGeared(t, w, plan.Restoration, gateway.Modbus)
+		time.Sleep(5 * time.Second)
+		g.must("PUT", g.zone+"/hold?id=crew", "")
+		g.must("DELETE", g.zone+"/hold?id=crew", "")
+		require.Equal(t, control.NotTaken, g.call("PUT", g.path, "", "Epochrelay-Given", "-3000").code)
+		g.made()
+	})
+}
+
+func TestARepeatRevivesNoHandOperatedRequestThatAHoldHasStopped(t *testing.T) {
+	bugtest.Open(t, "it has leave to close")
+	onFireDay(t, func(t *testing.T, c *cluster) {
+		c.switchesAreHome()
+		name := c.switchOf(plan.Restoration)
+		give := func() control.Code {
+			return c.call("PUT", "/v1/transfers/"+name, "", "Epochrelay-Order", "restore-1").code
+		}
+		thaw := c.freeze(c.moverOf(name))
+		require.Equal(t, control.NotPermitted, give())
+		c.must("PUT", c.zone+"/hold?id=crew", "")
+		c.must("DELETE", c.zone+"/hold?id=crew", "")
+		thaw()
+		require.NotEmpty(t, give(), "it has leave to close")
+	})
+}
+
+func TestAFastTripThatCameAndWentUnheardStopsARequest(t *testing.T) {
+	bugtest.Open(t, "it closed by itself")
+	inBubble(t, func(t *testing.T, w host.World) {
+		n := newNetwork(w)
+		g := runningGeared(t, n, plan.Restoration, gateway.Modbus)
+		heal := g.partFromItsZone(n, g.id)
+		require.Equal(t, control.NotPermitted, g.call("PUT", g.path, "").code)
+		g.must("PUT", g.zone+"/mode"+longWait, fastTrip)
+		g.must("PUT", g.zone+"/mode"+longWait, normal)
+		heal()
+		time.Sleep(10 * time.Second)
+		require.Equal(t, "home", g.gear.Position(), "it closed by itself")
 	})
 }

@@ -24,21 +24,24 @@ func (s *Site) hearOrders(now node.Time, p *promise, next *wire.SwitchGrant) {
 	g, first := s.gear, p.permits.Number == 0
 	isNew := next.Hold > p.permits.newestHold && (next.Held || !first)
 	p.permits.newestHold = max(p.permits.newestHold, next.Hold)
-	if isNew && g.State.Ordered() {
+	if isNew {
+		g.overruledAt = max(g.overruledAt, now-next.HeldFor)
+	}
+	if isNew && g.State.Ordered() && !g.toldSince(g.overruledAt, true) {
 		s.enterFor(now, node.Course{State: node.Void, Reason: node.Held}, p.leader.Zone)
 	}
 	if isNew && s.hasSection(p.permits) {
 		g.heldAt, g.unheeded, g.rolledAt, g.stale = now-next.HeldFor, true, now, true
 	}
 	if next.Fire && !p.permits.Fire && !first {
-		g.firedIn = p.leader.Zone + 1
+		g.firedIn, g.overruledAt = p.leader.Zone+1, max(g.overruledAt, now-next.FiredFor)
 	}
 }
 
 // heedFire stops a request from before a fast trip, which its zone may not have heard until after that.
 func (s *Site) heedFire(now node.Time) {
 	g := s.gear
-	if g.firedIn != 0 && g.unmoved() && g.State.Ordered() {
+	if g.firedIn != 0 && g.unmoved() && g.State.Ordered() && !g.toldSince(g.overruledAt, true) {
 		s.enterFor(now, node.Course{State: node.Void, Reason: node.FireOrdered}, g.firedIn-1)
 	}
 	if g.settled() {
@@ -46,10 +49,17 @@ func (s *Site) heedFire(now node.Time) {
 	}
 }
 
-// dateOrder notes when a remote switch's order was given, give or take an answer's way to its client.
+// toldSince reports whether an operator has asked for switchgear, or withdrawn it, after a time. Its controller dates nothing.
+func (g *gear) toldSince(at node.Time, asks bool) bool {
+	return g.equipment != nil && g.wanted == asks && !g.dropped && g.toldAt > max(0, at)
+}
+
+// dateOrder notes when an operator's order was given, give or take an answer's way to its client.
 // One with no date may be a repeat of the withdrawal that a hold has stopped.
 func (s *Site) dateOrder(m *link.Message, tell *wire.Tell) {
-	if g := s.gear; !tell.Undated || g.Course != (node.Course{State: node.Halted, Reason: node.Held}) {
+	if g := s.gear; g.equipment != nil && (tell.Undated || tell.Given == 0) {
+		g.toldAt = 0
+	} else if !tell.Undated || g.Course != (node.Course{State: node.Halted, Reason: node.Held}) {
 		g.toldAt = min(s.requests.firstAt, m.Arrived-waited(m, tell)+freshFor)
 	}
 }
@@ -60,7 +70,7 @@ func (s *Site) heedHold(now node.Time) {
 	if g.equipment == nil {
 		g.unheeded = g.heldAt != 0 && g.toldAt < g.heldAt
 	}
-	if g.unheeded && g.State.Homing() {
+	if g.unheeded && g.State.Homing() && !g.toldSince(g.heldAt, false) {
 		s.enter(now, node.Course{State: node.Halted, Reason: node.Held})
 	}
 	g.unheeded = g.unheeded && !g.speaks()

@@ -2,6 +2,7 @@ package site
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -43,5 +44,17 @@ func TestEachNewHoldStopsAWithdrawalOnce(t *testing.T) {
 		s.gear.toldAt++
 		s.tell(0, false, false)
 		require.Equal(t, step.want, s.grant(wire.Permits{Hold: step.hold, Held: step.hold != 0}), step)
+	}
+}
+
+func TestAFastTripThatIsHeardLateStopsOnlyARequestFromBeforeIt(t *testing.T) {
+	for age, stopped := range map[time.Duration]bool{time.Second: true, 3 * time.Second: false} {
+		s := remoteIsland()
+		s.grant(wire.Permits{})
+		g := s.gear
+		g.equipment, g.State, g.known, g.wanted, g.toldAt = struct{ device.Switch }{}, node.Requested, true, true, 8*time.Second
+		s.hearOrders(10*time.Second, &s.zones[0], &wire.SwitchGrant{FiredFor: age, Permits: wire.Permits{Fire: true}})
+		s.advance(10 * time.Second)
+		require.Equal(t, stopped, g.State == node.Void)
 	}
 }

@@ -72,8 +72,8 @@ func Text(c *codec.Codec, s *string) { text(c, s) }
 // SwitchGrant is the part of a SiteGrant that only a switch gets. Numbers rise within a term.
 type SwitchGrant struct {
 	Number uint64
-	// HeldFor is the least time since the newest hold was placed.
-	HeldFor node.Time
+	// HeldFor is the least time since the newest hold was placed, and FiredFor since a mode for fire was ordered.
+	HeldFor, FiredFor node.Time
 	Permits
 }
 
@@ -88,6 +88,7 @@ func switchGrant(c *codec.Codec, g *SwitchGrant) {
 	codec.Whole(c, &g.Lead)
 	codec.Flags(c, &g.Taken, &g.FromFastTrip, &g.Closed, &g.Held, &g.Fire)
 	codec.Whole(c, &g.HeldFor)
+	codec.Whole(c, &g.FiredFor)
 	codec.Whole(c, &g.Hold)
 }
 

@@ -46,8 +46,8 @@ type switchState struct {
 	homeAt, awayAt uint64
 	// heldAt is the number of the first grant that told of the newest hold.
 	heldAt uint64
-	// heldSince is when that was sent.
-	heldSince node.Time
+	// heldSince is when that was sent, and firedSince the first that told of the order for fire.
+	heldSince, firedSince node.Time
 	// mistaken is set while its node presumes it to be open, and the zone has it Away.
 	mistaken bool
 
@@ -227,9 +227,7 @@ func (sw *switches) number(now node.Time, s *switchState, p wire.Permits) *wire.
 	if p.Roll != s.sent.Roll {
 		s.rolledAt = s.sent.Number
 	}
-	if p.Hold > s.sent.Hold {
-		s.heldAt = s.sent.Number
-	}
+	s.dateOrders(now, p)
 	if p != s.sent.Permits {
 		s.sent.Permits, s.owed = p, s.sent.Number
 	}
@@ -239,7 +237,6 @@ func (sw *switches) number(now node.Time, s *switchState, p wire.Permits) *wire.
 	if p.Away {
 		s.awayAt = s.sent.Number
 	}
-	s.dateHold(now)
 	return &s.sent
 }
 

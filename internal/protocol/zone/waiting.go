@@ -31,12 +31,16 @@ func (s *switchState) newestHold(sw *switches) (newest uint64, stands bool) {
 	return newest, stands
 }
 
-// dateHold adds the age of its hold to the grant that has just been numbered.
-func (s *switchState) dateHold(now node.Time) {
-	if s.heldAt == s.sent.Number {
-		s.heldSince = now
+// dateOrders gives the grant that has just been numbered the ages of what its permits tell of.
+func (s *switchState) dateOrders(now node.Time, p wire.Permits) {
+	if p.Hold > s.sent.Hold {
+		s.heldAt, s.heldSince = s.sent.Number, now
 	}
-	if s.heldAt != 0 {
+	if !s.sent.Fire {
+		s.firedSince = now
+	}
+	s.sent.FiredFor = node.AtLeast(now - s.firedSince)
+	if p.Hold != 0 {
 		s.sent.HeldFor = node.AtLeast(now - s.heldSince)
 	}
 }
