@@ -1,6 +1,7 @@
 package api_test
 
 import (
+	"os"
 	"path/filepath"
 	"testing"
 	"time"
@@ -41,7 +42,9 @@ func TestWhatWasCopiedToAMachineIsOnDiskOnceItsNodesRunOnIt(t *testing.T) {
 		found, err := disk.Read(folder)
 		require.NoError(t, err)
 		require.NoError(t, disk.PutBack(folder, found.Blob, time.Now()))
-		restored := recopied(t, folder, "record", "context", "*") // the agent appends to the rest
+		earlier := filepath.Join(folder, "record", "2020-01-01.jsonl") // the agent appends to today's
+		require.NoError(t, os.WriteFile(earlier, []byte("\n"), 0o600))
+		restored := append(recopied(t, folder, "record", "context", "*"), earlier)
 		c.start(agent)
 		require.Empty(t, filestest.Unsynced(t, restored...), "after a restore")
 	})
