@@ -31,6 +31,9 @@ func TestAZoneGoesOnToTheLongerFastTripWithoutLeavingItsOwn(t *testing.T) {
 	l.people.at[1].holder = astray
 	require.Equal(t, atRest, l.next(long))
 	l.people.at[1].holder = holder
+	l.switches.away = true
+	require.True(t, crossing{l.modes}.stays(), "whatever else it waits for")
+	l.switches.away = false
 	require.Equal(t, node.Modes{Ordered: headAlone, In: headAlone, Phase: node.Entering}, l.next(long))
 	require.EqualValues(t, 5, l.modes.named(1))
 }
