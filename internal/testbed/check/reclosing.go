@@ -35,7 +35,7 @@ func (z *zone) judgeReclosing() {
 	in := z.epoch(z.latest()).Modes.In
 	for i := range z.relays {
 		r := &z.relays[i]
-		if r.keptBack(since) || z.mayGoOnReclosing(i, z.goal, since) || in != 0 && z.mayGoOnReclosing(i, in, since) {
+		if r.keptBack(since) || r.out.since(since) || z.mayGoOnReclosing(i, z.goal, since) || in != 0 && z.mayGoOnReclosing(i, in, since) {
 			continue
 		}
 		p.verdicts[invariants].Checked++
@@ -81,7 +81,7 @@ func (r *relay) keptBack(since time.Duration) bool {
 	if r.zone.part.convertersHold {
 		failedSince -= heldWriteWait
 	}
-	return r.away.since(failedSince) || r.impaired.since(failedSince) || r.picked.since(since) || r.out.since(since) || !r.armed()
+	return r.away.since(failedSince) || r.impaired.since(failedSince) || r.picked.since(since) || !r.armed()
 }
 
 // mayGoOnReclosing reports whether the plan says so of a relay.
