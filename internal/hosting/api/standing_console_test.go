@@ -95,7 +95,7 @@ func TestAnOrdersTimesAreInTheBrowsersZone(t *testing.T) {
 		draft(tab, map[string]string{"at": "2090-05-01 06:00"})
 		tab.Await(says("#window", "from 2090-05-01 06:00:00 PDT until 2090-05-01 20:00:00 PDT"))
 		sign(tab, "Ada", "wind")
-		tab.Await(outcome("done", "stands from 2090-05-01T13:00:00Z until 2090-05-02T03:00:00Z") + " && " + says("#orders", "scheduled in 4 of 4"))
+		tab.Await(outcome("done", "stands from 2090-05-01 06:00:00 PDT until 2090-05-01 20:00:00 PDT") + " && " + says("#orders", "scheduled in 4 of 4"))
 		require.False(t, c.tripsFast())
 
 		c.open(tab, "#orders&token="+c.tokens[api.Read])

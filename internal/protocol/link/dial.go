@@ -95,6 +95,9 @@ func (l *Link) knock(now node.Time, p *peer) {
 	if l.cfg.Metered && now >= p.knocks.unsureUntil {
 		longest = longestMeteredGap
 	}
+	if p.knocks.last < p.knocks.unsureUntil && p.knocks.gap == longestGap {
+		p.knocks.gap = longest // it would have grown that far by the end of that time
+	}
 	p.knocks.last, p.knocks.gap = now, min(longest, max(firstGap, 2*p.knocks.gap))
 	for i := range p.secrets {
 		l.datagram = binary.BigEndian.AppendUint32(l.datagram[:0], uint32(l.cfg.ID))
