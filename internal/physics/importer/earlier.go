@@ -77,7 +77,7 @@ func (e *edits) keepSites(d *draft.Draft) {
 		move:     func(s *grid.Site) bool { return e.moveBus(d, &s.Bus) },
 		needed:   true, witness: "kind",
 	}
-	e.siteNames = findRenamed(e, d, sites, func(s *grid.Site) (*string, int) { return &s.Name, s.Bus })
+	e.siteNames = findRenamed(e, d, sites, siteLikeness)
 	e.earlier.Islands = slices.Clone(e.earlier.Islands)
 	for i, island := range e.earlier.Islands {
 		e.earlier.Islands[i].Site = e.siteNames.modelled(island.Site)
@@ -89,22 +89,26 @@ func (e *edits) keepSites(d *draft.Draft) {
 	}))
 	e.mustMerge(d, func(g *grid.Grid) (entries []entry) {
 		for i := range g.Sites {
-			s := &g.Sites[i]
-			bus := link{g.Buses[s.Bus].Name, func(name string) bool {
-				at := slices.IndexFunc(g.Buses, func(b grid.Bus) bool { return b.Name == name })
-				if at >= 0 {
-					s.Bus = at
-				}
-				return at >= 0
-			}}
-			entries = append(entries, entry{"site " + s.Name, []key{
-				plain("trips", &s.Trips), plain("kind", &s.Kind), plain("limit_pu", &s.LimitPU),
-				plain("x_pu", &s.XPU), plain("r_pu", &s.RPU), plain("x0_pu", &s.X0PU), plain("r0_pu", &s.R0PU),
-				{"kva", &s.KVA, nil, rated}, {"bus", bus, nil, placed}, {"kv", &s.KV, nil, placed}, {"leg", &s.Leg, nil, placed},
-			}})
+			l := siteLikeness(g, &g.Sites[i])
+			entries = append(entries, entry{l.entry, append(l.values, l.sort, l.bus)})
 		}
 		return entries
 	})
+}
+
+func siteLikeness(g *grid.Grid, s *grid.Site) *likeness {
+	bus := link{g.Buses[s.Bus].Name, func(name string) bool {
+		at := slices.IndexFunc(g.Buses, func(b grid.Bus) bool { return b.Name == name })
+		if at >= 0 {
+			s.Bus = at
+		}
+		return at >= 0
+	}}
+	return &likeness{"site " + s.Name, &s.Name, key{"bus", bus, nil, placed}, plain("kind", &s.Kind), []key{
+		plain("trips", &s.Trips), plain("limit_pu", &s.LimitPU),
+		plain("x_pu", &s.XPU), plain("r_pu", &s.RPU), plain("x0_pu", &s.X0PU), plain("r0_pu", &s.R0PU),
+		{"kva", &s.KVA, nil, rated}, {"kv", &s.KV, nil, placed}, {"leg", &s.Leg, nil, placed},
+	}}
 }
 
 func (e *edits) holdsTimes() bool {

@@ -81,6 +81,8 @@ const (
 	markKey     = "key"
 	markGiven   = "given"
 	markWritten = "written"
+	markOnBus   = "on bus"
+	markAtLeast = "at least"
 	// markAll says that the marks cover the whole grid.
 	markAll = "all"
 )

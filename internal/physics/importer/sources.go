@@ -16,15 +16,20 @@ func (e *edits) keepSources(d *draft.Draft) {
 		move:     func(s *grid.Source) bool { return e.moveBus(d, &s.Bus) },
 		proposed: true, witness: "x1_ohm",
 	}
-	e.sourceNames = findRenamed(e, d, sources, func(s *grid.Source) (*string, int) { return &s.Name, s.Bus })
+	e.sourceNames = findRenamed(e, d, sources, func(g *grid.Grid, s *grid.Source) *likeness {
+		return &likeness{sourceEntry(s), &s.Name, plain("bus", link{name: g.Buses[s.Bus].Name}), plain("kind", "source"), nil}
+	})
 	before, now := sources.names(e.earlier), sources.names(d.Grid)
+	isNew := func(s grid.Source) bool {
+		return !before[sourceEntry(&s)] && !sources.wasImported(e, sourceEntry(&s), "")
+	}
 	for _, was := range e.earlier.Sources {
 		own := sourceEntry(&was)
 		if now[own] || sources.wasImported(e, own, "") {
 			continue
 		}
-		if i := slices.IndexFunc(d.Sources, func(s grid.Source) bool { return !before[sourceEntry(&s)] }); i >= 0 {
-			e.unkept = append(e.unkept, own+" may be the model's "+sourceEntry(&d.Sources[i])+", which the grid lacks")
+		if i := slices.IndexFunc(d.Sources, isNew); i >= 0 {
+			e.doubtName(own, "the model's "+sourceEntry(&d.Sources[i]))
 		}
 	}
 	mergeWhole(e, d, sources)
