@@ -402,6 +402,7 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 | [Released relays stayed below a tie's base](bug-released-below-a-ties-base.md) | `TestAFeederLeavesAFireDayTieFromNormalsGroupsUnderAnIsland`, `TestAReleasedRelayGoesByABaseThatIsRuledOut` |
 | [A reload ignored `record_days`](bug-reload-ignores-record-days.md) | `TestAReloadTakesANewNumberOfDaysToKeep` |
 | [A removed feeder never had `RecordBehind`](bug-removed-feeder-record-unwatched.md) | `TestARemovedFeedersRecordIsWatched` |
+| [A new import crossed or doubled renamed sites](bug-renamed-sites-are-crossed.md) | `TestARenamedSiteFollowsItsOwnOrIsRefused`, `TestARenamedSiteKeepsItsEditsUnlessItMayBeAnother`, `TestAnUpgradeKeepsNoRenamedSiteThatTheModelHasRemoved` |
 | [A sound inverter was counted at nameplate for a moment](bug-renewal-behind-another-write.md) | `TestAZoneWaitsForOneWriteOfASlowInverter`, `TestAnInverterIsCountedAtALowerLimitOnlyOnceItHasFollowedOne` |
 | [A script's repeat closed a switch after a lockout](bug-repeat-after-a-lockout.md) | `TestARepeatRevivesNoRequestThatAHoldHasStopped`, `TestAScriptsRepeatClosesNothingAfterALockout` |
 | [A repeated pass was confirmed after its revocation](bug-repeat-confirms-a-revoked-pass.md) | `TestARepeatOfAPassThatHasBeenRevokedIsNotConfirmed` |

@@ -310,7 +310,7 @@ func TestCanStopDoesNotCountAnAgentWhoseRecordFails(t *testing.T) {
 	})
 }
 
-func TestCanStopKnowsTheWaitOfFiveAgents(t *testing.T) {
+func withFiveAgents(t *testing.T) (run func(*testing.T, host.World) *cluster) {
 	g, err := scenario.ReadGrid(example + "grid.toml")
 	require.NoError(t, err)
 	for i := range g.Feeders {
@@ -319,12 +319,19 @@ func TestCanStopKnowsTheWaitOfFiveAgents(t *testing.T) {
 	p, err := planner.Plan(g, planner.Options{})
 	require.NoError(t, err)
 	fiveAgents := func() (*grid.Grid, *plan.Plan) { return g, p }
-	inBubble(t, func(t *testing.T, w host.World) {
-		c := deployedOn(t, w, fiveAgents, func(_ *plan.Plan, inv *inventory.Inventory) {
+	return func(t *testing.T, w host.World) *cluster {
+		return deployedOn(t, w, fiveAgents, func(_ *plan.Plan, inv *inventory.Inventory) {
 			for i := range inv.Machines {
 				inv.Machines[i].Runs = []string{inventory.Agents, inventory.Field}
 			}
 		}).run()
+	}
+}
+
+func TestCanStopKnowsTheWaitOfFiveAgents(t *testing.T) {
+	run := withFiveAgents(t)
+	inBubble(t, func(t *testing.T, w host.World) {
+		c := run(t, w)
 		require.Empty(t, c.effect("depot", "yard"))
 		require.Equal(t, "stops", c.effect("depot", "yard", "farm"))
 		c.stopMachine("substation")
