@@ -265,6 +265,7 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 | [A cancelling that had failed ended a later order](bug-failed-cancelling-ends-a-later-order.md) | `TestACancellingThatFailedEndsNoRepeatThatItNeverSaw` |
 | [A failed disk and a power cut invented people](bug-failed-disk-invents-a-person.md) | `TestAMoveThatALeaderHasReadInventsNoPersonAfterAPowerCut` |
 | [A relay whose logic had failed kept its pass](bug-failed-logic-keeps-its-pass.md) | `TestAFallbackThatIsMissedWhileTheNodeIsDownRevokesThePass`, `TestAMemoryThatIsLostOrEmptyTrustsNothing`, `TestAMissedFallbackOutlastsARestartUntilTheLogHasIt`, `TestANodeThatStartsBesideADeadLogicRevokesItsPass`, `TestARefusedWriteExcusesNoMissedFallback`, `TestFallbacksWhileTheNodeIsDownCountAgainstTheBudget`, `TestNodesThatShareADataFolderKeepTheirOwnFacts`, `TestTheDailyBudgetOutlastsARestart`, `TestTheFirstEarlyFallbackEndsThePass` |
+| [One failed MMS reading ended the comparison of groups](bug-failed-reading-ends-a-check.md) | `TestGroupsAreComparedAfterABlockWasMissing` |
 | [A failed `reinstate` undid a later choice](bug-failed-reinstate-stays-armed.md) | `TestAReinstateThatHasFailedUndoesNoLaterChoice`, `TestAReinstateThatNeverSetItsRelayUndoesNoLaterChoice` |
 | [A lost log dropped a fast trip during an island](bug-fast-trip-lost-in-an-island.md) | `TestAFastTripOutlastsALogThatIsLostInAnIsland` |
 | [What fast trip got wrong on feeders unlike the generated ones](bug-fast-trip-on-other-feeders.md) | `TestAFeederThatTripsAtOnceInNormalGetsAFastTripForFainterFaults`, `TestAFuseThatHasClearedSparesTheOneBeforeIt`, `TestARemedyNamesAllThatKeepsARelayFromChangingGroup`, `TestAStoredFastTripThatLeavesItsSlowestRelayAsItWasIsNone`, `TestAnOrderForFastTripReachesTheZonesThatOnlyStopReclosing` |
@@ -288,6 +289,7 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 | [A held write moved switchgear with no permit](bug-held-write-moves-switchgear.md) | `TestAHeldClosingKeepsItsRelaysAndIsNamedByAHold`, `TestAHeldMoveThatLandsFinishesItsOrder`, `TestAHeldRequestDoesNotUndoALaterOrder`, `TestAHeldWithdrawalDoesNotOutlastAHold`, `TestATieOpensThoughAWriteIsHeld` |
 | [A sound relay lost its pass, where the checker did not expect it](bug-hidden-pickup-outlasts-its-failure.md) | `TestRegressions` |
 | [A hold was still recorded before it was asked for](bug-hold-dated-before-the-api-is-heard.md) | `TestAHoldThatFollowsTheAPIsStartIsNotRecordedBeforeItWasAskedFor`, `TestAnAPIsClockThatIsNotHeardMayDifferByAllThatAgreeingClocksDo` |
+| [One ignored pulse kept an order from being sent for 30 s](bug-ignored-pulse-blocks-orders.md) | `TestAnIgnoredRequestIsSentAgain` |
 | [Relays tripped on what they carried for loads and sites elsewhere](bug-imbalance-from-elsewhere.md) | `TestKvarThatChangesSignHasAPeakEachWay`, `TestUnevenCornersHoldOnTheTrueGrid` |
 | [An import lost what an earlier `Solve` drew](bug-import-loses-an-opened-load.md) | `TestWhatAnEarlierSolutionDrewIsKeptHoweverItEnds` |
 | [An import's blind time outranked a type that was given later](bug-import-outranks-a-later-type.md) |  |
@@ -418,6 +420,7 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 | [What the search found once inverters restarted in it](bug-restarting-inverters.md) | `TestAnInverterThatGoesOutOfReachInMidFallCountsAtNameplate`, `TestAnInverterThatIsBackInReachLapsesNoMore` |
 | [A site whose node kept restarting was held back for ever](bug-restarting-site.md) | `TestASiteWhoseNodeRestartsInAnOutageIsFreedOnePromiseLater` |
 | [A converter's retry passed for a refusal](bug-retry-passes-for-a-refusal.md) | `TestAConvertersRetryLeavesNoHeadOnFastTrip`, `TestARefusalThroughAConverterMayBeOfItsRetry`, `TestAnUnvouchedRelayIsNotTakenToHaveStayed` |
+| [A retry took a head out of a later fast trip](bug-retry-undoes-fast-trip.md) | `TestARefusedSelectionIsNotMadeAgainAfterALaterOrder` |
 | [A cancelling picked the wrong orders of a reused id](bug-reused-id.md) | `TestAnUnfinishedCancellingHasNoBearingOnAnothersOrderOfItsID`, `TestCancellingAReusedIDLeavesTheOrderThatGuardsACrew` |
 | [Three leads of a review were bugs](bug-review-leads.md) | `TestARelayThatCannotHearIsShownAsSilent`, `TestNamesStayTextAndComeBack`, `TestPrometheusAcceptsTheMetricsAndRules`, `TestTheConsoleTakesOnlyTimesThatHaveBeen` |
 | [A rollout could be neither finished nor abandoned](bug-rollout-with-no-way-out.md) | `TestARolloutThatARestoreHasLostCanBeAbandoned`, `TestARolloutThatARestoreHasLostCanBeFinished`, `TestASecondTryIsNotAbandonedOnceTheFirstHasLoadedARelay`, `TestAWaveOfWhichARelayIsLoadedCannotBeAbandoned`, `TestAWaveOfWhichNoRelayIsLoadedCanBeAbandoned`, `TestNoAbandonmentAfterARestoreTakesSilenceForConsent` |

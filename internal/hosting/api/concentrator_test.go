@@ -93,3 +93,41 @@ func TestAFailedSelectionIsMadeAgainBehindAConverter(t *testing.T) {
 		})
 	}
 }
+
+func TestARefusedSelectionIsNotMadeAgainAfterALaterOrder(t *testing.T) {
+	inBubble(t, func(t *testing.T, w host.World) {
+		feeder, id, _ := headOn(t, w, gateway.Modbus, func(d *gateway.Device) { d.Direct, d.WasLeased = false, "" })
+		feeder.must("PUT", feeder.zone+"/mode"+longWait, fastTrip)
+		fast := feeder.groups()[0]
+		feeder.turn(id, "writes refused")
+		feeder.call("PUT", feeder.zone+"/mode?wait=1s", normal)
+		feeder.call("PUT", feeder.zone+"/mode?wait=2s", fastTrip)
+		feeder.turn(id, "writes sound")
+		for range 40 {
+			time.Sleep(time.Second)
+			require.Equal(t, fast, feeder.groups()[0])
+		}
+		require.Equal(t, feeder.inMode(plan.FastTrip), feeder.groups())
+	})
+}
+
+func TestAnIgnoredRequestIsSentAgain(t *testing.T) {
+	for name, vouched := range map[string]bool{"for the same order, with alive": true, "for the next order": false} {
+		t.Run(name, func(t *testing.T) {
+			inBubble(t, func(t *testing.T, w host.World) {
+				profile := emulate.SwitchProfile(gateway.Modbus)
+				if profile.Direct = false; !vouched {
+					profile.Alive = ""
+				}
+				g := runningGearedAs(t, w, plan.Restoration, profile)
+				g.turn("writes ignored")
+				time.AfterFunc(time.Second, func() { g.turn("writes sound") })
+				if !vouched {
+					g.call("PUT", g.path+"?wait=2s", "")
+				}
+				g.call("PUT", g.path+"?wait=10s", "")
+				g.made("open", "away")
+			})
+		})
+	}
+}

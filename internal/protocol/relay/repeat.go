@@ -33,10 +33,11 @@ type turnedDown struct {
 }
 
 // retryAt is when to make that again. A held copy would do the same, so only a move to another group has to wait for it.
+// A node that is waiting hears of no later order, such as a fast trip. So it never tries again for normal's default, nor for a lease.
 func (s *state) retryAt(now node.Time) node.Time {
 	r := s.turnedDown
 	undisturbed := s.readable && !s.PickedUp && s.Group == r.from && s.choices == r.choices
-	if !undisturbed || s.spec.leases(s.held.group) || now >= r.until || s.write != nil {
+	if !undisturbed || s.held.group <= s.spec.Default || now >= r.until || s.write != nil {
 		return node.Never
 	}
 	return s.wrote + freshFor

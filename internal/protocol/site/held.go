@@ -39,9 +39,11 @@ func (h *heldWrites) of(write device.SwitchCommand) *heldWrite {
 // awaits reports whether a write of this life's has yet to show, and still may.
 func (h *heldWrites) awaits(write device.SwitchCommand) bool { return h.of(write).ours }
 
-// underway is awaits for one that was accepted. It is most likely only slow to show, and a second copy would have to be waited out.
-func (h *heldWrites) underway(write device.SwitchCommand) bool {
-	return h.awaits(write) && h.of(write).accepted
+// orderUnderway reports whether this order's own write was accepted, and a stored reading may be hiding it.
+// It is then most likely only slow to show, and a second copy would have to be waited out.
+func (g *gear) orderUnderway() bool {
+	sent := g.order.Ask && g.last == g.order && g.written >= g.orderedAt
+	return sent && g.unvouched && g.held.awaits(g.order) && g.held.of(g.order).accepted
 }
 
 func (h *heldWrites) sent(now node.Time, write device.SwitchCommand, accepted bool) {

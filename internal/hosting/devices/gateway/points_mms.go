@@ -115,6 +115,7 @@ func mmsDoubt(err error) error {
 
 // survey finds the setting groups of each logical device that the profile uses for its groups or pickups. A
 // device may have one block for all, or one in each, and then the profile's may not be the protection's.
+// A block that was once found is kept, so no reading counts while it is missing.
 func (s *mmsSession) survey() error {
 	var blocks []mms.Name
 	for _, name := range slices.Concat(s.selectors, within(s.inputs, s.active), within(s.inputs, s.pickups)) {
@@ -122,13 +123,12 @@ func (s *mmsSession) survey() error {
 			blocks = append(blocks, block)
 		}
 	}
-	s.blocks = nil
 	for i := 0; i < len(blocks) && len(blocks) > 1; i++ {
 		has, err := s.Has(blocks[i])
 		if err != nil {
 			return err
 		}
-		if has {
+		if has && !slices.Contains(s.blocks, blocks[i]) {
 			s.blocks = append(s.blocks, blocks[i])
 		}
 	}
@@ -153,7 +153,7 @@ func (s *mmsSession) read() ([]int64, error) {
 		}
 	}
 	if err != nil {
-		s.blocks, s.surveyed = nil, false
+		s.surveyed = false
 		return nil, mmsDoubt(err)
 	}
 	for i := s.healthy.from; i < s.healthy.to; i++ {

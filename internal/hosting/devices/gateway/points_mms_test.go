@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"net"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -15,6 +16,8 @@ import (
 type twoBlocks struct {
 	// absentFor counts the requests for which PROT does not exist yet.
 	absentFor, group, health atomic.Int64
+	// blockless is set while PROT lacks only its ActSG.
+	blockless atomic.Bool
 }
 
 func (r *twoBlocks) open(t *testing.T) relayPort {
@@ -35,6 +38,8 @@ func (r *twoBlocks) open(t *testing.T) relayPort {
 	server.Refresh = func() {
 		if server.Variables = all; r.absentFor.Add(-1) >= 0 {
 			server.Variables = all[:4]
+		} else if r.blockless.Load() {
+			server.Variables = slices.Concat(all[:4], all[5:])
 		}
 	}
 	near, far := net.Pipe()
@@ -66,6 +71,23 @@ func TestGroupsAreComparedWheneverABootEnds(t *testing.T) {
 			require.NoError(t, err)
 		})
 	}
+}
+
+func TestGroupsAreComparedAfterABlockWasMissing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var relay twoBlocks
+		relay.group.Store(1)
+		relay.health.Store(1)
+		port := relay.open(t)
+		for step, missing := range []bool{false, true, true, true, false, false} {
+			relay.blockless.Store(missing)
+			_, err := port.read()
+			require.Error(t, err, step)
+		}
+		relay.group.Store(2)
+		_, err := port.read()
+		require.NoError(t, err)
+	})
 }
 
 func TestAHealthOfAlarmIsNotHealthy(t *testing.T) {
