@@ -13,6 +13,6 @@ An order with no id is now taken while the switchgear is at home. A hand-operate
 
 **Cost.** The request must be given again. While the switch's node is silent, the fast trip still waits, with its alarm.
 
-**Tests.** `TestAFastTripStopsARequestThatHasMovedNothing`, `TestAFastTripLeavesNoSectionDark` and the model `waiting`. The search finds `request-outlasts-a-fire-order`.
+**Tests.** `TestAFastTripStopsARequestThatHasMovedNothing`, `TestAFastTripLeavesNoSectionDark` and the model `waiting`. The search draws this trigger, and its checker catches the planted `request-outlasts-a-fire-order` in a written case.
 
 **An independent test of the fix** found that a request which its zone first heard after the fast trip passed for one that was given in it. The node now also stops on the news that fast trip is ordered: `TestAFastTripStopsARequestThatItsZoneHadNotHeard`.

@@ -12,7 +12,7 @@ A withdrawal that is still being waited for gets 409, since a timeout would invi
 
 **Cost.** The section stays open, with an alarm, until it is withdrawn again. The hold of a lost log has that effect too.
 
-**Tests.** `TestAHoldStopsAWithdrawalThatWaits`, `TestAHoldNamesAWithdrawnSwitchThatHasNotHeardOfIt`, `TestAHoldEndsTheWaitOfAHandOperatedWithdrawal` and the model `waiting`. The search finds `withdrawal-outlasts-a-hold`.
+**Tests.** `TestAHoldStopsAWithdrawalThatWaits`, `TestAHoldNamesAWithdrawnSwitchThatHasNotHeardOfIt`, `TestAHoldEndsTheWaitOfAHandOperatedWithdrawal` and the model `waiting`. The search draws this trigger, and its checker catches the planted `withdrawal-outlasts-a-hold` in a written case.
 
 **An independent test of the fix** found two more cases. A repeat of a hand-operated withdrawal from before the hold got leave to close. And a hold that the node heard of late stopped a withdrawal that was given after it.
 The grant now gives the hold's age, and the node compares that with when its order was given. A withdrawal that only the switchgear's controller has made has no date, so it still stops.

@@ -5,13 +5,14 @@ import (
 	"testing"
 	"time"
 
+	"github.com/epochrelay/epochrelay/internal/files/bugtest"
 	"github.com/epochrelay/epochrelay/internal/hosting/control"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
 
 // putBackBehind confirms a hold, and then starts the agents from older disks while some nodes are out of reach. The others start afresh.
-func putBackBehind(t *testing.T, late func(node.ID) bool, afterAnElection bool) {
+func putBackBehind(t *testing.T, late func(node.ID) bool, afterAnElection bool, meanwhile ...func(*cluster)) {
 	inBubble(t, func(t *testing.T, w host.World) {
 		links := newNetwork(w)
 		c := running(t, links)
@@ -37,6 +38,9 @@ func putBackBehind(t *testing.T, late func(node.ID) bool, afterAnElection bool) 
 		restore()
 		start()
 		time.Sleep(10 * time.Second)
+		for _, act := range meanwhile {
+			act(c)
+		}
 		heal()
 		c.waitsAndResumesHeld(used)
 	})
@@ -53,3 +57,13 @@ func TestOneLateWitnessStopsAZoneThatHasPassedItsNumbers(t *testing.T) {
 }
 
 func TestALateFieldStopsAZoneThatHasUsedItsTermAgain(t *testing.T) { putBackBehind(t, inField, true) }
+
+func TestALateFieldStopsAZoneWhoseAgentsHaveRestartedAgain(t *testing.T) {
+	bugtest.Open(t, "epochrelay_zone_unbegun")
+	putBackBehind(t, inField, false, func(c *cluster) {
+		for _, agent := range c.agents() {
+			c.without(agent)()
+			time.Sleep(10 * time.Second)
+		}
+	})
+}

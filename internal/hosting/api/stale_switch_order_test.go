@@ -185,3 +185,20 @@ func TestAFastTripThatCameAndWentUnheardStopsARequest(t *testing.T) {
 		require.Equal(t, "home", g.gear.Position(), "it closed by itself")
 	})
 }
+
+func TestAnElectionDatesNoUnheardHoldAfresh(t *testing.T) {
+	bugtest.Open(t, "has stopped it since")
+	inBubble(t, func(t *testing.T, w host.World) {
+		n := newNetwork(w)
+		g := runningGeared(t, n, plan.Restoration, gateway.Modbus)
+		g.must("PUT", g.path+longWait, "")
+		heal := g.partFromItsZone(n, g.id)
+		g.must("PUT", g.zone+"/hold", "")
+		withdrawal := g.waiting("DELETE", g.path+longWait, "")
+		time.Sleep(2 * time.Second)
+		g.without(g.leader())
+		time.Sleep(2 * time.Second)
+		heal()
+		require.NotEqual(t, control.TransferDeclined, <-withdrawal, "an earlier hold has stopped it since")
+	})
+}
