@@ -32,6 +32,7 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 | [CI's time](ci-time.md) |  |
 | [The console in a fire season](console-in-a-fire-season.md) |  |
 | [The API asks, and keeps nothing](control-room.md) |  |
+| [What the fixes since eb9f02d cost](cost-of-fixes-since-eb9f02d.md) |  |
 | [What "Proven" covers](coverage.md) |  |
 | [Whole feeders on a crowded core](crowded-cores.md) |  |
 | [What the API and the record may call true](current-answers.md) | `TestReadsAndOrdersAreLinearizable` |
@@ -179,7 +180,7 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 | [Mutating the safety rules](mutants.md) |  |
 | [Comparisons with other solvers](other-solvers.md) | `TestAgreesWithPowerGridModel` |
 | [Ten times Larkspur on a thousand machines](scale.md) |  |
-| [A second reading of the tests that changed](second-reading-of-changed-tests.md) | `TestAFallbackDoesNotPass…`, `TestAHeadTakesABridgeWithinThreeWaves`, `TestALockoutKeeps…`, `TestAModeThatTiesWithNormalIsFastOnlyIfBothTripAtOnce`, `TestAMoveIsNotPutOff…`, `TestANewBootVoidsAnAnswerThatIsHalfFetched`, `TestAReadingShowsALeave…`, `TestARecloserTakesAnEarlyBridgeBetweenTheHeadsTwo`, `TestAnAnswerInPiecesIsAsOldAsItsFirstQuestion`, `TestAnInverterOutlivesItsNode`, `TestAnOvertakenGrantAhead…`, `TestNewSettingsNeverKeepTheirStamp`, `TestOnlyAChronicLinkExcusesASlowGroupAndOnlyForItsRest`, `TestOperationsOnRealProcesses` |
+| [A second reading of the tests that the fixes changed](second-reading-of-changed-tests.md) | `TestASwitchFollowsAnotherThoughItsZoneHearsOfThatLate`, `TestElectionsDoNotStartTheWaitForASideStepAfresh` |
 | [Ten times Larkspur under `serve`](ten-times-under-serve.md) |  |
 | [Bugs that escaped the search, and what fresh seeds found](the-searchs-long-tail.md) |  |
 

@@ -156,6 +156,9 @@ func (u *upgrade) requireRecord(relay, folder string) {
 		require.Equal(u.t, true, now["unsigned"])
 		delete(now, "unsigned") // answers have gained these two keys
 		delete(now, "ordered_mode")
+		if then["mode"] == "fast-trip" {
+			then["doubt"] = "an earlier release recorded that mode, and did not say whether a relay was bypassed"
+		}
 		require.Equal(u.t, then, now)
 		feeder, _, _ := strings.Cut(relay, ".")
 		rows := strings.Split(u.command("ctl $API history --csv --zone "+feeder+" --from "+filepath.Base(answer)).exits(0), "\n")
