@@ -12,7 +12,7 @@ A folder counts only if both are the present ones, and it is not known to be old
 A removed feeder has no holds, so its folders count without a log. They used to block every backup.
 
 One function, `Flaws`, reads all that a restore needs. `backup` refuses if it finds any. `restore` sets those files aside, names them, and gives out the rest.
-A trial restore in `backup` lost: it would have put every key and password into a temporary folder, unencrypted, each night.
+`backup` has since gained a [trial restore](bug-backup-untried.md).
 
 **Cost.** A backup reads the plan and every configuration. Between a change of keys or hosts and its reload, it needs `--partial`. The state of an agent that has moved is one byte longer.
 

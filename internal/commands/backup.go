@@ -30,7 +30,7 @@ func newBackup() *cobra.Command {
 			"The folders are taken to be as of now, so copy them just before. Until the zones are begun, add --partial.",
 		Args: cobra.MinimumNArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			key, err := withPassphrase(passphraseFile, age.NewScryptRecipient)
+			to, key, err := readPassphrase(passphraseFile)
 			if err != nil {
 				return err
 			}
@@ -45,7 +45,7 @@ func newBackup() *cobra.Command {
 			default:
 				return fmt.Errorf("%s: give those machines' data folders too, fetched since their last change, or --partial to do without", lack)
 			}
-			if err := sources.Write(out, key); err != nil {
+			if err := sources.Write(out, to, key); err != nil {
 				return backupError(err)
 			}
 			cmd.PrintErrf("Wrote %s. Keep it away from the machines, and its passphrase apart from it.\n", out)
@@ -66,7 +66,7 @@ func newRestore() *cobra.Command {
 		Short: "Make a deployment again from its backup, with new keys",
 		Args:  cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			key, err := withPassphrase(passphraseFile, age.NewScryptIdentity)
+			_, key, err := readPassphrase(passphraseFile)
 			if err != nil {
 				return err
 			}
@@ -95,22 +95,24 @@ Every key and token is new. Each person in epochrelay users list needs epochrela
 4. Bring each zone's holds and orders up to date, and then release its hold lost-log.
 `
 
-// withPassphrase makes a key of the words in a file.
-func withPassphrase[Key any](path string, derive func(string) (*Key, error)) (*Key, error) {
+// readPassphrase makes both halves of a key of the words in a file.
+func readPassphrase(path string) (age.Recipient, age.Identity, error) {
 	input, err := files.Open(path) // so that no output replaces it
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	defer input.Close() //nolint:errcheck // read only
 	words, err := files.ReadSecret(path, "passphrase")
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	passphrase := strings.Join(words, " ")
 	if len(passphrase) < shortestPassphrase {
-		return nil, fmt.Errorf("%s: a passphrase has at least %d characters", path, shortestPassphrase)
+		return nil, nil, fmt.Errorf("%s: a passphrase has at least %d characters", path, shortestPassphrase)
 	}
-	return derive(passphrase)
+	to, toErr := age.NewScryptRecipient(passphrase)
+	key, err := age.NewScryptIdentity(passphrase)
+	return to, key, errors.Join(toErr, err)
 }
 
 func backupError(err error) error {

@@ -28,7 +28,7 @@ func (c *cluster) archive() (restore func(survives func(node.ID) bool)) {
 	sources, err := backup.Find(filepath.Dir(filepath.Dir(c.folder)), example+"inventory.toml", []string{c.data})
 	require.NoError(c.t, err)
 	require.Empty(c.t, sources.Lack())
-	require.NoError(c.t, sources.Write(file, key.Recipient()))
+	require.NoError(c.t, sources.Write(file, key.Recipient(), key))
 
 	return func(survives func(node.ID) bool) {
 		for _, stop := range c.stops {

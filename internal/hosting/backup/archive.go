@@ -11,6 +11,7 @@ import (
 	"os"
 	"path"
 	"path/filepath"
+	"strings"
 	"time"
 
 	"github.com/epochrelay/epochrelay/internal/files"
@@ -67,7 +68,7 @@ func (a archive) add(name, from string) error {
 func (a archive) addFolder(name, from string) error {
 	entries, err := os.ReadDir(from)
 	for _, entry := range entries {
-		if err == nil && entry.Name() != files.Staging {
+		if err == nil && !strings.HasSuffix(entry.Name(), files.Staging) {
 			err = a.add(path.Join(name, entry.Name()), filepath.Join(from, entry.Name()))
 		}
 	}

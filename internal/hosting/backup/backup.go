@@ -62,11 +62,15 @@ func openWhole(site string) (*deploy.Deployment, error) {
 	if err != nil {
 		return nil, err
 	}
-	if flaws := d.Flaws(); len(flaws) > 0 {
-		return nil, mistake("%s could not be restored whole, so no backup is written. Put these files back, or remove them and give epochrelay deploy again:\n  %s",
-			site, strings.Join(words.First(flaws.Causes(), mostFlaws), "\n  "))
+	return d, refuseFlaws(site, d.Flaws().Causes())
+}
+
+func refuseFlaws(site string, causes []string) error {
+	if len(causes) == 0 {
+		return nil
 	}
-	return d, nil
+	return mistake("%s could not be restored whole, so no backup is written. Put these files back, or remove them and give epochrelay deploy again:\n  %s",
+		site, strings.Join(words.First(causes, mostFlaws), "\n  "))
 }
 
 // Find reads a deployment, and looks for its agents in some machines' data folders. Those may be copies, or be in use.
@@ -149,30 +153,32 @@ func (s *Sources) Lack() string {
 	return fmt.Sprintf("no up-to-date log could be read for most agents of %s. Those agents are on %s", words.Count(short, "zone"), strings.Join(slices.Sorted(maps.Keys(machines)), ", "))
 }
 
-// Write makes the backup. An earlier file of that name stays until the new one is whole.
+// Write makes the backup. An earlier file of that name stays until a trial has restored the new one.
 //
 // A backup is a gzipped tar archive, encrypted with age. It includes the records of earlier deployments. It leaves out the
 // API's events, and what relays' and sites' nodes remember, since an old copy of that would be wrong.
 //
 //reference:deployment Backups
-func (s *Sources) Write(file string, to age.Recipient) error {
+func (s *Sources) Write(file string, to age.Recipient, key age.Identity) error {
 	for _, dir := range append([]string{s.site}, s.data...) {
 		if within(dir, file) {
 			return mistake("%s is inside %s, which it is to outlive", file, dir)
 		}
 	}
-	return files.Stream(file, files.Secret, func(w io.Writer) error {
-		sealed, err := age.Encrypt(w, to)
-		if err != nil {
-			return err
-		}
-		packed := gzip.NewWriter(sealed)
-		a := archive{tar.NewWriter(packed)}
-		if err := s.fill(a); err != nil {
-			return err // with no ending, so that a pipe's reader cannot take it for whole
-		}
-		return cmp.Or(a.Close(), packed.Close(), sealed.Close())
-	})
+	return files.Stream(file, files.Secret, func(w io.Writer) error { return s.writeTried(w, to, key) })
+}
+
+func (s *Sources) pack(w io.Writer, to age.Recipient) error {
+	sealed, err := age.Encrypt(w, to)
+	if err != nil {
+		return err
+	}
+	packed := gzip.NewWriter(sealed)
+	a := archive{tar.NewWriter(packed)}
+	if err := s.fill(a); err != nil {
+		return err // with no ending, so that a pipe's reader cannot take it for whole
+	}
+	return cmp.Or(a.Close(), packed.Close(), sealed.Close())
 }
 
 func within(dir, file string) bool {

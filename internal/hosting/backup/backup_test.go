@@ -86,7 +86,7 @@ func (r restored) backUp(t *testing.T) (string, *age.X25519Identity) {
 	sources, err := r.find("cc1", "cc2", "witness")
 	require.NoError(t, err)
 	file := filepath.Join(t.TempDir(), "backup")
-	require.NoError(t, sources.Write(file, key.Recipient()))
+	require.NoError(t, sources.Write(file, key.Recipient(), key))
 	return file, key
 }
 
@@ -194,8 +194,8 @@ func TestABackupThatFailsLeavesTheLastOne(t *testing.T) {
 	file, key := r.backUp(t)
 	sources, err := r.find("cc1", "cc2")
 	require.NoError(t, err)
-	require.ErrorIs(t, files.Locked(r.path("site"), func() error { return sources.Write(file, key.Recipient()) }), files.ErrBusy)
-	require.ErrorContains(t, sources.Write(r.path("site/keys/a0.0.key"), key.Recipient()), "is inside")
+	require.ErrorIs(t, files.Locked(r.path("site"), func() error { return sources.Write(file, key.Recipient(), key) }), files.ErrBusy)
+	require.ErrorContains(t, sources.Write(r.path("site/keys/a0.0.key"), key.Recipient(), key), "is inside")
 	_, err = backup.Restore(file, key, t.TempDir())
 	require.NoError(t, err)
 }

@@ -31,7 +31,7 @@ func TestNoFlawOfTheSiteCostsARestoreItsLog(t *testing.T) {
 		for _, spoil := range []func(string) error{func(path string) error { return os.Truncate(path, 7) }, os.Remove} {
 			require.NoError(t, spoil(path))
 			_, refusal := r.find("cc1", "cc2")
-			require.NoError(t, unchecked.Write(file, key.Recipient()))
+			require.NoError(t, unchecked.WriteUntried(file, key.Recipient()))
 			again := restored(t.TempDir())
 			result, err := backup.Restore(file, key, string(again))
 			require.NoError(t, err, path)

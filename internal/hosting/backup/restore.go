@@ -48,13 +48,7 @@ func Restore(file string, key age.Identity, dir string) (result Restored, err er
 	}
 	result.Taken = r.Taken
 	err = files.ReplaceSet(dir, nil, func(stage string) error {
-		if err := r.unpack(stage); err != nil {
-			return err
-		}
-		flaws, err := r.revive(stage)
-		for _, cause := range flaws.Causes() {
-			result.Missing = append(result.Missing, strings.ReplaceAll(cause, stage, filepath.Clean(dir)))
-		}
+		result.Missing, err = r.restore(stage, filepath.Join(dir, SiteFolder))
 		return err
 	})
 	return result, err
@@ -66,6 +60,24 @@ type reader struct {
 	file     string
 	unpacked io.Reader
 	archive  *tar.Reader
+	// trial is set if the record is only to be read, and not written out.
+	trial bool
+}
+
+// restore fills a folder, and says what is missing from it, as if its site were in another place.
+func (r *reader) restore(dir, site string) (missing []string, err error) {
+	if err := r.unpack(dir); err != nil {
+		return nil, err
+	}
+	flaws, err := r.revive(dir)
+	for _, cause := range flaws.Causes() {
+		missing = append(missing, asIn(site, dir, cause))
+	}
+	return missing, err
+}
+
+func asIn(site, dir, text string) string {
+	return strings.ReplaceAll(text, filepath.Join(dir, SiteFolder), filepath.Clean(site))
 }
 
 func (r *reader) damaged(cause error) error {
@@ -118,11 +130,15 @@ func (r *reader) unpack(dir string) error {
 		if entry.Typeflag != tar.TypeReg || !filepath.IsLocal(entry.Name) {
 			return mistake("%s has %q, which is no file of a backup", r.file, entry.Name)
 		}
+		if r.trial && strings.HasPrefix(entry.Name, DataFolder+"/") {
+			continue
+		}
 		path := filepath.Join(dir, entry.Name)
 		if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
 			return err
 		}
-		err = files.Stream(path, entry.FileInfo().Mode().Perm(), func(w io.Writer) error {
+		writable := entry.FileInfo().Mode().Perm() | files.Secret // or it could not be given the new keys
+		err = files.Stream(path, writable, func(w io.Writer) error {
 			_, err := io.Copy(w, r)
 			return err
 		})

@@ -1,0 +1,14 @@
+package backup
+
+import (
+	"io"
+
+	"filippo.io/age"
+
+	"github.com/epochrelay/epochrelay/internal/files"
+)
+
+// WriteUntried writes as earlier versions did.
+func (s *Sources) WriteUntried(file string, to age.Recipient) error {
+	return files.Stream(file, files.Secret, func(w io.Writer) error { return s.pack(w, to) })
+}
