@@ -208,6 +208,7 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 | [A transfer was proven that left a bank's delta terminal ungrounded](bug-backfed-delta-terminal.md) |  |
 | [A backup restarted the old plan on loaded relays](bug-backup-lifts-the-fence.md) | `TestABackupGivesAWithdrawnTransferNoOldPlanBack`, `TestABackupLiftsNoFenceOfSwitchgear`, `TestABackupThatIsPutBackInMidRolloutLiftsNoFence` |
 | [A backup succeeded, and lost holds or could not be restored](bug-backup-that-lost-holds.md) | `TestABackupCountsNoFolderThatAnAgentHasLeft`, `TestNoFlawOfTheSiteCostsARestoreItsLog` |
+| [A backup could still succeed, and not restore](bug-backup-untried.md) | `TestABackupThatCannotBeRestoredReplacesNoEarlierOne`, `TestASiteWithAReadOnlyFileIsRestored` |
 | [`begin` depended on the API's clock](bug-begin-and-clocks.md) | `TestALogThatWasBegunTooLowWithoutTheFieldIsBegunAgain`, `TestATransferOnAnOldPlanGivesNoLeaveToClose`, `TestAZoneBeginsAboveEveryNumberThatANodeKnowsWhateverTheClock`, `TestAZoneThatWasOnceBegunOnAFastClockCanBeBegunAgain`, `TestNoClockUsesUpTheNumbers`, `TestOldDisksAreSeenAfterABlackout` |
 | [A zone with long holds could not be begun on a bad link](bug-begin-outbids-itself.md) | `TestABeginningThatARestartSpoilsMakesWayForTheNext`, `TestAZoneWithLongHoldsIsBegunOnBadLinksByAnOrderThatIsRepeated` |
 | [`rollout begin` took a relay's move in one step](bug-begin-takes-a-move.md) | `TestARolloutOfAPlainPlanDoesNotMoveARelay` |
@@ -486,5 +487,6 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 | [A tie that was only asked for blocked a fast trip](bug-waiting-tie-blocks-fast-trip.md) | `TestAFastTripLeavesNoSectionDark`, `TestAFastTripStopsARequestThatHasMovedNothing`, `TestAFastTripStopsARequestThatItsZoneHadNotHeard` |
 | [A waiver outlasted its cancelling by a wrong clock](bug-waiver-outlasts-its-cancelling.md) | `TestNoClockKeepsAnUnsavedWaiverPastACancellingThatItNeverSaw` |
 | [A waiting withdrawal closed a held feeder's section](bug-withdrawal-outlasts-a-hold.md) | `TestAFastTripThatCameAndWentUnheardStopsARequest`, `TestAFastTripThatIsHeardLateStopsOnlyARequestFromBeforeIt`, `TestAHoldEndsTheWaitOfAHandOperatedWithdrawal`, `TestAHoldNamesAWithdrawnSwitchThatHasNotHeardOfIt`, `TestAHoldStopsAWithdrawalThatWaits`, `TestAHoldThatIsHeardLateStopsNoLaterWithdrawalByHand`, `TestARepeatGivesNoLeaveToCloseAHeldSectionByHand`, `TestARepeatRevivesNoHandOperatedRequestThatAHoldHasStopped`, `TestARequestThatNeverArrivedIsNotRepeatedAfterAHold`, `TestWhatSwitchgearHearsLateStopsNoLaterOrder` |
+| [A transfer stayed withdrawn after its rollout was lost and abandoned](bug-withdrawal-outlasts-restore.md) | `TestARolloutThatWasLostAfterWithdrawCanBeAbandoned` |
 | [A gateway wrote over a person, on an old reading](bug-write-on-an-old-reading.md) | `TestAChoiceMadeWhileTheNodeWasDownStaysInAnOpenChange`, `TestAHiddenVisitLetsNoSelectionOvertakeAnother`, `TestAMoveRestsOnAReadingMadeAfterItsGrant`, `TestANodeThatThawsUndoesNoPerson`, `TestASwitchWhileANodeWasDownIsDatedWithADoubt` |
 | [groups.csv wrote "no longest time" as 0](bug-zero-for-none.md) | `TestAVerifiedTableHasThePlansStamps`, `TestNoneIsNeverWrittenAsZero`, `TestNumbersHaveNoStrayDigits` |

@@ -59,22 +59,12 @@ func (o *stepOptions) abandon(cmd *cobra.Command, args []string) error {
 	if err != nil {
 		return err
 	}
-	gate, err := d.WayBack()
+	found, err := o.checkWayBack(cmd, d)
 	if err != nil {
-		return deployError(err)
-	}
-	var found ready.Findings
-	if !o.unchecked {
-		found, err = o.await(cmd, d, gate)
-	}
-	switch {
-	case err != nil && (d.MayHaveFences() || len(found.Fences) > 0 || cmd.Context().Err() != nil):
 		return err
-	case err != nil:
-		printNotes(cmd, []string{"not every relay was found on this plan. If the folder is an older copy, and a later rollout has stopped agents, give this again once the API hears them all"})
 	}
 	abandoned := d.Rollout
-	restored, err := d.Abandon(found.Fences)
+	restored, err := d.Abandon(found)
 	if err != nil {
 		return deployError(err)
 	}
@@ -83,10 +73,24 @@ func (o *stepOptions) abandon(cmd *cobra.Command, args []string) error {
 	}
 	if len(restored) > 0 {
 		fmt.Fprintf(cmd.OutOrStdout(), "Copy every machine's folder to it. Then start those of these nodes that are stopped, and restart any transfer's node: %s\n", deploy.Spaced(restored))
-	} else if len(found.Fences) > 0 {
-		fmt.Fprintln(cmd.OutOrStdout(), "A rollout that the folder had lost is abandoned. Copy every machine's folder to it, and start any node that is stopped.")
+	} else if found != nil {
+		fmt.Fprintln(cmd.OutOrStdout(), "Any rollout that the folder had lost is abandoned. Copy every machine's folder to it, and start any node that is stopped.")
 	}
 	return printRollout(cmd.OutOrStdout(), d, nil)
+}
+
+// checkWayBack returns nil if the abandonment may go on without a check that has passed.
+func (o *stepOptions) checkWayBack(cmd *cobra.Command, d *deploy.Deployment) (*ready.Findings, error) {
+	gate, err := d.WayBack()
+	if err != nil || o.unchecked {
+		return nil, deployError(err)
+	}
+	found, err := o.await(cmd, d, gate)
+	if err == nil || d.MayHaveFences() || len(found.Fences) > 0 || cmd.Context().Err() != nil {
+		return &found, err
+	}
+	printNotes(cmd, []string{"not every relay was found on this plan. If the folder is an older copy, and a later rollout has taken a step, give this again once the API hears them all"})
+	return nil, nil
 }
 
 // printInherited gives each relay's first failure. verify lists them all.

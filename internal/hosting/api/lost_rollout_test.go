@@ -8,7 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/epochrelay/epochrelay/internal/files/bugtest"
+	"github.com/epochrelay/epochrelay/internal/hosting/daemon"
 	"github.com/epochrelay/epochrelay/internal/hosting/deploy"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
 	"github.com/epochrelay/epochrelay/internal/hosting/inventory"
@@ -136,16 +136,34 @@ func TestNoAbandonmentAfterARestoreTakesSilenceForConsent(t *testing.T) {
 	})
 }
 
+// An abandonment that has found every relay on the old plan also frees each transfer that a lost rollout had withdrawn. It goes
+// by the clock of the machine that has `site`. If that was behind, mend it and give `abandon` again.
+//
+//reference:rollout Going back
 func TestARolloutThatWasLostAfterWithdrawCanBeAbandoned(t *testing.T) {
-	bugtest.Open(t, "was withdrawn")
 	inBubble(t, func(t *testing.T, w host.World) {
 		a, tie, begin, _ := withdrawing(t, w)
 		older := a.backUp(a.dir)
-		begin()
-		a.next(0, "--wait", "30s")
-		a.restart(tie)
+		withdraw := func() {
+			older()
+			begin()
+			time.Sleep(time.Second)
+			a.next(0, "--wait", "30s")
+			a.restart(tie)
+			time.Sleep(time.Second)
+		}
+		withdraw()
 		older()
 		a.abandon(0)
 		a.restart(tie)
+		a.reportSwitches()
+
+		abandoned := a.backUp(a.dir)
+		withdraw()
+		a.stop(tie)
+		abandoned()
+		a.abandon(0, "--unchecked")
+		_, err := daemon.Open(w, a.member(tie))
+		require.ErrorContains(t, err, "was withdrawn", "neither an older abandonment nor an unchecked one frees it")
 	})
 }

@@ -88,9 +88,9 @@ func (d *Deployment) eachOf(nodes []node.ID, do func(machine string, id node.ID)
 	return nil
 }
 
-// Abandon forgets a rollout that has yet to touch a relay or the grid, and lifts the lost fences that WayBack has found.
+// Abandon forgets a rollout that has yet to touch a relay or the grid, and lifts lost fences too if it has what a passed WayBack has found.
 // It returns the nodes that have their files back.
-func (d *Deployment) Abandon(lost map[node.ID][]int) (restored []node.ID, err error) {
+func (d *Deployment) Abandon(found *ready.Findings) (restored []node.ID, err error) {
 	err = d.changeAsRead(func(draft *Deployment) error {
 		r := cmp.Or(d.Rollout, new(Rollout))
 		if r.Taken > 0 {
@@ -107,7 +107,7 @@ func (d *Deployment) Abandon(lost map[node.ID][]int) (restored []node.ID, err er
 				return err
 			}
 		}
-		return errors.Join(draft.liftFences(), draft.liftLost(lost, r.concerns), draft.fence(), draft.tellAPI())
+		return errors.Join(draft.liftFences(), draft.liftLost(found, r.concerns), draft.fence(), draft.tellAPI())
 	})
 	return restored, err
 }
