@@ -10,6 +10,6 @@
 
 **Cost.** Two more marks for each site and source. Renamed twins on one bus are refused. So is an added site while the grid lacks one of the model's of its kind or on its bus.
 
-**Still open.** A grid of an earlier version has no such count. At its first new import, a renamed site that the model has removed passes for an added one: `TestAnUpgradeKeepsNoRenamedSiteThatTheModelHasRemoved`.
+**Earlier grids** have no such count, so a renamed site that the model had removed still passed for an added one. But its old name leaves marks that neither the grid nor the model accounts for. If there are such marks, the first new import refuses a site or a source of the user's. It can do so needlessly, if both the user and the model have removed something else, or changed several values.
 
-**Test.** `TestARenamedSiteFollowsItsOwnOrIsRefused`, `TestARenamedSiteKeepsItsEditsUnlessItMayBeAnother`.
+**Test.** `TestARenamedSiteFollowsItsOwnOrIsRefused`, `TestARenamedSiteKeepsItsEditsUnlessItMayBeAnother`, `TestAnUpgradeKeepsNoRenamedSiteThatTheModelHasRemoved`.

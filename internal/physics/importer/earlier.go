@@ -290,6 +290,7 @@ func (e *edits) keepEquipment(d *draft.Draft, options Options) {
 		}))
 	}
 	e.bindRelays(d)
+	e.doubtUnpaired()
 }
 
 func relaysOf(fixed bool, keysOf func(*grid.Relay) []key) table {

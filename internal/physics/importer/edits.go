@@ -31,6 +31,9 @@ type edits struct {
 	staleBlind map[string]bool
 
 	sourceNames, siteNames renames
+	// unpaired has the sources and sites that pass for added ones, and present the marks that the earlier grid's own entries would get.
+	unpaired []string
+	present  map[string]bool
 }
 
 // table lists the entries of one kind in a grid, with the keys that a user may edit.
@@ -99,7 +102,7 @@ func newEdits(earlier *grid.Grid) *edits {
 	}
 	earlier = new(*earlier)
 	earlier.Relays = slices.Clone(earlier.Relays)
-	e := &edits{earlier: earlier, old: map[string]bool{}, next: map[string]bool{mark(markAll): true}, kept: map[place]string{}}
+	e := &edits{earlier: earlier, old: map[string]bool{}, next: map[string]bool{mark(markAll): true}, kept: map[place]string{}, present: map[string]bool{}}
 	for each := range strings.FieldsSeq(earlier.Marks) {
 		e.old[each] = true
 	}
@@ -194,6 +197,7 @@ func (e *edits) mergeKeys(d *draft.Draft, t table) (lost []place) {
 	}
 	for _, entry := range t(e.earlier) {
 		for i, was := range entry.keys {
+			e.markPresent(entry.name, was)
 			switch at, keys := (place{entry.name, was.name}), now[entry.name]; {
 			case !e.isEdited(entry.name, was), keys == nil && (e.isInDoubt(was) || isOnlyATypes(was)):
 			case keys == nil:
@@ -304,6 +308,7 @@ func mergeWhole[T any](e *edits, d *draft.Draft, k kind[T]) {
 		name, rest := k.describe(e.earlier, &was)
 		stayed[name], stayed[mark(markEntry, name, rest)] = true, true
 	}
+	maps.Copy(e.present, stayed)
 	keep(k.list(d.Grid), func(_ int, is *T) bool {
 		name, rest := k.describe(d.Grid, is)
 		if name == "" {

@@ -50,6 +50,8 @@ func findRenamed[T any](e *edits, d *draft.Draft, k kind[T], of func(*grid.Grid,
 			found[*is.name], *was.name = *was.name, *is.name
 		} else if i := slices.IndexFunc(missing, resembles); i >= 0 {
 			e.doubtName(was.entry, "the model's "+missing[i].entry)
+		} else {
+			e.unpaired = append(e.unpaired, was.entry)
 		}
 	}
 	return found
@@ -115,6 +117,32 @@ func (e *edits) hasLostOne(witness, bus string, known []*likeness) bool {
 		}
 	}
 	return e.old[mark(markAtLeast, witness, bus, textOf(len(named)+1))]
+}
+
+func (e *edits) markPresent(entry string, k key) {
+	if e.hasFirstMarks() {
+		text := textOf(k.value)
+		e.present[mark(markKey, entry, k.name)] = true
+		e.present[mark(markGiven, entry, k.name, text)], e.present[mark(markWritten, entry, k.name, text)] = true, true
+	}
+}
+
+// doubtUnpaired stands in for hasLostOne, since the first marks count nothing. An entry whose name has left both the grid and the
+// model leaves marks that neither accounts for. One value that both have changed leaves fewer.
+func (e *edits) doubtUnpaired() {
+	const marksOfAWitness = 3
+	stray := 0
+	for each := range e.old {
+		if !e.next[each] && !e.present[each] {
+			stray++
+		}
+	}
+	if !e.hasFirstMarks() || stray < marksOfAWitness {
+		return
+	}
+	for _, own := range e.unpaired {
+		e.doubtName(own, "one that the model no longer has")
+	}
 }
 
 // modelled is the model's name for one of the user's.

@@ -8,7 +8,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/epochrelay/epochrelay/internal/files/bugtest"
 	"github.com/epochrelay/epochrelay/internal/physics/grid"
 )
 
@@ -78,11 +77,15 @@ func TestARenamedSiteKeepsItsEditsUnlessItMayBeAnother(t *testing.T) {
 }
 
 func TestAnUpgradeKeepsNoRenamedSiteThatTheModelHasRemoved(t *testing.T) {
-	bugtest.Open(t, "it passes for an added site")
 	i := newImporting(t)
 	i.useFirstMarks()
 	i.edit(i.out, "name = 'roof'", "name = 'barn'")
 	i.edit(i.model, "kva=100", "kva=100 enabled=no")
 	_, err := i.again()
-	require.True(t, err != nil || len(i.grid().Sites) == 0, "it passes for an added site")
+	require.ErrorContains(t, err, "site barn may be one that the model no longer has")
+	i.edit(i.out, "name = 'barn'", "name = 'roof'")
+	i.edit(i.out, "[imported]", dairy)
+	i.mustAgain()
+	sites := i.grid().Sites
+	require.Equal(t, []any{1, "dairy"}, []any{len(sites), sites[0].Name})
 }
