@@ -255,6 +255,7 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 | [An election ended an exposure's alarm](bug-election-ends-an-exposure.md) | `TestAnElectionEndsNoExposure` |
 | [An election forgot a wrong stamp](bug-election-forgets-a-wrong-stamp.md) | `TestAWrongStampOutlastsItsNodeAndItsLeader` |
 | [An election forgot an island](bug-election-forgets-an-island.md) | `TestAFormedIslandOutlastsItsNodeAndItsLeader`, `TestASwitchWithNoModeIsUncoveredUntilItHasItsPermit`, `TestRelaysRestWhileAFormedIslandsNodeCannotReadIt` |
+| [An election made an old hold new](bug-election-makes-an-old-hold-new.md) | `TestAHoldThatCameAndWentUnheardStopsNoLaterRequestByHand`, `TestAnElectionDatesNoUnheardHoldAfresh` |
 | [Elections hid a silent relay](bug-elections-hide-a-silent-relay.md) | `TestAnAPIThatMissedAVisitShowsThePersonThatTheLogHas`, `TestElectionsDoNotHideASilentRelay` |
 | [Elections put off the end of reclosing](bug-elections-put-off-side-steps.md) | `TestElectionsDoNotStartTheWaitForASideStepAfresh` |
 | [An end overtook the order that replaced it](bug-end-overtakes-its-replacement.md) | `TestAZoneThatHadNoLeaderEndsNoFastTripUntilItKnowsWhatItMissed`, `TestNoEndOvertakesTheOrderThatReplacesIt` |
@@ -269,6 +270,7 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 | [A relay whose logic had failed kept its pass](bug-failed-logic-keeps-its-pass.md) | `TestAFallbackThatIsMissedWhileTheNodeIsDownRevokesThePass`, `TestAMemoryThatIsLostOrEmptyTrustsNothing`, `TestAMissedFallbackOutlastsARestartUntilTheLogHasIt`, `TestANodeThatStartsBesideADeadLogicRevokesItsPass`, `TestARefusedWriteExcusesNoMissedFallback`, `TestFallbacksWhileTheNodeIsDownCountAgainstTheBudget`, `TestNodesThatShareADataFolderKeepTheirOwnFacts`, `TestTheDailyBudgetOutlastsARestart`, `TestTheFirstEarlyFallbackEndsThePass` |
 | [One failed MMS reading ended the comparison of groups](bug-failed-reading-ends-a-check.md) | `TestGroupsAreComparedAfterABlockWasMissing` |
 | [A failed `reinstate` undid a later choice](bug-failed-reinstate-stays-armed.md) | `TestAReinstateThatHasFailedUndoesNoLaterChoice`, `TestAReinstateThatNeverSetItsRelayUndoesNoLaterChoice` |
+| [A fast trip that came and went unheard stopped no request](bug-fast-trip-comes-and-goes-unheard.md) | `TestAFastTripThatCameAndWentUnheardStopsARequest`, `TestAFireOrderThatIsOverStopsAnEarlierRequest` |
 | [A lost log dropped a fast trip during an island](bug-fast-trip-lost-in-an-island.md) | `TestAFastTripOutlastsALogThatIsLostInAnIsland` |
 | [What fast trip got wrong on feeders unlike the generated ones](bug-fast-trip-on-other-feeders.md) | `TestAFeederThatTripsAtOnceInNormalGetsAFastTripForFainterFaults`, `TestAFuseThatHasClearedSparesTheOneBeforeIt`, `TestARemedyNamesAllThatKeepsARelayFromChangingGroup`, `TestAStoredFastTripThatLeavesItsSlowestRelayAsItWasIsNone`, `TestAnOrderForFastTripReachesTheZonesThatOnlyStopReclosing` |
 | [A simulated fence came and went](bug-fence-comes-and-goes.md) | `TestALostWriteCostsTheWaitOnlyWithNoFence`, `TestRegressions`, `TestRelay` |
@@ -411,6 +413,7 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 | [A script's repeat closed a switch after a lockout](bug-repeat-after-a-lockout.md) | `TestARepeatRevivesNoRequestThatAHoldHasStopped`, `TestAScriptsRepeatClosesNothingAfterALockout` |
 | [A repeated pass was confirmed after its revocation](bug-repeat-confirms-a-revoked-pass.md) | `TestARepeatOfAPassThatHasBeenRevokedIsNotConfirmed` |
 | [A repeated request took feeders off a closed tie's groups](bug-repeat-opens-a-closed-tie.md) | `TestARepeatedRequestLeavesTheRelaysOnAClosedSwitchsGroups` |
+| [A repeat revived a hand-operated request that a hold had stopped](bug-repeat-revives-a-request-by-hand.md) | `TestARepeatRevivesNoHandOperatedRequestThatAHoldHasStopped` |
 | [A repeated request acted twice](bug-repeated-request-acts-twice.md) |  |
 | [A switch that had closed without a permit read as permitted](bug-reported-switch-reads-permitted.md) | `TestASwitchThatIsOnlyReportedIsNotPermittedUntilItsRelaysHaveMoved` |
 | [A waiting request outlasted a hold that its node never heard of](bug-request-outlasts-a-hold.md) | `TestAHoldThatCameAndWentUnheardStopsAWaitingRequest` |
@@ -431,6 +434,7 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 | [A search of the record passed what lay before a repeated state](bug-search-passes-a-repeated-state.md) | `TestAStateThatIsRepeatedInMidFileHidesNothingBeforeIt`, `TestLinesThatWaitedForAFullDiskAreFound` |
 | [A second fast shot was exported as off](bug-second-fast-shot-is-exported-off.md) |  |
 | [A node's own failures stopped it, or were not shown](bug-silent-local-failures.md) | `TestAFeederWithMoreRelaysThanCanBeNumberedIsRefused` |
+| [The simulated operator waited out an endless hold](bug-simulated-operator-waits-out-an-endless-hold.md) | `TestRegressions` |
 | [A permit counted a site at less than it might give](bug-site-counted-too-low.md) | `TestAHeldSiteCountsAtNameplateForPermits`, `TestAMachineHasNoPermitWhileAnIslandShedsIt`, `TestAReportingSiteCountsAtNameplateFromItsRestartUntilItsNextReport` |
 | [A generating or charging site was shown as off](bug-site-shown-as-off.md) | `TestASecondInverterThatJoinsAMapIsNoticed` |
 | [A proven ground pickup tripped on a neighbour's fault](bug-sites-in-the-base.md) | `TestTheLowestGroundPickupThatIsProvenRidesANeighboursFaultInPartSun` |
@@ -486,7 +490,7 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 | [An order that waited in the API undid a later one](bug-waiting-order-undoes-a-later-one.md) | `TestAnOrderThatWaitsIsNotSentAfterALaterOneThatSaysOtherwise` |
 | [A tie that was only asked for blocked a fast trip](bug-waiting-tie-blocks-fast-trip.md) | `TestAFastTripLeavesNoSectionDark`, `TestAFastTripStopsARequestThatHasMovedNothing`, `TestAFastTripStopsARequestThatItsZoneHadNotHeard` |
 | [A waiver outlasted its cancelling by a wrong clock](bug-waiver-outlasts-its-cancelling.md) | `TestNoClockKeepsAnUnsavedWaiverPastACancellingThatItNeverSaw` |
-| [A waiting withdrawal closed a held feeder's section](bug-withdrawal-outlasts-a-hold.md) | `TestAFastTripThatCameAndWentUnheardStopsARequest`, `TestAFastTripThatIsHeardLateStopsOnlyARequestFromBeforeIt`, `TestAHoldEndsTheWaitOfAHandOperatedWithdrawal`, `TestAHoldNamesAWithdrawnSwitchThatHasNotHeardOfIt`, `TestAHoldStopsAWithdrawalThatWaits`, `TestAHoldThatIsHeardLateStopsNoLaterWithdrawalByHand`, `TestARepeatGivesNoLeaveToCloseAHeldSectionByHand`, `TestARepeatRevivesNoHandOperatedRequestThatAHoldHasStopped`, `TestARequestThatNeverArrivedIsNotRepeatedAfterAHold`, `TestWhatSwitchgearHearsLateStopsNoLaterOrder` |
+| [A waiting withdrawal closed a held feeder's section](bug-withdrawal-outlasts-a-hold.md) | `TestAFastTripThatIsHeardLateStopsOnlyARequestFromBeforeIt`, `TestAHoldEndsTheWaitOfAHandOperatedWithdrawal`, `TestAHoldNamesAWithdrawnSwitchThatHasNotHeardOfIt`, `TestAHoldStopsAWithdrawalThatWaits`, `TestAHoldThatIsHeardLateStopsNoLaterWithdrawalByHand`, `TestARepeatGivesNoLeaveToCloseAHeldSectionByHand`, `TestARequestThatNeverArrivedIsNotRepeatedAfterAHold`, `TestWhatSwitchgearHearsLateStopsNoLaterOrder` |
 | [A transfer stayed withdrawn after its rollout was lost and abandoned](bug-withdrawal-outlasts-restore.md) | `TestARolloutThatWasLostAfterWithdrawCanBeAbandoned` |
 | [A gateway wrote over a person, on an old reading](bug-write-on-an-old-reading.md) | `TestAChoiceMadeWhileTheNodeWasDownStaysInAnOpenChange`, `TestAHiddenVisitLetsNoSelectionOvertakeAnother`, `TestAMoveRestsOnAReadingMadeAfterItsGrant`, `TestANodeThatThawsUndoesNoPerson`, `TestASwitchWhileANodeWasDownIsDatedWithADoubt` |
 | [groups.csv wrote "no longest time" as 0](bug-zero-for-none.md) | `TestAVerifiedTableHasThePlansStamps`, `TestNoneIsNeverWrittenAsZero`, `TestNumbersHaveNoStrayDigits` |

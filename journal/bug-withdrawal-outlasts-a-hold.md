@@ -20,4 +20,3 @@ The tests are `TestARepeatGivesNoLeaveToCloseAHeldSectionByHand` and `TestAHoldT
 
 A second such test found the same for switchgear and for a fast trip, and that a request which had never arrived could be repeated after a hold.
 See `TestWhatSwitchgearHearsLateStopsNoLaterOrder`, `TestAFastTripThatIsHeardLateStopsOnlyARequestFromBeforeIt` and `TestARequestThatNeverArrivedIsNotRepeatedAfterAHold`.
-Two of its finds are still open, with no fix tried: `TestARepeatRevivesNoHandOperatedRequestThatAHoldHasStopped` and `TestAFastTripThatCameAndWentUnheardStopsARequest`.

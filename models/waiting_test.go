@@ -7,6 +7,7 @@ func waitingChecks() []check {
 		{attended, "", holds},
 
 		{geared, "WITHOUT=FIRE_STOPS_A_REQUEST", "Recloses"},
+		{geared, "WITHOUT=ENDED_FIRE_IS_TOLD", "Recloses"},
 		{geared, "WITHOUT=FIRE_STOPS_ONLY_AT_HOME", "Dark"},
 		{geared, "WITHOUT=HOLD_STOPS_A_WITHDRAWAL", "Held"},
 		{geared, "WITHOUT=HOLD_AWAITS_A_WITHDRAWAL", "Held"},

@@ -19,6 +19,7 @@ var waitingBugs = []bug{
 var waitingRules = []rule{
 	without("FIRE_STOPS_A_REQUEST", "zone/AZoneServesARequestUntilItHasStoppedForFire", requestOutlastsFire),
 	without("FIRE_STOPS_ONLY_AT_HOME", "site/AFireOrderStopsOnlySwitchgearThatIsReadAtHome", change{"site", "|| s.gear.unmoved())", "|| true)"}),
+	without("ENDED_FIRE_IS_TOLD", "site/AFireOrderThatIsOverStopsAnEarlierRequest", change{"site", "next.Fire || next.Fired > p.permits.newestFire", "next.Fire"}),
 	without("HOLD_STOPS_A_WITHDRAWAL", "site/EachNewHoldStopsAWithdrawalOnce", withdrawalOutlastsHold),
 	without("HOLD_AWAITS_A_WITHDRAWAL", "zone/AHoldAwaitsASwitchThatIsOnItsWayHome", change{"zone", "s.mayReturn(sw) || ", ""}),
 	without("LOG_KEEPS_IT_CLOSED", "zone/OnlyAWithdrawalOpensAClosedHandOperatedSwitch", change{"zone", "s.mistaken = report.Presumed &&", "s.mistaken = false &&"}),

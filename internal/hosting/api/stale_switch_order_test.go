@@ -7,7 +7,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/epochrelay/epochrelay/internal/files/bugtest"
 	"github.com/epochrelay/epochrelay/internal/hosting/control"
 	"github.com/epochrelay/epochrelay/internal/hosting/devices/gateway"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
@@ -155,7 +154,6 @@ func TestARequestThatNeverArrivedIsNotRepeatedAfterAHold(t *testing.T) {
 }
 
 func TestARepeatRevivesNoHandOperatedRequestThatAHoldHasStopped(t *testing.T) {
-	bugtest.Open(t, "it has leave to close")
 	onFireDay(t, func(t *testing.T, c *cluster) {
 		c.switchesAreHome()
 		name := c.switchOf(plan.Restoration)
@@ -171,8 +169,22 @@ func TestARepeatRevivesNoHandOperatedRequestThatAHoldHasStopped(t *testing.T) {
 	})
 }
 
+func TestAHoldThatCameAndWentUnheardStopsNoLaterRequestByHand(t *testing.T) {
+	inBubble(t, func(t *testing.T, w host.World) {
+		n := newNetwork(w)
+		c := runningModes(t, n)
+		c.switchesAreHome()
+		name := c.switchOf(plan.Restoration)
+		heal := c.partFromItsZone(n, c.nodeOfSwitch(name))
+		c.must("PUT", c.zone+"/hold?id=crew", "")
+		c.must("DELETE", c.zone+"/hold?id=crew", "")
+		time.Sleep(5 * time.Second)
+		time.AfterFunc(time.Second, heal)
+		c.must("PUT", "/v1/transfers/"+name+longWait, "")
+	})
+}
+
 func TestAFastTripThatCameAndWentUnheardStopsARequest(t *testing.T) {
-	bugtest.Open(t, "it closed by itself")
 	inBubble(t, func(t *testing.T, w host.World) {
 		n := newNetwork(w)
 		g := runningGeared(t, n, plan.Restoration, gateway.Modbus)
@@ -187,7 +199,6 @@ func TestAFastTripThatCameAndWentUnheardStopsARequest(t *testing.T) {
 }
 
 func TestAnElectionDatesNoUnheardHoldAfresh(t *testing.T) {
-	bugtest.Open(t, "has stopped it since")
 	inBubble(t, func(t *testing.T, w host.World) {
 		n := newNetwork(w)
 		g := runningGeared(t, n, plan.Restoration, gateway.Modbus)

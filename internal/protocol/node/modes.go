@@ -112,3 +112,8 @@ type Declined struct {
 }
 
 func (Declined) event() {}
+
+// WithdrawnAgain says that a test bed's operator has repeated the withdrawal of a switch that had halted.
+type WithdrawnAgain struct{}
+
+func (WithdrawnAgain) event() {}

@@ -8,8 +8,5 @@ func Holds(s Switch, zone int) (home, away bool) {
 	return s.zones[zone].permits.Home, s.zones[zone].permits.Away
 }
 
-// Halted reports whether a switch has no request, and needs an order to close at home. A simulation's operator gives that,
-// once no crew holds the feeder.
-func Halted(s *Site) bool {
-	return s.gear.State == node.Halted && s.all(func(p permits) bool { return !p.Held })
-}
+// Halted reports whether a switch has no request, and needs an order to close at home. A simulation's operator gives that.
+func Halted(s *Site) bool { return s.gear.State == node.Halted }

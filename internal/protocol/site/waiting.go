@@ -19,7 +19,7 @@ func (s *Site) declinedBy(p promise) bool {
 
 func (g *gear) unmoved() bool { return g.equipment != nil && g.settled() && g.Position == plan.Home }
 
-// hearOrders takes in a zone's word of a new fast trip, or of a new hold, even one that has come and gone unheard.
+// hearOrders takes in a zone's word of a new fast trip or hold, even one that has come and gone unheard.
 func (s *Site) hearOrders(now node.Time, p *promise, next *wire.SwitchGrant) {
 	g, first := s.gear, p.permits.Number == 0
 	isNew := next.Hold > p.permits.newestHold && (next.Held || !first)
@@ -33,7 +33,9 @@ func (s *Site) hearOrders(now node.Time, p *promise, next *wire.SwitchGrant) {
 	if isNew && s.hasSection(p.permits) {
 		g.heldAt, g.unheeded, g.rolledAt, g.stale = now-next.HeldFor, true, now, true
 	}
-	if next.Fire && !p.permits.Fire && !first {
+	fired := next.Fire || next.Fired > p.permits.newestFire
+	p.permits.newestFire = max(p.permits.newestFire, next.Fired)
+	if fired && !p.permits.Fire && !first {
 		g.firedIn, g.overruledAt = p.leader.Zone+1, max(g.overruledAt, now-next.FiredFor)
 	}
 }
@@ -49,10 +51,13 @@ func (s *Site) heedFire(now node.Time) {
 	}
 }
 
-// toldSince reports whether an operator has asked for switchgear, or withdrawn it, after a time. Its controller dates nothing.
+// toldSince reports whether an operator has asked for a switch, or withdrawn it, after a time. A controller dates nothing.
 func (g *gear) toldSince(at node.Time, asks bool) bool {
-	return g.equipment != nil && g.wanted == asks && !g.dropped && g.toldAt > max(0, at)
+	return (g.equipment == nil || g.wanted == asks && !g.dropped) && g.toldAt > max(0, at)
 }
+
+// overruled reports whether a hand-operated switch's last order is known to be from before the hold that has stopped it.
+func (g *gear) overruled() bool { return g.Reason == node.Held && g.toldAt < g.overruledAt }
 
 // dateOrder notes when an operator's order was given, give or take an answer's way to its client.
 // One with no date may be a repeat of the withdrawal that a hold has stopped.

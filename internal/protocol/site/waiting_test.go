@@ -35,6 +35,16 @@ func TestAFireOrderStopsOnlySwitchgearThatIsReadAtHome(t *testing.T) {
 	require.Equal(t, node.Void, s.grant(fire))
 }
 
+func TestAFireOrderThatIsOverStopsAnEarlierRequest(t *testing.T) {
+	s := remoteIsland()
+	g := s.gear
+	g.equipment, g.State, g.known = struct{ device.Switch }{}, node.Requested, true
+	for _, old := range []uint64{3, 0, 3} {
+		require.True(t, s.grant(wire.Permits{Fired: old}).Ordered())
+	}
+	require.Equal(t, node.Void, s.grant(wire.Permits{Fired: 5}))
+}
+
 func TestEachNewHoldStopsAWithdrawalOnce(t *testing.T) {
 	s := remoteIsland()
 	for _, step := range []struct {

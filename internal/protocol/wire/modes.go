@@ -45,8 +45,9 @@ type Permits struct {
 	// Hold numbers the newest hold on the feeder or a relay, released or not, if the switch needs a mode. Held says that one stands.
 	Hold uint64
 	Held bool
-	// Fire says that a mode for fire is ordered.
-	Fire bool
+	// Fire says that a mode for fire is ordered. Fired numbers the newest such order, ended or not.
+	Fire  bool
+	Fired uint64
 	// Closed says that the zone has it Away, though its node presumes otherwise.
 	Closed bool
 }
@@ -90,6 +91,7 @@ func switchGrant(c *codec.Codec, g *SwitchGrant) {
 	codec.Whole(c, &g.HeldFor)
 	codec.Whole(c, &g.FiredFor)
 	codec.Whole(c, &g.Hold)
+	codec.Whole(c, &g.Fired)
 }
 
 // SwitchReport is the part of a SiteReport that only a switch gives. No move of its own is on its way,

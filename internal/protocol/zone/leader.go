@@ -40,7 +40,7 @@ type Leader struct {
 func New(now node.Time, setup Setup) *Leader {
 	l := connect(&tenure{
 		cfg: setup.Config, zone: setup.Zone, term: setup.Replica.Term(), elected: now,
-		link: setup.Link, replica: setup.Replica, pace: pace.New(len(setup.Zone.Sites)), alarm: new(node.Alarm),
+		link: setup.Link, replica: setup.Replica, pace: pace.New(len(setup.Zone.Sites)), alarm: new(node.Alarm), ages: setup.Ages,
 	}, setup.Replica.Head())
 	l.meet(setup.Overheard)
 	lastWord, busy := setup.Replica.Predecessor()

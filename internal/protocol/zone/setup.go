@@ -20,6 +20,7 @@ type Setup struct {
 	Replica Replica
 	// Overheard has the status that each site last waited with, by its index in the plan.
 	Overheard map[int]Alert
+	Ages      *Ages
 }
 
 // Link reaches the relays and sites. link.Link describes the methods.
@@ -66,6 +67,7 @@ type tenure struct {
 	replica Replica
 	pace    *pace.Zone
 	alarm   *node.Alarm
+	ages    *Ages
 }
 
 // reached reports whether a time has come, and otherwise asks to be woken then.

@@ -46,8 +46,6 @@ type switchState struct {
 	homeAt, awayAt uint64
 	// heldAt is the number of the first grant that told of the newest hold.
 	heldAt uint64
-	// heldSince is when that was sent, and firedSince the first that told of the order for fire.
-	heldSince, firedSince node.Time
 	// mistaken is set while its node presumes it to be open, and the zone has it Away.
 	mistaken bool
 
@@ -193,7 +191,7 @@ func (sw *switches) permits(now node.Time, s *switchState) wire.Permits {
 	p.FromFastTrip = p.Taken && sw.zone.Base(s.modeIn(sw.modes)) != 0
 	p.Logged, p.LoggedCut = s.recalled()
 	p.Hold, p.Held = s.newestHold(sw)
-	p.Closed, p.Fire = s.mistaken, plan.ForFire(sw.zone.ModeName(saved.Ordered))
+	p.Closed, p.Fire, p.Fired = s.mistaken, plan.ForFire(sw.zone.ModeName(saved.Ordered)), sw.desk.newestFire()
 	p.Shared, p.Cleared, p.Roll, p.Lead = sw.anyOther(s, (*switchState).geared), sw.cleared(now, s), s.roll, sw.lead(now, s)
 	if unknown := next.Unknown || saved.Unknown; unknown || !s.Answered {
 		p.Obstructed = !s.inForce() || unknown && (sw.isolates(s) || p.Barred)
@@ -227,7 +225,7 @@ func (sw *switches) number(now node.Time, s *switchState, p wire.Permits) *wire.
 	if p.Roll != s.sent.Roll {
 		s.rolledAt = s.sent.Number
 	}
-	s.dateOrders(now, p)
+	s.dateOrders(now, p, sw.ages)
 	if p != s.sent.Permits {
 		s.sent.Permits, s.owed = p, s.sent.Number
 	}

@@ -1,6 +1,8 @@
 package zone
 
 import (
+	"strings"
+
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/protocol/wire"
@@ -31,18 +33,26 @@ func (s *switchState) newestHold(sw *switches) (newest uint64, stands bool) {
 	return newest, stands
 }
 
+// newestFire numbers, as newestHold does, the last order for fire that the zone has followed, even if that is over.
+func (d *desk) newestFire() (newest uint64) {
+	saved := d.log.saved
+	for i := range saved.Notes {
+		switch note := &saved.Notes[i]; {
+		case note.Subject == wire.ModeOrder && plan.ForFire(strings.TrimPrefix(note.ID, modeID)):
+			newest = max(newest, saved.Began+note.Placed)
+		case note.Started != 0 && note.Zones.Has(d.zone.Index) && plan.ForFire(note.Mode):
+			newest = max(newest, saved.Began+note.Started)
+		}
+	}
+	return newest
+}
+
 // dateOrders gives the grant that has just been numbered the ages of what its permits tell of.
-func (s *switchState) dateOrders(now node.Time, p wire.Permits) {
+func (s *switchState) dateOrders(now node.Time, p wire.Permits, ages *Ages) {
 	if p.Hold > s.sent.Hold {
-		s.heldAt, s.heldSince = s.sent.Number, now
+		s.heldAt = s.sent.Number
 	}
-	if !s.sent.Fire {
-		s.firedSince = now
-	}
-	s.sent.FiredFor = node.AtLeast(now - s.firedSince)
-	if p.Hold != 0 {
-		s.sent.HeldFor = node.AtLeast(now - s.heldSince)
-	}
+	s.sent.HeldFor, s.sent.FiredFor = ages.of(now, p.Hold), ages.of(now, p.Fired)
 }
 
 // mayReturn reports whether a withdrawal from before a hold may still close a switch at home. One that the log does

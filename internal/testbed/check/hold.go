@@ -25,6 +25,7 @@ type holdName struct {
 type holdOrder struct {
 	holdName
 	lifts bool
+	given time.Duration
 	// crossed is set if an order to lift the same hold has been open meanwhile, and may have come after it.
 	crossed bool
 }
@@ -38,8 +39,8 @@ type act struct {
 // holds is what operators have been told of a zone, and what its log says.
 type holds struct {
 	open map[int]*holdOrder
-	// stands has when each hold was answered that nobody has since asked to lift.
-	stands map[holdName]time.Duration
+	// stands has when each hold was answered that nobody has since asked to lift, and given when it was ordered.
+	stands, given map[holdName]time.Duration
 	// logged has the subjects that the newest epoch holds.
 	logged    []node.ID
 	anyLogged spell
@@ -54,7 +55,10 @@ type holds struct {
 }
 
 func newHolds() holds {
-	return holds{open: map[int]*holdOrder{}, stands: map[holdName]time.Duration{}, spent: map[act]int{}, excused: map[act]int{}}
+	return holds{
+		open: map[int]*holdOrder{}, stands: map[holdName]time.Duration{}, given: map[holdName]time.Duration{},
+		spent: map[act]int{}, excused: map[act]int{},
+	}
 }
 
 func (n holdName) String() string {
@@ -71,7 +75,7 @@ func subjectName(subject node.ID) string {
 // orderHold follows an order to place or lift a hold.
 func (z *zone) orderHold(r *history.Record) {
 	h := &z.holds
-	order := &holdOrder{holdName: holdName{r.Node, r.Text}, lifts: r.Kind == history.Lift}
+	order := &holdOrder{holdName: holdName{r.Node, r.Text}, lifts: r.Kind == history.Lift, given: z.part.now}
 	for _, other := range h.open {
 		if other.holdName == order.holdName && other.lifts != order.lifts {
 			other.crossed, order.crossed = true, true
@@ -98,7 +102,9 @@ func (z *zone) answerHold(r *history.Record) {
 	if order.lifts || order.crossed || z.emptied {
 		return
 	}
-	h.stands[order.holdName] = cmp.Or(h.stands[order.holdName], z.part.now)
+	if h.stands[order.holdName] == 0 {
+		h.stands[order.holdName], h.given[order.holdName] = z.part.now, order.given
+	}
 	for _, l := range z.links {
 		if s := l.site; r.Position == plan.Away && s.attended() {
 			h.closing = append(h.closing, s)

@@ -64,6 +64,8 @@ type site struct {
 	refusalSaved            bool
 	// asked is when its request last changed, and stirred when that or its position did.
 	asked, stirred time.Duration
+	// withdrawnAgain is when its operator last repeated a withdrawal that had halted.
+	withdrawnAgain time.Duration
 	// exposed holds while a site that is believed gives more than its zones must yet allow for.
 	exposed spell
 	// risen is what it gives then.
@@ -150,6 +152,9 @@ func (s *site) take(r *history.Record) {
 		s.schedule(r.Status)
 	case history.Reported:
 		s.report(r)
+	case history.WithdrawnAgain:
+		s.withdrawnAgain = p.now
+		return
 	case history.Counted:
 		s.judgeCount(r)
 		return

@@ -36,7 +36,8 @@ func (z *zone) judgeSettingOut(s *site) {
 // judgeReturn requires that no withdrawal from before a hold closes a section once that has been answered.
 func (z *zone) judgeReturn(s *site) {
 	for _, name := range z.holds.standing() {
-		if name.subject.Role() != node.RoleSite && s.asked < z.holds.stands[name]-restAfter {
+		earlier := s.asked < z.holds.stands[name]-restAfter && s.withdrawnAgain < z.holds.given[name]
+		if name.subject.Role() != node.RoleSite && earlier {
 			z.violate(invariants, z.part.now, "Held: %s closed its section on a withdrawal from before %s", s, name)
 			return
 		}

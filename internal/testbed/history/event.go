@@ -96,6 +96,8 @@ func FromEvent(at time.Duration, who node.ID, event node.Event) (Record, bool) {
 		r.Kind, r.Term, r.Epoch = Recovered, e.Term, e.LastIndex
 	case node.Declined:
 		r.Kind, r.Zone, r.Text = Declined, e.Zone, e.Reason.String()
+	case node.WithdrawnAgain:
+		r.Kind = WithdrawnAgain
 	case node.Refused:
 		r.Kind, r.Text = Refused, e.Peer.String()+": "+e.Reason
 	default:

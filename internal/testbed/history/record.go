@@ -72,6 +72,8 @@ const (
 	// Declined says in `text` why a `zone` refused the request of the switch `n`, or an order. For an order, `id` is the number of
 	// the mode that stands.
 	Declined Kind = "declined"
+	// WithdrawnAgain says that the operator of the switch `n`, which had halted, has withdrawn it again.
+	WithdrawnAgain Kind = "withdrawn_again"
 	// Late says that a real process has only now got to a timer, a datagram or its device's answer that was due 50 ms or more ago.
 	// It has `late_ns` and `text`. No promise is judged by it.
 	Late Kind = "late"

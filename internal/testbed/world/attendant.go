@@ -91,6 +91,6 @@ func (a *attendant) consult(now node.Time) plan.Position {
 		}
 		request = wire.Tell{Status: &status, Formed: r.Position == wanted}
 	}
-	a.tell(now, request)
+	a.order(now, request)
 	return a.answer.Position
 }

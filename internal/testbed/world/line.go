@@ -57,6 +57,14 @@ func (l *line) tell(now node.Time, request wire.Tell) {
 	node.Assert(l.answer.Number == request.Number, "a remote site's node answers its operator")
 }
 
+// order is tell for a switch's operator. The history has each withdrawal of theirs that starts a halted switch.
+func (l *line) order(now node.Time, request wire.Tell) {
+	again := site.Halted(l.Site) && request.Status != nil && !request.Status.Connected
+	if l.tell(now, request); again && !site.Halted(l.Site) {
+		l.toSite.Emit(node.WithdrawnAgain{})
+	}
+}
+
 // exchange delivers datagrams both ways until none is left.
 func (l *line) exchange(now node.Time) {
 	for len(l.toSite.held) > 0 {

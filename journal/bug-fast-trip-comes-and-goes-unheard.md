@@ -1,0 +1,13 @@
+# A fast trip that came and went unheard stopped no request
+
+**Found by** an independent test of switches' orders.
+
+**How it showed.** A tie's node was cut off with a request waiting. Fast trip was ordered and ended. The tie closed by itself when the link healed.
+
+**Cause.** A grant said only whether a mode for fire was ordered just then.
+
+**Fix.** It also numbers the newest such order, as it does holds. The model has this as `ENDED_FIRE_IS_TOLD`. A log that has forgotten the order, behind many later ones, no longer tells of it.
+
+**Cost.** One number in each grant to a switch.
+
+**Tests.** `TestAFastTripThatCameAndWentUnheardStopsARequest`, `TestAFireOrderThatIsOverStopsAnEarlierRequest`.
