@@ -190,5 +190,5 @@ func (c *Census) AskAPI(now time.Time, id node.ID) (works func() bool) {
 	round := n.machine.round
 	c.hail(now, n)
 	c.hail(now, n)
-	return func() bool { return n.answered >= round && !n.partial && n.differs == "" }
+	return func() bool { return n.answered >= round && !n.blind && n.differs == "" }
 }

@@ -101,10 +101,10 @@ type member struct {
 	machine *machine
 	at      netip.AddrPort
 	silence
-	// answered is the round of its last answer, which gave differs, blind and partial.
-	answered       int
-	differs        Cause
-	blind, partial bool
+	// answered is the round of its last answer, which gave differs and blind.
+	answered int
+	differs  Cause
+	blind    bool
 	// blindAlone counts an API's answers in a row in which it was blind, and this one was not.
 	blindAlone int
 	// parted counts the rounds in a row in which it has answered while another agent missed it.

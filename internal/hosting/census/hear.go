@@ -80,7 +80,7 @@ func (n *member) takeAnswer(now time.Time, w *hail.Word, round int, differs Caus
 		n.parted, n.inward = n.parted+1, cmp.Or(w.Contact, n.inward)
 	}
 	n.heard(asked)
-	n.answered, n.differs, n.blind, n.partial, m.build = round, differs, w.Blind, w.Partial, buildIn(w)
+	n.answered, n.differs, n.blind, m.build = round, differs, w.Blind, buildIn(w)
 	m.blur = now.Sub(asked) / 2
 	m.skew = ahead(w, now.Add(-m.blur))
 }

@@ -11,37 +11,56 @@ import (
 // An agent is probed again after probeAgain. mostProbes at a time leave room in the sockets of machines with many nodes.
 const probeAgain, mostProbes = 200 * time.Millisecond, 100
 
-// Probing finds out which agents can reach a relay. A follower has no word with any, so nothing else shows that before it must lead.
+// Probing tries some ways now. A follower has no word with any relay or other follower, so nothing else shows those before it must lead.
 type Probing struct {
 	outside Outside
 	nonce   uint64
-	open    map[node.ID]*probed
+	open    map[leg]*probed
+	echoed  map[leg]bool
 }
 
-// probed is an agent that has yet to reach any of some relays.
+// leg is the way from one node to another, or with no end to any of several.
+type leg struct{ from, end node.ID }
+
+// probed is a node that has yet to reach any of some ends.
 type probed struct {
-	relays []node.ID
-	tries  int
-	next   time.Time
+	ends  []node.ID
+	tries int
+	next  time.Time
 }
 
-// Probe takes the relays that each agent may try. It sends nothing yet.
-func (c *Census) Probe(relays map[node.ID][]node.ID) *Probing {
-	p := &Probing{c.outside, newNonce(), map[node.ID]*probed{}}
-	for agent, some := range relays {
+func (c *Census) newProbing() *Probing {
+	return &Probing{c.outside, newNonce(), map[leg]*probed{}, map[leg]bool{}}
+}
+
+// ProbeAny takes the ends of which each node is to reach one. It sends nothing yet.
+func (c *Census) ProbeAny(ends map[node.ID][]node.ID) *Probing {
+	p := c.newProbing()
+	for from, some := range ends {
 		if len(some) > 0 {
-			p.open[agent] = &probed{relays: some}
+			p.open[leg{from: from}] = &probed{ends: some}
 		}
 	}
 	return p
 }
 
-// Send sends the probes that are due, each for its agent's next relay.
+// ProbeEach is ProbeAny for nodes that are to reach all of theirs.
+func (c *Census) ProbeEach(ends map[node.ID][]node.ID) *Probing {
+	p := c.newProbing()
+	for from, some := range ends {
+		for _, end := range some {
+			p.open[leg{from, end}] = &probed{ends: []node.ID{end}}
+		}
+	}
+	return p
+}
+
+// Send sends the probes that are due, each for its next end.
 func (p *Probing) Send(now time.Time) {
 	sent := 0
-	for agent, a := range p.open {
+	for way, a := range p.open {
 		if sent < mostProbes && !now.Before(a.next) {
-			p.outside.Hail(agent, &hail.Word{Kind: hail.Probe, Nonce: p.nonce, About: a.relays[a.tries%len(a.relays)]})
+			p.outside.Hail(way.from, &hail.Word{Kind: hail.Probe, Nonce: p.nonce, About: a.ends[a.tries%len(a.ends)]})
 			sent, a.tries, a.next = sent+1, a.tries+1, now.Add(probeAgain)
 		}
 	}
@@ -50,12 +69,17 @@ func (p *Probing) Send(now time.Time) {
 // Hear takes in a word.
 func (p *Probing) Hear(w *hail.Word, authentic bool) {
 	if authentic && w.Kind == hail.Echo && w.Nonce == p.nonce {
-		delete(p.open, w.From)
+		p.echoed[leg{w.From, w.About}] = true
+		delete(p.open, leg{w.From, w.About})
+		delete(p.open, leg{from: w.From})
 	}
 }
 
-// Awaits reports whether an agent has relays to try, and has reached none.
-func (p *Probing) Awaits(agent node.ID) bool { return p.open[agent] != nil }
+// Awaits reports whether a node of ProbeAny has ends to try, and has reached none.
+func (p *Probing) Awaits(from node.ID) bool { return p.open[leg{from: from}] != nil }
+
+// Reached reports whether a probe has gone from one node to another, and back.
+func (p *Probing) Reached(from, end node.ID) bool { return p.echoed[leg{from, end}] }
 
 // path is the way from an agent to one of a machine's gateways. unechoed counts the rounds in which it has been probed in vain.
 type path struct {

@@ -50,12 +50,10 @@ type StoppedZone struct {
 type outage struct {
 	goes  map[node.ID]bool
 	zones []*zone
-	// otherAPIs is filled only if an API goes. answered has a question for each, once it has been hailed.
-	stopsAPI  bool
-	otherAPIs []node.ID
-	answered  []func() bool
-	began     time.Time
-	// probing goes from the agents that stay to the relays, and linking to each other.
+	began time.Time
+	// apis is nil unless one goes.
+	apis *spareAPIs
+	// probing goes from the agents that stay to the relays, and linking to each other and to their own disks.
 	probing, linking *census.Probing
 }
 
@@ -81,7 +79,7 @@ func (d *Client) CanStop(ctx context.Context, machines []string) (Stopping, erro
 			s.Zones = append(s.Zones, StoppedZone{z.title(), wouldLack, "no agent that would stay is known to have copied all of its record"})
 		}
 	}
-	s.LastAPI = o.leavesNoAPI()
+	s.LastAPI = o.apis.lacking()
 	s.Safe = len(s.Zones) == 0 && !s.LastAPI
 	s.Message = s.sumUp()
 	return s, nil
@@ -100,13 +98,12 @@ func (d *Client) planOutage(names []string, s *Stopping) (*outage, error) {
 		}
 	}
 	o := &outage{goes: map[node.ID]bool{}, began: time.Now()}
+	var apis []node.ID
 	for _, m := range d.machines {
-		goes := slices.Contains(names, m.Name)
 		for _, id := range m.Nodes {
-			if isAPI := id.Role() == node.RoleOperator; goes {
-				o.goes[id], o.stopsAPI = true, o.stopsAPI || isAPI
-			} else if isAPI {
-				o.otherAPIs = append(o.otherAPIs, id)
+			o.goes[id] = slices.Contains(names, m.Name)
+			if id.Role() == node.RoleOperator {
+				apis = append(apis, id)
 			}
 		}
 	}
@@ -125,8 +122,10 @@ func (d *Client) planOutage(names []string, s *Stopping) (*outage, error) {
 			s.Sites = append(s.Sites, d.Plan.Sites[i].Name)
 		}
 	}
-	d.hailOtherAPIs(o)
-	o.probing, o.linking = d.census.Probe(o.relaysToReach()), d.census.Probe(o.fellowsToReach())
+	if o.takesAny(apis) {
+		o.apis = d.askAPIs(o, apis)
+	}
+	o.probing, o.linking = d.census.ProbeAny(o.relaysToReach()), d.census.ProbeEach(o.fellowsToReach())
 	return o, nil
 }
 
@@ -147,31 +146,32 @@ func (o *outage) relaysToReach() map[node.ID][]node.ID {
 	return relays
 }
 
-// fellowsToReach has, for each ready agent that stays in a zone that loses one, the others of those.
+// fellowsToReach has, for each agent that stays in a zone that loses one, itself and the later ones of those.
 func (o *outage) fellowsToReach() map[node.ID][]node.ID {
 	fellows := map[node.ID][]node.ID{}
 	for _, z := range o.zones {
-		staying := slices.DeleteFunc(slices.Clone(z.ids), func(id node.ID) bool { return o.goes[id] || z.agents[id.Index()].healthAt(o.began) != agentReady })
+		staying := o.staying(z.ids)
 		for i := 0; i < len(staying) && o.takesAny(z.ids); i++ {
-			fellows[staying[i]] = slices.Concat(staying[i+1:], staying[:i])
+			fellows[staying[i]] = staying[i:]
 		}
 	}
 	return fellows
 }
 
-func (d *Client) hailOtherAPIs(o *outage) {
-	taken := d.census
-	d.node.Post(func(node.Time) {
-		d.mu.Lock()
-		defer d.mu.Unlock()
-		for _, id := range o.otherAPIs {
-			if id == d.node.Config.Node {
-				o.answered = append(o.answered, d.hearsEveryMajority)
-			} else if o.stopsAPI {
-				o.answered = append(o.answered, taken.AskAPI(time.Now(), id))
-			}
+func (o *outage) staying(ids []node.ID) []node.ID {
+	return slices.DeleteFunc(slices.Clone(ids), func(id node.ID) bool { return o.goes[id] })
+}
+
+// following returns the most of some agents that one of them could lead: each has written its disk, and reaches that one.
+func (o *outage) following(agents []node.ID) (most []node.ID) {
+	agents = slices.DeleteFunc(slices.Clone(agents), func(id node.ID) bool { return !o.linking.Reached(id, id) })
+	for _, leader := range agents {
+		led := slices.DeleteFunc(slices.Clone(agents), func(id node.ID) bool { return !o.linking.Reached(min(leader, id), max(leader, id)) })
+		if len(led) > len(most) {
+			most = led
 		}
-	})
+	}
+	return most
 }
 
 func (o *outage) takesAny(ids []node.ID) bool {
@@ -202,8 +202,11 @@ func (o *outage) takesRecord(z *zone) bool {
 	return copying && o.takesAny(z.ids)
 }
 
-func (o *outage) leavesNoAPI() bool {
-	return o.stopsAPI && !slices.ContainsFunc(o.answered, func(works func() bool) bool { return works() })
+// awaits reports whether an agent that would stay has yet to show all that is asked of it, and is not silent.
+func (o *outage) awaits(z *zone) bool {
+	heard := slices.DeleteFunc(o.staying(z.ids), func(id node.ID) bool { return z.agents[id.Index()].healthAt(time.Now()) == agentSilent })
+	unproven := func(id node.ID) bool { return z.agents[id.Index()].spoke.Before(o.began) || o.probing.Awaits(id) }
+	return o.takesAny(z.ids) && (slices.ContainsFunc(heard, unproven) || len(o.following(heard)) < len(heard))
 }
 
 // hearSurvivors waits for a word from each that would stay, unless it is silent already. It leaves half of the wait for the leaders.
@@ -212,29 +215,24 @@ func (d *Client) hearSurvivors(ctx context.Context, o *outage) {
 	if deadline, set := ctx.Deadline(); set {
 		patience = min(patience, time.Until(deadline)/2)
 	}
-	awaited := func(z *zone) bool {
-		return o.takesAny(z.ids) && slices.ContainsFunc(z.ids, func(id node.ID) bool {
-			a := &z.agents[id.Index()]
-			unproven := a.spoke.Before(o.began) || o.probing.Awaits(id) || o.linking.Awaits(id)
-			return !o.goes[id] && unproven && a.healthAt(time.Now()) != agentSilent
-		})
-	}
+	probings := append(o.apis.probings(), o.probing, o.linking)
 	probe := func(node.Time) {
 		d.mu.Lock()
 		defer d.mu.Unlock()
-		o.probing.Send(time.Now())
-		o.linking.Send(time.Now())
+		for _, p := range probings {
+			p.Send(time.Now())
+		}
 	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	d.rollCalls = append(d.rollCalls, o.probing, o.linking)
-	for time.Since(o.began) < patience && ctx.Err() == nil && (o.leavesNoAPI() || slices.ContainsFunc(o.zones, awaited)) {
+	d.rollCalls = append(d.rollCalls, probings...)
+	for time.Since(o.began) < patience && ctx.Err() == nil && (o.apis.awaited() || slices.ContainsFunc(o.zones, o.awaits)) {
 		d.mu.Unlock()
 		d.node.Post(probe)
 		time.Sleep(firstRetry)
 		d.mu.Lock()
 	}
-	d.rollCalls = slices.DeleteFunc(d.rollCalls, func(p *census.Probing) bool { return p == o.probing || p == o.linking })
+	d.rollCalls = slices.DeleteFunc(d.rollCalls, func(p *census.Probing) bool { return slices.Contains(probings, p) })
 }
 
 // effectOn is empty if a zone would go on. Its agents that restart then recover from the majority that has run on.
@@ -246,15 +244,15 @@ func (d *Client) effectOn(z *zone, o *outage, read uint64) (effect, why string) 
 	var flaws []string
 	var left, unconfirmed int
 	waits := false
-	for i, id := range z.ids {
-		flaw := z.flawOf(now, i, o)
+	for i, flaw := range z.flaws(now, o) {
+		id := z.ids[i]
 		switch {
 		case o.goes[id]:
 			continue
 		case flaw == "":
 			left++
 			continue
-		case flaw == notConfirmed, flaw == reachesNoRelay, flaw == reachesNoFellow:
+		case flaw == notConfirmed, flaw == reachesNoRelay, flaw == reachesNoFellow, flaw == notWritten:
 			unconfirmed++
 		case flaw == agentSilent, flaw == agentCutOff:
 			waits = true // without a running majority, an agent that restarts must hear every other that is not out
@@ -278,9 +276,26 @@ func (d *Client) effectOn(z *zone, o *outage, read uint64) (effect, why string) 
 
 const (
 	notConfirmed    = "not answering"
-	reachesNoFellow = "not reaching any other agent that would stay"
+	reachesNoFellow = "not reaching enough of the agents that would stay"
+	notWritten      = "unable to write its disk in time"
 	reachesNoRelay  = "not reaching any relay, as when a firewall or an old key parts them"
 )
+
+// flaws has one for each agent, which is empty for those that would go on together.
+func (z *zone) flaws(now time.Time, o *outage) []string {
+	flaws := make([]string, len(z.ids))
+	for i := range flaws {
+		flaws[i] = z.flawOf(now, i, o)
+	}
+	sound := slices.DeleteFunc(o.staying(z.ids), func(id node.ID) bool { return flaws[id.Index()] != "" })
+	together := o.following(sound)
+	for _, id := range sound {
+		if !slices.Contains(together, id) {
+			flaws[id.Index()] = reachesNoFellow
+		}
+	}
+	return flaws
+}
 
 // flawOf says why an agent cannot be counted on, if it cannot.
 func (z *zone) flawOf(now time.Time, i int, o *outage) string {
@@ -296,8 +311,8 @@ func (z *zone) flawOf(now time.Time, i int, o *outage) string {
 		return notConfirmed
 	case o.probing.Awaits(z.ids[i]):
 		return reachesNoRelay
-	case o.linking.Awaits(z.ids[i]):
-		return reachesNoFellow
+	case !o.linking.Reached(z.ids[i], z.ids[i]):
+		return notWritten
 	}
 	return ""
 }

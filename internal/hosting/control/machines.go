@@ -56,18 +56,6 @@ func (d *Client) Blind() bool {
 // hearsMajority reports whether some zone would still be heard after any stop that it can bear.
 func (d *Client) hearsMajority() bool { return slices.ContainsFunc(d.inService, (*zone).mostAreHeard) }
 
-// Partial implements service.Hailer.
-func (d *Client) Partial() bool {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	return !d.hearsEveryMajority()
-}
-
-// hearsEveryMajority is hearsMajority for every zone.
-func (d *Client) hearsEveryMajority() bool {
-	return !slices.ContainsFunc(d.inService, func(z *zone) bool { return !z.mostAreHeard() })
-}
-
 func (z *zone) mostAreHeard() bool {
 	now, heard := time.Now(), 0
 	for i := range z.agents {

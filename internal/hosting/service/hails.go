@@ -42,26 +42,25 @@ type Hailer interface {
 	Hear(w *hail.Word, authentic bool)
 	// Blind reports whether no zone has lately answered through its leader and most of its agents.
 	Blind() bool
-	// Partial reports whether some zone has not.
-	Partial() bool
 }
 
 // hailed is a node's machine, behind the part that answers hails. That sends only to where a peer is known to be.
 type hailed struct {
 	node.Machine
 	node               *Node
+	agent              *Agent
 	nextRebuff         map[node.ID]node.Time
 	watched            watched
 	received, nextCall node.Time
 	firstGap           time.Duration
 }
 
-func (n *Node) hailed(machine node.Machine) *hailed {
+func (n *Node) hailed(work Work) *hailed {
 	gap := firstCall
 	if n.Config.Metered {
 		gap = firstMeteredCall
 	}
-	return &hailed{Machine: machine, node: n, watched: watched{}, nextRebuff: map[node.ID]node.Time{}, received: n.Now(), nextCall: n.Now() + gap, firstGap: gap}
+	return &hailed{Machine: work.Machine, node: n, agent: work.Agent, watched: watched{}, nextRebuff: map[node.ID]node.Time{}, received: n.Now(), nextCall: n.Now() + gap, firstGap: gap}
 }
 
 func (h *hailed) Receive(now node.Time, datagram []byte) {
@@ -75,14 +74,17 @@ func (h *hailed) Receive(now node.Time, datagram []byte) {
 	api, isAPI := h.Machine.(Hailer)
 	switch {
 	case w == nil:
-	case w.Kind != hail.Question && isAPI:
-		api.Hear(w, authentic)
-	case w.Kind != hail.Question && authentic:
-		h.passOn(w)
-	case w.Kind != hail.Question || w.From.Role() != node.RoleOperator:
+	case w.Kind != hail.Question:
+		if authentic {
+			h.passOn(now, w)
+		}
+		if isAPI {
+			api.Hear(w, authentic)
+		}
+	case w.From.Role() != node.RoleOperator:
 	case authentic:
 		h.tell(w.From, &hail.Word{
-			Kind: hail.Answer, Nonce: w.Nonce, Blind: isAPI && api.Blind(), Partial: isAPI && api.Partial(),
+			Kind: hail.Answer, Nonce: w.Nonce, Blind: isAPI && api.Blind(),
 			About: w.About, Obstacle: uint8(h.node.ObstacleTo(w.About)), Contact: h.watch(now, w),
 		})
 	case h.mayRebuff(now, w.From):
@@ -91,8 +93,10 @@ func (h *hailed) Receive(now node.Time, datagram []byte) {
 	}
 }
 
-func (h *hailed) passOn(w *hail.Word) {
-	if to, next := w.Onward(h.node.Config.Node); next != nil && h.isPeer(to) {
+func (h *hailed) passOn(now node.Time, w *hail.Word) {
+	if h.agent != nil && w.Kind == hail.Probe && w.About == h.node.Config.Node {
+		h.agent.tryDisk(now, w)
+	} else if to, next := w.Onward(h.node.Config.Node); next != nil && h.isPeer(to) {
 		h.node.Hail(to, next)
 	}
 }

@@ -140,7 +140,7 @@ func (l *life) start() error {
 	if work.Started != nil {
 		work.Started()
 	}
-	if err := n.Start(n.hailed(work.Machine)); err != nil {
+	if err := n.Start(n.hailed(work)); err != nil {
 		return err
 	}
 	l.log.Info("started", "listen", n.Config.Listen, "plan", n.Config.Plan)

@@ -33,8 +33,8 @@ const (
 	Rebuff
 	// Call is sent unasked, by a node that has long received nothing.
 	Call
-	// Probe goes from an API through an agent to a gateway, and Echo comes back the same way.
-	// The About of each is the end that is neither its sender nor its receiver.
+	// Probe goes from an API through an agent to a gateway or an agent, or through another API to an agent. Echo comes back the same way.
+	// The About of each is the end that is neither its sender nor its receiver. A probe about the agent itself goes to its disk.
 	Probe
 	Echo
 )
@@ -76,8 +76,6 @@ type Word struct {
 	Contact Contact
 	// Blind is set by an API that hears too few of any zone's agents.
 	Blind bool
-	// Partial is set by an API that hears too few of some zone's agents.
-	Partial bool
 	// Version is that of the sender's links, and Build that of its program.
 	Version int
 	Build   []byte
@@ -100,7 +98,7 @@ func (w *Word) Fields(c *codec.Codec) {
 		codec.Fixed(c, k.Print[:])
 	})
 	codec.Whole(c, &w.Contact)
-	codec.Flags(c, &w.Watch, &w.Blind, &w.Partial)
+	codec.Flags(c, &w.Watch, &w.Blind)
 	codec.Whole(c, &w.Version)
 	codec.Bytes(c, &w.Build)
 	codec.Fixed(c, w.Plan[:])
@@ -119,8 +117,14 @@ func (w *Word) Onward(at node.ID) (to node.ID, next *Word) {
 	return 0, nil
 }
 
-func isWay(api, agent, end node.ID) bool {
-	return api.Role() == node.RoleOperator && agent.Role() == node.RoleAgent && (Echoes(end) || end.Role() == node.RoleAgent)
+func isWay(api, through, end node.ID) bool {
+	switch {
+	case api.Role() != node.RoleOperator:
+		return false
+	case through.Role() == node.RoleOperator:
+		return end.Role() == node.RoleAgent
+	}
+	return through.Role() == node.RoleAgent && (Echoes(end) || end.Role() == node.RoleAgent)
 }
 
 // Echoes reports whether a node is a gateway, to which a probe may go.
