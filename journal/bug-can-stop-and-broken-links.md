@@ -8,8 +8,8 @@
 
 **Fix.** After the question, each agent that would stay must reach another, by the probe that already goes to the relays. An API counts only if it hears most agents of every zone.
 
-**Cost.** While any zone is down, no API's machine gets a yes.
+**Cost.** While any zone was down, no API's machine got a yes, until a [later fix](bug-can-stop-goes-by-old-news.md).
 
-**Left.** With five agents, two pairs that are parted from each other still pass for those 12 s.
+**Left.** With five agents, two pairs that are parted from each other passed for those 12 s, until that fix.
 
 **Tests.** `TestCanStopTriesTheLinkBetweenTheAgentsThatStay` and `TestCanStopNeedsAnAPIThatHearsEveryZone`.

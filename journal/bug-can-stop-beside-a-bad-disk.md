@@ -8,6 +8,6 @@
 
 **Fix.** A failed sync is tried again, and counts as a failing record until one works. The loop watches the copier, and counts 10 s in one step as that too.
 
-**Cost.** None on the path of a move. Such a disk shows within about 25 s, and not at once.
+**Cost.** None on the path of a move. Such a disk shows within about 25 s, and `can-stop` now [tries it at once](bug-can-stop-goes-by-old-news.md).
 
 **Tests.** `TestACopierFailsForAsLongAsItCannotSync` and `TestWorkThatHangsOnTheDiskIsSeenUntilItEnds`.

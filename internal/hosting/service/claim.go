@@ -8,6 +8,8 @@ import (
 	"syscall"
 
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
+	"github.com/epochrelay/epochrelay/internal/hosting/record"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
 
 // claimRelay keeps a relay's gateway and its commissioning from running at once on one machine. A port cannot,
@@ -26,4 +28,23 @@ func claimRelay(c *Config) (io.Closer, error) {
 		return nil, fmt.Errorf("%s is running already, or its relay is being commissioned", c.Node)
 	}
 	return claim, err
+}
+
+// couldClaim tries for the relay and the numbers that a running node would need on another configuration.
+func (n *Node) couldClaim(c *Config) error {
+	if c.Node.Role() == node.RoleAgent {
+		known, _ := record.ReadMembers(c.Data) // a damaged list stops no start
+		if ownerOf(c, c.Deployment).Disowns(known.Label) {
+			return nil // the folder would be set aside
+		}
+		return checkNumbers(c, known)
+	}
+	if next, _ := resolveIn(host.OrLinux(c.World), c.Listen); n.life.claim != nil && next == n.addresses.listen {
+		return nil // it has that claim itself
+	}
+	claim, err := claimRelay(c)
+	if claim == nil {
+		return err
+	}
+	return claim.Close()
 }

@@ -235,7 +235,7 @@ func (n *Node) couldRestart(c *Config) error {
 	_, badKey := n.keys.ownKey(c)
 	_, badPlan := parseDigest(c.Plan)
 	known, path, _ := readTurns(c) // a list that cannot be read stops no start
-	return cmp.Or(badKey, badPlan, known.admit(c, path), staysWithdrawn(c))
+	return cmp.Or(badKey, badPlan, known.admit(c, path), staysWithdrawn(c), n.couldClaim(c))
 }
 
 // couldListen binds a new address for a moment.

@@ -24,9 +24,9 @@ func namesOf(c *Config) map[node.ID]string {
 	return names
 }
 
-// claimNumbers refuses a data folder in which numbers stand for other things. Its holds would
+// checkNumbers refuses a data folder in which numbers stand for other things. Its holds would
 // pass to other equipment.
-func claimNumbers(c *Config, known record.Members) error {
+func checkNumbers(c *Config, known record.Members) error {
 	names := namesOf(c)
 	for _, id := range slices.Sorted(maps.Keys(known.Names)) {
 		if name, has := names[id]; has && name != known.Names[id] || !has && id.Role() == node.RoleAgent {
@@ -34,6 +34,15 @@ func claimNumbers(c *Config, known record.Members) error {
 				c.Data, id, known.Names[id], name)
 		}
 	}
+	return nil
+}
+
+// claimNumbers is checkNumbers, and then lists any that are new.
+func claimNumbers(c *Config, known record.Members) error {
+	if err := checkNumbers(c, known); err != nil {
+		return err
+	}
+	names := namesOf(c)
 	label := replica.Label{Deployment: cmp.Or(c.Deployment, known.Deployment), Feeder: c.Zone.Name}
 	if maps.Copy(names, known.Names); len(names) == len(known.Names) && label == known.Label && known.Sum != 0 {
 		return nil

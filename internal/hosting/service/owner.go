@@ -35,9 +35,13 @@ func (a *Agent) relabel() {
 }
 
 func (a *Agent) ownerByKeys() replica.Owner {
-	c, key := a.node.Config, a.node.keys.public
-	label := replica.Label{Deployment: a.node.keys.deployment, Feeder: c.Zone.Name, Key: KeyLabel(key), Moves: a.node.keys.moves}
-	return replica.Owner{Label: label, Upgraded: c.Upgraded}
+	owner := ownerOf(a.node.Config, a.node.keys.deployment)
+	owner.Key, owner.Moves = KeyLabel(a.node.keys.public), a.node.keys.moves
+	return owner
+}
+
+func ownerOf(c *Config, deployment string) replica.Owner {
+	return replica.Owner{Label: replica.Label{Deployment: deployment, Feeder: c.Zone.Name}, Upgraded: c.Upgraded}
 }
 
 // KeyLabel is how an agent's stored state names its key.
