@@ -27,7 +27,7 @@ func newKeys() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			nodes, err := d.Select(args[1:])
+			nodes, err := d.SelectExposed(args[1:])
 			if err != nil {
 				return err
 			}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"reflect"
 	"strings"
 	"text/tabwriter"
 
@@ -33,19 +34,12 @@ func newUsers() *cobra.Command {
 	var role, out string
 	var zones []string
 	add := usersCommand("add DIR NAME", "Add a person, and write their token", func(cmd *cobra.Command, d *deploy.Deployment, name string) error {
-		u := users.User{Name: name, Role: users.Role(role), Zones: zones}
-		if err := u.Check(); err != nil {
-			return err
-		}
-		return issueToken(cmd, cmp.Or(out, name+".token"), func(token users.Hash) error {
-			u.Token = token
-			return d.AddUser(u)
-		})
+		return addUser(cmd, d, users.User{Name: name, Role: users.Role(role), Zones: zones}, cmp.Or(out, name+".token"))
 	})
 	add.Flags().StringVar(&role, "role", "", "reader, operator or supervisor")
 	add.Flags().StringSliceVar(&zones, "zones", nil, "the `feeders` in which they may give orders: names, or patterns such as 'N*' or '*'")
 	renew := usersCommand("renew DIR NAME", "Write a new token for a person, and revoke their old one", func(cmd *cobra.Command, d *deploy.Deployment, name string) error {
-		return issueToken(cmd, cmp.Or(out, name+".token"), func(token users.Hash) error { return d.RenewUser(name, token) })
+		return issueToken(cmd, d, name, cmp.Or(out, name+".token"), func(token users.Hash) error { return d.RenewUser(name, token) })
 	})
 	for _, issuing := range []*cobra.Command{add, renew} {
 		issuing.Flags().StringVar(&out, "out", "", "a new `file` for the token (default NAME.token)")
@@ -57,7 +51,7 @@ func newUsers() *cobra.Command {
 // usersCommand makes a subcommand that takes the arguments in its use. Its last is the name.
 func usersCommand(use, short string, run func(*cobra.Command, *deploy.Deployment, string) error) *cobra.Command {
 	return &cobra.Command{Use: use, Short: short, Args: cobra.ExactArgs(strings.Count(use, " ")), RunE: func(cmd *cobra.Command, args []string) error {
-		d, err := deploy.Open(args[0])
+		d, err := deploy.Resume(args[0])
 		if err != nil {
 			return err
 		}
@@ -72,20 +66,50 @@ func usersError(err error) error {
 	return deployError(err)
 }
 
-// issueToken writes a token before it is listed, since only its hash is kept.
-func issueToken(cmd *cobra.Command, file string, list func(users.Hash) error) error {
-	if _, err := os.Lstat(file); err == nil {
-		return fmt.Errorf("%s is there already: name a new file for the token with --out", file)
-	}
-	text := api.NewToken()
-	if err := files.Replace(file, text, files.Secret); err != nil {
+func addUser(cmd *cobra.Command, d *deploy.Deployment, u users.User, file string) error {
+	if err := u.Check(); err != nil {
 		return err
 	}
-	if err := list(users.HashOf(strings.TrimSpace(string(text)))); err != nil {
+	u.Token = users.HashOf(tokenIn(file))
+	people, _ := d.Users() // adding will show the failure
+	if i := people.Index(u.Name); i >= 0 && reflect.DeepEqual(people[i], u) {
+		printToken(cmd, file)
+		return nil
+	}
+	return issueToken(cmd, d, u.Name, file, func(token users.Hash) error {
+		u.Token = token
+		return d.AddUser(u)
+	})
+}
+
+// tokenIn is empty unless an output file has one already.
+func tokenIn(file string) string {
+	if info, err := os.Lstat(file); err != nil || !info.Mode().IsRegular() {
+		return ""
+	}
+	defer files.Release(file)
+	token, _ := api.ReadToken(file)
+	return token
+}
+
+// issueToken writes a token before it is listed, since only its hash is kept.
+func issueToken(cmd *cobra.Command, d *deploy.Deployment, name, file string, list func(users.Hash) error) error {
+	if _, err := os.Lstat(file); err == nil && !d.NeverListed(tokenIn(file), name) {
+		return fmt.Errorf("%s is there already: name a new file for the token with --out", file)
+	}
+	token := users.NewToken(d.Deployment, name)
+	if err := files.Replace(file, []byte(token+"\n"), files.Secret); err != nil {
+		return err
+	}
+	if err := list(users.HashOf(token)); err != nil {
 		return usersError(errors.Join(err, os.Remove(file)))
 	}
-	fmt.Fprintf(cmd.OutOrStdout(), "The token is in %s, and nowhere else. %s\n", file, reloadAPIs)
+	printToken(cmd, file)
 	return nil
+}
+
+func printToken(cmd *cobra.Command, file string) {
+	fmt.Fprintf(cmd.OutOrStdout(), "The token is in %s, and nowhere else. %s\n", file, reloadAPIs)
 }
 
 func removeUser(cmd *cobra.Command, d *deploy.Deployment, name string) error {

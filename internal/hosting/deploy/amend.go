@@ -86,5 +86,6 @@ func (d *Deployment) repopulate(machines map[string][]node.ID) error {
 		_, stays := slices.BinarySearch(staying, id)
 		return stays
 	})
+	d.noteDepartures(&before, gone)
 	return errors.Join(d.giveUp(gone, next, old, inUse), d.populate(&before))
 }

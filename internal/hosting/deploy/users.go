@@ -11,6 +11,7 @@ import (
 	"github.com/epochrelay/epochrelay/internal/hosting/service"
 	"github.com/epochrelay/epochrelay/internal/hosting/users"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
 
 // The deployment keeps the list of people, and each API's folder has a copy. Like a revocation, a change to it waits for no rollout.
@@ -57,6 +58,16 @@ func (d *Deployment) AddUser(u users.User) error {
 		}
 		return append(people, u), d.checkZones(u.Zones)
 	})
+}
+
+// NeverListed reports whether a token was made for a person, by a command that ended before it had listed it.
+func (d *Deployment) NeverListed(token, name string) bool {
+	people, err := d.Users()
+	revoked, revokedErr := d.revoked()
+	hash := users.HashOf(token)
+	listed := slices.ContainsFunc(people, func(u users.User) bool { return u.Token == hash })
+	dropped := slices.ContainsFunc(d.APIs(), func(id node.ID) bool { return slices.Contains(revoked[id], hash.Print()) })
+	return errors.Join(err, revokedErr) == nil && users.MadeFor(token, d.Deployment, name) && !listed && !dropped
 }
 
 // UserError is a request about people that cannot be met.
