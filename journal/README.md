@@ -216,6 +216,7 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 | [The zone counted on a relay that was bypassed, or on the wrong group](bug-bypass-counted-on.md) | `TestABypassOutlivesItsLog`, `TestABypassThatIsRememberedIsAskedAboutThoughAnotherRelayIsNamed`, `TestARelayStaysOutAfterAReinstateHasFailed`, `TestAnElectionDoesNotForgetThatAPersonHasARelay`, `TestReinstateSetsARelayThatWasNeverDeclaredOut`, `TestTheWordThatARelayIsInServiceOutlastsItsLeader` |
 | [`can-stop` said yes beside a broken link](bug-can-stop-and-broken-links.md) | `TestCanStopNeedsAnAPIThatHearsEveryZone`, `TestCanStopTriesTheLinkBetweenTheAgentsThatStay` |
 | [`can-stop` counted a follower whose disk hung or failed every sync](bug-can-stop-beside-a-bad-disk.md) | `TestACopierFailsForAsLongAsItCannotSync`, `TestWorkThatHangsOnTheDiskIsSeenUntilItEnds` |
+| [`can-stop` went by what it had heard before the question](bug-can-stop-goes-by-old-news.md) |  |
 | [An old cancelling ended a fast trip under `lost-log`](bug-cancelling-passed-on-under-lost-log.md) | `TestACancellingInAnotherZonesLogWaitsForLostLogToBeReleased`, `TestUnderLostLogOnlyAPersonCancels` |
 | [A confirmed cancelling was undone by another API](bug-cancelling-undone-by-another-api.md) | `TestARestoredOrderThatWasCancelledEndsOnceLostLogIsReleased`, `TestNoTimingOfACutUndoesAConfirmedCancelling` |
 | [An agent's catch-up deposed its leader](bug-catch-up-fills-the-link.md) | `TestACopyLeavesRoomBehindAShaperThatLetsABurstThrough` |
@@ -394,6 +395,7 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 | [`scripts/real-clock` seemed to hang](bug-real-clock-seems-to-hang.md) |  |
 | [One overtaken datagram left a restarting inverter counted at its cap](bug-recanting-is-overtaken.md) |  |
 | [A feeder went on reclosing beside a person](bug-reclosing-beside-a-person.md) | `TestReclosingStopsBesideAPerson` |
+| [A lease that did not end kept a feeder reclosing](bug-reclosing-beside-an-endless-lease.md) |  |
 | [`RecordBehind` ended before a new agent had the older days](bug-record-behind-ends-early.md) | `TestACopyThatIsSetAsideForAnEmptyOneIsFetchedInTheSameWalk`, `TestANewAgentIsBehindUntilItHasWhatNoOriginalHas`, `TestAnAgentOnANewDiskIsNeverShownAsSoundWithoutTheRecord`, `TestAnAgentThatHasYetToCompareItsRecordSaysSoWithinFiveSeconds` |
 | [The record was lost with a minority of disks](bug-record-copies-lag.md) | `TestACopyLeavesRoomForHeartbeatsOnANarrowLink`, `TestALostDiskCostsTheRecordTenSecondsOnABadLink`, `TestAPeerOfAnotherVersionIsRefusedByNameAndAForgeryIsNot`, `TestEveryAgentComesToHoldEachFile`, `TestTheRecordOutlivesEveryMachineIfTheyGoInTurn` |
 | [The record reached past the lines that a full disk had dropped](bug-record-reaches-past-dropped-lines.md) | `TestFailingDiskLosesABoundedSpanAndSaysSo`, `TestWhatADiskHasDroppedIsNotTakenForNoChange` |
@@ -406,6 +408,7 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 | [A refused transfer freed itself once its zone was gone](bug-refused-transfer-frees-itself.md) | `TestARefusalOfATransferWhoseNodeHasRestartedOutlastsItsZone` |
 | [A release promised a move that could not come](bug-release-promises-a-move.md) | `TestAReleaseSaysThatABypassedRelayStays`, `TestAReleaseSaysThatItsRelayStaysWhileTheModeIsUnknown` |
 | [Released relays stayed below a tie's base](bug-released-below-a-ties-base.md) | `TestAFeederLeavesAFireDayTieFromNormalsGroupsUnderAnIsland`, `TestAReleasedRelayGoesByABaseThatIsRuledOut` |
+| [A reload stopped a node before it found that it could not start](bug-reload-claims-late.md) | `TestANodeIsNotStoppedForARelayThatAnotherHas`, `TestAnAgentIsNotStoppedForAnotherPlansNumbers` |
 | [A reload ignored `record_days`](bug-reload-ignores-record-days.md) | `TestAReloadTakesANewNumberOfDaysToKeep` |
 | [A removed feeder never had `RecordBehind`](bug-removed-feeder-record-unwatched.md) | `TestARemovedFeedersRecordIsWatched` |
 | [A new import crossed or doubled renamed sites](bug-renamed-sites-are-crossed.md) | `TestARenamedSiteFollowsItsOwnOrIsRefused`, `TestARenamedSiteKeepsItsEditsUnlessItMayBeAnother`, `TestAnUpgradeKeepsNoRenamedSiteThatTheModelHasRemoved` |
@@ -466,6 +469,7 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 | [A tie closed in fast trip through a relay that reclosed](bug-tie-from-a-partial-fast-trip.md) | `TestATieFromFastTripNeedsTheRelaysOfThatTooToBeHeard` |
 | [A tie made a feeder in `fast-trip-head` reclose](bug-tie-from-fast-trip-head.md) | `TestATieThatIsClosedByHandMakesNoFeederInFastTripHeadReclose` |
 | [A timed end restored reclosing on a held feeder](bug-timed-end-on-a-held-feeder.md) | `TestAHoldCallsBackNoOrderOfAnEarlierDay`, `TestAHoldCallsBackTheOrderThatWonThoughAnotherEndedLast` |
+| [Revoking a machine spared the secrets of nodes that had left it](bug-tokens-left-behind.md) | `TestRevokingAMachineEndsTheTokensOfAnAPIThatHasLeftIt` |
 | [An event was told twice, or an order never](bug-told-twice-or-never.md) | `TestAnOrderIsLoggedBeforeItsAnswer`, `TestSwitchesAreToldOnceThoughAnOrderWaited` |
 | [A tie closed with no new order after 8 s unread](bug-travel-excuses-an-outage.md) | `TestOnlyTravelThatIsSeenExcusesAnOpeningThatShowsLate` |
 | [Proven relays that trip on load or inrush](bug-trips-on-load-and-inrush.md) | `TestEveryStateOfASmallGridIsProven` |
@@ -483,6 +487,7 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 | [The upgrade's `deploy` refused the grid that was planned](bug-upgrade-refuses-the-planned-grid.md) | `TestAnUpgradeKeepsTheGridThatAnEarlierReleaseGenerated`, `TestAnUpgradeRefusesTheTrueGridIfTheOldProofWasFalse` |
 | [A leader made way for a follower with no field](bug-useless-heir.md) | `TestALeaderMakesWayOnlyForTheFollowerThatDoesBetter`, `TestALeaderNamesAnotherHeirIfOneCannotWin`, `TestAnHeirThatHasJustMadeWayItselfIsElected` |
 | [A leader that could do no work stayed](bug-useless-leader.md) |  |
+| [An interrupted `users add` could not be given again](bug-users-add-not-repeatable.md) | `TestAnInterruptedUsersAddCanBeGivenAgain` |
 | [Wrong verdicts on faults](bug-verdicts-on-faults.md) | `TestAnIslandExcusesNoFaultThatTheGridFeeds` |
 | [`verify` cleared the alarm of a plan with ordered pairs](bug-verify-clears-the-alarm-on-ordered-pairs.md) | `TestVerifyLeavesTheAlarmOnOrderedPairsUntilTheyAreAccepted` |
 | [`verify` refused `plan`'s own table for an island](bug-verify-island-bridges.md) | `TestVerifyCrossesTheBridgesOfALiveIsland` |

@@ -16,6 +16,9 @@ func asideChecks() []check {
 		{one, "WITHOUT=NO_CROSSING_IN_SILENCE", "Recloses"},
 		{one, "WITHOUT=ASIDE_BESIDE_A_PERSON", "Recloses"},
 		{one, "WITHOUT=ONLY_ASIDE_BESIDE_A_PERSON", unproven},
+		{one, "WITHOUT=ASIDE_BESIDE_A_LEASE", "Recloses"},
+		{one, "WITHOUT=ONLY_ASIDE_BESIDE_A_LEASE", unproven},
+		{one, "WITHOUT=BACK_BESIDE_A_LEASE", stuck},
 		{countdown, "WITHOUT=COUNTDOWN_ENDS_LEASES", unproven},
 		{countdown, "WITHOUT=PROPOSAL_ENDS_LEASES", unproven},
 

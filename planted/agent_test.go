@@ -9,7 +9,7 @@ var (
 	permitWithoutStamp  = change{"zone", " || !s.Usable.Set {\n\t\t\tcontinue", " {\n\t\t\tcontinue"}
 	leaseWithoutPass    = change{"zone", "logged := relay.pass != 0 && relay.pass == le.desk.pass(r)", "logged := true"}
 	resumeAsClosed      = change{"zone", "if m.Phase == node.Closed {", "if true {"}
-	changeUnderLeases   = change{"zone", " && mo.leases.ended(now) && mo.people.allowEntering", " && mo.people.allowEntering"}
+	changeUnderLeases   = change{"zone", "return ended && (!h.stands()", "return (!h.stands()"}
 	moveUnlocked        = change{"zone", " && (mo.switches.locked || !mo.zone.Modes[goal-1].Isolated)", ""}
 	permitWhileOpen     = change{"zone", " && sw.modes.phase == node.Closed && s.wants()", " && s.wants()"}
 	leaveUnderPermit    = change{"zone", "if !mo.switches.away {", "if true {"}

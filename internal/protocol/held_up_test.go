@@ -6,20 +6,21 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/epochrelay/epochrelay/internal/files/bugtest"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
-	"github.com/epochrelay/epochrelay/internal/protocol/node"
-	"github.com/epochrelay/epochrelay/internal/testbed/model"
 )
+
+func withTwoSideSteps() *plan.Plan {
+	p := withASideStep()
+	p.Zones[0].Modes[0].Moves = []plan.Move{{Relay: 1, To: 4}, {Relay: 2, To: 4}, {Relay: 0, To: 4, After: []int{0, 1}}}
+	p.Zones[0].Modes[0].SideSteps = []plan.SideStep{{Relay: 0, To: aside}, {Relay: 1, To: aside}}
+	return p
+}
 
 // While a person has a relay, the other reclosers take their side steps and no other move is made. They stay aside until that relay is back.
 //
 //reference:operations Modes
 func TestReclosingStopsBesideAPerson(t *testing.T) {
-	p := withASideStep()
-	p.Zones[0].Modes[0].Moves = []plan.Move{{Relay: 1, To: 4}, {Relay: 2, To: 4}, {Relay: 0, To: 4, After: []int{0, 1}}}
-	p.Zones[0].Modes[0].SideSteps = []plan.SideStep{{Relay: 0, To: aside}, {Relay: 1, To: aside}}
-	w := worldOf(p)
+	w := worldOf(withTwoSideSteps())
 	w.play(t, "panel-5 r0.2; run 1s; order fast-trip; run 1s")
 	require.Equal(t, []plan.Group{aside, aside, 5}, w.groups())
 	w.play(t, "kill leader; run 1s; order normal")
@@ -50,13 +51,4 @@ func TestElectionsDoNotStartTheWaitForASideStepAfresh(t *testing.T) {
 		w.electEvery(term, func() bool { return w.groups()[0] == aside || w.now > due })
 		require.Equal(t, []plan.Group{aside, 3, 3}, w.groups(), "with terms of %v", term)
 	}
-}
-
-func TestReclosingStopsBesideALeaseThatDoesNotEnd(t *testing.T) {
-	bugtest.Open(t, "the head recloses")
-	w := worldOf(withASideStep())
-	w.play(t, "output 0; run 5s")
-	w.members[node.Relay(0, 2)].device.Fail(model.Failures{NeverFallsBack: true, Writes: "refused"})
-	w.play(t, "output 900; run 10s; cut r0.2; kill leader; run 1s; order fast-trip; run 15s")
-	require.EqualValues(t, aside, w.groups()[0], "the head recloses")
 }

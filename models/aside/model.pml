@@ -1,5 +1,5 @@
 /* Side steps: protocol/switching/change.go, and aside.go in protocol/zone. The head waits for the tail, and has a side step.
- * The tail may fall silent, or be taken by a person, for good. With one leader, its last two grants to a relay may both be on their way. */
+ * The tail may fall silent, be taken by a person, or fail to leave a leased group, for good. With one leader, its last two grants to a relay may both be on their way. */
 
 #include "../common.pml"
 
@@ -16,6 +16,9 @@
 #define NO_CROSSING_IN_SILENCE 6
 #define ASIDE_BESIDE_A_PERSON 7
 #define ONLY_ASIDE_BESIDE_A_PERSON 8
+#define ASIDE_BESIDE_A_LEASE 9
+#define ONLY_ASIDE_BESIDE_A_LEASE 10
+#define BACK_BESIDE_A_LEASE 11
 
 /* Situations. */
 #define PASSES_BY 1
@@ -57,7 +60,7 @@ byte phase[TERMS], elected = 1;
 byte place[2], follows[2];
 byte told[2]; /* a step plus 1, in an answer to the newest grant */
 byte ordered;
-bit silent, manned;
+bit silent, manned, lingers = 1;
 
 /* Scratch, zero between steps. */
 byte l, n, what, i;
@@ -66,7 +69,8 @@ bit held;
 #define REACHABLE (n == HEAD || !silent)
 #define TAIL_IS_THERE (KNOWN(TAIL).least == 1)
 #define PEOPLE_ALLOW (!manned || n == HEAD && RULE(ASIDE_BESIDE_A_PERSON) && (what == ASIDE || !RULE(ONLY_ASIDE_BESIDE_A_PERSON)))
-#define WANTED (ordered == THIS || ordered == ANOTHER && (phase[l] == NORMAL || (silent || manned) && RULE(NO_CROSSING_IN_SILENCE)))
+#define LEASES_ALLOW (!lingers || n == HEAD && what == ASIDE || !RULE(ONLY_ASIDE_BESIDE_A_LEASE))
+#define WANTED (ordered == THIS || ordered == ANOTHER && (phase[l] == NORMAL || (silent || manned || lingers) && RULE(NO_CROSSING_IN_SILENCE)))
 
 inline send(content) {
 	when(TERMS == 1 && KNOWN(n).grant > ASK, KNOWN(n).older = KNOWN(n).grant);
@@ -78,8 +82,8 @@ inline forward() {
 	what = AT(n) + 1;
 	when(n == HEAD && what == ASIDE && KNOWN(n).most != ASIDE && !(KNOWN(n).most == 0 && held && RULE(ASIDE_WHEN_HELD) && (manned || !TAIL_IS_THERE)), what = 2);
 	if
-	:: (n == TAIL || TAIL_IS_THERE || what == ASIDE && RULE(ASIDE_WAITS_FOR_NOBODY) || AT(n) == 0 && !RULE(PASSING_WAITS)) && PEOPLE_ALLOW ->
-		require(!manned || what == ASIDE, Unproven);
+	:: (n == TAIL || TAIL_IS_THERE || what == ASIDE && RULE(ASIDE_WAITS_FOR_NOBODY) || AT(n) == 0 && !RULE(PASSING_WAITS)) && PEOPLE_ALLOW && LEASES_ALLOW ->
+		require(!manned && !lingers || n == HEAD && what == ASIDE, Unproven);
 		send(MOVE(AT(n), what));
 		KNOWN(n).most = MAX(KNOWN(n).most, (RULE(COUNT_THE_PASSING) -> what : AT(n) + 1))
 	:: else -> send(ASK)
@@ -89,7 +93,7 @@ inline forward() {
 inline turnToRelay() {
 	if
 	:: KNOWN(n).sure && phase[l] == ENTERING && AT(n) < LAST(n) && KNOWN(n).least == AT(n) -> forward()
-	:: !manned && KNOWN(n).sure > 1 && phase[l] == LEAVING && KNOWN(n).most == AT(n) && (n == HEAD -> AT(n) != ASIDE || RULE(BACK_FROM_ASIDE) : KNOWN(HEAD).most < 2) ->
+	:: !manned && (!lingers || RULE(BACK_BESIDE_A_LEASE)) && KNOWN(n).sure > 1 && phase[l] == LEAVING && KNOWN(n).most == AT(n) && (n == HEAD -> AT(n) != ASIDE || RULE(BACK_FROM_ASIDE) : KNOWN(HEAD).most < 2) ->
 		send(MOVE(AT(n), 0)); KNOWN(n).least = 0
 	:: else -> send(ASK)
 	fi
@@ -119,7 +123,7 @@ inline hear() { when(told[n] && follows[n] == l, KNOWN(n).sure = told[n]; KNOWN(
 
 inline steer() {
 	if
-	:: WANTED && (phase[l] == NORMAL || phase[l] == LEAVING) -> when(phase[l] == NORMAL, ordered = THIS); phase[l] = ENTERING
+	:: WANTED && (phase[l] == NORMAL && (!lingers || RULE(ASIDE_BESIDE_A_LEASE)) || phase[l] == LEAVING) -> when(phase[l] == NORMAL, ordered = THIS); phase[l] = ENTERING
 	:: WANTED && phase[l] == ENTERING && KNOWN(HEAD).least == 2 && TAIL_IS_THERE -> phase[l] = ENTERED
 	:: !WANTED && (phase[l] == ENTERING || phase[l] == ENTERED) -> phase[l] = LEAVING
 	:: !WANTED && phase[l] == LEAVING && KNOWN(HEAD).most == 0 && KNOWN(TAIL).most == 0 -> phase[l] = NORMAL
@@ -136,7 +140,7 @@ inline elect() {
 
 /* The newest leader does all that it can, and nothing is lost. */
 inline settle() {
-	held = silent || manned;
+	held = silent || manned || lingers;
 	for (i : 1 .. 10) {
 		steer();
 		for (n : HEAD .. TAIL) { turnToRelay(); take(KNOWN(n).grant, 1); answer(); hear() }
@@ -159,6 +163,7 @@ active proctype world() {
 		:: true -> hear()
 		:: choose(ordered, NOTHING, ANOTHER)
 		:: !manned -> silent = 1
+		:: !silent -> lingers = 0
 		:: !silent && TERMS == 1 -> manned = 1
 		:: l == 1 -> l = 0; take(KNOWN(n).grant, 0)
 		:: true -> steer()

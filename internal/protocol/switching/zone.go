@@ -148,7 +148,8 @@ func (z *Zone) Answered(r int, report *wire.RelayReport, m *link.Message) {
 		// No lease binds a person or another mode. Its backups make ready for its default, and nothing waits for it.
 		relay.on = relay.fallback
 	}
-	relay.may, relay.stuck = span{relay.on, relay.on}, report.WatchdogFailed
+	// A node that restarts may forget its doubt.
+	relay.may, relay.stuck = span{relay.on, relay.on}, report.WatchdogFailed || relay.stuck && relay.on < relay.fallback
 	relay.unanswered = slices.DeleteFunc(relay.unanswered, func(g grant) bool { return g.number <= report.Answered })
 	for _, g := range relay.unanswered {
 		relay.may, relay.latest = relay.may.with(g.groups), max(relay.latest, g.latest)

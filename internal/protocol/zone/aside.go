@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
 
@@ -30,28 +29,10 @@ func (mo *modes) watchHoldUp(now node.Time) {
 	if !outlasted && !mo.reached(now, mo.phased+heldBySilence) {
 		return
 	}
-	manned := mo.people.anyLocal()
-	mo.change.SetHalted(manned)
+	halted := halt{mo}.stands()
+	mo.change.SetHalted(halted)
 	stuck := slices.ContainsFunc(mo.awaited(), func(r int) bool { return mo.leases.relays[r].lost || mo.leases.relays[r].report.Unwritable })
-	if stuck || manned || outlasted || mo.reached(now, mo.phased+heldAnyway) {
+	if stuck || halted || outlasted || mo.reached(now, mo.phased+heldAnyway) {
 		mo.change.SetHeldUp(true)
 	}
-}
-
-// allow reports whether people leave a relay free to take a step of the open change. Beside them, it may only stop reclosing.
-func (pe *people) allow(r int, to plan.Group) bool {
-	return !pe.anyLocal() || pe.modes.phase == node.Entering && to == pe.zone.OneShotStep(pe.modes.in, r)
-}
-
-// allowEntering reports whether they leave the zone any step towards a mode.
-func (pe *people) allowEntering(mode int) bool {
-	if !pe.anyLocal() {
-		return true
-	}
-	for r := range pe.at {
-		if !pe.have(r) && pe.zone.OneShotStep(mode, r) != plan.Inactive {
-			return true
-		}
-	}
-	return false
 }

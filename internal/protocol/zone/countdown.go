@@ -61,6 +61,10 @@ func (c *countdowns) onDefault(r int) node.Time {
 	return min(at, c.end(c.inherited.Leases))
 }
 
+func (c *countdowns) leaseEnded(now node.Time, r int) bool {
+	return c.modes.isOut(r) || c.modes.reached(now, c.onDefault(r))
+}
+
 // next is what an entry that is proposed now says.
 func (c *countdowns) next(now node.Time) (next ledger.Countdowns) {
 	mo := c.modes
@@ -68,7 +72,8 @@ func (c *countdowns) next(now node.Time) (next ledger.Countdowns) {
 	if c.awaitsLeases() && (c.ordered || silence || mo.log.saved.Countdowns.Leases.Set) {
 		var last node.Time
 		for r := range mo.leases.relays {
-			if !mo.isOut(r) {
+			// The primaries of a relay that cannot fall back need their leases.
+			if passedBy := (halt{mo}).endless(r) && len(mo.leases.relays[r].pairs) == 0; !mo.isOut(r) && !passedBy {
 				last = max(last, c.onDefault(r))
 			}
 		}

@@ -78,5 +78,5 @@ func (c crossing) barredBy(r int) bool {
 	}
 	unread := mo.phase != node.Leaving && (mo.leases.unseen(r) || relay.report.Answered < mo.words[r].sinceOrder)
 	stuck := relay.lost || mo.people.have(r) || relay.report.Unwritable || mo.words[r].balks >= mostBalks
-	return (stuck || unread) && (mo.mustMove(r, mo.in) || mo.mustMove(r, goal))
+	return halt{mo}.lingers(r) || (stuck || unread) && (mo.mustMove(r, mo.in) || mo.mustMove(r, goal))
 }

@@ -175,7 +175,7 @@ func (le *leases) number(now node.Time, r int, o offer) *wire.Grant {
 	relay := &le.relays[r]
 	node.Assert(o.lease == 0 || relay.Usable.Set, "a lease counts from a stamp that a majority has confirmed")
 	node.Assert(o.lease == 0 || le.modes.in == 0 && !le.modes.unknown(), "a lease is granted only in normal")
-	node.Assert(!o.step || le.modes.phase != node.Closed && le.people.allow(r, o.group), "a step needs an open change, and changes no curve beside a person")
+	node.Assert(!o.step || le.modes.phase != node.Closed && halt{le.modes}.allows(r, o.group), "a step needs an open change, and changes no curve while that is halted")
 	relay.number++
 	relay.sent, relay.toldOut = now, le.log.saved.Modes.Out
 	grant := &wire.Grant{Term: le.term, Number: relay.number, Out: le.log.saved.Modes.Out, Unknown: le.log.saved.Modes.Unknown}

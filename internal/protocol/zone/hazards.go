@@ -5,7 +5,6 @@ import (
 
 	"github.com/epochrelay/epochrelay/internal/protocol/device"
 	"github.com/epochrelay/epochrelay/internal/protocol/ledger"
-	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
 
 // What a relay's node has said against a step is logged, since the next leader may never hear that node.
@@ -36,7 +35,7 @@ func (hz hazards) logged() (all []ledger.Hazard) {
 		if relay.fenced {
 			all = append(all, hz.of(r, ledger.Fence))
 		}
-		if le.known.OnDefault(r) == node.Never {
+		if (halt{le.modes}).endless(r) {
 			all = append(all, hz.of(r, ledger.EndlessLease))
 		}
 	}

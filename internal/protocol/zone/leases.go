@@ -301,7 +301,7 @@ func (le *leases) leasing() bool {
 func (le *leases) ended(now node.Time) bool {
 	ended := true
 	for r := range le.relays {
-		ended = (le.modes.isOut(r) || le.reached(now, le.modes.countdowns.onDefault(r))) && ended
+		ended = le.modes.countdowns.leaseEnded(now, r) && ended
 	}
 	return ended
 }
@@ -322,7 +322,7 @@ func (le *leases) only(r int, group plan.Group) bool {
 	case le.people.at[r].holder == astray || le.modes.unknown() || le.modes.isOut(r):
 		return false
 	case le.modes.change != nil:
-		return le.modes.change.Only(r, group)
+		return le.modes.change.Only(r, group) && !halt{le.modes}.endless(r)
 	}
 	return le.known.Only(r, group)
 }

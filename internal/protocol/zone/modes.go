@@ -8,7 +8,6 @@ import (
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/protocol/switching"
-	"github.com/epochrelay/epochrelay/internal/protocol/wire"
 )
 
 // modes takes the zone from one mode to another, with or without a bypassed relay, and finds the mode of a new log.
@@ -234,7 +233,7 @@ func (mo *modes) steer(now node.Time) {
 	case mo.in == 0 || onward:
 		// No relay leaves normal's defaults while another has a lease, or a switch could close where the mode does not cover it.
 		bound := goal != 0 && mo.mayEnter(goal) && (!mo.switches.away || mo.switches.serving())
-		ready := bound && mo.leases.ended(now) && mo.people.allowEntering(goal)
+		ready := bound && halt{mo}.allowsEntering(now, goal)
 		if ready && (mo.switches.locked || !mo.zone.Modes[goal-1].Isolated) {
 			mo.in, mo.phase = goal, node.Entering
 			mo.change = mo.newChange(goal).Closed(switching.Back)
@@ -279,7 +278,7 @@ func (mo *modes) certified(now node.Time, before node.Modes) {
 // awaited lists the relays that are not known to be at the end of an open change.
 func (mo *modes) awaited() (relays []int) {
 	for r := range mo.leases.relays {
-		if !mo.change.Arrived(r, mo.direction()) {
+		if !mo.change.Arrived(r, mo.direction()) || (halt{mo}).awaits(r) {
 			relays = append(relays, r)
 		}
 	}
@@ -329,7 +328,7 @@ func (mo *modes) stepUnder(r int, c *node.Certificate, phase node.Phase) offer {
 	case relay.lost: // a move that is never answered would keep the others from going back, and a section from closing again
 	case mo.phase == node.Closed || mo.phase != phase:
 	case crossing{mo}.haltedOn(r) != plan.Inactive:
-	case target == mo.change.Next(r, mo.direction()) && mo.change.MayMove(r, mo.direction()) && mo.people.allow(r, target):
+	case target == mo.change.Next(r, mo.direction()) && mo.change.MayMove(r, mo.direction()) && halt{mo}.allows(r, target):
 		return offer{group: target, from: relay.report.Group, step: true, epoch: c.Epoch}
 	}
 	return offer{}
@@ -346,8 +345,8 @@ func (mo *modes) awaitReadings() {
 func (mo *modes) noteStep(r int, number uint64) { mo.change.Granted(r, number, mo.direction()) }
 
 // hearStep takes in a relay's group, and reports whether the change can have put it there.
-func (mo *modes) hearStep(r int, report *wire.RelayReport) bool {
-	return mo.change.Answered(r, report.Answered, report.Group)
+func (mo *modes) hearStep(r int, answered uint64, group plan.Group) bool {
+	return mo.change.Answered(r, answered, group)
 }
 
 // allow has an open change allow for a grant that is none of its steps.

@@ -251,8 +251,10 @@ func (pe *people) expects(r int, report *wire.RelayReport) bool {
 		return true
 	case report.Found && report.Group == pe.at[r].chosen && report.Group != pe.at[r].own && report.Group >= pe.zone.Relays[r].Default():
 		return false // its node has restarted since, so only the log can say that none did
+	case pe.modes.change != nil && halt{pe.modes}.lingers(r):
+		return pe.modes.hearStep(r, report.Answered, pe.zone.Relays[r].Fallback(report.Group))
 	case pe.modes.change != nil:
-		return pe.modes.hearStep(r, report)
+		return pe.modes.hearStep(r, report.Answered, report.Group)
 	}
 	return pe.modes.unknown() || report.Group <= pe.zone.Relays[r].Default()
 }

@@ -66,12 +66,15 @@ func (z *zone) noteAnotherMode() {
 	}
 }
 
-// onlyRelaysFail reports whether the zone has had one leader and sound links since a moment, and every lease ends by itself.
+// onlyRelaysFail reports whether the zone has had one leader and sound links since a moment, and no lease must go on.
 func (z *zone) onlyRelaysFail(since time.Duration) bool {
 	n := z.part.header.Network
 	linksWillDo := workable(n) && n.Delay+n.Jitter <= slowestCellular
 	led := z.elected < since && !z.stalled.since(since) && !z.harmedBeyondRelays.since(since)
-	stuck := slices.ContainsFunc(z.relays, func(r relay) bool { return r.watchdogDead || r.doubted })
+	// A primary keeps its lease while its backup cannot fall back, since P1 comes first.
+	stuck := slices.ContainsFunc(z.Pairs, func(p plan.Pair) bool {
+		return p.Ordered && (z.relays[p.Backup].watchdogDead || z.relays[p.Backup].doubted)
+	})
 	return linksWillDo && led && !stuck
 }
 

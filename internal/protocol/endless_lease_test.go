@@ -1,0 +1,49 @@
+package protocol_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+	"github.com/epochrelay/epochrelay/internal/testbed/model"
+)
+
+// withAnEndlessLease has a tail that stays on its fastest group. The middle relay's move waits for nobody.
+func withAnEndlessLease(t *testing.T) *world {
+	w := worldOf(withTwoSideSteps())
+	w.play(t, "output 0; run 5s")
+	w.members[node.Relay(0, 2)].device.Fail(model.Failures{NeverFallsBack: true, Writes: "refused"})
+	w.play(t, "output 900; run 10s")
+	return w
+}
+
+// A relay that has failed to leave a leased group holds a fast trip up as a person does.
+//
+//reference:operations Modes
+func TestReclosingStopsBesideALeaseThatDoesNotEnd(t *testing.T) {
+	for _, before := range []string{"run 1s", "cut r0.2", "cut r0.2; kill leader; run 1s"} {
+		w := withAnEndlessLease(t)
+		w.play(t, before+"; order fast-trip; run 5s")
+		require.Equal(t, []plan.Group{aside, aside, 1}, w.groups(), before)
+		w.play(t, "heal r0.2")
+		require.Len(t, w.states(10*time.Second), 1, before)
+		tail := w.view(t).Relays[2]
+		require.True(t, tail.Awaited, before)
+		require.False(t, tail.Local || tail.Astray || tail.Settled, before)
+		w.members[node.Relay(0, 2)].device.Fail(model.Failures{})
+		w.run(10 * time.Second)
+		require.Equal(t, []plan.Group{4, 4, 4}, w.groups(), before)
+	}
+}
+
+func TestReclosingReturnsBesideALeaseThatDoesNotEnd(t *testing.T) {
+	w := withAnEndlessLease(t)
+	w.play(t, "order fast-trip; run 5s; kill leader; run 5s")
+	require.Equal(t, []plan.Group{aside, aside, 1}, w.groups())
+	w.play(t, "order normal; run 1s")
+	require.Equal(t, []plan.Group{3, 3, 1}, w.groups())
+	require.Equal(t, node.Modes{}, w.view(t).Modes)
+}

@@ -1,0 +1,62 @@
+package zone
+
+import (
+	"slices"
+
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+)
+
+// A mode's order is proven from the defaults. So it halts while a relay may be on some other group for good: a person's,
+// or a leased one that the relay has failed to leave. The others may still stop reclosing, which changes no curve.
+
+// halt answers questions about that. It has no state of its own.
+type halt struct{ modes *modes }
+
+func (h halt) stands() bool { return h.modes.people.anyLocal() || h.anyLingers() }
+
+// endless reports whether a relay in service may be on a leased group, and cannot be trusted to leave it.
+func (h halt) endless(r int) bool {
+	return h.modes.leases.known.OnDefault(r) == node.Never && !h.modes.isOut(r)
+}
+
+// lingers is endless for a relay that no person has.
+func (h halt) lingers(r int) bool { return h.endless(r) && !h.modes.people.have(r) }
+
+// awaits reports whether a relay keeps the zone from its mode, though it may have no move to make.
+func (h halt) awaits(r int) bool { return h.modes.phase == node.Entering && h.lingers(r) }
+
+func (h halt) anyLingers() bool {
+	for r := range h.modes.leases.relays {
+		if h.lingers(r) {
+			return true
+		}
+	}
+	return false
+}
+
+// allows reports whether a relay is free to take a step of the open change.
+func (h halt) allows(r int, to plan.Group) bool {
+	mo := h.modes
+	if !h.stands() {
+		return true
+	}
+	oneShot := mo.zone.OneShotStep(mo.in, r)
+	if mo.phase == node.Entering {
+		return to == oneShot && !h.lingers(r)
+	}
+	return mo.leases.relays[r].report.Group == oneShot && !mo.people.anyLocal()
+}
+
+// allowsEntering reports whether every lease that will end has ended, and the zone then has some step towards a mode.
+func (h halt) allowsEntering(now node.Time, mode int) bool {
+	mo, ended := h.modes, true
+	for r := range mo.leases.relays {
+		ended = (h.endless(r) || mo.countdowns.leaseEnded(now, r)) && ended
+	}
+	canStop := func(relay relayState) bool {
+		r := relay.ID.Index()
+		return !mo.people.have(r) && !h.lingers(r) && mo.zone.OneShotStep(mode, r) != plan.Inactive
+	}
+	return ended && (!h.stands() || slices.ContainsFunc(mo.leases.relays, canStop))
+}
