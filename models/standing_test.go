@@ -39,10 +39,14 @@ func standingChecks() []check {
 		{owed, "WITHOUT=OWED_GOES_TOGETHER", undone},
 		{owed, "WITHOUT=GAP_PUTS_OFF_THE_END", undone},
 		{owed, "WITHOUT=GAP_IS_LOGGED", undone},
+		{owed, "WITHOUT=NODES_ARE_WARNED", undone},
+		{owed, "WITHOUT=WITNESS_PREDATES_THE_GAP", undone},
+		{owed, "WITHOUT=FIRST_GAP_COUNTS", undone},
 		{owed, "WITHOUT=LOST_LOG_PUTS_OFF_CANCELLINGS", undone},
 
 		{orders, "REACH=FOLLOWED_AFTER_THE_API", reached},
 		{orders, "REACH=ENDED_AFTER_A_LOST_LOG", reached},
 		{owed, "REACH=ENDED_AFTER_A_GAP", reached},
+		{owed, "REACH=CLEARED_WITH_NO_API", reached},
 	}
 }

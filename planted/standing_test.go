@@ -56,6 +56,9 @@ var standingRules = []rule{
 	without("OWED_GOES_TOGETHER", "ACancellingAndWhatReplacesItAreTakenTogether", change{"zone", "\td.takeOwed(ask.Owed)\n", ""}),
 	without("GAP_PUTS_OFF_THE_END", "AZoneThatHadNoMajorityEndsNoOrderUntilItIsBriefed", change{"zone", "d.unbriefed = true", "d.unbriefed = false"}),
 	without("GAP_IS_LOGGED", "AZoneThatHadNoMajorityEndsNoOrderUntilItIsBriefed", change{"zone", "d.unbriefed = saved.Unbriefed", ""}),
+	without("NODES_ARE_WARNED", "../hosting/api/AZoneThatHadNoLeaderEndsNoFastTripUntilItKnowsWhatItMissed", change{"relay", "if word.Warned {", "if word.Warned && false {"}),
+	without("WITNESS_PREDATES_THE_GAP", "../hosting/api/NodesThatHaveForgottenAWarningLetNoOrderEnd", change{"zone", "case word.Since.Before(resumed):", "case !word.Warned:"}),
+	without("FIRST_GAP_COUNTS", "../hosting/api/NodesThatHaveForgottenAWarningLetNoOrderEnd", change{"zone", "if !d.unbriefed {", "if true {"}),
 	without("LOST_LOG_PUTS_OFF_CANCELLINGS", "UnderLostLogOnlyAPersonCancels", change{"zone", " && !d.book.PutsOff(order)", ""}),
 	without("FOUND_MODE_STAYS", "AModeThatNoOrderExplainsStays", change{"zone", "if !explained {", "if !explained && false {"}),
 }

@@ -1,5 +1,7 @@
-/* protocol/zone/owed.go and hosting/control/register.go. A feeder follows an order for fast trip. A second is given to replace it, and only then
- * is the first cancelled, or its time up. Other zones keep what the feeder misses. It may lose its leader at any time, and once be restored from a backup. */
+/* protocol/zone/owed.go and inquiry.go, and hosting/control/register.go and warn.go.
+ * A feeder follows an order for fast trip. A second is given to replace it, and only then
+ * is the first cancelled, or its time up. Other zones keep what the feeder misses. It may lose its leader at any time, and once be restored from a backup.
+ * One node stands for those of its relays, and may restart at any time. */
 
 #include "../common.pml"
 
@@ -8,9 +10,13 @@
 #define GAP_PUTS_OFF_THE_END 2
 #define GAP_IS_LOGGED 3
 #define LOST_LOG_PUTS_OFF_CANCELLINGS 4
+#define NODES_ARE_WARNED 5
+#define WITNESS_PREDATES_THE_GAP 6
+#define FIRST_GAP_COUNTS 7
 
 /* Situations. */
 #define ENDED_AFTER_A_GAP 1
+#define CLEARED_WITH_NO_API 2
 
 /* The feeder leaves fast trip. */
 byte Undone;
@@ -18,6 +24,8 @@ byte Undone;
 bit first = 1, second, unbriefed, lostLog; /* the feeder's log */
 bit led = 1, hadGap, restored;
 bit given, kept, cancelled, timeUp;
+/* The node has taken up an epoch since its start and its last warning. It had done so before the gap that is logged. */
+bit follows = 1, predates;
 
 active proctype world() {
 end:
@@ -25,16 +33,23 @@ end:
 	:: atomic {
 		if
 		:: led -> led = 0
-		:: !led -> led = 1; hadGap = 1; unbriefed = RULE(GAP_PUTS_OFF_THE_END)
+		:: !led ->
+			when(!unbriefed || !RULE(FIRST_GAP_COUNTS), predates = follows);
+			led = 1; hadGap = 1; unbriefed = RULE(GAP_PUTS_OFF_THE_END)
+		:: led -> follows = 1
+		:: follows = 0; predates = 0
 		:: led -> unbriefed = unbriefed && RULE(GAP_IS_LOGGED) /* an election with no gap */
 		:: given && !restored -> restored = 1; first = 1; second = 0; lostLog = 1; choose(kept, 0, kept)
 		:: lostLog && led -> second = 1; lostLog = 0 /* a person brings the orders up to date */
 
-		:: !given -> given = 1; kept = 1; second = led
+		:: !given ->
+			given = 1; kept = 1; second = led;
+			when(!led && RULE(NODES_ARE_WARNED), follows = 0; predates = 0)
 		:: given -> cancelled = 1
 		:: given -> timeUp = 1
 
 		:: led -> second = second || kept; unbriefed = 0
+		:: led && unbriefed && (RULE(WITNESS_PREDATES_THE_GAP) -> predates : follows) -> reach(CLEARED_WITH_NO_API, first); unbriefed = 0
 		:: led && cancelled && !(lostLog && RULE(LOST_LOG_PUTS_OFF_CANCELLINGS)) ->
 			first = 0;
 			second = second || kept && RULE(OWED_GOES_TOGETHER)

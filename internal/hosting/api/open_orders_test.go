@@ -39,12 +39,12 @@ func TestARepeatThatTheZoneHasForgottenLiftsNoNewerHold(t *testing.T) {
 	})
 }
 
-func TestAnOrderEndsWithNoAPIThoughItsZoneHasBeenWithoutALeader(t *testing.T) {
+func TestAnOrderEndsWithNoAPIThoughItsWholeZoneHasRestarted(t *testing.T) {
 	bugtest.Open(t, "the order is overdue")
 	onFireDay(t, func(t *testing.T, c *cluster) {
 		c.must("PUT", redFlag, between(0, 15*time.Second))
 		c.without(operator)
-		c.without(c.agents()...)()
+		c.without(append(c.agents(), c.firstRelays()...)...)()
 		time.Sleep(25 * time.Second)
 		require.True(t, c.onLadders(), "the order is overdue")
 	})

@@ -63,10 +63,11 @@ func (d *Client) GiveOrder(ctx context.Context, request ModeRequest) (Ordering, 
 		return Ordering{}, err
 	}
 	zones, read := list.all(), d.next()
-	d.spread(ctx, order, zones)
+	missed := d.spread(ctx, order, zones)
 	result := Ordering{Mode: order.Mode, ID: order.ID}
 	result.Zones = d.awaitOutcomes(ctx, order, zones, func(z *zone) Ordered { return z.judgeOrder(order, read) })
 	result.Zones = append(result.Zones, list.bad...)
+	d.awaitWarnings(ctx, missed)
 	return result, result.conclude(d.orderStands(order, read), nil)
 }
 

@@ -57,6 +57,7 @@ type errands struct {
 	owed       []wire.Note
 	owedSince  time.Time
 	passingOn  bool
+	warning    warning
 }
 
 // knownOrders brings the register up to date, and each zone's errands too. It needs the lock.
@@ -203,7 +204,7 @@ func (z *zone) owedBefore(order *wire.Ask) []wire.Note {
 	if !cancels && !weakens && len(order.Release) == 0 {
 		return order.Owed
 	}
-	return slices.DeleteFunc(slices.Clone(z.owed), func(n wire.Note) bool { return !n.Orders() || !z.plan.LimitsReclosing(n.Mode) })
+	return z.owedProtection()
 }
 
 // deliver gives one of so many zones standing orders or their cancellings, for as long as it has a leader. It reports whether the zone has answered.

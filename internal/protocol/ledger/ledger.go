@@ -43,8 +43,9 @@ type Entry struct {
 	Origin Origin
 	// Absent is the agent that is out, or 0. The other two then make up every majority.
 	Absent node.ID
-	// Unbriefed is set from a time with no leader until an API has passed on all that the zone missed.
+	// Unbriefed is set from a time with no leader until the zone has all that it missed. That time ended at Resumed.
 	Unbriefed bool
+	Resumed   wire.Point
 	// Hazards are all that stand, in order of relay.
 	Hazards    []Hazard
 	Countdowns Countdowns
@@ -114,9 +115,9 @@ func (e *Entry) Fields(c *codec.Codec) {
 	}
 	codec.Whole(c, &e.Began)
 	chosen, origin, preceded := len(e.Chosen) > 0, e.Origin.Epoch != 0, len(e.Precedents) > 0
-	later := len(e.Origin.Later) > 0
+	later, resumed := len(e.Origin.Later) > 0, e.Resumed.Term != 0
 	hazards, counting := len(e.Hazards) > 0, e.Countdowns != Countdowns{}
-	codec.Flags(c, &old.declined, &chosen, &origin, &preceded, &hazards, &e.Unbriefed, &counting, &later)
+	codec.Flags(c, &old.declined, &chosen, &origin, &preceded, &hazards, &e.Unbriefed, &counting, &later, &resumed)
 	wire.Modes(c, &e.Modes)
 	if v == 2 {
 		codec.List(c, &old.notes, wire.NoteHead)
@@ -159,6 +160,9 @@ func (e *Entry) Fields(c *codec.Codec) {
 	}
 	if counting {
 		e.Countdowns.fields(c)
+	}
+	if resumed {
+		e.Resumed.Fields(c)
 	}
 }
 
@@ -282,7 +286,7 @@ func (e *Entry) Fold(later *Entry) {
 	e.Precedents = e.Precedents.With(later.Precedents...)
 	e.Holds, e.Floors, e.Groups, e.Modes, e.Chosen = later.Holds, later.Floors, later.Groups, later.Modes, later.Chosen
 	e.Released, e.Switches, e.Origin = later.Released, later.Switches, later.Origin
-	e.Unbriefed = later.Unbriefed
+	e.Unbriefed, e.Resumed = later.Unbriefed, later.Resumed
 	e.Absent = later.Absent
 	e.Hazards, e.Countdowns = later.Hazards, later.Countdowns
 }

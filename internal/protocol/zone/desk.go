@@ -32,9 +32,11 @@ type desk struct {
 	dates []wire.Date
 	// ordersDue is when a standing order may next start or end.
 	ordersDue node.Time
-	// led is the last time at which the zone is known to have had a leader, or 0. unbriefed is as the next epoch will have it.
+	// led is the last time at which the zone is known to have had a leader, or 0. unbriefed and resumed are as the next epoch will have them.
 	led       node.Time
 	unbriefed bool
+	resumed   wire.Point
+	inquiry   inquiry
 }
 
 // meet takes up the log's notes, holds and passes.
@@ -43,6 +45,10 @@ func (d *desk) meet() {
 	d.book, d.orders, d.holds = saved.Notes, saved.Orders, saved.Holds
 	d.precedents = saved.Precedents
 	d.unbriefed = saved.Unbriefed
+	d.resumed, d.inquiry = saved.Resumed, inquiryAfter(d.elected)
+	if slices.ContainsFunc(d.book, d.mayLetReclose) {
+		d.noteGap(d.elected, 0) // in the first epoch, so that no node takes that for one from before the gap
+	}
 	for _, note := range saved.Notes.Unnoted(saved.Holds) {
 		d.write(note)
 	}
@@ -108,7 +114,7 @@ func (d *desk) close() {
 func (d *desk) handOver(entry *ledger.Entry) {
 	entry.Orders, entry.Notes, d.newOrders, d.newNotes = d.newOrders, d.newNotes, nil, nil
 	entry.Precedents, d.newPrecedents = d.newPrecedents, nil
-	entry.Unbriefed = d.unbriefed
+	entry.Unbriefed, entry.Resumed = d.unbriefed, d.resumed
 }
 
 // date notes that an epoch has taken the count of deeds from one number to another.

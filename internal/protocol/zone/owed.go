@@ -9,22 +9,35 @@ import (
 )
 
 // While a zone has no leader, other zones keep its orders. One of those may replace an order whose time has come since.
-// So the zone is then unbriefed, and no clock restores reclosing until an API has passed on all that it is owed.
+// So the zone is then unbriefed, and no clock restores reclosing until an API has passed on all that it is owed,
+// or an inquiry has shown that none had anything for it.
 
 // longestGap is how long a zone may go without a majority, besides its links' delay, and still miss no order.
 // An API takes longer to give a zone up.
 const longestGap = time.Second
 
-// watchForGaps notes a time in which the zone could take no order, if it has one that a clock could end.
 func (d *desk) watchForGaps(now node.Time) {
+	d.noteGap(now, d.log.certificate.Epoch)
+	d.led = max(d.elected, d.replica.Confirmed())
+	if d.unbriefed && d.inquiry.clears(now, d.tenure, d.resumed) {
+		d.unbriefed, d.resumed, d.ordersDue = false, wire.Point{}, 0
+	}
+}
+
+// noteGap notes a time before an epoch in which the zone could take no order, if it has one that a clock could end.
+func (d *desk) noteGap(now node.Time, epoch uint64) {
 	if d.led == 0 {
 		d.led, _ = d.replica.Predecessor()
 	}
 	gap := d.led == 0 || now-d.led > longestGap+2*min(d.replica.RoundTrip(), longestGap)
-	if gap && slices.ContainsFunc(d.book, d.mayLetReclose) {
-		d.unbriefed = true
+	if !gap || !slices.ContainsFunc(d.book, d.mayLetReclose) {
+		return
 	}
-	d.led = max(d.elected, d.replica.Confirmed())
+	if !d.unbriefed {
+		d.resumed = wire.Point{Term: d.term, Epoch: epoch}
+	}
+	d.unbriefed = true
+	d.inquiry = inquiryAfter(now)
 }
 
 // mayLetReclose reports whether a standing order has an end time that could restore reclosing.

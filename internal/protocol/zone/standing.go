@@ -26,7 +26,9 @@ func (d *desk) takeStanding(now node.Time, ask *wire.Ask) {
 		}
 	}
 	d.takeOwed(ask.Owed)
-	d.unbriefed = d.unbriefed && !ask.Briefs
+	if ask.Briefs {
+		d.unbriefed, d.resumed = false, wire.Point{}
+	}
 	d.timeOrders(now)
 }
 

@@ -1,0 +1,62 @@
+package api_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/epochrelay/epochrelay/internal/hosting/control"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+)
+
+func (c *cluster) firstRelays() (ids []node.ID) {
+	for r := range c.plan.Zones[0].Relays {
+		ids = append(ids, node.Relay(0, r))
+	}
+	return ids
+}
+
+// An API that cannot give a feeder a fast trip warns its relays' nodes. So 10 s after a time with no leader, an order needs
+// no API to end if half of those nodes ran throughout, and none was warned.
+//
+//reference:operations Standing orders
+func TestAnOrderEndsWithNoAPIThoughItsZoneHasBeenWithoutALeader(t *testing.T) {
+	onFireDay(t, func(t *testing.T, c *cluster) {
+		c.must("PUT", redFlag, between(0, 15*time.Second))
+		c.without(operator)
+		c.without(c.agents()...)()
+		time.Sleep(25 * time.Second)
+		require.True(t, c.onLadders(), "the order is overdue")
+	})
+}
+
+func TestAWarningIsSpentOnceItsOrderHasBeenPassedOn(t *testing.T) {
+	onFireDay(t, func(t *testing.T, c *cluster) {
+		mend := c.without(c.agents()...)
+		require.Equal(t, control.NotCertified, c.call("PUT", redFlag, between(0, 20*time.Second)).code)
+		mend()
+		c.await("fast trip", c.tripsFast)
+		c.without(node.Agents(c.plan.Zones[1])...)
+		for range 2 {
+			c.without(c.agents()...)()
+			time.Sleep(5 * time.Second)
+		}
+		c.await("the end", c.onLadders)
+	})
+}
+
+func TestNodesThatHaveForgottenAWarningLetNoOrderEnd(t *testing.T) {
+	onFireDay(t, func(t *testing.T, c *cluster) {
+		c.must("PUT", redFlag, between(0, 10*time.Second))
+		defer c.watchReclosing()()
+		mend := c.without(c.agents()...)
+		require.Equal(t, control.NotCertified, c.call("PUT", dailyOrder, fastTrip).code)
+		c.without(operator)
+		c.without(c.firstRelays()...)()
+		mend()
+		time.Sleep(5 * time.Second)
+		c.without(c.agents()...)() // they do run through this gap
+		time.Sleep(25 * time.Second)
+	})
+}

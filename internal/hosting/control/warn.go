@@ -1,0 +1,87 @@
+package control
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+	"github.com/epochrelay/epochrelay/internal/protocol/operator"
+	"github.com/epochrelay/epochrelay/internal/protocol/wire"
+)
+
+// A zone that has no leader cannot be given an order, and no API may be left to tell its next one. So its relays' nodes are
+// warned, and that leader then lets no clock restore reclosing until an API has passed the order on.
+
+const (
+	// warningWait is how long an order's answer waits for them.
+	warningWait = time.Second
+	// A node is warned in every round at first, and after eagerWarnings only every slowWarnings.
+	eagerWarnings, slowWarnings = 5 * time.Second, 3 * time.Second
+)
+
+// warning is a zone's, while it is unheard.
+type warning struct {
+	// of is the protection that it has been owed since a time.
+	of            []news
+	since, sentAt node.Time
+	// unwarned are the nodes that have yet to answer.
+	unwarned []node.ID
+}
+
+// owedProtection returns the orders that the zone is owed, and that limit its reclosing. It needs the lock.
+func (z *zone) owedProtection() []wire.Note {
+	return slices.DeleteFunc(slices.Clone(z.owed), func(n wire.Note) bool { return !n.Orders() || !z.plan.LimitsReclosing(n.Mode) })
+}
+
+// warn sends a zone's nodes any warning that is due. It needs the lock.
+func (d *Client) warn(now node.Time, z *zone) {
+	w := z.currentWarning(now)
+	if now-w.since < eagerWarnings || now-w.sentAt >= slowWarnings {
+		w.sentAt = now
+		for _, id := range w.unwarned {
+			d.operator.Send(now, id, &wire.Missed{Warned: true})
+		}
+	}
+}
+
+// currentWarning begins afresh whenever an unheard zone is owed something else.
+func (z *zone) currentWarning(now node.Time) *warning {
+	var owed []news
+	if z.state(time.Now(), 0) != Live {
+		for _, order := range z.owedProtection() {
+			owed = append(owed, newsOf(operator.Known{Note: order})...)
+		}
+	}
+	if !slices.Equal(owed, z.warning.of) {
+		z.warning = warning{of: owed, since: now}
+		for r := range z.plan.Relays {
+			if len(owed) > 0 && !z.plan.Relays[r].IsFuse() {
+				z.warning.unwarned = append(z.warning.unwarned, node.Relay(z.plan.Index, r))
+			}
+		}
+	}
+	return &z.warning
+}
+
+func (d *Client) hearWarned(from node.ID) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	z := d.zones[from.Zone()]
+	z.warning.unwarned = slices.DeleteFunc(z.warning.unwarned, func(id node.ID) bool { return id == from })
+}
+
+// awaitWarnings lets the API be lost as soon as it has answered an order that some zones have missed.
+func (d *Client) awaitWarnings(ctx context.Context, missed []*zone) {
+	pending := func() bool {
+		d.mu.Lock()
+		defer d.mu.Unlock()
+		return slices.ContainsFunc(missed, func(z *zone) bool {
+			w := z.currentWarning(d.node.Now())
+			return len(w.unwarned) > 0 && d.node.Now()-w.since < warningWait
+		})
+	}
+	for ctx.Err() == nil && pending() {
+		time.Sleep(slotTime)
+	}
+}

@@ -1,0 +1,33 @@
+package wire
+
+import "github.com/epochrelay/epochrelay/internal/protocol/codec"
+
+// Missed is about standing orders that a zone could not be given. An API warns the zone's relays' nodes of them,
+// and a leader asks whether one has. A node answers both with what it knows.
+type Missed struct {
+	// Warned is set by an API, and by a node that has had a warning since it started.
+	Warned bool
+	// Since is the first epoch that the node took up after its start and its last warning, if it has any.
+	Since Point
+}
+
+// Fields implements codec.Value.
+func (m *Missed) Fields(c *codec.Codec) {
+	kindMissed.fields(c)
+	codec.Flags(c, &m.Warned)
+	m.Since.Fields(c)
+}
+
+// Point is a place in a zone's history. With no Epoch it is the start of its term, and with no Term it is unknown.
+type Point struct{ Term, Epoch uint64 }
+
+// Before reports whether a point is known to lie before another.
+func (p Point) Before(other Point) bool {
+	return p.Term != 0 && (p.Term < other.Term || p.Term == other.Term && p.Epoch < other.Epoch)
+}
+
+// Fields implements codec.Value.
+func (p *Point) Fields(c *codec.Codec) {
+	codec.Whole(c, &p.Term)
+	codec.Whole(c, &p.Epoch)
+}

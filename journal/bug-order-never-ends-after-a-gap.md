@@ -1,0 +1,32 @@
+# An order never ended after a time with no leader
+
+## The problem
+
+An independent test of the fixes for orders cut the APIs off, and paused a feeder's agents for 2 s. Its fast trip then outlasted its end. So it did while half of the zones were dead.
+
+## The cause
+
+A zone that has been without a leader may have missed the order that replaces its own. Only an API that heard most zones could tell it that it had not.
+
+## The fix
+
+The relays' nodes keep that fact for the zone. An API that owes an unheard zone protection warns them, before it answers the order. Each node remembers the first epoch that it took up after its start and its last warning.
+
+The log has the point at which the first gap ended. If no API briefs the zone within 10 s, its leader asks the nodes. It goes by the clock again if half of them vouch for a time before that point, and none has been warned since.
+
+| Option | Why it lost |
+|---|---|
+| End the order after a wait | It drops fast trip whenever the API is lost after taking the next order |
+| Ask the zones that keep orders | Zones have no keys or routes between them. They also share machines, so the keepers have often had the same gap |
+
+## The cost
+
+An order's answer waits up to 1 s for the nodes of a zone that has missed it. An end within 10 s of a gap is that much late, or 15 s beside a silent node. An API that reaches neither a zone's agents nor its relays leaves no warning, so the zone ends its order on time, like any that is cut off.
+
+## What is left
+
+If most of the relays' nodes restart with the agents, nothing in the zone can know what it missed. It keeps fast trip until an API is back: `TestAnOrderEndsWithNoAPIThoughItsWholeZoneHasRestarted`.
+
+## Tests
+
+Those of `api/warned_test.go`, and the model `owed`.
