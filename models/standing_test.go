@@ -5,7 +5,13 @@ func standingChecks() []check {
 	editions := configuration{"editions", "editions", ""}
 	words := configuration{"words", "words", ""}
 	owed := configuration{"owed", "owed", ""}
+	repeats := configuration{"repeats", "repeats", ""}
 	return []check{
+		{repeats, "", holds},
+		{repeats, "WITHOUT=REPEAT_IS_DATED", undone},
+		{repeats, "WITHOUT=FORGETTING_ENDS_THE_GRACE", undone},
+		{repeats, "WITHOUT=LOST_LOG_OUTDATES", undone},
+
 		{orders, "", holds},
 		{editions, "", holds},
 		{words, "", holds},

@@ -1,7 +1,6 @@
 package api_test
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
@@ -9,7 +8,6 @@ import (
 
 	"github.com/epochrelay/epochrelay/internal/files/bugtest"
 	"github.com/epochrelay/epochrelay/internal/hosting/control"
-	"github.com/epochrelay/epochrelay/internal/protocol/ledger"
 )
 
 func TestACancellingEndsAnOrderThatOnlyACutOffAPIHas(t *testing.T) {
@@ -21,21 +19,6 @@ func TestACancellingEndsAnOrderThatOnlyACutOffAPIHas(t *testing.T) {
 		heal()
 		time.Sleep(5 * time.Second)
 		require.Empty(t, c.standingOrders(), "the order outlasts its cancelling")
-	})
-}
-
-func TestARepeatThatTheZoneHasForgottenLiftsNoNewerHold(t *testing.T) {
-	bugtest.Open(t, "the newer hold is lifted")
-	withTwoAPIs(t, func(t *testing.T, c *twoAPIs) {
-		hold := c.zone + "/hold" + longWait + "&by=Ada"
-		c.must("PUT", hold, "")
-		require.Empty(t, c.keyed(1, "done", "DELETE", hold, ""))
-		for i := range ledger.KeptPast + 1 {
-			c.must("DELETE", fmt.Sprint(hold, i), "")
-		}
-		c.must("PUT", hold, "")
-		c.keyed(1, "done", "DELETE", hold, "")
-		require.True(t, *c.shown().Held, "the newer hold is lifted")
 	})
 }
 

@@ -29,10 +29,12 @@ class Refusal extends Error {
  */
 async function send(path, query = {}, method = 'GET', body = undefined, patienceMs = method === 'GET' ? timeoutMs : orderTimeoutMs) {
   const signal = AbortSignal.timeout(patienceMs), given = performance.now();
+  // A browser may send a request again by itself.
+  const key = crypto.getRandomValues(new Uint32Array(4)).join('-');
   for (let tries = 1; ; tries++) {
     const response = await fetch(`v1/${path.map(encodeURIComponent).join('/')}?${new URLSearchParams(query)}`, {
       method, body: JSON.stringify(body), signal,
-      headers: { Authorization: `Bearer ${sessionStorage.getItem('token')}`, 'Epochrelay-Ticket': ticket, 'Epochrelay-Given': `${Math.round(given - ticketAt)}` },
+      headers: { Authorization: `Bearer ${sessionStorage.getItem('token')}`, 'Epochrelay-Order': key, 'Epochrelay-Ticket': ticket, 'Epochrelay-Given': `${Math.round(given - ticketAt)}` },
     });
     const fresh = response.headers.get('Epochrelay-Ticket');
     if (fresh) [ticket, ticketAt] = [fresh, performance.now()];

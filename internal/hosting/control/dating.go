@@ -40,6 +40,8 @@ type Origin struct {
 	Born node.Time
 	// Undated says that its client has not said when it first gave the order.
 	Undated bool
+	// First is when an order with a Key was first given, if it may have been tried before.
+	First *node.Time
 }
 
 type originKey struct{}

@@ -132,6 +132,9 @@ func (d *Client) orderAmong(ctx context.Context, z *zone, order wire.Ask, zones 
 	}
 	for {
 		view, err := d.orderOnce(ctx, z, order, origin, zones)
+		if err == nil && view.Outcome == wire.Outdated {
+			return nil, Refuse(Superseded, "%s may have had a later order since this one was first given, and has turned its repeat down; give it anew if it is still meant", z.plan.Name)
+		}
 		if err != nil || view.Outcome != wire.Overtaken {
 			return view, err
 		}
@@ -155,7 +158,7 @@ func (d *Client) orderOnce(ctx context.Context, z *zone, order wire.Ask, origin 
 			order, repeated = last.Ask, true
 		} else {
 			order.Number = d.operator.Next()
-			order.Dating = &wire.Dating{Seen: z.rivals.seenBy(origin.Waited()), Key: origin.Key}
+			order.Dating = &wire.Dating{Seen: z.rivals.seenBy(origin.Waited()), Key: origin.Key, First: z.firstGiving(now, &order, origin)}
 		}
 		if given.AboutStanding() {
 			order.Dating = nil // its words have its key, and come to the same in any order

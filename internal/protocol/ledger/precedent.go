@@ -111,6 +111,16 @@ func (ps Precedents) LastRival(of node.ID, topic Topic) uint64 {
 	return 0
 }
 
+// Outdate reports whether an order that crosses a topic has been taken since a repeat was first given. One from about
+// the same time does not count, unless the repeat may have been taken before it, and forgotten.
+func (ps Precedents) Outdate(topic Topic, first wire.Giving) bool {
+	since := slices.DeleteFunc(slices.Clone(ps), func(p Precedent) bool { return p.matter != topic.matter || p.Epoch <= first.Epoch })
+	if len(since) > KeptPast {
+		return ps.LastRival(0, topic) > first.Epoch
+	}
+	return ps.LastRival(0, topic) > first.Crossed
+}
+
 // WithKey returns the order that a client has numbered so, if it is remembered.
 func (ps Precedents) WithKey(key uint64) (Precedent, bool) {
 	i := slices.IndexFunc(ps, func(p Precedent) bool { return p.Key == key })

@@ -147,6 +147,8 @@ const (
 	Overtaken
 	// Opposed says that a standing order asks for another mode.
 	Opposed
+	// Outdated says that the order is a repeat, and that another on its topic may have been taken since it was first given.
+	Outdated
 )
 
 // Refused reports whether the zone turned the order down.

@@ -1,6 +1,7 @@
 package zone
 
 import (
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/ledger"
 	"github.com/epochrelay/epochrelay/internal/protocol/wire"
 )
@@ -14,11 +15,30 @@ func (d *desk) admit(ask *wire.Ask) bool {
 		d.taking.Outcome, d.taking.Noted = wire.Needless, first.Noted
 		return false
 	}
+	if first := ask.Dating.First; first != nil && d.outdated(ask, *first) {
+		d.taking.Outcome = wire.Outdated
+		return false
+	}
 	if rival := d.precedents.LastRival(d.taking.From, ledger.TopicOf(ask)); rival > ask.Dating.Seen {
 		d.taking.Outcome, d.taking.Noted = wire.Overtaken, rival
 		return false
 	}
 	return true
+}
+
+// outdated reports whether a repeat that the log does not know could undo a later order, which a lost log may have had.
+func (d *desk) outdated(ask *wire.Ask, first wire.Giving) bool {
+	if ask.Mode != nil && *ask.Mode == d.modes.plain && !d.modes.unknown() {
+		return false
+	}
+	lostSince := d.log.saved.Began > first.Epoch && !Protects(d.zone, ask)
+	return lostSince || d.precedents.Outdate(ledger.TopicOf(ask), first)
+}
+
+// Protects reports whether an order is a hold, or limits reclosing. No doubt keeps such a one out.
+func Protects(zone *plan.Zone, ask *wire.Ask) bool {
+	forFire := ask.Mode != nil && *ask.Mode <= len(zone.Modes) && zone.LimitsReclosing(zone.OrderOf(*ask.Mode))
+	return forFire || len(ask.Place) > 0
 }
 
 // setPrecedent logs the open order. One that changed nothing counts too, since its client is told that it is so.

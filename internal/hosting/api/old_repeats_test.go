@@ -1,0 +1,93 @@
+package api_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/epochrelay/epochrelay/internal/hosting/control"
+	"github.com/epochrelay/epochrelay/internal/protocol/ledger"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+)
+
+// givenNow returns what tries one request at an API, with its key and its true date.
+func (c *twoAPIs) givenNow(method, path, body string) func(api int) control.Code {
+	given := time.Now()
+	return func(api int) control.Code {
+		return c.keyed(api, given.String(), method, path, body, "Epochrelay-Given", fmt.Sprint(-time.Since(given).Milliseconds()))
+	}
+}
+
+func TestARepeatThatTheZoneHasForgottenLiftsNoNewerHold(t *testing.T) {
+	withTwoAPIs(t, func(t *testing.T, c *twoAPIs) {
+		hold := c.zone + "/hold" + longWait + "&by=Ada"
+		c.must("PUT", hold, "")
+		require.Empty(t, c.keyed(1, "done", "DELETE", hold, ""))
+		for i := range ledger.KeptPast + 1 {
+			c.must("DELETE", fmt.Sprint(hold, i), "")
+		}
+		c.must("PUT", hold, "")
+		c.keyed(1, "done", "DELETE", hold, "")
+		require.True(t, *c.shown().Held, "the newer hold is lifted")
+	})
+}
+
+func TestARepeatThatTheZoneHasForgottenBringsNoHoldBack(t *testing.T) {
+	withTwoAPIs(t, func(t *testing.T, c *twoAPIs) {
+		hold := c.zone + "/hold" + longWait + "&id=job"
+		place := c.givenNow("PUT", hold, "")
+		require.Empty(t, place(0))
+		time.Sleep(time.Second)
+		c.must("DELETE", hold, "")
+		for i := range ledger.KeptPast + 1 {
+			c.must("PUT", fmt.Sprint(hold, i), "")
+			c.must("DELETE", fmt.Sprint(hold, i), "")
+		}
+		time.Sleep(time.Second)
+		require.Equal(t, control.Superseded, place(1))
+		require.False(t, *c.shown().Held)
+	})
+}
+
+// A repeat that its zone never had, or has forgotten, gets `superseded` if an order about the same thing has come over 2 s
+// after its first try. That is dated by `Epochrelay-Given`, or by its arrival at the same API. If the API cannot tell which
+// came first, it lets only a hold or a mode for fire pass.
+//
+//reference:requests The sequence of orders
+func TestARepeatAtAnotherAPIFollowsNoLaterOrderOfThatAPI(t *testing.T) {
+	withTwoAPIs(t, func(t *testing.T, c *twoAPIs) {
+		c.network.cut(operator)
+		toNormal := c.givenNow("PUT", c.zone+"/mode?wait=3s", normal)
+		require.Equal(t, control.NotCertified, toNormal(0))
+		require.Empty(t, c.givenNow("PUT", c.zone+"/mode"+longWait, fastTrip)(1))
+		require.Equal(t, control.Superseded, toNormal(1))
+		require.True(t, c.tripsFast())
+	})
+}
+
+func TestAnAPIThatHasRestartedRefusesNoRepeatOfAFastTrip(t *testing.T) {
+	withTwoAPIs(t, func(t *testing.T, c *twoAPIs) {
+		c.must("PUT", c.zone+"/mode"+longWait, normal)
+		protect := c.givenNow("PUT", c.zone+"/mode"+longWait, fastTrip)
+		time.Sleep(5 * time.Second)
+		heal := c.network.cut(node.Operator(1))
+		c.reboot(node.Operator(1))
+		time.AfterFunc(time.Second, heal)
+		require.Empty(t, protect(1))
+	})
+}
+
+func TestARepeatFromBeforeALostLogLiftsNoHold(t *testing.T) {
+	withTwoAPIs(t, func(t *testing.T, c *twoAPIs) {
+		hold := c.zone + "/hold" + longWait + "&by=Ada"
+		release := c.givenNow("DELETE", hold, "")
+		require.Empty(t, release(0))
+		c.must("PUT", hold, "")
+		c.archive()(func(node.ID) bool { return false })
+		c.beginRestored()
+		c.urls[0] = c.url
+		require.Equal(t, control.Superseded, release(0))
+	})
+}
