@@ -61,6 +61,7 @@ func TestAZoneThatHadNoLeaderEndsNoFastTripUntilItKnowsWhatItMissed(t *testing.T
 		keeper := c.without(node.Agent(1, 0), node.Agent(1, 1))
 		restart()
 		time.Sleep(15 * time.Second)
+		require.NotEmpty(t, c.standingOrders())
 		require.Contains(t, c.standingOrders()[0].Unmet[0].Why, "has been without a leader")
 		keeper()
 		c.await("the first order's end", func() bool {

@@ -29,9 +29,10 @@ func inquiryAfter(gap node.Time) inquiry {
 	return inquiry{begins: gap + briefingWait, answers: map[node.ID]wire.Missed{}}
 }
 
-func (q *inquiry) hear(m *link.Message, body codec.Value) {
-	if word, ok := body.(*wire.Missed); ok && m.SentAfter >= q.begins {
-		q.answers[m.From] = *word
+// hear takes in a node's answer.
+func (d *desk) hear(m *link.Message, body codec.Value) {
+	if word, ok := body.(*wire.Missed); ok && m.SentAfter >= d.inquiry.begins {
+		d.inquiry.answers[m.From] = *word
 	}
 }
 

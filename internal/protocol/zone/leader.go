@@ -86,7 +86,7 @@ func (l *Leader) Granting() bool { return l.log.certificate != nil }
 func (l *Leader) HearRelay(now node.Time, m *link.Message, body codec.Value) {
 	l.leases.hear(m, body)
 	l.stays.hear(m, body)
-	l.desk.inquiry.hear(m, body)
+	l.desk.hear(m, body)
 	l.hearEvidence(body)
 	l.timings.hearRelay(now, l, m.From)
 }

@@ -16,14 +16,6 @@ import (
 // An API takes longer to give a zone up.
 const longestGap = time.Second
 
-func (d *desk) watchForGaps(now node.Time) {
-	d.noteGap(now, d.log.certificate.Epoch)
-	d.led = max(d.elected, d.replica.Confirmed())
-	if d.unbriefed && d.inquiry.clears(now, d.tenure, d.resumed) {
-		d.unbriefed, d.resumed, d.ordersDue = false, wire.Point{}, 0
-	}
-}
-
 // noteGap notes a time before an epoch in which the zone could take no order, if it has one that a clock could end.
 func (d *desk) noteGap(now node.Time, epoch uint64) {
 	if d.led == 0 {

@@ -34,7 +34,11 @@ func (d *desk) takeStanding(now node.Time, ask *wire.Ask) {
 
 // watchOrders starts and ends the standing orders whose time has come.
 func (d *desk) watchOrders(now node.Time) {
-	d.watchForGaps(now)
+	d.noteGap(now, d.log.certificate.Epoch)
+	d.led = max(d.elected, d.replica.Confirmed())
+	if d.unbriefed && d.inquiry.clears(now, d.tenure, d.resumed) {
+		d.unbriefed, d.resumed, d.ordersDue = false, wire.Point{}, 0
+	}
 	if d.reached(now, d.ordersDue) {
 		d.timeOrders(now)
 	}
@@ -67,7 +71,7 @@ func (d *desk) callBack() {
 	if stillAsked || !limits(present) || d.book.Waived() {
 		return
 	}
-	lapsed := d.endedByTheClock()
+	lapsed := endedByTheClock(d.book, d.guardsACrew)
 	i := slices.IndexFunc(lapsed, func(order wire.Note) bool { return order.Mode == d.zone.OrderOf(present) })
 	if len(lapsed) == 0 || i < 0 && limits(d.modes.ordered) {
 		return
@@ -78,13 +82,13 @@ func (d *desk) callBack() {
 }
 
 // endedByTheClock returns the orders that would guard a crew, and that have run out since a person last ended any, newest first.
-func (d *desk) endedByTheClock() (lapsed []wire.Note) {
+func endedByTheClock(book ledger.Book, guardsACrew func(wire.Note) bool) (lapsed []wire.Note) {
 	var since uint64
-	for _, n := range slices.Backward(d.book) {
+	for _, n := range slices.Backward(book) {
 		switch {
 		case n.Subject == wire.ModeOrder:
 			return lapsed
-		case !d.guardsACrew(n):
+		case !guardsACrew(n):
 		case n.Cancelled():
 			since = max(since, n.Lifted)
 		case n.CancelledAgain():
