@@ -201,6 +201,7 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 | [Three answers gave a leave that the zone had not](bug-answers-that-give-leave.md) | `TestADeclinedRestorationSaysWhileItsSectionMustStayOpen`, `TestAMachineHasNoPermitOnAnOldViewOfItsIsland`, `TestAMachineHasNoPermitWhileTheNodeOfAnIslandThatShedsItIsSilent`, `TestARepeatGivesNoLeaveToCloseThatAFirstRequestWouldNotGet` |
 | [Any write passed for travel](bug-any-write-passed-for-travel.md) | `TestOnlyItsOwnOpeningExcusesOpenSwitchgearForGoingUnread` |
 | [The API listed a lost hold as standing](bug-api-keeps-a-lost-book.md) | `TestALogThatWasPutBackAndHasCountedAsFarAgainIsSeen`, `TestARepeatedHoldHasOneIDThoughItWasSentToOnlyOneOfItsZones`, `TestAStatusThatIsNotKnownIsNull`, `TestAnIdentityThatComesWithAReloadGoesOnTheDisk` |
+| [A new MMS association overlooked a missing ActSG](bug-association-overlooks-a-block.md) | `TestABlockThatIsMissingAsAnAssociationBeginsIsStillCompared` |
 | [The audit failed every history with a tabulated curve](bug-audit-fails-tabulated-curves.md) | `TestAudit` |
 | [The audit passed a diary that had no end](bug-audit-passes-unfinished-diary.md) |  |
 | [The audit took a zone with no power for a calm one](bug-audit-takes-a-dark-zone-for-calm.md) |  |
@@ -301,6 +302,7 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 | [Imports that assumed in silence](bug-imports-assume-in-silence.md) | `TestAGeneratorCountsAsEachSolutionHadIt`, `TestANumberThatACommaMayCutIsRefusedOrNamed`, `TestAShapesFileIsReadWholeHoweverItsTextIsSaved`, `TestASiteFeedsAFaultAsInItsStrongestSolution`, `TestATimeSeriesCountsInEveryFormThatPandapowerWrites`, `TestATimeSeriesThatIsNotWhollyFollowedIsNamed`, `TestAnEmptyValueThatLeavesADefaultIsNamed`, `TestNoFlagOfImportIsIgnoredInSilence`, `TestProfilesAndLoadCasesThatAreNotFollowedAreNamed`, `TestTheLeastLoadOfAModelLowersMinLoad`, `TestWhatAnImportAssumedGoesWithEveryProof` |
 | [An import dropped what the model states](bug-imports-drop-what-is-stated.md) | `TestAFlagForMissingDataReplacesNothingThatIsStated`, `TestALimitOfADispatchIsNotScaled`, `TestALoadCountsAtTheMostThatAnySolutionHad`, `TestAShapesFileIsFoundInTheScriptsFolderOfThatMoment`, `TestAnotherStrengthCoversAStatedRatioAndANeutralReactor`, `TestAnotherStrengthLeavesAnExternalGridsEarthing` |
 | [Loads behind a delta hid the residual inrush before it](bug-inrush-behind-a-delta.md) |  |
+| [Three ways in which an inverter's limit was misjudged](bug-inverter-gaps.md) | `TestAHeldLimitIsAllowedForAfterARestart`, `TestALimitWhoseCountdownReadsZeroIsNotTakenForTheOwners`, `TestASilentInverterIsMissedInTimeWhateverItsTimeout`, `TestASiteRecantsAsSoonAsItsInverterIsCalledSilent` |
 | [A gateway undid an inverter's owner, or held the plant back for good](bug-inverters-and-their-owners.md) | `TestABatteryThatWakesLaterIsNoticed`, `TestAGatewaysOwnLateWriteKeepsItsTimer`, `TestAGatewaysTimerEndsNoLimitThatAnOwnerWritesUnderIt`, `TestALastLifesTimeEndsNoLimitOfAnOwnerWhoHasDisconnected`, `TestALimitBesideAnOwnersDisconnectionIsWatchedAndThenLifted`, `TestALimitThatIsFoundExcusesNoTestOfTheTimer`, `TestALimitThatTheInverterRoundsIsStillTheGateways`, `TestARestartTakesNoOwnersTimedLimitForItsOwn`, `TestASiteThatIsOnlyReadLeavesItsOwnersLimitToEnd`, `TestATimeThatALastLifeLeftIsCleared`, `TestAnInverterThatIsNotBeingReadIsNotShownAsKnown`, `TestAnOwnersLimitThatEqualsARecentBandLasts`, `TestAnotherInverterAtTheSameAddressIsTested`, `TestEveryInverterIsLimitedAndFreesItself`, `TestNoLimitOfTheTimersTestOutlastsALeadersWord`, `TestOneFailedReadDoesNotEndTheListOfModels`, `TestReadsEachLayout`, `TestStorageThatComesWithAnotherInverterIsNoticed`, `TestTheLimitOfATestThatCannotBeLiftedIsLeftToEnd`, `TestTheNodeIsToldToLeaveAnOwnersTimedDisconnectionToEnd` |
 | [Inverters were trusted too far](bug-inverters-trusted-too-far.md) | `TestATimerThatIgnoresNewTimesFailsItsTest`, `TestAnInverterThatBrokeItsLimitCountsAtNameplateUntilItIsReplaced`, `TestNoLimitCountsBelowOneThatAConverterMayHold`, `TestOneWrongReadingStopsNoTimer` |
 | [An island's relay saw less of a fault than its corners claimed](bug-island-corners.md) | `TestTheCornersOfAnUnevenIslandHold` |

@@ -137,6 +137,9 @@ func (s *Site) Answered(now node.Time, a device.SiteAnswer) {
 	s.Changed(now, a.Reading)
 }
 
+// Silent implements device.SiteNode.
+func (s *Site) Silent(now node.Time) { s.Changed(now, nil) }
+
 // Changed implements device.SiteNode.
 func (s *Site) Changed(_ node.Time, reading *device.SiteReading) {
 	if s.reading = reading; reading == nil {

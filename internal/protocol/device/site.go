@@ -11,6 +11,9 @@ import (
 // so that each write reads back differently from the last.
 const UsualRevert = 12 * time.Second
 
+// AwayFor is longer than a new connection and its first reading take, and shorter than an inverter's restart.
+const AwayFor = 2 * time.Second
+
 // SiteCommand is one request to a site's equipment. A node has at most one unanswered.
 type SiteCommand struct {
 	// Write is false for a mere read. A write is refused while the equipment is Local.
@@ -62,6 +65,8 @@ type SiteNode interface {
 	Answered(now node.Time, answer SiteAnswer)
 	// Changed passes on a reading that differs from the last, or nil if the equipment has gone away.
 	Changed(now node.Time, reading *SiteReading)
+	// Silent says that the equipment has left a request unanswered for AwayFor. Any command is still under way.
+	Silent(now node.Time)
 }
 
 // SiteSpec is how a site's equipment behaves.

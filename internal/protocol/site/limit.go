@@ -13,8 +13,6 @@ const (
 	retryInterval = 100 * time.Millisecond
 	// failuresToGiveUp is how many writes must fail in a row before the site promises nothing.
 	failuresToGiveUp = 3
-	// awayFor is longer than a new connection and its first reading take, and shorter than an inverter's restart.
-	awayFor = 2 * time.Second
 	// freedWithin is how long after a leader's last word a limit may last. With 1% of drift, that is within the 15 s of P6.
 	freedWithin = 14750 * time.Millisecond
 	// longestPromise leaves a second each for rounding a revert time up, for its write's wait, and for device.UsualRevert's.
@@ -153,6 +151,9 @@ func (l *driver) changed(reading *device.SiteReading) {
 		l.loosen(reading.Level) // the write that is under way would hide that it had forgotten its limit
 	}
 }
+
+// silent takes in that the equipment has already been away for long enough to be restarting.
+func (l *driver) silent(now node.Time) { l.reading, l.lostAt = nil, min(l.lostAt, now-device.AwayFor) }
 
 // observe takes in the last reading, which was made no earlier than asked.
 func (l *driver) observe(asked node.Time) {

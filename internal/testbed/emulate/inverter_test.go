@@ -46,6 +46,7 @@ type plant struct {
 }
 
 func (p *plant) Changed(_ node.Time, reading *device.SiteReading) { p.last.Store(reading) }
+func (p *plant) Silent(node.Time)                                 { p.last.Store(nil) }
 
 func (p *plant) Answered(_ node.Time, answer device.SiteAnswer) {
 	p.last.Store(answer.Reading)

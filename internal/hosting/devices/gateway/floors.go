@@ -21,6 +21,8 @@ type floors struct {
 	since time.Time
 	// held has, for each level, the writes of it that a converter may be holding.
 	held map[plan.Level]device.Held
+	// inherited is set once that has the earlier lives' too.
+	inherited bool
 }
 
 // watchBreach follows each reading. The output is read before the controls, so it is judged by the limit of the reading before.
@@ -53,6 +55,18 @@ func (s *SiteDriver) mayLandLate(level plan.Level) {
 		held.Sent(s.host.Now())
 		s.floors.held[level] = held
 	}
+}
+
+// inheritHeld follows the first reading. No disk is sure to have the last life's last write, so that may be any.
+//
+// Without `direct`, a gateway that restarts counts on no limit for 30 s.
+//
+//reference:devices Inverters
+func (s *SiteDriver) inheritHeld() {
+	if !s.floors.inherited && !s.levels.first && s.levels.site.Control == plan.Permit {
+		s.mayLandLate(s.levels.site.Top())
+	}
+	s.floors.inherited = s.floors.inherited || s.levels.known || !s.levels.first
 }
 
 // floor is the lowest level to which the inverter can be relied on to keep.

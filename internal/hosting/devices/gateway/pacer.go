@@ -8,6 +8,7 @@ import (
 
 	"github.com/epochrelay/epochrelay/internal/hosting/devices/modbus"
 	"github.com/epochrelay/epochrelay/internal/hosting/devices/sunspec"
+	"github.com/epochrelay/epochrelay/internal/protocol/device"
 )
 
 // pacer is sunspec.Registers at a limited rate, from one connection to the next. A write does not
@@ -21,6 +22,9 @@ type pacer struct {
 	givesWay func() bool
 	// resting says when the inverter must be sent nothing.
 	resting func() bool
+	// silent is called if a request has gone unanswered for device.AwayFor. missed is then set, until the node has another reading.
+	silent func()
+	missed bool
 }
 
 var (
@@ -39,6 +43,21 @@ func (p *pacer) count() error {
 	}
 	p.next = time.Now().Add(max(-savedUp, time.Until(p.next)) + p.gap)
 	return nil
+}
+
+// watch covers one request, until its result is called. So a long timeout hides no silence.
+func (p *pacer) watch() (answered func()) {
+	told := make(chan struct{})
+	timer := time.AfterFunc(device.AwayFor, func() {
+		defer close(told)
+		p.silent()
+	})
+	return func() {
+		if !timer.Stop() {
+			<-told
+			p.missed = true
+		}
+	}
 }
 
 func (p *pacer) waitUntil(t time.Time) error {
@@ -63,6 +82,7 @@ func (p *pacer) Read(table modbus.Table, address uint16, count int) ([]uint16, e
 	if err := p.count(); err != nil {
 		return nil, err
 	}
+	defer p.watch()()
 	return p.client.Read(table, address, count)
 }
 
@@ -70,6 +90,7 @@ func (p *pacer) WriteRegister(address, value uint16) error {
 	if err := p.count(); err != nil {
 		return err
 	}
+	defer p.watch()()
 	return p.client.WriteRegister(address, value)
 }
 
@@ -77,5 +98,6 @@ func (p *pacer) WriteRegisters(address uint16, values ...uint16) error {
 	if err := p.count(); err != nil {
 		return err
 	}
+	defer p.watch()()
 	return p.client.WriteRegisters(address, values...)
 }

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/epochrelay/epochrelay/internal/hosting/devices/mms"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
@@ -16,14 +17,23 @@ import (
 type mmsSession struct {
 	*mms.Client
 	*wiring[mms.Name]
-	// blocks has each ActSG that bears on the relay, once that is known, if there is more than one.
-	blocks   []mms.Name
-	surveyed bool
+	*groupBlocks
+	// surveyed is zero until a reading has worked, and after one has failed.
+	surveyed time.Time
 	// unreported is why reports were not enabled.
 	unreported error
 	// closings are the controls that close switchgear.
 	closings []mms.Name
 }
+
+// groupBlocks outlasts an association.
+type groupBlocks struct {
+	// blocks has each ActSG that was ever seen to bear on the relay, if there may be more than one.
+	blocks []mms.Name
+}
+
+// surveyEvery paces the search for a block that has never been seen.
+const surveyEvery = time.Second
 
 // early reports whether the group that is read may change before the settings do, as ActSG or any other setting may.
 func (d Device) early() bool {
@@ -40,9 +50,10 @@ func mmsOpener(d Device) (relayOpener, error) {
 	if d.reports() && !block.IsReportBlock() {
 		return nil, fmt.Errorf("report: %q is not an unbuffered report control block, such as PROT/LLN0$RP$Status01", d.Report)
 	}
+	found := new(groupBlocks)
 	return opener(d, parseMMS, func(conn connection, w *wiring[mms.Name], notify func(error)) (session[mms.Name], error) {
 		client, err := mms.Open(conn, mms.Options{Address: address, Timeout: d.timeout(), Notify: notify, Tasks: conn.tasks})
-		s := &mmsSession{Client: client, wiring: w}
+		s := &mmsSession{Client: client, wiring: w, groupBlocks: found}
 		if d.Switch != nil {
 			s.closings = []mms.Name{w.selectors[plan.Home], w.selectors[plan.Away]}
 		}
@@ -124,15 +135,18 @@ func (s *mmsSession) survey() error {
 		}
 	}
 	for i := 0; i < len(blocks) && len(blocks) > 1; i++ {
+		if slices.Contains(s.blocks, blocks[i]) {
+			continue
+		}
 		has, err := s.Has(blocks[i])
 		if err != nil {
 			return err
 		}
-		if has && !slices.Contains(s.blocks, blocks[i]) {
+		if has {
 			s.blocks = append(s.blocks, blocks[i])
 		}
 	}
-	s.surveyed = true
+	s.surveyed = time.Now()
 	return nil
 }
 
@@ -147,13 +161,14 @@ func inAlarm(name mms.Name, value int64) bool {
 // read surveys only after a reading has worked, and again after one has failed: a booting device may lack a logical device.
 func (s *mmsSession) read() ([]int64, error) {
 	values, err := s.Read(slices.Concat(s.inputs, s.blocks), slices.Concat(s.selectors, s.heartbeat, s.arm))
-	if err == nil && !s.surveyed {
-		if err = s.survey(); err == nil && len(s.blocks) > 1 {
+	if err == nil && time.Since(s.surveyed) >= surveyEvery {
+		compared := max(1, len(s.blocks))
+		if err = s.survey(); err == nil && len(s.blocks) > compared {
 			return s.read()
 		}
 	}
 	if err != nil {
-		s.surveyed = false
+		s.surveyed = time.Time{}
 		return nil, mmsDoubt(err)
 	}
 	for i := s.healthy.from; i < s.healthy.to; i++ {

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -18,6 +19,8 @@ type twoBlocks struct {
 	absentFor, group, health atomic.Int64
 	// blockless is set while PROT lacks only its ActSG.
 	blockless atomic.Bool
+	// opener is shared by its associations.
+	opener relayOpener
 }
 
 func (r *twoBlocks) open(t *testing.T) relayPort {
@@ -45,11 +48,14 @@ func (r *twoBlocks) open(t *testing.T) relayPort {
 	near, far := net.Pipe()
 	go func() { _ = server.Serve(far) }() // it ends with the pipe
 	t.Cleanup(func() { require.NoError(t, near.Close()) })
-	open, err := mmsOpener(Device{
-		Select: "LD0/LLN0$SP$SGCB$ActSG", Active: "LD0/LLN0$SP$SGCB$ActSG", Healthy: "LD0/LLN0$ST$Health$stVal", Pickup: []string{"PROT/PTOC1$ST$Str$general"},
-	})
-	require.NoError(t, err)
-	port, err := open(connection{Conn: near, unsent: new(atomic.Pointer[guard]), behind: new(atomic.Int64)}, func(error) {})
+	if r.opener == nil {
+		var err error
+		r.opener, err = mmsOpener(Device{
+			Select: "LD0/LLN0$SP$SGCB$ActSG", Active: "LD0/LLN0$SP$SGCB$ActSG", Healthy: "LD0/LLN0$ST$Health$stVal", Pickup: []string{"PROT/PTOC1$ST$Str$general"},
+		})
+		require.NoError(t, err)
+	}
+	port, err := r.opener(connection{Conn: near, unsent: new(atomic.Pointer[guard]), behind: new(atomic.Int64)}, func(error) {})
 	require.NoError(t, err)
 	return port
 }
@@ -88,6 +94,28 @@ func TestGroupsAreComparedAfterABlockWasMissing(t *testing.T) {
 		_, err := port.read()
 		require.NoError(t, err)
 	})
+}
+
+func TestABlockThatIsMissingAsAnAssociationBeginsIsStillCompared(t *testing.T) {
+	for _, seenBefore := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			var relay twoBlocks
+			relay.group.Store(1)
+			relay.health.Store(1)
+			if seenBefore {
+				_, err := relay.open(t).read()
+				require.Error(t, err)
+			}
+			relay.blockless.Store(true)
+			port := relay.open(t)
+			_, err := port.read()
+			require.Equal(t, seenBefore, err != nil)
+			relay.blockless.Store(false)
+			time.Sleep(time.Second)
+			_, err = port.read()
+			require.ErrorContains(t, err, "select the groups")
+		})
+	}
 }
 
 func TestAHealthOfAlarmIsNotHealthy(t *testing.T) {

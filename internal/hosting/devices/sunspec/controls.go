@@ -109,7 +109,7 @@ func (v *Inverter) limitIn(model uint16) (limit float64, reverts bool) {
 	}
 	reverts = points[at.revert] != noUnsigned && v.revertTime(model) != 0
 	if model == modelDERControls {
-		reverts = reverts && long(points[derRemaining:]) != 0 && points[derEnableAfter] != 1
+		reverts = reverts && !v.timerStopped() && points[derEnableAfter] != 1
 	}
 	if limit = float64(points[at.percent]) / v.full(model); limit >= NoLimit {
 		return NoLimit, false
@@ -220,7 +220,7 @@ func (v *Inverter) Restrict(limit float64, revert time.Duration) (Reading, error
 		return reading, fmt.Errorf("a revert time of %d s does not read back", seconds)
 	}
 	if model == modelDERControls {
-		if left := long(v.last[model][derRemaining:]); left != noLong && time.Duration(left+1)*time.Second < revert-time.Since(began) {
+		if left := long(v.last[model][derRemaining:]); left != noLong && left != 0 && time.Duration(left+1)*time.Second < revert-time.Since(began) {
 			return reading, fmt.Errorf("the revert timer has %d s left, just after %d s were written", left, seconds)
 		}
 	}

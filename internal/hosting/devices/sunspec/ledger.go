@@ -22,6 +22,8 @@ type ledger struct {
 	own time.Duration
 	// timeAwaited is set until the last write's time has shown.
 	timeAwaited bool
+	// counts is set once model 704's countdown has been seen to run, and stuck once it has read 0 just after a write.
+	counts, stuck bool
 	// connTime is that of a disconnection, while it has not changed since the first reading. The last release left such.
 	connTime uint16
 	// sighted is when the controls were last read, and before when they were before that.
@@ -62,6 +64,7 @@ func (v *Inverter) sight() {
 		l.connTime = 0
 	}
 	l.before, l.sighted = l.sighted, time.Now()
+	v.watchCountdown()
 	if l.awaited && v.shows(l.last) {
 		l.faithful[l.last.limit], l.unseen, l.awaited = true, l.unseen[:len(l.unseen)-1], false
 	}
@@ -72,6 +75,26 @@ func (v *Inverter) sight() {
 	} else if v.Revert() != l.own {
 		l.own = 0
 	}
+}
+
+// watchCountdown tells a countdown that is not implemented from one that has stopped.
+//
+// If model 704's `WMaxLimPctRvrtRem` has only ever read 0, even just after a limit was written, it is ignored.
+//
+//reference:devices Inverters
+func (v *Inverter) watchCountdown() {
+	switch l, points := &v.ledger, v.last[modelDERControls]; {
+	case points == nil:
+	case long(points[derRemaining:]) != 0:
+		l.counts = true
+	case l.last.limit != NoLimit && time.Since(l.last.at) < l.last.revert-leeway && v.shows(l.last):
+		l.stuck = true
+	}
+}
+
+// timerStopped reports whether model 704's countdown shows that its limit will not end.
+func (v *Inverter) timerStopped() bool {
+	return long(v.last[modelDERControls][derRemaining:]) == 0 && (v.ledger.counts || !v.ledger.stuck)
 }
 
 // MayHaveLanded reports whether a write of some time ago may have landed between the last two readings.

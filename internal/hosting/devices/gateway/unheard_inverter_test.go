@@ -10,7 +10,6 @@ import (
 )
 
 func TestASilentInverterIsMissedInTimeWhateverItsTimeout(t *testing.T) {
-	bugtest.Open(t, "its last reading still stands")
 	withMock(t, func(m *mock) { m.timeout = 5000 }, func(m *mock) {
 		require.True(t, m.governs(1))
 		m.silent.Store(true)
@@ -20,7 +19,6 @@ func TestASilentInverterIsMissedInTimeWhateverItsTimeout(t *testing.T) {
 }
 
 func TestAHeldLimitIsAllowedForAfterARestart(t *testing.T) {
-	bugtest.Open(t, "a lower limit is counted on")
 	withMock(t, func(m *mock) { m.converted = true }, func(m *mock) {
 		require.True(t, m.governs(1))
 		m.strand(2, true)
