@@ -102,18 +102,26 @@ func TestADeploymentOf253d071IsUpgraded(t *testing.T) {
 	u.requireObeying("")
 }
 
+// loadAsShown starts the relays, with some zones' on the groups that were shown. A relay keeps a mode's default while its gateway is stopped.
+func (u *upgrade) loadAsShown(zones ...string) {
+	knobs := u.load()
+	for _, zone := range zones {
+		groups, _ := u.shown(zone).groups()
+		for i, group := range groups {
+			name := fmt.Sprint(map[string]string{"F1": "r0.", "F2": "r1."}[zone], i)
+			_, err := fmt.Fprintf(knobs[name], "panel %d\nlocal off\n", group)
+			require.NoError(u.t, err)
+			u.running["device-"+name].await("msg=remote")
+		}
+	}
+}
+
 // requireCarriedOver compares the logs, modes, holds, passes and records with what the earlier version showed.
 func (u *upgrade) requireCarriedOver() {
 	t := u.t
 	_, normal := u.shown("F1").groups()
 	fastTrip, _ := u.shown("F2").groups()
-	knobs := u.load()
-	for i, group := range fastTrip { // a relay keeps a mode's default while its gateway is stopped
-		name := fmt.Sprint("r1.", i)
-		_, err := fmt.Fprintf(knobs[name], "panel %d\nlocal off\n", group)
-		require.NoError(t, err)
-		u.running["device-"+name].await("msg=remote")
-	}
+	u.loadAsShown("F2")
 
 	// It runs on the earlier version's disks, then on what this one has made of them, and then with a process for each machine.
 	restart := func() { u.restart("[arso]*") }
