@@ -335,6 +335,7 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 | [A stale gateway wrote, because its machine also had an agent](bug-lone-agent-frees-a-stale-gateway.md) | `TestAGatewayThatMissesARolloutWithItsAgentsSelectsNoGroup`, `TestANodeThatHearsOnlyALoneAgentSelectsNoGroup` |
 | [A lone node that knew a higher log stayed silent](bug-lone-node-stays-silent.md) | `TestALoneNodeShowsThatALogWasBegunTooLowThoughItsFounderHasRestarted` |
 | [A lost log forgot an open section](bug-lost-log-forgets-an-open-section.md) | `TestASwitchWhosePositionWasLostBarsOthers` |
+| [A log that was lost in a tie replaced the order for fast-trip-head](bug-lost-log-in-a-tie-changes-the-order.md) | `TestFastTripHeadOutlastsALogThatIsLostInATie` |
 | [A SCADA master kept a false "achieved"](bug-master-keeps-a-false-achieved.md) |  |
 | [A node's memory was lost, shared or kept too long](bug-memory-misplaced.md) | `TestADataFolderThatCannotBeListedIsNotTakenForEmpty`, `TestADiskThatHangsHoldsUpNoRevocation`, `TestADoubtOutlastsTheLossOfTheWholeDataFolder`, `TestAMemoryFollowsAMoveAfterANewKeyThoughNoFactHasChanged`, `TestAMemoryFollowsItsDeploymentThroughANewKeyAndAMoveAtOnce`, `TestAMemoryThatCannotBeRenamedIsNotLost`, `TestANodeThatRestartsWaitsForTheMoveThatItRemembers`, `TestCommissioningAsRootLeavesTheMemoryToItsNode`, `TestCommissioningChangesThePassAndNothingElseOrSaysThatItCannot`, `TestNodesThatShareADataFolderChangePlanOneByOne`, `TestOnlyCommissioningEndsADoubtThatNoLeaderHeard` |
 | [A metered node behind NAT was found over 10 s late](bug-metered-node-is-found-late.md) |  |
@@ -419,6 +420,7 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 | [A sound inverter was counted at nameplate for a moment](bug-renewal-behind-another-write.md) | `TestAZoneWaitsForOneWriteOfASlowInverter`, `TestAnInverterIsCountedAtALowerLimitOnlyOnceItHasFollowedOne` |
 | [A script's repeat closed a switch after a lockout](bug-repeat-after-a-lockout.md) | `TestARepeatRevivesNoRequestThatAHoldHasStopped`, `TestAScriptsRepeatClosesNothingAfterALockout` |
 | [A repeated pass was confirmed after its revocation](bug-repeat-confirms-a-revoked-pass.md) | `TestARepeatOfAPassThatHasBeenRevokedIsNotConfirmed` |
+| [After a lost log, a repeat took feeders off a closed tie's groups](bug-repeat-opens-a-closed-tie-after-a-lost-log.md) | `TestAPresumedPositionIsNoReadingForANewLog`, `TestARepeatedRequestTellsANewLogNothingOfAClosedSwitch` |
 | [A repeated request took feeders off a closed tie's groups](bug-repeat-opens-a-closed-tie.md) | `TestARepeatedRequestLeavesTheRelaysOnAClosedSwitchsGroups` |
 | [A repeat revived a hand-operated request that a hold had stopped](bug-repeat-revives-a-request-by-hand.md) | `TestARepeatRevivesNoHandOperatedRequestThatAHoldHasStopped` |
 | [A repeated request acted twice](bug-repeated-request-acts-twice.md) |  |

@@ -12,6 +12,7 @@ func waitingChecks() []check {
 		{geared, "WITHOUT=HOLD_STOPS_A_WITHDRAWAL", "Held"},
 		{geared, "WITHOUT=HOLD_AWAITS_A_WITHDRAWAL", "Held"},
 		{attended, "WITHOUT=LOG_KEEPS_IT_CLOSED", "Uncovered"},
+		{attended, "WITHOUT=PRESUMED_IS_NO_READING", "Uncovered"},
 
 		{geared, "REACH=STOPPED_FOR_FIRE", reached},
 		{geared, "REACH=HOME_UNDER_A_HOLD", reached},

@@ -22,5 +22,6 @@ var waitingRules = []rule{
 	without("ENDED_FIRE_IS_TOLD", "site/AFireOrderThatIsOverStopsAnEarlierRequest", change{"site", "next.Fire || next.Fired > p.permits.newestFire", "next.Fire"}),
 	without("HOLD_STOPS_A_WITHDRAWAL", "site/EachNewHoldStopsAWithdrawalOnce", withdrawalOutlastsHold),
 	without("HOLD_AWAITS_A_WITHDRAWAL", "zone/AHoldAwaitsASwitchThatIsOnItsWayHome", change{"zone", "s.mayReturn(sw) || ", ""}),
+	without("PRESUMED_IS_NO_READING", "zone/APresumedPositionIsNoReadingForANewLog", change{"zone", "return mo.unknown() && s.standing.Presumed", "return false && s.standing.Presumed"}),
 	without("LOG_KEEPS_IT_CLOSED", "zone/OnlyAWithdrawalOpensAClosedHandOperatedSwitch", change{"zone", "s.mistaken = report.Presumed &&", "s.mistaken = false &&"}),
 }

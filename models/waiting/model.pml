@@ -14,6 +14,7 @@
 #define HOLD_AWAITS_A_WITHDRAWAL 4
 #define LOG_KEEPS_IT_CLOSED 5
 #define ENDED_FIRE_IS_TOLD 6
+#define PRESUMED_IS_NO_READING 7
 
 /* Situations. */
 #define STOPPED_FOR_FIRE 1
@@ -34,7 +35,7 @@ byte Recloses, Dark, Held, Uncovered;
 #define HALTED 4
 
 /* The zone: its orders, its mode, and the last report. */
-bit fire, fired, held, answered, inMode, zoneHeard;
+bit fire, fired, held, answered, inMode, zoneHeard, logLost;
 byte zoneAt, zoneState;
 
 /* The grant and the report that are on their way. */
@@ -58,15 +59,17 @@ inline zoneActs() {
 	:: !fired -> fire = 1; fired = 1
 	:: fire && !ATTENDED -> fire = 0
 	:: held = 1
-	:: held && (zoneState != RETURNING || zoneHeard || !RULE(HOLD_AWAITS_A_WITHDRAWAL)) -> answered = 1
+	:: ATTENDED && !held -> logLost = 1; zoneAt = HOME; zoneState = IDLE; forget()
+	:: held && !logLost && (zoneState != RETURNING || zoneHeard || !RULE(HOLD_AWAITS_A_WITHDRAWAL)) -> answered = 1
 	:: SERVING && zoneAt != HOME -> inMode = 1
 	/* The models of modes and of holds have the recall of a permit. */
-	:: !SERVING && !flying.away && !obeyed.away && write != AWAY + 1 && (at != AWAY || !known) && (ATTENDED || truly != AWAY) -> inMode = 0
+	:: !logLost && !SERVING && !flying.away && !obeyed.away && write != AWAY + 1 && (at != AWAY || !known) && (ATTENDED || truly != AWAY) -> inMode = 0
 	:: flying.is = 1; flying.fire = fire; flying.fired = fired; flying.held = held; flying.closed = zoneAt == AWAY;
 		flying.saved = zoneState == state && zoneAt == at && !report.is;
-		flying.away = inMode && zoneState == ASKED && !held; flying.home = !inMode && zoneState == RETURNING
+		flying.away = !logLost && inMode && zoneState == ASKED && !held; flying.home = !inMode && zoneState == RETURNING
 	:: report.is ->
 		when(!(report.presumed && zoneAt == AWAY && RULE(LOG_KEEPS_IT_CLOSED)), zoneAt = report.at; zoneState = report.state);
+		logLost = logLost && report.presumed && report.at != AWAY && RULE(PRESUMED_IS_NO_READING);
 		zoneHeard = report.heard; forget()
 	:: true -> forget()
 	fi

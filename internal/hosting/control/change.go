@@ -296,7 +296,7 @@ func (z *zone) untold() (waits []Wait) {
 		site := &z.plan.Sites[i]
 		mode := z.plan.ModeOf(site.Index)
 		if site.Control == plan.Switched && !z.view.Sites[i].Positioned && (!normal || mode == 0 || len(z.plan.Modes[mode-1].Moves) == 0) {
-			waits = append(waits, Wait{Name: site.Name, Why: "has not said where it stands", Remedy: "check its node, and return it if it is in its normal position"})
+			waits = append(waits, Wait{Name: site.Name, Why: "has not said where it stands", Remedy: "check its node, and return it if it is in its normal position. If it is closed, say so with --already"})
 		}
 	}
 	return waits

@@ -49,12 +49,12 @@ func (mo *modes) read(now node.Time, out node.ID) (g switching.Reading, complete
 		}
 	}
 	for i := range mo.sites.all {
-		s := &mo.sites.all[i]
+		s := &mo.switches.all[i]
 		unheard := s.plan.Control == plan.Switched && !s.Answered
-		if !unheard {
+		if !unheard && !s.onlyPresumed(mo) {
 			continue
 		}
-		if !mo.switches.movesFor(s.ID) || !s.Silent(now, mo.alarm) || mo.people.anyLocal() || !g.Normal() {
+		if !mo.switches.movesFor(s.ID) || unheard && !s.Silent(now, mo.alarm) || mo.people.anyLocal() || !g.Normal() {
 			return g, false
 		}
 	}
@@ -116,11 +116,13 @@ func (mo *modes) takeUp(g switching.Reading, order, goal int) {
 		ordered, isOrder = mo.zone.Base(goal), false
 	}
 	// A standing order that explains the mode can still end it. Otherwise the mode stays, as if it had been ordered with no ID.
-	explained := !isOrder && slices.Contains(mo.standing, cmp.Or(ordered, goal))
+	leadsThere := func(mode int) bool { return goal != ordered && mo.zone.Extends(mode, ordered) }
+	explained := !isOrder && (slices.Contains(mo.standing, cmp.Or(ordered, goal)) || slices.ContainsFunc(mo.standing, leadsThere))
+	// A switch's groups do not show all that was ordered, so there a remembered order for fire stays.
+	if goal != 0 && ordered == 0 && plan.ForFire(mo.zone.ModeName(mo.plain)) || leadsThere(mo.plain) {
+		ordered = mo.plain
+	}
 	mo.certainty, mo.ordered = certain, ordered
-	// A switch's groups show nothing of what was ordered, so there a remembered order for fire stays.
-	hidden := goal != 0 && ordered == 0 && plan.ForFire(mo.zone.ModeName(mo.plain))
-	explained = explained || hidden
 	if !explained {
 		mo.plain = mo.ordered
 	}

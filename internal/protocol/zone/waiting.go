@@ -63,6 +63,11 @@ func (s *switchState) mayReturn(sw *switches) bool {
 	return stands && sw.cutsOff(s) && s.course.State.Homing() && !heard
 }
 
+// onlyPresumed reports whether nothing but a request, which may be a repeat, tells a new log that a switch is not closed.
+func (s *switchState) onlyPresumed(mo *modes) bool {
+	return mo.unknown() && s.standing.Presumed && s.standing.Position != plan.Away
+}
+
 // believe takes in a report, but for a position that its node only presumes. Only a withdrawal says that a closed switch is open.
 func (s *switchState) believe(report wire.SwitchReport) {
 	s.mistaken = report.Presumed && report.Position != plan.Away && s.standing.Position == plan.Away

@@ -42,3 +42,12 @@ func TestOnlyAWithdrawalOpensAClosedHandOperatedSwitch(t *testing.T) {
 	s.believe(withdrawn)
 	require.Equal(t, node.Leaving, l.next(long).Phase)
 }
+
+func TestAPresumedPositionIsNoReadingForANewLog(t *testing.T) {
+	for _, presumed := range []bool{true, false} {
+		l := electedOn(node.Modes{Unknown: true}, wire.SwitchReport{Answered: 1, Position: plan.Open, Presumed: presumed})
+		l.leases.relays[0].report.Group = 3
+		_, complete := l.modes.read(long, 0)
+		require.Equal(t, !presumed, complete)
+	}
+}
