@@ -103,6 +103,23 @@ func (c *Client) doWhereHeard(ctx context.Context, r *request, failure error) (i
 	return nil, failure
 }
 
+// PreferBestHearing goes over to the API that hears the most zones, if the one in use hears fewer.
+func (c *Client) PreferBestHearing(ctx context.Context) {
+	if len(c.endpoints) == 1 {
+		return
+	}
+	best := c.inUse.Load()
+	missed, _ := c.unheardAt(ctx, best)
+	for _, e := range c.endpoints {
+		if e == best || len(missed) == 0 {
+			continue
+		}
+		if unheard, err := c.unheardAt(ctx, e); err == nil && len(unheard) < len(missed) && c.inUse.CompareAndSwap(best, e) {
+			best, missed = e, unheard
+		}
+	}
+}
+
 func (c *Client) unheardAt(ctx context.Context, e *endpoint) ([]string, error) {
 	ctx, cancel := context.WithTimeout(ctx, 2*checkWait)
 	defer cancel()

@@ -120,6 +120,7 @@ func (o *Outstation) Serve(ctx context.Context, listener net.Listener, door *Doo
 	defer running.Wait()
 	context.AfterFunc(ctx, func() { _ = listener.Close() })
 	running.Go(func() { o.watch(ctx) })
+	running.Go(func() { o.seek(ctx) })
 	all := &masters{at: map[netip.Addr]*master{}}
 	for ctx.Err() == nil {
 		conn, err := listener.Accept()

@@ -31,6 +31,8 @@ type scripted struct {
 	orders  []api.Mode
 }
 
+func (*scripted) PreferBestHearing(context.Context) {}
+
 func (s *scripted) Get(_ context.Context, _ string, into any) error {
 	*into.(*api.Utility) = s.utility
 	return nil

@@ -28,6 +28,7 @@ const (
 type API interface {
 	Get(ctx context.Context, path string, into any) error
 	Do(ctx context.Context, method, path string, body any) (io.ReadCloser, error)
+	PreferBestHearing(ctx context.Context)
 }
 
 // SetupError is one that no waiting mends.
@@ -99,6 +100,21 @@ func (o *Outstation) watch(ctx context.Context) {
 			return
 		case <-time.After(readEvery):
 			o.take(o.read(ctx))
+		}
+	}
+}
+
+// seek looks for another API while a feeder is stale. It runs beside watch, so that a dead API delays no reading.
+func (o *Outstation) seek(ctx context.Context) {
+	stale := func(zone *control.Summary) bool { return zone != nil && zone.State != control.Live }
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(readWithin):
+			if slices.ContainsFunc(o.current().feeders, stale) {
+				o.api.PreferBestHearing(ctx)
+			}
 		}
 	}
 }
