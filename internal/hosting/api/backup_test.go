@@ -22,10 +22,15 @@ import (
 
 // archive backs the running cluster up. The result stops it, destroys every disk but those of the nodes that survive, and starts it from the backup.
 func (c *cluster) archive() (restore func(survives func(node.ID) bool)) {
+	return c.archiveWith(example + "inventory.toml")
+}
+
+// archiveWith is archive for another inventory, and any further data folders.
+func (c *cluster) archiveWith(inventory string, data ...string) (restore func(survives func(node.ID) bool)) {
 	key, err := age.GenerateX25519Identity()
 	require.NoError(c.t, err)
 	file := filepath.Join(c.t.TempDir(), "backup")
-	sources, err := backup.Find(filepath.Dir(filepath.Dir(c.folder)), example+"inventory.toml", []string{c.data})
+	sources, err := backup.Find(filepath.Dir(filepath.Dir(c.folder)), inventory, append([]string{c.data}, data...))
 	require.NoError(c.t, err)
 	require.Empty(c.t, sources.Lack())
 	require.NoError(c.t, sources.Write(file, key.Recipient(), key))
@@ -48,20 +53,27 @@ func (c *cluster) archive() (restore func(survives func(node.ID) bool)) {
 				if survives(id) {
 					from = before
 				}
-				if survives(id) || id.Role() == node.RoleAgent {
+				if _, err := os.Stat(filepath.Join(from, id.String())); err == nil || id.Role() == node.RoleAgent {
 					require.NoError(c.t, os.Rename(filepath.Join(from, id.String()), filepath.Join(c.data, id.String())))
 				}
 			}
 		}
 		c.folder = filepath.Dir(c.files[operator])
-		for level := range c.tokens {
-			c.tokens[level], err = api.ReadToken(filepath.Join(c.folder, level.TokenFile()))
-			require.NoError(c.t, err)
-		}
-		for id := range c.files {
-			c.start(id)
+		c.readTokens()
+		for id, file := range c.files {
+			if _, err := os.Stat(file); err == nil { // a rollout withholds some
+				c.start(id)
+			}
 		}
 		time.Sleep(10 * time.Second)
+	}
+}
+
+func (c *cluster) readTokens() {
+	for level := range c.tokens {
+		token, err := api.ReadToken(filepath.Join(c.folder, level.TokenFile()))
+		require.NoError(c.t, err)
+		c.tokens[level] = token
 	}
 }
 

@@ -48,6 +48,8 @@ type changer struct {
 	// closed is the transfer that is in force, if any.
 	closed string
 	gone   []grid.Site
+	// beginning is the command that began the last change.
+	beginning []string
 }
 
 func (*amender) main(args ...string) (status int, said string) {
@@ -87,7 +89,8 @@ func (c *changer) propose() (next *grid.Grid, planFile string, begun bool) {
 	var status int
 	var said string
 	if kind <= 3 {
-		status, said = c.main("amend", c.dir, "--grid", gridFile, "--inventory", inventoryFile, "--out", out, c.sameScheme())
+		c.beginning = []string{"amend", c.dir, "--grid", gridFile, "--inventory", inventoryFile, "--out", out, c.sameScheme()}
+		status, said = c.main(c.beginning...)
 	} else {
 		now := filepath.Join(out, "now.toml")
 		require.NoError(c.t, c.truth.WriteFile(now))
@@ -96,7 +99,8 @@ func (c *changer) propose() (next *grid.Grid, planFile string, begun bool) {
 			planning = planning[:4]
 		}
 		if status, said = c.main(planning...); status == 0 {
-			status, said = c.main("rollout", "begin", c.dir, "--from", c.planFile, "--to", planFile, "--grid", now, "--inventory", inventoryFile)
+			c.beginning = []string{"rollout", "begin", c.dir, "--from", c.planFile, "--to", planFile, "--grid", now, "--inventory", inventoryFile}
+			status, said = c.main(c.beginning...)
 		}
 	}
 	c.t.Logf("change of kind %d exits %d", kind, status)
