@@ -365,6 +365,7 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 | [An old disk forgot a lockout](bug-old-disk-forgets-a-lockout.md) | `TestALockoutThatAnOldDiskHidesStillBarsARestoration`, `TestASwitchFollowsAnotherThoughItsZoneHearsOfThatLate` |
 | [f9ef0a8's record showed a fast trip with no doubt](bug-old-fast-trip-without-doubt.md) | `TestAnEarlierReleasesRecordOfFastTripOutlastsItsPlan` |
 | [253d071's keys alone pass after an amendment that added something](bug-old-keys-alone-renumber.md) | `TestARestoreKeepsTheRevocationsOfNodesThatHaveGone`, `TestAnEarlierReleasesKeysAloneRenumberNothingAfterAnAddition` |
+| [A name from before people had tokens passed for a checked one](bug-old-name-passes-for-checked.md) | `TestNoNameFromBeforePeopleHadTokensPassesForACheckedOne` |
 | [A backup gave an old plan's transfer leave to close](bug-old-plan-gives-a-transfer.md) | `TestALeaveThatTheNetworkHoldsUpIsNotGiven`, `TestASecondTryIsNotAbandonedOnceTheFirstHasLoadedARelay`, `TestASwitchThatIsRefusedDuringAChangeOfPlanCountsAsOpen`, `TestASwitchThatIsRefusedForAnotherPlanCountsAsOpen`, `TestATransferBesideDeadGatewaysWaitsForThemOnce`, `TestATransferOnAnOldPlanGivesNoLeaveToClose`, `TestAWithdrawnTransferRemembersThatFromItsRestart`, `TestAnOlderAbandonmentLiftsNoNewerFence`, `TestSwitchgearThatHasForgottenItsFenceGetsNoPermit` |
 | [An old repeat followed a later order](bug-old-repeat-follows-a-later-order.md) |  |
 | [One data folder could stop a zone, or lose its orders in silence](bug-one-folder-stops-a-zone.md) | `TestABackupThatMovesTheTimeOfChangeBreaksNoSealForLong`, `TestAHoldOutlastsTheRemovalOfEveryRunningAgentsState`, `TestASocketOnAnyIPv6AddressTakesIPv4WhateverTheSystemsDefault`, `TestAStrangersDiskThatCannotBeSetAsideIsKeptUntilItCan`, `TestNoDamageToOneDataFolderKeepsAZoneDown`, `TestReloadsOutlastAShortageOfDescriptors`, `TestTendingEndsNoDoubt` |

@@ -10,7 +10,7 @@ import (
 )
 
 // It is the checked names that are marked in the record. So nothing given with a shared token passes for a person's, even from before they were added.
-const checked, unchecked = wire.Checked, "shared token: "
+const checked, unchecked = wire.Checked, wire.Unchecked
 
 // Recorded is the name that the record has for all that they do.
 func (u *User) Recorded() string { return checked + u.Name }

@@ -148,6 +148,9 @@ func (e *Entry) Fields(c *codec.Codec) {
 		})
 		codec.List(c, &e.Switches, switchFields)
 	}
+	if v < 4 {
+		e.Notes.disclaim()
+	}
 	if preceded {
 		precedents(c, &e.Precedents)
 	}

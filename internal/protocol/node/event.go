@@ -84,6 +84,8 @@ type Certified struct {
 	Unbriefed bool
 	// Orders are those that the epoch changes. In a leader's first epoch they are all that the log remembers.
 	Orders []Order
+	// Acts are to holds, releases and bypasses as Orders are to modes.
+	Acts []Act
 }
 
 // Completed says that a relay has put a certificate together from the agents' signatures. The

@@ -54,8 +54,16 @@ type Author struct {
 // Checked begins the name of a person whom a token has identified. Any other name came with the shared token.
 const Checked = "user:"
 
+// Unchecked is put before such a name if it could pass for a person's.
+const Unchecked = "shared token: "
+
 // IsPerson reports whether the name is a Checked one.
 func (a Author) IsPerson() bool { return strings.HasPrefix(a.By, Checked) }
+
+// Deed is the author as the record has it.
+func (a Author) Deed() node.Deed {
+	return node.Deed{By: a.By, Reason: a.Reason, At: node.FromMillis(1000 * a.At)}
+}
 
 // Note is one hold, or the memory of another order. A thing stays held while any note on it stands.
 type Note struct {

@@ -81,6 +81,7 @@ func (l *Leader) certify(now node.Time) {
 		event.Changes, notes = slices.Clone(l.log.saved.Changes), l.log.saved.Notes
 	}
 	l.desk.listOrders(&event, notes)
+	event.Acts = actsIn(l.zone.Index, notes)
 	for r, floor := range l.log.saved.Floors {
 		if floor == l.zone.Relays[r].Default() {
 			event.Pinned = append(event.Pinned, r)

@@ -203,12 +203,9 @@ func (mo *modes) follow(standing []int) {
 
 // listOrders puts into an event those of some notes that order the zone into a mode.
 func (d *desk) listOrders(event *node.Certified, notes ledger.Book) {
-	deed := func(who wire.Author) node.Deed {
-		return node.Deed{By: who.By, Reason: who.Reason, At: node.FromMillis(1000 * who.At)}
-	}
 	event.Unbriefed = d.log.saved.Unbriefed
 	for _, n := range notes {
-		order := node.Order{Began: d.log.saved.Began, Count: n.Changed(), State: stateOf(n), Given: deed(n.Author)}
+		order := node.Order{Began: d.log.saved.Began, Count: n.Changed(), State: stateOf(n), Given: n.Deed()}
 		switch {
 		case n.Subject == wire.ModeOrder && n.Index <= len(d.zone.Modes):
 			order.Mode = d.zone.OrderOf(n.Index)
@@ -218,7 +215,7 @@ func (d *desk) listOrders(event *node.Certified, notes ledger.Book) {
 			continue
 		}
 		if n.Cancelled() {
-			order.Cancelled = deed(n.Lifter)
+			order.Cancelled = n.Lifter.Deed()
 		}
 		event.Orders = append(event.Orders, order)
 	}

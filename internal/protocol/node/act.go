@@ -1,0 +1,12 @@
+package node
+
+// Act is any order of an operator's but one for a mode.
+type Act struct {
+	// Did is hold, release, bypass, reinstate, transfer or withdraw. The last two are also for an island.
+	Did string `json:"did"`
+	// To is the node of the relay, site, tie or island. It is left out for the whole zone.
+	To ID `json:"to,omitzero"`
+	// ID is a hold's.
+	ID string `json:"id,omitempty"`
+	Deed
+}
