@@ -250,6 +250,7 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 | [A dead zone kept another feeder from its latch off](bug-dead-zone-starves-a-latch.md) | `TestADeadZoneKeepsNoOtherFromItsLatchOff` |
 | [A relay that could not hear passed for heard](bug-deaf-relay-passes-for-heard.md) | `TestARelayIsNotSilentThroughAPickupThatMeetsItsMove`, `TestARelayThatCannotHearStaysSilent` |
 | [Faults of devices that no node can prevent](bug-devices-past-recall.md) | `TestAZoneGoesOnPastARelayWhoseLogicAndNodeAreBothDead`, `TestAnArmBehindAConverterGetsNoPass`, `TestAnIdleModbusRelayThatDiesBehindAStoreIsSeen`, `TestAnUnseenChoiceOfAGroupThatWasGivenUpStays` |
+| [Bugs of devices that stay open, and why](bug-devices-that-stay-open.md) | `TestADiskThatMendsOverARestartBringsNoPassBack`, `TestASleepingInverterBehindALoggerStaysKnown`, `TestTwinsOfAnEarlierPlanAreToldApart` |
 | [A distant follower kept a zone without a leader for 50 s](bug-distant-follower.md) | `TestADistantFollowerThatAStreamOfLongHoldsLeftBehindSoonServesANewLeader` |
 | [One DNP3 point that took no select turned off every select](bug-dnp3-select-dropped.md) | `TestAPointThatTakesNoSelectCostsNoOtherItsSelect` |
 | [A person's group was believed before its settings followed](bug-early-group-of-a-person.md) | `TestAPersonsGroupThatMayBeAheadOfItsSettingsIsUnknown` |
@@ -281,7 +282,7 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 | [A stream said nothing of the switches before a late first view](bug-first-view-hides-switches.md) | `TestSwitchesBeforeALateFirstViewAreSaidToBeMissed` |
 | [A follower was dated by when its zone heard of it](bug-follower-dated-by-its-hearing.md) | `TestASwitchFollowsAnotherThoughItsZoneHearsOfThatLate`, `TestATripThatIsHeardLateDoesNotFollowASwitchThatWaitedForIt` |
 | [A little loss made a sound follower silent](bug-follower-silent-by-chance.md) | `TestAFollowerThatMissesThreeQuestionsIsNotSilent`, `TestNoMachineIsTroubledByAStormOnLossyLinksOrByARelayThatCannotBeRead` |
-| [A held write or a revoked pass was forgotten with a node's memory](bug-forgotten-with-a-memory.md) | `TestADiskThatCannotStoreARevocationBringsNoLeaseBack`, `TestAHeldMoveOutlastsBothItsNodesFolderAndItsLeader`, `TestANodeThatMayHaveForgottenAHeldMoveWaitsForIt` |
+| [A held write or a revoked pass was forgotten with a node's memory](bug-forgotten-with-a-memory.md) | `TestADiskThatCannotStoreARevocationBringsNoLeaseBack`, `TestAHeldMoveOutlastsBothAMendedDiskAndItsLeader`, `TestAHeldMoveOutlastsBothItsNodesFolderAndItsLeader`, `TestANodeThatMayHaveForgottenAHeldMoveWaitsForIt` |
 | [A directional relay saw a neighbour's fault as forward](bug-forward-on-a-neighbours-fault.md) | `TestARecloserSpeedsUpBetweenTheHeadsTwoBridges`, `TestARecloserThatOutwaitsAMachineCostsNoMoreWaves`, `TestARelayIsProvenAgainstAllThatItSeesOfANeighboursFault` |
 | [A new leader renewed a lease that its relay had overstayed](bug-found-lease-hides-dead-logic.md) | `TestAFallbackThatIsMissedRevokesThePassThoughTheLeaderIsNew`, `TestASoundRelayThatRestartsWithItsLeaderKeepsItsPass` |
 | [A fresh install missed the old record under other numbers](bug-fresh-install-misses-old-folders.md) | `TestAFreshInstallFindsTheRecordUnderOtherNumbers` |
@@ -292,7 +293,7 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 | [A gateway on another plan than its relay's selected groups by number](bug-gateway-on-another-plan.md) | `TestANodeRefusesAPlanThatItHasBeenTakenFrom`, `TestANodeThatHasHeardNoAgentSelectsNoGroup` |
 | [Half a second level made a CYME source ideal](bug-half-a-level-makes-an-ideal-source.md) | `TestASecondLevelCountsOnlyWhereItIsFilledAndDiffers` |
 | [A held write that nobody waits for](bug-held-write-is-forgotten.md) | `TestALeaderRemembersAHeldMoveForANodeThatLosesItsFolder`, `TestANodeThatMayHaveForgottenAHeldMoveWaitsForIt`, `TestASelectThatWasNeverTestedIsNoFence`, `TestAnOrderNamesARelayThatMayBeAnsweredForInEveryMode` |
-| [A held write moved switchgear with no permit](bug-held-write-moves-switchgear.md) | `TestAHeldClosingKeepsItsRelaysAndIsNamedByAHold`, `TestAHeldMoveThatLandsFinishesItsOrder`, `TestAHeldRequestDoesNotUndoALaterOrder`, `TestAHeldWithdrawalDoesNotOutlastAHold`, `TestATieOpensThoughAWriteIsHeld` |
+| [A held write moved switchgear with no permit](bug-held-write-moves-switchgear.md) | `TestAHeldClosingIsNamedThoughItsSwitchIsFoundAtRestWithNoFolder`, `TestAHeldClosingKeepsItsRelaysAndIsNamedByAHold`, `TestAHeldMoveThatLandsFinishesItsOrder`, `TestAHeldRequestDoesNotUndoALaterOrder`, `TestAHeldWithdrawalDoesNotOutlastAHold`, `TestATieOpensThoughAWriteIsHeld` |
 | [A sound relay lost its pass, where the checker did not expect it](bug-hidden-pickup-outlasts-its-failure.md) | `TestRegressions` |
 | [A hold was still recorded before it was asked for](bug-hold-dated-before-the-api-is-heard.md) | `TestAHoldThatFollowsTheAPIsStartIsNotRecordedBeforeItWasAskedFor`, `TestAnAPIsClockThatIsNotHeardMayDifferByAllThatAgreeingClocksDo` |
 | [One ignored pulse kept an order from being sent for 30 s](bug-ignored-pulse-blocks-orders.md) | `TestAnIgnoredRequestIsSentAgain` |
@@ -319,6 +320,7 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 | [A leader made way for an API that had stopped](bug-leader-makes-way-for-a-stopped-api.md) | `TestALeaderStaysForAnAPIThatFallsSilentBeforeItsEcho` |
 | [Leaders made way for nothing after a launch](bug-leaders-make-way-after-a-launch.md) | `TestALeaderStaysIfTheFieldComesBackWhileTheAgentsCount` |
 | [Leaders made way for an API that had been quiet](bug-leaders-make-way-for-a-quiet-api.md) | `TestALeaderStaysForAnAPIThatGivesOneOrderAndFallsSilent` |
+| [A relay that had left fast trip was still shown in it](bug-left-group-still-shown.md) | `TestAGroupThatARelayIsSeenToLeaveIsNotVouchedFor` |
 | [Levels of load that an OpenDSS import missed](bug-levels-that-imports-missed.md) | `TestALoadIsTakenAtItsPeak`, `TestALoadsFirstDailyShapeStaysItsYearlyOne`, `TestEveryLevelThatAModeOfSolutionSetsIsCovered`, `TestWhatDoesNotFollowLoadMultPartsFromTheLoadsThatDo` |
 | [Three limits that stay](bug-limits-that-stay.md) | `TestARelayKeepsItsGroupThroughAPickupOnlyForItsTimeoutAndStagger` |
 | [A cut link between two centres](bug-link-between-centres.md) | `TestALeaderMakesWayForAnAgentThatMoreAPIsReach`, `TestASilentAPIIsWaitedForOnceThoughTheOtherIsNotReadyYet`, `TestAnAgentThatOnlyItsLeaderCannotReachStillStandsIn`, `TestAnAgentThatSpeaksButHearsNobodyIsOut`, `TestAnOrderThatIsGivenWhileNoAPIIsReadyGoesToTheFirstThatIs`, `TestNoLeaderMakesWayForAnAPIThatComesAndGoes`, `TestNoLeaderMakesWayWhereEachAgentIsReachedByOneAPI`, `TestOrdersGoOnWithoutEitherCentre` |
@@ -435,7 +437,7 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 | [What the search found once inverters restarted in it](bug-restarting-inverters.md) | `TestAnInverterThatGoesOutOfReachInMidFallCountsAtNameplate`, `TestAnInverterThatIsBackInReachLapsesNoMore` |
 | [A site whose node kept restarting was held back for ever](bug-restarting-site.md) | `TestASiteWhoseNodeRestartsInAnOutageIsFreedOnePromiseLater` |
 | [A converter's retry passed for a refusal](bug-retry-passes-for-a-refusal.md) | `TestAConvertersRetryLeavesNoHeadOnFastTrip`, `TestARefusalThroughAConverterMayBeOfItsRetry`, `TestAnUnvouchedRelayIsNotTakenToHaveStayed` |
-| [A retry took a head out of a later fast trip](bug-retry-undoes-fast-trip.md) | `TestARefusedSelectionIsNotMadeAgainAfterALaterOrder` |
+| [A retry took a head out of a later fast trip](bug-retry-undoes-fast-trip.md) | `TestARefusedSelectionIsMadeAgainOnlyWhileItIsWanted`, `TestARefusedSelectionIsNotMadeAgainAfterALaterOrder` |
 | [A cancelling picked the wrong orders of a reused id](bug-reused-id.md) | `TestAnUnfinishedCancellingHasNoBearingOnAnothersOrderOfItsID`, `TestCancellingAReusedIDLeavesTheOrderThatGuardsACrew` |
 | [Three leads of a review were bugs](bug-review-leads.md) | `TestARelayThatCannotHearIsShownAsSilent`, `TestNamesStayTextAndComeBack`, `TestPrometheusAcceptsTheMetricsAndRules`, `TestTheConsoleTakesOnlyTimesThatHaveBeen` |
 | [A rollout could be neither finished nor abandoned](bug-rollout-with-no-way-out.md) | `TestARolloutThatARestoreHasLostCanBeAbandoned`, `TestARolloutThatARestoreHasLostCanBeFinished`, `TestASecondTryIsNotAbandonedOnceTheFirstHasLoadedARelay`, `TestAWaveOfWhichARelayIsLoadedCannotBeAbandoned`, `TestAWaveOfWhichNoRelayIsLoadedCanBeAbandoned`, `TestNoAbandonmentAfterARestoreTakesSilenceForConsent` |

@@ -12,6 +12,9 @@ A node moves its relay to no faster leased group until its disk has taken a writ
 
 **Cost.** A relay with neither `direct` nor a pass is silent for 30 s at a first start, after a reboot, and after a restart in mid-move. `direct` spares that. A first lease waits for one sync.
 
-**Left.** A disk that dropped a write and then mended looks sound. It can still hide a move if the leader is lost too, and a revocation that no log heard of.
+A disk that failed to store a move and then mended looks sound, and a new leader has heard of no held copy. So a change stays open, for up to 30 s, while a node has a held copy that it cannot store.
+`TestAHeldMoveOutlastsBothAMendedDiskAndItsLeader` shows that.
+
+**Left.** Such a disk can still hide [a revocation that no log heard of](bug-devices-that-stay-open.md).
 
 **Tests.** `TestAHeldMoveOutlastsBothItsNodesFolderAndItsLeader`, two more cases of `TestANodeThatMayHaveForgottenAHeldMoveWaitsForIt`, `TestADiskThatCannotStoreARevocationBringsNoLeaseBack`, and `models/held`.

@@ -16,9 +16,10 @@ A held pulse on `ask` ran a transfer again after it had been withdrawn.
 
 **Cost.** Without `direct`, a move that is lost or refused is tried again after 30 s. A sound move costs nothing.
 
-**Left.** Switchgear that is found where its request asks is not assumed to have a move on its way, or every start would hold restorations up.
-That is wrong only if the folder is lost too, and within those 30 s a person has moved the switch, or the converter repeats an unanswered closing.
-With a lost folder, a held request can also undo an order that was never confirmed, until that is given again.
+Switchgear that is found at home, and not asked away, may have been put back by a person under a held closing. Its zone is then still serving it, and says so in its first grant.
+Only then does the node wait, so an ordinary start holds no restoration up. `TestAHeldClosingIsNamedThoughItsSwitchIsFoundAtRestWithNoFolder` shows that.
+
+**Left.** With a lost folder, a held request can undo an order that was never confirmed, until that is given again.
 
 **Tests.** `TestAHeldClosingKeepsItsRelaysAndIsNamedByAHold`, `TestAHeldRequestDoesNotUndoALaterOrder`, `TestAHeldMoveThatLandsFinishesItsOrder`, `TestATieOpensThoughAWriteIsHeld`, and `models/closing`.
 

@@ -6,10 +6,9 @@
 
 **Cause.** A refused selection was made again for 5 s. A node that waits out a held write does not answer, so its leader only asks for reports, and it hears of no later order.
 
-**Fix.** A refused selection of normal's default is not made again. It is waited out, and the leader then decides.
+**Fix.** Every grant in an open change names the group that the change wants now. Each retry needs a new grant that still names its group.
+A first fix only spared normal's default, which left out a transfer's reclosing group.
 
-**Cost.** With neither `direct` nor a pass, one refusal puts the return to normal off by 30 s.
+**Cost.** One byte in each grant. Retries come at the pace of the leader's questions.
 
-**Left.** A node does not know which other groups reclose. So it still tries again for one of those, such as a transfer's. Without that, one refusal would put off a fast trip beside a transfer.
-
-**Test.** `TestARefusedSelectionIsNotMadeAgainAfterALaterOrder`.
+**Tests.** `TestARefusedSelectionIsNotMadeAgainAfterALaterOrder` and `TestARefusedSelectionIsMadeAgainOnlyWhileItIsWanted`.

@@ -48,6 +48,7 @@ func deviceChecks() []check {
 		{unfenced, "WITHOUT=NO_MOVE_UNDER_A_COPY", unforeseen},
 		{unfenced, "WITHOUT=START_ASKS_ZONE", unforeseen},
 		{unfenced, "WITHOUT=BLANK_START_WAITS", unforeseen},
+		{unfenced, "WITHOUT=UNSTORED_STAYS_OPEN", unforeseen},
 		{unfenced, "WITHOUT=LEADER_KEEPS_HOLDING", unforeseen},
 		{unfenced, "REACH=START_IS_FREE", reached},
 		{unfenced, "REACH=LANDS_LATE", reached},

@@ -39,6 +39,7 @@ var siteRules = []rule{
 	without("TRANSFER_KEEPS_CAP", "ARestartedSiteKeepsThePermitThatItIsUsing", tieForgetsPermit),
 	without("TRANSFER_KEEPS_CAP", "ARestartedRemoteSiteIsNeverTakenToBeOff", tieSeemsOpen),
 	without("SWITCH_AT_REST", "ASwitchSaysNothingWhileAMoveMayLand", reportInMidMove),
+	without("UNSTORED_STAYS_OPEN", "AHeldMoveOutlastsBothAMendedDiskAndItsLeader", change{"zone", "mayForget := relay.holding &&", "mayForget := false &&"}),
 	without("HELD_CLOSING_IS_SILENT", "AHeldClosingKeepsItsRelaysAndIsNamedByAHold", change{"site", "\t\tif a.Unfenced {", "if false {"}),
 	without("START_ASSUMES_CLOSING", "AHeldClosingKeepsItsRelaysAndIsNamedByAHold", change{"site", "unfenced && !atRest,", "false && !atRest,"}),
 	without("HOME_WHEN_UNLOCKED", "site/AnOperatorsWordIsNoPermitToCloseAgain", change{"site", " || g.byHand {", " {"}),

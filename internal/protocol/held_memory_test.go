@@ -30,7 +30,8 @@ var mishaps = map[string]func(*member) func(){
 		m.diskFull = true
 		return func() { putBack(false); m.diskFull = false }
 	},
-	"its profile gains direct": func(m *member) func() { return func() { m.setFence(true) } },
+	"its disk drops writes with no sign": func(m *member) func() { putBack := m.backUpMemory(); return func() { putBack(false) } },
+	"its profile gains direct":           func(m *member) func() { return func() { m.setFence(true) } },
 }
 
 func TestANodeThatMayHaveForgottenAHeldMoveWaitsForIt(t *testing.T) {
@@ -72,6 +73,7 @@ func forgetsAfterAnswering(t *testing.T, mishap, meanwhile string) {
 func TestALeaderRemembersAHeldMoveForANodeThatLosesItsFolder(t *testing.T) {
 	forgetsAfterAnswering(t, "its folder is lost", "run 1ms")
 	forgetsAfterAnswering(t, "its disk mends over a restart", "run 1ms")
+	forgetsAfterAnswering(t, "its disk drops writes with no sign", "run 1ms")
 }
 
 func TestAHeldMoveOutlastsBothItsNodesFolderAndItsLeader(t *testing.T) {

@@ -25,12 +25,10 @@ func TestNoLeaseOutlastsTheRestartOfASiteThatLostPower(t *testing.T) {
 }
 
 func TestAHeldMoveOutlastsBothAMendedDiskAndItsLeader(t *testing.T) {
-	bugtest.Open(t, "does not contain []plan.Group{0x4, 0x3, 0x3}")
 	forgetsAfterAnswering(t, "its disk mends over a restart", "kill leader; start leader; run 3s")
 }
 
 func TestAHeldClosingIsNamedThoughItsSwitchIsFoundAtRestWithNoFolder(t *testing.T) {
-	bugtest.Open(t, "the hold names no switch")
 	w, m := behindConverter(tie, device.SwitchCommand{Move: true, To: plan.Away})
 	w.play(t, "ask s2; run 1s; kill s2; withdraw s2")
 	require.True(t, m.gear.caught)

@@ -14,6 +14,7 @@
 #define START_ASKS_ZONE 5
 #define LEADER_KEEPS_HOLDING 6
 #define BLANK_START_WAITS 7
+#define UNSTORED_STAYS_OPEN 8
 
 /* Situations. */
 #define LANDS_LATE 1
@@ -31,7 +32,7 @@ Write writes[2];
 /* The leader's knowledge: a bit for each group, and its grant on the way. */
 byte may = 1 << 1, granted;
 bit holding;
-/* A leader has been lost under a held write. No disk then drops a move, and mends. */
+/* A leader has been lost under a held write. No disk then drops a move with no sign of that. */
 bit forgot;
 
 /* The node. open is its selection within W, and held the one that it waits out. next is on its disk. */
@@ -39,6 +40,8 @@ byte open, quiet, held, heldFor, next;
 bit several, current;
 /* complete is on its disk too. told is set by the first grant of a life. */
 bit complete = 1, told = 1;
+/* The disk has been seen not to take a move. */
+bit unstored;
 
 byte i;
 
@@ -74,14 +77,16 @@ active proctype world() {
 		:: granted != 0 && SETTLED && SPARE && open == 0 ->
 			if
 			:: granted == group -> granted = 0; current = 1
-			:: granted != group && (heldFor == 0 || !RULE(NO_MOVE_UNDER_A_COPY)) -> send(granted); granted = 0; current = 1
+			:: granted != group && (heldFor == 0 || !RULE(NO_MOVE_UNDER_A_COPY)) -> send(granted); granted = 0; current = 1;
+				choose(unstored, 0, 1)
 			:: else
 			fi
 		:: open != 0 && group != open && SPARE -> send(open) /* a relay whose answers may be stored ones is told again */
 		:: open != 0 && group == open -> open = 0; quiet = 0; when(!several, heldFor = 0)
 		:: open != 0 && quiet == 0 && group != open -> open = 0
-		:: SETTLED && open == 0 && current -> may = 1 << group; holding = heldFor > 0
-		:: SETTLED && open == 0 && heldFor == 0 -> next = 0; held = 0; several = 0; complete = 1
+		:: SETTLED && open == 0 && current -> holding = heldFor > 0;
+			when(!(holding && unstored && RULE(UNSTORED_STAYS_OPEN)), may = 1 << group)
+		:: SETTLED && open == 0 && heldFor == 0 -> next = 0; held = 0; several = 0; complete = 1; unstored = 0
 		:: !told -> told = 1;
 			reach(START_IS_FREE, complete && !UNSETTLED && heldFor == 0);
 			when(heldFor == 0 && (!complete && RULE(BLANK_START_WAITS) || UNSETTLED && RULE(START_ASKS_ZONE)), held = 0; heldFor = HOLD + 1)
@@ -92,6 +97,7 @@ active proctype world() {
 			:: printf("so is its leader\n"); next = 0; complete = 0; holding = 0; forgot = 1
 			:: next != 0 -> printf("only its leader is lost\n"); holding = 0; forgot = 1
 			:: complete && !forgot -> printf("its disk had dropped the move\n"); next = 0
+			:: unstored -> printf("its failing disk mends, and its leader is lost\n"); next = 0; holding = 0
 			:: skip
 			fi;
 			told = 0; open = 0; current = 0; several = 0; quiet = W + 1;

@@ -35,7 +35,7 @@ func (s *state) premature(now node.Time, a device.Answer) bool {
 		s.announced = plan.Inactive
 		return false
 	}
-	if r.Local || s.Local {
+	if r.Local || s.Local || s.explain(s.Group, *r) == node.CauseOutside {
 		s.announceChoice(now, a)
 		return true
 	}
@@ -54,13 +54,13 @@ func (s *state) premature(now node.Time, a device.Answer) bool {
 	return true
 }
 
-// announceChoice is premature for a person's group. The zone hears of the person at once, and then that the group is unknown.
+// announceChoice is premature for a group that the node did not choose. The zone hears of any person at once, and then that the group is unknown.
 func (s *state) announceChoice(now node.Time, a device.Answer) {
 	arrival := *a.Reading
 	if arrival.Group != s.announced {
 		s.announced, s.announcedUntil = arrival.Group, now+node.AtMost(s.spec.WriteBound)
 	}
-	if s.Local || s.Group == plan.Inactive {
+	if s.Local || !arrival.Local || s.Group == plan.Inactive {
 		a.Reading = nil
 		s.answered(now, a)
 		return

@@ -33,11 +33,12 @@ type turnedDown struct {
 }
 
 // retryAt is when to make that again. A held copy would do the same, so only a move to another group has to wait for it.
-// A node that is waiting hears of no later order, such as a fast trip. So it never tries again for normal's default, nor for a lease.
+// A later order may have turned the change round, so each try needs a new word from the leader that it still wants the move.
 func (s *state) retryAt(now node.Time) node.Time {
 	r := s.turnedDown
 	undisturbed := s.readable && !s.PickedUp && s.Group == r.from && s.choices == r.choices
-	if !undisturbed || s.held.group <= s.spec.Default || now >= r.until || s.write != nil {
+	stillWanted := s.wanted == s.held.group && s.grantedAt > s.wrote && now <= s.grantedAt+freshFor+s.allowance()
+	if !undisturbed || !stillWanted || s.spec.leases(s.held.group) || now >= r.until || s.write != nil {
 		return node.Never
 	}
 	return s.wrote + freshFor

@@ -97,6 +97,8 @@ func (h *heldWrites) remember(memory *node.Memory) {
 //reference:devices Switchgear
 func (s *Site) inheritWrites(r device.SwitchReading, unfenced bool) {
 	atRest := r.Position != plan.Open && r.Asks == (r.Position == plan.Away) && !r.Local
+	s.gear.origin.homeUnfenced = unfenced && r.Position == plan.Home
+	s.inheritClosing()
 	for i, write := range switchWrites {
 		remembered := s.cfg.Memory.Get(heldFact)>>i&1 == 1
 		switch w := &s.gear.held[i]; {
@@ -106,6 +108,19 @@ func (s *Site) inheritWrites(r device.SwitchReading, unfenced bool) {
 			w.Sent(s.requests.started)
 			w.guessedUntil = w.Until()
 		}
+	}
+}
+
+// origin is what a life has learnt of how the last one ended.
+type origin struct {
+	// homeUnfenced is from its first reading. served says that some zone was serving the switch before it had heard from this life.
+	homeUnfenced, served bool
+}
+
+// inheritClosing is for switchgear that a person may have put back under a held closing. A zone serves it until that is ruled out.
+func (s *Site) inheritClosing() {
+	if o := s.gear.origin; o.homeUnfenced && o.served {
+		s.gear.held.of(moveTo(plan.Away)).Sent(s.requests.started)
 	}
 }
 

@@ -5,12 +5,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/epochrelay/epochrelay/internal/files/bugtest"
 	"github.com/epochrelay/epochrelay/internal/protocol/device"
 )
 
 func TestAGroupThatARelayIsSeenToLeaveIsNotVouchedFor(t *testing.T) {
-	bugtest.Open(t, "the old group still stands")
 	p := leasedPuppet(0)
 	for range 2 {
 		p.read(p.now)

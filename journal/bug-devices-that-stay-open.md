@@ -1,0 +1,19 @@
+# Bugs of devices that stay open, and why
+
+Each has a test that is expected to fail.
+
+## A disk that mends brings a pass back
+
+The node revokes its pass while it is cut off, its disk takes no write, and it is killed. The disk, the logs and the relay are then exactly as they are after a plain crash with a sound relay.
+So a next life that refuses this pass must refuse one after every crash, and a crew would have to commission the relay again. A mark that is stored beforehand cannot tell the two apart either.
+The node revokes the pass again at the first fallback that it has to make itself. `TestADiskThatMendsOverARestartBringsNoPassBack`.
+
+## A sleeping inverter is unknown all night
+
+A logger that loses its inverter at dusk serves the same registers as one whose inverter sleeps, and goes on serving them at noon. To believe the second is to show the first as off while it generates.
+A site that is only read may not be written, and SunSpec's measurements have no time. So the node takes the side that costs only gain, and `direct` ends that. `TestASleepingInverterBehindALoggerStaysKnown`.
+
+## Twins of an earlier plan share a stamp
+
+Two relays that hold the same settings and stamp give the same answer to every request. Only a new stamp in one of them tells them apart, and that takes a crew's visit.
+Giving new stamps in `plan --after` would force a visit to over half of a generated utility's relays, with their feeders out of fast trip meanwhile. A plan that is made afresh has them. `TestTwinsOfAnEarlierPlanAreToldApart`.
