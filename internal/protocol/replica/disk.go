@@ -55,6 +55,11 @@ func (e extent) covers(term, index uint64) bool {
 
 func (w *writer) idle() bool { return !w.dirty && !w.writing }
 
+// holdsVote reports whether a vote waits for the disk. A pre-vote would leave with it, and depose whomever it elects.
+func (w *writer) holdsVote() bool {
+	return slices.ContainsFunc(w.held, func(m *pb.Message) bool { return m.GetType() == pb.MsgVoteResp && !m.GetReject() })
+}
+
 func (w *writer) slowestLately(now node.Time) time.Duration {
 	return w.slowest >> ((now - w.slowAt) / slowHalfLife)
 }
