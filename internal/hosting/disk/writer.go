@@ -41,7 +41,7 @@ type Writer struct {
 
 // OpenWriter locks a folder, and takes up the blobs that wait in it. It fails if the folder cannot be written.
 func OpenWriter(dir string) (*Writer, error) {
-	store, blob, err := open(dir, writerReserve)
+	store, blob, err := open(dir, writerReserve, 0)
 	if err != nil {
 		return nil, err
 	}
