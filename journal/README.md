@@ -312,10 +312,12 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 | [Lists that were pasted together lost feeders](bug-joined-lists-lose-feeders.md) | `TestListsThatWereJoinedLoseNoName` |
 | [What a kept plan, a new import and a comparison passed over](bug-kept-bands-and-keys.md) | `TestAFeederThatIsBlindWithoutItsSwitchedCablesHasNoPlan`, `TestAGroupsValueThatIsFoundInNoGroupIsADifference`, `TestANegativeLoadIsTakenAtItsMostInEveryShapeAndSolve`, `TestCompareGivesTheSelectiveTimeOrSaysThatItHasNone`, `TestEachEditOutlastsNewImports`, `TestImportKeepsTheKeysOfAGridInEitherOfTOMLsLayouts`, `TestJoinedModelsTakeOneFileOfTypes`, `TestKeepDropsABandThatItsFeederNoLongerNeeds`, `TestWhatACurrentSourceMayDrawIsNamedAsLeftOut` |
 | [`plan --keep` proved a mode on a curve's old points](bug-kept-groups-keep-old-curves.md) | `TestAPlanThatFollowsAnotherIsVerifiedFromItsTableAlone`, `TestVerifyMovesNoBlindRelayUnasked` |
+| [On full disks, one more hold stopped a zone](bug-large-state-on-full-disks.md) | `TestEveryStateThatAZoneAdmitsFitsItsSlots` |
 | [A zone with many holds never restarted](bug-large-state.md) | `TestALargeStateThatKeepsChangingCrossesAShortQueue`, `TestALogOfManyLargeEntriesIsSentInAFewDatagrams`, `TestHoldsAreBoundedByTheirSizeYetEverythingCanBeHeld`, `TestLargeMessagesTravelInPartsThatFit`, `TestTheRepeatsOfALongMessageFillEachOthersGaps`, `TestTheViewOfTheLargestZoneCrossesAShortQueue` |
 | [One late datagram made a restarting zone give up sound logs](bug-late-answer-loses-the-log.md) | `TestOnlyAnswersThatFollowAWitnessCanShowThatALogIsOld` |
 | [A late order became another mode](bug-late-order-becomes-another-mode.md) | `TestAModeThatAnotherPlanNumberedIsNotTakenForThisOnes` |
 | [A request that was given up undid a later one](bug-late-request.md) | `TestAProofShowsNothingAboutAnOrderThatPassesMeanwhile`, `TestAnOrderThatWaitedForAReadingDoesNotUndoALaterOne` |
+| [A restart hid a lost hold from a late witness](bug-late-witness-after-a-restart.md) |  |
 | [A late witness was outrun, and a hold was lost with no alarm](bug-late-witness-is-outrun.md) |  |
 | [A leader made way for an API that had stopped](bug-leader-makes-way-for-a-stopped-api.md) | `TestALeaderStaysForAnAPIThatFallsSilentBeforeItsEcho` |
 | [Leaders made way for nothing after a launch](bug-leaders-make-way-after-a-launch.md) | `TestALeaderStaysIfTheFieldComesBackWhileTheAgentsCount` |
@@ -455,6 +457,7 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 | [A slow relay's silence was seen 15 s late](bug-slow-relay-hides-silence.md) |  |
 | [One slow site made relays switch for ever](bug-slow-site.md) | `TestALinkThatKeepsDroppingOutStopsMovingRelays`, `TestASiteWithAnyDelayAndJitterStopsMovingRelays`, `TestASlowSiteCostsGainOnce`, `TestCutOffRelaysFallBackAndCatchUp` |
 | [Slow switchgear took an order from a lockout](bug-slow-switchgear-takes-an-old-order.md) | `TestSlowSwitchgearTakesNoOrderFromWhenItWasReadToBeLockedOut` |
+| [A quick candidate never waited for a slow voter](bug-slow-votes-elect-nobody.md) | `TestALeaderIsElectedThoughTheVotesThatItNeedsTakeSecondsToStore` |
 | [Power cuts undid removals, spoiled new slots, and lost over 10 s of record](bug-small-losses-in-power-cuts.md) | `TestANewSlotIsWholeWhenItTakesItsName`, `TestAQuietLeadersLastLinesAreSyncedInTime` |
 | [An earlier solution hid the imbalance that a script ends with](bug-solutions-hide-imbalance.md) | `TestAFaultStudyHasTheLoadsThatTheScriptEndsWith`, `TestALoadCountsWithTheShapesAndPropertiesOfEachSolution`, `TestALoadThatWasASourceInAnEarlierSolutionIsNamed`, `TestLoadsThatDifferBetweenSolutionsHaveProfilesOfTheirOwn`, `TestNoGroundElementPicksUpAsLoadsPartCompany`, `TestTheSpreadIsTheWidestOfAnyOneSolution` |
 | [A restarted API took a sound log for one that was put back](bug-sound-log-called-put-back.md) | `TestAPassThatTheAPIsLastLifeOrderedShowsNoOldLog`, `TestAViewSaysWhileAnothersOrderIsBeingSaved` |

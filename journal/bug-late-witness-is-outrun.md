@@ -8,6 +8,6 @@ The second test matters since the zone uses a lost term's number again. A node a
 
 We also tried having the agents wait for the field when only an API that knows nothing has answered. A zone whose relays were all out of reach then had no leader, and took no order.
 
-The note lasts while an agent that made it runs. Two cases still go unseen: all such agents restart again before any witness is heard, or every witness has restarted since and the lost term's number has been used again.
+That note did not outlast a restart, and has since [moved into the log](bug-late-witness-after-a-restart.md).
 
 It costs a few bytes in a witness's answer. The tests are in `api/late_witness_test.go`.

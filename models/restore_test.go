@@ -4,7 +4,9 @@ func restoreChecks() []check {
 	sealed, witnessed := configuration{"sealed", "restore", "SEALED=1"}, configuration{"witnessed", "restore", "SEALED=0"}
 	late := configuration{"late", "restore", "SEALED=0 LATE=1"}
 	absent, absentSealed := configuration{"absent", "restore", "SEALED=0 LATE=1 ABSENT=1"}, configuration{"absent-sealed", "restore", "SEALED=1 ABSENT=1"}
+	lineage := configuration{"lineage", "lineage", ""}
 	return []check{
+		{lineage, "", holds},
 		{absent, "", holds},
 		{absentSealed, "", holds},
 		{late, "", holds},
@@ -18,7 +20,12 @@ func restoreChecks() []check {
 		{late, "WITHOUT=TERM_STORED_SOON", entryLost},
 		{late, "WITHOUT=NEW_LOG_STORED_AT_ONCE", entryLost},
 		{absent, "WITHOUT=PARTNER_ASKS_WITNESSES", entryLost},
+		{lineage, "WITHOUT=END_IN_LOG", entryLost},
+		{lineage, "WITHOUT=EVERY_REIGN_IN_LOG", entryLost},
+		{lineage, "WITHOUT=REIGN_NAMES_BOOT", entryLost},
+		{lineage, "WITHOUT=WITNESS_TELLS_BEFORE", entryLost},
 
+		{lineage, "REACH=BORNE_OUT", reached},
 		{witnessed, "REACH=GOES_ON_AFTER_BEGIN", reached},
 		{sealed, "REACH=RECOVERS_FROM_ONE_COPY", reached},
 		{late, "REACH=UNUSED_TERM_FORGOTTEN", reached},

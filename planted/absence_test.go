@@ -8,9 +8,9 @@ var (
 )
 
 var absenceBugs = []bug{
-	planting("count-an-agent-that-is-out", "P[23]", countTheAbsent, askNoWitness),
-	planting("back-before-it-is-committed", "P[23]", backWhenAppended, askNoWitness),
-	planting("recover-alone-despite-a-return", "P[23]", overlookAReturn, askNoWitness),
+	planting("count-an-agent-that-is-out", "P[23]", countTheAbsent, askNoWitness, logNoLineage),
+	planting("back-before-it-is-committed", "P[23]", backWhenAppended, askNoWitness, logNoLineage),
+	planting("recover-alone-despite-a-return", "P[23]", overlookAReturn, askNoWitness, logNoLineage),
 }
 
 const (
@@ -33,5 +33,5 @@ var absenceRules = []rule{
 	without("OUT_IS_COMMITTED", outForSure, change{"replica", ":= a.state.surelyAbsent()", ":= a.state.head().Absent"}),
 	without("NO_RETURN_IN_LOG", outForSure, overlookAReturn),
 	without("RECOVERED_OR_AGREED", "replica/APartnerThatHasNotRecoveredMustAgreeWithTheAskersDisk", change{"replica", "(a.recovered || agreed)", "(true || agreed)"}),
-	without("PARTNER_ASKS_WITNESSES", "TwoSurvivorsThatArePutBackTogetherWait", change{"replica", "t.running || r.witnessed(", "t.running || t.withPartner || r.witnessed("}),
+	without("PARTNER_ASKS_WITNESSES", "TwoSurvivorsThatArePutBackTogetherWait", change{"replica", "t.running || r.witnessed(", "t.running || t.withPartner || r.witnessed("}, logNoLineage),
 }

@@ -8,16 +8,18 @@ var (
 	keepOwnLog      = change{"replica", "if a.state.moreUpToDate(best) {", "if false {"}
 	// askNoWitness takes away another, which has a zone wait when a relay's node knows more than the disks.
 	askNoWitness = change{"replica", "t.running || r.witnessed(now, t.best)", "true"}
+	// logNoLineage takes away its second chance.
+	logNoLineage = change{"replica", "s.asFound && !borneOut", "s.asFound && !borneOut && false"}
 )
 
 var replicaBugs = []bug{
 	planting("acknowledge-before-the-sync", "P2", ackBeforeSync),
 	planting("leader-signs-before-its-sync", "P2", change{"replica", "outrun: node.Never}", "outrun: node.Never}\n\tr.collect(now, r.cfg.ID, c.Epoch, r.sign(now, c.Epoch, c.Term))"}),
 	planting("relays-need-the-leaders-signature", "Convergence", change{"node", "return len(c.Signatures) >= Majority(agents)", "return len(c.Signatures) >= Majority(agents) && c.SignedBy(c.Leader)"}),
-	planting("ignore-a-failed-sync", "P2", change{"replica", "if w.failing {", "if w.failing = false; w.failing {"}, askNoWitness),
-	planting("vote-after-a-wipe", "P[23]", change{"replica", "case t.everyone && !t.unbegun ||", "case !t.best.isBlank() ||"}, askNoWitness),
-	planting("keep-any-log-on-recovery", "P[23]", change{"replica", "if a.state.moreUpToDate(best) {", "if best.isBlank() {"}, askNoWitness),
-	planting("keep-own-log-on-recovery", "P2", change{"replica", "if a.state.moreUpToDate(best) {", "if a.state.moreUpToDate(best) && r.promise.awaits(a.state) {"}, askNoWitness),
+	planting("ignore-a-failed-sync", "P2", change{"replica", "if w.failing {", "if w.failing = false; w.failing {"}, askNoWitness, logNoLineage),
+	planting("vote-after-a-wipe", "P[23]", change{"replica", "case t.everyone && !t.unbegun ||", "case !t.best.isBlank() ||"}, askNoWitness, logNoLineage),
+	planting("keep-any-log-on-recovery", "P[23]", change{"replica", "if a.state.moreUpToDate(best) {", "if best.isBlank() {"}, askNoWitness, logNoLineage),
+	planting("keep-own-log-on-recovery", "P2", change{"replica", "if a.state.moreUpToDate(best) {", "if a.state.moreUpToDate(best) && r.promise.awaits(a.state) {"}, askNoWitness, logNoLineage),
 	planting("take-a-strangers-disk", "P[23]", change{"replica", " && owner.Disowns(r.label) {", " && false {"}),
 }
 
@@ -46,5 +48,9 @@ var replicaRules = []rule{
 	without("LEADER_ACKNOWLEDGES", "ACertificateThatOnlyRelaysHoldSavesNothing", change{"zone", "entry.Put(s.status)", "entry.Put(s.status)\n\t\t\ts.saved, s.replyDue = s.status, true"}),
 	without("DISTRUST_COPIES", "DistrustedDisksCountAsLostButKeepTheirHolds", change{"replica", " && !distrusted", ""}),
 	without("ASK_WITNESSES", "AZoneWhoseDisksAreAllPutBackWaitsIfOneWitnessRemembers", askNoWitness),
-	without("ONLY_A_MAJORITY_RUNS", "TwoOldDisksDoNotRecoverFromAThirdThatMissedAHold", change{"replica", "recovered >= node.Majority(r.agents)", "recovered > 0"}),
+	without("END_IN_LOG", "ALateWitnessIsJudgedByTheLog", change{"ledger", "return r.FoundAt != 0 && seen.Epoch > r.FoundAt", "return false"}),
+	without("EVERY_REIGN_IN_LOG", "ALateWitnessIsJudgedByTheLog", change{"ledger", "return slices.ContainsFunc(l, ", "return slices.ContainsFunc(l[:min(1, len(l))], "}),
+	without("REIGN_NAMES_BOOT", "ALateWitnessIsJudgedByTheLog", change{"ledger", "seen.Boot != 0 && seen.Boot != r.Boot", "false"}),
+	without("WITNESS_TELLS_BEFORE", "ALateWitnessThatMeetsItsLeaderFirstStillShowsALoss", change{"replica", " || s.lineage.Lacks(known.Before)", ""}),
+	without("ONLY_A_MAJORITY_RUNS", "TwoOldDisksDoNotRecoverFromAThirdThatMissedAHold", change{"replica", "recovered >= node.Majority(r.agents)", "recovered > 0"}, logNoLineage),
 }

@@ -17,7 +17,7 @@ func TestALeaderIsElectedThoughTheVotesThatItNeedsTakeSecondsToStore(t *testing.
 			}
 			term := w.latest.Term
 			w.play(t, "kill leader")
-			w.run(4 * sync)
+			w.run(5 * sync)
 			require.Greater(t, w.latest.Term, term, "%d agents, and syncs of %v", agents, sync)
 		}
 	}

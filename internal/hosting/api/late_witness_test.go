@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/epochrelay/epochrelay/internal/files/bugtest"
 	"github.com/epochrelay/epochrelay/internal/hosting/control"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
@@ -59,7 +58,6 @@ func TestOneLateWitnessStopsAZoneThatHasPassedItsNumbers(t *testing.T) {
 func TestALateFieldStopsAZoneThatHasUsedItsTermAgain(t *testing.T) { putBackBehind(t, inField, true) }
 
 func TestALateFieldStopsAZoneWhoseAgentsHaveRestartedAgain(t *testing.T) {
-	bugtest.Open(t, "epochrelay_zone_unbegun")
 	putBackBehind(t, inField, false, func(c *cluster) {
 		for _, agent := range c.agents() {
 			c.without(agent)()

@@ -49,6 +49,9 @@ type Entry struct {
 	// Hazards are all that stand, in order of relay.
 	Hazards    []Hazard
 	Countdowns Countdowns
+	// Lineage has the reigns that are new. Witnessed ends it, since every witness has borne it out.
+	Lineage   Lineage
+	Witnessed bool
 
 	// allNotes is set in an entry of version 2 that has an order, since its notes replace all others.
 	allNotes bool
@@ -117,7 +120,8 @@ func (e *Entry) Fields(c *codec.Codec) {
 	chosen, origin, preceded := len(e.Chosen) > 0, e.Origin.Epoch != 0, len(e.Precedents) > 0
 	later, resumed := len(e.Origin.Later) > 0, e.Resumed.Term != 0
 	hazards, counting := len(e.Hazards) > 0, e.Countdowns != Countdowns{}
-	codec.Flags(c, &old.declined, &chosen, &origin, &preceded, &hazards, &e.Unbriefed, &counting, &later, &resumed)
+	reigns := len(e.Lineage) > 0
+	codec.Flags(c, &old.declined, &chosen, &origin, &preceded, &hazards, &e.Unbriefed, &counting, &later, &resumed, &reigns, &e.Witnessed)
 	wire.Modes(c, &e.Modes)
 	if v == 2 {
 		codec.List(c, &old.notes, wire.NoteHead)
@@ -166,6 +170,9 @@ func (e *Entry) Fields(c *codec.Codec) {
 	}
 	if resumed {
 		e.Resumed.Fields(c)
+	}
+	if reigns {
+		codec.List(c, (*[]Reign)(&e.Lineage), reignFields)
 	}
 }
 
@@ -292,4 +299,8 @@ func (e *Entry) Fold(later *Entry) {
 	e.Unbriefed, e.Resumed = later.Unbriefed, later.Resumed
 	e.Absent = later.Absent
 	e.Hazards, e.Countdowns = later.Hazards, later.Countdowns
+	e.Lineage = e.Lineage.With(later.Lineage...)
+	if later.Witnessed {
+		e.Lineage = nil
+	}
 }

@@ -7,16 +7,11 @@ import (
 	"time"
 )
 
-// Progress is a term that a node met at least Since ago, and the highest epoch that it had before it met another.
+// Progress is a leader's term, and the highest epoch that a node had before it met another.
 type Progress struct {
 	Term, Epoch uint64
-	Since       time.Duration
-}
-
-// progress is a Progress on the node's clock.
-type progress struct {
-	term, epoch uint64
-	met         Time
+	// Boot is that leader's, or 0 if it is not known. Agents on old disks can use a term's number again.
+	Boot uint64
 }
 
 // KnownLeader is the leader that a relay or a site follows in one zone.
@@ -30,8 +25,9 @@ type KnownLeader struct {
 	keptAt    Time
 	// storeAt is when what it has noted must be stored, or 0.
 	storeAt Time
-	// present is as of the last Keep, and before as of the last in another term.
-	present, before progress
+	// reached is the epoch of the last Keep.
+	reached uint64
+	before  Progress
 }
 
 const (
@@ -48,15 +44,16 @@ const (
 
 // Admit reports whether a message of this term from this node is the leader's. A new leader
 // must show a certificate of its own term, so no agent can claim the part on its own key. No life of the node follows a lower term than the last has stored.
-func (a *KnownLeader) Admit(cfg *Config, from ID, term uint64, proof *Certificate) bool {
+func (a *KnownLeader) Admit(cfg *Config, from ID, boot, term uint64, proof *Certificate) bool {
 	if term > a.Term && term >= cfg.Memory.Get(a.fact("last_term")) && proof != nil && proof.Term == term && from == Agent(a.Zone, proof.Leader) &&
 		proof.Verify(cfg.Keys, cfg.Plan, a.Zone, a.Agents) {
 		sameLog := a.Term != 0 && term < a.Term+nextTerms
-		a.before, a.present = a.present, progress{}
+		a.before = a.Known(cfg, a.reached)
 		a.Term, a.Leader, a.keptEpoch = term, from, proof.Epoch
 		cfg.Memory.Set(a.fact("first_term"), cmp.Or(a.First(cfg), term))
 		cfg.Memory.Note(a.fact("last_term"), term)
 		cfg.Memory.Note(a.fact("last_epoch"), proof.Epoch)
+		cfg.Memory.Note(a.fact("last_boot"), boot)
 		if !sameLog {
 			cfg.Memory.StoreNotes()
 		}
@@ -70,11 +67,7 @@ func (a *KnownLeader) First(cfg *Config) uint64 { return cfg.Memory.Get(a.fact("
 
 // Keep stores a new term when that is due, and now and then the epoch that the node has reached. It returns when it is next due.
 func (a *KnownLeader) Keep(now Time, cfg *Config, epoch uint64) Time {
-	if a.present.met == 0 {
-		a.present.term, a.present.epoch = a.Known(cfg, epoch)
-		a.present.met = now
-	}
-	a.present.epoch = max(a.present.epoch, epoch)
+	a.reached = epoch
 	if epoch > a.keptEpoch && (a.keptAt == 0 || now >= a.keptAt+keepEvery) {
 		cfg.Memory.Note(a.fact("last_epoch"), epoch)
 		a.keptEpoch, a.keptAt = epoch, now
@@ -91,18 +84,18 @@ func (a *KnownLeader) Keep(now Time, cfg *Config, epoch uint64) Time {
 }
 
 // Known is the last term that any life of the node has followed, and an epoch that the zone has reached. Disks that lack them are old.
-func (a *KnownLeader) Known(cfg *Config, reached uint64) (term, epoch uint64) {
-	return cmp.Or(a.Term, cfg.Memory.Get(a.fact("last_term"))), max(reached, cfg.Memory.Get(a.fact("last_epoch")))
+func (a *KnownLeader) Known(cfg *Config, reached uint64) Progress {
+	last := func(name string) uint64 { return cfg.Memory.Get(a.fact(name)) }
+	return Progress{Term: cmp.Or(a.Term, last("last_term")), Epoch: max(reached, last("last_epoch")), Boot: last("last_boot")}
 }
 
-// Past is how long the node has known its last term, and how far it had got before. A new leader's epochs would otherwise hide that the log has gone back.
-func (a *KnownLeader) Past(now Time) (since time.Duration, before Progress) {
-	return now - cmp.Or(a.present.met, now), Progress{a.before.term, a.before.epoch, now - cmp.Or(a.before.met, now)}
-}
+// Before is how far the node had got when it met its leader, whose epochs would otherwise hide that the log has gone back.
+func (a *KnownLeader) Before() Progress { return a.before }
 
 // IsOfALog reports whether a fact says how far a zone's log has gone.
 func (f Fact) IsOfALog() bool {
-	return strings.HasPrefix(string(f), "last_term_") || strings.HasPrefix(string(f), "last_epoch_")
+	name, _, _ := strings.Cut(string(f), "_in_zone_")
+	return name == "last_term" || name == "last_epoch" || name == "last_boot"
 }
 
 func (a *KnownLeader) fact(name string) Fact { return Fact(name + "_in_zone_" + strconv.Itoa(a.Zone)) }

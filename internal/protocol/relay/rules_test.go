@@ -236,9 +236,9 @@ func TestAPersonsChoiceDoesNotPassForASelection(t *testing.T) {
 func TestANodeForgetsABypassOnlyOnTheWordOfALogThatKnows(t *testing.T) {
 	leader, out := node.Agent(0, 0), node.Relay(0, 1)
 	n := &Node{leader: node.KnownLeader{Term: 1, Leader: leader}}
-	n.take(leader, &wire.Grant{Term: 1, Number: 1, Out: out})
-	n.take(leader, &wire.Grant{Term: 1, Number: 2, Unknown: true})
+	n.take(leader, 0, &wire.Grant{Term: 1, Number: 1, Out: out})
+	n.take(leader, 0, &wire.Grant{Term: 1, Number: 2, Unknown: true})
 	require.Equal(t, out, n.out)
-	n.take(leader, &wire.Grant{Term: 1, Number: 3})
+	n.take(leader, 0, &wire.Grant{Term: 1, Number: 3})
 	require.Zero(t, n.out)
 }

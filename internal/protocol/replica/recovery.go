@@ -53,7 +53,7 @@ type answer struct {
 	// counts is set if it may be part of a majority.
 	counts, leads         bool
 	recovered, distrusted bool
-	labelled              bool
+	labelled, asFound     bool
 	promised              uint64
 }
 
@@ -104,6 +104,7 @@ func (rec *recovery) startOver(now node.Time) {
 func (r *Replica) recoveryAnswer(to node.ID) *wire.Recovery {
 	reply := &wire.Recovery{Recovered: r.Recovered(), Leads: r.Leads(), State: codec.Append(nil, r.log.durable().compact())}
 	reply.Distrusted, reply.OldestBase, reply.Labelled = r.recovery.distrusted, r.oldestBase, r.logIsLabelled()
+	reply.AsFound = r.survey.asFound
 	if r.promise.to == to {
 		reply.Promised = r.promise.base
 	}
@@ -119,7 +120,7 @@ func (r *Replica) takeRecovery(now node.Time, m *link.Message, body *wire.Recove
 	r.outdate(body.OldestBase, m.From)
 	rec.answers[m.From.Index()] = &answer{
 		state: state, leads: body.Leads, promised: body.Promised, recovered: body.Recovered, distrusted: body.Distrusted, labelled: body.Labelled,
-		counts: body.Recovered && m.SentAfter > rec.started+node.AtMost(campaignWindow),
+		asFound: body.AsFound, counts: body.Recovered && m.SentAfter > rec.started+node.AtMost(campaignWindow),
 	}
 	r.passOverStrangers()
 	r.conclude(now)
@@ -129,10 +130,8 @@ func (r *Replica) takeRecovery(now node.Time, m *link.Message, body *wire.Recove
 func (r *Replica) conclude(now node.Time) {
 	switch t := r.tally(); {
 	case t.everyone && !t.unbegun || t.withLeader || t.withPartner:
-		if t.stopped && !t.running {
-			r.survey.resume(r.recovery.met, t.best)
-		}
 		if t.running || r.witnessed(now, t.best) {
+			r.survey.asFound = t.asFound || !t.running
 			r.adopt(t.best, t.term)
 		}
 	case t.everyone && !t.survived:
@@ -152,8 +151,8 @@ type tally struct {
 	unbegun bool
 	// running is set if no witness need be asked: a majority has recovered already, or the log is new.
 	running bool
-	// stopped is set if none has recovered.
-	stopped bool
+	// asFound is set if the best log still ends where another agent found it with no majority running.
+	asFound bool
 }
 
 func (r *Replica) tally() tally {
@@ -196,7 +195,7 @@ func (r *Replica) tally() tally {
 		withLeader: counted >= node.Majority(r.agents) && leaderTerm == countedTerm,
 		unbegun:    logs < node.Majority(r.agents) && !r.promise.awaits(best),
 		running:    recovered >= node.Majority(r.agents) || r.promise.awaits(best),
-		stopped:    recovered == 0,
+		asFound:    slices.ContainsFunc(r.recovery.answers, func(a *answer) bool { return a != nil && a.asFound && !best.moreUpToDate(a.state) }),
 	}
 }
 

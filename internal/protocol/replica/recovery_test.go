@@ -58,7 +58,7 @@ func TestOnlyAnswersThatFollowAWitnessCanShowThatALogIsOld(t *testing.T) {
 		late := s.delay(1, &forgetful)
 		s.answer(ofFollower, 1)
 		s.now += time.Millisecond
-		s.HearWitness(s.now, witness, &wire.Recovery{Term: 2, Epoch: 3})
+		s.HearWitness(s.now, witness, &wire.Recovery{Progress: node.Progress{Term: 2, Epoch: 3}})
 		late()
 		require.Zero(t, s.oldestBase, "a late answer makes it give the log up")
 		s.answer(map[bool]wire.Recovery{false: ofFollower, true: forgetful}[old], 1, 2)

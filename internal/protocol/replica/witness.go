@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/epochrelay/epochrelay/internal/protocol/ledger"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/protocol/wire"
 )
@@ -14,7 +15,7 @@ import (
 //
 // Either way the log counts as none, so the zone waits to be begun. What it has still carries over.
 //
-// A zone that goes on soon passes a late witness's numbers. So that is judged by where the log ended when no agent ran.
+// For a witness that is heard late, see lineage.go.
 
 const (
 	// witnessWait is how long, round trips apart, a silent witness can hold up a recovery, once another has answered.
@@ -36,28 +37,12 @@ type survey struct {
 	term, epoch uint64
 	by          node.ID
 	heard       node.Time
-	// resumed is where the log ended, if it was found with no agent running.
-	resumed logEnd
-	// beyond is a witness that knows the log with the base short to have gone further.
-	beyond node.ID
-	short  uint64
-}
-
-// logEnd is the last entry of the log that has a base. No agent has led it since at, but in a later term.
-type logEnd struct {
-	base, term, index uint64
-	at                node.Time
-}
-
-// lacks reports whether a node has got further under one of the leaders before that.
-func (e logEnd) lacks(now node.Time, known node.Progress) bool {
-	earlier := known.Term <= e.term || now-node.AtLeast(known.Since) < e.at
-	return e.term != 0 && known.Term != 0 && earlier && (known.Term > e.term || known.Epoch > e.index)
-}
-
-// resume notes the end of a log that no agent has run on since a time.
-func (s *survey) resume(at node.Time, d *durable) {
-	s.resumed = logEnd{d.state.Began, d.lastTerm(), d.lastIndex(), at}
+	// asFound is set while the log ends where it was found with no majority running.
+	asFound bool
+	// restarted are the agents that have asked this one to recover since its last epoch.
+	restarted []node.ID
+	// lineage is the log's, as of when this agent last led.
+	lineage ledger.Lineage
 }
 
 // outruns reports whether the witnesses know a certificate that a log lacks.
@@ -94,7 +79,7 @@ func (r *Replica) outdate(base uint64, by node.ID) {
 		r.cfg.Outside.Emit(node.Outdated{By: by})
 	}
 	// What the witnesses knew is spent: a new log is judged by what they know when it begins.
-	r.oldestBase, r.survey.term, r.survey.epoch, r.survey.unheard = base, 0, 0, nil
+	r.oldestBase, r.survey.term, r.survey.epoch, r.survey.unheard, r.survey.lineage = base, 0, 0, nil, nil
 }
 
 // witnessed reports whether the witnesses have had their say, and know nothing that a log lacks.
@@ -141,7 +126,7 @@ func (r *Replica) askWitnesses(now node.Time) node.Time {
 
 // Question asks a witness that has come into reach, so that it has answered before a leader can move it.
 func (r *Replica) Question(now node.Time, id node.ID) {
-	if s := &r.survey; s.resumed.term != 0 && r.Recovered() && slices.Contains(s.unheard, id) {
+	if s := &r.survey; len(s.lineage) > 0 && slices.Contains(s.unheard, id) {
 		r.link.Send(now, id, &wire.Recover{})
 	}
 }
@@ -152,11 +137,12 @@ func (r *Replica) HearWitness(now node.Time, from node.ID, known *wire.Recovery)
 	if !slices.Contains(s.unheard, from) {
 		return
 	}
-	if s.unanswered() {
+	if s.unanswered() && !r.Recovered() {
 		s.started, s.askAt = now, min(s.askAt, now+witnessInterval)
 	}
-	if s.resumed.lacks(now, node.Progress{Term: known.Term, Epoch: known.Epoch, Since: known.Since}) || s.resumed.lacks(now, known.Before) {
-		s.beyond, s.short = from, s.resumed.base
+	if s.lineage.Lacks(known.Progress) || s.lineage.Lacks(known.Before) {
+		r.outdate(min(r.log.state.Began, s.lineage[0].Term)+1, from) // a log that has begun since is above every term of this one
+		return
 	}
 	s.unheard = slices.DeleteFunc(s.unheard, func(id node.ID) bool { return id == from })
 	if known.Term > s.term || known.Epoch > s.epoch {
@@ -173,9 +159,6 @@ func (r *Replica) heedWitnesses(now node.Time) {
 	ofAnotherLog := r.Recovered() && s.term > r.log.term+mostTerms
 	if shouldHaveAll && lacksOne || ofAnotherLog {
 		r.outdate(r.log.state.Began+1, s.by)
-	}
-	if r.Recovered() && s.beyond != 0 {
-		r.outdate(s.short+1, s.beyond)
 	}
 	if r.Recovered() && r.log.state.Began < r.oldestBase && r.writer.idle() {
 		r.raft, r.lead, r.flight, r.promise = nil, 0, nil, promise{}

@@ -20,7 +20,7 @@ func (p *process) noteWitness() {
 	}
 	next := &node.Config{Memory: node.NewMemory(m.facts, false, nil)}
 	for _, saved := range m.saves {
-		term, _ := (&node.KnownLeader{Zone: saved.Zone}).Known(next, 0)
+		term := (&node.KnownLeader{Zone: saved.Zone}).Known(next, 0).Term
 		s.Add(&history.Record{At: s.now, Kind: history.Witnessed, Node: p.id, Zone: saved.Zone, Epoch: saved.Epoch, Term: term})
 	}
 	m.saves = nil

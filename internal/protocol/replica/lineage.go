@@ -1,0 +1,57 @@
+package replica
+
+import (
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/epochrelay/epochrelay/internal/protocol/ledger"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+)
+
+// A zone does not wait for every witness, and soon passes a late one's numbers. So its leaders log their lineage,
+// and each asks all the witnesses again, until one has heard them all.
+
+// trace puts the lineage's changes in an entry that is about to be proposed.
+func (r *Replica) trace(entry *ledger.Entry) {
+	s := &r.survey
+	if r.leaderState.proposed == 0 {
+		r.beginReign(entry)
+	} else if len(s.lineage) > 0 && len(s.unheard) == 0 {
+		entry.Witnessed, s.lineage = true, nil
+	}
+}
+
+func (r *Replica) beginReign(entry *ledger.Entry) {
+	s, before := &r.survey, r.log.durable()
+	for n := len(before.entries); n > 0 && len(before.entries[n-1].data) == 0; n-- {
+		before.entries = before.entries[:n-1]
+	}
+	reign := ledger.Reign{Term: r.log.term, Boot: r.cfg.Boot, Follows: before.lastTerm()}
+	borneOut := s.begun && len(s.unheard) == 0 && !s.outruns(before)
+	if s.asFound && !borneOut {
+		reign.FoundAt = before.lastIndex()
+	}
+	if s.lineage = before.head().Lineage; len(s.lineage) > 0 || reign.FoundAt != 0 {
+		entry.Lineage, s.lineage = ledger.Lineage{reign}, s.lineage.With(reign)
+		r.AwaitWitnesses(s.witnesses...)
+	}
+}
+
+// noteRestart follows a request to recover. An agent that has kept running may have missed what a majority has lost.
+func (r *Replica) noteRestart(agent node.ID) {
+	s, isNew := &r.survey, r.log.last() == r.log.state.Began
+	if r.Recovered() && !isNew && !slices.Contains(s.restarted, agent) {
+		s.restarted = append(s.restarted, agent)
+		s.asFound = s.asFound || len(s.restarted) >= node.Majority(r.agents)
+	}
+}
+
+// stored follows what Raft adds to the log.
+func (s *survey) stored(m *pb.Message) {
+	isEpoch := func(e *pb.Entry) bool { return len(e.GetData()) > 0 }
+	if !raft.IsEmptySnap(m.GetSnapshot()) || slices.ContainsFunc(m.GetEntries(), isEpoch) {
+		s.asFound, s.restarted = false, nil
+	}
+}
