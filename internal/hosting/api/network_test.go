@@ -17,6 +17,8 @@ type network struct {
 	severed        []hop
 	// narrow has the nodes that no long datagram reaches.
 	narrow sync.Map
+	// ahead has how far the wall clocks of some APIs are.
+	ahead sync.Map
 	// secondAPI gives a cluster in it one more.
 	secondAPI bool
 }
@@ -69,6 +71,11 @@ type attached struct {
 }
 
 func (a attached) NewLoop() (*host.Loop, error) { return host.NewLoopOn(a), nil }
+
+func (a attached) Wall() time.Time {
+	ahead, _ := a.ahead.LoadOrStore(a.id, time.Duration(0))
+	return time.Now().Add(ahead.(time.Duration))
+}
 
 // passes reports whether the node is within reach, and counts what has come for it.
 func (a attached) passes(received int) bool {

@@ -32,6 +32,9 @@ func (d *Client) CancelOrder(ctx context.Context, request CancelRequest) (Orderi
 	if err := d.inTurn(ctx, request.ID, false); err != nil {
 		return Ordering{}, err
 	}
+	if err := d.cancelUnknown(ctx, request, read); err != nil {
+		return Ordering{}, err
+	}
 	orders, spared, err := d.admitCancelling(request, d.keyOf(ctx), read)
 	if err != nil {
 		return Ordering{}, err
@@ -48,11 +51,34 @@ func (d *Client) CancelOrder(ctx context.Context, request CancelRequest) (Orderi
 	return result, result.failure()
 }
 
+// cancelUnknown refuses the cancelling of an ID that no log has. Some zones still log it, since the order may wait at another API.
+func (d *Client) cancelUnknown(ctx context.Context, r CancelRequest, read uint64) error {
+	d.mu.Lock()
+	editions, key := d.withID(r.ID), d.keyOf(ctx)
+	unknown := len(those(editions, operator.Known.Blank)) == len(editions) && (len(editions) > 0 || !d.cancellings.have(key))
+	blank := wire.Note{Hold: wire.Hold{Subject: wire.StandingOrder}, Author: wire.Author{By: r.By}, ID: r.ID, Terms: wire.Terms{Edition: editionBy(key)}}
+	blank, refusal := d.withWord(blank.Cancelling(r.Author), key), d.noSuchOrder(r.ID, read)
+	d.mu.Unlock()
+	if !unknown {
+		return nil
+	}
+	if codeOf(refusal) != NotFound || !r.GivenAt.IsZero() || len(withKey(editions, key)) > 0 {
+		return refusal
+	}
+	d.spread(ctx, blank, nil)
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if !d.saved(blank) {
+		return refusal
+	}
+	return adding(refusal, "If one of yours with that id still waits at another API, it is given up")
+}
+
 // admitCancelling returns what to send, and the other editions that are left alone on purpose.
 func (d *Client) admitCancelling(r CancelRequest, key, read uint64) (orders []wire.Note, spared []operator.Known, err error) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	editions := d.withID(r.ID)
+	editions := slices.DeleteFunc(d.withID(r.ID), operator.Known.Blank)
 	meant := withKey(editions, key)
 	repeated := len(meant) > 0
 	switch {

@@ -58,6 +58,7 @@ type errands struct {
 	owedSince  time.Time
 	passingOn  bool
 	warning    warning
+	daytime    daytime
 }
 
 // knownOrders brings the register up to date, and each zone's errands too. It needs the lock.
@@ -105,7 +106,7 @@ func (d *Client) books() []ledger.Book {
 
 // saidNow dates what a person says about an ID. It needs the lock.
 func (d *Client) saidNow(id string) int64 {
-	return d.knownOrders().Said(id, time.Now().UnixMilli(), d.books()...)
+	return d.knownOrders().Said(id, d.wall().Add(d.correction()).UnixMilli(), d.books()...)
 }
 
 // withWord returns an order, or its cancelling, with the word of a request that is said now. It needs the lock.
@@ -164,7 +165,7 @@ func (d *Client) inTurn(ctx context.Context, id string, cancelled bool) error {
 // remember puts an order that this client is given, or its cancelling, into the register.
 func (d *Client) remember(order wire.Note) {
 	known, logged := d.knownOrders()[order.Edition]
-	known.Unsaved = known.Unsaved || !logged
+	known.Unsaved, d.unkept[order.Edition] = known.Unsaved || !logged, false
 	d.register.known[order.Edition], d.register.outdated = known.Joined(&order), true
 	d.knownOrders()
 }
@@ -240,31 +241,11 @@ func (d *Client) spread(ctx context.Context, order wire.Note, zones []*zone) (mi
 			missed = append(missed, zones[i])
 		}
 	})
-	keepers := d.chooseKeepers(order)
+	d.mu.Lock()
+	keepers, _ := d.chooseKeepers(order)
+	d.mu.Unlock()
 	inTurns(len(keepers), func(i int) { d.deliver(ctx, keepers[i], wire.Ask{Standing: &order}, len(keepers)) })
 	return missed
-}
-
-func (d *Client) chooseKeepers(order wire.Note) (chosen []*zone) {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	now, wanted := time.Now(), leastLogs
-	var able []*zone
-	for _, z := range d.zones {
-		switch _, outcome := z.book.Enter(order, z.plan.Index); {
-		case z.state(now, 0) != Live || z.plan.Retired || outcome == wire.NoRoom:
-		case outcome == wire.Taken:
-			able = append(able, z)
-		default:
-			wanted--
-		}
-	}
-	// They are far apart in the plan, since neighbours share their machines.
-	wanted = min(wanted, len(able))
-	for i := range wanted {
-		chosen = append(chosen, able[(int(order.Edition%uint64(len(able)))+i*len(able)/wanted)%len(able)])
-	}
-	return chosen
 }
 
 // carried is what a new log of a zone starts with. It needs the lock.

@@ -123,9 +123,9 @@ func (c *Clocks) TimeOfDay(now node.Time, wall time.Time, agents int) node.TimeO
 	}
 	listened := now-c.first >= listenFor && now-c.last <= listenFor
 	if d.Unsure || heard < node.Majority(agents) || d.Unheard && !listened {
-		return node.TimeOfDay{Latest: latest}
+		return node.TimeOfDay{Latest: latest, Likely: d.At}
 	}
-	return node.TimeOfDay{Sure: d.At.Add(-d.Slack), Latest: d.At}
+	return node.TimeOfDay{Sure: d.At.Add(-d.Slack), Latest: d.At, Likely: d.At}
 }
 
 func agreeing(all []origin, with origin) (count int) {

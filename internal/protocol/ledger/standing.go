@@ -85,7 +85,7 @@ func (b Book) Enter(order wire.Note, zone int) (wire.Note, wire.Outcome) {
 // Overrules returns the latest cancelling that keeps an order out of the book. None does so to an order that stands in it.
 func (b Book) Overrules(order wire.Note) (latest wire.Note, overruled bool) {
 	for i := range b {
-		if b[i].Said > latest.Said && b[i].ID == order.ID && b[i].Overrules(order) {
+		if b[i].Said > latest.Said && b[i].ID == order.ID && b[i].Overrules(order) && !b[i].Blank() {
 			latest, overruled = b[i], true
 		}
 	}

@@ -8,6 +8,8 @@ type TimeOfDay struct {
 	Sure time.Time
 	// Latest is the latest that it may be, by any clock that has not been outvoted.
 	Latest time.Time
+	// Likely is the time on which most of them agree.
+	Likely time.Time
 }
 
 // Order is an operator's order for a mode, as an epoch leaves it. The retained record keeps it in this form.

@@ -71,6 +71,9 @@ func (n Note) Name() OrderName { return OrderName{n.ID, n.By} }
 // Unwanted reports whether people's last word in a note is a cancelling.
 func (n Note) Unwanted() bool { return n.Cancelled() || n.CancelledAgain() }
 
+// Blank reports whether a note is the cancelling of an ID that its API did not know. It only has another API give up an order that no log has.
+func (n Note) Blank() bool { return n.Cancelled() && n.Zones == "" }
+
 // Overrules reports whether a note shows that an order's name was cancelled after the order was last given.
 func (n Note) Overrules(order Note) bool {
 	return n.Unwanted() && n.Name() == order.Name() && (n.Said > order.Said || n.Spends(order))

@@ -46,6 +46,9 @@ func (w *World) Now() time.Duration { return time.Since(w.booted) }
 // NewLoop implements host.World.
 func (w *World) NewLoop() (*host.Loop, error) { return host.NewLoopOn(w), nil }
 
+// Wall implements host.World.
+func (*World) Wall() time.Time { return time.Now() }
+
 // LookUp implements host.World, which here has no names.
 func (*World) LookUp(_ context.Context, name string) ([]netip.Addr, error) {
 	return nil, &net.DNSError{Err: "no such host", Name: name, IsNotFound: true}

@@ -1,0 +1,62 @@
+package control
+
+import (
+	"slices"
+	"time"
+
+	"github.com/epochrelay/epochrelay/internal/hosting/host"
+	"github.com/epochrelay/epochrelay/internal/hosting/record"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+	"github.com/epochrelay/epochrelay/internal/protocol/wire"
+)
+
+// Only the time says which came first of an order and a cancelling whose APIs did not hear of each other.
+// So an API dates them by the zones' clocks if its own is wrong, and keeps that time on its steady clock while it is cut off.
+
+// daytime is a zone's time of day as it had it, at most delay before an instant on the steady clock.
+type daytime struct {
+	wall      time.Time
+	at, delay node.Time
+}
+
+func (d *Client) wall() time.Time { return host.OrLinux(d.node.Config.World).Wall() }
+
+// hearDaytime takes in that of a view. The first also dates what was given before it. It needs the lock.
+func (d *Client) hearDaytime(z *zone, delay time.Duration, view *wire.View) {
+	if view.Origin == 0 {
+		return
+	}
+	z.daytime = daytime{time.UnixMicro(int64(view.Origin)).Add(view.Now), d.node.Now(), delay}
+	if d.dated {
+		return
+	}
+	d.dated = true
+	for edition, k := range d.register.known {
+		if k.Unsaved {
+			k.Said += d.correction().Milliseconds()
+			d.register.known[edition], d.register.outdated = k, true
+		}
+	}
+}
+
+// correction is what this API's clock lacks of most zones' time, or 0 if it may be right. It needs the lock.
+func (d *Client) correction() time.Duration {
+	var all []time.Duration
+	wall, now := d.wall(), d.node.Now()
+	for _, z := range d.inService {
+		if z.daytime.wall.IsZero() {
+			continue
+		}
+		age := now - z.daytime.at
+		lack := z.daytime.wall.Add(age).Sub(wall)
+		if lack.Abs() <= record.Tolerance+z.daytime.delay+node.AtMost(age)-age {
+			lack = 0
+		}
+		all = append(all, lack)
+	}
+	if len(all)%2 == 0 {
+		all = append(all, 0)
+	}
+	slices.Sort(all)
+	return all[len(all)/2]
+}

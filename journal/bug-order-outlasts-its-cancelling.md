@@ -1,0 +1,27 @@
+# An order at a cut-off API outlasted its cancelling
+
+## The problem
+
+The audit cancelled an order that only a cut-off API had, got 404, and later found it standing. A review of the manual added that a confirmed cancelling was undone in the same way if that API's clock was ahead. With the clock behind, a later order was lost.
+
+The review also found that an order that was given while no zone had a leader never got its keepers.
+
+## The cause
+
+The cancelling of an unknown id left no trace. Words that had not seen each other were put in order by each API's own clock. Keepers were chosen only during the request.
+
+## The fix
+
+- Three zones log the cancelling of an unknown id. It has no list, and keeps no order out of any log. It only has an API give up an earlier order of that person's that no log has.
+- Each view has the time on which most of its zone's clocks agree. An API whose clock differs from most zones' dates its words by theirs, and carries that time through a cut on its steady clock.
+- An API looks for keepers until three logs have what it was given.
+
+To drop every unsaved order on news of a cancelling would need no clock. But it would lose a fast trip that was given afterwards, with every clock right.
+
+## The cost
+
+Eight bytes in a view. A mistyped cancelling takes an epoch in three zones. A cancelling that fails between parted centres still leaves the order standing, which is the safer mode, and its answer says to repeat it.
+
+## Tests
+
+Those of `api/unsaved_order_test.go`.
