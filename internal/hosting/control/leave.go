@@ -20,6 +20,22 @@ func (s *Standing) expire(site *plan.Site, asked *wire.Tell, now node.Time) {
 	}
 }
 
+// passing has the past tense of the reasons that can pass while a node still gives them.
+var passing = map[node.Reason]string{
+	node.Held: "the feeder or one of its relays was held", node.InAnotherMode: "the feeder was in another mode",
+	node.ServingAnother: "the feeder was serving another switch", node.InLocalControl: "a relay of the feeder was in local control",
+	node.Bypassed: "a relay was bypassed", node.WouldReclose: "the feeder was not in fast trip", node.Islanded: "the feeder had an island",
+	node.CutOff: "the feeder's section was open",
+}
+
+func (d *Client) noLongerDeclines(ctx context.Context, site *plan.Site, declined node.Declined) bool {
+	z := d.zones[declined.Zone]
+	read := d.lookFirst(ctx, z)
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return z.state(time.Now(), read) != Live || z.viewOf(site).Declines != declined.Reason
+}
+
 // ShowSwitch is Standing for a user. Whether a switch was closed on a leave that has lapsed is not known, so it has no position.
 // Once the node has answered, its feeders have half of the wait that is left, or staleAfter, to confirm the leave.
 func (d *Client) ShowSwitch(ctx context.Context, site int) (Standing, error) {
@@ -28,6 +44,9 @@ func (d *Client) ShowSwitch(ctx context.Context, site int) (Standing, error) {
 		return time.Now().Add(max(staleAfter, time.Until(deadline)/2))
 	})
 	s, err := d.tell(ctx, site, wire.Tell{Shows: true}, func(s Standing) bool { return !s.undecided || time.Now().After(patience()) })
+	if was, passes := passing[s.declined.Reason]; passes && d.noLongerDeclines(ctx, &d.Plan.Sites[site], s.declined) {
+		s.Declined = d.Plan.Zones[s.declined.Zone].Name + ": " + was + " at the time"
+	}
 	if s.lapsed {
 		counts := "withdrawn"
 		if s.Connected {
