@@ -28,13 +28,13 @@ func (d *Client) chooseKeepers(order wire.Note) (chosen []*zone, enough bool) {
 	return chosen, enough
 }
 
-// findKeepers has more zones keep what was given while too few had a leader. It waits for a second look,
+// findKeepers has more zones keep an order that was given while too few had a leader. It waits for a second look,
 // so that an API that was cut off hears of any cancelling first. It needs the lock.
 func (d *Client) findKeepers() {
 	for edition, waited := range d.unkept {
 		k, known := d.knownOrders()[edition]
 		keepers, enough := d.chooseKeepers(k.Note)
-		if !known || enough || timeIsUp(k) {
+		if !known || enough || k.Cancelled() || timeIsUp(k) {
 			delete(d.unkept, edition)
 			continue
 		}

@@ -184,7 +184,8 @@ func (d *Client) passOn(now time.Time) {
 		waited := now.Sub(z.owedSince)
 		knowsAll := unheard == 0 || waited >= keepersWait && 2*unheard < len(d.inService)
 		ask := wire.Ask{Owed: z.owed, Briefs: z.view.Unbriefed && knowsAll}
-		if waited >= passOnAfter && ask.AboutStanding() && !z.passingOn {
+		due := waited >= passOnAfter && z.heard.After(z.owedSince) // or a cancelling may be unheard
+		if due && ask.AboutStanding() && !z.passingOn {
 			z.passingOn, zones, asks = true, append(zones, z), append(asks, ask)
 		}
 	}
