@@ -446,7 +446,7 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 | [A rollout could be neither finished nor abandoned](bug-rollout-with-no-way-out.md) | `TestARolloutThatARestoreHasLostCanBeAbandoned`, `TestARolloutThatARestoreHasLostCanBeFinished`, `TestASecondTryIsNotAbandonedOnceTheFirstHasLoadedARelay`, `TestAWaveOfWhichARelayIsLoadedCannotBeAbandoned`, `TestAWaveOfWhichNoRelayIsLoadedCanBeAbandoned`, `TestNoAbandonmentAfterARestoreTakesSilenceForConsent` |
 | [Rows above a table's header vanished](bug-rows-above-the-header.md) | `TestARowAboveTheHeaderIsRefused`, `TestATitleIsNotTakenForARow` |
 | [A control acted twice, and one that acted was called inhibited](bug-scada-control-acts-twice.md) | `TestAControlThatIsTakenSucceedsThoughItsFeederFallsShort`, `TestAControlWhoseAnswerIsLostUndoesNoLaterOrder` |
-| [SCADA stayed with an API that could not hear a feeder](bug-scada-stays-with-a-deaf-api.md) | `TestSCADAGoesToTheAPIThatHearsItsFeeder` |
+| [SCADA stayed with an API that could not hear a feeder](bug-scada-stays-with-a-deaf-api.md) | `TestAClientGoesToTheAPIThatHearsItsSwitch`, `TestSCADAControlsFeedersThatDifferentAPIsHear`, `TestSCADAGoesToTheAPIThatHearsItsFeeder` |
 | [A search of the record passed what lay before a repeated state](bug-search-passes-a-repeated-state.md) | `TestAStateThatIsRepeatedInMidFileHidesNothingBeforeIt`, `TestLinesThatWaitedForAFullDiskAreFound` |
 | [A second fast shot was exported as off](bug-second-fast-shot-is-exported-off.md) |  |
 | [A node's own failures stopped it, or were not shown](bug-silent-local-failures.md) | `TestAFeederWithMoreRelaysThanCanBeNumberedIsRefused` |

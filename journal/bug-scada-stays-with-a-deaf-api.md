@@ -6,8 +6,9 @@
 
 **Cause.** A client left an API only when an order timed out there. The outstation gives a stale feeder no order.
 
-**Fix.** While a feeder is stale, the outstation goes over to the API that hears the most. If each API misses a different feeder, one of them stays stale, and is shown so.
+**Fix.** While a feeder is stale, the outstation goes over to the API that hears the most. A select for a stale feeder goes over to one that hears it, which a test of the first fix found to be needed.
+Any client also repeats a request for a site or a switch at an API that reaches its node.
 
 **Cost.** One more request to each API every 3 s, while a feeder is stale.
 
-**Test.** `TestSCADAGoesToTheAPIThatHearsItsFeeder`.
+**Tests.** `TestSCADAGoesToTheAPIThatHearsItsFeeder`, `TestSCADAControlsFeedersThatDifferentAPIsHear`, `TestAClientGoesToTheAPIThatHearsItsSwitch`.

@@ -8,6 +8,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"regexp"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -82,17 +83,25 @@ func afterFailures(err, failures error, sent bool) error {
 	return control.Refuse(control.NotCertified, "the order MAY HAVE BEEN CARRIED OUT by an API whose answer was lost: %v. The next refused it: %v", failures, err)
 }
 
-// doWhereHeard repeats a request that has timed out, at each API that hears a zone which the one in use does not.
+// doWhereHeard repeats a request that has timed out, at each API that hears its site's node or a zone which the one in use does not.
 // Unless that succeeds, the first failure stands, since it says that the order may yet take effect.
-func (c *Client) doWhereHeard(ctx context.Context, r *request, failure error) (io.ReadCloser, error) {
+func (c *Client) doWhereHeard(ctx context.Context, r *request, failure *control.Refusal) (io.ReadCloser, error) {
 	first := c.inUse.Load()
 	missed, _ := c.unheardAt(ctx, first)
-	for _, e := range c.endpoints {
-		if e == first || len(missed) == 0 {
-			continue
+	hearsMore := func(e *endpoint) bool {
+		if site := sitePath.FindString(r.path); site != "" && failure.Code == control.Unreachable {
+			ctx, cancel := context.WithTimeout(ctx, 2*checkWait)
+			defer cancel()
+			return c.ping(ctx, e, fmt.Sprint(site, "?wait=", checkWait)) == nil
+		}
+		if len(missed) == 0 {
+			return false
 		}
 		unheard, err := c.unheardAt(ctx, e)
-		if err != nil || !slices.ContainsFunc(missed, func(zone string) bool { return !slices.Contains(unheard, zone) }) {
+		return err == nil && countAmong(unheard, missed) < len(missed)
+	}
+	for _, e := range c.endpoints {
+		if e == first || !hearsMore(e) {
 			continue
 		}
 		if answer, err := c.doWatched(ctx, e, r); err == nil {
@@ -103,21 +112,35 @@ func (c *Client) doWhereHeard(ctx context.Context, r *request, failure error) (i
 	return nil, failure
 }
 
-// PreferBestHearing goes over to the API that hears the most zones, if the one in use hears fewer.
-func (c *Client) PreferBestHearing(ctx context.Context) {
+var sitePath = regexp.MustCompile(`^/v1/(sites|transfers|islands)/[^/?]+`)
+
+// PreferBestHearing goes over to the API that hears the most of some zones, or else of all, and reports whether that is another.
+func (c *Client) PreferBestHearing(ctx context.Context, zones ...string) bool {
 	if len(c.endpoints) == 1 {
-		return
+		return false
 	}
-	best := c.inUse.Load()
-	missed, _ := c.unheardAt(ctx, best)
+	first := c.inUse.Load()
+	missed, _ := c.unheardAt(ctx, first)
+	best, fewest := first, countAmong(missed, zones)
 	for _, e := range c.endpoints {
-		if e == best || len(missed) == 0 {
+		if e == first || fewest == 0 {
 			continue
 		}
-		if unheard, err := c.unheardAt(ctx, e); err == nil && len(unheard) < len(missed) && c.inUse.CompareAndSwap(best, e) {
-			best, missed = e, unheard
+		if unheard, err := c.unheardAt(ctx, e); err == nil && countAmong(unheard, zones) < fewest {
+			best, fewest = e, countAmong(unheard, zones)
 		}
 	}
+	return best != first && c.inUse.CompareAndSwap(first, best)
+}
+
+// countAmong counts the zones that are among some, or all if none is named.
+func countAmong(zones, some []string) (count int) {
+	for _, zone := range zones {
+		if len(some) == 0 || slices.Contains(some, zone) {
+			count++
+		}
+	}
+	return count
 }
 
 func (c *Client) unheardAt(ctx context.Context, e *endpoint) ([]string, error) {

@@ -21,10 +21,22 @@ import (
 // answerWithin is less than the 5 s that masters usually wait.
 const firstWait, answerWithin = 50 * time.Millisecond, 4 * time.Second
 
-func (o *Outstation) selectable(latches []dnp3.Latch) []dnp3.Status {
+func (o *Outstation) selectable(ctx context.Context, latches []dnp3.Latch) []dnp3.Status {
+	ctx, cancel := context.WithTimeout(ctx, answerWithin)
+	defer cancel()
 	p, statuses := o.current(), make([]dnp3.Status, len(latches))
+	var stale []string
+	for _, latch := range latches {
+		if p.refusal(int(latch.Index)) == dnp3.DownstreamFail {
+			stale = append(stale, p.feeders[latch.Index].Name)
+		}
+	}
+	refusal := p.refusal
+	if len(stale) > 0 && o.api.PreferBestHearing(ctx, stale...) {
+		refusal = p.bar
+	}
 	for i, latch := range latches {
-		statuses[i] = p.refusal(int(latch.Index))
+		statuses[i] = refusal(int(latch.Index))
 		if statuses[i] != 0 {
 			o.log.Warn("select refused", "output", latch.Index, "error", statuses[i])
 		}

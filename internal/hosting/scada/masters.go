@@ -145,7 +145,8 @@ func (o *Outstation) attend(ctx context.Context, conn net.Conn, door *Door, all 
 		return
 	}
 	station := &dnp3.Station{
-		Address: door.Address, MasterAddress: door.MasterAddress, Select: o.selectable,
+		Address: door.Address, MasterAddress: door.MasterAddress,
+		Select:  func(latches []dnp3.Latch) []dnp3.Status { return o.selectable(ctx, latches) },
 		Operate: func(latches []dnp3.Latch) []dnp3.Status { return o.operate(ctx, from.String(), latches) },
 		Points: func() *dnp3.Table {
 			o.current()

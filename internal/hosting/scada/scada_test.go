@@ -31,7 +31,7 @@ type scripted struct {
 	orders  []api.Mode
 }
 
-func (*scripted) PreferBestHearing(context.Context) {}
+func (*scripted) PreferBestHearing(context.Context, ...string) bool { return false }
 
 func (s *scripted) Get(_ context.Context, _ string, into any) error {
 	*into.(*api.Utility) = s.utility
@@ -96,7 +96,7 @@ func TestAnOldReadingIsNotServedAsGood(t *testing.T) {
 		time.Sleep(4 * time.Second)
 		require.Equal(t, "stale", o.shown(0, dnp3.Good))
 		require.Equal(t, "ordered achieved", o.shown(0, dnp3.Lost))
-		require.Equal(t, []dnp3.Status{dnp3.DownstreamFail}, o.selectable([]dnp3.Latch{{}}))
+		require.Equal(t, []dnp3.Status{dnp3.DownstreamFail}, o.selectable(t.Context(), []dnp3.Latch{{}}))
 	})
 }
 
@@ -110,7 +110,7 @@ func TestNoPointShiftsAsFeedersGoAndCome(t *testing.T) {
 	o.take(o.read(t.Context()))
 	require.Equal(t, make([]dnp3.Bit, perFeeder), o.inputs[:perFeeder])
 	require.Equal(t, "ordered achieved", o.shown(1, dnp3.Good))
-	require.Equal(t, []dnp3.Status{dnp3.NotSupported, 0, dnp3.NotAuthorized, dnp3.NotSupported}, o.selectable([]dnp3.Latch{{Index: 0}, {Index: 1}, {Index: 2}, {Index: 3}}))
+	require.Equal(t, []dnp3.Status{dnp3.NotSupported, 0, dnp3.NotAuthorized, dnp3.NotSupported}, o.selectable(t.Context(), []dnp3.Latch{{Index: 0}, {Index: 1}, {Index: 2}, {Index: 3}}))
 	var list strings.Builder
 	require.NoError(t, o.List(&list))
 	for _, row := range []string{"binary-output,1,B,,fast-trip,", "binary-input,8,B,,ordered,", "binary-input,11,B,,stale,", "binary-input,23,'=C,,standing,"} {

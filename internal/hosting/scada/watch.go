@@ -28,7 +28,7 @@ const (
 type API interface {
 	Get(ctx context.Context, path string, into any) error
 	Do(ctx context.Context, method, path string, body any) (io.ReadCloser, error)
-	PreferBestHearing(ctx context.Context)
+	PreferBestHearing(ctx context.Context, zones ...string) bool
 }
 
 // SetupError is one that no waiting mends.
