@@ -278,7 +278,9 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 | [What fast trip got wrong on feeders unlike the generated ones](bug-fast-trip-on-other-feeders.md) | `TestAFeederThatTripsAtOnceInNormalGetsAFastTripForFainterFaults`, `TestAFuseThatHasClearedSparesTheOneBeforeIt`, `TestARemedyNamesAllThatKeepsARelayFromChangingGroup`, `TestAStoredFastTripThatLeavesItsSlowestRelayAsItWasIsNone`, `TestAnOrderForFastTripReachesTheZonesThatOnlyStopReclosing` |
 | [A simulated fence came and went](bug-fence-comes-and-goes.md) | `TestALostWriteCostsTheWaitOnlyWithNoFence`, `TestRegressions`, `TestRelay` |
 | [A remembered fence outlived its rollout](bug-fence-outlives-its-rollout.md) | `TestAnAbandonmentFollowsAGatewayToAnotherMachine`, `TestTheLastStepWaitsForAGatewayThatIsStillFenced` |
+| [The manual's fetch could leave a hold out of a backup](bug-fetch-skips-a-slot.md) | `TestTheManualsRepeatedCopiesCompareContents` |
 | [A new machine's first epoch was never checked](bug-first-epoch-of-a-new-machine.md) | `TestTheRecordsSignaturesAreCheckedThroughChangesOfKeys` |
+| [The first search of a large day timed out](bug-first-search-times-out.md) | `TestTheFirstSearchOfADayChecksOnlyPartOfIt` |
 | [A stream said nothing of the switches before a late first view](bug-first-view-hides-switches.md) | `TestSwitchesBeforeALateFirstViewAreSaidToBeMissed` |
 | [A follower was dated by when its zone heard of it](bug-follower-dated-by-its-hearing.md) | `TestASwitchFollowsAnotherThoughItsZoneHearsOfThatLate`, `TestATripThatIsHeardLateDoesNotFollowASwitchThatWaitedForIt` |
 | [A little loss made a sound follower silent](bug-follower-silent-by-chance.md) | `TestAFollowerThatMissesThreeQuestionsIsNotSilent`, `TestNoMachineIsTroubledByAStormOnLossyLinksOrByARelayThatCannotBeRead` |
@@ -409,6 +411,7 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 | [A lease that did not end kept a feeder reclosing](bug-reclosing-beside-an-endless-lease.md) |  |
 | [`RecordBehind` ended before a new agent had the older days](bug-record-behind-ends-early.md) | `TestACopyThatIsSetAsideForAnEmptyOneIsFetchedInTheSameWalk`, `TestANewAgentIsBehindUntilItHasWhatNoOriginalHas`, `TestAnAgentOnANewDiskIsNeverShownAsSoundWithoutTheRecord`, `TestAnAgentThatHasYetToCompareItsRecordSaysSoWithinFiveSeconds` |
 | [The record was lost with a minority of disks](bug-record-copies-lag.md) | `TestACopyLeavesRoomForHeartbeatsOnANarrowLink`, `TestALostDiskCostsTheRecordTenSecondsOnABadLink`, `TestAPeerOfAnotherVersionIsRefusedByNameAndAForgeryIsNot`, `TestEveryAgentComesToHoldEachFile`, `TestTheRecordOutlivesEveryMachineIfTheyGoInTurn` |
+| [The record named nobody for a bypass or a transfer](bug-record-names-nobody.md) | `TestTheRecordNamesWhoBypassedARelay`, `TestTheRecordNamesWhoWorkedASwitchThoughItsLeaderChanges` |
 | [The record reached past the lines that a full disk had dropped](bug-record-reaches-past-dropped-lines.md) | `TestFailingDiskLosesABoundedSpanAndSaysSo`, `TestWhatADiskHasDroppedIsNotTakenForNoChange` |
 | [A record that was set aside, or edited](bug-record-set-aside-or-edited.md) | `TestAFreshInstallKeepsTheRecord`, `TestARecordThatAnEarlierReleaseSetAsideIsTakenOutOfHarmsWay`, `TestAnEditedRecordIsAnsweredWithDoubt`, `TestStoredLinesAreJudgedWithAndWithoutSeals`, `TestTheRecordsSignaturesAreCheckedThroughChangesOfKeys`, `TestWritesThatFailInARowHideNothingFromASearch` |
 | [The record vouched for more than it had seen](bug-record-vouches-for-a-pause.md) | `TestALineThatIsDatedAheadHidesNoHoldWithoutDoubt`, `TestAMoveWhileTheDeviceCouldNotBeReadIsNotDatedByTheNextReading`, `TestASelectionThatMayHaveComeAndGoneUnreadLeavesAGapInTheNumbers`, `TestAnOldCopyOfADayAndTheNextDayVouchForNoHoldBetweenThem`, `TestDaysThatOneClockMakesUpPushNoTrueDayOut`, `TestLinesThatWaitedForAFullDiskAreFound`, `TestNoStayCoversAPauseInWhichASelectionMayHaveComeAndGone`, `TestNoTimeBeforeAStepOfTheClockIsVouchedFor` |
@@ -443,6 +446,7 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 | [A retry took a head out of a later fast trip](bug-retry-undoes-fast-trip.md) | `TestARefusedSelectionIsMadeAgainOnlyWhileItIsWanted`, `TestARefusedSelectionIsNotMadeAgainAfterALaterOrder` |
 | [A cancelling picked the wrong orders of a reused id](bug-reused-id.md) | `TestAnUnfinishedCancellingHasNoBearingOnAnothersOrderOfItsID`, `TestCancellingAReusedIDLeavesTheOrderThatGuardsACrew` |
 | [Three leads of a review were bugs](bug-review-leads.md) | `TestARelayThatCannotHearIsShownAsSilent`, `TestNamesStayTextAndComeBack`, `TestPrometheusAcceptsTheMetricsAndRules`, `TestTheConsoleTakesOnlyTimesThatHaveBeen` |
+| [A revoked key could sign the record for ever](bug-revoked-key-vouches.md) | `TestARevokedKeyVouchesForNoLaterDay`, `TestAgentsAreToldWhenTheirZonesKeysEnded` |
 | [A rollout could be neither finished nor abandoned](bug-rollout-with-no-way-out.md) | `TestARolloutThatARestoreHasLostCanBeAbandoned`, `TestARolloutThatARestoreHasLostCanBeFinished`, `TestASecondTryIsNotAbandonedOnceTheFirstHasLoadedARelay`, `TestAWaveOfWhichARelayIsLoadedCannotBeAbandoned`, `TestAWaveOfWhichNoRelayIsLoadedCanBeAbandoned`, `TestNoAbandonmentAfterARestoreTakesSilenceForConsent` |
 | [Rows above a table's header vanished](bug-rows-above-the-header.md) | `TestARowAboveTheHeaderIsRefused`, `TestATitleIsNotTakenForARow` |
 | [A control acted twice, and one that acted was called inhibited](bug-scada-control-acts-twice.md) | `TestAControlThatIsTakenSucceedsThoughItsFeederFallsShort`, `TestAControlWhoseAnswerIsLostUndoesNoLaterOrder` |
@@ -496,6 +500,7 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 | [Unbalanced states that the proof lacked](bug-uneven-states.md) | `TestAGroundElementThatLooksBehindRidesAColdStart`, `TestTheHighestGroundPickupThatIsProvenSeesEveryFaultAtEveryHour`, `TestUnevenCornersHoldOnTheTrueGrid`, `TestUnevenLoadsAndMachinesHoldOnTheTrueGrid` |
 | [Paused agents closed a tie in mid-rollout](bug-unfenced-switchgear.md) | `TestNoRelayIsLoadedUntilSwitchgearIsFenced`, `TestSwitchgearThatMustStayAtHomeHearsNoAgentThatWasNotStopped` |
 | [An unknown mode read as normal](bug-unknown-mode-read-as-normal.md) | `TestAModeThatIsNotRecordedIsUnknownThoughThePlanHasNone` |
+| [An older folder brought back keys that an early version had revoked](bug-unlisted-revocations.md) | `TestAnOlderFolderBringsBackNoKeyThatWasRevokedWithoutAList` |
 | [One bad sector kept a zone down](bug-unreadable-slot.md) | `TestASlotWithABadSectorIsReadAsADamagedOne` |
 | [The checker failed a sound run after a lost log](bug-unrecorded-release.md) | `TestRegressions` |
 | [The record put an unseen move down to a person, at a guessed time](bug-unseen-move-put-down-to-a-person.md) | `TestAMoveThatNoReadingSawIsNotPutDownToAPerson` |

@@ -134,6 +134,7 @@ func TestARestoreReplacesEverySecret(t *testing.T) {
 	is, isErr := deploy.Open(second.path("site"))
 	require.NoError(t, errors.Join(wasErr, isErr))
 	was.Losses = append(was.Losses, is.Losses[1])
+	was.Endings[0] = append(was.Endings[0], is.Endings[0][3:6]...)
 	require.EqualExportedValues(t, was, is, "it has gained only its restore")
 	_, err = backup.Restore(file, key, string(second))
 	require.ErrorContains(t, err, "is not empty")

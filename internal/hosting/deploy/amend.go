@@ -69,7 +69,7 @@ func (d *Deployment) machineOf(id node.ID) string {
 
 func keyless(c *service.Config) []byte {
 	bare := *c
-	bare.Peers, bare.Identity, bare.Also, bare.Losses = slices.Clone(c.Peers), service.Identity{}, nil, nil
+	bare.Peers, bare.Identity, bare.Also, bare.Losses, bare.Endings = slices.Clone(c.Peers), service.Identity{}, nil, nil, nil
 	for i := range bare.Peers {
 		bare.Peers[i].Public, bare.Peers[i].Also = keys.Public{ID: bare.Peers[i].ID}, nil
 	}

@@ -3,12 +3,15 @@ package deploy
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/epochrelay/epochrelay/internal/hosting/keys"
+	"github.com/epochrelay/epochrelay/internal/hosting/record"
 	"github.com/epochrelay/epochrelay/internal/hosting/service"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
@@ -45,10 +48,17 @@ func (d *Deployment) giveUp(nodes []node.ID, states ...string) error {
 	if err != nil {
 		return err
 	}
+	endings := map[int][]record.Ending{}
+	maps.Copy(endings, d.Endings)
 	for _, id := range nodes {
 		for _, state := range states {
-			if key, err := keys.Load(d.key(state, id), id); err == nil {
-				all.Add(key.Public())
+			key, err := d.public(state, id)
+			if err == nil {
+				all.Add(key)
+			}
+			if err == nil && id.Role() == node.RoleAgent {
+				endings[id.Zone()] = append(slices.Clip(endings[id.Zone()]), record.Ending{Key: key.Signing, At: time.Now().UTC().Truncate(time.Second)})
+				d.Endings = endings
 			}
 			if err := os.RemoveAll(d.key(state, id)); err != nil {
 				return err

@@ -9,7 +9,7 @@ import (
 	"slices"
 )
 
-// check is what the signatures say of a file's first lines. A search decodes only a few lines, so it has the rest skimmed
+// check is what the signatures say of a part's first lines. A search decodes only a few lines, so it has the rest skimmed
 // for their chain. Its Searcher keeps the result, and goes on from there once the file has grown.
 type check struct {
 	// upto is the end of those lines, and sum stands for their text.
@@ -40,28 +40,67 @@ func (all spanList) have(offset int64) bool {
 // sumSeed is secret, so that no edit can be made to keep a sum.
 var sumSeed = maphash.MakeSeed()
 
-// check judges a file of that name, but for whose the keys are. A nil Searcher keeps nothing.
+// passageBytes is the size at which a passage is ended, so that no search need check a whole large file.
+const passageBytes = 4 << 20
+
+// check judges those parts of a file of that name which have some spans, but for whose the keys are. A nil Searcher keeps nothing.
 //
-// The first search of a day checks the signatures of its whole file. If that has 100 MB or more, the agent may answer too late,
-// and count as unread. Ask again at once, or give a longer `wait`.
+// A file repeats its header and the state every 4 MB. A search for one instant checks the signatures of only the parts that it reads.
 //
 //reference:record Edits
-func (s *Searcher) check(f *dayFile, name string) verdict {
+func (s *Searcher) check(f *dayFile, name string, read []span) (all verdict) {
+	for part := f.partFrom(0); part.from < f.size; part = f.partFrom(part.to) {
+		if !slices.ContainsFunc(read, func(s span) bool { return s.from < part.to && part.from < s.to }) {
+			continue
+		}
+		v := s.checkPart(f, name, part)
+		all.forged, all.heads, all.signed = all.forged || v.forged, append(all.heads, v.heads...), append(all.signed, v.signed...)
+		all.cut, all.plain = append(all.cut, v.cut...), append(all.plain, v.plain...)
+	}
+	return all
+}
+
+// partFrom is the whole passages from an offset on that first come to passageBytes.
+func (f *dayFile) partFrom(offset int64) span {
+	part := span{from: offset, to: f.size}
+	for at := offset + passageBytes; ; {
+		found := f.firstFrom(at, []byte(headerKey), 1)
+		if len(found) == 0 {
+			return part
+		}
+		if f.headerStartsAt(found[0].from) {
+			part.to = found[0].from
+			return part
+		}
+		at = found[0].to
+	}
+}
+
+// headerStartsAt is not misled by a line that only looks like one, after which nothing would be checked.
+func (f *dayFile) headerStartsAt(offset int64) bool {
+	rest, starts := bytes.CutPrefix(f.bytes(offset-1, longestHeader), []byte("\n"))
+	text, _, ends := bytes.Cut(rest, []byte("\n"))
+	e, err := decodeLine(text)
+	return starts && ends && err == nil && e.Header != nil
+}
+
+func (s *Searcher) checkPart(f *dayFile, name string, part span) verdict {
 	s = cmp.Or(s, new(Searcher))
 	if s.checks == nil {
-		s.checks = map[string]*check{}
+		s.checks = map[place]*check{}
 	}
 	var sum maphash.Hash
 	sum.SetSeed(sumSeed)
-	c := s.checks[f.Name()]
-	for from := int64(0); c != nil && from < c.upto; from += chunkBytes {
+	at := place{f.Name(), part.from}
+	c := s.checks[at]
+	for from := part.from; c != nil && from < c.upto; from += chunkBytes {
 		_, _ = sum.Write(f.bytes(from, min(chunkBytes, c.upto-from))) // it never fails
 	}
-	if c == nil || c.sum != sum.Sum64() {
+	if c == nil || c.upto > part.to || c.sum != sum.Sum64() {
 		sum.Reset()
-		c = new(check)
+		c = &check{upto: part.from}
 	}
-	lines, tick := bufio.NewReaderSize(io.NewSectionReader(f, c.upto, f.size-c.upto), probeBytes), nowAndThen(s.pause)
+	lines, tick := bufio.NewReaderSize(io.NewSectionReader(f, c.upto, part.to-c.upto), probeBytes), nowAndThen(s.pause)
 	for text, err := lines.ReadBytes('\n'); err != io.EOF; text, err = lines.ReadBytes('\n') {
 		if f.err = cmp.Or(f.err, err); err != nil {
 			break
@@ -70,8 +109,8 @@ func (s *Searcher) check(f *dayFile, name string) verdict {
 		_, _ = sum.Write(text)
 		c.add(text, f.zone, name)
 	}
-	c.sum, s.checks[f.Name()] = sum.Sum64(), c
-	return c.verdict(f.size, f.zone, name)
+	c.sum, s.checks[at] = sum.Sum64(), c
+	return c.verdict(part.to, f.zone, name)
 }
 
 func (c *check) add(text []byte, zone int, name string) {
@@ -113,7 +152,7 @@ func (c *check) verdict(end int64, zone int, name string) verdict {
 
 // smuggles reports whether a header or a mark, which the chain may leave out, says more than one of those can.
 func (e *entry) smuggles() bool {
-	states := e.Certified != nil || e.Recalled != nil || e.Confirmed != nil
+	states := e.Certified != nil || e.Recalled != nil || e.Confirmed != nil || e.Act != nil
 	if e.Header != nil {
 		return states || e.Heard != nil || e.Term != 0
 	}

@@ -54,6 +54,8 @@ type entry struct {
 	Under []Order `json:"under,omitempty"`
 	// Orders go with an epoch that gives, starts or ends them. A term's first has all that the log remembers, and a file's first those in force.
 	Orders []node.Order `json:"orders,omitempty"`
+	// Act has a line of its own. A new leader repeats those that the log remembers.
+	Act *node.Act `json:"act,omitzero"`
 	// Recalled is of an earlier term, and says nothing of what is in force.
 	Recalled  *Certificate `json:"recalled,omitzero"`
 	Confirmed *confirmed   `json:"confirmed,omitzero"`
@@ -72,7 +74,7 @@ func (e *entry) led() time.Time {
 		return *e.Heard.Led
 	case e.Heard != nil:
 		return e.Heard.Until
-	case e.Certified != nil, e.Recalled != nil, e.LostSince != nil, e.Confirmed != nil && !e.Confirmed.From.IsZero():
+	case e.Certified != nil, e.Recalled != nil, e.Act != nil, e.LostSince != nil, e.Confirmed != nil && !e.Confirmed.From.IsZero():
 		return time.Time{}
 	}
 	return e.At

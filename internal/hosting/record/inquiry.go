@@ -80,7 +80,8 @@ type witnessing struct {
 	volume
 	pause, tick func()
 	// losses are the deployment's and the volumes'.
-	losses []Loss
+	losses  []Loss
+	endings []Ending
 	// buffer goes from one file to the next.
 	buffer []byte
 	read   []filePrint
@@ -91,7 +92,7 @@ type witnessing struct {
 
 // Testify answers an inquiry from the agent's record and its copies. It calls pause now and then.
 func (s Settings) Testify(question []byte, told Keys, pause func()) ([]byte, error) {
-	w := &witnessing{evidence: newEvidence(), pause: pause, tick: nowAndThen(pause), losses: slices.Clip(told.Losses)}
+	w := &witnessing{evidence: newEvidence(), pause: pause, tick: nowAndThen(pause), losses: slices.Clip(told.Losses), endings: told.Endings}
 	if err := json.Unmarshal(question[len(inquiryHeading):], &w.inquiry); err != nil {
 		return nil, err
 	}
@@ -162,7 +163,7 @@ func (w *witnessing) readFile(f *dayFile, name string) error {
 	err := f.readPassages(w.tick, func(l *line) { r.take(l.entry) }, func(p *passage) {
 		switch unsigned := p.head.Header.Signer == nil; {
 		case unsigned || p.signature != nil && w.admits(p.head, w.zone) && p.fits(w.zone, name):
-			w.accept(r.finish(), name, unsigned)
+			w.accept(r.finish(), name, unsigned || outlives(w.endings, p.head, dayOf(name)))
 		case p.signature != nil && lostKeys(w.losses, p.head.At) && p.fits(w.zone, name):
 			w.accept(r.finish(), name, true)
 		case p.signature != nil:

@@ -42,6 +42,8 @@ type journal struct {
 	dating  Dating
 	reached time.Time
 	stretch int
+	// remarked are the last acts of which APIs have told.
+	remarked []node.Act
 	// led is as Recorder.Led has it.
 	led *node.Time
 }
@@ -67,6 +69,9 @@ func (j *journal) observe(now time.Time, event node.Event) {
 		j.term = 0
 	case node.Certified:
 		j.certified(now, e)
+		for _, act := range e.Acts {
+			j.add(entry{At: now, Act: &act})
+		}
 	case node.Recalled:
 		c := CertificateOf(&node.Certified{Certificate: e.Certificate}, j.plan)
 		c.FromRelay = true
@@ -108,7 +113,7 @@ func (j *journal) lead(term uint64) {
 }
 
 func (j *journal) certified(now time.Time, e node.Certified) {
-	e.Changes = nil
+	e.Changes, e.Acts = nil, nil
 	for _, order := range e.Orders {
 		j.orders = slices.DeleteFunc(j.orders, func(old node.Order) bool { return old.Edition == order.Edition })
 		if order.State != node.OrderCancelled && order.State != node.OrderEnded {

@@ -14,8 +14,8 @@ type Searcher struct {
 	// Pause, if set, is called now and then in a long file.
 	Pause func()
 
-	// checks are by the file's path.
-	checks map[string]*check
+	// checks are by the file's path, and where each begins.
+	checks map[place]*check
 	// entries are shared, so nothing may change them.
 	entries map[string]*entry
 	bytes   int

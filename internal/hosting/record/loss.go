@@ -18,8 +18,8 @@ type Loss struct {
 	To   time.Time `json:"to"`
 }
 
-// restoreTakes is how long after a restore a machine that survived may still have its earlier keys.
-const restoreTakes = dayLength
+// reloadTakes is how long after a restore or a revocation a machine may still have its earlier keys.
+const reloadTakes = dayLength
 
 // lostKeys reports whether keys may have been in use at a time that the deployment has since lost, with a backup that lacked them.
 //
@@ -27,7 +27,7 @@ const restoreTakes = dayLength
 //
 //reference:record Edits
 func lostKeys(losses []Loss, at time.Time) bool {
-	return slices.ContainsFunc(losses, func(l Loss) bool { return at.After(l.From) && at.Before(l.To.Add(restoreTakes)) })
+	return slices.ContainsFunc(losses, func(l Loss) bool { return at.After(l.From) && at.Before(l.To.Add(reloadTakes)) })
 }
 
 type losses struct {

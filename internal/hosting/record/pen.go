@@ -14,6 +14,8 @@ type pen struct {
 	name  string
 	key   *keys.Signer
 	chain chain
+	// written counts their bytes.
+	written int
 }
 
 // newPen names the agent's present key in a header.
@@ -50,6 +52,7 @@ func (p *pen) appendLines(file *os.File, entries []entry) error {
 		}
 		text = append(text, l.text(end+int64(len(text)))...)
 	}
+	p.written += len(text)
 	_, err = file.Write(text)
 	return err
 }

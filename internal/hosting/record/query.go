@@ -243,7 +243,7 @@ func (q *query) searchFile(f *dayFile, name string) error {
 	witnesses := q.witnesses()
 	spans := q.choose(f, witnesses)
 	var last word
-	read, signed := map[string]bool{}, q.judgeSigners(q.lines.check(f, name))
+	read, signed := map[string]bool{}, q.judgeSigners(q.lines.check(f, name, spans), name)
 	q.MetPlain = q.MetPlain || len(signed.plain) > 0
 	err := f.read(spans, func(e *entry, offset int64) {
 		if signed.cut.have(offset) || signed.plain.have(offset) && !q.TakesPlain {
@@ -271,17 +271,26 @@ func (q *query) searchFile(f *dayFile, name string) error {
 }
 
 // judgeSigners takes a stranger's passage for forged, or for one with no signature if a restore may have lost its key.
-func (q *query) judgeSigners(v verdict) verdict {
+// So it takes one whose key had ended.
+func (q *query) judgeSigners(v verdict, name string) verdict {
 	for i, head := range v.heads {
-		switch {
-		case !q.namesAStranger(head):
-		case lostKeys(q.Losses, head.At):
-			v.plain = append(slices.Clip(v.plain), v.signed[i])
-		default:
+		switch stranger := q.namesAStranger(head); {
+		case stranger && !lostKeys(q.Losses, head.At):
 			v.forged = true
+		case stranger, q.keyHadEnded(head, name):
+			v.plain = append(slices.Clip(v.plain), v.signed[i])
 		}
 	}
 	return v
+}
+
+// keyHadEnded also goes by the time asked for, since a forger can make any file the last before that.
+func (q *query) keyHadEnded(head *line, name string) bool {
+	if q.lines == nil || q.lines.Told == nil {
+		return false
+	}
+	endings := q.lines.Told.Endings
+	return outlives(endings, head, dayOf(name)) || outlives(endings, head, q.At.Add(-2*dayLength).Truncate(dayLength))
 }
 
 // namesAStranger reports whether a header's key is known to be no agent's. Only the second tour has every folder's list of keys.

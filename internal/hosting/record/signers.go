@@ -25,6 +25,8 @@ type Keys struct {
 	Unlisted bool
 	// Losses are its restores. Keys that were made between a backup and its restore are in neither list.
 	Losses []Loss
+	// Endings are those of the zone's revoked keys.
+	Endings []Ending
 }
 
 // signers are the keys of a zone's agents, past and present.

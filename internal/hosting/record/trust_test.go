@@ -1,46 +1,72 @@
 package record
 
 import (
+	"bytes"
 	"os"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/epochrelay/epochrelay/internal/files/bugtest"
 	"github.com/epochrelay/epochrelay/internal/hosting/keys"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
 
 func TestARevokedKeyVouchesForNoLaterDay(t *testing.T) {
-	const symptom = "a revoked key vouches for it"
-	bugtest.Open(t, symptom)
-	told := Keys{Revoked: keys.Revoked{}}
-	told.Revoked.Add(firstKey.Public())
-	f := newFeeder(t, firstKey, noon.Add(-2*day), 3, time.Second)
-	f.pass(time.Minute)
-	f.settings.Planned.Agents = 3
-	require.NoError(t, f.settings.KeepContext(f.now, told))
-
-	require.NoError(t, os.Rename(lapsed(t, firstKey).file(noon), f.file(noon)))
-	h := NewHistory(noon, noon.Add(time.Second))
-	h.Hear(leading, func(question []byte) []byte {
-		answer, err := f.settings.Testify(question, told, noPause)
+	f := lapsed(t, firstKey)
+	for ago, vouches := range map[time.Duration]bool{time.Hour: true, 2 * day: false} {
+		told := Keys{Revoked: keys.Revoked{}, Endings: []Ending{{firstKey.Public().Signing, noon.Add(-ago)}}}
+		told.Revoked.Add(firstKey.Public())
+		h := NewHistory(noon, noon.Add(time.Second))
+		h.Hear(leading, func(question []byte) []byte {
+			answer, err := f.settings.Testify(question, told, noPause)
+			require.NoError(t, err)
+			return answer
+		})
+		require.Equal(t, vouches, h.Periods()[0].Doubt == "", ago)
+		stay, err := (&Searcher{Told: &told}).Query([]string{f.settings.Dir}, relay, noon)
 		require.NoError(t, err)
-		return answer
-	})
-	require.NotEmpty(t, h.Periods()[0].Doubt, symptom)
+		require.Equal(t, vouches, !stay.Unsigned, ago)
+	}
+}
+
+// churn has the last relay report until the day's file has another passage, and returns the time of that.
+func (f *feeder) churn() time.Time {
+	for before := 0; before <= f.pen.written && before < 2*passageBytes; f.pass(time.Second) {
+		before = f.pen.written
+		for range 100 {
+			f.Observe(f.now, node.Stayed{Relay: len(f.asked) - 1, Group: 2, Epoch: f.epoch, Since: time.Second, From: time.Second})
+		}
+	}
+	return f.now
 }
 
 func TestTheFirstSearchOfADayChecksOnlyPartOfIt(t *testing.T) {
-	const symptom = "its work grows with the file"
-	bugtest.Open(t, symptom)
 	f := lapsed(t, firstKey)
-	pausesAfter := func(longer time.Duration) (pauses int) {
-		f.pass(longer)
-		_, err := (&Searcher{Pause: func() { pauses++ }}).Query([]string{f.settings.Dir}, relay, noon)
+	pausesFor := func(at time.Time) (pauses int, doubt string) {
+		stay, err := (&Searcher{Pause: func() { pauses++ }}).Query([]string{f.settings.Dir}, relay, at)
 		require.NoError(t, err)
-		return pauses
+		return pauses, stay.Doubt
 	}
-	short := pausesAfter(time.Hour)
-	require.LessOrEqual(t, pausesAfter(7*time.Hour), 2*short, symptom)
+	seam := f.churn()
+	f.churn()
+	late := f.churn().Add(-time.Minute)
+	before, _ := pausesFor(noon)
+	f.churn()
+	f.pass(time.Minute)
+	after, _ := pausesFor(noon)
+	require.Equal(t, before, after, "its work grows with the file")
+	for _, at := range []time.Time{noon, seam.Add(-time.Second), seam, seam.Add(time.Second), late} {
+		_, doubt := pausesFor(at)
+		require.Empty(t, doubt, at)
+	}
+	require.Equal(t, []string{"storm"}, achievedIn(periodsIn(t, seam.Add(-time.Minute), f.now.Add(-20*time.Second), f.settings.Dir)))
+
+	text, err := os.ReadFile(f.file(noon))
+	require.NoError(t, err)
+	third := text[2*passageBytes+passageBytes/8:]
+	copy(third[bytes.Index(third, []byte(`"group":2`)):], `"group":1`)
+	require.NoError(t, os.WriteFile(f.file(noon), text, 0o600))
+	_, doubt := pausesFor(late)
+	require.Contains(t, doubt, misfit, "all of a part that is read is checked")
 }

@@ -39,6 +39,12 @@ func (a *Agent) answer(event node.Event) {
 	if !ok || asked.By.Role() != node.RoleOperator || a.strangersRecord.Load() {
 		return
 	}
+	if act, is := record.ActIn(asked.Question); is {
+		if a.recorder.Remark(a.date(), act) {
+			a.node.Post(func(now node.Time) { a.machine.Answer(now, asked, []byte("written")) })
+		}
+		return
+	}
 	l := &a.lookup
 	switch i := slices.IndexFunc(l.searches, func(s *search) bool {
 		return s.asked.By == asked.By && s.asked.Number == asked.Number && bytes.Equal(s.asked.Question, asked.Question)

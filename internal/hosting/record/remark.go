@@ -1,0 +1,43 @@
+package record
+
+import (
+	"bytes"
+	"encoding/json"
+	"slices"
+	"time"
+
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+)
+
+// An order for a switch goes to its node, and the log sees only the outcome. So the API tells each leader who gave it, in a remark.
+
+const remarkHeading = "remark 1 "
+
+// keptRemarks is more than can await their answers at once.
+const keptRemarks = 64
+
+// Remark returns the question that has a leader record an act.
+func Remark(act node.Act) []byte {
+	text, _ := json.Marshal(act) // it is plain data
+	return append([]byte(remarkHeading), text...)
+}
+
+// ActIn returns the act in a question, if that is a remark.
+func ActIn(question []byte) (act node.Act, is bool) {
+	text, is := bytes.CutPrefix(question, []byte(remarkHeading))
+	return act, is && json.Unmarshal(text, &act) == nil
+}
+
+// Remark records an act once, if the agent leads, and reports whether it has been written yet.
+func (r *Recorder) Remark(now time.Time, act node.Act) (written bool) {
+	j := &r.journal
+	if slices.Contains(j.remarked, act) {
+		has := func(e entry) bool { return e.Act != nil && *e.Act == act }
+		return !slices.ContainsFunc(j.pending, has) && !slices.ContainsFunc(r.writing, has)
+	}
+	if j.term != 0 {
+		j.remarked = append(j.remarked[max(0, len(j.remarked)-keptRemarks):], act)
+		j.add(entry{At: now.UTC(), Act: &act})
+	}
+	return false
+}
