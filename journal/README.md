@@ -238,7 +238,7 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 | [Commissioning passed what it had not seen](bug-commissioning-passes-too-much.md) | `TestAChangeOfGroupMustRestartTheTimer`, `TestAConverterWhoseStoreExpiresGetsNoPass`, `TestALinkThatDropsDoesNotPassForAPowerCut`, `TestAModesGroupThatFallsBackGetsNoPass`, `TestAPortThatComesUpLateHidesNoWrongGroup`, `TestARelayThatIsDeafAtFirstAndTakesOnlyFunction16IsMoved`, `TestASpellOfDoubtDoesNotPassForAPowerCut`, `TestCommissioningLeavesARelayOnTheModesGroupThatItFound`, `TestNoTestTakesTheGroupThatAKilledOneLeftForTheRelaysMode` |
 | [A concentrator's old values invented a person](bug-concentrator-invents-a-person.md) | `TestAConcentratorsOldValuesInventNoPerson`, `TestAFailedClosingStrandsNoSectionBehindAConcentrator`, `TestAPassVouchesForTheAgeOfFlaggedReadings`, `TestARestorationFinishesBehindAConcentrator`, `TestAStoredReadingNeverDeniesAMove`, `TestAnUnshownMoveIsRepeatedLateOnlyIfTheLeaderStillAsks` |
 | [The console dropped a hold's warning that a switch may close](bug-console-drops-may-still-close.md) | `TestTheConsoleKeepsSayingThatASwitchMayCloseOnAHold` |
-| [The console misled in small ways](bug-console-misleads.md) |  |
+| [The console misled in small ways](bug-console-misleads.md) | `TestATrainingClusterSaysWhyItTakesNoOrderForASwitch` |
 | [The console took switchgear for a switch that is worked by hand](bug-console-takes-switchgear-for-manual.md) | `TestTheConsoleDoesNotTakeASilentGatewayForNoSwitchgear` |
 | [A power cut emptied the files that had just been copied](bug-copied-files-were-not-synced.md) | `TestWhatWasCopiedToAMachineIsOnDiskOnceItsNodesRunOnIt` |
 | [A copy of the record overran a shaper](bug-copy-overruns-a-shaper.md) | `TestACopyLeavesRoomBehindAShaperThatLetsABurstThrough` |

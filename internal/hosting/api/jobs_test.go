@@ -185,7 +185,7 @@ func TestAnIslandAndItsExposureInTheConsole(t *testing.T) {
 		thaw = c.freeze(c.moverOf(island))
 		press(tab, "Return "+island)
 		sign(tab, "Ada", "the grid is back")
-		tab.Await(shows("withdrawn; it must stay open") + " && " + outcome("waiting", island))
+		tab.Await(shows("no request stands; it counts as open, and must stay so") + " && " + outcome("waiting", island))
 		require.Nil(t, tab.Eval(`document.querySelector('.outcome.waiting button')`), "its failure would then never be seen")
 		c.stops[operator]()
 		tab.Await(outcome("failed", "NOT CONFIRMED: the API did not answer"))

@@ -15,7 +15,7 @@ interface Shortfall { code: string; relay?: string; text: string; remedy?: strin
 
 interface Holding { held: boolean; hold_list: Hold[]; hold?: Hold; already: boolean; unconfirmed: string[]; closed?: string[]; put_back?: 'done' | 'waiting' | 'refused'; message: string }
 
-interface Ordering { zones: { zone: string; outcome: string; achieved?: string; why?: string }[]; message: string }
+interface Ordering { zones: { zone: string; outcome: string; epoch?: number; achieved?: string; why?: string }[]; message: string }
 
 interface ZonePreview { zone: string; now: string | null; relays: number; waves: number; gives_up: string[]; shortfalls?: Shortfall[]; obstacles: string[]; hold_list: Hold[]; moves?: ModeMove[] }
 
@@ -31,7 +31,7 @@ interface Summary {
   name: string; substation: string; state: 'live' | 'leaderless' | 'unheard' | 'unbegun'; age_s: number; epoch: number | null; term: number | null;
   relay_count: number; relays_adapted?: number; relays_silent?: number; relays_metered?: number; metered_age_s?: number; relays_local?: number; relays_astray?: number; holds?: number; agent_count: number; agents_ready: number;
   mode: string | null; ordered_mode: string | null; shortfalls?: Shortfall[]; no_fast_trip?: { cause: string; remedy: string };
-  modes?: string[]; change?: Change; bypassed?: string; attention: Notice[];
+  plain_order?: string; modes?: string[]; change?: Change; bypassed?: string; attention: Notice[];
 }
 
 interface Person { name: string; by: string; role: 'reader' | 'operator' | 'supervisor'; zones: string[] }
@@ -95,4 +95,6 @@ interface Outcome {
   check?: () => ReturnType<Facts>; afterPoll?: number; checking?: boolean; detail?: string;
   /** past says that they have changed since, and unsure that they could not be read. */
   past?: boolean; unsure?: boolean; present?: Present; repeat?: () => void;
+  /** It was to place a hold. */
+  holds?: boolean;
 }

@@ -144,14 +144,17 @@ function relayTable({ zone, feeder }) {
  */
 function switchText({ zone, ties }, s) {
   if (s.refused) return html('span', { title: s.refused }, 'refused by the plan');
-  if (!ties.has(s.name)) return zone.sites.some(site => site.name === s.name && (site.unbound || site.connected === null)) ? '?' : 'not asked for';
+  // The API makes its own checks before the node hears of a request.
+  const idle = outcomes.some(o => o.state === 'waiting' && o.what === `Ask for ${s.name}`) ? 'being asked for, NOT permitted' : 'not asked for';
+  if (!ties.has(s.name)) return zone.sites.some(site => site.name === s.name && (site.unbound || site.connected === null)) ? '?' : idle;
   const tie = ties.get(s.name);
   if (!tie?.known) return tie?.driven ? 'its switchgear is moving, or cannot be read' : 'its node does not say if it is permitted';
   if (tie.position === 'away' && zone.change?.to === s.name) return chip('alarm', 'in force without its settings');
-  if (tie.driven && !tie.declined) return `its switchgear is ${tie.position}, and is asked to be ${tie.connected ? 'away' : 'home'}`;
+  const wanted = tie.connected ? 'away' : 'home';
+  if (tie.driven && !tie.declined) return `its switchgear is ${tie.position}, ${tie.position === wanted ? 'as asked' : `and is asked to be ${wanted}`}`;
   if (tie.doubt && !tie.declined) return tie.doubt;
   if (tie.connected) return tie.permitted ? 'permitted' : tie.declined ? `declined by ${tie.declined}` : 'asked for, NOT permitted';
-  return tie.position === 'open' ? 'withdrawn; it must stay open' : 'not asked for';
+  return tie.position === 'open' ? 'no request stands; it counts as open, and must stay so' : idle;
 }
 
 /**

@@ -138,6 +138,7 @@ const switchPath = site => [site.island ? 'islands' : 'transfers', site.name];
  * @param {Switch} site
  */
 function switchButtons(site) {
+  if (now.utility?.drills.length) return html('span', { class: 'note' }, 'in training, it follows the scenario and takes no order');
   const { logged } = site, path = switchPath(site);
   /** @type {(text: string, method: string, words: (standing: Standing | undefined) => string[]) => Child} */
   const button = (text, method, words) => orderButton(text, `${text} ${site.name}`, async () => {

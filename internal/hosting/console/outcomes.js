@@ -17,10 +17,11 @@ function setOutcomes(list) {
 /** @type {(what: string, fields: Pick<Outcome, 'state' | 'text' | 'verdict'>) => Outcome} */
 const newOutcome = (what, fields) => ({ what, key: crypto.getRandomValues(new Uint32Array(1))[0], at: new Date().toISOString(), ...fields });
 
-/** @type {(failure: unknown) => Pick<Outcome, 'state' | 'text' | 'verdict'>} */
-function failed(failure) {
+/** @type {(failure: unknown, stands: boolean) => Pick<Outcome, 'state' | 'text' | 'verdict'>} */
+function failed(failure, stands) {
   if (!(failure instanceof Refusal)) return { state: 'failed', verdict: 'NOT CONFIRMED', text: 'the API did not answer; it may yet take effect' };
-  const verdict = failure.status >= 500 ? 'NOT CONFIRMED' : failure.code === 'superseded' ? 'SUPERSEDED' : failure.code === 'falls_short' ? 'FALLS SHORT'
+  const saved = stands && failure.zones.length > 0 && failure.zones.every(z => z.epoch);
+  const verdict = failure.status >= 500 ? saved ? 'SAVED, BUT NOT MET' : 'NOT CONFIRMED' : failure.code === 'superseded' ? 'SUPERSEDED' : failure.code === 'falls_short' ? 'FALLS SHORT'
     : failure.zones.some(z => ['finished', 'scheduled'].includes(z.outcome)) ? 'PARTLY REFUSED' : 'REFUSED';
   return { state: 'failed', verdict, text: failure.message };
 }
@@ -34,6 +35,7 @@ function failed(failure) {
  */
 async function order(what, describe, facts, ...call) {
   const outcome = newOutcome(what, { state: 'waiting', text: 'waiting' }), answering = request(...call);
+  const [path, , method] = call, gives = method === 'PUT';
   setOutcomes([...outcomes.filter(o => o.state !== 'done'), outcome]);
   poll();
   /** @type {unknown} */
@@ -41,13 +43,13 @@ async function order(what, describe, facts, ...call) {
   try {
     [outcome.state, outcome.text] = describe(answer = await answering);
   } catch (failure) {
-    Object.assign(outcome, failed(failure));
+    Object.assign(outcome, failed(failure, gives && path[0] === 'orders'));
   }
   const repeat = () => {
     outcomes = outcomes.filter(o => o !== outcome);
     order(what, describe, facts, ...call);
   };
-  Object.assign(outcome, { at: new Date().toISOString(), check: facts && (() => facts(answer)), repeat, afterPoll: now.polls });
+  Object.assign(outcome, { at: new Date().toISOString(), check: facts && (() => facts(answer)), repeat, holds: gives && path[2] === 'hold', afterPoll: now.polls });
   setOutcomes(outcomes);
 }
 
@@ -90,11 +92,17 @@ function outcomeText(o) {
  */
 const isUnmet = o => o.state === 'failed' && o.present?.met === false;
 
+/**
+ * A hold that is not confirmed must be repeated with its id, which only the page has.
+ * @param {Outcome} o
+ */
+const needsRepeat = o => o.past ? isUnmet(o) && o.present?.lost : o.holds && o.verdict === 'NOT CONFIRMED';
+
 // One that is still waited for cannot be dismissed, or its failure would never be seen.
 function outcomeList() {
   return outcomes.map(o => html('p', { class: `outcome ${o.state} ${o.past && !isUnmet(o) ? 'past' : ''}`, 'data-key': o.key },
     html('span', {}, html('time', { datetime: o.at }, clock(o.at).slice(0, -4)), ` ${o.what}: ${inLocalTime(outcomeText(o))}`),
-    o.past && isUnmet(o) && o.present?.lost && o.repeat && html('button', { onclick: o.repeat, 'aria-label': `Repeat: ${o.what}` }, 'Repeat it'),
+    needsRepeat(o) && o.repeat && html('button', { onclick: o.repeat, 'aria-label': `Repeat: ${o.what}` }, 'Repeat it'),
     o.state !== 'waiting' && html('button', { onclick: () => setOutcomes(outcomes.filter(other => other !== o)) }, 'Dismiss')));
 }
 

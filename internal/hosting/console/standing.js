@@ -6,6 +6,8 @@ const orderStates = { unmet: 'alarm', overdue: 'warning', scheduled: 'note', met
 
 /** What was wrong with the last order that was filled in. */
 let draftProblem = '';
+/** What the form held when it was last changed. */
+let drafted = new FormData();
 
 /**
  * Reads the start or the end of an order. A time with no date is today's.
@@ -54,6 +56,15 @@ async function partsOf(id, names) {
   return parts;
 }
 
+/**
+ * Says which of some feeders an order's end does not return to normal, for an order that no list shows.
+ * @param {string[]} names
+ */
+async function keptAfterEnd(names) {
+  const named = new Set(names), kept = (await currentUtility()).zones.filter(z => z.plain_order && named.has(z.name));
+  return kept.length > 0 && `An order with no id keeps these beyond the end, until normal is ordered: ${kept.map(z => `${z.name} in ${z.plain_order}`).join(', ')}`;
+}
+
 /** @type {(id: string, terms: OrderTerms, names: string[]) => Facts} */
 const standingFacts = (id, terms, names) => async answer => {
   /** @param {OrderTerms} t */
@@ -61,7 +72,8 @@ const standingFacts = (id, terms, names) => async answer => {
   const parts = (await partsOf(id, names)).filter(p => gist(p) === gist(terms));
   const listed = new Set(parts.map(p => p.zone)), unlisted = names.filter(name => !listed.has(name));
   if (answer && Date.parse(terms.until ?? '') <= Date.now()) {
-    const text = parts.length === 0 ? 'its time is up, and the order has ended' : `its time is up, but it still stands: ${partsText(parts)}`;
+    const kept = await keptAfterEnd(names);
+    const text = parts.length === 0 ? `its time is up, and the order has ended${kept ? `. ${kept}` : ''}` : `its time is up, but it still stands: ${partsText(parts)}`;
     return { contradict: true, detail: text, present: { met: parts.length === 0, text } };
   }
   const met = unlisted.length === 0 && parts.every(p => !p.unsaved && (p.state === 'met' || p.state === 'scheduled' && !p.why));
@@ -94,9 +106,10 @@ async function giveStanding(draft) {
   const names = await pastedNames(String(filled.get('list')));
   /** @type {Preview} */
   const preview = await request(['preview'], look, 'POST', { ...terms, id, zones: names });
-  const taking = new Set(preview.zones.map(z => z.zone));
+  const taking = new Set(preview.zones.map(z => z.zone)), kept = terms.until && await keptAfterEnd(names);
   const form = await confirmOrder(`Give the standing order ${id}`, [
     html('p', { id: 'window' }, `It orders ${mode} for the feeders that are ticked, ${terms.at ? '' : 'from now '}${windowText(terms)}.`),
+    kept && html('p', { class: 'verdict' }, kept),
     previewTable(preview.zones, names.filter(name => !taking.has(name)), [...preview.unproven, ...preview.bad_names ?? []])]);
   if (!form) return;
   const zones = form.getAll('zone').map(String);
@@ -118,18 +131,20 @@ function standingForm(zones) {
       draw();
     });
   };
+  const oninput = () => drafted = new FormData(/** @type {HTMLFormElement} */(slot('give')));
   const listAll = () => {
     const { mode, list } = /** @type {HTMLFormElement} */(slot('give'));
     // The modes of a feeder that has not been heard are not known, so the preview decides on it.
     list.value = zones.filter(z => (concerns(z, mode.value) || z.epoch === null) && isOwn(z.name)).map(z => /[",;\t|]/.test(z.name) ? `"${z.name.replaceAll('"', '""')}"` : z.name).reduce((text, name) => `${text}\n${name}`, 'Feeder');
+    oninput();
   };
   /** @type {(text: string, name: string, placeholder: string) => Element} */
-  const field = (text, name, placeholder) => html('label', {}, text, html('input', { name, placeholder, autocomplete: 'off' }));
-  return panel('Give a standing order', html('form', { id: 'give', onsubmit },
-    html('label', {}, 'Mode', html('select', { name: 'mode' }, (modes.length > 0 ? modes : ['fast-trip']).map(mode => html('option', { 'data-key': mode }, mode)))),
+  const field = (text, name, placeholder) => html('label', {}, text, html('input', { name, placeholder, value: String(drafted.get(name) ?? ''), autocomplete: 'off' }));
+  return panel('Give a standing order', html('form', { id: 'give', onsubmit, oninput },
+    html('label', {}, 'Mode', html('select', { name: 'mode' }, (modes.length > 0 ? modes : ['fast-trip']).map(mode => html('option', { 'data-key': mode, selected: mode === drafted.get('mode') && '' }, mode)))),
     field('Id', 'order', 'such as red-flag'), field('Start', 'at', 'now'), field('End', 'until', 'when it is cancelled'),
     html('p', { class: 'note' }, `Write 06:00, 2030-05-01 06:00 or +90m. Times are in this browser's zone, ${Intl.DateTimeFormat().resolvedOptions().timeZone}.`),
-    html('label', {}, 'Feeders', html('textarea', { name: 'list', rows: 8, spellcheck: 'false', placeholder: listHint })),
+    html('label', {}, 'Feeders', html('textarea', { name: 'list', rows: 8, spellcheck: 'false', placeholder: listHint }, String(drafted.get('list') ?? ''))),
     html('div', { role: 'status' }, draftProblem && html('p', { class: 'verdict' }, `Nothing is ordered: ${draftProblem.replace(/^nothing is ordered, since /, '')}`)),
     html('p', { class: 'actions' }, html('button', { type: 'button', onclick: listAll }, 'List every feeder that has the mode'), html('button', { class: 'confirm' }, 'Preview…'))));
 }
@@ -154,7 +169,7 @@ function standingEntry(parts, whole) {
     html('div', { class: 'bar' }, html('b', {}, `${o.id}: ${o.mode}`),
       html('span', {}, stateCounts(parts).map(s => chip(s.kind, whole ? `${s.state} in ${number(s.count)} of ${number(parts.length)}` : `${s.state} here`))),
       o.unsaved && chip('alarm', 'in NO zone\'s log yet: it is lost if this API stops'), html('span', { class: 'actions' }, cancelButton(o))),
-    html('p', { class: 'note' }, `It stands ${windowText(o)}. Given by ${holder(o)} at ${clock(o.given_at).slice(0, -4)}${o.reason && `: ${o.reason}`}`),
+    html('p', { class: 'note' }, `${parts.some(p => p.state === 'overdue') ? 'It was to stand' : 'It stands'} ${windowText(o)}. Given by ${holder(o)} at ${clock(o.given_at).slice(0, -4)}${o.reason && `: ${o.reason}`}`),
     whole && html('p', { class: 'note list' }, `Feeders: ${parts.map(p => p.zone).join(', ')}`),
     remarked.length > 0 && html('div', { class: 'scroll' }, html('table', {}, remarked.map(p => html('tr', { 'data-key': p.zone },
       [chip(orderStates[p.state], p.state), html('a', { href: linkTo(p.zone) }, p.zone), p.why].map(cell => html('td', {}, cell)))))));

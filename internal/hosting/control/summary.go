@@ -170,7 +170,7 @@ func (d *Client) summaryBesides(told absences, now time.Time, z *zone, read uint
 		for _, name := range z.uncovered() {
 			say("alarm", 1, name+" is closed without its settings, so faults may find less than the margin", "")
 		}
-		s.Attention = append(s.Attention, z.stopped()...)
+		s.Attention = append(s.Attention, z.stopped(d.attendedIn(z)...)...)
 		for _, name := range z.unshed() {
 			say("alarm", 1, name+" is connected in an island, where it could feed a fault for too long: switch it off", "")
 		}

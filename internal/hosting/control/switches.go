@@ -56,14 +56,28 @@ func barred(site *plan.Site, position string, zones ...*zone) string {
 	return text + " while another switch may need its section open, or its gateway is not heard"
 }
 
-// stopped tells of the switches that will not close by themselves.
-func (z *zone) stopped() (notices []Notice) {
+// attendedIn lists the places in a zone of the switches whose nodes have said that they work no switchgear.
+func (d *Client) attendedIn(z *zone) (places []int) {
+	for i := range z.plan.Sites {
+		if site := &z.plan.Sites[i]; site.Control == plan.Switched {
+			if driven, _ := d.newest.driven.Load(site.Index); driven == false {
+				places = append(places, i)
+			}
+		}
+	}
+	return places
+}
+
+// stopped tells of the switches that will not close by themselves. Nothing reads the position of an attended one.
+func (z *zone) stopped(attended ...int) (notices []Notice) {
 	for i, heard := range z.view.Sites {
 		switch name, course := z.plan.Sites[i].Name, heard.Course; {
 		case course.Reason == node.ClosedLate:
 			notices = append(notices, Notice{"alarm", name + " has closed, and should not have: " + course.Reason.String() + ". Warn any crew on its line. Its next order ends this alarm"})
 		case course.State == node.Halted && heard.Position == plan.Away:
 			notices = append(notices, Notice{"alarm", name + " stays away until it is withdrawn again: " + cmp.Or(course.Reason.String(), "a person or a lockout has had it since, or may have while its gateway was down")})
+		case course.State == node.Halted && course.Reason == 0 && slices.Contains(attended, i):
+			notices = append(notices, Notice{"alarm", name + " was asked for and got no permit, so it counts as open until it is withdrawn or asked for again"})
 		case course.State == node.Halted && course.Reason == 0:
 			notices = append(notices, Notice{"alarm", name + " was opened by its protection or a person, and stays open until it is withdrawn or asked for"})
 		case heard.Stranded && heard.Position != plan.Open:
