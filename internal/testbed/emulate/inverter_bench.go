@@ -146,6 +146,10 @@ func (b *InverterBench) Knobs() Knobs {
 		"writes": choice(func(fate string) { b.writes(model.Writes(fate), 0, fate != "sound") }, "sound", "refused", "lost", "ignored"),
 		// Holds up every answer for a time.
 		"answer-after": lasting(func(wait time.Duration) { b.alter(func() { b.answerAfter = wait }) }),
+		// Holds up each write for a time.
+		"hold": lasting(func(wait time.Duration) { b.alter(func() { b.hold = wait }) }),
+		// Puts a logger before it that `stores`, `polls` or `retries`, as for a relay.
+		"converter": choice(func(word string) { b.alter(func() { b.converter = word }) }, "sound", "stores", "polls", "retries"),
 		// Gives exception 4 to the next read of a model's header, such as 123.
 		"fail-read": b.failRead,
 		// With `on`, shows a storage model with a rating.

@@ -187,11 +187,16 @@ func (c *client) reach(use func(panel) (mute, cut bool)) {
 
 const converterPoll = 2 * time.Second
 
+// answersFromStore reports whether a converter serves what it read at a time.
+func answersFromStore(converter string, read time.Time) bool {
+	return converter == "stores" || converter == "polls" && time.Since(read) < converterPoll
+}
+
 // refresh sets shown. A connection from before a restart is ended, as the relay's reset would end it.
 func (c *client) refresh() {
 	c.stir()
 	m := c.manners()
-	if m.converter == "stores" && c.scans > 0 || m.converter == "polls" && time.Since(c.scanned) < converterPoll {
+	if c.scans > 0 && answersFromStore(m.converter, c.scanned) {
 		return
 	}
 	c.reach(func(r panel) (bool, bool) {

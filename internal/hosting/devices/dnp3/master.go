@@ -53,7 +53,8 @@ type Master struct {
 	clearAt    time.Time
 	clearPause time.Duration
 	// What the outstation has turned out to do.
-	subscribed, keepsRestart, refusesFlags bool
+	subscribed, keepsRestart bool
+	takes                    readForm
 	// direct has the controls that it takes only with no select. That differs from point to point.
 	direct map[string]bool
 }
@@ -197,15 +198,27 @@ func (m *Master) recover() error {
 	return m.subscribe()
 }
 
-// fetch asks for flags by name: an outstation whose usual variation has none may send a lost point's last value in it.
-func (m *Master) fetch(points []Point, flags bool) ([]byte, error) {
+// readForm is a way to ask for points, from the best to the one that every outstation takes.
+type readForm int
+
+const (
+	// withFlags names a variation: an outstation whose usual one has no flags may send a lost point's last value in it.
+	withFlags readForm = iota
+	anyVariation
+	classZero
+)
+
+func (m *Master) fetch(points []Point, form readForm) ([]byte, error) {
+	if form == classZero {
+		return m.call(read, []byte{groupClass, classStatic, allPoints})
+	}
 	var request []byte
 	for len(points) > 0 {
 		first, run, variation := points[0], 1, byte(0)
 		for run < len(points) && points[run].Kind == first.Kind && int(points[run].Index) == int(first.Index)+run {
 			run++
 		}
-		if flags {
+		if form == withFlags {
 			variation = usualVariation[first.Kind]
 		}
 		request, points = appendRange(request, byte(first.Kind), variation, first.Index, points[run-1].Index), points[run:]
@@ -220,8 +233,8 @@ func (m *Master) fetch(points []Point, flags bool) ([]byte, error) {
 //
 //reference:devices Readings
 func (m *Master) Read(points ...Point) ([]int64, error) {
-	body, err := m.fetch(points, !m.refusesFlags)
-	if errors.Is(err, errRejected) && !m.refusesFlags {
+	body, err := m.fetch(points, m.takes)
+	if errors.Is(err, errRejected) && m.takes == withFlags {
 		body, err = m.fetchAfterRefusal(points)
 	}
 	if err != nil {
@@ -235,18 +248,28 @@ func (m *Master) Read(points ...Point) ([]int64, error) {
 	if troubled {
 		return nil, ErrTrouble
 	}
-	return m.pick(points, body)
+	values, err := m.pick(points, body)
+	if err != nil && m.takes == classZero {
+		m.takes = withFlags // the range may have been refused only for a point that was missing
+		return nil, fmt.Errorf("%w; of class 0, %w", errRejected, err)
+	}
+	return values, err
 }
 
 // fetchAfterRefusal does without flags only if they are refused after a read has worked. An outstation refuses everything as it boots.
 func (m *Master) fetchAfterRefusal(points []Point) ([]byte, error) {
-	plain, err := m.fetch(points, false)
+	form := anyVariation
+	plain, err := m.fetch(points, form)
+	if errors.Is(err, errRejected) {
+		form = classZero
+		plain, err = m.fetch(points, form)
+	}
 	if err != nil {
 		return nil, err
 	}
-	flagged, err := m.fetch(points, true)
-	m.refusesFlags = errors.Is(err, errRejected)
-	if m.refusesFlags {
+	flagged, err := m.fetch(points, withFlags)
+	if errors.Is(err, errRejected) {
+		m.takes = form
 		return plain, nil
 	}
 	return flagged, err
