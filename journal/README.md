@@ -306,10 +306,12 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 | [An import dropped what the model states](bug-imports-drop-what-is-stated.md) | `TestAFlagForMissingDataReplacesNothingThatIsStated`, `TestALimitOfADispatchIsNotScaled`, `TestALoadCountsAtTheMostThatAnySolutionHad`, `TestAShapesFileIsFoundInTheScriptsFolderOfThatMoment`, `TestAnotherStrengthCoversAStatedRatioAndANeutralReactor`, `TestAnotherStrengthLeavesAnExternalGridsEarthing` |
 | [Loads behind a delta hid the residual inrush before it](bug-inrush-behind-a-delta.md) |  |
 | [Three ways in which an inverter's limit was misjudged](bug-inverter-gaps.md) | `TestAHeldLimitIsAllowedForAfterARestart`, `TestALimitWhoseCountdownReadsZeroIsNotTakenForTheOwners`, `TestASilentInverterIsMissedInTimeWhateverItsTimeout`, `TestASiteRecantsAsSoonAsItsInverterIsCalledSilent` |
+| [A converter's retry passed for an inverter's refusal](bug-inverter-retry-passes-for-a-refusal.md) | `TestEveryBehaviourMeetsEveryKindOfDevice` |
 | [A gateway undid an inverter's owner, or held the plant back for good](bug-inverters-and-their-owners.md) | `TestABatteryThatWakesLaterIsNoticed`, `TestAGatewaysOwnLateWriteKeepsItsTimer`, `TestAGatewaysTimerEndsNoLimitThatAnOwnerWritesUnderIt`, `TestALastLifesTimeEndsNoLimitOfAnOwnerWhoHasDisconnected`, `TestALimitBesideAnOwnersDisconnectionIsWatchedAndThenLifted`, `TestALimitThatIsFoundExcusesNoTestOfTheTimer`, `TestALimitThatTheInverterRoundsIsStillTheGateways`, `TestARestartTakesNoOwnersTimedLimitForItsOwn`, `TestASiteThatIsOnlyReadLeavesItsOwnersLimitToEnd`, `TestATimeThatALastLifeLeftIsCleared`, `TestAnInverterThatIsNotBeingReadIsNotShownAsKnown`, `TestAnOwnersLimitThatEqualsARecentBandLasts`, `TestAnotherInverterAtTheSameAddressIsTested`, `TestEveryInverterIsLimitedAndFreesItself`, `TestNoLimitOfTheTimersTestOutlastsALeadersWord`, `TestOneFailedReadDoesNotEndTheListOfModels`, `TestReadsEachLayout`, `TestStorageThatComesWithAnotherInverterIsNoticed`, `TestTheLimitOfATestThatCannotBeLiftedIsLeftToEnd`, `TestTheNodeIsToldToLeaveAnOwnersTimedDisconnectionToEnd` |
 | [Inverters were trusted too far](bug-inverters-trusted-too-far.md) | `TestATimerThatIgnoresNewTimesFailsItsTest`, `TestAnInverterThatBrokeItsLimitCountsAtNameplateUntilItIsReplaced`, `TestNoLimitCountsBelowOneThatAConverterMayHold`, `TestOneWrongReadingStopsNoTimer` |
 | [An island's relay saw less of a fault than its corners claimed](bug-island-corners.md) | `TestTheCornersOfAnUnevenIslandHold` |
 | [An island that forms as its request is withdrawn returns a second late](bug-island-forms-as-it-is-withdrawn.md) | `TestAnIslandThatFormsAsItIsWithdrawnReturnsInTime` |
+| [An island behind a converter was silent for 30 s at every start](bug-island-silent-at-its-start.md) |  |
 | [An island that formed between waves stopped a rollout](bug-island-stuck-in-rollout.md) | `TestAnIslandStopsAWaveThatIsNotProvenInIt`, `TestAnIslandThatFormsBetweenWavesStopsNoStep` |
 | [Lists that were pasted together lost feeders](bug-joined-lists-lose-feeders.md) | `TestListsThatWereJoinedLoseNoName` |
 | [What a kept plan, a new import and a comparison passed over](bug-kept-bands-and-keys.md) | `TestAFeederThatIsBlindWithoutItsSwitchedCablesHasNoPlan`, `TestAGroupsValueThatIsFoundInNoGroupIsADifference`, `TestANegativeLoadIsTakenAtItsMostInEveryShapeAndSolve`, `TestCompareGivesTheSelectiveTimeOrSaysThatItHasNone`, `TestEachEditOutlastsNewImports`, `TestImportKeepsTheKeysOfAGridInEitherOfTOMLsLayouts`, `TestJoinedModelsTakeOneFileOfTypes`, `TestKeepDropsABandThatItsFeederNoLongerNeeds`, `TestWhatACurrentSourceMayDrawIsNamedAsLeftOut` |

@@ -89,10 +89,11 @@ func (h *heldWrites) remember(memory *node.Memory) {
 }
 
 // inheritWrites comes with the first reading. No disk is sure to have the last life's last write, so with no fence any may
-// be on its way. But switchgear that is where its request asks was sent no closing there, unless it moves without opening.
+// be on its way. But switchgear that is where its request asks was sent no closing there, unless it returns without opening.
 //
 // A gateway that finds switchgear with no `direct` open, in local control or at odds with its request closes nothing for 30 s. Nor
-// does that of an island that forms without opening. In that time no change of the request undoes an operator's order.
+// does one that finds it at home while a zone serves it, or finds formed an island that returns without opening.
+// In that time no change of the request undoes an operator's order.
 //
 //reference:devices Switchgear
 func (s *Site) inheritWrites(r device.SwitchReading, unfenced bool) {
@@ -102,7 +103,7 @@ func (s *Site) inheritWrites(r device.SwitchReading, unfenced bool) {
 	for i, write := range switchWrites {
 		remembered := s.cfg.Memory.Get(heldFact)>>i&1 == 1
 		switch w := &s.gear.held[i]; {
-		case remembered, unfenced && !atRest, unfenced && write.Move && s.live():
+		case remembered, unfenced && !atRest, unfenced && write.Move && s.live() && r.Position == plan.Away:
 			w.Sent(s.requests.started)
 		case unfenced && write.Ask:
 			w.Sent(s.requests.started)
@@ -113,11 +114,20 @@ func (s *Site) inheritWrites(r device.SwitchReading, unfenced bool) {
 
 // origin is what a life has learnt of how the last one ended.
 type origin struct {
-	// homeUnfenced is from its first reading. served says that some zone was serving the switch before it had heard from this life.
-	homeUnfenced, served bool
+	// homeUnfenced is from its first reading. served says that some zone was serving the switch before this life had asked, and
+	// stirred that it may have.
+	homeUnfenced, served, stirred bool
 }
 
-// inheritClosing is for switchgear that a person may have put back under a held closing. A zone serves it until that is ruled out.
+// hearServed takes in that a zone serves the switch.
+func (s *Site) hearServed() {
+	if o := &s.gear.origin; !o.served && !o.stirred {
+		o.served = true
+		s.inheritClosing()
+	}
+}
+
+// inheritClosing is for switchgear that may be at rest under a held closing. A zone serves it until that is ruled out.
 func (s *Site) inheritClosing() {
 	if o := s.gear.origin; o.homeUnfenced && o.served {
 		s.gear.held.of(moveTo(plan.Away)).Sent(s.requests.started)

@@ -112,8 +112,11 @@ func (v *Inverter) Write(c device.SiteCommand) device.Outcome {
 	if f.Writes == WritesIgnored && c.Level == v.set {
 		f.Writes = WritesSound // a renewal that reads back has restarted the timer
 	}
+	if f.Writes == WritesStranded {
+		f.Writes = WritesLost // it is the SunSpec driver that allows for a held limit, and a model has none
+	}
 	outcome, delay := f.fate(v.spec.WriteBound)
-	if v.failures.Writes != WritesLost && v.Shown().Local {
+	if f.Writes != WritesLost && v.Shown().Local {
 		return device.Refused
 	}
 	if delay < 0 {

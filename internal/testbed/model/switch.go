@@ -20,6 +20,8 @@ type Switch struct {
 	Synchronises bool
 	// WriteBound, if set, replaces SwitchWriteBound.
 	WriteBound time.Duration
+	// Unfenced puts it behind a converter.
+	Unfenced bool
 
 	reading  device.SwitchReading
 	failures Failures
@@ -59,7 +61,11 @@ func (s *Switch) Failures() Failures { return s.failures }
 func (s *Switch) Write(c device.SwitchCommand) device.Outcome { return s.write(s.now, c, func() {}) }
 
 func (s *Switch) write(sent time.Duration, c device.SwitchCommand, dropped func()) device.Outcome {
-	outcome, delay := s.failures.fate(sent + cmp.Or(s.WriteBound, SwitchWriteBound) - s.now)
+	f := s.failures
+	if f.Writes == WritesStranded && !s.Unfenced {
+		f.Writes = WritesLost
+	}
+	outcome, delay := f.fate(sent + cmp.Or(s.WriteBound, SwitchWriteBound) - s.now)
 	if delay >= 0 {
 		s.after(delay, func() {
 			switch from := s.reading.Position; {
@@ -82,7 +88,7 @@ func (s *Switch) Do(sent time.Duration, c device.SwitchCommand, answer func(devi
 		outcome, wait = s.write(sent, c, func() { outcome = device.Refused }), WriteTime
 	}
 	s.after(wait, func() {
-		a := device.SwitchAnswer{Outcome: outcome}
+		a := device.SwitchAnswer{Outcome: outcome, Unfenced: s.Unfenced}
 		if outcome != device.Unknown {
 			a.Reading = new(s.reading)
 		}

@@ -3,6 +3,7 @@ package scenario
 import (
 	"cmp"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
@@ -197,11 +198,11 @@ func (e *Event) readFailure(t *table) {
 	case BadWrites:
 		e.Mode = cmp.Or(choice(t, "mode", Mixed, "refused", "slow", "lost", "late", "ignored", "failed", "unsure", "early", "stranded"), Mixed)
 		if e.Mode == "stranded" {
-			if e.Target != Relay {
-				t.fail("mode", "stranded needs the target relay")
+			if e.Target != Relay && e.Target != Site {
+				t.fail("mode", "stranded needs the target relay or site")
 			}
 			t.require("delay")
-			e.Fenced = t.flag("fenced")
+			e.Fenced = e.Target == Relay && t.flag("fenced")
 		}
 		if e.Mode == "stranded" || e.Mode == "slow" || e.Mode == "late" || e.Mode == "unsure" || e.Mode == "early" {
 			e.Delay = t.duration("delay", time.Microsecond, time.Hour)
@@ -234,5 +235,9 @@ func (e *Event) readFailure(t *table) {
 	}
 }
 
-// Holds reports whether the event has a converter hold writes for relays that cannot refuse them.
-func (e *Event) Holds() bool { return e.Kind == BadWrites && e.Mode == "stranded" && !e.Fenced }
+// Holds reports whether any event has a converter hold writes for a target's devices, which cannot refuse them.
+func (s *Scenario) Holds(target Target) bool {
+	return slices.ContainsFunc(s.Events, func(e Event) bool {
+		return e.Kind == BadWrites && e.Mode == "stranded" && !e.Fenced && e.Target == target
+	})
+}

@@ -346,6 +346,7 @@ type Event struct {
 	Restarts bool `key:"restarts"`
 	// Fenced lets every relay refuse a stranded write, as a leased one always does. If any such event lacks it, the other relays
 	// cannot for the whole run. Each failure of one then counts for 34 s more, since its node may wait.
+	// At a `site` only switchgear's writes are stranded, and it can never refuse them. An inverter's are lost.
 	Fenced bool `key:"fenced"`
 	// OneWay has a partition lose datagrams in only one direction.
 	OneWay bool `key:"one_way"`

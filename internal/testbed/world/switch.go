@@ -8,6 +8,7 @@ import (
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/testbed/history"
 	"github.com/epochrelay/epochrelay/internal/testbed/model"
+	"github.com/epochrelay/epochrelay/internal/testbed/scenario"
 	"github.com/epochrelay/epochrelay/internal/testbed/truegrid"
 )
 
@@ -17,8 +18,9 @@ type switchgear struct {
 	installed
 }
 
-func (w *World) addSwitch(id node.ID, island bool) {
-	s := &switchgear{Switch: model.Switch{Synchronises: island}}
+func (w *World) addSwitch(id node.ID, planned *plan.Site) {
+	t := w.config.Timeline
+	s := &switchgear{Switch: model.Switch{Synchronises: planned.Island, Unfenced: t.Scenario.Holds(scenario.Site) && !t.Attended(planned)}}
 	s.install(w, id, s)
 	s.Report = func() { s.report(nil) }
 	s.Move = func(to plan.Position) bool {
@@ -41,7 +43,9 @@ func (s *switchgear) feed(f truegrid.Feed) {
 func (*switchgear) writeBound() time.Duration { return model.SwitchWriteBound }
 
 func (s *switchgear) do(sent time.Duration, command Command, answer func(Reply)) {
-	s.Do(sent, command.Switch, func(a device.SwitchAnswer) { answer(Reply{Outcome: a.Outcome, Switch: a.Reading}) })
+	s.Do(sent, command.Switch, func(a device.SwitchAnswer) {
+		answer(Reply{Outcome: a.Outcome, Switch: a.Reading, Unfenced: a.Unfenced})
+	})
 }
 
 func (s *switchgear) alter(state deviceState) {

@@ -124,7 +124,7 @@ func (w *World) build() (err error) {
 	}
 	for i := range w.station.Sites {
 		if site := &w.station.Sites[i]; site.Control == plan.Switched {
-			w.addSwitch(node.Site(site.Index), site.Island)
+			w.addSwitch(node.Site(site.Index), site)
 		} else if !w.config.Timeline.Remote(site) {
 			w.addInverter(site)
 		}
@@ -233,10 +233,20 @@ func (w *World) Inflict(f timeline.Failure) {
 // outlasts is for how long a failure that has just ended still costs time. A node that has lost a write, or
 // has restarted in mid-move, waits if a converter may be holding that write.
 func (w *World) outlasts(f timeline.Failure) time.Duration {
-	if r := w.relays[f.Node]; f.End && r != nil && r.Spec().Unfenced {
+	if f.End && w.unfenced(f.Node) {
 		return HeldWait
 	}
 	return 0
+}
+
+func (w *World) unfenced(id node.ID) bool {
+	if d := w.devices[id]; d != nil {
+		if gear, is := d.kind.(*switchgear); is {
+			return gear.Unfenced
+		}
+	}
+	r := w.relays[id]
+	return r != nil && r.Spec().Unfenced
 }
 
 // HeldWait is that wait, and time for the move to be made again.
