@@ -65,3 +65,10 @@ func TestALateFieldStopsAZoneWhoseAgentsHaveRestartedAgain(t *testing.T) {
 		}
 	})
 }
+
+func TestALateAPIStopsAZoneWhoseAgentsHaveRestartedAgain(t *testing.T) {
+	putBackBehind(t, func(id node.ID) bool { return id == operator }, true, func(c *cluster) {
+		c.restart(c.agents()...)
+		time.Sleep(5 * time.Second)
+	})
+}

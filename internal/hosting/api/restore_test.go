@@ -122,10 +122,13 @@ func (c *cluster) putBackUnseen(n *network, restore func()) {
 		c.stops[id]()
 	}
 	restore()
-	for range 3 {
-		c.restart(others...)
-		time.Sleep(5 * time.Second)
+	c.restart(others...)
+	const moreThanALogRemembers = 33
+	for range moreThanALogRemembers {
+		time.Sleep(1400 * time.Millisecond)
+		c.restart(c.agents()...)
 	}
+	time.Sleep(5 * time.Second)
 }
 
 // An API removes any commissioning pass that an old log has brought back.
@@ -148,7 +151,7 @@ func TestAnAPIThatWasOutOfReachRemovesAPassThatCameBack(t *testing.T) {
 }
 
 // Agents that start with no running majority ask the relays, sites and APIs for newer certificates. They wait for the first
-// answer, and 1 s more. A late answer still stops the zone, unless every agent has restarted again. An API that then finds orders
+// answer, and 1 s more. A late answer still stops the zone, through up to 32 more such starts. An API that then finds orders
 // missing holds the zone, and names the lost holds.
 //
 //reference:deployment Data folders
