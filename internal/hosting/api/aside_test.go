@@ -8,7 +8,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/epochrelay/epochrelay/internal/files/bugtest"
 	"github.com/epochrelay/epochrelay/internal/hosting/control"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
 	"github.com/epochrelay/epochrelay/internal/physics/grid"
@@ -23,13 +22,6 @@ var withSideSteps = planned("testdata/fire.toml")
 // onLTE runs a test on links like LTE's.
 func onLTE(t *testing.T, test func(*testing.T, *cluster, *network)) {
 	plannedOnLTE(t, withSideSteps, test)
-}
-
-// onEitherCrossing is onLTE for a plan with the direct change between its fast trips, and for one without.
-func onEitherCrossing(t *testing.T, test func(*testing.T, *cluster, *network)) {
-	t.Parallel()
-	t.Run("direct", func(t *testing.T) { onLTE(t, test) })
-	t.Run("through normal", func(t *testing.T) { plannedOnLTE(t, withNoDirectCrossing, test) })
 }
 
 func plannedOnLTE(t *testing.T, planned func() (*grid.Grid, *plan.Plan), test func(*testing.T, *cluster, *network)) {
@@ -142,7 +134,7 @@ func TestANewLeaderTakesSideStepsKeepsThemAndUndoesThem(t *testing.T) {
 //
 //reference:operations Modes
 func TestASilentRelayKeepsAFeederInTheFastTripThatItHas(t *testing.T) {
-	onEitherCrossing(t, func(t *testing.T, c *cluster, links *network) {
+	onLTE(t, func(t *testing.T, c *cluster, links *network) {
 		c.must("PUT", c.zone+"/mode"+longWait, fastTrip)
 		silent, _ := c.lastAwaited()
 		heal := links.cut(node.Relay(0, silent))
@@ -159,7 +151,7 @@ func TestASilentRelayKeepsAFeederInTheFastTripThatItHas(t *testing.T) {
 }
 
 func TestANewLeaderBeginsNoCrossingBesideARelayThatItHasNotHeard(t *testing.T) {
-	onEitherCrossing(t, func(t *testing.T, c *cluster, links *network) {
+	onLTE(t, func(t *testing.T, c *cluster, links *network) {
 		c.must("PUT", c.zone+"/mode"+longWait, fastTrip)
 		silent, _ := c.lastAwaited()
 		links.cut(node.Relay(0, silent))
@@ -171,7 +163,7 @@ func TestANewLeaderBeginsNoCrossingBesideARelayThatItHasNotHeard(t *testing.T) {
 }
 
 func TestNoCrossingBeginsBeforeEachRelayHasBeenRead(t *testing.T) {
-	onEitherCrossing(t, func(t *testing.T, c *cluster, links *network) {
+	onLTE(t, func(t *testing.T, c *cluster, links *network) {
 		c.must("PUT", redFlag, between(0, 30*time.Second))
 		ends := c.standingOrders()[0].Until
 		require.Equal(t, control.NotFinished, c.call("PUT", "/v1/orders/head", `{"mode": "fast-trip-head"}`).code)
@@ -224,39 +216,24 @@ func TestNothingReclosesWhileACrossingWaitsForARelayThatIgnoresWrites(t *testing
 	})
 }
 
-// Its way leads through normal, and only a write that moves a relay shows that it ignores them.
 func TestAnEarlierPlanChangesFastTripWithoutReclosing(t *testing.T) {
-	bugtest.Open(t, "no reclosing")
-	plannedOnLTE(t, withNoDirectCrossing, func(t *testing.T, c *cluster, _ *network) {
-		c.must("PUT", c.zone+"/mode"+longWait, fastTrip)
-		stuck, _ := c.lastAwaited()
-		c.turn(node.Relay(0, stuck), "writes ignored")
-		c.call("PUT", c.zone+"/mode?wait=1s", `{"mode": "fast-trip-head"}`)
-		c.throughout(30*time.Second, "no reclosing", func() bool { return len(c.reclosersBut(-1)) == 0 })
-		c.turn(node.Relay(0, stuck), "writes sound")
-		c.awaitGroups(c.inMode(plan.HeadAlone))
-	})
-}
-
-func TestACrossingTurnsBackFromARelayThatTakesNoWrites(t *testing.T) {
 	const head = `{"mode": "fast-trip-head"}`
-	for _, fate := range []string{"refused", "ignored"} {
+	for _, fate := range []string{"sound", "refused", "ignored"} {
 		t.Run(fate, func(t *testing.T) {
 			plannedOnLTE(t, withNoDirectCrossing, func(t *testing.T, c *cluster, _ *network) {
 				c.must("PUT", c.zone+"/mode"+longWait, fastTrip)
 				stuck, _ := c.lastAwaited()
 				c.turn(node.Relay(0, stuck), "writes "+fate)
-				require.Equal(t, control.NotFinished, c.call("PUT", c.zone+"/mode?wait=30s", head).code)
-				c.throughout(20*time.Second, "fast trip", c.tripsFast)
+				require.Contains(t, c.turnedDown("PUT", c.zone+"/mode?wait=1s", head).Message, "no way between the two fast trips")
+				c.throughout(15*time.Second, "fast trip", c.tripsFast)
+				c.without(c.leader())
+				c.throughout(15*time.Second, "fast trip", c.tripsFast)
 				zone := decoded[control.Zone](c, "GET", c.zone, "")
 				require.Equal(t, []string{plan.FastTrip, plan.HeadAlone}, []string{*zone.Mode, *zone.OrderedMode})
-				change := zone.Change
-				require.Equal(t, []any{true, c.plan.Zones[0].Relays[stuck].Name}, []any{change.Stalled, change.WaitsFor[0].Name})
+				require.True(t, c.alarmed("no way between the two fast trips"))
 				c.turn(node.Relay(0, stuck), "writes sound")
-				if fate == "ignored" {
-					require.Contains(t, change.WaitsFor[0].Remedy, "repeat the order")
-					c.must("PUT", c.zone+"/mode"+longWait, head)
-				}
+				c.must("PUT", c.zone+"/mode"+longWait, normal)
+				c.must("PUT", c.zone+"/mode"+longWait, head)
 				c.awaitGroups(c.inMode(plan.HeadAlone))
 			})
 		})

@@ -212,6 +212,17 @@ func (z *zone) yetToCross() bool {
 	return z.view.Modes.Phase == node.Closed && z.plan.Crosses(z.view.Modes.In, z.goal())
 }
 
+var noDirectChange = Wait{
+	Name: "the plan", Why: "has no way between the two fast trips on which nothing recloses",
+	Remedy: "order the present one again, or normal first; plan --keep may find a direct change",
+}
+
+// staysInFastTrip reports whether the zone keeps the one that it has, though it is ordered to another mode.
+func (z *zone) staysInFastTrip(ordered int) bool {
+	m := z.view.Modes
+	return z.served() < 0 && !m.Unknown && m.Phase != node.Leaving && z.plan.Detours(m.In, ordered)
+}
+
 // change is nil if the zone is in the mode that it should be in.
 func (z *zone) change(now time.Time) *Change {
 	m, goal := z.view.Modes, z.goal()
@@ -231,6 +242,9 @@ func (z *zone) change(now time.Time) *Change {
 		} else if m.Phase != node.Closed {
 			c.Wave = cmp.Or(c.Wave, move.Wave)
 		}
+	}
+	if z.staysInFastTrip(goal) {
+		c.WaitsFor, c.Stalled = append(c.WaitsFor, noDirectChange), true
 	}
 	atBase := m.In == z.plan.Base(goal)
 	for r := range z.view.Relays {

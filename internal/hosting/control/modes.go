@@ -224,6 +224,9 @@ func (z *zone) preview(name string, live bool) ZonePreview {
 	if p.Now = z.mode(); z.served() >= 0 {
 		p.Obstacles = append(p.Obstacles, "it serves "+z.plan.Sites[z.served()].Name)
 	}
+	if z.staysInFastTrip(number) {
+		p.Obstacles = append(p.Obstacles, noDirectChange.Name+" "+noDirectChange.Why)
+	}
 	for _, wait := range z.untold() {
 		p.Obstacles = append(p.Obstacles, wait.Name+" "+wait.Why)
 	}

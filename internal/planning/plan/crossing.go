@@ -22,6 +22,11 @@ func (z *Zone) Extends(longer, shorter int) bool {
 // Direct reports whether two modes for fire have a way between them that does not lead through normal.
 func (z *Zone) Direct(a, b int) bool { return z.Extends(a, b) || z.Extends(b, a) }
 
+// Detours reports whether the only way between two modes that both trip fast leads through normal.
+func (z *Zone) Detours(from, to int) bool {
+	return z.Crosses(from, to) && !z.Direct(from, to) && z.Guard(from) == TripsFast && z.Guard(to) == TripsFast
+}
+
 // OwnPaths is Paths for a mode's number, without the groups that it passes only because its order extends fast trip's.
 func (z *Zone) OwnPaths(mode int) [][]Group {
 	paths := z.Paths(&z.Modes[mode-1])

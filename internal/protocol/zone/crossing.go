@@ -8,6 +8,7 @@ import (
 // A crossing is a change from one mode for fire to another. It is direct if the order of one extends that of the other:
 // the relays then move only on the part that the longer one adds, where nothing recloses, so it may stall like any change.
 // A plan without such an order has only the way through normal, on which the zone does not wait for a relay.
+// It never sets out on that from one fast trip to the other, unless a switch needs it to.
 
 // mostBalks is how often one relay may turn a zone back from normal under one order. One that ignores writes
 // seems to recover whenever it need not move, and each try has the others reclose for some seconds.

@@ -167,6 +167,9 @@ func (mo *modes) goal() int {
 	if mo.switches.serving() {
 		return mo.zone.FirstGoal(mo.in, mo.switches.served().modeIn(mo))
 	}
+	if mo.phase != node.Leaving && mo.zone.Detours(mo.in, mo.ordered) {
+		return mo.in // which is as safe, whereas the way would reclose
+	}
 	return mo.ordered
 }
 
