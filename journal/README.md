@@ -118,7 +118,7 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 | [Recovery needs the leader, or everyone](recovery.md) |  |
 | [Relay types, and what an old grid file means](relay-types.md) |  |
 | [A relay with no watchdog gets one group](relays-without-a-watchdog.md) |  |
-| [Tests that have been replaced](replaced-tests.md) | `TestABypassThatNothingRemembersIsNamedAtTheBeginning`, `TestADirectModbusRelayIsLeasedWithoutAlive`, `TestAHeadTakesABridgeWithinThreeWaves`, `TestAHeldMoveBetweenModesLandsInOrder`, `TestALeasedRelayRefusesAHeldWrite`, `TestALinkThatDropsDoesNotPassForAPowerCut`, `TestALoggedOrderMovesNothingAfterARestartWhileItsWithdrawalIsHeldUp`, `TestALostWriteCostsTheWaitOnlyWithNoFence`, `TestALostWriteDoesNotStallAPlainModbusRelay`, `TestAMemoryThatIsLostOrEmptyTrustsNothing`, `TestANodeThatCanRuleAHeldMoveOutDoesNotWait`, `TestANodeThatRestartsWaitsForTheMoveThatItRemembers`, `TestAPortThatComesUpLateHidesNoWrongGroup`, `TestAReadingShowsALeaveForAsLongAsItStands`, `TestARefusedOrderForAModeLeavesNoTrace`, `TestARelayKeepsItsGroupThroughAPickupOnlyForItsTimeoutAndStagger`, `TestARequestThatIsFoundOffIsNoOrder`, `TestASiteWhoseNodeRestartsInAnOutageIsFreedOnePromiseLater`, `TestASwitchThatIsDeclinedAfterAskingStaysOpenUntilItIsAskedAgain`, `TestASwitchThatWasHaltedAwayStaysSoWhateverItsDiskSays`, `TestATransferOnAnOldPlanGivesNoLeaveToClose`, `TestAnArmBehindAConverterGetsNoPass`, `TestAnEarlierReleasesPassIsVoidAndItsRelayStillChangesMode`, `TestAnInverterThatALoggerReadsIsFreedInFifteenSeconds`, `TestAnInverterThatIsOnlyReadCountsAtNameplate`, `TestAnInverterWhoseReadsRestartItsTimerIsNeverLimited`, `TestAnOpenSwitchsOrderOutlastsItsLeader`, `TestAnOrderEndsWithARestartOfItsGateway`, `TestAnUnwritableInverterIsGovernedAgainWhenTheAgentsReturn`, `TestCommissioningChangesThePassAndNothingElseOrSaysThatItCannot`, `TestEveryTestThatIsNamedExists`, `TestNoMoveFollowsWhileACopyOfTheLastMayBeHeld`, `TestNothingIsWrittenToAnInverterThatHasOtherWriters`, `TestRegressions`, `TestTheChosenSetsOfManyTransfersCoverEverySet` |
+| [Tests that have been replaced](replaced-tests.md) | `TestABypassThatNothingRemembersIsNamedAtTheBeginning`, `TestADirectModbusRelayIsLeasedWithoutAlive`, `TestAHeadTakesABridgeWithinThreeWaves`, `TestAHeldMoveBetweenModesLandsInOrder`, `TestALeasedRelayRefusesAHeldWrite`, `TestALinkThatDropsDoesNotPassForAPowerCut`, `TestALoggedOrderMovesNothingAfterARestartWhileItsWithdrawalIsHeldUp`, `TestALostWriteCostsTheWaitOnlyWithNoFence`, `TestALostWriteDoesNotStallAPlainModbusRelay`, `TestAMemoryThatIsLostOrEmptyTrustsNothing`, `TestANodeThatCanRuleAHeldMoveOutDoesNotWait`, `TestANodeThatRestartsWaitsForTheMoveThatItRemembers`, `TestAPortThatComesUpLateHidesNoWrongGroup`, `TestAReadingShowsALeaveForAsLongAsItStands`, `TestARefusedOrderForAModeLeavesNoTrace`, `TestARelayKeepsItsGroupThroughAPickupOnlyForItsTimeoutAndStagger`, `TestARequestThatIsFoundOffIsNoOrder`, `TestASiteWhoseNodeRestartsInAnOutageIsFreedOnePromiseLater`, `TestASwitchThatIsDeclinedAfterAskingStaysOpenUntilItIsAskedAgain`, `TestASwitchThatWasHaltedAwayStaysSoWhateverItsDiskSays`, `TestATransferOnAnOldPlanGivesNoLeaveToClose`, `TestAnArmBehindAConverterGetsNoPass`, `TestAnEarlierPlanChangesFastTripWithoutReclosing`, `TestAnEarlierReleasesPassIsVoidAndItsRelayStillChangesMode`, `TestAnInverterThatALoggerReadsIsFreedInFifteenSeconds`, `TestAnInverterThatIsOnlyReadCountsAtNameplate`, `TestAnInverterWhoseReadsRestartItsTimerIsNeverLimited`, `TestAnOpenSwitchsOrderOutlastsItsLeader`, `TestAnOrderEndsWithARestartOfItsGateway`, `TestAnUnwritableInverterIsGovernedAgainWhenTheAgentsReturn`, `TestCommissioningChangesThePassAndNothingElseOrSaysThatItCannot`, `TestEveryTestThatIsNamedExists`, `TestNoMoveFollowsWhileACopyOfTheLastMayBeHeld`, `TestNothingIsWrittenToAnInverterThatHasOtherWriters`, `TestRegressions`, `TestTheChosenSetsOfManyTransfersCoverEverySet` |
 | [The retained record is each leader's own](retained-record.md) |  |
 | [The direct rival, and a benchmark that pools](rival.md) |  |
 | [What a rollout can see](rollout-checks.md) |  |
@@ -262,6 +262,7 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 | [Elections hid a silent relay](bug-elections-hide-a-silent-relay.md) | `TestAnAPIThatMissedAVisitShowsThePersonThatTheLogHas`, `TestElectionsDoNotHideASilentRelay` |
 | [Elections put off the end of reclosing](bug-elections-put-off-side-steps.md) | `TestElectionsDoNotStartTheWaitForASideStepAfresh` |
 | [An end overtook the order that replaced it](bug-end-overtakes-its-replacement.md) | `TestAZoneThatHadNoLeaderEndsNoFastTripUntilItKnowsWhatItMissed`, `TestNoEndOvertakesTheOrderThatReplacesIt` |
+| [Three ends of orders went wrong](bug-ends-of-orders.md) |  |
 | [`exempt` loads passed for being in step with the rest](bug-exempt-loads-in-step.md) | `TestAnExemptLoadWithAShapeLeavesTheOthersAtAnyLoadMultButOne` |
 | [A backup saw a faint fault that its primary took for reverse](bug-export-behind-a-delta.md) |  |
 | [Export hid a fault from its primary, beside loads behind delta-wye services](bug-export-behind-delta-wye-services.md) | `TestABackupSeesNoFaintFaultThatExportHidesBesideLoadsBehindDeltaWyeServices`, `TestExportHidesNoFaultFromAPrimary` |
@@ -411,6 +412,7 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 | [One overtaken datagram left a restarting inverter counted at its cap](bug-recanting-is-overtaken.md) |  |
 | [A feeder went on reclosing beside a person](bug-reclosing-beside-a-person.md) | `TestReclosingStopsBesideAPerson` |
 | [A lease that did not end kept a feeder reclosing](bug-reclosing-beside-an-endless-lease.md) |  |
+| [A plan with no direct change reclosed between its fast trips](bug-reclosing-between-fast-trips.md) | `TestAnEarlierPlanChangesFastTripWithoutReclosing` |
 | [`RecordBehind` ended before a new agent had the older days](bug-record-behind-ends-early.md) | `TestACopyThatIsSetAsideForAnEmptyOneIsFetchedInTheSameWalk`, `TestANewAgentIsBehindUntilItHasWhatNoOriginalHas`, `TestAnAgentOnANewDiskIsNeverShownAsSoundWithoutTheRecord`, `TestAnAgentThatHasYetToCompareItsRecordSaysSoWithinFiveSeconds` |
 | [The record was lost with a minority of disks](bug-record-copies-lag.md) | `TestACopyLeavesRoomForHeartbeatsOnANarrowLink`, `TestALostDiskCostsTheRecordTenSecondsOnABadLink`, `TestAPeerOfAnotherVersionIsRefusedByNameAndAForgeryIsNot`, `TestEveryAgentComesToHoldEachFile`, `TestTheRecordOutlivesEveryMachineIfTheyGoInTurn` |
 | [The record named nobody for a bypass or a transfer](bug-record-names-nobody.md) | `TestTheRecordNamesWhoBypassedARelay`, `TestTheRecordNamesWhoWorkedASwitchThoughItsLeaderChanges` |
@@ -470,7 +472,7 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 | [A restarted API took a sound log for one that was put back](bug-sound-log-called-put-back.md) | `TestAPassThatTheAPIsLastLifeOrderedShowsNoOldLog`, `TestAViewSaysWhileAnothersOrderIsBeingSaved` |
 | [A sound record was called edited, after a restore or in a rotation](bug-sound-record-called-edited.md) | `TestARestartInARotationSpoilsNoRecord`, `TestKeysThatARestoreHasLostSpoilNoRecord` |
 | [A declined transfer said that a released feeder was held](bug-stale-reason-for-a-transfer.md) | `TestADeclinedTransferDoesNotSayThatAReleasedFeederIsHeld` |
-| [Standing orders and crossings, tested apart from their design](bug-standing-orders-and-crossings.md) | `TestACrossingTurnsBackFromARelayThatTakesNoWrites`, `TestAFeederLeavesNoFastTripForOneThatDoesNotSpareItsBypassedRelay`, `TestAFeederReachesTheOtherFastTripOnceARelayStopsIgnoringWrites`, `TestAHoldPutsOffTheEndOfAnyModeThatStopsReclosing`, `TestANewLeaderBeginsNoCrossingBesideARelayThatItHasNotHeard`, `TestAnAPIThatIsCutOffDoesNotAnswerFromWhatItRemembers`, `TestAnOrderForNormalThatStartsMeanwhileKeepsNoEndFromBeingCalledBack`, `TestAnOrderThatWaitsAtOneAPIDoesNotComeBackAfterItsRepeatIsCancelled`, `TestClocksStayInDoubtThroughElectionsAndRestarts`, `TestNoCrossingBeginsBeforeEachRelayHasBeenRead`, `TestOrdersAndCancellingsThatCrossEndAsTheLastConfirmedOneSays` |
+| [Standing orders and crossings, tested apart from their design](bug-standing-orders-and-crossings.md) | `TestAFeederLeavesNoFastTripForOneThatDoesNotSpareItsBypassedRelay`, `TestAFeederReachesTheOtherFastTripOnceARelayStopsIgnoringWrites`, `TestAHoldPutsOffTheEndOfAnyModeThatStopsReclosing`, `TestANewLeaderBeginsNoCrossingBesideARelayThatItHasNotHeard`, `TestAnAPIThatIsCutOffDoesNotAnswerFromWhatItRemembers`, `TestAnOrderForNormalThatStartsMeanwhileKeepsNoEndFromBeingCalledBack`, `TestAnOrderThatWaitsAtOneAPIDoesNotComeBackAfterItsRepeatIsCancelled`, `TestClocksStayInDoubtThroughElectionsAndRestarts`, `TestNoCrossingBeginsBeforeEachRelayHasBeenRead`, `TestOrdersAndCancellingsThatCrossEndAsTheLastConfirmedOneSays` |
 | [The test bed's operator kept a bad network after it had healed](bug-starter-kept-a-bad-network.md) |  |
 | [Relays that had to slow down waited for their timers](bug-starved-lease.md) |  |
 | [False or missing statements of the planner](bug-statements-of-a-proof.md) | `TestALineThatShortsARegulatorIsNamed`, `TestAMarginMayBeKeptExactly` |

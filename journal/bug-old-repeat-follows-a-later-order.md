@@ -16,6 +16,8 @@ Each API keeps the times at which it saw each zone take orders. A repeat carries
 
 The date is the client's `Epochrelay-Given`, or else the key's first arrival at that API. Where an API cannot tell which came first, a hold or a mode for fire goes through, and anything else must be given anew.
 
+A later test found that the release of one hold then refused the repeat of the same person's next. A release with an id is now about that id alone.
+
 ## The cost
 
 Up to 6 kB for each zone in an API, and 2 MB of keys. No sync or round trip. After an API's restart, the repeat of a release or of an order for normal that never reached its zone can get `superseded`.

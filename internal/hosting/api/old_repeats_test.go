@@ -79,6 +79,17 @@ func TestAnAPIThatHasRestartedRefusesNoRepeatOfAFastTrip(t *testing.T) {
 	})
 }
 
+func TestTheReleaseOfOneHoldRefusesNoRepeatOfAnother(t *testing.T) {
+	withTwoAPIs(t, func(t *testing.T, c *twoAPIs) {
+		hold := c.zone + "/hold" + longWait + "&by=Ada&id=job-"
+		c.must("PUT", hold+"41", "")
+		next := c.givenNow("PUT", hold+"42", "")
+		time.Sleep(3 * time.Second)
+		c.must("DELETE", hold+"41", "")
+		require.Empty(t, next(1))
+	})
+}
+
 func TestARepeatFromBeforeALostLogLiftsNoHold(t *testing.T) {
 	withTwoAPIs(t, func(t *testing.T, c *twoAPIs) {
 		hold := c.zone + "/hold" + longWait + "&by=Ada"

@@ -203,10 +203,19 @@ func (z *zone) isOwed() bool { return len(z.owed) > 0 || z.view != nil && z.view
 func (z *zone) owedBefore(order *wire.Ask) []wire.Note {
 	cancels := order.Standing != nil && order.Standing.Cancelled()
 	weakens := order.Mode != nil && z.plan.Guard(*order.Mode) != plan.TripsFast
-	if !cancels && !weakens && len(order.Release) == 0 {
-		return order.Owed
+	owed := order.Owed
+	if cancels || weakens || len(order.Release) > 0 {
+		owed = z.owedProtection()
 	}
-	return z.owedProtection()
+	if !cancels && !slices.ContainsFunc(owed, wire.Note.Cancelled) {
+		return owed
+	}
+	for _, k := range z.concerning { // a cancelling makes room
+		if _, outcome := z.book.Enter(k.Note, z.plan.Index); outcome == wire.NoRoom && z.plan.LimitsReclosing(k.Mode) {
+			owed = append(slices.Clip(owed), k.Note)
+		}
+	}
+	return owed
 }
 
 // deliver gives one of so many zones standing orders or their cancellings, for as long as it has a leader. It reports whether the zone has answered.

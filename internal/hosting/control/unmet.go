@@ -309,6 +309,9 @@ func (z *zone) judgeCancelling(orders []wire.Note, spared []operator.Known, read
 		r.Why = "it stays in " + z.plan.ModeName(z.goal()) + " while that switch needs it"
 	default:
 		z.followMoves(&r)
+		if r.Outcome == fallsShort { // of the order that is left, which no repeat would mend
+			r.Outcome = finished
+		}
 		if m.Ordered != 0 {
 			r.Why = strings.TrimSuffix(z.keeps(m.Ordered)+"; "+r.Why, "; ")
 		}

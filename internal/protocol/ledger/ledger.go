@@ -46,6 +46,8 @@ type Entry struct {
 	// Unbriefed is set from a time with no leader until the zone has all that it missed. That time ended at Resumed.
 	Unbriefed bool
 	Resumed   wire.Point
+	// Diverted is the count of the first deed since a switch took the zone over, until its relays are back. It is otherwise 0.
+	Diverted uint64
 	// Hazards are all that stand, in order of relay.
 	Hazards    []Hazard
 	Countdowns Countdowns
@@ -121,7 +123,8 @@ func (e *Entry) Fields(c *codec.Codec) {
 	later, resumed := len(e.Origin.Later) > 0, e.Resumed.Term != 0
 	hazards, counting := len(e.Hazards) > 0, e.Countdowns != Countdowns{}
 	reigns := len(e.Lineage) > 0
-	codec.Flags(c, &old.declined, &chosen, &origin, &preceded, &hazards, &e.Unbriefed, &counting, &later, &resumed, &reigns, &e.Witnessed)
+	diverted := e.Diverted != 0
+	codec.Flags(c, &old.declined, &chosen, &origin, &preceded, &hazards, &e.Unbriefed, &counting, &later, &resumed, &reigns, &e.Witnessed, &diverted)
 	wire.Modes(c, &e.Modes)
 	if v == 2 {
 		codec.List(c, &old.notes, wire.NoteHead)
@@ -170,6 +173,9 @@ func (e *Entry) Fields(c *codec.Codec) {
 	}
 	if resumed {
 		e.Resumed.Fields(c)
+	}
+	if diverted {
+		codec.Whole(c, &e.Diverted)
 	}
 	if reigns {
 		codec.List(c, (*[]Reign)(&e.Lineage), reignFields)
@@ -296,7 +302,7 @@ func (e *Entry) Fold(later *Entry) {
 	e.Precedents = e.Precedents.With(later.Precedents...)
 	e.Holds, e.Floors, e.Groups, e.Modes, e.Chosen = later.Holds, later.Floors, later.Groups, later.Modes, later.Chosen
 	e.Released, e.Switches, e.Origin = later.Released, later.Switches, later.Origin
-	e.Unbriefed, e.Resumed = later.Unbriefed, later.Resumed
+	e.Unbriefed, e.Resumed, e.Diverted = later.Unbriefed, later.Resumed, later.Diverted
 	e.Absent = later.Absent
 	e.Hazards, e.Countdowns = later.Hazards, later.Countdowns
 	e.Lineage = e.Lineage.With(later.Lineage...)

@@ -39,7 +39,11 @@ func TopicOf(ask *wire.Ask) Topic {
 		if len(on) > 1 {
 			return Topic{matter: m}
 		}
-		return Topic{m, [2]uint32{name(on[0], ask.Author.By), name(on[0], ask.ID)}}
+		byAuthor, byID := name(on[0], ask.Author.By), name(on[0], ask.ID)
+		if m == releasing && ask.ID != "" {
+			byAuthor = byID
+		}
+		return Topic{m, [2]uint32{byAuthor, byID}}
 	}
 	switch {
 	case len(ask.Release) > 0:

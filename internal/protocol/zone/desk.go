@@ -1,6 +1,7 @@
 package zone
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
@@ -115,6 +116,9 @@ func (d *desk) handOver(entry *ledger.Entry) {
 	entry.Orders, entry.Notes, d.newOrders, d.newNotes = d.newOrders, d.newNotes, nil, nil
 	entry.Precedents, d.newPrecedents = d.newPrecedents, nil
 	entry.Unbriefed, entry.Resumed = d.unbriefed, d.resumed
+	if m := entry.Modes; m.Serves != 0 || m.In != 0 && d.zone.Modes[m.In-1].Kind != plan.Ordered {
+		entry.Diverted = cmp.Or(d.log.saved.Diverted, d.log.saved.Notes.Count()+1)
+	}
 }
 
 // date notes that an epoch has taken the count of deeds from one number to another.

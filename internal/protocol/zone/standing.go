@@ -63,15 +63,19 @@ func (d *desk) timeOrders(now node.Time) {
 	}
 }
 
-// callBack has an order stand again if a hold comes after its timed end, and before the relays are back where they reclose, as in a stalled change.
+// callBack has an order stand again if a hold comes after its timed end, and before the relays are back in normal, as in a stalled change or an island.
 func (d *desk) callBack() {
 	present := cmp.Or(d.zone.Base(d.modes.in), d.modes.in)
 	limits := func(mode int) bool { return d.zone.LimitsReclosing(d.zone.OrderOf(mode)) }
 	stillAsked := present == d.modes.ordered || slices.Contains(d.modes.standing, present)
-	if stillAsked || !limits(present) || d.book.Waived() {
+	diverted := d.log.saved.Diverted
+	if stillAsked || !limits(present) && diverted == 0 || d.book.Waived() {
 		return
 	}
 	lapsed := endedByTheClock(d.book, d.guardsACrew)
+	if !limits(present) {
+		lapsed = ledger.Book(lapsed).Since(diverted - 1)
+	}
 	i := slices.IndexFunc(lapsed, func(order wire.Note) bool { return order.Mode == d.zone.OrderOf(present) })
 	if len(lapsed) == 0 || i < 0 && limits(d.modes.ordered) {
 		return
