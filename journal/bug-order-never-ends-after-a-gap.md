@@ -14,6 +14,8 @@ The relays' nodes keep that fact for the zone. An API that owes an unheard zone 
 
 The log has the point at which the first gap ended. If no API briefs the zone within 10 s, its leader asks the nodes. It goes by the clock again if half of them vouch for a time before that point, and none has been warned since.
 
+Two independent tests of that fix then cut the relays off from the API during the gap, so that no warning arrived. So the nodes vouch for a gap of over 4 s only if the log shows that the zone had lost the APIs before it, or if an API has been heard for 10 s since. One also found that an order with a short wait left no warning.
+
 | Option | Why it lost |
 |---|---|
 | End the order after a wait | It drops fast trip whenever the API is lost after taking the next order |
@@ -21,11 +23,11 @@ The log has the point at which the first gap ended. If no API briefs the zone wi
 
 ## The cost
 
-An order's answer waits up to 1 s for the nodes of a zone that has missed it. An end within 10 s of a gap is that much late, or 15 s beside a silent node. An API that reaches neither a zone's agents nor its relays leaves no warning, so the zone ends its order on time, like any that is cut off.
+An order's answer waits up to 1 s for the nodes of a zone that has missed it. An end within 10 s of a gap is that much late, or 15 s beside a silent node. A zone with a timed order logs an epoch when it loses or regains the APIs. After a brief gap that no warning reached, it ends its order on time, like any zone that is cut off.
 
 ## What is left
 
-If most of the relays' nodes restart with the agents, nothing in the zone can know what it missed. It keeps fast trip until an API is back: `TestAnOrderEndsWithNoAPIThoughItsWholeZoneHasRestarted`.
+If most of the relays' nodes restart with the agents, or the APIs are lost during a long gap, nothing in the zone can know what it missed. It keeps fast trip until an API is back: `TestAnOrderEndsWithNoAPIThoughItsWholeZoneHasRestarted`.
 
 ## Tests
 

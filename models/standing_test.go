@@ -47,6 +47,7 @@ func standingChecks() []check {
 		{owed, "WITHOUT=GAP_IS_LOGGED", undone},
 		{owed, "WITHOUT=NODES_ARE_WARNED", undone},
 		{owed, "WITHOUT=WITNESS_PREDATES_THE_GAP", undone},
+		{owed, "WITHOUT=OUTAGE_WAITS_FOR_AN_API", undone},
 		{owed, "WITHOUT=FIRST_GAP_COUNTS", undone},
 		{owed, "WITHOUT=LOST_LOG_PUTS_OFF_CANCELLINGS", undone},
 

@@ -13,6 +13,7 @@
 #define NODES_ARE_WARNED 5
 #define WITNESS_PREDATES_THE_GAP 6
 #define FIRST_GAP_COUNTS 7
+#define OUTAGE_WAITS_FOR_AN_API 8
 
 /* Situations. */
 #define ENDED_AFTER_A_GAP 1
@@ -26,6 +27,8 @@ bit led = 1, hadGap, restored;
 bit given, kept, cancelled, timeUp;
 /* The node has taken up an epoch since its start and its last warning. It had done so before the gap that is logged. */
 bit follows = 1, predates;
+/* The gap has been a long one, in which the APIs lost the node too. */
+bit outage;
 
 active proctype world() {
 end:
@@ -37,6 +40,7 @@ end:
 			when(!unbriefed || !RULE(FIRST_GAP_COUNTS), predates = follows);
 			led = 1; hadGap = 1; unbriefed = RULE(GAP_PUTS_OFF_THE_END)
 		:: led -> follows = 1
+		:: !led -> outage = 1
 		:: follows = 0; predates = 0
 		:: led -> unbriefed = unbriefed && RULE(GAP_IS_LOGGED) /* an election with no gap */
 		:: given && !restored -> restored = 1; first = 1; second = 0; lostLog = 1; choose(kept, 0, kept)
@@ -44,12 +48,12 @@ end:
 
 		:: !given ->
 			given = 1; kept = 1; second = led;
-			when(!led && RULE(NODES_ARE_WARNED), follows = 0; predates = 0)
+			when(!led && !outage && RULE(NODES_ARE_WARNED), follows = 0; predates = 0)
 		:: given -> cancelled = 1
 		:: given -> timeUp = 1
 
 		:: led -> second = second || kept; unbriefed = 0
-		:: led && unbriefed && (RULE(WITNESS_PREDATES_THE_GAP) -> predates : follows) -> reach(CLEARED_WITH_NO_API, first); unbriefed = 0
+		:: led && unbriefed && !(outage && RULE(OUTAGE_WAITS_FOR_AN_API)) && (RULE(WITNESS_PREDATES_THE_GAP) -> predates : follows) -> reach(CLEARED_WITH_NO_API, first); unbriefed = 0
 		:: led && cancelled && !(lostLog && RULE(LOST_LOG_PUTS_OFF_CANCELLINGS)) ->
 			first = 0;
 			second = second || kept && RULE(OWED_GOES_TOGETHER)

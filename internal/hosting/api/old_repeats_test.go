@@ -90,6 +90,22 @@ func TestTheReleaseOfOneHoldRefusesNoRepeatOfAnother(t *testing.T) {
 	})
 }
 
+func TestTheRepeatOfAWordThatNoLogHadFollowsNoLaterOne(t *testing.T) {
+	withTwoAPIs(t, func(t *testing.T, c *twoAPIs) {
+		bodies := map[string]string{"PUT": fastTrip}
+		for _, methods := range [][2]string{{"PUT", "DELETE"}, {"DELETE", "PUT"}} {
+			first, later := methods[0], methods[1]
+			heal := c.network.cut(operator)
+			require.NotEmpty(t, c.keyed(0, "first", first, hastyRedFlag, bodies[first]))
+			time.Sleep(3 * time.Second)
+			c.keyed(1, "later", later, redFlag, bodies[later])
+			heal()
+			time.Sleep(3 * time.Second)
+			require.Equal(t, control.Superseded, c.keyed(0, "first", first, hastyRedFlag, bodies[first]), first)
+		}
+	})
+}
+
 func TestARepeatFromBeforeALostLogLiftsNoHold(t *testing.T) {
 	withTwoAPIs(t, func(t *testing.T, c *twoAPIs) {
 		hold := c.zone + "/hold" + longWait + "&by=Ada"

@@ -45,8 +45,8 @@ func TestNoEndOvertakesTheOrderThatReplacesIt(t *testing.T) {
 	}
 }
 
-// After a second or more with no leader, an end time restores no reclosing until an API has passed on the orders that were given
-// meanwhile. That API must hear most zones, and waits 10 s for any others. The order is overdue until then, and can be cancelled.
+// If a zone may have missed orders in a second or more with no leader, an end time restores no reclosing until an API has passed
+// them on. That API must hear most zones, and waits 10 s for any others. The order is overdue until then, and can be cancelled.
 //
 //reference:operations Standing orders
 func TestAZoneThatHadNoLeaderEndsNoFastTripUntilItKnowsWhatItMissed(t *testing.T) {

@@ -18,7 +18,8 @@ func (c *cluster) firstRelays() (ids []node.ID) {
 }
 
 // An API that cannot give a feeder a fast trip warns its relays' nodes. So 10 s after a time with no leader, an order needs
-// no API to end if half of those nodes ran throughout, and none was warned.
+// no API to end if half of those nodes ran throughout, and none was warned. If that time lasted over 4 s, and the APIs were
+// lost during it, the order is overdue until one is back.
 //
 //reference:operations Standing orders
 func TestAnOrderEndsWithNoAPIThoughItsZoneHasBeenWithoutALeader(t *testing.T) {
@@ -28,6 +29,44 @@ func TestAnOrderEndsWithNoAPIThoughItsZoneHasBeenWithoutALeader(t *testing.T) {
 		c.without(c.agents()...)()
 		time.Sleep(25 * time.Second)
 		require.True(t, c.onLadders(), "the order is overdue")
+	})
+}
+
+func TestAZoneThatWasCutOffAlreadyEndsItsOrderAfterALongGap(t *testing.T) {
+	onFireDay(t, func(t *testing.T, c *cluster) {
+		c.must("PUT", redFlag, between(0, 30*time.Second))
+		c.without(operator)
+		time.Sleep(5 * time.Second)
+		mend := c.without(c.agents()...)
+		time.Sleep(15 * time.Second)
+		mend()
+		c.await("the end", c.onLadders)
+	})
+}
+
+func TestAnOutageThatNoWarningGotThroughLetsNoOrderEnd(t *testing.T) {
+	withTwoAPIs(t, func(t *testing.T, c *twoAPIs) {
+		c.must("PUT", redFlag, between(0, 10*time.Second))
+		defer c.watchReclosing()()
+		mend, heal := c.without(c.agents()...), c.network.cut(c.firstRelays()...)
+		require.Equal(t, control.NotCertified, c.call("PUT", dailyOrder, fastTrip).code)
+		c.without(node.Operator(0), node.Operator(1))
+		time.Sleep(3 * time.Second)
+		heal()
+		mend()
+		time.Sleep(20 * time.Second)
+	})
+}
+
+func TestAnOrderWithAShortWaitLeavesItsWarningToo(t *testing.T) {
+	onFireDay(t, func(t *testing.T, c *cluster) {
+		c.must("PUT", redFlag, between(0, 10*time.Second))
+		defer c.watchReclosing()()
+		mend := c.without(c.agents()...)
+		require.Equal(t, control.NotCertified, c.call("PUT", "/v1/orders/next?wait=200ms", fastTrip).code)
+		c.without(operator)
+		mend()
+		time.Sleep(20 * time.Second)
 	})
 }
 

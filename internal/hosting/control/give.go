@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/epochrelay/epochrelay/internal/protocol/ledger"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/protocol/operator"
 	"github.com/epochrelay/epochrelay/internal/protocol/wire"
 )
@@ -89,12 +90,21 @@ func (d *Client) admitOrder(ctx context.Context, order wire.Note, key uint64, li
 	if len(given) > 0 || d.cancellings.have(key) {
 		return order, Refuse(Superseded, "the order %s was given, and has been cancelled since; give it anew if it is still meant", order.ID)
 	}
+	if first := d.originOf(ctx).First; first != nil && d.cancelledSince(order, *first+crossing) {
+		return order, Refuse(Superseded, "the order %s has been cancelled since this request was first given; give it anew if it is still meant", order.ID)
+	}
 	order, err := d.editionOf(order, list)
 	if err == nil {
 		order = d.withWord(order, key)
 		d.remember(order)
 	}
 	return order, err
+}
+
+// cancelledSince reports whether a cancelling overrules an order that was given at an instant. It needs the lock.
+func (d *Client) cancelledSince(order wire.Note, given node.Time) bool {
+	order.Said = d.wall().Add(d.correction() + given - d.node.Now()).UnixMilli()
+	return slices.ContainsFunc(d.withID(order.ID), func(k operator.Known) bool { return k.Overrules(order) })
 }
 
 // editionOf needs the lock.

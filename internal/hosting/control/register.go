@@ -59,6 +59,8 @@ type errands struct {
 	passingOn  bool
 	warning    warning
 	daytime    daytime
+	// givenUp is when an order's request last stopped waiting for it.
+	givenUp time.Time
 }
 
 // knownOrders brings the register up to date, and each zone's errands too. It needs the lock.
@@ -149,6 +151,9 @@ func (d *Client) inTurn(ctx context.Context, id string, cancelled bool) error {
 	}
 	d.mu.Unlock()
 	origin := d.originOf(ctx)
+	if origin.First != nil && !cancelled {
+		origin.Born = *origin.First
+	}
 	// A new ticket does not make a cancelling newer: it may have acted already, in zones that this API does not hear.
 	predates := !cancelled && rival > origin.Born+crossing
 	if rival > origin.Waited() || predates {

@@ -14,7 +14,7 @@ import (
 // warned, and that leader then lets no clock restore reclosing until an API has passed the order on.
 
 const (
-	// warningWait is how long an order's answer waits for them.
+	// warningWait is how long an order's answer waits for them. A quarter of it outlasts the request's own wait.
 	warningWait = time.Second
 	// A node is warned in every round at first, and after eagerWarnings only every slowWarnings.
 	eagerWarnings, slowWarnings = 5 * time.Second, 3 * time.Second
@@ -48,7 +48,7 @@ func (d *Client) warn(now node.Time, z *zone) {
 // currentWarning begins afresh whenever an unheard zone is owed something else.
 func (z *zone) currentWarning(now node.Time) *warning {
 	var owed []news
-	if z.state(time.Now(), 0) != Live {
+	if z.state(time.Now(), 0) != Live || z.givenUp.After(z.heard) {
 		for _, order := range z.owedProtection() {
 			owed = append(owed, newsOf(operator.Known{Note: order})...)
 		}
@@ -73,15 +73,25 @@ func (d *Client) hearWarned(from node.ID) {
 
 // awaitWarnings lets the API be lost as soon as it has answered an order that some zones have missed.
 func (d *Client) awaitWarnings(ctx context.Context, missed []*zone) {
-	pending := func() bool {
+	began := time.Now()
+	for len(missed) > 0 && (ctx.Err() == nil || time.Since(began) < warningWait/4) {
 		d.mu.Lock()
-		defer d.mu.Unlock()
-		return slices.ContainsFunc(missed, func(z *zone) bool {
+		pending := slices.DeleteFunc(slices.Clone(missed), func(z *zone) bool {
+			z.givenUp = began
 			w := z.currentWarning(d.node.Now())
-			return len(w.unwarned) > 0 && d.node.Now()-w.since < warningWait
+			return len(w.unwarned) == 0 || d.node.Now()-w.since >= warningWait
 		})
-	}
-	for ctx.Err() == nil && pending() {
-		time.Sleep(slotTime)
+		d.mu.Unlock()
+		if len(pending) == 0 {
+			return
+		}
+		d.node.Post(func(now node.Time) {
+			d.mu.Lock()
+			defer d.mu.Unlock()
+			for _, z := range pending {
+				d.warn(now, z)
+			}
+		})
+		time.Sleep(warningWait / 10)
 	}
 }

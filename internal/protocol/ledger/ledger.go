@@ -46,6 +46,8 @@ type Entry struct {
 	// Unbriefed is set from a time with no leader until the zone has all that it missed. That time ended at Resumed.
 	Unbriefed bool
 	Resumed   wire.Point
+	// Alone says that the zone has an order that a clock could end, and had stopped hearing any API before any such time.
+	Alone bool
 	// Diverted is the count of the first deed since a switch took the zone over, until its relays are back. It is otherwise 0.
 	Diverted uint64
 	// Hazards are all that stand, in order of relay.
@@ -124,7 +126,7 @@ func (e *Entry) Fields(c *codec.Codec) {
 	hazards, counting := len(e.Hazards) > 0, e.Countdowns != Countdowns{}
 	reigns := len(e.Lineage) > 0
 	diverted := e.Diverted != 0
-	codec.Flags(c, &old.declined, &chosen, &origin, &preceded, &hazards, &e.Unbriefed, &counting, &later, &resumed, &reigns, &e.Witnessed, &diverted)
+	codec.Flags(c, &old.declined, &chosen, &origin, &preceded, &hazards, &e.Unbriefed, &counting, &later, &resumed, &reigns, &e.Witnessed, &diverted, &e.Alone)
 	wire.Modes(c, &e.Modes)
 	if v == 2 {
 		codec.List(c, &old.notes, wire.NoteHead)
@@ -303,6 +305,7 @@ func (e *Entry) Fold(later *Entry) {
 	e.Holds, e.Floors, e.Groups, e.Modes, e.Chosen = later.Holds, later.Floors, later.Groups, later.Modes, later.Chosen
 	e.Released, e.Switches, e.Origin = later.Released, later.Switches, later.Origin
 	e.Unbriefed, e.Resumed, e.Diverted = later.Unbriefed, later.Resumed, later.Diverted
+	e.Alone = later.Alone
 	e.Absent = later.Absent
 	e.Hazards, e.Countdowns = later.Hazards, later.Countdowns
 	e.Lineage = e.Lineage.With(later.Lineage...)

@@ -1,8 +1,6 @@
 package relay
 
 import (
-	"cmp"
-
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/protocol/wire"
@@ -41,7 +39,7 @@ func (n *Node) vouched(notice *wire.Notice) bool {
 func (n *Node) adopt(epoch uint64) {
 	if epoch > n.epoch {
 		n.epoch = epoch
-		n.missed.Since = cmp.Or(n.missed.Since, wire.Point{Term: n.leader.Term, Epoch: epoch})
+		n.noteEpoch()
 		n.cfg.Outside.Emit(node.Adopted{Epoch: epoch})
 	}
 }

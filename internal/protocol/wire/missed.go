@@ -9,6 +9,8 @@ type Missed struct {
 	Warned bool
 	// Since is the first epoch that the node took up after its start and its last warning, if it has any.
 	Since Point
+	// Led is the same after the last time that no leader spoke to it for long.
+	Led Point
 }
 
 // Fields implements codec.Value.
@@ -16,6 +18,7 @@ func (m *Missed) Fields(c *codec.Codec) {
 	kindMissed.fields(c)
 	codec.Flags(c, &m.Warned)
 	m.Since.Fields(c)
+	m.Led.Fields(c)
 }
 
 // Point is a place in a zone's history. With no Epoch it is the start of its term, and with no Term it is unknown.

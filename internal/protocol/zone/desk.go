@@ -38,6 +38,7 @@ type desk struct {
 	unbriefed bool
 	resumed   wire.Point
 	inquiry   inquiry
+	company   company
 }
 
 // meet takes up the log's notes, holds and passes.
@@ -46,6 +47,7 @@ func (d *desk) meet() {
 	d.book, d.orders, d.holds = saved.Notes, saved.Orders, saved.Holds
 	d.precedents = saved.Precedents
 	d.unbriefed = saved.Unbriefed
+	d.company = company{alone: saved.Alone}
 	d.resumed, d.inquiry = saved.Resumed, inquiryAfter(d.elected)
 	if slices.ContainsFunc(d.book, d.mayLetReclose) {
 		d.noteGap(d.elected, 0) // in the first epoch, so that no node takes that for one from before the gap
@@ -115,7 +117,7 @@ func (d *desk) close() {
 func (d *desk) handOver(entry *ledger.Entry) {
 	entry.Orders, entry.Notes, d.newOrders, d.newNotes = d.newOrders, d.newNotes, nil, nil
 	entry.Precedents, d.newPrecedents = d.newPrecedents, nil
-	entry.Unbriefed, entry.Resumed = d.unbriefed, d.resumed
+	entry.Unbriefed, entry.Resumed, entry.Alone = d.unbriefed, d.resumed, d.company.alone
 	if m := entry.Modes; m.Serves != 0 || m.In != 0 && d.zone.Modes[m.In-1].Kind != plan.Ordered {
 		entry.Diverted = cmp.Or(d.log.saved.Diverted, d.log.saved.Notes.Count()+1)
 	}

@@ -21,7 +21,7 @@ func (l *Leader) propose(now node.Time) {
 	logged := l.switches.logged()
 	due = due || !slices.Equal(releases, l.log.saved.Released) || !slices.Equal(logged, l.log.saved.Switches)
 	absent := l.replica.Absent(now, l.log.saved.Absent)
-	due = due || absent != l.log.saved.Absent || l.desk.unbriefed != l.log.saved.Unbriefed
+	due = due || absent != l.log.saved.Absent || l.desk.unbriefed != l.log.saved.Unbriefed || l.desk.company.alone != l.log.saved.Alone
 	seen := hazards{l.leases}.logged()
 	due = due || !slices.Equal(seen, l.log.saved.Hazards) || l.modes.countdowns.due(now)
 	origin := l.people.origin(now)

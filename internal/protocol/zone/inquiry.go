@@ -11,13 +11,35 @@ import (
 
 // An API that cannot give a zone protection warns its relays' nodes. So if no API briefs the zone after a gap, it asks those.
 // If they ran through the gap and had no warning, it has missed no more than any zone does whose control room is cut off.
+// But a long gap in which it also lost the APIs may have been an outage that no warning got through, so it then waits for one.
 
 const (
 	// briefingWait leaves the matter to an API first, which may have been cut off from the relays' nodes too.
 	briefingWait = 10 * time.Second
 	// The nodes are asked every inquiryEvery. One that is silent is waited for during inquiryLength.
 	inquiryEvery, inquiryLength = time.Second, 5 * time.Second
+	// aloneAfter is many rounds of an API's questions.
+	aloneAfter = 3 * time.Second
 )
+
+// company is the leader's contact with the APIs. They have been heard from first to last, with no break.
+type company struct {
+	first, last node.Time
+	// alone is as the next epoch will have it.
+	alone bool
+}
+
+func (c *company) hear(now node.Time) {
+	if c.last == 0 || now-c.last > aloneAfter {
+		c.first = now
+	}
+	c.last, c.alone = now, false
+}
+
+// isSteady reports whether the APIs had gone before the gap, or have had time since to pass on what they know.
+func (c *company) isSteady(now node.Time) bool {
+	return c.alone || c.last-c.first >= briefingWait && now-c.last <= aloneAfter
+}
 
 // inquiry is what the relays' nodes have said about a gap.
 type inquiry struct {
@@ -37,24 +59,25 @@ func (d *desk) hear(m *link.Message, body codec.Value) {
 }
 
 // clears asks the nodes that have yet to answer, and reports whether half of them vouch for the time up to a point, and none denies it.
-func (q *inquiry) clears(now node.Time, t *tenure, resumed wire.Point) bool {
+// Unless anyGap is set, they do so only for a brief one.
+func (q *inquiry) clears(now node.Time, t *tenure, resumed wire.Point, anyGap bool) bool {
 	if !t.reached(now, q.begins) {
 		return false
 	}
 	var silent []node.ID
-	vouching, restarted := 0, 0
+	vouching, unsure := 0, 0
 	for r := range t.zone.Relays {
 		id := node.Relay(t.zone.Index, r)
 		switch word, answered := q.answers[id]; {
 		case t.zone.Relays[r].IsFuse():
 		case !answered:
 			silent = append(silent, id)
-		case word.Since.Before(resumed):
+		case word.Since.Before(resumed) && (anyGap || word.Led.Before(resumed)):
 			vouching++
-		case word.Warned:
+		case word.Warned && !word.Since.Before(resumed):
 			return false
 		default:
-			restarted++
+			unsure++
 		}
 	}
 	if len(silent) > 0 && t.reached(now, q.askAt) {
@@ -63,5 +86,5 @@ func (q *inquiry) clears(now node.Time, t *tenure, resumed wire.Point) bool {
 			t.link.Send(now, id, new(wire.Missed))
 		}
 	}
-	return vouching >= restarted+len(silent) && (len(silent) == 0 || t.reached(now, q.begins+inquiryLength))
+	return vouching >= unsure+len(silent) && (len(silent) == 0 || t.reached(now, q.begins+inquiryLength))
 }

@@ -36,6 +36,7 @@ func (d *desk) listHolds(event *node.Certified) {
 // nor a late copy can undo a later order, under any leader. Only an order sent in this term counts,
 // which keeps out those of an operator's earlier boot. A part that is refused changes nothing.
 func (d *desk) takeOrder(m *link.Message, ask *wire.Ask) {
+	d.company.hear(m.Arrived)
 	if m.SentAfter < d.elected || ask.Number <= ledger.LastOrder(d.orders, m.Boot).Number {
 		return
 	}

@@ -36,7 +36,10 @@ func (d *desk) takeStanding(now node.Time, ask *wire.Ask) {
 func (d *desk) watchOrders(now node.Time) {
 	d.noteGap(now, d.log.certificate.Epoch)
 	d.led = max(d.elected, d.replica.Confirmed())
-	if d.unbriefed && d.inquiry.clears(now, d.tenure, d.resumed) {
+	if !d.unbriefed && now-max(d.elected, d.company.last) > aloneAfter {
+		d.company.alone = slices.ContainsFunc(d.book, d.mayLetReclose)
+	}
+	if d.unbriefed && d.inquiry.clears(now, d.tenure, d.resumed, d.company.isSteady(now)) {
 		d.unbriefed, d.resumed, d.ordersDue = false, wire.Point{}, 0
 	}
 	if d.reached(now, d.ordersDue) {
