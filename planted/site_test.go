@@ -1,6 +1,8 @@
 package planted_test
 
 // Changes to protocol/site.
+var forgetHeldClosing = change{"site", "\t\tif a.Unfenced {", "if false {"}
+
 var (
 	promiseAbstaining  = change{"site", " || now < s.abstention.until", ""}
 	trustOldAbstention = change{"site", " && now < node.Time(memory.Get(abstainFact))", ""}
@@ -16,6 +18,7 @@ var (
 )
 
 var siteBugs = []bug{
+	planting("held-closing-is-not-waited-for", "P1", forgetHeldClosing),
 	planting("restart-unrestricted", "P1", restartUnbound),
 	planting("promise-while-abstaining", "P1|Invariants", promiseAbstaining),
 	planting("trust-an-abstention-that-is-over", "P1|Invariants", trustOldAbstention),
@@ -40,7 +43,7 @@ var siteRules = []rule{
 	without("TRANSFER_KEEPS_CAP", "ARestartedRemoteSiteIsNeverTakenToBeOff", tieSeemsOpen),
 	without("SWITCH_AT_REST", "ASwitchSaysNothingWhileAMoveMayLand", reportInMidMove),
 	without("UNSTORED_STAYS_OPEN", "AHeldMoveOutlastsBothAMendedDiskAndItsLeader", change{"zone", "mayForget := relay.holding &&", "mayForget := false &&"}),
-	without("HELD_CLOSING_IS_SILENT", "AHeldClosingKeepsItsRelaysAndIsNamedByAHold", change{"site", "\t\tif a.Unfenced {", "if false {"}),
+	without("HELD_CLOSING_IS_SILENT", "AHeldClosingKeepsItsRelaysAndIsNamedByAHold", forgetHeldClosing),
 	without("START_ASSUMES_CLOSING", "AHeldClosingKeepsItsRelaysAndIsNamedByAHold", change{"site", "unfenced && !atRest,", "false && !atRest,"}),
 	without("HOME_WHEN_UNLOCKED", "site/AnOperatorsWordIsNoPermitToCloseAgain", change{"site", " || g.byHand {", " {"}),
 	without("FOUND_IS_NO_ORDER", "ARefusalOutlastsRestarts", foundIsOrder),

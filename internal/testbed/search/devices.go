@@ -195,6 +195,27 @@ func (s *script) writesLandLate() {
 	}
 }
 
+// closingsLandLate has a converter hold switchgear's writes, most often from its first move on, so that a closing outlasts its request.
+//
+// On grids with modes, one seed in 50 holds writes to switchgear for up to 25 s, while requests end, and nodes and leaders restart.
+//
+//reference:testbed What a seed draws
+func (s *script) closingsLandLate() {
+	for at := time.Second; at+5*time.Second < s.rough; at += 4 * time.Second {
+		s.event(at, s.span(300*time.Millisecond, 3*time.Second), "island", "planned = true")
+		s.event(at, time.Second, "restoration", "rate = 5")
+		held := fmt.Sprintf("target = \"site\"\ncount = 100\nmode = \"stranded\"\ndelay = %q", s.span(600*time.Millisecond, 25*time.Second))
+		if s.chance(0.7) {
+			aim{s, at, "moved"}.strike(0, time.Second, "bad_writes", "%s", held)
+		} else {
+			s.event(at, time.Second, "bad_writes", "%s", held)
+		}
+		if s.chance(0.5) {
+			s.event(at+s.span(300*time.Millisecond, 3*time.Second), s.blink(), s.restart(), "target = %q\ncount = 100", oneOf(s.Rand, "site", "site", "leader"))
+		}
+	}
+}
+
 // invertersRestart has them come back with no limit. One that is back any sooner could pass its cap, which is a known issue.
 //
 // One seed in 50 has inverters that restart and forget their limits. That takes 3 s or more, or 7 s if there are faults or

@@ -26,6 +26,8 @@ const (
 	restartTurn = 26
 	// One with modes only changes between fast trips, since the faults and switches of a workload excuse reclosing.
 	crossingTurn = 14
+	// Another has a converter hold the writes to switchgear.
+	closingTurn = 32
 	// Relays that take longer than slowSwitch to switch are given that time on top of P4's 500 ms.
 	slowSwitch = 100 * time.Millisecond
 )
@@ -62,6 +64,8 @@ func modal(seed uint64) bool { return gridOf(seed)%3 == 2 }
 
 func holdsWrites(seed uint64) bool { return seed%lateEvery == lateEvery-2 }
 
+func holdsClosings(seed uint64) bool { return seed%lateEvery == closingTurn && modal(seed) }
+
 // Scenario returns the scenario file that a seed stands for: a small grid under a random
 // workload and a random mix of failures, all within the stated assumptions, and then a
 // healed phase. The grid does not depend on its plan, which may be nil until that has been made.
@@ -76,7 +80,7 @@ func Scenario(seed uint64, planned *plan.Plan) string {
 	if seed%linkEvery == linkEvery/2 {
 		duration += slowSpell
 	}
-	if holdsWrites(seed) {
+	if holdsWrites(seed) || holdsClosings(seed) {
 		duration += world.HeldWait
 	}
 	if seed%absenceEvery == absenceTurn {
@@ -106,6 +110,10 @@ func Scenario(seed uint64, planned *plan.Plan) string {
 	}
 	if holdsWrites(seed) {
 		s.writesLandLate()
+		return s.text.String()
+	}
+	if holdsClosings(seed) {
+		s.closingsLandLate()
 		return s.text.String()
 	}
 	if seed%lateEvery == restartTurn {
