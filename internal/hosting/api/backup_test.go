@@ -1,7 +1,9 @@
 package api_test
 
 import (
+	"errors"
 	"fmt"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"testing"
@@ -14,8 +16,10 @@ import (
 	"github.com/epochrelay/epochrelay/internal/hosting/api"
 	"github.com/epochrelay/epochrelay/internal/hosting/backup"
 	"github.com/epochrelay/epochrelay/internal/hosting/control"
+	"github.com/epochrelay/epochrelay/internal/hosting/daemon"
 	"github.com/epochrelay/epochrelay/internal/hosting/deploy"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
+	"github.com/epochrelay/epochrelay/internal/hosting/service"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
@@ -62,11 +66,28 @@ func (c *cluster) archiveWith(inventory string, data ...string) (restore func(su
 		c.readTokens()
 		for id, file := range c.files {
 			if _, err := os.Stat(file); err == nil { // a rollout withholds some
-				c.start(id)
+				c.startUnlessOlder(id)
 			}
 		}
 		time.Sleep(10 * time.Second)
 	}
+}
+
+// startUnlessOlder leaves stopped a relay's or a site's node that a lost rollout has taken further.
+func (c *cluster) startUnlessOlder(id node.ID) {
+	if id.Role() == node.RoleRelay || id.Role() == node.RoleSite {
+		m := c.member(id)
+		config, err := m.Load()
+		require.NoError(c.t, err)
+		config.Listen = "127.0.0.1:0" // its machine's process may have the port
+		m.Load = func() (*service.Config, error) { return config, nil }
+		m.Build = func(*service.Node, *slog.Logger) (service.Work, error) { return service.Work{}, errors.ErrUnsupported }
+		if _, err := daemon.Open(c.worldOf(id), m); !errors.Is(err, errors.ErrUnsupported) {
+			require.ErrorContains(c.t, err, "its folder is an older one")
+			return
+		}
+	}
+	c.start(id)
 }
 
 func (c *cluster) readTokens() {

@@ -57,6 +57,33 @@ func TestARolloutThatARestoreHasLostCanBeFinished(t *testing.T) {
 	})
 }
 
+func TestARolloutThatWasLostAfterChangeSitesCanBeFinished(t *testing.T) {
+	inBubble(t, func(t *testing.T, w host.World) {
+		a, _, begin, _ := withdrawing(t, w)
+		restore := a.archive()
+		upTo := func(last deploy.Action, more ...string) {
+			begin()
+			for _, step := range a.open().Rollout.Steps {
+				a.next(0, append(more, "--wait", "30s")...)
+				a.do(step)
+				if step.Action == deploy.ChangeSites {
+					a.restart(slices.Concat(a.open().Machines["yard"], a.open().Machines["farm"])...)
+				}
+				if step.Action == last {
+					return
+				}
+			}
+		}
+		upTo(deploy.ChangeSites)
+		restore(func(id node.ID) bool { return id.Role() != node.RoleAgent })
+		a.dir = filepath.Dir(filepath.Dir(a.folder))
+		a.beginFenced()
+		upTo(deploy.StartAgents, "--unheard", "r*,s*")
+		a.beginFenced()
+		a.must("PUT", a.zone+"/mode"+longWait, fastTrip)
+	})
+}
+
 func TestARolloutThatARestoreHasLostCanBeAbandoned(t *testing.T) {
 	for name, steps := range map[string]int{"at once": -1, "begun again": 0, "after a step": 1} {
 		t.Run(name, func(t *testing.T) {

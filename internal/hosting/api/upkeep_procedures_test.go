@@ -138,10 +138,11 @@ func (w *walker) beginAgain() {
 }
 
 func (w *walker) goBack() {
-	running, rollout := w.installed(), w.open().Rollout
+	running := w.installed()
 	w.administer("rollout", "abandon", w.dir, "--api", w.url, "--wait", "30s")
 	due := slices.DeleteFunc(w.installed(), func(id node.ID) bool {
-		return slices.Contains(running, id) && (rollout == nil || !slices.Contains(rollout.Steps[0].Nodes, id))
+		isTransfer := id.Role() == node.RoleSite && w.plan.Sites[id.Index()].Transfer
+		return slices.Contains(running, id) && !isTransfer
 	})
 	w.restart(due...)
 }
@@ -164,15 +165,15 @@ func (w *walker) changePlan() {
 		if reversible && w.turnsBack() {
 			return
 		}
-		if step.Action != deploy.LoadRelays {
-			continue
+		if step.Action == deploy.LoadRelays {
+			for _, id := range step.Nodes {
+				w.loadSafely(id, to, holding)
+			}
+			loaded, reversible = append(loaded, step.Nodes...), false
 		}
-		for _, id := range step.Nodes {
-			w.loadSafely(id, to, holding)
-		}
-		loaded, reversible = append(loaded, step.Nodes...), false
+		midway := !reversible && step.Action != deploy.StartAgents
 		knowsNoOther := w.backedUp.rollout == nil || w.backedUp.rollout.Fence == r.Fence
-		if words == nil && knowsNoOther && w.IntN(4) == 0 {
+		if words == nil && midway && knowsNoOther && w.IntN(5) == 0 {
 			words = w.loseAndResume(next, loaded)
 		}
 	}
@@ -195,7 +196,6 @@ func (w *walker) stopAndStart(step deploy.Step, to *plan.Plan) {
 		w.stop(slices.DeleteFunc(step.Nodes, func(id node.ID) bool { return !deploy.Leaves(to, id) })...)
 	case deploy.ChangeSites:
 		w.reboot(w.installed()...)
-		w.plan = to
 	case deploy.LoadRelays:
 	}
 }
@@ -211,11 +211,7 @@ func (w *walker) loseAndResume(next *grid.Grid, loaded []node.ID) (words []strin
 		w.beginning[site] = w.dir
 		w.administer(w.beginning...)
 	}
-	unheard := []string{"r*"}
-	if first := w.open().Rollout.Steps[0]; first.Action == deploy.Withdraw {
-		unheard = append(unheard, strings.Fields(deploy.Spaced(first.Nodes))...)
-	}
-	return []string{"--unheard", strings.Join(unheard, ","), "--loaded", strings.ReplaceAll(deploy.Spaced(loaded), " ", ",")}
+	return []string{"--unheard", "r*,s*", "--loaded", strings.ReplaceAll(deploy.Spaced(loaded), " ", ",")}
 }
 
 // turnsBack interrupts a change that has loaded no relay, and reports whether that has ended it.
@@ -225,7 +221,7 @@ func (w *walker) turnsBack() bool {
 		w.t.Log("back up meanwhile")
 		w.takeBackup()
 	}
-	switch w.IntN(6) {
+	switch w.IntN(5) {
 	case 0:
 		w.t.Log("abandon")
 		w.goBack()

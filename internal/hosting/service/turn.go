@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"time"
 
 	"github.com/epochrelay/epochrelay/internal/files"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
@@ -30,6 +31,17 @@ type turn struct {
 	Plan string `json:"plan"`
 	// Inherited is the plan that an earlier release left. A backup from then does not name its deployment.
 	Inherited string `json:"inherited,omitempty"`
+	// Restored is when an API's deployment had last been restored.
+	Restored time.Time `json:"restored,omitzero"`
+}
+
+// restored is when an API's deployment was last restored, and zero for any other node. An API chooses no group, so it
+// goes back with a restore. Nothing else could check the steps of a change that has to be taken again.
+func (c *Config) restored() time.Time {
+	if c.Node.Role() != node.RoleOperator || len(c.Losses) == 0 {
+		return time.Time{}
+	}
+	return c.Losses[len(c.Losses)-1].To
 }
 
 // readTurns returns what it can read of a node's list, and the file that it is in.
@@ -52,7 +64,8 @@ func readTurns(c *Config) (known turns, path string, err error) {
 func (t turns) admit(c *Config, path string) error {
 	for deployment, newest := range t.Newest {
 		ours := deployment == c.Deployment || (c.Deployment == "" || c.Upgraded) && c.Plan == newest.Inherited
-		if ours && c.Turn < newest.Turn && c.Plan != newest.Plan {
+		older := c.Turn < newest.Turn && c.Plan != newest.Plan
+		if ours && older && !c.restored().After(newest.Restored) {
 			return fmt.Errorf("%s has since been given plan %s, as %s says, so its folder is an older one: copy the newest, or install afresh", c.Node, newest.Plan, path)
 		}
 	}
@@ -68,11 +81,11 @@ func claimTurn(c *Config) error {
 	if err := known.admit(c, path); err != nil {
 		return err
 	}
-	if newest, has := known.Newest[c.Deployment]; c.Turn > newest.Turn || c.Upgraded && !has {
+	if newest, has := known.Newest[c.Deployment]; c.Turn > newest.Turn || c.Upgraded && !has || c.restored().After(newest.Restored) {
 		if known.Version = Version; known.Newest == nil {
 			known.Newest = map[string]turn{}
 		}
-		if newest.Turn, newest.Plan = c.Turn, c.Plan; c.Turn == 0 {
+		if newest.Turn, newest.Plan, newest.Restored = c.Turn, c.Plan, c.restored(); c.Turn == 0 {
 			newest.Inherited = c.Plan
 		}
 		known.Newest[c.Deployment] = newest
