@@ -414,7 +414,7 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 | [A feeder went on reclosing beside a person](bug-reclosing-beside-a-person.md) | `TestReclosingStopsBesideAPerson` |
 | [A lease that did not end kept a feeder reclosing](bug-reclosing-beside-an-endless-lease.md) |  |
 | [A plan with no direct change reclosed between its fast trips](bug-reclosing-between-fast-trips.md) | `TestAnEarlierPlanChangesFastTripWithoutReclosing` |
-| [`RecordBehind` ended before a new agent had the older days](bug-record-behind-ends-early.md) | `TestACopyThatIsSetAsideForAnEmptyOneIsFetchedInTheSameWalk`, `TestANewAgentIsBehindUntilItHasWhatNoOriginalHas`, `TestAnAgentOnANewDiskIsNeverShownAsSoundWithoutTheRecord`, `TestAnAgentThatHasYetToCompareItsRecordSaysSoWithinFiveSeconds` |
+| [`RecordBehind` ended before a new agent had the older days](bug-record-behind-ends-early.md) | `TestACopyThatIsSetAsideForAnEmptyOneIsFetchedInTheSameWalk`, `TestANewAgentIsBehindUntilItHasWhatNoOriginalHas`, `TestAnAgentOnANewDiskIsNeverShownAsSoundWithoutTheRecord`, `TestAnAgentThatHasYetToCompareItsRecordSaysSoWithinFiveSeconds`, `TestNoRecordIsLostWhereADeadAnOldAndAnEmptyDiskMeet` |
 | [The record was lost with a minority of disks](bug-record-copies-lag.md) | `TestACopyLeavesRoomForHeartbeatsOnANarrowLink`, `TestALostDiskCostsTheRecordTenSecondsOnABadLink`, `TestAPeerOfAnotherVersionIsRefusedByNameAndAForgeryIsNot`, `TestEveryAgentComesToHoldEachFile`, `TestTheRecordOutlivesEveryMachineIfTheyGoInTurn` |
 | [The record named nobody for a bypass or a transfer](bug-record-names-nobody.md) | `TestTheRecordNamesWhoBypassedARelay`, `TestTheRecordNamesWhoWorkedASwitchThoughItsLeaderChanges` |
 | [The record reached past the lines that a full disk had dropped](bug-record-reaches-past-dropped-lines.md) | `TestFailingDiskLosesABoundedSpanAndSaysSo`, `TestWhatADiskHasDroppedIsNotTakenForNoChange` |
@@ -447,6 +447,7 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 | [A node's restart revived a request that had been overtaken](bug-restart-revives-a-request.md) | `TestADisconnectionThatWasOvertakenIsToldSoThoughItsNodeRestarts`, `TestARequestThatStillWaitsUndoesNoLaterReportOfAnIsland`, `TestARestartOfASitesNodeRevivesNoRequestThatWasOvertaken`, `TestARetractionUndoesNoReportThatCameAfterItsRequest` |
 | [What the search found once inverters restarted in it](bug-restarting-inverters.md) | `TestAnInverterThatGoesOutOfReachInMidFallCountsAtNameplate`, `TestAnInverterThatIsBackInReachLapsesNoMore` |
 | [A site whose node kept restarting was held back for ever](bug-restarting-site.md) | `TestASiteWhoseNodeRestartsInAnOutageIsFreedOnePromiseLater` |
+| [A rollout that was lost after `change-sites` could not be finished](bug-restore-after-change-sites.md) | `TestARolloutThatWasLostAfterChangeSitesCanBeFinished` |
 | [A converter's retry passed for a refusal](bug-retry-passes-for-a-refusal.md) | `TestAConvertersRetryLeavesNoHeadOnFastTrip`, `TestARefusalThroughAConverterMayBeOfItsRetry`, `TestAnUnvouchedRelayIsNotTakenToHaveStayed` |
 | [A retry took a head out of a later fast trip](bug-retry-undoes-fast-trip.md) | `TestARefusedSelectionIsMadeAgainOnlyWhileItIsWanted`, `TestARefusedSelectionIsNotMadeAgainAfterALaterOrder` |
 | [A cancelling picked the wrong orders of a reused id](bug-reused-id.md) | `TestAnUnfinishedCancellingHasNoBearingOnAnothersOrderOfItsID`, `TestCancellingAReusedIDLeavesTheOrderThatGuardsACrew` |
@@ -457,6 +458,7 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 | [A control acted twice, and one that acted was called inhibited](bug-scada-control-acts-twice.md) | `TestAControlThatIsTakenSucceedsThoughItsFeederFallsShort`, `TestAControlWhoseAnswerIsLostUndoesNoLaterOrder` |
 | [SCADA stayed with an API that could not hear a feeder](bug-scada-stays-with-a-deaf-api.md) | `TestAClientGoesToTheAPIThatHearsItsSwitch`, `TestSCADAControlsFeedersThatDifferentAPIsHear`, `TestSCADAGoesToTheAPIThatHearsItsFeeder` |
 | [A search of the record passed what lay before a repeated state](bug-search-passes-a-repeated-state.md) | `TestAStateThatIsRepeatedInMidFileHidesNothingBeforeIt`, `TestLinesThatWaitedForAFullDiskAreFound` |
+| [Searches of the record filled a narrow link](bug-searches-flood-a-narrow-link.md) | `TestRepeatedSearchesFillNoNarrowLink` |
 | [A second fast shot was exported as off](bug-second-fast-shot-is-exported-off.md) |  |
 | [A node's own failures stopped it, or were not shown](bug-silent-local-failures.md) | `TestAFeederWithMoreRelaysThanCanBeNumberedIsRefused` |
 | [The simulated operator waited out an endless hold](bug-simulated-operator-waits-out-an-endless-hold.md) | `TestRegressions` |

@@ -35,3 +35,11 @@ A disk that is old without showing it gets the 5 s, and so does a zone that has 
 The cost is a warning after a sound restart, if the machine is too busy to compare in that time or no other agent answers.
 
 The tests are `TestAnAgentOnANewDiskIsNeverShownAsSoundWithoutTheRecord` and `TestAnAgentThatHasYetToCompareItsRecordSaysSoWithinFiveSeconds`. The second holds the copier up with cut links, and not with a busy loop.
+
+## An old disk had no alert for 5 s
+
+`TestNoRecordIsLostWhereADeadAnOldAndAnEmptyDiskMeet` repeats the recorded run in virtual time, on a slow link, and wipes the third disk as soon as no alert stands.
+It lost the record in the first 5 s after the old disk's start. An agent that restarted in mid-copy had the same gap.
+
+A restarted agent now says at once that it has yet to compare its record. It counts as behind in the metrics and for `can-stop`, which waits for it.
+Events and warnings still begin only after the 5 s, so a sound restart makes none. The cost is that `can-stop` can take 2 s longer just after a restart.

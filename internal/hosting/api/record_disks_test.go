@@ -1,6 +1,7 @@
 package api_test
 
 import (
+	"bytes"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -21,7 +22,8 @@ func TestNoRecordIsLostWhereADeadAnOldAndAnEmptyDiskMeet(t *testing.T) {
 	for turn := range 3 {
 		t.Run(fmt.Sprint("the leader's is number ", turn), func(t *testing.T) {
 			inBubble(t, func(t *testing.T, w host.World) {
-				c := running(t, w)
+				network := newNetwork(w)
+				c := running(t, network)
 				agents := c.agents()
 				leader := slices.Index(agents, c.leader())
 				agents[turn], agents[leader] = agents[leader], agents[turn]
@@ -35,9 +37,14 @@ func TestNoRecordIsLostWhereADeadAnOldAndAnEmptyDiskMeet(t *testing.T) {
 				later := amid()
 				c.stops[old]()
 				putBack()
+				longAgo := filepath.Join(c.recordOf(wiped), time.Now().AddDate(0, 0, -5).Format("2006-01-02.jsonl"))
+				require.NoError(t, os.WriteFile(longAgo, bytes.Repeat([]byte("a line\n"), 100_000), 0o600))
+				network.spoil(200*time.Millisecond, 201*time.Millisecond, 0) // so that catching up takes a while
 				c.start(old)
-				time.Sleep(record.BehindAfter)
-				c.await("the alert's end", func() bool { return decoded[control.Zone](c, "GET", c.zone+"?wait=100ms", "").RecordsBehind == 0 })
+				time.Sleep(3 * time.Second) // for the API to hear it
+				for began := time.Now(); decoded[control.Zone](c, "GET", c.zone+"?wait=100ms", "").RecordsBehind > 0; time.Sleep(100 * time.Millisecond) {
+					require.Less(t, time.Since(began), 5*time.Minute, "the alert never ends")
+				}
 				c.stops[wiped]()
 				require.NoError(t, os.RemoveAll(filepath.Dir(c.recordOf(wiped))))
 

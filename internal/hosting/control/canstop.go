@@ -193,7 +193,7 @@ func (o *outage) takesRecord(z *zone) bool {
 	for i, id := range z.ids {
 		switch a := &z.agents[i]; {
 		case o.goes[id], a.healthAt(time.Now()) == agentSilent:
-		case a.troubles.RecordBehind:
+		case a.troubles.RecordBehind, a.troubles.Uncompared:
 			copying = true
 		default:
 			return false
@@ -205,7 +205,10 @@ func (o *outage) takesRecord(z *zone) bool {
 // awaits reports whether an agent that would stay has yet to show all that is asked of it, and is not silent.
 func (o *outage) awaits(z *zone) bool {
 	heard := slices.DeleteFunc(o.staying(z.ids), func(id node.ID) bool { return z.agents[id.Index()].healthAt(time.Now()) == agentSilent })
-	unproven := func(id node.ID) bool { return z.agents[id.Index()].spoke.Before(o.began) || o.probing.Awaits(id) }
+	unproven := func(id node.ID) bool {
+		a := &z.agents[id.Index()]
+		return a.spoke.Before(o.began) || a.mayBeBehind() || o.probing.Awaits(id)
+	}
 	return o.takesAny(z.ids) && (slices.ContainsFunc(heard, unproven) || len(o.following(heard)) < len(heard))
 }
 

@@ -65,8 +65,15 @@ func (z *zone) hearTroubles(now time.Time, from int, troubles wire.Troubles) {
 // troubles counts and names those of the agents that answer.
 func (z *zone) troubles(now time.Time) (counts Troubled, notices []Notice) {
 	for i := range z.agents {
-		for _, t := range listTroubles(z.agents[i].troubles, &counts) {
-			if t.has && z.agents[i].healthAt(now) != agentSilent {
+		a := &z.agents[i]
+		if a.healthAt(now) == agentSilent {
+			continue
+		}
+		if a.mayBeBehind() {
+			counts.RecordsBehind++ // with no notice, since every restart begins so
+		}
+		for _, t := range listTroubles(a.troubles, &counts) {
+			if t.has {
 				*t.count++
 				notices = append(notices, Notice{t.severity, fmt.Sprintf("agent %s %s", z.ids[i], t.begins)})
 			}
@@ -74,6 +81,9 @@ func (z *zone) troubles(now time.Time) (counts Troubled, notices []Notice) {
 	}
 	return counts, notices
 }
+
+// mayBeBehind reports whether it has only just restarted, and so cannot say yet.
+func (a *agent) mayBeBehind() bool { return a.troubles.Uncompared && !a.troubles.RecordBehind }
 
 // title tells a removed feeder's zone from any other that has had its name.
 func (z *zone) title() string {

@@ -82,7 +82,7 @@ func (a *Agent) reportSoon() { a.node.Post(func(node.Time) { a.report() }) }
 func (a *Agent) report() {
 	troubles := wire.Troubles{
 		StateDamaged: a.damaged.Load(), StateForeign: a.foreign.Load(), RecordFailing: a.recorder.Failing() || a.copyFailing.Load() || a.copyWork.hangs(), RecordBehind: a.recordBehind(),
-		ClockSkewed: a.clocks.Date(a.node.Now(), a.hardware.Wall()).Skewed, KeepsEarlier: a.keepsEarlier.Load(),
+		ClockSkewed: a.clocks.Date(a.node.Now(), a.hardware.Wall()).Skewed, KeepsEarlier: a.keepsEarlier.Load(), Uncompared: !a.diskLost && !a.compared.Load(),
 	}
 	if troubles.ClockSkewed && !a.skewed {
 		slog.Error("the time of day disagrees with another agent's or the API's", "node", a.node.Config.Node)

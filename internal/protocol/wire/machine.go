@@ -12,6 +12,8 @@ type Troubles struct {
 	// StateDamaged: it found its stored state corrupt. RecordFailing: it cannot write the retained record.
 	// ClockSkewed: its time of day disagrees with another's.
 	StateDamaged, RecordFailing, ClockSkewed bool
+	// Uncompared: it has restarted, and has yet to see whether its record is an old one.
+	Uncompared bool
 	// StateForeign: it has set aside a stranger's state.
 	StateForeign bool
 	// RecordBehind: its copy of the retained record is slow to catch up.
@@ -21,7 +23,7 @@ type Troubles struct {
 }
 
 func (t *Troubles) fields(c *codec.Codec) {
-	codec.Flags(c, &t.StateDamaged, &t.RecordFailing, &t.ClockSkewed, &t.StateForeign, &t.RecordBehind, &t.KeepsEarlier)
+	codec.Flags(c, &t.StateDamaged, &t.RecordFailing, &t.ClockSkewed, &t.StateForeign, &t.RecordBehind, &t.KeepsEarlier, &t.Uncompared)
 }
 
 // Clock is the time of day at one agent, for another to compare. Only the retained record uses it.
