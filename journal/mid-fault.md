@@ -45,7 +45,7 @@ With that added, 3 of 700 `crowded` grids were still over by up to 2%. The step 
 | Only its curve must. Its stages and backstop count as held too | Taken. It mends both corners, and loses none of those |
 
 The second leaves out a window of at most 3% of the load between the relays, and only where that load is at its bound. The proof names it. The trials play real timers, and have not met it.
-`mid-fault-strict-dropout.patch` has the first rule, and applies to f77ef37.
+The first rule has [since been taken](bug-backup-outlasts-a-dropout.md).
 
 Fuses keep their own rules at steady currents, and a second step in one fault is not covered. The proof names both.
 

@@ -27,12 +27,15 @@ const (
 func (s *search) checkFault(at spot) {
 	line, path := &s.g.Lines[at.line], s.pathTo(at.section)
 	f := fault.Fault{Type: pick(s.Bench, fault.TypesOn(line)), Line: at.line, At: s.edgy(0, 1)}
+	if f.Type == fault.ABC && s.Faults%2 == 0 {
+		f.Type = fault.AllPhase // on lines that are not transposed, this has a residual
+	}
 	var in stance
 	if relay := s.tree.Sections[at.section].Relay; relay != grid.None {
 		in = s.stances[s.g.Relays[relay].Feeder]
 	}
 	reachOhm := s.reachOhm(f.Type)
-	if in.whole() && in.out < 0 && f.Type.Grounded() {
+	if in.whole() && in.out < 0 && isToGround(f.Type) {
 		reachOhm = max(reachOhm, in.GroundOhm)
 	}
 	f.Ohm = reachOhm * pick(s.Bench, []float64{s.edgy(0, 1), math.Pow(s.edgy(0, 0.5), 2), math.Pow(50, s.random.Float64())})

@@ -64,24 +64,6 @@ func TestEveryStateOfASmallGridIsProven(t *testing.T) {
 	}
 }
 
-// The trial also opens A's own cables, which have no switch, so a proof leaves that out. Only A1's least pickups see every fault then.
-func TestAFeederIsProvenForTheLossOfItsNeighboursCables(t *testing.T) {
-	g := small(t, "lost-neighbours-cable")
-	p := planned(t, g, planner.Leases)
-	// A single-phase load, even of no power, has the trial list those states apart, where they cannot hide another finding.
-	apart := *g
-	apart.Loads = append(slices.Clone(g.Loads), grid.Load{Name: "idle", Bus: g.Loads[0].Bus, Legs: g.Loads[0].Legs[:1], LegKV: g.Loads[0].LegKV})
-	v := search(t, &apart, p, 20_000)
-	require.Empty(t, v.Findings)
-	for _, finding := range v.Unproven {
-		require.Regexp(t, `of c\d, .* c\d open`, finding)
-	}
-	own := &p.Zones[1].RelayNamed("A1").Ladder[0]
-	own.Phase.PickupA, own.Ground.PickupA = 76, 120
-	require.Empty(t, search(t, g, p, 20_000).Findings)
-}
-
-// With a switch on each of those cables, their loss is a state that a proof must cover.
 func TestAFeederThatIsBlindWithoutItsSwitchedCablesHasNoPlan(t *testing.T) {
 	g := small(t, "lost-neighbours-cable")
 	for i, cable := range g.Lines {

@@ -191,11 +191,14 @@ func (b *Bench) pathTo(section int) (path []*device) {
 
 // reachOhm is the highest resistance at which a type of fault must be cleared in time.
 func (b *Bench) reachOhm(t fault.Type) float64 {
-	if t.Grounded() {
+	if isToGround(t) {
 		return b.g.Limits.GroundFaultOhm
 	}
 	return b.g.Limits.PhaseFaultOhm
 }
+
+// isToGround says whether a fault's resistance lies in its path to ground.
+func isToGround(t fault.Type) bool { return t.Grounded() && t != fault.AllPhase }
 
 // islandOf is the formed island whose battery feeds a section, or grid.None.
 func (b *Bench) islandOf(section int) int {

@@ -44,8 +44,7 @@ func tuned(_ testing.TB, seed uint64) *grid.Grid {
 	return g
 }
 
-// `tuned` has cable feeders on a neutral reactor, which each open device retunes. The trial also opens lines that have no switch,
-// which a proof leaves out, and about 1 in 70 of these grids then fails.
+// `tuned` has cable feeders on a neutral reactor, which each open device retunes. The trial also opens lines that have no switch.
 //
 //reference:trials Families of small grids
 func TestTunedSubstationsHoldOnTheTrueGrid(t *testing.T) {

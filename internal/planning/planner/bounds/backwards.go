@@ -15,6 +15,9 @@ import (
 // imbalance, what a grounding source returns on a healthy phase, or a weak fault's current that sites turn.
 func (t *topology) addBackwards(most *[2]float64, section int, sites *sympathy) {
 	factor := guard * t.rise(&t.sections[section])
+	var reverse induced
+	t.addInduced(&reverse, section)
+	most[study.Ground] = max(most[study.Ground], reverse.amps)
 	for i, p := range t.placesAhead(section) {
 		// One bank stands for all, whose impedances have other angles, and sites behind them turn their currents further.
 		const sin15 = 0.26

@@ -51,7 +51,9 @@ func (t *topology) addLinks(primary, backup int, duty *study.Duty) {
 	_, imbalance := t.drawn(backup, &t.sections[backup], false)
 	opposingA := [2]float64{study.Phase: t.sections[backup].shunt.largest(), study.Ground: imbalance.base}
 	var apart foreign
+	var reverse induced
 	solve := func() {
+		t.addInduced(&reverse, primary)
 		t.solveRunning(exported)
 		if len(t.running) == 0 {
 			for kind, step := range t.steps(primary, backup) {
@@ -99,6 +101,9 @@ func (t *topology) addLinks(primary, backup int, duty *study.Duty) {
 				blind.Through, blind.Turned = t.bound(backup, t.newSum(link.Ratio*amps+link.Excess.At[top])), true
 				blind.Excess = blind.Through
 				duty.Links = append(duty.Links, blind)
+			}
+			if reverse.amps > 0 && link.Against == study.Ground {
+				duty.Links = append(duty.Links, t.inducedLink(link, backup, reverse))
 			}
 			if duty.Links = append(duty.Links, link); link.Kind != study.Phase || !t.directional(primary) {
 				continue

@@ -12,7 +12,7 @@ import (
 // Cables, capacitors and reactors carry zero sequence too. Where the source is poorly grounded they decide what a ground fault draws,
 // and any share of them may be switched off. With a reactor in the neutral, the least current lies between all and none, at resonance.
 
-// side says where something lies for a relay: below it or aside. What is on its way from the source, or on its own lines, cannot be lost.
+// side says where something lies for a relay: below it or aside. What is on its way from the source cannot be lost.
 type side int
 
 const (
@@ -118,12 +118,12 @@ func (t *topology) farEnd(line int) int {
 }
 
 // shed loses some kinds of what lies aside, and of what lies below. A switched shunt can be lost wherever it is,
-// and a cable wherever it is not the relay's own way from the source.
+// and a cable wherever it is not the relay's own line, or its way from the source.
 func (t *topology) shed(section int, ofAside, ofBelow kinds) (lost loss) {
 	of := [...]kinds{aside: ofAside, beyond: ofBelow}
 	way := map[int]bool{}
 	if section != grid.None {
-		for bus := t.wiring.Feed(t.wiring.Beyond(t.relay(section).Line)).Parent; bus != grid.None; bus = t.wiring.Feed(bus).Parent {
+		for bus := t.wiring.Beyond(t.relay(section).Line); bus != grid.None; bus = t.wiring.Feed(bus).Parent {
 			way[t.wiring.Feed(bus).Line] = true
 		}
 	}
@@ -133,8 +133,8 @@ func (t *topology) shed(section int, ofAside, ofBelow kinds) (lost loss) {
 			continue
 		}
 		at := aside
-		if far := t.farEnd(index); section != grid.None && t.below(t.tree.OfBus(far), section) {
-			at = t.sideBelow(far, section)
+		if section != grid.None && t.below(t.tree.OfBus(t.farEnd(index)), section) {
+			at = beyond
 		}
 		if of[at].capacitive {
 			lost.cables = append(lost.cables, index)
@@ -160,8 +160,9 @@ func (t *topology) shed(section int, ofAside, ofBelow kinds) (lost loss) {
 
 // retunings lists the losses that bound what a relay sees on a tuned busbar: the extremes on each side of it, and steps between them.
 //
-// Where cables, capacitors or reactors change a busbar's ground faults by over 2%, any share of those beside a relay may be off.
-// That includes resonance with a neutral reactor, whether or not some set of open devices gives it exactly.
+// Where cables, capacitors or reactors change a busbar's ground faults by over 2%, any share of those beside a relay may be off, and all
+// the cables beyond it, with or without a switch. That includes resonance with a neutral reactor, whether or not some set of open
+// devices gives it exactly.
 //
 //reference:planning The states
 func (t *topology) retunings(section int) []loss {

@@ -189,7 +189,7 @@ func isJumper(g *grid.Grid, line *grid.Line) bool {
 func (a *audit) sources() {
 	a.Sources = len(a.Part.Sources) + len(a.Part.Sites)
 	if len(a.Part.Sites) > 0 {
-		a.omit("once sites have tripped in mid-fault: the grading of fuses, a second such step, and a step down to just where a primary drops out")
+		a.omit("once sites have tripped in mid-fault: the grading of fuses, and a second such step")
 	}
 	for i, index := range a.Part.Sites {
 		site := &a.g.Sites[index]

@@ -98,8 +98,8 @@ func (t *Topology) clearing(u study.Unit, s *protection.Settings, post *bounds.P
 // missedShare estimates that from the weakest faults. Their currents are bounds, which few real faults come near, so a
 // small shortfall counts for nothing, and the next for little.
 func missedShare(phase, ground *protection.Element, weakest []study.Weak, limitS float64) (share float64) {
-	// Real faults give this much more than their bound. With 1.35, the true grid shows misses.
-	const realShare = 1.2
+	// Real faults give this much more than their bound. With 1.2, the true grid shows misses.
+	const realShare = 1.15
 	var fromA, worst [2]float64
 	for kind, e := range [...]*protection.Element{phase, ground} {
 		fromA[kind] = grading.Threshold(new(e.Slowest()), limitS+grading.ToleranceS, 1)

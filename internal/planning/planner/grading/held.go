@@ -9,12 +9,19 @@ import (
 
 // A backstop or a stage that has started runs on until its current falls below the dropout ratio. So after a small step
 // down, a backup's can be held at a current that would not have started it. The primary's curve is slower there.
-// Its own backstop and stages are taken to be held too. That leaves out a window as wide as 3% of the excess, which
-// the proof names: closing it raises every pickup in a chain, and costs sound grids their plans (journal/mid-fault.md).
+// Its own backstop and stages are held too, but the excess does not step down with them.
 
 // mayHold says whether a step down can hold a backup's clock that starts at some current.
 func (n *Need) mayHold(startA float64) bool {
 	return n.MidFault.Down != Swing{} && n.Earlier == nil && startA <= n.UpToA
+}
+
+// heldExcessA is how far above a primary's clock a backup's must start, if it is to drop out no later.
+func (n *Need) heldExcessA() float64 {
+	if n.MidFault.Ample {
+		return n.ExcessA
+	}
+	return n.ExcessA / protection.DropoutRatio
 }
 
 // HeldSeconds is the least delay of a backstop or a stage that starts at some current, for when it is held.
@@ -23,7 +30,7 @@ func (n *Need) HeldSeconds(startA float64) float64 {
 		return 0
 	}
 	heldA := protection.DropoutRatio * startA
-	return min(n.Primary.CurveTime((heldA-n.ExcessA)/n.Ratio), clockS(n.Primary, (startA-n.ExcessA)/n.Ratio)) + n.MarginS
+	return min(n.Primary.CurveTime((heldA-n.ExcessA)/n.Ratio), clockS(n.Primary, (startA-n.heldExcessA())/n.Ratio)) + n.MarginS
 }
 
 // HeldFrom inverts HeldSeconds.
@@ -36,7 +43,7 @@ func (n *Need) HeldFrom(seconds float64) float64 {
 	amps := (n.Primary.CurveFrom(seconds)*n.Ratio + n.ExcessA) / protection.DropoutRatio
 	for clock := range clocks(n.Primary) {
 		if clock.DelayS <= seconds {
-			amps = min(amps, clock.PickupA*n.Ratio+n.ExcessA)
+			amps = min(amps, clock.PickupA*n.Ratio+n.heldExcessA())
 		}
 	}
 	return min(n.UpToA+1, amps*rounding)

@@ -30,9 +30,7 @@ func (s Step) Includes(other Step) bool { return s.Wider(other) == s }
 
 // MidFault is what a need asks while its currents step.
 //
-// Once sites have tripped in mid-fault, three things are left out: the grading of fuses, a second such step, and a step down to just
-// where a primary drops out. In the last case its backup could stay picked up, over a range of current that is at most 3% of the
-// load between them.
+// Once sites have tripped in mid-fault, two things are left out: the grading of fuses, and a second such step.
 //
 //reference:planning What is left out
 type MidFault struct {
@@ -41,11 +39,13 @@ type MidFault struct {
 	LeadS float64
 	// Leaves lets one of the two currents be above the need's UpToA, where another need takes over.
 	Leaves bool
+	// Ample says that the excess has been widened by more than the dropout ratio asks. No proof sets it.
+	Ample bool
 }
 
 // Includes says whether it asks at least what another does.
 func (m MidFault) Includes(other MidFault) bool {
-	return other.Step == Step{} || m.Step.Includes(other.Step) && m.LeadS >= other.LeadS && (m.Leaves || !other.Leaves)
+	return other.Step == Step{} || m.Step.Includes(other.Step) && m.LeadS >= other.LeadS && (m.Leaves || !other.Leaves) && (other.Ample || !m.Ample)
 }
 
 // Slip is a step that leaves a backup too little time.

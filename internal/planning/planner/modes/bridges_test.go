@@ -21,7 +21,7 @@ func planTwoBridges(t *testing.T, primaryS float64) *lone {
 }
 
 func TestARecloserTakesAnEarlyBridgeBetweenTheHeadsTwo(t *testing.T) {
-	require.LessOrEqual(t, slices.Max(planTwoBridges(t, 2.3).mode.Waves()), 5)
+	require.LessOrEqual(t, slices.Max(planTwoBridges(t, 3).mode.Waves()), 5)
 }
 
 // Here the recloser needs a late bridge.

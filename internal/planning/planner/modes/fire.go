@@ -55,6 +55,18 @@ func (w *world) hasLineFuses() bool {
 	return slices.ContainsFunc(w.Posts, func(post *bounds.Post) bool { return post.Parent != nil && w.melts(post) && !w.melts(post.Parent) })
 }
 
+// feedsFuses says whether any fuse lies beyond one of a feeder's relays, as another feeder's may across a tie.
+func (w *world) feedsFuses(feeder int) bool {
+	return slices.ContainsFunc(w.Posts, func(post *bounds.Post) bool {
+		for by := post.Parent; by != nil && w.melts(post); by = by.Parent {
+			if !w.melts(by) && w.relay(by).Feeder == feeder {
+				return true
+			}
+		}
+		return false
+	})
+}
+
 // reclosing counts the devices that reclose at the ends of some paths.
 func (w *world) reclosing(p paths) int {
 	ends := p.last()
@@ -63,7 +75,11 @@ func (w *world) reclosing(p paths) int {
 
 func (c *change) givenUpForFire() (what []string) {
 	if c.base != nil {
-		return c.base.givenUpForFire()
+		what = c.base.givenUpForFire()
+		if !slices.Contains(what, plan.LineFuses) && c.ending != nil && c.ending.feedsFuses(c.base.feeder) {
+			what = slices.Insert(what, 0, plan.LineFuses)
+		}
+		return what
 	}
 	w := c.ordered
 	if w.haste == headlong && w.hasLineFuses() {

@@ -68,7 +68,7 @@ func (s *Study) Needs(backup Unit, link *Link, shots []*protection.Element, anch
 		n.WaitS = primary.WaitS
 	}
 	if !Melts(primary) && !Melts(relay) {
-		n.MidFault = grading.MidFault{Step: link.Step, LeadS: blindS, Leaves: link.Turned}
+		n.MidFault = grading.MidFault{Step: link.Step, LeadS: blindS, Leaves: link.Turned, Ample: link.Ample}
 	}
 	var needs []grading.Need
 	slowest := make([]*protection.Element, len(shots))
