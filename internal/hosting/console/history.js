@@ -53,7 +53,12 @@ function periodRow(p) {
 /** @param {Record<string, string>} query */
 async function periodTable(query) {
   /** @type {{feeders: {periods: Period[], unread?: string[]}[], to: string}} */
-  const { feeders: [{ periods, unread }], to } = await request(['history'], query, 'GET', undefined, historyPatienceMs);
+  const { feeders: named, to } = await request(['history'], query, 'GET', undefined, historyPatienceMs);
+  return named.map((feeder, i) => [i > 0 && html('p', {}, 'A feeder of this name that has been removed:'), feederPeriods(feeder, to)]);
+}
+
+/** @type {(feeder: {periods: Period[], unread?: string[]}, to: string) => Child} */
+function feederPeriods({ periods, unread }, to) {
   return [html('p', { class: 'note' }, `Until ${clock(to)}, newest first.`,
     periods.length > mostPeriods && ` These are the last ${mostPeriods} of ${number(periods.length)} periods. The CSV has them all.`,
     unread && ` The records of ${unread.join(' and ')} could not be read.`),

@@ -19,6 +19,7 @@ function comingTime(what, text) {
   if (unit) return new Date(Date.now() + Number(count) * 1000 * 60 ** 'smh'.indexOf(unit)).toISOString();
   try {
     return writtenTime(text, '06:00, 2030-05-01 06:00 or +90m', [new Date().toLocaleDateString('sv')], ([at], dated) => {
+      if (!dated && /[Z+-]/.test(text)) throw new Error('it may be another day in that zone, so give the date too');
       if (!dated && at.getTime() < Date.now()) throw new Error('that time has passed today, so give its date too');
       return at;
     }).toISOString();
@@ -82,14 +83,10 @@ const standingFacts = (id, terms, names) => async answer => {
 };
 
 /**
- * An order whose time is up may share its id with a later one, and is cancelled by itself.
- * @param {ZoneOrder} terms
- * @returns {Record<string, string>}
+ * Other orders may have had its id, or get it while a dialog is open. Only the one that was shown is meant.
+ * @type {(terms: ZoneOrder, names: string[]) => Promise<ZoneOrder[]>}
  */
-const editionOf = terms => terms.until && Date.parse(terms.until) <= Date.now() ? { given_at: terms.given_at } : {};
-
-/** @type {(terms: ZoneOrder, names: string[]) => Promise<ZoneOrder[]>} */
-const partsToCancel = async (terms, names) => (await partsOf(terms.id, names)).filter(p => editionOf(p).given_at === editionOf(terms).given_at);
+const partsToCancel = async (terms, names) => (await partsOf(terms.id, names)).filter(p => p.given_at === terms.given_at);
 
 /** @type {(terms: ZoneOrder, names: string[]) => Facts} */
 const cancellingFacts = (terms, names) => async answer => {
@@ -156,7 +153,7 @@ const cancelButton = standing => orderButton('Cancel…', `Cancel the order ${st
   const form = await confirmOrder(what, [html('p', {}, `It orders ${mode} ${windowText(standing)}.${reason && ` Its reason: ${reason}`}`),
     html('p', {}, `It ends on its whole list, held feeders too. Each goes back to normal, unless another order keeps it. ${names.length > 0 ? `The list has ${feeders(names.length)}: ${names.join(', ')}` : ''}`)],
   anothers('order', owner), 'End the order');
-  if (form) order(what, modeOrdered, cancellingFacts(standing, [standing.zone, ...names]), ['orders', id], { ...signed(form), ...editionOf(standing), wait: orderWait, anyones: String(form.has('warned')) }, 'DELETE');
+  if (form) order(what, modeOrdered, cancellingFacts(standing, [standing.zone, ...names]), ['orders', id], { ...signed(form), given_at: standing.given_at, wait: orderWait, anyones: String(form.has('warned')) }, 'DELETE');
 });
 
 /**

@@ -1,0 +1,43 @@
+package api_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/epochrelay/epochrelay/internal/planning/page/pagetest"
+)
+
+func TestTheConsoleCancelsOnlyTheOrderThatItsDialogShowed(t *testing.T) {
+	onFourFeeders(t, func(t *testing.T, c *cluster, tab *pagetest.Tab) {
+		const fire = "/v1/orders/fire?by=Ada&wait=20s"
+		c.must("PUT", fire, `{"mode":"fast-trip","zones":["F2"]}`)
+		press(tab, "Standing orders")
+		press(tab, "Cancel the order fire")
+		tab.Await(says("dialog", "1 feeder: F2"))
+		c.must("DELETE", fire, "")
+		time.Sleep(2 * time.Second)
+		c.must("PUT", fire, `{"mode":"fast-trip","zones":["F3"]}`)
+		sign(tab, "Ada", "")
+		tab.Await(`document.querySelector('.outcome:not(.waiting)')`)
+		orders := c.standingOrders()
+		require.Len(t, orders, 1)
+		require.Equal(t, []string{"F3"}, orders[0].Zones)
+	})
+}
+
+func TestTheConsoleGuessesNoDateAndDropsNoFeedersPast(t *testing.T) {
+	inConsole(t, running, func(t *testing.T, _ *cluster, tab *pagetest.Tab) {
+		for _, typed := range []string{"23:59Z", "23:59-12:00"} {
+			require.Contains(t, tab.Eval(`try { comingTime('the start', '`+typed+`') } catch (e) { e.message }`), "another day in that zone")
+		}
+		tab.Eval(`{
+			const real = fetch, had = ordered => ({periods: [{from: '2026-05-01T00:00:00Z', to: '2026-05-01T01:00:00Z', ordered, achieved: ordered}]});
+			window.fetch = (url, more) => url.startsWith('v1/history') ? Response.json({to: '2026-05-02T00:00:00Z', feeders: [had('normal'), had('fast-trip')]}) : real(url, more);
+			periodTable({}).then(shown => window.pasts = html('div', {}, shown).textContent), null;
+		}`)
+		tab.Await(`window.pasts`)
+		require.Regexp(t, "normal.*has been removed.*fast-trip", tab.Eval(`window.pasts`))
+	})
+}
