@@ -208,6 +208,7 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 | [The audit took a repeated status for a new save](bug-audit-takes-a-repeat-for-a-save.md) |  |
 | [A transfer was proven that left a bank's delta terminal ungrounded](bug-backfed-delta-terminal.md) |  |
 | [A backup restarted the old plan on loaded relays](bug-backup-lifts-the-fence.md) | `TestABackupGivesAWithdrawnTransferNoOldPlanBack`, `TestABackupLiftsNoFenceOfSwitchgear`, `TestABackupThatIsPutBackInMidRolloutLiftsNoFence` |
+| [A backup could stay picked up after its primary had dropped out](bug-backup-outlasts-a-dropout.md) | `TestABackupDropsOutWithItsPrimaryAfterAStepDown`, `TestAPlanMadeAfterAnotherCanAlwaysBeReachedFromIt`, `TestARecloserTakesAnEarlyBridgeBetweenTheHeadsTwo`, `TestNoRelayLeavesItsGroupDuringARotation` |
 | [A backup succeeded, and lost holds or could not be restored](bug-backup-that-lost-holds.md) | `TestABackupCountsNoFolderThatAnAgentHasLeft`, `TestNoFlawOfTheSiteCostsARestoreItsLog` |
 | [A backup could still succeed, and not restore](bug-backup-untried.md) | `TestABackupThatCannotBeRestoredReplacesNoEarlierOne`, `TestASiteWithAReadOnlyFileIsRestored` |
 | [`begin` depended on the API's clock](bug-begin-and-clocks.md) | `TestALogThatWasBegunTooLowWithoutTheFieldIsBegunAgain`, `TestATransferOnAnOldPlanGivesNoLeaveToClose`, `TestAZoneBeginsAboveEveryNumberThatANodeKnowsWhateverTheClock`, `TestAZoneThatWasOnceBegunOnAFastClockCanBeBegunAgain`, `TestNoClockUsesUpTheNumbers`, `TestOldDisksAreSeenAfterABlackout` |
@@ -237,6 +238,7 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 | [Commands threw away what was stored](bug-commands-throw-away.md) | `TestACopyOfTheKeysRestoresADeployment`, `TestARefusedAmendmentLeavesItsOutputAlone`, `TestAReloadThatFailsIsNoSuccess`, `TestARevokedTokenEndsThoughTheReloadIsRefused`, `TestAnAmendmentSwapsNoDevices`, `TestOlderKeysAreRefusedBeforeAnythingStopsAndCanBeRevokedAfter`, `TestTheDaysOfTheRecordOutlastEveryCommand`, `TestTheKeyOfANodeThatDeployDropsDoesNotComeBack`, `TestTheTokensFollowTheAPIToAnotherFolder` |
 | [Commissioning passed what it had not seen](bug-commissioning-passes-too-much.md) | `TestAChangeOfGroupMustRestartTheTimer`, `TestAConverterWhoseStoreExpiresGetsNoPass`, `TestALinkThatDropsDoesNotPassForAPowerCut`, `TestAModesGroupThatFallsBackGetsNoPass`, `TestAPortThatComesUpLateHidesNoWrongGroup`, `TestARelayThatIsDeafAtFirstAndTakesOnlyFunction16IsMoved`, `TestASpellOfDoubtDoesNotPassForAPowerCut`, `TestCommissioningLeavesARelayOnTheModesGroupThatItFound`, `TestNoTestTakesTheGroupThatAKilledOneLeftForTheRelaysMode` |
 | [A concentrator's old values invented a person](bug-concentrator-invents-a-person.md) | `TestAConcentratorsOldValuesInventNoPerson`, `TestAFailedClosingStrandsNoSectionBehindAConcentrator`, `TestAPassVouchesForTheAgeOfFlaggedReadings`, `TestARestorationFinishesBehindAConcentrator`, `TestAStoredReadingNeverDeniesAMove`, `TestAnUnshownMoveIsRepeatedLateOnlyIfTheLeaderStillAsks` |
+| [The console cancelled an order that it had not shown](bug-console-cancels-an-unseen-order.md) |  |
 | [The console dropped a hold's warning that a switch may close](bug-console-drops-may-still-close.md) | `TestTheConsoleKeepsSayingThatASwitchMayCloseOnAHold` |
 | [The console misled in small ways](bug-console-misleads.md) | `TestATrainingClusterSaysWhyItTakesNoOrderForASwitch` |
 | [The console took switchgear for a switch that is worked by hand](bug-console-takes-switchgear-for-manual.md) | `TestTheConsoleDoesNotTakeASilentGatewayForNoSwitchgear` |
@@ -305,6 +307,7 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 | [An import's blind time outranked a type that was given later](bug-import-outranks-a-later-type.md) |  |
 | [Imports that assumed in silence](bug-imports-assume-in-silence.md) | `TestAGeneratorCountsAsEachSolutionHadIt`, `TestANumberThatACommaMayCutIsRefusedOrNamed`, `TestAShapesFileIsReadWholeHoweverItsTextIsSaved`, `TestASiteFeedsAFaultAsInItsStrongestSolution`, `TestATimeSeriesCountsInEveryFormThatPandapowerWrites`, `TestATimeSeriesThatIsNotWhollyFollowedIsNamed`, `TestAnEmptyValueThatLeavesADefaultIsNamed`, `TestNoFlagOfImportIsIgnoredInSilence`, `TestProfilesAndLoadCasesThatAreNotFollowedAreNamed`, `TestTheLeastLoadOfAModelLowersMinLoad`, `TestWhatAnImportAssumedGoesWithEveryProof` |
 | [An import dropped what the model states](bug-imports-drop-what-is-stated.md) | `TestAFlagForMissingDataReplacesNothingThatIsStated`, `TestALimitOfADispatchIsNotScaled`, `TestALoadCountsAtTheMostThatAnySolutionHad`, `TestAShapesFileIsFoundInTheScriptsFolderOfThatMoment`, `TestAnotherStrengthCoversAStatedRatioAndANeutralReactor`, `TestAnotherStrengthLeavesAnExternalGridsEarthing` |
+| [A backup tripped first on a fault of three phases to ground](bug-induced-residual.md) | `TestNoInducedResidualTripsABackupFirst` |
 | [Loads behind a delta hid the residual inrush before it](bug-inrush-behind-a-delta.md) |  |
 | [Three ways in which an inverter's limit was misjudged](bug-inverter-gaps.md) | `TestAHeldLimitIsAllowedForAfterARestart`, `TestALimitWhoseCountdownReadsZeroIsNotTakenForTheOwners`, `TestASilentInverterIsMissedInTimeWhateverItsTimeout`, `TestASiteRecantsAsSoonAsItsInverterIsCalledSilent` |
 | [A converter's retry passed for an inverter's refusal](bug-inverter-retry-passes-for-a-refusal.md) | `TestEveryBehaviourMeetsEveryKindOfDevice` |
@@ -390,6 +393,7 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 | [An order from before the end of a lockout closed the switch](bug-order-outlasts-lockout.md) | `TestARepeatGivesNoLeaveToCloseOntoALockout`, `TestARequestThatLandsAfterALockoutIsNoOrder`, `TestARequestThatLapsesBarsAsALockoutDoes`, `TestARequestThatMayHaveChangedInALockoutIsNoOrder`, `TestASectionThatOpensUnseenVoidsItsOrderThoughItsDiskIsLost`, `TestAnOpeningThatWasRefusedIsNotTakenForTheGatewaysOwn`, `TestAnOrderLapsesWhileItsNodeWaitsForTheLog`, `TestAnOrderThatMayHaveWaitedForTheAPIThroughALockoutIsDropped`, `TestAnOrderThatWaitedForItsGatewayThroughALockoutIsDropped`, `TestSwitchesInAnyOrder` |
 | [An order "until 9999" stopped a feeder's record](bug-order-until-9999.md) | `TestAnOrderForEverIsShownAndRecorded`, `TestEveryTimeThatALogMayHoldCanBeRecorded` |
 | [A relay moved out of turn after people had set another mode's groups](bug-out-of-turn-after-people.md) | `TestRelaysThatANewChoiceStrandsGoBackBeforeAnyGoesStraight` |
+| [A relay was blind with its own cables off](bug-own-cables-are-off.md) | `TestAFeederIsProvenForTheLossOfItsNeighboursCables`, `TestARelaySeesGroundFaultsWithItsOwnCablesOff` |
 | [A restarted API's pages of holds ended leases](bug-pages-fill-the-link.md) | `TestADistantFollowerDoesNotSlowAReaderOfTheHolds`, `TestAReaderFetchesTheHoldsOnTheThinnestLinksAndDisturbsNobody` |
 | [The study and the report mixed one mode with another](bug-pages-mix-modes.md) | `TestAViolationOfAModesOrderNamesARelayThatLagged`, `TestEverySettingAndCurveOfTheStudyIsThePlans`, `TestOnlyARelayThatWasBypassedIsDrawnSo`, `TestTheStudySaysWhereFastTripFallsShort` |
 | [A removed pass came back with old disks](bug-pass-comes-back.md) | `TestALogThatLacksAnOrderIsSeenAndOneThatHasThemAllIsNot`, `TestALogThatWasPutBackToBeforeAPassWasRemovedIsSeen`, `TestAnAPIThatWasOutOfReachRemovesAPassThatCameBack` |
@@ -486,6 +490,7 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 | [Switchgear that refused to close raised no alarm](bug-stranded-without-an-alarm.md) | `TestASwitchThatIsBarredWithItsLoadCutOffIsStranded`, `TestASwitchWhoseGatewayDiesAsItOpensIsStranded`, `TestSwitchgearThatRefusesToCloseRaisesAnAlarm` |
 | [A stranger's disk replaced a zone's log](bug-strangers-disk.md) | `TestADeploymentKeepsItsIdentityAndSharesItWithNoOther`, `TestADeploymentThatIsInstalledOnAnothersDisksBeginsHeld`, `TestALogWithNoLabelCountsUntilLabelledOnesShowItAStrangers`, `TestASpareMachinesDiskFromARehearsalIsSetAside` |
 | [`--source-mva` dropped a lone `s_sc_min_mva`](bug-supplied-strength-drops-the-outage.md) | `TestASuppliedStrengthKeepsAWeakerOutageCase` |
+| [A tie in fast trip beat fuses, and did not say so](bug-supplier-beats-fuses-unsaid.md) | `TestASupplierInFastTripSaysThatItBeatsFusesAcrossItsTie` |
 | [Six sweeps, and what each failing seed was](bug-sweep-cases-that-stay.md) | `TestACopyOfAnUnreadDatagramIsKeptBack`, `TestRelaysMoveInTimeForAnIslandAmidFaults` |
 | [A switch closed on an order that was refused, withdrawn or overtaken](bug-switch-closes-without-an-order.md) | `TestALockoutKeepsTheFeedersOtherSwitchesFromClosing`, `TestARefusalOutlastsRestarts`, `TestASwitchThatWasOpenedByAnotherClosesNeitherWayUntilANewOrder`, `TestAfterALockoutAnOperatorsOrderClosesEitherWay`, `TestAnOrderThatIsWaitingDoesNotOutlastALockoutAndARestart`, `TestNoMoveRestsOnAReadingFromBeforeAPause`, `TestNothingClosesAsALockoutEnds` |
 | [A switch was known by its place in a list](bug-switch-known-by-place.md) | `TestATransferIsWithdrawnBeforeItsFeedersGetTheirFirstMode`, `TestATransferKeepsItsNumberAndItsName` |

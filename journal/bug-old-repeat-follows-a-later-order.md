@@ -16,7 +16,7 @@ Each API keeps the times at which it saw each zone take orders. A repeat carries
 
 The date is the client's `Epochrelay-Given`, or else the key's first arrival at that API. Where an API cannot tell which came first, a hold or a mode for fire goes through, and anything else must be given anew.
 
-A later test found that the release of one hold then refused the repeat of the same person's next. A release with an id is now about that id alone.
+A later test found that the release of one hold then refused the repeat of the same person's next. A release with an id is now about that id alone. Another found the first bug at sites and switches, and in standing orders and their cancellings. Each now goes by the first try too.
 
 ## The cost
 

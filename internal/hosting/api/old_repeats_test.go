@@ -106,6 +106,16 @@ func TestTheRepeatOfAWordThatNoLogHadFollowsNoLaterOne(t *testing.T) {
 	})
 }
 
+func TestARepeatThatASiteNeverHadReplacesNoLaterStatus(t *testing.T) {
+	withTwoAPIs(t, func(t *testing.T, c *twoAPIs) {
+		low, alike := c.givenNow("PUT", c.site+"/status", output(0.2)), c.givenNow("PUT", c.site+"/status", output(0.9))
+		time.Sleep(3 * time.Second)
+		c.must("PUT", c.site+"/status", output(0.9))
+		require.Equal(t, []control.Code{control.Superseded, control.Superseded, ""}, []control.Code{low(0), low(1), alike(1)})
+		require.InDelta(t, 0.9, c.output(), 0)
+	})
+}
+
 func TestARepeatFromBeforeALostLogLiftsNoHold(t *testing.T) {
 	withTwoAPIs(t, func(t *testing.T, c *twoAPIs) {
 		hold := c.zone + "/hold" + longWait + "&by=Ada"

@@ -70,6 +70,19 @@ func TestAnOrderWithAShortWaitLeavesItsWarningToo(t *testing.T) {
 	})
 }
 
+func TestAWarningOutlastsTheEpochsOfAZoneThatIsCutOff(t *testing.T) {
+	withTwoAPIs(t, func(t *testing.T, c *twoAPIs) {
+		c.must("PUT", redFlag, between(0, 20*time.Second))
+		defer c.watchReclosing()()
+		c.without(operator)
+		c.sever(c.network, node.Operator(1), c.agents()...)
+		require.Equal(t, control.NotCertified, c.call("PUT", dailyOrder, fastTrip).code)
+		time.Sleep(5 * time.Second)
+		c.without(c.agents()...)()
+		time.Sleep(20 * time.Second)
+	})
+}
+
 func TestAWarningIsSpentOnceItsOrderHasBeenPassedOn(t *testing.T) {
 	onFireDay(t, func(t *testing.T, c *cluster) {
 		mend := c.without(c.agents()...)

@@ -64,11 +64,19 @@ func (d *Client) originOf(ctx context.Context) Origin {
 	return Origin{Caller: itself(d.node.Now), Born: d.node.Now()}
 }
 
+// asFirstGiven counts a repeat as born with its first try, though its client has not dated it.
+func (o Origin) asFirstGiven() Origin {
+	if o.First != nil {
+		o.Born = *o.First
+	}
+	return o
+}
+
 // renew lets an order follow another API's, which was taken by an instant, or says why it may not. Its client must have waited upto another.
 func (o Origin) renew(name string, rivalBy, upto node.Time) error {
 	switch {
 	case rivalBy > o.Born+crossing:
-		return Refuse(Superseded, "%s may have had a later order through another API, and has turned this one down; repeat it if it is still meant", name)
+		return Refuse(Superseded, "%s may have had a later order through another API, and has turned this one down; give it anew if it is still meant", name)
 	case !o.Renew(upto):
 		return Refuse(Late, "%s may have had an order through another API since the ticket, and has turned this one down; repeat it with this answer's ticket", name)
 	}
@@ -122,14 +130,15 @@ type attempt struct {
 	wanted  node.Time
 	key     uint64
 	undated bool
+	first   *node.Time
 }
 
 // untilInTurn tries an order for a site, with all of its checks, until no other API's has come between.
 func (d *Client) untilInTurn(ctx context.Context, site int, try func(context.Context) (Standing, error)) (Standing, error) {
-	origin := d.originOf(ctx)
+	origin := d.originOf(ctx).asFirstGiven()
 	for tries := 0; ; tries++ {
 		began := d.node.Now()
-		s, err := try(context.WithValue(ctx, attemptKey{}, attempt{origin.Waited(), origin.Key, origin.Undated}))
+		s, err := try(context.WithValue(ctx, attemptKey{}, attempt{origin.Waited(), origin.Key, origin.Undated, origin.First}))
 		rival, overtaken := errors.AsType[overtakenError](err)
 		if !overtaken {
 			return s, err
@@ -151,5 +160,8 @@ func dateRequest(ctx context.Context, tell *wire.Tell) {
 	tell.Wanted = a.wanted
 	if tell.Status != nil && !tell.Opened {
 		tell.Key, tell.Undated = a.key, a.undated
+		if a.first != nil {
+			tell.Stale = max(0, a.wanted-*a.first-crossing)
+		}
 	}
 }

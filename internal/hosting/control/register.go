@@ -151,8 +151,8 @@ func (d *Client) inTurn(ctx context.Context, id string, cancelled bool) error {
 	}
 	d.mu.Unlock()
 	origin := d.originOf(ctx)
-	if origin.First != nil && !cancelled {
-		origin.Born = *origin.First
+	if !cancelled {
+		origin = origin.asFirstGiven()
 	}
 	// A new ticket does not make a cancelling newer: it may have acted already, in zones that this API does not hear.
 	predates := !cancelled && rival > origin.Born+crossing

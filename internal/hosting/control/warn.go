@@ -24,6 +24,7 @@ const (
 type warning struct {
 	// of is the protection that it has been owed since a time.
 	of            []news
+	said          int64
 	since, sentAt node.Time
 	// unwarned are the nodes that have yet to answer.
 	unwarned []node.ID
@@ -40,7 +41,7 @@ func (d *Client) warn(now node.Time, z *zone) {
 	if now-w.since < eagerWarnings || now-w.sentAt >= slowWarnings {
 		w.sentAt = now
 		for _, id := range w.unwarned {
-			d.operator.Send(now, id, &wire.Missed{Warned: true})
+			d.operator.Send(now, id, &wire.Missed{Warned: true, Said: w.said})
 		}
 	}
 }
@@ -48,13 +49,14 @@ func (d *Client) warn(now node.Time, z *zone) {
 // currentWarning begins afresh whenever an unheard zone is owed something else.
 func (z *zone) currentWarning(now node.Time) *warning {
 	var owed []news
+	var said int64
 	if z.state(time.Now(), 0) != Live || z.givenUp.After(z.heard) {
 		for _, order := range z.owedProtection() {
-			owed = append(owed, newsOf(operator.Known{Note: order})...)
+			owed, said = append(owed, newsOf(operator.Known{Note: order})...), max(said, order.Said)
 		}
 	}
 	if !slices.Equal(owed, z.warning.of) {
-		z.warning = warning{of: owed, since: now}
+		z.warning = warning{of: owed, said: said, since: now}
 		for r := range z.plan.Relays {
 			if len(owed) > 0 && !z.plan.Relays[r].IsFuse() {
 				z.warning.unwarned = append(z.warning.unwarned, node.Relay(z.plan.Index, r))

@@ -3,6 +3,7 @@ package site
 import (
 	"slices"
 
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/link"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/protocol/wire"
@@ -40,6 +41,8 @@ type requests struct {
 	keys  []uint64
 	// firstAt is when that request first came, if it is a repeat that its key shows.
 	firstAt node.Time
+	// status is what it said.
+	status plan.Status
 	// predates says that it is for switchgear, and that an earlier life may have taken another operator's since it was wanted.
 	predates bool
 }
@@ -79,7 +82,11 @@ func (q *requests) admit(m *link.Message, tell *wire.Tell, several bool) bool {
 	case rival != 0 && wantedAfter(m, tell) < rival:
 		own.overtaken = rival
 		return false
+	case tell.Stale > 0 && q.firstAt > max(0, wantedAfter(m, tell)-tell.Stale) && *tell.Status != q.status:
+		own.overtaken = q.firstAt
+		return false
 	default:
+		q.status = *tell.Status
 		q.keys, q.firstAt = append(q.keys[max(0, len(q.keys)-keptKeys+1):], tell.Key), m.Arrived
 	}
 	q.taken, own.tookAt = r, m.Arrived

@@ -7,6 +7,8 @@ import "github.com/epochrelay/epochrelay/internal/protocol/codec"
 type Missed struct {
 	// Warned is set by an API, and by a node that has had a warning since it started.
 	Warned bool
+	// Said is that of the newest order that a warning was about.
+	Said int64
 	// Since is the first epoch that the node took up after its start and its last warning, if it has any.
 	Since Point
 	// Led is the same after the last time that no leader spoke to it for long.
@@ -19,6 +21,7 @@ func (m *Missed) Fields(c *codec.Codec) {
 	codec.Flags(c, &m.Warned)
 	m.Since.Fields(c)
 	m.Led.Fields(c)
+	codec.Whole(c, &m.Said)
 }
 
 // Point is a place in a zone's history. With no Epoch it is the start of its term, and with no Term it is unknown.

@@ -1,6 +1,7 @@
 package zone
 
 import (
+	"slices"
 	"time"
 
 	"github.com/epochrelay/epochrelay/internal/protocol/codec"
@@ -54,6 +55,9 @@ func inquiryAfter(gap node.Time) inquiry {
 // hear takes in a node's answer.
 func (d *desk) hear(m *link.Message, body codec.Value) {
 	if word, ok := body.(*wire.Missed); ok && m.SentAfter >= d.inquiry.begins {
+		if !slices.ContainsFunc(d.book, func(n wire.Note) bool { return n.Said >= word.Said }) {
+			word.Since = wire.Point{} // no epoch since has brought that order
+		}
 		d.inquiry.answers[m.From] = *word
 	}
 }
