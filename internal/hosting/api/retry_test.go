@@ -10,6 +10,16 @@ import (
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
 )
 
+func TestAChangeThatAnUnvouchedRelayRefusesCanBeCalledOff(t *testing.T) {
+	inBubble(t, func(t *testing.T, w host.World) {
+		feeder, id, _ := headOn(t, w, gateway.DNP3, func(d *gateway.Device) { d.Direct, d.WasLeased = false, "" })
+		feeder.turn(id, "writes refused")
+		feeder.call("PUT", feeder.zone+"/mode?wait=2s", fastTrip)
+		feeder.call("PUT", feeder.zone+"/mode?wait=30s", normal)
+		feeder.must("PUT", feeder.zone+"/mode?wait=30s", normal)
+	})
+}
+
 func TestARefusedSelectionIsMadeAgainOnlyWhileItIsWanted(t *testing.T) {
 	for name, c := range map[string]struct{ from, refused, last string }{
 		"a mode that is called off": {normal, fastTrip, normal},

@@ -66,6 +66,15 @@ func (l *Leader) NextPage(r Read) *wire.Page {
 	return page
 }
 
+// DatePasses adds to a described view when other operators than its reader gave each pass.
+func (l *Leader) DatePasses(r Read, view *wire.View) {
+	for i := range view.Relays {
+		if relay := &view.Relays[i]; relay.Pass != 0 && view.Rivals.Passed != 0 {
+			relay.RivalPassed = l.log.saved.Precedents.LastRival(r.By, ledger.TopicOf(&wire.Ask{Passes: []wire.Pass{{Relay: i}}}))
+		}
+	}
+}
+
 // Recount puts into a view what is for one reader: the outcome of its last order, and the notes and moves that it lacks.
 func (l *Leader) Recount(r Read, view *wire.View) {
 	order := ledger.LastOrder(l.log.saved.Orders, r.Boot)

@@ -6,13 +6,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/epochrelay/epochrelay/internal/files/bugtest"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/wire"
 )
 
 func TestAPassThatComesBackIsSeenThoughAnotherAPIHasLoggedOne(t *testing.T) {
-	bugtest.Open(t, "seen with another's pass in epoch 6")
 	for _, epoch := range []uint64{0, 6} {
 		z := newZone(&plan.Zone{Agents: 3}, newLog(1), time.Now())
 		z.checkLog(&wire.View{Ordered: 5, Relays: []wire.RelayView{{HadPass: true}, {}}}, &wire.View{
