@@ -230,7 +230,9 @@ func TestEachRequestOfASwitchIsTimedFromItsOwnStart(t *testing.T) {
 }
 
 // A sample is excused from the 500 ms by a pickup in the relay, or in one that the proven order puts before it. It is also
-// excused by a fault while a switch that goes before it waits, since the test bed moves none then. Nothing else excuses it.
+// excused by a fault while a switch that goes before it waits, since the test bed moves none then, and by an open tie
+// that blocks a withdrawn island. So is a move that a switch's declined or unfinished request has changed, or that a failed node or
+// device has held up.
 //
 //reference:report P4
 func TestOnlyAPickupAheadInTheOrderExcusesALateChangeOfMode(t *testing.T) {

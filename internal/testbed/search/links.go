@@ -71,7 +71,7 @@ const cellularEvery = 13
 
 // cellular takes no draw, so the rest of the seed is as it would be without it.
 //
-// Whatever else it draws, one seed in 13 has nodes behind NAT, and another has metered links.
+// Whatever else it draws, one seed in 13 has nodes behind NAT, another has metered links, and a third has both.
 //
 //reference:testbed What a seed draws
 func (s *script) cellular(seed uint64) {
