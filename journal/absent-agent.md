@@ -48,4 +48,14 @@ On real processes and overloaded cores, a hold was confirmed 1.4 to 1.7 s after 
 
 A review showed it as a bug: C returns after B has died, so a majority runs, and takes no order (`TestAnAgentThatWasOutMakesAMajorityWithOneSurvivor`). It is still open.
 Suppose that A and C went on, and B was only cut off. They commit an entry, A loses its disk, and C is cut off again. B sees just what it sees when C is dead and A restarts, so it would let A recover without that entry.
-No rule without a clock serves both cases. With one, B's word would have to lapse, and a survivor that is down for longer, or a power cut, would again wait for the dead agent. That was not built or modelled.
+
+Three rules were then tried in `models/reunion`. In each, A notes on its disk that it has taken C back.
+
+| A takes C back | Outcome |
+|---|---|
+| At once | Loses a confirmed entry when A's disk is put back |
+| Once B's word has lapsed by the clock | Safe. But a survivor that is down for longer than that can never recover from its partner. To act within the test's 15 s, the word must lapse sooner than a machine reboots |
+| Once the relays' nodes have stored that, and a recovery from the partner asks them | Serves both cases, unless those nodes share A's machine, as a substation's may. One image then loses a confirmed entry. It also makes a saved change rest on the relays' disks, of which any number may be lost |
+
+So a rule that serves both needs a fourth disk that is counted on, and a zone that can have one can have five agents. The clock only chooses which case waits, and a reboot beside a lost control centre is the likelier.
+Safety comes first, and the rule stays. The zone goes on as soon as B is started again, on any machine and with an empty folder.
