@@ -9,5 +9,5 @@ Tests that had required a bug now require its fix. These objections still stand:
 - The checker still excuses reclosing across elections. Only `TestElectionsDoNotStartTheWaitForASideStepAfresh` judges that, and its limit for terms of 250 ms was set after measuring 16.9 s.
 - The test of copied files no longer looks at restored days of the record.
 
-A new test of a silent API loses its answers for 40 ms. It was written with 200 ms, which still failed with the fix, and that is untraced.
+A new test of a silent API loses its answers for 40 ms. It was written with 200 ms, which still failed with the fix, and that was [a second bug](bug-api-stops-during-a-canvass.md).
 Three planted cases about metered links were lengthened by hand, and the two about waiting switches were written by hand. The search has not been seen to find those five from scratch.

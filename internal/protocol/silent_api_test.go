@@ -11,8 +11,14 @@ import (
 	"github.com/epochrelay/epochrelay/internal/protocol/wire"
 )
 
-// It stops before any canvass. One that answers a canvass still speaks, and a leader that cannot reach it should make way.
+// It stops before the canvass, or during it.
 func TestALeaderStaysForAnAPIThatFallsSilentBeforeItsEcho(t *testing.T) {
+	for _, speaks := range []time.Duration{40 * tick, 200 * tick} {
+		staysForASilentAPI(t, speaks)
+	}
+}
+
+func staysForASilentAPI(t *testing.T, speaks time.Duration) {
 	w := newWorld(3)
 	term, api := w.latest.Term, w.desk(0)
 	for _, id := range w.agents() {
@@ -21,7 +27,7 @@ func TestALeaderStaysForAnAPIThatFallsSilentBeforeItsEcho(t *testing.T) {
 	w.run(6 * time.Second)
 	api.Start(api.Order(w.agents(), wire.Ask{Place: []wire.Hold{{Subject: wire.WholeZone}}}, func(*wire.View) {}))
 	w.members[node.Operator(0)].due = 0
-	w.runWithout(40*tick, func(d datagram) bool { return d.from == w.leader && d.to == node.Operator(0) })
+	w.runWithout(speaks, func(d datagram) bool { return d.from == w.leader && d.to == node.Operator(0) })
 	w.members[node.Operator(0)].machine = nil
 	w.run(6 * time.Second)
 	require.Equal(t, term, w.latest.Term, "the leader made way")

@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"cmp"
 	"math/bits"
 	"slices"
 	"time"
@@ -43,6 +44,8 @@ type canvass struct {
 	tally          tally
 	asker          node.ID
 	started, askAt node.Time
+	// named is when a follower first heard that it is the heir.
+	named node.Time
 
 	// The rest is a leader's.
 	quietUntil node.Time
@@ -56,7 +59,7 @@ type canvass struct {
 func (c *canvass) start(now node.Time, stage canvassStage, call *wire.Canvass, field []node.ID) {
 	c.Canvass = wire.Canvass{Term: call.Term, Number: call.Number, Trip: call.Trip, Spared: call.Spared}
 	c.results, c.told = map[node.ID]wire.Canvass{}, map[node.ID]bool{}
-	c.stage, c.started, c.askAt, c.tally = stage, now, now, newTally(field, call.Trip)
+	c.stage, c.started, c.askAt, c.named, c.tally = stage, now, now, 0, newTally(field, call.Trip)
 	c.tally.spare(call.Spared)
 }
 
@@ -88,8 +91,7 @@ func (a *Agent) hearFellow(now node.Time, m *link.Message, body *wire.Canvass) {
 			a.link.Send(now, m.From, &wire.Canvass{Term: body.Term, Done: true})
 		}
 	case body.Heir != 0 && !body.Done:
-		a.replica.Favour(now, body.Fit, m.From)
-		a.link.Send(now, m.From, &wire.Canvass{Term: body.Term, Number: body.Number, Done: true, Heir: body.Heir})
+		a.hearOfHeir(now, m.From, body)
 	case body.Done && same && a.leader != nil && body.Heir != 0:
 		c.told[m.From] = true
 	case body.Done && same && a.leader != nil:
@@ -100,6 +102,27 @@ func (a *Agent) hearFellow(now node.Time, m *link.Message, body *wire.Canvass) {
 		c.asker, c.Operators = m.From, a.operatorsSince(now-operatedWithin)
 	case same && c.Done:
 		a.link.Send(now, m.From, &c.Canvass)
+	}
+}
+
+// hearOfHeir agrees to one. An heir that is named for its APIs first hears them again, since one may have stopped during the count.
+func (a *Agent) hearOfHeir(now node.Time, leader node.ID, call *wire.Canvass) {
+	c := &a.canvass
+	c.named = cmp.Or(c.named, now)
+	if call.Heir == a.cfg.ID && a.operatorsSince(c.named-1) < call.Operators {
+		a.askOperators(now, c.named)
+		return
+	}
+	a.replica.Favour(now, call.Fit, leader)
+	a.link.Send(now, leader, &wire.Canvass{Term: call.Term, Number: call.Number, Done: true, Heir: call.Heir})
+}
+
+// askOperators asks each API that has not echoed anything since a time.
+func (a *Agent) askOperators(now, since node.Time) {
+	for _, id := range a.misgiving.operators {
+		if a.link.Echoed(id) < since {
+			a.link.Send(now, id, &wire.Recover{})
+		}
 	}
 }
 
@@ -141,10 +164,8 @@ const askOperatorsEvery = tallyRounds / 6
 func (a *Agent) helpCanvass(now node.Time) {
 	c := &a.canvass
 	// An API counts only if it still speaks.
-	for _, id := range a.misgiving.operators {
-		if a.link.Echoed(id) < c.started && c.tally.rounds()%askOperatorsEvery == 1 {
-			a.link.Send(now, id, &wire.Recover{})
-		}
+	if c.tally.rounds()%askOperatorsEvery == 1 {
+		a.askOperators(now, c.started)
 	}
 	if c.tally.complete() {
 		c.stage, c.Done, c.Answers = over, true, c.tally.total
@@ -164,6 +185,9 @@ func (a *Agent) leadCanvass(now node.Time) {
 		}
 		if len(c.Fit) > 0 {
 			c.stage, c.Heir = naming, c.Fit[0]
+			if !answers(c.results[c.Heir].Answers).beats(c.tally.best()) {
+				c.Operators = a.leadersOperators(now) + 1
+			}
 		} else if allIn {
 			c.stage, c.tried = over, nil
 		}

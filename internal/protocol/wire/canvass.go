@@ -16,6 +16,7 @@ type Canvass struct {
 	Done    bool
 	Answers [2]int
 	// Operators is how many APIs reach the sender: in a result, the fewer of those before and after the count.
+	// With an Heir, it is how many must still reach that one.
 	Operators int
 	// Heir is the follower for which the leader is about to make way. An answer repeats it.
 	Heir node.ID
