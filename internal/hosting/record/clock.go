@@ -60,6 +60,14 @@ type Dating struct {
 	Skewed bool
 }
 
+// margin is how far from At a time may be by the API's clock, in which questions are asked, or by any other that agrees.
+func (d Dating) margin() time.Duration {
+	if d.Unheard {
+		return max(d.Slack, Tolerance)
+	}
+	return max(d.Slack, d.Spread)
+}
+
 // Hear takes in a peer's time of day.
 func (c *Clocks) Hear(e node.Clocked) {
 	if c.heard == nil || e.Arrived-c.last > listenFor {

@@ -109,7 +109,7 @@ func TestSearchesThatComeTogetherDecodeNoLineTwice(t *testing.T) {
 }
 
 // A hold or a mode is unknown around its change, for as long as the API's clock may differ. That is about a round trip, or 0.5
-// s if that clock is not heard. A smaller error in a move's time goes unseen.
+// s if that clock is not heard. A group has a doubt for as long.
 //
 //reference:record Clocks
 func TestAHoldIsUnknownWithinWhatTheAPIsClockMayDiffer(t *testing.T) {
@@ -184,4 +184,22 @@ func TestAnOldCopyOfADayAndTheNextDayVouchForNoHoldBetweenThem(t *testing.T) {
 	stay, err := Query([]string{l.settings.Dir, old.settings.Dir}, relay, noon.Add(midnight-5*s))
 	require.NoError(t, err)
 	require.True(t, stay.HeldUnknown)
+}
+
+func TestAGroupIsInDoubtWithinWhatTheAPIsClockMayDiffer(t *testing.T) {
+	for trip, margin := range map[time.Duration]time.Duration{300 * time.Millisecond: 300 * time.Millisecond, 2 * slowestReading: Tolerance} {
+		var clocks Clocks
+		clocks.Hear(node.Clocked{By: node.Agent(4, 1), Wall: noon})
+		clocks.Hear(node.Clocked{By: node.Operator(0), Wall: noon, SentAfter: -trip})
+		l := elect(t, 1, 0)
+		l.Date(clocks.Date(0, noon))
+		l.Observe(noon, node.Certified{Certificate: node.Certificate{Epoch: 1, Term: 1, Groups: []plan.Group{1, 1}}})
+		l.Observe(noon.Add(10*time.Second), node.Stayed{Relay: relay.Index(), Group: 1, Epoch: 1, Since: 5 * time.Second, From: 5 * time.Second, Left: node.Never})
+		l.flush(20 * time.Second)
+		for after, doubted := range map[time.Duration]bool{margin / 2: true, 2 * margin: false} {
+			stay, err := Query([]string{l.settings.Dir}, relay, noon.Add(5*time.Second+after))
+			require.NoError(t, err)
+			require.Equal(t, doubted, stay.Doubt != "", "%v after the move", after)
+		}
+	}
 }

@@ -432,10 +432,10 @@ func TestACopyThatHasYetToHearOfAChangeIsNoRival(t *testing.T) {
 			f.pass(FlushEvery)
 		}
 	}
-	f.journal.dating.Unheard = true
 	certify(node.Modes{Ordered: 1})
 	require.NoError(t, os.CopyFS(lagging, os.DirFS(f.settings.Dir)))
 	changed := f.now
+	f.journal.dating.Unheard = true
 	certify(node.Modes{Ordered: 1, In: 1, Phase: node.Entering})
 
 	periods := periodsIn(t, changed.Add(-time.Second), changed, f.settings.Dir, lagging)

@@ -85,7 +85,7 @@ func (j *journal) observe(now time.Time, event node.Event) {
 		}
 		word := confirmed{
 			Relay: e.Relay, Group: e.Group, Epoch: e.Epoch, By: moverName(e.Mover),
-			Since: now.Add(-e.Since), From: now.Add(j.dating.Slack - e.From), Until: j.until(now, e.Until),
+			Since: now.Add(-e.Since), From: now.Add(j.dating.margin() - e.From), Until: j.until(now, e.Until),
 		}
 		if j.zone != nil && e.Mover != node.ByGrant && e.Relay < len(j.zone.Relays) && e.Group > j.zone.Relays[e.Relay].Default() {
 			word.Stray = j.zone.Relays[e.Relay].Name
@@ -104,7 +104,7 @@ func (j *journal) observe(now time.Time, event node.Event) {
 
 // until is the latest time that is surely no later than a moment ago.
 func (j *journal) until(now time.Time, ago node.Time) time.Time {
-	return now.Add(-ago - j.dating.Slack)
+	return now.Add(-ago - j.dating.margin())
 }
 
 func (j *journal) lead(term uint64) {
@@ -170,10 +170,9 @@ func (j *journal) keep(e *epoch, timed bool) entry {
 		c.Phase = modeUnknown
 	}
 	if timed {
-		kept.Slack = max(j.dating.Slack, j.dating.Spread)
-		if j.dating.Unheard && j.assignment != nil { // a term's first epoch brings no order of its own
-			kept.Slack = max(kept.Slack, Tolerance)
-		}
+		dating := j.dating
+		dating.Unheard = dating.Unheard && j.assignment != nil // a term's first epoch brings no order of its own
+		kept.Slack = dating.margin()
 	}
 	return j.add(kept)
 }

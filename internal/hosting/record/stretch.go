@@ -31,7 +31,7 @@ func (j *journal) date(d Dating) {
 	j.beginStretch(d.At)
 	for _, e := range j.words() {
 		word := *e.Confirmed
-		word.Since, word.From, word.Until = word.Since.Add(jump), d.At.Add(d.Slack), word.Until.Add(jump)
+		word.Since, word.From, word.Until = word.Since.Add(jump), d.At.Add(d.margin()), word.Until.Add(jump)
 		j.relays[word.Relay] = j.add(entry{At: d.At, Confirmed: &word})
 	}
 }
