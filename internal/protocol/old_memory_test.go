@@ -118,3 +118,17 @@ func TestAPersonWhoUndoesAMoveThatNoLeaderHeardOfIsNotUndone(t *testing.T) {
 		require.True(t, w.view(t).Relays[0].Local, meanwhile)
 	}
 }
+
+// Memory, log and relay are just as if a person had made the move, so the relay is left alone. But nobody is said to have been there.
+func TestAMoveThatOnlyAnOldMemoryDeniesIsShownWithNoPerson(t *testing.T) {
+	w := worldOf(chainWithModes(3))
+	w.play(t, "run 2s")
+	putBack := w.members[lastRelay].backUpMemory()
+	w.play(t, "order fast-trip; run 8s; kill a0.0 a0.1 a0.2 r0.2; wipe a0.0 a0.1 a0.2")
+	putBack(false)
+	w.play(t, "start a0.0 a0.1 a0.2 r0.2; run 1s; begin now; run 5s")
+	require.True(t, w.view(t).Relays[2].Astray)
+	w.play(t, "panel-4 r0.2; run 1s")
+	shown := w.view(t).Relays[2]
+	require.True(t, shown.Local && !shown.Astray)
+}

@@ -86,7 +86,7 @@ groups:
         expr: epochrelay_relays_astray > 0
         labels: {severity: critical}
         annotations:
-          summary: "A relay of {{ $labels.zone }} is on a group that it was not given. Release the relay to put it back."
+          summary: "A relay of {{ $labels.zone }} is on an unexpected group. Release the relay to put it back."
       - alert: EpochrelayNoSpareAgent
         expr: epochrelay_agents_spare == 0
         labels: {severity: warning}

@@ -129,7 +129,7 @@ function relayTable({ zone, feeder }) {
       html('td', { title: r.epoch ?? false }, r.fuse ? '' : brief(r.epoch)),
       planned && leased(r) ? meter(leaseShare(r, planned), `${r.lease_s.toFixed(1)} s`) : '', r.round_trip_s === null ? '' : `${(1000 * r.round_trip_s).toFixed(1)} ms`,
       [r.silent ? chip('warning', `silent${onMachine(r)}`) : r.group === 0 && chip('alarm', 'inactive'), r.held && chip('note', 'held'), r.name === zone.bypassed && chip('alarm', 'declared out'),
-        r.astray ? chip('alarm', 'on a group that it was not given') : r.local && chip('alarm', 'local control'), r.unwritable && chip('alarm', 'cannot be written'),
+        r.astray ? chip('alarm', 'on an unexpected group') : r.local && chip('alarm', 'local control'), r.unwritable && chip('alarm', 'cannot be written'),
         r.settings === 'wrong' ? chip('alarm', 'wrong settings') : r.settings === 'unchecked' && chip('warning', 'settings unchecked'),
         r.commissioning === 'revoked' ? chip('alarm', 'lost its pass') : r.commissioning && r.commissioning !== 'passed' && chip('warning', 'not commissioned'),
         r.age_s !== undefined && chip('note', `metered: read ${age(r.age_s)} ago`),

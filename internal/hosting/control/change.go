@@ -196,7 +196,7 @@ func (z *zone) trouble(r int) Wait {
 	case z.words[r].silent:
 		wait.Why, wait.Remedy = "is silent", "restore its link, or restart its node"
 	case heard.Astray && !heard.Released:
-		wait.Why, wait.Remedy = "is on a group that it was not given", "release the relay, which puts it back"
+		wait.Why, wait.Remedy = "is on an unexpected group", "release the relay, which puts it back"
 	case heard.Unwritable:
 		wait.Why, wait.Remedy = "cannot be written", "check its password and its remote control"
 	case heard.Busy:

@@ -148,13 +148,17 @@ func (z *zone) compareRelays(unseen span, before *wire.View) {
 		if !word.silent && !is.Unheard {
 			word.answering(now)
 		}
+		taken := "is in local control"
+		if is.Astray {
+			taken = "is left alone until it is released, though nobody was seen at it"
+		}
 		for _, change := range []struct {
 			was, is       bool
 			kind, on, off string
 		}{
-			{was.Local, is.Local, "local", "is in local control", "is back in remote control"},
+			{was.Local, is.Local, "local", taken, "is back in remote control"},
 			{was.Unwritable, is.Unwritable, "unwritable", "can be read, but not written", "can be written again"},
-			{was.Astray, is.Astray, "astray", "is on a group that it was not given", ""},
+			{was.Astray, is.Astray, "astray", "is on an unexpected group", ""},
 			{was.Revoked, is.Revoked, "pass", "has lost its pass: its fallback is in doubt", ""},
 			{was.Pass == 0 && !was.Revoked, is.Pass == 0 && !is.Revoked, "pass", "has no pass", ""},
 			{false, is.Pass != was.Pass && is.Pass != 0, "pass", "has passed commissioning", ""},

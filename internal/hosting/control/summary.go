@@ -177,8 +177,8 @@ func (d *Client) summaryBesides(told absences, now time.Time, z *zone, read uint
 		if s.Change != nil {
 			s.Attention = append(s.Attention, s.Change.notice())
 		}
-		say("alarm", s.Astray, "1 relay is on a group that it was not given, until it is released",
-			"relays are on groups that they were not given, until they are released")
+		say("alarm", s.Astray, "1 relay is on an unexpected group, until it is released",
+			"relays are on unexpected groups, until they are released")
 		say("alarm", s.Inactive, "1 relay is inactive", "relays are inactive")
 		say("alarm", s.Local-s.Astray, "1 relay is in local control, so faults may find less than the margin", "relays are in local control, so faults may find less than the margin")
 		say("alarm", s.Revoked, "1 relay has lost its pass", "relays have lost their passes")

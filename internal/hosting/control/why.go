@@ -50,10 +50,12 @@ func (z *zone) whyPinned(r int) *Reason {
 		return because("unreadable", "its node cannot read it")
 	case heard.Silent || heard.Unheard:
 		return because("silent", "its node is not heard")
+	case heard.Astray:
+		return because("local", "it was found on an unexpected group, and who moved it is unknown")
 	case heard.Local:
 		return because("local", "a person has taken local control of it")
 	case len(z.inLocalControl()) > 0:
-		return because("zone_local", "a person has taken local control of ", z.inLocalControl()...)
+		return because("zone_local", "nothing is leased beside a relay in local control or on an unexpected group: ", z.inLocalControl()...)
 	case !planned.Leased():
 		return because("old_plan", "the plan gives it no heartbeat; plan again, and roll that out")
 	case heard.Unwritable:

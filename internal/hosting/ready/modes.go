@@ -80,7 +80,7 @@ func (s *survey) atRest(z *control.Summary) {
 	case z.Bypassed != "":
 		s.object("%s has %s declared out", z.Name, z.Bypassed)
 	case z.Tallies != nil && z.Local > 0:
-		s.object("%s has a relay in local control, or on a group that it was not given", z.Name)
+		s.object("%s has a relay in local control, or on an unexpected group", z.Name)
 	case !committed && z.OrderedMode != nil:
 		s.followsOrders(z, ordered)
 	}

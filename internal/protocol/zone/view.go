@@ -46,7 +46,7 @@ func (l *Leader) describeRelay(now node.Time, r int) wire.RelayView {
 	if age := l.stays.present[r].heard(now); relay.metered && age != node.Never {
 		view.AgeMS = age.Milliseconds() + 1
 	}
-	view.Astray = l.people.at[r].holder == astray
+	view.Astray = l.people.at[r].holder == astray || relay.report.Inferred
 	if l.modes.change != nil && l.modes.phase != node.Closed {
 		d := l.modes.direction()
 		view.Due = halt{l.modes}.awaits(r) || !l.modes.change.Arrived(r, d) && crossing{l.modes}.haltedOn(r) == plan.Inactive
