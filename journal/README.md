@@ -201,6 +201,7 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 | [Three answers gave a leave that the zone had not](bug-answers-that-give-leave.md) | `TestADeclinedRestorationSaysWhileItsSectionMustStayOpen`, `TestAMachineHasNoPermitOnAnOldViewOfItsIsland`, `TestAMachineHasNoPermitWhileTheNodeOfAnIslandThatShedsItIsSilent`, `TestARepeatGivesNoLeaveToCloseThatAFirstRequestWouldNotGet` |
 | [Any write passed for travel](bug-any-write-passed-for-travel.md) | `TestOnlyItsOwnOpeningExcusesOpenSwitchgearForGoingUnread` |
 | [The API listed a lost hold as standing](bug-api-keeps-a-lost-book.md) | `TestALogThatWasPutBackAndHasCountedAsFarAgainIsSeen`, `TestARepeatedHoldHasOneIDThoughItWasSentToOnlyOneOfItsZones`, `TestAStatusThatIsNotKnownIsNull`, `TestAnIdentityThatComesWithAReloadGoesOnTheDisk` |
+| [A leader made way for an API that stopped during the canvass](bug-api-stops-during-a-canvass.md) | `TestALeaderStaysForAnAPIThatFallsSilentBeforeItsEcho` |
 | [A new MMS association overlooked a missing ActSG](bug-association-overlooks-a-block.md) | `TestABlockThatIsMissingAsAnAssociationBeginsIsStillCompared` |
 | [The audit failed every history with a tabulated curve](bug-audit-fails-tabulated-curves.md) | `TestAudit` |
 | [The audit passed a diary that had no end](bug-audit-passes-unfinished-diary.md) |  |
@@ -375,6 +376,7 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 | [A fall was reported late if the site fell again before it had obeyed](bug-obeyed-limit-seen-late.md) |  |
 | [A change of plan was not proven with its new relays on the running network](bug-old-and-new-relays.md) | `TestALossOfDirectionIsProvenOnTheRunningNetwork`, `TestASlowBreakerCanBeReplaced`, `TestEveryStateOfAnUpgradeOfRelaysIsProven`, `TestNewShotsAreProvenOnTheRunningNetwork` |
 | [An old disk forgot a lockout](bug-old-disk-forgets-a-lockout.md) | `TestALockoutThatAnOldDiskHidesStillBarsARestoration`, `TestASwitchFollowsAnotherThoughItsZoneHearsOfThatLate` |
+| [An old disk was shown as a person at the relay](bug-old-disk-names-a-person.md) | `TestAMoveThatOnlyAnOldMemoryDeniesIsShownWithNoPerson` |
 | [f9ef0a8's record showed a fast trip with no doubt](bug-old-fast-trip-without-doubt.md) | `TestAnEarlierReleasesRecordOfFastTripOutlastsItsPlan` |
 | [253d071's keys alone pass after an amendment that added something](bug-old-keys-alone-renumber.md) | `TestARestoreKeepsTheRevocationsOfNodesThatHaveGone`, `TestAnEarlierReleasesKeysAloneRenumberNothingAfterAnAddition` |
 | [A name from before people had tokens passed for a checked one](bug-old-name-passes-for-checked.md) | `TestNoNameFromBeforePeopleHadTokensPassesForACheckedOne` |
@@ -475,6 +477,7 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 | [One slow site made relays switch for ever](bug-slow-site.md) | `TestALinkThatKeepsDroppingOutStopsMovingRelays`, `TestASiteWithAnyDelayAndJitterStopsMovingRelays`, `TestASlowSiteCostsGainOnce`, `TestCutOffRelaysFallBackAndCatchUp` |
 | [Slow switchgear took an order from a lockout](bug-slow-switchgear-takes-an-old-order.md) | `TestSlowSwitchgearTakesNoOrderFromWhenItWasReadToBeLockedOut` |
 | [A quick candidate never waited for a slow voter](bug-slow-votes-elect-nobody.md) | `TestALeaderIsElectedThoughTheVotesThatItNeedsTakeSecondsToStore` |
+| [A small clock error misdated a move](bug-small-clock-error-misdates-a-move.md) | `TestAGroupIsInDoubtWithinWhatTheAPIsClockMayDiffer` |
 | [Power cuts undid removals, spoiled new slots, and lost over 10 s of record](bug-small-losses-in-power-cuts.md) | `TestANewSlotIsWholeWhenItTakesItsName`, `TestAQuietLeadersLastLinesAreSyncedInTime` |
 | [An earlier solution hid the imbalance that a script ends with](bug-solutions-hide-imbalance.md) | `TestAFaultStudyHasTheLoadsThatTheScriptEndsWith`, `TestALoadCountsWithTheShapesAndPropertiesOfEachSolution`, `TestALoadThatWasASourceInAnEarlierSolutionIsNamed`, `TestLoadsThatDifferBetweenSolutionsHaveProfilesOfTheirOwn`, `TestNoGroundElementPicksUpAsLoadsPartCompany`, `TestTheSpreadIsTheWidestOfAnyOneSolution` |
 | [A restarted API took a sound log for one that was put back](bug-sound-log-called-put-back.md) | `TestAPassThatTheAPIsLastLifeOrderedShowsNoOldLog`, `TestAViewSaysWhileAnothersOrderIsBeingSaved` |

@@ -1,6 +1,7 @@
 package protocol_test
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -46,4 +47,12 @@ func TestReclosingReturnsBesideALeaseThatDoesNotEnd(t *testing.T) {
 	w.play(t, "order normal; run 1s")
 	require.Equal(t, []plan.Group{3, 3, 1}, w.groups())
 	require.Equal(t, node.Modes{}, w.view(t).Modes)
+}
+
+func TestAReleasedRelayStopsReclosingBesideALeaseThatDoesNotEnd(t *testing.T) {
+	for _, relay := range []string{"r0.0", "r0.1"} {
+		w := withAnEndlessLease(t)
+		w.play(t, strings.ReplaceAll("order fast-trip; run 5s; panel-3 R; run 1s; hand-back R; run 1s; order R; run 5s", "R", relay))
+		require.Equal(t, []plan.Group{aside, aside, 1}, w.groups(), relay)
+	}
 }

@@ -5,6 +5,7 @@ import (
 
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
+	"github.com/epochrelay/epochrelay/internal/protocol/switching"
 )
 
 // A mode's order is proven from the defaults. So it halts while a relay may be on some other group for good: a person's,
@@ -26,13 +27,32 @@ func (h halt) lingers(r int) bool { return h.endless(r) && !h.modes.people.have(
 // awaits reports whether a relay keeps the zone from its mode, though it may have no move to make.
 func (h halt) awaits(r int) bool { return h.modes.phase == node.Entering && h.lingers(r) }
 
-func (h halt) anyLingers() bool {
+func (h halt) anyLingers() bool { return h.firstToLinger() != switching.Nobody }
+
+func (h halt) firstToLinger() int {
 	for r := range h.modes.leases.relays {
 		if h.lingers(r) {
-			return true
+			return r
 		}
 	}
-	return false
+	return switching.Nobody
+}
+
+// limit keeps a released relay to the curves of normal's default while another lingers. The change then takes it aside.
+func (h halt) limit(r int, turn switching.Turn) switching.Turn {
+	mo := h.modes
+	if mo.in == 0 || !h.anyLingers() {
+		return turn
+	}
+	planned := &mo.zone.Relays[r]
+	allowed, at := []plan.Group{planned.Default(), mo.zone.OneShotStep(mo.in, r)}, planned.Fallback(mo.leases.relays[r].report.Group)
+	switch {
+	case turn.Group == plan.Inactive || slices.Contains(allowed, turn.Group):
+		return turn
+	case slices.Contains(allowed, at):
+		return switching.Turn{Group: at, WaitsFor: switching.Nobody}
+	}
+	return switching.Turn{WaitsFor: h.firstToLinger()}
 }
 
 // allows reports whether a relay is free to take a step of the open change.

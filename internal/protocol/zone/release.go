@@ -114,7 +114,7 @@ func (pe *people) turn(r int) switching.Turn {
 	if p.release == nil || pe.leases.unseen(r) || pe.modes.isOut(r) || pe.modes.unknown() {
 		return switching.Turn{WaitsFor: switching.Nobody}
 	}
-	return pe.standing().Turn(r)
+	return halt{pe.modes}.limit(r, pe.standing().Turn(r))
 }
 
 func (pe *people) standing() switching.Standing {
@@ -208,7 +208,7 @@ func (pe *people) putBack(now node.Time, r int) offer {
 	at, group := relay.report.Group, pe.turn(r).Group
 	named := group != plan.Inactive && (group == at || group == pe.log.certificate.Groups[r])
 	// Its default may be slower than a backup's lease allows for.
-	if !named || (halt{pe.modes}).anyLingers() || pe.modes.change == nil && !pe.leases.ended(now) {
+	if !named || pe.modes.change == nil && !pe.leases.ended(now) {
 		return offer{}
 	}
 	pe.leases.retryAt(r, now+peer.LeastSilence)
