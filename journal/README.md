@@ -176,6 +176,7 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 | [Larkspur on 90 one-core machines](larkspur-on-90-machines.md) |  |
 | [Leads about operation, and what came of them](leads-about-operation.md) |  |
 | [Suspected bugs of switches, and what became of them](leads-about-switches.md) |  |
+| [What the leads about devices and SCADA showed](leads-of-devices.md) | `TestADeadZoneKeepsNoOtherFromItsLatchOff`, `TestAHealthOfAlarmIsNotHealthy`, `TestARestorationFinishesBehindAConcentrator`, `TestAnOutstationThatTakesNoRangeIsReadByClass`, `TestEventsOutlastAConnectionAndARetryIsUnchanged`, `TestEveryBehaviourMeetsEveryKindOfDevice` |
 | [What the models showed](model-checking.md) |  |
 | [Mutating the safety rules](mutants.md) |  |
 | [Comparisons with other solvers](other-solvers.md) | `TestAgreesWithPowerGridModel` |
@@ -253,7 +254,7 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 | [A dead zone kept another feeder from its latch off](bug-dead-zone-starves-a-latch.md) | `TestADeadZoneKeepsNoOtherFromItsLatchOff` |
 | [A relay that could not hear passed for heard](bug-deaf-relay-passes-for-heard.md) | `TestARelayIsNotSilentThroughAPickupThatMeetsItsMove`, `TestARelayThatCannotHearStaysSilent` |
 | [Faults of devices that no node can prevent](bug-devices-past-recall.md) | `TestAZoneGoesOnPastARelayWhoseLogicAndNodeAreBothDead`, `TestAnArmBehindAConverterGetsNoPass`, `TestAnIdleModbusRelayThatDiesBehindAStoreIsSeen`, `TestAnUnseenChoiceOfAGroupThatWasGivenUpStays` |
-| [Bugs of devices that stay open, and why](bug-devices-that-stay-open.md) | `TestADiskThatMendsOverARestartBringsNoPassBack`, `TestASleepingInverterBehindALoggerStaysKnown`, `TestTwinsOfAnEarlierPlanAreToldApart` |
+| [Bugs of devices that stay open, and why](bug-devices-that-stay-open.md) | `TestAChangeThatAnUnvouchedRelayRefusesCanBeCalledOff`, `TestADiskThatMendsOverARestartBringsNoPassBack`, `TestAFrozenStoreWithGoodFlagsDeniesNoMoveThatSeemedToFail`, `TestASleepingInverterBehindALoggerStaysKnown`, `TestNoLeaseOutlastsTheRestartOfASiteThatLostPower`, `TestTwinsOfAnEarlierPlanAreToldApart` |
 | [A distant follower kept a zone without a leader for 50 s](bug-distant-follower.md) | `TestADistantFollowerThatAStreamOfLongHoldsLeftBehindSoonServesANewLeader` |
 | [One DNP3 point that took no select turned off every select](bug-dnp3-select-dropped.md) | `TestAPointThatTakesNoSelectCostsNoOtherItsSelect` |
 | [A person's group was believed before its settings followed](bug-early-group-of-a-person.md) | `TestAPersonsGroupThatMayBeAheadOfItsSettingsIsUnknown` |
@@ -310,7 +311,7 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 | [An import dropped what the model states](bug-imports-drop-what-is-stated.md) | `TestAFlagForMissingDataReplacesNothingThatIsStated`, `TestALimitOfADispatchIsNotScaled`, `TestALoadCountsAtTheMostThatAnySolutionHad`, `TestAShapesFileIsFoundInTheScriptsFolderOfThatMoment`, `TestAnotherStrengthCoversAStatedRatioAndANeutralReactor`, `TestAnotherStrengthLeavesAnExternalGridsEarthing` |
 | [A backup tripped first on a fault of three phases to ground](bug-induced-residual.md) | `TestNoInducedResidualTripsABackupFirst` |
 | [Loads behind a delta hid the residual inrush before it](bug-inrush-behind-a-delta.md) |  |
-| [Three ways in which an inverter's limit was misjudged](bug-inverter-gaps.md) | `TestAHeldLimitIsAllowedForAfterARestart`, `TestALimitWhoseCountdownReadsZeroIsNotTakenForTheOwners`, `TestASilentInverterIsMissedInTimeWhateverItsTimeout`, `TestASiteRecantsAsSoonAsItsInverterIsCalledSilent` |
+| [Four ways in which an inverter's limit was misjudged](bug-inverter-gaps.md) | `TestAHeldLimitIsAllowedForAfterARestart`, `TestALimitWhoseCountdownReadsZeroIsNotTakenForTheOwners`, `TestASilentInverterIsMissedInTimeWhateverItsTimeout`, `TestASiteRecantsAsSoonAsItsInverterIsCalledSilent`, `TestNoLimitCountsWhileAConverterMayHoldTheDriversOwnWrite` |
 | [A converter's retry passed for an inverter's refusal](bug-inverter-retry-passes-for-a-refusal.md) | `TestEveryBehaviourMeetsEveryKindOfDevice` |
 | [A gateway undid an inverter's owner, or held the plant back for good](bug-inverters-and-their-owners.md) | `TestABatteryThatWakesLaterIsNoticed`, `TestAGatewaysOwnLateWriteKeepsItsTimer`, `TestAGatewaysTimerEndsNoLimitThatAnOwnerWritesUnderIt`, `TestALastLifesTimeEndsNoLimitOfAnOwnerWhoHasDisconnected`, `TestALimitBesideAnOwnersDisconnectionIsWatchedAndThenLifted`, `TestALimitThatIsFoundExcusesNoTestOfTheTimer`, `TestALimitThatTheInverterRoundsIsStillTheGateways`, `TestARestartTakesNoOwnersTimedLimitForItsOwn`, `TestASiteThatIsOnlyReadLeavesItsOwnersLimitToEnd`, `TestATimeThatALastLifeLeftIsCleared`, `TestAnInverterThatIsNotBeingReadIsNotShownAsKnown`, `TestAnOwnersLimitThatEqualsARecentBandLasts`, `TestAnotherInverterAtTheSameAddressIsTested`, `TestEveryInverterIsLimitedAndFreesItself`, `TestNoLimitOfTheTimersTestOutlastsALeadersWord`, `TestOneFailedReadDoesNotEndTheListOfModels`, `TestReadsEachLayout`, `TestStorageThatComesWithAnotherInverterIsNoticed`, `TestTheLimitOfATestThatCannotBeLiftedIsLeftToEnd`, `TestTheNodeIsToldToLeaveAnOwnersTimedDisconnectionToEnd` |
 | [Inverters were trusted too far](bug-inverters-trusted-too-far.md) | `TestATimerThatIgnoresNewTimesFailsItsTest`, `TestAnInverterThatBrokeItsLimitCountsAtNameplateUntilItIsReplaced`, `TestNoLimitCountsBelowOneThatAConverterMayHold`, `TestOneWrongReadingStopsNoTimer` |

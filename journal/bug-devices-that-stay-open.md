@@ -17,3 +17,16 @@ A site that is only read may not be written, and SunSpec's measurements have no 
 
 Two relays that hold the same settings and stamp give the same answer to every request. Only a new stamp in one of them tells them apart, and that takes a crew's visit.
 Giving new stamps in `plan --after` would force a visit to over half of a generated utility's relays, with their feeders out of fast trip meanwhile. A plan that is made afresh has them. `TestTwinsOfAnEarlierPlanAreToldApart`.
+
+## A frozen store denies a move that seemed to fail
+
+With neither `alive` nor `direct`, a relay that truly refuses looks just like one whose converter's repeat was refused before its store froze with good flags.
+Never believing the old group was tried. A change could then not be called off at any such relay that refuses writes, which takes one fault where this takes two: `TestAChangeThatAnUnvouchedRelayRefusesCanBeCalledOff` failed.
+Writing the old group back settles nothing while writes are refused. It would help once they are taken, but needs a certificate for a node that has not answered, and was not built.
+`TestAFrozenStoreWithGoodFlagsDeniesNoMoveThatSeemedToFail`.
+
+## A lease outlasts a site's restart
+
+Counting on a limit for only 7 s from the site's last word was tried, with a question every 750 ms. A lease and its fallback delay reach 6.02 s ahead in the protocol's tests, and the zone starts to withdraw 0.5 s before that.
+So a site lapsed 0.4 s after each answer, and no limit was ever counted on. It would take some ten times the messages, and any lost one would end a feeder's leases.
+Shorter leases need new settings in every relay. `TestNoLeaseOutlastsTheRestartOfASiteThatLostPower`.

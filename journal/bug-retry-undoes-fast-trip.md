@@ -6,9 +6,9 @@
 
 **Cause.** A refused selection was made again for 5 s. A node that waits out a held write does not answer, so its leader only asks for reports, and it hears of no later order.
 
-**Fix.** Every grant in an open change names the group that the change wants now. Each retry needs a new grant that still names its group.
-A first fix only spared normal's default, which left out a transfer's reclosing group.
+**Fix.** A selection of normal's default is never made again. Any other retry needs a new grant, which shows that no fast trip has been ordered or called off since.
+Having each grant name the wanted group was tried first. An independent test showed that to end retries after a release or an election.
 
-**Cost.** One byte in each grant. Retries come at the pace of the leader's questions.
+**Cost.** With neither `direct` nor a pass, one refusal puts the return to normal off by 30 s. Retries come at the pace of the leader's questions.
 
 **Tests.** `TestARefusedSelectionIsNotMadeAgainAfterALaterOrder` and `TestARefusedSelectionIsMadeAgainOnlyWhileItIsWanted`.

@@ -33,12 +33,13 @@ type turnedDown struct {
 }
 
 // retryAt is when to make that again. A held copy would do the same, so only a move to another group has to wait for it.
-// A later order may have turned the change round, so each try needs a new word from the leader that it still wants the move.
+// Each try needs a new word from the leader that no fast trip has been ordered or called off since. None is for a lease, nor for normal's
+// default, on which the relay would have to wait out the refused copy before any fast trip.
 func (s *state) retryAt(now node.Time) node.Time {
 	r := s.turnedDown
 	undisturbed := s.readable && !s.PickedUp && s.Group == r.from && s.choices == r.choices
-	stillWanted := s.wanted == s.held.group && s.grantedAt > s.wrote && now <= s.grantedAt+freshFor+s.allowance()
-	if !undisturbed || !stillWanted || s.spec.leases(s.held.group) || now >= r.until || s.write != nil {
+	stillWanted := s.fire == s.movedForFire && s.grantedAt > s.wrote && now <= s.grantedAt+freshFor+s.allowance()
+	if !undisturbed || !stillWanted || s.held.group <= s.spec.Default || now >= r.until || s.write != nil {
 		return node.Never
 	}
 	return s.wrote + freshFor

@@ -284,7 +284,7 @@ func (mo *modes) certified(now node.Time, before node.Modes) {
 func (mo *modes) awaited() (relays []int) {
 	for r := range mo.leases.relays {
 		relay := &mo.leases.relays[r]
-		mayForget := relay.holding && relay.report.Doubt == device.Forgetful
+		mayForget := relay.holding && relay.report.Doubt == device.Forgetful && !mo.isOut(r)
 		if !mo.change.Arrived(r, mo.direction()) || (halt{mo}).awaits(r) || mayForget {
 			relays = append(relays, r)
 		}

@@ -248,12 +248,7 @@ func (m *Master) Read(points ...Point) ([]int64, error) {
 	if troubled {
 		return nil, ErrTrouble
 	}
-	values, err := m.pick(points, body)
-	if err != nil && m.takes == classZero {
-		m.takes = withFlags // the range may have been refused only for a point that was missing
-		return nil, fmt.Errorf("%w; of class 0, %w", errRejected, err)
-	}
-	return values, err
+	return m.pick(points, body)
 }
 
 // fetchAfterRefusal does without flags only if they are refused after a read has worked. An outstation refuses everything as it boots.
@@ -268,11 +263,17 @@ func (m *Master) fetchAfterRefusal(points []Point) ([]byte, error) {
 		return nil, err
 	}
 	flagged, err := m.fetch(points, withFlags)
-	if errors.Is(err, errRejected) {
+	switch {
+	case !errors.Is(err, errRejected):
+		return flagged, err
+	case form == anyVariation:
 		m.takes = form
-		return plain, nil
+	default: // one that is booting may answer only this, so it is never remembered
+		if _, err := m.pick(points, plain); err != nil {
+			return nil, fmt.Errorf("%w; of class 0, %w", errRejected, err)
+		}
 	}
-	return flagged, err
+	return plain, nil
 }
 
 func (m *Master) pick(points []Point, body []byte) ([]int64, error) {

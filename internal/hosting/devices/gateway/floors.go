@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"errors"
 	"time"
 
 	"github.com/epochrelay/epochrelay/internal/hosting/devices/sunspec"
@@ -55,6 +56,14 @@ func (s *SiteDriver) mayLandLate(level plan.Level) {
 		held.Sent(s.host.Now())
 		s.floors.held[level] = held
 	}
+}
+
+// ownWrite passes on the result of a tidying or a trial. Any of their writes could end a later limit.
+func (s *SiteDriver) ownWrite(err error) error {
+	if err != nil && !errors.Is(err, sunspec.ErrUnsent) {
+		s.mayLandLate(s.levels.site.Top())
+	}
+	return err
 }
 
 // inheritHeld follows the first reading. No disk is sure to have the last life's last write, so that may be any.

@@ -38,6 +38,25 @@ func TestNoLimitCountsBelowOneThatAConverterMayHold(t *testing.T) {
 	}
 }
 
+func TestNoLimitCountsWhileAConverterMayHoldTheDriversOwnWrite(t *testing.T) {
+	for _, tidies := range []bool{false, true} {
+		withMock(t, func(m *mock) { m.converted = true }, func(m *mock) {
+			require.True(t, !tidies || m.governs(1))
+			m.access(func() { m.hold, m.unheard = true, true })
+			if !tidies {
+				m.write(1) // which starts the timer's test
+			}
+			for second := range uint16(20) {
+				m.Lock()
+				m.registers[atHertz] = second
+				m.Unlock()
+				time.Sleep(time.Second)
+			}
+			require.EqualValues(t, 3, m.told.Load().Floor)
+		})
+	}
+}
+
 func TestOneWrongReadingStopsNoTimer(t *testing.T) {
 	withMock(t, asItIs, func(m *mock) {
 		require.True(t, m.governs(1))

@@ -113,7 +113,7 @@ func (s *SiteDriver) try(ctx context.Context) error {
 			return nil
 		}
 	}
-	switch {
+	switch err = s.ownWrite(err); {
 	case errors.Is(err, errResting):
 		return nil
 	case errors.Is(err, sunspec.ErrNoRevert):
