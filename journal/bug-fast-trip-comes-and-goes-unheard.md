@@ -11,3 +11,6 @@
 **Cost.** One number in each grant to a switch.
 
 **Tests.** `TestAFastTripThatCameAndWentUnheardStopsARequest`, `TestAFireOrderThatIsOverStopsAnEarlierRequest`.
+
+**An independent test of the fix** found two more ways. The node had last heard of an earlier fast trip, or it had restarted, and so took everything in its first grant for old.
+A first grant now stops an order that its ages show to be older. See `TestASecondFastTripThatWentUnheardStopsARequest` and `TestWhatARestartedNodeHasMissedStopsOnlyAnEarlierRequest`. The model has one fast trip, and no ages.

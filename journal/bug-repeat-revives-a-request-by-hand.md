@@ -9,3 +9,6 @@
 **Fix.** One whose key or date shows it to be from before the hold stays declined. One with neither is a new order, since its operator is still asking and closes the switch themselves.
 
 **Test.** `TestARepeatRevivesNoHandOperatedRequestThatAHoldHasStopped`.
+
+**An independent test of the fix** found that it needed the first try to have arrived. Every request is now compared with the newest hold. The same test closed a held section with an undated repeat of a withdrawal, so the API now dates that by its key.
+See `TestARequestByHandThatNeverArrivedIsNotRepeatedAfterAHold` and `TestAnUndatedRepeatOfAWithdrawalThatNeverArrivedClosesNoHeldSection`.

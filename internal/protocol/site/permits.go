@@ -10,3 +10,6 @@ func Holds(s Switch, zone int) (home, away bool) {
 
 // Halted reports whether a switch has no request, and needs an order to close at home. A simulation's operator gives that.
 func Halted(s *Site) bool { return s.gear.State == node.Halted }
+
+// UnderHold reports whether a switch knows of a hold that stands.
+func UnderHold(s *Site) bool { return !s.all(func(p permits) bool { return !p.Held }) }

@@ -22,22 +22,45 @@ func (g *gear) unmoved() bool { return g.equipment != nil && g.settled() && g.Po
 // hearOrders takes in a zone's word of a new fast trip or hold, even one that has come and gone unheard.
 func (s *Site) hearOrders(now node.Time, p *promise, next *wire.SwitchGrant) {
 	g, first := s.gear, p.permits.Number == 0
-	isNew := next.Hold > p.permits.newestHold && (next.Held || !first)
-	p.permits.newestHold = max(p.permits.newestHold, next.Hold)
-	if isNew {
-		g.overruledAt = max(g.overruledAt, now-next.HeldFor)
+	// What a first grant has as ended may be years old, so it stops only an order that is known to be older still.
+	stops := func(at node.Time, stands bool) bool {
+		return stands || !first || g.State.Ordered() && g.orderedBefore(at)
 	}
-	if isNew && g.State.Ordered() && !g.toldSince(g.overruledAt, true) {
+	if at := now - next.HeldFor; next.Hold > p.permits.newestHold {
+		p.permits.newestHold = next.Hold
+		g.overrule(at, p.leader.Zone)
+		if stops(at, next.Held) {
+			s.meetHold(now, at, p)
+		}
+	}
+	// One order for fire that replaces another changes nothing, and a hand-operated switch counts as moved.
+	fired := next.Fire && !p.permits.Fire || !next.Fire && next.Fired > p.permits.newestFire
+	p.permits.newestFire = max(p.permits.newestFire, next.Fired)
+	if at := now - next.FiredFor; fired && g.equipment != nil && stops(at, false) {
+		g.firedIn = p.leader.Zone + 1
+		g.overrule(at, p.leader.Zone)
+	}
+}
+
+func (s *Site) meetHold(now, placed node.Time, p *promise) {
+	g := s.gear
+	if g.State.Ordered() && !g.toldSince(g.overruledAt, true) {
 		s.enterFor(now, node.Course{State: node.Void, Reason: node.Held}, p.leader.Zone)
 	}
-	if isNew && s.hasSection(p.permits) {
-		g.heldAt, g.unheeded, g.rolledAt, g.stale = now-next.HeldFor, true, now, true
+	if s.hasSection(p.permits) {
+		g.heldAt, g.unheeded, g.rolledAt, g.stale = placed, true, now, true
 	}
-	fired := next.Fire || next.Fired > p.permits.newestFire
-	p.permits.newestFire = max(p.permits.newestFire, next.Fired)
-	if fired && !p.permits.Fire && !first {
-		g.firedIn, g.overruledAt = p.leader.Zone+1, max(g.overruledAt, now-next.FiredFor)
+}
+
+func (g *gear) overrule(at node.Time, zone int) {
+	if at > g.overruledAt {
+		g.overruledAt, g.overruledIn = at, zone
 	}
+}
+
+// orderedBefore reports whether the present order is known to be from before a time.
+func (g *gear) orderedBefore(at node.Time) bool {
+	return g.obeyedAt < at || g.toldAt != 0 && g.toldAt < at
 }
 
 // heedFire stops a request from before a fast trip, which its zone may not have heard until after that.
@@ -56,8 +79,17 @@ func (g *gear) toldSince(at node.Time, asks bool) bool {
 	return (g.equipment == nil || g.wanted == asks && !g.dropped) && g.toldAt > max(0, at)
 }
 
-// overruled reports whether a hand-operated switch's last order is known to be from before the hold that has stopped it.
-func (g *gear) overruled() bool { return g.Reason == node.Held && g.toldAt < g.overruledAt }
+// heedRequest starts a hand-operated switch's request afresh, unless it is known to be from before a hold.
+func (s *Site) heedRequest(now node.Time) {
+	g := s.gear
+	switch overruled := g.overruledAt != 0 && g.toldAt < g.overruledAt; {
+	case g.Position != plan.Open:
+	case overruled && g.State.Ordered():
+		s.enterFor(now, node.Course{State: node.Void, Reason: node.Held}, g.overruledIn)
+	case !overruled && g.State == node.Void:
+		s.enter(now, node.Course{State: node.Requested})
+	}
+}
 
 // dateOrder notes when an operator's order was given, give or take an answer's way to its client.
 // One with no date may be a repeat of the withdrawal that a hold has stopped.

@@ -38,7 +38,7 @@ func TestAFireOrderStopsOnlySwitchgearThatIsReadAtHome(t *testing.T) {
 func TestAFireOrderThatIsOverStopsAnEarlierRequest(t *testing.T) {
 	s := remoteIsland()
 	g := s.gear
-	g.equipment, g.State, g.known = struct{ device.Switch }{}, node.Requested, true
+	g.equipment, g.State, g.known, g.obeyedAt = struct{ device.Switch }{}, node.Requested, true, time.Hour
 	for _, old := range []uint64{3, 0, 3} {
 		require.True(t, s.grant(wire.Permits{Fired: old}).Ordered())
 	}

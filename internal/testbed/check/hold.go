@@ -43,6 +43,7 @@ type holds struct {
 	stands, given map[holdName]time.Duration
 	// logged has the subjects that the newest epoch holds.
 	logged    []node.ID
+	loggedAt  map[node.ID]time.Duration
 	anyLogged spell
 	// spent counts the open orders that have acted, as far as the log shows.
 	spent map[act]int
@@ -57,7 +58,7 @@ type holds struct {
 func newHolds() holds {
 	return holds{
 		open: map[int]*holdOrder{}, stands: map[holdName]time.Duration{}, given: map[holdName]time.Duration{},
-		spent: map[act]int{}, excused: map[act]int{},
+		loggedAt: map[node.ID]time.Duration{}, spent: map[act]int{}, excused: map[act]int{},
 	}
 }
 
@@ -140,6 +141,7 @@ func (z *zone) logHolds(c *history.Certificate) {
 	h.anyLogged.set(len(after) > 0, z.part.now)
 	for _, subject := range slices.Concat(before, h.logged) {
 		if was := slices.Contains(before, subject); was != slices.Contains(h.logged, subject) {
+			h.loggedAt[subject] = z.part.now
 			z.judgeAct(act{subject, was})
 		}
 	}

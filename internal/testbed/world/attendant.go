@@ -85,7 +85,7 @@ func (a *attendant) consult(now node.Time) plan.Position {
 	if r.Asks {
 		status, wanted = plan.Status{Connected: true, Output: plan.FullOutput}, plan.Away
 	}
-	if a.answer.Seq == 0 || a.answer.Status != status || r.Position != a.answer.Position || site.Halted(a.Site) {
+	if a.withdrawsAgain(now) || a.answer.Seq == 0 || a.answer.Status != status || r.Position != a.answer.Position {
 		if r.Position != plan.Open && r.Position != wanted {
 			return plan.Open
 		}

@@ -25,7 +25,7 @@ func startDispatched(now node.Time, config node.Config, spec site.Spec, send fun
 
 func (d dispatcher) Step(now node.Time) node.Time {
 	next := d.Site.Step(now)
-	if site.Halted(d.Site) {
+	if d.withdrawsAgain(now) {
 		d.order(now, wire.Tell{Status: new(plan.Status)})
 		return d.Site.Step(now)
 	}

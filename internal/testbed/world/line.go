@@ -1,6 +1,9 @@
 package world
 
 import (
+	"cmp"
+	"time"
+
 	"slices"
 
 	"github.com/epochrelay/epochrelay/internal/protocol/link"
@@ -21,6 +24,8 @@ type line struct {
 	toSite, toOperator diversion
 	// answer is the node's last.
 	answer wire.Told
+	// haltedAt is when a switch was first seen to have halted, or 0.
+	haltedAt node.Time
 }
 
 // newLine starts a remote site's node, and greets it.
@@ -55,6 +60,17 @@ func (l *line) tell(now node.Time, request wire.Tell) {
 	l.link.Send(now, l.id, &request)
 	l.exchange(now)
 	node.Assert(l.answer.Number == request.Number, "a remote site's node answers its operator")
+}
+
+// withdrawsAgain reports whether a halted switch's operator does so now. Under a hold they wait, so that one which starts by itself is seen.
+func (l *line) withdrawsAgain(now node.Time) bool {
+	const thinking = 3 * time.Second
+	if !site.Halted(l.Site) {
+		l.haltedAt = 0
+		return false
+	}
+	l.haltedAt = cmp.Or(l.haltedAt, now)
+	return !site.UnderHold(l.Site) || now > l.haltedAt+thinking
 }
 
 // order is tell for a switch's operator. The history has each withdrawal of theirs that starts a halted switch.
