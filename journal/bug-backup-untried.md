@@ -8,8 +8,10 @@
 
 **Fix.** The bytes of the new file also go through `restore`'s own code, which decrypts, unpacks and replaces the keys. The file takes its name only if that misses nothing. `restore` makes each file writable by its owner.
 
-The trial is in a hidden folder of `site`, so no secret lies anywhere new. Only if `site` cannot be written does it use a private temporary folder. The record is read, and not written out.
+The trial is in a hidden folder of `site`, so no secret lies anywhere new. The record is read, and not written out.
+If `site` is full or read-only, it uses a private temporary folder. An independent test found live keys there after a kill, so it now gets no key or token.
+A kill can still leave devices' passwords there, until the next backup.
 
-**Cost.** A backup takes a restore's time for `site` more, and as much room for that while. Two backups of one `site` cannot run at once.
+**Cost.** A backup takes a restore's time for `site` more, and twice its room for that while. Two backups of one `site` cannot run at once.
 
 **Tests.** `TestABackupThatCannotBeRestoredReplacesNoEarlierOne` and `TestASiteWithAReadOnlyFileIsRestored`.

@@ -60,8 +60,8 @@ type reader struct {
 	file     string
 	unpacked io.Reader
 	archive  *tar.Reader
-	// trial is set if the record is only to be read, and not written out.
-	trial bool
+	// passesOver, if set, picks the files that are only read, and not written out.
+	passesOver func(name string) bool
 }
 
 // restore fills a folder, and says what is missing from it, as if its site were in another place.
@@ -130,7 +130,7 @@ func (r *reader) unpack(dir string) error {
 		if entry.Typeflag != tar.TypeReg || !filepath.IsLocal(entry.Name) {
 			return mistake("%s has %q, which is no file of a backup", r.file, entry.Name)
 		}
-		if r.trial && strings.HasPrefix(entry.Name, DataFolder+"/") {
+		if r.passesOver != nil && r.passesOver(entry.Name) {
 			continue
 		}
 		path := filepath.Join(dir, entry.Name)

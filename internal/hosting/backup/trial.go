@@ -5,28 +5,18 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"path"
 	"path/filepath"
+	"strings"
 
 	"filippo.io/age"
 
 	"github.com/epochrelay/epochrelay/internal/files"
 )
 
-// trialFolder is in the site, where its secrets lie already. The name is fixed, so that a retry clears what a kill left.
-const trialFolder = ".trial" + files.Staging
-
 // writeTried writes the backup, and restores those very bytes meanwhile.
-//
-// `backup` tries a restore of all that it writes. That takes as much room as `site`, in a hidden folder there, or in `TMPDIR`
-// if `site` cannot be written.
-//
-//reference:deployment Backups
 func (s *Sources) writeTried(w io.Writer, to age.Recipient, key age.Identity) error {
-	dir := filepath.Join(s.site, trialFolder)
-	err := os.MkdirAll(dir, 0o700)
-	if err != nil {
-		dir, err = os.MkdirTemp("", "epochrelay")
-	}
+	dir, err := trialFolder(s.site)
 	if err != nil {
 		return err
 	}
@@ -46,7 +36,10 @@ func (s *Sources) writeTried(w io.Writer, to age.Recipient, key age.Identity) er
 }
 
 func (s *Sources) try(sealed io.Reader, key age.Identity, dir string) error {
-	r := &reader{file: "the new backup", trial: true}
+	r := &reader{file: "the new backup", passesOver: func(name string) bool {
+		isSecret := path.Ext(name) == ".key" || path.Ext(name) == ".token"
+		return strings.HasPrefix(name, DataFolder+"/") || isSecret && !within(s.site, dir)
+	}}
 	if err := cmp.Or(os.RemoveAll(dir), r.open(sealed, key)); err != nil {
 		return err
 	}

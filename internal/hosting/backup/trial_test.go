@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/epochrelay/epochrelay/internal/files"
 	"github.com/epochrelay/epochrelay/internal/hosting/backup"
 )
 
@@ -36,6 +37,18 @@ func TestABackupThatCannotBeRestoredReplacesNoEarlierOne(t *testing.T) {
 		hidden, _ := filepath.Glob(r.path("site/.*"))
 		require.Empty(t, hidden)
 	}
+}
+
+func TestASiteWithNoPlaceForATrialIsBackedUpAndLeavesNothingElsewhere(t *testing.T) {
+	r, _ := restoreSample(t)
+	require.NoError(t, os.WriteFile(r.path("site/.trial"+files.Staging), nil, 0o600))
+	temporary := t.TempDir()
+	t.Setenv("TMPDIR", temporary)
+	require.NoError(t, os.MkdirAll(filepath.Join(temporary, "epochrelay-trial-killed", "site"), 0o700))
+	r.backUp(t)
+	left, err := os.ReadDir(temporary)
+	require.NoError(t, err)
+	require.Empty(t, left)
 }
 
 func TestASiteWithAReadOnlyFileIsRestored(t *testing.T) {
