@@ -75,6 +75,20 @@ func TestAnOlderFolderBringsBackNoKeyThatWasRevokedWithoutAList(t *testing.T) {
 	})
 }
 
+func TestTheRecordHasEachOfTwoOrdersForASwitchInOneSecond(t *testing.T) {
+	inBubble(t, func(t *testing.T, w host.World) {
+		c := runningModes(t, w)
+		time.Sleep(time.Until(time.Now().Add(time.Second).Truncate(time.Second)))
+		for range 2 {
+			c.must("DELETE", "/v1/transfers/"+c.switchOf(plan.Restoration)+longWait+"&by=Sam", "")
+		}
+		time.Sleep(10 * time.Second)
+		text, err := os.ReadFile(filepath.Join(c.recordOf(c.leader()), time.Now().UTC().Format("2006-01-02.jsonl")))
+		require.NoError(t, err)
+		require.Equal(t, 2, bytes.Count(text, []byte(`"by":"Sam"`)))
+	})
+}
+
 func TestTheRecordNamesWhoWorkedASwitchThoughItsLeaderChanges(t *testing.T) {
 	inBubble(t, func(t *testing.T, w host.World) {
 		c := runningModes(t, w)

@@ -14,6 +14,7 @@ const remarkPatience, remarkLasts = 4 * time.Second, time.Minute
 
 // remark has a zone's leader record an act that its log does not see.
 func (d *Client) remark(ctx context.Context, z *zone, act node.Act) {
+	act.At = d.wall().UTC() // whole seconds would not tell a second order from a repeated remark
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), remarkLasts)
 	defer cancel()
 	for written := false; !written && ctx.Err() == nil; {
