@@ -50,6 +50,7 @@ func (c *cluster) archiveWith(inventory string, data ...string) (restore func(su
 		c.data = c.t.TempDir()
 		c.deployment, err = deploy.Open(filepath.Join(dir, backup.SiteFolder))
 		require.NoError(c.t, err)
+		clear(c.files)
 		for machine, nodes := range c.deployment.Machines {
 			for _, id := range nodes {
 				c.files[id] = c.deployment.ConfigFile(machine, id)

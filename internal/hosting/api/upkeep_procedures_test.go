@@ -211,7 +211,7 @@ func (w *walker) loseAndResume(next *grid.Grid, loaded []node.ID) (words []strin
 		w.beginning[site] = w.dir
 		w.administer(w.beginning...)
 	}
-	return []string{"--unheard", "r*,s*", "--loaded", strings.ReplaceAll(deploy.Spaced(loaded), " ", ",")}
+	return []string{"--unheard", "r*,a*,s*", "--loaded", strings.ReplaceAll(deploy.Spaced(loaded), " ", ",")}
 }
 
 // turnsBack interrupts a change that has loaded no relay, and reports whether that has ended it.
