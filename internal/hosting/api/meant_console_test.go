@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/epochrelay/epochrelay/internal/hosting/control"
 	"github.com/epochrelay/epochrelay/internal/planning/page/pagetest"
 )
 
@@ -39,5 +40,20 @@ func TestTheConsoleGuessesNoDateAndDropsNoFeedersPast(t *testing.T) {
 		}`)
 		tab.Await(`window.pasts`)
 		require.Regexp(t, "normal.*has been removed.*fast-trip", tab.Eval(`window.pasts`))
+	})
+}
+
+func TestACancellingThatNamesItsEditionEndsAGivingThatWaits(t *testing.T) {
+	withTwoAPIs(t, func(t *testing.T, c *twoAPIs) {
+		heal := c.network.cut(operator)
+		given := time.Now().Truncate(time.Second).Add(2 * time.Second)
+		time.Sleep(time.Until(given))
+		require.Empty(t, c.keyed(1, "give", "PUT", redFlag, fastTrip))
+		time.Sleep(5 * time.Second)
+		require.Equal(t, control.NotCertified, c.keyed(0, "waits", "PUT", hastyRedFlag, fastTrip))
+		require.Empty(t, c.keyed(1, "end", "DELETE", redFlag+"&given_at="+given.UTC().Format(time.RFC3339), ""))
+		heal()
+		time.Sleep(10 * time.Second)
+		require.False(t, c.tripsFast())
 	})
 }

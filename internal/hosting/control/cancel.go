@@ -93,12 +93,13 @@ func (d *Client) admitCancelling(r CancelRequest, key, read uint64) (orders []wi
 	if err != nil {
 		return nil, nil, err
 	}
+	anotherStands := slices.ContainsFunc(editions, func(k operator.Known) bool { return !among(meant, k.Note) && !k.Ended() })
 	for _, k := range meant {
 		order := cancelling(k, r.Author)
 		if !repeated && r.mayEnd(k) {
 			order = d.withWord(order, key)
 		}
-		if !r.GivenAt.IsZero() {
+		if !r.GivenAt.IsZero() && anotherStands {
 			order.Said = k.Said // so that it overrules no other edition
 		}
 		d.remember(order)
