@@ -125,3 +125,24 @@ func TestALateWitnessThatMeetsItsLeaderFirstStillShowsALoss(t *testing.T) {
 	w.run(3 * time.Second)
 	w.waitsAndResumesHeld(t, w.latest)
 }
+
+// A relay learns of the order by a grant that goes ahead, by one in its turn, or by a notice.
+func TestOldDisksAreSeenAfterABlackoutThatSoonFollowsAnOrder(t *testing.T) {
+	for _, hold := range []wire.Hold{zoneHold, {Subject: wire.OneRelay}} {
+		for _, witness := range []node.ID{node.Relay(0, 0), node.Relay(0, 2)} {
+			w := newWorld(3)
+			w.play(t, "output 300; run 1s; output 0; run 1s")
+			restore := w.backUp()
+			w.give(t, wire.Ask{Place: []wire.Hold{hold}})
+			w.run(time.Second)
+			restore(w.agents()...)
+			for _, id := range w.field() {
+				if id != witness {
+					w.members[id].memory = nil
+				}
+				w.members[id].start()
+			}
+			w.waitsAndResumesHeld(t, w.latest)
+		}
+	}
+}

@@ -23,6 +23,8 @@ type KnownLeader struct {
 	// keptEpoch is the last that was stored. keptAt is when Keep last did that.
 	keptEpoch uint64
 	keptAt    Time
+	// ordered is the last epoch that is known to cover a new order.
+	ordered uint64
 	// storeAt is when what it has noted must be stored, or 0.
 	storeAt Time
 	// reached is the epoch of the last Keep.
@@ -65,10 +67,18 @@ func (a *KnownLeader) Admit(cfg *Config, from ID, boot, term uint64, proof *Cert
 // that has run, outside its agents' disks.
 func (a *KnownLeader) First(cfg *Config) uint64 { return cfg.Memory.Get(a.fact("first_term")) }
 
+// Told takes in an epoch of the leader's. One that covers an operator's order is stored as soon as a term is, since old disks would lose that for good.
+func (a *KnownLeader) Told(epoch uint64, ordered bool) {
+	if ordered {
+		a.ordered = max(a.ordered, epoch)
+	}
+}
+
 // Keep stores a new term when that is due, and now and then the epoch that the node has reached. It returns when it is next due.
 func (a *KnownLeader) Keep(now Time, cfg *Config, epoch uint64) Time {
 	a.reached = epoch
-	if epoch > a.keptEpoch && (a.keptAt == 0 || now >= a.keptAt+keepEvery) {
+	coversAnOrder := a.keptEpoch < a.ordered && a.ordered <= epoch
+	if coversAnOrder || epoch > a.keptEpoch && (a.keptAt == 0 || now >= a.keptAt+keepEvery) {
 		cfg.Memory.Note(a.fact("last_epoch"), epoch)
 		a.keptEpoch, a.keptAt = epoch, now
 	}

@@ -61,6 +61,7 @@ func (m *Notice) BriefFields(c *codec.Codec, base link.Base) {
 	codec.Whole(c, &m.Leader)
 	codec.Whole(c, &m.Group)
 	codec.Plain(c, &m.Vouchers, agentVoucher)
+	codec.Flags(c, &m.Ordered)
 }
 
 // near leaves out the high bits that an epoch shares with a term, since both count from one base.

@@ -34,6 +34,7 @@ func (le *leases) sendAhead(now node.Time, r int, move offer, c *node.Certificat
 	}
 	relay, grant := &le.relays[r], le.number(now, r, move)
 	grant.Certificate, relay.ahead = c, true
+	grant.Ordered = len(le.log.flight.Notes) > 0 || relay.told < le.log.ordered
 	le.link.Send(now, relay.ID, grant)
 	if move.step {
 		le.asked(now, &relay.Contact) // no lease is renewed in a change, so nothing else would settle it soon

@@ -218,7 +218,7 @@ func (le *leases) send(now node.Time, r int, o offer) {
 	lacksEpoch := relay.misses > 1 || relay.report.Epoch == 0
 	needsProof := named && (o.group != relay.report.Group || lacksEpoch || !le.only(r, o.group))
 	if !relay.Answered || needsProof {
-		grant.Certificate = le.log.certificate
+		grant.Certificate, grant.Ordered = le.log.certificate, relay.report.Epoch < le.log.ordered
 		if named {
 			relay.told = le.log.certificate.Epoch
 		}

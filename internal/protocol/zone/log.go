@@ -15,6 +15,8 @@ type log struct {
 	certificate   *node.Certificate
 	// proof has the certificate, and the vouchers for its notices.
 	proof *wire.Proof
+	// ordered is the last epoch of this term with an operator's deed.
+	ordered uint64
 }
 
 func (g *log) proposed(entry *ledger.Entry) { g.flight = entry }
@@ -24,6 +26,9 @@ func (g *log) fold() { g.saved.Fold(g.flight) }
 
 // certified ends its flight.
 func (g *log) certified(proof *wire.Proof) {
+	if len(g.flight.Notes) > 0 {
+		g.ordered = proof.Certificate.Epoch
+	}
 	g.proof, g.certificate, g.flight = proof, &proof.Certificate, nil
 }
 

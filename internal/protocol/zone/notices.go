@@ -26,8 +26,9 @@ func (le *leases) notify(now node.Time) {
 	for r := range le.relays {
 		if relay := &le.relays[r]; relay.Answered && !relay.lost && relay.told < le.log.certificate.Epoch &&
 			le.only(r, le.log.certificate.Groups[r]) {
-			relay.told = le.log.certificate.Epoch
 			le.log.proof.Notice(r, &n.message)
+			n.message.Ordered = relay.told < le.log.ordered
+			relay.told = le.log.certificate.Epoch
 			le.link.SendBrief(now, relay.ID, le.term, &n.message)
 		}
 	}
