@@ -56,3 +56,10 @@ func TestAReleasedRelayStopsReclosingBesideALeaseThatDoesNotEnd(t *testing.T) {
 		require.Equal(t, []plan.Group{aside, aside, 1}, w.groups(), relay)
 	}
 }
+
+func TestAReleasedRelayStopsReclosingBesideAPersonsLeasedGroup(t *testing.T) {
+	w := withAnEndlessLease(t)
+	w.play(t, "panel-1 r0.2; panel-3 r0.0 r0.1; run 1s; hand-back r0.1; order r0.1; run 1s; order fast-trip; run 5s")
+	w.play(t, "panel-3 r0.1; run 1s; hand-back r0.1; run 1s; order r0.1; run 5s")
+	require.Equal(t, []plan.Group{3, aside, 1}, w.groups())
+}

@@ -178,6 +178,9 @@ func (s Standing) along(order *Change, r int) Turn {
 	if _, normal := s.on(new(plan.Mode)); normal && next != at {
 		for other, stand := range s.Relays {
 			if stand.Leased && other != r {
+				if s.Open {
+					return goTo(at) // the change may still take it aside
+				}
 				return waitFor(other)
 			}
 		}
