@@ -6,7 +6,13 @@ func standingChecks() []check {
 	words := configuration{"words", "words", ""}
 	owed := configuration{"owed", "owed", ""}
 	repeats := configuration{"repeats", "repeats", ""}
+	callback := configuration{"callback", "callback", ""}
 	return []check{
+		{callback, "", holds},
+		{callback, "WITHOUT=EVERY_END_IS_LOOKED_AT", undone},
+		{callback, "WITHOUT=ISLAND_KEEPS_ITS_ENDS", undone},
+		{callback, "WITHOUT=EARLIER_END_STAYS", "Revived"},
+
 		{repeats, "", holds},
 		{repeats, "WITHOUT=REPEAT_IS_DATED", undone},
 		{repeats, "WITHOUT=FORGETTING_ENDS_THE_GRACE", undone},

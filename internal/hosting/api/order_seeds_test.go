@@ -15,6 +15,7 @@ import (
 
 	"github.com/epochrelay/epochrelay/internal/files/sweeptest"
 	"github.com/epochrelay/epochrelay/internal/hosting/control"
+	"github.com/epochrelay/epochrelay/internal/hosting/host"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
@@ -34,10 +35,14 @@ type orderDay struct {
 	disturbed int
 	// done are the requests that were confirmed.
 	done []dayRequest
+	// everCancelled has the ids that their owner has tried to cancel.
+	everCancelled [2]bool
 
 	mu   sync.Mutex
 	told [2]toldOfID
 	held bool
+	// waived says that a waiver may stand, and tied that a tie may be asked for. Only a rollout allows the first.
+	waived, tied, rollout bool
 }
 
 // The failures that last.
@@ -47,6 +52,7 @@ const (
 	eastCutOff
 	westCutOff
 	centresParted
+	wrongClock
 	failures
 )
 
@@ -73,7 +79,7 @@ func (d *orderDay) tell(change func()) {
 }
 
 func (d *orderDay) guarded() bool {
-	return slices.ContainsFunc(d.told[:], func(id toldOfID) bool { return id.outlast || time.Now().Before(id.until) })
+	return !d.waived && slices.ContainsFunc(d.told[:], func(id toldOfID) bool { return id.outlast || time.Now().Before(id.until) })
 }
 
 func (d *orderDay) watch() (stop func()) {
@@ -136,7 +142,7 @@ func (d *orderDay) give(id int) {
 
 // forgetTheKept drops the orders that an API which ends another may not have heard of.
 func (d *orderDay) forgetTheKept() {
-	troubled := slices.ContainsFunc(d.mends[secondLeaderless:], func(mend func()) bool { return mend != nil })
+	troubled := slices.ContainsFunc(d.mends[secondLeaderless:wrongClock], func(mend func()) bool { return mend != nil })
 	for id, told := range d.told {
 		if told.keptAt != nil && (troubled || *told.keptAt != d.disturbed) {
 			d.told[id] = toldOfID{}
@@ -145,6 +151,7 @@ func (d *orderDay) forgetTheKept() {
 }
 
 func (d *orderDay) cancel(id int) {
+	d.everCancelled[id] = true
 	d.tell(func() { d.told[id] = toldOfID{}; d.forgetTheKept() })
 	a := d.send("DELETE", pathOfDay(id), "")
 	d.tell(func() { d.told[id].cancelled = a.code == "" })
@@ -172,6 +179,10 @@ func (d *orderDay) toggle(failure int) {
 		*mend = nil
 	case failure <= secondLeaderless:
 		*mend = d.without(node.Agent(failure, 0), node.Agent(failure, 1))
+	case failure == wrongClock:
+		id := pick(d.random, node.Operator(0), node.Operator(1), node.Agent(0, 2))
+		d.network.ahead.Store(id, pick(d.random, time.Hour, -time.Hour))
+		*mend = func() { d.network.ahead.Delete(id) }
 	case failure == centresParted:
 		d.sever(d.network, node.Operator(0), node.Agents(d.plan.Zones[1])...)
 		*mend = d.sever(d.network, node.Operator(1), d.agents()...)
@@ -189,7 +200,7 @@ func (d *orderDay) mendAll() {
 }
 
 func (d *orderDay) step() {
-	switch draw, either := d.random.IntN(24), d.random.IntN(2); {
+	switch draw, either := d.random.IntN(30), d.random.IntN(2); {
 	case draw < 9:
 		d.give(either)
 	case draw < 14:
@@ -204,8 +215,16 @@ func (d *orderDay) step() {
 		d.t.Log("restart of API", either)
 		d.disturbed++
 		d.reboot(node.Operator(either))
-	default:
+	case draw == 23:
 		d.hold()
+	case draw == 24:
+		d.toggle(wrongClock)
+	case draw < 27:
+		d.meddle(either)
+	case d.rollout:
+		d.waive()
+	default:
+		d.tie()
 	}
 	time.Sleep(pick(d.random, time.Millisecond, 700*time.Millisecond, 3*time.Second))
 }
@@ -229,8 +248,24 @@ func (d *orderDay) requireRest() {
 	}
 }
 
+// play has half a day, which ends at rest. With no rollout, a restore of its start may follow.
+func (d *orderDay) play() {
+	restore, stop := d.archive(), d.watch()
+	defer stop()
+	for range 20 {
+		d.step()
+	}
+	d.mendAll()
+	d.tidy()
+	time.Sleep(20 * time.Second)
+	d.requireRest()
+	if stop(); !d.rollout && d.random.IntN(2) == 0 {
+		d.restoreFirst(restore)
+	}
+}
+
 // `go test ./internal/hosting/api -run ADayOfOrders -orders.seeds 1000` has clients give, cancel and repeat orders at two APIs,
-// while links, leaders and APIs fail. Each seed ends in a restore.
+// amid holds, ties, waivers and restores, while links, leaders, clocks and APIs fail.
 //
 //reference:testbed Longer runs
 func TestADayOfOrders(t *testing.T) {
@@ -238,26 +273,17 @@ func TestADayOfOrders(t *testing.T) {
 	for i := range sweeptest.Size(*orderSeeds, 1) {
 		seed := uint64(*firstOrderSeed + i)
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			withTwoAPIs(t, func(t *testing.T, c *twoAPIs) {
-				d := &orderDay{twoAPIs: c, random: rand.New(rand.NewPCG(seed, 0))}
-				stop := d.watch()
-				defer stop()
-				var restore func(func(node.ID) bool)
-				for range 2 {
-					restore = d.archive()
-					for range 16 {
-						d.step()
-					}
-					d.mendAll()
-					time.Sleep(20 * time.Second)
-					d.requireRest()
+			inBubble(t, func(t *testing.T, w host.World) {
+				d := &orderDay{random: rand.New(rand.NewPCG(seed, 0)), rollout: seed%4 == 3}
+				if d.rollout {
+					d.twoAPIs = fromAWaiver(t, w).twoAPIs
+					d.must("DELETE", redFlag, "")
+				} else {
+					d.twoAPIs = runningTwo(t, w, withModes)
+					d.switchesAreHome()
 				}
-				stop()
-				if d.tripsFast() {
-					restore(func(id node.ID) bool { return id.Role() == node.RoleAgent && id.Zone() == 1 })
-					d.beginRestored()
-					d.throughout(5*time.Second, "fast trip under lost-log", d.tripsFast)
-				}
+				d.play()
+				d.play()
 			})
 		})
 	}

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 
 	"github.com/epochrelay/epochrelay/internal/hosting/devices/gateway"
+	"github.com/epochrelay/epochrelay/internal/hosting/host"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/protocol/site"
@@ -36,7 +37,7 @@ func (n *Node) NewWork(log *slog.Logger) (Work, error) {
 	c := n.Config
 	switch role := c.Node.Role(); {
 	case role == node.RoleAgent:
-		work, err := n.AgentWork(ownHardware{})
+		work, err := n.AgentWork(ownHardware{host.OrLinux(c.World)})
 		if err != nil {
 			return Work{}, &DataError{err}
 		}

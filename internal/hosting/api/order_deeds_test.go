@@ -1,0 +1,75 @@
+package api_test
+
+import (
+	"fmt"
+	"net/url"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+)
+
+// This file has what else people do in a day of orders.
+
+const dayWaiver, dayTie = "/v1/orders/waiver?by=Ada", "/v1/transfers/F2-to-F1?by=Ada"
+
+// meddle has another person try to cancel an order.
+func (d *orderDay) meddle(id int) {
+	a := d.try(dayRequest{"DELETE", fmt.Sprintf("/v1/orders/day-%d?by=Bob", id), "", time.Now()})
+	require.True(d.t, d.everCancelled[id] || a.code != "", "Bob has cancelled Ada's order")
+}
+
+func (d *orderDay) waive() {
+	if !d.waived {
+		d.tell(func() { d.waived = true })
+		d.send("PUT", dayWaiver, fmt.Sprintf(`{"mode": "normal", "zones": [%q], "for_rollout": true}`, d.plan.Zones[0].Name))
+	} else if d.send("DELETE", dayWaiver, "").code == "" {
+		d.tell(func() { d.waived = false; d.forgetTheKept() })
+	}
+}
+
+func (d *orderDay) tie() {
+	if d.tied {
+		d.tied = d.send("DELETE", dayTie, "").code != ""
+		return
+	}
+	d.tied = true
+	d.send("PUT", dayTie, "")
+}
+
+// tidy ends any waiver and tie, once nothing fails.
+func (d *orderDay) tidy() {
+	for tries := 0; d.waived || d.tied; tries++ {
+		require.Less(d.t, tries, 20)
+		time.Sleep(5 * time.Second)
+		if d.tied {
+			d.tie()
+			continue
+		}
+		d.call("DELETE", dayWaiver+"&wait=30s", "")
+		d.tell(func() { d.waived = false })
+	}
+}
+
+// restoreFirst puts the first feeder's log back, and then clears all orders and holds.
+func (d *orderDay) restoreFirst(restore func(func(node.ID) bool)) {
+	d.t.Log("restore")
+	protected := d.tripsFast()
+	restore(func(id node.ID) bool { return id.Role() == node.RoleAgent && id.Zone() == 1 })
+	d.twoAPIs = bothAPIs(d.cluster, d.network)
+	d.beginRestored()
+	d.throughout(5*time.Second, "fast trip under lost-log", func() bool { return d.tripsFast() || !protected })
+	for id := range d.told {
+		for _, order := range d.standingOrders() {
+			d.call("DELETE", pathOfDay(id)+"&given_at="+order.GivenAt.Format(time.RFC3339), "")
+		}
+	}
+	for _, zone := range d.plan.Zones {
+		for _, id := range []string{"crew", "lost-log"} {
+			d.must("DELETE", "/v1/zones/"+url.PathEscape(zone.Name)+"/hold?wait=30s&id="+id, "")
+		}
+	}
+	d.must("PUT", "/v1/mode"+longWait, normal)
+	d.told, d.everCancelled, d.held = [2]toldOfID{}, [2]bool{true, true}, false
+}
