@@ -36,7 +36,7 @@ func TestAZoneThatWasCutOffAlreadyEndsItsOrderAfterALongGap(t *testing.T) {
 	onFireDay(t, func(t *testing.T, c *cluster) {
 		c.must("PUT", redFlag, between(0, 30*time.Second))
 		c.without(operator)
-		time.Sleep(5 * time.Second)
+		time.Sleep(2 * time.Second)
 		mend := c.without(c.agents()...)
 		time.Sleep(15 * time.Second)
 		mend()

@@ -19,8 +19,8 @@ const (
 	briefingWait = 10 * time.Second
 	// The nodes are asked every inquiryEvery. One that is silent is waited for during inquiryLength.
 	inquiryEvery, inquiryLength = time.Second, 5 * time.Second
-	// aloneAfter is many rounds of an API's questions.
-	aloneAfter = 3 * time.Second
+	// aloneAfter is as long as an API takes to give a zone up.
+	aloneAfter = 1500 * time.Millisecond
 )
 
 // company is the leader's contact with the APIs. They have been heard from first to last, with no break.
