@@ -18,7 +18,7 @@ func (c *cluster) firstRelays() (ids []node.ID) {
 }
 
 // An API that cannot give a feeder a fast trip warns its relays' nodes. So 10 s after a time with no leader, an order needs
-// no API to end if half of those nodes ran throughout, and none was warned. If that time lasted over 4 s, and the APIs were
+// no API to end if half of those nodes ran throughout, and none was warned. If that time lasted over 2 s, and the APIs were
 // lost during it, the order is overdue until one is back.
 //
 //reference:operations Standing orders
@@ -104,8 +104,8 @@ func TestNodesThatHaveForgottenAWarningLetNoOrderEnd(t *testing.T) {
 		defer c.watchReclosing()()
 		mend := c.without(c.agents()...)
 		require.Equal(t, control.NotCertified, c.call("PUT", dailyOrder, fastTrip).code)
-		c.without(operator)
-		c.without(c.firstRelays()...)()
+		c.without(node.Agents(c.plan.Zones[1])...)
+		c.without(append(c.firstRelays(), operator)...)()
 		mend()
 		time.Sleep(5 * time.Second)
 		c.without(c.agents()...)() // they do run through this gap

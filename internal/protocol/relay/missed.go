@@ -9,7 +9,7 @@ import (
 )
 
 // briefGap covers a restart of a zone's agents, and the time between two grants.
-const briefGap = 4 * time.Second
+const briefGap = 2 * time.Second
 
 // noteGrant takes in any agent's.
 func (n *Node) noteGrant(now node.Time) {

@@ -63,8 +63,8 @@ func (d *desk) hear(m *link.Message, body codec.Value) {
 }
 
 // clears asks the nodes that have yet to answer, and reports whether half of them vouch for the time up to a point, and none denies it.
-// Unless anyGap is set, they do so only for a brief one.
-func (q *inquiry) clears(now node.Time, t *tenure, resumed wire.Point, anyGap bool) bool {
+// Unless a gap of any length is harmless, one must also have seen that it was brief.
+func (q *inquiry) clears(now node.Time, t *tenure, resumed wire.Point, harmless bool) bool {
 	if !t.reached(now, q.begins) {
 		return false
 	}
@@ -76,9 +76,10 @@ func (q *inquiry) clears(now node.Time, t *tenure, resumed wire.Point, anyGap bo
 		case t.zone.Relays[r].IsFuse():
 		case !answered:
 			silent = append(silent, id)
-		case word.Since.Before(resumed) && (anyGap || word.Led.Before(resumed)):
+		case word.Since.Before(resumed):
 			vouching++
-		case word.Warned && !word.Since.Before(resumed):
+			harmless = harmless || word.Led.Before(resumed)
+		case word.Warned:
 			return false
 		default:
 			unsure++
@@ -90,5 +91,5 @@ func (q *inquiry) clears(now node.Time, t *tenure, resumed wire.Point, anyGap bo
 			t.link.Send(now, id, new(wire.Missed))
 		}
 	}
-	return vouching >= unsure+len(silent) && (len(silent) == 0 || t.reached(now, q.begins+inquiryLength))
+	return harmless && vouching >= unsure+len(silent) && (len(silent) == 0 || t.reached(now, q.begins+inquiryLength))
 }
