@@ -22,6 +22,10 @@ To drop every unsaved order on news of a cancelling would need no clock. But it 
 
 Eight bytes in a view. A mistyped cancelling takes an epoch in three zones. A cancelling that fails between parted centres still leaves the order standing, which is the safer mode, and its answer says to repeat it.
 
+## What is left
+
+A log remembers 16 ends. An API that is cut off for longer never sees the cancelling, and delivers its order: `TestACancellingThatTheLogsForgetEndsAnOrderAtACutOffAPI`. To give up every order of that age would lose fast trips that nobody cancelled.
+
 ## Tests
 
 Those of `api/unsaved_order_test.go`.
