@@ -382,17 +382,17 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 | [253d071's keys alone pass after an amendment that added something](bug-old-keys-alone-renumber.md) | `TestARestoreKeepsTheRevocationsOfNodesThatHaveGone`, `TestAnEarlierReleasesKeysAloneRenumberNothingAfterAnAddition` |
 | [A name from before people had tokens passed for a checked one](bug-old-name-passes-for-checked.md) | `TestNoNameFromBeforePeopleHadTokensPassesForACheckedOne` |
 | [A backup gave an old plan's transfer leave to close](bug-old-plan-gives-a-transfer.md) | `TestALeaveThatTheNetworkHoldsUpIsNotGiven`, `TestASecondTryIsNotAbandonedOnceTheFirstHasLoadedARelay`, `TestASwitchThatIsRefusedDuringAChangeOfPlanCountsAsOpen`, `TestASwitchThatIsRefusedForAnotherPlanCountsAsOpen`, `TestATransferBesideDeadGatewaysWaitsForThemOnce`, `TestATransferOnAnOldPlanGivesNoLeaveToClose`, `TestAWithdrawnTransferRemembersThatFromItsRestart`, `TestAnOlderAbandonmentLiftsNoNewerFence`, `TestSwitchgearThatHasForgottenItsFenceGetsNoPermit` |
-| [An old repeat followed a later order](bug-old-repeat-follows-a-later-order.md) |  |
+| [An old repeat followed a later order](bug-old-repeat-follows-a-later-order.md) | `TestAnOldRepeatReplacesNoStatusFromBeforeARestart` |
 | [One data folder could stop a zone, or lose its orders in silence](bug-one-folder-stops-a-zone.md) | `TestABackupThatMovesTheTimeOfChangeBreaksNoSealForLong`, `TestAHoldOutlastsTheRemovalOfEveryRunningAgentsState`, `TestASocketOnAnyIPv6AddressTakesIPv4WhateverTheSystemsDefault`, `TestAStrangersDiskThatCannotBeSetAsideIsKeptUntilItCan`, `TestNoDamageToOneDataFolderKeepsAZoneDown`, `TestReloadsOutlastAShortageOfDescriptors`, `TestTendingEndsNoDoubt` |
 | [An operator ended another person's order](bug-operator-ends-anothers-order.md) | `TestAnOperatorCannotCancelAnothersOrderThatHasRunOut`, `TestAnOperatorEndsNothingThatHasNoName` |
 | [The simulated operator did not repeat a release that had become void](bug-operator-forgets-a-void-release.md) | `TestReleasedRelaysComeBackFromAnotherModesGroups` |
 | [The simulated operator gave up on a relay that its zone could not show](bug-operator-gives-up-on-an-unheard-relay.md) | `TestRegressions` |
 | [An order finishes past a silent relay that a person has moved](bug-order-finishes-past-a-silent-relay.md) | `TestAnOrderDoesNotFinishPastASilentRelayThatAPersonHasMoved` |
-| [An order that a proxy held followed a later one](bug-order-held-by-a-proxy.md) | `TestAnOrderThatAProxyHeldFollowsNoConfirmedOne`, `TestAnOrderThatAProxyHeldFollowsNoneOfAnotherAPI` |
+| [An order that a proxy held followed a later one](bug-order-held-by-a-proxy.md) | `TestAnOrderThatAProxyHeldFollowsNoConfirmedOne` |
 | [An order that the network held through a lockout counted as new](bug-order-held-by-the-network.md) | `TestAnOrderIsNotAgedByTheWaitForTheLastAnswer`, `TestAnOrderThatTheNetworkHoldsThroughALockoutIsDropped`, `TestAnOrderWithNoDateThatTheNetworkHoldsThroughALockoutIsDropped` |
 | [An order never ended after a time with no leader](bug-order-never-ends-after-a-gap.md) | `TestAnOrderEndsWithNoAPIThoughItsWholeZoneHasRestarted` |
 | [An order that stood was never passed on](bug-order-never-passed-on.md) | `TestAnOrderThatWaitsForRoomIsPassedOnThoughManyEndAtOnce` |
-| [An order at a cut-off API outlasted its cancelling](bug-order-outlasts-its-cancelling.md) |  |
+| [An order at a cut-off API outlasted its cancelling](bug-order-outlasts-its-cancelling.md) | `TestACancellingThatTheLogsForgetEndsAnOrderAtACutOffAPI` |
 | [An order from before the end of a lockout closed the switch](bug-order-outlasts-lockout.md) | `TestARepeatGivesNoLeaveToCloseOntoALockout`, `TestARequestThatLandsAfterALockoutIsNoOrder`, `TestARequestThatLapsesBarsAsALockoutDoes`, `TestARequestThatMayHaveChangedInALockoutIsNoOrder`, `TestASectionThatOpensUnseenVoidsItsOrderThoughItsDiskIsLost`, `TestAnOpeningThatWasRefusedIsNotTakenForTheGatewaysOwn`, `TestAnOrderLapsesWhileItsNodeWaitsForTheLog`, `TestAnOrderThatMayHaveWaitedForTheAPIThroughALockoutIsDropped`, `TestAnOrderThatWaitedForItsGatewayThroughALockoutIsDropped`, `TestSwitchesInAnyOrder` |
 | [An order "until 9999" stopped a feeder's record](bug-order-until-9999.md) | `TestAnOrderForEverIsShownAndRecorded`, `TestEveryTimeThatALogMayHoldCanBeRecorded` |
 | [A relay moved out of turn after people had set another mode's groups](bug-out-of-turn-after-people.md) | `TestRelaysThatANewChoiceStrandsGoBackBeforeAnyGoesStraight` |

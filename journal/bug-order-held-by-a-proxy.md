@@ -8,14 +8,11 @@ A review of the manual found that an order that was given up within 2 s, behind 
 
 An order that may have been overtaken goes on if its socket answers. A proxy's does, though its client has gone.
 
-## The fix
+## What was tried
 
-An order gets `late` if its API has taken and answered another about the same thing since its ticket. Only the client can repeat it. That costs a round trip where two clients order one thing within 2 s.
+Only a refusal and the client's own repeat prove that it still waits. So an order got `late` if another about the same thing had been answered since its ticket.
 
-## What is left
+- An API learns of another's order only afterwards, so it cannot tell one from just before the ticket from one after it. Ten tests of plain use failed.
+- Within one API the rule held. But an independent test then had a distant operator's fast trip refused at every try, beside a script that ordered one of its feeders often. That is worse than the bug, so the rule was taken out.
 
-The later order may have gone through another API. We tried the same refusal there. An API learns of another's order only afterwards, so it cannot tell one from just before the ticket from one after it. Ten tests of plain use then failed: a script that changed API, or gave its first order to one that had restarted, got `late`, and so did rival transfers. That is marked as `TestAnOrderThatAProxyHeldFollowsNoneOfAnotherAPI`.
-
-## Tests
-
-`TestAnOrderThatAProxyHeldFollowsNoConfirmedOne`.
+`ctl` and the console never give up so soon. The bug is marked as `TestAnOrderThatAProxyHeldFollowsNoConfirmedOne`.

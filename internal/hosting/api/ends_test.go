@@ -49,6 +49,14 @@ func TestAFullLogTakesTheNextOrderWithTheCancellingThatMakesRoom(t *testing.T) {
 	})
 }
 
+func TestACancellingSucceedsWhereTheOtherFastTripIsOutOfReach(t *testing.T) {
+	plannedOnLTE(t, withNoDirectCrossing, func(t *testing.T, c *cluster, _ *network) {
+		c.must("PUT", redFlag, fastTrip)
+		c.call("PUT", "/v1/orders/head", `{"mode": "fast-trip-head"}`)
+		require.Contains(t, string(c.must("DELETE", redFlag, "")), "it stays in fast-trip,")
+	})
+}
+
 func TestACancellingSucceedsThoughTheOrderThatIsLeftFallsShort(t *testing.T) {
 	inBubble(t, func(t *testing.T, w host.World) {
 		c := weakened(t, w, onlyStopsReclosing)

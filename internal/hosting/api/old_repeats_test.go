@@ -116,6 +116,19 @@ func TestARepeatThatASiteNeverHadReplacesNoLaterStatus(t *testing.T) {
 	})
 }
 
+func TestAnOlderRepeatGetsNoNewerOneRefused(t *testing.T) {
+	withTwoAPIs(t, func(t *testing.T, c *twoAPIs) {
+		for path, bodies := range c.opposites() {
+			older := c.givenNow("PUT", path, bodies[0])
+			time.Sleep(4 * time.Second)
+			newer := c.givenNow("PUT", path, bodies[1])
+			time.Sleep(4 * time.Second)
+			require.Equal(t, []control.Code{"", ""}, []control.Code{older(1), newer(1)})
+		}
+		c.requireTheLaterOnes()
+	})
+}
+
 func TestARepeatFromBeforeALostLogLiftsNoHold(t *testing.T) {
 	withTwoAPIs(t, func(t *testing.T, c *twoAPIs) {
 		hold := c.zone + "/hold" + longWait + "&by=Ada"

@@ -8,6 +8,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/epochrelay/epochrelay/internal/files/bugtest"
+	"github.com/epochrelay/epochrelay/internal/protocol/ledger"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
 
 func TestACancellingThatTheLogsForgetEndsAnOrderAtACutOffAPI(t *testing.T) {
@@ -22,6 +24,30 @@ func TestACancellingThatTheLogsForgetEndsAnOrderAtACutOffAPI(t *testing.T) {
 		heal()
 		time.Sleep(5 * time.Second)
 		require.Empty(t, c.standingOrders(), "the order outlasts its cancelling")
+	})
+}
+
+func TestAnOldRepeatReplacesNoStatusFromBeforeARestart(t *testing.T) {
+	bugtest.Open(t, "the old status is taken")
+	withTwoAPIs(t, func(t *testing.T, c *twoAPIs) {
+		old := c.givenNow("PUT", c.site+"/status", output(0.2))
+		time.Sleep(3 * time.Second)
+		c.must("PUT", c.site+"/status", output(0.9))
+		c.reboot(node.Site(0))
+		time.Sleep(time.Second)
+		require.NotEmpty(t, old(1), "the old status is taken")
+	})
+}
+
+func TestAFullLogTakesTheNextOrderAsOneRunsOut(t *testing.T) {
+	bugtest.Open(t, "fast trip")
+	onFireDay(t, func(_ *testing.T, c *cluster) {
+		brief := c.firstFor(10 * time.Second)
+		for i := range ledger.MostOrders {
+			c.must("PUT", fmt.Sprint("/v1/orders/job-", i, longWait), brief)
+		}
+		c.call("PUT", dailyOrder, fastTrip)
+		c.throughout(15*time.Second, "fast trip", c.tripsFast)
 	})
 }
 

@@ -83,6 +83,20 @@ func TestAWarningOutlastsTheEpochsOfAZoneThatIsCutOff(t *testing.T) {
 	})
 }
 
+func TestACancellingSpendsItsOrdersWarning(t *testing.T) {
+	onFireDay(t, func(t *testing.T, c *cluster) {
+		c.must("PUT", redFlag, between(0, 30*time.Second))
+		mend := c.without(c.agents()...)
+		require.Equal(t, control.NotCertified, c.call("PUT", dailyOrder, fastTrip).code)
+		require.Equal(t, control.NotCertified, c.call("DELETE", dailyOrder, "").code)
+		mend()
+		time.Sleep(5 * time.Second)
+		c.without(operator)
+		c.without(c.agents()...)()
+		c.await("the end", c.onLadders)
+	})
+}
+
 func TestAWarningIsSpentOnceItsOrderHasBeenPassedOn(t *testing.T) {
 	onFireDay(t, func(t *testing.T, c *cluster) {
 		mend := c.without(c.agents()...)

@@ -171,6 +171,7 @@ func (d *Client) orderOnce(ctx context.Context, z *zone, order wire.Ask, origin 
 			defer d.mu.Unlock()
 			view, z.orderDue, z.unconfirmed = v, time.Time{}, nil
 			z.rivals.note(d.node.Now(), v)
+			z.taken.noteRepeat(&order, origin, v)
 		}
 		if many(zones) {
 			return d.operator.OrderAmongMany(z.ids, z.lastLeader(), order, done)

@@ -59,6 +59,8 @@ type errands struct {
 	passingOn  bool
 	warning    warning
 	daytime    daytime
+	// warnedOf is the Said of the warning that its nodes have, until it is owed no more.
+	warnedOf int64
 	// givenUp is when an order's request last stopped waiting for it.
 	givenUp time.Time
 }

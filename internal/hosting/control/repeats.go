@@ -3,6 +3,7 @@ package control
 import (
 	"math"
 
+	"github.com/epochrelay/epochrelay/internal/protocol/ledger"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/protocol/wire"
 	leader "github.com/epochrelay/epochrelay/internal/protocol/zone"
@@ -20,6 +21,20 @@ type chronicle struct {
 	// The last view came at heard. It had these orders of this API and of the others, in this log.
 	heard node.Time
 	last  [3]uint64
+	// repeats are the last that this API has had taken.
+	repeats []repeat
+}
+
+type repeat struct {
+	topic ledger.Topic
+	first node.Time
+	epoch uint64
+}
+
+func (c *chronicle) noteRepeat(order *wire.Ask, origin Origin, view *wire.View) {
+	if origin.First != nil && order.Dating != nil && !view.Declined {
+		c.repeats = append(c.repeats[max(0, len(c.repeats)-ledger.KeptPast):], repeat{ledger.TopicOf(order), *origin.First, view.Certificate.Epoch})
+	}
 }
 
 // taking says that the orders up to an epoch were taken between two times. The first is not known in the oldest.
@@ -60,6 +75,11 @@ func (z *zone) firstGiving(now node.Time, order *wire.Ask, origin Origin) *wire.
 	first := &wire.Giving{Epoch: z.taken.epochAt(*origin.First, perhaps), Crossed: math.MaxUint64}
 	if crossed := *origin.First + crossing; crossed < now {
 		first.Crossed = z.taken.epochAt(crossed, perhaps)
+	}
+	for _, older := range z.taken.repeats { // it was taken late, but given earlier
+		if perhaps && older.first < *origin.First && older.topic.Crosses(ledger.TopicOf(order)) {
+			first.Crossed = max(first.Crossed, older.epoch)
+		}
 	}
 	return first
 }

@@ -307,6 +307,8 @@ func (z *zone) judgeCancelling(orders []wire.Note, spared []operator.Known, read
 		r.Why = "its mode is unknown, and it will stay in the one that it is found in"
 	case z.goal() != m.Ordered:
 		r.Why = "it stays in " + z.plan.ModeName(z.goal()) + " while that switch needs it"
+	case z.staysInFastTrip(m.Ordered):
+		r.Why = "it stays in " + z.plan.ModeName(m.In) + ", since the plan " + noDirectChange.Why
 	default:
 		z.followMoves(&r)
 		if r.Outcome == fallsShort { // of the order that is left, which no repeat would mend

@@ -38,6 +38,12 @@ func (z *zone) owedProtection() []wire.Note {
 // warn sends a zone's nodes any warning that is due. It needs the lock.
 func (d *Client) warn(now node.Time, z *zone) {
 	w := z.currentWarning(now)
+	if z.warnedOf = max(z.warnedOf, w.said); z.warnedOf != 0 && len(z.owedProtection()) == 0 {
+		for r := range z.plan.Relays {
+			d.operator.Send(now, node.Relay(z.plan.Index, r), &wire.Missed{Said: z.warnedOf})
+		}
+		z.warnedOf = 0
+	}
 	if now-w.since < eagerWarnings || now-w.sentAt >= slowWarnings {
 		w.sentAt = now
 		for _, id := range w.unwarned {

@@ -61,8 +61,8 @@ func TopicOf(ask *wire.Ask) Topic {
 	return Topic{matter: modeMatter}
 }
 
-// crosses reports whether an order on one topic could undo an order on the other.
-func (t Topic) crosses(other Topic) bool {
+// Crosses reports whether an order on one topic could undo an order on the other.
+func (t Topic) Crosses(other Topic) bool {
 	opposed := t.matter == other.matter
 	if t.matter == placing || other.matter == placing {
 		opposed = t.matter == releasing || other.matter == releasing
@@ -108,7 +108,7 @@ func (ps Precedents) With(later ...Precedent) (kept Precedents) {
 // LastRival is the epoch of the last order by another operator that crosses a topic, or 0.
 func (ps Precedents) LastRival(of node.ID, topic Topic) uint64 {
 	for _, p := range slices.Backward(ps) {
-		if p.From != of && p.crosses(topic) {
+		if p.From != of && p.Crosses(topic) {
 			return p.Epoch
 		}
 	}

@@ -28,6 +28,8 @@ func (n *Node) noteEpoch() {
 func (n *Node) hearMissed(now node.Time, from node.ID, word *wire.Missed) {
 	if word.Warned {
 		n.missed = wire.Missed{Warned: true, Said: max(n.missed.Said, word.Said)}
+	} else if word.Said >= n.missed.Said {
+		n.missed.Said = 0
 	}
 	n.link.Send(now, from, &n.missed)
 }

@@ -41,8 +41,9 @@ type requests struct {
 	keys  []uint64
 	// firstAt is when that request first came, if it is a repeat that its key shows.
 	firstAt node.Time
-	// status is what it said.
-	status plan.Status
+	// status is what it said. None was first given after givenAt.
+	status  plan.Status
+	givenAt node.Time
 	// predates says that it is for switchgear, and that an earlier life may have taken another operator's since it was wanted.
 	predates bool
 }
@@ -82,11 +83,11 @@ func (q *requests) admit(m *link.Message, tell *wire.Tell, several bool) bool {
 	case rival != 0 && wantedAfter(m, tell) < rival:
 		own.overtaken = rival
 		return false
-	case tell.Stale > 0 && q.firstAt > max(0, wantedAfter(m, tell)-tell.Stale) && *tell.Status != q.status:
-		own.overtaken = q.firstAt
+	case tell.Stale > 0 && q.givenAt > max(0, wantedAfter(m, tell)-tell.Stale) && *tell.Status != q.status:
+		own.overtaken = q.givenAt
 		return false
 	default:
-		q.status = *tell.Status
+		q.status, q.givenAt = *tell.Status, max(q.givenAt, m.Arrived-tell.Stale)
 		q.keys, q.firstAt = append(q.keys[max(0, len(q.keys)-keptKeys+1):], tell.Key), m.Arrived
 	}
 	q.taken, own.tookAt = r, m.Arrived

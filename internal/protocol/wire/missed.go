@@ -7,7 +7,7 @@ import "github.com/epochrelay/epochrelay/internal/protocol/codec"
 type Missed struct {
 	// Warned is set by an API, and by a node that has had a warning since it started.
 	Warned bool
-	// Said is that of the newest order that a warning was about.
+	// Said is that of the newest order that a warning was about. Without Warned, an API says that it is no longer owed.
 	Said int64
 	// Since is the first epoch that the node took up after its start and its last warning, if it has any.
 	Since Point
