@@ -11,6 +11,9 @@
 **Cost.** We planned 300 plain and 100 mixed utilities of two feeders, before and after. None lost its plan or a transfer. The mixed ones have 903 modes, where they had 915. The settings changed in 88 and 94 of them.
 An earlier table with little headroom can fail `verify`.
 
+**The fix caused a bug,** which an independent test of upgrades found. A new backup had to trail the dropout of its primary's old default, though the old backup did not. Some running plans then had no successor.
+A pair that has this flaw already may now keep it until both relays are loaded: `TestAPlanWhoseBackupOutlastsADropoutCanBeReplaced`.
+
 Four tests had grids on the edge of a bound, and were given neighbouring ones. Their assertions are as before:
 
 | Test | Change |

@@ -18,7 +18,7 @@ func (n *Need) mayHold(startA float64) bool {
 
 // heldExcessA is how far above a primary's clock a backup's must start, if it is to drop out no later.
 func (n *Need) heldExcessA() float64 {
-	if n.MidFault.Ample {
+	if n.MidFault.HeldAlike {
 		return n.ExcessA
 	}
 	return n.ExcessA / protection.DropoutRatio
@@ -47,6 +47,11 @@ func (n *Need) HeldFrom(seconds float64) float64 {
 		}
 	}
 	return min(n.UpToA+1, amps*rounding)
+}
+
+// IsHeldTooLong says whether a step down can leave a backup's backstop or stage running, and too fast.
+func (n *Need) IsHeldTooLong(backup *protection.Element) bool {
+	return backup.PickupA > 0 && n.heldSlip(backup) != nil
 }
 
 // heldSlip returns a step after which a backstop or a stage is held and is too fast, or nil.

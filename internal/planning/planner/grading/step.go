@@ -39,13 +39,13 @@ type MidFault struct {
 	LeadS float64
 	// Leaves lets one of the two currents be above the need's UpToA, where another need takes over.
 	Leaves bool
-	// Ample says that the excess has been widened by more than the dropout ratio asks. No proof sets it.
-	Ample bool
+	// HeldAlike takes the excess to fall by the dropout ratio too. No plan is proven so.
+	HeldAlike bool
 }
 
 // Includes says whether it asks at least what another does.
 func (m MidFault) Includes(other MidFault) bool {
-	return other.Step == Step{} || m.Step.Includes(other.Step) && m.LeadS >= other.LeadS && (m.Leaves || !other.Leaves) && (other.Ample || !m.Ample)
+	return other.Step == Step{} || m.Step.Includes(other.Step) && m.LeadS >= other.LeadS && (m.Leaves || !other.Leaves) && (other.HeldAlike || !m.HeldAlike)
 }
 
 // Slip is a step that leaves a backup too little time.

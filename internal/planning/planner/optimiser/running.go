@@ -140,6 +140,7 @@ func (o *optimiser) addRunningLink(t *task, m study.Mixture, was study.Unit, lin
 	trailsOld := transfer == study.Normal || o.Running.InTransfers || !stays
 	if m.Old[r] && trailsOld {
 		old := study.Complete(relay, *ladder.Default())
+		link = m.Inheriting(was, link, new(study.Complete(m.Relay(was), *o.Running.Ladders[was.Relay()].Default())), &old)
 		o.addNeeds(t, &link, &old, m.Needs(was, &link, link.Primary.Shots(&old, link.Against), m.Top(), blindS))
 	}
 }

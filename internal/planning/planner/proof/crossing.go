@@ -31,6 +31,9 @@ func Cross(s *study.Study, from, to []study.Ladder) (crossings []Crossing) {
 	p.listPairs()
 	for _, pair := range slices.Concat(p.pairs...) {
 		c := Crossing{Backup: pair.backup, Primary: pair.primary}
+		for i, l := range pair.links {
+			pair.links[i].Link = new(s.Inheriting(l.backup, *l.Link, from[pair.backup].Default(), from[pair.primary].Default()))
+		}
 		c.BackupFirst, c.PrimaryFirst = p.mix(pair, to, from), p.mix(pair, from, to)
 		if c.BackupFirst != nil || c.PrimaryFirst != nil {
 			crossings = append(crossings, c)

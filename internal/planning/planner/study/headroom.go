@@ -79,7 +79,7 @@ func (h Headroom) Link(link Link) Link {
 	moreA := float64(h) * link.Excess.At[len(link.Excess.At)-1]
 	link.Through = link.Through.mapped(func(amps float64) float64 { return math.Ceil(h.fault()*amps + moreA) })
 	link.Excess, link.Ratio = link.Excess.mapped(h.Load), link.Ratio*(1+min(float64(h), 0.001))
-	link.Ample = h == Ample
+	link.HeldAlike = h == Ample
 	for _, swing := range [...]*grading.Swing{&link.Step.Up, &link.Step.Down} {
 		swing.Share, swing.Amps = h.fault()*swing.Share, (1+float64(h))*swing.Amps
 	}

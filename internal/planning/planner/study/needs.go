@@ -68,7 +68,7 @@ func (s *Study) Needs(backup Unit, link *Link, shots []*protection.Element, anch
 		n.WaitS = primary.WaitS
 	}
 	if !Melts(primary) && !Melts(relay) {
-		n.MidFault = grading.MidFault{Step: link.Step, LeadS: blindS, Leaves: link.Turned, Ample: link.Ample}
+		n.MidFault = grading.MidFault{Step: link.Step, LeadS: blindS, Leaves: link.Turned, HeldAlike: link.HeldAlike}
 	}
 	var needs []grading.Need
 	slowest := make([]*protection.Element, len(shots))
@@ -89,6 +89,15 @@ func (s *Study) Needs(backup Unit, link *Link, shots []*protection.Element, anch
 		needs = append(needs, n)
 	}
 	return needs
+}
+
+// Inheriting returns a link as it is judged while one of its relays has yet to leave its old default. If the old backup can
+// outlast the old primary's dropout, that flaw is in force already, and may last until both are loaded.
+func (s *Study) Inheriting(u Unit, link Link, oldBackup, oldPrimary *protection.Settings) Link {
+	for _, n := range s.Needs(u, &link, link.Primary.Shots(oldPrimary, link.Against), s.Top(), 0) {
+		link.HeldAlike = link.HeldAlike || slices.ContainsFunc(u.Shots(oldBackup, link.Kind), n.IsHeldTooLong)
+	}
+	return link
 }
 
 // Remembers says whether a device may keep its progress towards a trip while a recloser is open.

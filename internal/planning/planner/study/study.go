@@ -148,8 +148,8 @@ type Link struct {
 	Turned bool
 	// Lagging marks the turned link in which export takes the most lagging phase out of the primary's sector.
 	Lagging bool
-	// Ample marks a copy for design, whose headroom covers the dropout ratio too.
-	Ample bool
+	// HeldAlike is set only on a copy: one whose headroom covers the dropout ratio, or one from Inheriting.
+	HeldAlike bool
 	// Saved is set for a fuse that the backup's fast shots need not wait for.
 	Saved bool
 	// Worst is the fault that gives the most current.
