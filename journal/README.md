@@ -210,7 +210,7 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 | [The audit took a repeated status for a new save](bug-audit-takes-a-repeat-for-a-save.md) |  |
 | [A transfer was proven that left a bank's delta terminal ungrounded](bug-backfed-delta-terminal.md) |  |
 | [A backup restarted the old plan on loaded relays](bug-backup-lifts-the-fence.md) | `TestABackupGivesAWithdrawnTransferNoOldPlanBack`, `TestABackupLiftsNoFenceOfSwitchgear`, `TestABackupThatIsPutBackInMidRolloutLiftsNoFence` |
-| [A backup could stay picked up after its primary had dropped out](bug-backup-outlasts-a-dropout.md) | `TestABackupDropsOutWithItsPrimaryAfterAStepDown`, `TestAPlanMadeAfterAnotherCanAlwaysBeReachedFromIt`, `TestARecloserTakesAnEarlyBridgeBetweenTheHeadsTwo`, `TestNoRelayLeavesItsGroupDuringARotation` |
+| [A backup could stay picked up after its primary had dropped out](bug-backup-outlasts-a-dropout.md) | `TestABackupDropsOutWithItsPrimaryAfterAStepDown`, `TestAPlanMadeAfterAnotherCanAlwaysBeReachedFromIt`, `TestAPlanWhoseBackupOutlastsADropoutCanBeReplaced`, `TestARecloserTakesAnEarlyBridgeBetweenTheHeadsTwo`, `TestNoRelayLeavesItsGroupDuringARotation` |
 | [A backup succeeded, and lost holds or could not be restored](bug-backup-that-lost-holds.md) | `TestABackupCountsNoFolderThatAnAgentHasLeft`, `TestNoFlawOfTheSiteCostsARestoreItsLog` |
 | [A backup could still succeed, and not restore](bug-backup-untried.md) | `TestABackupThatCannotBeRestoredReplacesNoEarlierOne`, `TestASiteWithAReadOnlyFileIsRestored` |
 | [`begin` depended on the API's clock](bug-begin-and-clocks.md) | `TestALogThatWasBegunTooLowWithoutTheFieldIsBegunAgain`, `TestATransferOnAnOldPlanGivesNoLeaveToClose`, `TestAZoneBeginsAboveEveryNumberThatANodeKnowsWhateverTheClock`, `TestAZoneThatWasOnceBegunOnAFastClockCanBeBegunAgain`, `TestNoClockUsesUpTheNumbers`, `TestOldDisksAreSeenAfterABlackout` |
@@ -332,6 +332,7 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 | [A leader made way for an API that had stopped](bug-leader-makes-way-for-a-stopped-api.md) | `TestALeaderStaysForAnAPIThatFallsSilentBeforeItsEcho` |
 | [Leaders made way for nothing after a launch](bug-leaders-make-way-after-a-launch.md) | `TestALeaderStaysIfTheFieldComesBackWhileTheAgentsCount` |
 | [Leaders made way for an API that had been quiet](bug-leaders-make-way-for-a-quiet-api.md) | `TestALeaderStaysForAnAPIThatGivesOneOrderAndFallsSilent` |
+| [Solar that leads can trip a healthy feeder](bug-leading-solar-trips-its-feeder.md) | `TestSolarThatLeadsTripsNoHealthyFeeder` |
 | [A relay that had left fast trip was still shown in it](bug-left-group-still-shown.md) | `TestAGroupThatARelayIsSeenToLeaveIsNotVouchedFor` |
 | [Levels of load that an OpenDSS import missed](bug-levels-that-imports-missed.md) | `TestALoadIsTakenAtItsPeak`, `TestALoadsFirstDailyShapeStaysItsYearlyOne`, `TestEveryLevelThatAModeOfSolutionSetsIsCovered`, `TestWhatDoesNotFollowLoadMultPartsFromTheLoadsThatDo` |
 | [Three limits that stay](bug-limits-that-stay.md) | `TestARelayKeepsItsGroupThroughAPickupOnlyForItsTimeoutAndStagger` |
