@@ -6,8 +6,9 @@
 
 **Cause.** The blocks that had been found belonged to the association, and were looked for only after a failed reading.
 
-**Fix.** They belong to the driver. One that has never been seen is looked for again at any reading that comes a second after the last search.
+**Fix.** They belong to the driver. One that has never been seen is asked for in the same request as each reading.
+A search once a second was tried first, and an independent test showed it to make a slow relay fall silent.
 
-**Cost.** A profile that spans logical devices, of which some have no groups, sends one more request a second for each of those. A relay that loses a block for good is unread until its node restarts.
+**Cost.** A relay that loses a block for good is unread until its node restarts.
 
-**Test.** `TestABlockThatIsMissingAsAnAssociationBeginsIsStillCompared`.
+**Tests.** `TestABlockThatIsMissingAsAnAssociationBeginsIsStillCompared` and `TestABlockThatIsMissingCostsNoRequest`.

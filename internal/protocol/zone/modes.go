@@ -6,7 +6,6 @@ import (
 	"strings"
 
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
-	"github.com/epochrelay/epochrelay/internal/protocol/device"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/protocol/switching"
 )
@@ -279,13 +278,10 @@ func (mo *modes) certified(now node.Time, before node.Modes) {
 	}
 }
 
-// awaited lists the relays that are not known to be at the end of an open change. If a node cannot store that a converter may hold its
-// move, only the open change would tell its next life under another leader.
+// awaited lists the relays that are not known to be at the end of an open change.
 func (mo *modes) awaited() (relays []int) {
 	for r := range mo.leases.relays {
-		relay := &mo.leases.relays[r]
-		mayForget := relay.holding && relay.report.Doubt == device.Forgetful && !mo.isOut(r)
-		if !mo.change.Arrived(r, mo.direction()) || (halt{mo}).awaits(r) || mayForget {
+		if !mo.change.Arrived(r, mo.direction()) || (halt{mo}).keepsOpen(r) {
 			relays = append(relays, r)
 		}
 	}

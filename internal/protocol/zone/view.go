@@ -49,8 +49,8 @@ func (l *Leader) describeRelay(now node.Time, r int) wire.RelayView {
 	view.Astray = l.people.at[r].holder == astray || relay.report.Inferred
 	if l.modes.change != nil && l.modes.phase != node.Closed {
 		d := l.modes.direction()
-		view.Due = halt{l.modes}.awaits(r) || !l.modes.change.Arrived(r, d) && crossing{l.modes}.haltedOn(r) == plan.Inactive
-		view.Awaited = view.Due && (relay.lost || l.people.have(r) || halt{l.modes}.awaits(r) || l.modes.change.MayMove(r, d) && !halt{l.modes}.anyLingers())
+		view.Due = halt{l.modes}.keepsOpen(r) || !l.modes.change.Arrived(r, d) && crossing{l.modes}.haltedOn(r) == plan.Inactive
+		view.Awaited = view.Due && (relay.lost || l.people.have(r) || halt{l.modes}.keepsOpen(r) || l.modes.change.MayMove(r, d) && !halt{l.modes}.anyLingers())
 	}
 	view.Awaited = view.Awaited || l.switches.serving() && l.switches.atBaseOf(l.modes.goal()) && l.switches.obstructs(r, l.modes.goal())
 	view.Awaited = view.Awaited || crossing{l.modes}.barredBy(r)

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/epochrelay/epochrelay/internal/hosting/devices/mms"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
@@ -18,8 +17,9 @@ type mmsSession struct {
 	*mms.Client
 	*wiring[mms.Name]
 	*groupBlocks
-	// surveyed is zero until a reading has worked, and after one has failed.
-	surveyed time.Time
+	// absent has the blocks that the survey did not find. One that appears fails a reading.
+	absent   []mms.Name
+	surveyed bool
 	// unreported is why reports were not enabled.
 	unreported error
 	// closings are the controls that close switchgear.
@@ -31,9 +31,6 @@ type groupBlocks struct {
 	// blocks has each ActSG that was ever seen to bear on the relay, if there may be more than one.
 	blocks []mms.Name
 }
-
-// surveyEvery paces the search for a block that has never been seen.
-const surveyEvery = time.Second
 
 // early reports whether the group that is read may change before the settings do, as ActSG or any other setting may.
 func (d Device) early() bool {
@@ -144,9 +141,11 @@ func (s *mmsSession) survey() error {
 		}
 		if has {
 			s.blocks = append(s.blocks, blocks[i])
+		} else {
+			s.absent = append(s.absent, blocks[i])
 		}
 	}
-	s.surveyed = time.Now()
+	s.surveyed = true
 	return nil
 }
 
@@ -160,15 +159,15 @@ func inAlarm(name mms.Name, value int64) bool {
 
 // read surveys only after a reading has worked, and again after one has failed: a booting device may lack a logical device.
 func (s *mmsSession) read() ([]int64, error) {
-	values, err := s.Read(slices.Concat(s.inputs, s.blocks), slices.Concat(s.selectors, s.heartbeat, s.arm))
-	if err == nil && time.Since(s.surveyed) >= surveyEvery {
+	values, err := s.Read(slices.Concat(s.inputs, s.blocks), slices.Concat(s.selectors, s.heartbeat, s.arm), s.absent...)
+	if err == nil && !s.surveyed {
 		compared := max(1, len(s.blocks))
 		if err = s.survey(); err == nil && len(s.blocks) > compared {
 			return s.read()
 		}
 	}
 	if err != nil {
-		s.surveyed = time.Time{}
+		s.surveyed, s.absent = false, nil
 		return nil, mmsDoubt(err)
 	}
 	for i := s.healthy.from; i < s.healthy.to; i++ {

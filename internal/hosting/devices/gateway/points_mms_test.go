@@ -111,11 +111,29 @@ func TestABlockThatIsMissingAsAnAssociationBeginsIsStillCompared(t *testing.T) {
 			_, err := port.read()
 			require.Equal(t, seenBefore, err != nil)
 			relay.blockless.Store(false)
-			time.Sleep(time.Second)
-			_, err = port.read()
+			for range 2 {
+				_, err = port.read()
+				require.Error(t, err)
+			}
 			require.ErrorContains(t, err, "select the groups")
 		})
 	}
+}
+
+func TestABlockThatIsMissingCostsNoRequest(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var relay twoBlocks
+		relay.health.Store(1)
+		relay.blockless.Store(true)
+		port := relay.open(t)
+		for reading := range 4 {
+			before := relay.absentFor.Load() // it counts requests down
+			_, err := port.read()
+			require.NoError(t, err)
+			require.True(t, reading == 0 || before-relay.absentFor.Load() == 1)
+			time.Sleep(time.Minute)
+		}
+	})
 }
 
 func TestAHealthOfAlarmIsNotHealthy(t *testing.T) {

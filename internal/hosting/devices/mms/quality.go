@@ -41,22 +41,26 @@ func (n Name) ActiveGroup() Name { return Name{n.Domain, activeGroupItem} }
 
 // Has reports whether the server has a number or a Boolean of that name.
 func (c *Client) Has(name Name) (bool, error) {
-	const undefined AccessError = 4
 	_, err := c.fetch(name)
-	if errors.Is(err, NonExistent) || errors.Is(err, undefined) {
+	if lacks(err) {
 		return false, nil
 	}
 	return err == nil, err
 }
 
+func lacks(err error) bool {
+	const undefined AccessError = 4
+	return errors.Is(err, NonExistent) || errors.Is(err, undefined)
+}
+
 // Read reads numbers and Booleans, if the server vouches for them all: each has a q with no bit set, and
-// is in a logical node that is on, as is each of the outputs.
+// is in a logical node that is on, as is each of the outputs. It must still lack those that are absent.
 //
 // An MMS reading needs a `q` with no bit set for each status, and `Beh` on in each logical node that the profile uses. If the
 // logical devices of its groups and pickups each have an `ActSG`, those must agree.
 //
 //reference:devices Readings
-func (c *Client) Read(names, outputs []Name) ([]int64, error) {
+func (c *Client) Read(names, outputs []Name, absent ...Name) ([]int64, error) {
 	var qualities, behaviours []Name
 	for _, name := range names {
 		if q, has := name.quality(); has && !slices.Contains(qualities, q) {
@@ -68,7 +72,7 @@ func (c *Client) Read(names, outputs []Name) ([]int64, error) {
 			behaviours = append(behaviours, beh)
 		}
 	}
-	all, err := c.fetch(slices.Concat(names, qualities, behaviours)...)
+	all, err := c.fetchWithout(absent, slices.Concat(names, qualities, behaviours))
 	if err != nil {
 		return nil, err
 	}
