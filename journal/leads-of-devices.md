@@ -5,7 +5,7 @@ Two independent tests of connectors left these untried.
 | Lead | Result |
 |---|---|
 | An MMS `Health` of alarm counts as healthy | True, and fixed: `TestAHealthOfAlarmIsNotHealthy` |
-| An outstation that takes no read by range is never read | True, and fixed: `TestAnOutstationThatTakesNoRangeIsReadByClass`. Each reading takes four requests, since remembering the refusal lost a booting relay's flags |
+| An outstation that takes no read by range is never read | True, and fixed: `TestAnOutstationThatTakesNoRangeIsReadByClass`. Remembering the refusal lost a booting relay's flags, so they are asked for each second while none come: `TestFlagsAreAskedForAgainAfterALongBoot` |
 | Behind a concentrator, each move of switchgear is sent again | No longer: `TestARestorationFinishesBehindAConcentrator` |
 | Models 701 to 704 | One bug, [a countdown that reads 0](bug-inverter-gaps.md). They pass `TestEveryBehaviourMeetsEveryKindOfDevice` |
 | Islands | One bug, [a silence at each start](bug-island-silent-at-its-start.md). Their switchgear passes that table, and 650 seeds with held writes |

@@ -113,7 +113,7 @@ func (f *InverterFront) blocks(v *model.Inverter) [][]uint16 {
 	add(old && !f.has(NoStatus), 122, 44, map[int]uint16{
 		2: bit(r.Offered.Connected)<<1 | bit(r.Output.Connected)*0b101, 31: available, 32: scale,
 	})
-	remaining := c.enabled * uint16((max(0, time.Until(f.revertAt))+time.Second-1)/time.Second)
+	remaining := bit(!f.has(NoCountdown)) * c.enabled * uint16((max(0, time.Until(f.revertAt))+time.Second-1)/time.Second)
 	derControls := map[int]uint16{14: c.enabled, 15: c.limit, 16: plan.FullOutput, 19: c.limitRevert, 21: remaining, 22: bit(f.has(SetPoint)), 54: tenthsOfPercent}
 	add(old && f.has(BothModels), 704, 65, derControls)
 	add(old, 123, 24, map[int]uint16{

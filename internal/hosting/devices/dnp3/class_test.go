@@ -6,19 +6,42 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// An outstation that refuses to be read by range is asked for class 0.
+const flaggedFour, plainFour, lostFour = "\x14\x02\x00\x00\x00\x01\x04\x00", "\x14\x06\x00\x00\x00\x04\x00", "\x14\x02\x00\x00\x00\x04\x04\x00"
+
+// answering gives each read the next body, or a refusal for an empty one.
+func answering(t *testing.T, bodies ...string) *Master {
+	var script [][]string
+	for i, body := range bodies {
+		header := []byte{0xc2 + byte(i), 0x81, 0, 0}
+		if body == "" {
+			header[3] = 4
+		}
+		script = append(script, []string{string(header) + body})
+	}
+	m, _ := open(t, connect(t, scripted(script...)), false)
+	m.options.Unflagged = true
+	return m
+}
+
+// An outstation that refuses to be read by range is asked for class 0. One that gives no flags is asked for them again every second.
 //
 //reference:devices Readings
 func TestAnOutstationThatTakesNoRangeIsReadByClass(t *testing.T) {
-	const all = "\x01\x02\x00\x00\x00\x01" + "\x14\x02\x00\x00\x00\x01\x04\x00"
-	m, _ := open(t, connect(t, scripted(
-		[]string{"\xc2\x81\x00\x04"}, []string{"\xc3\x81\x00\x04"}, []string{"\xc4\x81\x00\x00" + all},
-		[]string{"\xc5\x81\x00\x04"}, []string{"\xc6\x81\x00\x04"}, []string{"\xc7\x81\x00\x00" + all},
-		[]string{"\xc8\x81\x00\x00\x14\x02\x00\x00\x00\x04\x04\x00"},
-	)), false)
-	values, err := m.Read(group)
-	require.NoError(t, err)
-	require.Equal(t, []int64{4}, values)
-	_, err = m.Read(group)
-	require.ErrorContains(t, err, "has flags", "it was only booting, so flags must be asked for again")
+	m := answering(t, "", "", flaggedFour, "", flaggedFour)
+	for range 2 {
+		values, err := m.Read(group)
+		require.NoError(t, err)
+		require.Equal(t, []int64{4}, values)
+	}
+}
+
+func TestFlagsAreAskedForAgainAfterALongBoot(t *testing.T) {
+	for _, boot := range [][]string{{"", plainFour, ""}, {"", "", plainFour, ""}} {
+		m := answering(t, append(boot, lostFour)...)
+		_, err := m.Read(group)
+		require.NoError(t, err)
+		_, err = m.fetchBest([]Point{group})
+		require.NoError(t, err)
+		require.Equal(t, withFlags, m.takes)
+	}
 }

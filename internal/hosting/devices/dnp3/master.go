@@ -55,6 +55,9 @@ type Master struct {
 	// What the outstation has turned out to do.
 	subscribed, keepsRestart bool
 	takes                    readForm
+	// lacksFlags is set by a point that came without them. They were last asked for at askedFlags.
+	lacksFlags bool
+	askedFlags time.Time
 	// direct has the controls that it takes only with no select. That differs from point to point.
 	direct map[string]bool
 }
@@ -232,11 +235,13 @@ func (m *Master) fetch(points []Point, form readForm) ([]byte, error) {
 // gateway asks for variations with flags. If it gets none, it needs `alive` or `direct`.
 //
 //reference:devices Readings
-func (m *Master) Read(points ...Point) ([]int64, error) {
-	body, err := m.fetch(points, m.takes)
-	if errors.Is(err, errRejected) && m.takes == withFlags {
-		body, err = m.fetchAfterRefusal(points)
-	}
+func (m *Master) Read(points ...Point) (_ []int64, err error) {
+	defer func() {
+		if err != nil && m.takes == classZero { // the range may have been refused only for a point that is missing
+			m.takes, err = withFlags, fmt.Errorf("%w, and by range %w", err, errRejected)
+		}
+	}()
+	body, err := m.fetchBest(points)
 	if err != nil {
 		return nil, fmt.Errorf("reading %v: %w", points, err)
 	}
@@ -251,6 +256,23 @@ func (m *Master) Read(points ...Point) ([]int64, error) {
 	return m.pick(points, body)
 }
 
+// fetchBest asks for flags again now and then while it gets none, since they may have been refused only during a boot.
+func (m *Master) fetchBest(points []Point) ([]byte, error) {
+	const askEvery = time.Second
+	if m.takes != withFlags && m.lacksFlags && time.Since(m.askedFlags) >= askEvery {
+		m.askedFlags = time.Now()
+		if body, err := m.fetch(points, withFlags); !errors.Is(err, errRejected) {
+			m.takes, m.lacksFlags = withFlags, false
+			return body, err
+		}
+	}
+	body, err := m.fetch(points, m.takes)
+	if errors.Is(err, errRejected) && m.takes == withFlags {
+		return m.fetchAfterRefusal(points)
+	}
+	return body, err
+}
+
 // fetchAfterRefusal does without flags only if they are refused after a read has worked. An outstation refuses everything as it boots.
 func (m *Master) fetchAfterRefusal(points []Point) ([]byte, error) {
 	form := anyVariation
@@ -263,17 +285,11 @@ func (m *Master) fetchAfterRefusal(points []Point) ([]byte, error) {
 		return nil, err
 	}
 	flagged, err := m.fetch(points, withFlags)
-	switch {
-	case !errors.Is(err, errRejected):
-		return flagged, err
-	case form == anyVariation:
+	if errors.Is(err, errRejected) {
 		m.takes = form
-	default: // one that is booting may answer only this, so it is never remembered
-		if _, err := m.pick(points, plain); err != nil {
-			return nil, fmt.Errorf("%w; of class 0, %w", errRejected, err)
-		}
+		return plain, nil
 	}
-	return plain, nil
+	return flagged, err
 }
 
 func (m *Master) pick(points []Point, body []byte) ([]int64, error) {
@@ -289,7 +305,8 @@ func (m *Master) pick(points []Point, body []byte) ([]int64, error) {
 	}
 	values := make([]int64, len(points))
 	for i, point := range points {
-		switch o, present := found[point]; {
+		o, present := found[point]
+		switch m.lacksFlags = m.lacksFlags || !o.flagged; {
 		case !present:
 			return nil, fmt.Errorf("%w: %s is missing", ErrUnusable, point)
 		case o.flagged && o.flags != online:

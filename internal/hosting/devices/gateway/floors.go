@@ -66,6 +66,14 @@ func (s *SiteDriver) ownWrite(err error) error {
 	return err
 }
 
+// tidied takes the reading after a write that clears the revert time. One that does not show may be held.
+func (s *SiteDriver) tidied(r sunspec.Reading, err error) error {
+	if err == nil && s.inverter.CanWrite() == nil && s.inverter.HasTimeLeft() {
+		s.mayLandLate(s.levels.site.Top())
+	}
+	return s.ownWrite(s.take(r, err))
+}
+
 // inheritHeld follows the first reading. No disk is sure to have the last life's last write, so that may be any.
 //
 // Without `direct`, a gateway that restarts counts on no limit for 30 s.

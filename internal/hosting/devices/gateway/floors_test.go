@@ -39,11 +39,11 @@ func TestNoLimitCountsBelowOneThatAConverterMayHold(t *testing.T) {
 }
 
 func TestNoLimitCountsWhileAConverterMayHoldTheDriversOwnWrite(t *testing.T) {
-	for _, tidies := range []bool{false, true} {
+	for _, c := range []struct{ tidies, unheard bool }{{false, true}, {true, true}, {true, false}} {
 		withMock(t, func(m *mock) { m.converted = true }, func(m *mock) {
-			require.True(t, !tidies || m.governs(1))
-			m.access(func() { m.hold, m.unheard = true, true })
-			if !tidies {
+			require.True(t, !c.tidies || m.governs(1))
+			m.access(func() { m.hold, m.unheard = true, c.unheard })
+			if !c.tidies {
 				m.write(1) // which starts the timer's test
 			}
 			for second := range uint16(20) {

@@ -94,8 +94,14 @@ func (v *Inverter) watchCountdown() {
 
 // timerStopped reports whether model 704's countdown shows that its limit will not end.
 func (v *Inverter) timerStopped() bool {
-	return long(v.last[modelDERControls][derRemaining:]) == 0 && (v.ledger.counts || !v.ledger.stuck)
+	return long(v.last[modelDERControls][derRemaining:]) == 0 && !v.LacksCountdown()
 }
+
+// LacksCountdown reports whether model 704's countdown is known to say nothing.
+func (v *Inverter) LacksCountdown() bool { return v.ledger.stuck && !v.ledger.counts }
+
+// AssumeNoCountdown takes an earlier life's word for that, until the countdown is seen to run.
+func (v *Inverter) AssumeNoCountdown() { v.ledger.stuck = true }
 
 // MayHaveLanded reports whether a write of some time ago may have landed between the last two readings.
 func (v *Inverter) MayHaveLanded(written time.Time) bool {
