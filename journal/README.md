@@ -176,7 +176,7 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 | [Larkspur on 90 one-core machines](larkspur-on-90-machines.md) |  |
 | [Leads about operation, and what came of them](leads-about-operation.md) |  |
 | [Suspected bugs of switches, and what became of them](leads-about-switches.md) |  |
-| [What the leads about devices and SCADA showed](leads-of-devices.md) | `TestADeadZoneKeepsNoOtherFromItsLatchOff`, `TestAHealthOfAlarmIsNotHealthy`, `TestARestorationFinishesBehindAConcentrator`, `TestAnOutstationThatTakesNoRangeIsReadByClass`, `TestEventsOutlastAConnectionAndARetryIsUnchanged`, `TestEveryBehaviourMeetsEveryKindOfDevice` |
+| [What the leads about devices and SCADA showed](leads-of-devices.md) | `TestADeadZoneKeepsNoOtherFromItsLatchOff`, `TestAHealthOfAlarmIsNotHealthy`, `TestARestorationFinishesBehindAConcentrator`, `TestAnOutstationThatTakesNoRangeIsReadByClass`, `TestEventsOutlastAConnectionAndARetryIsUnchanged`, `TestEveryBehaviourMeetsEveryKindOfDevice`, `TestFlagsAreAskedForAgainAfterALongBoot` |
 | [What the models showed](model-checking.md) |  |
 | [Mutating the safety rules](mutants.md) |  |
 | [Comparisons with other solvers](other-solvers.md) | `TestAgreesWithPowerGridModel` |
@@ -203,7 +203,7 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 | [Any write passed for travel](bug-any-write-passed-for-travel.md) | `TestOnlyItsOwnOpeningExcusesOpenSwitchgearForGoingUnread` |
 | [The API listed a lost hold as standing](bug-api-keeps-a-lost-book.md) | `TestALogThatWasPutBackAndHasCountedAsFarAgainIsSeen`, `TestARepeatedHoldHasOneIDThoughItWasSentToOnlyOneOfItsZones`, `TestAStatusThatIsNotKnownIsNull`, `TestAnIdentityThatComesWithAReloadGoesOnTheDisk` |
 | [A leader made way for an API that stopped during the canvass](bug-api-stops-during-a-canvass.md) | `TestALeaderStaysForAnAPIThatFallsSilentBeforeItsEcho` |
-| [A new MMS association overlooked a missing ActSG](bug-association-overlooks-a-block.md) | `TestABlockThatIsMissingAsAnAssociationBeginsIsStillCompared` |
+| [A new MMS association overlooked a missing ActSG](bug-association-overlooks-a-block.md) | `TestABlockThatIsMissingAsAnAssociationBeginsIsStillCompared`, `TestABlockThatIsMissingCostsNoRequest` |
 | [The audit failed every history with a tabulated curve](bug-audit-fails-tabulated-curves.md) | `TestAudit` |
 | [The audit passed a diary that had no end](bug-audit-passes-unfinished-diary.md) |  |
 | [The audit took a zone with no power for a calm one](bug-audit-takes-a-dark-zone-for-calm.md) |  |
@@ -311,7 +311,7 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 | [An import dropped what the model states](bug-imports-drop-what-is-stated.md) | `TestAFlagForMissingDataReplacesNothingThatIsStated`, `TestALimitOfADispatchIsNotScaled`, `TestALoadCountsAtTheMostThatAnySolutionHad`, `TestAShapesFileIsFoundInTheScriptsFolderOfThatMoment`, `TestAnotherStrengthCoversAStatedRatioAndANeutralReactor`, `TestAnotherStrengthLeavesAnExternalGridsEarthing` |
 | [A backup tripped first on a fault of three phases to ground](bug-induced-residual.md) | `TestNoInducedResidualTripsABackupFirst` |
 | [Loads behind a delta hid the residual inrush before it](bug-inrush-behind-a-delta.md) |  |
-| [Four ways in which an inverter's limit was misjudged](bug-inverter-gaps.md) | `TestAHeldLimitIsAllowedForAfterARestart`, `TestALimitWhoseCountdownReadsZeroIsNotTakenForTheOwners`, `TestASilentInverterIsMissedInTimeWhateverItsTimeout`, `TestASiteRecantsAsSoonAsItsInverterIsCalledSilent`, `TestNoLimitCountsWhileAConverterMayHoldTheDriversOwnWrite` |
+| [Four ways in which an inverter's limit was misjudged](bug-inverter-gaps.md) | `TestAHeldLimitIsAllowedForAfterARestart`, `TestALimitWhoseCountdownReadsZeroIsNotTakenForTheOwners`, `TestARestartKnowsItsLimitThoughTheCountdownReadsZero`, `TestASilentInverterIsMissedInTimeWhateverItsTimeout`, `TestASiteRecantsAsSoonAsItsInverterIsCalledSilent`, `TestNoLimitCountsWhileAConverterMayHoldTheDriversOwnWrite` |
 | [A converter's retry passed for an inverter's refusal](bug-inverter-retry-passes-for-a-refusal.md) | `TestEveryBehaviourMeetsEveryKindOfDevice` |
 | [A gateway undid an inverter's owner, or held the plant back for good](bug-inverters-and-their-owners.md) | `TestABatteryThatWakesLaterIsNoticed`, `TestAGatewaysOwnLateWriteKeepsItsTimer`, `TestAGatewaysTimerEndsNoLimitThatAnOwnerWritesUnderIt`, `TestALastLifesTimeEndsNoLimitOfAnOwnerWhoHasDisconnected`, `TestALimitBesideAnOwnersDisconnectionIsWatchedAndThenLifted`, `TestALimitThatIsFoundExcusesNoTestOfTheTimer`, `TestALimitThatTheInverterRoundsIsStillTheGateways`, `TestARestartTakesNoOwnersTimedLimitForItsOwn`, `TestASiteThatIsOnlyReadLeavesItsOwnersLimitToEnd`, `TestATimeThatALastLifeLeftIsCleared`, `TestAnInverterThatIsNotBeingReadIsNotShownAsKnown`, `TestAnOwnersLimitThatEqualsARecentBandLasts`, `TestAnotherInverterAtTheSameAddressIsTested`, `TestEveryInverterIsLimitedAndFreesItself`, `TestNoLimitOfTheTimersTestOutlastsALeadersWord`, `TestOneFailedReadDoesNotEndTheListOfModels`, `TestReadsEachLayout`, `TestStorageThatComesWithAnotherInverterIsNoticed`, `TestTheLimitOfATestThatCannotBeLiftedIsLeftToEnd`, `TestTheNodeIsToldToLeaveAnOwnersTimedDisconnectionToEnd` |
 | [Inverters were trusted too far](bug-inverters-trusted-too-far.md) | `TestATimerThatIgnoresNewTimesFailsItsTest`, `TestAnInverterThatBrokeItsLimitCountsAtNameplateUntilItIsReplaced`, `TestNoLimitCountsBelowOneThatAConverterMayHold`, `TestOneWrongReadingStopsNoTimer` |
@@ -438,7 +438,7 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 | [A reload stopped a node before it found that it could not start](bug-reload-claims-late.md) | `TestANodeIsNotStoppedForARelayThatAnotherHas`, `TestAnAgentIsNotStoppedForAnotherPlansNumbers` |
 | [A reload ignored `record_days`](bug-reload-ignores-record-days.md) | `TestAReloadTakesANewNumberOfDaysToKeep` |
 | [A removed feeder never had `RecordBehind`](bug-removed-feeder-record-unwatched.md) | `TestARemovedFeedersRecordIsWatched` |
-| [A new import crossed or doubled renamed sites](bug-renamed-sites-are-crossed.md) | `TestARenamedSiteFollowsItsOwnOrIsRefused`, `TestARenamedSiteKeepsItsEditsUnlessItMayBeAnother`, `TestAnUpgradeKeepsNoRenamedSiteThatTheModelHasRemoved` |
+| [A new import crossed or doubled renamed sites](bug-renamed-sites-are-crossed.md) | `TestARenamedSiteFollowsItsOwnOrIsRefused`, `TestARenamedSiteKeepsItsEditsUnlessItMayBeAnother`, `TestAnUpgradeKeepsNoRenamedSiteThatTheModelHasRemoved`, `TestAnUpgradeLowersNoSiteThatTheModelHasRenamed` |
 | [A sound inverter was counted at nameplate for a moment](bug-renewal-behind-another-write.md) | `TestAZoneWaitsForOneWriteOfASlowInverter`, `TestAnInverterIsCountedAtALowerLimitOnlyOnceItHasFollowedOne` |
 | [A script's repeat closed a switch after a lockout](bug-repeat-after-a-lockout.md) | `TestARepeatRevivesNoRequestThatAHoldHasStopped`, `TestAScriptsRepeatClosesNothingAfterALockout` |
 | [A repeated pass was confirmed after its revocation](bug-repeat-confirms-a-revoked-pass.md) | `TestARepeatOfAPassThatHasBeenRevokedIsNotConfirmed` |

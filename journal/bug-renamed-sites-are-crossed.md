@@ -12,4 +12,6 @@
 
 **Earlier grids** have no such count, so a renamed site that the model had removed still passed for an added one. But its old name leaves marks that neither the grid nor the model accounts for. If there are such marks, the first new import refuses a site or a source of the user's. It can do so needlessly, if both the user and the model have removed something else, or changed several values.
 
+A later test found that such a grid also lost a raised `kva` without a word, if the model renamed the site. Each site that goes is now named, and the import is refused if a smaller one has come to its bus: `TestAnUpgradeLowersNoSiteThatTheModelHasRenamed`.
+
 **Test.** `TestARenamedSiteFollowsItsOwnOrIsRefused`, `TestARenamedSiteKeepsItsEditsUnlessItMayBeAnother`, `TestAnUpgradeKeepsNoRenamedSiteThatTheModelHasRemoved`.

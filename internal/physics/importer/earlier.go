@@ -82,6 +82,7 @@ func (e *edits) keepSites(d *draft.Draft) {
 	for i, island := range e.earlier.Islands {
 		e.earlier.Islands[i].Site = e.siteNames.modelled(island.Site)
 	}
+	e.doubtGoneSites(d, sites)
 	mergeWhole(e, d, sites)
 	// A site that loses these counts in full.
 	e.merge(d, tableOf(func(g *grid.Grid) []grid.Site { return g.Sites }, func(s *grid.Site) entry {

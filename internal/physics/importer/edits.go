@@ -31,7 +31,7 @@ type edits struct {
 	staleBlind map[string]bool
 
 	sourceNames, siteNames renames
-	// unpaired has the sources and sites that pass for added ones, and present the marks that the earlier grid's own entries would get.
+	// unpaired has the sources and sites that no entry of the model fits in full, and present the marks that the earlier grid's own entries would get.
 	unpaired []string
 	present  map[string]bool
 }

@@ -2,6 +2,7 @@ package importer
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 
 	"github.com/epochrelay/epochrelay/internal/physics/grid"
@@ -46,6 +47,9 @@ func findRenamed[T any](e *edits, d *draft.Draft, k kind[T], of func(*grid.Grid,
 		if e.hasLostOne(k.witness, was.busName(), known) {
 			e.doubtName(was.entry, "one that the model no longer has on bus "+was.busName())
 		} else if is := pairs[was]; is != nil {
+			if !e.fits(was, is, true) {
+				e.unpaired = append(e.unpaired, was.entry)
+			}
 			d.NoteInFull("name"+keptNote, was.entry+" (the model's "+*is.name+")")
 			found[*is.name], *was.name = *was.name, *is.name
 		} else if i := slices.IndexFunc(missing, resembles); i >= 0 {
@@ -142,6 +146,24 @@ func (e *edits) doubtUnpaired() {
 	}
 	for _, own := range e.unpaired {
 		e.doubtName(own, "one that the model no longer has")
+	}
+}
+
+// doubtGoneSites names each imported site whose name the model has lost, since the first marks do not show whether its rating or
+// its bus was edited. It refuses one that a smaller site may have replaced.
+func (e *edits) doubtGoneSites(d *draft.Draft, sites kind[grid.Site]) {
+	before, now := sites.names(e.earlier), sites.names(d.Grid)
+	for _, was := range e.earlier.Sites {
+		entry, bus := "site "+was.Name, e.earlier.Buses[was.Bus].Name
+		if !e.hasFirstMarks() || now[entry] || !sites.wasImported(e, entry, "") {
+			continue
+		}
+		d.NoteInFull("these are no longer in the model, and are gone with any edit to their size or place", fmt.Sprintf("%s (%g kVA on bus %s)", entry, was.KVA, bus))
+		for _, is := range d.Sites {
+			if !before["site "+is.Name] && d.Buses[is.Bus].Name == bus && is.KVA < was.KVA {
+				e.unkept = append(e.unkept, entry+", which is larger, may be the model's site "+is.Name+": give it that name, or take it out")
+			}
+		}
 	}
 }
 

@@ -89,3 +89,18 @@ func TestAnUpgradeKeepsNoRenamedSiteThatTheModelHasRemoved(t *testing.T) {
 	sites := i.grid().Sites
 	require.Equal(t, []any{1, "dairy"}, []any{len(sites), sites[0].Name})
 }
+
+func TestAnUpgradeLowersNoSiteThatTheModelHasRenamed(t *testing.T) {
+	for kva, refused := range map[string]bool{"100.0": false, "900.0": true} {
+		i := newImporting(t)
+		i.useFirstMarks()
+		i.edit(i.out, "kva = 100.0", "kva = "+kva)
+		i.edit(i.model, ".roof", ".barn")
+		if refused {
+			_, err := i.again()
+			require.ErrorContains(t, err, "site roof, which is larger, may be the model's site barn")
+		} else {
+			require.Contains(t, i.mustAgain(), "site roof (100 kVA on bus b)")
+		}
+	}
+}
