@@ -39,4 +39,4 @@ The feeder does not log that it is in fast trip.
 
 **Fast trip after local control** ([since fixed](bug-reclosing-beside-a-person.md)). In 110156222 a person takes a relay while its feeder enters fast trip. Its connection drops as it is given back, and the head relay still recloses 5 s later.
 
-**An island amid faults** (`TestRelaysMoveInTimeForAnIslandAmidFaults`). In 110165228 an island is asked for 0.5 s after the head relay has tripped, and one relay has not moved 500 ms later. No node or link fails.
+**An island amid faults** ([the checker's bug](bug-checker-forgets-the-top-of-a-ladder.md)). In 110165228 an island is asked for 0.5 s after the head relay has tripped, and one relay has not moved 500 ms later. No node or link fails.

@@ -26,7 +26,7 @@ func (r *relay) judgePromptness(m move, o outcome) {
 	if !r.untroubled(m.at, zones...) {
 		return
 	}
-	onLadder := !m.switchover.modal || m.to < r.top
+	onLadder := !m.switchover.modal || m.to < r.top || m.to == r.top && r.fast.since(m.at)
 	if r.cutFrom(m.delivery) || r.aimedElsewhere(m) || onLadder && r.heldUp(m.at) || modal && (r.pickupAhead(m, zones) || z.islandBarred.since(m.at)) {
 		return
 	}
