@@ -2,15 +2,20 @@ package planted_test
 
 // Changes to side steps.
 var (
-	neverHeldUp   = change{"zone", "mo.change.SetHeldUp(true)", "mo.change.SetHeldUp(false)"}
-	sideStepWaits = change{"switching", "!c.waits(p, c.target(p, d))", "!c.waits(p, c.target(p, d)) && !(p.aside && c.waits(p, 2))"}
-	passOutOfTurn = change{"switching", "!c.waits(p, c.target(p, d))", "!c.waits(p, p.sure+1)"}
-	countOneStep  = change{"switching", "\tstep := c.target(p, d)\n", "\tstep := p.sure + int(d)\n"}
-	stayAside     = change{"switching", "return p.most == p.sure && ", "return p.most == p.sure && !(p.aside && p.sure == sideStep) && "}
+	neverHeldUp       = change{"zone", "mo.change.SetHeldUp(true)", "mo.change.SetHeldUp(false)"}
+	noneBesideAPerson = change{"zone", "to == oneShot", "false"}
+	sideStepWaits     = change{"switching", "!c.waits(p, c.target(p, d))", "!c.waits(p, c.target(p, d)) && !(p.aside && c.waits(p, 2))"}
+	passOutOfTurn     = change{"switching", "!c.waits(p, c.target(p, d))", "!c.waits(p, p.sure+1)"}
+	countOneStep      = change{"switching", "\tstep := c.target(p, d)\n", "\tstep := p.sure + int(d)\n"}
+	stayAside         = change{"switching", "return p.most == p.sure && ", "return p.most == p.sure && !(p.aside && p.sure == sideStep) && "}
 )
 
 var asideBugs = []bug{
 	planting("reclose-beside-a-silent-relay", "Invariants", neverHeldUp),
+	planting("wait-out-slow-writes-before-a-side-step", "Invariants",
+		change{"peer", "min(c.write, QuickWrite)", "c.write"}, change{"zone", "mo.phased+heldAnyway", "mo.phased+heldAnyway+mo.zone.Slowest(mo.moves(mo.in))"}),
+	planting("wait-afresh-after-each-election", "Invariants", change{"zone", "\tmo.countdowns.meet()\n", ""}),
+	planting("reclose-beside-a-person", "Invariants", noneBesideAPerson),
 	planting("pass-a-side-step-out-of-turn", "P1", passOutOfTurn),
 }
 
@@ -20,7 +25,7 @@ var asideRules = []rule{
 	without("PASSING_WAITS", "switching/AHealthyChangePassesTheSideStepByBothWays", passOutOfTurn),
 	without("COUNT_THE_PASSING", "switching/AHealthyChangePassesTheSideStepByBothWays", countOneStep),
 	without("BACK_FROM_ASIDE", "switching/ARelayThatIsHeldUpStepsAsideAndGoesEitherWayFromThere", stayAside),
-	without("ASIDE_BESIDE_A_PERSON", "ReclosingStopsBesideAPerson", change{"zone", "to == oneShot", "false"}),
+	without("ASIDE_BESIDE_A_PERSON", "ReclosingStopsBesideAPerson", noneBesideAPerson),
 	without("ONLY_ASIDE_BESIDE_A_PERSON", "ReclosingStopsBesideAPerson", change{"zone", "to == oneShot", "true"}),
 	without("ASIDE_BESIDE_A_LEASE", "ReclosingStopsBesideALeaseThatDoesNotEnd", change{"zone", "h.endless(r) || mo.countdowns", "mo.countdowns"}),
 	without("ONLY_ASIDE_BESIDE_A_LEASE", "ReclosingStopsBesideALeaseThatDoesNotEnd", change{"zone", " || h.anyLingers()", ""}),

@@ -89,6 +89,8 @@ type failure struct {
 	*history.Failure
 	id    int
 	since time.Duration
+	// hidden is set in a wrong stamp that another failure may have kept from its zone.
+	hidden bool
 }
 
 // healthy reports whether a network is one on which relays must settle in 500 ms.
@@ -129,7 +131,7 @@ func (p *part) inject(r *history.Record) {
 		p.unexpected(r)
 		return
 	}
-	f := failure{r.Failure, r.ID, p.now}
+	f := failure{Failure: r.Failure, id: r.ID, since: p.now}
 	// Every stream has its own record of a failure of the whole network.
 	if whole := f.Kind == "network" || len(f.Nodes) == 0; p.covers(p.now) && (!whole || p == p.parts[0]) {
 		p.figures.activity.Failures++
@@ -215,6 +217,9 @@ func (p *part) apply(f failure, count int) {
 		}
 		for _, z := range zones {
 			z.harms += harm
+			if id.Role() != node.RoleAgent || f.Kind == "kill" || f.Kind == "pause" {
+				z.plainHarms += harm
+			}
 			z.bad.suffer(f, count, p.now)
 		}
 	}
@@ -290,5 +295,7 @@ func (z *zone) review() {
 	troubled = troubled || z.emptied || present < z.Agents
 	z.troubled.set(troubled || z.harmed(), p.now)
 	z.harmedBeyondRelays.set(z.harms > z.relayHarms || z.emptied, p.now)
+	z.reviewLeader()
+	z.subtlyHarmed.set(z.harms > z.plainHarms || z.emptied, p.now)
 	z.hampered.set(troubled || z.harmed() && !z.onlySparesAreSlow(), p.now)
 }

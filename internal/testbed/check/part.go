@@ -32,12 +32,11 @@ type part struct {
 	// transit is the longest that a datagram can have taken so far.
 	transit  time.Duration
 	failures []failure
-	// failingOtherwise holds while any of those is not a wrong stamp.
-	failingOtherwise spell
-	otherFailures    int
-	faults           []*fault
-	burning          spell
-	retries          []retry
+	// otherFailures counts those that are not wrong stamps.
+	otherFailures int
+	faults        []*fault
+	burning       spell
+	retries       []retry
 
 	verdicts verdicts
 	figures  figures

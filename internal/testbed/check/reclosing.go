@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
 
 // This file requires that an order for fast trip stops each reachable device reclosing, whatever has befallen the feeder's other relays.
@@ -25,11 +26,11 @@ func (z *zone) judgeReclosing() {
 		return
 	}
 	within := stopsWithin
-	if slices.ContainsFunc(z.relays, func(r relay) bool { return r.Leased() && r.keptBack(p.now-stopsBesideALease) }) {
+	if slices.ContainsFunc(z.relays, func(r relay) bool { return r.Leased() && r.keptBack(z.unled.ledSince(p.now, stopsBesideALease)) }) {
 		within = stopsBesideALease
 	}
-	since := p.now - within
-	if !z.boundForFire(since) || !z.onlyRelaysFail(since) {
+	since := z.unled.ledSince(p.now, within)
+	if !z.boundForFire(since) || !z.mayBeTimed(since) {
 		return
 	}
 	in := z.epoch(z.latest()).Modes.In
@@ -66,21 +67,25 @@ func (z *zone) noteAnotherMode() {
 	}
 }
 
-// onlyRelaysFail reports whether the zone has had one leader and sound links since a moment, and no lease must go on.
-func (z *zone) onlyRelaysFail(since time.Duration) bool {
+// mayBeTimed reports whether the zone has had sound disks and links to its agents since a moment, and no lease must go on.
+func (z *zone) mayBeTimed(since time.Duration) bool {
 	n := z.part.header.Network
 	linksWillDo := workable(n) && n.Delay+n.Jitter <= slowestCellular
-	led := z.elected < since && !z.stalled.since(since) && !z.harmedBeyondRelays.since(since)
 	// A primary keeps its lease while its backup cannot fall back, since P1 comes first.
 	stuck := slices.ContainsFunc(z.Pairs, func(p plan.Pair) bool {
 		return p.Ordered && (z.relays[p.Backup].watchdogDead || z.relays[p.Backup].doubted)
 	})
-	return linksWillDo && led && !stuck
+	return linksWillDo && !z.subtlyHarmed.since(since) && !stuck
+}
+
+// onlyRelaysFail is mayBeTimed for a zone that has had one leader, and no failure of an agent or a site.
+func (z *zone) onlyRelaysFail(since time.Duration) bool {
+	return z.mayBeTimed(since) && z.elected < since && !z.stalled.since(since) && !z.harmedBeyondRelays.since(since)
 }
 
 // keptBack reports whether anything of its own has kept a relay from moving since a moment.
 func (r *relay) keptBack(since time.Duration) bool {
-	failedSince := since
+	failedSince := since - r.waitsOut()
 	if r.zone.part.convertersHold {
 		failedSince -= heldWriteWait
 	}
@@ -93,4 +98,14 @@ func (z *zone) mayGoOnReclosing(relay, mode int, since time.Duration) bool {
 		return true
 	}
 	return z.Relays[relay].OnTie || slices.Contains(z.Reclosers(mode), relay) || slices.Contains(z.HeldReclosers(mode), relay)
+}
+
+// waitsOut is how much longer a failure lasts for a slow relay, whose node must wait out any write that it left open. Every limit allows for a second of that.
+func (r *relay) waitsOut() time.Duration { return max(0, node.AtMost(r.WriteBound)-time.Second) }
+
+func (z *zone) waitsOut() (longest time.Duration) {
+	for i := range z.relays {
+		longest = max(longest, z.relays[i].waitsOut())
+	}
+	return longest
 }

@@ -18,6 +18,8 @@ const (
 	readingOutlived = 2 * time.Second
 	// leasesEnded allows for the slowest reading of a relay that tells of no change, a round of renewals, and then a lease.
 	leasesEnded = 3 * plan.LongestLease
+	// stampLogged allows for that reading, and an epoch.
+	stampLogged = plan.LongestLease + 2*time.Second
 )
 
 // judgeStamp requires that no group is selected in a relay that shows the wrong stamp.
@@ -34,14 +36,22 @@ func (r *relay) judgeStamp(rec *history.Record) {
 	}
 }
 
-// watchStamps takes in any failure. As a wrong stamp ends, it requires that its zone has given up its leases, unless another may have hidden it.
+// watchStamps takes in any failure. As a wrong stamp ends, it requires that its zone has given up its leases, unless another
+// may have hidden it. Once it has been read, no silence or election can.
 func (p *part) watchStamps(f failure, count int) {
 	if f.Kind != wrongSettings {
 		p.otherFailures += count
-		p.failingOtherwise.set(p.otherFailures > 0, p.now)
+		onlySilences := slices.Contains([]string{"kill", "pause", "partition"}, f.Kind)
+		for i := range p.failures {
+			shown := &p.failures[i]
+			shown.hidden = shown.hidden || !onlySilences || f.since < shown.since+stampLogged
+		}
 		return
 	}
-	if count > 0 || p.now-f.since < leasesEnded || p.failingOtherwise.since(f.since) || !healthy(p.header.Network) {
+	if count > 0 {
+		p.failures[len(p.failures)-1].hidden = p.otherFailures > 0
+	}
+	if count > 0 || p.now-f.since < leasesEnded || f.hidden || !healthy(p.header.Network) {
 		return
 	}
 	for _, id := range f.Nodes {

@@ -54,6 +54,10 @@ type zone struct {
 	// relayHarms counts those that name its relays, and harmedBeyondRelays holds while there are others.
 	relayHarms         int
 	harmedBeyondRelays spell
+	// plainHarms counts those that name its relays or sites, or only stop an agent. subtlyHarmed holds while there are others.
+	plainHarms   int
+	subtlyHarmed spell
+	unled        interregna
 	// gone holds while no majority of agents is in reach, stalled while none can save,
 	// and troubled during any failure at all. hampered leaves out slow disks that it can do without.
 	gone, stalled, troubled, hampered spell
@@ -142,7 +146,7 @@ func (z *zone) covers(at time.Duration) bool { return z.chosen && z.part.covers(
 // settled reports whether the zone has been free of failures for so long that it must have converged.
 func (z *zone) settled() bool {
 	p := z.part
-	return p.began && p.now-p.zero >= Patience && z.calm(p.now-Patience) && workable(p.header.Network)
+	return p.began && p.now-p.zero >= Patience && z.calm(p.now-Patience-z.waitsOut()) && workable(p.header.Network)
 }
 
 // calm reports whether, since a moment, nothing has failed in the zone and nobody has had a relay of it.

@@ -144,7 +144,7 @@ func (s *Scenario) readGrid(t *table) {
 	g.Gateway = choice(t, "gateway", grid.Watchdog, grid.Plain)
 	g.Dwell = given(t, "dwell", t.duration("dwell", 0, 24*time.Hour))
 	g.DailySwitches = given(t, "daily_switches", t.whole("daily_switches", 0, 1_000_000))
-	g.WriteBound, g.Boot = t.duration("write_bound", 5*time.Millisecond, 5*time.Second), given(t, "boot", t.duration("boot", 0, time.Minute))
+	g.WriteBound, g.Boot = t.duration("write_bound", 5*time.Millisecond, 30*time.Second), given(t, "boot", t.duration("boot", 0, time.Minute))
 	g.Remote, g.Obey, g.ReadsRestart = t.share("remote"), t.duration("obey", 0, time.Second), t.flag("reads_restart")
 	g.KeptOff, g.Shared = t.flag("kept_off"), !t.flag("sole_writer") && t.has("sole_writer")
 	g.Control = choice(t, "control", "permit", "nameplate", "report")

@@ -45,6 +45,9 @@ func (s *script) longAbsence() {
 	for range s.IntN(2) * s.IntN(4) {
 		oneOf(s.Rand, plots...)(s, oneOf(s.Rand, outAt, back, s.moment()))
 	}
+	if s.chance(0.3) { // the agent that returns finds only one survivor
+		a.strike(s.span(outAt, back), s.rough, oneOf(s.Rand, "kill", "partition"), oneOf(s.Rand, a.leader, a.follower))
+	}
 }
 
 func (a absence) strike(at, length time.Duration, kind, target string) {

@@ -28,6 +28,10 @@ const (
 	crossingTurn = 14
 	// Another has a converter hold the writes to switchgear.
 	closingTurn = 32
+	// Another only has modems die, as has every fifth with slow writes.
+	modemsTurn = 8
+	// A node waits out W as it starts, after a write that has failed, and for each try that was under way.
+	writesToHeal = 4
 	// Relays that take longer than slowSwitch to switch are given that time on top of P4's 500 ms.
 	slowSwitch = 100 * time.Millisecond
 )
@@ -45,6 +49,8 @@ type script struct {
 	remote bool
 	// faultless is set if no pickup is to hold a move up.
 	faultless bool
+	// slowWrites replaces W, unless it is 0.
+	slowWrites time.Duration
 }
 
 // A seed has 1 to 3 feeders of 4 to 10 relays, with 3 or 5 agents, from a pool of 400 grids. W is from 20 to 500 ms, and a boot
@@ -61,6 +67,16 @@ func gridOf(seed uint64) int { return int(seed / seedsPerGrid % poolSize) }
 func keptOff(seed uint64) bool { return seed/(seedsPerGrid*poolSize)%2 == 0 }
 
 func modal(seed uint64) bool { return gridOf(seed)%3 == 2 }
+
+// One grid in 20 has a W of 2, 5 or 30 s instead, which is the most that a type may have.
+//
+//reference:testbed What a seed draws
+func slowWrites(seed uint64) time.Duration {
+	if number := gridOf(seed); number%20 == 17 {
+		return [...]time.Duration{5, 30, 5, 2}[number/20%4] * time.Second
+	}
+	return 0
+}
 
 func holdsWrites(seed uint64) bool { return seed%lateEvery == lateEvery-2 }
 
@@ -86,13 +102,18 @@ func Scenario(seed uint64, planned *plan.Plan) string {
 	if seed%absenceEvery == absenceTurn {
 		s.calm = absenceCalm
 	}
-	duration += s.calm
+	s.slowWrites = slowWrites(seed)
+	duration += s.calm + writesToHeal*s.slowWrites
 	s.line("name = \"search-%d\"\nseed = %d\nduration = %q", seed, seed, duration)
 	s.grid(seed)
 	s.line("\n[network]\ndelay = %q\njitter = %q", s.span(10*time.Microsecond, 5*time.Millisecond), s.span(10*time.Microsecond, 3*time.Millisecond))
 	s.cellular(seed)
 	if s.modal && seed%lateEvery == crossingTurn {
 		s.crossesAmidBadRelays()
+		return s.text.String()
+	}
+	if s.modal && s.calm == 0 && (seed%lateEvery == modemsTurn || s.slowWrites > 0 && seed%5 == 0) {
+		s.modemsDie()
 		return s.text.String()
 	}
 	s.workload()
@@ -168,7 +189,8 @@ func (s *script) grid(seed uint64) {
 		s.line("groups = %d", oneOf(random, 6, 6, 4))
 		s.line("switch_time = %q", oneOf(random, "4ms", "4ms", "4ms", "4ms", "4ms", "1ms", "20ms", "20ms", "200ms", "1s"))
 	}
-	s.line("write_bound = %q\nboot = %q", oneOf(random, "50ms", "50ms", "50ms", "20ms", "150ms", "500ms"), oneOf(random, "5s", "5s", "5s", "2s", "3s", "8s"))
+	bound := oneOf[time.Duration](random, 50, 50, 50, 20, 150, 500) * time.Millisecond
+	s.line("write_bound = %q\nboot = %q", max(bound, s.slowWrites), oneOf(random, "5s", "5s", "5s", "2s", "3s", "8s"))
 	remote := oneOf(s.Rand, 0, 0, 0.5, 1)
 	if s.remote {
 		remote = 1

@@ -19,8 +19,9 @@ func (s *script) modemsDie() {
 	switch s.IntN(4) {
 	case 0:
 		s.event(s.span(time.Millisecond, ordered+time.Second), s.rough/2, "local_control", "count = %d", s.feeders)
-	case 1:
-		for at := ordered + s.blink(); at < ordered+8*time.Second; at += s.span(500*time.Millisecond, 2*time.Second) {
+	case 1, 2:
+		term := oneOf(s.Rand, time.Second, 4*time.Second, 5*time.Second)
+		for at := ordered + s.blink(); at < s.rough; at += s.span(term/2, term) {
 			s.event(at, 300*time.Millisecond, "pause", "target = \"leader\"\ncount = 100")
 		}
 	}
