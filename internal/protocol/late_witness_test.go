@@ -136,12 +136,7 @@ func TestOldDisksAreSeenAfterABlackoutThatSoonFollowsAnOrder(t *testing.T) {
 			w.give(t, wire.Ask{Place: []wire.Hold{hold}})
 			w.run(time.Second)
 			restore(w.agents()...)
-			for _, id := range w.field() {
-				if id != witness {
-					w.members[id].memory = nil
-				}
-				w.members[id].start()
-			}
+			w.restartField(witness)
 			w.waitsAndResumesHeld(t, w.latest)
 		}
 	}

@@ -75,6 +75,16 @@ func TestAZoneWhoseDisksAreAllPutBackWaitsIfOneWitnessRemembers(t *testing.T) {
 	}
 }
 
+// restartField leaves only one node its memory.
+func (w *world) restartField(witness node.ID) {
+	for _, id := range w.field() {
+		if id != witness {
+			w.members[id].memory = nil
+		}
+		w.members[id].start()
+	}
+}
+
 func TestOldDisksAreSeenAfterABlackout(t *testing.T) {
 	for _, witness := range []node.ID{node.Relay(0, 1), node.Site(0)} {
 		w := newWorld(3)
@@ -83,12 +93,7 @@ func TestOldDisksAreSeenAfterABlackout(t *testing.T) {
 		w.setOutput(300)
 		w.run(time.Minute)
 		restore(w.agents()...)
-		for _, id := range w.field() {
-			if id != witness {
-				w.members[id].memory = nil
-			}
-			w.members[id].start()
-		}
+		w.restartField(witness)
 		w.waitsAndResumesHeld(t, w.latest)
 	}
 }
