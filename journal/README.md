@@ -125,6 +125,7 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 | [Rules in place of cases, where people, holds and switches meet](rules-for-people.md) | `TestReleasesInAnyOrderKeepToProvenStatesAndFinish` |
 | [A DNP3 outstation for the control room](scada.md) | `TestAMasterThatIsNotOursOrdersFeedersAndSeesFailuresAsBadQuality` |
 | [Four ways to adapt](schemes.md) |  |
+| [The search meets slow writes, runs of elections and silent stamps](search-slow-writes-and-elections.md) |  |
 | [A second look at crossings, cancellings and the checks' excuses](second-look-at-crossings.md) |  |
 | [Making the search find things](seeded-search.md) |  |
 | [One process for a machine](serve.md) | `TestALeadersPanicCostsItsNeighboursNothing`, `TestAPanicRestartsOnlyItsNodeAsANewBoot`, `TestAReloadRestartsOnlyTheNodesThatNeedIt`, `TestNodesWhoseDisksHangDelayNoNeighbour`, `TestOldKeysAloneKeepTheirNodesMachines`, `TestReloadsAloneCarryOutChangesOfPlanUnderServe`, `TestServeTellsSystemdAndOutlivesANodeThatCannotStart`, `TestTheReleaseRunsTheFiveMachineExample` |
@@ -231,6 +232,7 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 | [Two slips in a change that no node can see](bug-changes-past-checking.md) |  |
 | [Changes that leave the plan's digest alone](bug-changes-that-the-digest-hides.md) | `TestANoteOutlastsACopyOfTheMachinesFolderButNotItsPlan`, `TestANoteOutlastsACopyThoughItsGatewayHasNeverRun`, `TestAnAmendmentListsANewBreaker`, `TestDeployTakesNoNewRelayThoughThePlanIsTheSame`, `TestTheAPIMustRestartThoughThePlanIsTheSame` |
 | [The checker asked for a group that needs an inverter to stay off](bug-checker-expects-a-sleeping-inverter-off.md) | `TestASimulatedInverterKeepsItsLowestBandAsARealOneDoes`, `TestAnInverterThatMayWakeIsJudgedAtItsLowestBand`, `TestOperationsOnRealProcesses` |
+| [The checker timed a move that a pickup forbade](bug-checker-forgets-the-top-of-a-ladder.md) | `TestRelaysMoveInTimeForAnIslandAmidFaults` |
 | [The checker stopped on a relay that had the next plan's groups](bug-checker-stops-between-plans.md) |  |
 | [The checks seldom caught a rollout in the wrong order](bug-checks-miss-a-wrong-order.md) | `TestARolloutHoldsOnTheTrueGridAfterEachRelayAndItsReverseDoesNot` |
 | [A client was shut out by its API, or by another client](bug-client-shut-out.md) |  |
@@ -422,6 +424,7 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 | [A feeder went on reclosing beside a person](bug-reclosing-beside-a-person.md) | `TestReclosingStopsBesideAPerson` |
 | [A lease that did not end kept a feeder reclosing](bug-reclosing-beside-an-endless-lease.md) |  |
 | [A plan with no direct change reclosed between its fast trips](bug-reclosing-between-fast-trips.md) | `TestAnEarlierPlanChangesFastTripWithoutReclosing` |
+| [With 2 s of delay, a head recloses for 11 s or more](bug-reclosing-under-long-delay.md) | `TestReclosingStopsInTimeThoughEachMessageTakesTwoSeconds` |
 | [`RecordBehind` ended before a new agent had the older days](bug-record-behind-ends-early.md) | `TestACopyThatIsSetAsideForAnEmptyOneIsFetchedInTheSameWalk`, `TestANewAgentIsBehindUntilItHasWhatNoOriginalHas`, `TestAnAgentOnANewDiskIsNeverShownAsSoundWithoutTheRecord`, `TestAnAgentThatHasYetToCompareItsRecordSaysSoWithinFiveSeconds`, `TestNoRecordIsLostWhereADeadAnOldAndAnEmptyDiskMeet` |
 | [The record was lost with a minority of disks](bug-record-copies-lag.md) | `TestACopyLeavesRoomForHeartbeatsOnANarrowLink`, `TestALostDiskCostsTheRecordTenSecondsOnABadLink`, `TestAPeerOfAnotherVersionIsRefusedByNameAndAForgeryIsNot`, `TestEveryAgentComesToHoldEachFile`, `TestTheRecordOutlivesEveryMachineIfTheyGoInTurn` |
 | [The record named nobody for a bypass or a transfer](bug-record-names-nobody.md) | `TestTheRecordNamesWhoBypassedARelay`, `TestTheRecordNamesWhoWorkedASwitchThoughItsLeaderChanges` |
@@ -497,7 +500,7 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 | [A stranger's disk replaced a zone's log](bug-strangers-disk.md) | `TestADeploymentKeepsItsIdentityAndSharesItWithNoOther`, `TestADeploymentThatIsInstalledOnAnothersDisksBeginsHeld`, `TestALogWithNoLabelCountsUntilLabelledOnesShowItAStrangers`, `TestASpareMachinesDiskFromARehearsalIsSetAside` |
 | [`--source-mva` dropped a lone `s_sc_min_mva`](bug-supplied-strength-drops-the-outage.md) | `TestASuppliedStrengthKeepsAWeakerOutageCase` |
 | [A tie in fast trip beat fuses, and did not say so](bug-supplier-beats-fuses-unsaid.md) | `TestASupplierInFastTripSaysThatItBeatsFusesAcrossItsTie` |
-| [Six sweeps, and what each failing seed was](bug-sweep-cases-that-stay.md) | `TestACopyOfAnUnreadDatagramIsKeptBack`, `TestRelaysMoveInTimeForAnIslandAmidFaults` |
+| [Six sweeps, and what each failing seed was](bug-sweep-cases-that-stay.md) | `TestACopyOfAnUnreadDatagramIsKeptBack` |
 | [A switch closed on an order that was refused, withdrawn or overtaken](bug-switch-closes-without-an-order.md) | `TestALockoutKeepsTheFeedersOtherSwitchesFromClosing`, `TestARefusalOutlastsRestarts`, `TestASwitchThatWasOpenedByAnotherClosesNeitherWayUntilANewOrder`, `TestAfterALockoutAnOperatorsOrderClosesEitherWay`, `TestAnOrderThatIsWaitingDoesNotOutlastALockoutAndARestart`, `TestNoMoveRestsOnAReadingFromBeforeAPause`, `TestNothingClosesAsALockoutEnds` |
 | [A switch was known by its place in a list](bug-switch-known-by-place.md) | `TestATransferIsWithdrawnBeforeItsFeedersGetTheirFirstMode`, `TestATransferKeepsItsNumberAndItsName` |
 | [A tie's mode was shown as achieved whatever its relays did](bug-switch-mode-hides-its-relays.md) | `TestATiesModeIsOnlyPartialWhileARelayIsOffItsGroup`, `TestNormalIsOnlyPartialWhileARelayIsOnAnotherModesGroup` |

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/epochrelay/epochrelay/internal/files/bugtest"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/testbed/model"
@@ -62,4 +63,13 @@ func TestAReleasedRelayStopsReclosingBesideAPersonsLeasedGroup(t *testing.T) {
 	w.play(t, "panel-1 r0.2; panel-3 r0.0 r0.1; run 1s; hand-back r0.1; order r0.1; run 1s; order fast-trip; run 5s")
 	w.play(t, "panel-3 r0.1; run 1s; hand-back r0.1; run 1s; order r0.1; run 5s")
 	require.Equal(t, []plan.Group{3, aside, 1}, w.groups())
+}
+
+func TestReclosingStopsBeyondAnOrderedBackupWhoseLeaseDoesNotEnd(t *testing.T) {
+	bugtest.Open(t, "its primary recloses")
+	w := worldOf(withTwoSideSteps())
+	w.play(t, "output 0; run 5s")
+	w.members[node.Relay(0, 0)].device.Fail(model.Failures{NeverFallsBack: true, Writes: "refused"})
+	w.play(t, "run 10s; order fast-trip; run 15s")
+	require.EqualValues(t, aside, w.groups()[1], "its primary recloses")
 }

@@ -22,7 +22,7 @@ const (
 func (z *zone) quiet(since time.Duration) bool {
 	p := z.part
 	return healthy(p.header.Network) && !p.burning.since(since) && (!p.options.SlowRelays || z.switchedBy <= since) &&
-		!slices.ContainsFunc(append(z.partners(since), z), func(z *zone) bool { return z.hampered.since(since-z.waitsOut()) || z.manned.since(since) })
+		!slices.ContainsFunc(append(z.partners(since), z), func(z *zone) bool { return z.hampered.since(since) || z.manned.since(since) || z.mayWaitOut(since) })
 }
 
 // judgeFollowing requires that an island which has formed by itself is followed, whatever its zone was doing.

@@ -85,11 +85,11 @@ func (z *zone) onlyRelaysFail(since time.Duration) bool {
 
 // keptBack reports whether anything of its own has kept a relay from moving since a moment.
 func (r *relay) keptBack(since time.Duration) bool {
-	failedSince := since - r.waitsOut()
+	failedSince := since
 	if r.zone.part.convertersHold {
 		failedSince -= heldWriteWait
 	}
-	return r.away.since(failedSince) || r.impaired.since(failedSince) || r.picked.since(since) || !r.armed()
+	return r.away.since(failedSince) || r.impaired.since(failedSince) || r.mayWaitOut(since) || r.picked.since(since) || !r.armed()
 }
 
 // mayGoOnReclosing reports whether the plan says so of a relay.
@@ -108,4 +108,14 @@ func (z *zone) waitsOut() (longest time.Duration) {
 		longest = max(longest, z.relays[i].waitsOut())
 	}
 	return longest
+}
+
+// mayWaitOut reports whether a slow relay's node may have had to do so since a moment: after failing writes, a start, a pause or a lost device.
+func (r *relay) mayWaitOut(since time.Duration) bool {
+	since -= r.waitsOut()
+	return r.waitsOut() > 0 && (r.impaired.since(since) || max(r.awoke, r.reconnected) > since)
+}
+
+func (z *zone) mayWaitOut(since time.Duration) bool {
+	return slices.ContainsFunc(z.relays, func(r relay) bool { return r.mayWaitOut(since) })
 }
