@@ -14,12 +14,12 @@ An earlier table with little headroom can fail `verify`.
 **The fix caused a bug,** which an independent test of upgrades found. A new backup had to trail the dropout of its primary's old default, though the old backup did not. Some running plans then had no successor.
 A pair that has this flaw already may now keep it until both relays are loaded: `TestAPlanWhoseBackupOutlastsADropoutCanBeReplaced`.
 
-Four tests had grids on the edge of a bound, and were given neighbouring ones. Their assertions are as before:
+Five tests had grids on the edge of a bound, and were given neighbouring ones. Their assertions are as before:
 
 | Test | Change |
 |---|---|
 | The corner `capacitors-swell-a-service-fault` | It has a plan to 15 ohms, and no longer to 16 |
-| `TestNoRelayLeavesItsGroupDuringARotation` | Its grid had no room left for leases |
+| `TestNoRelayLeavesItsGroupDuringARotation`, `TestOperationsOnRealProcesses` | Their grid had no room left for leases, so it no longer tried any |
 | `TestARecloserTakesAnEarlyBridgeBetweenTheHeadsTwo` | Its head needs two bridges at a `primary_s` of 3, and no longer at 2.3 |
 | `TestAPlanMadeAfterAnotherCanAlwaysBeReachedFromIt` | Its short sweep takes another fifth of the same seeds |
 
