@@ -211,7 +211,7 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 | [The audit took a repeated status for a new save](bug-audit-takes-a-repeat-for-a-save.md) |  |
 | [A transfer was proven that left a bank's delta terminal ungrounded](bug-backfed-delta-terminal.md) |  |
 | [A backup restarted the old plan on loaded relays](bug-backup-lifts-the-fence.md) | `TestABackupGivesAWithdrawnTransferNoOldPlanBack`, `TestABackupLiftsNoFenceOfSwitchgear`, `TestABackupThatIsPutBackInMidRolloutLiftsNoFence` |
-| [A backup could stay picked up after its primary had dropped out](bug-backup-outlasts-a-dropout.md) | `TestABackupDropsOutWithItsPrimaryAfterAStepDown`, `TestAPlanMadeAfterAnotherCanAlwaysBeReachedFromIt`, `TestAPlanWhoseBackupOutlastsADropoutCanBeReplaced`, `TestARecloserTakesAnEarlyBridgeBetweenTheHeadsTwo`, `TestNoRelayLeavesItsGroupDuringARotation` |
+| [A backup could stay picked up after its primary had dropped out](bug-backup-outlasts-a-dropout.md) | `TestABackupDropsOutWithItsPrimaryAfterAStepDown`, `TestAPlanMadeAfterAnotherCanAlwaysBeReachedFromIt`, `TestAPlanWhoseBackupOutlastsADropoutCanBeReplaced`, `TestARecloserTakesAnEarlyBridgeBetweenTheHeadsTwo`, `TestNoRelayLeavesItsGroupDuringARotation`, `TestOperationsOnRealProcesses` |
 | [A backup succeeded, and lost holds or could not be restored](bug-backup-that-lost-holds.md) | `TestABackupCountsNoFolderThatAnAgentHasLeft`, `TestNoFlawOfTheSiteCostsARestoreItsLog` |
 | [A backup could still succeed, and not restore](bug-backup-untried.md) | `TestABackupThatCannotBeRestoredReplacesNoEarlierOne`, `TestASiteWithAReadOnlyFileIsRestored` |
 | [`begin` depended on the API's clock](bug-begin-and-clocks.md) | `TestALogThatWasBegunTooLowWithoutTheFieldIsBegunAgain`, `TestATransferOnAnOldPlanGivesNoLeaveToClose`, `TestAZoneBeginsAboveEveryNumberThatANodeKnowsWhateverTheClock`, `TestAZoneThatWasOnceBegunOnAFastClockCanBeBegunAgain`, `TestNoClockUsesUpTheNumbers`, `TestOldDisksAreSeenAfterABlackout` |

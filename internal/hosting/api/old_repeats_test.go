@@ -20,7 +20,10 @@ func (c *twoAPIs) givenNow(method, path, body string) func(api int) control.Code
 	}
 }
 
-func TestARepeatThatTheZoneHasForgottenLiftsNoNewerHold(t *testing.T) {
+func TestARepeatThatTheZoneHasForgottenLiftsNoNewerHold(t *testing.T) { repeatAForgottenRelease(t, 1) }
+
+// repeatAForgottenRelease gives it at the second API, and repeats it at one.
+func repeatAForgottenRelease(t *testing.T, api int) {
 	withTwoAPIs(t, func(t *testing.T, c *twoAPIs) {
 		hold := c.zone + "/hold" + longWait + "&by=Ada"
 		c.must("PUT", hold, "")
@@ -29,7 +32,7 @@ func TestARepeatThatTheZoneHasForgottenLiftsNoNewerHold(t *testing.T) {
 			c.must("DELETE", fmt.Sprint(hold, i), "")
 		}
 		c.must("PUT", hold, "")
-		c.keyed(1, "done", "DELETE", hold, "")
+		c.keyed(api, "done", "DELETE", hold, "")
 		require.True(t, *c.shown().Held, "the newer hold is lifted")
 	})
 }
@@ -126,6 +129,17 @@ func TestAnOlderRepeatGetsNoNewerOneRefused(t *testing.T) {
 			require.Equal(t, []control.Code{"", ""}, []control.Code{older(1), newer(1)})
 		}
 		c.requireTheLaterOnes()
+	})
+}
+
+func TestAnOlderCancellingGetsNoNewerOrderRefused(t *testing.T) {
+	withTwoAPIs(t, func(t *testing.T, c *twoAPIs) {
+		c.must("PUT", redFlag, fastTrip)
+		older := c.givenNow("DELETE", redFlag, "")
+		time.Sleep(4 * time.Second)
+		newer := c.givenNow("PUT", redFlag, fastTrip)
+		time.Sleep(4 * time.Second)
+		require.Equal(t, []control.Code{"", ""}, []control.Code{older(1), newer(1)})
 	})
 }
 

@@ -8,6 +8,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/epochrelay/epochrelay/internal/files/bugtest"
+	"github.com/epochrelay/epochrelay/internal/physics/grid"
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/ledger"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
@@ -48,6 +50,37 @@ func TestAFullLogTakesTheNextOrderAsOneRunsOut(t *testing.T) {
 		}
 		c.call("PUT", dailyOrder, fastTrip)
 		c.throughout(15*time.Second, "fast trip", c.tripsFast)
+	})
+}
+
+func TestABriefGapThatNoWarningReachedLetsNoOrderEnd(t *testing.T) {
+	bugtest.Open(t, "fast trip")
+	withTwoAPIs(t, func(_ *testing.T, c *twoAPIs) {
+		c.must("PUT", redFlag, between(0, 10*time.Second))
+		c.without(operator)
+		c.sever(c.network, node.Operator(1), append(c.agents(), c.firstRelays()...)...)
+		c.without(c.agents()...)()
+		c.call("PUT", dailyOrder, fastTrip)
+		c.throughout(20*time.Second, "fast trip", c.tripsFast)
+	})
+}
+
+func TestAForgottenRepeatWithNoDateLiftsNoHoldAtAnotherAPI(t *testing.T) {
+	bugtest.Open(t, "the newer hold is lifted")
+	repeatAForgottenRelease(t, 0)
+}
+
+func TestAFastTripGivesWayToNoRecloseWithoutReclosing(t *testing.T) {
+	bugtest.Open(t, "no reclosing")
+	withBoth := func() (*grid.Grid, *plan.Plan) {
+		return withAnotherHead("testdata/fire.toml", func(_ *plan.Zone, mode *plan.Mode, ends []plan.Group) {
+			mode.Name, mode.SideSteps, mode.Moves = plan.NoReclose, nil, []plan.Move{{To: ends[0]}}
+		})
+	}
+	plannedOnLTE(t, withBoth, func(_ *testing.T, c *cluster, _ *network) {
+		c.must("PUT", c.zone+"/mode"+longWait, fastTrip)
+		c.call("PUT", c.zone+"/mode?wait=200ms", `{"mode": "no-reclose"}`)
+		c.throughout(10*time.Second, "no reclosing", func() bool { return !c.plan.Zones[0].Relays[0].Settings(c.groups()[0]).Recloses() })
 	})
 }
 

@@ -27,6 +27,20 @@ func TestACancellingEndsAnOrderThatOnlyACutOffAPIHas(t *testing.T) {
 	})
 }
 
+func TestCancellingAnOverdueOrderByNameSparesTheNext(t *testing.T) {
+	withTwoAPIs(t, func(t *testing.T, c *twoAPIs) {
+		c.must("PUT", redFlag, between(0, 4*time.Second))
+		c.must("PUT", c.zone+"/hold"+longWait, "")
+		given := c.standingOrders()[0].GivenAt
+		time.Sleep(8 * time.Second)
+		heal := c.network.cut(operator)
+		require.Equal(t, control.NotCertified, c.keyed(0, "next", "PUT", hastyRedFlag, fastTrip))
+		require.Empty(t, c.keyed(1, "end", "DELETE", redFlag+"&given_at="+given.Format(time.RFC3339), ""))
+		heal()
+		c.await("the next order", c.tripsFast)
+	})
+}
+
 func TestNoClockOfAnAPISaysWhetherAnOrderOutlastsACancelling(t *testing.T) {
 	t.Parallel()
 	for _, each := range []struct {

@@ -24,6 +24,9 @@ type CancelRequest struct {
 	GivenAt time.Time
 	// May gives the caller's own refusal of an order's list.
 	May func(feeders []string) error
+
+	// age is how long ago a repeat was first given.
+	age time.Duration
 }
 
 // CancelOrder ends a standing order, and waits until its feeders have the modes that are left to them.
@@ -31,6 +34,9 @@ func (d *Client) CancelOrder(ctx context.Context, request CancelRequest) (Orderi
 	read := d.lookFirst(ctx, d.zones...)
 	if err := d.inTurn(ctx, request.ID, false); err != nil {
 		return Ordering{}, err
+	}
+	if first := d.originOf(ctx).First; first != nil {
+		request.age = d.node.Now() - *first
 	}
 	if err := d.cancelUnknown(ctx, request, read); err != nil {
 		return Ordering{}, err
@@ -57,7 +63,7 @@ func (d *Client) cancelUnknown(ctx context.Context, r CancelRequest, read uint64
 	editions, key := d.withID(r.ID), d.keyOf(ctx)
 	unknown := len(those(editions, operator.Known.Blank)) == len(editions) && (len(editions) > 0 || !d.cancellings.have(key))
 	blank := wire.Note{Hold: wire.Hold{Subject: wire.StandingOrder}, Author: wire.Author{By: r.By}, ID: r.ID, Terms: wire.Terms{Edition: editionBy(key)}}
-	blank, refusal := d.withWord(blank.Cancelling(r.Author), key), d.noSuchOrder(r.ID, read)
+	blank, refusal := d.withWord(blank.Cancelling(r.Author), key, r.age), d.noSuchOrder(r.ID, read)
 	d.mu.Unlock()
 	if !unknown {
 		return nil
@@ -97,9 +103,9 @@ func (d *Client) admitCancelling(r CancelRequest, key, read uint64) (orders []wi
 	for _, k := range meant {
 		order := cancelling(k, r.Author)
 		if !repeated && r.mayEnd(k) {
-			order = d.withWord(order, key)
+			order = d.withWord(order, key, r.age)
 		}
-		if !r.GivenAt.IsZero() && anotherStands {
+		if !r.GivenAt.IsZero() && (anotherStands || timeIsUp(k)) {
 			order.Said = k.Said // so that it overrules no other edition
 		}
 		d.remember(order)

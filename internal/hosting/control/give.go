@@ -95,7 +95,7 @@ func (d *Client) admitOrder(ctx context.Context, order wire.Note, key uint64, li
 	}
 	order, err := d.editionOf(order, list)
 	if err == nil {
-		order = d.withWord(order, key)
+		order = d.withWord(order, key, 0)
 		d.remember(order)
 	}
 	return order, err

@@ -108,14 +108,9 @@ func (d *Client) books() []ledger.Book {
 	return books
 }
 
-// saidNow dates what a person says about an ID. It needs the lock.
-func (d *Client) saidNow(id string) int64 {
-	return d.knownOrders().Said(id, d.wall().Add(d.correction()).UnixMilli(), d.books()...)
-}
-
-// withWord returns an order, or its cancelling, with the word of a request that is said now. It needs the lock.
-func (d *Client) withWord(order wire.Note, key uint64) wire.Note {
-	order.Said = d.saidNow(order.ID)
+// withWord returns an order, or its cancelling, with the word of a request of some age. It needs the lock.
+func (d *Client) withWord(order wire.Note, key uint64, age time.Duration) wire.Note {
+	order.Said = d.knownOrders().Said(order.ID, d.wall().Add(d.correction()-age).UnixMilli(), d.books()...)
 	order.Words = order.Words.With(wire.Word{Key: key, From: d.node.Config.Node, Said: order.Said, Ended: order.Cancelled()})
 	return order
 }
