@@ -256,7 +256,7 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 | [A dead zone kept another feeder from its latch off](bug-dead-zone-starves-a-latch.md) | `TestADeadZoneKeepsNoOtherFromItsLatchOff` |
 | [A relay that could not hear passed for heard](bug-deaf-relay-passes-for-heard.md) | `TestARelayIsNotSilentThroughAPickupThatMeetsItsMove`, `TestARelayThatCannotHearStaysSilent` |
 | [Faults of devices that no node can prevent](bug-devices-past-recall.md) | `TestAZoneGoesOnPastARelayWhoseLogicAndNodeAreBothDead`, `TestAnArmBehindAConverterGetsNoPass`, `TestAnIdleModbusRelayThatDiesBehindAStoreIsSeen`, `TestAnUnseenChoiceOfAGroupThatWasGivenUpStays` |
-| [Bugs of devices that stay open, and why](bug-devices-that-stay-open.md) | `TestAChangeThatAnUnvouchedRelayRefusesCanBeCalledOff`, `TestADiskThatMendsOverARestartBringsNoPassBack`, `TestAFrozenStoreWithGoodFlagsDeniesNoMoveThatSeemedToFail`, `TestASleepingInverterBehindALoggerStaysKnown`, `TestNoLeaseOutlastsTheRestartOfASiteThatLostPower`, `TestTwinsOfAnEarlierPlanAreToldApart` |
+| [Bugs of devices that stay open, and why](bug-devices-that-stay-open.md) | `TestAChangeThatAnUnvouchedRelayRefusesCanBeCalledOff`, `TestADiskThatMendsOverARestartBringsNoPassBack`, `TestAFrozenStoreWithGoodFlagsDeniesNoMoveThatSeemedToFail`, `TestASleepingInverterBehindALoggerStaysKnown`, `TestAnOwnersLimitJustAfterALifesFirstWriteLasts`, `TestNoLeaseOutlastsTheRestartOfASiteThatLostPower`, `TestTwinsOfAnEarlierPlanAreToldApart` |
 | [A distant follower kept a zone without a leader for 50 s](bug-distant-follower.md) | `TestADistantFollowerThatAStreamOfLongHoldsLeftBehindSoonServesANewLeader` |
 | [One DNP3 point that took no select turned off every select](bug-dnp3-select-dropped.md) | `TestAPointThatTakesNoSelectCostsNoOtherItsSelect` |
 | [A person's group was believed before its settings followed](bug-early-group-of-a-person.md) | `TestAPersonsGroupThatMayBeAheadOfItsSettingsIsUnknown` |

@@ -30,3 +30,8 @@ Writing the old group back settles nothing while writes are refused. It would he
 Counting on a limit for only 7 s from the site's last word was tried, with a question every 750 ms. A lease and its fallback delay reach 6.02 s ahead in the protocol's tests, and the zone starts to withdraw 0.5 s before that.
 So a site lapsed 0.4 s after each answer, and no limit was ever counted on. It would take some ten times the messages, and any lost one would end a feeder's leases.
 Shorter leases need new settings in every relay. `TestNoLeaseOutlastsTheRestartOfASiteThatLostPower`.
+
+## An owner's limit just after a first write
+
+Until a limit has once read back, another value may be the inverter's own version of it. To stop its timer could limit the site for good, so the node warns, and leaves it to end.
+Storing the limits that have read back would narrow this to a node's first life. That has not been tried. `TestAnOwnersLimitJustAfterALifesFirstWriteLasts`.
