@@ -280,7 +280,7 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 | [A relay whose logic had failed kept its pass](bug-failed-logic-keeps-its-pass.md) | `TestAFallbackThatIsMissedWhileTheNodeIsDownRevokesThePass`, `TestAMemoryThatIsLostOrEmptyTrustsNothing`, `TestAMissedFallbackOutlastsARestartUntilTheLogHasIt`, `TestANodeThatStartsBesideADeadLogicRevokesItsPass`, `TestARefusedWriteExcusesNoMissedFallback`, `TestFallbacksWhileTheNodeIsDownCountAgainstTheBudget`, `TestNodesThatShareADataFolderKeepTheirOwnFacts`, `TestTheDailyBudgetOutlastsARestart`, `TestTheFirstEarlyFallbackEndsThePass` |
 | [One failed MMS reading ended the comparison of groups](bug-failed-reading-ends-a-check.md) | `TestGroupsAreComparedAfterABlockWasMissing` |
 | [A failed `reinstate` undid a later choice](bug-failed-reinstate-stays-armed.md) | `TestAReinstateThatHasFailedUndoesNoLaterChoice`, `TestAReinstateThatNeverSetItsRelayUndoesNoLaterChoice` |
-| [A fast trip that came and went unheard stopped no request](bug-fast-trip-comes-and-goes-unheard.md) | `TestAFastTripThatCameAndWentUnheardStopsARequest`, `TestAFireOrderThatIsOverStopsAnEarlierRequest`, `TestASecondFastTripThatWentUnheardStopsARequest`, `TestWhatARestartedNodeHasMissedStopsOnlyAnEarlierRequest` |
+| [A fast trip that came and went unheard stopped no request](bug-fast-trip-comes-and-goes-unheard.md) | `TestAFastTripThatCameAndWentUnheardStopsARequest`, `TestAFastTripThatItsLogHasForgottenStopsARequest`, `TestAFireOrderThatIsOverStopsAnEarlierRequest`, `TestAHoldThatARestartedNodeHasMissedStopsItsWithdrawal`, `TestASecondFastTripThatWentUnheardStopsARequest`, `TestASecondFireOrderStopsARequestThoughTheFirstWasNotHeardToEnd`, `TestWhatARestartedNodeHasMissedStopsOnlyAnEarlierRequest`, `TestWhatEndedBeforeABlackoutStopsNoRequestAfterIt` |
 | [A lost log dropped a fast trip during an island](bug-fast-trip-lost-in-an-island.md) | `TestAFastTripOutlastsALogThatIsLostInAnIsland` |
 | [What fast trip got wrong on feeders unlike the generated ones](bug-fast-trip-on-other-feeders.md) | `TestAFeederThatTripsAtOnceInNormalGetsAFastTripForFainterFaults`, `TestAFuseThatHasClearedSparesTheOneBeforeIt`, `TestARemedyNamesAllThatKeepsARelayFromChangingGroup`, `TestAStoredFastTripThatLeavesItsSlowestRelayAsItWasIsNone`, `TestAnOrderForFastTripReachesTheZonesThatOnlyStopReclosing` |
 | [A simulated fence came and went](bug-fence-comes-and-goes.md) | `TestALostWriteCostsTheWaitOnlyWithNoFence`, `TestRegressions`, `TestRelay` |
@@ -447,7 +447,7 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 | [A repeated pass was confirmed after its revocation](bug-repeat-confirms-a-revoked-pass.md) | `TestARepeatOfAPassThatHasBeenRevokedIsNotConfirmed` |
 | [After a lost log, a repeat took feeders off a closed tie's groups](bug-repeat-opens-a-closed-tie-after-a-lost-log.md) | `TestAPresumedPositionIsNoReadingForANewLog`, `TestARepeatedRequestTellsANewLogNothingOfAClosedSwitch` |
 | [A repeated request took feeders off a closed tie's groups](bug-repeat-opens-a-closed-tie.md) | `TestARepeatedRequestLeavesTheRelaysOnAClosedSwitchsGroups` |
-| [A repeat revived a hand-operated request that a hold had stopped](bug-repeat-revives-a-request-by-hand.md) | `TestARepeatRevivesNoHandOperatedRequestThatAHoldHasStopped`, `TestARequestByHandThatNeverArrivedIsNotRepeatedAfterAHold`, `TestAnUndatedRepeatOfAWithdrawalThatNeverArrivedClosesNoHeldSection` |
+| [A repeat revived a hand-operated request that a hold had stopped](bug-repeat-revives-a-request-by-hand.md) | `TestARepeatFromBeforeAHoldSpoilsNoLaterOrderByHand`, `TestARepeatRevivesNoHandOperatedRequestThatAHoldHasStopped`, `TestARequestByHandThatNeverArrivedIsNotRepeatedAfterAHold`, `TestAnUndatedRepeatOfAWithdrawalThatNeverArrivedClosesNoHeldSection` |
 | [A repeated request acted twice](bug-repeated-request-acts-twice.md) |  |
 | [A switch that had closed without a permit read as permitted](bug-reported-switch-reads-permitted.md) | `TestASwitchThatIsOnlyReportedIsNotPermittedUntilItsRelaysHaveMoved` |
 | [A waiting request outlasted a hold that its node never heard of](bug-request-outlasts-a-hold.md) | `TestAHoldThatCameAndWentUnheardStopsAWaitingRequest` |

@@ -14,3 +14,8 @@
 
 **An independent test of the fix** found two more ways. The node had last heard of an earlier fast trip, or it had restarted, and so took everything in its first grant for old.
 A first grant now stops an order that its ages show to be older. See `TestASecondFastTripThatWentUnheardStopsARequest` and `TestWhatARestartedNodeHasMissedStopsOnlyAnEarlierRequest`. The model has one fast trip, and no ages.
+
+**A second such test** found that this declined a new request after a blackout, since a restarted agent dates every old deed to its start. A grant now says which ages are true, and a first grant stops nothing by the others.
+It also found that a waiting withdrawal was missed, and a second fast trip that still stood. See `TestWhatEndedBeforeABlackoutStopsNoRequestAfterIt`, `TestAHoldThatARestartedNodeHasMissedStopsItsWithdrawal` and `TestASecondFireOrderStopsARequestThoughTheFirstWasNotHeardToEnd`.
+
+**Left,** with no fix tried: the forgotten order, in `TestAFastTripThatItsLogHasForgottenStopsARequest`. The same happens if the node restarts before the request, and the agents after the fast trip.

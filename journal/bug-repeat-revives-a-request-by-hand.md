@@ -12,3 +12,4 @@
 
 **An independent test of the fix** found that it needed the first try to have arrived. Every request is now compared with the newest hold. The same test closed a held section with an undated repeat of a withdrawal, so the API now dates that by its key.
 See `TestARequestByHandThatNeverArrivedIsNotRepeatedAfterAHold` and `TestAnUndatedRepeatOfAWithdrawalThatNeverArrivedClosesNoHeldSection`.
+A second such test found that the old repeat then spoilt another person's newer order. It now changes nothing there: `TestARepeatFromBeforeAHoldSpoilsNoLaterOrderByHand`.

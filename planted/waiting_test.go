@@ -22,7 +22,7 @@ var waitingBugs = []bug{
 var waitingRules = []rule{
 	without("FIRE_STOPS_A_REQUEST", "zone/AZoneServesARequestUntilItHasStoppedForFire", requestOutlastsFire),
 	without("FIRE_STOPS_ONLY_AT_HOME", "site/AFireOrderStopsOnlySwitchgearThatIsReadAtHome", change{"site", "|| s.gear.unmoved())", "|| true)"}),
-	without("ENDED_FIRE_IS_TOLD", "site/AFireOrderThatIsOverStopsAnEarlierRequest", change{"site", " || !next.Fire && next.Fired > p.permits.newestFire", ""}),
+	without("ENDED_FIRE_IS_TOLD", "site/AFireOrderThatIsOverStopsAnEarlierRequest", change{"site", " || next.Fired > p.permits.newestFire", ""}),
 	without("HOLD_STOPS_A_WITHDRAWAL", "site/EachNewHoldStopsAWithdrawalOnce", withdrawalOutlastsHold),
 	without("HOLD_AWAITS_A_WITHDRAWAL", "zone/AHoldAwaitsASwitchThatIsOnItsWayHome", change{"zone", "s.mayReturn(sw) || ", ""}),
 	without("PRESUMED_IS_NO_READING", "zone/APresumedPositionIsNoReadingForANewLog", change{"zone", "return mo.unknown() && s.standing.Presumed", "return false && s.standing.Presumed"}),

@@ -6,10 +6,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/epochrelay/epochrelay/internal/files/bugtest"
 	"github.com/epochrelay/epochrelay/internal/hosting/control"
 	"github.com/epochrelay/epochrelay/internal/hosting/devices/gateway"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
+	"github.com/epochrelay/epochrelay/internal/protocol/ledger"
 )
 
 func (c *cluster) holdComesAndGoes() {
@@ -99,5 +101,81 @@ func TestAnUndatedRepeatOfAWithdrawalThatNeverArrivedClosesNoHeldSection(t *test
 		heal()
 		require.NotEmpty(t, withdraw())
 		require.Equal(t, "away", g.gear.Position())
+	})
+}
+
+func TestWhatEndedBeforeABlackoutStopsNoRequestAfterIt(t *testing.T) {
+	inBubble(t, func(t *testing.T, w host.World) {
+		g := runningGeared(t, w, plan.Restoration, gateway.Modbus)
+		g.holdComesAndGoes()
+		g.fastTripComesAndGoes()
+		for _, id := range append(g.agents(), g.id) {
+			g.stops[id]()
+		}
+		g.start(g.id)
+		time.Sleep(5 * time.Second)
+		request := g.waiting("PUT", g.path+longWait, "")
+		time.Sleep(4 * time.Second)
+		for _, id := range g.agents() {
+			g.start(id)
+		}
+		require.Empty(t, <-request)
+	})
+}
+
+func TestAHoldThatARestartedNodeHasMissedStopsItsWithdrawal(t *testing.T) {
+	inBubble(t, func(t *testing.T, w host.World) {
+		n := newNetwork(w)
+		g := runningGeared(t, n, plan.Restoration, gateway.Modbus)
+		g.must("PUT", g.path+longWait, "")
+		heal := g.partFromItsZone(n, g.id)
+		g.stops[g.id]()
+		g.start(g.id)
+		time.Sleep(5 * time.Second)
+		require.NotEmpty(t, g.call("DELETE", g.path, "").code)
+		g.holdComesAndGoes()
+		heal()
+		time.Sleep(15 * time.Second)
+		require.NotEqual(t, "home", g.gear.Position())
+	})
+}
+
+func TestARepeatFromBeforeAHoldSpoilsNoLaterOrderByHand(t *testing.T) {
+	for _, method := range []string{"PUT", "DELETE"} {
+		t.Run(method, func(t *testing.T) {
+			onFireDay(t, func(t *testing.T, c *cluster) {
+				c.switchesAreHome()
+				name := c.switchOf(plan.Restoration)
+				tie := "/v1/transfers/" + name
+				if method == "DELETE" {
+					c.must("PUT", tie+longWait, "")
+				}
+				time.Sleep(30 * time.Second)
+				c.holdComesAndGoes()
+				thaw := c.freeze(c.moverOf(name))
+				require.Equal(t, control.NotPermitted, c.call(method, tie, "").code)
+				c.call(method, tie, "", "Epochrelay-Given", "-25000")
+				thaw()
+				want := map[string]string{"PUT": "away", "DELETE": "home"}[method]
+				c.await(want, func() bool { return decoded[control.Standing](c, "GET", tie, "").Position == want })
+			})
+		})
+	}
+}
+
+func TestAFastTripThatItsLogHasForgottenStopsARequest(t *testing.T) {
+	bugtest.Open(t, "it closed by itself")
+	inBubble(t, func(t *testing.T, w host.World) {
+		n := newNetwork(w)
+		g := runningGeared(t, n, plan.Restoration, gateway.Modbus)
+		heal := g.partFromItsZone(n, g.id)
+		require.Equal(t, control.NotPermitted, g.call("PUT", g.path, "").code)
+		g.fastTripComesAndGoes()
+		for range ledger.KeptPast {
+			g.must("PUT", g.zone+"/mode"+longWait, normal)
+		}
+		heal()
+		time.Sleep(10 * time.Second)
+		require.Equal(t, "home", g.gear.Position(), "it closed by itself")
 	})
 }

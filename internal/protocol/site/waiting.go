@@ -23,20 +23,20 @@ func (g *gear) unmoved() bool { return g.equipment != nil && g.settled() && g.Po
 func (s *Site) hearOrders(now node.Time, p *promise, next *wire.SwitchGrant) {
 	g, first := s.gear, p.permits.Number == 0
 	// What a first grant has as ended may be years old, so it stops only an order that is known to be older still.
-	stops := func(at node.Time, stands bool) bool {
-		return stands || !first || g.State.Ordered() && g.orderedBefore(at)
-	}
 	if at := now - next.HeldFor; next.Hold > p.permits.newestHold {
 		p.permits.newestHold = next.Hold
-		g.overrule(at, p.leader.Zone)
-		if stops(at, next.Held) {
+		isNew := next.Held || !first
+		if isNew || next.HoldDated {
+			g.overrule(at, p.leader.Zone)
+		}
+		if isNew || next.HoldDated && g.orderedBefore(at) {
 			s.meetHold(now, at, p)
 		}
 	}
-	// One order for fire that replaces another changes nothing, and a hand-operated switch counts as moved.
-	fired := next.Fire && !p.permits.Fire || !next.Fire && next.Fired > p.permits.newestFire
+	fired := next.Fire && !p.permits.Fire || next.Fired > p.permits.newestFire
 	p.permits.newestFire = max(p.permits.newestFire, next.Fired)
-	if at := now - next.FiredFor; fired && g.equipment != nil && stops(at, false) {
+	// A hand-operated switch counts as moved.
+	if at := now - next.FiredFor; fired && g.equipment != nil && (!first || next.FireDated && g.orderedBefore(at)) {
 		g.firedIn = p.leader.Zone + 1
 		g.overrule(at, p.leader.Zone)
 	}
@@ -60,7 +60,7 @@ func (g *gear) overrule(at node.Time, zone int) {
 
 // orderedBefore reports whether the present order is known to be from before a time.
 func (g *gear) orderedBefore(at node.Time) bool {
-	return g.obeyedAt < at || g.toldAt != 0 && g.toldAt < at
+	return (g.State.Ordered() || g.State.Homing()) && (g.obeyedAt < at || g.toldAt != 0 && g.toldAt < at)
 }
 
 // heedFire stops a request from before a fast trip, which its zone may not have heard until after that.
@@ -97,8 +97,18 @@ func (s *Site) dateOrder(m *link.Message, tell *wire.Tell) {
 	if g := s.gear; g.equipment != nil && (tell.Undated || tell.Given == 0) {
 		g.toldAt = 0
 	} else if !tell.Undated || g.Course != (node.Course{State: node.Halted, Reason: node.Held}) {
-		g.toldAt = min(s.requests.firstAt, m.Arrived-waited(m, tell)+freshFor)
+		g.toldAt = s.givenBy(m, tell)
 	}
+}
+
+func (s *Site) givenBy(m *link.Message, tell *wire.Tell) node.Time {
+	return min(s.requests.firstAt, m.Arrived-waited(m, tell)+freshFor)
+}
+
+// outdone reports whether an order by hand is from before a hold, since which the same has been ordered anew.
+func (s *Site) outdone(m *link.Message, tell *wire.Tell) bool {
+	g := s.gear
+	return !tell.Formed && g.Asks == tell.Status.Connected && g.overruledAt != 0 && s.givenBy(m, tell) < g.overruledAt && g.overruledAt < g.toldAt
 }
 
 // heedHold ends a withdrawal from before a hold. The controller's may show only in the first reading since.

@@ -68,3 +68,11 @@ func TestAFastTripThatIsHeardLateStopsOnlyARequestFromBeforeIt(t *testing.T) {
 		require.Equal(t, stopped, g.State == node.Void)
 	}
 }
+
+func TestASecondFireOrderStopsARequestThoughTheFirstWasNotHeardToEnd(t *testing.T) {
+	s := remoteIsland()
+	g := s.gear
+	g.equipment, g.State, g.known = struct{ device.Switch }{}, node.Requested, true
+	require.True(t, s.grant(wire.Permits{Fire: true, Fired: 3, FromFastTrip: true}).Ordered())
+	require.Equal(t, node.Void, s.grant(wire.Permits{Fire: true, Fired: 5, FromFastTrip: true}))
+}

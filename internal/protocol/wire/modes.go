@@ -75,6 +75,8 @@ type SwitchGrant struct {
 	Number uint64
 	// HeldFor is the least time since the newest hold was placed, and FiredFor since a mode for fire was ordered.
 	HeldFor, FiredFor node.Time
+	// HoldDated and FireDated say that those are about the true times.
+	HoldDated, FireDated bool
 	Permits
 }
 
@@ -87,7 +89,7 @@ func switchGrant(c *codec.Codec, g *SwitchGrant) {
 	codec.Whole(c, &g.Cleared)
 	codec.Whole(c, &g.Roll)
 	codec.Whole(c, &g.Lead)
-	codec.Flags(c, &g.Taken, &g.FromFastTrip, &g.Closed, &g.Held, &g.Fire)
+	codec.Flags(c, &g.Taken, &g.FromFastTrip, &g.Closed, &g.Held, &g.Fire, &g.HoldDated, &g.FireDated)
 	codec.Whole(c, &g.HeldFor)
 	codec.Whole(c, &g.FiredFor)
 	codec.Whole(c, &g.Hold)

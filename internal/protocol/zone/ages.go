@@ -16,13 +16,16 @@ type sighting struct {
 	at   node.Time
 }
 
-// See takes in the committed state.
+// See takes in the committed state, or at first all that the agent has stored.
 func (a *Ages) See(now node.Time, state *ledger.Entry) {
 	upto, seen := state.Began+state.Notes.Count(), *a
-	if len(seen) == 0 || upto > seen[len(seen)-1].upto {
+	if upto != 0 && (len(seen) == 0 || upto > seen[len(seen)-1].upto) {
 		*a = append(seen[max(0, len(seen)-ledger.KeptPast):], sighting{upto, now})
 	}
 }
+
+// dates reports whether a deed was seen as it was done. One that the agent started with may be of any age.
+func (a *Ages) dates(deed uint64) bool { return len(*a) > 0 && deed > (*a)[0].upto }
 
 // of returns the least time since a deed.
 func (a *Ages) of(now node.Time, deed uint64) node.Time {

@@ -33,13 +33,15 @@ func (s *switchState) newestHold(sw *switches) (newest uint64, stands bool) {
 	return newest, stands
 }
 
-// newestFire numbers, as newestHold does, the last order for fire that the zone has followed, even if that is over.
+// newestFire numbers, as newestHold does, the last order for fire that the zone has followed, even if that is over. A repeat is none.
 func (d *desk) newestFire() (newest uint64) {
-	saved := d.log.saved
+	saved, plain := d.log.saved, ""
 	for i := range saved.Notes {
 		switch note := &saved.Notes[i]; {
-		case note.Subject == wire.ModeOrder && plan.ForFire(strings.TrimPrefix(note.ID, modeID)):
-			newest = max(newest, saved.Began+note.Placed)
+		case note.Subject == wire.ModeOrder && note.ID != plain:
+			if plain = note.ID; plan.ForFire(strings.TrimPrefix(plain, modeID)) {
+				newest = max(newest, saved.Began+note.Placed)
+			}
 		case note.Started != 0 && note.Zones.Has(d.zone.Index) && plan.ForFire(note.Mode):
 			newest = max(newest, saved.Began+note.Started)
 		}
@@ -53,6 +55,7 @@ func (s *switchState) dateOrders(now node.Time, p wire.Permits, ages *Ages) {
 		s.heldAt = s.sent.Number
 	}
 	s.sent.HeldFor, s.sent.FiredFor = ages.of(now, p.Hold), ages.of(now, p.Fired)
+	s.sent.HoldDated, s.sent.FireDated = ages.dates(p.Hold), ages.dates(p.Fired)
 }
 
 // mayReturn reports whether a withdrawal from before a hold may still close a switch at home. One that the log does

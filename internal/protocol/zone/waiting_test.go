@@ -51,3 +51,11 @@ func TestAPresumedPositionIsNoReadingForANewLog(t *testing.T) {
 		require.Equal(t, !presumed, complete)
 	}
 }
+
+func TestARepeatIsNoNewOrderForFire(t *testing.T) {
+	l := electedOn(node.Modes{}, wire.SwitchReport{})
+	for i, id := range []string{modeID + plan.FastTrip, "", modeID + plan.FastTrip, modeID + plan.FastTrip} {
+		l.log.saved.Notes = append(l.log.saved.Notes, wire.Note{Hold: wire.Hold{Subject: wire.ModeOrder}, ID: id, Placed: uint64(i + 1)})
+	}
+	require.EqualValues(t, 3, l.desk.newestFire())
+}
