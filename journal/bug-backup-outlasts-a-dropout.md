@@ -9,10 +9,12 @@
 **Fix.** A backup's backstop or stage must start that much higher. Ample headroom already covers it, so a design that has such headroom is as before. It is then left with a tenth for growth.
 
 **Cost.** We planned 300 plain and 100 mixed utilities of two feeders, before and after. None lost its plan or a transfer. The mixed ones have 903 modes, where they had 915. The settings changed in 88 and 94 of them.
-An earlier table with little headroom can fail `verify`.
+An earlier table with little headroom can fail `verify`. An independent test found that 72 of 110 mixed and fused plans of eb9f02d do.
 
 **The fix caused a bug,** which an independent test of upgrades found. A new backup had to trail the dropout of its primary's old default, though the old backup did not. Some running plans then had no successor.
 A pair that has this flaw already may now keep it until both relays are loaded: `TestAPlanWhoseBackupOutlastsADropoutCanBeReplaced`.
+
+**Still open.** On about one grid in 100 of those that fail `verify`, `plan --after` still finds no successor, though a fresh plan exists. Its head would reach 9 ohms of the 10 required. Excusing all of the pair's links did not help: `TestAnEarlierPlanWithNoReachToSpareCanBeReplaced`.
 
 Five tests had grids on the edge of a bound, and were given neighbouring ones. Their assertions are as before:
 

@@ -5,17 +5,24 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/epochrelay/epochrelay/internal/files/bugtest"
 	"github.com/epochrelay/epochrelay/internal/physics/grid"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/planning/planner"
 )
 
-// The plan is eb9f02d's. F2.R1 has no reach to spare for trailing the dropout of its primary's old default.
+// releasedPlan reads a grid, and the plan that eb9f02d made for it.
+func releasedPlan(t *testing.T, name string) (*grid.Grid, *plan.Plan) {
+	g, err := grid.ReadFile("testdata/" + name + "/grid.toml")
+	require.NoError(t, err)
+	p, err := plan.Load("testdata/" + name + "/plan.jsonl.gz")
+	require.NoError(t, err)
+	return g, p
+}
+
+// F2.R1 has no reach to spare for trailing the dropout of its primary's old default.
 func TestAPlanWhoseBackupOutlastsADropoutCanBeReplaced(t *testing.T) {
-	g, err := grid.ReadFile("testdata/late-dropout/grid.toml")
-	require.NoError(t, err)
-	from, err := plan.Load("testdata/late-dropout/plan.jsonl.gz")
-	require.NoError(t, err)
+	g, from := releasedPlan(t, "late-dropout")
 	for _, afresh := range []bool{false, true} {
 		to, err := planner.Plan(g, planner.Options{After: &planner.Running{Grid: g, Plan: from}, Afresh: afresh})
 		require.NoError(t, err)
@@ -25,4 +32,12 @@ func TestAPlanWhoseBackupOutlastsADropoutCanBeReplaced(t *testing.T) {
 		_, err = planner.Changeover(g, to, from)
 		require.ErrorIs(t, err, planner.ErrNoOrder, "there is no way back into the flaw")
 	}
+}
+
+func TestAnEarlierPlanWithNoReachToSpareCanBeReplaced(t *testing.T) {
+	bugtest.Open(t, "no plan can follow it")
+	g, from := releasedPlan(t, "no-reach-to-spare")
+	plannedWith(t, g, planner.Options{Scheme: planner.Independent})
+	_, err := planner.Plan(g, planner.Options{After: &planner.Running{Grid: g, Plan: from}})
+	require.NoError(t, err, "no plan can follow it")
 }
