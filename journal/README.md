@@ -211,7 +211,7 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 | [The audit took a repeated status for a new save](bug-audit-takes-a-repeat-for-a-save.md) |  |
 | [A transfer was proven that left a bank's delta terminal ungrounded](bug-backfed-delta-terminal.md) |  |
 | [A backup restarted the old plan on loaded relays](bug-backup-lifts-the-fence.md) | `TestABackupGivesAWithdrawnTransferNoOldPlanBack`, `TestABackupLiftsNoFenceOfSwitchgear`, `TestABackupThatIsPutBackInMidRolloutLiftsNoFence` |
-| [A backup could stay picked up after its primary had dropped out](bug-backup-outlasts-a-dropout.md) | `TestABackupDropsOutWithItsPrimaryAfterAStepDown`, `TestAPlanMadeAfterAnotherCanAlwaysBeReachedFromIt`, `TestAPlanWhoseBackupOutlastsADropoutCanBeReplaced`, `TestARecloserTakesAnEarlyBridgeBetweenTheHeadsTwo`, `TestNoRelayLeavesItsGroupDuringARotation`, `TestOperationsOnRealProcesses` |
+| [A backup could stay picked up after its primary had dropped out](bug-backup-outlasts-a-dropout.md) | `TestABackupDropsOutWithItsPrimaryAfterAStepDown`, `TestAPlanMadeAfterAnotherCanAlwaysBeReachedFromIt`, `TestAPlanWhoseBackupOutlastsADropoutCanBeReplaced`, `TestARecloserTakesAnEarlyBridgeBetweenTheHeadsTwo`, `TestAnEarlierPlanWithNoReachToSpareCanBeReplaced`, `TestNoRelayLeavesItsGroupDuringARotation`, `TestOperationsOnRealProcesses` |
 | [A backup succeeded, and lost holds or could not be restored](bug-backup-that-lost-holds.md) | `TestABackupCountsNoFolderThatAnAgentHasLeft`, `TestNoFlawOfTheSiteCostsARestoreItsLog` |
 | [A backup could still succeed, and not restore](bug-backup-untried.md) | `TestABackupThatCannotBeRestoredReplacesNoEarlierOne`, `TestASiteWithAReadOnlyFileIsRestored` |
 | [`begin` depended on the API's clock](bug-begin-and-clocks.md) | `TestALogThatWasBegunTooLowWithoutTheFieldIsBegunAgain`, `TestATransferOnAnOldPlanGivesNoLeaveToClose`, `TestAZoneBeginsAboveEveryNumberThatANodeKnowsWhateverTheClock`, `TestAZoneThatWasOnceBegunOnAFastClockCanBeBegunAgain`, `TestNoClockUsesUpTheNumbers`, `TestOldDisksAreSeenAfterABlackout` |
@@ -269,6 +269,7 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 | [Elections put off the end of reclosing](bug-elections-put-off-side-steps.md) | `TestElectionsDoNotStartTheWaitForASideStepAfresh` |
 | [An end overtook the order that replaced it](bug-end-overtakes-its-replacement.md) | `TestAZoneThatHadNoLeaderEndsNoFastTripUntilItKnowsWhatItMissed`, `TestNoEndOvertakesTheOrderThatReplacesIt` |
 | [Three ends of orders went wrong](bug-ends-of-orders.md) |  |
+| [The checker's excuses were wider than their reasons](bug-excuses-wider-than-their-reasons.md) | `TestARelayThatNeedNotMoveLearnsItsEpochInTime` |
 | [`exempt` loads passed for being in step with the rest](bug-exempt-loads-in-step.md) | `TestAnExemptLoadWithAShapeLeavesTheOthersAtAnyLoadMultButOne` |
 | [A backup saw a faint fault that its primary took for reverse](bug-export-behind-a-delta.md) |  |
 | [Export hid a fault from its primary, beside loads behind delta-wye services](bug-export-behind-delta-wye-services.md) | `TestABackupSeesNoFaintFaultThatExportHidesBesideLoadsBehindDeltaWyeServices`, `TestExportHidesNoFaultFromAPrimary` |

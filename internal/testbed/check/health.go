@@ -40,6 +40,8 @@ type process struct {
 	fullDisks   int
 	slowDisks   int
 	dropOuts    dropOuts
+	// wrongClocks counts the failures that have stepped its time of day.
+	wrongClocks int
 	// hobbles counts the failures that keep a site's node from limiting it.
 	hobbles int
 	// overruled holds while its inverter has an owner's limit, and owners counts those.
@@ -210,6 +212,9 @@ func (p *part) apply(f failure, count int) {
 		case "wipe":
 			target.wiped = target.wiped || count > 0
 		}
+		if f.Step != 0 {
+			target.wrongClocks += count
+		}
 		target.dropOuts.suffer(f.Kind, count, p.now)
 		if id.Role() == node.RoleRelay && zones != nil {
 			p.relay(id).suffer(f.Kind, count)
@@ -266,12 +271,15 @@ func (p *part) review() {
 
 func (z *zone) review() {
 	p := z.part
-	present, able, troubled := 0, 0, false
+	present, able, punctual, troubled := 0, 0, 0, false
 	for i := range z.agents {
 		a := &z.agents[i]
 		a.review(p)
 		if !a.away.on {
 			present++
+			if a.wrongClocks == 0 {
+				punctual++
+			}
 			if a.fullDisks == 0 && !a.recovering {
 				able++
 			}
@@ -282,6 +290,7 @@ func (z *zone) review() {
 	}
 	z.reviewVoice()
 	z.gone.set(2*present <= z.Agents, p.now)
+	z.fewRightClocks.set(2*punctual <= z.Agents, p.now)
 	z.stalled.set(2*able <= z.Agents, p.now)
 	for i := range z.relays {
 		z.relays[i].reviewContact()

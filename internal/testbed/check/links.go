@@ -26,7 +26,7 @@ type links struct {
 
 func (l *links) suffer(f failure, count int, now time.Duration) {
 	switch l.changed = now; {
-	case f.FieldOnly && f.Loss == 0:
+	case f.FieldOnly:
 		l.fieldCuts += count
 	case f.Kind == "slow_link":
 		l.slowSites, l.slowest = l.slowSites+count, max(l.slowest, f.Delay+f.Jitter)

@@ -109,13 +109,18 @@ func TestARelayThatNeedNotMoveLearnsItsEpochInTime(t *testing.T) {
 			s.wait(after).emit(tail, node.Adopted{Epoch: s.epoch})
 		}
 	}
+	elsewhere := func(s *story) {
+		s.change(plan.Status{Connected: true, Output: 201}).commit(2, 1).emit(tail, node.Adopted{Epoch: s.epoch})
+		s.wait(second).emit(head, node.Adopted{Epoch: s.epoch})
+	}
 	tell(t, []tale{
 		{name: "in time", play: learn(500 * ms)},
 		{name: "late", unlearned: true, play: learn(501 * ms)},
 		{name: "it is cut off", play: func(s *story) { learn(second)(s.cut(tail)) }},
-		{name: "the epoch names another group for it", play: func(s *story) {
+		{name: "the epoch names another group for it", unlearned: true, play: elsewhere},
+		{name: "a pickup keeps it from that group", play: func(s *story) {
 			s.change(plan.Status{Connected: true, Output: 201}).commit(2, 1).emit(tail, node.Adopted{Epoch: s.epoch})
-			s.wait(second).emit(head, node.Adopted{Epoch: s.epoch})
+			s.strike(900, 900).do(history.Pickup, head).wait(50*ms).clear().wait(second).emit(head, node.Adopted{Epoch: s.epoch})
 		}},
 	})
 }

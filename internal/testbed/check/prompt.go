@@ -44,15 +44,15 @@ func (r *relay) judgePromptness(m move, o outcome) {
 func (r *relay) judgeLearning(d *delivery, o outcome) {
 	p := r.zone.part
 	owed := p.began && d.at >= p.zero && !d.unseen
-	if owed && !o.blocked && !r.astray.since(d.at) && !r.sentElsewhere(d) && r.untroubled(d.at, r.zone) {
+	if owed && !o.blocked && !r.astray.since(d.at) && !r.keptFromElsewhere(d) && r.untroubled(d.at, r.zone) {
 		p.figures.learning.add(r, d.at, o)
 	}
 }
 
-// sentElsewhere reports whether the epoch of a change, or a later one, names another group than the relay is on.
+// keptFromElsewhere reports whether the epoch of a change, or a later one, names another group than the relay is on, and a pickup may have held that up.
 // The oracle may have turned back meanwhile, but a change of mode that has begun is taken a step further first.
-func (r *relay) sentElsewhere(d *delivery) bool {
-	if d.epoch == nil {
+func (r *relay) keptFromElsewhere(d *delivery) bool {
+	if d.epoch == nil || !slices.ContainsFunc(r.zone.relays, func(other relay) bool { return other.picked.since(d.at) }) {
 		return false
 	}
 	first, _ := r.zone.search(d.epoch.number)

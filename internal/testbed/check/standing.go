@@ -164,8 +164,8 @@ func (z *zone) judgeTurn(o *standingOrder, state node.OrderState) {
 	p.verdicts[invariants].Checked++
 	forFire := plan.ForFire(z.routes[o.mode].Name)
 	held := slices.ContainsFunc(z.holds.standing(), func(h holdName) bool { return h.subject.Role() != node.RoleSite })
-	// Real agents hear no API's clock here, so all that they hear can be wrong alike.
-	mayAllBeWrong := p.misdated.ever && !p.header.Virtual
+	// Real agents hear no API's clock here, so wrong ones can outvote the rest.
+	mayAllBeWrong := !p.header.Virtual && p.misdated.since(p.now-Patience) && z.fewRightClocks.since(p.now-Patience)
 	switch {
 	case state == "" && o.lasts():
 		z.violate(invariants, p.now, "Unordered: the log lost order %d", o.id)

@@ -58,6 +58,8 @@ type zone struct {
 	plainHarms   int
 	subtlyHarmed spell
 	unled        interregna
+	// fewRightClocks holds while the agents in reach that have the right time of day are no majority.
+	fewRightClocks spell
 	// gone holds while no majority of agents is in reach, stalled while none can save,
 	// and troubled during any failure at all. hampered leaves out slow disks that it can do without.
 	gone, stalled, troubled, hampered spell
