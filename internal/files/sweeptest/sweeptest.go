@@ -3,9 +3,12 @@ package sweeptest
 
 import "testing"
 
-// Size is full, or no more than few under -short. It is not for cases that once failed, which always run.
+// racing is set under the race detector, to which more cases of one sweep show nothing new.
+var racing bool
+
+// Size is full, or no more than few under -short or -race. It is not for cases that once failed, which always run.
 func Size[N int | uint64](full, few N) N {
-	if testing.Short() {
+	if testing.Short() || racing {
 		return min(full, few)
 	}
 	return full

@@ -1,0 +1,5 @@
+//go:build race
+
+package sweeptest
+
+func init() { racing = true }
