@@ -394,7 +394,7 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 | [An order finishes past a silent relay that a person has moved](bug-order-finishes-past-a-silent-relay.md) | `TestAnOrderDoesNotFinishPastASilentRelayThatAPersonHasMoved` |
 | [An order that a proxy held followed a later one](bug-order-held-by-a-proxy.md) | `TestAnOrderThatAProxyHeldFollowsNoConfirmedOne` |
 | [An order that the network held through a lockout counted as new](bug-order-held-by-the-network.md) | `TestAnOrderIsNotAgedByTheWaitForTheLastAnswer`, `TestAnOrderThatTheNetworkHoldsThroughALockoutIsDropped`, `TestAnOrderWithNoDateThatTheNetworkHoldsThroughALockoutIsDropped` |
-| [An order never ended after a time with no leader](bug-order-never-ends-after-a-gap.md) | `TestAnOrderEndsWithNoAPIThoughItsWholeZoneHasRestarted` |
+| [An order never ended after a time with no leader](bug-order-never-ends-after-a-gap.md) | `TestAnOrderEndsWithNoAPIThoughItsZoneHasBeenWithoutALeader` |
 | [An order that stood was never passed on](bug-order-never-passed-on.md) | `TestAnOrderThatWaitsForRoomIsPassedOnThoughManyEndAtOnce` |
 | [An order at a cut-off API outlasted its cancelling](bug-order-outlasts-its-cancelling.md) | `TestACancellingThatTheLogsForgetEndsAnOrderAtACutOffAPI` |
 | [An order from before the end of a lockout closed the switch](bug-order-outlasts-lockout.md) | `TestARepeatGivesNoLeaveToCloseOntoALockout`, `TestARequestThatLandsAfterALockoutIsNoOrder`, `TestARequestThatLapsesBarsAsALockoutDoes`, `TestARequestThatMayHaveChangedInALockoutIsNoOrder`, `TestASectionThatOpensUnseenVoidsItsOrderThoughItsDiskIsLost`, `TestAnOpeningThatWasRefusedIsNotTakenForTheGatewaysOwn`, `TestAnOrderLapsesWhileItsNodeWaitsForTheLog`, `TestAnOrderThatMayHaveWaitedForTheAPIThroughALockoutIsDropped`, `TestAnOrderThatWaitedForItsGatewayThroughALockoutIsDropped`, `TestSwitchesInAnyOrder` |

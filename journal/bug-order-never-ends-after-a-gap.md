@@ -14,7 +14,7 @@ The relays' nodes keep that fact for the zone. An API that owes an unheard zone 
 
 The log has the point at which the first gap ended. If no API briefs the zone within 10 s, its leader asks the nodes. It goes by the clock again if half of them vouch for a time before that point, and none has been warned since.
 
-Two independent tests of that fix then cut the relays off from the API during the gap, so that no warning arrived. So the nodes vouch for a gap of over 2 s only if the log shows that the zone had lost the APIs before it, or if an API has been heard for 10 s since. One also found that an order with a short wait left no warning.
+Two independent tests of that fix then cut the relays off from the API during the gap, so that no warning arrived. So the nodes vouch for a gap only if the log shows that the zone had lost the APIs before it, or if an API has been heard for 10 s since. An exception for gaps of under 2 s was tried, and taken out: a feeder that was cut off just then left fast trip under the next order. One test also found that an order with a short wait left no warning.
 
 | Option | Why it lost |
 |---|---|
@@ -27,7 +27,7 @@ An order's answer waits up to 1 s for the nodes of a zone that has missed it. An
 
 ## What is left
 
-If most of the relays' nodes restart with the agents, or the APIs are lost during a long gap, nothing in the zone can know what it missed. It keeps fast trip until an API is back: `TestAnOrderEndsWithNoAPIThoughItsWholeZoneHasRestarted`.
+If most of the relays' nodes restart with the agents, or the APIs are lost during the gap, nothing in the zone can know what it missed. It keeps fast trip until an API is back: `TestAnOrderEndsWithNoAPIThoughItsZoneHasBeenWithoutALeader`.
 
 ## Tests
 

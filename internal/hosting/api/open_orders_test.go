@@ -53,18 +53,6 @@ func TestAFullLogTakesTheNextOrderAsOneRunsOut(t *testing.T) {
 	})
 }
 
-func TestABriefGapThatNoWarningReachedLetsNoOrderEnd(t *testing.T) {
-	bugtest.Open(t, "fast trip")
-	withTwoAPIs(t, func(_ *testing.T, c *twoAPIs) {
-		c.must("PUT", redFlag, between(0, 10*time.Second))
-		c.without(operator)
-		c.sever(c.network, node.Operator(1), append(c.agents(), c.firstRelays()...)...)
-		c.without(c.agents()...)()
-		c.call("PUT", dailyOrder, fastTrip)
-		c.throughout(20*time.Second, "fast trip", c.tripsFast)
-	})
-}
-
 func TestAForgottenRepeatWithNoDateLiftsNoHoldAtAnotherAPI(t *testing.T) {
 	bugtest.Open(t, "the newer hold is lifted")
 	repeatAForgottenRelease(t, 0)
@@ -84,12 +72,12 @@ func TestAFastTripGivesWayToNoRecloseWithoutReclosing(t *testing.T) {
 	})
 }
 
-func TestAnOrderEndsWithNoAPIThoughItsWholeZoneHasRestarted(t *testing.T) {
+func TestAnOrderEndsWithNoAPIThoughItsZoneHasBeenWithoutALeader(t *testing.T) {
 	bugtest.Open(t, "the order is overdue")
 	onFireDay(t, func(t *testing.T, c *cluster) {
 		c.must("PUT", redFlag, between(0, 15*time.Second))
 		c.without(operator)
-		c.without(append(c.agents(), c.firstRelays()...)...)()
+		c.without(c.agents()...)()
 		time.Sleep(25 * time.Second)
 		require.True(t, c.onLadders(), "the order is overdue")
 	})

@@ -18,20 +18,10 @@ func (c *cluster) firstRelays() (ids []node.ID) {
 }
 
 // An API that cannot give a feeder a fast trip warns its relays' nodes. So 10 s after a time with no leader, an order needs
-// no API to end if half of those nodes ran throughout, and none was warned. If that time lasted over 2 s, and the APIs were
-// lost during it, the order is overdue until one is back.
+// no API to end if half of those nodes ran throughout, and none was warned. If the APIs were
+// lost during that time, the order is overdue until one is back.
 //
 //reference:operations Standing orders
-func TestAnOrderEndsWithNoAPIThoughItsZoneHasBeenWithoutALeader(t *testing.T) {
-	onFireDay(t, func(t *testing.T, c *cluster) {
-		c.must("PUT", redFlag, between(0, 15*time.Second))
-		c.without(operator)
-		c.without(c.agents()...)()
-		time.Sleep(25 * time.Second)
-		require.True(t, c.onLadders(), "the order is overdue")
-	})
-}
-
 func TestAZoneThatWasCutOffAlreadyEndsItsOrderAfterALongGap(t *testing.T) {
 	onFireDay(t, func(t *testing.T, c *cluster) {
 		c.must("PUT", redFlag, between(0, 30*time.Second))
@@ -64,7 +54,8 @@ func TestAnOrderWithAShortWaitLeavesItsWarningToo(t *testing.T) {
 		defer c.watchReclosing()()
 		mend := c.without(c.agents()...)
 		require.Equal(t, control.NotCertified, c.call("PUT", "/v1/orders/next?wait=200ms", fastTrip).code)
-		c.without(operator)
+		c.without(node.Agents(c.plan.Zones[1])...)
+		c.without(operator)()
 		mend()
 		time.Sleep(20 * time.Second)
 	})
@@ -92,6 +83,7 @@ func TestACancellingSpendsItsOrdersWarning(t *testing.T) {
 		mend()
 		time.Sleep(5 * time.Second)
 		c.without(operator)
+		time.Sleep(3 * time.Second)
 		c.without(c.agents()...)()
 		c.await("the end", c.onLadders)
 	})
@@ -124,5 +116,16 @@ func TestNodesThatHaveForgottenAWarningLetNoOrderEnd(t *testing.T) {
 		time.Sleep(5 * time.Second)
 		c.without(c.agents()...)() // they do run through this gap
 		time.Sleep(25 * time.Second)
+	})
+}
+
+func TestABriefGapThatNoWarningReachedLetsNoOrderEnd(t *testing.T) {
+	withTwoAPIs(t, func(_ *testing.T, c *twoAPIs) {
+		c.must("PUT", redFlag, between(0, 10*time.Second))
+		c.without(operator)
+		c.sever(c.network, node.Operator(1), append(c.agents(), c.firstRelays()...)...)
+		c.without(c.agents()...)()
+		c.call("PUT", dailyOrder, fastTrip)
+		c.throughout(20*time.Second, "fast trip", c.tripsFast)
 	})
 }

@@ -2,26 +2,13 @@ package relay
 
 import (
 	"cmp"
-	"time"
 
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/protocol/wire"
 )
 
-// briefGap covers a restart of a zone's agents, and the time between two grants.
-const briefGap = 2 * time.Second
-
-// noteGrant takes in any agent's.
-func (n *Node) noteGrant(now node.Time) {
-	if now-n.ledAt > briefGap {
-		n.missed.Led = wire.Point{}
-	}
-	n.ledAt = now
-}
-
 func (n *Node) noteEpoch() {
-	at := wire.Point{Term: n.leader.Term, Epoch: n.epoch}
-	n.missed.Since, n.missed.Led = cmp.Or(n.missed.Since, at), cmp.Or(n.missed.Led, at)
+	n.missed.Since = cmp.Or(n.missed.Since, wire.Point{Term: n.leader.Term, Epoch: n.epoch})
 }
 
 // hearMissed keeps an API's warning for the zone's next leader. It needs no disk, since a node that restarts vouches for no earlier time.

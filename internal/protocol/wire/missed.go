@@ -11,8 +11,6 @@ type Missed struct {
 	Said int64
 	// Since is the first epoch that the node took up after its start and its last warning, if it has any.
 	Since Point
-	// Led is the same after the last time that no leader spoke to it for long.
-	Led Point
 }
 
 // Fields implements codec.Value.
@@ -20,7 +18,6 @@ func (m *Missed) Fields(c *codec.Codec) {
 	kindMissed.fields(c)
 	codec.Flags(c, &m.Warned)
 	m.Since.Fields(c)
-	m.Led.Fields(c)
 	codec.Whole(c, &m.Said)
 }
 

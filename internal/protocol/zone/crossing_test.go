@@ -71,4 +71,13 @@ func TestSilenceKeepsAZoneInTheModeForFireThatItHas(t *testing.T) {
 	require.Equal(t, node.Entering, l.next(long).Phase)
 	l.leases.relays[1].lost = false
 	require.Equal(t, node.Entering, l.next(long).Phase, "each try through normal recloses, so there is no third")
+	l.modes.awaitReadings()
+	require.Zero(t, l.modes.words[1].balks, "a repeat of the order allows more")
+}
+
+func TestARelayThatTakesNoWritesTurnsACrossingBack(t *testing.T) {
+	l := electedOn(node.Modes{Ordered: headAlone, In: fastTrip, Phase: node.Leaving}, wire.SwitchReport{}, waitsForATail)
+	require.Equal(t, node.Leaving, l.next(long).Phase)
+	l.leases.relays[1].report.Unwritable = true
+	require.Equal(t, node.Entering, l.next(long).Phase)
 }

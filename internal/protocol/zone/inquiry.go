@@ -12,7 +12,7 @@ import (
 
 // An API that cannot give a zone protection warns its relays' nodes. So if no API briefs the zone after a gap, it asks those.
 // If they ran through the gap and had no warning, it has missed no more than any zone does whose control room is cut off.
-// But a long gap in which it also lost the APIs may have been an outage that no warning got through, so it then waits for one.
+// But a gap in which it also lost the APIs may have been an outage that no warning got through, so it then waits for one.
 
 const (
 	// briefingWait leaves the matter to an API first, which may have been cut off from the relays' nodes too.
@@ -63,7 +63,7 @@ func (d *desk) hear(m *link.Message, body codec.Value) {
 }
 
 // clears asks the nodes that have yet to answer, and reports whether half of them vouch for the time up to a point, and none denies it.
-// Unless a gap of any length is harmless, one must also have seen that it was brief.
+// That counts only if the gap was harmless.
 func (q *inquiry) clears(now node.Time, t *tenure, resumed wire.Point, harmless bool) bool {
 	if !t.reached(now, q.begins) {
 		return false
@@ -78,7 +78,6 @@ func (q *inquiry) clears(now node.Time, t *tenure, resumed wire.Point, harmless 
 			silent = append(silent, id)
 		case word.Since.Before(resumed):
 			vouching++
-			harmless = harmless || word.Led.Before(resumed)
 		case word.Warned:
 			return false
 		default:
