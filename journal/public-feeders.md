@@ -141,3 +141,17 @@ It needs them in `../shared/data`. Without `-processes` it runs in virtual time.
 ```sh
 go test ./internal/commands -run PublicFeeders -processes
 ```
+
+## After the fixes since eb9f02d
+
+We imported and planned 33 of the 35 with eb9f02d and with the stricter proof. **Each of the 26 that had a plan still has one,** to the same resistances and times, and with as many backups. The other seven are refused by both.
+The 123-node feeder with solar was read without its shape files, and is then proven to 0.72 ohm by both. We did not have `mv_oberrhein` with its substations, nor SMART-DS with 1,854 inverters.
+
+| Models | Repository on GitHub |
+|---|---|
+| IEEE's, EPRI's, and OpenDSS's examples | dss-extensions/electricdss-tst |
+| CYME's | NREL/ditto |
+| The 9500-node feeder, with and without `reclosers.dss`, and the radial one | pnnl/i2x |
+| The 123-node feeder with solar | openEDI/oedisi-ieee123 |
+| Iowa, NRECA and Lehigh | dpinney/omf |
+| SMART-DS | NREL/disco, and NREL-Distribution-Suites/ditto |
