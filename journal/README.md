@@ -507,6 +507,7 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 | [A tie's mode was shown as achieved whatever its relays did](bug-switch-mode-hides-its-relays.md) | `TestATiesModeIsOnlyPartialWhileARelayIsOffItsGroup`, `TestNormalIsOnlyPartialWhileARelayIsOnAnotherModesGroup` |
 | [Switchgear on an old disk carried out an order from before a lockout](bug-switch-order-and-an-old-disk.md) | `TestALockoutThatNoZoneHeardOfOutlastsAClosingByHand`, `TestALoggedOrderMovesNothingAfterARestartWhileItsWithdrawalIsHeldUp`, `TestAWithdrawnTieStaysClosedWhateverKeepsItsRelaysFromGoingBack`, `TestAnOrderEndsWithARestartOfItsGateway` |
 | [A run that would exhaust the threads was not refused](bug-threads-under-cgo.md) | `TestLarkspurFitsTheUsualThreadsOnlyWithoutCgo` |
+| [Three fixes for devices had bugs of their own](bug-three-device-fixes-go-too-far.md) | `TestARequestBeforeTheFirstGrantHidesNoHeldClosing`, `TestASlowOutstationIsAskedForFlagsEverLessOften`, `TestAnInverterThatKeepsItsRevertTimeCanBeLimitedAgain` |
 | [A tie closed in fast trip through a relay that reclosed](bug-tie-from-a-partial-fast-trip.md) | `TestATieFromFastTripNeedsTheRelaysOfThatTooToBeHeard` |
 | [A tie made a feeder in `fast-trip-head` reclose](bug-tie-from-fast-trip-head.md) | `TestATieThatIsClosedByHandMakesNoFeederInFastTripHeadReclose` |
 | [A timed end restored reclosing on a held feeder](bug-timed-end-on-a-held-feeder.md) | `TestAHoldCallsBackNoOrderOfAnEarlierDay`, `TestAHoldCallsBackTheOrderThatWonThoughAnotherEndedLast` |

@@ -119,9 +119,9 @@ type origin struct {
 	homeUnfenced, served, stirred bool
 }
 
-// hearServed takes in that a zone serves the switch.
-func (s *Site) hearServed() {
-	if o := &s.gear.origin; !o.served && !o.stirred {
+// hearServed takes in that a zone serves the switch. A first grant may be for the last life, whatever this one has asked.
+func (s *Site) hearServed(first bool) {
+	if o := &s.gear.origin; !o.served && (first || !o.stirred) {
 		o.served = true
 		s.inheritClosing()
 	}

@@ -76,3 +76,15 @@ func TestASecondFireOrderStopsARequestThoughTheFirstWasNotHeardToEnd(t *testing.
 	require.True(t, s.grant(wire.Permits{Fire: true, Fired: 3, FromFastTrip: true}).Ordered())
 	require.Equal(t, node.Void, s.grant(wire.Permits{Fire: true, Fired: 5, FromFastTrip: true}))
 }
+
+func TestARequestBeforeTheFirstGrantHidesNoHeldClosing(t *testing.T) {
+	for _, first := range []bool{true, false} {
+		s := remoteIsland()
+		s.gear.origin = origin{homeUnfenced: true, stirred: true}
+		if !first {
+			s.grant(wire.Permits{})
+		}
+		s.grant(wire.Permits{Accepted: true})
+		require.Equal(t, first, s.gear.held.of(moveTo(plan.Away)).Open())
+	}
+}

@@ -2,6 +2,7 @@ package dnp3
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -23,7 +24,8 @@ func answering(t *testing.T, bodies ...string) *Master {
 	return m
 }
 
-// An outstation that refuses to be read by range is asked for class 0. One that gives no flags is asked for them again every second.
+// An outstation that refuses to be read by range is asked for class 0. One that gives no flags is asked for them again after a second,
+// and then ever less often, until that takes a thousandth of the time.
 //
 //reference:devices Readings
 func TestAnOutstationThatTakesNoRangeIsReadByClass(t *testing.T) {
@@ -43,5 +45,13 @@ func TestFlagsAreAskedForAgainAfterALongBoot(t *testing.T) {
 		_, err = m.fetchBest([]Point{group})
 		require.NoError(t, err)
 		require.Equal(t, withFlags, m.takes)
+	}
+}
+
+func TestASlowOutstationIsAskedForFlagsEverLessOften(t *testing.T) {
+	var slow, quick time.Duration
+	for _, seconds := range []time.Duration{1, 2, 4, 8} {
+		slow, quick = nextAsking(slow, 300*time.Millisecond), nextAsking(quick, time.Millisecond)
+		require.Equal(t, []time.Duration{seconds * time.Second, time.Second}, []time.Duration{slow, quick})
 	}
 }

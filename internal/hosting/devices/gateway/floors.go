@@ -13,6 +13,8 @@ import (
 // brokeFact identifies the inverter, and its firmware, that has given more than its limit.
 const brokeFact node.Fact = "limit_broken"
 
+const retidyAfter = 2 * time.Minute
+
 // floors is what keeps a driver from counting on a low limit, though that reads back.
 type floors struct {
 	// broke is the identity that has broken a limit.
@@ -24,6 +26,8 @@ type floors struct {
 	held map[plan.Level]device.Held
 	// inherited is set once that has the earlier lives' too.
 	inherited bool
+	// untidied is when a tidying last failed to show. The next waits, or its floor would never end.
+	untidied time.Time
 }
 
 // watchBreach follows each reading. The output is read before the controls, so it is judged by the limit of the reading before.
@@ -68,8 +72,9 @@ func (s *SiteDriver) ownWrite(err error) error {
 
 // tidied takes the reading after a write that clears the revert time. One that does not show may be held.
 func (s *SiteDriver) tidied(r sunspec.Reading, err error) error {
-	if err == nil && s.inverter.CanWrite() == nil && s.inverter.HasTimeLeft() {
+	if err == nil && s.inverter.CanWrite() == nil && s.inverter.HasTimeLeft() && !s.device.Direct {
 		s.mayLandLate(s.levels.site.Top())
+		s.floors.untidied = time.Now()
 	}
 	return s.ownWrite(s.take(r, err))
 }

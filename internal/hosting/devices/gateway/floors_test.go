@@ -72,3 +72,17 @@ func TestOneWrongReadingStopsNoTimer(t *testing.T) {
 func TestATimerThatIgnoresNewTimesFailsItsTest(t *testing.T) {
 	withMock(t, func(m *mock) { m.latches, m.requests = true, 20 }, func(m *mock) { require.False(t, m.governs(1)) })
 }
+
+func TestAnInverterThatKeepsItsRevertTimeCanBeLimitedAgain(t *testing.T) {
+	withMock(t, func(m *mock) { m.converted = true }, func(m *mock) {
+		require.True(t, m.governs(1))
+		m.access(func() { m.keepsTime = true })
+		for second := range uint16(60) {
+			m.Lock()
+			m.registers[atHertz] = second
+			m.Unlock()
+			time.Sleep(time.Second)
+		}
+		require.Less(t, int(m.told.Load().Floor), 3)
+	})
+}
