@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/epochrelay/epochrelay/internal/files/bugtest"
 )
 
 // A candidate with a quick disk learns from one late vote how long to wait for the next.
@@ -21,4 +23,14 @@ func TestALeaderIsElectedThoughTheVotesThatItNeedsTakeSecondsToStore(t *testing.
 			require.Greater(t, w.latest.Term, term, "%d agents, and syncs of %v", agents, sync)
 		}
 	}
+}
+
+func TestALeaderIsElectedThoughItsOnlyVoterTakesSixSecondsToStore(t *testing.T) {
+	bugtest.Open(t, "nobody leads")
+	w := newWorld(3)
+	w.members[w.agents()[(w.leader.Index()+2)%3]].sync = 6 * time.Second
+	term := w.latest.Term
+	w.play(t, "kill leader")
+	w.run(time.Minute)
+	require.Greater(t, w.latest.Term, term, "nobody leads")
 }
