@@ -182,7 +182,7 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 | [Mutating the safety rules](mutants.md) |  |
 | [Comparisons with other solvers](other-solvers.md) | `TestAgreesWithPowerGridModel` |
 | [Ten times Larkspur on a thousand machines](scale.md) |  |
-| [A second reading of the tests that the fixes changed](second-reading-of-changed-tests.md) | `TestASwitchFollowsAnotherThoughItsZoneHearsOfThatLate`, `TestElectionsDoNotStartTheWaitForASideStepAfresh` |
+| [A second reading of the tests that the fixes changed](second-reading-of-changed-tests.md) | `TestASwitchFollowsAnotherThoughItsZoneHearsOfThatLate`, `TestElectionsDoNotStartTheWaitForASideStepAfresh`, `TestOperationsOnRealProcesses` |
 | [Ten times Larkspur under `serve`](ten-times-under-serve.md) |  |
 | [Bugs that escaped the search, and what fresh seeds found](the-searchs-long-tail.md) |  |
 

@@ -14,3 +14,18 @@ With a process each, two of the new runs had needless elections, 9 and 5, and th
 
 The fixes were timed together, and not one by one. A restart was not timed, though each node now syncs up to six files as it starts. Nor were slow relays, which now take side steps in a change of over 2.5 s.
 The waits that the fixes add after failures are in the changelog.
+
+## The second set of fixes
+
+These were timed in the same way at ac71215, under `serve`.
+
+| Line | eb9f02d | With the fixes |
+|---|---|---|
+| `feeder` | 70, 71, 69 | 78, 69, 62 |
+| `feeder-kill` | 117, 109, 129 | 115, 118, 116 |
+| `restoration` | 107, 109, 111 | 109, 108, 107 |
+
+No cost shows on a move or a save. A whole run takes about 3 s longer and 11% more processor time, which is untraced. At 4ce6728, one run of `feeder-kill` gave 167.
+The README's main job took 71.0 s at f706104, against 70.3 s, and sent 9% more datagrams. Restarts, and orders through the API, were not timed.
+
+To save time in CI, the race detector now runs only a few cases of each sweep. All of them still run without it.

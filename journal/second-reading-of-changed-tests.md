@@ -11,3 +11,11 @@ Tests that had required a bug now require its fix. These objections still stand:
 
 A new test of a silent API loses its answers for 40 ms. It was written with 200 ms, which still failed with the fix, and that was [a second bug](bug-api-stops-during-a-canvass.md).
 Three planted cases about metered links were lengthened by hand, and the two about waiting switches were written by hand. The search has not been seen to find those five from scratch.
+
+## From 56dcbaa to ac71215
+
+Another independent reading found no promise weakened, and no open bug moved into the limits. It agreed with the checker's changes, and with the tests that were rewritten as their marks came off.
+The stricter proof changed some generated plans, so five tests got other grids. `TestOperationsOnRealProcesses` has the grid's seed 5 for 4, which no longer has a lease. The three old ones that the reader ran again failed only their preconditions.
+
+It objected to seven bugs that the README left out, to a fix that let a feeder leave fast trip after a brief time with no leader, and to two mutants that a deleted test had killed. All of those were mended.
+One objection stands: the README's last list has bugs with no test.
