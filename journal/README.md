@@ -482,7 +482,7 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 | [A slow relay's silence was seen 15 s late](bug-slow-relay-hides-silence.md) |  |
 | [One slow site made relays switch for ever](bug-slow-site.md) | `TestALinkThatKeepsDroppingOutStopsMovingRelays`, `TestASiteWithAnyDelayAndJitterStopsMovingRelays`, `TestASlowSiteCostsGainOnce`, `TestCutOffRelaysFallBackAndCatchUp` |
 | [Slow switchgear took an order from a lockout](bug-slow-switchgear-takes-an-old-order.md) | `TestSlowSwitchgearTakesNoOrderFromWhenItWasReadToBeLockedOut` |
-| [A quick candidate never waited for a slow voter](bug-slow-votes-elect-nobody.md) | `TestALeaderIsElectedThoughTheVotesThatItNeedsTakeSecondsToStore` |
+| [A quick candidate never waited for a slow voter](bug-slow-votes-elect-nobody.md) | `TestALeaderIsElectedOnAnyMixOfSlowDisks`, `TestALeaderIsElectedThoughItsOnlyVoterTakesSixSecondsToStore`, `TestALeaderIsElectedThoughTheVotesThatItNeedsTakeSecondsToStore`, `TestAVoteThatHasGrownOldIsAskedForAgain` |
 | [A small clock error misdated a move](bug-small-clock-error-misdates-a-move.md) | `TestAGroupIsInDoubtWithinWhatTheAPIsClockMayDiffer` |
 | [Power cuts undid removals, spoiled new slots, and lost over 10 s of record](bug-small-losses-in-power-cuts.md) | `TestANewSlotIsWholeWhenItTakesItsName`, `TestAQuietLeadersLastLinesAreSyncedInTime` |
 | [An earlier solution hid the imbalance that a script ends with](bug-solutions-hide-imbalance.md) | `TestAFaultStudyHasTheLoadsThatTheScriptEndsWith`, `TestALoadCountsWithTheShapesAndPropertiesOfEachSolution`, `TestALoadThatWasASourceInAnEarlierSolutionIsNamed`, `TestLoadsThatDifferBetweenSolutionsHaveProfilesOfTheirOwn`, `TestNoGroundElementPicksUpAsLoadsPartCompany`, `TestTheSpreadIsTheWidestOfAnyOneSolution` |

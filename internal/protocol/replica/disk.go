@@ -107,8 +107,8 @@ func (r *Replica) Written(now node.Time, err error) {
 	node.Assert(w.writing, "an outcome follows a write")
 	w.writing, w.failing, w.took = false, err != nil, now-w.started
 	w.stuck = false
-	if w.took >= w.slowestLately(now) {
-		w.slowest, w.slowAt = min(campaignWindow, w.took), now
+	if lately := w.slowestLately(now); w.took >= lately {
+		w.slowest, w.slowAt = min(max(campaignWindow, 2*lately), w.took), now // one long write may have waited out a pause
 	}
 	if w.failing {
 		w.dirty, w.retryAt = true, now+rewriteInterval

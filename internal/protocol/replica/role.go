@@ -41,9 +41,9 @@ func (r *Replica) changeRole(now node.Time, state *raft.SoftState) {
 	case state.RaftState == raft.StateLeader:
 		r.become(leading)
 		r.leaderState = leaderState{elected: now, beaten: now, inTerm: make([]node.Time, r.agents), offers: make([]offer, r.agents)}
-		r.election.lostVotes, r.election.slowestVote = 0, 0
+		r.election.end()
 	case state.RaftState == raft.StateCandidate:
-		r.election.campaigned, r.election.voted = now, now
+		r.election.stand(now, r.agents)
 		r.standBy(now)
 	case r.role >= leading:
 		r.standBy(now)

@@ -281,6 +281,28 @@ func TestAVoteFromAfterTheWindowDoesNotCount(t *testing.T) {
 	require.False(t, s.Leads())
 }
 
+func TestAVoteThatHasGrownOldIsAskedForAgain(t *testing.T) {
+	s := newStage(5)
+	s.answer(ofFollower, 1, 2, 3, 4)
+	grant := func(fellow int, kind pb.MessageType) { s.say(fellow, raftFrom(fellow, kind, 4, new(pb.Message))) }
+	s.now += time.Second
+	s.say(2, nil)
+	s.stalled = true
+	for _, kind := range []pb.MessageType{pb.MsgPreVoteResp, pb.MsgVoteResp} {
+		grant(1, kind)
+		grant(2, kind)
+	}
+	require.Len(t, s.accepted(pb.MsgVote), 4)
+	s.now, s.stalled = s.now+pastTheWindow, false
+	s.deliver()
+	require.False(t, s.Leads())
+	require.Len(t, s.accepted(pb.MsgVote), 2)
+	grant(1, pb.MsgVoteResp)
+	require.False(t, s.Leads(), "on one recent vote")
+	grant(2, pb.MsgVoteResp)
+	require.True(t, s.Leads())
+}
+
 // appending returns an agent whose disk is stalled on an entry from the leader of term 3.
 func appending(t *testing.T) *stage {
 	s := recovered(t)
