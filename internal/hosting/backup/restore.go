@@ -60,8 +60,8 @@ type reader struct {
 	file     string
 	unpacked io.Reader
 	archive  *tar.Reader
-	// passesOver, if set, picks the files that are only read, and not written out.
-	passesOver func(name string) bool
+	// sift, if set, returns what is written out of a file, or nil for none.
+	sift func(name string, content io.Reader) (io.Reader, error)
 }
 
 // restore fills a folder, and says what is missing from it, as if its site were in another place.
@@ -130,7 +130,13 @@ func (r *reader) unpack(dir string) error {
 		if entry.Typeflag != tar.TypeReg || !filepath.IsLocal(entry.Name) {
 			return mistake("%s has %q, which is no file of a backup", r.file, entry.Name)
 		}
-		if r.passesOver != nil && r.passesOver(entry.Name) {
+		var content io.Reader = r
+		if r.sift != nil {
+			content, err = r.sift(entry.Name, r)
+		}
+		if err != nil {
+			return err
+		} else if content == nil {
 			continue
 		}
 		path := filepath.Join(dir, entry.Name)
@@ -139,7 +145,7 @@ func (r *reader) unpack(dir string) error {
 		}
 		writable := entry.FileInfo().Mode().Perm() | files.Secret // or it could not be given the new keys
 		err = files.Stream(path, writable, func(w io.Writer) error {
-			_, err := io.Copy(w, r)
+			_, err := io.Copy(w, content)
 			return err
 		})
 		if err != nil {

@@ -14,7 +14,7 @@ const temporaryTrial = "epochrelay-trial-*"
 // trialFolder clears what killed trials have left, and makes a folder for the next. That is in the site if it can be, since its secrets lie there already.
 //
 // `backup` tries a restore of all that it writes. That takes up to twice the room of `site`, in a hidden folder there. If `site` is
-// full or read-only, it uses `TMPDIR`, and puts no key or token there.
+// full or read-only, it uses `TMPDIR`, and puts no key, token or password there.
 //
 //reference:deployment Backups
 func trialFolder(site string) (string, error) {

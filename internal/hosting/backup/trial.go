@@ -1,12 +1,14 @@
 package backup
 
 import (
+	"bytes"
 	"cmp"
 	"fmt"
 	"io"
 	"os"
 	"path"
 	"path/filepath"
+	"regexp"
 	"strings"
 
 	"filippo.io/age"
@@ -36,9 +38,14 @@ func (s *Sources) writeTried(w io.Writer, to age.Recipient, key age.Identity) er
 }
 
 func (s *Sources) try(sealed io.Reader, key age.Identity, dir string) error {
-	r := &reader{file: "the new backup", passesOver: func(name string) bool {
-		isSecret := path.Ext(name) == ".key" || path.Ext(name) == ".token"
-		return strings.HasPrefix(name, DataFolder+"/") || isSecret && !within(s.site, dir)
+	r := &reader{file: "the new backup", sift: func(name string, content io.Reader) (io.Reader, error) {
+		switch {
+		case !strings.HasPrefix(name, SiteFolder+"/"):
+			return nil, nil
+		case within(s.site, dir):
+			return content, nil
+		}
+		return withoutSecrets(name, content)
 	}}
 	if err := cmp.Or(os.RemoveAll(dir), r.open(sealed, key)); err != nil {
 		return err
@@ -48,4 +55,18 @@ func (s *Sources) try(sealed io.Reader, key age.Identity, dir string) error {
 		return fmt.Errorf("a trial of its restore has failed, so no backup is written: %s", asIn(s.site, dir, err.Error()))
 	}
 	return refuseFlaws(s.site, missing)
+}
+
+var password = regexp.MustCompile(`("password"\s*:\s*)"(?:[^"\\]|\\.)+"`)
+
+// withoutSecrets returns what a trial that is killed may leave of a file, outside the site.
+func withoutSecrets(name string, content io.Reader) (io.Reader, error) {
+	switch path.Ext(name) {
+	case ".json":
+		text, err := io.ReadAll(content)
+		return bytes.NewReader(password.ReplaceAll(text, []byte(`$1"hidden"`))), err
+	case ".key", ".token":
+		return nil, nil
+	}
+	return content, nil
 }

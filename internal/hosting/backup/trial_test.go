@@ -1,7 +1,9 @@
 package backup_test
 
 import (
+	"bytes"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"regexp"
 	"testing"
@@ -10,6 +12,8 @@ import (
 
 	"github.com/epochrelay/epochrelay/internal/files"
 	"github.com/epochrelay/epochrelay/internal/hosting/backup"
+	"github.com/epochrelay/epochrelay/internal/hosting/devices/gateway"
+	"github.com/epochrelay/epochrelay/internal/hosting/service"
 )
 
 func (r restored) relayFile(t *testing.T) string {
@@ -58,4 +62,23 @@ func TestASiteWithAReadOnlyFileIsRestored(t *testing.T) {
 	result, err := backup.Restore(file, key, t.TempDir())
 	require.NoError(t, err)
 	require.Empty(t, result.Missing)
+}
+
+func TestATrialOutsideTheSiteWritesNoPasswordThere(t *testing.T) {
+	r, _ := restoreSample(t)
+	config := new(service.Config)
+	require.NoError(t, files.ReadJSON(r.relayFile(t), config))
+	config.Device = &gateway.Device{Protocol: gateway.MMS, Address: "127.0.0.1:102", Password: `a"b\hunter2`}
+	require.NoError(t, config.Save(r.relayFile(t)))
+	require.NoError(t, os.WriteFile(r.path(backup.InventoryFile), append(r.read(t, backup.InventoryFile), "\n# hunter2\n"...), 0o600))
+	file, key := r.backUp(t)
+	sealed, err := os.ReadFile(file)
+	require.NoError(t, err)
+	sources, err := r.find("cc1", "cc2")
+	require.NoError(t, err)
+	left := t.TempDir()
+	require.NoError(t, sources.TryIn(left, bytes.NewReader(sealed), key))
+	require.DirExists(t, filepath.Join(left, backup.SiteFolder, "machines"))
+	found, _ := exec.CommandContext(t.Context(), "grep", "-rl", "hunter2", left).CombinedOutput()
+	require.Empty(t, string(found))
 }
