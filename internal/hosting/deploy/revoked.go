@@ -48,17 +48,10 @@ func (d *Deployment) giveUp(nodes []node.ID, states ...string) error {
 	if err != nil {
 		return err
 	}
-	endings := map[int][]record.Ending{}
-	maps.Copy(endings, d.Endings)
 	for _, id := range nodes {
 		for _, state := range states {
-			key, err := d.public(state, id)
-			if err == nil {
+			if key, err := d.public(state, id); err == nil {
 				all.Add(key)
-			}
-			if err == nil && id.Role() == node.RoleAgent {
-				endings[id.Zone()] = append(slices.Clip(endings[id.Zone()]), record.Ending{Key: key.Signing, At: time.Now().UTC().Truncate(time.Second)})
-				d.Endings = endings
 			}
 			if err := os.RemoveAll(d.key(state, id)); err != nil {
 				return err
@@ -69,6 +62,25 @@ func (d *Deployment) giveUp(nodes []node.ID, states ...string) error {
 		return nil
 	}
 	return all.Save(filepath.Join(d.dir, revokedFile))
+}
+
+// dateEndings gives the present time to each of the agents' revoked keys that has none, however it came to be listed.
+func (d *Deployment) dateEndings(all keys.Revoked) {
+	endings, now := map[int][]record.Ending{}, time.Now().UTC().Truncate(time.Second)
+	maps.Copy(endings, d.Endings)
+	for _, id := range slices.Sorted(maps.Keys(all)) {
+		if id.Role() != node.RoleAgent {
+			continue
+		}
+		dated := endings[id.Zone()]
+		undated := slices.DeleteFunc(slices.Clone(all[id]), func(p keys.Print) bool {
+			return slices.ContainsFunc(dated, func(e record.Ending) bool { return slices.Contains(e.Keys, p) })
+		})
+		if len(undated) > 0 {
+			endings[id.Zone()] = append(slices.Clip(dated), record.Ending{Keys: undated, At: now})
+			d.Endings = endings
+		}
+	}
 }
 
 // revokeIssued lists every key that the machines' folders have for some nodes. The deployment may have lost those.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/epochrelay/epochrelay/internal/files"
 	"github.com/epochrelay/epochrelay/internal/hosting/deploy"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
@@ -52,4 +53,27 @@ func TestOlderKeysThatArePutBackAreNotIssued(t *testing.T) {
 			require.Regexp(t, `^epochrelay-revoked-keys-v1\n(r0.0 \w{16}\n){2}$`, contents(t, d.Folder("yard"))["r0.0.revoked"], "the key that only the machines had is revoked too")
 		})
 	}
+}
+
+func TestARevokedKeyWithNoDateGetsOne(t *testing.T) {
+	agent := []node.ID{node.Agent(0, 0)}
+	t.Run("eb9f02d kept none", func(t *testing.T) {
+		dir := t.TempDir()
+		d := write(t, dir)
+		require.NoError(t, d.Revoke(agent))
+		dated := d.Endings[0]
+		d.Endings = nil
+		require.NoError(t, files.ReplaceJSON(filepath.Join(dir, "deployment.json"), d, files.Public))
+		require.Len(t, write(t, dir).Endings[0], len(dated))
+		before := contents(t, dir)
+		write(t, dir)
+		require.Equal(t, before, contents(t, dir), "it is dated once")
+	})
+	t.Run("the site has lost the key", func(t *testing.T) {
+		dir := t.TempDir()
+		d := write(t, dir)
+		require.NoError(t, os.Remove(filepath.Join(dir, "keys", "a0.0.key")))
+		require.NoError(t, d.Revoke(agent))
+		require.NotEmpty(t, d.Endings[0])
+	})
 }

@@ -38,12 +38,14 @@ type Point [32]byte
 func (p Point) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, p[:]), nil }
 
 // UnmarshalText reads a key in hex.
-func (p *Point) UnmarshalText(text []byte) error {
+func (p *Point) UnmarshalText(text []byte) error { return fillFromHex(p[:], text) }
+
+func fillFromHex(p, text []byte) error {
 	raw, err := hex.AppendDecode(nil, text)
 	if err != nil || len(raw) != len(p) {
 		return fmt.Errorf("a key must be %d hex digits", hex.EncodedLen(len(p)))
 	}
-	*p = Point(raw)
+	copy(p, raw)
 	return nil
 }
 

@@ -21,6 +21,12 @@ const revokedHeading = "epochrelay-revoked-keys-v1"
 // Print names a key by the start of its exchange key, or a token by that of its hash. One alone only ever has a key refused, so a collision gains nothing.
 type Print [8]byte
 
+// MarshalText writes it in hex.
+func (p Print) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, p[:]), nil }
+
+// UnmarshalText reads it in hex.
+func (p *Print) UnmarshalText(text []byte) error { return fillFromHex(p[:], text) }
+
 // Revoked has, for each node, the keys that must never be used again, oldest first.
 type Revoked map[node.ID][]Print
 
@@ -34,22 +40,22 @@ func (r Revoked) Has(key Public) bool { return slices.Contains(r[key.ID], Print(
 func (r Revoked) Add(key Public) {
 	r.Join(Revoked{key.ID: {Print(key.Exchange[:])}})
 	if key.Signing != (Point{}) {
-		r.Join(Revoked{key.ID: signingPrints(key.Signing)})
+		r.Join(Revoked{key.ID: SigningPrints(key.Signing)})
 	}
 }
 
 // HasSigning reports whether an agent once had a key.
 func (r Revoked) HasSigning(agent node.ID, key Point) bool {
-	return !slices.ContainsFunc(signingPrints(key), func(p Print) bool { return !slices.Contains(r[agent], p) })
+	return !slices.ContainsFunc(SigningPrints(key), func(p Print) bool { return !slices.Contains(r[agent], p) })
 }
 
-// signingPrints are two, since a forger could find a key that fits one.
+// SigningPrints name an agent's signing key. They are two, since a forger could find a key that fits one.
 //
 // An agent's key has two more lines, with the first 32 digits of its Ed25519 key's SHA-256. By those, the record that it signed
 // is still recognised.
 //
 //reference:security Revoked keys
-func signingPrints(key Point) []Print {
+func SigningPrints(key Point) []Print {
 	sum := sha256.Sum256(key[:])
 	return []Print{Print(sum[:]), Print(sum[len(Print{}):])}
 }
@@ -88,8 +94,8 @@ func LoadRevoked(path string) (Revoked, error) {
 	for i, line := range lines[1:] {
 		var id node.ID
 		name, digits, _ := strings.Cut(strings.TrimSpace(line), " ")
-		if raw, bad := hex.DecodeString(digits); bad == nil && len(raw) == len(Print{}) && id.UnmarshalText([]byte(name)) == nil {
-			r.Join(Revoked{id: {Print(raw)}})
+		if p := new(Print); p.UnmarshalText([]byte(digits)) == nil && id.UnmarshalText([]byte(name)) == nil {
+			r.Join(Revoked{id: {*p}})
 		} else if err == nil {
 			err = fmt.Errorf("%s:%d: it is not a node's name and 16 hex digits", path, i+2)
 		}

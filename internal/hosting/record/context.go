@@ -23,6 +23,8 @@ type context struct {
 	// Terms are by the mode's name, in the plan with which this file was begun. The lines of earlier releases have none.
 	Plan  string            `json:"plan"`
 	Terms map[string]*terms `json:"terms,omitempty"`
+	// Endings are for those who read the folders with no agent.
+	Endings []Ending `json:"endings,omitempty"`
 
 	Seal string `json:"seal,omitzero"`
 }
@@ -51,6 +53,7 @@ func (s Settings) KeepContext(now time.Time, told Keys) error {
 		}
 	}
 	c.Signers.learn(now.UTC(), s.Planned, told)
+	c.Endings = told.Endings
 	after, err := json.Marshal(&c)
 	if err != nil || bytes.Equal(before, after) {
 		return err

@@ -7,18 +7,20 @@ import (
 	"github.com/epochrelay/epochrelay/internal/hosting/keys"
 )
 
-// Ending says when the deployment revoked or retired an agent's key.
+// Ending says by when the deployment had revoked or retired some of its agents' keys.
 type Ending struct {
-	Key keys.Point `json:"key"`
-	At  time.Time  `json:"at"`
+	Keys []keys.Print `json:"keys"`
+	At   time.Time    `json:"at"`
 }
 
 // outlives reports whether a header's key had ended before some day. The record has no say in that.
 //
-// Lines count as `unsigned` if their key was revoked or retired more than a day before their file began. Only running agents
-// know that time, and earlier versions did not keep it.
+// Lines count as `unsigned` if their key was revoked or retired more than a day before their file began. eb9f02d did not keep
+// that time, so the keys that it revoked count from the first `deploy` after the upgrade.
 //
 //reference:record Edits
 func outlives(endings []Ending, head *line, day time.Time) bool {
-	return slices.ContainsFunc(endings, func(e Ending) bool { return e.Key == head.Header.Signer.Key && day.After(e.At.Add(reloadTakes)) })
+	return slices.ContainsFunc(endings, func(e Ending) bool {
+		return day.After(e.At.Add(reloadTakes)) && slices.Contains(e.Keys, keys.SigningPrints(head.Header.Signer.Key)[0])
+	})
 }

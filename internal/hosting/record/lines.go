@@ -11,6 +11,8 @@ const keptBytes = 8 << 20
 type Searcher struct {
 	// Told are the deployment's keys, if the caller has them. The record's own list counts otherwise.
 	Told *Keys
+	// endings are those of all the folders, since a forger may have edited one.
+	endings []Ending
 	// Pause, if set, is called now and then in a long file.
 	Pause func()
 

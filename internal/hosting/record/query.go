@@ -62,6 +62,10 @@ func Query(dirs []string, relay node.ID, at time.Time) (Stay, error) {
 
 // Query is the function of that name.
 func (s *Searcher) Query(dirs []string, relay node.ID, at time.Time) (Stay, error) {
+	s.endings = nil
+	for _, dir := range dirs {
+		s.endings = append(s.endings, readContext(dir).Endings...)
+	}
 	tour := func(search []byte) (_ []byte, err error) {
 		for i := 0; err == nil && i < len(dirs); i++ {
 			search, err = s.Advance(search, dirs[i])
@@ -286,10 +290,13 @@ func (q *query) judgeSigners(v verdict, name string) verdict {
 
 // keyHadEnded also goes by the time asked for, since a forger can make any file the last before that.
 func (q *query) keyHadEnded(head *line, name string) bool {
-	if q.lines == nil || q.lines.Told == nil {
+	if q.lines == nil {
 		return false
 	}
-	endings := q.lines.Told.Endings
+	endings := q.lines.endings
+	if q.lines.Told != nil {
+		endings = q.lines.Told.Endings
+	}
 	return outlives(endings, head, dayOf(name)) || outlives(endings, head, q.At.Add(-2*dayLength).Truncate(dayLength))
 }
 

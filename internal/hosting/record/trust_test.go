@@ -15,7 +15,7 @@ import (
 func TestARevokedKeyVouchesForNoLaterDay(t *testing.T) {
 	f := lapsed(t, firstKey)
 	for ago, vouches := range map[time.Duration]bool{time.Hour: true, 2 * day: false} {
-		told := Keys{Revoked: keys.Revoked{}, Endings: []Ending{{firstKey.Public().Signing, noon.Add(-ago)}}}
+		told := Keys{Revoked: keys.Revoked{}, Endings: []Ending{{keys.SigningPrints(firstKey.Public().Signing), noon.Add(-ago)}}}
 		told.Revoked.Add(firstKey.Public())
 		h := NewHistory(noon, noon.Add(time.Second))
 		h.Hear(leading, func(question []byte) []byte {
@@ -27,6 +27,11 @@ func TestARevokedKeyVouchesForNoLaterDay(t *testing.T) {
 		stay, err := (&Searcher{Told: &told}).Query([]string{f.settings.Dir}, relay, noon)
 		require.NoError(t, err)
 		require.Equal(t, vouches, !stay.Unsigned, ago)
+
+		require.NoError(t, f.settings.KeepContext(noon.Add(-3*day), told))
+		stay, err = new(Searcher).Query([]string{f.settings.Dir}, relay, noon)
+		require.NoError(t, err)
+		require.Equal(t, vouches, !stay.Unsigned, "with no agent, after %v", ago)
 	}
 }
 
