@@ -325,6 +325,7 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 | [Lists that were pasted together lost feeders](bug-joined-lists-lose-feeders.md) | `TestListsThatWereJoinedLoseNoName` |
 | [What a kept plan, a new import and a comparison passed over](bug-kept-bands-and-keys.md) | `TestAFeederThatIsBlindWithoutItsSwitchedCablesHasNoPlan`, `TestAGroupsValueThatIsFoundInNoGroupIsADifference`, `TestANegativeLoadIsTakenAtItsMostInEveryShapeAndSolve`, `TestCompareGivesTheSelectiveTimeOrSaysThatItHasNone`, `TestEachEditOutlastsNewImports`, `TestImportKeepsTheKeysOfAGridInEitherOfTOMLsLayouts`, `TestJoinedModelsTakeOneFileOfTypes`, `TestKeepDropsABandThatItsFeederNoLongerNeeds`, `TestWhatACurrentSourceMayDrawIsNamedAsLeftOut` |
 | [`plan --keep` proved a mode on a curve's old points](bug-kept-groups-keep-old-curves.md) | `TestAPlanThatFollowsAnotherIsVerifiedFromItsTableAlone`, `TestVerifyMovesNoBlindRelayUnasked` |
+| [A killed backup left devices' passwords behind](bug-killed-backup-leaves-passwords.md) | `TestATrialOutsideTheSiteWritesNoPasswordThere` |
 | [On full disks, one more hold stopped a zone](bug-large-state-on-full-disks.md) | `TestEveryStateThatAZoneAdmitsFitsItsSlots` |
 | [A zone with many holds never restarted](bug-large-state.md) | `TestALargeStateThatKeepsChangingCrossesAShortQueue`, `TestALogOfManyLargeEntriesIsSentInAFewDatagrams`, `TestHoldsAreBoundedByTheirSizeYetEverythingCanBeHeld`, `TestLargeMessagesTravelInPartsThatFit`, `TestTheRepeatsOfALongMessageFillEachOthersGaps`, `TestTheViewOfTheLargestZoneCrossesAShortQueue` |
 | [One late datagram made a restarting zone give up sound logs](bug-late-answer-loses-the-log.md) | `TestOnlyAnswersThatFollowAWitnessCanShowThatALogIsOld` |
@@ -464,7 +465,7 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 | [A retry took a head out of a later fast trip](bug-retry-undoes-fast-trip.md) | `TestARefusedSelectionIsMadeAgainOnlyWhileItIsWanted`, `TestARefusedSelectionIsNotMadeAgainAfterALaterOrder` |
 | [A cancelling picked the wrong orders of a reused id](bug-reused-id.md) | `TestAnUnfinishedCancellingHasNoBearingOnAnothersOrderOfItsID`, `TestCancellingAReusedIDLeavesTheOrderThatGuardsACrew` |
 | [Three leads of a review were bugs](bug-review-leads.md) | `TestARelayThatCannotHearIsShownAsSilent`, `TestNamesStayTextAndComeBack`, `TestPrometheusAcceptsTheMetricsAndRules`, `TestTheConsoleTakesOnlyTimesThatHaveBeen` |
-| [A revoked key could sign the record for ever](bug-revoked-key-vouches.md) | `TestARevokedKeyVouchesForNoLaterDay`, `TestAgentsAreToldWhenTheirZonesKeysEnded` |
+| [A revoked key could sign the record for ever](bug-revoked-key-vouches.md) | `TestARevokedKeyVouchesForNoLaterDay`, `TestARevokedKeyWithNoDateGetsOne`, `TestAgentsAreToldWhenTheirZonesKeysEnded` |
 | [Another API's pass hid one that old disks had brought back](bug-rival-pass-hides-an-old-log.md) | `TestAPassThatComesBackIsSeenThoughAnotherAPIHasLoggedOne` |
 | [A rollout could be neither finished nor abandoned](bug-rollout-with-no-way-out.md) | `TestARolloutThatARestoreHasLostCanBeAbandoned`, `TestARolloutThatARestoreHasLostCanBeFinished`, `TestASecondTryIsNotAbandonedOnceTheFirstHasLoadedARelay`, `TestAWaveOfWhichARelayIsLoadedCannotBeAbandoned`, `TestAWaveOfWhichNoRelayIsLoadedCanBeAbandoned`, `TestNoAbandonmentAfterARestoreTakesSilenceForConsent` |
 | [Rows above a table's header vanished](bug-rows-above-the-header.md) | `TestARowAboveTheHeaderIsRefused`, `TestATitleIsNotTakenForARow` |

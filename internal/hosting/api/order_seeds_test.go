@@ -56,6 +56,9 @@ const (
 	failures
 )
 
+// shortOrder is how long an order with an end lasts.
+const shortOrder = 12 * time.Second
+
 // toldOfID is what clients can count on for one id.
 type toldOfID struct {
 	// The feeder may not reclose until a time, or while the hold stands if that came before.
@@ -124,7 +127,7 @@ func pathOfDay(id int) string { return fmt.Sprintf("/v1/orders/day-%d?by=Ada", i
 func (d *orderDay) give(id int) {
 	body, until := fastTrip, time.Now().Add(time.Hour)
 	if d.random.IntN(4) < 3*id {
-		until = time.Now().Add(12 * time.Second).Truncate(time.Second)
+		until = time.Now().Add(shortOrder).Truncate(time.Second)
 		body = fmt.Sprintf(`{"mode": "fast-trip", "until": %q}`, until.Format(time.RFC3339))
 	}
 	a := d.send("PUT", pathOfDay(id), body)
@@ -199,34 +202,43 @@ func (d *orderDay) mendAll() {
 	}
 }
 
-func (d *orderDay) step() {
-	switch draw, either := d.random.IntN(30), d.random.IntN(2); {
-	case draw < 9:
-		d.give(either)
-	case draw < 14:
-		d.cancel(either)
-	case draw < 16 && len(d.done) > 0:
-		d.try(d.done[d.random.IntN(len(d.done))])
-	case draw < 20:
-		d.toggle(pick(d.random, firstLeaderless, firstLeaderless, secondLeaderless, eastCutOff, westCutOff, centresParted, centresParted))
-	case draw < 22:
-		d.mendAll()
-	case draw == 22:
-		d.t.Log("restart of API", either)
-		d.disturbed++
-		d.reboot(node.Operator(either))
-	case draw == 23:
-		d.hold()
-	case draw == 24:
-		d.toggle(wrongClock)
-	case draw < 27:
-		d.meddle(either)
-	case d.rollout:
-		d.waive()
-	default:
-		d.tie()
+// habits draws what half a day is made of, each deed as often as it is likely. Some are left out and others are
+// made common, since an even mix hardly ever gives the long runs of a few deeds that most bugs need.
+func (d *orderDay) habits() (deeds []func()) {
+	ids := pick(d.random, []int{0, 1}, []int{0, 1}, []int{0}, []int{1})
+	id := func() int { return pick(d.random, ids...) }
+	add := func(weight int, deed func()) { deeds = append(deeds, slices.Repeat([]func(){deed}, weight)...) }
+	some := func(weight int, deed func()) { add(weight*pick(d.random, 0, 0, 1, 3), deed) }
+	add(9, func() { d.give(id()) })
+	some(4, func() { d.cancel(id()) })
+	some(2, d.repeat)
+	for failure, weight := range [failures]int{firstLeaderless: 2, secondLeaderless: 1, eastCutOff: 1, westCutOff: 1, centresParted: 2, wrongClock: 1} {
+		some(weight, func() { d.toggle(failure) })
 	}
-	time.Sleep(pick(d.random, time.Millisecond, 700*time.Millisecond, 3*time.Second))
+	some(1, d.mendAll)
+	some(1, d.restartAPI)
+	some(1, d.hold)
+	some(2, func() { d.meddle(id()) })
+	some(1, func() { time.Sleep(shortOrder) })
+	if d.rollout {
+		some(3, d.waive)
+	} else {
+		some(3, d.tie)
+	}
+	return deeds
+}
+
+func (d *orderDay) repeat() {
+	if len(d.done) > 0 {
+		d.try(pick(d.random, d.done...))
+	}
+}
+
+func (d *orderDay) restartAPI() {
+	api := d.random.IntN(2)
+	d.t.Log("restart of API", api)
+	d.disturbed++
+	d.reboot(node.Operator(api))
 }
 
 // requireRest has every failure healed, and every end time long past.
@@ -250,16 +262,21 @@ func (d *orderDay) requireRest() {
 
 // play has half a day, which ends at rest. With no rollout, a restore of its start may follow.
 func (d *orderDay) play() {
-	restore, stop := d.archive(), d.watch()
+	var restore func(func(node.ID) bool)
+	if !d.rollout && d.random.IntN(3) == 0 {
+		restore = d.archive()
+	}
+	deeds, stop := d.habits(), d.watch()
 	defer stop()
 	for range 20 {
-		d.step()
+		pick(d.random, deeds...)()
+		time.Sleep(pick(d.random, time.Millisecond, 700*time.Millisecond, 3*time.Second))
 	}
 	d.mendAll()
 	d.tidy()
 	time.Sleep(20 * time.Second)
 	d.requireRest()
-	if stop(); !d.rollout && d.random.IntN(2) == 0 {
+	if stop(); restore != nil {
 		d.restoreFirst(restore)
 	}
 }
