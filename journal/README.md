@@ -267,6 +267,7 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 | [An election made an old hold new](bug-election-makes-an-old-hold-new.md) | `TestAHoldThatCameAndWentUnheardStopsNoLaterRequestByHand`, `TestAnElectionDatesNoUnheardHoldAfresh` |
 | [Elections hid a silent relay](bug-elections-hide-a-silent-relay.md) | `TestAnAPIThatMissedAVisitShowsThePersonThatTheLogHas`, `TestElectionsDoNotHideASilentRelay` |
 | [Elections put off the end of reclosing](bug-elections-put-off-side-steps.md) | `TestElectionsDoNotStartTheWaitForASideStepAfresh` |
+| [An end overtook an order that a zone with a leader had missed](bug-end-overtakes-a-missed-order.md) | `TestACutOfUnderASecondLetsNoEndOvertakeTheNextOrder`, `TestAFullLogTakesTheNextOrderAsOneRunsOut`, `TestAWarningPutsOffTheEndInAZoneThatKeptItsLeader` |
 | [An end overtook the order that replaced it](bug-end-overtakes-its-replacement.md) | `TestAZoneThatHadNoLeaderEndsNoFastTripUntilItKnowsWhatItMissed`, `TestNoEndOvertakesTheOrderThatReplacesIt` |
 | [Three ends of orders went wrong](bug-ends-of-orders.md) |  |
 | [The checker's excuses were wider than their reasons](bug-excuses-wider-than-their-reasons.md) | `TestARelayThatNeedNotMoveLearnsItsEpochInTime` |
@@ -395,7 +396,7 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 | [An order finishes past a silent relay that a person has moved](bug-order-finishes-past-a-silent-relay.md) | `TestAnOrderDoesNotFinishPastASilentRelayThatAPersonHasMoved` |
 | [An order that a proxy held followed a later one](bug-order-held-by-a-proxy.md) | `TestAnOrderThatAProxyHeldFollowsNoConfirmedOne` |
 | [An order that the network held through a lockout counted as new](bug-order-held-by-the-network.md) | `TestAnOrderIsNotAgedByTheWaitForTheLastAnswer`, `TestAnOrderThatTheNetworkHoldsThroughALockoutIsDropped`, `TestAnOrderWithNoDateThatTheNetworkHoldsThroughALockoutIsDropped` |
-| [An order never ended after a time with no leader](bug-order-never-ends-after-a-gap.md) | `TestAnOrderEndsWithNoAPIThoughItsZoneHasBeenWithoutALeader` |
+| [An order never ended after a time with no leader](bug-order-never-ends-after-a-gap.md) | `TestAnOrderEndsWithNoAPIThoughItsZoneHasBeenWithoutALeader`, `TestAnOutageThatNoWarningGotThroughLetsNoOrderEnd` |
 | [An order that stood was never passed on](bug-order-never-passed-on.md) | `TestAnOrderThatWaitsForRoomIsPassedOnThoughManyEndAtOnce` |
 | [An order at a cut-off API outlasted its cancelling](bug-order-outlasts-its-cancelling.md) | `TestACancellingThatTheLogsForgetEndsAnOrderAtACutOffAPI` |
 | [An order from before the end of a lockout closed the switch](bug-order-outlasts-lockout.md) | `TestARepeatGivesNoLeaveToCloseOntoALockout`, `TestARequestThatLandsAfterALockoutIsNoOrder`, `TestARequestThatLapsesBarsAsALockoutDoes`, `TestARequestThatMayHaveChangedInALockoutIsNoOrder`, `TestASectionThatOpensUnseenVoidsItsOrderThoughItsDiskIsLost`, `TestAnOpeningThatWasRefusedIsNotTakenForTheGatewaysOwn`, `TestAnOrderLapsesWhileItsNodeWaitsForTheLog`, `TestAnOrderThatMayHaveWaitedForTheAPIThroughALockoutIsDropped`, `TestAnOrderThatWaitedForItsGatewayThroughALockoutIsDropped`, `TestSwitchesInAnyOrder` |

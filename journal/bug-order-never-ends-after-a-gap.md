@@ -29,6 +29,8 @@ An order's answer waits up to 1 s for the nodes of a zone that has missed it. An
 
 If most of the relays' nodes restart with the agents, or the APIs are lost during the gap, nothing in the zone can know what it missed. It keeps fast trip until an API is back: `TestAnOrderEndsWithNoAPIThoughItsZoneHasBeenWithoutALeader`.
 
+No rule within the zone can mend that. It hears the same in that test as in `TestAnOutageThatNoWarningGotThroughLetsNoOrderEnd`, where it must not end the order. Only the keepers differ. Any three zones may be those, so it would need keys and routes to every other zone, and zones would no longer share nothing. That was not built.
+
 ## Tests
 
 Those of `api/warned_test.go`, and the model `owed`.

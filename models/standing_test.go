@@ -55,6 +55,9 @@ func standingChecks() []check {
 		{owed, "WITHOUT=WITNESS_PREDATES_THE_GAP", undone},
 		{owed, "WITHOUT=OUTAGE_WAITS_FOR_AN_API", undone},
 		{owed, "WITHOUT=FIRST_GAP_COUNTS", undone},
+		{owed, "WITHOUT=END_MAKES_A_LAST_CALL", undone},
+		{owed, "WITHOUT=ANSWER_OUTWAITS_A_BRIEF_CUT", undone},
+		{owed, "WITHOUT=END_MAKES_ROOM_FIRST", undone},
 		{owed, "WITHOUT=LOST_LOG_PUTS_OFF_CANCELLINGS", undone},
 
 		{orders, "REACH=FOLLOWED_AFTER_THE_API", reached},

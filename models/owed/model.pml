@@ -1,7 +1,8 @@
-/* protocol/zone/owed.go and inquiry.go, and hosting/control/register.go and warn.go.
+/* protocol/zone/owed.go, inquiry.go and lastcall.go, and hosting/control/register.go and warn.go.
  * A feeder follows an order for fast trip. A second is given to replace it, and only then
  * is the first cancelled, or its time up. Other zones keep what the feeder misses. It may lose its leader at any time, and once be restored from a backup.
- * One node stands for those of its relays, and may restart at any time. */
+ * It may also miss the order under a leader: its log is full, its agents are out of reach, or it is cut off too briefly to notice.
+ * One node stands for those of its relays. It may restart at any time, unless it alone knows of an order that was missed so. */
 
 #include "../common.pml"
 
@@ -14,6 +15,9 @@
 #define WITNESS_PREDATES_THE_GAP 6
 #define FIRST_GAP_COUNTS 7
 #define OUTAGE_WAITS_FOR_AN_API 8
+#define END_MAKES_A_LAST_CALL 9
+#define ANSWER_OUTWAITS_A_BRIEF_CUT 10
+#define END_MAKES_ROOM_FIRST 11
 
 /* Situations. */
 #define ENDED_AFTER_A_GAP 1
@@ -29,8 +33,13 @@ bit given, kept, cancelled, timeUp;
 bit follows = 1, predates;
 /* The gap has been a long one, in which the APIs lost the node too. */
 bit outage;
+/* The log has room for one order. The node has a warning of one that a leader has missed. */
+bit full, warned;
+
+#define LACKS (warned && !second)
 
 active proctype world() {
+	choose(full, 0, 1);
 end:
 	do
 	:: atomic {
@@ -43,21 +52,24 @@ end:
 		:: !led -> outage = 1
 		:: follows = 0; predates = 0
 		:: led -> unbriefed = unbriefed && RULE(GAP_IS_LOGGED) /* an election with no gap */
-		:: given && !restored -> restored = 1; first = 1; second = 0; lostLog = 1; choose(kept, 0, kept)
+		:: given && !restored && !full -> restored = 1; first = 1; second = 0; lostLog = 1; choose(kept, 0, kept)
 		:: lostLog && led -> second = 1; lostLog = 0 /* a person brings the orders up to date */
 
 		:: !given ->
-			given = 1; kept = 1; second = led;
+			given = 1; kept = 1; second = led && !full; warned = full;
 			when(!led && !outage && RULE(NODES_ARE_WARNED), follows = 0; predates = 0)
+		:: !given && led -> given = 1; kept = 1; warned = RULE(ANSWER_OUTWAITS_A_BRIEF_CUT)
 		:: given -> cancelled = 1
 		:: given -> timeUp = 1
 
-		:: led -> second = second || kept; unbriefed = 0
-		:: led && unbriefed && !(outage && RULE(OUTAGE_WAITS_FOR_AN_API)) && (RULE(WITNESS_PREDATES_THE_GAP) -> predates : follows) -> reach(CLEARED_WITH_NO_API, first); unbriefed = 0
+		:: led ->
+			second = second || kept && !(full && first); unbriefed = 0;
+			when(timeUp && !lostLog, first = 0; second = second || kept && RULE(END_MAKES_ROOM_FIRST))
+		:: led && unbriefed && !LACKS && !(outage && RULE(OUTAGE_WAITS_FOR_AN_API)) && (RULE(WITNESS_PREDATES_THE_GAP) -> predates : follows) -> reach(CLEARED_WITH_NO_API, first); unbriefed = 0
 		:: led && cancelled && !(lostLog && RULE(LOST_LOG_PUTS_OFF_CANCELLINGS)) ->
 			first = 0;
 			second = second || kept && RULE(OWED_GOES_TOGETHER)
-		:: led && timeUp && !unbriefed && !lostLog -> reach(ENDED_AFTER_A_GAP, first && hadGap); first = 0
+		:: led && timeUp && !unbriefed && !lostLog && !(LACKS && RULE(END_MAKES_A_LAST_CALL)) -> reach(ENDED_AFTER_A_GAP, first && hadGap); first = 0
 		fi;
 		require(first || second, Undone)
 	}

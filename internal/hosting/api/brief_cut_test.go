@@ -1,31 +1,87 @@
 package api_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/epochrelay/epochrelay/internal/files/bugtest"
 	"github.com/epochrelay/epochrelay/internal/hosting/control"
+	"github.com/epochrelay/epochrelay/internal/protocol/ledger"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
 
-// It shows only if the cut causes no long election, which is so in three tries of four.
+// If a feeder has only just fallen silent, the answer to a fast trip with an id can take 2.5 s, however short its `wait`.
+//
+//reference:operations Standing orders
 func TestACutOfUnderASecondLetsNoEndOvertakeTheNextOrder(t *testing.T) {
-	bugtest.Open(t, "it has left fast trip")
 	try := func(t *testing.T, c *twoAPIs) {
 		c.must("PUT", redFlag, between(0, 10*time.Second))
-		zone := c.agents()
-		for r := range c.plan.Zones[0].Relays {
-			zone = append(zone, node.Relay(0, r))
-		}
-		time.AfterFunc(700*time.Millisecond, c.network.cut(zone...))
+		time.AfterFunc(700*time.Millisecond, c.network.cut(append(c.agents(), c.firstRelays()...)...))
 		require.Equal(t, control.NotCertified, c.call("PUT", "/v1/orders/next?wait=200ms", fastTrip).code)
 		c.without(node.Operator(0), node.Operator(1))
 		c.throughout(25*time.Second, "it has left fast trip", c.tripsFast)
 	}
-	for tries := 0; tries < 30 && !t.Failed(); tries++ {
-		t.Run("in turn", func(t *testing.T) { t.Run("cut", func(t *testing.T) { withTwoAPIs(t, try) }) })
+	for range 3 { // in one try of four, a long election gives the cut away
+		t.Run("cut", func(t *testing.T) { withTwoAPIs(t, try) })
 	}
+}
+
+// Before an end time restores reclosing, the leader asks the relays' nodes for warnings of an order that should be in force.
+// It waits 1 s for one that has just fallen silent, and 5 s if most are silent.
+//
+//reference:operations Standing orders
+func TestAWarningPutsOffTheEndInAZoneThatKeptItsLeader(t *testing.T) {
+	for name, times := range map[string][2]time.Duration{"follows on": {10 * time.Second, time.Hour}, "is for later": {time.Hour, 2 * time.Hour}, "is over too": {0, 9 * time.Second}} {
+		t.Run(name, func(t *testing.T) {
+			withTwoAPIs(t, func(t *testing.T, c *twoAPIs) {
+				first, next := between(0, 10*time.Second), between(times[0], times[1])
+				c.must("PUT", redFlag, first)
+				c.without(operator)
+				c.sever(c.network, node.Operator(1), c.agents()...)
+				require.Equal(t, control.NotCertified, c.call("PUT", dailyOrder, next).code)
+				time.Sleep(25 * time.Second)
+				require.Equal(t, name == "follows on", c.tripsFast())
+			})
+		})
+	}
+}
+
+func TestAFullLogTakesTheNextOrderAsOneRunsOut(t *testing.T) {
+	for name, meanwhile := range map[string]func(c *cluster){
+		"its nodes forget": func(c *cluster) { c.without(c.firstRelays()...)() },
+		"its API is down": func(c *cluster) {
+			defer c.without(operator)()
+			c.throughout(30*time.Second, "fast trip", c.tripsFast)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			onFireDay(t, func(t *testing.T, c *cluster) {
+				brief := c.firstFor(20 * time.Second)
+				for i := range ledger.MostOrders {
+					c.must("PUT", fmt.Sprint("/v1/orders/job-", i, longWait), brief)
+				}
+				require.Equal(t, control.NotFinished, c.call("PUT", dailyOrder, fastTrip).code)
+				meanwhile(c)
+				c.throughout(25*time.Second, "fast trip", c.tripsFast)
+				require.Len(t, c.standingOrders(), 1)
+				require.Equal(t, control.OrderMet, c.standingOrders()[0].State)
+			})
+		})
+	}
+}
+
+func TestAFullLogGivesItsOnePlaceToTheOrderThatHasStarted(t *testing.T) {
+	onFireDay(t, func(t *testing.T, c *cluster) {
+		c.must("PUT", redFlag, c.firstFor(20*time.Second))
+		tomorrow := fmt.Sprintf(`{"at": %q, %s`, time.Now().Add(time.Hour).Format(time.RFC3339), c.firstOnly()[1:])
+		for i := range ledger.MostOrders - 1 {
+			c.must("PUT", fmt.Sprint("/v1/orders/job-", i, longWait), tomorrow)
+		}
+		c.call("PUT", "/v1/orders/autumn", between(time.Hour, 2*time.Hour))
+		require.Equal(t, control.NotFinished, c.call("PUT", dailyOrder, fastTrip).code)
+		c.throughout(25*time.Second, "fast trip", c.tripsFast)
+		require.Len(t, c.standingOrders(), ledger.MostOrders+1)
+	})
 }

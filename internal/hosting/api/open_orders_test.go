@@ -10,7 +10,6 @@ import (
 	"github.com/epochrelay/epochrelay/internal/files/bugtest"
 	"github.com/epochrelay/epochrelay/internal/physics/grid"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
-	"github.com/epochrelay/epochrelay/internal/protocol/ledger"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
 
@@ -38,18 +37,6 @@ func TestAnOldRepeatReplacesNoStatusFromBeforeARestart(t *testing.T) {
 		c.reboot(node.Site(0))
 		time.Sleep(time.Second)
 		require.NotEmpty(t, old(1), "the old status is taken")
-	})
-}
-
-func TestAFullLogTakesTheNextOrderAsOneRunsOut(t *testing.T) {
-	bugtest.Open(t, "fast trip")
-	onFireDay(t, func(_ *testing.T, c *cluster) {
-		brief := c.firstFor(10 * time.Second)
-		for i := range ledger.MostOrders {
-			c.must("PUT", fmt.Sprint("/v1/orders/job-", i, longWait), brief)
-		}
-		c.call("PUT", dailyOrder, fastTrip)
-		c.throughout(15*time.Second, "fast trip", c.tripsFast)
 	})
 }
 

@@ -63,12 +63,13 @@ func (d *Client) GiveOrder(ctx context.Context, request ModeRequest) (Ordering, 
 	if err != nil {
 		return Ordering{}, err
 	}
-	zones, read := list.all(), d.next()
+	zones, read, sent := list.all(), d.next(), time.Now()
 	missed := d.spread(ctx, order, zones)
 	result := Ordering{Mode: order.Mode, ID: order.ID}
 	result.Zones = d.awaitOutcomes(ctx, order, zones, func(z *zone) Ordered { return z.judgeOrder(order, read) })
 	result.Zones = append(result.Zones, list.bad...)
-	d.awaitWarnings(ctx, missed)
+	full := d.zonesWhere(func(z *zone) bool { return len(z.crowdedOut) > 0 && order.Zones.Has(z.plan.Index) })
+	d.awaitWarnings(ctx, append(missed, full...), sent)
 	return result, result.conclude(d.orderStands(order, read), nil)
 }
 

@@ -56,13 +56,15 @@ type errands struct {
 	concerning []operator.Known
 	owed       []wire.Note
 	owedSince  time.Time
+	// crowdedOut is the protection that its log has no room for.
+	crowdedOut []wire.Note
 	passingOn  bool
 	warning    warning
 	daytime    daytime
 	// warnedOf is the Said of the warning that its nodes have, until it is owed no more.
 	warnedOf int64
-	// givenUp is when an order's request last stopped waiting for it.
-	givenUp time.Time
+	// givenUp is set from when an order's request stops waiting for it, until it is owed no protection.
+	givenUp bool
 }
 
 // knownOrders brings the register up to date, and each zone's errands too. It needs the lock.
@@ -124,13 +126,20 @@ func (z *zone) takeErrands(orders []operator.Known) {
 	if !z.isOwed() {
 		z.owedSince = time.Now()
 	}
-	z.concerning, z.owed = nil, nil
+	z.concerning, z.owed, z.crowdedOut = nil, nil, nil
 	for _, order := range orders {
 		if order.Concerns(z.plan.Index, z.book) {
 			z.concerning = append(z.concerning, order)
 		}
 		if order.OwedTo(z.plan.Index, z.book) {
 			z.owed = append(z.owed, order.Note)
+		}
+	}
+	if len(z.concerning) > ledger.MostOrders {
+		for _, k := range z.concerning {
+			if _, outcome := z.book.Enter(k.Note, z.plan.Index); outcome == wire.NoRoom && z.plan.LimitsReclosing(k.Mode) {
+				z.crowdedOut = append(z.crowdedOut, k.Note)
+			}
 		}
 	}
 }
@@ -209,15 +218,11 @@ func (z *zone) owedBefore(order *wire.Ask) []wire.Note {
 	if cancels || weakens || len(order.Release) > 0 {
 		owed = z.owedProtection()
 	}
-	if !cancels && !slices.ContainsFunc(owed, wire.Note.Cancelled) {
+	if makesRoom := cancels || order.Briefs || slices.ContainsFunc(owed, wire.Note.Cancelled); !makesRoom {
 		return owed
 	}
-	for _, k := range z.concerning { // a cancelling makes room
-		if _, outcome := z.book.Enter(k.Note, z.plan.Index); outcome == wire.NoRoom && z.plan.LimitsReclosing(k.Mode) {
-			owed = append(slices.Clip(owed), k.Note)
-		}
-	}
-	return owed
+	soonest := func(a, b wire.Note) int { return cmp.Compare(a.From, b.From) }
+	return slices.Concat(owed, slices.SortedStableFunc(slices.Values(z.crowdedOut), soonest))
 }
 
 // deliver gives one of so many zones standing orders or their cancellings, for as long as it has a leader. It reports whether the zone has answered.

@@ -185,7 +185,7 @@ func (z *zone) partOf(k operator.Known, read uint64) OrderPart {
 	case over && z.plan.LimitsReclosing(k.Mode) && slices.ContainsFunc(z.view.Holds, func(h wire.Hold) bool { return h.Subject != wire.OneSite }):
 		part.Why = "its time is up, but the feeder is held, so reclosing stays off until the hold is released or the order is cancelled"
 	case over && z.view.Unbriefed:
-		part.Why = "its time is up, but the zone has been without a leader, and waits for any orders that other zones have kept for it; mend those, or cancel it"
+		part.Why = "its time is up, but the zone has been without a leader, out of reach or full, and waits for any orders that other zones have kept for it; mend those, or cancel it"
 	case over:
 		part.Why = "its time is up, but the zone's clocks do not agree on that; mend them, or cancel it"
 	default:

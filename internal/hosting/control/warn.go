@@ -10,21 +10,23 @@ import (
 	"github.com/epochrelay/epochrelay/internal/protocol/wire"
 )
 
-// A zone that has no leader cannot be given an order, and no API may be left to tell its next one. So its relays' nodes are
-// warned, and that leader then lets no clock restore reclosing until an API has passed the order on.
+// A zone that is unheard or full cannot be given an order, and no API may be left to tell it later. So its relays' nodes are
+// warned, and its leader then lets no clock restore reclosing until an API has passed the order on.
 
 const (
 	// warningWait is how long an order's answer waits for them. A quarter of it outlasts the request's own wait.
 	warningWait = time.Second
+	// noticedCut is a silence that a zone takes for a gap. No wait is so short that a briefer cut leaves its nodes unwarned.
+	noticedCut = staleAfter + warningWait
 	// A node is warned in every round at first, and after eagerWarnings only every slowWarnings.
 	eagerWarnings, slowWarnings = 5 * time.Second, 3 * time.Second
 )
 
-// warning is a zone's, while it is unheard.
+// warning is a zone's, while it is unheard or full.
 type warning struct {
 	// of is the protection that it has been owed since a time.
 	of            []news
-	said          int64
+	word          wire.Missed
 	since, sentAt node.Time
 	// unwarned are the nodes that have yet to answer.
 	unwarned []node.ID
@@ -38,7 +40,7 @@ func (z *zone) owedProtection() []wire.Note {
 // warn sends a zone's nodes any warning that is due. It needs the lock.
 func (d *Client) warn(now node.Time, z *zone) {
 	w := z.currentWarning(now)
-	if z.warnedOf = max(z.warnedOf, w.said); z.warnedOf != 0 && len(z.owedProtection()) == 0 {
+	if z.warnedOf = max(z.warnedOf, w.word.Said); z.warnedOf != 0 && len(z.owedProtection())+len(z.crowdedOut) == 0 {
 		for r := range z.plan.Relays {
 			d.operator.Send(now, node.Relay(z.plan.Index, r), &wire.Missed{Said: z.warnedOf})
 		}
@@ -47,22 +49,26 @@ func (d *Client) warn(now node.Time, z *zone) {
 	if now-w.since < eagerWarnings || now-w.sentAt >= slowWarnings {
 		w.sentAt = now
 		for _, id := range w.unwarned {
-			d.operator.Send(now, id, &wire.Missed{Warned: true, Said: w.said})
+			d.operator.Send(now, id, &w.word)
 		}
 	}
 }
 
-// currentWarning begins afresh whenever an unheard zone is owed something else.
+// currentWarning begins afresh whenever the zone has missed something else.
 func (z *zone) currentWarning(now node.Time) *warning {
+	missed := z.owedProtection()
+	z.givenUp = z.givenUp && len(missed) > 0
+	if !z.givenUp && z.state(time.Now(), 0) == Live {
+		missed = nil
+	}
 	var owed []news
-	var said int64
-	if z.state(time.Now(), 0) != Live || z.givenUp.After(z.heard) {
-		for _, order := range z.owedProtection() {
-			owed, said = append(owed, newsOf(operator.Known{Note: order})...), max(said, order.Said)
-		}
+	var word wire.Missed
+	for _, order := range append(missed, z.crowdedOut...) {
+		owed = append(owed, newsOf(operator.Known{Note: order})...)
+		word.Add(wire.WarningOf(order))
 	}
 	if !slices.Equal(owed, z.warning.of) {
-		z.warning = warning{of: owed, said: said, since: now}
+		z.warning = warning{of: owed, word: word, since: now}
 		for r := range z.plan.Relays {
 			if len(owed) > 0 && !z.plan.Relays[r].IsFuse() {
 				z.warning.unwarned = append(z.warning.unwarned, node.Relay(z.plan.Index, r))
@@ -79,15 +85,17 @@ func (d *Client) hearWarned(from node.ID) {
 	z.warning.unwarned = slices.DeleteFunc(z.warning.unwarned, func(id node.ID) bool { return id == from })
 }
 
-// awaitWarnings lets the API be lost as soon as it has answered an order that some zones have missed.
-func (d *Client) awaitWarnings(ctx context.Context, missed []*zone) {
+// awaitWarnings lets the API be lost as soon as it has answered an order, which some zones have missed since it was sent.
+func (d *Client) awaitWarnings(ctx context.Context, missed []*zone, sent time.Time) {
 	began := time.Now()
-	for len(missed) > 0 && (ctx.Err() == nil || time.Since(began) < warningWait/4) {
+	for len(missed) > 0 && (ctx.Err() == nil || time.Since(began) < warningWait/4 || time.Since(sent) < noticedCut) {
 		d.mu.Lock()
+		d.knownOrders()
 		pending := slices.DeleteFunc(slices.Clone(missed), func(z *zone) bool {
-			z.givenUp = began
+			z.givenUp = true
 			w := z.currentWarning(d.node.Now())
-			return len(w.unwarned) == 0 || d.node.Now()-w.since >= warningWait
+			noticed := max(time.Since(sent), time.Since(z.heard)) >= noticedCut
+			return len(w.unwarned) == 0 || noticed && d.node.Now()-w.since >= warningWait
 		})
 		d.mu.Unlock()
 		if len(pending) == 0 {

@@ -103,12 +103,15 @@ func (b Book) Outlasts(cancellings []wire.Note) bool {
 }
 
 func (b Book) hasRoom(order wire.Note, zone int) bool {
-	own := order.Zones.Has(zone)
-	alike := len(b.where(func(n wire.Note) bool { return n.Orders() && n.Zones.Has(zone) == own }))
-	if own {
-		return alike < MostOrders
+	if order.Zones.Has(zone) {
+		return !b.Full(zone)
 	}
-	return alike < mostKept
+	return len(b.where(func(n wire.Note) bool { return n.Orders() && !n.Zones.Has(zone) })) < mostKept
+}
+
+// Full reports whether a zone has all the standing orders of its own that it may.
+func (b Book) Full(zone int) bool {
+	return len(b.where(func(n wire.Note) bool { return n.Orders() && n.Zones.Has(zone) })) >= MostOrders
 }
 
 // Outlived reports whether an order's time ran out before every end that a full book remembers.

@@ -11,10 +11,10 @@ func (n *Node) noteEpoch() {
 	n.missed.Since = cmp.Or(n.missed.Since, wire.Point{Term: n.leader.Term, Epoch: n.epoch})
 }
 
-// hearMissed keeps an API's warning for the zone's next leader. It needs no disk, since a node that restarts vouches for no earlier time.
+// hearMissed keeps an API's warning for the zone's leader. It needs no disk, since a node that restarts vouches for no earlier time.
 func (n *Node) hearMissed(now node.Time, from node.ID, word *wire.Missed) {
 	if word.Warned {
-		n.missed = wire.Missed{Warned: true, Said: max(n.missed.Said, word.Said)}
+		n.missed.Add(*word)
 	} else if word.Said >= n.missed.Said {
 		n.missed.Said = 0
 	}

@@ -39,6 +39,8 @@ type desk struct {
 	resumed   wire.Point
 	inquiry   inquiry
 	company   company
+	// lastCall is set while an end waits for one.
+	lastCall *inquiry
 }
 
 // meet takes up the log's notes, holds and passes.

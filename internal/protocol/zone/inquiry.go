@@ -42,7 +42,7 @@ func (c *company) isSteady(now node.Time) bool {
 	return c.alone || c.last-c.first >= briefingWait && now-c.last <= aloneAfter
 }
 
-// inquiry is what the relays' nodes have said about a gap.
+// inquiry is what the relays' nodes have said about missed orders.
 type inquiry struct {
 	begins, askAt node.Time
 	answers       map[node.ID]wire.Missed
@@ -54,40 +54,58 @@ func inquiryAfter(gap node.Time) inquiry {
 
 // hear takes in a node's answer.
 func (d *desk) hear(m *link.Message, body codec.Value) {
-	if word, ok := body.(*wire.Missed); ok && m.SentAfter >= d.inquiry.begins {
-		if !slices.ContainsFunc(d.book, func(n wire.Note) bool { return n.Said >= word.Said }) {
-			word.Since = wire.Point{} // no epoch since has brought that order
+	word, ok := body.(*wire.Missed)
+	if !ok {
+		return
+	}
+	if q := d.lastCall; q != nil && m.SentAfter >= q.begins {
+		q.answers[m.From], d.ordersDue = *word, 0
+	}
+	if d.unbriefed && m.SentAfter >= d.inquiry.begins {
+		if d.lacks(*word) {
+			word.Since = wire.Point{}
 		}
 		d.inquiry.answers[m.From] = *word
 	}
 }
 
-// clears asks the nodes that have yet to answer, and reports whether half of them vouch for the time up to a point, and none denies it.
+// lacks reports whether a node was warned of an order, and no epoch since has brought that.
+func (d *desk) lacks(word wire.Missed) bool {
+	return word.Said != 0 && !slices.ContainsFunc(d.book, func(n wire.Note) bool { return n.Said >= word.Said && n.Zones.Has(d.zone.Index) })
+}
+
+// ask goes on asking the nodes that have yet to answer, and returns their relays.
+func (q *inquiry) ask(now node.Time, t *tenure, every time.Duration) (silent []int) {
+	for r := range t.zone.Relays {
+		if _, answered := q.answers[node.Relay(t.zone.Index, r)]; !answered && !t.zone.Relays[r].IsFuse() {
+			silent = append(silent, r)
+		}
+	}
+	if len(silent) > 0 && t.reached(now, q.askAt) {
+		q.askAt = now + every
+		for _, r := range silent {
+			t.link.Send(now, node.Relay(t.zone.Index, r), new(wire.Missed))
+		}
+	}
+	return silent
+}
+
+// clears reports whether half of the nodes vouch for the time up to a point, and none denies it.
 // That counts only if the gap was harmless.
 func (q *inquiry) clears(now node.Time, t *tenure, resumed wire.Point, harmless bool) bool {
 	if !t.reached(now, q.begins) {
 		return false
 	}
-	var silent []node.ID
+	silent := q.ask(now, t, inquiryEvery)
 	vouching, unsure := 0, 0
-	for r := range t.zone.Relays {
-		id := node.Relay(t.zone.Index, r)
-		switch word, answered := q.answers[id]; {
-		case t.zone.Relays[r].IsFuse():
-		case !answered:
-			silent = append(silent, id)
+	for _, word := range q.answers {
+		switch {
 		case word.Since.Before(resumed):
 			vouching++
 		case word.Warned:
 			return false
 		default:
 			unsure++
-		}
-	}
-	if len(silent) > 0 && t.reached(now, q.askAt) {
-		q.askAt = now + inquiryEvery
-		for _, id := range silent {
-			t.link.Send(now, id, new(wire.Missed))
 		}
 	}
 	return harmless && vouching >= unsure+len(silent) && (len(silent) == 0 || t.reached(now, q.begins+inquiryLength))

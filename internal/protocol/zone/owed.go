@@ -22,9 +22,13 @@ func (d *desk) noteGap(now node.Time, epoch uint64) {
 		d.led, _ = d.replica.Predecessor()
 	}
 	gap := d.led == 0 || now-d.led > longestGap+2*min(d.replica.RoundTrip(), longestGap)
-	if !gap || !slices.ContainsFunc(d.book, d.mayLetReclose) {
-		return
+	if gap && slices.ContainsFunc(d.book, d.mayLetReclose) {
+		d.awaitBriefing(now, epoch)
 	}
+}
+
+// awaitBriefing notes that the zone may have missed an order before an epoch.
+func (d *desk) awaitBriefing(now node.Time, epoch uint64) {
 	if !d.unbriefed {
 		d.resumed = wire.Point{Term: d.term, Epoch: epoch}
 	}
@@ -37,12 +41,24 @@ func (d *desk) mayLetReclose(order wire.Note) bool {
 	return order.Orders() && order.Until != 0 && order.Zones.Has(d.zone.Index) && d.zone.LimitsReclosing(order.Mode)
 }
 
-// takeOwed logs what an API passes on. It is no part of the open order's outcome.
-func (d *desk) takeOwed(owed []wire.Note) {
+// takeOwed logs what an API passes on. It is no part of the open order's outcome. It returns what has found no room.
+func (d *desk) takeOwed(owed []wire.Note) (waiting []wire.Note) {
 	for _, order := range owed {
-		if note, outcome := d.book.Enter(order, d.zone.Index); outcome == wire.Taken && !d.book.PutsOff(order) {
-			d.write(note)
-			d.modes.awaitReadings()
+		if d.book.PutsOff(order) {
+			continue
+		}
+		if outcome := d.enterOwed(order); outcome == wire.NoRoom {
+			waiting = append(waiting, order)
 		}
 	}
+	return waiting
+}
+
+func (d *desk) enterOwed(order wire.Note) wire.Outcome {
+	note, outcome := d.book.Enter(order, d.zone.Index)
+	if outcome == wire.Taken {
+		d.write(note)
+		d.modes.awaitReadings()
+	}
+	return outcome
 }

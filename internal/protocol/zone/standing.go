@@ -25,11 +25,20 @@ func (d *desk) takeStanding(now node.Time, ask *wire.Ask) {
 			d.modes.awaitReadings()
 		}
 	}
-	d.takeOwed(ask.Owed)
+	waiting := d.takeOwed(ask.Owed)
 	if ask.Briefs {
-		d.unbriefed, d.resumed = false, wire.Point{}
+		d.resume(now)
+	}
+	for _, order := range waiting { // an end may have made room
+		d.enterOwed(order)
 	}
 	d.timeOrders(now)
+}
+
+// resume ends the orders that are overdue, now that the zone has missed nothing.
+func (d *desk) resume(now node.Time) {
+	d.unbriefed, d.resumed, d.ordersDue = false, wire.Point{}, 0
+	d.startAndEnd(now, d.cfg.Calendar(), true)
 }
 
 // watchOrders starts and ends the standing orders whose time has come.
@@ -40,7 +49,7 @@ func (d *desk) watchOrders(now node.Time) {
 		d.company.alone = slices.ContainsFunc(d.book, d.mayLetReclose)
 	}
 	if d.unbriefed && d.inquiry.clears(now, d.tenure, d.resumed, d.company.isSteady(now)) {
-		d.unbriefed, d.resumed, d.ordersDue = false, wire.Point{}, 0
+		d.resume(now)
 	}
 	if d.reached(now, d.ordersDue) {
 		d.timeOrders(now)
@@ -54,15 +63,20 @@ func (d *desk) timeOrders(now node.Time) {
 	if slices.ContainsFunc(d.book, d.goesByTheClock) {
 		day = d.cfg.Calendar()
 	}
-	for _, order := range d.book {
-		if order.Orders() {
-			d.timeOrder(now, order, day)
-		}
-	}
+	d.startAndEnd(now, day, d.callForOrders(now, day))
 	before := d.modes.ordered
 	d.modes.follow(StandingModes(d.zone, d.book))
 	if d.zone.Crosses(before, d.modes.ordered) {
 		d.modes.awaitReadings()
+	}
+}
+
+// startAndEnd goes by a time of day. complete says that the zone is known to have missed no order.
+func (d *desk) startAndEnd(now node.Time, day node.TimeOfDay, complete bool) {
+	for _, order := range d.book {
+		if order.Orders() {
+			d.timeOrder(now, order, day, complete)
+		}
 	}
 }
 
@@ -108,9 +122,8 @@ func endedByTheClock(book ledger.Book, guardsACrew func(wire.Note) bool) (lapsed
 }
 
 // clockMayEnd reports whether an order may end just because its time is up.
-func (d *desk) clockMayEnd(order wire.Note) bool {
-	mayBeReplaced := d.unbriefed && order.Started != 0 && d.mayLetReclose(order)
-	return !mayBeReplaced && !d.guardsACrew(order)
+func (d *desk) clockMayEnd(order wire.Note, complete bool) bool {
+	return (complete || !d.mayBeReplaced(order)) && !d.guardsACrew(order)
 }
 
 func (d *desk) guardsACrew(order wire.Note) bool {
@@ -125,22 +138,26 @@ func (d *desk) goesByTheClock(order wire.Note) bool {
 	return order.Orders() && (order.Until != 0 || order.From != 0 && d.hasYetToStart(order))
 }
 
-func (d *desk) timeOrder(now node.Time, order wire.Note, day node.TimeOfDay) {
+func (d *desk) timeOrder(now node.Time, order wire.Note, day node.TimeOfDay, complete bool) {
 	// Doubt errs towards protection: any clock can start a fast trip, and only clocks that agree can end one.
 	startsBy := day.Sure
 	if plan.ForFire(order.Mode) {
 		startsBy = day.Latest
 	}
-	over := order.Until != 0 && d.hasCome(now, order.Until, day.Sure)
+	over := d.isOver(now, order, day)
 	switch {
 	case order.Waives() && d.cfg.Turn >= order.Turn:
 		d.lapse(order, d.cfg.Calendar().Latest)
-	case over && d.clockMayEnd(order):
+	case over && d.clockMayEnd(order, complete):
 		d.lapse(order, day.Sure)
 	case d.hasYetToStart(order) && (order.From == 0 || d.hasCome(now, order.From, startsBy)):
 		order.Started = d.book.Count() + 1
 		d.write(order)
 	}
+}
+
+func (d *desk) isOver(now node.Time, order wire.Note, day node.TimeOfDay) bool {
+	return order.Until != 0 && d.hasCome(now, order.Until, day.Sure)
 }
 
 func (d *desk) lapse(order wire.Note, at time.Time) {
