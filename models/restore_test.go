@@ -4,9 +4,10 @@ func restoreChecks() []check {
 	sealed, witnessed := configuration{"sealed", "restore", "SEALED=1"}, configuration{"witnessed", "restore", "SEALED=0"}
 	late := configuration{"late", "restore", "SEALED=0 LATE=1"}
 	absent, absentSealed := configuration{"absent", "restore", "SEALED=0 LATE=1 ABSENT=1"}, configuration{"absent-sealed", "restore", "SEALED=1 ABSENT=1"}
-	lineage := configuration{"lineage", "lineage", ""}
+	lineage, kept := configuration{"lineage", "lineage", ""}, configuration{"kept", "kept", ""}
 	return []check{
 		{lineage, "", holds},
+		{kept, "", holds},
 		{absent, "", holds},
 		{absentSealed, "", holds},
 		{late, "", holds},
@@ -24,7 +25,10 @@ func restoreChecks() []check {
 		{lineage, "WITHOUT=EVERY_REIGN_IN_LOG", entryLost},
 		{lineage, "WITHOUT=REIGN_NAMES_BOOT", entryLost},
 		{lineage, "WITHOUT=WITNESS_TELLS_BEFORE", entryLost},
+		{kept, "WITHOUT=ANSWER_AWAITS_WITNESS", entryLost},
+		{kept, "WITHOUT=WITNESS_AWAITS_ITS_WRITE", entryLost},
 
+		{kept, "REACH=KEPT_DURING_A_LATER_WRITE", reached},
 		{lineage, "REACH=BORNE_OUT", reached},
 		{witnessed, "REACH=GOES_ON_AFTER_BEGIN", reached},
 		{sealed, "REACH=RECOVERS_FROM_ONE_COPY", reached},

@@ -7,7 +7,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/epochrelay/epochrelay/internal/protocol/codec"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
+	"github.com/epochrelay/epochrelay/internal/protocol/operator"
 	"github.com/epochrelay/epochrelay/internal/protocol/wire"
 )
 
@@ -140,4 +142,27 @@ func TestOldDisksAreSeenAfterABlackoutThatSoonFollowsAnOrder(t *testing.T) {
 			w.waitsAndResumesHeld(t, w.latest)
 		}
 	}
+}
+
+func TestAnEpochIsCalledKeptOnlyOnceARelaysDiskHasIt(t *testing.T) {
+	w := newWorld(3)
+	restore, witness := w.backUp(), node.Relay(0, 1)
+	for _, id := range w.field() {
+		w.members[id].diskFull = true
+	}
+	w.give(t, wire.Ask{Place: []wire.Hold{tailHold}})
+	kept := false
+	w.desk(0).Start(&operator.Request{To: w.agents(), Message: &wire.Keep{Epoch: w.latest.Epoch}, Until: node.Never, Reply: func(_ node.Time, _ node.ID, body codec.Value) bool {
+		_, kept = body.(*wire.Keep)
+		return kept
+	}})
+	w.run(time.Second)
+	w.depose(t)
+	require.False(t, kept)
+	w.members[witness].diskFull = false
+	w.run(time.Second)
+	require.True(t, kept)
+	restore(w.agents()...)
+	w.restartField(witness)
+	w.waitsAndResumesHeld(t, w.latest)
 }

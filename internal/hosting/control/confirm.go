@@ -5,11 +5,22 @@ import (
 	"slices"
 	"time"
 
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/protocol/wire"
 )
 
 // longestPause is the most that passes between two looks at relays that are on their way.
 const longestPause = 100 * time.Millisecond
+
+// witnessWait bounds the wait for the relays' disks, which may all have failed.
+const witnessWait = 2 * time.Second
+
+// awaitWitness waits until a relay's node has stored an epoch, and so would show that agents' disks which lack it are old.
+func (d *Client) awaitWitness(ctx context.Context, z *zone, epoch uint64) {
+	ctx, cancel := context.WithTimeout(ctx, witnessWait)
+	defer cancel()
+	ask(ctx, d, &wire.Keep{Epoch: epoch}, func(kept *wire.Keep) bool { return kept.Epoch >= epoch }, node.Agents(z.plan)...)
+}
 
 // awaitDefaults waits until the relays under a certified hold are on their defaults, and names
 // those that are not known to be.

@@ -74,6 +74,13 @@ func (a *KnownLeader) Told(epoch uint64, ordered bool) {
 	}
 }
 
+// Store starts to store an epoch that the leader has certified.
+func (a *KnownLeader) Store(cfg *Config, epoch uint64) {
+	a.keptEpoch = max(a.keptEpoch, epoch)
+	cfg.Memory.Note(a.fact("last_epoch"), a.keptEpoch)
+	cfg.Memory.StoreNotes()
+}
+
 // Keep stores a new term when that is due, and now and then the epoch that the node has reached. It returns when it is next due.
 func (a *KnownLeader) Keep(now Time, cfg *Config, epoch uint64) Time {
 	a.reached = epoch

@@ -24,9 +24,10 @@ type Leader struct {
 	sites    *sites
 	desk     *desk
 
-	deferral *deferral
-	early    []earlyOrder
-	reads    []Read
+	deferral  *deferral
+	early     []earlyOrder
+	reads     []Read
+	witnesses witnesses
 	// keyGeneration is that of the keys when the last epoch was proposed.
 	keyGeneration uint64
 
@@ -88,6 +89,7 @@ func (l *Leader) HearRelay(now node.Time, m *link.Message, body codec.Value) {
 	l.stays.hear(m, body)
 	l.desk.hear(m, body)
 	l.hearEvidence(body)
+	l.hearWitness(body)
 	l.timings.hearRelay(now, l, m.From)
 }
 
