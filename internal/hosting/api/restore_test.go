@@ -101,9 +101,7 @@ func TestOlderCopiesOfEveryDiskMakeAZoneWait(t *testing.T) {
 				stopped := slices.DeleteFunc(slices.Clone(everyone), func(id node.ID) bool {
 					return left == "the API" && id == operator || left == "the relays" && id.Role() == node.RoleRelay
 				})
-				for _, id := range stopped {
-					c.stops[id]()
-				}
+				c.stopAndForget(stopped)
 				restore()
 				c.restart(stopped...)
 				c.awaitSeries("zone_unbegun", 1)
@@ -114,13 +112,22 @@ func TestOlderCopiesOfEveryDiskMakeAZoneWait(t *testing.T) {
 	}
 }
 
+// stopAndForget stops some nodes. The relays' lose their memories, and so are no witnesses.
+func (c *cluster) stopAndForget(ids []node.ID) {
+	for _, id := range ids {
+		if c.stops[id](); id.Role() == node.RoleRelay {
+			folder := filepath.Dir(c.slot(id, 0))
+			require.DirExists(c.t, folder)
+			require.NoError(c.t, os.RemoveAll(folder))
+		}
+	}
+}
+
 // putBackUnseen restores the agents' disks while the API is cut off, and lets the zone pass the API's numbers.
 func (c *cluster) putBackUnseen(n *network, restore func()) {
 	defer n.cut(operator)()
 	others := slices.DeleteFunc(slices.Collect(maps.Keys(c.files)), func(id node.ID) bool { return id == operator })
-	for _, id := range others {
-		c.stops[id]()
-	}
+	c.stopAndForget(others)
 	restore()
 	c.restart(others...)
 	const moreThanALogRemembers = 33
