@@ -218,6 +218,7 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 | [A zone with long holds could not be begun on a bad link](bug-begin-outbids-itself.md) | `TestABeginningThatARestartSpoilsMakesWayForTheNext`, `TestAZoneWithLongHoldsIsBegunOnBadLinksByAnOrderThatIsRepeated` |
 | [`rollout begin` took a relay's move in one step](bug-begin-takes-a-move.md) | `TestARolloutOfAPlainPlanDoesNotMoveARelay` |
 | [`begin` took silence for a new zone](bug-begin-unheld.md) | `TestABeginningThatIsRefusedBeginsNoZone`, `TestANodesMarkHoldsAZoneThatIsBegunAgainEvenIfItIsHeardLate`, `TestBeginWaitsForAFieldThatIsFarAway`, `TestEachPersonReleasesTheirOwnHold` |
+| [A blackout just after a hold hid its loss](bug-blackout-hides-a-lost-hold.md) | `TestAnEpochIsCalledKeptOnlyOnceARelaysDiskHasIt`, `TestOldDisksAreSeenAfterABlackoutAtTheInstantOfAHoldsAnswer` |
 | [The zone counted on a relay that was bypassed, or on the wrong group](bug-bypass-counted-on.md) | `TestABypassOutlivesItsLog`, `TestABypassThatIsRememberedIsAskedAboutThoughAnotherRelayIsNamed`, `TestARelayStaysOutAfterAReinstateHasFailed`, `TestAnElectionDoesNotForgetThatAPersonHasARelay`, `TestReinstateSetsARelayThatWasNeverDeclaredOut`, `TestTheWordThatARelayIsInServiceOutlastsItsLeader` |
 | [`can-stop` said yes beside a broken link](bug-can-stop-and-broken-links.md) | `TestCanStopNeedsAnAPIThatHearsEveryZone`, `TestCanStopTriesTheLinkBetweenTheAgentsThatStay` |
 | [`can-stop` counted a follower whose disk hung or failed every sync](bug-can-stop-beside-a-bad-disk.md) | `TestACopierFailsForAsLongAsItCannotSync`, `TestWorkThatHangsOnTheDiskIsSeenUntilItEnds` |
