@@ -50,6 +50,8 @@ func deviceChecks() []check {
 		{unfenced, "WITHOUT=BLANK_START_WAITS", unforeseen},
 		{unfenced, "WITHOUT=UNSTORED_STAYS_OPEN", unforeseen},
 		{unfenced, "WITHOUT=LEADER_KEEPS_HOLDING", unforeseen},
+		{unfenced, "WITHOUT=ONLY_A_WITNESS_SPARES", unforeseen},
+		{unfenced, "REACH=REBOOT_IS_FREE", reached},
 		{unfenced, "REACH=START_IS_FREE", reached},
 		{unfenced, "REACH=LANDS_LATE", reached},
 		{unfenced, "REACH=LANDS_IN_NEXT_LIFE", reached},

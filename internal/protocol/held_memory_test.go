@@ -114,3 +114,29 @@ func TestAnUnfencedMoveWaitsLongerForItsDisk(t *testing.T) {
 	w.run(4 * time.Second)
 	require.Equal(t, provenRoute[4], w.groups(), "a disk may fail for ever")
 }
+
+func TestARebootUnderALeaderThatKnewTheRelayHoldsNoFastTripUp(t *testing.T) {
+	w := holdingHead(t, time.Hour)
+	w.play(t, "writes- r0.0; kill r0.0; run 10s")
+	w.members[headRelay].post++
+	w.play(t, "start r0.0; run 1s; order fast-trip; run 6s")
+	require.Equal(t, provenRoute[4], w.groups())
+}
+
+// The first leader to speak may have been deposed, and know nothing of its successor's moves.
+func TestARebootedNodeHeedsEachLeaderOfItsFirstHalfMinute(t *testing.T) {
+	for since, waits := range map[string]bool{"run 1s": true, "run 1s; kill r0.0; start r0.0; run 1s": true, "run 32s": false} {
+		w := holdingHead(t, time.Hour)
+		w.play(t, "writes- r0.0; kill r0.0")
+		w.members[headRelay].post++
+		w.play(t, "start r0.0; "+since+"; kill leader; run 2s; order fast-trip; run 6s")
+		require.Equal(t, waits, w.groups()[0] != provenRoute[4][0], since)
+		w.run(25 * time.Second)
+		require.Equal(t, provenRoute[4], w.groups(), since)
+	}
+}
+
+func TestAHeldMoveOutlastsBothAnImageAndItsLeader(t *testing.T) {
+	forgetsAfterAnswering(t, "it runs from an image on another machine", "run 1ms")
+	forgetsAfterAnswering(t, "it runs from an image on another machine", "kill leader; start leader; run 3s")
+}

@@ -15,11 +15,13 @@
 #define LEADER_KEEPS_HOLDING 6
 #define BLANK_START_WAITS 7
 #define UNSTORED_STAYS_OPEN 8
+#define ONLY_A_WITNESS_SPARES 9
 
 /* Situations. */
 #define LANDS_LATE 1
 #define LANDS_IN_NEXT_LIFE 2
 #define START_IS_FREE 3
+#define REBOOT_IS_FREE 4
 
 /* The relay is on a group that the leader has ruled out. */
 byte Unforeseen;
@@ -32,6 +34,8 @@ Write writes[2];
 /* The leader's knowledge: a bit for each group, and its grant on the way. */
 byte may = 1 << 1, granted;
 bit holding;
+/* This leader has had a report. */
+bit idle;
 /* A leader has been lost under a held write. No disk then drops a move with no sign of that. */
 bit forgot;
 
@@ -42,12 +46,15 @@ bit several, current;
 bit complete = 1, told = 1;
 /* The disk has been seen not to take a move. */
 bit unstored;
+/* Its machine has rebooted, and its disk may be an image. */
+bit rebooted;
 
 byte i;
 
 #define SPARE (writes[0].group == 0 || writes[1].group == 0)
 #define SETTLED (told && quiet == 0 && (heldFor == 0 || group == held))
 #define UNSETTLED (may == (1 << 1 | 1 << 2) || holding && RULE(LEADER_KEEPS_HOLDING))
+#define SPARED (rebooted && (idle || !RULE(ONLY_A_WITNESS_SPARES)))
 
 inline send(to) {
 	i = writes[0].group != 0;
@@ -84,20 +91,23 @@ active proctype world() {
 		:: open != 0 && group != open && SPARE -> send(open) /* a relay whose answers may be stored ones is told again */
 		:: open != 0 && group == open -> open = 0; quiet = 0; when(!several, heldFor = 0)
 		:: open != 0 && quiet == 0 && group != open -> open = 0
-		:: SETTLED && open == 0 && current -> holding = heldFor > 0;
+		:: SETTLED && open == 0 && current -> holding = heldFor > 0; idle = 1;
 			when(!(holding && unstored && RULE(UNSTORED_STAYS_OPEN)), may = 1 << group)
 		:: SETTLED && open == 0 && heldFor == 0 -> next = 0; held = 0; several = 0; complete = 1; unstored = 0
 		:: !told -> told = 1;
 			reach(START_IS_FREE, complete && !UNSETTLED && heldFor == 0);
-			when(heldFor == 0 && (!complete && RULE(BLANK_START_WAITS) || UNSETTLED && RULE(START_ASKS_ZONE)), held = 0; heldFor = HOLD + 1)
+			reach(REBOOT_IS_FREE, !complete && SPARED && !UNSETTLED && heldFor == 0);
+			when(heldFor == 0 && (!complete && !SPARED && RULE(BLANK_START_WAITS) || UNSETTLED && RULE(START_ASKS_ZONE)), held = 0; heldFor = HOLD + 1);
+			rebooted = 0
 		:: printf("the node restarts\n");
 			writes[0].old = writes[0].group != 0; writes[1].old = writes[1].group != 0;
+			choose(rebooted, 0, 1);
 			if
 			:: printf("its memory is lost\n"); next = 0; complete = 0
-			:: printf("so is its leader\n"); next = 0; complete = 0; holding = 0; forgot = 1
-			:: next != 0 -> printf("only its leader is lost\n"); holding = 0; forgot = 1
+			:: printf("so is its leader\n"); next = 0; complete = 0; holding = 0; idle = 0; forgot = 1
+			:: next != 0 -> printf("only its leader is lost\n"); holding = 0; idle = 0; forgot = 1
 			:: complete && !forgot -> printf("its disk had dropped the move\n"); next = 0
-			:: unstored -> printf("its failing disk mends, and its leader is lost\n"); next = 0; holding = 0
+			:: unstored -> printf("its failing disk mends, and its leader is lost\n"); next = 0; holding = 0; idle = 0
 			:: skip
 			fi;
 			told = 0; open = 0; current = 0; several = 0; quiet = W + 1;

@@ -180,6 +180,7 @@ func (le *leases) number(now node.Time, r int, o offer) *wire.Grant {
 	relay.sent, relay.toldOut = now, le.log.saved.Modes.Out
 	grant := &wire.Grant{Term: le.term, Number: relay.number, Out: le.log.saved.Modes.Out, Unknown: le.log.saved.Modes.Unknown}
 	grant.Place, grant.Unsettled = le.people.placeOf(r), le.people.unsettled(r)
+	grant.Idle = relay.idle && !relay.read && !le.modes.unknown()
 	grant.Fire = plan.ForFire(le.zone.ModeName(le.modes.ordered))
 	if o.group != plan.Inactive {
 		grant.Group, grant.From, grant.Stamp, grant.Lease = o.group, o.from, relay.Usable.Value, o.lease

@@ -57,8 +57,8 @@ type relayState struct {
 	pass uint64
 	// settings are as in the last report that said, from any boot.
 	settings device.Settings
-	// holding is as in the last report, from any boot.
-	holding bool
+	// holding is as in the last report, from any boot. idle says that this showed no cause for a probe or a fallback.
+	holding, idle bool
 	// fenced is set from its node's word that a change of plan is under way, until its next report.
 	fenced bool
 	// metered is as in the last full report. If it is set, repeats says that the node repeats its news until it is asked.
@@ -164,6 +164,7 @@ func (le *leases) hear(m *link.Message, body codec.Value) {
 		relay.sureAt = m.Arrived
 	}
 	relay.pass, relay.holding = cmp.Or(report.Pass, relay.pass), report.Holding
+	relay.idle = !report.Unsure && !report.Unwritable && report.Group >= le.zone.Relays[r].Default()
 	relay.settings, relay.fenced = cmp.Or(report.Settings, relay.settings), false
 	if (report.WatchdogFailed || le.overstayed(m.SentAfter, r, report)) && relay.pass == le.desk.pass(r) {
 		le.desk.revoke(r)
