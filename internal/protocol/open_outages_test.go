@@ -37,3 +37,21 @@ func TestAHeldClosingIsNamedThoughItsSwitchIsFoundAtRestWithNoFolder(t *testing.
 	w.play(t, "start s2; order hold; run 15s")
 	require.True(t, w.view(t).MayClose(), "the hold names no switch")
 }
+
+func TestAHeldClosingIsNamedThoughItsFolderAndTheLogAreLost(t *testing.T) {
+	for _, then := range []string{"run 1ms", "kill s2; start s2; run 1s"} {
+		w, m := behindConverter(tie, device.SwitchCommand{Move: true, To: plan.Away})
+		w.play(t, "ask s2; run 1s; kill s2; withdraw s2")
+		require.True(t, m.gear.caught)
+		m.stand(plan.Home)
+		m.memory = nil
+		w.wipe(w.agents()...)
+		w.play(t, "start s2")
+		_, err := w.beginAt(epoch0)
+		require.NoError(t, err)
+		w.play(t, then+"; order hold; run 10s")
+		require.True(t, w.view(t).MayClose(), "the hold names no switch: %s", then)
+		w.run(30 * time.Second)
+		require.False(t, w.view(t).MayClose())
+	}
+}

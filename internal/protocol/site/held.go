@@ -117,6 +117,8 @@ type origin struct {
 	// homeUnfenced is from its first reading. served says that some zone was serving the switch before this life had asked, and
 	// stirred that it may have.
 	homeUnfenced, served, stirred bool
+	// blank says that it started with no memory. A zone that has lost its log then counts as having served it.
+	blank bool
 }
 
 // hearServed takes in that a zone serves the switch. A first grant may be for the last life, whatever this one has asked.

@@ -50,6 +50,8 @@ type Permits struct {
 	Fired uint64
 	// Closed says that the zone has it Away, though its node presumes otherwise.
 	Closed bool
+	// Relearned says that the zone has lost a log, which may have been serving it.
+	Relearned bool
 }
 
 // Lead says whether another switch may have opened a switch's line. With 0, none has.
@@ -82,7 +84,7 @@ type SwitchGrant struct {
 
 func switchGrant(c *codec.Codec, g *SwitchGrant) {
 	codec.Whole(c, &g.Number)
-	codec.Flags(c, &g.Home, &g.Away, &g.Accepted, &g.Barred, &g.Obstructed, &g.Shared, &g.Kept)
+	codec.Flags(c, &g.Home, &g.Away, &g.Accepted, &g.Barred, &g.Obstructed, &g.Shared, &g.Kept, &g.Relearned)
 	codec.Whole(c, &g.Declined)
 	Course(c, &g.Logged)
 	codec.Whole(c, &g.LoggedCut)

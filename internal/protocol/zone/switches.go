@@ -4,6 +4,7 @@ import (
 	"cmp"
 
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
+	"github.com/epochrelay/epochrelay/internal/protocol/ledger"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/protocol/wire"
 )
@@ -191,6 +192,7 @@ func (sw *switches) permits(now node.Time, s *switchState) wire.Permits {
 	p.FromFastTrip = p.Taken && sw.zone.Base(s.modeIn(sw.modes)) != 0
 	p.Logged, p.LoggedCut = s.recalled()
 	p.Hold, p.Held = s.newestHold(sw)
+	_, p.Relearned = sw.desk.book.Find(ledger.IsRelearned)
 	p.Closed, p.Fire, p.Fired = s.mistaken, plan.ForFire(sw.zone.ModeName(saved.Ordered)), sw.desk.newestFire()
 	p.Shared, p.Cleared, p.Roll, p.Lead = sw.anyOther(s, (*switchState).geared), sw.cleared(now, s), s.roll, sw.lead(now, s)
 	if unknown := next.Unknown || saved.Unknown; unknown || !s.Answered {
