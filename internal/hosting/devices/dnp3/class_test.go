@@ -2,7 +2,6 @@ package dnp3
 
 import (
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -24,8 +23,8 @@ func answering(t *testing.T, bodies ...string) *Master {
 	return m
 }
 
-// An outstation that refuses to be read by range is asked for class 0. One that gives no flags is asked for them again after a second,
-// and then ever less often, until that takes a thousandth of the time.
+// An outstation that refuses to be read by range is asked for class 0. One that gives no flags is asked for them each second, and
+// at each reading for 5 minutes after a restart. If its answers take over 25 ms, it is asked only in those minutes, ever less often.
 //
 //reference:devices Readings
 func TestAnOutstationThatTakesNoRangeIsReadByClass(t *testing.T) {
@@ -45,13 +44,5 @@ func TestFlagsAreAskedForAgainAfterALongBoot(t *testing.T) {
 		_, err = m.fetchBest([]Point{group})
 		require.NoError(t, err)
 		require.Equal(t, withFlags, m.takes)
-	}
-}
-
-func TestASlowOutstationIsAskedForFlagsEverLessOften(t *testing.T) {
-	var slow, quick time.Duration
-	for _, seconds := range []time.Duration{1, 2, 4, 8} {
-		slow, quick = nextAsking(slow, 300*time.Millisecond), nextAsking(quick, time.Millisecond)
-		require.Equal(t, []time.Duration{seconds * time.Second, time.Second}, []time.Duration{slow, quick})
 	}
 }

@@ -55,10 +55,9 @@ type Master struct {
 	// What the outstation has turned out to do.
 	subscribed, keepsRestart bool
 	takes                    readForm
-	// lacksFlags is set by a point that came without them. They are asked for askAfter after askedFlags.
+	// lacksFlags is set by a point that came without them.
 	lacksFlags bool
-	askedFlags time.Time
-	askAfter   time.Duration
+	flagless   flagless
 	// direct has the controls that it takes only with no select. That differs from point to point.
 	direct map[string]bool
 }
@@ -188,7 +187,9 @@ func (m *Master) recover() error {
 		m.keepsRestart = false
 		return nil
 	}
-	m.keepsRestart = m.clearPause != 0
+	if m.keepsRestart = m.clearPause != 0; !m.keepsRestart {
+		m.flagless.booted = time.Now()
+	}
 	if time.Now().Before(m.clearAt) {
 		return nil
 	}
@@ -259,24 +260,20 @@ func (m *Master) Read(points ...Point) (_ []int64, err error) {
 
 // fetchBest asks for flags again now and then while it gets none, since they may have been refused only during a boot.
 func (m *Master) fetchBest(points []Point) ([]byte, error) {
-	if m.takes != withFlags && m.lacksFlags && time.Since(m.askedFlags) >= m.askAfter {
-		m.askedFlags = time.Now()
+	if m.takes != withFlags && m.lacksFlags && (m.flagless.due() || !m.options.Unflagged) {
+		m.flagless.asked = time.Now()
 		if body, err := m.fetch(points, withFlags); !errors.Is(err, errRejected) {
-			m.takes, m.lacksFlags, m.askAfter = withFlags, false, 0
+			m.takes, m.lacksFlags = withFlags, false
 			return body, err
 		}
-		m.askAfter = nextAsking(m.askAfter, time.Since(m.askedFlags))
 	}
+	began := time.Now()
 	body, err := m.fetch(points, m.takes)
+	m.flagless.takes = time.Since(began)
 	if errors.Is(err, errRejected) && m.takes == withFlags {
 		return m.fetchAfterRefusal(points)
 	}
 	return body, err
-}
-
-// nextAsking doubles the wait, since on a slow link each question makes a reading late.
-func nextAsking(last, took time.Duration) time.Duration {
-	return max(time.Second, min(2*last, 1000*took))
 }
 
 // fetchAfterRefusal does without flags only if they are refused after a read has worked. An outstation refuses everything as it boots.
