@@ -70,11 +70,13 @@ func (s *SiteDriver) ownWrite(err error) error {
 	return err
 }
 
-// tidied takes the reading after a write that clears the revert time. One that does not show may be held.
+// tidied takes the reading after a write that clears the revert time. One that does not show may be held,
+// unless this inverter never shows one. Its answer then has to do.
 func (s *SiteDriver) tidied(r sunspec.Reading, err error) error {
 	if err == nil && s.inverter.CanWrite() == nil && s.inverter.HasTimeLeft() && !s.device.Direct {
-		s.mayLandLate(s.levels.site.Top())
-		s.floors.untidied = time.Now()
+		if s.floors.untidied = time.Now(); !s.inverter.Habits().KeepsTime {
+			s.mayLandLate(s.levels.site.Top())
+		}
 	}
 	return s.ownWrite(s.take(r, err))
 }

@@ -206,10 +206,14 @@ func (v *Inverter) settings(limit float64, seconds uint16) []setting {
 // Restrict writes a limit that lifts itself after some whole seconds, and returns the next reading.
 func (v *Inverter) Restrict(limit float64, revert time.Duration) (Reading, error) {
 	model, seconds, began := v.controls(), uint16(revert/time.Second), time.Now()
+	wasFull := v.showsFull()
 	if err := v.write(v.settings(limit, seconds)); err != nil {
 		return Reading{}, err
 	}
 	reading, err := v.Read()
+	if err == nil && limit == NoLimit && !wasFull && v.showsFull() && v.Revert() != 0 {
+		v.ledger.keepsTime = true
+	}
 	if err != nil || limit == NoLimit || reading.Owned {
 		return reading, err
 	}
@@ -225,6 +229,12 @@ func (v *Inverter) Restrict(limit float64, revert time.Duration) (Reading, error
 		}
 	}
 	return reading, nil
+}
+
+// showsFull reports whether the limit's value, enabled or not, is as a lift leaves it.
+func (v *Inverter) showsFull() bool {
+	model := v.controls()
+	return v.CanWrite() == nil && float64(v.last[model][limits[model].percent]) == v.full(model)
 }
 
 // StopTimer leaves the limit that is in force without a revert time. Some devices take that up only with the enable.

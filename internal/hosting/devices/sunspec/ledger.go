@@ -24,6 +24,8 @@ type ledger struct {
 	timeAwaited bool
 	// counts is set once model 704's countdown has been seen to run, and stuck once it has read 0 just after a write.
 	counts, stuck bool
+	// keepsTime is as in Habits.
+	keepsTime bool
 	// connTime is that of a disconnection, while it has not changed since the first reading. The last release left such.
 	connTime uint16
 	// sighted is when the controls were last read, and before when they were before that.
@@ -100,9 +102,6 @@ func (v *Inverter) timerStopped() bool {
 // LacksCountdown reports whether model 704's countdown is known to say nothing.
 func (v *Inverter) LacksCountdown() bool { return v.ledger.stuck && !v.ledger.counts }
 
-// AssumeNoCountdown takes an earlier life's word for that, until the countdown is seen to run.
-func (v *Inverter) AssumeNoCountdown() { v.ledger.stuck = true }
-
 // MayHaveLanded reports whether a write of some time ago may have landed between the last two readings.
 func (v *Inverter) MayHaveLanded(written time.Time) bool {
 	return v.ledger.before.Before(written.Add(LandsWithin))
@@ -111,7 +110,7 @@ func (v *Inverter) MayHaveLanded(written time.Time) bool {
 // Explains reports whether a write that was not seen to land may have set a limit.
 func (v *Inverter) Explains(limit float64) bool {
 	return slices.ContainsFunc(v.ledger.unseen, func(w sent) bool {
-		return w.limit != NoLimit && (Near(w.limit, limit) || !v.ledger.faithful[w.limit])
+		return w.limit != NoLimit && (Near(w.limit, limit) || !v.readsBack(w.limit))
 	})
 }
 
