@@ -20,3 +20,10 @@ func TestAFrozenStoreWithGoodFlagsDeniesNoMoveThatSeemedToFail(t *testing.T) {
 		require.Nil(t, m.read().Reading, "the old group is believed")
 	})
 }
+
+func TestASoundRelayWithNeitherKeyIsVouchedFor(t *testing.T) {
+	bugtest.Open(t, "it shows as stale")
+	on("dnp3").with(withNeitherKey).meet(t, "", func(t *testing.T, m meeting) {
+		require.False(t, m.read().Unvouched, "it shows as stale")
+	})
+}

@@ -41,3 +41,12 @@ func TestASleepingInverterBehindALoggerStaysKnown(t *testing.T) {
 		require.NotNil(t, m.told.Load(), "it is lost for the night")
 	})
 }
+
+func TestARestartAtRestKeepsALimitCounted(t *testing.T) {
+	bugtest.Open(t, "it counts at nameplate")
+	withMock(t, func(m *mock) { m.converted = true }, func(m *mock) {
+		require.True(t, m.governs(1))
+		m.restart()
+		require.Zero(t, m.highestFloor(5), "it counts at nameplate")
+	})
+}
