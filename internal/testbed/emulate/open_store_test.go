@@ -24,6 +24,6 @@ func TestAFrozenStoreWithGoodFlagsDeniesNoMoveThatSeemedToFail(t *testing.T) {
 func TestASoundRelayWithNeitherKeyIsVouchedFor(t *testing.T) {
 	bugtest.Open(t, "it shows as stale")
 	on("dnp3").with(withNeitherKey).meet(t, "", func(t *testing.T, m meeting) {
-		require.False(t, m.read().Unvouched, "it shows as stale")
+		require.False(t, m.read().Reading == nil || m.unvouched, "it shows as stale")
 	})
 }
