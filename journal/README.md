@@ -204,6 +204,7 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 | [Any write passed for travel](bug-any-write-passed-for-travel.md) | `TestOnlyItsOwnOpeningExcusesOpenSwitchgearForGoingUnread` |
 | [The API listed a lost hold as standing](bug-api-keeps-a-lost-book.md) | `TestALogThatWasPutBackAndHasCountedAsFarAgainIsSeen`, `TestARepeatedHoldHasOneIDThoughItWasSentToOnlyOneOfItsZones`, `TestAStatusThatIsNotKnownIsNull`, `TestAnIdentityThatComesWithAReloadGoesOnTheDisk` |
 | [A leader made way for an API that stopped during the canvass](bug-api-stops-during-a-canvass.md) | `TestALeaderStaysForAnAPIThatFallsSilentBeforeItsEcho` |
+| [A DNP3 relay was asked for flags at the wrong times](bug-asking-for-flags.md) | `TestAQuickOutstationsFlagsCountAsSoonAsItHasBooted`, `TestASlowOutstationIsAskedForFlagsEverLessOften`, `TestASlowOutstationWithNoFlagsHasNoLateReading`, `TestASlowOutstationsFlagsCountAsSoonAsItHasBooted` |
 | [A new MMS association overlooked a missing ActSG](bug-association-overlooks-a-block.md) | `TestABlockThatIsMissingAsAnAssociationBeginsIsStillCompared`, `TestABlockThatIsMissingCostsNoRequest` |
 | [The audit failed every history with a tabulated curve](bug-audit-fails-tabulated-curves.md) | `TestAudit` |
 | [The audit passed a diary that had no end](bug-audit-passes-unfinished-diary.md) |  |
@@ -257,7 +258,7 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 | [A dead zone kept another feeder from its latch off](bug-dead-zone-starves-a-latch.md) | `TestADeadZoneKeepsNoOtherFromItsLatchOff` |
 | [A relay that could not hear passed for heard](bug-deaf-relay-passes-for-heard.md) | `TestARelayIsNotSilentThroughAPickupThatMeetsItsMove`, `TestARelayThatCannotHearStaysSilent` |
 | [Faults of devices that no node can prevent](bug-devices-past-recall.md) | `TestAZoneGoesOnPastARelayWhoseLogicAndNodeAreBothDead`, `TestAnArmBehindAConverterGetsNoPass`, `TestAnIdleModbusRelayThatDiesBehindAStoreIsSeen`, `TestAnUnseenChoiceOfAGroupThatWasGivenUpStays` |
-| [Bugs of devices that stay open, and why](bug-devices-that-stay-open.md) | `TestAChangeThatAnUnvouchedRelayRefusesCanBeCalledOff`, `TestADiskThatMendsOverARestartBringsNoPassBack`, `TestAFrozenStoreWithGoodFlagsDeniesNoMoveThatSeemedToFail`, `TestASleepingInverterBehindALoggerStaysKnown`, `TestAnOwnersLimitJustAfterALifesFirstWriteLasts`, `TestNoLeaseOutlastsTheRestartOfASiteThatLostPower`, `TestTwinsOfAnEarlierPlanAreToldApart` |
+| [Bugs of devices that stay open, and why](bug-devices-that-stay-open.md) | `TestAChangeThatAnUnvouchedRelayRefusesCanBeCalledOff`, `TestADiskThatMendsOverARestartBringsNoPassBack`, `TestAFrozenStoreWithGoodFlagsDeniesNoMoveThatSeemedToFail`, `TestALoggersRegistersAreBelievedOnlyWhileTheyChange`, `TestASleepingInverterBehindALoggerStaysKnown`, `TestASoundRelayThatRestartsWithItsLeaderKeepsItsPass`, `TestAnOwnersLimitJustAfterTheLowestYetLasts`, `TestAnUnstoredRevocationLeavesAllAsAPlainCrashDoes`, `TestNoLeaseOutlastsTheRestartOfASiteThatLostPower`, `TestTwinsOfAnEarlierPlanAreToldApart` |
 | [A distant follower kept a zone without a leader for 50 s](bug-distant-follower.md) | `TestADistantFollowerThatAStreamOfLongHoldsLeftBehindSoonServesANewLeader` |
 | [One DNP3 point that took no select turned off every select](bug-dnp3-select-dropped.md) | `TestAPointThatTakesNoSelectCostsNoOtherItsSelect` |
 | [A person's group was believed before its settings followed](bug-early-group-of-a-person.md) | `TestAPersonsGroupThatMayBeAheadOfItsSettingsIsUnknown` |
@@ -304,6 +305,7 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 | [A gateway that was left running ended its successor's lease](bug-gateway-left-running.md) | `TestAGatewayThatHasMovedStillEndsALeaseThatDeadLogicKeeps`, `TestAGatewayThatIsLeftRunningOnItsOldMachineEndsNoLeaseOfTheNew`, `TestAGatewayThatMovesWithAnImageOfItsDiskEndsNoLeaseOfTheNew` |
 | [A gateway on another plan than its relay's selected groups by number](bug-gateway-on-another-plan.md) | `TestANodeRefusesAPlanThatItHasBeenTakenFrom`, `TestANodeThatHasHeardNoAgentSelectsNoGroup` |
 | [Half a second level made a CYME source ideal](bug-half-a-level-makes-an-ideal-source.md) | `TestASecondLevelCountsOnlyWhereItIsFilledAndDiffers` |
+| [A hold missed a held closing after the loss of a folder and a log](bug-held-closing-and-a-lost-log.md) | `TestAHeldClosingIsNamedThoughItsFolderAndTheLogAreLost` |
 | [A held write that nobody waits for](bug-held-write-is-forgotten.md) | `TestALeaderRemembersAHeldMoveForANodeThatLosesItsFolder`, `TestANodeThatMayHaveForgottenAHeldMoveWaitsForIt`, `TestASelectThatWasNeverTestedIsNoFence`, `TestAnOrderNamesARelayThatMayBeAnsweredForInEveryMode` |
 | [A held write moved switchgear with no permit](bug-held-write-moves-switchgear.md) | `TestAHeldClosingIsNamedThoughItsSwitchIsFoundAtRestWithNoFolder`, `TestAHeldClosingKeepsItsRelaysAndIsNamedByAHold`, `TestAHeldMoveThatLandsFinishesItsOrder`, `TestAHeldRequestDoesNotUndoALaterOrder`, `TestAHeldWithdrawalDoesNotOutlastAHold`, `TestATieOpensThoughAWriteIsHeld` |
 | [A sound relay lost its pass, where the checker did not expect it](bug-hidden-pickup-outlasts-its-failure.md) | `TestRegressions` |
@@ -317,6 +319,7 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 | [A backup tripped first on a fault of three phases to ground](bug-induced-residual.md) | `TestNoInducedResidualTripsABackupFirst` |
 | [Loads behind a delta hid the residual inrush before it](bug-inrush-behind-a-delta.md) |  |
 | [Four ways in which an inverter's limit was misjudged](bug-inverter-gaps.md) | `TestAHeldLimitIsAllowedForAfterARestart`, `TestALimitWhoseCountdownReadsZeroIsNotTakenForTheOwners`, `TestARestartKnowsItsLimitThoughTheCountdownReadsZero`, `TestASilentInverterIsMissedInTimeWhateverItsTimeout`, `TestASiteRecantsAsSoonAsItsInverterIsCalledSilent`, `TestNoLimitCountsWhileAConverterMayHoldTheDriversOwnWrite` |
+| [A node did not use what its inverter had shown](bug-inverter-habits-forgotten.md) | `TestAnInverterThatKeepsItsRevertTimeIsNotWaitedFor`, `TestAnOwnersLimitJustAfterALifesFirstWriteLasts` |
 | [A converter's retry passed for an inverter's refusal](bug-inverter-retry-passes-for-a-refusal.md) | `TestEveryBehaviourMeetsEveryKindOfDevice` |
 | [A gateway undid an inverter's owner, or held the plant back for good](bug-inverters-and-their-owners.md) | `TestABatteryThatWakesLaterIsNoticed`, `TestAGatewaysOwnLateWriteKeepsItsTimer`, `TestAGatewaysTimerEndsNoLimitThatAnOwnerWritesUnderIt`, `TestALastLifesTimeEndsNoLimitOfAnOwnerWhoHasDisconnected`, `TestALimitBesideAnOwnersDisconnectionIsWatchedAndThenLifted`, `TestALimitThatIsFoundExcusesNoTestOfTheTimer`, `TestALimitThatTheInverterRoundsIsStillTheGateways`, `TestARestartTakesNoOwnersTimedLimitForItsOwn`, `TestASiteThatIsOnlyReadLeavesItsOwnersLimitToEnd`, `TestATimeThatALastLifeLeftIsCleared`, `TestAnInverterThatIsNotBeingReadIsNotShownAsKnown`, `TestAnOwnersLimitThatEqualsARecentBandLasts`, `TestAnotherInverterAtTheSameAddressIsTested`, `TestEveryInverterIsLimitedAndFreesItself`, `TestNoLimitOfTheTimersTestOutlastsALeadersWord`, `TestOneFailedReadDoesNotEndTheListOfModels`, `TestReadsEachLayout`, `TestStorageThatComesWithAnotherInverterIsNoticed`, `TestTheLimitOfATestThatCannotBeLiftedIsLeftToEnd`, `TestTheNodeIsToldToLeaveAnOwnersTimedDisconnectionToEnd` |
 | [Inverters were trusted too far](bug-inverters-trusted-too-far.md) | `TestATimerThatIgnoresNewTimesFailsItsTest`, `TestAnInverterThatBrokeItsLimitCountsAtNameplateUntilItIsReplaced`, `TestNoLimitCountsBelowOneThatAConverterMayHold`, `TestOneWrongReadingStopsNoTimer` |
@@ -424,6 +427,7 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 | [A reading gave a lapsed leave after an order's answer was lost](bug-reading-after-a-lost-answer.md) | `TestALeaveThatTheNetworkHoldsUpIsNotGiven`, `TestAReadingAfterALostAnswerGivesNoLapsedLeave`, `TestAReadingAfterALostAnswerGivesNoLeaveOntoALockout`, `TestAReadingShowsALeaveForAsLongAsItStands`, `TestAnOrderThatIsOvertakenGetsNoLapsedLeave` |
 | [Readings went wrong around a relay's boot, and with a signed stamp](bug-readings-around-a-boot.md) | `TestAGroupThatWasReadDuringABootIsNotBelieved`, `TestARefusalDuringABootCostsNoFlags`, `TestAnAnalogKeepsItsSign` |
 | [`scripts/real-clock` seemed to hang](bug-real-clock-seems-to-hang.md) |  |
+| [A reboot held a fast trip up for 30 s](bug-reboot-holds-a-fast-trip-up.md) | `TestAHeldMoveOutlastsBothAnImageAndItsLeader`, `TestARebootUnderALeaderThatKnewTheRelayHoldsNoFastTripUp`, `TestARebootedNodeHeedsEachLeaderOfItsFirstHalfMinute` |
 | [One overtaken datagram left a restarting inverter counted at its cap](bug-recanting-is-overtaken.md) |  |
 | [A feeder went on reclosing beside a person](bug-reclosing-beside-a-person.md) | `TestReclosingStopsBesideAPerson` |
 | [A lease that did not end kept a feeder reclosing](bug-reclosing-beside-an-endless-lease.md) |  |
@@ -540,6 +544,7 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 | [Open switchgear closed after a visit that its gateway missed](bug-visit-while-the-gateway-is-down.md) | `TestASectionStaysOpenWhileAnotherSwitchNeedsIt`, `TestAVisitToOpenSwitchgearThatItsGatewayMissesStopsItsOrder`, `TestAnOpenSwitchsOrderOutlastsItsLeader`, `TestAnOrderEndsWithARestartOfItsGateway`, `TestNoMoveRestsOnAReadingFromBeforeAPause`, `TestSwitchgearClosesOnlyOnceItsRelaysAreReady` |
 | [An order that waited in the API undid a later one](bug-waiting-order-undoes-a-later-one.md) | `TestAnOrderThatWaitsIsNotSentAfterALaterOneThatSaysOtherwise` |
 | [A tie that was only asked for blocked a fast trip](bug-waiting-tie-blocks-fast-trip.md) | `TestAFastTripLeavesNoSectionDark`, `TestAFastTripStopsARequestThatHasMovedNothing`, `TestAFastTripStopsARequestThatItsZoneHadNotHeard` |
+| [What a device with no `direct` costs since eb9f02d](bug-waits-without-direct.md) | `TestAClosingThatDoesNotShowIsSoonMadeAgain`, `TestAConvertersRetryLeavesNoHeadOnFastTrip`, `TestAHeldClosingKeepsItsRelaysAndIsNamedByAHold`, `TestAHeldLimitIsAllowedForAfterARestart`, `TestAHeldMoveOutlastsBothItsNodesFolderAndItsLeader`, `TestANodeThatMayHaveForgottenAHeldMoveWaitsForIt`, `TestANodeWithANewFolderHoldsNoFastTripUp`, `TestARestartAtRestKeepsALimitCounted`, `TestASoundRelayWithNeitherKeyIsVouchedFor` |
 | [A waiver outlasted its cancelling by a wrong clock](bug-waiver-outlasts-its-cancelling.md) | `TestNoClockKeepsAnUnsavedWaiverPastACancellingThatItNeverSaw` |
 | [A waiting withdrawal closed a held feeder's section](bug-withdrawal-outlasts-a-hold.md) | `TestAFastTripThatIsHeardLateStopsOnlyARequestFromBeforeIt`, `TestAHoldEndsTheWaitOfAHandOperatedWithdrawal`, `TestAHoldNamesAWithdrawnSwitchThatHasNotHeardOfIt`, `TestAHoldStopsAWithdrawalThatWaits`, `TestAHoldThatIsHeardLateStopsNoLaterWithdrawalByHand`, `TestARepeatGivesNoLeaveToCloseAHeldSectionByHand`, `TestARequestThatNeverArrivedIsNotRepeatedAfterAHold`, `TestWhatSwitchgearHearsLateStopsNoLaterOrder` |
 | [A transfer stayed withdrawn after its rollout was lost and abandoned](bug-withdrawal-outlasts-restore.md) | `TestARolloutThatWasLostAfterWithdrawCanBeAbandoned` |
