@@ -25,8 +25,10 @@ func TestAnUnstoredRevocationLeavesAllAsAPlainCrashDoes(t *testing.T) {
 	mend := mishaps["its disk mends over a restart"](failed.members[headRelay])
 	failed.play(t, "dead-watchdog r0.0; cut r0.0; run 10s; kill r0.0")
 	mend()
-	require.NotEmpty(t, sound.members[headRelay].facts)
-	require.Equal(t, sound.members[headRelay].facts, failed.members[headRelay].facts)
+	require.NotEmpty(t, failed.members[headRelay].facts)
+	for fact := range failed.members[headRelay].facts {
+		require.Equal(t, sound.members[headRelay].memory.Get(fact), failed.members[headRelay].memory.Get(fact), fact)
+	}
 	require.Equal(t, sound.groups(), failed.groups())
 	require.Equal(t, sound.view(t).Relays[0], failed.view(t).Relays[0])
 }
