@@ -11,7 +11,7 @@ import (
 	"github.com/epochrelay/epochrelay/internal/protocol/device"
 )
 
-// eb9f02d had neither of these waits. See journal/bug-waits-without-direct.md.
+// eb9f02d had none of these waits. See journal/bug-waits-without-direct.md.
 
 func TestANodeWithANewFolderHoldsNoFastTripUp(t *testing.T) {
 	bugtest.Open(t, "the fast trip waits")
@@ -28,4 +28,22 @@ func TestAClosingThatDoesNotShowIsSoonMadeAgain(t *testing.T) {
 	w.play(t, "ask s2; run 7s")
 	require.True(t, m.gear.caught)
 	require.Equal(t, plan.Away, m.gear.Position, "its load stays cut off")
+}
+
+// askedAfterARestart has the controller's request follow an operator's withdrawal, as a held write of the last life's would.
+func askedAfterARestart(t *testing.T) *world {
+	w, _ := behindConverter(boundary, device.SwitchCommand{})
+	w.play(t, "start s1; run 1s")
+	w.orderAgain(t, boundary, plan.Home)
+	w.play(t, "run 2s; ask s1; run 3s")
+	return w
+}
+
+func TestARequestThatMayBeAHeldWriteIsCalledSo(t *testing.T) {
+	require.Contains(t, askedAfterARestart(t).view(t).Sites[1].Course.Reason.String(), "converter")
+}
+
+func TestAControllersRequestSoonAfterARestartIsCarriedOut(t *testing.T) {
+	bugtest.Open(t, "it is dropped")
+	require.Equal(t, plan.Away, askedAfterARestart(t).position(boundary), "it is dropped")
 }

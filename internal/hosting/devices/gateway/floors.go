@@ -19,9 +19,10 @@ const retidyAfter = 2 * time.Minute
 type floors struct {
 	// broke is the identity that has broken a limit.
 	broke uint64
-	// limit has read back, with no gap, since a time.
-	limit float64
-	since time.Time
+	// limit has read back, with no gap, since a time. obeyed is set once the output has been within it.
+	limit  float64
+	since  time.Time
+	obeyed bool
 	// held has, for each level, the writes of it that a converter may be holding.
 	held map[plan.Level]device.Held
 	// inherited is set once that has the earlier lives' too.
@@ -33,17 +34,24 @@ type floors struct {
 // watchBreach follows each reading. The output is read before the controls, so it is judged by the limit of the reading before.
 //
 // An inverter that gives 5% of `WMax` more than a limit, `switch_ms` after that has read back, counts at nameplate until its
-// firmware or serial number changes, or its gateway's folder is emptied.
+// firmware or serial number changes, or its gateway's folder is emptied. Without `direct` the values may be old, so the limit must
+// be unexpired, and have been obeyed or have stood for 10 s more.
 //
 //reference:devices Inverters
 func (s *SiteDriver) watchBreach(r sunspec.Reading, reading device.SiteReading, lastRead time.Time) {
 	f := &s.floors
-	if r.Limit != f.limit || s.told == nil || reading.Level == s.levels.site.Top() {
-		f.limit, f.since = r.Limit, time.Now()
+	mayHaveEnded := !s.device.Direct && time.Since(s.wrote) >= r.Lasts-time.Second
+	if r.Limit != f.limit || s.told == nil || reading.Level == s.levels.site.Top() || mayHaveEnded {
+		f.limit, f.since, f.obeyed = r.Limit, time.Now(), false
 		return
 	}
-	overdue := lastRead.Sub(f.since) > s.device.SiteSpec().Obey
-	if identity := s.trials.identity; overdue && r.Output > (r.Limit+clearly)*r.WMax && f.broke != identity {
+	overdue, over := lastRead.Sub(f.since)-s.device.SiteSpec().Obey, r.Output > (r.Limit+clearly)*r.WMax
+	if overdue <= 0 {
+		return
+	}
+	f.obeyed = f.obeyed || !over
+	current := s.device.Direct || f.obeyed || overdue > longestStill
+	if identity := s.trials.identity; over && current && f.broke != identity {
 		f.broke = identity
 		s.log.Error("the inverter is never limited", "because", "it has given more than its limit")
 		s.host.Post(func(node.Time) { s.host.Memory.Set(brokeFact, identity) })

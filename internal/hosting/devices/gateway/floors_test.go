@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
 )
 
 func TestAnInverterThatBrokeItsLimitCountsAtNameplateUntilItIsReplaced(t *testing.T) {
@@ -84,5 +86,28 @@ func TestAnInverterThatKeepsItsRevertTimeCanBeLimitedAgain(t *testing.T) {
 			time.Sleep(time.Second)
 		}
 		require.Less(t, int(m.told.Load().Floor), 3)
+	})
+}
+
+func TestALoggersOldValuesShowNoBreach(t *testing.T) {
+	const atWatts = 84
+	withMock(t, func(m *mock) { m.converted = true }, func(m *mock) {
+		shows := func(watts, seconds uint16) plan.Level {
+			m.Lock()
+			m.registers[atWatts] = watts
+			m.Unlock()
+			return m.highestFloor(seconds)
+		}
+		require.True(t, m.governs(2))
+		shows(600, 1)
+		require.True(t, m.governs(1))
+		require.Zero(t, shows(600, 2), "the output is from before the limit")
+		m.access(func() { m.deadTimer = true })
+		shows(300, 11)
+		require.Zero(t, shows(900, 1), "the limit has run out, and still shows")
+		shows(300, 1)
+		require.True(t, m.governs(1))
+		shows(300, 1)
+		require.EqualValues(t, 3, shows(900, 1))
 	})
 }
