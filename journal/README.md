@@ -356,6 +356,7 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 | [A switch's new boot could hide its lockout](bug-lockout-lost-at-a-new-boot.md) | `TestAnOldMemoryLowersNoLoggedLockout`, `TestSwitchgearThatIsNewlyFittedIsInTheRollAtOnce` |
 | [A lockout went unseen while the switchgear showed no position](bug-lockout-unseen-in-travel.md) | `TestALockoutStopsAnOrderThoughItsSwitchShowsNoPosition` |
 | [With no agent, a logger's reads kept a plant limited for good](bug-logger-keeps-a-limit.md) | `TestAnInverterThatALoggerReadsIsFreedInFifteenSeconds` |
+| [A logger's old values banned a sound inverter](bug-logger-shows-a-false-breach.md) | `TestALoggersOldValuesShowNoBreach` |
 | [A stale gateway wrote, because its machine also had an agent](bug-lone-agent-frees-a-stale-gateway.md) | `TestAGatewayThatMissesARolloutWithItsAgentsSelectsNoGroup`, `TestANodeThatHearsOnlyALoneAgentSelectsNoGroup` |
 | [A lone node that knew a higher log stayed silent](bug-lone-node-stays-silent.md) | `TestALoneNodeShowsThatALogWasBegunTooLowThoughItsFounderHasRestarted` |
 | [A lost log forgot an open section](bug-lost-log-forgets-an-open-section.md) | `TestASwitchWhosePositionWasLostBarsOthers` |
@@ -544,7 +545,7 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 | [Open switchgear closed after a visit that its gateway missed](bug-visit-while-the-gateway-is-down.md) | `TestASectionStaysOpenWhileAnotherSwitchNeedsIt`, `TestAVisitToOpenSwitchgearThatItsGatewayMissesStopsItsOrder`, `TestAnOpenSwitchsOrderOutlastsItsLeader`, `TestAnOrderEndsWithARestartOfItsGateway`, `TestNoMoveRestsOnAReadingFromBeforeAPause`, `TestSwitchgearClosesOnlyOnceItsRelaysAreReady` |
 | [An order that waited in the API undid a later one](bug-waiting-order-undoes-a-later-one.md) | `TestAnOrderThatWaitsIsNotSentAfterALaterOneThatSaysOtherwise` |
 | [A tie that was only asked for blocked a fast trip](bug-waiting-tie-blocks-fast-trip.md) | `TestAFastTripLeavesNoSectionDark`, `TestAFastTripStopsARequestThatHasMovedNothing`, `TestAFastTripStopsARequestThatItsZoneHadNotHeard` |
-| [What a device with no `direct` costs since eb9f02d](bug-waits-without-direct.md) | `TestAClosingThatDoesNotShowIsSoonMadeAgain`, `TestAConvertersRetryLeavesNoHeadOnFastTrip`, `TestAHeldClosingKeepsItsRelaysAndIsNamedByAHold`, `TestAHeldLimitIsAllowedForAfterARestart`, `TestAHeldMoveOutlastsBothItsNodesFolderAndItsLeader`, `TestANodeThatMayHaveForgottenAHeldMoveWaitsForIt`, `TestANodeWithANewFolderHoldsNoFastTripUp`, `TestARestartAtRestKeepsALimitCounted`, `TestASoundRelayWithNeitherKeyIsVouchedFor` |
+| [What a device with no `direct` costs since eb9f02d](bug-waits-without-direct.md) | `TestAClosingThatDoesNotShowIsSoonMadeAgain`, `TestAControllersRequestSoonAfterARestartIsCarriedOut`, `TestAConvertersRetryLeavesNoHeadOnFastTrip`, `TestAHeldClosingKeepsItsRelaysAndIsNamedByAHold`, `TestAHeldLimitIsAllowedForAfterARestart`, `TestAHeldMoveOutlastsBothItsNodesFolderAndItsLeader`, `TestAHeldRequestDoesNotUndoALaterOrder`, `TestANodeThatMayHaveForgottenAHeldMoveWaitsForIt`, `TestANodeWithANewFolderHoldsNoFastTripUp`, `TestARequestThatMayBeAHeldWriteIsCalledSo`, `TestARestartAtRestKeepsALimitCounted`, `TestASoundRelayWithNeitherKeyIsVouchedFor` |
 | [A waiver outlasted its cancelling by a wrong clock](bug-waiver-outlasts-its-cancelling.md) | `TestNoClockKeepsAnUnsavedWaiverPastACancellingThatItNeverSaw` |
 | [A waiting withdrawal closed a held feeder's section](bug-withdrawal-outlasts-a-hold.md) | `TestAFastTripThatIsHeardLateStopsOnlyARequestFromBeforeIt`, `TestAHoldEndsTheWaitOfAHandOperatedWithdrawal`, `TestAHoldNamesAWithdrawnSwitchThatHasNotHeardOfIt`, `TestAHoldStopsAWithdrawalThatWaits`, `TestAHoldThatIsHeardLateStopsNoLaterWithdrawalByHand`, `TestARepeatGivesNoLeaveToCloseAHeldSectionByHand`, `TestARequestThatNeverArrivedIsNotRepeatedAfterAHold`, `TestWhatSwitchgearHearsLateStopsNoLaterOrder` |
 | [A transfer stayed withdrawn after its rollout was lost and abandoned](bug-withdrawal-outlasts-restore.md) | `TestARolloutThatWasLostAfterWithdrawCanBeAbandoned` |

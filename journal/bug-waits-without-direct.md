@@ -10,13 +10,16 @@ A converter that holds a write answers just like one that has lost it. So a node
 |---|---|---|
 | A relay's node has a new folder, restarts in mid-move, or reboots as its leader changes. Or its selection is refused | A head is faster than its primaries: `TestANodeThatMayHaveForgottenAHeldMoveWaitsForIt`, `TestAHeldMoveOutlastsBothItsNodesFolderAndItsLeader`, `TestAConvertersRetryLeavesNoHeadOnFastTrip` | `TestANodeWithANewFolderHoldsNoFastTripUp` |
 | A move of switchgear does not show, or its node starts in mid-move | A tie closes after a crew's hold: `TestAHeldClosingKeepsItsRelaysAndIsNamedByAHold` | `TestAClosingThatDoesNotShowIsSoonMadeAgain` |
+| For 30 s after its node starts, a controller's request does not undo an operator's order | A withdrawn transfer runs again: `TestAHeldRequestDoesNotUndoALaterOrder` | `TestAControllersRequestSoonAfterARestartIsCarriedOut` |
 | A limit does not show, or a limited site's node restarts | A site passes its cap: `TestAHeldLimitIsAllowedForAfterARestart` | `TestARestartAtRestKeepsALimitCounted` |
+
+An independent test found that such a request was blamed on a person or a lockout. It now has its own reason: `TestARequestThatMayBeAHeldWriteIsCalledSo`.
 
 The wait after a plain reboot [is gone](bug-reboot-holds-a-fast-trip-up.md). These ways to narrow the others were weighed, and not built:
 
 - A leader could speak for a new folder too. But a node that is cut off can write a fallback, and then only its folder knows.
 - A closing could be sent again under the same permits. But the first may have landed and tripped, and a second copy may follow a later opening.
-- A site's node could store each rise first. Each would then wait for a disk, and an old folder would still lack it.
+- A site's node could store each rise or request first. Each would then wait for a disk, and an old folder would still lack it.
 
 ## Two statements that only became true
 

@@ -86,6 +86,7 @@ const (
 	FireOrdered
 	// PositionLost turns nothing down. It marks a switch that only counts as open.
 	PositionLost
+	MayBeHeld
 )
 
 func (r Reason) String() string {
@@ -98,7 +99,8 @@ func (r Reason) String() string {
 		"the feeder's relays may hold another plan: one has the wrong stamp, or its gateway is fenced",
 		"the feeder is not in fast trip, and would reclose onto one that is; order fast trip for both",
 		"fast trip was ordered for the feeder before the switchgear had moved",
-		"it only counts as open, since its position was lost with the feeder's log"}
+		"it only counts as open, since its position was lost with the feeder's log",
+		"its request changed while a converter may have been holding an older order"}
 	if int(r) >= len(texts) {
 		return "a reason that this release does not know"
 	}
