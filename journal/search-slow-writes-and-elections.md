@@ -9,3 +9,10 @@ Four bugs about reclosing and stamps were found by hand, since the search drew n
 
 With each fix taken out, the search first found `forget-a-wrong-stamp-at-an-election` in seed 16 and `reclose-beside-a-person` in 504.
 Of the seeds with dead modems, 435 shows `wait-out-slow-writes-before-a-side-step`, and 4258 `wait-afresh-after-each-election`.
+
+## Progress beside failures
+
+Convergence was judged only after 10 s with no failure at all, so a zone that needed every agent would have passed. The checker now also requires a leader, and saves, once a majority has been sound for that long.
+An agent that has restarted counts only if it has recovered, or can ask all the others. The search finds `elect-only-unanimously` in seed 1.
+
+That check allows for one open bug: [an agent that was out](absent-agent.md#the-price-was-looked-at-again) makes no majority with one survivor. Without the allowance, seed 501 shows it (`wait-for-an-agent-that-was-out`).

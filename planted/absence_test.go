@@ -8,6 +8,8 @@ var (
 )
 
 var absenceBugs = []bug{
+	// This one is no mistake in the code. It shows that the search meets the known issue, once the checker stops allowing for it.
+	planting("wait-for-an-agent-that-was-out", "Convergence", change{"../testbed/check", "2*(sound-out)", "2*sound"}),
 	planting("count-an-agent-that-is-out", "P[23]", countTheAbsent, askNoWitness, logNoLineage),
 	planting("back-before-it-is-committed", "P[23]", backWhenAppended, askNoWitness, logNoLineage),
 	planting("recover-alone-despite-a-return", "P[23]", overlookAReturn, askNoWitness, logNoLineage),

@@ -17,6 +17,7 @@ var replicaBugs = []bug{
 	planting("leader-signs-before-its-sync", "P2", change{"replica", "outrun: node.Never}", "outrun: node.Never}\n\tr.collect(now, r.cfg.ID, c.Epoch, r.sign(now, c.Epoch, c.Term))"}),
 	planting("relays-need-the-leaders-signature", "Convergence", change{"node", "return len(c.Signatures) >= Majority(agents)", "return len(c.Signatures) >= Majority(agents) && c.SignedBy(c.Leader)"}),
 	planting("ignore-a-failed-sync", "P2", change{"replica", "if w.failing {", "if w.failing = false; w.failing {"}, askNoWitness, logNoLineage),
+	planting("elect-only-unanimously", "Convergence", change{"replica", "switch majority := node.Majority(r.agents); {", "switch majority := r.agents; {"}),
 	planting("vote-after-a-wipe", "P[23]", change{"replica", "case t.everyone && !t.unbegun ||", "case !t.best.isBlank() ||"}, askNoWitness, logNoLineage),
 	planting("keep-any-log-on-recovery", "P[23]", change{"replica", "if a.state.moreUpToDate(best) {", "if best.isBlank() {"}, askNoWitness, logNoLineage),
 	planting("keep-own-log-on-recovery", "P2", change{"replica", "if a.state.moreUpToDate(best) {", "if a.state.moreUpToDate(best) && r.promise.awaits(a.state) {"}, askNoWitness, logNoLineage),

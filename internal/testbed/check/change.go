@@ -223,7 +223,7 @@ func (l *link) sweep() {
 		return true
 	})
 	l.unacknowledged = slices.DeleteFunc(l.unacknowledged, func(c *change) bool {
-		overdue := c.unsaved > 0 && !c.unseen && z.overdue(c.at)
+		overdue := c.unsaved > 0 && !c.unseen && (z.overdue(c.at) || z.leftWaiting(c))
 		if overdue {
 			z.violate(convergence, p.now, "a change of %s at %.3f s has not been acknowledged", c.site, p.seconds(c.at))
 		}

@@ -58,6 +58,7 @@ type process struct {
 	// severed leaves out the failures of its device, and partitions counts the rest of its cuts.
 	severed    spell
 	partitions int
+	soundness  soundness
 }
 
 func (n *process) running() bool { return !n.down && !n.paused }
@@ -212,6 +213,7 @@ func (p *part) apply(f failure, count int) {
 		case "wipe":
 			target.wiped = target.wiped || count > 0
 		}
+		target.soundness.harms += harm
 		if f.Step != 0 {
 			target.wrongClocks += count
 		}
@@ -305,6 +307,7 @@ func (z *zone) review() {
 	z.troubled.set(troubled || z.harmed(), p.now)
 	z.harmedBeyondRelays.set(z.harms > z.relayHarms || z.emptied, p.now)
 	z.reviewLeader()
+	z.reviewSoundness()
 	z.subtlyHarmed.set(z.harms > z.plainHarms || z.emptied, p.now)
 	z.hampered.set(troubled || z.harmed() && !z.onlySparesAreSlow(), p.now)
 }

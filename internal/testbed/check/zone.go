@@ -168,6 +168,7 @@ func (z *zone) sweep() {
 	z.judgeFollowing()
 	z.noteAnotherMode()
 	z.judgeReclosing()
+	z.judgeProgress()
 	z.judgeOrders()
 	z.noteRest()
 	if z.manned.on && z.hearsItsPeople() {
