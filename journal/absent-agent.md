@@ -57,5 +57,13 @@ Three rules were then tried in `models/reunion`. In each, A notes on its disk th
 | Once B's word has lapsed by the clock | Safe. But a survivor that is down for longer than that can never recover from its partner. To act within the test's 15 s, the word must lapse sooner than a machine reboots |
 | Once the relays' nodes have stored that, and a recovery from the partner asks them | Serves both cases, unless those nodes share A's machine, as a substation's may. One image then loses a confirmed entry. It also makes a saved change rest on the relays' disks, of which any number may be lost |
 
+No rule among the three agents can do better. Compare two runs that begin with C out:
+
+1. C is dead. A is down for a minute, and starts on its own disk.
+2. B is cut off for that minute, which A and C cannot tell from its death. They take an order. C is then cut off, and A starts on an image from the minute's beginning.
+
+A's disk, B's state and every message that either gets are the same in both. So if they go on in the first, they do in the second, and lose the order with only one disk put back.
+Word that B's process is gone does not help: with B restarted too, the first run is a power cut (`TestBothSurvivorsGoOnAfterAPowerCut`). Letting only one fixed survivor take C back leaves that one unable to restart.
+
 So a rule that serves both needs a fourth disk that is counted on, and a zone that can have one can have five agents. The clock only chooses which case waits, and a reboot beside a lost control centre is the likelier.
 Safety comes first, and the rule stays. The zone goes on as soon as B is started again, on any machine and with an empty folder.

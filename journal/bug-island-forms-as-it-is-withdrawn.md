@@ -12,5 +12,8 @@ This is open. It costs time, and the relays are on the island's groups meanwhile
 | Move the relays back meanwhile | The island is still formed |
 | Time the moves from the end of that second | P4 names no such wait, so the promise would be weaker |
 
+No rule can serve both. For that second the node reads the same whether the island formed and was then withdrawn, or was withdrawn and then formed because the grid failed.
+In the first case its switch must open within 500 ms, and in the second it must not. Only a shorter time for the controller would close the gap, and installed ones have been promised a second.
+
 None was built. A controller that set its request in the same scan as its move would need no wait, but we do not ask that of it.
 `TestAnIslandThatFormsAsItIsWithdrawnReturnsInTime` is expected to fail.

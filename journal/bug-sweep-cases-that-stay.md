@@ -18,6 +18,9 @@
   We first suspected `Summon`, since both seeds pass at 1148a79. But no zone is begun in the shrunk case. 110208825 has the same message, and was not replayed.
 - **Restarting inverters:** [110112026 and 110119026](bug-recanting-is-overtaken.md) broke P1 for 5 ms. 110189826 shrinks to the same failure, and broke it for 105 ms, by 2 A.
 
+Nine seeds have no kept case: 110083895, 110163624, 110170553, 110175805, 110176078, 110208825 and, from later sweeps, 770014166, 770045808 and 880008869.
+Each was drawn again by a build at which it failed, and failed there. That scenario passes now.
+
 ## Open
 
 Shrunk cases are in `internal/testbed/search/testdata/open`. Only the first cause has been traced.

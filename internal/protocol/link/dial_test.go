@@ -190,3 +190,29 @@ func TestAMeteredNodeKnocksAtEachOfManyPeersBeforeANATForgetsIt(t *testing.T) {
 	knocksUntil(10 * time.Minute)
 	require.Equal(t, 10*len(p.Dials()), knocksUntil(10*time.Minute+10*28*time.Second))
 }
+
+func TestAMeteredNodeThatHasBeenFollowedKeepsKnockingAtItsOtherPeers(t *testing.T) {
+	p := &path{address: "home", metered: true, others: []node.ID{node.Agent(0, 1)}}
+	p.gateway, p.agent = p.start(node.Relay(0, 0), 1), p.start(node.Agent(0, 0), 2)
+	now := time.Second
+	for ; now < 5*time.Minute; now += time.Second {
+		p.gateway.Dial(now)
+		p.exchange(now)
+	}
+	p.agent.Send(now, p.gateway.id, nil) // so that the news has a fresh echo
+	p.gateway.bodies(now, p.agent.take())
+	p.address = "away"
+	p.gateway.Send(now, p.agent.id, text("news"))
+	for end := now + 20*time.Second; now < end; now += 250 * time.Millisecond {
+		p.gateway.Dial(now)
+		p.exchange(now)
+	}
+	p.route, p.source = "", p.address
+	other := p.start(p.others[0], 3)
+	for range 3 {
+		now, p.replies = now+2*time.Second, nil
+		p.gateway.Dial(now)
+		other.bodies(now, p.gateway.take())
+		require.NotEmpty(t, p.replies, "no knock at %v", now)
+	}
+}
