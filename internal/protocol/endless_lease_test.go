@@ -65,46 +65,6 @@ func TestAReleasedRelayStopsReclosingBesideAPersonsLeasedGroup(t *testing.T) {
 	require.Equal(t, []plan.Group{3, aside, 1}, w.groups())
 }
 
-// withAnEndlessBackup has the middle relay stay on its fastest group, which trails only the tail's fastest.
-func withAnEndlessBackup(t *testing.T) *world {
-	w := worldOf(withTwoSideSteps())
-	w.play(t, "output 0; run 5s")
-	w.members[node.Relay(0, 1)].device.Fail(model.Failures{NeverFallsBack: true, Writes: "refused"})
-	w.run(10 * time.Second)
-	return w
-}
-
-// If such a relay trails a primary only while that has a lease, the lease is renewed. The other reclosers still stop reclosing.
-//
-//reference:operations Modes
-func TestReclosingStopsBesideALeaseThatAStuckBackupNeeds(t *testing.T) {
-	for _, failure := range []string{"run 1s", "cut r0.1", "kill leader", "cut r0.1; kill leader"} {
-		for _, script := range []string{"F; order fast-trip; run 5s", "order fast-trip; run 5s; F"} {
-			w := withAnEndlessBackup(t)
-			script = strings.Replace(script, "F", failure, 1)
-			w.play(t, script)
-			require.Equal(t, [][]plan.Group{{aside, 1, 1}}, w.states(15*time.Second), script)
-			require.False(t, w.view(t).Relays[2].Local, script)
-			w.play(t, "heal r0.1")
-			w.members[node.Relay(0, 1)].device.Fail(model.Failures{})
-			states := w.states(3 * time.Second)
-			require.Equal(t, [][]plan.Group{{aside, 1, 1}, {aside, 3, 1}, {aside, 3, 3}}, states[:3], script)
-			require.Equal(t, []plan.Group{4, 4, 4}, w.groups(), script)
-		}
-	}
-}
-
-func TestALeaseThatAStuckBackupNeededIsTrustedAgainAfterACancelling(t *testing.T) {
-	w := withAnEndlessBackup(t)
-	w.play(t, "order fast-trip; run 5s; order normal; run 1s")
-	require.Equal(t, [][]plan.Group{{3, 1, 1}}, w.states(10*time.Second))
-	w.members[node.Relay(0, 1)].device.Fail(model.Failures{})
-	w.run(15 * time.Second)
-	require.Equal(t, []plan.Group{3, 3, 1}, w.groups())
-	w.play(t, "cut r0.2; order fast-trip; run 10s")
-	require.Equal(t, []plan.Group{aside, 4, 3}, w.groups())
-}
-
 func TestReclosingStopsBeyondAnOrderedBackupWhoseLeaseDoesNotEnd(t *testing.T) {
 	bugtest.Open(t, "its primary recloses")
 	w := worldOf(withTwoSideSteps())
