@@ -1,12 +1,16 @@
-# Solar that leads can trip a healthy feeder
+# Solar that leads could trip a healthy feeder
 
-**Found by** an independent test with a solver of its own. **It is still open.**
+**Found by** an independent test with a solver of its own.
 
-**How it shows.** The proof allows solar's current to turn by 30 degrees in a fault. At 29 or 30 degrees of lead, 3 MVA on a light feeder gave its head 81 A forward in a neighbour's fault, against a pickup of 72 A. No margin is broken. The inverters of our own solver never lead.
+**How it showed.** The proof allows solar's current to turn by 30 degrees in a fault. At 29 or 30 degrees of lead, 3 MVA on a light feeder gave its head 81 A forward in a neighbour's fault, against a pickup of 72 A. No margin was broken. The inverters of our own solver never lead.
 
-**Cause.** `bounds/sympathy.go` adds export at that angle only to a current that is more than load. Otherwise `drawn` takes export to be exactly reverse, and so to swell the load's current by half at most. At 30 degrees it can nearly quadruple it.
+**Cause.** Export was added at that angle only to a current that was more than load. Otherwise it was taken to be exactly reverse, and so to swell the load's current by half at most. At 30 degrees it can nearly quadruple it.
+Nor did the proof see that export advances the site's own voltage, and its current with it.
 
-**Tried.** Adding export to every phase current in `addSympathy` mends the case. Of 300 plain and 100 mixed small utilities, none then lost its plan, and one lost a transfer. But the settings changed in 292 and 75, and the number of groups or modes in 185.
-Most kept scenarios, and the figures for gain, rest on those plans. They must be made again with the fix, and that has not been done.
+**Fix.** `bounds/leading.go` finds the largest forward sum on each phase, for any load and any share of each site's export. A pickup must clear that by a tenth.
+Adding all export to every phase, with a load's security, was simpler. But it changed the settings of 97% of plain and 75% of mixed utilities, and the groups or modes of 46%.
+
+**Cost.** Of 70 plain and 30 mixed utilities of two feeders, none lost its plan. The settings changed in about nine plain ones of ten, and in one mixed one.
+Most of those plain ones really were exposed: 52 changed even with no allowance at all. An earlier plan that is exposed fails `verify`, and needs a successor by `plan --after`.
 
 **Test.** `TestSolarThatLeadsTripsNoHealthyFeeder`.

@@ -138,3 +138,11 @@ func (s *Solver) VoltageGain(site, from int) complex128 {
 	s.work += gainWork
 	return s.matrix.Between(&s.siteGain(site).terminal, &s.siteGain(from).injected)
 }
+
+// BusGain is what one amp from a site adds to a bus's voltages, with no fault.
+func (s *Solver) BusGain(bus, from int) [3]complex128 {
+	rows, kept := s.phaseRows(bus), s.siteGain(from)
+	s.probeAt(&point{rows: [2][3]int32{rows, rows}, share: [2]float64{1, 0}})
+	s.gains.relay = grid.None // the probe has left the fault
+	return *s.read(&s.gains.place, kept, &kept.volts)
+}

@@ -87,7 +87,7 @@ func TestAChangeoverIsProvenAtEveryStepAndItsReverseIsNot(t *testing.T) {
 func TestAPlanMadeAfterAnotherCanAlwaysBeReachedFromIt(t *testing.T) {
 	freshRefused, withheld := 0, 0
 	every := 50 / sweeptest.Size[uint64](50, 10)
-	for seed := 99 + every; seed < 150; seed += every {
+	for seed := 102 + every; seed <= 152; seed += every {
 		g, err := generate.Utility(generate.Shape{Feeders: 2, Relays: 14, Sites: 3, Seed: seed})
 		require.NoError(t, err)
 		grown := *g

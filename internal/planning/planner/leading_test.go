@@ -7,7 +7,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/epochrelay/epochrelay/internal/files/bugtest"
 	"github.com/epochrelay/epochrelay/internal/physics/grid"
 	"github.com/epochrelay/epochrelay/internal/physics/protection"
 	"github.com/epochrelay/epochrelay/internal/planning/planner"
@@ -28,23 +27,32 @@ load = [{ name="a", bus="a", legs=[[1,0],[2,0],[3,0]], kw=600, kvar=240, leg_kv=
 site = [{ name="pv", kind="solar", bus="a", kva=3000, kv=12.47, control="nameplate", limit_pu=1.2 }]
 `
 
-// The solver's inverters never lead, so this balanced fault of 2 ohms, at the start of B, is solved here.
+// The solver's inverters never lead, so balanced faults at the start of B are solved here.
+// On a long line the export also advances the site's own voltage, and its current with it.
 func TestSolarThatLeadsTripsNoHealthyFeeder(t *testing.T) {
-	bugtest.Open(t, "it picks up for its neighbour's fault")
-	g, err := grid.Parse("grid.toml", solarBesideANeighbour)
-	require.NoError(t, err)
-	head := plannedWith(t, g, planner.Options{}).Plan.Zones[0].Relays[0]
+	for _, c := range []struct{ km, kva, kw float64 }{{6, 3000, 600}, {1, 6000, 600}, {12, 6000, 300}, {6, 1500, 600}, {6, 8000, 1500}} {
+		g, err := grid.Parse("grid.toml", solarBesideANeighbour)
+		require.NoError(t, err)
+		g.Lines[0].LengthKm, g.Sites[0].KVA, g.Loads[0].KW, g.Loads[0].KVAr = c.km, c.kva, c.kw, 0.4*c.kw
+		head := plannedWith(t, g, planner.Options{}).Plan.Zones[0].Relays[0]
 
-	const volts, source, line, load = 7200, 0.15 + 1.5i, 6 * (0.19 + 0.39i), (200e3 - 80e3i) / (7200 * 7200)
-	solve := func(fault, solar complex128) (busbar, site, onward complex128) {
-		busbar = (volts/source + solar/(1+line*load)) / (1/source + fault + load/(1+line*load))
-		onward = (busbar*load - solar) / (1 + line*load)
-		return busbar, busbar - line*onward, onward
-	}
-	for amps := range 139 {
-		before, site, _ := solve(0, complex(float64(amps), 0))
-		if _, _, onward := solve(1.0/2, cmplx.Rect(float64(amps), cmplx.Phase(site)+math.Pi/6)); protection.Forward(onward, before) {
-			require.Less(t, cmplx.Abs(onward), head.Settings(head.Default()).Phase.PickupA, "it picks up for its neighbour's fault")
+		const volts, source = 7200, 0.15 + 1.5i
+		line, load := complex(c.km, 0)*(0.19+0.39i), complex(c.kw, -0.4*c.kw)*1000/(3*volts*volts)
+		solve := func(fault, solar complex128) (busbar, site, onward complex128) {
+			busbar = (volts/source + solar/(1+line*load)) / (1/source + fault + load/(1+line*load))
+			onward = (busbar*load - solar) / (1 + line*load)
+			return busbar, busbar - line*onward, onward
 		}
+		var mostA float64
+		for amps := 0.0; amps < c.kva/(3*7.2); amps++ {
+			before, site, _ := solve(0, complex(amps, 0))
+			for _, ohm := range []complex128{0.5, 1, 2, 4, 8} {
+				if _, _, onward := solve(1/ohm, cmplx.Rect(1.2*amps, cmplx.Phase(site)+math.Pi/6)); protection.Forward(onward, before) {
+					mostA = max(mostA, cmplx.Abs(onward))
+				}
+			}
+		}
+		require.Positive(t, mostA)
+		require.Less(t, mostA, head.Settings(head.Default()).Phase.PickupA, "%+v picks up for its neighbour's fault", c)
 	}
 }

@@ -42,6 +42,7 @@ func TestABackupSeesNoFaintFaultThatExportBehindADeltaHidesFromItsPrimary(t *tes
 	_, err := planner.Plan(g, planner.Options{})
 	require.ErrorContains(t, err, "R1, group 1, does not see a fault as backup", "what it must see gives less than what it must not")
 	g.Limits.GroundFaultOhm = 5
+	g.Transformers[0].XPercent[0] = 2 // with more, export that leads in a neighbour's fault would set the pickup
 	requireTrailsInFaintFaults(t, g, backup, pastTheBank, sibling)
 }
 

@@ -41,6 +41,9 @@ func (t *topology) addStanding(section int, ahead, behind *study.Duty) {
 			seen.slackA[study.Phase] += amps
 		}
 	}
+	if directional && t.hasNeighbours(section) {
+		seen.exports = t.exportsBelow(section)
+	}
 	lasting := seen
 	if t.hasNeighbours(section) {
 		peaks := t.residualPeaks(section)
@@ -73,26 +76,28 @@ func (t *topology) addStanding(section int, ahead, behind *study.Duty) {
 		return [2]*sum{merge([]*sum{either.atLeast(0), backfeed}), ground.atLeast(seen.any[study.Ground])}
 	}
 	onward := func(seen *sympathy) [2]*sum {
-		return [2]*sum{merge([]*sum{phase.atLeast(seen.onward[study.Phase]), t.newSum(seen.fedA)}), ground.atLeast(seen.onward[study.Ground])}
+		sums := []*sum{phase.atLeast(seen.onward[study.Phase]), t.newSum(seen.fedA), t.led(section, seen.ledA)}
+		return [2]*sum{merge(sums), ground.atLeast(seen.onward[study.Ground])}
 	}
 	t.afterwards(func() {
 		if directional {
-			t.setStanding(section, ahead, onward(&seen), onward(&lasting))
+			t.setStanding(section, ahead, onward(&seen), onward(&lasting), t.led(section, seen.ledA).most()/ledShare)
 		} else {
-			t.setStanding(section, ahead, anyWay(&seen), anyWay(&lasting))
+			t.setStanding(section, ahead, anyWay(&seen), anyWay(&lasting), 0)
 		}
 		if behind != nil {
 			lasting.any[study.Ground] = max(lasting.any[study.Ground], backwardsA[study.Ground])
 			always := anyWay(&lasting)
 			always[study.Phase] = merge([]*sum{always[study.Phase], t.newSum(backwardsA[study.Phase])})
-			t.setStanding(section, behind, anyWay(&seen), always)
+			t.setStanding(section, behind, anyWay(&seen), always, 0)
 		}
 	})
 }
 
 // setStanding keeps pickups above all that a relay can see. Where something can feed a neighbour's fault, and
 // that gives much more than anything lasting does, the relay may instead outwait the longest that the fault can take.
-func (t *topology) setStanding(section int, duty *study.Duty, all, lasting [2]*sum) {
+// ledA is the whole of the phase current that led gives a share of.
+func (t *topology) setStanding(section int, duty *study.Duty, all, lasting [2]*sum, ledA float64) {
 	const muchMore = 1.15
 	seconds := t.g.Limits.PrimaryS + study.MarginS
 	if study.Remembers(t.relay(section)) {
@@ -104,6 +109,9 @@ func (t *topology) setStanding(section int, duty *study.Duty, all, lasting [2]*s
 	for _, kind := range study.Kinds() {
 		standing := merge([]*sum{all[kind].atLeast(0), lasting[kind].atLeast(0)})
 		if amps := standing.most(); amps > muchMore*lasting[kind].most() {
+			if kind == study.Phase {
+				amps = max(amps, ledA)
+			}
 			standing, duty.Rides = lasting[kind], append(duty.Rides, study.Ride{
 				Kind: kind, Cause: "a neighbour's fault", UpToA: lifted * amps, Seconds: seconds, Sympathetic: true,
 			})

@@ -22,6 +22,9 @@ type sympathy struct {
 	// fedA is the most onward phase current that is more than load, with the sites' output. A healthy
 	// phase carries such a current when a machine or a grounding bank feeds a fault behind the relay.
 	fedA float64
+	// ledA is the most onward phase current with exports that lead. Sites that may draw add to it.
+	ledA    float64
+	exports [3]exports
 
 	// Above loadA a current is more than load. Inverters add exportA and machines outputA against its voltage, and others otherA
 	// at any angle, of which slackA could turn a reverse current forward.
@@ -84,6 +87,9 @@ func (t *topology) addSympathy(seen *sympathy, section int, p place, lasting boo
 			sees, idleA, peakA := peak.Phasors(relay), t.onward(section, idle), t.onward(section, peak)
 			for phase := range idleA {
 				note(study.Phase, span{idleA[phase], peakA[phase]}, sees.Prefault[phase])
+				turn, least := cmplx.Conj(direction(sees.Prefault[phase])), scaled(idleA[phase], wider)
+				loads := span{turn * least, turn * (least + scaled(peakA[phase]-idleA[phase], factor))}
+				seen.ledA = max(seen.ledA, seen.exports[phase].mostForward(loads, seen.slackA[study.Phase]))
 			}
 			t.addAbsorbed(seen, section, idle, wider)
 			t.addAbsorbed(seen, section, peak, wider)
