@@ -212,20 +212,42 @@ func (d *orderDay) habits() (deeds []func()) {
 	add(9, func() { d.give(id()) })
 	some(4, func() { d.cancel(id()) })
 	some(2, d.repeat)
-	for failure, weight := range [failures]int{firstLeaderless: 2, secondLeaderless: 1, eastCutOff: 1, westCutOff: 1, centresParted: 2, wrongClock: 1} {
-		some(weight, func() { d.toggle(failure) })
+	some(2, func() { d.replace(id()) })
+	some(2, func() { d.waver(id()) })
+	some(2, func() { time.Sleep(shortOrder / 2) })
+	words := slices.Clone(deeds)
+	for failure, weight := range [failures]int{firstLeaderless: 3, secondLeaderless: 1, eastCutOff: 1, westCutOff: 1, centresParted: 2, wrongClock: 1} {
+		some(weight, func() {
+			if d.toggle(failure); d.random.IntN(2) == 0 { // it lasts for a few words only
+				for range 1 + d.random.IntN(3) {
+					pick(d.random, words...)()
+				}
+				d.toggle(failure)
+			}
+		})
 	}
 	some(1, d.mendAll)
 	some(1, d.restartAPI)
-	some(1, d.hold)
+	some(2, d.hold)
 	some(2, func() { d.meddle(id()) })
-	some(1, func() { time.Sleep(shortOrder) })
 	if d.rollout {
 		some(3, d.waive)
 	} else {
 		some(3, d.tie)
 	}
 	return deeds
+}
+
+// replace follows the manual's steps.
+func (d *orderDay) replace(id int) {
+	d.give(1 - id)
+	d.cancel(id)
+}
+
+func (d *orderDay) waver(id int) {
+	d.give(id)
+	d.cancel(id)
+	d.give(id)
 }
 
 func (d *orderDay) repeat() {
@@ -268,7 +290,7 @@ func (d *orderDay) play() {
 	}
 	deeds, stop := d.habits(), d.watch()
 	defer stop()
-	for range 20 {
+	for range 14 {
 		pick(d.random, deeds...)()
 		time.Sleep(pick(d.random, time.Millisecond, 700*time.Millisecond, 3*time.Second))
 	}
