@@ -399,6 +399,7 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 | [The simulated operator did not repeat a release that had become void](bug-operator-forgets-a-void-release.md) | `TestReleasedRelaysComeBackFromAnotherModesGroups` |
 | [The simulated operator gave up on a relay that its zone could not show](bug-operator-gives-up-on-an-unheard-relay.md) | `TestRegressions` |
 | [An order finishes past a silent relay that a person has moved](bug-order-finishes-past-a-silent-relay.md) | `TestAnOrderDoesNotFinishPastASilentRelayThatAPersonHasMoved` |
+| [An overdue order could not be cancelled](bug-order-from-the-same-second-cannot-be-cancelled.md) | `TestTwoOrdersWithOneIDFromOneSecondCanBothBeCancelled` |
 | [An order that a proxy held followed a later one](bug-order-held-by-a-proxy.md) | `TestAnOrderThatAProxyHeldFollowsNoConfirmedOne` |
 | [An order that the network held through a lockout counted as new](bug-order-held-by-the-network.md) | `TestAnOrderIsNotAgedByTheWaitForTheLastAnswer`, `TestAnOrderThatTheNetworkHoldsThroughALockoutIsDropped`, `TestAnOrderWithNoDateThatTheNetworkHoldsThroughALockoutIsDropped` |
 | [An order never ended after a time with no leader](bug-order-never-ends-after-a-gap.md) | `TestAnOrderEndsWithNoAPIThoughItsZoneHasBeenWithoutALeader`, `TestAnOutageThatNoWarningGotThroughLetsNoOrderEnd` |

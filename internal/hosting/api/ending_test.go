@@ -10,6 +10,7 @@ import (
 	"github.com/epochrelay/epochrelay/internal/hosting/control"
 	"github.com/epochrelay/epochrelay/internal/hosting/users"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
 
 const (
@@ -99,5 +100,24 @@ func TestCancellingAReusedIDJustTooLateLeavesTheOrderThatGuardsACrew(t *testing.
 		time.Sleep(6 * time.Second)
 		require.Equal(t, control.WhichOrder, c.call("DELETE", dailyOrder, "").code)
 		require.True(t, c.tripsFast())
+	})
+}
+
+func TestTwoOrdersWithOneIDFromOneSecondCanBothBeCancelled(t *testing.T) {
+	withTwoAPIs(t, func(t *testing.T, c *twoAPIs) {
+		c.must("PUT", c.zone+"/hold"+longWait, "")
+		c.sever(c.network, node.Operator(0), node.Agents(c.plan.Zones[1])...)
+		heal := c.sever(c.network, node.Operator(1), c.agents()...)
+		at := time.Now().Add(5 * time.Second).Truncate(time.Second)
+		time.Sleep(time.Until(at))
+		require.Empty(t, c.keyed(0, "short", "PUT", dailyOrder, c.firstFor(10*time.Second)))
+		require.Empty(t, c.keyed(1, "long", "PUT", dailyOrder, secondOnly))
+		heal()
+		time.Sleep(15 * time.Second)
+		both := dailyOrder + "&given_at=" + at.Format(time.RFC3339)
+		require.Contains(t, decoded[control.Ordering](c.cluster, "DELETE", both, "").Message, "STILL STANDS")
+		require.True(t, c.tripsFast())
+		c.must("DELETE", both, "")
+		require.Empty(t, c.standingOrders())
 	})
 }

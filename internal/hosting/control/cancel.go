@@ -143,6 +143,8 @@ func (d *Client) meantBy(r CancelRequest, editions []operator.Known, read uint64
 	switch meant := those(own, func(k operator.Known) bool { return !among(replaced, k.Note) }); {
 	case len(meant) > 0:
 		return meant, nil
+	case len(own) > 0 && !r.GivenAt.IsZero(): // both are from one second, so nothing else can name it
+		return own, nil
 	case len(own) > 0:
 		return nil, Refuse(WhichOrder, "the last order %s has ended already, and nothing more is cancelled. %s", r.ID, strings.Join(d.stillStanding(own), ". "))
 	case len(open) > 0:
