@@ -284,7 +284,7 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 | [A relay whose logic had failed kept its pass](bug-failed-logic-keeps-its-pass.md) | `TestAFallbackThatIsMissedWhileTheNodeIsDownRevokesThePass`, `TestAMemoryThatIsLostOrEmptyTrustsNothing`, `TestAMissedFallbackOutlastsARestartUntilTheLogHasIt`, `TestANodeThatStartsBesideADeadLogicRevokesItsPass`, `TestARefusedWriteExcusesNoMissedFallback`, `TestFallbacksWhileTheNodeIsDownCountAgainstTheBudget`, `TestNodesThatShareADataFolderKeepTheirOwnFacts`, `TestTheDailyBudgetOutlastsARestart`, `TestTheFirstEarlyFallbackEndsThePass` |
 | [One failed MMS reading ended the comparison of groups](bug-failed-reading-ends-a-check.md) | `TestGroupsAreComparedAfterABlockWasMissing` |
 | [A failed `reinstate` undid a later choice](bug-failed-reinstate-stays-armed.md) | `TestAReinstateThatHasFailedUndoesNoLaterChoice`, `TestAReinstateThatNeverSetItsRelayUndoesNoLaterChoice` |
-| [A fast trip that came and went unheard stopped no request](bug-fast-trip-comes-and-goes-unheard.md) | `TestAFastTripThatCameAndWentUnheardStopsARequest`, `TestAFastTripThatItsLogHasForgottenStopsARequest`, `TestAFireOrderThatIsOverStopsAnEarlierRequest`, `TestAHoldThatARestartedNodeHasMissedStopsItsWithdrawal`, `TestASecondFastTripThatWentUnheardStopsARequest`, `TestASecondFireOrderStopsARequestThoughTheFirstWasNotHeardToEnd`, `TestWhatARestartedNodeHasMissedStopsOnlyAnEarlierRequest`, `TestWhatEndedBeforeABlackoutStopsNoRequestAfterIt` |
+| [A fast trip that came and went unheard stopped no request](bug-fast-trip-comes-and-goes-unheard.md) | `TestAFastTripThatCameAndWentUnheardStopsARequest`, `TestAFireOrderThatIsOverStopsAnEarlierRequest`, `TestAHoldStopsARequestThoughItsNodeIsNewAndItsAgentsRestart`, `TestAHoldThatARestartedNodeHasMissedStopsItsWithdrawal`, `TestASecondFastTripThatWentUnheardStopsARequest`, `TestASecondFireOrderStopsARequestThoughTheFirstWasNotHeardToEnd`, `TestAnOrderForTheFireModeThatStandsIsNoNewOne`, `TestForgettingOneOfTwoFastTripsStopsNoLaterRequest`, `TestWhatARestartedNodeHasMissedStopsOnlyAnEarlierRequest`, `TestWhatEndedBeforeABlackoutStopsNoRequestAfterIt`, `TestWhatItsZoneHasForgottenStopsARequest` |
 | [A lost log dropped a fast trip during an island](bug-fast-trip-lost-in-an-island.md) | `TestAFastTripOutlastsALogThatIsLostInAnIsland` |
 | [What fast trip got wrong on feeders unlike the generated ones](bug-fast-trip-on-other-feeders.md) | `TestAFeederThatTripsAtOnceInNormalGetsAFastTripForFainterFaults`, `TestAFuseThatHasClearedSparesTheOneBeforeIt`, `TestARemedyNamesAllThatKeepsARelayFromChangingGroup`, `TestAStoredFastTripThatLeavesItsSlowestRelayAsItWasIsNone`, `TestAnOrderForFastTripReachesTheZonesThatOnlyStopReclosing` |
 | [A simulated fence came and went](bug-fence-comes-and-goes.md) | `TestALostWriteCostsTheWaitOnlyWithNoFence`, `TestRegressions`, `TestRelay` |
@@ -363,6 +363,7 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 | [A log that was lost in a tie replaced the order for fast-trip-head](bug-lost-log-in-a-tie-changes-the-order.md) | `TestFastTripHeadOutlastsALogThatIsLostInATie` |
 | [A SCADA master kept a false "achieved"](bug-master-keeps-a-false-achieved.md) |  |
 | [A node's memory was lost, shared or kept too long](bug-memory-misplaced.md) | `TestADataFolderThatCannotBeListedIsNotTakenForEmpty`, `TestADiskThatHangsHoldsUpNoRevocation`, `TestADoubtOutlastsTheLossOfTheWholeDataFolder`, `TestAMemoryFollowsAMoveAfterANewKeyThoughNoFactHasChanged`, `TestAMemoryFollowsItsDeploymentThroughANewKeyAndAMoveAtOnce`, `TestAMemoryThatCannotBeRenamedIsNotLost`, `TestANodeThatRestartsWaitsForTheMoveThatItRemembers`, `TestCommissioningAsRootLeavesTheMemoryToItsNode`, `TestCommissioningChangesThePassAndNothingElseOrSaysThatItCannot`, `TestNodesThatShareADataFolderChangePlanOneByOne`, `TestOnlyCommissioningEndsADoubtThatNoLeaderHeard` |
+| [A clock that was mended in a cut kept an order past its cancelling](bug-mended-clock-keeps-an-order.md) | `TestAClockThatIsMendedInACutLetsNoOrderOutlastACancelling` |
 | [A metered node behind NAT was found over 10 s late](bug-metered-node-is-found-late.md) |  |
 | [A large file did not vouch for a metered relay](bug-metered-record-in-doubt.md) | `TestALargeFileVouchesForARelayThatIsHeardOnceAMinute` |
 | [Events were dated before they happened](bug-missed-events-are-backdated.md) | `TestWhatWasMissedInAnOutageIsNotDatedToItsFirstSwitch` |
@@ -394,6 +395,7 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 | [A name from before people had tokens passed for a checked one](bug-old-name-passes-for-checked.md) | `TestNoNameFromBeforePeopleHadTokensPassesForACheckedOne` |
 | [A backup gave an old plan's transfer leave to close](bug-old-plan-gives-a-transfer.md) | `TestALeaveThatTheNetworkHoldsUpIsNotGiven`, `TestASecondTryIsNotAbandonedOnceTheFirstHasLoadedARelay`, `TestASwitchThatIsRefusedDuringAChangeOfPlanCountsAsOpen`, `TestASwitchThatIsRefusedForAnotherPlanCountsAsOpen`, `TestATransferBesideDeadGatewaysWaitsForThemOnce`, `TestATransferOnAnOldPlanGivesNoLeaveToClose`, `TestAWithdrawnTransferRemembersThatFromItsRestart`, `TestAnOlderAbandonmentLiftsNoNewerFence`, `TestSwitchgearThatHasForgottenItsFenceGetsNoPermit` |
 | [An old repeat followed a later order](bug-old-repeat-follows-a-later-order.md) | `TestAnOldRepeatReplacesNoStatusFromBeforeARestart` |
+| [A repeat undid an order from just after its first try](bug-old-repeat-keeps-its-grace.md) | `TestAnOldRepeatFollowsNoOrderFromJustAfterItsFirstTry` |
 | [One data folder could stop a zone, or lose its orders in silence](bug-one-folder-stops-a-zone.md) | `TestABackupThatMovesTheTimeOfChangeBreaksNoSealForLong`, `TestAHoldOutlastsTheRemovalOfEveryRunningAgentsState`, `TestASocketOnAnyIPv6AddressTakesIPv4WhateverTheSystemsDefault`, `TestAStrangersDiskThatCannotBeSetAsideIsKeptUntilItCan`, `TestNoDamageToOneDataFolderKeepsAZoneDown`, `TestReloadsOutlastAShortageOfDescriptors`, `TestTendingEndsNoDoubt` |
 | [An operator ended another person's order](bug-operator-ends-anothers-order.md) | `TestAnOperatorCannotCancelAnothersOrderThatHasRunOut`, `TestAnOperatorEndsNothingThatHasNoName` |
 | [The simulated operator did not repeat a release that had become void](bug-operator-forgets-a-void-release.md) | `TestReleasedRelaysComeBackFromAnotherModesGroups` |
@@ -458,6 +460,8 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 | [After a lost log, a repeat took feeders off a closed tie's groups](bug-repeat-opens-a-closed-tie-after-a-lost-log.md) | `TestAPresumedPositionIsNoReadingForANewLog`, `TestARepeatedRequestTellsANewLogNothingOfAClosedSwitch` |
 | [A repeated request took feeders off a closed tie's groups](bug-repeat-opens-a-closed-tie.md) | `TestARepeatedRequestLeavesTheRelaysOnAClosedSwitchsGroups` |
 | [A repeat revived a hand-operated request that a hold had stopped](bug-repeat-revives-a-request-by-hand.md) | `TestARepeatFromBeforeAHoldSpoilsNoLaterOrderByHand`, `TestARepeatRevivesNoHandOperatedRequestThatAHoldHasStopped`, `TestARequestByHandThatNeverArrivedIsNotRepeatedAfterAHold`, `TestAnUndatedRepeatOfAWithdrawalThatNeverArrivedClosesNoHeldSection` |
+| [A repeat worked a switch again](bug-repeat-works-a-switch-again.md) |  |
+| [The repeated removal of a pass was confirmed falsely](bug-repeated-removal-of-a-pass.md) | `TestARepeatedRemovalOfAPassThatIsBackIsNotConfirmed` |
 | [A repeated request acted twice](bug-repeated-request-acts-twice.md) |  |
 | [A switch that had closed without a permit read as permitted](bug-reported-switch-reads-permitted.md) | `TestASwitchThatIsOnlyReportedIsNotPermittedUntilItsRelaysHaveMoved` |
 | [A waiting request outlasted a hold that its node never heard of](bug-request-outlasts-a-hold.md) | `TestAHoldThatCameAndWentUnheardStopsAWaitingRequest` |
@@ -497,6 +501,7 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 | [An earlier solution hid the imbalance that a script ends with](bug-solutions-hide-imbalance.md) | `TestAFaultStudyHasTheLoadsThatTheScriptEndsWith`, `TestALoadCountsWithTheShapesAndPropertiesOfEachSolution`, `TestALoadThatWasASourceInAnEarlierSolutionIsNamed`, `TestLoadsThatDifferBetweenSolutionsHaveProfilesOfTheirOwn`, `TestNoGroundElementPicksUpAsLoadsPartCompany`, `TestTheSpreadIsTheWidestOfAnyOneSolution` |
 | [A restarted API took a sound log for one that was put back](bug-sound-log-called-put-back.md) | `TestAPassThatTheAPIsLastLifeOrderedShowsNoOldLog`, `TestAViewSaysWhileAnothersOrderIsBeingSaved` |
 | [A sound record was called edited, after a restore or in a rotation](bug-sound-record-called-edited.md) | `TestARestartInARotationSpoilsNoRecord`, `TestKeysThatARestoreHasLostSpoilNoRecord` |
+| [A waiver that had ended took a feeder out of fast trip](bug-spent-waiver-returns.md) | `TestAnOldRepeatForNormalFollowsNoCancellingThatIsForgotten`, `TestUnderLostLogOnlyAPersonWaivesAFastTrip` |
 | [A declined transfer said that a released feeder was held](bug-stale-reason-for-a-transfer.md) | `TestADeclinedTransferDoesNotSayThatAReleasedFeederIsHeld` |
 | [Standing orders and crossings, tested apart from their design](bug-standing-orders-and-crossings.md) | `TestAFeederLeavesNoFastTripForOneThatDoesNotSpareItsBypassedRelay`, `TestAFeederReachesTheOtherFastTripOnceARelayStopsIgnoringWrites`, `TestAHoldPutsOffTheEndOfAnyModeThatStopsReclosing`, `TestANewLeaderBeginsNoCrossingBesideARelayThatItHasNotHeard`, `TestAnAPIThatIsCutOffDoesNotAnswerFromWhatItRemembers`, `TestAnOrderForNormalThatStartsMeanwhileKeepsNoEndFromBeingCalledBack`, `TestAnOrderThatWaitsAtOneAPIDoesNotComeBackAfterItsRepeatIsCancelled`, `TestClocksStayInDoubtThroughElectionsAndRestarts`, `TestNoCrossingBeginsBeforeEachRelayHasBeenRead`, `TestOrdersAndCancellingsThatCrossEndAsTheLastConfirmedOneSays` |
 | [The test bed's operator kept a bad network after it had healed](bug-starter-kept-a-bad-network.md) |  |

@@ -24,7 +24,7 @@ Up to 6 kB for each zone in an API, and 2 MB of keys. No sync or round trip. Aft
 
 A repeat with no date, at an API that has not seen its key, is a new order once its zone has forgotten it. Nothing in it tells the two apart.
 
-A restarted site's node knows of no later request either: `TestAnOldRepeatReplacesNoStatusFromBeforeARestart`. To refuse every older repeat there would refuse each order that had waited for the node.
+A restarted site's node knows of no later request either. To refuse every older repeat there would refuse each order that had waited for the node. So the API tells it if it has seen the zone save one since: `TestAnOldRepeatReplacesNoStatusFromBeforeARestart`.
 
 ## Tests
 

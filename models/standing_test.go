@@ -7,7 +7,15 @@ func standingChecks() []check {
 	owed := configuration{"owed", "owed", ""}
 	repeats := configuration{"repeats", "repeats", ""}
 	callback := configuration{"callback", "callback", ""}
+	unsaved := configuration{"unsaved", "unsaved", ""}
 	return []check{
+		{unsaved, "", holds},
+		{unsaved, "WITHOUT=UNKNOWN_CANCELLING_IS_LOGGED", "Revived"},
+		{unsaved, "WITHOUT=CANCELLING_SPARES_THE_LATER", "Unfollowed"},
+		{unsaved, "WITHOUT=ZONES_GIVE_THE_DATE", "Unfollowed"},
+		{unsaved, "WITHOUT=FIRST_VIEW_MENDS_DATES", "Unfollowed"},
+		{unsaved, "WITHOUT=GUESS_FOLLOWS_NO_STEP", "Unfollowed"},
+
 		{callback, "", holds},
 		{callback, "WITHOUT=EVERY_END_IS_LOOKED_AT", undone},
 		{callback, "WITHOUT=ISLAND_KEEPS_ITS_ENDS", undone},

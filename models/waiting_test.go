@@ -2,7 +2,22 @@ package models_test
 
 func waitingChecks() []check {
 	geared, attended := configuration{"waiting-switchgear", "waiting", ""}, configuration{"waiting-by-hand", "waiting", "ATTENDED=1"}
+	ages, used := configuration{"ages", "ages", ""}, configuration{"used", "used", ""}
 	return []check{
+		{ages, "", holds},
+		{ages, "WITHOUT=LOG_KEEPS_THE_LAST_STOP", "Held"},
+		{ages, "WITHOUT=FIRST_GRANT_GOES_BY_AGE", "Held"},
+		{ages, "WITHOUT=ONLY_TRUE_AGES_COUNT", "Unfollowed"},
+		{ages, "WITHOUT=NODE_REMEMBERS_STOPS", "Held"},
+		{ages, "WITHOUT=AGE_SPARES_A_LATER_ORDER", "Unfollowed"},
+		{ages, "REACH=GOES_ON_AFTER_A_BLACKOUT", reached},
+
+		{used, "", holds},
+		{used, "WITHOUT=USED_KEY_IS_NO_ORDER", "Unordered"},
+		{used, "WITHOUT=CONTROLLER_OUTDATES", "Unordered"},
+		{used, "WITHOUT=LOG_SHOWS_A_LATER_REQUEST", "Unordered"},
+		{used, "WITHOUT=OLD_REPEAT_CROSSES_NOTHING", "Unordered"},
+
 		{geared, "", holds},
 		{attended, "", holds},
 

@@ -10,6 +10,7 @@ func waiverChecks() []check {
 		{waivers, "WITHOUT=NEW_PLAN_ENDS_A_WAIVER", "Unfollowed"},
 		{waivers, "WITHOUT=ABANDONING_ENDS_A_WAIVER", "Unfollowed"},
 		{waivers, "WITHOUT=WAIVER_SPARES_KEPT_MODES", undone},
+		{waivers, "WITHOUT=LOST_LOG_SUSPENDS_A_WAIVER", undone},
 		{waivers, "WITHOUT=KEPT_MODE_IS_PROVEN", unproven},
 		{waivers, "WITHOUT=LOADING_READS_THE_GROUPS", unproven},
 

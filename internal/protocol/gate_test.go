@@ -86,3 +86,29 @@ func TestUnderLostLogOnlyAPersonCancels(t *testing.T) {
 	w.enter(t, cancelling)
 	require.NotEqual(t, fastGroups, w.groups())
 }
+
+func TestUnderLostLogOnlyAPersonWaivesAFastTrip(t *testing.T) {
+	waiver := allSeason
+	waiver.Edition, waiver.ID, waiver.Mode, waiver.Turn = 3, "waiver", plan.Normal, 1
+	for _, word := range []wire.Ask{{Standing: &waiver}, {Release: []wire.Hold{zoneHold}, ID: "lost-log"}} {
+		w := fireDay()
+		w.enter(t, allSeason)
+		for _, cut := range []bool{true, false} { // so that the relays stay in fast trip, as if the waiver had ended since
+			for r := range fastGroups {
+				w.members[node.Relay(0, r)].cut = cut
+			}
+			if cut {
+				w.enter(t, waiver)
+				w.wipe(w.agents()[:2]...)
+				w.run(3 * time.Second)
+			}
+		}
+		_, err := w.beginAt(epoch0)
+		require.NoError(t, err)
+		w.run(8 * time.Second)
+		require.Equal(t, fastGroups, w.groups())
+		w.give(t, word)
+		w.run(3 * time.Second)
+		require.NotEqual(t, fastGroups, w.groups())
+	}
+}

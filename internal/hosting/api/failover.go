@@ -104,9 +104,14 @@ func (c *Client) doWhereHeard(ctx context.Context, r *request, failure *control.
 		if e == first || !hearsMore(e) {
 			continue
 		}
-		if answer, err := c.doWatched(ctx, e, r); err == nil {
+		answer, err := c.doWatched(ctx, e, r)
+		if err == nil {
 			c.inUse.Store(e)
 			return answer, nil
+		}
+		if refusal, ok := errors.AsType[*control.Refusal](err); ok && refusal.Code == control.Superseded {
+			failure.Message += ". But look before you repeat it, since another API says: " + refusal.Message
+			break
 		}
 	}
 	return nil, failure

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/epochrelay/epochrelay/internal/hosting/control"
+	"github.com/epochrelay/epochrelay/internal/hosting/host"
 	"github.com/epochrelay/epochrelay/internal/protocol/ledger"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
@@ -54,8 +55,8 @@ func TestARepeatThatTheZoneHasForgottenBringsNoHoldBack(t *testing.T) {
 	})
 }
 
-// A repeat that its zone never had, or has forgotten, gets `superseded` if an order about the same thing has come over 2 s
-// after its first try. That is dated by `Epochrelay-Given`, or by its arrival at the same API. If the API cannot tell which
+// A repeat that its zone never had, or has forgotten, gets `superseded` if it is over 2 s old, and an order about the same thing
+// has come since its first try. That is dated by `Epochrelay-Given`, or by its arrival at the same API. If the API cannot tell which
 // came first, it lets only a hold or a mode for fire pass.
 //
 //reference:requests The sequence of orders
@@ -153,5 +154,69 @@ func TestARepeatFromBeforeALostLogLiftsNoHold(t *testing.T) {
 		c.beginRestored()
 		c.urls[0] = c.url
 		require.Equal(t, control.Superseded, release(0))
+	})
+}
+
+func TestAnOldRepeatReplacesNoStatusFromBeforeARestart(t *testing.T) {
+	withTwoAPIs(t, func(t *testing.T, c *twoAPIs) {
+		old := c.givenNow("PUT", c.site+"/status", output(0.2))
+		time.Sleep(3 * time.Second)
+		c.must("PUT", c.site+"/status", output(0.9))
+		c.reboot(node.Site(0))
+		time.Sleep(time.Second)
+		require.NotEmpty(t, old(1), "the old status is taken")
+		c.reboot(node.Operator(1))
+		time.Sleep(time.Second)
+		require.NotEmpty(t, old(1), "an API that has started since cannot tell which came first")
+	})
+}
+
+func TestAStatusThatHasWaitedForItsNodeIsTaken(t *testing.T) {
+	withTwoAPIs(t, func(t *testing.T, c *twoAPIs) {
+		c.must("PUT", c.site+"/status", output(0.9))
+		start := c.without(node.Site(0))
+		time.Sleep(time.Second)
+		waiting := c.givenNow("PUT", c.site+"/status", output(0.2))
+		require.Equal(t, control.Unreachable, waiting(0))
+		time.Sleep(20 * time.Second)
+		start()
+		time.Sleep(time.Second)
+		require.Empty(t, waiting(1))
+	})
+}
+
+func TestAnOldRepeatFollowsNoOrderFromJustAfterItsFirstTry(t *testing.T) {
+	withTwoAPIs(t, func(t *testing.T, c *twoAPIs) {
+		for path, bodies := range c.opposites() {
+			old := c.givenNow("PUT", path, bodies[0])
+			time.Sleep(time.Second)
+			c.must("PUT", path, bodies[1])
+			time.Sleep(3 * time.Second)
+			require.Equal(t, []control.Code{control.Superseded, control.Superseded}, []control.Code{old(0), old(1)}, path)
+		}
+		c.requireTheLaterOnes()
+	})
+}
+
+func TestAnOldRepeatForNormalFollowsNoCancellingThatIsForgotten(t *testing.T) {
+	withTwoAPIs(t, func(t *testing.T, c *twoAPIs) {
+		relax, protect := c.givenNow("PUT", redFlag, normal), c.givenNow("PUT", "/v1/orders/other"+longWait, fastTrip)
+		time.Sleep(3 * time.Second)
+		c.call("DELETE", redFlag, "")
+		for i := range 17 {
+			c.call("DELETE", fmt.Sprint("/v1/orders/job-", i), "")
+		}
+		require.Equal(t, []control.Code{control.Superseded, ""}, []control.Code{relax(1), protect(1)})
+	})
+}
+
+func TestARepeatedRemovalOfAPassThatIsBackIsNotConfirmed(t *testing.T) {
+	inBubble(t, func(t *testing.T, w host.World) {
+		c := running(t, w)
+		path, body := fmt.Sprint("/v1/relays/", c.loneRelay().Name, "/pass"), fmt.Sprintf(`{"digest": %q}`, c.loneRelay().Pass)
+		remove := c.repeatable("DELETE", path)
+		require.Equal(t, []control.Code{"", ""}, []control.Code{remove(), remove()})
+		c.must("PUT", path, body)
+		require.Equal(t, control.Superseded, remove())
 	})
 }

@@ -2,15 +2,18 @@ package api_test
 
 import (
 	"fmt"
+	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/epochrelay/epochrelay/internal/files/bugtest"
+	"github.com/epochrelay/epochrelay/internal/hosting/devices/gateway"
+	"github.com/epochrelay/epochrelay/internal/hosting/host"
 	"github.com/epochrelay/epochrelay/internal/physics/grid"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
-	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
 
 func TestACancellingThatTheLogsForgetEndsAnOrderAtACutOffAPI(t *testing.T) {
@@ -25,18 +28,6 @@ func TestACancellingThatTheLogsForgetEndsAnOrderAtACutOffAPI(t *testing.T) {
 		heal()
 		time.Sleep(5 * time.Second)
 		require.Empty(t, c.standingOrders(), "the order outlasts its cancelling")
-	})
-}
-
-func TestAnOldRepeatReplacesNoStatusFromBeforeARestart(t *testing.T) {
-	bugtest.Open(t, "the old status is taken")
-	withTwoAPIs(t, func(t *testing.T, c *twoAPIs) {
-		old := c.givenNow("PUT", c.site+"/status", output(0.2))
-		time.Sleep(3 * time.Second)
-		c.must("PUT", c.site+"/status", output(0.9))
-		c.reboot(node.Site(0))
-		time.Sleep(time.Second)
-		require.NotEmpty(t, old(1), "the old status is taken")
 	})
 }
 
@@ -67,5 +58,23 @@ func TestAnOrderEndsWithNoAPIThoughItsZoneHasBeenWithoutALeader(t *testing.T) {
 		c.without(c.agents()...)()
 		time.Sleep(25 * time.Second)
 		require.True(t, c.onLadders(), "the order is overdue")
+	})
+}
+
+func TestAHoldStopsARequestThoughItsNodeIsNewAndItsAgentsRestart(t *testing.T) {
+	bugtest.Open(t, "it closed by itself")
+	inBubble(t, func(t *testing.T, w host.World) {
+		n := newNetwork(w)
+		g := runningGeared(t, n, plan.Restoration, gateway.Modbus)
+		heal, start := g.partFromItsZone(n, g.id), g.without(g.id)
+		require.NoError(t, os.RemoveAll(filepath.Join(g.data, g.id.String())))
+		start()
+		time.Sleep(5 * time.Second)
+		g.call("PUT", g.path, "")
+		g.holdComesAndGoes()
+		g.without(g.agents()...)()
+		heal()
+		time.Sleep(15 * time.Second)
+		require.Equal(t, "home", g.gear.Position(), "it closed by itself")
 	})
 }

@@ -1,12 +1,12 @@
 package api_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/epochrelay/epochrelay/internal/files/bugtest"
 	"github.com/epochrelay/epochrelay/internal/hosting/control"
 	"github.com/epochrelay/epochrelay/internal/hosting/devices/gateway"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
@@ -163,19 +163,48 @@ func TestARepeatFromBeforeAHoldSpoilsNoLaterOrderByHand(t *testing.T) {
 	}
 }
 
-func TestAFastTripThatItsLogHasForgottenStopsARequest(t *testing.T) {
-	bugtest.Open(t, "it closed by itself")
-	inBubble(t, func(t *testing.T, w host.World) {
-		n := newNetwork(w)
-		g := runningGeared(t, n, plan.Restoration, gateway.Modbus)
-		heal := g.partFromItsZone(n, g.id)
-		require.Equal(t, control.NotPermitted, g.call("PUT", g.path, "").code)
-		g.fastTripComesAndGoes()
-		for range ledger.KeptPast {
-			g.must("PUT", g.zone+"/mode"+longWait, normal)
+// forgetsOrders has the first feeder's log drop every note that it may.
+func (c *cluster) forgetsOrders() {
+	for i := range ledger.KeptPast + 2 {
+		hold := fmt.Sprint(c.site, "/hold?id=job-", i)
+		c.must("PUT", hold, "")
+		c.must("DELETE", hold, "")
+	}
+}
+
+func TestWhatItsZoneHasForgottenStopsARequest(t *testing.T) {
+	restart := func(c *cluster) { c.without(c.agents()...)() }
+	for name, missed := range map[string]func(*cluster){"hold": (*cluster).holdComesAndGoes, "fast trip": (*cluster).fastTripComesAndGoes} {
+		for lost, forget := range map[string]func(*cluster){"its note": (*cluster).forgetsOrders, "its age": restart} {
+			t.Run(name+"/"+lost, func(t *testing.T) {
+				inBubble(t, func(t *testing.T, w host.World) {
+					n := newNetwork(w)
+					g := runningGeared(t, n, plan.Restoration, gateway.Modbus)
+					heal := g.partFromItsZone(n, g.id)
+					g.without(g.id)()
+					time.Sleep(5 * time.Second)
+					require.Equal(t, control.NotPermitted, g.call("PUT", g.path, "").code)
+					missed(g.cluster)
+					forget(g.cluster)
+					heal()
+					time.Sleep(15 * time.Second)
+					require.Equal(t, "home", g.gear.Position(), "it closed by itself")
+				})
+			})
 		}
-		heal()
-		time.Sleep(10 * time.Second)
-		require.Equal(t, "home", g.gear.Position(), "it closed by itself")
+	}
+}
+
+func TestForgettingOneOfTwoFastTripsStopsNoLaterRequest(t *testing.T) {
+	inBubble(t, func(t *testing.T, w host.World) {
+		g := runningGeared(t, w, plan.Restoration, gateway.Modbus)
+		g.must("PUT", g.zone+"/mode"+longWait, fastTrip)
+		g.fastTripComesAndGoes()
+		start := g.without(g.moverOf(g.name))
+		time.Sleep(5 * time.Second)
+		g.turn("request on")
+		g.forgetsOrders()
+		start()
+		g.awaitShown("away")
 	})
 }

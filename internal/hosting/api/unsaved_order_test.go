@@ -83,3 +83,18 @@ func TestAnOrderThatWasGivenWithNoLeaderIsKeptByTheFirstZoneToHaveOne(t *testing
 		c.await("fast trip", c.tripsFast)
 	})
 }
+
+func TestAClockThatIsMendedInACutLetsNoOrderOutlastACancelling(t *testing.T) {
+	withTwoAPIs(t, func(t *testing.T, c *twoAPIs) {
+		heal := c.network.cut(operator)
+		c.reboot(operator)
+		c.network.ahead.Store(operator, time.Hour)
+		require.Equal(t, control.NotCertified, c.keyed(0, "waits", "PUT", hastyRedFlag, fastTrip))
+		c.network.ahead.Delete(operator)
+		require.Empty(t, c.keyed(1, "give", "PUT", redFlag, fastTrip))
+		require.Empty(t, c.keyed(1, "end", "DELETE", redFlag, ""))
+		heal()
+		time.Sleep(5 * time.Second)
+		require.False(t, c.tripsFast())
+	})
+}

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/protocol/wire"
 )
@@ -72,10 +73,19 @@ func (o Origin) asFirstGiven() Origin {
 	return o
 }
 
+// crossedBy is the last instant at which another order counts as given at the same time. A repeat that
+// comes later than that crosses none, since their clients have long had their answers.
+func (o Origin) crossedBy() node.Time {
+	if o.First != nil && o.Waited() > o.Born+crossing {
+		return o.Born
+	}
+	return o.Born + crossing
+}
+
 // renew lets an order follow another API's, which was taken by an instant, or says why it may not. Its client must have waited upto another.
 func (o Origin) renew(name string, rivalBy, upto node.Time) error {
 	switch {
-	case rivalBy > o.Born+crossing:
+	case rivalBy > o.crossedBy():
 		return Refuse(Superseded, "%s may have had a later order through another API, and has turned this one down; give it anew if it is still meant", name)
 	case !o.Renew(upto):
 		return Refuse(Late, "%s may have had an order through another API since the ticket, and has turned this one down; repeat it with this answer's ticket", name)
@@ -130,7 +140,8 @@ type attempt struct {
 	wanted  node.Time
 	key     uint64
 	undated bool
-	first   *node.Time
+	// crossed is a repeat's crossedBy.
+	crossed *node.Time
 }
 
 // untilInTurn tries an order for a site, with all of its checks, until no other API's has come between.
@@ -138,7 +149,11 @@ func (d *Client) untilInTurn(ctx context.Context, site int, try func(context.Con
 	origin := d.originOf(ctx).asFirstGiven()
 	for tries := 0; ; tries++ {
 		began := d.node.Now()
-		s, err := try(context.WithValue(ctx, attemptKey{}, attempt{origin.Waited(), origin.Key, origin.Undated, origin.First}))
+		a := attempt{wanted: origin.Waited(), key: origin.Key, undated: origin.Undated}
+		if origin.First != nil {
+			a.crossed = new(origin.crossedBy())
+		}
+		s, err := try(context.WithValue(ctx, attemptKey{}, a))
 		rival, overtaken := errors.AsType[overtakenError](err)
 		if !overtaken {
 			return s, err
@@ -154,14 +169,17 @@ func (d *Client) untilInTurn(ctx context.Context, site int, try func(context.Con
 	}
 }
 
-// dateRequest gives a request its attempt's date. What follows from a refusal is not the client's order, and has no key.
-func dateRequest(ctx context.Context, tell *wire.Tell) {
+// dateRequest gives a request its attempt's date. What follows from a refusal is not the client's order, and is never too old.
+func (d *Client) dateRequest(ctx context.Context, site *plan.Site, tell *wire.Tell) {
 	a, _ := ctx.Value(attemptKey{}).(attempt)
 	tell.Wanted = a.wanted
-	if tell.Status != nil && !tell.Opened {
-		tell.Key, tell.Undated = a.key, a.undated
-		if a.first != nil {
-			tell.Stale = max(0, a.wanted-*a.first-crossing)
-		}
+	if tell.Status == nil {
+		return
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	tell.Key, tell.Undated = a.key, a.undated
+	if a.crossed != nil && !tell.Opened {
+		tell.Stale, tell.Replaced = max(0, a.wanted-*a.crossed), d.replaced(site, *tell.Status, *a.crossed)
 	}
 }

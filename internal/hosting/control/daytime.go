@@ -21,6 +21,18 @@ type daytime struct {
 
 func (d *Client) wall() time.Time { return host.OrLinux(d.node.Config.World).Wall() }
 
+// date is the time by which words are dated. Until a zone has given its own, it follows no step of this API's clock,
+// so that one correction then mends them all. It needs the lock.
+func (d *Client) date() time.Time {
+	if d.dated {
+		return d.wall().Add(d.correction()).Round(0)
+	}
+	if d.guessed.wall.IsZero() {
+		d.guessed = daytime{wall: d.wall().Round(0), at: d.node.Now()}
+	}
+	return d.guessed.wall.Add(d.node.Now() - d.guessed.at)
+}
+
 // hearDaytime takes in that of a view. The first also dates what was given before it. It needs the lock.
 func (d *Client) hearDaytime(z *zone, delay time.Duration, view *wire.View) {
 	if view.Origin == 0 {
@@ -30,10 +42,12 @@ func (d *Client) hearDaytime(z *zone, delay time.Duration, view *wire.View) {
 	if d.dated {
 		return
 	}
+	guess := d.date()
 	d.dated = true
+	lack := d.date().Sub(guess).Round(time.Millisecond)
 	for edition, k := range d.register.known {
 		if k.Unsaved {
-			k.Said += d.correction().Milliseconds()
+			k.Said += lack.Milliseconds()
 			d.register.known[edition], d.register.outdated = k, true
 		}
 	}

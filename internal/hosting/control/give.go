@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/ledger"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/protocol/operator"
@@ -91,8 +92,8 @@ func (d *Client) admitOrder(ctx context.Context, order wire.Note, key uint64, li
 	if len(given) > 0 || d.cancellings.have(key) {
 		return order, Refuse(Superseded, "the order %s was given, and has been cancelled since; give it anew if it is still meant", order.ID)
 	}
-	if first := d.originOf(ctx).First; first != nil && d.cancelledSince(order, *first+crossing) {
-		return order, Refuse(Superseded, "the order %s has been cancelled since this request was first given; give it anew if it is still meant", order.ID)
+	if origin := d.originOf(ctx).asFirstGiven(); origin.First != nil && d.cancelledSince(order, origin.crossedBy()) {
+		return order, Refuse(Superseded, "the order %s may have been cancelled since this request was first given; give it anew if it is still meant", order.ID)
 	}
 	order, err := d.editionOf(order, list)
 	if err == nil {
@@ -102,9 +103,14 @@ func (d *Client) admitOrder(ctx context.Context, order wire.Note, key uint64, li
 	return order, err
 }
 
-// cancelledSince reports whether a cancelling overrules an order that was given at an instant. It needs the lock.
+// cancelledSince reports whether a cancelling overrules an order that was given at an instant.
+// One that may be forgotten counts too, unless the order is for fire. It needs the lock.
 func (d *Client) cancelledSince(order wire.Note, given node.Time) bool {
-	order.Said = d.wall().Add(d.correction() + given - d.node.Now()).UnixMilli()
+	order.Said = d.date().Add(given - d.node.Now()).UnixMilli()
+	forgets := func(z *zone) bool { return z.book.ForgetsEndsSince(order.Said / 1000) }
+	if !plan.ForFire(order.Mode) && slices.ContainsFunc(d.zones, forgets) {
+		return true
+	}
 	return slices.ContainsFunc(d.withID(order.ID), func(k operator.Known) bool { return k.Overrules(order) })
 }
 

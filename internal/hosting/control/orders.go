@@ -191,6 +191,10 @@ func (d *Client) orderOnce(ctx context.Context, z *zone, order wire.Ask, origin 
 	if repeated && slices.ContainsFunc(order.Passes, revoked) {
 		return nil, Refuse(Superseded, "%s logged the pass when it was first given, and has since revoked it; commission the relay again", z.plan.Name)
 	}
+	changed := func(p wire.Pass) bool { return p.Relay < len(view.Relays) && view.Relays[p.Relay].Pass != p.Digest }
+	if repeated && slices.ContainsFunc(order.Passes, changed) {
+		return nil, Refuse(Superseded, "%s took that order when it was first given, and a later one has changed the pass since", z.plan.Name)
+	}
 	return view, nil
 }
 

@@ -112,7 +112,7 @@ func (d *Client) books() []ledger.Book {
 
 // withWord returns an order, or its cancelling, with the word of a request of some age. It needs the lock.
 func (d *Client) withWord(order wire.Note, key uint64, age time.Duration) wire.Note {
-	order.Said = d.knownOrders().Said(order.ID, d.wall().Add(d.correction()-age).UnixMilli(), d.books()...)
+	order.Said = d.knownOrders().Said(order.ID, d.date().Add(-age).UnixMilli(), d.books()...)
 	order.Words = order.Words.With(wire.Word{Key: key, From: d.node.Config.Node, Said: order.Said, Ended: order.Cancelled()})
 	return order
 }
@@ -161,7 +161,7 @@ func (d *Client) inTurn(ctx context.Context, id string, cancelled bool) error {
 		origin = origin.asFirstGiven()
 	}
 	// A new ticket does not make a cancelling newer: it may have acted already, in zones that this API does not hear.
-	predates := !cancelled && rival > origin.Born+crossing
+	predates := !cancelled && rival > origin.crossedBy()
 	if rival > origin.Waited() || predates {
 		if err := origin.renew("a feeder of "+id, rival, rival); err != nil {
 			return err

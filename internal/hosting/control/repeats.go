@@ -73,7 +73,7 @@ func (z *zone) firstGiving(now node.Time, order *wire.Ask, origin Origin) *wire.
 		return nil
 	}
 	first := &wire.Giving{Epoch: z.taken.epochAt(*origin.First, perhaps), Crossed: math.MaxUint64}
-	if crossed := *origin.First + crossing; crossed < now {
+	if crossed := origin.asFirstGiven().crossedBy(); crossed < now {
 		first.Crossed = z.taken.epochAt(crossed, perhaps)
 	}
 	for _, older := range z.taken.repeats { // it was taken late, but given earlier

@@ -241,6 +241,8 @@ func (z *zone) followStanding(note wire.Note, mode int, r *Ordered) {
 		r.Outcome, r.Why = overruled, strings.TrimSuffix("the order has been cancelled since, by "+note.Lifter.By, ", by ")
 	case note.Started == 0 && note.From > time.Now().UnixMilli():
 		r.Outcome = scheduled
+	case note.Started == 0 && note.Waives():
+		r.Why = "the waiver may have ended in the zone's lost log; give it again, or release " + ledger.Relearned.ID
 	case note.Started == 0:
 		r.Why, r.open = "the zone's clocks do not agree that its start has come", true
 	case m.Unknown:

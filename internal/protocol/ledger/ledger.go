@@ -50,6 +50,8 @@ type Entry struct {
 	Alone bool
 	// Diverted is the count of the first deed since a switch took the zone over, until its relays are back. It is otherwise 0.
 	Diverted uint64
+	// Stops are zero unless they change.
+	Stops Stops
 	// Hazards are all that stand, in order of relay.
 	Hazards    []Hazard
 	Countdowns Countdowns
@@ -125,8 +127,8 @@ func (e *Entry) Fields(c *codec.Codec) {
 	later, resumed := len(e.Origin.Later) > 0, e.Resumed.Term != 0
 	hazards, counting := len(e.Hazards) > 0, e.Countdowns != Countdowns{}
 	reigns := len(e.Lineage) > 0
-	diverted := e.Diverted != 0
-	codec.Flags(c, &old.declined, &chosen, &origin, &preceded, &hazards, &e.Unbriefed, &counting, &later, &resumed, &reigns, &e.Witnessed, &diverted, &e.Alone)
+	diverted, stops := e.Diverted != 0, e.Stops != Stops{}
+	codec.Flags(c, &old.declined, &chosen, &origin, &preceded, &hazards, &e.Unbriefed, &counting, &later, &resumed, &reigns, &e.Witnessed, &diverted, &e.Alone, &stops)
 	wire.Modes(c, &e.Modes)
 	if v == 2 {
 		codec.List(c, &old.notes, wire.NoteHead)
@@ -181,6 +183,9 @@ func (e *Entry) Fields(c *codec.Codec) {
 	}
 	if reigns {
 		codec.List(c, (*[]Reign)(&e.Lineage), reignFields)
+	}
+	if stops {
+		e.Stops.fields(c)
 	}
 }
 
@@ -305,7 +310,7 @@ func (e *Entry) Fold(later *Entry) {
 	e.Holds, e.Floors, e.Groups, e.Modes, e.Chosen = later.Holds, later.Floors, later.Groups, later.Modes, later.Chosen
 	e.Released, e.Switches, e.Origin = later.Released, later.Switches, later.Origin
 	e.Unbriefed, e.Resumed, e.Diverted = later.Unbriefed, later.Resumed, later.Diverted
-	e.Alone = later.Alone
+	e.Alone, e.Stops = later.Alone, cmp.Or(later.Stops, e.Stops)
 	e.Absent = later.Absent
 	e.Hazards, e.Countdowns = later.Hazards, later.Countdowns
 	e.Lineage = e.Lineage.With(later.Lineage...)

@@ -126,6 +126,12 @@ func (b Book) MayHaveForgotten(order wire.Note) bool {
 	return !has && len(ended) >= keptEnded && order.At <= ended.forgot()
 }
 
+// ForgetsEndsSince reports whether the book may have dropped an end from some second or later.
+func (b Book) ForgetsEndsSince(at int64) bool {
+	ended := b.ended()
+	return len(ended) >= keptEnded && max(ended[0].Lifter.At, ended[0].Said/1000) >= at
+}
+
 // forgot is the latest At of any order that was dropped before some ended ones.
 func (b Book) forgot() (at int64) {
 	if !slices.ContainsFunc(b[0].Words, func(w wire.Word) bool { return w.From != 0 }) {
@@ -157,5 +163,8 @@ func (b Book) PutsOff(order wire.Note) bool {
 		return b.MayHaveForgotten(order)
 	}
 	note, _ := b.Edition(order.Edition)
-	return note.Orders() && note.Mode != plan.Normal && slices.ContainsFunc(b.Standing(), IsRelearned)
+	return note.Orders() && note.Mode != plan.Normal && b.LostLog()
 }
+
+// LostLog reports whether the hold Relearned stands.
+func (b Book) LostLog() bool { return slices.ContainsFunc(b.Standing(), IsRelearned) }

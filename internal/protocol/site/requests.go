@@ -23,6 +23,12 @@ type request struct {
 
 func requestOf(m *link.Message, tell *wire.Tell) request { return request{m.From, m.Boot, tell.Number} }
 
+// wording tells apart the requests that have one status.
+type wording struct {
+	status         plan.Status
+	formed, opened bool
+}
+
 // requester is what a site knows of one operator.
 type requester struct {
 	// last is its last request. overtaken is 0 unless that was refused, and is then the time of what came between.
@@ -41,8 +47,8 @@ type requests struct {
 	keys  []uint64
 	// firstAt is when that request first came, if it is a repeat that its key shows.
 	firstAt node.Time
-	// status is what it said. None was first given after givenAt.
-	status  plan.Status
+	// said is what it said, or the switchgear's controller since. None was first given after givenAt.
+	said    wording
 	givenAt node.Time
 	// predates says that it is for switchgear, and that an earlier life may have taken another operator's since it was wanted.
 	predates bool
@@ -69,29 +75,49 @@ func (q *requests) judged(r request) bool {
 }
 
 // admit judges a request, and reports whether to take it. several says that an earlier life may have taken another operator's.
-func (q *requests) admit(m *link.Message, tell *wire.Tell, several bool) bool {
+// used says that a switch has the last one as its order, so that a repeat would be a second.
+func (q *requests) admit(m *link.Message, tell *wire.Tell, several, used bool) bool {
 	r, own := requestOf(m, tell), q.of[m.From]
 	if q.judged(r) {
 		return false
 	}
 	own.last, own.overtaken = r, 0
+	said := wording{*tell.Status, tell.Formed, tell.Opened}
+	outdated := tell.Stale > 0 && q.givenAt > max(0, wantedAfter(m, tell)-tell.Stale)
 	switch rival := q.lastRival(m.From, tell, several); {
 	case tell.Key != 0 && slices.Contains(q.keys, tell.Key):
-		if tell.Key != q.keys[len(q.keys)-1] {
+		if tell.Key != q.keys[len(q.keys)-1] || used || tell.Opened {
 			return false // it has had its turn
 		}
 	case rival != 0 && wantedAfter(m, tell) < rival:
 		own.overtaken = rival
 		return false
-	case tell.Stale > 0 && q.givenAt > max(0, wantedAfter(m, tell)-tell.Stale) && *tell.Status != q.status:
+	case outdated && said != q.said:
 		own.overtaken = q.givenAt
 		return false
+	case outdated && used:
+		return false
+	case tell.Replaced && q.taken.from == 0: // an earlier life has had the later one
+		own.overtaken = m.Arrived
+		return false
 	default:
-		q.status, q.givenAt = *tell.Status, max(q.givenAt, m.Arrived-tell.Stale)
-		q.keys, q.firstAt = append(q.keys[max(0, len(q.keys)-keptKeys+1):], tell.Key), m.Arrived
+		q.said, q.givenAt = said, max(q.givenAt, m.Arrived-tell.Stale)
+		key := tell.Key
+		if tell.Opened {
+			key = 0 // the request itself has yet to have its turn
+		}
+		q.keys, q.firstAt = append(q.keys[max(0, len(q.keys)-keptKeys+1):], key), m.Arrived
 	}
 	q.taken, own.tookAt = r, m.Arrived
 	return true
+}
+
+// hearController takes in a request or a withdrawal that the switchgear has made by itself.
+func (q *requests) hearController(now node.Time, asks bool) {
+	q.said, q.givenAt = wording{}, now
+	if asks {
+		q.said.status = plan.Status{Connected: true, Output: plan.FullOutput}
+	}
 }
 
 // doubt sets predates for the request that has just been taken.

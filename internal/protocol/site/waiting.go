@@ -1,6 +1,8 @@
 package site
 
 import (
+	"strconv"
+
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/device"
 	"github.com/epochrelay/epochrelay/internal/protocol/link"
@@ -23,20 +25,26 @@ func (g *gear) unmoved() bool { return g.equipment != nil && g.settled() && g.Po
 func (s *Site) hearOrders(now node.Time, p *promise, next *wire.SwitchGrant) {
 	g, first := s.gear, p.permits.Number == 0
 	// What a first grant has as ended may be years old, so it stops only an order that is known to be older still.
+	// If it came since an earlier life last heard, it stops any that may be.
+	holdCounts, fireCounts := next.HoldDated, next.FireDated
+	if first || next.Hold > p.permits.newestHold || next.Fired > p.permits.newestFire {
+		newHold, newFire := s.noteStops(p.leader.Zone, next)
+		holdCounts, fireCounts = holdCounts || newHold, fireCounts || newFire
+	}
 	if at := now - next.HeldFor; next.Hold > p.permits.newestHold {
 		p.permits.newestHold = next.Hold
 		isNew := next.Held || !first
-		if isNew || next.HoldDated {
+		if isNew || holdCounts {
 			g.overrule(at, p.leader.Zone)
 		}
-		if isNew || next.HoldDated && g.orderedBefore(at) {
+		if isNew || holdCounts && g.orderedBefore(at) {
 			s.meetHold(now, at, p)
 		}
 	}
 	fired := next.Fire && !p.permits.Fire || next.Fired > p.permits.newestFire
 	p.permits.newestFire = max(p.permits.newestFire, next.Fired)
 	// A hand-operated switch counts as moved.
-	if at := now - next.FiredFor; fired && g.equipment != nil && (!first || next.FireDated && g.orderedBefore(at)) {
+	if at := now - next.FiredFor; fired && g.equipment != nil && (!first || fireCounts && g.orderedBefore(at)) {
 		g.firedIn = p.leader.Zone + 1
 		g.overrule(at, p.leader.Zone)
 	}
@@ -61,6 +69,20 @@ func (g *gear) overrule(at node.Time, zone int) {
 // orderedBefore reports whether the present order is known to be from before a time.
 func (g *gear) orderedBefore(at node.Time) bool {
 	return (g.State.Ordered() || g.State.Homing()) && (g.obeyedAt < at || g.toldAt != 0 && g.toldAt < at)
+}
+
+// noteStops remembers the last hold or fast trip that a zone has told of, and says which of a grant's no life of the node had heard.
+// A node with no memory cannot say.
+func (s *Site) noteStops(zone int, next *wire.SwitchGrant) (newHold, newFire bool) {
+	fact := node.Fact("switch.unheard_in_zone_" + strconv.Itoa(zone))
+	unheard := s.cfg.Memory.Get(fact)
+	s.cfg.Memory.Set(fact, max(next.Hold, next.Fired)+1)
+	return unheard != 0 && next.Hold >= unheard, unheard != 0 && next.Fired >= unheard
+}
+
+// heldSinceItsWithdrawal reports whether a hand-operated switch has leave to close at home only from before a hold.
+func (g *gear) heldSinceItsWithdrawal() bool {
+	return g.equipment == nil && g.Position == plan.Home && g.heldAt != 0 && g.toldAt < g.heldAt
 }
 
 // heedFire stops a request from before a fast trip, which its zone may not have heard until after that.

@@ -27,6 +27,7 @@ type desk struct {
 	orders, newOrders []ledger.Order
 	// The same goes for these.
 	precedents, newPrecedents ledger.Precedents
+	stops                     ledger.Stops
 	// taking is the order between open and close.
 	taking ledger.Order
 	// dates are those of this term's last deeds.
@@ -48,6 +49,10 @@ func (d *desk) meet() {
 	saved := d.log.saved
 	d.book, d.orders, d.holds = saved.Notes, saved.Orders, saved.Holds
 	d.precedents = saved.Precedents
+	d.stops = saved.Stops
+	for _, note := range d.book { // a new log has no Stops, and nor has an earlier version's
+		d.noteHold(note)
+	}
 	d.unbriefed = saved.Unbriefed
 	d.company = company{alone: saved.Alone}
 	d.resumed, d.inquiry = saved.Resumed, inquiryAfter(d.elected)
@@ -82,6 +87,7 @@ func (d *desk) liftGone(zone *plan.Zone) (lifted bool) {
 func (d *desk) write(note wire.Note) {
 	// Not Book.With, which could forget a release before the followers have it.
 	d.newNotes = append(slices.DeleteFunc(d.newNotes, func(n wire.Note) bool { return n.Placed == note.Placed }), note)
+	d.noteHold(note)
 	d.book = d.book.With(note)
 }
 
@@ -120,6 +126,9 @@ func (d *desk) handOver(entry *ledger.Entry) {
 	entry.Orders, entry.Notes, d.newOrders, d.newNotes = d.newOrders, d.newNotes, nil, nil
 	entry.Precedents, d.newPrecedents = d.newPrecedents, nil
 	entry.Unbriefed, entry.Resumed, entry.Alone = d.unbriefed, d.resumed, d.company.alone
+	if d.noteFire(entry.Modes.Ordered); d.stops != d.log.saved.Stops {
+		entry.Stops = d.stops
+	}
 	if m := entry.Modes; m.Serves != 0 || m.In != 0 && d.zone.Modes[m.In-1].Kind != plan.Ordered {
 		entry.Diverted = cmp.Or(d.log.saved.Diverted, d.log.saved.Notes.Count()+1)
 	}

@@ -24,6 +24,9 @@ func (d *desk) takeStanding(now node.Time, ask *wire.Ask) {
 		if ask.Standing.Zones.Has(d.zone.Index) {
 			d.modes.awaitReadings()
 		}
+		if ask.Standing.Orders() {
+			d.confirmWaiver(ask.Standing.Edition)
+		}
 	}
 	waiting := d.takeOwed(ask.Owed)
 	if ask.Briefs {
@@ -150,10 +153,16 @@ func (d *desk) timeOrder(now node.Time, order wire.Note, day node.TimeOfDay, com
 		d.lapse(order, d.cfg.Calendar().Latest)
 	case over && d.clockMayEnd(order, complete):
 		d.lapse(order, day.Sure)
+	case d.hasYetToStart(order) && d.mayBeSpent(order, d.modes.ordered):
+		d.ordersDue = min(d.ordersDue, now+calendarEvery)
 	case d.hasYetToStart(order) && (order.From == 0 || d.hasCome(now, order.From, startsBy)):
-		order.Started = d.book.Count() + 1
-		d.write(order)
+		d.start(order)
 	}
+}
+
+func (d *desk) start(order wire.Note) {
+	order.Started = d.book.Count() + 1
+	d.write(order)
 }
 
 func (d *desk) isOver(now node.Time, order wire.Note, day node.TimeOfDay) bool {

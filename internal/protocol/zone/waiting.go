@@ -1,7 +1,7 @@
 package zone
 
 import (
-	"strings"
+	"slices"
 
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
@@ -25,28 +25,29 @@ func (s *switchState) newestHold(sw *switches) (newest uint64, stands bool) {
 	if sw.zone.ModeOf(s.plan.Index) == 0 {
 		return 0, false
 	}
-	for _, note := range sw.log.saved.Notes {
-		if note.Subject == wire.WholeZone || note.Subject == wire.OneRelay {
-			newest, stands = max(newest, sw.log.saved.Began+note.Placed), stands || note.Stands()
-		}
-	}
-	return newest, stands
+	saved := sw.log.saved
+	return numberOf(saved, saved.Stops.Hold), slices.ContainsFunc(saved.Notes, func(n wire.Note) bool { return holdsRelays(n) && n.Stands() })
 }
 
-// newestFire numbers, as newestHold does, the last order for fire that the zone has followed, even if that is over. A repeat is none.
-func (d *desk) newestFire() (newest uint64) {
-	saved, plain := d.log.saved, ""
-	for i := range saved.Notes {
-		switch note := &saved.Notes[i]; {
-		case note.Subject == wire.ModeOrder && note.ID != plain:
-			if plain = note.ID; plan.ForFire(strings.TrimPrefix(plain, modeID)) {
-				newest = max(newest, saved.Began+note.Placed)
-			}
-		case note.Started != 0 && note.Zones.Has(d.zone.Index) && plan.ForFire(note.Mode):
-			newest = max(newest, saved.Began+note.Started)
-		}
+func holdsRelays(note wire.Note) bool {
+	return note.Subject == wire.WholeZone || note.Subject == wire.OneRelay
+}
+
+// newestFire numbers, as newestHold does, the last order for fire that the zone has followed, even if that is over.
+func (sw *switches) newestFire() uint64 { return numberOf(sw.log.saved, sw.log.saved.Stops.Fire) }
+
+// noteHold takes in any note.
+func (d *desk) noteHold(note wire.Note) {
+	if holdsRelays(note) {
+		d.stops.Hold = max(d.stops.Hold, note.Placed)
 	}
-	return newest
+}
+
+// noteFire takes in the mode that an epoch has as ordered. So an order for the mode that stands is no new one.
+func (d *desk) noteFire(ordered int) {
+	if ordered != d.log.saved.Modes.Ordered && plan.ForFire(d.zone.ModeName(ordered)) {
+		d.stops.Fire = d.book.Count()
+	}
 }
 
 // dateOrders gives the grant that has just been numbered the ages of what its permits tell of.
@@ -54,8 +55,8 @@ func (s *switchState) dateOrders(now node.Time, p wire.Permits, ages *Ages) {
 	if p.Hold > s.sent.Hold {
 		s.heldAt = s.sent.Number
 	}
-	s.sent.HeldFor, s.sent.FiredFor = ages.of(now, p.Hold), ages.of(now, p.Fired)
-	s.sent.HoldDated, s.sent.FireDated = ages.dates(p.Hold), ages.dates(p.Fired)
+	s.sent.HeldFor, s.sent.HoldDated = ages.of(now, p.Hold, ages.hold)
+	s.sent.FiredFor, s.sent.FireDated = ages.of(now, p.Fired, ages.fire)
 }
 
 // mayReturn reports whether a withdrawal from before a hold may still close a switch at home. One that the log does

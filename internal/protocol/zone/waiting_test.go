@@ -26,6 +26,7 @@ func TestAHoldAwaitsASwitchThatIsOnItsWayHome(t *testing.T) {
 	s, hold := &l.switches.all[0], wire.Hold{Subject: wire.WholeZone}
 	s.course.State, s.sent.Number = node.Returning, 1
 	l.desk.holds, l.log.saved.Notes = []wire.Hold{hold}, ledger.Book{{Hold: hold, Placed: 1}}
+	l.log.saved.Stops.Hold = 1
 	require.True(t, l.switches.mayClose(s))
 	grant := l.switches.number(long, s, l.switches.permits(long, s))
 	require.True(t, l.switches.mayClose(s))
@@ -52,10 +53,16 @@ func TestAPresumedPositionIsNoReadingForANewLog(t *testing.T) {
 	}
 }
 
-func TestARepeatIsNoNewOrderForFire(t *testing.T) {
-	l := electedOn(node.Modes{}, wire.SwitchReport{})
-	for i, id := range []string{modeID + plan.FastTrip, "", modeID + plan.FastTrip, modeID + plan.FastTrip} {
-		l.log.saved.Notes = append(l.log.saved.Notes, wire.Note{Hold: wire.Hold{Subject: wire.ModeOrder}, ID: id, Placed: uint64(i + 1)})
+func TestAnOrderForTheFireModeThatStandsIsNoNewOne(t *testing.T) {
+	l := electedOn(node.Modes{}, wire.SwitchReport{}, suppliesOnAFireDay)
+	order := wire.Note{Hold: wire.Hold{Subject: wire.StandingOrder}, Terms: wire.Terms{Mode: plan.FastTrip, Zones: wire.SetOf(0)}}
+	for _, mode := range []int{fastTrip, 0, fastTrip, fastTrip} {
+		order.Placed++
+		order.Started++
+		l.desk.write(order)
+		entry := &ledger.Entry{Modes: node.Modes{Ordered: mode}}
+		l.desk.handOver(entry)
+		l.log.saved.Fold(entry)
 	}
-	require.EqualValues(t, 3, l.desk.newestFire())
+	require.EqualValues(t, 3, l.switches.newestFire())
 }

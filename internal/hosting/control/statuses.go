@@ -1,0 +1,46 @@
+package control
+
+import (
+	"slices"
+
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+	"github.com/epochrelay/epochrelay/internal/protocol/wire"
+)
+
+// A site's node that has restarted knows of no earlier request. Its zones' logs do, so the client notes when those changed.
+
+// statuses has the last that each of a zone's sites has had saved.
+type statuses []seenStatus
+
+type seenStatus struct {
+	node.Change
+	// by is when it was first seen.
+	by node.Time
+}
+
+func (s *statuses) note(now node.Time, view *wire.View) {
+	if len(*s) != len(view.Sites) {
+		*s = make(statuses, len(view.Sites))
+	}
+	for i := range view.Sites {
+		is, was := &view.Sites[i].Saved, &(*s)[i]
+		if is.Seq != 0 && (is.Boot != was.Boot || is.Seq != was.Seq) {
+			// A site that frees itself, or is bound again, has had no request.
+			if was.Seq == 0 || is.Unbound == was.Unbound || is.Status != was.Status {
+				was.by = now
+			}
+			was.Change = *is
+		}
+	}
+}
+
+// replaced reports whether a site may have had a request since an instant, which a status would undo. It needs the lock.
+func (d *Client) replaced(site *plan.Site, status plan.Status, since node.Time) bool {
+	return slices.ContainsFunc(d.zonesOf(site), func(z *zone) bool {
+		return slices.ContainsFunc(z.statuses, func(s seenStatus) bool {
+			// A switch that counts as open has a withdrawal's status.
+			return s.Site == site.Index && s.by > max(0, since) && (s.Status != status || site.Control == plan.Switched)
+		})
+	})
+}

@@ -1,0 +1,17 @@
+# A repeat worked a switch again
+
+**Found by** two independent tests, of repeats and of the clients.
+
+**How it showed.** Each of these had its key and its first date.
+
+- A repeat undid the controller's later request, and closed a section that the scheme had isolated. Another closed a tie that an island had opened.
+- An old withdrawal gave leave to close a section that a crew had opened since.
+- A repeat after a hold, or beside a silent relay, had a closed section logged as open.
+
+**Cause.** A node took the repeat of its last order as a new one, and only an operator's order made that no longer the last. The word that a switch had been opened had no key, and passed for a withdrawal.
+
+**Fix.** Once a switch has an order, its repeat only gets an answer. The controller's request counts as a later order. The word of an opening has its request's key, and differs from a withdrawal.
+
+**Cost.** A hand-operated request that was declined must be given anew, with another key.
+
+**Tests.** Those of `api/used_orders_test.go`, and the model `used`.
