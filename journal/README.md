@@ -269,7 +269,7 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 | [An election made an old hold new](bug-election-makes-an-old-hold-new.md) | `TestAHoldThatCameAndWentUnheardStopsNoLaterRequestByHand`, `TestAnElectionDatesNoUnheardHoldAfresh` |
 | [Elections hid a silent relay](bug-elections-hide-a-silent-relay.md) | `TestAnAPIThatMissedAVisitShowsThePersonThatTheLogHas`, `TestElectionsDoNotHideASilentRelay` |
 | [Elections put off the end of reclosing](bug-elections-put-off-side-steps.md) | `TestElectionsDoNotStartTheWaitForASideStepAfresh` |
-| [An end overtook an order that a zone with a leader had missed](bug-end-overtakes-a-missed-order.md) | `TestACutOfUnderASecondLetsNoEndOvertakeTheNextOrder`, `TestAFullLogTakesTheNextOrderAsOneRunsOut`, `TestAWarningPutsOffTheEndInAZoneThatKeptItsLeader` |
+| [An end overtook an order that a zone with a leader had missed](bug-end-overtakes-a-missed-order.md) | `TestACutOfUnderASecondLetsNoEndOvertakeTheNextOrder`, `TestAFullLogTakesTheNextOrderAsOneRunsOut`, `TestAWarningLastsAsLongAsItsOrder`, `TestAWarningPutsOffTheEndInAZoneThatKeptItsLeader` |
 | [An end overtook the order that replaced it](bug-end-overtakes-its-replacement.md) | `TestAZoneThatHadNoLeaderEndsNoFastTripUntilItKnowsWhatItMissed`, `TestNoEndOvertakesTheOrderThatReplacesIt` |
 | [Three ends of orders went wrong](bug-ends-of-orders.md) |  |
 | [The checker's excuses were wider than their reasons](bug-excuses-wider-than-their-reasons.md) | `TestARelayThatNeedNotMoveLearnsItsEpochInTime` |

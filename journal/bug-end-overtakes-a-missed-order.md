@@ -14,8 +14,10 @@
 
 To count every brief gap would have left an order overdue after any election that came with the loss of the APIs. A larger log would only have moved the limit.
 
-**Cost.** Such an end takes one round trip to the relays' nodes more. It is up to 1 s late beside a node that has just fallen silent, 5 s if most are silent, and about 2 s in a full log. A fast trip that a feeder misses can be answered 2.5 s after it was given, whatever its `wait`.
+**Cost.** Such an end takes one round trip to the relays' nodes more. It is up to 1 s late beside a node that has just fallen silent, 5 s if most are silent, and about 2 s in a full log, or 10 s if another zone is unheard too. A fast trip that a feeder misses can be answered 2.5 s after it was given, whatever its `wait`.
 
 A zone that no warning can reach, and that notices no gap, still ends its order on time. It cannot tell that from a control room that is cut off with nothing to say.
+
+**An independent test of the fix** found that any later order hid a warning, that a node which restarted was not warned again, and that a zone went on waiting after the missed order's own end. A warning now names its orders, and is renewed every 10 s. See `TestAWarningLastsAsLongAsItsOrder`.
 
 **Tests.** `TestACutOfUnderASecondLetsNoEndOvertakeTheNextOrder`, `TestAWarningPutsOffTheEndInAZoneThatKeptItsLeader`, `TestAFullLogTakesTheNextOrderAsOneRunsOut`, and the model `owed`.

@@ -7,13 +7,13 @@ var (
 	forgetThePlainOrder   = change{"zone", "mo.standing = standing", "if mo.standing = standing; len(standing) > 0 {\nmo.plain = 0\n}"}
 	orderEndsASwitch      = change{"zone", "if mo.switches.serving() {\n\t\treturn mo.zone.FirstGoal(", "if mo.switches.serving() && len(mo.standing) == 0 {\n\t\treturn mo.zone.FirstGoal("}
 	leaveUnderASwitch     = change{"zone", "if !mo.switches.away {\n", "if !mo.switches.away || len(mo.standing) > 0 {\n"}
-	refuseOnATie          = change{"zone", "if ask.Standing != nil {", "if ask.Standing != nil && (d.modes.switches.serves == 0 || ask.Standing.Lifted != 0) {"}
-	endByAnyClock         = change{"zone", "day = d.cfg.Calendar()", "day = d.cfg.Calendar()\nday.Sure = day.Latest"}
+	refuseOnATie          = change{"zone", "if ask.Standing != nil {", "if ask.Standing != nil && (tt.modes.switches.serves == 0 || ask.Standing.Lifted != 0) {"}
+	endByAnyClock         = change{"zone", "day = tt.cfg.Calendar()", "day = tt.cfg.Calendar()\nday.Sure = day.Latest"}
 	startOnlyIfSure       = change{"zone", "startsBy = day.Latest", "startsBy = day.Sure"}
-	endUnderAHold         = change{"zone", "d.anyRelayHeld() && d.zone.LimitsReclosing(order.Mode)", "false"}
+	endUnderAHold         = change{"zone", "tt.desk.anyRelayHeld() && tt.zone.LimitsReclosing(order.Mode)", "false"}
 	dropAnEarlyCancelling = change{"ledger", "case stale:", "case stale || order.Lifted != 0 && !found:"}
 	successorKeepsNoTime  = change{"zone", "d.certifiedPasses = slices.Clone(d.passes)", "d.certifiedPasses, d.ordersDue = slices.Clone(d.passes), node.Never"}
-	unstart               = change{"zone", "case over && d.clockMayEnd(order, complete):", "case order.Started != 0 && !d.hasCome(now, order.From, day.Latest) && order.From != 0:\norder.Started = 0\nd.write(order)\ncase over && d.clockMayEnd(order, complete):"}
+	unstart               = change{"zone", "case over && tt.clockMayEnd(order, complete):", "case order.Started != 0 && !tt.hasCome(now, order.From, day.Latest) && order.From != 0:\norder.Started = 0\ntt.desk.write(order)\ncase over && tt.clockMayEnd(order, complete):"}
 )
 
 var standingBugs = []bug{
@@ -36,7 +36,7 @@ var standingRules = []rule{
 	without("ANY_CLOCK_STARTS", "DoubtStartsAFastTripAndNeverEndsOne", startOnlyIfSure),
 	without("START_IS_LOGGED", "DoubtStartsAFastTripAndNeverEndsOne", unstart),
 	without("HOLD_PUTS_OFF_THE_END", "AHoldPutsOffATimedEnd", endUnderAHold),
-	without("HOLD_CALLS_THE_END_BACK", "AHoldCallsBackATimedEndThatHasStalled", change{"zone", "\td.callBack()\n", ""}),
+	without("HOLD_CALLS_THE_END_BACK", "AHoldCallsBackATimedEndThatHasStalled", change{"zone", "\ttt.callBack()\n", ""}),
 	without("END_IS_NOT_PASSED_ON", "operator/ATimedEndIsNotPassedOn", change{"operator", "if k.Lapsed {\n\t\tk.Lifted, k.Lapsed = 0, false", "if note.Lapsed {\nk.Lifted, k.Lapsed = 1, false"}),
 	without("CANCELLING_IS_KEPT", "AnOrderThatComesAfterItsCancellingIsSpent", dropAnEarlyCancelling),
 	without("REPEAT_OUTDATES_CANCELLING", "ACancellingEndsNoLaterRepeat", change{"wire", "joined.stand(nil) {", "false {"}),
@@ -61,19 +61,19 @@ var standingRules = []rule{
 	without("REPEAT_IS_DATED", "../hosting/api/ARepeatAtAnotherAPIFollowsNoLaterOrderOfThatAPI", change{"zone", "first != nil && d.outdated", "false && d.outdated"}),
 	without("FORGETTING_ENDS_THE_GRACE", "../hosting/api/ARepeatThatTheZoneHasForgottenLiftsNoNewerHold", change{"ledger", "len(since) > KeptPast", "len(since) < 0"}),
 	without("LOST_LOG_OUTDATES", "../hosting/api/ARepeatFromBeforeALostLogLiftsNoHold", change{"zone", "return lostSince ||", "return lostSince && false ||"}),
-	without("EVERY_END_IS_LOOKED_AT", "AHoldCallsBackTheOrderThatWonThoughAnotherEndedLast", change{"zone", "lapsed = append(lapsed, n)", "return append(lapsed, n)"}, change{"zone", "i < 0 && limits(d.modes.ordered)", "i < 0"}),
+	without("EVERY_END_IS_LOOKED_AT", "AHoldCallsBackTheOrderThatWonThoughAnotherEndedLast", change{"zone", "lapsed = append(lapsed, n)", "return append(lapsed, n)"}, change{"zone", "i < 0 && limits(tt.modes.ordered)", "i < 0"}),
 	without("ISLAND_KEEPS_ITS_ENDS", "../hosting/api/AHoldCallsBackOnlyAnOrderThatRanOutDuringTheIsland", change{"zone", " && diverted == 0", ""}),
 	without("EARLIER_END_STAYS", "../hosting/api/AHoldCallsBackOnlyAnOrderThatRanOutDuringTheIsland", change{"zone", "Since(diverted - 1)", "Since(0)"}),
-	without("OWED_GOES_TOGETHER", "ACancellingAndWhatReplacesItAreTakenTogether", change{"zone", "d.takeOwed(ask.Owed)", "d.takeOwed(nil)"}),
-	without("GAP_PUTS_OFF_THE_END", "AZoneThatHadNoMajorityEndsNoOrderUntilItIsBriefed", change{"zone", "d.unbriefed = true", "d.unbriefed = false"}),
-	without("GAP_IS_LOGGED", "AZoneThatHadNoMajorityEndsNoOrderUntilItIsBriefed", change{"zone", "d.unbriefed = saved.Unbriefed", ""}),
-	without("NODES_ARE_WARNED", "../hosting/api/AZoneThatHadNoLeaderEndsNoFastTripUntilItKnowsWhatItMissed", change{"relay", "if word.Warned {", "if word.Warned && false {"}),
+	without("OWED_GOES_TOGETHER", "ACancellingAndWhatReplacesItAreTakenTogether", change{"zone", "tt.takeOwed(ask.Owed)", "tt.takeOwed(nil)"}),
+	without("GAP_PUTS_OFF_THE_END", "AZoneThatHadNoMajorityEndsNoOrderUntilItIsBriefed", change{"zone", "b.unbriefed = true", "b.unbriefed = false"}),
+	without("GAP_IS_LOGGED", "AZoneThatHadNoMajorityEndsNoOrderUntilItIsBriefed", change{"zone", "b.unbriefed = saved.Unbriefed", ""}),
+	without("NODES_ARE_WARNED", "../hosting/api/AZoneThatHadNoLeaderEndsNoFastTripUntilItKnowsWhatItMissed", change{"relay", "if !word.Warned {", "if true {"}),
 	without("WITNESS_PREDATES_THE_GAP", "../hosting/api/NodesThatHaveForgottenAWarningLetNoOrderEnd", change{"zone", "case word.Since.Before(resumed):", "case !word.Warned:"}),
 	without("OUTAGE_WAITS_FOR_AN_API", "../hosting/api/AnOutageThatNoWarningGotThroughLetsNoOrderEnd", change{"zone", "return harmless && ", "return "}),
-	without("FIRST_GAP_COUNTS", "../hosting/api/NodesThatHaveForgottenAWarningLetNoOrderEnd", change{"zone", "if !d.unbriefed {", "if true {"}),
-	without("END_MAKES_A_LAST_CALL", "../hosting/api/AWarningPutsOffTheEndInAZoneThatKeptItsLeader", change{"zone", "case d.mayLackAnOrder(day):", "case false:"}),
+	without("FIRST_GAP_COUNTS", "../hosting/api/NodesThatHaveForgottenAWarningLetNoOrderEnd", change{"zone", "if !b.unbriefed {", "if true {"}),
+	without("END_MAKES_A_LAST_CALL", "../hosting/api/AWarningPutsOffTheEndInAZoneThatKeptItsLeader", change{"zone", "case b.mayLackAnOrder(day):", "case false:"}),
 	without("ANSWER_OUTWAITS_A_BRIEF_CUT", "../hosting/api/ACutOfUnderASecondLetsNoEndOvertakeTheNextOrder", change{"../hosting/control", "noticedCut = staleAfter + warningWait", "noticedCut = 0"}),
 	without("END_MAKES_ROOM_FIRST", "../hosting/api/AFullLogTakesTheNextOrderAsOneRunsOut", change{"../hosting/control", "cancels || order.Briefs ||", "cancels ||"}),
-	without("LOST_LOG_PUTS_OFF_CANCELLINGS", "UnderLostLogOnlyAPersonCancels", change{"zone", "if d.book.PutsOff(order) {", "if false {"}),
+	without("LOST_LOG_PUTS_OFF_CANCELLINGS", "UnderLostLogOnlyAPersonCancels", change{"zone", "if tt.desk.book.PutsOff(order) {", "if false {"}),
 	without("FOUND_MODE_STAYS", "AModeThatNoOrderExplainsStays", change{"zone", "if !explained {", "if !explained && false {"}),
 }

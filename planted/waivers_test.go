@@ -3,7 +3,7 @@ package planted_test
 // Changes to waivers.
 var (
 	waiverIsOutranked = change{"zone", "case mo.desk.book.Waived():", "case false:"}
-	waiverNeverEnds   = change{"zone", "d.cfg.Turn >= order.Turn:", "false:"}
+	waiverNeverEnds   = change{"zone", "tt.cfg.Turn >= order.Turn:", "false:"}
 )
 
 var waiverBugs = []bug{
@@ -19,7 +19,7 @@ var waiverRules = []rule{
 	without("NEW_PLAN_ENDS_A_WAIVER", "../hosting/api/OnlyTheFeederThatIsLoadedLeavesFastTrip", waiverNeverEnds),
 	without("ABANDONING_ENDS_A_WAIVER", "../hosting/api/AnAbandonedChangeGivesAFeederItsOrdersBack", change{"../hosting/control", "\t\td.reviewWaivers()\n", ""}),
 	without("WAIVER_SPARES_KEPT_MODES", "../hosting/api/OnlyTheFeederThatIsLoadedLeavesFastTrip", change{"../hosting/api", "gate.Keeps(name, ordered):", "false:"}),
-	without("LOST_LOG_SUSPENDS_A_WAIVER", "UnderLostLogOnlyAPersonWaivesAFastTrip", change{"zone", "&& d.book.LostLog() &&", "&& false &&"}),
+	without("LOST_LOG_SUSPENDS_A_WAIVER", "UnderLostLogOnlyAPersonWaivesAFastTrip", change{"zone", "&& tt.desk.book.LostLog() &&", "&& false &&"}),
 	without("KEPT_MODE_IS_PROVEN", "../planning/planner/AModeIsKeptOnlyWhereItIsProvenMeanwhile", change{"../planning/planner/modes", " || c.ordered.proveEnd(v.pathsOf(c)) != nil", ""}),
 	without("LOADING_READS_THE_GROUPS", "../hosting/api/NoRelayIsLoadedOnceAWaiverIsCancelled",
 		change{"../hosting/ready", "case *g.Group != g.Default:\n\t\t\ts.object(", "case false:\ns.object("}),

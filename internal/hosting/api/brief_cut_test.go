@@ -85,3 +85,25 @@ func TestAFullLogGivesItsOnePlaceToTheOrderThatHasStarted(t *testing.T) {
 		require.Len(t, c.standingOrders(), ledger.MostOrders+1)
 	})
 }
+
+func TestAWarningLastsAsLongAsItsOrder(t *testing.T) {
+	for name, meanwhile := range map[string]func(c *twoAPIs){
+		"a later order is taken": func(c *twoAPIs) {
+			c.keyed(0, "later", "PUT", "/v1/orders/later?wait=1s", between(time.Hour, 2*time.Hour))
+		},
+		"the nodes restart": func(c *twoAPIs) { c.without(c.firstRelays()...)() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			withTwoAPIs(t, func(t *testing.T, c *twoAPIs) {
+				began, next := time.Now(), between(0, 40*time.Second)
+				c.must("PUT", redFlag, between(0, 20*time.Second))
+				c.sever(c.network, node.Operator(0), node.Agents(c.plan.Zones[1])...)
+				c.sever(c.network, node.Operator(1), c.agents()...)
+				require.Equal(t, control.NotCertified, c.call("PUT", dailyOrder, next).code)
+				meanwhile(c)
+				c.throughout(39*time.Second-time.Since(began), "fast trip", c.tripsFast)
+				c.await("the end", c.onLadders)
+			})
+		})
+	}
+}

@@ -61,8 +61,8 @@ type errands struct {
 	passingOn  bool
 	warning    warning
 	daytime    daytime
-	// warnedOf is the Said of the warning that its nodes have, until it is owed no more.
-	warnedOf int64
+	// warnedOf are the orders that its nodes may have a warning of.
+	warnedOf []wire.MissedOrder
 	// givenUp is set from when an order's request stops waiting for it, until it is owed no protection.
 	givenUp bool
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/protocol/operator"
 	"github.com/epochrelay/epochrelay/internal/protocol/wire"
@@ -20,14 +21,16 @@ const (
 	noticedCut = staleAfter + warningWait
 	// A node is warned in every round at first, and after eagerWarnings only every slowWarnings.
 	eagerWarnings, slowWarnings = 5 * time.Second, 3 * time.Second
+	// A node forgets as it restarts, so each is warned again every renewWarnings.
+	renewWarnings = 10 * time.Second
 )
 
 // warning is a zone's, while it is unheard or full.
 type warning struct {
 	// of is the protection that it has been owed since a time.
-	of            []news
-	word          wire.Missed
-	since, sentAt node.Time
+	of                       []news
+	word                     wire.Missed
+	since, sentAt, renewedAt node.Time
 	// unwarned are the nodes that have yet to answer.
 	unwarned []node.ID
 }
@@ -40,16 +43,49 @@ func (z *zone) owedProtection() []wire.Note {
 // warn sends a zone's nodes any warning that is due. It needs the lock.
 func (d *Client) warn(now node.Time, z *zone) {
 	w := z.currentWarning(now)
-	if z.warnedOf = max(z.warnedOf, w.word.Said); z.warnedOf != 0 && len(z.owedProtection())+len(z.crowdedOut) == 0 {
-		for r := range z.plan.Relays {
-			d.operator.Send(now, node.Relay(z.plan.Index, r), &wire.Missed{Said: z.warnedOf})
-		}
-		z.warnedOf = 0
+	d.dropWarnings(now, z)
+	if now-w.renewedAt >= renewWarnings {
+		w.renew(now, z.plan)
 	}
 	if now-w.since < eagerWarnings || now-w.sentAt >= slowWarnings {
 		w.sentAt = now
 		for _, id := range w.unwarned {
 			d.operator.Send(now, id, &w.word)
+		}
+	}
+}
+
+// dropWarnings tells a zone's nodes which orders it is no longer owed. It does so once more when the zone is heard. It needs the lock.
+func (d *Client) dropWarnings(now node.Time, z *zone) {
+	for _, order := range z.warning.word.Orders {
+		if !slices.Contains(z.warnedOf, order) {
+			z.warnedOf = append(z.warnedOf, order)
+		}
+	}
+	if len(z.warnedOf) == 0 {
+		return
+	}
+	owed, live := append(z.owedProtection(), z.crowdedOut...), z.state(time.Now(), 0) == Live
+	spent := slices.DeleteFunc(slices.Clone(z.warnedOf), func(o wire.MissedOrder) bool {
+		return slices.ContainsFunc(owed, func(n wire.Note) bool { return o.Edition == n.Edition || o.Edition == 0 })
+	})
+	if live || z.warning.since == now {
+		for some := range slices.Chunk(spent, wire.MostMissed) {
+			for r := range z.plan.Relays {
+				d.operator.Send(now, node.Relay(z.plan.Index, r), &wire.Missed{Orders: some})
+			}
+		}
+	}
+	if live {
+		z.warnedOf = slices.DeleteFunc(z.warnedOf, func(o wire.MissedOrder) bool { return slices.Contains(spent, o) })
+	}
+}
+
+func (w *warning) renew(now node.Time, zone *plan.Zone) {
+	w.renewedAt, w.unwarned = now, nil
+	for r := 0; r < len(zone.Relays) && len(w.of) > 0; r++ {
+		if !zone.Relays[r].IsFuse() {
+			w.unwarned = append(w.unwarned, node.Relay(zone.Index, r))
 		}
 	}
 }
@@ -65,15 +101,11 @@ func (z *zone) currentWarning(now node.Time) *warning {
 	var word wire.Missed
 	for _, order := range append(missed, z.crowdedOut...) {
 		owed = append(owed, newsOf(operator.Known{Note: order})...)
-		word.Add(wire.WarningOf(order))
+		word.Add(order.Missed())
 	}
 	if !slices.Equal(owed, z.warning.of) {
 		z.warning = warning{of: owed, word: word, since: now}
-		for r := range z.plan.Relays {
-			if len(owed) > 0 && !z.plan.Relays[r].IsFuse() {
-				z.warning.unwarned = append(z.warning.unwarned, node.Relay(z.plan.Index, r))
-			}
-		}
+		z.warning.renew(now, z.plan)
 	}
 	return &z.warning
 }

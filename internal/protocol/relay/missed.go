@@ -13,10 +13,15 @@ func (n *Node) noteEpoch() {
 
 // hearMissed keeps an API's warning for the zone's leader. It needs no disk, since a node that restarts vouches for no earlier time.
 func (n *Node) hearMissed(now node.Time, from node.ID, word *wire.Missed) {
-	if word.Warned {
-		n.missed.Add(*word)
-	} else if word.Said >= n.missed.Said {
-		n.missed.Said = 0
+	for _, order := range word.Orders {
+		if !word.Warned {
+			n.missed.Drop(order)
+			continue
+		}
+		news := n.missed.Add(order)
+		if news {
+			n.missed.Since = wire.Point{}
+		}
 	}
 	n.link.Send(now, from, &n.missed)
 }

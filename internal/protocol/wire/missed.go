@@ -1,8 +1,7 @@
 package wire
 
 import (
-	"cmp"
-	"math"
+	"slices"
 
 	"github.com/epochrelay/epochrelay/internal/protocol/codec"
 )
@@ -12,35 +11,60 @@ import (
 type Missed struct {
 	// Warned is set by an API, and by a node that has had a warning since it started.
 	Warned bool
-	// Said is that of the newest order that a warning was about. Without Warned, an API says that it is no longer owed.
-	Said int64
-	// From and Until are the first start and the last end of those orders, in milliseconds since 1970.
-	From, Until int64
-	// Since is the first epoch that the node took up after its start and its last warning, if it has any.
+	// Orders are those that it is about. Without Warned, they are no longer owed.
+	Orders []MissedOrder
+	// Since is the first epoch that the node took up after its start and its last new warning, if it has any.
 	Since Point
 }
+
+// MissedOrder is part of a Note.
+type MissedOrder struct {
+	Edition           uint64
+	Said, From, Until int64
+}
+
+// Missed returns what a warning says of a standing order.
+func (n Note) Missed() MissedOrder { return MissedOrder{n.Edition, n.Said, n.From, n.Until} }
+
+// MostMissed is how many orders one warning names.
+const MostMissed = 16
 
 // Fields implements codec.Value.
 func (m *Missed) Fields(c *codec.Codec) {
 	kindMissed.fields(c)
 	codec.Flags(c, &m.Warned)
 	m.Since.Fields(c)
-	codec.Whole(c, &m.Said)
-	codec.Whole(c, &m.From)
-	codec.Whole(c, &m.Until)
+	codec.List(c, &m.Orders, func(c *codec.Codec, o *MissedOrder) {
+		codec.Whole(c, &o.Edition)
+		codec.Whole(c, &o.Said)
+		codec.Whole(c, &o.From)
+		codec.Whole(c, &o.Until)
+	})
 }
 
-// WarningOf returns the warning of one order.
-func WarningOf(order Note) Missed {
-	return Missed{Warned: true, Said: order.Said, From: order.From, Until: cmp.Or(order.Until, math.MaxInt64)}
-}
-
-// Add takes in another warning.
-func (m *Missed) Add(other Missed) {
-	if m.Said == 0 {
-		*m = other
+// Add takes in the warning of an order, and reports whether it is news. Past MostMissed,
+// the last entry stands for every further one, under an edition that no log has.
+func (m *Missed) Add(order MissedOrder) (news bool) {
+	m.Warned = true
+	i := slices.IndexFunc(m.Orders, func(o MissedOrder) bool { return o.Edition == order.Edition })
+	if i < 0 && len(m.Orders) < MostMissed {
+		m.Orders = append(m.Orders, order)
+		return true
 	}
-	*m = Missed{Warned: true, Said: max(m.Said, other.Said), From: min(m.From, other.From), Until: max(m.Until, other.Until)}
+	if i < 0 {
+		i, order.Edition = MostMissed-1, 0
+	}
+	was := m.Orders[i]
+	m.Orders[i] = MissedOrder{order.Edition, max(was.Said, order.Said), min(was.From, order.From), max(was.Until, order.Until)}
+	if was.Until == 0 || order.Until == 0 {
+		m.Orders[i].Until = 0
+	}
+	return m.Orders[i] != was
+}
+
+// Drop takes out an order that is no longer owed, unless it has been given again since.
+func (m *Missed) Drop(order MissedOrder) {
+	m.Orders = slices.DeleteFunc(m.Orders, func(o MissedOrder) bool { return o.Edition == order.Edition && o.Said <= order.Said })
 }
 
 // Point is a place in a zone's history. With no Epoch it is the start of its term, and with no Term it is unknown.

@@ -14,10 +14,12 @@ import (
 // in it, and a view only what its asker lacks, so holds that stand cost nothing.
 type desk struct {
 	*tenure
-	log    *log
-	modes  *modes
-	people *people
-	leases *leases
+	log       *log
+	modes     *modes
+	people    *people
+	leases    *leases
+	briefing  *briefing
+	timetable *timetable
 
 	// holds and passes are as the next epoch will have them. certifiedPasses has the log's, by relay.
 	holds                   []wire.Hold
@@ -32,16 +34,6 @@ type desk struct {
 	taking ledger.Order
 	// dates are those of this term's last deeds.
 	dates []wire.Date
-	// ordersDue is when a standing order may next start or end.
-	ordersDue node.Time
-	// led is the last time at which the zone is known to have had a leader, or 0. unbriefed and resumed are as the next epoch will have them.
-	led       node.Time
-	unbriefed bool
-	resumed   wire.Point
-	inquiry   inquiry
-	company   company
-	// lastCall is set while an end waits for one.
-	lastCall *inquiry
 }
 
 // meet takes up the log's notes, holds and passes.
@@ -52,12 +44,6 @@ func (d *desk) meet() {
 	d.stops = saved.Stops
 	for _, note := range d.book { // a new log has no Stops, and nor has an earlier version's
 		d.noteHold(note)
-	}
-	d.unbriefed = saved.Unbriefed
-	d.company = company{alone: saved.Alone}
-	d.resumed, d.inquiry = saved.Resumed, inquiryAfter(d.elected)
-	if slices.ContainsFunc(d.book, d.mayLetReclose) {
-		d.noteGap(d.elected, 0) // in the first epoch, so that no node takes that for one from before the gap
 	}
 	for _, note := range saved.Notes.Unnoted(saved.Holds) {
 		d.write(note)
@@ -125,7 +111,6 @@ func (d *desk) close() {
 func (d *desk) handOver(entry *ledger.Entry) {
 	entry.Orders, entry.Notes, d.newOrders, d.newNotes = d.newOrders, d.newNotes, nil, nil
 	entry.Precedents, d.newPrecedents = d.newPrecedents, nil
-	entry.Unbriefed, entry.Resumed, entry.Alone = d.unbriefed, d.resumed, d.company.alone
 	if d.noteFire(entry.Modes.Ordered); d.stops != d.log.saved.Stops {
 		entry.Stops = d.stops
 	}

@@ -116,7 +116,7 @@ func (mo *modes) takeUp(g switching.Reading, order, goal int) {
 		ordered, isOrder = mo.zone.Base(goal), false
 	}
 	if mo.desk.book.Waived() {
-		mo.standing = mo.desk.suspendWaivers(ordered)
+		mo.standing = mo.desk.timetable.suspendWaivers(ordered)
 	}
 	// A standing order that explains the mode can still end it. Otherwise the mode stays, as if it had been ordered with no ID.
 	leadsThere := func(mode int) bool { return goal != ordered && mo.zone.Extends(mode, ordered) }

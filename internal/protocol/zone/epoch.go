@@ -21,7 +21,7 @@ func (l *Leader) propose(now node.Time) {
 	logged := l.switches.logged()
 	due = due || !slices.Equal(releases, l.log.saved.Released) || !slices.Equal(logged, l.log.saved.Switches)
 	absent := l.replica.Absent(now, l.log.saved.Absent)
-	due = due || absent != l.log.saved.Absent || l.desk.unbriefed != l.log.saved.Unbriefed || l.desk.company.alone != l.log.saved.Alone
+	due = due || absent != l.log.saved.Absent || l.briefing.unbriefed != l.log.saved.Unbriefed || l.briefing.company.alone != l.log.saved.Alone
 	seen := hazards{l.leases}.logged()
 	due = due || !slices.Equal(seen, l.log.saved.Hazards) || l.modes.countdowns.due(now)
 	origin := l.people.origin(now)
@@ -55,6 +55,7 @@ func (l *Leader) propose(now node.Time) {
 	l.pace.Proposed(now, changed)
 	node.Assert(entry.Follows(l.log.saved), "an older status never replaces a newer one")
 	l.desk.handOver(entry)
+	l.briefing.handOver(entry)
 	l.log.proposed(entry)
 	l.modes.countdowns.proposed(now, entry.Countdowns)
 	l.announceMoves(now)
@@ -80,7 +81,7 @@ func (l *Leader) certify(now node.Time) {
 	if event.Whole {
 		event.Changes, notes = slices.Clone(l.log.saved.Changes), l.log.saved.Notes
 	}
-	l.desk.listOrders(&event, notes)
+	l.timetable.listOrders(&event, notes)
 	event.Acts = actsIn(l.zone.Index, notes)
 	for r, floor := range l.log.saved.Floors {
 		if floor == l.zone.Relays[r].Default() {

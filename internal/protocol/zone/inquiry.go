@@ -53,25 +53,36 @@ func inquiryAfter(gap node.Time) inquiry {
 }
 
 // hear takes in a node's answer.
-func (d *desk) hear(m *link.Message, body codec.Value) {
+func (b *briefing) hear(m *link.Message, body codec.Value) {
 	word, ok := body.(*wire.Missed)
-	if !ok {
+	q := b.lastCall
+	if b.unbriefed {
+		q = &b.inquiry
+	}
+	if !ok || q == nil || m.SentAfter < q.begins {
 		return
 	}
-	if q := d.lastCall; q != nil && m.SentAfter >= q.begins {
-		q.answers[m.From], d.ordersDue = *word, 0
-	}
-	if d.unbriefed && m.SentAfter >= d.inquiry.begins {
-		if d.lacks(*word) {
-			word.Since = wire.Point{}
+	q.hear(m.From, word)
+	for _, order := range word.Orders {
+		if !slices.Contains(b.warnings, order) {
+			b.warnings = append(b.warnings, order)
 		}
-		d.inquiry.answers[m.From] = *word
 	}
+	b.timetable.reviewOrdersAt(0)
 }
 
-// lacks reports whether a node was warned of an order, and no epoch since has brought that.
-func (d *desk) lacks(word wire.Missed) bool {
-	return word.Said != 0 && !slices.ContainsFunc(d.book, func(n wire.Note) bool { return n.Said >= word.Said && n.Zones.Has(d.zone.Index) })
+func (q *inquiry) hear(from node.ID, word *wire.Missed) {
+	q.answers[from] = wire.Missed{Warned: word.Warned, Since: word.Since}
+}
+
+// lacksAnOrder reports whether a node was warned of one that should be in force, and no epoch has brought that.
+func (b *briefing) lacksAnOrder(day node.TimeOfDay) bool {
+	return slices.ContainsFunc(b.warnings, func(order wire.MissedOrder) bool {
+		note, has := b.desk.book.Edition(order.Edition)
+		lacked := !has || note.Cancelled() && note.Said < order.Said
+		over := order.Until != 0 && order.Until <= day.Sure.UnixMilli()
+		return lacked && !over && order.From <= day.Latest.UnixMilli()
+	})
 }
 
 // ask goes on asking the nodes that have yet to answer, and returns their relays.

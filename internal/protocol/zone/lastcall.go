@@ -14,52 +14,43 @@ import (
 // lastCallLength is how long a node is waited for, if half have answered. It is asked four times.
 const lastCallLength = time.Second
 
-// mayBeReplaced reports whether an order that the zone has missed could take over from one at its end.
-func (d *desk) mayBeReplaced(order wire.Note) bool {
-	return order.Started != 0 && d.mayLetReclose(order)
-}
-
 // callForOrders reports whether such an end has come, and the zone has missed nothing. If it may have, it waits for an API.
-func (d *desk) callForOrders(now node.Time, day node.TimeOfDay) (complete bool) {
+func (b *briefing) callForOrders(now node.Time, day node.TimeOfDay) (complete bool) {
 	ends := func(order wire.Note) bool {
-		return d.mayBeReplaced(order) && d.isOver(now, order, day) && !d.guardsACrew(order)
+		return b.timetable.mayBeReplaced(order) && b.timetable.isOver(now, order, day) && !b.timetable.guardsACrew(order)
 	}
-	if d.unbriefed || !slices.ContainsFunc(d.book, ends) {
-		d.lastCall = nil
+	if b.unbriefed || !slices.ContainsFunc(b.desk.book, ends) {
+		b.lastCall = nil
 		return false
 	}
-	if d.lastCall == nil {
-		d.lastCall = &inquiry{begins: now, answers: map[node.ID]wire.Missed{}}
+	if b.lastCall == nil {
+		b.lastCall = &inquiry{begins: now, answers: map[node.ID]wire.Missed{}}
+		b.warnings = nil
 	}
 	switch {
-	case d.mayLackAnOrder(day):
-		d.awaitBriefing(now, d.log.nextEpoch())
-	case d.callIsOver(now):
+	case b.mayLackAnOrder(day):
+		b.awaitBriefing(now, b.log.nextEpoch()+1) // a warned node takes up that epoch first
+	case b.callIsOver(now):
 		complete = true
 	default:
-		d.ordersDue = min(d.ordersDue, d.lastCall.askAt)
+		b.timetable.reviewOrdersAt(b.lastCall.askAt)
 		return false
 	}
-	d.lastCall = nil
+	b.lastCall = nil
 	return complete
 }
 
-func (d *desk) mayLackAnOrder(day node.TimeOfDay) bool {
-	for _, word := range d.lastCall.answers {
-		if d.lacks(word) && word.From <= day.Latest.UnixMilli() && day.Sure.UnixMilli() < word.Until {
-			return true
-		}
-	}
-	// An order can wait for room for longer than a node remembers.
-	return d.book.Full(d.zone.Index) && !d.company.alone
+func (b *briefing) mayLackAnOrder(day node.TimeOfDay) bool {
+	// A node that has just restarted knows of no order that waits for room.
+	return b.lacksAnOrder(day) || b.desk.book.Full(b.zone.Index) && !b.company.alone
 }
 
-func (d *desk) callIsOver(now node.Time) bool {
-	q := d.lastCall
-	unheard := q.ask(now, d.tenure, lastCallLength/4)
+func (b *briefing) callIsOver(now node.Time) bool {
+	q := b.lastCall
+	unheard := q.ask(now, b.tenure, lastCallLength/4)
 	if len(unheard) > len(q.answers) {
 		return now-q.begins >= inquiryLength
 	}
-	awaited := func(r int) bool { return !d.leases.relays[r].Silent(now, d.alarm) }
+	awaited := func(r int) bool { return !b.leases.relays[r].Silent(now, b.alarm) }
 	return now-q.begins >= lastCallLength || !slices.ContainsFunc(unheard, awaited)
 }

@@ -13,16 +13,18 @@ import (
 // Leader coordinates a zone for one term. Each step looks at the whole zone afresh and does
 // whatever the rule allows, so a newer epoch simply retargets a switch in progress.
 //
-// Its state has six owners. Each may read the others that it names, and changes them only through their methods.
+// Its state has eight owners. Each may read the others that it names, and changes them only through their methods.
 type Leader struct {
 	*tenure
-	log      *log
-	modes    *modes
-	people   *people
-	switches *switches
-	leases   *leases
-	sites    *sites
-	desk     *desk
+	log       *log
+	modes     *modes
+	people    *people
+	switches  *switches
+	leases    *leases
+	sites     *sites
+	desk      *desk
+	briefing  *briefing
+	timetable *timetable
 
 	deferral  *deferral
 	early     []earlyOrder
@@ -58,9 +60,12 @@ func connect(t *tenure, saved *ledger.Entry) *Leader {
 	*sw = switches{tenure: t, log: g, modes: mo, people: pe, leases: le, sites: si, desk: d}
 	*le = leases{tenure: t, log: g, modes: mo, people: pe, sites: si, desk: d, deferral: df, stays: w}
 	*si = sites{tenure: t, log: g, modes: mo, switches: sw, leases: le, desk: d, deferral: df}
-	*d = desk{tenure: t, log: g, modes: mo, people: pe, leases: le}
+	b, tt := new(briefing), new(timetable)
+	*b = briefing{tenure: t, log: g, leases: le, desk: d, timetable: tt}
+	*tt = timetable{tenure: t, log: g, modes: mo, desk: d, briefing: b}
+	*d = desk{tenure: t, log: g, modes: mo, people: pe, leases: le, briefing: b, timetable: tt}
 	return &Leader{
-		tenure: t, log: g, modes: mo, people: pe, switches: sw, leases: le, sites: si, desk: d, deferral: df, stays: w,
+		tenure: t, log: g, modes: mo, people: pe, switches: sw, leases: le, sites: si, desk: d, briefing: b, timetable: tt, deferral: df, stays: w,
 		timings: timings{changed: node.Never, moves: make([]timedMove, len(t.zone.Relays))},
 	}
 }
@@ -68,6 +73,7 @@ func connect(t *tenure, saved *ledger.Entry) *Leader {
 // meet has each owner take up its part of the log.
 func (l *Leader) meet(overheard map[int]Alert) {
 	l.desk.meet()
+	l.briefing.meet()
 	l.leases.meet()
 	l.people.meet()
 	l.sites.meet(overheard)
@@ -87,7 +93,7 @@ func (l *Leader) Granting() bool { return l.log.certificate != nil }
 func (l *Leader) HearRelay(now node.Time, m *link.Message, body codec.Value) {
 	l.leases.hear(m, body)
 	l.stays.hear(m, body)
-	l.desk.hear(m, body)
+	l.briefing.hear(m, body)
 	l.hearEvidence(body)
 	l.hearWitness(body)
 	l.timings.hearRelay(now, l, m.From)
@@ -108,7 +114,7 @@ func (l *Leader) Step(now node.Time) node.Time {
 	l.certify(now)
 	if l.log.certificate != nil {
 		l.takeEarlyOrders()
-		l.desk.watchOrders(now)
+		l.timetable.watchOrders(now)
 		l.sites.watch(now)
 		l.pace.Working(now, l.sites.unsaved(), l.leases.moving())
 		l.switches.watch(now)

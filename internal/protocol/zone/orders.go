@@ -36,7 +36,7 @@ func (d *desk) listHolds(event *node.Certified) {
 // nor a late copy can undo a later order, under any leader. Only an order sent in this term counts,
 // which keeps out those of an operator's earlier boot. A part that is refused changes nothing.
 func (d *desk) takeOrder(m *link.Message, ask *wire.Ask) {
-	d.company.hear(m.Arrived)
+	d.briefing.hearAPI(m.Arrived)
 	if m.SentAfter < d.elected || ask.Number <= ledger.LastOrder(d.orders, m.Boot).Number {
 		return
 	}
@@ -54,7 +54,7 @@ func (d *desk) takeOrder(m *link.Message, ask *wire.Ask) {
 		d.takeRestore(m, ask)
 	}
 	if ask.AboutStanding() {
-		d.takeStanding(m.Arrived, ask)
+		d.timetable.takeStanding(m.Arrived, ask)
 	}
 	if ask.Mode != nil {
 		d.takeMode(m.Arrived, *ask.Mode, ask.Author)
@@ -82,7 +82,7 @@ func (d *desk) takeHold(m *link.Message, ask *wire.Ask, h wire.Hold) {
 	}
 	hold := wire.Note{Hold: h, Author: ask.Author, ID: cmp.Or(ask.ID, fmt.Sprintf("%x-%d", m.Boot, ask.Number))}
 	d.decide(d.book.Place(hold))
-	d.ordersDue = 0
+	d.timetable.reviewOrdersAt(0)
 }
 
 // takeRestore notes who has released a relay that a person had moved.
@@ -142,7 +142,8 @@ func (d *desk) hearOfLogs(first uint64) {
 	_, known := d.book.Find(ledger.IsRelearned)
 	if note, outcome := d.book.Place(ledger.Relearned); outcome == wire.Taken && !known {
 		d.write(note)
-		d.holds, d.ordersDue = d.book.Holds(), 0
+		d.holds = d.book.Holds()
+		d.timetable.reviewOrdersAt(0)
 	}
 }
 

@@ -17,92 +17,103 @@ import (
 // calendarEvery is the longest that a leader goes without the time of day while an order waits for one, since that may step.
 const calendarEvery = time.Second
 
+// timetable starts and ends the standing orders.
+type timetable struct {
+	*tenure
+	log      *log
+	modes    *modes
+	desk     *desk
+	briefing *briefing
+
+	// ordersDue is when one may next start or end.
+	ordersDue node.Time
+}
+
 // takeStanding logs all the standing orders and cancellings that a message has, and only then works out the mode.
-func (d *desk) takeStanding(now node.Time, ask *wire.Ask) {
+func (tt *timetable) takeStanding(now node.Time, ask *wire.Ask) {
 	if ask.Standing != nil {
-		d.decide(d.book.Enter(*ask.Standing, d.zone.Index))
-		if ask.Standing.Zones.Has(d.zone.Index) {
-			d.modes.awaitReadings()
+		tt.desk.decide(tt.desk.book.Enter(*ask.Standing, tt.zone.Index))
+		if ask.Standing.Zones.Has(tt.zone.Index) {
+			tt.modes.awaitReadings()
 		}
 		if ask.Standing.Orders() {
-			d.confirmWaiver(ask.Standing.Edition)
+			tt.confirmWaiver(ask.Standing.Edition)
 		}
 	}
-	waiting := d.takeOwed(ask.Owed)
+	waiting := tt.takeOwed(ask.Owed)
 	if ask.Briefs {
-		d.resume(now)
+		tt.resume(now)
 	}
 	for _, order := range waiting { // an end may have made room
-		d.enterOwed(order)
+		tt.enterOwed(order)
 	}
-	d.timeOrders(now)
+	tt.timeOrders(now)
 }
 
 // resume ends the orders that are overdue, now that the zone has missed nothing.
-func (d *desk) resume(now node.Time) {
-	d.unbriefed, d.resumed, d.ordersDue = false, wire.Point{}, 0
-	d.startAndEnd(now, d.cfg.Calendar(), true)
+func (tt *timetable) resume(now node.Time) {
+	tt.briefing.end(now)
+	tt.ordersDue = 0
+	tt.startAndEnd(now, tt.cfg.Calendar(), true)
 }
 
 // watchOrders starts and ends the standing orders whose time has come.
-func (d *desk) watchOrders(now node.Time) {
-	d.noteGap(now, d.log.certificate.Epoch)
-	d.led = max(d.elected, d.replica.Confirmed())
-	if !d.unbriefed && now-max(d.elected, d.company.last) > aloneAfter {
-		d.company.alone = slices.ContainsFunc(d.book, d.mayLetReclose)
+func (tt *timetable) watchOrders(now node.Time) {
+	cleared := tt.briefing.watch(now)
+	if cleared {
+		tt.resume(now)
 	}
-	if d.unbriefed && d.inquiry.clears(now, d.tenure, d.resumed, d.company.isSteady(now)) {
-		d.resume(now)
-	}
-	if d.reached(now, d.ordersDue) {
-		d.timeOrders(now)
+	if tt.reached(now, tt.ordersDue) {
+		tt.timeOrders(now)
 	}
 }
 
-func (d *desk) timeOrders(now node.Time) {
-	d.ordersDue = node.Never
-	d.callBack()
+func (tt *timetable) reviewOrdersAt(at node.Time) { tt.ordersDue = min(tt.ordersDue, at) }
+
+func (tt *timetable) timeOrders(now node.Time) {
+	tt.ordersDue = node.Never
+	tt.callBack()
 	var day node.TimeOfDay // one for all, so that no order ends before the next starts at the same time
-	if slices.ContainsFunc(d.book, d.goesByTheClock) {
-		day = d.cfg.Calendar()
+	if slices.ContainsFunc(tt.desk.book, tt.goesByTheClock) {
+		day = tt.cfg.Calendar()
 	}
-	d.startAndEnd(now, day, d.callForOrders(now, day))
-	before := d.modes.ordered
-	d.modes.follow(StandingModes(d.zone, d.book))
-	if d.zone.Crosses(before, d.modes.ordered) {
-		d.modes.awaitReadings()
+	tt.startAndEnd(now, day, tt.briefing.callForOrders(now, day))
+	before := tt.modes.ordered
+	tt.modes.follow(StandingModes(tt.zone, tt.desk.book))
+	if tt.zone.Crosses(before, tt.modes.ordered) {
+		tt.modes.awaitReadings()
 	}
 }
 
 // startAndEnd goes by a time of day. complete says that the zone is known to have missed no order.
-func (d *desk) startAndEnd(now node.Time, day node.TimeOfDay, complete bool) {
-	for _, order := range d.book {
+func (tt *timetable) startAndEnd(now node.Time, day node.TimeOfDay, complete bool) {
+	for _, order := range tt.desk.book {
 		if order.Orders() {
-			d.timeOrder(now, order, day, complete)
+			tt.timeOrder(now, order, day, complete)
 		}
 	}
 }
 
 // callBack has an order stand again if a hold comes after its timed end, and before the relays are back in normal, as in a stalled change or an island.
-func (d *desk) callBack() {
-	present := cmp.Or(d.zone.Base(d.modes.in), d.modes.in)
-	limits := func(mode int) bool { return d.zone.LimitsReclosing(d.zone.OrderOf(mode)) }
-	stillAsked := present == d.modes.ordered || slices.Contains(d.modes.standing, present)
-	diverted := d.log.saved.Diverted
-	if stillAsked || !limits(present) && diverted == 0 || d.book.Waived() {
+func (tt *timetable) callBack() {
+	present := cmp.Or(tt.zone.Base(tt.modes.in), tt.modes.in)
+	limits := func(mode int) bool { return tt.zone.LimitsReclosing(tt.zone.OrderOf(mode)) }
+	stillAsked := present == tt.modes.ordered || slices.Contains(tt.modes.standing, present)
+	diverted := tt.log.saved.Diverted
+	if stillAsked || !limits(present) && diverted == 0 || tt.desk.book.Waived() {
 		return
 	}
-	lapsed := endedByTheClock(d.book, d.guardsACrew)
+	lapsed := endedByTheClock(tt.desk.book, tt.guardsACrew)
 	if !limits(present) {
 		lapsed = ledger.Book(lapsed).Since(diverted - 1)
 	}
-	i := slices.IndexFunc(lapsed, func(order wire.Note) bool { return order.Mode == d.zone.OrderOf(present) })
-	if len(lapsed) == 0 || i < 0 && limits(d.modes.ordered) {
+	i := slices.IndexFunc(lapsed, func(order wire.Note) bool { return order.Mode == tt.zone.OrderOf(present) })
+	if len(lapsed) == 0 || i < 0 && limits(tt.modes.ordered) {
 		return
 	}
 	order := lapsed[max(0, i)]
-	order.Started, order.Lifted, order.Lapsed, order.Lifter = d.book.Count()+1, 0, false, wire.Author{}
-	d.write(order)
+	order.Started, order.Lifted, order.Lapsed, order.Lifter = tt.desk.book.Count()+1, 0, false, wire.Author{}
+	tt.desk.write(order)
 }
 
 // endedByTheClock returns the orders that would guard a crew, and that have run out since a person last ended any, newest first.
@@ -125,61 +136,61 @@ func endedByTheClock(book ledger.Book, guardsACrew func(wire.Note) bool) (lapsed
 }
 
 // clockMayEnd reports whether an order may end just because its time is up.
-func (d *desk) clockMayEnd(order wire.Note, complete bool) bool {
-	return (complete || !d.mayBeReplaced(order)) && !d.guardsACrew(order)
+func (tt *timetable) clockMayEnd(order wire.Note, complete bool) bool {
+	return (complete || !tt.mayBeReplaced(order)) && !tt.guardsACrew(order)
 }
 
-func (d *desk) guardsACrew(order wire.Note) bool {
-	return order.Started != 0 && d.anyRelayHeld() && d.zone.LimitsReclosing(order.Mode)
+func (tt *timetable) guardsACrew(order wire.Note) bool {
+	return order.Started != 0 && tt.desk.anyRelayHeld() && tt.zone.LimitsReclosing(order.Mode)
 }
 
-func (d *desk) hasYetToStart(order wire.Note) bool {
-	return order.Started == 0 && order.Zones.Has(d.zone.Index)
+func (tt *timetable) hasYetToStart(order wire.Note) bool {
+	return order.Started == 0 && order.Zones.Has(tt.zone.Index)
 }
 
-func (d *desk) goesByTheClock(order wire.Note) bool {
-	return order.Orders() && (order.Until != 0 || order.From != 0 && d.hasYetToStart(order))
+func (tt *timetable) goesByTheClock(order wire.Note) bool {
+	return order.Orders() && (order.Until != 0 || order.From != 0 && tt.hasYetToStart(order))
 }
 
-func (d *desk) timeOrder(now node.Time, order wire.Note, day node.TimeOfDay, complete bool) {
+func (tt *timetable) timeOrder(now node.Time, order wire.Note, day node.TimeOfDay, complete bool) {
 	// Doubt errs towards protection: any clock can start a fast trip, and only clocks that agree can end one.
 	startsBy := day.Sure
 	if plan.ForFire(order.Mode) {
 		startsBy = day.Latest
 	}
-	over := d.isOver(now, order, day)
+	over := tt.isOver(now, order, day)
 	switch {
-	case order.Waives() && d.cfg.Turn >= order.Turn:
-		d.lapse(order, d.cfg.Calendar().Latest)
-	case over && d.clockMayEnd(order, complete):
-		d.lapse(order, day.Sure)
-	case d.hasYetToStart(order) && d.mayBeSpent(order, d.modes.ordered):
-		d.ordersDue = min(d.ordersDue, now+calendarEvery)
-	case d.hasYetToStart(order) && (order.From == 0 || d.hasCome(now, order.From, startsBy)):
-		d.start(order)
+	case order.Waives() && tt.cfg.Turn >= order.Turn:
+		tt.lapse(order, tt.cfg.Calendar().Latest)
+	case over && tt.clockMayEnd(order, complete):
+		tt.lapse(order, day.Sure)
+	case tt.hasYetToStart(order) && tt.mayBeSpent(order, tt.modes.ordered):
+		tt.ordersDue = min(tt.ordersDue, now+calendarEvery)
+	case tt.hasYetToStart(order) && (order.From == 0 || tt.hasCome(now, order.From, startsBy)):
+		tt.start(order)
 	}
 }
 
-func (d *desk) start(order wire.Note) {
-	order.Started = d.book.Count() + 1
-	d.write(order)
+func (tt *timetable) start(order wire.Note) {
+	order.Started = tt.desk.book.Count() + 1
+	tt.desk.write(order)
 }
 
-func (d *desk) isOver(now node.Time, order wire.Note, day node.TimeOfDay) bool {
-	return order.Until != 0 && d.hasCome(now, order.Until, day.Sure)
+func (tt *timetable) isOver(now node.Time, order wire.Note, day node.TimeOfDay) bool {
+	return order.Until != 0 && tt.hasCome(now, order.Until, day.Sure)
 }
 
-func (d *desk) lapse(order wire.Note, at time.Time) {
-	order.Lifted, order.Lapsed, order.Lifter = d.book.Count()+1, true, wire.Author{At: at.Unix()}
-	d.write(order)
+func (tt *timetable) lapse(order wire.Note, at time.Time) {
+	order.Lifted, order.Lapsed, order.Lifter = tt.desk.book.Count()+1, true, wire.Author{At: at.Unix()}
+	tt.desk.write(order)
 }
 
 // hasCome reports whether a clock has reached a time in milliseconds, and has the orders looked at again.
-func (d *desk) hasCome(now node.Time, ms int64, clock time.Time) bool {
+func (tt *timetable) hasCome(now node.Time, ms int64, clock time.Time) bool {
 	rest := time.UnixMilli(ms).Sub(clock)
-	d.ordersDue = min(d.ordersDue, now+calendarEvery)
+	tt.ordersDue = min(tt.ordersDue, now+calendarEvery)
 	if rest > 0 {
-		d.ordersDue = min(d.ordersDue, now+min(rest, calendarEvery)+time.Millisecond)
+		tt.ordersDue = min(tt.ordersDue, now+min(rest, calendarEvery)+time.Millisecond)
 	}
 	return rest <= 0
 }
@@ -235,14 +246,14 @@ func (mo *modes) follow(standing []int) {
 }
 
 // listOrders puts into an event those of some notes that order the zone into a mode.
-func (d *desk) listOrders(event *node.Certified, notes ledger.Book) {
-	event.Unbriefed = d.log.saved.Unbriefed
+func (tt *timetable) listOrders(event *node.Certified, notes ledger.Book) {
+	event.Unbriefed = tt.log.saved.Unbriefed
 	for _, n := range notes {
-		order := node.Order{Began: d.log.saved.Began, Count: n.Changed(), State: stateOf(n), Given: n.Deed()}
+		order := node.Order{Began: tt.log.saved.Began, Count: n.Changed(), State: stateOf(n), Given: n.Deed()}
 		switch {
-		case n.Subject == wire.ModeOrder && n.Index <= len(d.zone.Modes):
-			order.Mode = d.zone.OrderOf(n.Index)
-		case n.Zones.Has(d.zone.Index):
+		case n.Subject == wire.ModeOrder && n.Index <= len(tt.zone.Modes):
+			order.Mode = tt.zone.OrderOf(n.Index)
+		case n.Zones.Has(tt.zone.Index):
 			order.ID, order.Edition, order.Mode, order.From, order.Until = n.ID, n.Edition, n.Mode, node.FromMillis(n.From), node.FromMillis(n.Until)
 		default:
 			continue

@@ -193,7 +193,7 @@ func (sw *switches) permits(now node.Time, s *switchState) wire.Permits {
 	p.Logged, p.LoggedCut = s.recalled()
 	p.Hold, p.Held = s.newestHold(sw)
 	_, p.Relearned = sw.desk.book.Find(ledger.IsRelearned)
-	p.Closed, p.Fire, p.Fired = s.mistaken, plan.ForFire(sw.zone.ModeName(saved.Ordered)), sw.newestFire()
+	p.Closed, p.Fire, p.Fired = s.mistaken, plan.ForFire(sw.zone.ModeName(saved.Ordered)), numberOf(sw.log.saved, sw.log.saved.Stops.Fire)
 	p.Shared, p.Cleared, p.Roll, p.Lead = sw.anyOther(s, (*switchState).geared), sw.cleared(now, s), s.roll, sw.lead(now, s)
 	if unknown := next.Unknown || saved.Unknown; unknown || !s.Answered {
 		p.Obstructed = !s.inForce() || unknown && (sw.isolates(s) || p.Barred)

@@ -33,9 +33,6 @@ func holdsRelays(note wire.Note) bool {
 	return note.Subject == wire.WholeZone || note.Subject == wire.OneRelay
 }
 
-// newestFire numbers, as newestHold does, the last order for fire that the zone has followed, even if that is over.
-func (sw *switches) newestFire() uint64 { return numberOf(sw.log.saved, sw.log.saved.Stops.Fire) }
-
 // noteHold takes in any note.
 func (d *desk) noteHold(note wire.Note) {
 	if holdsRelays(note) {

@@ -64,5 +64,5 @@ func TestAnOrderForTheFireModeThatStandsIsNoNewOne(t *testing.T) {
 		l.desk.handOver(entry)
 		l.log.saved.Fold(entry)
 	}
-	require.EqualValues(t, 3, l.switches.newestFire())
+	require.EqualValues(t, 3, l.log.saved.Stops.Fire)
 }
