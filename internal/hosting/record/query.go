@@ -57,15 +57,15 @@ type Stay struct {
 // Query says which group a relay was on at a time, from the record folders of its zone's agents.
 // A folder that does not exist belongs to an agent that has yet to record or copy anything.
 func Query(dirs []string, relay node.ID, at time.Time) (Stay, error) {
-	return new(Searcher).Query(dirs, relay, at)
+	s := new(Searcher)
+	for _, dir := range dirs {
+		s.endings = append(s.endings, readContext(dir).Endings...)
+	}
+	return s.Query(dirs, relay, at)
 }
 
 // Query is the function of that name.
 func (s *Searcher) Query(dirs []string, relay node.ID, at time.Time) (Stay, error) {
-	s.endings = nil
-	for _, dir := range dirs {
-		s.endings = append(s.endings, readContext(dir).Endings...)
-	}
 	tour := func(search []byte) (_ []byte, err error) {
 		for i := 0; err == nil && i < len(dirs); i++ {
 			search, err = s.Advance(search, dirs[i])

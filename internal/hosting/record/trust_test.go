@@ -29,7 +29,7 @@ func TestARevokedKeyVouchesForNoLaterDay(t *testing.T) {
 		require.Equal(t, vouches, !stay.Unsigned, ago)
 
 		require.NoError(t, f.settings.KeepContext(noon.Add(-3*day), told))
-		stay, err = new(Searcher).Query([]string{f.settings.Dir}, relay, noon)
+		stay, err = Query([]string{f.settings.Dir}, relay, noon)
 		require.NoError(t, err)
 		require.Equal(t, vouches, !stay.Unsigned, "with no agent, after %v", ago)
 	}
