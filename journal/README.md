@@ -331,6 +331,7 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 | [What a kept plan, a new import and a comparison passed over](bug-kept-bands-and-keys.md) | `TestAFeederThatIsBlindWithoutItsSwitchedCablesHasNoPlan`, `TestAGroupsValueThatIsFoundInNoGroupIsADifference`, `TestANegativeLoadIsTakenAtItsMostInEveryShapeAndSolve`, `TestCompareGivesTheSelectiveTimeOrSaysThatItHasNone`, `TestEachEditOutlastsNewImports`, `TestImportKeepsTheKeysOfAGridInEitherOfTOMLsLayouts`, `TestJoinedModelsTakeOneFileOfTypes`, `TestKeepDropsABandThatItsFeederNoLongerNeeds`, `TestWhatACurrentSourceMayDrawIsNamedAsLeftOut` |
 | [`plan --keep` proved a mode on a curve's old points](bug-kept-groups-keep-old-curves.md) | `TestAPlanThatFollowsAnotherIsVerifiedFromItsTableAlone`, `TestVerifyMovesNoBlindRelayUnasked` |
 | [A killed backup left devices' passwords behind](bug-killed-backup-leaves-passwords.md) | `TestATrialOutsideTheSiteWritesNoPasswordThere` |
+| [A killed revocation of a removed machine could not be given again](bug-killed-revocation.md) | `TestARefusedRepeatLeavesNoLinks`, `TestARemovedMachineCanBeRevokedAgain`, `TestARemovedPersonCanBeRemovedAgain` |
 | [On full disks, one more hold stopped a zone](bug-large-state-on-full-disks.md) | `TestEveryStateThatAZoneAdmitsFitsItsSlots` |
 | [A zone with many holds never restarted](bug-large-state.md) | `TestALargeStateThatKeepsChangingCrossesAShortQueue`, `TestALogOfManyLargeEntriesIsSentInAFewDatagrams`, `TestHoldsAreBoundedByTheirSizeYetEverythingCanBeHeld`, `TestLargeMessagesTravelInPartsThatFit`, `TestTheRepeatsOfALongMessageFillEachOthersGaps`, `TestTheViewOfTheLargestZoneCrossesAShortQueue` |
 | [One late datagram made a restarting zone give up sound logs](bug-late-answer-loses-the-log.md) | `TestOnlyAnswersThatFollowAWitnessCanShowThatALogIsOld` |
@@ -473,6 +474,7 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 | [What the search found once inverters restarted in it](bug-restarting-inverters.md) | `TestAnInverterThatGoesOutOfReachInMidFallCountsAtNameplate`, `TestAnInverterThatIsBackInReachLapsesNoMore` |
 | [A site whose node kept restarting was held back for ever](bug-restarting-site.md) | `TestASiteWhoseNodeRestartsInAnOutageIsFreedOnePromiseLater` |
 | [A rollout that was lost after `change-sites` could not be finished](bug-restore-after-change-sites.md) | `TestARolloutThatWasLostAfterChangeSitesCanBeFinished` |
+| [A backup from during a rollout could not be restored onto new hosts](bug-restored-rollout-on-new-hosts.md) | `TestDeployTakesNewHostsDuringARollout` |
 | [A converter's retry passed for a refusal](bug-retry-passes-for-a-refusal.md) | `TestAConvertersRetryLeavesNoHeadOnFastTrip`, `TestARefusalThroughAConverterMayBeOfItsRetry`, `TestAnUnvouchedRelayIsNotTakenToHaveStayed` |
 | [A retry took a head out of a later fast trip](bug-retry-undoes-fast-trip.md) | `TestARefusedSelectionIsMadeAgainOnlyWhileItIsWanted`, `TestARefusedSelectionIsNotMadeAgainAfterALaterOrder` |
 | [A cancelling picked the wrong orders of a reused id](bug-reused-id.md) | `TestAnUnfinishedCancellingHasNoBearingOnAnothersOrderOfItsID`, `TestCancellingAReusedIDLeavesTheOrderThatGuardsACrew` |

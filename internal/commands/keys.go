@@ -23,7 +23,7 @@ func newKeys() *cobra.Command {
 	}
 	step := func(use, short string, args cobra.PositionalArgs, do func(*deploy.Deployment, []node.ID) error) {
 		cmd.AddCommand(&cobra.Command{Use: use, Short: short, Args: args, RunE: func(cmd *cobra.Command, args []string) error {
-			d, err := deploy.Open(args[0])
+			d, err := deploy.Resume(args[0])
 			if err != nil {
 				return err
 			}

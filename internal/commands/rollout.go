@@ -55,7 +55,7 @@ func newRolloutAbandon() *cobra.Command {
 }
 
 func (o *stepOptions) abandon(cmd *cobra.Command, args []string) error {
-	d, err := deploy.Open(args[0])
+	d, err := deploy.Resume(args[0])
 	if err != nil {
 		return err
 	}
@@ -189,7 +189,7 @@ func (o *stepOptions) take(cmd *cobra.Command, args []string) error {
 	if err != nil {
 		return fmt.Errorf("the step must be a number, not %q", args[1])
 	}
-	d, err := deploy.Open(args[0])
+	d, err := deploy.Resume(args[0])
 	if err != nil {
 		return err
 	}

@@ -133,6 +133,19 @@ func mend(cmd *cobra.Command, d *deploy.Deployment, inv *inventory.Inventory, fi
 	if err != nil {
 		return changeError(file, err)
 	}
+	return printMended(cmd, d, file, restart)
+}
+
+// readdress takes up new hosts in a rollout that is under way, as after a restore.
+func readdress(cmd *cobra.Command, d *deploy.Deployment, inv *inventory.Inventory, file string) error {
+	restart, err := d.Readdress(inv)
+	if err != nil {
+		return changeError(file, err)
+	}
+	return printMended(cmd, d, file, restart)
+}
+
+func printMended(cmd *cobra.Command, d *deploy.Deployment, file string, restart []node.ID) error {
 	if err := printRollout(cmd.OutOrStdout(), d, d.Rollout); err != nil {
 		return err
 	}

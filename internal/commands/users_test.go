@@ -37,7 +37,7 @@ func TestPeopleOutlastEveryChangeToADeployment(t *testing.T) {
 	o.begin(0, "first", "next", "first")
 	o.upTo(deploy.StartAgents)
 	o.run(0, "users", "remove", site, "bob")
-	require.Contains(t, o.run(2, "users", "remove", site, "bob"), "nobody named")
+	require.Contains(t, o.run(2, "users", "remove", site, "rob"), "nobody named")
 	for r := o.open().Rollout; r != nil; r = o.open().Rollout {
 		o.upTo(r.Steps[r.Taken].Action)
 	}

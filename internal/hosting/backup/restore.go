@@ -33,6 +33,9 @@ type Restored struct {
 
 // Restore fills an empty folder from a backup, with all that it has or not at all.
 func Restore(file string, key age.Identity, dir string) (result Restored, err error) {
+	if err := files.Settle(dir); err != nil {
+		return result, err
+	}
 	entries, _ := os.ReadDir(dir) // writing will show the failure
 	if slices.ContainsFunc(entries, func(e fs.DirEntry) bool { return e.Name() != files.Staging }) {
 		return result, mistake("%s is not empty, and a restore replaces nothing: give a new folder", dir)

@@ -7,20 +7,22 @@ import (
 )
 
 // departures has, by machine, the nodes that have left it and have not been revoked since. It may still have their secrets.
+// A machine that has lost all its nodes stays listed, so that its revocation can be given again.
 type departures map[string][]node.ID
 
-func (all departures) without(drop func(machine string, id node.ID) bool) (kept departures) {
+// setDeparted lists all but some.
+func (d *Deployment) setDeparted(all departures, drop func(machine string, id node.ID) bool) {
+	d.Departed = nil
 	for machine, nodes := range all {
-		nodes = slices.DeleteFunc(slices.Clone(nodes), func(id node.ID) bool { return drop(machine, id) })
-		if len(nodes) == 0 {
+		nodes = slices.DeleteFunc(append([]node.ID{}, nodes...), func(id node.ID) bool { return drop(machine, id) })
+		if len(nodes) == 0 && d.Machines[machine] != nil {
 			continue
 		}
-		if kept == nil {
-			kept = departures{}
+		if d.Departed == nil {
+			d.Departed = departures{}
 		}
-		kept[machine] = nodes
+		d.Departed[machine] = nodes
 	}
-	return kept
 }
 
 // noteDepartures leaves out a node that has gone altogether, since its key goes with it. An API's tokens do not.
@@ -31,7 +33,7 @@ func (d *Deployment) noteDepartures(before *Deployment, gone []node.ID) {
 			had[machine] = append(had[machine], nodes...)
 		}
 	}
-	d.Departed = had.without(func(machine string, id node.ID) bool {
+	d.setDeparted(had, func(machine string, id node.ID) bool {
 		return slices.Contains(d.Machines[machine], id) || slices.Contains(gone, id) && !isAPI(id)
 	})
 }

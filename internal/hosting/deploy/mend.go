@@ -18,9 +18,27 @@ import (
 // ErrNothingToMend says that an inventory is as the rollout under way has it.
 var ErrNothingToMend = errors.New("nothing has changed")
 
+// Mending is what a change of the inventory has asked for, beyond a reload.
+type Mending struct {
+	Restart []node.ID `json:"restart,omitempty"`
+}
+
 // Mend lays the rollout under way out again, on an inventory that has been put right. It returns the nodes
 // that must restart, where a reload serves the rest. An inventory's errors are an *InventoryError.
 func (d *Deployment) Mend(inv *inventory.Inventory) (restart []node.ID, err error) {
+	return d.mend(inv, false)
+}
+
+// Readdress is Mend, but refuses a change that gives no node another address or link. Such a change would wait for the new plan.
+func (d *Deployment) Readdress(inv *inventory.Inventory) (restart []node.ID, err error) {
+	restart, err = d.mend(inv, true)
+	if errors.Is(err, ErrNothingToMend) {
+		err = d.Idle()
+	}
+	return restart, err
+}
+
+func (d *Deployment) mend(inv *inventory.Inventory, mustReaddress bool) (restart []node.ID, err error) {
 	to, planErr := plan.Load(d.staged(plan.FileName))
 	staged, stagedErr := d.stagedConfigs()
 	configs, now, err := d.installed()
@@ -45,6 +63,12 @@ func (d *Deployment) Mend(inv *inventory.Inventory) (restart []node.ID, err erro
 		return nil, err
 	}
 	if maps.EqualFunc(l.machines, staged, func(a, b []*service.Config) bool { return slices.EqualFunc(a, b, sameConfig) }) {
+		if r.Mended != nil {
+			return r.Mended.Restart, nil
+		}
+		return nil, ErrNothingToMend
+	}
+	if mustReaddress && len(readdressed) == 0 {
 		return nil, ErrNothingToMend
 	}
 	r.restartNewGear(l.machines)
@@ -56,7 +80,8 @@ func (d *Deployment) Mend(inv *inventory.Inventory) (restart []node.ID, err erro
 			}
 		}
 	}
-	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(restart, outdated)))), d.changeAsRead(func(draft *Deployment) error {
+	r.Mended = &Mending{slices.Compact(slices.Sorted(slices.Values(slices.Concat(restart, outdated))))}
+	return r.Mended.Restart, d.changeAsRead(func(draft *Deployment) error {
 		r.Numbering, draft.Rollout = l.Numbering, &r
 		files.Release(d.staged(stagedConfigs))
 		err := cmp.Or(files.ReplaceJSON(draft.staged(stagedConfigs), l.machines, files.Secret), draft.issue(readdressed), draft.readdressAside(inv, now.Pins))

@@ -56,6 +56,8 @@ type Rollout struct {
 	Machines  map[string][]node.ID `json:"machines,omitempty"`
 	// Changes are its Differences.
 	Changes []api.Change `json:"changes,omitempty"`
+	// Mended is set from a change of the inventory until the next step, so that its command can be given again.
+	Mended *Mending `json:"mended,omitempty"`
 }
 
 // Amends reports whether it is an amendment.
@@ -67,6 +69,11 @@ func (d *Deployment) Idle() error {
 		return fmt.Errorf("%s is in the middle of a rollout: %w", d.dir, ErrRollout)
 	}
 	return nil
+}
+
+// Changes reports whether a rollout from or to a plan is under way.
+func (d *Deployment) Changes(p *plan.Plan) bool {
+	return d.Rollout != nil && (p.Digest == d.Plan || p.Digest == d.Rollout.Plan)
 }
 
 func (d *Deployment) staged(name string) string { return filepath.Join(d.dir, stagingFolder, name) }
@@ -136,7 +143,7 @@ func (d *Deployment) Take(number int, unseen ...node.ID) error {
 
 func (d *Deployment) take(r Rollout, number int) error {
 	var err error
-	r.Taken, d.Rollout = number, &r
+	r.Taken, r.Mended, d.Rollout = number, nil, &r
 	step := r.Steps[number-1]
 	r.Fence = cmp.Or(r.Fence, drawFence())
 	if r.lastWithWayBack() >= number {

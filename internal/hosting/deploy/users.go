@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"github.com/epochrelay/epochrelay/internal/hosting/keys"
 	"github.com/epochrelay/epochrelay/internal/hosting/service"
@@ -89,6 +90,10 @@ func (d *Deployment) checkZones(patterns []string) error {
 
 // RemoveUser takes a person off the list.
 func (d *Deployment) RemoveUser(name string) error {
+	repeated := name != "" && strings.EqualFold(name, d.Removed)
+	if people, err := d.Users(); err == nil && repeated && people.Index(name) < 0 {
+		return nil
+	}
 	return d.editUser(name, func(people users.List, i int) users.List { return slices.Delete(people, i, i+1) })
 }
 
@@ -144,6 +149,9 @@ func (d *Deployment) changeUsers(edit func(users.List) (users.List, error)) erro
 		}
 		dropped := keys.Revoked{}
 		for _, u := range before {
+			if after.Index(u.Name) < 0 {
+				draft.Removed = u.Name
+			}
 			kept := slices.ContainsFunc(after, func(other users.User) bool { return other.Token == u.Token })
 			if !kept && u.Token != (users.Hash{}) {
 				draft.revokeToken(dropped, u.Token)
