@@ -2,9 +2,10 @@ package models_test
 
 func asideChecks() []check {
 	one, two := configuration{"aside", "aside", ""}, configuration{"aside-succession", "aside", "TERMS=2"}
-	countdown := configuration{"countdown", "countdown", ""}
+	countdown, pinned := configuration{"countdown", "countdown", ""}, configuration{"pinned", "pinned", ""}
 	return []check{
 		{countdown, "", holds},
+		{pinned, "", holds},
 		{one, "", holds},
 		{two, "", holds},
 
@@ -21,7 +22,11 @@ func asideChecks() []check {
 		{one, "WITHOUT=BACK_BESIDE_A_LEASE", stuck},
 		{countdown, "WITHOUT=COUNTDOWN_ENDS_LEASES", unproven},
 		{countdown, "WITHOUT=PROPOSAL_ENDS_LEASES", unproven},
+		{pinned, "WITHOUT=PIN_THE_PRIMARY", "Recloses"},
+		{pinned, "WITHOUT=RENEW_THE_PINNED", unproven},
+		{pinned, "WITHOUT=PIN_IN_LOG", unproven},
 
+		{pinned, "REACH=ENTERS_AFTER_A_PIN", reached},
 		{countdown, "REACH=ENTERS_ON_THE_COUNT", reached},
 		{one, "REACH=PASSES_BY", reached},
 		{two, "REACH=SUCCESSOR_GOES_ON", reached},

@@ -10,6 +10,7 @@ import (
 	"github.com/epochrelay/epochrelay/internal/files/bugtest"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
+	"github.com/epochrelay/epochrelay/internal/protocol/wire"
 	"github.com/epochrelay/epochrelay/internal/testbed/model"
 )
 
@@ -63,6 +64,58 @@ func TestAReleasedRelayStopsReclosingBesideAPersonsLeasedGroup(t *testing.T) {
 	w.play(t, "panel-1 r0.2; panel-3 r0.0 r0.1; run 1s; hand-back r0.1; order r0.1; run 1s; order fast-trip; run 5s")
 	w.play(t, "panel-3 r0.1; run 1s; hand-back r0.1; run 1s; order r0.1; run 5s")
 	require.Equal(t, []plan.Group{3, aside, 1}, w.groups())
+}
+
+// withAnEndlessBackup has the middle relay stay on its fastest group, which trails only the tail's fastest.
+func withAnEndlessBackup(t *testing.T) *world {
+	p := withTwoSideSteps()
+	p.Zones[0].Modes[0].Spares = []int{1}
+	w := worldOf(p)
+	w.play(t, "output 0; run 5s")
+	w.members[node.Relay(0, 1)].device.Fail(model.Failures{NeverFallsBack: true, Writes: "refused"})
+	w.run(10 * time.Second)
+	return w
+}
+
+// If such a relay trails a primary only while that has a lease, the lease is renewed. The other reclosers still stop reclosing.
+//
+//reference:operations Modes
+func TestReclosingStopsBesideALeaseThatAStuckBackupNeeds(t *testing.T) {
+	for _, failure := range []string{"run 1s", "cut r0.1", "kill leader", "cut r0.1; kill leader"} {
+		for _, script := range []string{"F; order fast-trip; run 5s", "order fast-trip; run 5s; F"} {
+			w := withAnEndlessBackup(t)
+			script = strings.Replace(script, "F", failure, 1)
+			w.play(t, script)
+			require.Equal(t, [][]plan.Group{{aside, 1, 1}}, w.states(15*time.Second), script)
+			require.False(t, w.view(t).Relays[2].Local, script)
+			w.play(t, "heal r0.1")
+			w.members[node.Relay(0, 1)].device.Fail(model.Failures{})
+			for _, groups := range w.states(3 * time.Second) {
+				require.True(t, groups[1] != 1 || groups[2] == 1, "%s: the primary went first", script)
+				require.True(t, groups[1] != 4 || groups[2] != 1, "%s: a curve changed beside a lease", script)
+			}
+			require.Equal(t, []plan.Group{4, 4, 4}, w.groups(), script)
+		}
+	}
+}
+
+func TestALeaseThatAStuckBackupNeededIsTrustedAgainAfterACancelling(t *testing.T) {
+	w := withAnEndlessBackup(t)
+	w.play(t, "order fast-trip; run 5s; order normal; run 1s")
+	require.Equal(t, [][]plan.Group{{3, 1, 1}}, w.states(10*time.Second))
+	w.members[node.Relay(0, 1)].device.Fail(model.Failures{})
+	w.run(15 * time.Second)
+	require.Equal(t, []plan.Group{3, 3, 1}, w.groups())
+	w.play(t, "cut r0.2; order fast-trip; run 10s")
+	require.Equal(t, []plan.Group{aside, 4, 3}, w.groups())
+}
+
+func TestAFastTripGoesOnOnceAStuckBackupIsBypassed(t *testing.T) {
+	w := withAnEndlessBackup(t)
+	w.play(t, "order fast-trip; run 5s")
+	require.False(t, w.give(t, wire.Ask{Bypass: &wire.Bypass{Relay: 1, Out: true}}).Declined)
+	w.run(2 * time.Second)
+	require.Equal(t, []plan.Group{4, 1, 4}, w.groups())
 }
 
 func TestReclosingStopsBeyondAnOrderedBackupWhoseLeaseDoesNotEnd(t *testing.T) {

@@ -44,10 +44,18 @@ func (z *Zone) Stranded(t *plan.Table, r int) bool {
 	})
 }
 
-// backupsAllow reports whether each backup of r trails it, with r on g.
+// Pinned reports whether r must keep its lease for good: a backup that cannot fall back does not trail its default.
+func (z *Zone) Pinned(t *plan.Table, r int) bool {
+	return slices.ContainsFunc(z.relays[r].backups, func(b neighbour) bool {
+		backup := &z.relays[b.relay]
+		return backup.stuck && !backup.out && backup.may.low < t.Least(b.pair, z.relays[r].fallback)
+	})
+}
+
+// backupsAllow reports whether each backup of r that is in service trails it, with r on g.
 func (z *Zone) backupsAllow(now node.Time, t *plan.Table, r int, g plan.Group) bool {
 	for _, backup := range z.relays[r].backups {
-		if z.relays[backup.relay].lowest(now) < t.Least(backup.pair, g) {
+		if !z.relays[backup.relay].out && z.relays[backup.relay].lowest(now) < t.Least(backup.pair, g) {
 			return false
 		}
 	}

@@ -47,8 +47,8 @@ type relay struct {
 	unanswered []grant
 	// Its deadline lies between earliest and latest.
 	earliest, latest node.Time
-	// stuck is set if its device cannot be trusted to fall back.
-	stuck bool
+	// stuck is set if its device cannot be trusted to fall back, and out while it is bypassed.
+	stuck, out bool
 }
 
 // lapsed reports whether it must have fallen back.
@@ -123,7 +123,10 @@ func (z *Zone) Granted(now node.Time, r int, number uint64, g plan.Group, latest
 	relay.may, relay.latest = relay.may.with(span{g, g}), max(relay.latest, latest)
 }
 
-// Distrust notes that an earlier leader could not trust a relay's device to fall back.
+// SetOut says whether a relay is bypassed.
+func (z *Zone) SetOut(r int, out bool) { z.relays[r].out = out }
+
+// Distrust notes that a relay's lease may never end.
 func (z *Zone) Distrust(r int) { z.relays[r].stuck = true }
 
 // Restarted notes a new boot, which no earlier grant can reach.

@@ -223,8 +223,10 @@ func (le *leases) watch(now node.Time) {
 		if relay.Awaited && !lost {
 			le.owing++
 		}
+		le.known.SetOut(r, le.modes.isOut(r))
+		le.pin(r)
 		relay.starved = le.starves(now, r)
-		noLease := !leasing || relay.Answered && (!le.leasable(r) || relay.slow)
+		noLease := !leasing || halt{le.modes}.endless(r) || relay.Answered && (!le.leasable(r) || relay.slow)
 		switch {
 		case unsteady || relay.starved || noLease || le.desk.relayHeld(r):
 			relay.floor = le.zone.Relays[r].Default()

@@ -36,7 +36,7 @@ func (z *zone) judgeReclosing() {
 	in := z.epoch(z.latest()).Modes.In
 	for i := range z.relays {
 		r := &z.relays[i]
-		if r.keptBack(since) || r.out.since(since) || z.mayGoOnReclosing(i, z.goal, since) || in != 0 && z.mayGoOnReclosing(i, in, since) {
+		if r.keptBack(since) || r.mayBePinned() || r.out.since(since) || z.mayGoOnReclosing(i, z.goal, since) || in != 0 && z.mayGoOnReclosing(i, in, since) {
 			continue
 		}
 		p.verdicts[invariants].Checked++
@@ -67,20 +67,22 @@ func (z *zone) noteAnotherMode() {
 	}
 }
 
-// mayBeTimed reports whether the zone has had sound disks and links to its agents since a moment, and no lease must go on.
+// mayBeTimed reports whether the zone has had sound disks and links to its agents since a moment.
 func (z *zone) mayBeTimed(since time.Duration) bool {
 	n := z.part.header.Network
 	linksWillDo := workable(n) && n.Delay+n.Jitter <= slowestCellular
-	// A primary keeps its lease while its backup cannot fall back, since P1 comes first.
-	stuck := slices.ContainsFunc(z.Pairs, func(p plan.Pair) bool {
-		return p.Ordered && (z.relays[p.Backup].watchdogDead || z.relays[p.Backup].doubted)
-	})
-	return linksWillDo && !z.subtlyHarmed.since(since) && !stuck
+	return linksWillDo && !z.subtlyHarmed.since(since)
 }
 
-// onlyRelaysFail is mayBeTimed for a zone that has had one leader, and no failure of an agent or a site.
+// mayBePinned reports whether a relay must keep its lease while a backup cannot fall back, since P1 comes first.
+func (r *relay) mayBePinned() bool {
+	return slices.ContainsFunc(r.backups, func(b *relay) bool { return b.watchdogDead || b.doubted || b.mayBePinned() })
+}
+
+// onlyRelaysFail is mayBeTimed for a zone that has had one leader, no failure of an agent or a site, and no lease that must go on.
 func (z *zone) onlyRelaysFail(since time.Duration) bool {
-	return z.mayBeTimed(since) && z.elected < since && !z.stalled.since(since) && !z.harmedBeyondRelays.since(since)
+	pinned := slices.ContainsFunc(z.relays, func(r relay) bool { return r.mayBePinned() })
+	return z.mayBeTimed(since) && !pinned && z.elected < since && !z.stalled.since(since) && !z.harmedBeyondRelays.since(since)
 }
 
 // keptBack reports whether anything of its own has kept a relay from moving since a moment.

@@ -1,0 +1,49 @@
+/* protocol/zone/pinned.go. A backup is stuck on a leased group, which trails only its primary's leased group. A third relay has a side step.
+ * Orders come and go, leaders follow one another, and the backup may be mended. The primary may fall silent only after that, since
+ * nothing could keep the margin before. A leader renews in time whenever it may. */
+
+#include "../common.pml"
+
+/* Rules. */
+#define PIN_THE_PRIMARY 1
+#define RENEW_THE_PINNED 2
+#define PIN_IN_LOG 3
+
+/* Situations. */
+#define ENTERS_AFTER_A_PIN 1
+
+/* Verdicts: the primary falls back first, or a curve changes beside a lease; the third relay cannot stop reclosing under an order. */
+byte Unproven, Recloses;
+
+bit stuck = 1, leased = 1, silent, ordered;
+
+/* The leader's, and the log's. A new leader that finds a change open allows only for the leases that the log has. */
+bit pinned, open, logged, everPinned;
+
+#define MAY_RENEW (!open || pinned && RULE(RENEW_THE_PINNED))
+
+inline step() {
+	when(!leased && !silent, pinned = 0);
+	when(ordered && !open && stuck && leased && RULE(PIN_THE_PRIMARY), pinned = 1; everPinned = 1);
+	open = ordered && (open || pinned || !leased);
+	logged = pinned && RULE(PIN_IN_LOG);
+	require(!ordered || open || !stuck, Recloses)
+}
+
+active proctype world() {
+	do
+	:: atomic {
+		if
+		:: ordered = !ordered
+		:: stuck = 0
+		:: !stuck -> silent = !silent
+		:: pinned = logged /* an election */
+		:: true -> step()
+		:: !stuck || !MAY_RENEW -> leased = 0
+		:: !ordered && !open && !pinned && !silent -> leased = 1
+		:: open && !stuck && !pinned -> require(!leased, Unproven); reach(ENTERS_AFTER_A_PIN, everPinned) /* a curve changes */
+		fi;
+		require(leased || !stuck, Unproven)
+	}
+	od
+}
