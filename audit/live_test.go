@@ -159,6 +159,10 @@ func forgedEndings(p *spec.Plan, good []diary.Entry) map[string][]diary.Entry {
 	listing := func(holds string) entries {
 		return exchange("zone", "", 200, `{"name":"F1","state":"live","hold_list":[`+holds+`]}`)
 	}
+	elsewhere := func(exchanged entries) entries {
+		exchanged[0].Via = 1
+		return exchanged
+	}
 	placed, own := job(diary.Place, 200), listing(`{"id":"x","by":"x-of-the-night-crew"}`)
 	return map[string]entries{
 		"holds stand: lost":          slices.Concat(placed, listing(`{"id":"y","by":"x-of-the-night-crew"}`)),
@@ -173,6 +177,7 @@ func forgedEndings(p *spec.Plan, good []diary.Entry) map[string][]diary.Entry {
 		"P3 signatures":              read(`"groups":\[\d`, `"groups":[7`),
 		"P3 one content":             slices.Concat(read("^", ""), read(`"groups":\[\d`, `"groups":[7`)),
 		"P3 epoch rises":             slices.Concat(showing(`"epoch":9`), later, showing(`"epoch":1`)),
+		"P3 epoch rises: other API":  slices.Concat(showing(`"epoch":9`), later, elsewhere(showing(`"epoch":1`))),
 		"P3 group named":             exchange("record", "r0.0", 200, `{"group":1,"certificate":{"groups":[2]}}`),
 		"P7 current: old":            slices.Concat(exchange("hold", "z0", 200, `{"epochs":[{"zone":"F1","epoch":9000000000000000}]}`), later, read("^", "")),
 		"P7 current: deposed":        slices.Concat(lost, read("^", "")),

@@ -84,7 +84,7 @@ func (j *judge) judgeEvents() {
 				// So is one of a relay that had no power, and then booted on that group.
 				next := slices.IndexFunc(j.values[node], func(e Entry) bool { return e.T > at })
 				booted := h.Doubt != "" && next >= 0 && j.values[node][next].dark < at+around && j.values[node][next].Kind == Power && j.values[node][next].Value == h.Group
-				j.check("events true", lapsed || booted || slices.Contains(j.groupsBetween(node, at-around, at+around), h.Group), "an event has %s go to group %d at t=%v", node, h.Group, at)
+				j.check("events true", lapsed || booted || slices.Contains(j.groupsBetween(node, at-around, at+around), h.Group), "an event has %s go to group %d at t=%v, with the doubt %q", node, h.Group, at, h.Doubt)
 			}
 		}
 		for _, e := range j.values[node] {

@@ -138,7 +138,11 @@ func (c *cluster) transmit(id int, call diary.Entry, body string, header ...stri
 		request.URL.RawQuery = strings.TrimPrefix(fmt.Sprint(request.URL.RawQuery, "&reason=", id), "&")
 	}
 	if request.Method != http.MethodGet {
-		request.Header.Set(ticketHeader, c.ticket(call.Via))
+		ticket, answered := c.ticket(call.Via)
+		if !answered {
+			return 0, nil // an API that started just now would refuse it for that alone
+		}
+		request.Header.Set(ticketHeader, ticket)
 	}
 	if path := request.URL.Path; strings.HasPrefix(path, "/v1/transfers/") || strings.HasPrefix(path, "/v1/islands/") {
 		request.Header.Set("Epochrelay-Given", "0") // switchgear that has been stopped takes no other order
@@ -149,14 +153,14 @@ func (c *cluster) transmit(id int, call diary.Entry, body string, header ...stri
 const ticketHeader = "Epochrelay-Ticket"
 
 // ticket asks for a new one, so that each order is a single request in the API's log. An API that is down gives none.
-func (c *cluster) ticket(via int) string {
+func (c *cluster) ticket(via int) (ticket string, answered bool) {
 	response, err := c.client.Get(c.apiAddress(via) + "/healthz")
 	if err != nil {
-		return ""
+		return "", false
 	}
 	defer func() { _ = response.Body.Close() }()
 	_, _ = io.Copy(io.Discard, response.Body) // so that the connection is used again
-	return response.Header.Get(ticketHeader)
+	return response.Header.Get(ticketHeader), true
 }
 
 // byCommand is request for a command that prints what the API would answer. Its failure counts as no answer.

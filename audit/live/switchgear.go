@@ -123,11 +123,24 @@ func (o *operator) strikeAtClosing(ctx context.Context) {
 		o.try(o.awaitAgents(ctx))
 		sleep(ctx, o.scale(spec.Release+time.Second))
 		for _, index := range s.Zones {
-			o.outcome("permit logged", bit(o.orderMode(o.plan.Zones[index], fastTrip, "1s")), 0, "orders that finish while %s is closed", s.Name)
+			z := o.plan.Zones[index]
+			o.outcome("permit logged", bit(o.orderMode(z, fastTrip, "1s")), 0, "orders that finish while %s is closed", s.Name)
+			o.takeOrderBack(ctx, z)
 		}
 		o.boot(g.name)
 		o.command(ctx, s, spec.Home)
 	}
+}
+
+// takeOrderBack ends an order that an island's feeder has kept for when the island is home.
+func (o *operator) takeOrderBack(ctx context.Context, z *spec.Zone) {
+	o.try(await(ctx, z.Name+" to have no order", func() bool {
+		kept := o.obtain(ctx, diary.Entry{Op: "zone", Path: "GET /zones/" + z.Name}).PlainOrder != ""
+		if kept {
+			o.orderMode(z, spec.Normal, "1s")
+		}
+		return !kept
+	}))
 }
 
 // interruptDrives kills the coordinator at some of the moves there and back, and at every other one the gateway too.
