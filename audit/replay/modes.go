@@ -43,9 +43,8 @@ func (p *part) follow(z *zone, c *certificate) {
 	if z.log.Phase == 0 {
 		z.openedAt = p.now
 	}
-	forAnother := c.Modes.Ordered != 0 && c.Modes.Ordered != c.Modes.In
-	if z.log.Phase == 0 && c.Modes.Phase == leaving && forAnother {
-		z.hinderedAt = p.now // the way to another fast trip leads through normal
+	if z.log.Phase == 0 && c.Modes.Phase == leaving && z.throughNormal(c.Modes.In, c.Modes.Ordered) {
+		z.hinderedAt = p.now
 	}
 	if c.Modes.Ordered != z.log.Ordered || c.Modes.Unknown {
 		z.reached = nil
@@ -57,12 +56,19 @@ func (p *part) follow(z *zone, c *certificate) {
 	}
 }
 
+// throughNormal reports whether a change is between no-reclose and another mode. That it recloses is a known issue.
+func (z *zone) throughNormal(from, to int) bool {
+	return to != 0 && to != from && (z.numbered(from).Name == "no-reclose" || z.numbered(to).Name == "no-reclose")
+}
+
 // loggedMode is the one that the zone is in, or on the way to or from.
-func (z *zone) loggedMode() *spec.Mode {
-	if z.log.In < 1 || z.log.In > len(z.Modes) {
+func (z *zone) loggedMode() *spec.Mode { return z.numbered(z.log.In) }
+
+func (z *zone) numbered(mode int) *spec.Mode {
+	if mode < 1 || mode > len(z.Modes) {
 		return z.Mode(spec.Normal)
 	}
-	return &z.Modes[z.log.In-1]
+	return &z.Modes[mode-1]
 }
 
 // groups gives what each relay is on, or will start on.
