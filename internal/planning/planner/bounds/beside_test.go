@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/epochrelay/epochrelay/internal/physics/fault"
 	"github.com/epochrelay/epochrelay/internal/physics/grid"
 	"github.com/epochrelay/epochrelay/internal/planning/planner/study"
 )
@@ -78,7 +79,8 @@ func TestEverySetOfAFewTransfersIsSolved(t *testing.T) {
 //reference:planning The states
 func TestTheChosenSetsOfManyTransfersCoverEverySet(t *testing.T) {
 	const transfers = 7
-	// The bound on a weak fault is a product of worst cases, and is not quite monotone in the capacitors.
+	// The bound on a weak fault's phase current is a product of worst cases, and is not quite monotone in the capacitors.
+	// So it is also held against the true currents, with no allowance.
 	const within = 1 + (guard-1)/4
 	chosen := firstFeedersStates(t, tied(t, transfers))
 	require.Less(t, len(chosen), 1<<transfers/2)
@@ -94,7 +96,7 @@ func TestTheChosenSetsOfManyTransfersCoverEverySet(t *testing.T) {
 		return s.Duties
 	}
 	needed, asked := duties(every), duties(chosen)
-	for _, u := range [...]study.Unit{study.UnitOf(0, false), study.UnitOf(1, false)} {
+	for relay, u := range [...]study.Unit{study.UnitOf(0, false), study.UnitOf(1, false)} {
 		all, own := needed[u][0], asked[u][0]
 		require.Equal(t, all.Standing, own.Standing)
 		require.Len(t, own.Links, len(all.Links))
@@ -108,8 +110,27 @@ func TestTheChosenSetsOfManyTransfersCoverEverySet(t *testing.T) {
 		}
 		for _, weak := range all.Weakest {
 			require.True(t, slices.ContainsFunc(own.Weakest, func(w study.Weak) bool {
-				return w.AsBackup == weak.AsBackup && w.Amps[0] <= within*weak.Amps[0] && w.Amps[1] <= within*weak.Amps[1]
+				return w.AsBackup == weak.AsBackup && w.Amps[study.Phase] <= within*weak.Amps[study.Phase] && w.Amps[study.Ground] <= weak.Amps[study.Ground]
 			}), "%+v is not among %+v", weak, own.Weakest)
+		}
+		requireWholeGuard(t, every, relay, own.Weakest)
+	}
+}
+
+// requireWholeGuard solves each of a relay's weakest faults in every state.
+func requireWholeGuard(t *testing.T, every []state, relay int, weakest []study.Weak) {
+	part := every[0].part
+	solver, limits := fault.NewNetwork(part).NewSolver(), part.Grid.Limits
+	require.NotEmpty(t, weakest)
+	for _, s := range every {
+		for _, load := range [...]float64{0, limits.MaxLoad} {
+			solver.Set(fault.State{Load: load, SourcePU: limits.MinSourcePU, Outage: true, Transfers: s.others})
+			for _, weak := range weakest {
+				amps := phases(solver.Solve(weak.Fault).Phasors(relay).I).largest()
+				require.True(t, slices.ContainsFunc(weakest, func(w study.Weak) bool {
+					return w.AsBackup == weak.AsBackup && w.Fault.Type.Grounded() == weak.Fault.Type.Grounded() && guard*w.Amps[study.Phase] <= amps+1e-6
+				}), "%v gives %v A with %v: %v", weak.Fault, amps, s.others, weakest)
+			}
 		}
 	}
 }
