@@ -284,6 +284,7 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 | [A relay whose logic had failed kept its pass](bug-failed-logic-keeps-its-pass.md) | `TestAFallbackThatIsMissedWhileTheNodeIsDownRevokesThePass`, `TestAMemoryThatIsLostOrEmptyTrustsNothing`, `TestAMissedFallbackOutlastsARestartUntilTheLogHasIt`, `TestANodeThatStartsBesideADeadLogicRevokesItsPass`, `TestARefusedWriteExcusesNoMissedFallback`, `TestFallbacksWhileTheNodeIsDownCountAgainstTheBudget`, `TestNodesThatShareADataFolderKeepTheirOwnFacts`, `TestTheDailyBudgetOutlastsARestart`, `TestTheFirstEarlyFallbackEndsThePass` |
 | [One failed MMS reading ended the comparison of groups](bug-failed-reading-ends-a-check.md) | `TestGroupsAreComparedAfterABlockWasMissing` |
 | [A failed `reinstate` undid a later choice](bug-failed-reinstate-stays-armed.md) | `TestAReinstateThatHasFailedUndoesNoLaterChoice`, `TestAReinstateThatNeverSetItsRelayUndoesNoLaterChoice` |
+| [A fallback was misdated if its node froze during a pickup](bug-fallback-after-a-frozen-pickup.md) | `TestAFallbackIsDatedByTheTimerThoughItsNodeFrozeInAPickup` |
 | [A fast trip that came and went unheard stopped no request](bug-fast-trip-comes-and-goes-unheard.md) | `TestAFastTripThatCameAndWentUnheardStopsARequest`, `TestAFireOrderThatIsOverStopsAnEarlierRequest`, `TestAHoldStopsARequestThoughItsNodeIsNewAndItsAgentsRestart`, `TestAHoldThatARestartedNodeHasMissedStopsItsWithdrawal`, `TestASecondFastTripThatWentUnheardStopsARequest`, `TestASecondFireOrderStopsARequestThoughTheFirstWasNotHeardToEnd`, `TestAnOrderForTheFireModeThatStandsIsNoNewOne`, `TestForgettingOneOfTwoFastTripsStopsNoLaterRequest`, `TestWhatARestartedNodeHasMissedStopsOnlyAnEarlierRequest`, `TestWhatEndedBeforeABlackoutStopsNoRequestAfterIt`, `TestWhatItsZoneHasForgottenStopsARequest` |
 | [A lost log dropped a fast trip during an island](bug-fast-trip-lost-in-an-island.md) | `TestAFastTripOutlastsALogThatIsLostInAnIsland` |
 | [What fast trip got wrong on feeders unlike the generated ones](bug-fast-trip-on-other-feeders.md) | `TestAFeederThatTripsAtOnceInNormalGetsAFastTripForFainterFaults`, `TestAFuseThatHasClearedSparesTheOneBeforeIt`, `TestARemedyNamesAllThatKeepsARelayFromChangingGroup`, `TestAStoredFastTripThatLeavesItsSlowestRelayAsItWasIsNone`, `TestAnOrderForFastTripReachesTheZonesThatOnlyStopReclosing` |
@@ -534,6 +535,7 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 | [Two relays with one stamp could be swapped unseen](bug-twins-share-a-stamp.md) | `TestRelaysWithTheSameSettingsHaveDifferentStamps` |
 | [Two holds with one name and reason were one](bug-two-holds-merged.md) | `TestAHoldThatTimesOutGivesTheIDToRepeatItWith`, `TestHoldsDoNotLoadALink`, `TestHoldsThat253d071StoredCarryOver`, `TestOneCrewsReleaseEndsNoHoldOfAnother` |
 | [Two seeds that broke P4's 500 ms](bug-two-late-moves.md) | `TestALostWriteCostsTheWaitOnlyWithNoFence` |
+| [Seeds 214 and 250 of `slow-inverters` broke P4](bug-two-seeds-of-slow-inverters.md) | `TestRegressions` |
 | [Two sites that go slow together swing a relay seven times](bug-two-slow-sites.md) |  |
 | [Two switches were allowed at once](bug-two-switches-at-once.md) | `TestARepeatOfATransferWaitsWithTheFirst`, `TestASectionStaysOpenWhileAnotherSwitchNeedsIt`, `TestASwitchWithNoModeIsUncoveredUntilItHasItsPermit`, `TestATransferDoesNotFreeItselfOverAPersonWhileTheAPIIsDown`, `TestATransferWithoutLoggedPermitsKeepsASwitchOut`, `TestEachWithdrawalNeedsItsOwnLeaveToClose` |
 | [Unbalanced states that the proof lacked](bug-uneven-states.md) | `TestAGroundElementThatLooksBehindRidesAColdStart`, `TestTheHighestGroundPickupThatIsProvenSeesEveryFaultAtEveryHour`, `TestUnevenCornersHoldOnTheTrueGrid`, `TestUnevenLoadsAndMachinesHoldOnTheTrueGrid` |

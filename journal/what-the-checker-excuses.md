@@ -25,7 +25,7 @@ A move to a faster group is timed from when its inverter has obeyed. On 40 or mo
 | Count each site at its highest wish of the last `obey` | 17 of 60 |
 | The same, and allow for a later change that sent the relay, or its primary, further | 2 of 100. Chosen |
 
-It needs no record of the inverter's, so a node that is slow to write a limit is not excused. The last two seeds, 214 and 250, were not traced.
+It needs no record of the inverter's, so a node that is slow to write a limit is not excused. The last two seeds, 214 and 250, were [a real bug](bug-two-seeds-of-slow-inverters.md).
 
 ## False alarms
 

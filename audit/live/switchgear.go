@@ -132,7 +132,7 @@ func (o *operator) strikeAtClosing(ctx context.Context) {
 	}
 }
 
-// takeOrderBack ends an order that an island's feeder has kept for when the island is home.
+// takeOrderBack ends an order that a feeder has taken, since its log does not show that the switch has moved.
 func (o *operator) takeOrderBack(ctx context.Context, z *spec.Zone) {
 	o.try(await(ctx, z.Name+" to have no order", func() bool {
 		kept := o.obtain(ctx, diary.Entry{Op: "zone", Path: "GET /zones/" + z.Name}).PlainOrder != ""

@@ -57,11 +57,11 @@ func (w *stays) watch(now node.Time, s *state, reading *device.Reading, unseen t
 			last.until = max(last.until, s.write.sent)
 		}
 	case leased && reading.Group == s.spec.Default && s.pulsed != longAgo && now >= earliest:
-		// A fallback that the node saw late is dated by the device's timer, unless a pickup was holding it up.
+		// A fallback that the node saw late is dated by the device's timer, unless it has just seen a pickup holding it up.
 		if prompt := now <= s.expired()+s.spec.WriteBound; prompt && watched {
 			last.until = max(last.until, earliest)
 			next.since = likeliest(last.until+s.spec.SwitchTime, now)
-		} else if !s.PickedUp || !watched {
+		} else if !s.PickedUp || !watched || now-s.asked > 2*retryInterval {
 			next.since = max(last.until, min(now, s.pulsed+s.spec.Timeout))
 		}
 	}

@@ -148,3 +148,21 @@ func TestAMoveThatNoReadingSawIsNotPutDownToAPerson(t *testing.T) {
 		}
 	}
 }
+
+// A node that runs reads a relay throughout a pickup, so one that has not cannot know that the pickup went on.
+func TestAFallbackIsDatedByTheTimerThoughItsNodeFrozeInAPickup(t *testing.T) {
+	const frozen = 4 * time.Second
+	for _, unseen := range []time.Duration{0, frozen} { // a relay that reports, and one that is polled
+		w := newWatcher()
+		w.readAfter(100*ms, 3)
+		w.choose(w.now, 2, w.now+3*time.Second, node.CauseGrant)
+		fell := w.now + threeGroups.Timeout
+		w.shows(2)
+		w.readAfter(100*ms, 2)
+		w.PickedUp = true
+		w.now += frozen
+		w.read(w.now)
+		w.watch(w.now+ms, &w.state, &device.Reading{Group: 3}, unseen, 1)
+		require.Equal(t, fell, w.present.since)
+	}
+}
