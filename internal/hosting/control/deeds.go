@@ -69,7 +69,7 @@ func (z *zone) compareDeeds(unseen span, before *wire.View) {
 			news = append(news, z.orderDeeds(note, told)...)
 			continue
 		}
-		if note.Placed > told && !holdsStill(was, note) {
+		if note.Placed > told && !holdsStill(was, note) && !ledger.IsCarriedMode(note) {
 			news = append(news, deed{z.placing(note), note.Placed})
 		}
 		if note.Lifted != 0 {

@@ -130,7 +130,7 @@ func (d *Client) picture(z *zone, read uint64) (Zone, *wire.View) {
 		picture.Moves = z.route(z.goal())
 	}
 	for _, note := range z.book.LastModes() {
-		if note.At == 0 || note.Index != z.view.Modes.Ordered {
+		if note.At == 0 || note.Index != z.view.Modes.Ordered || !z.view.Modes.Plainly() {
 			continue
 		}
 		order := z.holdOf(wire.Note{Author: note.Author})

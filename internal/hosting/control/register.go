@@ -268,5 +268,5 @@ func (d *Client) spread(ctx context.Context, order wire.Note, zones []*zone) (mi
 // carried is what a new log of a zone starts with. It needs the lock.
 func (d *Client) carried(z *zone) []wire.Note {
 	d.knownOrders()
-	return slices.Concat(z.book.Lasting(), z.owed)
+	return slices.Concat(z.book.Lasting(), z.owed, z.book.LastModes())
 }

@@ -19,3 +19,14 @@ func TestAPartialPeriodSaysThatItWasOfTheOtherFastTrip(t *testing.T) {
 	require.Equal(t, []string{plan.HeadAlone, achieved.Partial}, []string{p.Ordered, p.Achieved})
 	require.Contains(t, fmt.Sprint(p.Exceptions), "still on their groups for fast-trip")
 }
+
+func TestAZoneThatHasYetToFindItsModeIsNotSaidToBeOrderedNormal(t *testing.T) {
+	s := logState{Phase: modeUnknown, Under: []Order{{ID: "fire", Mode: plan.FastTrip}}}
+	require.Equal(t, modeUnknown, s.period(nil).Ordered)
+	var stay Stay
+	(&query{InForce: &Certificate{Phase: modeUnknown}}).judgeMode(&stay)
+	require.Equal(t, modeUnknown, stay.OrderedMode)
+
+	s.Ordered = plan.FastTrip
+	require.Equal(t, plan.FastTrip, s.period(nil).Ordered)
+}

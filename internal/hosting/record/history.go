@@ -291,7 +291,7 @@ func (s *logState) period(vouched map[int]int) Period {
 	case p.Achieved == achieved.Partial && stay.OrderedMode != p.Ordered:
 		p.Exceptions = append(p.Exceptions, achieved.Shortfall{Code: achieved.OtherGroup, Text: "the other relays were still on their groups for " + s.Mode})
 	case s.Phase == modeUnknown:
-		p.Doubt = "the zone had lost its log, or was new, and had yet to find its mode"
+		p.Ordered, p.Doubt = stay.OrderedMode, "the zone had lost its log, or was new, and had yet to find its mode"
 	case p.Achieved == modeUnknown:
 		p.Doubt = "not every relay vouches for its group"
 	}

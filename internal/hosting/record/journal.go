@@ -121,7 +121,7 @@ func (j *journal) certified(now time.Time, e node.Certified) {
 		}
 	}
 	if n := len(j.recent); n == 0 || standsOtherwise(&j.recent[n-1].Certified, &e) {
-		j.inForce = j.under(e.Modes.Ordered)
+		j.inForce = j.under(&e.Modes)
 	}
 	next, n := &epoch{Certified: e, at: now, under: j.inForce}, len(j.recent)
 	if n == 0 || differ(&j.recent[n-1].Certified, &e) {
@@ -131,9 +131,10 @@ func (j *journal) certified(now time.Time, e node.Certified) {
 }
 
 // under lists the standing orders that have started, and the last with no ID if it asks for the mode that they come to.
-func (j *journal) under(ordered int) (orders []Order) {
+func (j *journal) under(m *node.Modes) (orders []Order) {
 	for _, o := range j.orders {
-		if o.State == node.OrderStarted || o.State == node.OrderPlain && ordered <= len(j.zone.Modes) && o.Mode == j.zone.OrderOf(ordered) {
+		plain := o.State == node.OrderPlain && m.Plainly() && m.Ordered <= len(j.zone.Modes) && o.Mode == j.zone.OrderOf(m.Ordered)
+		if o.State == node.OrderStarted || plain {
 			orders = append(orders, Order{ID: o.ID, Edition: o.Edition, Mode: o.Mode, Until: o.Until, Given: o.Given})
 		}
 	}

@@ -1,6 +1,7 @@
 package record
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -85,7 +86,7 @@ func (q *query) judgeMode(stay *Stay) {
 	stay.OrderedMode = c.Ordered
 	switch {
 	case c.Phase == modeUnknown:
-		stay.Mode = modeUnknown
+		stay.Mode, stay.OrderedMode = modeUnknown, cmp.Or(c.Ordered, modeUnknown)
 	case c.Phase != "":
 		stay.Mode = modeChanging
 	case q.Terms != nil:

@@ -95,7 +95,10 @@ func (a *Agent) begin(now node.Time) node.Time {
 		}
 		return min(until, b.askAt)
 	}
-	holds, modes := slices.DeleteFunc(b.order.Holds, func(n wire.Note) bool { return !zone.Holdable(a.zone, n.Hold) && !n.Orders() }), a.confirmed(b.order)
+	unfit := func(n wire.Note) bool {
+		return !zone.Holdable(a.zone, n.Hold) && !n.Orders() && n.Subject != wire.ModeOrder
+	}
+	holds, modes := slices.DeleteFunc(b.order.Holds, unfit), a.confirmed(b.order)
 	if b.highest > 0 || b.ran {
 		holds = append(holds, ledger.Relearned)
 	}

@@ -88,7 +88,7 @@ func (b Book) LastModes() (run Book) {
 	for _, n := range b {
 		switch {
 		case n.Subject != wire.ModeOrder:
-		case len(run) > 0 && run[0].Index == n.Index:
+		case len(run) > 0 && run[0].Index == n.Index && !IsCarriedMode(run[0]):
 			run = append(run, n)
 		default:
 			run = Book{n}
@@ -207,7 +207,9 @@ func numbered(n wire.Note, after uint64) wire.Note {
 }
 
 // Carried is the book that a new log starts with: the holds and standing orders of a log that is left, and some more, once each.
-func Carried(left *Entry, more []wire.Note) (b Book) {
+// It also says who ordered the mode plain, which is the last with no ID that is remembered.
+func Carried(left *Entry, more []wire.Note, plain int) Book {
+	b := carriedMode(left, more, plain)
 	for _, n := range slices.Concat(left.Notes, left.Notes.Unnoted(left.Holds), more) {
 		_, found := b.Find(func(had wire.Note) bool { return had.Hold == n.Hold && had.ID == n.ID && had.Edition == n.Edition })
 		if n.Lasts() && !found {
@@ -218,3 +220,17 @@ func Carried(left *Entry, more []wire.Note) (b Book) {
 	}
 	return b
 }
+
+func carriedMode(left *Entry, more Book, plain int) Book {
+	note, _ := left.Notes.LastMode()
+	if other, found := more.LastMode(); found && other.At >= note.At {
+		note = other
+	}
+	if plain == 0 || note.Index != plain {
+		return nil
+	}
+	return Book{{Hold: note.Hold, Author: note.Author, ID: Relearned.ID, Placed: 1}}
+}
+
+// IsCarriedMode reports whether a note is on an order for a mode in a lost log. It only names someone, and the order may have ended since.
+func IsCarriedMode(n wire.Note) bool { return n.Subject == wire.ModeOrder && n.ID == Relearned.ID }

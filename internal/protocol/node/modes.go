@@ -36,6 +36,9 @@ func (m *Modes) LastPlain() int {
 	return m.Ordered
 }
 
+// Plainly reports whether the ordered mode can be that of the last order with no ID, and not only of standing orders.
+func (m *Modes) Plainly() bool { return m.Unknown || m.LastPlain() == m.Ordered }
+
 // Changing lists those of a zone's count of modes whose order it may be on, or waits to begin. It is empty if it is at rest.
 // base is the mode from which the goal starts.
 func (m *Modes) Changing(goal, base, count int) (modes []int) {

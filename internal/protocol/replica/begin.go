@@ -121,9 +121,9 @@ func (r *Replica) found(now node.Time, t *tally) {
 	}
 	state := ledger.Entry{Changes: left.Changes, Began: f.at, Modes: f.modes, Hazards: left.Hazards}
 	state.Modes.Doubted = cmp.Or(f.modes.Doubted, left.Modes.Out, left.Modes.Doubted)
-	state.Notes = ledger.Carried(left, holds)
-	state.Holds = state.Notes.Holds()
 	state.Modes.Plain = cmp.Or(f.modes.Plain, left.Modes.LastPlain())
+	state.Notes = ledger.Carried(left, holds, state.Modes.Plain)
+	state.Holds = state.Notes.Holds()
 	state.Modes.Standing = len(state.Notes.Followed()) > 0 || state.Modes.Plain != 0
 	r.adopt(&durable{index: f.at, logTerm: f.at, state: state}, f.at)
 	for _, id := range r.others {
