@@ -301,6 +301,7 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 | [A new leader renewed a lease that its relay had overstayed](bug-found-lease-hides-dead-logic.md) | `TestAFallbackThatIsMissedRevokesThePassThoughTheLeaderIsNew`, `TestASoundRelayThatRestartsWithItsLeaderKeepsItsPass` |
 | [A fresh install missed the old record under other numbers](bug-fresh-install-misses-old-folders.md) | `TestAFreshInstallFindsTheRecordUnderOtherNumbers` |
 | [A logger's stored output was believed](bug-frozen-logger.md) | `TestALoggersRegistersAreBelievedOnlyWhileTheyChange` |
+| [A change just before midnight left seconds of the record unknown](bug-gap-before-midnight.md) | `TestAChangeJustBeforeMidnightIsKnownAsWellAsAtNoon` |
 | [Missing events read as "nothing happened"](bug-gaps-read-as-nothing.md) | `TestAReaderFromALifeWithALaterClockIsToldOfAGap`, `TestAZonesNotableEventsOutlastItsRoutineOnes`, `TestAnExportKnowsWhatOnlyAZonesOwnListHad`, `TestAnExportOfAnUnwatchedTimeSaysSo`, `TestTheConsoleTakesOnlyTimesThatHaveBeen` |
 | [The guard against late orders refused good ones](bug-gate-refuses-too-much.md) | `TestAnOrderIsOvertakenOnlyByOneAboutTheSameThing`, `TestAnOrderThatAProxyDeliversLateWithNoTicketIsDropped`, `TestAnOrderThatMayHaveBeenOvertakenNeedsItsClientToAnswer`, `TestAnOrderThatWaitedForAReadingDoesNotUndoALaterOne`, `TestTLSAndNewTokens` |
 | [A gateway that was left running ended its successor's lease](bug-gateway-left-running.md) | `TestAGatewayThatHasMovedStillEndsALeaseThatDeadLogicKeeps`, `TestAGatewayThatIsLeftRunningOnItsOldMachineEndsNoLeaseOfTheNew`, `TestAGatewayThatMovesWithAnImageOfItsDiskEndsNoLeaseOfTheNew` |
@@ -382,6 +383,7 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 | [A negative growth lowered the peak load](bug-negative-growth-lowers-the-peak.md) | `TestALoadThatShrinksCountsAtItsStatedPower` |
 | [New defaults did not allow for two kinds of old neighbour](bug-new-defaults-and-old-neighbours.md) | `TestALittleMoreLoadWithholdsNoTransfer`, `TestAmendingLeavesTheOtherSubstationRunning`, `TestNewDefaultsLeadARelayThatIsToBeTakenOut`, `TestRandomChangesOfPlanKeepEveryMeaning` |
 | [A new feeder was outside an order for all, with no alarm](bug-new-feeder-outside-an-order.md) | `TestFeedersGoAndComeWhileTheOthersStayInFastTrip` |
+| [After a restore, the history named nobody for a fast trip with no id](bug-new-log-forgets-who-ordered.md) | `TestARestoreKeepsWhoOrderedAMode`, `TestAnAPITellsANewLogWhoOrderedItsMode`, `TestAnOrderThatEndedAfterItsBackupNamesNobodyLater` |
 | [New names hid a relay's move](bug-new-names-hide-a-move.md) | `TestARolloutOnAGridWhereARelayHasMovedNamesWhatThatBroke`, `TestNewNamesHideNoMoveOfARelay` |
 | [A withdrawn transfer that got switchgear stayed fenced](bug-new-switchgear-stays-fenced.md) | `TestAWithdrawnTransferTakesUpAMendedInventory`, `TestAWithdrawnTransferThatGetsSwitchgearIsRestartedPastItsFence` |
 | [Values that were newly read replaced the user's](bug-newly-read-values-replace-edits.md) | `TestOnlyAWeakerOutageReplacesTheUsers`, `TestOnlyNewlyStatedOpenTimesReplaceTheUsers` |
@@ -540,11 +542,13 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 | [Two switches were allowed at once](bug-two-switches-at-once.md) | `TestARepeatOfATransferWaitsWithTheFirst`, `TestASectionStaysOpenWhileAnotherSwitchNeedsIt`, `TestASwitchWithNoModeIsUncoveredUntilItHasItsPermit`, `TestATransferDoesNotFreeItselfOverAPersonWhileTheAPIIsDown`, `TestATransferWithoutLoggedPermitsKeepsASwitchOut`, `TestEachWithdrawalNeedsItsOwnLeaveToClose` |
 | [Unbalanced states that the proof lacked](bug-uneven-states.md) | `TestAGroundElementThatLooksBehindRidesAColdStart`, `TestTheHighestGroundPickupThatIsProvenSeesEveryFaultAtEveryHour`, `TestUnevenCornersHoldOnTheTrueGrid`, `TestUnevenLoadsAndMachinesHoldOnTheTrueGrid` |
 | [Paused agents closed a tie in mid-rollout](bug-unfenced-switchgear.md) | `TestNoRelayIsLoadedUntilSwitchgearIsFenced`, `TestSwitchgearThatMustStayAtHomeHearsNoAgentThatWasNotStopped` |
+| [A restored zone's history said that normal was ordered](bug-unknown-mode-ordered-normal.md) | `TestAZoneThatHasYetToFindItsModeIsNotSaidToBeOrderedNormal` |
 | [An unknown mode read as normal](bug-unknown-mode-read-as-normal.md) | `TestAModeThatIsNotRecordedIsUnknownThoughThePlanHasNone` |
 | [An older folder brought back keys that an early version had revoked](bug-unlisted-revocations.md) | `TestAnOlderFolderBringsBackNoKeyThatWasRevokedWithoutAList` |
 | [One bad sector kept a zone down](bug-unreadable-slot.md) | `TestASlotWithABadSectorIsReadAsADamagedOne` |
 | [The checker failed a sound run after a lost log](bug-unrecorded-release.md) | `TestRegressions` |
 | [The record put an unseen move down to a person, at a guessed time](bug-unseen-move-put-down-to-a-person.md) | `TestAMoveThatNoReadingSawIsNotPutDownToAPerson` |
+| [An upgrade beside a dead agent stopped every zone](bug-upgrade-beside-a-dead-agent.md) | `TestAnAgentIsOutOnlyAfterALongSilence` |
 | [The upgrade's `deploy` refused the grid that was planned](bug-upgrade-refuses-the-planned-grid.md) | `TestAnUpgradeKeepsTheGridThatAnEarlierReleaseGenerated`, `TestAnUpgradeRefusesTheTrueGridIfTheOldProofWasFalse` |
 | [A leader made way for a follower with no field](bug-useless-heir.md) | `TestALeaderMakesWayOnlyForTheFollowerThatDoesBetter`, `TestALeaderNamesAnotherHeirIfOneCannotWin`, `TestAnHeirThatHasJustMadeWayItselfIsElected` |
 | [A leader that could do no work stayed](bug-useless-leader.md) |  |
