@@ -400,6 +400,7 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 | [A backup gave an old plan's transfer leave to close](bug-old-plan-gives-a-transfer.md) | `TestALeaveThatTheNetworkHoldsUpIsNotGiven`, `TestASecondTryIsNotAbandonedOnceTheFirstHasLoadedARelay`, `TestASwitchThatIsRefusedDuringAChangeOfPlanCountsAsOpen`, `TestASwitchThatIsRefusedForAnotherPlanCountsAsOpen`, `TestATransferBesideDeadGatewaysWaitsForThemOnce`, `TestATransferOnAnOldPlanGivesNoLeaveToClose`, `TestAWithdrawnTransferRemembersThatFromItsRestart`, `TestAnOlderAbandonmentLiftsNoNewerFence`, `TestSwitchgearThatHasForgottenItsFenceGetsNoPermit` |
 | [An old repeat followed a later order](bug-old-repeat-follows-a-later-order.md) | `TestAnOldRepeatReplacesNoStatusFromBeforeARestart` |
 | [A repeat undid an order from just after its first try](bug-old-repeat-keeps-its-grace.md) | `TestAnOldRepeatFollowsNoOrderFromJustAfterItsFirstTry` |
+| [An old report showed a lapsed group as current](bug-old-report-ends-a-silence.md) | `TestAReportFromBeforeASilenceShowsNoGroupAsCurrent` |
 | [One data folder could stop a zone, or lose its orders in silence](bug-one-folder-stops-a-zone.md) | `TestABackupThatMovesTheTimeOfChangeBreaksNoSealForLong`, `TestAHoldOutlastsTheRemovalOfEveryRunningAgentsState`, `TestASocketOnAnyIPv6AddressTakesIPv4WhateverTheSystemsDefault`, `TestAStrangersDiskThatCannotBeSetAsideIsKeptUntilItCan`, `TestNoDamageToOneDataFolderKeepsAZoneDown`, `TestReloadsOutlastAShortageOfDescriptors`, `TestTendingEndsNoDoubt` |
 | [An operator ended another person's order](bug-operator-ends-anothers-order.md) | `TestAnOperatorCannotCancelAnothersOrderThatHasRunOut`, `TestAnOperatorEndsNothingThatHasNoName` |
 | [The simulated operator did not repeat a release that had become void](bug-operator-forgets-a-void-release.md) | `TestReleasedRelaysComeBackFromAnotherModesGroups` |

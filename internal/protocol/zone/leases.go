@@ -97,6 +97,8 @@ type relayState struct {
 	attempt   attempt
 
 	lost bool
+	// owedWhenLost is its newest grant as it was last given up.
+	owedWhenLost uint64
 	// slow is set if it can keep no lease at trip, its round trip lately.
 	slow       bool
 	trip       time.Duration
@@ -219,6 +221,9 @@ func (le *leases) watch(now node.Time) {
 		}
 		lost := relay.Silent(now, le.alarm) || relay.report.Unsure && le.reached(now, relay.sureAt+peer.LeastSilence)
 		unsteady := relay.steadiness.follow(now, lost, le.alarm)
+		if lost && !relay.lost {
+			relay.owedWhenLost = relay.number
+		}
 		relay.lost = lost
 		if relay.Awaited && !lost {
 			le.owing++
@@ -328,6 +333,12 @@ func (le *leases) only(r int, group plan.Group) bool {
 		return le.modes.change.Only(r, group) && !halt{le.modes}.endless(r)
 	}
 	return le.known.Only(r, group)
+}
+
+// showsSilent holds on until the relay has been read again. A node that wakes may first report what it read before it froze.
+func (le *leases) showsSilent(r int) bool {
+	relay := &le.relays[r]
+	return relay.lost || relay.Answered && relay.report.Answered < relay.owedWhenLost
 }
 
 func (le *leases) unseen(r int) bool {

@@ -1,0 +1,34 @@
+package protocol_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// A node that is frozen just after a reading reports it as it wakes. A link may hold a report as long.
+func TestAReportFromBeforeASilenceShowsNoGroupAsCurrent(t *testing.T) {
+	w := newWorld(3)
+	w.run(time.Second)
+	var held []datagram
+	for len(held) == 0 {
+		w.runWithout(tick, func(d datagram) bool {
+			if d.from == headRelay && d.to == w.leader {
+				held = append(held, d)
+			}
+			return d.from == headRelay
+		})
+	}
+	w.play(t, "cut r0.0; run 6s")
+	w.flying = append(w.flying, held...)
+	w.play(t, "heal r0.0")
+	w.frozen(w.members[headRelay], func() {
+		w.run(10 * tick)
+		shown := w.view(t).Relays[0]
+		require.NotEqual(t, w.groups()[0], shown.Group, "its lease has ended")
+		require.True(t, shown.Silent)
+	})
+	w.run(time.Second)
+	require.False(t, w.view(t).Relays[0].Silent)
+}
