@@ -269,7 +269,7 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 | [An election made an old hold new](bug-election-makes-an-old-hold-new.md) | `TestAHoldThatCameAndWentUnheardStopsNoLaterRequestByHand`, `TestAnElectionDatesNoUnheardHoldAfresh` |
 | [Elections hid a silent relay](bug-elections-hide-a-silent-relay.md) | `TestAnAPIThatMissedAVisitShowsThePersonThatTheLogHas`, `TestElectionsDoNotHideASilentRelay` |
 | [Elections put off the end of reclosing](bug-elections-put-off-side-steps.md) | `TestElectionsDoNotStartTheWaitForASideStepAfresh` |
-| [An end overtook an order that a zone with a leader had missed](bug-end-overtakes-a-missed-order.md) | `TestACutOfUnderASecondLetsNoEndOvertakeTheNextOrder`, `TestAFullLogTakesTheNextOrderAsOneRunsOut`, `TestAWarningLastsAsLongAsItsOrder`, `TestAWarningPutsOffTheEndInAZoneThatKeptItsLeader` |
+| [An end overtook an order that a zone with a leader had missed](bug-end-overtakes-a-missed-order.md) | `TestACutOfUnderASecondLetsNoEndOvertakeTheNextOrder`, `TestAFullLogTakesTheNextOrderAsOneRunsOut`, `TestAWarningLastsAsLongAsItsOrder`, `TestAWarningPutsOffTheEndInAZoneThatKeptItsLeader`, `TestAnAPIThatMissesAKeeperOverridesNoWarning` |
 | [An end overtook the order that replaced it](bug-end-overtakes-its-replacement.md) | `TestAZoneThatHadNoLeaderEndsNoFastTripUntilItKnowsWhatItMissed`, `TestNoEndOvertakesTheOrderThatReplacesIt` |
 | [Three ends of orders went wrong](bug-ends-of-orders.md) |  |
 | [The checker's excuses were wider than their reasons](bug-excuses-wider-than-their-reasons.md) | `TestARelayThatNeedNotMoveLearnsItsEpochInTime` |
@@ -311,6 +311,7 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 | [A held write that nobody waits for](bug-held-write-is-forgotten.md) | `TestALeaderRemembersAHeldMoveForANodeThatLosesItsFolder`, `TestANodeThatMayHaveForgottenAHeldMoveWaitsForIt`, `TestASelectThatWasNeverTestedIsNoFence`, `TestAnOrderNamesARelayThatMayBeAnsweredForInEveryMode` |
 | [A held write moved switchgear with no permit](bug-held-write-moves-switchgear.md) | `TestAHeldClosingIsNamedThoughItsSwitchIsFoundAtRestWithNoFolder`, `TestAHeldClosingKeepsItsRelaysAndIsNamedByAHold`, `TestAHeldMoveThatLandsFinishesItsOrder`, `TestAHeldRequestDoesNotUndoALaterOrder`, `TestAHeldWithdrawalDoesNotOutlastAHold`, `TestATieOpensThoughAWriteIsHeld` |
 | [A sound relay lost its pass, where the checker did not expect it](bug-hidden-pickup-outlasts-its-failure.md) | `TestRegressions` |
+| [A hold's event was dated before its request](bug-hold-dated-before-its-request.md) | `TestAnotherLeadersHoldIsNotDatedByAnEarlierSwitch` |
 | [A hold was still recorded before it was asked for](bug-hold-dated-before-the-api-is-heard.md) | `TestAHoldThatFollowsTheAPIsStartIsNotRecordedBeforeItWasAskedFor`, `TestAnAPIsClockThatIsNotHeardMayDifferByAllThatAgreeingClocksDo` |
 | [One ignored pulse kept an order from being sent for 30 s](bug-ignored-pulse-blocks-orders.md) | `TestAnIgnoredRequestIsSentAgain` |
 | [Relays tripped on what they carried for loads and sites elsewhere](bug-imbalance-from-elsewhere.md) | `TestKvarThatChangesSignHasAPeakEachWay`, `TestUnevenCornersHoldOnTheTrueGrid` |
@@ -398,7 +399,7 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 | [253d071's keys alone pass after an amendment that added something](bug-old-keys-alone-renumber.md) | `TestARestoreKeepsTheRevocationsOfNodesThatHaveGone`, `TestAnEarlierReleasesKeysAloneRenumberNothingAfterAnAddition` |
 | [A name from before people had tokens passed for a checked one](bug-old-name-passes-for-checked.md) | `TestNoNameFromBeforePeopleHadTokensPassesForACheckedOne` |
 | [A backup gave an old plan's transfer leave to close](bug-old-plan-gives-a-transfer.md) | `TestALeaveThatTheNetworkHoldsUpIsNotGiven`, `TestASecondTryIsNotAbandonedOnceTheFirstHasLoadedARelay`, `TestASwitchThatIsRefusedDuringAChangeOfPlanCountsAsOpen`, `TestASwitchThatIsRefusedForAnotherPlanCountsAsOpen`, `TestATransferBesideDeadGatewaysWaitsForThemOnce`, `TestATransferOnAnOldPlanGivesNoLeaveToClose`, `TestAWithdrawnTransferRemembersThatFromItsRestart`, `TestAnOlderAbandonmentLiftsNoNewerFence`, `TestSwitchgearThatHasForgottenItsFenceGetsNoPermit` |
-| [An old repeat followed a later order](bug-old-repeat-follows-a-later-order.md) | `TestAnOldRepeatReplacesNoStatusFromBeforeARestart` |
+| [An old repeat followed a later order](bug-old-repeat-follows-a-later-order.md) | `TestAForgottenRepeatWithNoDateLiftsNoHoldAtAnotherAPI`, `TestAnOldRepeatReplacesNoStatusFromBeforeARestart` |
 | [A repeat undid an order from just after its first try](bug-old-repeat-keeps-its-grace.md) | `TestAnOldRepeatFollowsNoOrderFromJustAfterItsFirstTry` |
 | [An old report showed a lapsed group as current](bug-old-report-ends-a-silence.md) | `TestAReportFromBeforeASilenceShowsNoGroupAsCurrent` |
 | [One data folder could stop a zone, or lose its orders in silence](bug-one-folder-stops-a-zone.md) | `TestABackupThatMovesTheTimeOfChangeBreaksNoSealForLong`, `TestAHoldOutlastsTheRemovalOfEveryRunningAgentsState`, `TestASocketOnAnyIPv6AddressTakesIPv4WhateverTheSystemsDefault`, `TestAStrangersDiskThatCannotBeSetAsideIsKeptUntilItCan`, `TestNoDamageToOneDataFolderKeepsAZoneDown`, `TestReloadsOutlastAShortageOfDescriptors`, `TestTendingEndsNoDoubt` |
@@ -407,11 +408,11 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 | [The simulated operator gave up on a relay that its zone could not show](bug-operator-gives-up-on-an-unheard-relay.md) | `TestRegressions` |
 | [An order finishes past a silent relay that a person has moved](bug-order-finishes-past-a-silent-relay.md) | `TestAnOrderDoesNotFinishPastASilentRelayThatAPersonHasMoved` |
 | [An overdue order could not be cancelled](bug-order-from-the-same-second-cannot-be-cancelled.md) | `TestTwoOrdersWithOneIDFromOneSecondCanBothBeCancelled` |
-| [An order that a proxy held followed a later one](bug-order-held-by-a-proxy.md) | `TestAnOrderThatAProxyHeldFollowsNoConfirmedOne` |
+| [An order that a proxy held followed a later one](bug-order-held-by-a-proxy.md) | `TestAnOrderThatAProxyHeldFollowsNoConfirmedOne`, `TestAnOrderThatAProxyHeldFollowsNoneOfAnotherAPI` |
 | [An order that the network held through a lockout counted as new](bug-order-held-by-the-network.md) | `TestAnOrderIsNotAgedByTheWaitForTheLastAnswer`, `TestAnOrderThatTheNetworkHoldsThroughALockoutIsDropped`, `TestAnOrderWithNoDateThatTheNetworkHoldsThroughALockoutIsDropped` |
 | [An order never ended after a time with no leader](bug-order-never-ends-after-a-gap.md) | `TestAnOrderEndsWithNoAPIThoughItsZoneHasBeenWithoutALeader`, `TestAnOutageThatNoWarningGotThroughLetsNoOrderEnd` |
 | [An order that stood was never passed on](bug-order-never-passed-on.md) | `TestAnOrderThatWaitsForRoomIsPassedOnThoughManyEndAtOnce` |
-| [An order at a cut-off API outlasted its cancelling](bug-order-outlasts-its-cancelling.md) | `TestACancellingThatTheLogsForgetEndsAnOrderAtACutOffAPI` |
+| [An order at a cut-off API outlasted its cancelling](bug-order-outlasts-its-cancelling.md) | `TestACancellingThatTheLogsForgetEndsAnOrderAtACutOffAPI`, `TestAnOrderThatOutlastsAFailedCancellingRaisesAnAlarm` |
 | [An order from before the end of a lockout closed the switch](bug-order-outlasts-lockout.md) | `TestARepeatGivesNoLeaveToCloseOntoALockout`, `TestARequestThatLandsAfterALockoutIsNoOrder`, `TestARequestThatLapsesBarsAsALockoutDoes`, `TestARequestThatMayHaveChangedInALockoutIsNoOrder`, `TestASectionThatOpensUnseenVoidsItsOrderThoughItsDiskIsLost`, `TestAnOpeningThatWasRefusedIsNotTakenForTheGatewaysOwn`, `TestAnOrderLapsesWhileItsNodeWaitsForTheLog`, `TestAnOrderThatMayHaveWaitedForTheAPIThroughALockoutIsDropped`, `TestAnOrderThatWaitedForItsGatewayThroughALockoutIsDropped`, `TestSwitchesInAnyOrder` |
 | [An order "until 9999" stopped a feeder's record](bug-order-until-9999.md) | `TestAnOrderForEverIsShownAndRecorded`, `TestEveryTimeThatALogMayHoldCanBeRecorded` |
 | [A relay moved out of turn after people had set another mode's groups](bug-out-of-turn-after-people.md) | `TestRelaysThatANewChoiceStrandsGoBackBeforeAnyGoesStraight` |
@@ -457,6 +458,7 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 | [Released relays stayed below a tie's base](bug-released-below-a-ties-base.md) | `TestAFeederLeavesAFireDayTieFromNormalsGroupsUnderAnIsland`, `TestAReleasedRelayGoesByABaseThatIsRuledOut` |
 | [A reload stopped a node before it found that it could not start](bug-reload-claims-late.md) | `TestANodeIsNotStoppedForARelayThatAnotherHas`, `TestAnAgentIsNotStoppedForAnotherPlansNumbers` |
 | [A reload ignored `record_days`](bug-reload-ignores-record-days.md) | `TestAReloadTakesANewNumberOfDaysToKeep` |
+| [The record lost who had worked a switch](bug-remark-lost-with-its-api.md) | `TestTheRecordNamesWhoWorkedASwitchThoughItsAPIStops` |
 | [A removed feeder never had `RecordBehind`](bug-removed-feeder-record-unwatched.md) | `TestARemovedFeedersRecordIsWatched` |
 | [A new import crossed or doubled renamed sites](bug-renamed-sites-are-crossed.md) | `TestARenamedSiteFollowsItsOwnOrIsRefused`, `TestARenamedSiteKeepsItsEditsUnlessItMayBeAnother`, `TestAnUpgradeKeepsNoRenamedSiteThatTheModelHasRemoved`, `TestAnUpgradeLowersNoSiteThatTheModelHasRenamed` |
 | [A sound inverter was counted at nameplate for a moment](bug-renewal-behind-another-write.md) | `TestAZoneWaitsForOneWriteOfASlowInverter`, `TestAnInverterIsCountedAtALowerLimitOnlyOnceItHasFollowedOne` |

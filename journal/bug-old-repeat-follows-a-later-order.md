@@ -22,7 +22,7 @@ A later test found that the release of one hold then refused the repeat of the s
 
 Up to 6 kB for each zone in an API, and 2 MB of keys. No sync or round trip. After an API's restart, the repeat of a release or of an order for normal that never reached its zone can get `superseded`.
 
-A repeat with no date, at an API that has not seen its key, is a new order once its zone has forgotten it. Nothing in it tells the two apart.
+A repeat with no date, at an API that has not seen its key, is a new order once its zone has forgotten it. Nothing in it tells the two apart, and a longer memory would only move the limit: `TestAForgottenRepeatWithNoDateLiftsNoHoldAtAnotherAPI`.
 
 A restarted site's node knows of no later request either. To refuse every older repeat there would refuse each order that had waited for the node. So the API tells it if it has seen the zone save one since: `TestAnOldRepeatReplacesNoStatusFromBeforeARestart`.
 

@@ -20,11 +20,11 @@ To drop every unsaved order on news of a cancelling would need no clock. But it 
 
 ## The cost
 
-Eight bytes in a view. A mistyped cancelling takes an epoch in three zones. A cancelling that fails between parted centres still leaves the order standing, which is the safer mode, and its answer says to repeat it.
+Eight bytes in a view. A mistyped cancelling takes an epoch in three zones. A cancelling that fails between parted centres still leaves the order standing, which is the safer mode, and its answer says to repeat it. Only clocks could tell that from an order that was given after the cancelling. No alarm says so: `TestAnOrderThatOutlastsAFailedCancellingRaisesAnAlarm`. One was tried, and taken out, since it also stood against a confirmed order that had rightly beaten a failed cancelling.
 
 ## What is left
 
-A log remembers 16 ends. An API that is cut off for longer never sees the cancelling, and delivers its order: `TestACancellingThatTheLogsForgetEndsAnOrderAtACutOffAPI`. To give up every order of that age would lose fast trips that nobody cancelled.
+A log remembers 16 ends. An API that is cut off for longer never sees the cancelling, and delivers its order: `TestACancellingThatTheLogsForgetEndsAnOrderAtACutOffAPI`. To give up every order of that age would lose fast trips that nobody cancelled. A log of bounded size cannot tell the two apart, so the safer mode stands.
 
 ## Tests
 

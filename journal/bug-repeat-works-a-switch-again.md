@@ -12,6 +12,8 @@
 
 **Fix.** Once a switch has an order, its repeat only gets an answer. The controller's request counts as a later order. The word of an opening has its request's key, and differs from a withdrawal.
 
+**An independent test of the fix** found that an order which the switchgear had never taken could still be repeated past the controller's. It also found a request refused because of its own first try, and an old repeat that let an older one past a restarted node. All three are mended.
+
 **Cost.** A hand-operated request that was declined must be given anew, with another key.
 
 **Tests.** Those of `api/used_orders_test.go`, and the model `used`.

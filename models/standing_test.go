@@ -12,9 +12,9 @@ func standingChecks() []check {
 		{unsaved, "", holds},
 		{unsaved, "WITHOUT=UNKNOWN_CANCELLING_IS_LOGGED", "Revived"},
 		{unsaved, "WITHOUT=CANCELLING_SPARES_THE_LATER", "Unfollowed"},
-		{unsaved, "WITHOUT=ZONES_GIVE_THE_DATE", "Unfollowed"},
-		{unsaved, "WITHOUT=FIRST_VIEW_MENDS_DATES", "Unfollowed"},
-		{unsaved, "WITHOUT=GUESS_FOLLOWS_NO_STEP", "Unfollowed"},
+		{unsaved, "WITHOUT=ZONES_GIVE_THE_DATE", "Revived"},
+		{unsaved, "WITHOUT=FIRST_VIEW_MENDS_DATES", "Revived"},
+		{unsaved, "WITHOUT=GUESS_FOLLOWS_NO_STEP", "Revived"},
 
 		{callback, "", holds},
 		{callback, "WITHOUT=EVERY_END_IS_LOOKED_AT", undone},

@@ -34,12 +34,12 @@ bit follows = 1, predates;
 /* The gap has been a long one, in which the APIs lost the node too. */
 bit outage;
 /* The log has room for one order. The node has a warning of one that a leader has missed. */
-bit full, warned;
+bit crowded, warned;
 
 #define LACKS (warned && !second)
 
 active proctype world() {
-	choose(full, 0, 1);
+	choose(crowded, 0, 1);
 end:
 	do
 	:: atomic {
@@ -52,18 +52,18 @@ end:
 		:: !led -> outage = 1
 		:: follows = 0; predates = 0
 		:: led -> unbriefed = unbriefed && RULE(GAP_IS_LOGGED) /* an election with no gap */
-		:: given && !restored && !full -> restored = 1; first = 1; second = 0; lostLog = 1; choose(kept, 0, kept)
+		:: given && !restored && !crowded -> restored = 1; first = 1; second = 0; lostLog = 1; choose(kept, 0, kept)
 		:: lostLog && led -> second = 1; lostLog = 0 /* a person brings the orders up to date */
 
 		:: !given ->
-			given = 1; kept = 1; second = led && !full; warned = full;
+			given = 1; kept = 1; second = led && !crowded; warned = crowded;
 			when(!led && !outage && RULE(NODES_ARE_WARNED), follows = 0; predates = 0)
 		:: !given && led -> given = 1; kept = 1; warned = RULE(ANSWER_OUTWAITS_A_BRIEF_CUT)
 		:: given -> cancelled = 1
 		:: given -> timeUp = 1
 
 		:: led ->
-			second = second || kept && !(full && first); unbriefed = 0;
+			second = second || kept && !(crowded && first); unbriefed = 0;
 			when(timeUp && !lostLog, first = 0; second = second || kept && RULE(END_MAKES_ROOM_FIRST))
 		:: led && unbriefed && !LACKS && !(outage && RULE(OUTAGE_WAITS_FOR_AN_API)) && (RULE(WITNESS_PREDATES_THE_GAP) -> predates : follows) -> reach(CLEARED_WITH_NO_API, first); unbriefed = 0
 		:: led && cancelled && !(lostLog && RULE(LOST_LOG_PUTS_OFF_CANCELLINGS)) ->

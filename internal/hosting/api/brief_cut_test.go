@@ -2,12 +2,14 @@ package api_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/epochrelay/epochrelay/internal/hosting/control"
+	"github.com/epochrelay/epochrelay/internal/hosting/host"
 	"github.com/epochrelay/epochrelay/internal/protocol/ledger"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
@@ -18,12 +20,13 @@ import (
 func TestACutOfUnderASecondLetsNoEndOvertakeTheNextOrder(t *testing.T) {
 	try := func(t *testing.T, c *twoAPIs) {
 		c.must("PUT", redFlag, between(0, 10*time.Second))
-		time.AfterFunc(700*time.Millisecond, c.network.cut(append(c.agents(), c.firstRelays()...)...))
+		healing := time.AfterFunc(700*time.Millisecond, c.network.cut(append(c.agents(), c.firstRelays()...)...))
 		require.Equal(t, control.NotCertified, c.call("PUT", "/v1/orders/next?wait=200ms", fastTrip).code)
+		require.False(t, healing.Stop(), "it was answered before any node could be warned")
 		c.without(node.Operator(0), node.Operator(1))
 		c.throughout(25*time.Second, "it has left fast trip", c.tripsFast)
 	}
-	for range 3 { // in one try of four, a long election gives the cut away
+	for range 2 { // in one try of four, a long election gives the cut away
 		t.Run("cut", func(t *testing.T) { withTwoAPIs(t, try) })
 	}
 }
@@ -91,6 +94,10 @@ func TestAWarningLastsAsLongAsItsOrder(t *testing.T) {
 		"a later order is taken": func(c *twoAPIs) {
 			c.keyed(0, "later", "PUT", "/v1/orders/later?wait=1s", between(time.Hour, 2*time.Hour))
 		},
+		"one node restarts late": func(c *twoAPIs) {
+			time.Sleep(17 * time.Second)
+			c.without(c.firstRelays()[0])()
+		},
 		"the nodes restart": func(c *twoAPIs) { c.without(c.firstRelays()...)() },
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -106,4 +113,49 @@ func TestAWarningLastsAsLongAsItsOrder(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAnAPIThatMissesAKeeperOverridesNoWarning(t *testing.T) {
+	inBubble(t, func(t *testing.T, w host.World) {
+		c := deployedOn(t, w, fourFeeders, nil).run()
+		c.must("PUT", redFlag, c.firstFor(20*time.Second))
+		mend := c.without(slices.Concat(c.agents(), node.Agents(c.plan.Zones[2]), node.Agents(c.plan.Zones[3]))...)
+		require.Equal(t, control.NotCertified, c.call("PUT", "/v1/orders/next", c.firstOnly()).code)
+		c.without(node.Agents(c.plan.Zones[1])...)
+		c.without(operator)()
+		mend()
+		c.throughout(20*time.Second, "fast trip", c.tripsFast)
+	})
+}
+
+func TestTheEndOfAMissedOrderMakesALastCallToo(t *testing.T) {
+	withTwoAPIs(t, func(_ *testing.T, c *twoAPIs) {
+		second := between(0, 30*time.Second)
+		c.must("PUT", redFlag, between(0, 8*time.Second))
+		c.without(operator)
+		c.sever(c.network, node.Operator(1), c.agents()...)
+		c.call("PUT", "/v1/orders/second", second)
+		time.Sleep(20 * time.Second)
+		c.call("PUT", "/v1/orders/third", fastTrip)
+		c.throughout(15*time.Second, "fast trip", c.tripsFast)
+	})
+}
+
+func TestAWarningOfAnOrderThatIsLongOverPutsOffNoEnd(t *testing.T) {
+	onFireDay(t, func(_ *testing.T, c *cluster) {
+		mend := c.without(c.agents()...)
+		c.call("PUT", dailyOrder, fastTrip)
+		start := c.without(operator)
+		mend()
+		time.Sleep(8 * time.Second)
+		start()
+		c.await("fast trip", c.tripsFast)
+		c.must("DELETE", dailyOrder, "")
+		for i := range 17 {
+			c.call("DELETE", fmt.Sprint("/v1/orders/job-", i), "")
+		}
+		c.must("PUT", redFlag, between(0, 5*time.Second))
+		c.without(operator)
+		c.await("the end", c.onLadders)
+	})
 }

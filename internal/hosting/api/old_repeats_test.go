@@ -159,11 +159,14 @@ func TestARepeatFromBeforeALostLogLiftsNoHold(t *testing.T) {
 
 func TestAnOldRepeatReplacesNoStatusFromBeforeARestart(t *testing.T) {
 	withTwoAPIs(t, func(t *testing.T, c *twoAPIs) {
+		alike := c.givenNow("PUT", c.site+"/status", output(0.9))
+		time.Sleep(time.Second)
 		old := c.givenNow("PUT", c.site+"/status", output(0.2))
 		time.Sleep(3 * time.Second)
 		c.must("PUT", c.site+"/status", output(0.9))
 		c.reboot(node.Site(0))
 		time.Sleep(time.Second)
+		require.Empty(t, alike(1))
 		require.NotEmpty(t, old(1), "the old status is taken")
 		c.reboot(node.Operator(1))
 		time.Sleep(time.Second)

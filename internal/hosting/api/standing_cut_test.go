@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/epochrelay/epochrelay/internal/files/bugtest"
 	"github.com/epochrelay/epochrelay/internal/files/sweeptest"
 	"github.com/epochrelay/epochrelay/internal/hosting/control"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
@@ -185,18 +186,32 @@ func TestAnOrderOutlastsAnEarlierCancellingThatItsAPIHadNotHeardOf(t *testing.T)
 //reference:operations Standing orders
 func TestACancellingThatHalfOfTheListMissedErrsTowardsProtection(t *testing.T) {
 	retreats(t, func(r *retreat) {
-		first := r.plan.Zones[0].Name
-		r.body = strings.Replace(r.body, `"F2"`, fmt.Sprintf(`%q, "F2"`, first), 1)
-		inCentre, heal := r.apart()
-		inCentre(0, func() { r.giveInVain(10 * time.Second) })
-		inCentre(1, func() {
-			require.Equal(r.t, control.NotCertified, r.request("PUT", 1, 10*time.Second, json.RawMessage(r.body)))
-			require.Equal(r.t, control.NotCertified, r.request("DELETE", 1, 10*time.Second, nil))
-		})
-		heal()
-		time.Sleep(20 * time.Second)
-		require.True(r.t, r.isIn(first, plan.FastTrip) && r.isIn("F2", plan.FastTrip))
+		r.cancelInVainWhileParted()
 		r.cancel()
 		require.False(r.t, r.cameBack())
+	})
+}
+
+func (r *retreat) cancelInVainWhileParted() {
+	first := r.plan.Zones[0].Name
+	r.body = strings.Replace(r.body, `"F2"`, fmt.Sprintf(`%q, "F2"`, first), 1)
+	inCentre, heal := r.apart()
+	inCentre(0, func() { r.giveInVain(10 * time.Second) })
+	inCentre(1, func() {
+		require.Equal(r.t, control.NotCertified, r.request("PUT", 1, 10*time.Second, json.RawMessage(r.body)))
+		require.Equal(r.t, control.NotCertified, r.request("DELETE", 1, 10*time.Second, nil))
+	})
+	heal()
+	time.Sleep(20 * time.Second)
+	require.True(r.t, r.isIn(first, plan.FastTrip) && r.isIn("F2", plan.FastTrip))
+}
+
+func TestAnOrderThatOutlastsAFailedCancellingRaisesAnAlarm(t *testing.T) {
+	bugtest.Open(t, "it is shown as met")
+	retreats(t, func(r *retreat) {
+		r.cancelInVainWhileParted()
+		for _, order := range r.standingOrders() {
+			require.False(r.t, order.ID == r.id && order.State == control.OrderMet, "it is shown as met")
+		}
 	})
 }

@@ -115,3 +115,40 @@ func TestARefusedRepeatOfASpentRequestOpensNoSection(t *testing.T) {
 		require.NotContains(t, string(c.must("GET", c.zone, "")), "got no permit")
 	})
 }
+
+func TestARepeatThatSwitchgearNeverTookUndoesNoLaterRequest(t *testing.T) {
+	inBubble(t, func(t *testing.T, w host.World) {
+		g := runningGeared(t, w, plan.Restoration, gateway.Modbus)
+		time.Sleep(time.Second)
+		g.turn("writes refused")
+		ask := g.repeatable("PUT", g.path)
+		require.NotEmpty(t, ask())
+		g.turn("writes sound")
+		for _, step := range [][2]string{{"request on", "away"}, {"request off", "home"}} {
+			time.Sleep(3 * time.Second)
+			g.turn(step[0])
+			g.awaitShown(step[1])
+		}
+		require.NotEmpty(t, ask())
+		require.Equal(t, "home", g.gear.Position())
+	})
+}
+
+func TestARequestByHandIsNotSupersededByItsOwnFirstTry(t *testing.T) {
+	inBubble(t, func(t *testing.T, w host.World) {
+		c := runningModes(t, w)
+		c.switchesAreHome()
+		name := c.switchOf(plan.Restoration)
+		start := c.without(c.moverOf(name))
+		time.Sleep(5 * time.Second)
+		ask := c.repeatable("PUT", "/v1/transfers/"+name+"?wait=1s")
+		require.NotEmpty(t, ask())
+		start()
+		time.Sleep(5 * time.Second)
+		require.NotEqual(t, control.Superseded, ask(), "its refusal had it counted as open")
+		time.Sleep(5 * time.Second)
+		c.without(c.nodeOfSwitch(name))()
+		time.Sleep(time.Second)
+		require.NotEqual(t, control.Superseded, ask(), "the log has its own status")
+	})
+}

@@ -3,17 +3,11 @@ package control
 import (
 	"cmp"
 	"context"
-	"errors"
-	"fmt"
-	"io/fs"
 	"log/slog"
 	"maps"
-	"os"
-	"path/filepath"
 	"slices"
 	"time"
 
-	"github.com/epochrelay/epochrelay/internal/files"
 	"github.com/epochrelay/epochrelay/internal/protocol/operator"
 	"github.com/epochrelay/epochrelay/internal/protocol/wire"
 )
@@ -95,23 +89,11 @@ func (c *cancellings) dropOldest(register operator.Register) {
 	}
 }
 
-func (d *Client) cancellingsPath() string { return filepath.Join(d.node.Config.Data, cancellingsFile) }
-
 // RecallCancellings reads what KeepCancellings wrote. It is called before the client runs.
 func (d *Client) RecallCancellings(log *slog.Logger) {
-	if d.node.Config.Data == "" {
-		return
-	}
 	var stored cancellings
-	path := d.cancellingsPath()
-	err := files.ReadJSON(path, &stored)
-	if err == nil && stored.Version != cancellingsVersion {
-		err = fmt.Errorf("it has version %d, and this program reads %d", stored.Version, cancellingsVersion)
-	}
-	if err == nil {
+	if d.recall(log, cancellingsFile, &stored, &stored.Version, cancellingsVersion) {
 		maps.Copy(d.cancellings.Of, stored.Of)
-	} else if !errors.Is(err, fs.ErrNotExist) {
-		log.Warn("old cancellings cannot be read, and are set aside", "file", path, "error", errors.Join(err, os.Rename(path, path+".damaged")))
 	}
 }
 
@@ -144,8 +126,5 @@ func (d *Client) writeCancellings() error {
 	d.cancellings.dropOldest(d.register.known)
 	stored := cancellings{Version: cancellingsVersion, Of: maps.Clone(d.cancellings.Of)}
 	d.mu.Unlock()
-	if err := os.MkdirAll(d.node.Config.Data, 0o700); err != nil {
-		return err
-	}
-	return files.ReplaceJSON(d.cancellingsPath(), stored, files.Secret)
+	return d.store(cancellingsFile, stored)
 }

@@ -182,3 +182,24 @@ func TestSwitchesBeforeALateFirstViewAreSaidToBeMissed(t *testing.T) {
 		require.Equal(t, want, slices.ContainsFunc(page.Events, func(e *Event) bool { return e.Kind == "missed" }))
 	}
 }
+
+func TestAnotherLeadersHoldIsNotDatedByAnEarlierSwitch(t *testing.T) {
+	zero, log := time.Now(), newLog(1)
+	z := newZone(&plan.Zone{Agents: 3, Relays: []plan.Relay{{Ladder: make([]protection.Settings, 3)}}}, log, zero)
+	view := func(term uint64, now, moved node.Time) *wire.View {
+		group := plan.Group(term)
+		return &wire.View{
+			Term: term, Read: 2 * term, Now: now, Certificate: &node.Certificate{Epoch: term, Groups: []plan.Group{group}},
+			Relays: []wire.RelayView{{Group: group}}, Moved: 1, Moves: []wire.Move{{Stay: term, Epoch: term, Group: group, Seen: moved}},
+		}
+	}
+	z.hear(zero.Add(time.Second), 0, 0, view(1, time.Second, 0), 3)
+	held := view(2, 2*time.Second, 1200*time.Millisecond)
+	held.Count, held.Notes, held.Page = 1, []wire.Note{{Placed: 1}}, &wire.Page{Upto: 1, Standing: []uint64{1}}
+	held.Print = ledger.Book(held.Notes).Print()
+	z.hear(zero.Add(2*time.Second), 0, 0, held, 5)
+	page, _ := log.Read(Filter{})
+	events := slices.DeleteFunc(page.Events, func(e *Event) bool { return e.Kind != "held" })
+	require.Len(t, events, 1)
+	require.WithinDuration(t, zero.Add(2*time.Second), events[0].At, time.Millisecond)
+}

@@ -29,6 +29,13 @@ type wording struct {
 	formed, opened bool
 }
 
+// opening has that request's key, and the word before it, by which its repeat is judged.
+type opening struct {
+	key     uint64
+	said    wording
+	givenAt node.Time
+}
+
 // requester is what a site knows of one operator.
 type requester struct {
 	// last is its last request. overtaken is 0 unless that was refused, and is then the time of what came between.
@@ -50,6 +57,8 @@ type requests struct {
 	// said is what it said, or the switchgear's controller since. None was first given after givenAt.
 	said    wording
 	givenAt node.Time
+	// opening is set while the last word is that a switch was opened, for a request that the API refused.
+	opening *opening
 	// predates says that it is for switchgear, and that an earlier life may have taken another operator's since it was wanted.
 	predates bool
 }
@@ -83,7 +92,11 @@ func (q *requests) admit(m *link.Message, tell *wire.Tell, several, used bool) b
 	}
 	own.last, own.overtaken = r, 0
 	said := wording{*tell.Status, tell.Formed, tell.Opened}
-	outdated := tell.Stale > 0 && q.givenAt > max(0, wantedAfter(m, tell)-tell.Stale)
+	last := opening{tell.Key, q.said, q.givenAt}
+	if q.opening != nil && q.opening.key == tell.Key {
+		last = *q.opening
+	}
+	outdated := tell.Stale > 0 && last.givenAt > max(0, wantedAfter(m, tell)-tell.Stale)
 	switch rival := q.lastRival(m.From, tell, several); {
 	case tell.Key != 0 && slices.Contains(q.keys, tell.Key):
 		if tell.Key != q.keys[len(q.keys)-1] || used || tell.Opened {
@@ -92,28 +105,34 @@ func (q *requests) admit(m *link.Message, tell *wire.Tell, several, used bool) b
 	case rival != 0 && wantedAfter(m, tell) < rival:
 		own.overtaken = rival
 		return false
-	case outdated && said != q.said:
-		own.overtaken = q.givenAt
+	case outdated && said != last.said:
+		own.overtaken = last.givenAt
 		return false
 	case outdated && used:
 		return false
-	case tell.Replaced && q.taken.from == 0: // an earlier life has had the later one
+	case tell.Replaced && q.givenAt < q.started: // an earlier life has had the later one
 		own.overtaken = m.Arrived
 		return false
 	default:
 		q.said, q.givenAt = said, max(q.givenAt, m.Arrived-tell.Stale)
 		key := tell.Key
-		if tell.Opened {
-			key = 0 // the request itself has yet to have its turn
+		if q.opening = nil; tell.Opened {
+			key, q.opening = 0, &last // the request itself has yet to have its turn
 		}
-		q.keys, q.firstAt = append(q.keys[max(0, len(q.keys)-keptKeys+1):], key), m.Arrived
+		q.noteKey(key)
+		q.firstAt = m.Arrived
 	}
 	q.taken, own.tookAt = r, m.Arrived
 	return true
 }
 
+func (q *requests) noteKey(key uint64) { q.keys = append(q.keys[max(0, len(q.keys)-keptKeys+1):], key) }
+
 // hearController takes in a request or a withdrawal that the switchgear has made by itself.
 func (q *requests) hearController(now node.Time, asks bool) {
+	if asks != q.said.status.Connected {
+		q.noteKey(0) // the last request has had its turn, even if the switchgear never took it
+	}
 	q.said, q.givenAt = wording{}, now
 	if asks {
 		q.said.status = plan.Status{Connected: true, Output: plan.FullOutput}

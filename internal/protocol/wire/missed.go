@@ -19,12 +19,12 @@ type Missed struct {
 
 // MissedOrder is part of a Note.
 type MissedOrder struct {
-	Edition           uint64
-	Said, From, Until int64
+	Edition               uint64
+	At, Said, From, Until int64
 }
 
 // Missed returns what a warning says of a standing order.
-func (n Note) Missed() MissedOrder { return MissedOrder{n.Edition, n.Said, n.From, n.Until} }
+func (n Note) Missed() MissedOrder { return MissedOrder{n.Edition, n.At, n.Said, n.From, n.Until} }
 
 // MostMissed is how many orders one warning names.
 const MostMissed = 16
@@ -36,6 +36,7 @@ func (m *Missed) Fields(c *codec.Codec) {
 	m.Since.Fields(c)
 	codec.List(c, &m.Orders, func(c *codec.Codec, o *MissedOrder) {
 		codec.Whole(c, &o.Edition)
+		codec.Whole(c, &o.At)
 		codec.Whole(c, &o.Said)
 		codec.Whole(c, &o.From)
 		codec.Whole(c, &o.Until)
@@ -55,7 +56,7 @@ func (m *Missed) Add(order MissedOrder) (news bool) {
 		i, order.Edition = MostMissed-1, 0
 	}
 	was := m.Orders[i]
-	m.Orders[i] = MissedOrder{order.Edition, max(was.Said, order.Said), min(was.From, order.From), max(was.Until, order.Until)}
+	m.Orders[i] = MissedOrder{order.Edition, max(was.At, order.At), max(was.Said, order.Said), min(was.From, order.From), max(was.Until, order.Until)}
 	if was.Until == 0 || order.Until == 0 {
 		m.Orders[i].Until = 0
 	}

@@ -33,6 +33,8 @@ type briefing struct {
 	company   company
 	// lastCall is set while an end waits for one.
 	lastCall *inquiry
+	// unaided is set in the one that follows an inquiry, since no API has briefed the zone.
+	unaided bool
 	// warnings are those that the relays' nodes have told of since that began, or since a gap.
 	warnings []wire.MissedOrder
 }
@@ -61,7 +63,12 @@ func (b *briefing) watch(now node.Time) (cleared bool) {
 		b.company.alone = slices.ContainsFunc(b.desk.book, b.timetable.mayLetReclose)
 	}
 	vouched := b.unbriefed && b.inquiry.clears(now, b.tenure, b.resumed, b.company.isSteady(now))
-	return vouched && !b.lacksAnOrder(b.cfg.Calendar())
+	if !vouched || b.lacksAnOrder(b.cfg.Calendar()) {
+		return false
+	}
+	b.end(now)
+	b.unaided = true
+	return true
 }
 
 // end is for a zone that has missed nothing. A warning of an order that is due is then spent, or an API will renew it.

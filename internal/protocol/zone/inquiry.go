@@ -79,10 +79,17 @@ func (q *inquiry) hear(from node.ID, word *wire.Missed) {
 func (b *briefing) lacksAnOrder(day node.TimeOfDay) bool {
 	return slices.ContainsFunc(b.warnings, func(order wire.MissedOrder) bool {
 		note, has := b.desk.book.Edition(order.Edition)
-		lacked := !has || note.Cancelled() && note.Said < order.Said
+		// The log would not take one whose end it may have forgotten.
+		spent := b.desk.book.MayHaveForgotten(wire.Note{Author: wire.Author{At: order.At}, Terms: wire.Terms{Edition: order.Edition}})
+		lacked := !has && !spent || note.Cancelled() && note.Said < order.Said
 		over := order.Until != 0 && order.Until <= day.Sure.UnixMilli()
 		return lacked && !over && order.From <= day.Latest.UnixMilli()
 	})
+}
+
+// mayBeWarned reports whether the zone lacks such an order, or its nodes have had no time to say.
+func (b *briefing) mayBeWarned(now node.Time) bool {
+	return now < b.inquiry.begins+inquiryEvery || b.lacksAnOrder(b.cfg.Calendar())
 }
 
 // ask goes on asking the nodes that have yet to answer, and returns their relays.
@@ -101,7 +108,7 @@ func (q *inquiry) ask(now node.Time, t *tenure, every time.Duration) (silent []i
 	return silent
 }
 
-// clears reports whether half of the nodes vouch for the time up to a point, and none denies it.
+// clears reports whether half of the nodes vouch for the time up to a point.
 // That counts only if the gap was harmless.
 func (q *inquiry) clears(now node.Time, t *tenure, resumed wire.Point, harmless bool) bool {
 	if !t.reached(now, q.begins) {
@@ -113,8 +120,6 @@ func (q *inquiry) clears(now node.Time, t *tenure, resumed wire.Point, harmless 
 		switch {
 		case word.Since.Before(resumed):
 			vouching++
-		case word.Warned:
-			return false
 		default:
 			unsure++
 		}

@@ -20,7 +20,7 @@ func (b *briefing) callForOrders(now node.Time, day node.TimeOfDay) (complete bo
 		return b.timetable.mayBeReplaced(order) && b.timetable.isOver(now, order, day) && !b.timetable.guardsACrew(order)
 	}
 	if b.unbriefed || !slices.ContainsFunc(b.desk.book, ends) {
-		b.lastCall = nil
+		b.lastCall, b.unaided = nil, false
 		return false
 	}
 	if b.lastCall == nil {
@@ -36,13 +36,13 @@ func (b *briefing) callForOrders(now node.Time, day node.TimeOfDay) (complete bo
 		b.timetable.reviewOrdersAt(b.lastCall.askAt)
 		return false
 	}
-	b.lastCall = nil
+	b.lastCall, b.unaided = nil, false
 	return complete
 }
 
 func (b *briefing) mayLackAnOrder(day node.TimeOfDay) bool {
 	// A node that has just restarted knows of no order that waits for room.
-	return b.lacksAnOrder(day) || b.desk.book.Full(b.zone.Index) && !b.company.alone
+	return b.lacksAnOrder(day) || b.desk.book.Full(b.zone.Index) && !b.company.alone && !b.unaided
 }
 
 func (b *briefing) callIsOver(now node.Time) bool {

@@ -61,7 +61,7 @@ func (tt *timetable) resume(now node.Time) {
 func (tt *timetable) watchOrders(now node.Time) {
 	cleared := tt.briefing.watch(now)
 	if cleared {
-		tt.resume(now)
+		tt.ordersDue = 0
 	}
 	if tt.reached(now, tt.ordersDue) {
 		tt.timeOrders(now)
