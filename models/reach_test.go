@@ -15,6 +15,7 @@ func reachChecks() []check {
 
 		{heir, "", holds},
 		{heir, "WITHOUT=HEIR_HEARS_THEM_AGAIN", "Needless"},
+		{heir, "WITHOUT=LEADER_ASKS_THEM_TOO", "Needless"},
 		{heir, "REACH=MAKES_WAY", reached},
 	}
 }

@@ -32,3 +32,15 @@ func staysForASilentAPI(t *testing.T, speaks time.Duration) {
 	w.run(6 * time.Second)
 	require.Equal(t, term, w.latest.Term, "the leader made way")
 }
+
+// Silent relays bring a canvass, in which the followers ask the API.
+func TestALeaderStaysForAnAPIThatSpeaksOnlyWhenAsked(t *testing.T) {
+	w := newWorld(3)
+	term, api := w.latest.Term, w.desk(0)
+	for _, id := range w.agents() {
+		w.members[id].machine.(*agent.Agent).AddWitness(node.Operator(0))
+		api.Send(w.now, id, nil)
+	}
+	w.play(t, "run 6s; cut r0.1 r0.2; output 900; run 30s")
+	require.Equal(t, term, w.latest.Term, "the leader made way")
+}

@@ -146,6 +146,10 @@ func (a *Agent) stepCanvass(now node.Time) node.Time {
 	if now >= c.askAt {
 		c.askAt = now + c.tally.gap()
 		c.tally.next(now, a.link, c.stage == counting)
+		// An API counts only if it still speaks. The leader asks too, or a quiet one would have answered only the followers.
+		if c.tally.rounds()%askOperatorsEvery == 1 {
+			a.askOperators(now, c.started)
+		}
 		if c.stage == helping {
 			a.helpCanvass(now)
 		} else {
@@ -163,10 +167,6 @@ const askOperatorsEvery = tallyRounds / 6
 
 func (a *Agent) helpCanvass(now node.Time) {
 	c := &a.canvass
-	// An API counts only if it still speaks.
-	if c.tally.rounds()%askOperatorsEvery == 1 {
-		a.askOperators(now, c.started)
-	}
 	if c.tally.complete() {
 		c.stage, c.Done, c.Answers = over, true, c.tally.total
 		c.Operators = min(c.Operators, a.operatorsSince(c.started-1))
