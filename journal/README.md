@@ -226,6 +226,7 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 | [`can-stop` went by what it had heard before the question](bug-can-stop-goes-by-old-news.md) |  |
 | [An old cancelling ended a fast trip under `lost-log`](bug-cancelling-passed-on-under-lost-log.md) | `TestACancellingInAnotherZonesLogWaitsForLostLogToBeReleased`, `TestUnderLostLogOnlyAPersonCancels` |
 | [A confirmed cancelling was undone by another API](bug-cancelling-undone-by-another-api.md) | `TestARestoredOrderThatWasCancelledEndsOnceLostLogIsReleased`, `TestNoTimingOfACutUndoesAConfirmedCancelling` |
+| [A canvass woke a quiet API, and the leader made way for it](bug-canvass-wakes-a-quiet-api.md) | `TestALeaderStaysForAnAPIThatSpeaksOnlyWhenAsked` |
 | [An agent's catch-up deposed its leader](bug-catch-up-fills-the-link.md) | `TestACopyLeavesRoomBehindAShaperThatLetsABurstThrough` |
 | [Caveats that hid a bug](bug-caveats.md) | `TestACancellingOutlastsTheLogsMemoryAndARestartOfItsAPI`, `TestAFreshInstallKeepsTheRecord`, `TestASharedTokenOrAnOpenDoorIsRefused`, `TestAnEditWithNewSealsIsNeverTakenForProtection`, `TestNoChangeByHandIsAdvisedFromANormalThatFailsItsProof` |
 | [A changeover's cost grew with the fourth power of the grid](bug-changeover-compared-every-two-substations.md) | `TestNewNamesHideNoMoveOfARelay` |

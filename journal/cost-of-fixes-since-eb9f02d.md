@@ -26,6 +26,6 @@ These were timed in the same way at ac71215, under `serve`.
 | `restoration` | 107, 109, 111 | 109, 108, 107 |
 
 No cost shows on a move or a save. A whole run takes about 3 s longer and 11% more processor time, which is untraced. At 4ce6728, one run of `feeder-kill` gave 167.
-The README's main job took 71.0 s at f706104, against 70.3 s, and sent 9% more datagrams. Restarts, and orders through the API, were not timed.
+The README's main job took 71.0 s at f706104, against 70.3 s, and sent 9% more datagrams, which was [a bug](bug-canvass-wakes-a-quiet-api.md). Restarts, and orders through the API, were not timed.
 
 To save time in CI, the race detector now runs only a few cases of each sweep. All of them still run without it.
