@@ -10,8 +10,9 @@ const (
 )
 
 // flagless is an outstation that gives no flags, perhaps only while it boots. Asking for them again makes a
-// reading late, so a slow one is asked only after a restart, and ever less often.
+// reading late, so a slow one is asked ever less often.
 type flagless struct {
+	// booted is when it last showed a restart, or was connected to: an earlier connection may have cleared one.
 	booted, asked time.Time
 	// takes is how long its last read took.
 	takes time.Duration
@@ -19,9 +20,8 @@ type flagless struct {
 
 // due reports whether to ask it for flags again.
 func (f *flagless) due() bool {
-	booting, since := time.Since(f.booted) < longestBoot, time.Since(f.asked)
-	if f.takes <= quickAnswer {
-		return booting || since >= time.Second
+	if f.takes <= quickAnswer && time.Since(f.booted) < longestBoot {
+		return true
 	}
-	return booting && since >= max(time.Second, f.asked.Sub(f.booted))
+	return time.Since(f.asked) >= max(time.Second, min(f.asked.Sub(f.booted), 1000*f.takes))
 }

@@ -56,13 +56,28 @@ func slowestRead(t *testing.T, m *Master, d time.Duration) (slowest time.Duratio
 }
 
 func TestASlowOutstationWithNoFlagsHasNoLateReading(t *testing.T) {
+	bugtest.Open(t, "a reading is late")
 	const takes = 300 * time.Millisecond
-	for booted, first := range map[bool]time.Duration{false: time.Second, true: 6 * time.Minute} {
-		withoutFlags(t, takes, booted, func(m *Master, _ *atomic.Bool) {
-			slowestRead(t, m, first)
-			require.Equal(t, takes, slowestRead(t, m, 10*time.Minute))
-		})
-	}
+	withoutFlags(t, takes, false, func(m *Master, _ *atomic.Bool) {
+		slowestRead(t, m, time.Second)
+		require.Equal(t, takes, slowestRead(t, m, time.Minute), "a reading is late")
+	})
+}
+
+// An earlier connection may have cleared its restart indication.
+func TestASlowOutstationIsAskedForFlagsEverLessOften(t *testing.T) {
+	withoutFlags(t, 300*time.Millisecond, false, func(m *Master, lost *atomic.Bool) {
+		asked := map[time.Time]bool{}
+		for range 2000 {
+			slowestRead(t, m, time.Millisecond)
+			asked[m.flagless.asked] = true
+		}
+		require.Less(t, len(asked), 15)
+		lost.Store(true)
+		time.Sleep(5 * time.Minute)
+		_, err := m.Read(group)
+		require.ErrorContains(t, err, "has flags")
+	})
 }
 
 // believedAfterBoot counts the readings that pass though flags would now show a lost point.

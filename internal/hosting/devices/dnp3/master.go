@@ -77,7 +77,7 @@ func Open(conn io.ReadWriter, options Options) (*Master, error) {
 	const mostFragments = 16
 	m := &Master{
 		link:    link{in: bufio.NewReader(conn), out: conn, aside: options.Aside, direction: fromMaster, addressed: true, own: options.Master, peer: options.Outstation},
-		options: options, responses: make(chan []byte, mostFragments), direct: map[string]bool{},
+		options: options, responses: make(chan []byte, mostFragments), direct: map[string]bool{}, flagless: flagless{booted: time.Now()},
 	}
 	options.Tasks.Go(func() {
 		m.lost = m.listen()
