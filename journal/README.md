@@ -118,7 +118,7 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 | [Recovery needs the leader, or everyone](recovery.md) |  |
 | [Relay types, and what an old grid file means](relay-types.md) |  |
 | [A relay with no watchdog gets one group](relays-without-a-watchdog.md) |  |
-| [Tests that have been replaced](replaced-tests.md) | `TestABypassThatNothingRemembersIsNamedAtTheBeginning`, `TestADirectModbusRelayIsLeasedWithoutAlive`, `TestAHeadTakesABridgeWithinThreeWaves`, `TestAHeldMoveBetweenModesLandsInOrder`, `TestALeasedRelayRefusesAHeldWrite`, `TestALinkThatDropsDoesNotPassForAPowerCut`, `TestALoggedOrderMovesNothingAfterARestartWhileItsWithdrawalIsHeldUp`, `TestALostWriteCostsTheWaitOnlyWithNoFence`, `TestALostWriteDoesNotStallAPlainModbusRelay`, `TestAMemoryThatIsLostOrEmptyTrustsNothing`, `TestANodeThatCanRuleAHeldMoveOutDoesNotWait`, `TestANodeThatRestartsWaitsForTheMoveThatItRemembers`, `TestAPortThatComesUpLateHidesNoWrongGroup`, `TestAReadingShowsALeaveForAsLongAsItStands`, `TestARefusedOrderForAModeLeavesNoTrace`, `TestARelayKeepsItsGroupThroughAPickupOnlyForItsTimeoutAndStagger`, `TestARequestThatIsFoundOffIsNoOrder`, `TestASiteWhoseNodeRestartsInAnOutageIsFreedOnePromiseLater`, `TestASlowOutstationWithNoFlagsHasNoLateReading`, `TestASwitchThatIsDeclinedAfterAskingStaysOpenUntilItIsAskedAgain`, `TestASwitchThatWasHaltedAwayStaysSoWhateverItsDiskSays`, `TestATransferOnAnOldPlanGivesNoLeaveToClose`, `TestAnArmBehindAConverterGetsNoPass`, `TestAnEarlierPlanChangesFastTripWithoutReclosing`, `TestAnEarlierReleasesPassIsVoidAndItsRelayStillChangesMode`, `TestAnInverterThatALoggerReadsIsFreedInFifteenSeconds`, `TestAnInverterThatIsOnlyReadCountsAtNameplate`, `TestAnInverterWhoseReadsRestartItsTimerIsNeverLimited`, `TestAnOpenSwitchsOrderOutlastsItsLeader`, `TestAnOrderEndsWithARestartOfItsGateway`, `TestAnUnwritableInverterIsGovernedAgainWhenTheAgentsReturn`, `TestCommissioningChangesThePassAndNothingElseOrSaysThatItCannot`, `TestEveryTestThatIsNamedExists`, `TestNoMoveFollowsWhileACopyOfTheLastMayBeHeld`, `TestNothingIsWrittenToAnInverterThatHasOtherWriters`, `TestRegressions`, `TestTheChosenSetsOfManyTransfersCoverEverySet` |
+| [Tests that have been replaced](replaced-tests.md) | `TestABypassThatNothingRemembersIsNamedAtTheBeginning`, `TestADirectModbusRelayIsLeasedWithoutAlive`, `TestAHeadTakesABridgeWithinThreeWaves`, `TestAHeldMoveBetweenModesLandsInOrder`, `TestALeasedRelayRefusesAHeldWrite`, `TestALinkThatDropsDoesNotPassForAPowerCut`, `TestALoggedOrderMovesNothingAfterARestartWhileItsWithdrawalIsHeldUp`, `TestALostWriteCostsTheWaitOnlyWithNoFence`, `TestALostWriteDoesNotStallAPlainModbusRelay`, `TestAMemoryThatIsLostOrEmptyTrustsNothing`, `TestANodeThatCanRuleAHeldMoveOutDoesNotWait`, `TestANodeThatRestartsWaitsForTheMoveThatItRemembers`, `TestAPortThatComesUpLateHidesNoWrongGroup`, `TestAReadingShowsALeaveForAsLongAsItStands`, `TestARefusedOrderForAModeLeavesNoTrace`, `TestARelayKeepsItsGroupThroughAPickupOnlyForItsTimeoutAndStagger`, `TestARequestThatIsFoundOffIsNoOrder`, `TestASiteWhoseNodeRestartsInAnOutageIsFreedOnePromiseLater`, `TestASwitchThatIsDeclinedAfterAskingStaysOpenUntilItIsAskedAgain`, `TestASwitchThatWasHaltedAwayStaysSoWhateverItsDiskSays`, `TestATransferOnAnOldPlanGivesNoLeaveToClose`, `TestAnArmBehindAConverterGetsNoPass`, `TestAnEarlierPlanChangesFastTripWithoutReclosing`, `TestAnEarlierReleasesPassIsVoidAndItsRelayStillChangesMode`, `TestAnInverterThatALoggerReadsIsFreedInFifteenSeconds`, `TestAnInverterThatIsOnlyReadCountsAtNameplate`, `TestAnInverterWhoseReadsRestartItsTimerIsNeverLimited`, `TestAnOpenSwitchsOrderOutlastsItsLeader`, `TestAnOrderEndsWithARestartOfItsGateway`, `TestAnUnwritableInverterIsGovernedAgainWhenTheAgentsReturn`, `TestCommissioningChangesThePassAndNothingElseOrSaysThatItCannot`, `TestEveryTestThatIsNamedExists`, `TestNoMoveFollowsWhileACopyOfTheLastMayBeHeld`, `TestNothingIsWrittenToAnInverterThatHasOtherWriters`, `TestRegressions`, `TestTheChosenSetsOfManyTransfersCoverEverySet` |
 | [The retained record is each leader's own](retained-record.md) |  |
 | [The direct rival, and a benchmark that pools](rival.md) |  |
 | [What a rollout can see](rollout-checks.md) |  |
@@ -204,7 +204,7 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 | [Any write passed for travel](bug-any-write-passed-for-travel.md) | `TestOnlyItsOwnOpeningExcusesOpenSwitchgearForGoingUnread` |
 | [The API listed a lost hold as standing](bug-api-keeps-a-lost-book.md) | `TestALogThatWasPutBackAndHasCountedAsFarAgainIsSeen`, `TestARepeatedHoldHasOneIDThoughItWasSentToOnlyOneOfItsZones`, `TestAStatusThatIsNotKnownIsNull`, `TestAnIdentityThatComesWithAReloadGoesOnTheDisk` |
 | [A leader made way for an API that stopped during the canvass](bug-api-stops-during-a-canvass.md) | `TestALeaderStaysForAnAPIThatFallsSilentBeforeItsEcho` |
-| [A DNP3 relay was asked for flags at the wrong times](bug-asking-for-flags.md) | `TestAQuickOutstationsFlagsCountAsSoonAsItHasBooted`, `TestASlowOutstationWithNoFlagsHasNoLateReading`, `TestASlowOutstationsFlagsCountAsSoonAsItHasBooted` |
+| [A DNP3 relay was asked for flags at the wrong times](bug-asking-for-flags.md) | `TestAQuickOutstationsFlagsCountAsSoonAsItHasBooted`, `TestASlowOutstationIsAskedForFlagsEverLessOften`, `TestASlowOutstationWithNoFlagsHasNoLateReading`, `TestASlowOutstationsFlagsCountAsSoonAsItHasBooted` |
 | [A new MMS association overlooked a missing ActSG](bug-association-overlooks-a-block.md) | `TestABlockThatIsMissingAsAnAssociationBeginsIsStillCompared`, `TestABlockThatIsMissingCostsNoRequest` |
 | [The audit failed every history with a tabulated curve](bug-audit-fails-tabulated-curves.md) | `TestAudit` |
 | [The audit passed a diary that had no end](bug-audit-passes-unfinished-diary.md) |  |
@@ -323,7 +323,7 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 | [A backup tripped first on a fault of three phases to ground](bug-induced-residual.md) | `TestNoInducedResidualTripsABackupFirst` |
 | [Loads behind a delta hid the residual inrush before it](bug-inrush-behind-a-delta.md) |  |
 | [Four ways in which an inverter's limit was misjudged](bug-inverter-gaps.md) | `TestAHeldLimitIsAllowedForAfterARestart`, `TestALimitWhoseCountdownReadsZeroIsNotTakenForTheOwners`, `TestARestartKnowsItsLimitThoughTheCountdownReadsZero`, `TestASilentInverterIsMissedInTimeWhateverItsTimeout`, `TestASiteRecantsAsSoonAsItsInverterIsCalledSilent`, `TestNoLimitCountsWhileAConverterMayHoldTheDriversOwnWrite` |
-| [A node did not use what its inverter had shown](bug-inverter-habits-forgotten.md) | `TestAnInverterThatKeepsItsRevertTimeIsNotWaitedFor`, `TestAnOwnersLimitJustAfterALifesFirstWriteLasts` |
+| [A node did not use what its inverter had shown](bug-inverter-habits-forgotten.md) | `TestAnInverterThatKeepsItsRevertTimeIsWaitedForOnlyOnce`, `TestAnOwnersLimitJustAfterALifesFirstWriteLasts` |
 | [A converter's retry passed for an inverter's refusal](bug-inverter-retry-passes-for-a-refusal.md) | `TestEveryBehaviourMeetsEveryKindOfDevice` |
 | [A gateway undid an inverter's owner, or held the plant back for good](bug-inverters-and-their-owners.md) | `TestABatteryThatWakesLaterIsNoticed`, `TestAGatewaysOwnLateWriteKeepsItsTimer`, `TestAGatewaysTimerEndsNoLimitThatAnOwnerWritesUnderIt`, `TestALastLifesTimeEndsNoLimitOfAnOwnerWhoHasDisconnected`, `TestALimitBesideAnOwnersDisconnectionIsWatchedAndThenLifted`, `TestALimitThatIsFoundExcusesNoTestOfTheTimer`, `TestALimitThatTheInverterRoundsIsStillTheGateways`, `TestARestartTakesNoOwnersTimedLimitForItsOwn`, `TestASiteThatIsOnlyReadLeavesItsOwnersLimitToEnd`, `TestATimeThatALastLifeLeftIsCleared`, `TestAnInverterThatIsNotBeingReadIsNotShownAsKnown`, `TestAnOwnersLimitThatEqualsARecentBandLasts`, `TestAnotherInverterAtTheSameAddressIsTested`, `TestEveryInverterIsLimitedAndFreesItself`, `TestNoLimitOfTheTimersTestOutlastsALeadersWord`, `TestOneFailedReadDoesNotEndTheListOfModels`, `TestReadsEachLayout`, `TestStorageThatComesWithAnotherInverterIsNoticed`, `TestTheLimitOfATestThatCannotBeLiftedIsLeftToEnd`, `TestTheNodeIsToldToLeaveAnOwnersTimedDisconnectionToEnd` |
 | [Inverters were trusted too far](bug-inverters-trusted-too-far.md) | `TestATimerThatIgnoresNewTimesFailsItsTest`, `TestAnInverterThatBrokeItsLimitCountsAtNameplateUntilItIsReplaced`, `TestNoLimitCountsBelowOneThatAConverterMayHold`, `TestOneWrongReadingStopsNoTimer` |
@@ -530,7 +530,7 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 | [A tie's mode was shown as achieved whatever its relays did](bug-switch-mode-hides-its-relays.md) | `TestATiesModeIsOnlyPartialWhileARelayIsOffItsGroup`, `TestNormalIsOnlyPartialWhileARelayIsOnAnotherModesGroup` |
 | [Switchgear on an old disk carried out an order from before a lockout](bug-switch-order-and-an-old-disk.md) | `TestALockoutThatNoZoneHeardOfOutlastsAClosingByHand`, `TestALoggedOrderMovesNothingAfterARestartWhileItsWithdrawalIsHeldUp`, `TestAWithdrawnTieStaysClosedWhateverKeepsItsRelaysFromGoingBack`, `TestAnOrderEndsWithARestartOfItsGateway` |
 | [A run that would exhaust the threads was not refused](bug-threads-under-cgo.md) | `TestLarkspurFitsTheUsualThreadsOnlyWithoutCgo` |
-| [Three fixes for devices had bugs of their own](bug-three-device-fixes-go-too-far.md) | `TestARequestBeforeTheFirstGrantHidesNoHeldClosing`, `TestAnInverterThatKeepsItsRevertTimeCanBeLimitedAgain` |
+| [Three fixes for devices had bugs of their own](bug-three-device-fixes-go-too-far.md) | `TestARequestBeforeTheFirstGrantHidesNoHeldClosing`, `TestASlowOutstationIsAskedForFlagsEverLessOften`, `TestAnInverterThatKeepsItsRevertTimeCanBeLimitedAgain` |
 | [A tie closed in fast trip through a relay that reclosed](bug-tie-from-a-partial-fast-trip.md) | `TestATieFromFastTripNeedsTheRelaysOfThatTooToBeHeard` |
 | [A tie made a feeder in `fast-trip-head` reclose](bug-tie-from-fast-trip-head.md) | `TestATieThatIsClosedByHandMakesNoFeederInFastTripHeadReclose` |
 | [A timed end restored reclosing on a held feeder](bug-timed-end-on-a-held-feeder.md) | `TestAHoldCallsBackNoOrderOfAnEarlierDay`, `TestAHoldCallsBackTheOrderThatWonThoughAnotherEndedLast` |

@@ -6,11 +6,12 @@
 
 **Cause.** Each question makes a reading late, and [one schedule](bug-three-device-fixes-go-too-far.md) served every relay, booting or not.
 
-**Fix.** For 5 minutes after a restart indication, a relay that answers in 25 ms is asked at every reading. A slower one is asked only in those minutes, at doubling intervals.
+**Fix.** For 5 minutes after a restart or a new connection, a relay that answers in 25 ms is asked at every reading.
 
-**Cost.** A quick relay with no flags gets twice the requests in those minutes. A slow one that gains flags later, or with no restart indication, is asked only at the next connection, as in eb9f02d.
+**Cost.** A quick relay with no flags gets twice the requests in those minutes.
 
-**Left.** After its restart a slow relay still has both faults: about nine late readings, and belief between them. DNP3 allows one request at a time, so to lessen one adds to the other.
-`TestASlowOutstationsFlagsCountAsSoonAsItHasBooted` is marked.
+**Given up.** A slow relay has both faults still. DNP3 allows one request at a time, so asking more or less often trades one for the other.
+Asking only after a restart indication was tried. An independent test dropped the link in mid-boot, and a lost point was then believed for good.
+Asking between commands was not tried, since it could make a selection late. `TestASlowOutstationWithNoFlagsHasNoLateReading` and `TestASlowOutstationsFlagsCountAsSoonAsItHasBooted` are marked.
 
-**Tests.** `TestASlowOutstationWithNoFlagsHasNoLateReading` and `TestAQuickOutstationsFlagsCountAsSoonAsItHasBooted` replace `TestASlowOutstationIsAskedForFlagsEverLessOften`.
+**Tests.** `TestAQuickOutstationsFlagsCountAsSoonAsItHasBooted` and `TestASlowOutstationIsAskedForFlagsEverLessOften`.

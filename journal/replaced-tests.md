@@ -53,4 +53,3 @@ So this one table has them all. `TestEveryTestThatIsNamedExists` fails if an ent
 | `TestTheTestOfATimerThatReadsRestartEndsNoLimitOfAnOwners` | `TestNothingIsWrittenToAnInverterThatHasOtherWriters` | [inverters-are-only-read](inverters-are-only-read.md) |
 | `TestTwoSitesThatGoSlowTogetherSwingNoRelay` | `TestRegressions`, as the case `two-sites-go-slow-together` | [inverters-are-only-read](inverters-are-only-read.md) |
 | `TestACrossingTurnsBackFromARelayThatTakesNoWrites` | `TestAnEarlierPlanChangesFastTripWithoutReclosing` | [bug-reclosing-between-fast-trips](bug-reclosing-between-fast-trips.md) |
-| `TestASlowOutstationIsAskedForFlagsEverLessOften` | `TestASlowOutstationWithNoFlagsHasNoLateReading` | [bug-asking-for-flags](bug-asking-for-flags.md) |

@@ -35,12 +35,12 @@ type floors struct {
 //
 // An inverter that gives 5% of `WMax` more than a limit, `switch_ms` after that has read back, counts at nameplate until its
 // firmware or serial number changes, or its gateway's folder is emptied. Without `direct` the values may be old, so the limit must
-// be unexpired, and have been obeyed or have stood for 10 s more.
+// be the last written and unexpired, and have been obeyed or have stood for 10 s more.
 //
 //reference:devices Inverters
 func (s *SiteDriver) watchBreach(r sunspec.Reading, reading device.SiteReading, lastRead time.Time) {
 	f := &s.floors
-	mayHaveEnded := !s.device.Direct && time.Since(s.wrote) >= r.Lasts-time.Second
+	mayHaveEnded := !s.device.Direct && (!s.inverter.IsLast(r.Limit) || time.Since(s.wrote) >= r.Lasts-time.Second)
 	if r.Limit != f.limit || s.told == nil || reading.Level == s.levels.site.Top() || mayHaveEnded {
 		f.limit, f.since, f.obeyed = r.Limit, time.Now(), false
 		return
@@ -78,15 +78,18 @@ func (s *SiteDriver) ownWrite(err error) error {
 	return err
 }
 
-// tidied takes the reading after a write that clears the revert time. One that does not show may be held,
-// unless this inverter never shows one. Its answer then has to do.
+// tidied takes the reading after a write that clears the revert time. One that does not show may be held.
 func (s *SiteDriver) tidied(r sunspec.Reading, err error) error {
 	if err == nil && s.inverter.CanWrite() == nil && s.inverter.HasTimeLeft() && !s.device.Direct {
-		if s.floors.untidied = time.Now(); !s.inverter.Habits().KeepsTime {
-			s.mayLandLate(s.levels.site.Top())
-		}
+		s.mayLandLate(s.levels.site.Top())
+		s.floors.untidied = time.Now()
 	}
 	return s.ownWrite(s.take(r, err))
+}
+
+// worthTidying reports whether a try at clearing the revert time is worth the wait that may follow it.
+func (s *SiteDriver) worthTidying() bool {
+	return s.device.Direct || !s.inverter.Habits().KeepsTime && time.Since(s.floors.untidied) > retidyAfter
 }
 
 // inheritHeld follows the first reading. No disk is sure to have the last life's last write, so that may be any.

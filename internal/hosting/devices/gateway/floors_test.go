@@ -110,4 +110,12 @@ func TestALoggersOldValuesShowNoBreach(t *testing.T) {
 		shows(300, 1)
 		require.EqualValues(t, 3, shows(900, 1))
 	})
+	withMock(t, func(m *mock) { m.converted = true }, func(m *mock) {
+		require.True(t, m.governs(1))
+		m.highestFloor(2)
+		m.strand(2, false)
+		time.Sleep(3 * time.Second)
+		m.set(map[int]uint16{atWatts: 600})
+		require.EqualValues(t, 2, m.highestFloor(2), "the output shows a rise before the limit does")
+	})
 }

@@ -48,5 +48,6 @@ func (s *SiteDriver) rememberHabits() {
 	identity, shown := s.trials.identity, s.inverter.Habits()
 	keep(shown.NoCountdown, uncountedFact, identity)
 	keep(shown.KeepsTime, keepsTimeFact, identity)
+	keep(!shown.KeepsTime, keepsTimeFact, 0)
 	keep(shown.Highest != 0, readBackFact, identity>>32<<32|steps(shown.Lowest)<<16|steps(shown.Highest))
 }

@@ -22,7 +22,7 @@ func (m *mock) highestFloor(seconds uint16) (floor plan.Level) {
 	return floor
 }
 
-func TestAnInverterThatKeepsItsRevertTimeIsNotWaitedFor(t *testing.T) {
+func TestAnInverterThatKeepsItsRevertTimeIsWaitedForOnlyOnce(t *testing.T) {
 	for _, lifts := range []bool{false, true} {
 		withMock(t, func(m *mock) { m.converted, m.keepsTime = true, true }, func(m *mock) {
 			require.True(t, m.governs(1))
@@ -30,10 +30,13 @@ func TestAnInverterThatKeepsItsRevertTimeIsNotWaitedFor(t *testing.T) {
 				m.driver.Do(device.SiteCommand{Write: true, Level: 3})
 				<-m.answers
 			}
-			require.Zero(t, m.highestFloor(40))
+			m.highestFloor(50)
+			m.access(func() { m.hold = true })
+			require.Zero(t, m.highestFloor(130))
 			m.restart()
 			m.highestFloor(35)
 			require.Zero(t, m.highestFloor(130))
+			m.access(func() { require.True(t, m.hold, "a lift that nothing waits for was sent") })
 		})
 	}
 }

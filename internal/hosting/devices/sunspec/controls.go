@@ -206,13 +206,15 @@ func (v *Inverter) settings(limit float64, seconds uint16) []setting {
 // Restrict writes a limit that lifts itself after some whole seconds, and returns the next reading.
 func (v *Inverter) Restrict(limit float64, revert time.Duration) (Reading, error) {
 	model, seconds, began := v.controls(), uint16(revert/time.Second), time.Now()
-	wasFull := v.showsFull()
+	wasFull, wasUnlimited := v.showsFull(), v.Unlimited()
 	if err := v.write(v.settings(limit, seconds)); err != nil {
 		return Reading{}, err
 	}
 	reading, err := v.Read()
-	if err == nil && limit == NoLimit && !wasFull && v.showsFull() && v.Revert() != 0 {
-		v.ledger.keepsTime = true
+	if err == nil && limit == NoLimit && v.showsFull() && v.Revert() != 0 {
+		l := &v.ledger
+		l.keptTime = l.keptTime || !wasFull
+		l.keepsTime = l.keepsTime || l.keptTime && wasUnlimited
 	}
 	if err != nil || limit == NoLimit || reading.Owned {
 		return reading, err

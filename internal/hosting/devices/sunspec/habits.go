@@ -4,7 +4,7 @@ package sunspec
 type Habits struct {
 	// NoCountdown says that model 704's countdown always reads 0.
 	NoCountdown bool
-	// KeepsTime says that a lift has landed, and left the revert time as it was.
+	// KeepsTime says that a lift has landed and left the revert time, and so has an accepted one with no limit in force.
 	KeepsTime bool
 	// Lowest and Highest are of the limits that have read back, or 0 if none has.
 	Lowest, Highest float64

@@ -24,8 +24,8 @@ type ledger struct {
 	timeAwaited bool
 	// counts is set once model 704's countdown has been seen to run, and stuck once it has read 0 just after a write.
 	counts, stuck bool
-	// keepsTime is as in Habits.
-	keepsTime bool
+	// keepsTime is as in Habits, and keptTime is the first half of that. Both end once the time is seen cleared.
+	keepsTime, keptTime bool
 	// connTime is that of a disconnection, while it has not changed since the first reading. The last release left such.
 	connTime uint16
 	// sighted is when the controls were last read, and before when they were before that.
@@ -67,6 +67,9 @@ func (v *Inverter) sight() {
 	}
 	l.before, l.sighted = l.sighted, time.Now()
 	v.watchCountdown()
+	if v.Revert() == 0 {
+		l.keepsTime, l.keptTime = false, false
+	}
 	if l.awaited && v.shows(l.last) {
 		l.faithful[l.last.limit], l.unseen, l.awaited = true, l.unseen[:len(l.unseen)-1], false
 	}
