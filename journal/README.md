@@ -206,6 +206,7 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 | [A leader made way for an API that stopped during the canvass](bug-api-stops-during-a-canvass.md) | `TestALeaderStaysForAnAPIThatFallsSilentBeforeItsEcho` |
 | [A DNP3 relay was asked for flags at the wrong times](bug-asking-for-flags.md) | `TestAQuickOutstationsFlagsCountAsSoonAsItHasBooted`, `TestASlowOutstationIsAskedForFlagsEverLessOften`, `TestASlowOutstationWithNoFlagsHasNoLateReading`, `TestASlowOutstationsFlagsCountAsSoonAsItHasBooted` |
 | [A new MMS association overlooked a missing ActSG](bug-association-overlooks-a-block.md) | `TestABlockThatIsMissingAsAnAssociationBeginsIsStillCompared`, `TestABlockThatIsMissingCostsNoRequest` |
+| [The whole audit failed after the round's fixes](bug-audit-after-the-fixes.md) | `TestAudit` |
 | [The audit failed every history with a tabulated curve](bug-audit-fails-tabulated-curves.md) | `TestAudit` |
 | [The audit passed a diary that had no end](bug-audit-passes-unfinished-diary.md) |  |
 | [The audit took a zone with no power for a calm one](bug-audit-takes-a-dark-zone-for-calm.md) |  |
@@ -273,7 +274,7 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 | [An end overtook an order that a zone with a leader had missed](bug-end-overtakes-a-missed-order.md) | `TestACutOfUnderASecondLetsNoEndOvertakeTheNextOrder`, `TestAFullLogTakesTheNextOrderAsOneRunsOut`, `TestAWarningLastsAsLongAsItsOrder`, `TestAWarningPutsOffTheEndInAZoneThatKeptItsLeader`, `TestAnAPIThatMissesAKeeperOverridesNoWarning` |
 | [An end overtook the order that replaced it](bug-end-overtakes-its-replacement.md) | `TestAZoneThatHadNoLeaderEndsNoFastTripUntilItKnowsWhatItMissed`, `TestNoEndOvertakesTheOrderThatReplacesIt` |
 | [Three ends of orders went wrong](bug-ends-of-orders.md) |  |
-| [The checker's excuses were wider than their reasons](bug-excuses-wider-than-their-reasons.md) | `TestARelayThatNeedNotMoveLearnsItsEpochInTime` |
+| [The checker's excuses were wider than their reasons](bug-excuses-wider-than-their-reasons.md) | `TestALiveIslandWhoseNodeStartsWithNoAgentReturnsOnAnOperatorsOrder`, `TestARelayThatNeedNotMoveLearnsItsEpochInTime`, `TestOnlyARelaysOwnFailureExcusesItsReclosing`, `TestTheChosenSetsOfManyTransfersCoverEverySet` |
 | [`exempt` loads passed for being in step with the rest](bug-exempt-loads-in-step.md) | `TestAnExemptLoadWithAShapeLeavesTheOthersAtAnyLoadMultButOne` |
 | [A backup saw a faint fault that its primary took for reverse](bug-export-behind-a-delta.md) |  |
 | [Export hid a fault from its primary, beside loads behind delta-wye services](bug-export-behind-delta-wye-services.md) | `TestABackupSeesNoFaintFaultThatExportHidesBesideLoadsBehindDeltaWyeServices`, `TestExportHidesNoFaultFromAPrimary` |

@@ -14,3 +14,5 @@ by `TestALeaderStaysIfTheFieldComesBackWhileTheAgentsCount`. A change in such a 
 | **Count again if the leader no longer sees any trouble** | Taken. It can put a true hand-over off by 2 s |
 
 The same run then had no election in its first second. The seed's 654 to 1,283 ms, on 10 or 11 cores, were not reproduced at this scale, where it took 195 ms and another seed 209. Its load in `sim` is ordinary.
+
+**Left.** So the first breaches of seed 8422134 have a likely cause, and no more. They need 6,550 processes on an idle machine with over ten cores, and that run has not been repeated.

@@ -39,6 +39,9 @@ type device struct {
 	// miswritten holds while its writes fail.
 	miswritten spell
 	miswrites  int
+	// unaccounted holds while its node may lose track of a write. lostMemories counts the failures that spoil its disk.
+	unaccounted  spell
+	lostMemories int
 	// fellEarly is when it fell back in spite of pulses, until it is next leased.
 	fellEarly time.Duration
 	// impaired holds while its writes or its reports fail.
@@ -99,6 +102,8 @@ func (r *relay) suffer(kind string, count int) {
 			r.loseSight(false)
 		}
 		r.dropped.set(r.drops > 0, p.now)
+	case "wipe", "stale_disk", "full_disk":
+		r.lostMemories += count
 	case "dead_watchdog":
 		r.watchdogDead, r.until = true, 0
 		// Commissioning was the time to find that out.

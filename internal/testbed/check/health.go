@@ -145,7 +145,7 @@ func (p *part) inject(r *history.Record) {
 	case "slow_link":
 		p.transit += f.Delay
 	case "bad_writes":
-		p.convertersHold = p.convertersHold || f.Mode == "stranded"
+		p.convertersHold = p.convertersHold || f.Mode == "stranded" && slices.ContainsFunc(f.Nodes, func(id node.ID) bool { return id.Role() == node.RoleRelay })
 	}
 	p.failures = append(p.failures, f)
 	p.apply(f, +1)

@@ -294,7 +294,11 @@ func (z *zone) closeMode() {
 }
 
 func (z *zone) reviewChange() {
-	z.changing.set(z.standing() == changing, z.part.now)
+	if z.changing.set(z.standing() == changing, z.part.now) {
+		for i := range z.relays {
+			z.relays[i].reviewWrites()
+		}
+	}
 	z.overlapped.set(z.overlapped.on && z.changing.on, z.part.now)
 }
 

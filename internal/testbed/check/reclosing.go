@@ -22,7 +22,7 @@ const (
 
 func (z *zone) judgeReclosing() {
 	p := z.part
-	if !plan.ForFire(z.routes[z.goal].Name) || !z.changing.on || !p.header.Virtual {
+	if !plan.ForFire(z.routes[z.goal].Name) || !z.changing.on {
 		return
 	}
 	within := stopsWithin
@@ -87,11 +87,18 @@ func (z *zone) onlyRelaysFail(since time.Duration) bool {
 
 // keptBack reports whether anything of its own has kept a relay from moving since a moment.
 func (r *relay) keptBack(since time.Duration) bool {
-	failedSince := since
-	if r.zone.part.convertersHold {
-		failedSince -= heldWriteWait
-	}
-	return r.away.since(failedSince) || r.impaired.since(failedSince) || r.mayWaitOut(since) || r.picked.since(since) || !r.armed()
+	waits := r.mayWaitOut(since) || r.zone.part.convertersHold && r.unaccounted.since(since-heldWriteWait)
+	return waits || r.away.since(since) || r.impaired.since(since) || r.picked.since(since) || !r.armed()
+}
+
+// reviewWrites follows whether a relay with no fence may have a write that its node cannot account for: it has lost its
+// memory, or has failed while a converter could hold a move of its own.
+func (r *relay) reviewWrites() {
+	z, now := r.zone, r.zone.part.now
+	failing := r.away.on || r.miswritten.on
+	// A new leader cannot rule a move out for a node that starts.
+	moving := z.changing.since(now-heldWriteWait) || r.down && z.unled.present.since(r.away.edge)
+	r.unaccounted.set(!r.Leased() && (r.lostMemories > 0 || failing && moving), now)
 }
 
 // mayGoOnReclosing reports whether the plan says so of a relay.

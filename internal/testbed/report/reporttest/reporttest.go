@@ -5,6 +5,8 @@ import (
 	"encoding/json"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -49,7 +51,7 @@ func Dir(t *testing.T) string {
 }
 
 // Held requires that the run in dir broke no promise, and that its exit status agrees with its report.
-// P4's 500 ms counts only under hosttest.RealClock, so the caller must also Simulate the scenario.
+// P4's 500 ms and the time to stop reclosing count only under hosttest.RealClock, so the caller must also Simulate the scenario.
 func Held(t *testing.T, dir string, status int, said string) *report.Report {
 	t.Helper()
 	require.Contains(t, []int{0, 1}, status, said)
@@ -61,9 +63,18 @@ func Held(t *testing.T, dir string, status int, said string) *report.Report {
 	judged := whole
 	if !hosttest.RealClock() {
 		judged.Promises.P4 = whole.P4Parts.Fallback
+		judged.Invariants = untimed(whole.Invariants)
 	}
 	require.NoError(t, judged.Broken(), said)
 	return &whole
+}
+
+// untimed leaves out the reclosing that stopped late.
+func untimed(v report.Verdict) report.Verdict {
+	rest := slices.DeleteFunc(slices.Clone(v.Examples), func(e report.Violation) bool { return strings.HasPrefix(e.What, "Reclosing:") })
+	v.Violations -= len(v.Examples) - len(rest)
+	v.Examples, v.Held = rest, v.Violations == 0
+	return v
 }
 
 // Simulate plays a scenario in virtual time, with any changes, and requires every promise. It returns the run's folder too.

@@ -1,0 +1,51 @@
+package check_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+
+	"github.com/epochrelay/epochrelay/internal/physics/protection"
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+	"github.com/epochrelay/epochrelay/internal/testbed/history"
+)
+
+// withARecloser makes the tail one.
+func withARecloser(p *plan.Plan) {
+	withModes(p)
+	z := p.Zones[0]
+	z.Modes = z.Modes[:1]
+	for i := range z.Relays[1].Ladder {
+		z.Relays[1].Ladder[i].Reclosing = &protection.Reclosing{OpenS: []float64{2}}
+	}
+}
+
+func TestOnlyARelaysOwnFailureExcusesItsReclosing(t *testing.T) {
+	fails := func(s *story, f history.Failure) *story {
+		return s.add(history.Record{Kind: history.Inject, ID: 1, Failure: &f})
+	}
+	for name, c := range map[string]struct {
+		before func(*story)
+		late   bool
+	}{
+		"no failure":        {func(*story) {}, true},
+		"on real processes": {func(s *story) { s.header.Virtual = false }, true},
+		"while cut off":     {func(s *story) { s.cut(tail) }, false},
+		"after a cut, and another relay's held write": {func(s *story) {
+			fails(s, history.Failure{Kind: "bad_writes", Mode: "stranded", Nodes: []node.ID{head}}).wait(ms).heal()
+			s.cut(tail).wait(ms).heal()
+		}, true},
+	} {
+		s := begin(t, withARecloser).emit(agents[0], node.Elected{Term: 1}).commit(1, 1)
+		c.before(s)
+		s.wait(time.Second).order().commit(2, 2)
+		for range 12 {
+			s.wait(time.Second).commit(2, 2)
+		}
+		assert.Equal(t, c.late, strings.Contains(fmt.Sprint(s.end().Invariants.Examples), "Reclosing:"), name)
+	}
+}

@@ -1,0 +1,35 @@
+# The whole audit failed after the round's fixes
+
+**Found by** `audit all`, which had not been run since ce64397. Its short form in CI met none of these.
+
+## Where the audit was wrong
+
+| Check | What was wrong | Now |
+|---|---|---|
+| `P3 epoch rises` | It held one API's stale picture of a leaderless zone against the other's, of the same epoch | Such a picture is held against its own API's. A live one is still held against both |
+| `rights`, `bad requests refused` | An API started between the request for a ticket and the order, which then had none and got `late` | An order is not sent if its API gave no answer for a ticket |
+| `switchgear` stopped | It counted on the refusal of an order for fast trip. A feeder now takes one if its log does not show that the switch has moved, and follows it once that is home | It takes that order back. The order must still not finish while the switch is closed |
+
+The product had two bugs: [an old report](bug-old-report-ends-a-silence.md), and [a misdated fallback](bug-fallback-after-a-frozen-pickup.md).
+
+## Starving
+
+At cc2ab66, seed 325218997 failed `sound relay passes`, `others run on`, `readings true` and `metrics true`. Starving was likely, and not shown.
+One build has now failed those same four with its five cores full, and passed them with two parts at a time. A commissioning or a pulse that gets no core misses its write bound, and a node that gets none is rightly shown as silent.
+The first run's diaries were not kept. So its `readings true` may also have been the old report, which needs no starving.
+
+## Runs
+
+All were on five cores of a shared machine. `all` needs more than that.
+
+| Product | Run | Result |
+|---|---|---|
+| 8f8b5ee | `all`, seed 3072589198, with the cores 99% busy | Exit 1. Every history and control held, and of the parts only `modes`. It met the three mistakes above. About a dozen other checks failed, which were not traced one by one. `amendments` stopped, waiting for a lease |
+| 8f8b5ee | `operations`, `amendments --serve`, and `live` in both layouts, two at a time | All held |
+| With some later fixes | `centres`, `modes` and the mended `switchgear`, in both layouts; `operations --serve` and `live --serve` with seed 3157454308 | All held |
+| The same | `amendments`, beside six other parts and a build | `others run on` and `sound relay passes` failed, with the audit starved for up to 156 ms |
+| The same | `amendments`, beside one other part | It held |
+| The same | `live --serve` | `readings true` failed: the old report |
+| The same | `live --serve`, with 100 pauses for its failures | `events true` failed: the misdated fallback |
+
+**Test.** `TestAudit` has the forgery `P3 epoch rises: other API`.
