@@ -85,7 +85,7 @@ func (l *Leader) deferralEnds() node.Time {
 	for r := range l.leases.relays {
 		relay, planned := &l.leases.relays[r], &l.zone.Relays[r]
 		pinned := relay.slow && relay.floor == planned.Default() // one that only seems slow may have a lease
-		if planned.Leased() && l.leases.onLadder(r) && !pinned {
+		if planned.Leased() && (pins{l.leases}).onLadder(r) && !pinned {
 			spare = min(spare, planned.Lease-planned.WriteBound-2*relay.period-tripsToSpare*relay.trip)
 		}
 	}

@@ -67,7 +67,7 @@ func (le *leases) move(now node.Time, r int, target plan.Group) offer {
 	if relay.proving {
 		return offer{}
 	}
-	if !le.onLadder(r) || le.people.have(r) || target > le.zone.Relays[r].Default() {
+	if !(pins{le}).onLadder(r) || le.people.have(r) || target > le.zone.Relays[r].Default() {
 		return le.modes.shift(now, r)
 	}
 	// A grant that went ahead to another group stands until a later one is answered.
@@ -133,7 +133,7 @@ func (le *leases) offer(now node.Time, t *plan.Table, r int, group plan.Group) o
 		return offer{}
 	}
 	unavailable := relay.report.Unsure || relay.proving || le.people.have(r)
-	offLadder := le.modes.isOut(r) || !le.onLadder(r) || le.modes.unknown()
+	offLadder := le.modes.isOut(r) || !(pins{le}).onLadder(r) || le.modes.unknown()
 	if unavailable || offLadder || group != le.zone.Relays[r].Default() && !le.leasable(r) {
 		return offer{}
 	}
@@ -203,7 +203,7 @@ func (le *leases) number(now node.Time, r int, o offer) *wire.Grant {
 	}
 	// A move renews nothing until it is made. A repeat has no newer stamp, so it must not put off the
 	// renewal that the late answer will allow.
-	if repeat := relay.Awaited && o.lease > 0; o.group != plan.Inactive && o.group == relay.report.Group && !repeat || !le.onLadder(r) {
+	if repeat := relay.Awaited && o.lease > 0; o.group != plan.Inactive && o.group == relay.report.Group && !repeat || !(pins{le}).onLadder(r) {
 		relay.renewed = now
 	}
 	return grant

@@ -229,7 +229,9 @@ func (le *leases) watch(now node.Time) {
 			le.owing++
 		}
 		le.known.SetOut(r, le.modes.isOut(r))
-		le.pin(r)
+		if (pins{le}).due(r) {
+			le.known.Distrust(r)
+		}
 		relay.starved = le.starves(now, r)
 		noLease := !leasing || halt{le.modes}.endless(r) || relay.Answered && (!le.leasable(r) || relay.slow)
 		switch {

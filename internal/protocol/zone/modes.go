@@ -296,7 +296,7 @@ func (mo *modes) named(r int) plan.Group {
 	if group := mo.people.turn(r).Group; group != plan.Inactive {
 		return group
 	}
-	if mo.leases.onLadder(r) {
+	if (pins{mo.leases}).onLadder(r) {
 		return mo.zone.Relays[r].Default()
 	}
 	return cmp.Or(crossing{mo}.haltedOn(r), mo.change.Next(r, mo.direction()))

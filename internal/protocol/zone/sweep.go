@@ -30,7 +30,7 @@ func (le *leases) sweep(now node.Time) {
 		relay, planned := &le.relays[r], &le.zone.Relays[r]
 		relay.period = longestPeriod
 		trips = append(trips, min(le.link.RoundTrip(relay.ID), le.link.LastTrip(relay.ID)))
-		if !planned.Leased() || !le.onLadder(r) {
+		if !planned.Leased() || !(pins{le}).onLadder(r) {
 			if relay.told >= le.notices.epoch && relay.misses == 0 && !relay.lost {
 				relay.period = idlePeriod
 			}
