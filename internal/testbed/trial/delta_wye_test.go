@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"github.com/epochrelay/epochrelay/internal/physics/grid"
-	"github.com/epochrelay/epochrelay/internal/planning/planner"
 )
 
 // A load on one phase behind a delta-wye service transformer draws from the feeder between two.
@@ -30,7 +29,7 @@ func TestABackupSeesNoFaintFaultThatExportHidesBesideLoadsBehindDeltaWyeServices
 				g.Loads = append(g.Loads, grid.Load{Name: name, Bus: bus, Legs: []grid.Leg{leg}, KW: pair.KW / units, KVAr: pair.KVAr / units, LegKV: legKV})
 			}
 			g.Loads = append(g.Loads, last)
-			relays := planned(t, g, planner.Leases).Zones[0].Relays
+			relays := provenOn(t, g)
 			g.Loads = g.Loads[:len(g.Loads)-1] // the switch before the last has opened
 			requireTheseTrail(t, g, relays, backup, end)
 		})

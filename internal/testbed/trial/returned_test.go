@@ -19,5 +19,5 @@ func TestAMachineThatReturnsLittleOnHealthyPhasesCostsItsFeederNoPlan(t *testing
 	require.Equal(t, "F109.machine1", g.Sites[0].Name)
 	p := planned(t, g, planner.Independent)
 	require.Empty(t, search(t, g, p, 2000).Findings)
-	requireTheseTrail(t, g, p.Zones[0].Relays, 0, g.Sites[0].Bus)
+	requireTheseTrail(t, g, proven{relays: p.Zones[0].Relays}, 0, g.Sites[0].Bus)
 }

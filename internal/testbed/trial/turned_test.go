@@ -11,16 +11,40 @@ import (
 	"github.com/epochrelay/epochrelay/internal/physics/grid"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/planning/planner"
+	"github.com/epochrelay/epochrelay/internal/planning/planner/bounds"
 	"github.com/epochrelay/epochrelay/internal/planning/planner/study"
 )
 
 // requireTrailsInFaintFaults sweeps the resistance of each type of fault at a bus, in full sun. The relay after the backup is its primary.
 func requireTrailsInFaintFaults(t *testing.T, g *grid.Grid, backup, bus int, tripped ...int) {
-	requireTheseTrail(t, g, planned(t, g, planner.Leases).Zones[0].Relays, backup, bus, tripped...)
+	requireTheseTrail(t, g, provenOn(t, g), backup, bus, tripped...)
 }
 
-func requireTheseTrail(t *testing.T, g *grid.Grid, relays []plan.Relay, backup, bus int, tripped ...int) {
-	primary := backup + 1
+// proven is a grid's first feeder as planned, and the bounds that its proof rests on.
+type proven struct {
+	relays []plan.Relay
+	*study.Study
+}
+
+func provenOn(t *testing.T, g *grid.Grid) proven {
+	s, err := bounds.Study(g.Parts()[0])
+	require.NoError(t, err)
+	return proven{planned(t, g, planner.Leases).Zones[0].Relays, s}
+}
+
+// mostA is the bound on a backup's phase current, by that of the relay after it.
+func (p proven) mostA(backup int, primaryA float64) (amps float64) {
+	for _, link := range p.Duties[study.UnitOf(backup, false)][0].Links {
+		if link.Kind == study.Phase && link.Primary.Relay() == backup+1 {
+			amps = max(amps, min(link.Through.At[p.Top()], link.Ratio*primaryA+link.Excess.At[p.Top()]))
+		}
+	}
+	return amps
+}
+
+// requireTheseTrail checks the bound too, if it has one: pickups that allow for export that leads can hide a bound that is too low.
+func requireTheseTrail(t *testing.T, g *grid.Grid, p proven, backup, bus int, tripped ...int) {
+	relays, primary := p.relays, backup+1
 	solver := fault.NewNetwork(g.Parts()[0]).NewSolver()
 	for _, load := range [...]float64{g.Limits.MinLoad, g.Limits.MaxLoad} {
 		solver.Set(fault.State{
@@ -31,6 +55,9 @@ func requireTheseTrail(t *testing.T, g *grid.Grid, relays []plan.Relay, backup, 
 				result := solver.SolveBus(bus, kind, ohm)
 				seconds := func(r int) float64 { return relays[r].Settings(relays[r].Default()).Shortest(result.Relay(r), 0) }
 				require.GreaterOrEqual(t, seconds(backup), seconds(primary)+study.MarginS, "%s: the backup leads for %v through %g ohm", g.Name, kind, ohm)
+				if p.Study != nil {
+					require.LessOrEqual(t, result.Relay(backup).Phase, p.mostA(backup, result.Relay(primary).Phase), "%v through %g ohm", kind, ohm)
+				}
 			}
 		}
 	}
@@ -41,8 +68,7 @@ func TestABackupSeesNoFaintFaultThatExportBehindADeltaHidesFromItsPrimary(t *tes
 	g := small(t, "export-behind-a-delta")
 	_, err := planner.Plan(g, planner.Options{})
 	require.ErrorContains(t, err, "R1, group 1, does not see a fault as backup", "what it must see gives less than what it must not")
-	g.Limits.GroundFaultOhm = 5
-	g.Transformers[0].XPercent[0] = 2 // with more, export that leads in a neighbour's fault would set the pickup
+	g.Limits.GroundFaultOhm = 3
 	requireTrailsInFaintFaults(t, g, backup, pastTheBank, sibling)
 }
 
@@ -61,7 +87,7 @@ func TestABackupSeesNoFaintFaultThatExportBesideALaggingLoadHidesFromItsPrimary(
 func TestABackupSeesNoFaintFaultThatExportHidesBesideALoadBetweenTwoPhases(t *testing.T) {
 	const backup, end = 0, 2
 	g := small(t, "export-beside-a-pair-load")
-	relays := planned(t, g, planner.Leases).Zones[0].Relays
+	relays := provenOn(t, g)
 	g.Loads = g.Loads[:2] // the switch before the last has opened
 	requireTheseTrail(t, g, relays, backup, end)
 }
@@ -89,7 +115,7 @@ func TestALoadLagsBesideExportAsItsServiceTransformerIsConnected(t *testing.T) {
 	single := []grid.Leg{{grid.A, grid.Ground}}
 	t.Run("between two phases", func(t *testing.T) {
 		g := behindServices(t, grid.Winding{Legs: []grid.Leg{{grid.C, grid.A}}, CoilKV: 12.47}, [][]grid.Leg{single}, single)
-		relays := planned(t, g, planner.Leases).Zones[0].Relays
+		relays := provenOn(t, g)
 		g.Loads = g.Loads[:len(g.Loads)-1]
 		requireTheseTrail(t, g, relays, backup, end)
 	})
