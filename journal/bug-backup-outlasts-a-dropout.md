@@ -14,7 +14,7 @@ An earlier table with little headroom can fail `verify`. An independent test fou
 **The fix caused a bug,** which an independent test of upgrades found. A new backup had to trail the dropout of its primary's old default, though the old backup did not. Some running plans then had no successor.
 A pair that has this flaw already may now keep it until both relays are loaded: `TestAPlanWhoseBackupOutlastsADropoutCanBeReplaced`.
 
-**Still open.** On about one grid in 100 of those that fail `verify`, `plan --after` still finds no successor, though a fresh plan exists. Its head would reach 9 ohms of the 10 required. Excusing all of the pair's links did not help: `TestAnEarlierPlanWithNoReachToSpareCanBeReplaced`.
+On about one grid in 100 that was not enough. Its fresh plan needed the slower search, which `plan --after` never used. That now searches too if it finds no plan otherwise, for defaults that trail the old ones: `TestAnEarlierPlanWithNoReachToSpareCanBeReplaced`. Such a refusal takes longer.
 
 Five tests had grids on the edge of a bound, and were given neighbouring ones. Their assertions are as before:
 

@@ -5,7 +5,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/epochrelay/epochrelay/internal/files/bugtest"
 	"github.com/epochrelay/epochrelay/internal/physics/grid"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/planning/planner"
@@ -35,9 +34,9 @@ func TestAPlanWhoseBackupOutlastsADropoutCanBeReplaced(t *testing.T) {
 }
 
 func TestAnEarlierPlanWithNoReachToSpareCanBeReplaced(t *testing.T) {
-	bugtest.Open(t, "no plan can follow it")
 	g, from := releasedPlan(t, "no-reach-to-spare")
-	plannedWith(t, g, planner.Options{Scheme: planner.Independent})
-	_, err := planner.Plan(g, planner.Options{After: &planner.Running{Grid: g, Plan: from}})
-	require.NoError(t, err, "no plan can follow it")
+	to, err := planner.Plan(g, planner.Options{After: &planner.Running{Grid: g, Plan: from}})
+	require.NoError(t, err)
+	_, err = planner.Changeover(g, from, to)
+	require.NoError(t, err)
 }

@@ -95,11 +95,18 @@ func (r *Running) solver(part *grid.Part, choices optimiser.Options, afresh bool
 	}, nil
 }
 
-// admitAfter is admit for a running part. It caps the defaults beyond a relay that goes only if the usual ones will not do.
+// admitAfter is admit for a running part. It searches, or caps the defaults beyond a relay that goes, only if the usual ones will not do.
 func admitAfter(s *study.Study, choices optimiser.Options, running optimiser.Running) outcome {
 	choices.Running = &running
 	o, l := admit(s, choices), loading(running.Mixtures)
-	if o.err != nil || !losesARelay(l.first().Part, s.Part) || o.suits(l, running.Ladders) {
+	if o.err != nil {
+		running.Searches = true
+		if found := admit(s, choices); found.err == nil && found.suits(l, running.Ladders) {
+			return found
+		}
+		return o
+	}
+	if !losesARelay(l.first().Part, s.Part) || o.suits(l, running.Ladders) {
 		return o
 	}
 	running.Capped = true

@@ -69,6 +69,14 @@ func (s *search) demandsOn(u study.Unit, kind study.Kind, lists [][2]*list) *dem
 			}
 		}
 	}
+	s.eachRunningDuty(u, func(m study.Mixture, was study.Unit, duty study.Duty) {
+		for _, link := range duty.Links {
+			if link.Kind == kind {
+				_, needs := s.trailingOld(m, was, link, duty.Transfer)
+				d.always = append(d.always, needs...)
+			}
+		}
+	})
 	s.eachWeak(u, func(weak *study.Weak) {
 		left, decided := s.leftTo[weak]
 		if d.key = strconv.AppendBool(d.key, decided && left == kind); decided && left == kind {

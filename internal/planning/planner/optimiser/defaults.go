@@ -117,7 +117,8 @@ func (o *optimiser) chooseDefaults(units []study.Unit, upTo resort) bool {
 			}
 		}
 	}
-	if maySearch := (upTo == insisting || upTo == searching && !o.Hasty) && o.Running == nil; bestFailures == 0 || !maySearch {
+	maySearch := upTo == insisting || upTo == searching && !o.Hasty
+	if bestFailures == 0 || !maySearch || o.Running != nil && !o.Running.Searches {
 		return bestFailures == 0
 	}
 	// What the search finds is only safe. So each relay has its usual setting if that will do, and

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/epochrelay/epochrelay/internal/physics/protection"
+	"github.com/epochrelay/epochrelay/internal/planning/planner/grading"
 	"github.com/epochrelay/epochrelay/internal/planning/planner/study"
 )
 
@@ -14,6 +15,8 @@ type Running struct {
 	// Capped keeps the units beyond a relay that goes nowhere slower than their old defaults. That relay
 	// is not loaded, so until it is taken out it trails only those.
 	Capped bool
+	// Searches allows the slower search.
+	Searches bool
 	// InTransfers has each default trail its primaries' old ones under transfers too, so that fewer rollouts must withhold those.
 	InTransfers bool
 	// Kept, if set, follows the new Part.Relays. A relay with a ladder there keeps its default wherever that still does its duties.
@@ -127,20 +130,25 @@ func (o *optimiser) addRunningNeeds(t *task, kind study.Kind) (standingA float64
 }
 
 func (o *optimiser) addRunningLink(t *task, m study.Mixture, was study.Unit, link study.Link, transfer int) {
-	r := link.Primary.Relay()
-	relay, ladder := m.Relay(link.Primary), o.Running.Ladders[r]
-	blindS := study.BlindS(relay, len(ladder))
-	primary, stays := counterpart(m.Study, link.Primary, o.Study)
-	if stays && m.New[r] {
+	if primary, stays := counterpart(m.Study, link.Primary, o.Study); stays && m.New[link.Primary.Relay()] {
 		next := link
 		next.Primary = primary
 		o.addLink(t, &next, t.primary(primary), m.Top())
 	}
+	old, needs := o.trailingOld(m, was, link, transfer)
+	o.addNeeds(t, &link, old, needs)
+}
+
+// trailingOld gives a primary's running default, and what that asks of its backup's new one, if anything.
+func (o *optimiser) trailingOld(m study.Mixture, was study.Unit, link study.Link, transfer int) (*group, []grading.Need) {
+	r := link.Primary.Relay()
 	// One that goes keeps its old default until it is taken out.
-	trailsOld := transfer == study.Normal || o.Running.InTransfers || !stays
-	if m.Old[r] && trailsOld {
-		old := study.Complete(relay, *ladder.Default())
-		link = m.Inheriting(was, link, new(study.Complete(m.Relay(was), *o.Running.Ladders[was.Relay()].Default())), &old)
-		o.addNeeds(t, &link, &old, m.Needs(was, &link, link.Primary.Shots(&old, link.Against), m.Top(), blindS))
+	_, stays := counterpart(m.Study, link.Primary, o.Study)
+	if trails := transfer == study.Normal || o.Running.InTransfers || !stays; !m.Old[r] || !trails {
+		return nil, nil
 	}
+	relay, ladder := m.Relay(link.Primary), o.Running.Ladders[r]
+	old := study.Complete(relay, *ladder.Default())
+	link = m.Inheriting(was, link, new(study.Complete(m.Relay(was), *o.Running.Ladders[was.Relay()].Default())), &old)
+	return &old, m.Needs(was, &link, link.Primary.Shots(&old, link.Against), m.Top(), study.BlindS(relay, len(ladder)))
 }

@@ -55,7 +55,7 @@ func (o *optimiser) hopeless(units []study.Unit) bool {
 //
 // If the usual design fails and ideal relays would not, a slower search tries the type's other settings, without the planner's own
 // least values or steps of current. Where a type has more than a few dozen pickups it tries only some, and it stops after a fixed
-// amount of work. It is not used for settings that `--after` must change, or only to cover a transfer.
+// amount of work. It is not used only to cover a transfer, and `--after` uses it only if there is no plan without it.
 //
 //reference:planning How groups are chosen
 func (o *optimiser) searchFor(units []study.Unit) []group {
