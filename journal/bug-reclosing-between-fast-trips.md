@@ -16,8 +16,17 @@ It keeps the fast trip that it has. The order is unmet, and the alarm, the answe
 
 To reach the other fast trip, a person must order normal first, or roll out a plan with the direct change.
 
-The way through normal remains where staying is not as safe, or is not what was asked: from `no-reclose` to a fast trip and back, and onto a tie.
+It also keeps a fast trip when `no-reclose` is ordered. It leaves one only for a mode that stops a device which still recloses.
+
+## Still open
+
+Staying is not safe if the feeder is in `no-reclose` and a fast trip is ordered, or if a tie has been closed by hand. So it goes through normal, and an earlier plan's `fast-trip-head` then takes the restoration that recloses.
+The fast trip that a feeder keeps may also be the slower of its two.
+
+A zone may take only a way that its plan proves, so the cure is a new plan. `plan --keep` gives most earlier plans the direct change. A fast trip whose order extends that of `no-reclose` has not been tried. Only an engineer's own table has both.
 
 ## Tests
+
+`TestAFastTripGivesWayToNoRecloseWithoutReclosing` and `TestAFastTripThatEndsOverAnOrderForNoRecloseLetsNothingReclose`.
 
 `TestAnEarlierPlanChangesFastTripWithoutReclosing`. It used to require that the feeder gets there by itself, which no proven way allows without reclosing. It replaces the tests of turning back from normal on such a plan.

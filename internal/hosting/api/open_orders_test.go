@@ -12,7 +12,6 @@ import (
 	"github.com/epochrelay/epochrelay/internal/files/bugtest"
 	"github.com/epochrelay/epochrelay/internal/hosting/devices/gateway"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
-	"github.com/epochrelay/epochrelay/internal/physics/grid"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 )
 
@@ -34,20 +33,6 @@ func TestACancellingThatTheLogsForgetEndsAnOrderAtACutOffAPI(t *testing.T) {
 func TestAForgottenRepeatWithNoDateLiftsNoHoldAtAnotherAPI(t *testing.T) {
 	bugtest.Open(t, "the newer hold is lifted")
 	repeatAForgottenRelease(t, 0)
-}
-
-func TestAFastTripGivesWayToNoRecloseWithoutReclosing(t *testing.T) {
-	bugtest.Open(t, "no reclosing")
-	withBoth := func() (*grid.Grid, *plan.Plan) {
-		return withAnotherHead("testdata/fire.toml", func(_ *plan.Zone, mode *plan.Mode, ends []plan.Group) {
-			mode.Name, mode.SideSteps, mode.Moves = plan.NoReclose, nil, []plan.Move{{To: ends[0]}}
-		})
-	}
-	plannedOnLTE(t, withBoth, func(_ *testing.T, c *cluster, _ *network) {
-		c.must("PUT", c.zone+"/mode"+longWait, fastTrip)
-		c.call("PUT", c.zone+"/mode?wait=200ms", `{"mode": "no-reclose"}`)
-		c.throughout(10*time.Second, "no reclosing", func() bool { return !c.plan.Zones[0].Relays[0].Settings(c.groups()[0]).Recloses() })
-	})
 }
 
 func TestAnOrderEndsWithNoAPIThoughItsZoneHasBeenWithoutALeader(t *testing.T) {

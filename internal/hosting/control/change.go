@@ -213,7 +213,7 @@ func (z *zone) yetToCross() bool {
 }
 
 var noDirectChange = Wait{
-	Name: "the plan", Why: "has no way between the two fast trips on which nothing recloses",
+	Name: "the plan", Why: "has no way between the two modes on which nothing recloses",
 	Remedy: "order the present one again, or normal first; plan --keep may find a direct change",
 }
 

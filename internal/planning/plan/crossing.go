@@ -22,9 +22,14 @@ func (z *Zone) Extends(longer, shorter int) bool {
 // Direct reports whether two modes for fire have a way between them that does not lead through normal.
 func (z *Zone) Direct(a, b int) bool { return z.Extends(a, b) || z.Extends(b, a) }
 
-// Detours reports whether the only way between two modes that both trip fast leads through normal.
+// Detours reports whether the only way from a fast trip to another mode for fire leads through normal, and staying is as safe:
+// the other would stop no more devices from reclosing.
 func (z *Zone) Detours(from, to int) bool {
-	return z.Crosses(from, to) && !z.Direct(from, to) && z.Guard(from) == TripsFast && z.Guard(to) == TripsFast
+	if !z.Crosses(from, to) || z.Direct(from, to) || z.Guard(from) != TripsFast {
+		return false
+	}
+	still := z.Reclosers(to)
+	return !slices.ContainsFunc(z.Reclosers(from), func(r int) bool { return !slices.Contains(still, r) })
 }
 
 // OwnPaths is Paths for a mode's number, without the groups that it passes only because its order extends fast trip's.

@@ -90,3 +90,12 @@ func TestAModeThatTiesWithNormalIsFastOnlyIfBothTripAtOnce(t *testing.T) {
 	require.False(t, plan.IsFast(0.33, 0.33, keener), "it could have been faster on the stated faults")
 	require.False(t, plan.IsFast(plan.AtOnceS, 0.02, keener), "normal is faster on those")
 }
+
+func TestAFastTripIsKeptOnlyIfTheOtherModeStopsNoMoreReclosing(t *testing.T) {
+	zone := stored(timed(0.34, 5), timed(0.03))
+	zone.Relays[0].Others = append(zone.Relays[0].Others, timed(0.03))
+	zone.Modes = append(zone.Modes, plan.Mode{Name: plan.HeadAlone, Kind: plan.Ordered, Moves: []plan.Move{{Relay: 1, To: 2}, {To: 3}}})
+	require.Equal(t, plan.TripsFast, zone.Guard(1))
+	require.False(t, zone.Detours(1, 2))
+	require.True(t, zone.Detours(2, 1))
+}
