@@ -443,7 +443,7 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 | [One overtaken datagram left a restarting inverter counted at its cap](bug-recanting-is-overtaken.md) |  |
 | [A feeder went on reclosing beside a person](bug-reclosing-beside-a-person.md) | `TestReclosingStopsBesideAPerson` |
 | [A lease that did not end kept a feeder reclosing](bug-reclosing-beside-an-endless-lease.md) | `TestAFastTripGoesOnOnceAStuckBackupIsBypassed`, `TestReclosingStopsBesideALeaseThatAStuckBackupNeeds`, `TestReclosingStopsBeyondAnOrderedBackupWhoseLeaseDoesNotEnd` |
-| [A plan with no direct change reclosed between its fast trips](bug-reclosing-between-fast-trips.md) | `TestAnEarlierPlanChangesFastTripWithoutReclosing` |
+| [A plan with no direct change reclosed between its fast trips](bug-reclosing-between-fast-trips.md) | `TestAFastTripGivesWayToNoRecloseWithoutReclosing`, `TestAFastTripThatEndsOverAnOrderForNoRecloseLetsNothingReclose`, `TestAnEarlierPlanChangesFastTripWithoutReclosing` |
 | [With 2 s of delay, a head recloses for 11 s or more](bug-reclosing-under-long-delay.md) | `TestReclosingStopsInTimeThoughEachMessageTakesTwoSeconds` |
 | [`RecordBehind` ended before a new agent had the older days](bug-record-behind-ends-early.md) | `TestACopyThatIsSetAsideForAnEmptyOneIsFetchedInTheSameWalk`, `TestANewAgentIsBehindUntilItHasWhatNoOriginalHas`, `TestAnAgentOnANewDiskIsNeverShownAsSoundWithoutTheRecord`, `TestAnAgentThatHasYetToCompareItsRecordSaysSoWithinFiveSeconds`, `TestNoRecordIsLostWhereADeadAnOldAndAnEmptyDiskMeet` |
 | [The record was lost with a minority of disks](bug-record-copies-lag.md) | `TestACopyLeavesRoomForHeartbeatsOnANarrowLink`, `TestALostDiskCostsTheRecordTenSecondsOnABadLink`, `TestAPeerOfAnotherVersionIsRefusedByNameAndAForgeryIsNot`, `TestEveryAgentComesToHoldEachFile`, `TestTheRecordOutlivesEveryMachineIfTheyGoInTurn` |
