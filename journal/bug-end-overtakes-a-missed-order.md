@@ -18,6 +18,6 @@ To count every brief gap would have left an order overdue after any election tha
 
 A zone that no warning can reach, and that notices no gap, still ends its order on time. It cannot tell that from a control room that is cut off with nothing to say.
 
-**An independent test of the fix** found that any later order hid a warning, that a node which restarted was not warned again, and that a zone went on waiting after the missed order's own end. A warning now names its orders, and is renewed every 10 s. See `TestAWarningLastsAsLongAsItsOrder`. An API that misses a zone no longer briefs one that is warned: `TestAnAPIThatMissesAKeeperOverridesNoWarning`. An inquiry is followed by a last call too, and a warning is spent once the log may have forgotten its order.
+**An independent test of the fix** found that any later order hid a warning, that a node which restarted was not warned again, and that a zone went on waiting after the missed order's own end. A warning now names its orders, and is renewed every 10 s. See `TestAWarningLastsAsLongAsItsOrder`. An API that misses a zone no longer briefs one that is warned of an order which it does not know: `TestAnAPIThatMissesAKeeperOverridesNoWarning`. An inquiry is followed by a last call too, and a warning is spent once the log may have forgotten its order.
 
 **Tests.** `TestACutOfUnderASecondLetsNoEndOvertakeTheNextOrder`, `TestAWarningPutsOffTheEndInAZoneThatKeptItsLeader`, `TestAFullLogTakesTheNextOrderAsOneRunsOut`, and the model `owed`.

@@ -159,3 +159,20 @@ func TestAWarningOfAnOrderThatIsLongOverPutsOffNoEnd(t *testing.T) {
 		c.await("the end", c.onLadders)
 	})
 }
+
+func TestAnAPIThatKnowsOfACancellingOverridesItsOrdersWarning(t *testing.T) {
+	inBubble(t, func(t *testing.T, w host.World) {
+		n := newNetwork(w)
+		c := deployedOn(t, n, fourFeeders, nil).run()
+		c.must("PUT", redFlag, c.firstFor(15*time.Second))
+		c.without(node.Agents(c.plan.Zones[3])...)
+		mend := c.without(c.agents()...)
+		require.Equal(t, control.NotCertified, c.call("PUT", "/v1/orders/next", c.firstOnly()).code)
+		heal := n.cut(c.firstRelays()...)
+		require.Equal(t, control.NotCertified, c.call("DELETE", "/v1/orders/next", "").code)
+		c.without(operator)()
+		heal()
+		mend()
+		c.await("the end", c.onLadders)
+	})
+}

@@ -76,6 +76,8 @@ func TestARepeatAfterAHoldOpensNoSectionThatIsHome(t *testing.T) {
 		time.Sleep(time.Second)
 		require.Equal(t, control.TransferDeclined, withdraw(), "its client may have had no answer, and would close the section now")
 		require.Equal(t, "home", decoded[control.Standing](c, "GET", tie, "").Position)
+		c.without(c.nodeOfSwitch(c.switchOf(plan.Restoration)))()
+		require.Equal(t, control.Superseded, withdraw(), "its node has forgotten the key")
 	})
 }
 

@@ -193,7 +193,7 @@ func (d *Client) passOn(now time.Time) {
 			continue
 		}
 		waited := now.Sub(z.owedSince)
-		keptElsewhere := z.view.Lacking && len(z.crowdedOut) == 0
+		keptElsewhere := slices.ContainsFunc(z.view.Lacks, func(edition uint64) bool { return d.register.known[edition].Edition == 0 })
 		knowsAll := unheard == 0 || waited >= keepersWait && 2*unheard < len(d.inService) && !keptElsewhere
 		ask := wire.Ask{Owed: z.owed, Briefs: z.view.Unbriefed && knowsAll}
 		due := waited >= passOnAfter && z.heard.After(z.owedSince) // or a cancelling may be unheard

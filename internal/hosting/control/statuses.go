@@ -17,8 +17,6 @@ type seenStatus struct {
 	node.Change
 	// by is when it was first seen.
 	by node.Time
-	// halted says that it is a switch that counts as open, which has a withdrawal's status.
-	halted bool
 }
 
 func (s *statuses) note(now node.Time, view *wire.View) {
@@ -27,7 +25,6 @@ func (s *statuses) note(now node.Time, view *wire.View) {
 	}
 	for i := range view.Sites {
 		is, was := &view.Sites[i].Saved, &(*s)[i]
-		was.halted = view.Sites[i].Course.State == node.Halted
 		if is.Seq != 0 && (is.Boot != was.Boot || is.Seq != was.Seq) {
 			// A site that frees itself, or is bound again, has had no request.
 			if was.Seq == 0 || is.Unbound == was.Unbound || is.Status != was.Status {
@@ -42,7 +39,9 @@ func (s *statuses) note(now node.Time, view *wire.View) {
 func (d *Client) replaced(site *plan.Site, status plan.Status, since node.Time) bool {
 	return slices.ContainsFunc(d.zonesOf(site), func(z *zone) bool {
 		return slices.ContainsFunc(z.statuses, func(s seenStatus) bool {
-			return s.Site == site.Index && s.by > max(0, since) && (s.Status != status || s.halted)
+			// A switch may have been opened or held since with no other status, so a withdrawal must be given anew.
+			withdraws := site.Control == plan.Switched && !status.Connected
+			return s.Site == site.Index && s.by > max(0, since) && (s.Status != status || withdraws)
 		})
 	})
 }

@@ -77,19 +77,29 @@ func (q *inquiry) hear(from node.ID, word *wire.Missed) {
 
 // lacksAnOrder reports whether a node was warned of one that should be in force, and no epoch has brought that.
 func (b *briefing) lacksAnOrder(day node.TimeOfDay) bool {
-	return slices.ContainsFunc(b.warnings, func(order wire.MissedOrder) bool {
-		note, has := b.desk.book.Edition(order.Edition)
-		// The log would not take one whose end it may have forgotten.
-		spent := b.desk.book.MayHaveForgotten(wire.Note{Author: wire.Author{At: order.At}, Terms: wire.Terms{Edition: order.Edition}})
-		lacked := !has && !spent || note.Cancelled() && note.Said < order.Said
-		over := order.Until != 0 && order.Until <= day.Sure.UnixMilli()
-		return lacked && !over && order.From <= day.Latest.UnixMilli()
-	})
+	return slices.ContainsFunc(b.warnings, func(order wire.MissedOrder) bool { return b.lacks(order, day) })
 }
 
-// mayBeWarned reports whether the zone lacks such an order, or its nodes have had no time to say.
-func (b *briefing) mayBeWarned(now node.Time) bool {
-	return now < b.inquiry.begins+inquiryEvery || b.lacksAnOrder(b.cfg.Calendar())
+func (b *briefing) lacks(order wire.MissedOrder, day node.TimeOfDay) bool {
+	note, has := b.desk.book.Edition(order.Edition)
+	// The log would not take one whose end it may have forgotten.
+	spent := b.desk.book.MayHaveForgotten(wire.Note{Author: wire.Author{At: order.At}, Terms: wire.Terms{Edition: order.Edition}})
+	lacked := !has && !spent || note.Cancelled() && note.Said < order.Said
+	over := order.Until != 0 && order.Until <= day.Sure.UnixMilli()
+	return lacked && !over && order.From <= day.Latest.UnixMilli()
+}
+
+// mayLack lists the editions of such orders, with 0 if the nodes have had no time to say.
+func (b *briefing) mayLack(now node.Time) (editions []uint64) {
+	if now < b.inquiry.begins+inquiryEvery {
+		return []uint64{0}
+	}
+	for _, order := range b.warnings {
+		if b.lacks(order, b.cfg.Calendar()) {
+			editions = append(editions, order.Edition)
+		}
+	}
+	return editions
 }
 
 // ask goes on asking the nodes that have yet to answer, and returns their relays.

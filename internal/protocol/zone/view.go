@@ -15,7 +15,9 @@ func (l *Leader) Describe(now node.Time, view *wire.View) {
 	view.Modes, view.Phased = l.log.saved.Modes, now-l.modes.phased
 	view.CutOff, view.Absent = l.replica.CutOff(now), l.log.saved.Absent
 	view.Unbriefed = l.log.saved.Unbriefed
-	view.Lacking = view.Unbriefed && l.briefing.mayBeWarned(now)
+	if view.Unbriefed {
+		view.Lacks = l.briefing.mayLack(now)
+	}
 	view.AllRead, view.Ordering = l.modes.allRead(now), !slices.Equal(l.desk.orders, l.log.saved.Orders)
 	for r := range l.leases.relays {
 		view.Relays = append(view.Relays, l.describeRelay(now, r))
