@@ -315,6 +315,7 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 | [A sound relay lost its pass, where the checker did not expect it](bug-hidden-pickup-outlasts-its-failure.md) | `TestRegressions` |
 | [A hold's event was dated before its request](bug-hold-dated-before-its-request.md) | `TestAnotherLeadersHoldIsNotDatedByAnEarlierSwitch` |
 | [A hold was still recorded before it was asked for](bug-hold-dated-before-the-api-is-heard.md) | `TestAHoldThatFollowsTheAPIsStartIsNotRecordedBeforeItWasAskedFor`, `TestAnAPIsClockThatIsNotHeardMayDifferByAllThatAgreeingClocksDo` |
+| [Ignored selections hid a relay's dead logic](bug-ignored-default-hides-dead-logic.md) | `TestALeaseThatOutlastsIgnoredSelectionsIsFoundInTime` |
 | [One ignored pulse kept an order from being sent for 30 s](bug-ignored-pulse-blocks-orders.md) | `TestAnIgnoredRequestIsSentAgain` |
 | [Relays tripped on what they carried for loads and sites elsewhere](bug-imbalance-from-elsewhere.md) | `TestKvarThatChangesSignHasAPeakEachWay`, `TestUnevenCornersHoldOnTheTrueGrid` |
 | [An import lost what an earlier `Solve` drew](bug-import-loses-an-opened-load.md) | `TestWhatAnEarlierSolutionDrewIsKeptHoweverItEnds` |

@@ -118,6 +118,22 @@ func TestAFastTripGoesOnOnceAStuckBackupIsBypassed(t *testing.T) {
 	require.Equal(t, []plan.Group{4, 1, 4}, w.groups())
 }
 
+// Each selection of the default is accepted, and does nothing.
+func TestALeaseThatOutlastsIgnoredSelectionsIsFoundInTime(t *testing.T) {
+	for relay, want := range map[int][]plan.Group{1: {aside, 1, 1}, 2: {aside, aside, 1}} {
+		for wait := range 5 {
+			w := worldOf(withTwoSideSteps())
+			w.play(t, "output 0; run 5s")
+			w.run(time.Duration(wait) * 90 * tick)
+			w.members[node.Relay(0, relay)].device.Fail(model.Failures{NeverFallsBack: true, Writes: "ignored"})
+			w.play(t, "order fast-trip; run 10s")
+			require.Equal(t, [][]plan.Group{want}, w.states(10*time.Second), "relay %d", relay)
+			stuck := w.view(t).Relays[relay]
+			require.True(t, stuck.Revoked && !stuck.Astray && !stuck.Local)
+		}
+	}
+}
+
 func TestReclosingStopsBeyondAnOrderedBackupWhoseLeaseDoesNotEnd(t *testing.T) {
 	bugtest.Open(t, "its primary recloses")
 	w := worldOf(withTwoSideSteps())

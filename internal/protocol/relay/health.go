@@ -89,11 +89,11 @@ func (s *state) afterRead(due node.Time, gap time.Duration, probe func(node.Time
 //
 //reference:devices Commissioning and the pass
 func (s *state) watchLogic(now node.Time, cause node.Cause, continuous bool) {
-	stagger := node.AtMost(max(0, s.spec.Stagger))
 	switch {
 	case !s.spec.Leased() || s.local() || s.shared:
 	case s.spec.leases(s.Group):
-		s.distrustIf(cause == "" && !s.selecting() && s.asked > s.expired()+stagger)
+		moving := s.selecting() && s.asked < s.quietUntil
+		s.distrustIf(cause == "" && !moving && s.asked > s.overstay())
 	case cause != node.CauseFallback:
 	case s.selecting() && s.write.cause == node.CauseFallback:
 		// The node may have had to do it. A pickup that the device did not show looks the same, and revoking costs only gain.
