@@ -55,6 +55,11 @@ func (d *orderDay) tidy() {
 // restoreFirst puts the first feeder's log back, and then clears all orders and holds.
 func (d *orderDay) restoreFirst(restore func(func(node.ID) bool)) {
 	d.t.Log("restore")
+	if d.random.IntN(2) == 0 { // no other log can give this order back
+		d.must("PUT", "/v1/mode"+longWait, fastTrip)
+		d.cancel(0)
+		d.cancel(1)
+	}
 	protected := d.tripsFast()
 	restore(func(id node.ID) bool { return id.Role() == node.RoleAgent && id.Zone() == 1 })
 	d.twoAPIs = bothAPIs(d.cluster, d.network)

@@ -33,6 +33,8 @@ type orderDay struct {
 	// mends has what ends each failure that stands, and disturbed counts all but those of the first feeder.
 	mends     [failures]func()
 	disturbed int
+	// tried are the APIs that a client chooses from.
+	tried []int
 	// done are the requests that were confirmed.
 	done []dayRequest
 	// everCancelled has the ids that their owner has tried to cancel.
@@ -56,8 +58,11 @@ const (
 	failures
 )
 
-// shortOrder is how long an order with an end lasts.
-const shortOrder = 12 * time.Second
+const (
+	// shortOrder is how long an order with an end lasts.
+	shortOrder = 12 * time.Second
+	halfADay   = 45 * time.Second
+)
 
 // toldOfID is what clients can count on for one id.
 type toldOfID struct {
@@ -69,6 +74,8 @@ type toldOfID struct {
 	// cancelled says that the last word was a confirmed cancelling.
 	cancelled bool
 }
+
+func (t toldOfID) guards() bool { return t.outlast || time.Now().Before(t.until) }
 
 type dayRequest struct {
 	method, path, body string
@@ -82,7 +89,7 @@ func (d *orderDay) tell(change func()) {
 }
 
 func (d *orderDay) guarded() bool {
-	return !d.waived && slices.ContainsFunc(d.told[:], func(id toldOfID) bool { return id.outlast || time.Now().Before(id.until) })
+	return !d.waived && slices.ContainsFunc(d.told[:], toldOfID.guards)
 }
 
 func (d *orderDay) watch() (stop func()) {
@@ -102,7 +109,7 @@ func (d *orderDay) watch() (stop func()) {
 }
 
 func (d *orderDay) try(r dayRequest) answer {
-	api, wait := d.random.IntN(2), pick(d.random, "300ms", "3s", "3s")
+	api, wait := pick(d.random, d.tried...), pick(d.random, "300ms", "3s", "3s")
 	d.url = d.urls[api]
 	a := d.call(r.method, r.path+"&wait="+wait, r.body, "Epochrelay-Order", fmt.Sprint(r.given.UnixNano()), "Epochrelay-Given", fmt.Sprint(-time.Since(r.given).Milliseconds()))
 	d.t.Logf("%s API %d: %s %s %s of %s: %.300s", time.Now().Format(time.StampMilli), api, r.method, r.path, r.body, r.given.Format(time.StampMilli), a.body)
@@ -202,65 +209,19 @@ func (d *orderDay) mendAll() {
 	}
 }
 
-// habits draws what half a day is made of, each deed as often as it is likely. Some are left out and others are
-// made common, since an even mix hardly ever gives the long runs of a few deeds that most bugs need.
-func (d *orderDay) habits() (deeds []func()) {
-	ids := pick(d.random, []int{0, 1}, []int{0, 1}, []int{0}, []int{1})
-	id := func() int { return pick(d.random, ids...) }
-	add := func(weight int, deed func()) { deeds = append(deeds, slices.Repeat([]func(){deed}, weight)...) }
-	some := func(weight int, deed func()) { add(weight*pick(d.random, 0, 0, 1, 3), deed) }
-	add(9, func() { d.give(id()) })
-	some(4, func() { d.cancel(id()) })
-	some(2, d.repeat)
-	some(2, func() { d.replace(id()) })
-	some(2, func() { d.waver(id()) })
-	some(2, func() { time.Sleep(shortOrder / 2) })
-	words := slices.Clone(deeds)
-	for failure, weight := range [failures]int{firstLeaderless: 3, secondLeaderless: 1, eastCutOff: 1, westCutOff: 1, centresParted: 2, wrongClock: 1} {
-		some(weight, func() {
-			if d.toggle(failure); d.random.IntN(2) == 0 { // it lasts for a few words only
-				for range 1 + d.random.IntN(3) {
-					pick(d.random, words...)()
-				}
-				d.toggle(failure)
-			}
-		})
+// requireTold looks for each confirmed order, since the other one could hide its loss from the watch on the relays.
+func (d *orderDay) requireTold() {
+	if slices.ContainsFunc(d.mends[:wrongClock], func(mend func()) bool { return mend != nil }) {
+		return
 	}
-	some(1, d.mendAll)
-	some(1, d.restartAPI)
-	some(2, d.hold)
-	some(2, func() { d.meddle(id()) })
-	if d.rollout {
-		some(3, d.waive)
-	} else {
-		some(3, d.tie)
+	d.url = d.urls[0]
+	list := decoded[control.StandingOrders](d.cluster, "GET", "/v1/orders", "")
+	orders := list.Orders
+	for id, told := range d.told {
+		if len(list.Unheard) == 0 && told.keptAt == nil && told.guards() {
+			require.True(d.t, slices.ContainsFunc(orders, func(o control.StandingOrder) bool { return o.ID == fmt.Sprint("day-", id) }), "day-%d is lost: %+v", id, orders)
+		}
 	}
-	return deeds
-}
-
-// replace follows the manual's steps.
-func (d *orderDay) replace(id int) {
-	d.give(1 - id)
-	d.cancel(id)
-}
-
-func (d *orderDay) waver(id int) {
-	d.give(id)
-	d.cancel(id)
-	d.give(id)
-}
-
-func (d *orderDay) repeat() {
-	if len(d.done) > 0 {
-		d.try(pick(d.random, d.done...))
-	}
-}
-
-func (d *orderDay) restartAPI() {
-	api := d.random.IntN(2)
-	d.t.Log("restart of API", api)
-	d.disturbed++
-	d.reboot(node.Operator(api))
 }
 
 // requireRest has every failure healed, and every end time long past.
@@ -290,13 +251,15 @@ func (d *orderDay) play() {
 	}
 	deeds, stop := d.habits(), d.watch()
 	defer stop()
-	for range 14 {
+	for end := time.Now().Add(halfADay); time.Now().Before(end); {
 		pick(d.random, deeds...)()
-		time.Sleep(pick(d.random, time.Millisecond, 700*time.Millisecond, 3*time.Second))
+		d.pause()
+		d.requireTold()
 	}
 	d.mendAll()
 	d.tidy()
 	time.Sleep(20 * time.Second)
+	d.requireTold()
 	d.requireRest()
 	if stop(); restore != nil {
 		d.restoreFirst(restore)
@@ -313,7 +276,7 @@ func TestADayOfOrders(t *testing.T) {
 		seed := uint64(*firstOrderSeed + i)
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			inBubble(t, func(t *testing.T, w host.World) {
-				d := &orderDay{random: rand.New(rand.NewPCG(seed, 0)), rollout: seed%4 == 3}
+				d := &orderDay{random: rand.New(rand.NewPCG(seed, 0)), rollout: seed%4 == 3, tried: []int{0, 1}}
 				if d.rollout {
 					d.twoAPIs = fromAWaiver(t, w).twoAPIs
 					d.must("DELETE", redFlag, "")
