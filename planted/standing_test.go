@@ -12,7 +12,7 @@ var (
 	startOnlyIfSure       = change{"zone", "startsBy = day.Latest", "startsBy = day.Sure"}
 	endUnderAHold         = change{"zone", "tt.desk.anyRelayHeld() && tt.zone.LimitsReclosing(order.Mode)", "false"}
 	dropAnEarlyCancelling = change{"ledger", "case stale:", "case stale || order.Lifted != 0 && !found:"}
-	successorKeepsNoTime  = change{"zone", "d.certifiedPasses = slices.Clone(d.passes)", "d.certifiedPasses, d.ordersDue = slices.Clone(d.passes), node.Never"}
+	successorKeepsNoTime  = change{"zone", "timetable{", "timetable{ordersDue: node.Never, "}
 	unstart               = change{"zone", "case over && tt.clockMayEnd(order, complete):", "case order.Started != 0 && !tt.hasCome(now, order.From, day.Latest) && order.From != 0:\norder.Started = 0\ntt.desk.write(order)\ncase over && tt.clockMayEnd(order, complete):"}
 )
 
