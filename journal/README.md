@@ -259,6 +259,7 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 | [A relay that had died could not be removed](bug-dead-relay-cannot-go.md) | `TestACopyOfTheKeysRestoresWhatWasRevoked`, `TestARelayThatHasDiedCanBeRemoved`, `TestAnAmendmentListsASiteThatGrows` |
 | [A dead zone kept another feeder from its latch off](bug-dead-zone-starves-a-latch.md) | `TestADeadZoneKeepsNoOtherFromItsLatchOff` |
 | [A relay that could not hear passed for heard](bug-deaf-relay-passes-for-heard.md) | `TestARelayIsNotSilentThroughAPickupThatMeetsItsMove`, `TestARelayThatCannotHearStaysSilent` |
+| [`deploy` blamed a sound inventory during an amendment](bug-deploy-hides-an-amendment.md) | `TestAudit` |
 | [Faults of devices that no node can prevent](bug-devices-past-recall.md) | `TestAZoneGoesOnPastARelayWhoseLogicAndNodeAreBothDead`, `TestAnArmBehindAConverterGetsNoPass`, `TestAnIdleModbusRelayThatDiesBehindAStoreIsSeen`, `TestAnUnseenChoiceOfAGroupThatWasGivenUpStays` |
 | [Bugs of devices that stay open, and why](bug-devices-that-stay-open.md) | `TestAChangeThatAnUnvouchedRelayRefusesCanBeCalledOff`, `TestADiskThatMendsOverARestartBringsNoPassBack`, `TestAFrozenStoreWithGoodFlagsDeniesNoMoveThatSeemedToFail`, `TestALoggersRegistersAreBelievedOnlyWhileTheyChange`, `TestASleepingInverterBehindALoggerStaysKnown`, `TestASoundRelayThatRestartsWithItsLeaderKeepsItsPass`, `TestAnOwnersLimitJustAfterTheLowestYetLasts`, `TestAnUnstoredRevocationLeavesAllAsAPlainCrashDoes`, `TestNoLeaseOutlastsTheRestartOfASiteThatLostPower`, `TestTwinsOfAnEarlierPlanAreToldApart` |
 | [A distant follower kept a zone without a leader for 50 s](bug-distant-follower.md) | `TestADistantFollowerThatAStreamOfLongHoldsLeftBehindSoonServesANewLeader` |

@@ -31,5 +31,9 @@ All were on five cores of a shared machine. `all` needs more than that.
 | The same | `amendments`, beside one other part | It held |
 | The same | `live --serve` | `readings true` failed: the old report |
 | The same | `live --serve`, with 100 pauses for its failures | `events true` failed: the misdated fallback |
+| 758dff8 | All twelve parts, four at a time | Eight held. Both `amendments` failed `missteps refused`, [a new bug](bug-deploy-hides-an-amendment.md). The next three rows have the rest |
+| The same | `operations --serve` | `readings true` failed once, as the audit stalled for 322 ms beside a build. A second run held |
+| The same | `amendments --serve` | `others run on` failed once, with the cores 94% busy. **Not traced** |
+| The same | `switchgear --serve` | `switch follows` failed once. On the rough network, a tie opened 10.5 s after its withdrawal. The slowest in three other runs took 8.4 to 9.4 s, so starving is not the likely cause. **Not traced** |
 
 **Test.** `TestAudit` has the forgery `P3 epoch rises: other API`.

@@ -34,6 +34,8 @@ func (d *Deployment) Readdress(inv *inventory.Inventory) (restart []node.ID, err
 	restart, err = d.mend(inv, true)
 	if errors.Is(err, ErrNothingToMend) {
 		err = d.Idle()
+	} else if _, unfit := errors.AsType[*InventoryError](err); unfit && !errors.Is(err, ErrRollout) {
+		err = fmt.Errorf("for the next plan, %w; %w", err, d.Idle())
 	}
 	return restart, err
 }
