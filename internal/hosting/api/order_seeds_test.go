@@ -21,7 +21,7 @@ import (
 )
 
 var (
-	orderSeeds     = flag.Int("orders.seeds", 4, "how many random days of orders, repeats and failures at two APIs to play")
+	orderSeeds     = flag.Int("orders.seeds", 12, "how many random days of orders, repeats and failures at two APIs to play")
 	firstOrderSeed = flag.Int("orders.seed", 0, "the first of those")
 )
 

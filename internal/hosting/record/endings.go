@@ -1,6 +1,7 @@
 package record
 
 import (
+	"encoding/json"
 	"slices"
 	"time"
 
@@ -11,6 +12,20 @@ import (
 type Ending struct {
 	Keys []keys.Print `json:"keys"`
 	At   time.Time    `json:"at"`
+}
+
+// UnmarshalJSON also reads the form that 8f8b5ee stored, with one whole key.
+func (e *Ending) UnmarshalJSON(text []byte) error {
+	type plain Ending
+	stored := struct {
+		*plain
+		Key *keys.Point `json:"key"`
+	}{plain: (*plain)(e)}
+	err := json.Unmarshal(text, &stored)
+	if stored.Key != nil {
+		e.Keys = keys.SigningPrints(*stored.Key)
+	}
+	return err
 }
 
 // outlives reports whether a header's key had ended before some day. The record has no say in that.
