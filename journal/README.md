@@ -349,7 +349,7 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 | [A leader made way for an API that had stopped](bug-leader-makes-way-for-a-stopped-api.md) | `TestALeaderStaysForAnAPIThatFallsSilentBeforeItsEcho` |
 | [Leaders made way for nothing after a launch](bug-leaders-make-way-after-a-launch.md) | `TestALeaderStaysIfTheFieldComesBackWhileTheAgentsCount` |
 | [Leaders made way for an API that had been quiet](bug-leaders-make-way-for-a-quiet-api.md) | `TestALeaderStaysForAnAPIThatGivesOneOrderAndFallsSilent` |
-| [Solar that leads could trip a healthy feeder](bug-leading-solar-trips-its-feeder.md) | `TestSolarThatLeadsTripsNoHealthyFeeder` |
+| [Solar that leads could trip a healthy feeder](bug-leading-solar-trips-its-feeder.md) | `TestAPlanMadeAfterAnotherCanAlwaysBeReachedFromIt`, `TestSolarThatLeadsTripsNoHealthyFeeder`, `TestVerifyRebuildsThePlanFromItsGroups` |
 | [A relay that had left fast trip was still shown in it](bug-left-group-still-shown.md) | `TestAGroupThatARelayIsSeenToLeaveIsNotVouchedFor` |
 | [Levels of load that an OpenDSS import missed](bug-levels-that-imports-missed.md) | `TestALoadIsTakenAtItsPeak`, `TestALoadsFirstDailyShapeStaysItsYearlyOne`, `TestEveryLevelThatAModeOfSolutionSetsIsCovered`, `TestWhatDoesNotFollowLoadMultPartsFromTheLoadsThatDo` |
 | [Three limits that stay](bug-limits-that-stay.md) | `TestARelayKeepsItsGroupThroughAPickupOnlyForItsTimeoutAndStagger` |

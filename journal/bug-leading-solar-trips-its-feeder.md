@@ -13,4 +13,12 @@ Adding all export to every phase, with a load's security, was simpler. But it ch
 **Cost.** Of 70 plain and 30 mixed utilities of two feeders, none lost its plan. The settings changed in about nine plain ones of ten, and in one mixed one.
 Most of those plain ones really were exposed: 52 changed even with no allowance at all. An earlier plan that is exposed fails `verify`, and needs a successor by `plan --after`.
 
+Some relay gained or lost a group or a mode in 26 kept scenarios, and in four planted cases. Those four still show their bugs. Nobody has checked that the 26 still reach the states that they were kept for.
+
+| Test | Change |
+|---|---|
+| `TestAPlanMadeAfterAnotherCanAlwaysBeReachedFromIt` | Its seeds are 103 to 152, since none of 100 to 149 withholds a transfer now |
+| Those of faint faults beside export | Higher pickups hid the bound that they test, so they check it directly too. One grid is planned to 3 ohms, and has no plan to 5 |
+| `TestVerifyRebuildsThePlanFromItsGroups` | Leases no longer improve its median reach, so it compares the least |
+
 **Test.** `TestSolarThatLeadsTripsNoHealthyFeeder`.

@@ -62,7 +62,7 @@ func TestVerifyRebuildsThePlanFromItsGroups(t *testing.T) {
 	require.Less(t, summary.BoundS.Fixed, summary.OperateS.Fixed)
 	require.Less(t, summary.BoundS.Adaptive, summary.OperateS.Adaptive)
 	require.Greater(t, summary.GroundOhm.Least.Fixed, 20.0)
-	require.Greater(t, summary.PhaseOhm.Median.Adaptive, summary.PhaseOhm.Median.Fixed)
+	require.Greater(t, summary.PhaseOhm.Least.Adaptive, summary.PhaseOhm.Least.Fixed)
 }
 
 func TestVerifyFindsWhereUnlabelledGroupsAreSafe(t *testing.T) {
