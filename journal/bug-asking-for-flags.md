@@ -15,3 +15,5 @@ Asking only after a restart indication was tried. An independent test dropped th
 Asking between commands was not tried, since it could make a selection late. `TestASlowOutstationWithNoFlagsHasNoLateReading` and `TestASlowOutstationsFlagsCountAsSoonAsItHasBooted` are marked.
 
 **Tests.** `TestAQuickOutstationsFlagsCountAsSoonAsItHasBooted` and `TestASlowOutstationIsAskedForFlagsEverLessOften`.
+
+**A second independent test of the fix** had a relay refuse flags for 2 s on an old connection. It was believed without them for a minute, since the wait counted from the connection. It now counts from the first refusal: `TestABriefRefusalOfFlagsOnAnOldConnectionIsSoonOver`.

@@ -24,7 +24,7 @@ func answering(t *testing.T, bodies ...string) *Master {
 }
 
 // An outstation that refuses to be read by range is asked for class 0. One that gives no flags is asked for them ever less often,
-// until that takes a thousandth of the time. If it answers in 25 ms, it is asked at each reading for 5 minutes after a restart or a new connection.
+// until that takes a thousandth of the time. If it answers in 25 ms, it is asked at each reading for 5 minutes after a restart or its first refusal.
 //
 //reference:devices Readings
 func TestAnOutstationThatTakesNoRangeIsReadByClass(t *testing.T) {

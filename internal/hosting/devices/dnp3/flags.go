@@ -12,7 +12,7 @@ const (
 // flagless is an outstation that gives no flags, perhaps only while it boots. Asking for them again makes a
 // reading late, so a slow one is asked ever less often.
 type flagless struct {
-	// booted is when it last showed a restart, or was connected to: an earlier connection may have cleared one.
+	// booted is when it last showed a restart, or began to refuse flags: its restart may have gone unseen.
 	booted, asked time.Time
 	// takes is how long its last read took.
 	takes time.Duration

@@ -101,3 +101,18 @@ func TestASlowOutstationsFlagsCountAsSoonAsItHasBooted(t *testing.T) {
 	bugtest.Open(t, "it is believed without them")
 	require.Zero(t, believedAfterBoot(t, 300*time.Millisecond), "it is believed without them")
 }
+
+func TestABriefRefusalOfFlagsOnAnOldConnectionIsSoonOver(t *testing.T) {
+	withoutFlags(t, 300*time.Millisecond, false, func(m *Master, lost *atomic.Bool) {
+		lost.Store(true)
+		time.Sleep(time.Hour)
+		_, err := m.Read(group)
+		require.ErrorContains(t, err, "has flags")
+		lost.Store(false)
+		slowestRead(t, m, 2*time.Second)
+		lost.Store(true)
+		time.Sleep(3 * time.Second)
+		_, err = m.Read(group)
+		require.ErrorContains(t, err, "has flags")
+	})
+}

@@ -77,7 +77,7 @@ func Open(conn io.ReadWriter, options Options) (*Master, error) {
 	const mostFragments = 16
 	m := &Master{
 		link:    link{in: bufio.NewReader(conn), out: conn, aside: options.Aside, direction: fromMaster, addressed: true, own: options.Master, peer: options.Outstation},
-		options: options, responses: make(chan []byte, mostFragments), direct: map[string]bool{}, flagless: flagless{booted: time.Now()},
+		options: options, responses: make(chan []byte, mostFragments), direct: map[string]bool{},
 	}
 	options.Tasks.Go(func() {
 		m.lost = m.listen()
@@ -289,7 +289,7 @@ func (m *Master) fetchAfterRefusal(points []Point) ([]byte, error) {
 	}
 	flagged, err := m.fetch(points, withFlags)
 	if errors.Is(err, errRejected) {
-		m.takes = form
+		m.takes, m.flagless.booted = form, time.Now()
 		return plain, nil
 	}
 	return flagged, err
