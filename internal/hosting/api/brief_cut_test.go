@@ -176,3 +176,21 @@ func TestAnAPIThatKnowsOfACancellingOverridesItsOrdersWarning(t *testing.T) {
 		c.await("the end", c.onLadders)
 	})
 }
+
+func TestAnAPIThatKnowsOnlyAnEarlierCancellingOverridesNoWarning(t *testing.T) {
+	inBubble(t, func(t *testing.T, w host.World) {
+		c := runningTwo(t, w, fourFeeders)
+		const next = "/v1/orders/next?wait=1s"
+		both := fmt.Sprintf(`{"mode": "fast-trip", "zones": [%q, %q]}`, c.plan.Zones[0].Name, c.plan.Zones[1].Name)
+		c.must("PUT", redFlag, c.firstFor(20*time.Second))
+		c.must("PUT", next, both)
+		c.sever(c.network, node.Operator(1), node.Agents(c.plan.Zones[1])...)
+		for _, zone := range []int{0, 2, 3} {
+			c.sever(c.network, node.Operator(0), node.Agents(c.plan.Zones[zone])...)
+		}
+		require.Equal(t, control.NotCertified, c.keyed(1, "end", "DELETE", next, ""))
+		time.Sleep(3 * time.Second)
+		require.Equal(t, control.NotCertified, c.keyed(0, "again", "PUT", next, both))
+		c.throughout(32*time.Second, "fast trip", c.tripsFast)
+	})
+}

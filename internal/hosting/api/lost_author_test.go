@@ -38,6 +38,7 @@ func TestARestoreKeepsWhoOrderedAMode(t *testing.T) {
 			c.beginRestored()
 			require.Equal(t, []string{"Ada", "Ada"}, c.orderers())
 			require.NotContains(t, string(c.must("GET", "/v1/events", "")), "fast-trip is ordered", "nobody has ordered it again")
+			require.Contains(t, string(c.must("GET", c.zone, "")), "a later order may have been lost")
 		}
 	})
 }

@@ -202,7 +202,9 @@ func (s *shift) work(dice *rand.Rand, name string, desk int) {
 
 func (s *shift) give(g *given, method, path string, query url.Values, body string) {
 	g.from = time.Now()
-	g.answer = s.call(method, path+"?"+query.Encode(), body)
+	for late := true; late; late = g.code == control.Late { // nothing was done, and the manual has a client repeat it
+		g.answer = s.call(method, path+"?"+query.Encode(), body)
+	}
 	g.to = time.Now()
 	s.mu.Lock()
 	defer s.mu.Unlock()

@@ -19,8 +19,6 @@ const (
 	remarksVersion = 1
 	// A leader has remarkPatience to write a remark, before it is looked for again. An answer waits remarkWait for the API's disk.
 	remarkPatience, remarkWait = 4 * time.Second, 250 * time.Millisecond
-	// mostRemarks may wait. The oldest are then left to the API's log.
-	mostRemarks = 1000
 )
 
 type remark struct {
@@ -71,7 +69,7 @@ func (d *Client) remark(zones []*zone, act node.Act) {
 	d.mu.Lock()
 	for _, z := range zones {
 		r := remark{z.plan.Name, act}
-		d.remarks.waiting = append(d.remarks.waiting[max(0, len(d.remarks.waiting)-mostRemarks+1):], r)
+		d.remarks.waiting = append(d.remarks.waiting[max(0, len(d.remarks.waiting)-record.MostRemarks+1):], r)
 		go d.passRemark(r)
 	}
 	d.mu.Unlock()

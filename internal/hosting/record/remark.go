@@ -13,8 +13,12 @@ import (
 
 const remarkHeading = "remark 1 "
 
-// keptRemarks is more than can await their answers at once.
-const keptRemarks = 64
+const (
+	// MostRemarks may wait at one API. The oldest are then left to its log.
+	MostRemarks = 1000
+	// keptRemarks is as many as can await their answers at four APIs.
+	keptRemarks = 4 * MostRemarks
+)
 
 // Remark returns the question that has a leader record an act.
 func Remark(act node.Act) []byte {

@@ -229,6 +229,9 @@ func carriedMode(left *Entry, more Book, plain int) Book {
 	if plain == 0 || note.Index != plain {
 		return nil
 	}
+	if !IsCarriedMode(note) {
+		note.Reason = "(a later order may have been lost with the log) " + note.Reason
+	}
 	return Book{{Hold: note.Hold, Author: note.Author, ID: Relearned.ID, Placed: 1}}
 }
 

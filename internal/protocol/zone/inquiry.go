@@ -89,15 +89,20 @@ func (b *briefing) lacks(order wire.MissedOrder, day node.TimeOfDay) bool {
 	return lacked && !over && order.From <= day.Latest.UnixMilli()
 }
 
-// mayLack lists the editions of such orders, with 0 if the nodes have had no time to say.
+// mayLack lists the editions of such orders, with 0 if the nodes have had no time to say, or if an API
+// could know one and not its latest giving.
 func (b *briefing) mayLack(now node.Time) (editions []uint64) {
 	if now < b.inquiry.begins+inquiryEvery {
 		return []uint64{0}
 	}
 	for _, order := range b.warnings {
-		if b.lacks(order, b.cfg.Calendar()) {
-			editions = append(editions, order.Edition)
+		if !b.lacks(order, b.cfg.Calendar()) {
+			continue
 		}
+		if _, givenAgain := b.desk.book.Edition(order.Edition); givenAgain {
+			return []uint64{0}
+		}
+		editions = append(editions, order.Edition)
 	}
 	return editions
 }

@@ -1,0 +1,20 @@
+package record
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+)
+
+func TestRemarksThatHaveWaitedTogetherAreRecordedOnce(t *testing.T) {
+	const waiting = 1000
+	l := elect(t, 1, 0)
+	before := len(l.journal.pending)
+	for i := range 2 * waiting {
+		l.Remark(noon, node.Act{ID: fmt.Sprint(i % waiting)})
+	}
+	require.Equal(t, waiting, len(l.journal.pending)-before)
+}
