@@ -125,6 +125,7 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 | [Rules in place of cases, where people, holds and switches meet](rules-for-people.md) | `TestReleasesInAnyOrderKeepToProvenStatesAndFinish` |
 | [A DNP3 outstation for the control room](scada.md) | `TestAMasterThatIsNotOursOrdersFeedersAndSeesFailuresAsBadQuality` |
 | [Four ways to adapt](schemes.md) |  |
+| [A search of orders through the real API](search-of-orders.md) | `TestADayOfOrders`, `TestDaysOfOrdersFindEachBug` |
 | [The search meets slow writes, runs of elections and silent stamps](search-slow-writes-and-elections.md) |  |
 | [A second look at crossings, cancellings and the checks' excuses](second-look-at-crossings.md) |  |
 | [Making the search find things](seeded-search.md) |  |
@@ -204,7 +205,7 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 | [Any write passed for travel](bug-any-write-passed-for-travel.md) | `TestOnlyItsOwnOpeningExcusesOpenSwitchgearForGoingUnread` |
 | [The API listed a lost hold as standing](bug-api-keeps-a-lost-book.md) | `TestALogThatWasPutBackAndHasCountedAsFarAgainIsSeen`, `TestARepeatedHoldHasOneIDThoughItWasSentToOnlyOneOfItsZones`, `TestAStatusThatIsNotKnownIsNull`, `TestAnIdentityThatComesWithAReloadGoesOnTheDisk` |
 | [A leader made way for an API that stopped during the canvass](bug-api-stops-during-a-canvass.md) | `TestALeaderStaysForAnAPIThatFallsSilentBeforeItsEcho` |
-| [A DNP3 relay was asked for flags at the wrong times](bug-asking-for-flags.md) | `TestAQuickOutstationsFlagsCountAsSoonAsItHasBooted`, `TestASlowOutstationIsAskedForFlagsEverLessOften`, `TestASlowOutstationWithNoFlagsHasNoLateReading`, `TestASlowOutstationsFlagsCountAsSoonAsItHasBooted` |
+| [A DNP3 relay was asked for flags at the wrong times](bug-asking-for-flags.md) | `TestABriefRefusalOfFlagsOnAnOldConnectionIsSoonOver`, `TestAQuickOutstationsFlagsCountAsSoonAsItHasBooted`, `TestASlowOutstationIsAskedForFlagsEverLessOften`, `TestASlowOutstationWithNoFlagsHasNoLateReading`, `TestASlowOutstationsFlagsCountAsSoonAsItHasBooted` |
 | [A new MMS association overlooked a missing ActSG](bug-association-overlooks-a-block.md) | `TestABlockThatIsMissingAsAnAssociationBeginsIsStillCompared`, `TestABlockThatIsMissingCostsNoRequest` |
 | [The whole audit failed after the round's fixes](bug-audit-after-the-fixes.md) | `TestAudit` |
 | [The audit failed every history with a tabulated curve](bug-audit-fails-tabulated-curves.md) | `TestAudit` |
@@ -412,6 +413,7 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 | [The simulated operator gave up on a relay that its zone could not show](bug-operator-gives-up-on-an-unheard-relay.md) | `TestRegressions` |
 | [An order finishes past a silent relay that a person has moved](bug-order-finishes-past-a-silent-relay.md) | `TestAnOrderDoesNotFinishPastASilentRelayThatAPersonHasMoved` |
 | [An overdue order could not be cancelled](bug-order-from-the-same-second-cannot-be-cancelled.md) | `TestTwoOrdersWithOneIDFromOneSecondCanBothBeCancelled` |
+| [A warned feeder reclosed when an order was given again](bug-order-given-again-is-briefed-past.md) | `TestAnAPIThatKnowsOnlyAnEarlierCancellingOverridesNoWarning` |
 | [An order that a proxy held followed a later one](bug-order-held-by-a-proxy.md) | `TestAnOrderThatAProxyHeldFollowsNoConfirmedOne`, `TestAnOrderThatAProxyHeldFollowsNoneOfAnotherAPI` |
 | [An order that the network held through a lockout counted as new](bug-order-held-by-the-network.md) | `TestAnOrderIsNotAgedByTheWaitForTheLastAnswer`, `TestAnOrderThatTheNetworkHoldsThroughALockoutIsDropped`, `TestAnOrderWithNoDateThatTheNetworkHoldsThroughALockoutIsDropped` |
 | [An order never ended after a time with no leader](bug-order-never-ends-after-a-gap.md) | `TestAnOrderEndsWithNoAPIThoughItsZoneHasBeenWithoutALeader`, `TestAnOutageThatNoWarningGotThroughLetsNoOrderEnd` |
@@ -463,6 +465,7 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 | [A reload stopped a node before it found that it could not start](bug-reload-claims-late.md) | `TestANodeIsNotStoppedForARelayThatAnotherHas`, `TestAnAgentIsNotStoppedForAnotherPlansNumbers` |
 | [A reload ignored `record_days`](bug-reload-ignores-record-days.md) | `TestAReloadTakesANewNumberOfDaysToKeep` |
 | [The record lost who had worked a switch](bug-remark-lost-with-its-api.md) | `TestTheRecordNamesWhoWorkedASwitchThoughItsAPIStops` |
+| [Remarks that had waited flooded the record](bug-remarks-flood-the-record.md) | `TestRemarksThatHaveWaitedTogetherAreRecordedOnce` |
 | [A removed feeder never had `RecordBehind`](bug-removed-feeder-record-unwatched.md) | `TestARemovedFeedersRecordIsWatched` |
 | [A new import crossed or doubled renamed sites](bug-renamed-sites-are-crossed.md) | `TestARenamedSiteFollowsItsOwnOrIsRefused`, `TestARenamedSiteKeepsItsEditsUnlessItMayBeAnother`, `TestAnUpgradeKeepsNoRenamedSiteThatTheModelHasRemoved`, `TestAnUpgradeLowersNoSiteThatTheModelHasRenamed` |
 | [A sound inverter was counted at nameplate for a moment](bug-renewal-behind-another-write.md) | `TestAZoneWaitsForOneWriteOfASlowInverter`, `TestAnInverterIsCountedAtALowerLimitOnlyOnceItHasFollowedOne` |

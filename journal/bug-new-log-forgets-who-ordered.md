@@ -7,7 +7,7 @@
 **Cause.** A new log took over that order's mode, and not its note.
 
 **Fix.** It takes the note too, from the log that is left or from the API, whichever is later. The note is marked, so that it makes no event and is never taken for a new order.
-It names its author only while that mode is still the last with no id, since the relays may be found in another. If a lost order gave the same mode again, the earlier author is named.
+It names its author only while that mode is still the last with no id, since the relays may be found in another. A lost order may have given the same mode again, as an independent test of this fix showed. So the reason now begins with that doubt.
 
 **Cost.** One more note in a new log.
 

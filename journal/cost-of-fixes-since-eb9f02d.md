@@ -29,3 +29,14 @@ No cost shows on a move or a save. A whole run takes about 3 s longer and 11% mo
 The README's main job took 71.0 s at f706104, against 70.3 s, and sent 9% more datagrams, which was [a bug](bug-canvass-wakes-a-quiet-api.md). Restarts, and orders through the API, were not timed.
 
 To save time in CI, the race detector now runs only a few cases of each sweep. All of them still run without it.
+
+## The third set of fixes
+
+These were timed in the same way at 69e3119, under `serve`.
+
+| Line | eb9f02d | With the fixes |
+|---|---|---|
+| `feeder` | 80, 63, 76 | 72, 65, 69 |
+| `feeder-kill` | 225, 118, 113 | 132, 126, 117 |
+
+No cost shows on a move or a save. The two lines together now take 70 s against 61, and 17% more processor time, which is untraced. Small grids take about 15% longer to plan, for the bound on leading solar.

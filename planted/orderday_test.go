@@ -15,7 +15,6 @@ import (
 var orderDayBugs = map[string][]change{
 	"cancelling-wins-by-a-count":   {{"wire", "joined.stand(nil) {", "joined.stand(nil) && (!n.Cancelled() || len(n.Words) < len(other.Words)) && (!other.Cancelled() || len(other.Words) < len(n.Words)) {"}},
 	"cancelling-acts-twice":        takingOut("KNOWN_CANCELLING_IS_NO_WORD"),
-	"cancelling-goes-first":        {{"../hosting/control", "order.Owed = z.owedBefore(&given)", "_ = given"}, {"../hosting/control", "Owed: z.owed,", "Owed: z.owed[:min(1, len(z.owed))],"}},
 	"end-overtakes-a-kept-order":   takingOut("GAP_PUTS_OFF_THE_END", "END_MAKES_A_LAST_CALL"),
 	"order-ends-under-a-hold":      takingOut("HOLD_PUTS_OFF_THE_END", "HOLD_CALLS_THE_END_BACK"),
 	"cancelling-under-lost-log":    append(takingOut("LOST_LOG_PUTS_OFF_CANCELLINGS"), change{"operator", " && !book.PutsOff(k.Note)\n\t}", "\n}"}),

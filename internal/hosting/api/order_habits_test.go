@@ -44,7 +44,7 @@ func (d *orderDay) routine() {
 	wait := func() { time.Sleep(shortOrder) }
 	var steps []func()
 	failure := pick(d.random, likelyFailures...)
-	switch d.random.IntN(5) {
+	switch d.random.IntN(6) {
 	case 0, 1: // one order replaces another
 		steps = []func(){cancel(0), give(1), give(0), pick(d.random, cancel(1), wait)}
 		failure = pick(d.random, failure, firstLeaderless)
@@ -52,6 +52,8 @@ func (d *orderDay) routine() {
 		api := d.random.IntN(2)
 		steps = []func(){cancel(1), give(0), d.at(api, give(0)), d.at(api, cancel(0)), d.at(1-api, give(0))}
 		failure = pick(d.random, failure, eastCutOff+api)
+	case 4: // a script runs again
+		steps = []func(){give(0), cancel(0), give(0), d.repeat, d.repeat}
 	default: // a crew works past an order's end
 		steps = []func(){cancel(1), give(1), d.hold, wait, func() { d.meddle(1) }}
 	}
@@ -83,7 +85,8 @@ func (d *orderDay) pause() {
 
 func (d *orderDay) repeat() {
 	if len(d.done) > 0 {
-		d.try(pick(d.random, d.done...))
+		from := pick(d.random, 0, max(0, len(d.done)-3))
+		d.try(pick(d.random, d.done[from:]...))
 	}
 }
 
