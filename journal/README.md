@@ -446,7 +446,7 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 | [A reboot held a fast trip up for 30 s](bug-reboot-holds-a-fast-trip-up.md) | `TestAHeldMoveOutlastsBothAnImageAndItsLeader`, `TestARebootUnderALeaderThatKnewTheRelayHoldsNoFastTripUp`, `TestARebootedNodeHeedsEachLeaderOfItsFirstHalfMinute` |
 | [One overtaken datagram left a restarting inverter counted at its cap](bug-recanting-is-overtaken.md) |  |
 | [A feeder went on reclosing beside a person](bug-reclosing-beside-a-person.md) | `TestReclosingStopsBesideAPerson` |
-| [A lease that did not end kept a feeder reclosing](bug-reclosing-beside-an-endless-lease.md) | `TestAFastTripGoesOnOnceAStuckBackupIsBypassed`, `TestReclosingStopsBesideALeaseThatAStuckBackupNeeds`, `TestReclosingStopsBeyondAnOrderedBackupWhoseLeaseDoesNotEnd` |
+| [A lease that did not end kept a feeder reclosing](bug-reclosing-beside-an-endless-lease.md) | `TestAFastTripGoesOnOnceAStuckBackupIsBypassed`, `TestAPinEndsWithTheLeaseOfASilentRelay`, `TestReclosingStopsBesideALeaseThatAStuckBackupNeeds`, `TestReclosingStopsBeyondAnOrderedBackupWhoseLeaseDoesNotEnd` |
 | [A plan with no direct change reclosed between its fast trips](bug-reclosing-between-fast-trips.md) | `TestAFastTripGivesWayToNoRecloseWithoutReclosing`, `TestAFastTripThatEndsOverAnOrderForNoRecloseLetsNothingReclose`, `TestAnEarlierPlanChangesFastTripWithoutReclosing` |
 | [With 2 s of delay, a head recloses for 11 s or more](bug-reclosing-under-long-delay.md) | `TestReclosingStopsInTimeThoughEachMessageTakesTwoSeconds` |
 | [`RecordBehind` ended before a new agent had the older days](bug-record-behind-ends-early.md) | `TestACopyThatIsSetAsideForAnEmptyOneIsFetchedInTheSameWalk`, `TestANewAgentIsBehindUntilItHasWhatNoOriginalHas`, `TestAnAgentOnANewDiskIsNeverShownAsSoundWithoutTheRecord`, `TestAnAgentThatHasYetToCompareItsRecordSaysSoWithinFiveSeconds`, `TestNoRecordIsLostWhereADeadAnOldAndAnEmptyDiskMeet` |

@@ -14,8 +14,11 @@ The tests are in `protocol/endless_lease_test.go`, and the rules in `models/asid
 
 Under the schemes `leases` and `trust`, a backup that is stuck on a fast group may trail only its primary's fast group. So that primary kept its lease, the change never opened, and the whole feeder reclosed. Bypassing the backup did not help.
 
-Such a primary is now *pinned*. Under an order that stops reclosing its lease counts as endless too, and is logged as that. The halted change renews it, and sends it to its default once the backup is back or bypassed.
-The other reclosers take their side steps. After a cancelling, a pinned relay passes through its default once, to be trusted again. If it falls silent first, the zone waits to hear it.
+Such a primary is now *pinned*. Under an order that stops reclosing its lease counts as endless too, and the pin is logged. The halted change renews it, and sends it to its default once the backup is back or bypassed.
+The other reclosers take their side steps. After a cancelling, a pinned relay passes through its default once, to be trusted again.
+
+The first form of this logged a pinned relay as one that cannot fall back. An independent test of the fix cancelled the order, stopped that relay's node and mended the backup. Every relay was on its default, yet a later fast trip changed no curve, and a site got no permit.
+A pin is now a hazard of its own kind, and also ends when the lease has run out. A new leader counts that from its election. The test is `TestAPinEndsWithTheLeaseOfASilentRelay`.
 
 The tests are `TestReclosingStopsBesideALeaseThatAStuckBackupNeeds` and `TestAFastTripGoesOnOnceAStuckBackupIsBypassed`, and the rules are in `models/pinned`. The checker now excuses only the relays beyond such a backup.
 The search does not draw one, since a relay whose logic and writes both fail is outside what P1 and P4 assume.

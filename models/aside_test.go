@@ -25,6 +25,7 @@ func asideChecks() []check {
 		{pinned, "WITHOUT=PIN_THE_PRIMARY", "Recloses"},
 		{pinned, "WITHOUT=RENEW_THE_PINNED", unproven},
 		{pinned, "WITHOUT=PIN_IN_LOG", unproven},
+		{pinned, "WITHOUT=PIN_LAPSES", "Halted"},
 
 		{pinned, "REACH=ENTERS_AFTER_A_PIN", reached},
 		{countdown, "REACH=ENTERS_ON_THE_COUNT", reached},

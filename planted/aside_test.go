@@ -33,6 +33,7 @@ var asideRules = []rule{
 	without("PIN_THE_PRIMARY", "ReclosingStopsBesideALeaseThatAStuckBackupNeeds", change{"zone", "(pins{le}).due(r)", "false"}),
 	without("RENEW_THE_PINNED", "ReclosingStopsBesideALeaseThatAStuckBackupNeeds", change{"zone", " || p.readOnLease(r) && halt{le.modes}.lingers(r)", ""}),
 	without("PIN_IN_LOG", "ReclosingStopsBesideALeaseThatAStuckBackupNeeds", change{"zone", "if (halt{le.modes}).endless(r) {", "if (halt{le.modes}).endless(r) && !le.leasable(r) {"}),
+	without("PIN_LAPSES", "APinEndsWithTheLeaseOfASilentRelay", change{"zone", "le.known.SetPinned(r, false)", ""}),
 	without("STEPS_IN_LOG", "AMoveThatALeaderHasReadInventsNoPersonAfterAPowerCut", change{"zone", "pe.movedOn(now, pe.log.saved.Origin)", "pe.log.saved.Origin"}),
 	without("COUNTDOWN_ENDS_LEASES", "zone/NoLeaseIsGrantedWhileALaterLeaderMayCountOnTheirEnd", change{"zone", "return g.saved.Countdowns.Leases.Set || ", "return "}),
 	without("PROPOSAL_ENDS_LEASES", "zone/NoLeaseIsGrantedWhileALaterLeaderMayCountOnTheirEnd", change{"zone", " || g.flight != nil && g.flight.Countdowns.Leases.Set", ""}),

@@ -110,6 +110,21 @@ func TestALeaseThatAStuckBackupNeededIsTrustedAgainAfterACancelling(t *testing.T
 	require.Equal(t, []plan.Group{aside, 4, 3}, w.groups())
 }
 
+func TestAPinEndsWithTheLeaseOfASilentRelay(t *testing.T) {
+	for _, script := range []string{
+		"order normal; run 1s; cut r0.2", "order normal; run 1s; cut r0.2; kill leader", "cut r0.2", "cut r0.2; kill leader",
+	} {
+		w := withAnEndlessBackup(t)
+		w.play(t, "order fast-trip; run 5s; "+script)
+		w.members[node.Relay(0, 1)].device.Fail(model.Failures{})
+		for _, groups := range w.states(15 * time.Second) {
+			require.True(t, groups[1] != 4 || groups[2] != 1, "%s: a curve changed beside a lease", script)
+		}
+		w.play(t, "order fast-trip; run 10s")
+		require.Equal(t, []plan.Group{aside, 4, 3}, w.groups(), script)
+	}
+}
+
 func TestAFastTripGoesOnOnceAStuckBackupIsBypassed(t *testing.T) {
 	w := withAnEndlessBackup(t)
 	w.play(t, "order fast-trip; run 5s")

@@ -8,12 +8,14 @@
 #define PIN_THE_PRIMARY 1
 #define RENEW_THE_PINNED 2
 #define PIN_IN_LOG 3
+#define PIN_LAPSES 4
 
 /* Situations. */
 #define ENTERS_AFTER_A_PIN 1
 
-/* Verdicts: the primary falls back first, or a curve changes beside a lease; the third relay cannot stop reclosing under an order. */
-byte Unproven, Recloses;
+/* Verdicts: the primary falls back first, or a curve changes beside a lease; the third relay cannot stop reclosing under an order;
+ * a change is halted with every relay on its default. */
+byte Unproven, Recloses, Halted;
 
 bit stuck = 1, leased = 1, silent, ordered;
 
@@ -23,10 +25,11 @@ bit pinned, open, logged, everPinned;
 #define MAY_RENEW (!open || pinned && RULE(RENEW_THE_PINNED))
 
 inline step() {
-	when(!leased && !silent, pinned = 0);
+	when(!leased && (!silent || RULE(PIN_LAPSES)), pinned = 0);
 	when(ordered && !open && stuck && leased && RULE(PIN_THE_PRIMARY), pinned = 1; everPinned = 1);
 	open = ordered && (open || pinned || !leased);
 	logged = pinned && RULE(PIN_IN_LOG);
+	require(leased || !pinned, Halted);
 	require(!ordered || open || !stuck, Recloses)
 }
 

@@ -23,6 +23,8 @@ const (
 	Fence
 	// EndlessLease is a relay that may be on a leased group, and cannot be trusted to fall back.
 	EndlessLease
+	// PinnedLease is a sound relay whose lease is renewed for the sake of such a backup.
+	PinnedLease
 )
 
 func hazardFields(c *codec.Codec, h *Hazard) {

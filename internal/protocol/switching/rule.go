@@ -48,7 +48,7 @@ func (z *Zone) Stranded(t *plan.Table, r int) bool {
 func (z *Zone) Pinned(t *plan.Table, r int) bool {
 	return slices.ContainsFunc(z.relays[r].backups, func(b neighbour) bool {
 		backup := &z.relays[b.relay]
-		return backup.stuck && !backup.out && backup.may.low < t.Least(b.pair, z.relays[r].fallback)
+		return (backup.stuck || backup.pinned) && !backup.out && backup.may.low < t.Least(b.pair, z.relays[r].fallback)
 	})
 }
 

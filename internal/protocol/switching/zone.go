@@ -49,7 +49,12 @@ type relay struct {
 	earliest, latest node.Time
 	// stuck is set if its device cannot be trusted to fall back, and out while it is bypassed.
 	stuck, out bool
+	// pinned is set while its lease is kept up for a backup's sake. Left alone, it does fall back.
+	pinned bool
 }
+
+// fallenBack is when a sound device has left its lease.
+func (r *relay) fallenBack() node.Time { return r.latest + r.stagger + 1 }
 
 // lapsed reports whether it must have fallen back.
 func (r *relay) lapsed(now node.Time) bool { return !r.stuck && now > r.latest+r.stagger }
@@ -90,15 +95,15 @@ func (z *Zone) Deadline(r int) (earliest, latest node.Time) {
 	return z.relays[r].earliest, z.relays[r].latest
 }
 
-// OnDefault is when a relay is sure to have no lease, if it is granted none.
+// OnDefault is when a relay is sure to have no lease, if it is granted none. A pinned one is always granted more.
 func (z *Zone) OnDefault(r int) node.Time {
 	switch relay := &z.relays[r]; {
 	case relay.may.low == relay.fallback:
 		return 0
-	case relay.stuck:
+	case relay.stuck || relay.pinned:
 		return node.Never
 	default:
-		return relay.latest + relay.stagger + 1
+		return relay.fallenBack()
 	}
 }
 
@@ -129,6 +134,20 @@ func (z *Zone) SetOut(r int, out bool) { z.relays[r].out = out }
 // Distrust notes that a relay's lease may never end.
 func (z *Zone) Distrust(r int) { z.relays[r].stuck = true }
 
+// Distrusted reports whether a relay cannot be trusted to fall back.
+func (z *Zone) Distrusted(r int) bool { return z.relays[r].stuck }
+
+// SetPinned says whether a relay's lease is kept up for a backup's sake. A reading of its default also ends that.
+func (z *Zone) SetPinned(r int, pinned bool) { z.relays[r].pinned = pinned }
+
+// PinLapses is when a pinned relay has fallen back, unless it is renewed.
+func (z *Zone) PinLapses(r int) node.Time {
+	if relay := &z.relays[r]; relay.pinned {
+		return relay.fallenBack()
+	}
+	return node.Never
+}
+
 // Restarted notes a new boot, which no earlier grant can reach.
 func (z *Zone) Restarted(r int) { z.relays[r].on, z.relays[r].unanswered = plan.Inactive, nil }
 
@@ -151,6 +170,7 @@ func (z *Zone) Answered(r int, report *wire.RelayReport, m *link.Message) {
 		// No lease binds a person or another mode. Its backups make ready for its default, and nothing waits for it.
 		relay.on = relay.fallback
 	}
+	relay.pinned = relay.pinned && relay.on < relay.fallback
 	// A node that restarts may forget its doubt.
 	relay.may, relay.stuck = span{relay.on, relay.on}, report.WatchdogFailed || relay.stuck && relay.on < relay.fallback
 	relay.unanswered = slices.DeleteFunc(relay.unanswered, func(g grant) bool { return g.number <= report.Answered })

@@ -36,7 +36,11 @@ func (hz hazards) logged() (all []ledger.Hazard) {
 			all = append(all, hz.of(r, ledger.Fence))
 		}
 		if (halt{le.modes}).endless(r) {
-			all = append(all, hz.of(r, ledger.EndlessLease))
+			kind := ledger.PinnedLease
+			if le.known.Distrusted(r) {
+				kind = ledger.EndlessLease
+			}
+			all = append(all, hz.of(r, kind))
 		}
 	}
 	return all
@@ -55,6 +59,8 @@ func (le *leases) meetHazards() {
 			le.relays[h.Relay].fenced = true
 		case ledger.EndlessLease:
 			le.known.Distrust(h.Relay)
+		case ledger.PinnedLease:
+			le.known.SetPinned(h.Relay, true)
 		}
 	}
 }

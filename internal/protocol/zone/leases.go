@@ -230,7 +230,10 @@ func (le *leases) watch(now node.Time) {
 		}
 		le.known.SetOut(r, le.modes.isOut(r))
 		if (pins{le}).due(r) {
-			le.known.Distrust(r)
+			le.known.SetPinned(r, true)
+		}
+		if le.reached(now, le.known.PinLapses(r)) {
+			le.known.SetPinned(r, false)
 		}
 		relay.starved = le.starves(now, r)
 		noLease := !leasing || halt{le.modes}.endless(r) || relay.Answered && (!le.leasable(r) || relay.slow)

@@ -10,7 +10,7 @@ import (
 // pins has no state of its own.
 type pins struct{ leases *leases }
 
-// due reports whether a relay is to be pinned. That is logged, and lasts until it is read on its default.
+// due reports whether a relay is to be pinned. That is logged, and lasts until it is read on its default, or its lease has run out.
 func (p pins) due(r int) bool {
 	le := p.leases
 	return le.modes.countdowns.awaitsLeases() && p.readOnLease(r) && !le.unseen(r) && le.known.Pinned(le.sites.permittedTable(), r)
