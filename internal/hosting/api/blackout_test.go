@@ -10,7 +10,7 @@ import (
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
 )
 
-// A hold's answer waits until a relay's node has stored its epoch, so old disks are noticed after any blackout.
+// A hold's answer waits until a relay's node has stored its epoch, so old disks are noticed.
 // It waits for 2 s at most, and not at all if every relay is silent.
 //
 //reference:protocol Restarts
