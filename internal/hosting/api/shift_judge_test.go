@@ -231,3 +231,10 @@ func (s *shift) judgeExport(events []*control.Event) {
 	slices.Sort(got)
 	require.Equal(s.t, want, slices.DeleteFunc(got, func(row string) bool { return row > want[len(want)-1] }), "but for what has happened since")
 }
+
+// judgeLate allows a new ticket to be refused only beside an order for fast trip.
+func (s *shift) judgeLate() {
+	for _, g := range s.late {
+		require.NotEmpty(s.t, s.where(func(o *given) bool { return o.mode == plan.FastTrip && !o.from.After(g.to) && !o.to.Before(g.from) }), "%v", &g)
+	}
+}

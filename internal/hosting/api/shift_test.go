@@ -55,6 +55,7 @@ type shift struct {
 
 	mu       sync.Mutex
 	orders   []*given
+	late     []given
 	readings []reading
 	// troubled has the spans in which each zone, or the way to it, was failing.
 	troubled map[int][][2]time.Time
@@ -80,6 +81,7 @@ func TestAShiftOfOperators(t *testing.T) {
 				s := &shift{cluster: deployedOn(t, n, fourFeeders, nil).run(), network: n, troubled: map[int][][2]time.Time{}}
 				s.play(uint64(seed))
 				s.judge()
+				s.judgeLate()
 			})
 		})
 	}
@@ -201,11 +203,19 @@ func (s *shift) work(dice *rand.Rand, name string, desk int) {
 }
 
 func (s *shift) give(g *given, method, path string, query url.Values, body string) {
-	g.from = time.Now()
-	for late := true; late; late = g.code == control.Late { // nothing was done, and the manual has a client repeat it
+	for try := 1; ; try++ {
+		g.from = time.Now()
 		g.answer = s.call(method, path+"?"+query.Encode(), body)
+		if g.to = time.Now(); g.kind != "mode" || g.code != control.Late || try == 3 {
+			break
+		}
+		// The manual has a client repeat it. A new reason shows if the refused try has acted.
+		s.mu.Lock()
+		s.late = append(s.late, *g)
+		s.mu.Unlock()
+		g.reason += " again"
+		query.Set("reason", g.reason)
 	}
-	g.to = time.Now()
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.orders = append(s.orders, g)
