@@ -460,6 +460,7 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 | [A refused `--already` cancelled a waiting order](bug-refused-report-cancels-an-order.md) | `TestAReportThatIsRefusedCancelsNoOrder` |
 | [A section that was opened for a refused request barred nothing](bug-refused-request-bars.md) | `TestABypassThatNothingRemembersIsNamedAtTheBeginning`, `TestAClosingThatOutlastsALockoutRaisesAnAlarm`, `TestADeclinedRestorationSaysWhileItsSectionMustStayOpen`, `TestARefusedOrderForAModeLeavesNoTrace`, `TestASectionStaysOpenWithAnAlarmIfARelayIsLostAsItOpens`, `TestASectionThatTheInterlockRefusesCountsAsOpen`, `TestASectionThatThePlanRefusesBarsOthers`, `TestASectionThatWasOpenedForARefusedRequestBarsOthers`, `TestASwitchThatIsDeclinedAfterAskingStaysOpenUntilItIsAskedAgain` |
 | [A refused transfer freed itself once its zone was gone](bug-refused-transfer-frees-itself.md) | `TestARefusalOfATransferWhoseNodeHasRestartedOutlastsItsZone` |
+| [A rejected fast trip made other orders late](bug-rejected-fast-trip-makes-orders-late.md) | `TestAFastTripOrAHoldThatIsRejectedMakesNoOrderLate` |
 | [A release promised a move that could not come](bug-release-promises-a-move.md) | `TestAReleaseSaysThatABypassedRelayStays`, `TestAReleaseSaysThatItsRelayStaysWhileTheModeIsUnknown` |
 | [Released relays stayed below a tie's base](bug-released-below-a-ties-base.md) | `TestAFeederLeavesAFireDayTieFromNormalsGroupsUnderAnIsland`, `TestAReleasedRelayGoesByABaseThatIsRuledOut` |
 | [A reload stopped a node before it found that it could not start](bug-reload-claims-late.md) | `TestANodeIsNotStoppedForARelayThatAnotherHas`, `TestAnAgentIsNotStoppedForAnotherPlansNumbers` |

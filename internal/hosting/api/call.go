@@ -121,7 +121,7 @@ func (s *Server) guard(rt route) http.HandlerFunc {
 		ctx := r.Context()
 		answered := func() {}
 		if err == nil && rt.access == Operate {
-			order := s.gate.open(r, c.author.By, c.protects(rt), s.modesSetBy(rt, c)...)
+			order := s.gate.open(r, c.author.By, s.protects(rt, c), s.modesSetBy(rt, c)...)
 			answered = order.close
 			var given node.Time
 			given, err = order.pass()

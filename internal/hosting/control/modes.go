@@ -94,6 +94,12 @@ func (d *Client) listFor(r ModeRequest) (list orderList, err error) {
 	return list, Refuse(code, "%s", strings.Join(append(reasons, whyLeftOut(list.missed, r.Mode)...), ". "))
 }
 
+// AnyTakes reports whether the plan lets any zone take an order.
+func (d *Client) AnyTakes(r ModeRequest) bool {
+	_, err := d.listFor(r)
+	return err == nil
+}
+
 func (l orderList) whyBad() (reasons []string) {
 	for _, bad := range l.bad {
 		reasons = append(reasons, bad.Why)
