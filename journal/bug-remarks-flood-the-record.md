@@ -6,8 +6,8 @@
 
 **Cause.** An API keeps 1,000 remarks, and a leader knew only its last 64 again.
 
-**Fix.** The leader's number is now worked out from the API's. Over 4,000 that wait together, which takes five APIs, would still do it.
+**Fix.** The leader's number is now worked out from the API's. It keeps a list for each API, since five of them overran a shared one.
 
-**Cost.** Up to 4,000 remarks in a leader's memory.
+**Cost.** Up to 4,000 remarks of each API in a leader's memory.
 
 **Test.** `TestRemarksThatHaveWaitedTogetherAreRecordedOnce`.

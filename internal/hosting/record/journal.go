@@ -42,8 +42,8 @@ type journal struct {
 	dating  Dating
 	reached time.Time
 	stretch int
-	// remarked are the last acts of which APIs have told.
-	remarked []node.Act
+	// remarked are the last acts of which each API has told.
+	remarked map[node.ID][]node.Act
 	// led is as Recorder.Led has it.
 	led *node.Time
 }

@@ -16,7 +16,7 @@ const remarkHeading = "remark 1 "
 const (
 	// MostRemarks may wait at one API. The oldest are then left to its log.
 	MostRemarks = 1000
-	// keptRemarks is as many as can await their answers at four APIs.
+	// keptRemarks are known again, of each API. That is more than can wait, since later ones may be answered first.
 	keptRemarks = 4 * MostRemarks
 )
 
@@ -32,15 +32,16 @@ func ActIn(question []byte) (act node.Act, is bool) {
 	return act, is && json.Unmarshal(text, &act) == nil
 }
 
-// Remark records an act once, if the agent leads, and reports whether it has been written yet.
-func (r *Recorder) Remark(now time.Time, act node.Act) (written bool) {
+// Remark records an API's act once, if the agent leads, and reports whether it has been written yet.
+func (r *Recorder) Remark(now time.Time, api node.ID, act node.Act) (written bool) {
 	j := &r.journal
-	if slices.Contains(j.remarked, act) {
+	known := j.remarked[api]
+	if slices.Contains(known, act) {
 		has := func(e entry) bool { return e.Act != nil && *e.Act == act }
 		return !slices.ContainsFunc(j.pending, has) && !slices.ContainsFunc(r.writing, has)
 	}
 	if j.term != 0 {
-		j.remarked = append(j.remarked[max(0, len(j.remarked)-keptRemarks):], act)
+		j.remarked[api] = append(known[max(0, len(known)-keptRemarks):], act)
 		j.add(entry{At: now.UTC(), Act: &act})
 	}
 	return false

@@ -10,11 +10,11 @@ import (
 )
 
 func TestRemarksThatHaveWaitedTogetherAreRecordedOnce(t *testing.T) {
-	const waiting = 1000
+	const apis, waiting = 5, 5 * MostRemarks
 	l := elect(t, 1, 0)
 	before := len(l.journal.pending)
 	for i := range 2 * waiting {
-		l.Remark(noon, node.Act{ID: fmt.Sprint(i % waiting)})
+		l.Remark(noon, node.Operator(i%apis), node.Act{ID: fmt.Sprint(i % waiting)})
 	}
 	require.Equal(t, waiting, len(l.journal.pending)-before)
 }

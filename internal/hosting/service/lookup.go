@@ -40,7 +40,7 @@ func (a *Agent) answer(event node.Event) {
 		return
 	}
 	if act, is := record.ActIn(asked.Question); is {
-		if a.recorder.Remark(a.date(), act) {
+		if a.recorder.Remark(a.date(), asked.By, act) {
 			a.node.Post(func(now node.Time) { a.machine.Answer(now, asked, []byte("written")) })
 		}
 		return
