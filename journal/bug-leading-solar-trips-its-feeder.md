@@ -19,6 +19,6 @@ Some relay gained or lost a group or a mode in 26 kept scenarios, and in four pl
 |---|---|
 | `TestAPlanMadeAfterAnotherCanAlwaysBeReachedFromIt` | Its seeds are 103 to 152, since none of 100 to 149 withholds a transfer now |
 | Those of faint faults beside export | Higher pickups hid the bound that they test, so they check it directly too. One grid is planned to 3 ohms, and has no plan to 5 |
-| `TestVerifyRebuildsThePlanFromItsGroups` | Leases no longer improve its median reach, so it compares the least |
+| `TestVerifyRebuildsThePlanFromItsGroups` | Leases no longer improve its median reach, so that must only be no worse. The least must be better |
 
 **Test.** `TestSolarThatLeadsTripsNoHealthyFeeder`.

@@ -63,6 +63,7 @@ func TestVerifyRebuildsThePlanFromItsGroups(t *testing.T) {
 	require.Less(t, summary.BoundS.Adaptive, summary.OperateS.Adaptive)
 	require.Greater(t, summary.GroundOhm.Least.Fixed, 20.0)
 	require.Greater(t, summary.PhaseOhm.Least.Adaptive, summary.PhaseOhm.Least.Fixed)
+	require.GreaterOrEqual(t, summary.PhaseOhm.Median.Adaptive, summary.PhaseOhm.Median.Fixed)
 }
 
 func TestVerifyFindsWhereUnlabelledGroupsAreSafe(t *testing.T) {
