@@ -25,6 +25,11 @@ The fast trip that a feeder keeps may also be the slower of its two.
 
 A zone may take only a way that its plan proves, so the cure is a new plan. `plan --keep` gives most earlier plans the direct change. A fast trip whose order extends that of `no-reclose` has not been tried. Only an engineer's own table has both.
 
+Two fixes have been worked out from the code, but neither has been built:
+
+- `verify` could prove a fast trip whose order extends that of `no-reclose`. The reverse would beat fuses that `no-reclose` must wait for. It adds waves to the fast trip, and `haltedOn` and `OwnPaths` assume that the shorter order is `fast-trip`'s.
+- A tie could lead through normal to `fast-trip`, and on to its restoration. The feeder would then reclose only on the way, but the closed tie would wait longer for its groups. Changing `Extends` to `Crosses` in `ModeFor` is not enough, though the marked test asks no more: once in normal, the zone would choose the ordinary restoration again.
+
 ## Tests
 
 `TestAFastTripGivesWayToNoRecloseWithoutReclosing` and `TestAFastTripThatEndsOverAnOrderForNoRecloseLetsNothingReclose`.
