@@ -207,7 +207,7 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 | [A leader made way for an API that stopped during the canvass](bug-api-stops-during-a-canvass.md) | `TestALeaderStaysForAnAPIThatFallsSilentBeforeItsEcho` |
 | [A DNP3 relay was asked for flags at the wrong times](bug-asking-for-flags.md) | `TestABriefRefusalOfFlagsOnAnOldConnectionIsSoonOver`, `TestAQuickOutstationsFlagsCountAsSoonAsItHasBooted`, `TestASlowOutstationIsAskedForFlagsEverLessOften`, `TestASlowOutstationWithNoFlagsHasNoLateReading`, `TestASlowOutstationsFlagsCountAsSoonAsItHasBooted` |
 | [A new MMS association overlooked a missing ActSG](bug-association-overlooks-a-block.md) | `TestABlockThatIsMissingAsAnAssociationBeginsIsStillCompared`, `TestABlockThatIsMissingCostsNoRequest` |
-| [The whole audit failed after the round's fixes](bug-audit-after-the-fixes.md) | `TestAudit` |
+| [The whole audit failed after the round's fixes](bug-audit-after-the-fixes.md) | `TestAnOrderEndsWithNoAPIThoughItsZoneHasBeenWithoutALeader`, `TestAudit` |
 | [The audit failed every history with a tabulated curve](bug-audit-fails-tabulated-curves.md) | `TestAudit` |
 | [The audit passed a diary that had no end](bug-audit-passes-unfinished-diary.md) |  |
 | [The audit took a zone with no power for a calm one](bug-audit-takes-a-dark-zone-for-calm.md) |  |
@@ -540,6 +540,7 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 | [Three fixes for devices had bugs of their own](bug-three-device-fixes-go-too-far.md) | `TestARequestBeforeTheFirstGrantHidesNoHeldClosing`, `TestASlowOutstationIsAskedForFlagsEverLessOften`, `TestAnInverterThatKeepsItsRevertTimeCanBeLimitedAgain` |
 | [A tie closed in fast trip through a relay that reclosed](bug-tie-from-a-partial-fast-trip.md) | `TestATieFromFastTripNeedsTheRelaysOfThatTooToBeHeard` |
 | [A tie made a feeder in `fast-trip-head` reclose](bug-tie-from-fast-trip-head.md) | `TestATieThatIsClosedByHandMakesNoFeederInFastTripHeadReclose` |
+| [A tie is slow to follow its request on a lossy network](bug-tie-is-slow-on-a-lossy-network.md) | `TestAWithdrawnTieIsSoonHomeOnALossyNetwork` |
 | [A timed end restored reclosing on a held feeder](bug-timed-end-on-a-held-feeder.md) | `TestAHoldCallsBackNoOrderOfAnEarlierDay`, `TestAHoldCallsBackTheOrderThatWonThoughAnotherEndedLast` |
 | [Revoking a machine spared the secrets of nodes that had left it](bug-tokens-left-behind.md) | `TestRevokingAMachineEndsTheTokensOfAnAPIThatHasLeftIt` |
 | [An event was told twice, or an order never](bug-told-twice-or-never.md) | `TestAnOrderIsLoggedBeforeItsAnswer`, `TestSwitchesAreToldOnceThoughAnOrderWaited` |

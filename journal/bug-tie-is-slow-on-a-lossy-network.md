@@ -12,8 +12,10 @@
 2. A silent relay blocks the way home, so the switch goes from `Returning` to `Barred`, and back once the relay is heard.
 3. The new course must be logged before the tie opens, which took up to 1 s. The answer to the last roll has run out by then, so every relay is asked again, and another may fall silent.
 
-The switch's node reported ten changes in those seconds, so it went round five times.
+The switch's node reported ten changes in those seconds, which suggests five rounds.
 
-These rules are older than this round. Two of its fixes come near them: 88520c93 asks more relays only for a tie from fast trip, and cf358983 gives a relay up sooner only if its write bound is over 150 ms. The earlier release was not measured.
+These rules are older than this round. Two of its fixes come near them: 88520c93 asks more relays only for a tie from fast trip, and cf358983 gives a relay up sooner only if its write bound is over 150 ms. Neither applied here. The earlier release was not measured.
 
 **Fix.** None was tried. It would need a new rule for when a relay is given up, and the cause was found too late to model one.
+
+**Test.** `TestAWithdrawnTieIsSoonHomeOnALossyNetwork` is marked as open. Its zone is smaller, and loses two fifths. Six of 30 seeds then took over 10 s, and none at one fifth.
