@@ -207,6 +207,8 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 | [A leader made way for an API that stopped during the canvass](bug-api-stops-during-a-canvass.md) | `TestALeaderStaysForAnAPIThatFallsSilentBeforeItsEcho` |
 | [A DNP3 relay was asked for flags at the wrong times](bug-asking-for-flags.md) | `TestABriefRefusalOfFlagsOnAnOldConnectionIsSoonOver`, `TestAQuickOutstationsFlagsCountAsSoonAsItHasBooted`, `TestASlowOutstationIsAskedForFlagsEverLessOften`, `TestASlowOutstationWithNoFlagsHasNoLateReading`, `TestASlowOutstationsFlagsCountAsSoonAsItHasBooted` |
 | [A new MMS association overlooked a missing ActSG](bug-association-overlooks-a-block.md) | `TestABlockThatIsMissingAsAnAssociationBeginsIsStillCompared`, `TestABlockThatIsMissingCostsNoRequest` |
+| [A hand-operated island that is asked for as it returns closes with no permit](bug-attended-island-asked-for-as-it-returns.md) | `TestAnIslandWorkedByHandThatIsAskedForAsItReturnsWaitsForItsRelays` |
+| [A hand-operated island closes on a deposed leader's word](bug-attended-island-closes-on-a-deposed-leaders-word.md) | `TestAnIslandWorkedByHandDoesNotCloseOnADeposedLeadersWord` |
 | [The whole audit failed after the round's fixes](bug-audit-after-the-fixes.md) | `TestAnOrderEndsWithNoAPIThoughItsZoneHasBeenWithoutALeader`, `TestAudit` |
 | [The audit failed every history with a tabulated curve](bug-audit-fails-tabulated-curves.md) | `TestAudit` |
 | [The audit passed a diary that had no end](bug-audit-passes-unfinished-diary.md) |  |
@@ -333,6 +335,8 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 | [Inverters were trusted too far](bug-inverters-trusted-too-far.md) | `TestATimerThatIgnoresNewTimesFailsItsTest`, `TestAnInverterThatBrokeItsLimitCountsAtNameplateUntilItIsReplaced`, `TestNoLimitCountsBelowOneThatAConverterMayHold`, `TestOneWrongReadingStopsNoTimer` |
 | [An island's relay saw less of a fault than its corners claimed](bug-island-corners.md) | `TestTheCornersOfAnUnevenIslandHold` |
 | [An island that forms as its request is withdrawn returns a second late](bug-island-forms-as-it-is-withdrawn.md) | `TestAnIslandThatFormsAsItIsWithdrawnReturnsInTime` |
+| [An island is not followed for 3 s after its slow relays boot](bug-island-forms-while-slow-relays-boot.md) | `TestAnIslandIsFollowedSoonAfterItsSlowRelaysHaveBooted` |
+| [An island closes its section after a hold is answered](bug-island-returns-after-a-slow-hold.md) | `TestAnIslandDoesNotReturnAfterASlowHoldIsAnswered` |
 | [An island behind a converter was silent for 30 s at every start](bug-island-silent-at-its-start.md) |  |
 | [An island that formed between waves stopped a rollout](bug-island-stuck-in-rollout.md) | `TestAnIslandStopsAWaveThatIsNotProvenInIt`, `TestAnIslandThatFormsBetweenWavesStopsNoStep` |
 | [Lists that were pasted together lost feeders](bug-joined-lists-lose-feeders.md) | `TestListsThatWereJoinedLoseNoName` |
