@@ -24,6 +24,8 @@ Up to 6 kB for each zone in an API, and 2 MB of keys. No sync or round trip. Aft
 
 A repeat with no date, at an API that has not seen its key, is a new order once its zone has forgotten it. Nothing in it tells the two apart, and a longer memory would only move the limit: `TestAForgottenRepeatWithNoDateLiftsNoHoldAtAnotherAPI`.
 
+To refuse in doubt was tried: a release with a key, but no id or date, counted as being as old as the log. That test passed. But once a zone had had 33 releases, a new one of that form got `superseded` too, as scripts for eb9f02d send it: `TestANewReleaseNeedsNoDateThoughItsZoneHasForgottenOthers`. To give it anew could not help, so the rule was not kept.
+
 A restarted site's node knows of no later request either. To refuse every older repeat there would refuse each order that had waited for the node. So the API tells it if it has seen the zone save one since: `TestAnOldRepeatReplacesNoStatusFromBeforeARestart`.
 
 ## Tests

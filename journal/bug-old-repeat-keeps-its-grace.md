@@ -8,6 +8,6 @@
 
 **Fix.** A repeat that is over 2 s old follows nothing that came after its first try. `ctl` adds that refusal to its timeout.
 
-**Cost.** An API hears of another's order up to 0.3 s late. So such a repeat is also refused if an order about the same thing came just before it.
+**Cost.** An API hears of another's order up to 0.3 s late. So such a repeat is also refused if an order about the same thing came just before it: `TestAnOldRepeatFollowsAnOrderFromJustBeforeItsFirstTry`. No fix was tried. The API cannot tell just before from just after, so any allowance brings the bug back for that long.
 
 **Tests.** `TestAnOldRepeatFollowsNoOrderFromJustAfterItsFirstTry`, and the model `used`.

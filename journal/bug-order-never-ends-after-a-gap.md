@@ -31,6 +31,8 @@ If most of the relays' nodes restart with the agents, or the APIs are lost durin
 
 No rule within the zone can mend that. It hears the same in that test as in `TestAnOutageThatNoWarningGotThroughLetsNoOrderEnd`, where it must not end the order. Only the keepers differ. Any three zones may be those, so it would need keys and routes to every other zone, and zones would no longer share nothing. That was not built.
 
+To let the nodes vouch for any gap was tried. The first test then passed, and in the second the feeder reclosed under a saved fast trip.
+
 ## Tests
 
 Those of `api/warned_test.go`, and the model `owed`.

@@ -26,6 +26,8 @@ Eight bytes in a view. A mistyped cancelling takes an epoch in three zones. A ca
 
 A log remembers 16 ends. An API that is cut off for longer never sees the cancelling, and delivers its order: `TestACancellingThatTheLogsForgetEndsAnOrderAtACutOffAPI`. To give up every order of that age would lose fast trips that nobody cancelled. A log of bounded size cannot tell the two apart, so the safer mode stands.
 
+That rule was tried: an API dropped its unsaved order if a log might have forgotten an end since. The test passed, but a fast trip was lost in `TestAnOrderAtACutOffAPIOutlastsTheEndsOfOthers`. An API that keeps the cancelling on its disk could end the order later, but only by clocks, which may not end a logged fast trip. That was not built.
+
 ## Tests
 
 Those of `api/unsaved_order_test.go`.

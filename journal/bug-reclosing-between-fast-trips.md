@@ -16,12 +16,12 @@ It keeps the fast trip that it has. The order is unmet, and the alarm, the answe
 
 To reach the other fast trip, a person must order normal first, or roll out a plan with the direct change.
 
-It also keeps a fast trip when `no-reclose` is ordered. It leaves one only for a mode that stops a device which still recloses.
+It also keeps a fast trip when `no-reclose` is ordered, even past its end: `TestAFastTripThatHasEndedGivesWayToNoReclose`. The way through normal, which it used to take, recloses. It leaves one only for a mode that stops a device which still recloses.
 
 ## Still open
 
 Staying is not safe if the feeder is in `no-reclose` and a fast trip is ordered, or if a tie has been closed by hand. So it goes through normal, and an earlier plan's `fast-trip-head` then takes the restoration that recloses.
-The fast trip that a feeder keeps may also be the slower of its two.
+The fast trip that a feeder keeps may also be the slower of its two. See `TestAPlanWithNoDirectChangeReachesAFastTripWithoutReclosing`, `TestAPlanWithNoDirectChangeServesATieWithoutReclosing` and `TestAPlanWithNoDirectChangeReachesItsOtherFastTrip`.
 
 A zone may take only a way that its plan proves, so the cure is a new plan. `plan --keep` gives most earlier plans the direct change. A fast trip whose order extends that of `no-reclose` has not been tried. Only an engineer's own table has both.
 

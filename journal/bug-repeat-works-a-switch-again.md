@@ -14,6 +14,8 @@
 
 **An independent test of the fix** found that an order which the switchgear had never taken could still be repeated past the controller's. It also found a request refused because of its own first try, and an old repeat that let an older one past a restarted node. All three are mended.
 
-**Cost.** A hand-operated request that was declined must be given anew, with another key. So must a withdrawal whose node has restarted since it took the first try.
+**Cost.** A hand-operated request that was declined must be given anew, with another key. So must a withdrawal whose node has restarted since it took the first try: `TestAWithdrawalByHandCanBeRepeatedAcrossARestartOfItsNode`.
+
+To let that repeat pass if the log has no other status was tried. That test passed, but an old withdrawal was then no longer `superseded` after a hold: `TestARepeatAfterAHoldOpensNoSectionThatIsHome` and `TestAnOldWithdrawalClosesNoSectionThatHasBeenOpenedSince` failed. The node would have to store its keys, which was not built.
 
 **Tests.** Those of `api/used_orders_test.go`, and the model `used`.

@@ -1,0 +1,38 @@
+package api_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/epochrelay/epochrelay/internal/protocol/ledger"
+)
+
+// That a log has forgotten something is no reason to turn an order down.
+
+func TestAnOrderAtACutOffAPIOutlastsTheEndsOfOthers(t *testing.T) {
+	withTwoAPIs(t, func(t *testing.T, c *twoAPIs) {
+		heal := c.network.cut(operator)
+		c.keyed(0, "give", "PUT", hastyRedFlag, fastTrip)
+		for i := range 18 {
+			c.keyed(1, "end", "DELETE", fmt.Sprint("/v1/orders/other-", i), "")
+		}
+		heal()
+		time.Sleep(5 * time.Second)
+		require.Len(t, c.standingOrders(), 1, "the fast trip is lost")
+	})
+}
+
+func TestANewReleaseNeedsNoDateThoughItsZoneHasForgottenOthers(t *testing.T) {
+	withTwoAPIs(t, func(t *testing.T, c *twoAPIs) {
+		hold := c.zone + "/hold" + longWait + "&by=Ada"
+		for i := range ledger.KeptPast + 1 {
+			c.must("DELETE", fmt.Sprint(hold, i), "")
+		}
+		c.must("PUT", hold, "")
+		require.Empty(t, c.keyed(0, "done", "DELETE", hold, ""))
+		require.False(t, *c.shown().Held)
+	})
+}
