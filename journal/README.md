@@ -402,14 +402,15 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 | [A notice left just before the epoch that had waited for it](bug-notice-just-misses-its-epoch.md) | `TestDevicesKeepNoInverterOff` |
 | [A fall was reported late if the site fell again before it had obeyed](bug-obeyed-limit-seen-late.md) |  |
 | [A change of plan was not proven with its new relays on the running network](bug-old-and-new-relays.md) | `TestALossOfDirectionIsProvenOnTheRunningNetwork`, `TestASlowBreakerCanBeReplaced`, `TestEveryStateOfAnUpgradeOfRelaysIsProven`, `TestNewShotsAreProvenOnTheRunningNetwork` |
+| [An old cancelling overrode a later warning](bug-old-cancelling-overrides-a-warning.md) | `TestACancellingThatAZoneNeverHadOverridesNoLaterWarning` |
 | [An old disk forgot a lockout](bug-old-disk-forgets-a-lockout.md) | `TestALockoutThatAnOldDiskHidesStillBarsARestoration`, `TestASwitchFollowsAnotherThoughItsZoneHearsOfThatLate` |
 | [An old disk was shown as a person at the relay](bug-old-disk-names-a-person.md) | `TestAMoveThatOnlyAnOldMemoryDeniesIsShownWithNoPerson` |
 | [f9ef0a8's record showed a fast trip with no doubt](bug-old-fast-trip-without-doubt.md) | `TestAnEarlierReleasesRecordOfFastTripOutlastsItsPlan` |
 | [253d071's keys alone pass after an amendment that added something](bug-old-keys-alone-renumber.md) | `TestARestoreKeepsTheRevocationsOfNodesThatHaveGone`, `TestAnEarlierReleasesKeysAloneRenumberNothingAfterAnAddition` |
 | [A name from before people had tokens passed for a checked one](bug-old-name-passes-for-checked.md) | `TestNoNameFromBeforePeopleHadTokensPassesForACheckedOne` |
 | [A backup gave an old plan's transfer leave to close](bug-old-plan-gives-a-transfer.md) | `TestALeaveThatTheNetworkHoldsUpIsNotGiven`, `TestASecondTryIsNotAbandonedOnceTheFirstHasLoadedARelay`, `TestASwitchThatIsRefusedDuringAChangeOfPlanCountsAsOpen`, `TestASwitchThatIsRefusedForAnotherPlanCountsAsOpen`, `TestATransferBesideDeadGatewaysWaitsForThemOnce`, `TestATransferOnAnOldPlanGivesNoLeaveToClose`, `TestAWithdrawnTransferRemembersThatFromItsRestart`, `TestAnOlderAbandonmentLiftsNoNewerFence`, `TestSwitchgearThatHasForgottenItsFenceGetsNoPermit` |
-| [An old repeat followed a later order](bug-old-repeat-follows-a-later-order.md) | `TestAForgottenRepeatWithNoDateLiftsNoHoldAtAnotherAPI`, `TestAnOldRepeatReplacesNoStatusFromBeforeARestart` |
-| [A repeat undid an order from just after its first try](bug-old-repeat-keeps-its-grace.md) | `TestAnOldRepeatFollowsNoOrderFromJustAfterItsFirstTry` |
+| [An old repeat followed a later order](bug-old-repeat-follows-a-later-order.md) | `TestAForgottenRepeatWithNoDateLiftsNoHoldAtAnotherAPI`, `TestANewReleaseNeedsNoDateThoughItsZoneHasForgottenOthers`, `TestAnOldRepeatReplacesNoStatusFromBeforeARestart` |
+| [A repeat undid an order from just after its first try](bug-old-repeat-keeps-its-grace.md) | `TestAnOldRepeatFollowsAnOrderFromJustBeforeItsFirstTry`, `TestAnOldRepeatFollowsNoOrderFromJustAfterItsFirstTry` |
 | [An old report showed a lapsed group as current](bug-old-report-ends-a-silence.md) | `TestAReportFromBeforeASilenceShowsNoGroupAsCurrent` |
 | [One data folder could stop a zone, or lose its orders in silence](bug-one-folder-stops-a-zone.md) | `TestABackupThatMovesTheTimeOfChangeBreaksNoSealForLong`, `TestAHoldOutlastsTheRemovalOfEveryRunningAgentsState`, `TestASocketOnAnyIPv6AddressTakesIPv4WhateverTheSystemsDefault`, `TestAStrangersDiskThatCannotBeSetAsideIsKeptUntilItCan`, `TestNoDamageToOneDataFolderKeepsAZoneDown`, `TestReloadsOutlastAShortageOfDescriptors`, `TestTendingEndsNoDoubt` |
 | [An operator ended another person's order](bug-operator-ends-anothers-order.md) | `TestAnOperatorCannotCancelAnothersOrderThatHasRunOut`, `TestAnOperatorEndsNothingThatHasNoName` |
@@ -422,7 +423,7 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 | [An order that the network held through a lockout counted as new](bug-order-held-by-the-network.md) | `TestAnOrderIsNotAgedByTheWaitForTheLastAnswer`, `TestAnOrderThatTheNetworkHoldsThroughALockoutIsDropped`, `TestAnOrderWithNoDateThatTheNetworkHoldsThroughALockoutIsDropped` |
 | [An order never ended after a time with no leader](bug-order-never-ends-after-a-gap.md) | `TestAnOrderEndsWithNoAPIThoughItsZoneHasBeenWithoutALeader`, `TestAnOutageThatNoWarningGotThroughLetsNoOrderEnd` |
 | [An order that stood was never passed on](bug-order-never-passed-on.md) | `TestAnOrderThatWaitsForRoomIsPassedOnThoughManyEndAtOnce` |
-| [An order at a cut-off API outlasted its cancelling](bug-order-outlasts-its-cancelling.md) | `TestACancellingThatTheLogsForgetEndsAnOrderAtACutOffAPI`, `TestAnOrderThatOutlastsAFailedCancellingRaisesAnAlarm` |
+| [An order at a cut-off API outlasted its cancelling](bug-order-outlasts-its-cancelling.md) | `TestACancellingThatTheLogsForgetEndsAnOrderAtACutOffAPI`, `TestAnOrderAtACutOffAPIOutlastsTheEndsOfOthers`, `TestAnOrderThatOutlastsAFailedCancellingRaisesAnAlarm` |
 | [An order from before the end of a lockout closed the switch](bug-order-outlasts-lockout.md) | `TestARepeatGivesNoLeaveToCloseOntoALockout`, `TestARequestThatLandsAfterALockoutIsNoOrder`, `TestARequestThatLapsesBarsAsALockoutDoes`, `TestARequestThatMayHaveChangedInALockoutIsNoOrder`, `TestASectionThatOpensUnseenVoidsItsOrderThoughItsDiskIsLost`, `TestAnOpeningThatWasRefusedIsNotTakenForTheGatewaysOwn`, `TestAnOrderLapsesWhileItsNodeWaitsForTheLog`, `TestAnOrderThatMayHaveWaitedForTheAPIThroughALockoutIsDropped`, `TestAnOrderThatWaitedForItsGatewayThroughALockoutIsDropped`, `TestSwitchesInAnyOrder` |
 | [An order "until 9999" stopped a feeder's record](bug-order-until-9999.md) | `TestAnOrderForEverIsShownAndRecorded`, `TestEveryTimeThatALogMayHoldCanBeRecorded` |
 | [A relay moved out of turn after people had set another mode's groups](bug-out-of-turn-after-people.md) | `TestRelaysThatANewChoiceStrandsGoBackBeforeAnyGoesStraight` |
@@ -451,7 +452,7 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 | [One overtaken datagram left a restarting inverter counted at its cap](bug-recanting-is-overtaken.md) |  |
 | [A feeder went on reclosing beside a person](bug-reclosing-beside-a-person.md) | `TestReclosingStopsBesideAPerson` |
 | [A lease that did not end kept a feeder reclosing](bug-reclosing-beside-an-endless-lease.md) | `TestAFastTripGoesOnOnceAStuckBackupIsBypassed`, `TestAPinEndsWithTheLeaseOfASilentRelay`, `TestReclosingStopsBesideALeaseThatAStuckBackupNeeds`, `TestReclosingStopsBeyondAnOrderedBackupWhoseLeaseDoesNotEnd` |
-| [A plan with no direct change reclosed between its fast trips](bug-reclosing-between-fast-trips.md) | `TestAFastTripGivesWayToNoRecloseWithoutReclosing`, `TestAFastTripThatEndsOverAnOrderForNoRecloseLetsNothingReclose`, `TestAnEarlierPlanChangesFastTripWithoutReclosing` |
+| [A plan with no direct change reclosed between its fast trips](bug-reclosing-between-fast-trips.md) | `TestAFastTripGivesWayToNoRecloseWithoutReclosing`, `TestAFastTripThatEndsOverAnOrderForNoRecloseLetsNothingReclose`, `TestAFastTripThatHasEndedGivesWayToNoReclose`, `TestAPlanWithNoDirectChangeReachesAFastTripWithoutReclosing`, `TestAPlanWithNoDirectChangeReachesItsOtherFastTrip`, `TestAPlanWithNoDirectChangeServesATieWithoutReclosing`, `TestAnEarlierPlanChangesFastTripWithoutReclosing` |
 | [With 2 s of delay, a head recloses for 11 s or more](bug-reclosing-under-long-delay.md) | `TestReclosingStopsInTimeThoughEachMessageTakesTwoSeconds` |
 | [`RecordBehind` ended before a new agent had the older days](bug-record-behind-ends-early.md) | `TestACopyThatIsSetAsideForAnEmptyOneIsFetchedInTheSameWalk`, `TestANewAgentIsBehindUntilItHasWhatNoOriginalHas`, `TestAnAgentOnANewDiskIsNeverShownAsSoundWithoutTheRecord`, `TestAnAgentThatHasYetToCompareItsRecordSaysSoWithinFiveSeconds`, `TestNoRecordIsLostWhereADeadAnOldAndAnEmptyDiskMeet` |
 | [The record was lost with a minority of disks](bug-record-copies-lag.md) | `TestACopyLeavesRoomForHeartbeatsOnANarrowLink`, `TestALostDiskCostsTheRecordTenSecondsOnABadLink`, `TestAPeerOfAnotherVersionIsRefusedByNameAndAForgeryIsNot`, `TestEveryAgentComesToHoldEachFile`, `TestTheRecordOutlivesEveryMachineIfTheyGoInTurn` |
@@ -469,7 +470,7 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 | [Released relays stayed below a tie's base](bug-released-below-a-ties-base.md) | `TestAFeederLeavesAFireDayTieFromNormalsGroupsUnderAnIsland`, `TestAReleasedRelayGoesByABaseThatIsRuledOut` |
 | [A reload stopped a node before it found that it could not start](bug-reload-claims-late.md) | `TestANodeIsNotStoppedForARelayThatAnotherHas`, `TestAnAgentIsNotStoppedForAnotherPlansNumbers` |
 | [A reload ignored `record_days`](bug-reload-ignores-record-days.md) | `TestAReloadTakesANewNumberOfDaysToKeep` |
-| [The record lost who had worked a switch](bug-remark-lost-with-its-api.md) | `TestTheRecordNamesWhoWorkedASwitchThoughItsAPIStops` |
+| [The record lost who had worked a switch](bug-remark-lost-with-its-api.md) | `TestTheRecordNamesWhoWorkedASwitchThoughItsAPINeverReturns`, `TestTheRecordNamesWhoWorkedASwitchThoughItsAPIStops` |
 | [Remarks that had waited flooded the record](bug-remarks-flood-the-record.md) | `TestRemarksThatHaveWaitedTogetherAreRecordedOnce` |
 | [A removed feeder never had `RecordBehind`](bug-removed-feeder-record-unwatched.md) | `TestARemovedFeedersRecordIsWatched` |
 | [A new import crossed or doubled renamed sites](bug-renamed-sites-are-crossed.md) | `TestARenamedSiteFollowsItsOwnOrIsRefused`, `TestARenamedSiteKeepsItsEditsUnlessItMayBeAnother`, `TestAnUpgradeKeepsNoRenamedSiteThatTheModelHasRemoved`, `TestAnUpgradeLowersNoSiteThatTheModelHasRenamed` |
@@ -479,7 +480,7 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 | [After a lost log, a repeat took feeders off a closed tie's groups](bug-repeat-opens-a-closed-tie-after-a-lost-log.md) | `TestAPresumedPositionIsNoReadingForANewLog`, `TestARepeatedRequestTellsANewLogNothingOfAClosedSwitch` |
 | [A repeated request took feeders off a closed tie's groups](bug-repeat-opens-a-closed-tie.md) | `TestARepeatedRequestLeavesTheRelaysOnAClosedSwitchsGroups` |
 | [A repeat revived a hand-operated request that a hold had stopped](bug-repeat-revives-a-request-by-hand.md) | `TestARepeatFromBeforeAHoldSpoilsNoLaterOrderByHand`, `TestARepeatRevivesNoHandOperatedRequestThatAHoldHasStopped`, `TestARequestByHandThatNeverArrivedIsNotRepeatedAfterAHold`, `TestAnUndatedRepeatOfAWithdrawalThatNeverArrivedClosesNoHeldSection` |
-| [A repeat worked a switch again](bug-repeat-works-a-switch-again.md) |  |
+| [A repeat worked a switch again](bug-repeat-works-a-switch-again.md) | `TestARepeatAfterAHoldOpensNoSectionThatIsHome`, `TestAWithdrawalByHandCanBeRepeatedAcrossARestartOfItsNode`, `TestAnOldWithdrawalClosesNoSectionThatHasBeenOpenedSince` |
 | [The repeated removal of a pass was confirmed falsely](bug-repeated-removal-of-a-pass.md) | `TestARepeatedRemovalOfAPassThatIsBackIsNotConfirmed` |
 | [A repeated request acted twice](bug-repeated-request-acts-twice.md) |  |
 | [A switch that had closed without a permit read as permitted](bug-reported-switch-reads-permitted.md) | `TestASwitchThatIsOnlyReportedIsNotPermittedUntilItsRelaysHaveMoved` |

@@ -194,3 +194,27 @@ func TestAnAPIThatKnowsOnlyAnEarlierCancellingOverridesNoWarning(t *testing.T) {
 		c.throughout(32*time.Second, "fast trip", c.tripsFast)
 	})
 }
+
+func TestACancellingThatAZoneNeverHadOverridesNoLaterWarning(t *testing.T) {
+	inBubble(t, func(t *testing.T, w host.World) {
+		c := runningTwo(t, w, fourFeeders)
+		const next = "/v1/orders/next?wait=1s"
+		both := fmt.Sprintf(`{"mode": "fast-trip", "zones": [%q, %q]}`, c.plan.Zones[0].Name, c.plan.Zones[1].Name)
+		c.must("PUT", redFlag, c.firstFor(25*time.Second))
+		mend := c.without(c.agents()...)
+		time.Sleep(2 * time.Second)
+		require.Equal(t, control.NotCertified, c.keyed(0, "give", "PUT", next, both))
+		time.Sleep(2 * time.Second)
+		c.sever(c.network, node.Operator(1), node.Agents(c.plan.Zones[1])...)
+		for _, zone := range []int{0, 2, 3} {
+			c.sever(c.network, node.Operator(0), node.Agents(c.plan.Zones[zone])...)
+		}
+		require.Equal(t, control.NotCertified, c.keyed(1, "end", "DELETE", next, ""))
+		time.Sleep(3 * time.Second)
+		mend()
+		time.Sleep(2 * time.Second)
+		require.Equal(t, control.NotCertified, c.keyed(0, "again", "PUT", next, both))
+		time.Sleep(30 * time.Second)
+		require.True(t, c.tripsFast(), "it has left fast trip")
+	})
+}

@@ -34,6 +34,12 @@ type register struct {
 	forAll []operator.Known
 }
 
+// lacks reports whether a warning is of a giving that the client has not heard of.
+func (r *register) lacks(order wire.MissedOrder) bool {
+	known := r.known[order.Edition]
+	return known.Edition == 0 || known.Said < order.Said
+}
+
 type news struct {
 	edition, key uint64
 	cancelled    bool
@@ -193,7 +199,7 @@ func (d *Client) passOn(now time.Time) {
 			continue
 		}
 		waited := now.Sub(z.owedSince)
-		keptElsewhere := slices.ContainsFunc(z.view.Lacks, func(edition uint64) bool { return d.register.known[edition].Edition == 0 })
+		keptElsewhere := slices.ContainsFunc(z.view.Lacks, d.register.lacks)
 		knowsAll := unheard == 0 || waited >= keepersWait && 2*unheard < len(d.inService) && !keptElsewhere
 		ask := wire.Ask{Owed: z.owed, Briefs: z.view.Unbriefed && knowsAll}
 		due := waited >= passOnAfter && z.heard.After(z.owedSince) // or a cancelling may be unheard

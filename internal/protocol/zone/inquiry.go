@@ -89,22 +89,22 @@ func (b *briefing) lacks(order wire.MissedOrder, day node.TimeOfDay) bool {
 	return lacked && !over && order.From <= day.Latest.UnixMilli()
 }
 
-// mayLack lists the editions of such orders, with 0 if the nodes have had no time to say, or if an API
+// mayLack lists such orders, with a zero one if the nodes have had no time to say, or if an API
 // could know one and not its latest giving.
-func (b *briefing) mayLack(now node.Time) (editions []uint64) {
+func (b *briefing) mayLack(now node.Time) (orders []wire.MissedOrder) {
 	if now < b.inquiry.begins+inquiryEvery {
-		return []uint64{0}
+		return []wire.MissedOrder{{}}
 	}
 	for _, order := range b.warnings {
 		if !b.lacks(order, b.cfg.Calendar()) {
 			continue
 		}
 		if _, givenAgain := b.desk.book.Edition(order.Edition); givenAgain {
-			return []uint64{0}
+			return []wire.MissedOrder{{}}
 		}
-		editions = append(editions, order.Edition)
+		orders = append(orders, order)
 	}
-	return editions
+	return orders
 }
 
 // ask goes on asking the nodes that have yet to answer, and returns their relays.
