@@ -157,3 +157,19 @@ func TestReclosingStopsBeyondAnOrderedBackupWhoseLeaseDoesNotEnd(t *testing.T) {
 	w.play(t, "run 10s; order fast-trip; run 15s")
 	require.EqualValues(t, aside, w.groups()[1], "its primary recloses")
 }
+
+// With no side step to take, the change never opens.
+func TestALeaseThatKeepsAChangeFromOpeningIsNamed(t *testing.T) {
+	p := withTwoSideSteps()
+	p.Zones[0].Modes[0].SideSteps = nil
+	w := worldOf(p)
+	w.play(t, "output 0; run 5s")
+	w.members[node.Relay(0, 1)].device.Fail(model.Failures{NeverFallsBack: true, Writes: "refused"})
+	w.play(t, "run 10s; order fast-trip; run 10s")
+	view := w.view(t)
+	require.Equal(t, node.Closed, view.Modes.Phase)
+	require.True(t, view.Relays[1].Awaited, "nobody is named")
+	require.False(t, view.Relays[0].Awaited)
+	w.play(t, "order normal; run 1s")
+	require.False(t, w.view(t).Relays[1].Awaited)
+}

@@ -27,6 +27,11 @@ func (h halt) lingers(r int) bool { return h.endless(r) && !h.modes.people.have(
 // awaits reports whether a relay keeps the zone from its mode, though it may have no move to make.
 func (h halt) awaits(r int) bool { return h.modes.phase == node.Entering && h.lingers(r) }
 
+// keepsClosed is awaits for a change out of normal that has yet to open.
+func (h halt) keepsClosed(r int) bool {
+	return h.modes.in == 0 && h.modes.goal() != 0 && h.lingers(r)
+}
+
 func (h halt) anyLingers() bool { return h.firstToLinger() != switching.Nobody }
 
 func (h halt) firstToLinger() int {
