@@ -313,7 +313,7 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 | [A gateway that was left running ended its successor's lease](bug-gateway-left-running.md) | `TestAGatewayThatHasMovedStillEndsALeaseThatDeadLogicKeeps`, `TestAGatewayThatIsLeftRunningOnItsOldMachineEndsNoLeaseOfTheNew`, `TestAGatewayThatMovesWithAnImageOfItsDiskEndsNoLeaseOfTheNew` |
 | [A gateway on another plan than its relay's selected groups by number](bug-gateway-on-another-plan.md) | `TestANodeRefusesAPlanThatItHasBeenTakenFrom`, `TestANodeThatHasHeardNoAgentSelectsNoGroup` |
 | [Half a second level made a CYME source ideal](bug-half-a-level-makes-an-ideal-source.md) | `TestASecondLevelCountsOnlyWhereItIsFilledAndDiffers` |
-| [A hold missed a held closing after the loss of a folder and a log](bug-held-closing-and-a-lost-log.md) | `TestAHeldClosingIsNamedThoughItsFolderAndTheLogAreLost` |
+| [A hold missed a held closing after the loss of a folder and a log](bug-held-closing-and-a-lost-log.md) | `TestAHeldClosingIsNamedThoughItsFolderAndTheLogAreLost`, `TestANewLogSoonFindsItsModeBesideANewSwitchNode`, `TestANewLogWaitsOnlyWhileAClosingMayBeHeld` |
 | [A held write that nobody waits for](bug-held-write-is-forgotten.md) | `TestALeaderRemembersAHeldMoveForANodeThatLosesItsFolder`, `TestANodeThatMayHaveForgottenAHeldMoveWaitsForIt`, `TestASelectThatWasNeverTestedIsNoFence`, `TestAnOrderNamesARelayThatMayBeAnsweredForInEveryMode` |
 | [A held write moved switchgear with no permit](bug-held-write-moves-switchgear.md) | `TestAHeldClosingIsNamedThoughItsSwitchIsFoundAtRestWithNoFolder`, `TestAHeldClosingKeepsItsRelaysAndIsNamedByAHold`, `TestAHeldMoveThatLandsFinishesItsOrder`, `TestAHeldRequestDoesNotUndoALaterOrder`, `TestAHeldWithdrawalDoesNotOutlastAHold`, `TestATieOpensThoughAWriteIsHeld` |
 | [A sound relay lost its pass, where the checker did not expect it](bug-hidden-pickup-outlasts-its-failure.md) | `TestRegressions` |
@@ -435,6 +435,7 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 | [A pause cost a sound relay its pass](bug-pause-costs-a-pass.md) |  |
 | [Switches during a leader's pause were dated to its end](bug-pause-misdates-switches.md) | `TestAMoveThatWasUnwatchedAndHeldUpHasBothDoubts`, `TestAReportThatWaitedOutAPauseIsInDoubtAndIsDatedAgain` |
 | [Paused agents passed for stopped](bug-paused-agents-pass-for-stopped.md) | `TestAgentsThatWereOnlyPausedMoveNoRelayInARollout`, `TestNoRelayIsLoadedUntilEveryGatewayIsFenced` |
+| [Failures beside people, in the sweep from seed 990000000](bug-people-in-the-last-sweep.md) | `TestAPersonsReturnToTheGroupThatANewNodeFoundIsNotUndone`, `TestAReleasedRelayStopsReclosingBesideSilentOnes`, `TestASideStepBesideAPersonsLeaseIsInItsTurn`, `TestAnAnswerShowsAPersonThoughReportsAreLostAndSelectionsShowEarly`, `TestRelaysThatAreAllReleasedBesideABypassKeepTheirOrder` |
 | [A tie that was not proven beside a bypass got a permit](bug-permit-beside-a-bypass.md) | `TestAClosedSwitchGetsNoPermitWithoutARelayThatItsModeNeeds` |
 | [A permit succeeded with nothing saved](bug-permit-not-saved.md) | `TestAPermitThatNoZoneHasSavedIsNoSuccess` |
 | [A person's choice was undone](bug-persons-choice-undone.md) | `TestAPersonsChoiceOfTheDefaultStaysUntilItIsReleased`, `TestAReleaseThatWaitsUndoesNoLaterChoice` |
@@ -524,6 +525,7 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 | [A sound record was called edited, after a restore or in a rotation](bug-sound-record-called-edited.md) | `TestARestartInARotationSpoilsNoRecord`, `TestKeysThatARestoreHasLostSpoilNoRecord` |
 | [A waiver that had ended took a feeder out of fast trip](bug-spent-waiver-returns.md) | `TestAnOldRepeatForNormalFollowsNoCancellingThatIsForgotten`, `TestUnderLostLogOnlyAPersonWaivesAFastTrip` |
 | [A declined transfer said that a released feeder was held](bug-stale-reason-for-a-transfer.md) | `TestADeclinedTransferDoesNotSayThatAReleasedFeederIsHeld` |
+| [A fast trip that a lease held up named no relay](bug-stalled-change-names-nobody.md) | `TestALeaseThatKeepsAChangeFromOpeningIsNamed` |
 | [Standing orders and crossings, tested apart from their design](bug-standing-orders-and-crossings.md) | `TestAFeederLeavesNoFastTripForOneThatDoesNotSpareItsBypassedRelay`, `TestAFeederReachesTheOtherFastTripOnceARelayStopsIgnoringWrites`, `TestAHoldPutsOffTheEndOfAnyModeThatStopsReclosing`, `TestANewLeaderBeginsNoCrossingBesideARelayThatItHasNotHeard`, `TestAnAPIThatIsCutOffDoesNotAnswerFromWhatItRemembers`, `TestAnOrderForNormalThatStartsMeanwhileKeepsNoEndFromBeingCalledBack`, `TestAnOrderThatWaitsAtOneAPIDoesNotComeBackAfterItsRepeatIsCancelled`, `TestClocksStayInDoubtThroughElectionsAndRestarts`, `TestNoCrossingBeginsBeforeEachRelayHasBeenRead`, `TestOrdersAndCancellingsThatCrossEndAsTheLastConfirmedOneSays` |
 | [The test bed's operator kept a bad network after it had healed](bug-starter-kept-a-bad-network.md) |  |
 | [Relays that had to slow down waited for their timers](bug-starved-lease.md) |  |

@@ -9,6 +9,7 @@
 **Fix.** A grant says whether the zone has ever lost a log. To a node with an empty folder, that counts as being served. `models/closing` already has that wait.
 
 **Cost.** Without `direct`, such a node closes nothing for 30 s, and its zone may take that long to find its mode.
+The mode shows as unknown meanwhile, so a fast trip waits too. `TestANewLogSoonFindsItsModeBesideANewSwitchNode` is expected to fail, and `TestANewLogWaitsOnlyWhileAClosingMayBeHeld` bounds the wait.
 
 **Left.** If every node of the zone forgets too, that is a first deployment, and nothing waits.
 

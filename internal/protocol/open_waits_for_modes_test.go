@@ -1,0 +1,35 @@
+package protocol_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/epochrelay/epochrelay/internal/files/bugtest"
+	"github.com/epochrelay/epochrelay/internal/protocol/device"
+)
+
+func begunBesideANewSwitchNode(t *testing.T, direct bool) *world {
+	w, m := behindConverter(tie, device.SwitchCommand{})
+	w.play(t, "order fast-trip; run 10s; kill s2")
+	m.memory, m.gear.unfenced = nil, !direct
+	w.wipe(w.agents()...)
+	w.play(t, "start s2")
+	_, err := w.beginAt(epoch0)
+	require.NoError(t, err)
+	w.run(10 * time.Second)
+	return w
+}
+
+func TestANewLogWaitsOnlyWhileAClosingMayBeHeld(t *testing.T) {
+	require.False(t, begunBesideANewSwitchNode(t, true).view(t).Modes.Unknown)
+	w := begunBesideANewSwitchNode(t, false)
+	w.run(25 * time.Second)
+	require.False(t, w.view(t).Modes.Unknown)
+}
+
+func TestANewLogSoonFindsItsModeBesideANewSwitchNode(t *testing.T) {
+	bugtest.Open(t, "its mode is unknown")
+	require.False(t, begunBesideANewSwitchNode(t, false).view(t).Modes.Unknown, "its mode is unknown")
+}
