@@ -567,6 +567,7 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 | [One bad sector kept a zone down](bug-unreadable-slot.md) | `TestASlotWithABadSectorIsReadAsADamagedOne` |
 | [The checker failed a sound run after a lost log](bug-unrecorded-release.md) | `TestRegressions` |
 | [The record put an unseen move down to a person, at a guessed time](bug-unseen-move-put-down-to-a-person.md) | `TestAMoveThatNoReadingSawIsNotPutDownToAPerson` |
+| [Failing seeds that were shrunk, but not traced](bug-untraced-seeds.md) | `TestAZoneElectsWhileItsOtherNodesAreDown`, `TestReclosingStopsAfterAnOldDiskAndAStrandedWrite`, `TestRelaysLearnTheEpochOfAnIslandAsAFastTripEnds`, `TestRelaysMoveInTimeAmongTiesAndFastTrips`, `TestRelaysSettleAfterAStrandedWriteWithALongBound` |
 | [An upgrade beside a dead agent stopped every zone](bug-upgrade-beside-a-dead-agent.md) | `TestAnAgentIsOutOnlyAfterALongSilence` |
 | [The upgrade's `deploy` refused the grid that was planned](bug-upgrade-refuses-the-planned-grid.md) | `TestAnUpgradeKeepsTheGridThatAnEarlierReleaseGenerated`, `TestAnUpgradeRefusesTheTrueGridIfTheOldProofWasFalse` |
 | [A leader made way for a follower with no field](bug-useless-heir.md) | `TestALeaderMakesWayOnlyForTheFollowerThatDoesBetter`, `TestALeaderNamesAnotherHeirIfOneCannotWin`, `TestAnHeirThatHasJustMadeWayItselfIsElected` |
