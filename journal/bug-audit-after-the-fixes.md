@@ -45,5 +45,6 @@ Up to 758dff8, all were on five cores of a shared machine. The later ones had el
 | The same | `amendments --serve` | `others run on` failed once, with the cores 94% busy. The relay's node logged a pulse as too late to send, 0.2 s before the lapse: starving |
 | The same | `switchgear --serve` | `switch follows` failed once. On the rough network, a tie opened 10.5 s after its withdrawal. The slowest in three other runs took 8.4 to 9.4 s, so starving is not the likely cause. It is [an open bug](bug-tie-is-slow-on-a-lossy-network.md) |
 | 4279bee | `all`, seed 2994755905, twelve parts at once | Exit 1. Every history and control held, and eight parts. Both `amendments` failed `others run on` and `sound relay passes`, and `live --serve` failed `readings true`: starving. `centres --serve` failed `order timed` |
+| 02475698 | `all`, seed 77970617, changed to play six parts at once. The cores were 66% busy | Exit 1. Every history and control held, and eleven parts. `switchgear --serve` failed `switch follows` once, with no stall |
 
 **Test.** `TestAudit` has the forgery `P3 epoch rises: other API`.

@@ -4,7 +4,7 @@
 
 **Found by** the audit's `switch follows`, at 758dff8 with seed 1183207130. Its rough network loses or damages a fifth of all datagrams, and delays the rest by up to 60 ms.
 
-**How it showed.** A withdrawn tie opened after 10.5 s, and was home 10.2 s after its controller had stopped refusing writes. Of 72 such requests in six runs, only this one took over 10 s. The next took 8.8 s, and half took about 3 s or less.
+**How it showed.** A withdrawn tie opened after 10.5 s, and was home 10.2 s after its controller had stopped refusing writes. Of 72 such requests in six runs, only this one took over 10 s. The next took 8.8 s, and half took about 3 s or less. The check failed once more at 02475698, with seed 77970617.
 
 **Cause.** The first 0.9 s went on a roll and the write that was refused. After that:
 
