@@ -73,6 +73,7 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 | [`plan --after` keeps what is still proven](keeping-settings.md) |  |
 | [Keys rotate in three steps, with no restart](key-rotation.md) |  |
 | [Orders for modes go ahead of floods](lanes.md) | `TestAFloodOfExportsIsPacedAndLeavesRoomForAShortList`, `TestAnOrderForAModeGoesAheadOfAFloodOfHolds` |
+| [The last checks after the bug fixes](last-checks.md) |  |
 | [How long a follower waits for a late leader](leader-lateness.md) | `TestALeaderWithManySitesToAnswerIsGivenLongerForAMoment`, `TestLatenessThatComesBackIsAllowedForBetweenSpellsAndThenFades`, `TestOneSpellOfLatenessIsAllowedForOnlyWhileItLasts`, `TestTheLatenessOfANewTermMakesNoHabit` |
 | [What was tried on the limits of the proof](limits-of-the-proof.md) | `TestTheChosenSetsOfManyTransfersCoverEverySet` |
 | [One link layer for replay, boots and time](link.md) |  |
@@ -319,6 +320,7 @@ Each entry tells of a problem, what was tried, and what was chosen. It describes
 | [A sound relay lost its pass, where the checker did not expect it](bug-hidden-pickup-outlasts-its-failure.md) | `TestRegressions` |
 | [A hold's event was dated before its request](bug-hold-dated-before-its-request.md) | `TestAnotherLeadersHoldIsNotDatedByAnEarlierSwitch` |
 | [A hold was still recorded before it was asked for](bug-hold-dated-before-the-api-is-heard.md) | `TestAHoldThatFollowsTheAPIsStartIsNotRecordedBeforeItWasAskedFor`, `TestAnAPIsClockThatIsNotHeardMayDifferByAllThatAgreeingClocksDo` |
+| [A hung API delays a SCADA control](bug-hung-standby-delays-a-control.md) | `TestAHungStandbyHoldsARepeatUpNoLongerThanItsWait` |
 | [Ignored selections hid a relay's dead logic](bug-ignored-default-hides-dead-logic.md) | `TestALeaseThatOutlastsIgnoredSelectionsIsFoundInTime` |
 | [One ignored pulse kept an order from being sent for 30 s](bug-ignored-pulse-blocks-orders.md) | `TestAnIgnoredRequestIsSentAgain` |
 | [Relays tripped on what they carried for loads and sites elsewhere](bug-imbalance-from-elsewhere.md) | `TestKvarThatChangesSignHasAPeakEachWay`, `TestUnevenCornersHoldOnTheTrueGrid` |
