@@ -34,8 +34,8 @@ type line struct {
 	served, crowded bool
 	// shows are the measures that it is there for. The first is its headline.
 	shows []pool.Name
-	// rivals is how many of them play it: the direct one, and then the plain one.
-	rivals int
+	// rivalled says that the rival plays it too.
+	rivalled bool
 	// short marks the lines of the short form.
 	short bool
 }
@@ -122,25 +122,25 @@ var (
 const second = time.Second
 
 var lines = []line{
-	{name: "storm", utility: every, network: fibre, rate: 50, more: manyFaults, length: 55 * second, shows: storms, rivals: 1},
-	{name: "roomy-storm", utility: plain, network: fibre, rate: 200, more: fewFaults, length: 45 * second, shows: storms, rivals: 2, short: true},
-	{name: "feeder", utility: mixed, network: fibre, rate: 50, more: orders(orderGap), length: 10 * second, shows: feeders, rivals: 2, short: true},
-	{name: "feeder-kill", utility: mixed, network: fibre, rate: 50, more: orders(orderGap), length: 14 * second, rivals: 1, short: true,
+	{name: "storm", utility: every, network: fibre, rate: 50, more: manyFaults, length: 55 * second, shows: storms, rivalled: true},
+	{name: "roomy-storm", utility: plain, network: fibre, rate: 200, more: fewFaults, length: 45 * second, shows: storms, rivalled: true, short: true},
+	{name: "feeder", utility: mixed, network: fibre, rate: 50, more: orders(orderGap), length: 10 * second, shows: feeders, rivalled: true, short: true},
+	{name: "feeder-kill", utility: mixed, network: fibre, rate: 50, more: orders(orderGap), length: 14 * second, rivalled: true, short: true,
 		kills: killsWithin(-10*time.Millisecond, 60*time.Millisecond), shows: []pool.Name{pool.Met(check.Feeder)}},
-	{name: "storm-kill", utility: plain, network: fibre, rate: 500, length: 18 * second, kills: killsWithin(0, second/2), shows: killedStorm, rivals: 2, short: true},
-	{name: "slow-leader", utility: plain, network: fibre, rate: 500, more: slowLeaders, length: 18 * second, shows: storms, rivals: 1, short: true},
-	{name: "mass-trip", utility: plain, network: fibre, more: massTrips, length: 7 * second, shows: storms[:2], rivals: 1, short: true},
-	{name: "restoration", utility: mixed, network: fibre, rate: 50, more: restorations, length: 12 * second, shows: permits, rivals: 1, short: true},
-	{name: "crowded", utility: mixed, rate: 500, more: orders(orderGap), length: 12 * second, crowded: true, shows: feeders, rivals: 1, short: true},
+	{name: "storm-kill", utility: plain, network: fibre, rate: 500, length: 18 * second, kills: killsWithin(0, second/2), shows: killedStorm, rivalled: true, short: true},
+	{name: "slow-leader", utility: plain, network: fibre, rate: 500, more: slowLeaders, length: 18 * second, shows: storms, rivalled: true, short: true},
+	{name: "mass-trip", utility: plain, network: fibre, more: massTrips, length: 7 * second, shows: storms[:2], rivalled: true, short: true},
+	{name: "restoration", utility: mixed, network: fibre, rate: 50, more: restorations, length: 12 * second, shows: permits, rivalled: true, short: true},
+	{name: "crowded", utility: mixed, rate: 500, more: orders(orderGap), length: 12 * second, crowded: true, shows: feeders, rivalled: true, short: true},
 	// Where links or relays take this long, processes add little to the times, and much to the benchmark's.
-	{name: "storm-lte", utility: plain, served: true, network: lte, rate: 200, more: fewFaults, length: 45 * second, shows: storms, rivals: 1},
-	{name: "feeder-lte", utility: mixed, served: true, network: lte, rate: 50, more: orders(orderGap), length: 10 * second, shows: feeders, rivals: 1},
-	{name: "restoration-lte", utility: mixed, served: true, network: lte, rate: 50, more: restorations, length: 12 * second, shows: permits, rivals: 1},
-	{name: "feeder-radio", utility: mixed, served: true, network: radio, rate: 50, more: orders(10 * second), length: 20 * second, shows: feeders, rivals: 1},
+	{name: "storm-lte", utility: plain, served: true, network: lte, rate: 200, more: fewFaults, length: 45 * second, shows: storms, rivalled: true},
+	{name: "feeder-lte", utility: mixed, served: true, network: lte, rate: 50, more: orders(orderGap), length: 10 * second, shows: feeders, rivalled: true},
+	{name: "restoration-lte", utility: mixed, served: true, network: lte, rate: 50, more: restorations, length: 12 * second, shows: permits, rivalled: true},
+	{name: "feeder-radio", utility: mixed, served: true, network: radio, rate: 50, more: orders(10 * second), length: 20 * second, shows: feeders, rivalled: true},
 	// The checker counts every slow write as blocked.
-	{name: "slow-relays", utility: slow, served: true, network: fibre, rate: 50, more: orders(9 * second), write: second, length: 18 * second, rivals: 1,
+	{name: "slow-relays", utility: slow, served: true, network: fibre, rate: 50, more: orders(9 * second), write: second, length: 18 * second, rivalled: true,
 		shows: []pool.Name{pool.WithBlocked(check.Feeder)}},
-	{name: "devices", utility: emulated, network: fibre, rate: 200, more: fewFaults, devices: "mms,dnp3", length: 16 * second, shows: storms[:2], rivals: 1},
+	{name: "devices", utility: emulated, network: fibre, rate: 200, more: fewFaults, devices: "mms,dnp3", length: 16 * second, shows: storms[:2], rivalled: true},
 	flood(32000),
 	// With no delay to play and deployed drivers, these nodes do little of the test bed's work.
 	{name: costIdle, utility: small, devices: "dnp3", length: 6 * second},
@@ -153,7 +153,7 @@ const costIdle, costPolled, costEpochs, costMoves = "cost-idle", "cost-polled", 
 
 // flood is served, since a process for each node would fill the machine with wake-ups first.
 func flood(rate int) line {
-	return line{name: fmt.Sprint("flood-", rate), utility: plain, network: fibre, rate: rate, served: true, length: 5 * second, shows: storms, rivals: 1}
+	return line{name: fmt.Sprint("flood-", rate), utility: plain, network: fibre, rate: rate, served: true, length: 5 * second, shows: storms, rivalled: true}
 }
 
 // choose returns the lines with these names, or all. Any flood can be named.
@@ -201,7 +201,7 @@ func (l line) sized(feeders int) line {
 
 func (l line) String() string { return l.name }
 
-// tuning is the direct rival's.
+// tuning is the rival's.
 func (l line) tuning() rival.Tuning {
 	if l.kills != nil || l.more == slowLeaders {
 		return rival.Quick

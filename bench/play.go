@@ -1,7 +1,6 @@
 package main
 
 import (
-	"encoding/json"
 	"errors"
 	"fmt"
 	"hash/crc32"
@@ -35,7 +34,7 @@ func (b *bench) play(l line, s *system, run int, r *result) error {
 		l.utility.everyGroup = l.utility.everyGroup && !s.first
 		err = os.WriteFile(file, []byte(l.scenario(r.Seed, r.Grid, "")), 0o600)
 	}
-	if err == nil && s.rank == 1 {
+	if err == nil && s.rival {
 		err = l.tuning().Save(s.program)
 	}
 	if err != nil {
@@ -52,11 +51,6 @@ func (b *bench) play(l line, s *system, run int, r *result) error {
 		flags = append(flags, "--devices="+l.devices)
 	}
 	switch {
-	case s.rank == 2:
-		var text []byte
-		if text, err = exec.Command(s.program, file).Output(); err == nil {
-			err = json.Unmarshal(text, &r.Series)
-		}
 	case b.sim:
 		err = command(s.program, "sim", file, "--out", out, "--compare=false")
 	case l.crowded:
@@ -64,10 +58,10 @@ func (b *bench) play(l line, s *system, run int, r *result) error {
 	default:
 		err = command(s.program, append([]string{"run", file, "--out", out}, flags...)...)
 	}
-	if err == nil && s.rank < 2 {
-		err = r.read(out, s.rank > 0)
+	if err == nil {
+		err = r.read(out, s.rival)
 	}
-	if err == nil && s.rank < 2 && !b.sim && !s.first {
+	if err == nil && !b.sim && !s.first {
 		err = r.readUsage(out)
 	}
 	if err != nil {

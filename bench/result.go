@@ -20,7 +20,7 @@ import (
 // promised is P4's limit, within which a status must be saved to count.
 const promised = 500 * time.Millisecond
 
-// result is what one run gave. Of the plain rival's there are only the Series.
+// result is what one run gave.
 type result struct {
 	Seed   uint64
 	Grid   int

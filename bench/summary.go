@@ -101,7 +101,7 @@ func (b *bench) summarise(w io.Writer) {
 	table(w, "What the runs did", "Line", "Planned with", "System", "Runs", "Moves", "Blocked: p99 with them", "Saved/s", "Elections", "Fallbacks", "Cores: nodes, test bed", "MB/relay/day", "Broken")
 	for _, l := range b.lines {
 		for _, s := range b.systems {
-			if results := b.results[entry{l.name, s.name}]; results != nil && s.rank < 2 && l.shows != nil {
+			if results := b.results[entry{l.name, s.name}]; results != nil && l.shows != nil {
 				row(w, append([]string{l.name, l.utility.planning(), s.name}, activity(results)...)...)
 			}
 		}

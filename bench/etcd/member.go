@@ -26,7 +26,7 @@ import (
 	"github.com/epochrelay/epochrelay/internal/testbed/worker"
 )
 
-// host is one member of a substation's cluster in the direct rival, with the controller inside it.
+// host is one member of a substation's cluster in the rival, with the controller inside it.
 type host struct {
 	// seats has one for each zone. The first one's loop steps the controller.
 	seats      []worker.Seat
