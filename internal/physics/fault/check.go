@@ -84,7 +84,7 @@ func (s *Solver) siteKV(index int) float64 {
 }
 
 func (s *Solver) legKV(bus int, leg grid.Leg) float64 {
-	return protection.Magnitude(s.silent.volts(s.row(bus, leg[0]))-s.silent.volts(s.row(bus, leg[1]))) / 1000
+	return protection.Magnitude(s.silent.Across(bus, leg)) / 1000
 }
 
 // With no load, each three-phase bus must be within a factor of 1.45 of its `kv`, and no line may join two voltage levels. That

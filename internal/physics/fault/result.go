@@ -52,6 +52,11 @@ func (r *Result) Voltage(bus int) (v [3]complex128) {
 	return v
 }
 
+// Across gives the voltage between two nodes of a bus.
+func (r *Result) Across(bus int, leg grid.Leg) complex128 {
+	return r.volts(r.solver.row(bus, leg[0])) - r.volts(r.solver.row(bus, leg[1]))
+}
+
 // terminalPU is a site's positive-sequence voltage, or that across its leg.
 func (r *Result) terminalPU(site int) complex128 {
 	in := &r.solver.plants[site]

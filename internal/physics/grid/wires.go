@@ -2,6 +2,7 @@ package grid
 
 import (
 	"fmt"
+	"math"
 	"slices"
 )
 
@@ -36,6 +37,9 @@ func (p *Part) feeding(transfers ...int) *feeding {
 			}
 		}
 	}
+	for _, index := range p.Shunts {
+		f.joinJumper(&g.Shunts[index])
+	}
 	for _, source := range p.Sources {
 		for _, node := range ThreePhase() {
 			f.fed[f.wire(g.Sources[source].Bus, node)] = true
@@ -44,6 +48,19 @@ func (p *Part) feeding(transfers ...int) *feeding {
 	for f.crossTransformers() {
 	}
 	return f
+}
+
+// joinJumper joins the nodes of a shunt that is a wire between them, as one is that would draw over 1 MVA at its bus's voltage.
+func (f *feeding) joinJumper(s *Shunt) {
+	kv := f.part.Grid.Buses[s.Bus].KV
+	if s.Open || math.Hypot(s.ROhm, s.XOhm) >= kv*kv {
+		return
+	}
+	for _, leg := range s.Legs {
+		if !slices.Contains(leg[:], Ground) {
+			f.wires.join(f.wire(s.Bus, leg[0]), f.wire(s.Bus, leg[1]))
+		}
+	}
 }
 
 // crossTransformers feeds every coil of each unit that has one fed, and says whether that fed anything new.
@@ -57,8 +74,8 @@ func (f *feeding) crossTransformers() (grew bool) {
 			})
 			for i := 0; driven && i < len(windings); i++ {
 				for _, node := range windings[i].Legs[unit] {
-					if !f.live(windings[i].Bus, node) {
-						f.fed[f.wire(windings[i].Bus, node)], grew = true, true
+					if wire := f.wire(windings[i].Bus, node); node != Ground && !f.fed[wire] {
+						f.fed[wire], grew = true, true
 					}
 				}
 			}

@@ -39,6 +39,7 @@ func TestAnAllocationThatCannotBeRepeatedIsRefused(t *testing.T) {
 
 // A single-phase unit whose series winding leads from its shunt winding to a spare node of the same bus is read as a regulator, in
 // wye or in open delta. Its tap may be zero or negative. Whatever is on the spare nodes moves to the bus `NAME.boosted`.
+// Boosters in closed delta or in cascade on one bus are refused.
 //
 //reference:opendss The network
 func TestBoostersAreRegulators(t *testing.T) {

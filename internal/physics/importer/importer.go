@@ -147,6 +147,9 @@ func settle(path string, d *draft.Draft, options Options) error {
 	if err := refuseBypasses(d, options.FixedTaps); err != nil {
 		return fmt.Errorf("%s: %w", path, err)
 	}
+	if err := refuseStrayPhases(d); err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	}
 	if d.FreeAngles {
 		alignSources(d)
 	}

@@ -85,16 +85,9 @@ func moveTap(g *grid.Grid, r *draft.Regulator, flow *fault.Result) bool {
 func nextTap(g *grid.Grid, r draft.Regulator, flow *fault.Result) float64 {
 	windings := g.Transformers[r.Transformer].Windings
 	bus, legs := windings[r.Winding].Bus, windings[r.Winding].Legs
-	on := func(phasors [3]complex128, node grid.Node) complex128 {
-		if !node.IsPhase() {
-			return 0
-		}
-		return phasors[node-grid.A]
+	byVoltage := func(a, b grid.Leg) int {
+		return cmp.Compare(cmplx.Abs(flow.Across(bus, a)), cmplx.Abs(flow.Across(bus, b)))
 	}
-	across := func(bus int, leg grid.Leg) complex128 {
-		return on(flow.Voltage(bus), leg[0]) - on(flow.Voltage(bus), leg[1])
-	}
-	byVoltage := func(a, b grid.Leg) int { return cmp.Compare(cmplx.Abs(across(r.Bus, a)), cmplx.Abs(across(r.Bus, b))) }
 	leg := legs[max(r.Leg, 0)]
 	switch r.Leg {
 	case draft.HighestLeg:
@@ -103,7 +96,11 @@ func nextTap(g *grid.Grid, r draft.Regulator, flow *fault.Result) float64 {
 		leg = slices.MinFunc(legs, byVoltage)
 	}
 	leads := flow.Leads(r.Transformer, bus)
-	amps, volts, inKW := -on(leads, leg[0]), across(r.Bus, leg), 0.0
+	volts, inKW := flow.Across(r.Bus, cmp.Or(r.RemoteLeg, leg)), 0.0
+	var amps complex128
+	if leg[0].IsPhase() {
+		amps = -leads[leg[0]-grid.A]
+	}
 	for phase, v := range flow.Voltage(bus) {
 		inKW += real(v*cmplx.Conj(leads[phase])) / 1000
 	}
@@ -125,7 +122,7 @@ func nextTap(g *grid.Grid, r draft.Regulator, flow *fault.Result) float64 {
 	}
 	lowV := r.TargetV - seenV/r.BusVTRatio
 	if r.MostV > 0 { // its own terminals' limit is the top of a second band
-		lowV = min(lowV, r.MostV-r.BandV/2-cmplx.Abs(across(bus, leg))/r.VTRatio)
+		lowV = min(lowV, r.MostV-r.BandV/2-cmplx.Abs(flow.Across(bus, leg))/r.VTRatio)
 	}
 	if !(math.Abs(lowV) > r.BandV/2) || volts == 0 {
 		return r.Tap

@@ -37,8 +37,9 @@ type Supplied struct {
 // Regulator is an automatic tap changer, in the volts of its voltage transformer's secondary.
 type Regulator struct {
 	Transformer, Winding, TapWinding int
-	// It measures one of the winding's legs, or HighestLeg or LowestLeg, at Bus.
+	// It measures one of the winding's legs, or HighestLeg or LowestLeg, at Bus. RemoteLeg, if set, is measured there instead.
 	Leg, Bus            int
+	RemoteLeg           grid.Leg
 	VTRatio, BusVTRatio float64
 	Aim
 	// MostV, if set, is the most that it allows at its own terminals.

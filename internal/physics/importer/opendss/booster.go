@@ -25,6 +25,8 @@ type boostedBus struct {
 	// phaseOf gives what each spare node becomes, and joined marks the nodes that a jumper takes across.
 	phaseOf map[grid.Node]grid.Node
 	joined  map[grid.Node]bool
+	// shunts are its boosters' shunt coils.
+	shunts []grid.Leg
 }
 
 // markBooster comes before any element is placed.
@@ -53,13 +55,17 @@ func (b *builder) markBooster(o *script.Object) {
 		share = -share
 	}
 	if b.boosted[shunt.bus] == nil {
-		b.boosted[shunt.bus] = &boostedBus{shunt.bus, b.BusBeside(shunt.bus, b.Buses[shunt.bus].Name+".boosted"), map[grid.Node]grid.Node{}, map[grid.Node]bool{}}
+		second := b.BusBeside(shunt.bus, b.Buses[shunt.bus].Name+".boosted")
+		b.boosted[shunt.bus] = &boostedBus{first: shunt.bus, second: second, phaseOf: map[grid.Node]grid.Node{}, joined: map[grid.Node]bool{}}
 	}
 	at := b.boosted[shunt.bus]
-	if at.isBoosted(leg[0]) || o.Open(1, 1) || o.Open(2, 1) {
-		o.Failf("a booster must be closed, and the only one on its phase of its bus")
+	if at.isBoosted(leg[0]) || at.isSpare(spare) || o.Open(1, 1) || o.Open(2, 1) {
+		o.Failf("a booster must be closed, and the only one on its phase and its spare node")
 	}
-	at.phaseOf[spare], t.booster = leg[0], &booster{at, leg, share}
+	at.phaseOf[spare], at.shunts, t.booster = leg[0], append(at.shunts, leg), &booster{at, leg, share}
+	if slices.ContainsFunc(at.shunts, at.isChained) {
+		o.Failf("one booster's shunt coil ends on another's series coil, as in a closed delta; give each as a transformer between two buses")
+	}
 	b.Note("these boosters are read as regulators, whose spare nodes are on a bus of their own", o.Name)
 }
 
@@ -77,23 +83,53 @@ func (at *boostedBus) isBoosted(node grid.Node) bool {
 	return false
 }
 
-// terminal is statedTerminal, but moves one with a booster's spare node to the second bus.
+func (at *boostedBus) isSpare(node grid.Node) bool { return at.phaseOf[node] != grid.Ground }
+
+// isChained says whether a shunt coil has an end that the second bus cannot share with the first.
+func (at *boostedBus) isChained(shunt grid.Leg) bool {
+	return at.isSpare(shunt[0]) || at.isSpare(shunt[1]) || at.isBoosted(shunt[1])
+}
+
+// share makes a node that no booster moves the same on both buses.
+func (b *builder) share(at *boostedBus, node grid.Node) {
+	if node != grid.Ground && !at.joined[node] {
+		at.joined[node] = true
+		b.AddJumper(b.Buses[at.first].Name+".common", at.first, at.second, []grid.Node{node})
+	}
+}
+
+// connectBooster gives a booster's winding. Both end on the node that its shunt coil ends on.
+func (b *builder) connectBooster(o *script.Object, t *bank, i int) grid.Winding {
+	u := t.booster
+	b.share(u.boostedBus, u.shunt[1])
+	b.rate(o, u.first, u.shunt, t.coilKV(0))
+	if w, coil := t.windings[i], b.statedTerminal(*t.buses[i], 1, 2); !w.delta {
+		star := b.placed(*t.buses[i], terminal{coil.bus, coil.nodes[1:]})
+		b.groundNeutral(o, star.bus, star.nodes[0], atRatio(w.neutralOhm, b.frequencyRatio(o)))
+	}
+	return grid.Winding{Bus: []int{u.first, u.second}[i], Legs: []grid.Leg{u.shunt}, CoilKV: t.coilKV(0)}
+}
+
+// terminal reads where an element's conductors connect in the grid.
 func (b *builder) terminal(p script.Property, phases, conductors int) terminal {
-	t := b.statedTerminal(p, phases, conductors)
+	return b.placed(p, b.statedTerminal(p, phases, conductors))
+}
+
+// placed moves a terminal with a booster's spare node to the second bus.
+func (b *builder) placed(p script.Property, t terminal) terminal {
 	at := b.boosted[t.bus]
-	if at == nil || !slices.ContainsFunc(t.nodes, func(n grid.Node) bool { return at.phaseOf[n] != grid.Ground }) {
+	if at == nil || !slices.ContainsFunc(t.nodes, at.isSpare) {
 		return t
 	}
 	t.bus = at.second
 	for i, node := range t.nodes {
 		switch {
-		case at.phaseOf[node] != grid.Ground:
+		case at.isSpare(node):
 			t.nodes[i] = at.phaseOf[node]
 		case at.isBoosted(node):
 			p.Failf("it lies on both sides of a booster")
-		case node != grid.Ground && !at.joined[node]:
-			at.joined[node] = true
-			b.AddJumper(b.Buses[at.first].Name+".common", at.first, at.second, []grid.Node{node})
+		default:
+			b.share(at, node)
 		}
 	}
 	return t
@@ -121,9 +157,6 @@ func (t *bank) controlBooster(o *script.Object, r *draft.Regulator) {
 	}
 	if t.booster.share < 0 {
 		r.Winding, r.Downward = 0, true
-	}
-	if r.Winding == 1 && r.Bus == t.booster.first {
-		r.Bus = t.booster.second
 	}
 	one, other := t.ratio(r.MinTap), t.ratio(r.MaxTap)
 	r.Tap, r.MinTap, r.MaxTap, r.Step, r.Retap = t.ratio(r.Tap), min(one, other), max(one, other), math.Abs(t.ratio(r.Step)-1), t.boost

@@ -49,7 +49,7 @@ func (b *builder) addRegulator(o *script.Object) {
 	} else {
 		o.Replace("revvreg", "revband", "revr", "revx", "rev_z")
 	}
-	b.watchRemoteBus(o, &r)
+	b.watchRemoteBus(o, &r, t.windings[r.Winding].delta)
 
 	tapped := r.TapWinding
 	w := &t.windings[tapped]
@@ -91,7 +91,8 @@ func reversal(o *script.Object) draft.Reversal {
 }
 
 // watchRemoteBus makes a regulator hold another bus's voltage, in place of its compensator, whichever way power flows.
-func (b *builder) watchRemoteBus(o *script.Object, r *draft.Regulator) {
+// It measures from the first node named to ground, or to the second node if its winding is a delta.
+func (b *builder) watchRemoteBus(o *script.Object, r *draft.Regulator, delta bool) {
 	ratio := r.VTRatio
 	if p, given := o.Last("ptratio", "remoteptratio"); given {
 		ratio = p.Positive()
@@ -100,10 +101,14 @@ func (b *builder) watchRemoteBus(o *script.Object, r *draft.Regulator) {
 	if !given || p.Word() == "" {
 		return
 	}
-	name, _, _ := strings.Cut(p.Word(), ".")
-	bus, known := b.buses[name]
-	if !known {
+	if _, known := b.buses[busName(p)]; !known {
 		p.Failf("there is no such bus")
 	}
-	r.Bus, r.BusVTRatio, r.CompensatorOhm, r.CompensatorSizeOhm, r.InReverse = bus, ratio, 0, 0, draft.Unaware
+	conductors := 1
+	if delta {
+		conductors = 2
+	}
+	at := b.terminal(p, 1, conductors)
+	copy(r.RemoteLeg[:], at.nodes)
+	r.Bus, r.BusVTRatio, r.CompensatorOhm, r.CompensatorSizeOhm, r.InReverse = at.bus, ratio, 0, 0, draft.Unaware
 }

@@ -226,9 +226,8 @@ func (b *builder) addTransformer(o *script.Object) {
 
 // connectWinding puts a winding on its bus or, if its terminal is open, on a bus of its own: an open delta is still a path for zero sequence.
 func (b *builder) connectWinding(o *script.Object, t *bank, i int) grid.Winding {
-	if u := t.booster; u != nil {
-		b.rate(o, u.first, u.shunt, t.coilKV(0))
-		return grid.Winding{Bus: []int{u.first, u.second}[i], Legs: []grid.Leg{u.shunt}, CoilKV: t.coilKV(0)}
+	if t.booster != nil {
+		return b.connectBooster(o, t, i)
 	}
 	w, at := t.windings[i], b.terminal(*t.buses[i], t.phases, t.phases+1)
 	if o.Open(i+1, t.phases) {
