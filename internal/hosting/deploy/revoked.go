@@ -44,29 +44,38 @@ func (d *Deployment) revoked() (keys.Revoked, error) {
 
 // giveUp deletes some nodes' keys in some states, and lists them as revoked.
 func (d *Deployment) giveUp(nodes []node.ID, states ...string) error {
-	all, err := d.revoked()
-	if err != nil {
-		return err
-	}
+	ended := keys.Revoked{}
 	for _, id := range nodes {
 		for _, state := range states {
 			if key, err := d.public(state, id); err == nil {
-				all.Add(key)
+				ended.Add(key)
 			}
 			if err := os.RemoveAll(d.key(state, id)); err != nil {
 				return err
 			}
 		}
 	}
+	return d.listRevoked(ended)
+}
+
+// listRevoked adds keys that end now to the list. One that was there already keeps its time, or its lack of one.
+func (d *Deployment) listRevoked(ended keys.Revoked) error {
+	all, err := d.revoked()
+	if err != nil {
+		return err
+	}
+	d.noteEndings(all, time.Time{})
+	all.Join(ended)
+	d.noteEndings(all, time.Now().UTC().Truncate(time.Second))
 	if len(all) == 0 {
 		return nil
 	}
 	return all.Save(filepath.Join(d.dir, revokedFile))
 }
 
-// dateEndings gives the present time to each of the agents' revoked keys that has none, however it came to be listed.
-func (d *Deployment) dateEndings(all keys.Revoked) {
-	endings, now := map[int][]record.Ending{}, time.Now().UTC().Truncate(time.Second)
+// noteEndings gives an ending to each of the agents' revoked keys that has none. The zero time says that nobody knows when that was.
+func (d *Deployment) noteEndings(all keys.Revoked, at time.Time) {
+	endings := map[int][]record.Ending{}
 	maps.Copy(endings, d.Endings)
 	for _, id := range slices.Sorted(maps.Keys(all)) {
 		if id.Role() != node.RoleAgent {
@@ -77,7 +86,7 @@ func (d *Deployment) dateEndings(all keys.Revoked) {
 			return slices.ContainsFunc(dated, func(e record.Ending) bool { return slices.Contains(e.Keys, p) })
 		})
 		if len(undated) > 0 {
-			endings[id.Zone()] = append(slices.Clip(dated), record.Ending{Keys: undated, At: now})
+			endings[id.Zone()] = append(slices.Clip(dated), record.Ending{Keys: undated, At: at})
 			d.Endings = endings
 		}
 	}
@@ -89,28 +98,24 @@ func (d *Deployment) revokeIssued(nodes []node.ID) error {
 	if err != nil {
 		return err
 	}
-	all, err := d.revoked()
-	if err != nil {
-		return err
-	}
-	chosen := map[node.ID]bool{}
+	ended, chosen := keys.Revoked{}, map[node.ID]bool{}
 	for _, id := range nodes {
 		chosen[id] = true
 	}
 	if slices.ContainsFunc(nodes, isAPI) {
-		d.revokeTokens(all)
+		d.revokeTokens(ended)
 	}
 	for _, c := range configs {
 		for _, peer := range c.Peers {
 			if chosen[peer.ID] {
-				all.Add(peer.Public)
+				ended.Add(peer.Public)
 			}
 			if chosen[peer.ID] && peer.Also != nil {
-				all.Add(*peer.Also)
+				ended.Add(*peer.Also)
 			}
 		}
 	}
-	return all.Save(filepath.Join(d.dir, revokedFile))
+	return d.listRevoked(ended)
 }
 
 // tellRevoked adds to a node's list its own and its peers' revoked keys, and those of nodes that are gone.

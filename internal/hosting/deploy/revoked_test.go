@@ -10,6 +10,7 @@ import (
 
 	"github.com/epochrelay/epochrelay/internal/files"
 	"github.com/epochrelay/epochrelay/internal/hosting/deploy"
+	"github.com/epochrelay/epochrelay/internal/hosting/record"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
 
@@ -55,7 +56,7 @@ func TestOlderKeysThatArePutBackAreNotIssued(t *testing.T) {
 	}
 }
 
-func TestARevokedKeyWithNoDateGetsOne(t *testing.T) {
+func TestOnlyAKeyThatIsRevokedNowIsDatedNow(t *testing.T) {
 	agent := []node.ID{node.Agent(0, 0)}
 	t.Run("eb9f02d kept none", func(t *testing.T) {
 		dir := t.TempDir()
@@ -64,16 +65,22 @@ func TestARevokedKeyWithNoDateGetsOne(t *testing.T) {
 		dated := d.Endings[0]
 		d.Endings = nil
 		require.NoError(t, files.ReplaceJSON(filepath.Join(dir, "deployment.json"), d, files.Public))
-		require.Len(t, write(t, dir).Endings[0], len(dated))
+		require.Equal(t, []record.Ending{{Keys: dated[0].Keys}}, write(t, dir).Endings[0])
 		before := contents(t, dir)
 		write(t, dir)
-		require.Equal(t, before, contents(t, dir), "it is dated once")
+		require.Equal(t, before, contents(t, dir), "it is noted once")
+
+		require.NoError(t, files.ReplaceJSON(filepath.Join(dir, "deployment.json"), d, files.Public))
+		require.NoError(t, d.Revoke(agent))
+		require.Len(t, d.Endings[0], 2)
+		require.Equal(t, record.Ending{Keys: dated[0].Keys}, d.Endings[0][0], "a revocation is the first command after the upgrade")
+		require.NotZero(t, d.Endings[0][1].At)
 	})
 	t.Run("the site has lost the key", func(t *testing.T) {
 		dir := t.TempDir()
 		d := write(t, dir)
 		require.NoError(t, os.Remove(filepath.Join(dir, "keys", "a0.0.key")))
 		require.NoError(t, d.Revoke(agent))
-		require.NotEmpty(t, d.Endings[0])
+		require.NotZero(t, d.Endings[0][0].At)
 	})
 }

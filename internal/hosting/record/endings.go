@@ -11,7 +11,8 @@ import (
 // Ending says by when the deployment had revoked or retired some of its agents' keys.
 type Ending struct {
 	Keys []keys.Print `json:"keys"`
-	At   time.Time    `json:"at"`
+	// At is zero if the time was not kept. The keys then vouch for no day.
+	At time.Time `json:"at,omitzero"`
 }
 
 // UnmarshalJSON also reads the form that 8f8b5ee stored, with one whole key.
@@ -30,8 +31,8 @@ func (e *Ending) UnmarshalJSON(text []byte) error {
 
 // outlives reports whether a header's key had ended before some day. The record has no say in that.
 //
-// Lines count as `unsigned` if their key was revoked or retired more than a day before their file began. eb9f02d did not keep
-// that time, so the keys that it revoked count from the first `deploy` after the upgrade.
+// Lines count as `unsigned` if their key was revoked or retired more than a day before their file began. If that time is not
+// known, as for the keys that eb9f02d revoked, all of the key's lines do.
 //
 //reference:record Edits
 func outlives(endings []Ending, head *line, day time.Time) bool {

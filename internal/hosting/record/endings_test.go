@@ -8,7 +8,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/epochrelay/epochrelay/internal/files/bugtest"
 	"github.com/epochrelay/epochrelay/internal/hosting/keys"
 )
 
@@ -20,15 +19,22 @@ func TestAnEndingThatNamesAWholeKeyStillOpens(t *testing.T) {
 	require.True(t, e.At.Equal(noon))
 }
 
-// eb9f02d revoked the key days before those lines and kept no time, so the upgrade's is all that is known.
-func TestAKeyThatAnEarlierReleaseRevokedVouchesForNoLaterDay(t *testing.T) {
-	const symptom = "a revoked key vouches for it"
-	bugtest.Open(t, symptom)
-	upgraded := Ending{keys.SigningPrints(firstKey.Public().Signing), noon.Add(day)}
-	f, told := lapsed(t, firstKey), Keys{Revoked: keys.Revoked{}, Endings: []Ending{upgraded}}
+func TestAKeyThatWasRevokedWithNoDateVouchesForNoDay(t *testing.T) {
+	undated := Ending{Keys: keys.SigningPrints(firstKey.Public().Signing)}
+	f, told := lapsed(t, firstKey), Keys{Revoked: keys.Revoked{}, Endings: []Ending{undated}}
 	told.Revoked.Add(firstKey.Public())
 	require.NoError(t, f.settings.KeepContext(noon.Add(-3*day), told))
 	stay, err := (&Searcher{Told: &told}).Query([]string{f.settings.Dir}, relay, noon)
 	require.NoError(t, err)
-	require.True(t, stay.Unsigned || stay.Doubt != "", symptom)
+	require.True(t, stay.Unsigned)
+	stay, err = Query([]string{f.settings.Dir}, relay, noon)
+	require.NoError(t, err)
+	require.True(t, stay.Unsigned, "with no agent")
+	h := NewHistory(noon, noon.Add(time.Second))
+	h.Hear(leading, func(question []byte) []byte {
+		answer, err := f.settings.Testify(question, told, noPause)
+		require.NoError(t, err)
+		return answer
+	})
+	require.NotEmpty(t, h.Periods()[0].Doubt)
 }
