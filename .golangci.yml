@@ -16,6 +16,12 @@ linters:
         - name: unreachable-code
         - name: argument-limit
           arguments: [7]
+  exclusions:
+    rules:
+      # The rig is test code. Its names are exported only so that several folders of tests can share them.
+      - path: internal/systemtest/rig/
+        linters: [revive]
+        text: "^exported: "
 formatters:
   enable: [gofmt]
 issues:

@@ -16,7 +16,7 @@ const prefix = "github.com/epochrelay/epochrelay/internal/"
 
 // layers may each import themselves and those before. So the product never imports the test
 // bed, which only the commands wire in.
-var layers = []string{"files", "physics", "planning", "protocol", "hosting", "testbed", "commands"}
+var layers = []string{"files", "physics", "planning", "protocol", "hosting", "testbed", "commands", "systemtest"}
 
 // eachImport visits the imports of every source file that is not a test.
 func eachImport(t *testing.T, visit func(file, imported string)) { eachImportOf(t, false, visit) }

@@ -36,7 +36,8 @@ func TestOnlyTheListedFilesWriteInPlace(t *testing.T) {
 	writes := regexp.MustCompile(`\bos\.(WriteFile|Create|CreateTemp|OpenFile|CopyFS|Truncate)\(`)
 	var found []string
 	require.NoError(t, filepath.WalkDir(".", func(path string, _ fs.DirEntry, err error) error {
-		if err != nil || !strings.HasSuffix(path, ".go") || strings.HasSuffix(path, "_test.go") || strings.HasSuffix(filepath.Dir(path), "test") {
+		forTests := strings.HasSuffix(path, "_test.go") || strings.HasSuffix(filepath.Dir(path), "test") || filepath.Dir(path) == "systemtest/rig"
+		if err != nil || !strings.HasSuffix(path, ".go") || forTests {
 			return err
 		}
 		text, err := os.ReadFile(path)

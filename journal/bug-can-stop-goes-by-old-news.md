@@ -15,4 +15,4 @@ though four of five agents had just split in halves, or though a follower's disk
 
 **Cost.** A question costs one sync at each of those agents, for which a save may wait. With a broken link or a zone down, the answer can take 4 s.
 
-**Tests.** Those in `internal/hosting/api/can_stop_fresh_test.go`.
+**Tests.** Those in `internal/systemtest/upkeep/can_stop_fresh_test.go`.

@@ -11,4 +11,4 @@ with that order's number. Retrying after `superseded` was rejected, since it let
 
 **Cost.** A status can wait up to 2 s behind another of the same site that is not being saved.
 
-**Tests.** `hosting/api/rivals_test.go`.
+**Tests.** `systemtest/orders/rivals_test.go`.

@@ -14,4 +14,4 @@ An independent test of that fix found seven more ways. The API's repeat of a wai
 gone from away to open unseen was taken for withdrawn. One that a person had opened unseen went on with its order. A request that a hold declined was taken back, which closed the open section, even after a lockout: now only one at home is. And a switch that was locked out barred no other.
 
 **Tests.** `TestNothingClosesAsALockoutEnds`, `TestAnOrderThatIsWaitingDoesNotOutlastALockoutAndARestart`, `TestALockoutKeepsTheFeedersOtherSwitchesFromClosing`, `TestARefusalOutlastsRestarts`, `TestNoMoveRestsOnAReadingFromBeforeAPause`, `TestASwitchThatWasOpenedByAnotherClosesNeitherWayUntilANewOrder` and the rest of
-`internal/protocol/switch_state_test.go`; `TestAfterALockoutAnOperatorsOrderClosesEitherWay` and its neighbours in `internal/hosting/api`.
+`internal/protocol/switch_state_test.go`; `TestAfterALockoutAnOperatorsOrderClosesEitherWay` and its neighbours in `internal/systemtest/switches`.

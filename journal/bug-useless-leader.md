@@ -14,4 +14,4 @@ The same test found that two followers which cannot reach each other both counte
 
 **A wrong guess.** Resigning after any write of 1 s. Where every disk stalls for 2 s, saves then took 5.7 s instead of 2, since an election allows for slow disks.
 
-**Tests.** `protocol/reach_test.go`, `hosting/api/parted_test.go`.
+**Tests.** `protocol/reach_test.go`, `systemtest/failures/parted_test.go`.

@@ -33,7 +33,7 @@ At first no relay was faster than its default, so a cloud front showed nothing. 
 
 ## The console at ten times Larkspur
 
-`go test ./internal/hosting/api -run '^$' -bench Tenfold -benchtime 5x` times headless Chromium until it has painted, at 48,000 relays.
+`go test ./internal/systemtest/console -run '^$' -bench Tenfold -benchtime 5x` times headless Chromium until it has painted, at 48,000 relays.
 This is one run on commit 8caf647, with `GOMAXPROCS=4` on a 32-core AMD EPYC at a load average of 20 to 41, in ms.
 
 | | Median | Longest |

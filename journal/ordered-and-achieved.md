@@ -47,4 +47,4 @@ the record at `fast-trip`. Nothing stored tells that apart, and calling every ea
 - "Cannot write its data folder" came after 2 s without a finished write. It now needs a write that failed, or 30 s. The node still stops counting on its disk after 2 s.
 - A training cluster's switches follow its scenario, which overrode an order at once. The API refuses such orders there.
 
-The tests are in `hosting/api`: `achieved_test.go` and `present_console_test.go`. `TestTheModeAtATimeRestsOnEveryRelaysWord` has the record's large files.
+The tests are in `systemtest`: `relays/achieved_test.go` and `console/present_console_test.go`. `TestTheModeAtATimeRestsOnEveryRelaysWord` has the record's large files.

@@ -29,7 +29,7 @@ difference that is proven. Narrowing by the round trip would have added doubt to
 
 ## A thousand seeds, and what the record costs
 
-    go test ./internal/hosting/api -run EveryAnswer -v -record.seeds 1000 -timeout 2h
+    go test ./internal/systemtest/record -run EveryAnswer -v -record.seeds 1000 -timeout 2h
 
 Each seed runs the deployed nodes for about 90 s of virtual time, with holds and modes, up to 50% loss, clocks wrong by 0.15 s to 45 h, full disks, crashes and pauses.
 It then asks about each side of every switch and epoch, and other times at random, and compares the answers with the devices and the certificates.

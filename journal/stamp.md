@@ -40,5 +40,5 @@ was never loaded then passed. So the last step asks for that word. `TestANewRela
 
 **Not covered.** A value that is mistyped under a right stamp. The search's `wrong_settings` changes only the stamp, and not the curves.
 
-**Tests.** `internal/hosting/api/stamps_test.go`, `internal/commands/stamps_test.go` and `TestAStampDigestsEveryValueAndNoText`. The model is `models/stamp`.
+**Tests.** `internal/systemtest/upkeep/stamps_test.go`, `internal/commands/stamps_test.go` and `TestAStampDigestsEveryValueAndNoText`. The model is `models/stamp`.
 The search finds both planted bugs at its 17th seed.

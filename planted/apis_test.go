@@ -19,7 +19,7 @@ var apiBugs = []bug{
 	planting("restart-revives-another-apis-status", "P1|Invariants", startIsNoRival),
 }
 
-const waitsAtOneAPI, repeatedAtAnother = "../hosting/api/AnOrderThatWaitsAtOneAPIUndoesNoLaterOneAtAnother", "../hosting/api/AnOrderThatIsRepeatedAtAnotherAPITakesEffectOnce"
+const waitsAtOneAPI, repeatedAtAnother = "../systemtest/orders/AnOrderThatWaitsAtOneAPIUndoesNoLaterOneAtAnother", "../systemtest/orders/AnOrderThatIsRepeatedAtAnotherAPITakesEffectOnce"
 
 var apiRules = []rule{
 	without("ORDER_HAS_SEEN", waitsAtOneAPI, ignoreSeen),
@@ -27,10 +27,10 @@ var apiRules = []rule{
 	without("NEEDLESS_IS_PRECEDENT", waitsAtOneAPI, skipNeedless),
 	without("REQUEST_HAS_DATE", waitsAtOneAPI, ignoreWanted),
 	without("START_IS_A_RIVAL", waitsAtOneAPI, startIsNoRival),
-	without("START_IS_A_RIVAL", "../hosting/api/WithTwoAPIsAnOrderFromBeforeARestartMovesNoSwitchgear", change{"site", "case s.requests.predates &&", "case false &&"}),
+	without("START_IS_A_RIVAL", "../systemtest/orders/WithTwoAPIsAnOrderFromBeforeARestartMovesNoSwitchgear", change{"site", "case s.requests.predates &&", "case false &&"}),
 	without("KEY_TAKEN_ONCE", repeatedAtAnother, ignoreKey),
 	without("KEY_TAKEN_ONCE", repeatedAtAnother, change{"site", "case tell.Key != 0 &&", "case false &&"}),
-	without("RENEW_ON_PROOF", "../hosting/api/AnOrderThatTheNetworkHeldUndoesNoLaterOneAtAnotherAPI", change{"../hosting/control", "case !o.Renew(upto):", "case false:"},
+	without("RENEW_ON_PROOF", "../systemtest/orders/AnOrderThatTheNetworkHeldUndoesNoLaterOneAtAnotherAPI", change{"../hosting/control", "case !o.Renew(upto):", "case false:"},
 		change{"../hosting/api", "return max(1, p.issued, p.proved)", "return p.now()"}),
-	without("CHECK_OVERTAKES", "../hosting/api/AFeederTakesOneTransferAtATimeFromTwoAPIs", change{"site", "if tell.Checks {", "if false {"}),
+	without("CHECK_OVERTAKES", "../systemtest/orders/AFeederTakesOneTransferAtATimeFromTwoAPIs", change{"site", "if tell.Checks {", "if false {"}),
 }

@@ -40,8 +40,8 @@ func TestDaysOfOrdersFindEachBug(t *testing.T) {
 				t.SkipNow()
 			}
 			slow(t)
-			program := filepath.Join(t.TempDir(), "api.test")
-			output, err := goCommand(t, "test", planted, "-vet=off", "-c", "-o", program, "./internal/hosting/api")
+			program := filepath.Join(t.TempDir(), "orders.test")
+			output, err := goCommand(t, "test", planted, "-vet=off", "-c", "-o", program, "./internal/systemtest/orders")
 			require.NoError(t, err, output)
 			require.Regexp(t, "reclosing at|is lost|fast trip under lost-log|Bob has cancelled", firstBadDay(t, program))
 		})
@@ -53,7 +53,7 @@ func firstBadDay(t *testing.T, program string) string {
 	const few = 20
 	for seed := *firstSeed; seed < *firstSeed+*mostSeeds; seed += few {
 		command := exec.CommandContext(t.Context(), program, "-test.cpu=1", "-test.run=^TestADayOfOrders$", fmt.Sprint("-orders.seed=", seed), fmt.Sprint("-orders.seeds=", few))
-		command.Dir = "../internal/hosting/api"
+		command.Dir = "../internal/systemtest/orders"
 		if output, err := command.CombinedOutput(); err != nil {
 			t.Logf("found by %s", regexp.MustCompile(`TestADayOfOrders/\d+`).Find(output))
 			return string(output)

@@ -14,12 +14,12 @@ var stampBugs = []bug{
 }
 
 var stampRules = []rule{
-	without("CHECK_THE_STAMP", "../hosting/api/AGatewayThatMissesARolloutWithItsAgentsSelectsNoGroup", believeAnyStamp),
+	without("CHECK_THE_STAMP", "../systemtest/upkeep/AGatewayThatMissesARolloutWithItsAgentsSelectsNoGroup", believeAnyStamp),
 	without("STAMPS_DIFFER", "../planning/planner/AStampChangesIfAndOnlyIfTheSettingsDo", change{"../planning/planner", "case was.Stamp == stamps[0]:", "case false:"}),
-	without("WRONG_ENDS_LEASES", "../hosting/api/AWrongStampEndsEveryLeaseAndIsToldOf", leaseBesideAny),
-	without("WRONG_IN_LOG", "../hosting/api/AWrongStampOutlastsItsNodeAndItsLeader", forgetHazards),
-	without("STEP_NEEDS_STAMP", "../hosting/api/AWaveThatWasNeverLoadedStopsTheNextStep", change{"../hosting/ready", "case *g.Stamp != loading.Stamp:", "case false:"}),
-	without("ABANDON_NEEDS_STAMP", "../hosting/api/ABackupFromBeforeTheFirstWaveIsNotAbandonedAfterIt", change{"../hosting/ready", "err = s.unloaded(ctx)", ""}),
-	without("FENCED_STOPS_PERMITS", "../hosting/api/SwitchgearThatHasForgottenItsFenceGetsNoPermit", change{"zone", "{ return relay.fenced }", "{ return false }"}),
-	without("PERMIT_NEEDS_A_GATEWAY", "../hosting/api/SwitchgearThatHasForgottenItsFenceGetsNoPermit", change{"zone", "(answers || !asked)", "(answers || asked || true)"}),
+	without("WRONG_ENDS_LEASES", "../systemtest/upkeep/AWrongStampEndsEveryLeaseAndIsToldOf", leaseBesideAny),
+	without("WRONG_IN_LOG", "../systemtest/upkeep/AWrongStampOutlastsItsNodeAndItsLeader", forgetHazards),
+	without("STEP_NEEDS_STAMP", "../systemtest/upkeep/AWaveThatWasNeverLoadedStopsTheNextStep", change{"../hosting/ready", "case *g.Stamp != loading.Stamp:", "case false:"}),
+	without("ABANDON_NEEDS_STAMP", "../systemtest/upkeep/ABackupFromBeforeTheFirstWaveIsNotAbandonedAfterIt", change{"../hosting/ready", "err = s.unloaded(ctx)", ""}),
+	without("FENCED_STOPS_PERMITS", "../systemtest/upkeep/SwitchgearThatHasForgottenItsFenceGetsNoPermit", change{"zone", "{ return relay.fenced }", "{ return false }"}),
+	without("PERMIT_NEEDS_A_GATEWAY", "../systemtest/upkeep/SwitchgearThatHasForgottenItsFenceGetsNoPermit", change{"zone", "(answers || !asked)", "(answers || asked || true)"}),
 }

@@ -56,7 +56,7 @@ func emulateEveryNamedFailure(t *testing.T, layout string) {
 
 func TestTheShippedSwitchgearProfileReachesItsEmulator(t *testing.T) {
 	t.Parallel()
-	const grid = "../../internal/hosting/api/testdata/modes.toml"
+	const grid = "../../internal/systemtest/testdata/modes.toml"
 	dir, hosts := t.TempDir(), hosttest.Subnet(t)
 	start(t, "plan", grid, "--out", dir).exits(0)
 	p, err := plan.Load(filepath.Join(dir, plan.FileName))

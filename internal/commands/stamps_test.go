@@ -43,7 +43,7 @@ func (o *office) stamps(dir string) map[string]plan.Stamp {
 
 func TestAVerifiedTableHasThePlansStamps(t *testing.T) {
 	o := newOffice(t)
-	grids := []string{o.at("first.toml"), "../hosting/api/testdata/modes.toml", "../hosting/api/testdata/substations.toml"}
+	grids := []string{o.at("first.toml"), "../systemtest/testdata/modes.toml", "../systemtest/testdata/substations.toml"}
 	for i, g := range grids[:sweeptest.Size(len(grids), 2)] {
 		planned, verified := fmt.Sprint("planned", i), fmt.Sprint("verified", i)
 		o.run(0, "plan", g, "--scheme", "leases", "--every-group", "--out", o.at(planned))

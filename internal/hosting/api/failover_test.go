@@ -1,7 +1,6 @@
 package api_test
 
 import (
-	"bufio"
 	"io"
 	"net/http"
 	"net/http/httptest"
@@ -12,6 +11,7 @@ import (
 
 	"github.com/epochrelay/epochrelay/internal/hosting/api"
 	"github.com/epochrelay/epochrelay/internal/hosting/control"
+	"github.com/epochrelay/epochrelay/internal/systemtest/rig"
 )
 
 func TestARefusalAtTheNextAPIDoesNotSayThatTheFirstDidNothing(t *testing.T) {
@@ -32,21 +32,6 @@ func TestARefusalAtTheNextAPIDoesNotSayThatTheFirstDidNothing(t *testing.T) {
 	defer second.Close()
 	client, err := api.NewClient(first.URL+","+second.URL, "token", "")
 	require.NoError(t, err)
-	require.Equal(t, control.NotCertified, order{"PUT", "/v1/mode", nil}.through(client))
-	require.EqualValues(t, "unauthenticated", order{"PUT", "/v1/mode", nil}.through(client))
-}
-
-func TestAStreamBeginsWithAnIDToResumeFrom(t *testing.T) {
-	onFireDay(t, func(t *testing.T, c *cluster) {
-		client, err := api.NewClient(c.url, c.tokens[api.Operate], "")
-		require.NoError(t, err)
-		stream, err := client.Do(t.Context(), "GET", "/v1/events/stream", nil)
-		require.NoError(t, err)
-		defer func() { _ = stream.Close() }()
-		lines := bufio.NewScanner(stream)
-		for _, want := range []string{`^id: [1-9]\d*$`, `^$`} {
-			require.True(t, lines.Scan())
-			require.Regexp(t, want, lines.Text())
-		}
-	})
+	require.Equal(t, control.NotCertified, rig.Order{Method: "PUT", Path: "/v1/mode", Body: nil}.Through(client))
+	require.EqualValues(t, "unauthenticated", rig.Order{Method: "PUT", Path: "/v1/mode", Body: nil}.Through(client))
 }

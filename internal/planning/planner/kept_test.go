@@ -14,7 +14,7 @@ import (
 
 // fireSeason has F1 to F5 at one substation, and F6 at another.
 func fireSeason(t *testing.T) planner.Running {
-	g, err := scenario.ReadGrid("../../hosting/api/testdata/season.toml")
+	g, err := scenario.ReadGrid("../../systemtest/testdata/season.toml")
 	require.NoError(t, err)
 	p, err := planner.Plan(g, planner.Options{})
 	require.NoError(t, err)

@@ -1,0 +1,60 @@
+package orders_test
+
+import (
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/epochrelay/epochrelay/internal/files/bugtest"
+	"github.com/epochrelay/epochrelay/internal/hosting/control"
+	"github.com/epochrelay/epochrelay/internal/hosting/host"
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+	"github.com/epochrelay/epochrelay/internal/systemtest/rig"
+)
+
+func TestAFastTripThatHasEndedGivesWayToNoReclose(t *testing.T) {
+	const symptom = "it keeps its fast trip"
+	bugtest.Open(t, symptom)
+	rig.PlannedOnLTE(t, rig.WithNoRecloseToo, func(t *testing.T, c *rig.Cluster, _ *rig.Network) {
+		c.Must("PUT", rig.RedFlag, c.FirstFor(10*time.Second))
+		c.Call("PUT", "/v1/orders/dry?wait=1s", `{"mode": "no-reclose", "zones": [`+strconv.Quote(c.Plan.Zones[0].Name)+`]}`)
+		c.Throughout(25*time.Second, "no reclosing", c.HeadTripsOnce)
+		require.Equal(t, c.InMode(plan.NoReclose), c.Groups(), symptom)
+	})
+}
+
+func TestAnOldRepeatFollowsAnOrderFromJustBeforeItsFirstTry(t *testing.T) {
+	const symptom = "an earlier order has superseded it"
+	bugtest.Open(t, symptom)
+	rig.WithTwoAPIs(t, func(t *testing.T, c *rig.TwoAPIs) {
+		heal := c.Network.Cut(node.Operator(1)) // so that it is sure to see the first order late
+		require.Empty(t, givenNow(c, "PUT", c.Zone+"/mode"+rig.LongWait, rig.FastTrip)(0))
+		time.Sleep(20 * time.Millisecond)
+		lost := givenNow(c, "PUT", c.Zone+"/mode"+rig.LongWait, rig.Normal)
+		time.Sleep(20 * time.Millisecond)
+		heal()
+		time.Sleep(3 * time.Second)
+		require.NotEqual(t, control.Superseded, lost(1), symptom)
+	})
+}
+
+func TestAWithdrawalByHandCanBeRepeatedAcrossARestartOfItsNode(t *testing.T) {
+	const symptom = "its own first try has superseded it"
+	bugtest.Open(t, symptom)
+	rig.InBubble(t, func(t *testing.T, w host.World) {
+		c := rig.RunningModes(t, w)
+		c.SwitchesAreHome()
+		name := c.SwitchOf(plan.Restoration)
+		c.Must("PUT", "/v1/transfers/"+name+rig.LongWait, "")
+		time.Sleep(3 * time.Second)
+		withdraw := c.Repeatable("DELETE", "/v1/transfers/"+name+rig.LongWait)
+		require.Empty(t, withdraw())
+		time.Sleep(3 * time.Second)
+		c.Without(c.NodeOfSwitch(name))()
+		time.Sleep(time.Second)
+		require.NotEqual(t, control.Superseded, withdraw(), symptom)
+	})
+}

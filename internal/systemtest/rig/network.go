@@ -1,0 +1,107 @@
+package rig
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/epochrelay/epochrelay/internal/hosting/host"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+)
+
+// Network is a lossy world in which nodes can also be cut off, and what they receive is counted.
+type Network struct {
+	*Lossy
+	Counting       sync.Mutex
+	cuts, received map[node.ID]int
+	Severed        []Hop
+	// Narrow has the nodes that no long datagram reaches.
+	Narrow sync.Map
+	// Ahead has how far the wall clocks of some APIs are.
+	Ahead sync.Map
+	// secondAPI gives a cluster in it one more.
+	secondAPI bool
+}
+
+// Hop is the way from a node to an address.
+type Hop struct {
+	From node.ID
+	to   string
+}
+
+func (n *Network) isSevered(h Hop) bool {
+	n.Counting.Lock()
+	defer n.Counting.Unlock()
+	return slices.Contains(n.Severed, h)
+}
+
+func NewNetwork(w host.World) *Network {
+	return &Network{Lossy: NewLossy(w, 11), cuts: map[node.ID]int{}, received: map[node.ID]int{}}
+}
+
+// Cut cuts some nodes off until the result is called.
+func (n *Network) Cut(ids ...node.ID) (heal func()) {
+	add := func(step int) {
+		n.Counting.Lock()
+		defer n.Counting.Unlock()
+		for _, id := range ids {
+			n.cuts[id] += step
+		}
+	}
+	add(1)
+	return func() { add(-1) }
+}
+
+func (n *Network) Spoil(least, most time.Duration, loss float64) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.least, n.jitter, n.loss = least, most-least, loss
+}
+
+func (n *Network) BytesTo(id node.ID) int {
+	n.Counting.Lock()
+	defer n.Counting.Unlock()
+	return n.received[id]
+}
+
+// attached is the network as one node has it.
+type attached struct {
+	*Network
+	id node.ID
+}
+
+func (a attached) NewLoop() (*host.Loop, error) { return host.NewLoopOn(a), nil }
+
+func (a attached) Wall() time.Time {
+	ahead, _ := a.Ahead.LoadOrStore(a.id, time.Duration(0))
+	return time.Now().Add(ahead.(time.Duration))
+}
+
+// passes reports whether the node is within reach, and counts what has come for it.
+func (a attached) passes(received int) bool {
+	a.Counting.Lock()
+	defer a.Counting.Unlock()
+	a.received[a.id] += received
+	return a.cuts[a.id] == 0
+}
+
+func (a attached) Bind(address host.Address, arrive func([]byte)) (host.Port, error) {
+	port, err := a.Lossy.Bind(address, func(datagram []byte) {
+		if _, narrow := a.Narrow.Load(a.id); a.passes(len(datagram)) && (!narrow || len(datagram) < 300) {
+			arrive(datagram)
+		}
+	})
+	return cuttable{port, a}, err
+}
+
+type cuttable struct {
+	host.Port
+	from attached
+}
+
+func (p cuttable) Send(to host.Address, datagram []byte) error {
+	if !p.from.passes(0) || p.from.isSevered(Hop{p.from.id, string(to)}) {
+		return nil
+	}
+	return p.Port.Send(to, datagram)
+}
