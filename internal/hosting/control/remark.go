@@ -13,6 +13,7 @@ import (
 )
 
 // A zone's log does not see who works a switch. So the API tells its leader, and keeps that remark on its own disk until it is recorded.
+// It also sends it through the switch's node, which may outlast the API, or reach a leader that the API cannot.
 
 const (
 	remarksFile    = "remarks.json"
@@ -63,9 +64,26 @@ func (d *Client) KeepRemarks(ctx context.Context) {
 	d.remarks.stopped = true
 }
 
+// seal returns an act as its switch's node may pass it on to some zones. It is nil if the context ends first.
+func (d *Client) seal(ctx context.Context, zones []*zone, act node.Act) []byte {
+	var agents []node.ID
+	for _, z := range zones {
+		agents = append(agents, z.ids...)
+	}
+	sealed := make(chan []byte, 1)
+	d.node.Post(func(node.Time) { // the keys are the loop's
+		sealed <- record.SealRemark(d.node.Setup.Keys, d.node.Config.Node, agents, act)
+	})
+	select {
+	case question := <-sealed:
+		return question
+	case <-ctx.Done():
+		return nil
+	}
+}
+
 // remark has the leaders of some zones record an act. It returns once the act is on the API's disk.
 func (d *Client) remark(zones []*zone, act node.Act) {
-	act.At = d.wall().UTC() // whole seconds would not tell a second order from a repeated remark
 	d.mu.Lock()
 	for _, z := range zones {
 		r := remark{z.plan.Name, act}

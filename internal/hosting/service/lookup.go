@@ -36,12 +36,21 @@ type search struct {
 // answer searches the record off the loop. An empty answer says that it could not be read.
 func (a *Agent) answer(event node.Event) {
 	asked, ok := event.(node.Asked)
-	if !ok || asked.By.Role() != node.RoleOperator || a.strangersRecord.Load() {
+	if !ok || a.strangersRecord.Load() {
+		return
+	}
+	if asked.By.Role() == node.RoleSite {
+		// One that is not genuine is answered too, or a remark that was sealed with a retired key would hold the next ones up.
+		if api, act, genuine := record.OpenRemark(a.node.Setup.Keys, asked.By, asked.Question); !genuine || a.recorder.Remark(a.date(), api, act) {
+			a.endRemark(asked)
+		}
+	}
+	if asked.By.Role() != node.RoleOperator {
 		return
 	}
 	if act, is := record.ActIn(asked.Question); is {
 		if a.recorder.Remark(a.date(), asked.By, act) {
-			a.node.Post(func(now node.Time) { a.machine.Answer(now, asked, []byte("written")) })
+			a.endRemark(asked)
 		}
 		return
 	}
@@ -58,6 +67,11 @@ func (a *Agent) answer(event node.Event) {
 			a.search(l.searches[l.done])
 		}
 	}
+}
+
+// endRemark tells a remark's sender to repeat it no more.
+func (a *Agent) endRemark(asked node.Asked) {
+	a.node.Post(func(now node.Time) { a.machine.Answer(now, asked, []byte("written")) })
 }
 
 // forget drops the lines and the answers that are kept.

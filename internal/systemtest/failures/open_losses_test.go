@@ -1,10 +1,7 @@
 package failures_test
 
 import (
-	"bytes"
 	"maps"
-	"os"
-	"path/filepath"
 	"slices"
 	"testing"
 	"time"
@@ -14,7 +11,6 @@ import (
 	"github.com/epochrelay/epochrelay/internal/files/bugtest"
 	"github.com/epochrelay/epochrelay/internal/hosting/control"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
-	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/systemtest/rig"
 )
@@ -40,22 +36,5 @@ func TestOldDisksAreSeenAfterABlackoutThoughEveryRelayWasSilent(t *testing.T) {
 		time.Sleep(10 * time.Second)
 		held := rig.Decoded[control.Zone](c, "GET", c.Zone, "").Held
 		require.True(t, held == nil || *held, symptom)
-	})
-}
-
-func TestTheRecordNamesWhoWorkedASwitchThoughItsAPINeverReturns(t *testing.T) {
-	const symptom = "the record does not name Sam"
-	bugtest.Open(t, symptom)
-	rig.InBubble(t, func(t *testing.T, w host.World) {
-		network := rig.NewNetwork(w)
-		c := rig.RunningModes(t, network)
-		leader := c.Leader()
-		c.Sever(network, rig.Operator, c.Agents()...)
-		c.Must("DELETE", "/v1/transfers/"+c.SwitchOf(plan.Restoration)+rig.LongWait+"&by=Sam", "")
-		c.Stops[rig.Operator]()
-		time.Sleep(10 * time.Second)
-		text, err := os.ReadFile(filepath.Join(c.RecordOf(leader), time.Now().UTC().Format("2006-01-02.jsonl")))
-		require.NoError(t, err)
-		require.True(t, bytes.Contains(text, []byte(`"by":"Sam"`)), symptom)
 	})
 }

@@ -1,0 +1,77 @@
+package site
+
+import (
+	"time"
+
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+	"github.com/epochrelay/epochrelay/internal/protocol/wire"
+)
+
+// An order for a switch comes with a remark that says who gave it. The API tells each leader that too, but may stop first,
+// or reach none. So the node passes it on as well. It is sealed for the agents, and the node neither reads nor makes one.
+
+const (
+	// mostRemarks may wait for one zone. The oldest are then left to their APIs.
+	mostRemarks = 64
+	// The pause before a remark is repeated doubles from the least to the longest.
+	leastRemarkPause, longestRemarkPause = 500 * time.Millisecond, 30 * time.Second
+)
+
+// remarks are those that one zone has yet to record, oldest first. Only the oldest is sent.
+type remarks struct {
+	waiting [][]byte
+	// gone counts those that have left the queue, and so numbers the oldest.
+	gone  uint64
+	due   node.Time
+	pause time.Duration
+}
+
+func (r *remarks) add(remark []byte) {
+	if len(r.waiting) == mostRemarks {
+		r.drop(r.gone)
+	}
+	r.waiting = append(r.waiting, remark)
+}
+
+// drop takes the oldest out of the queue, if it has that number.
+func (r *remarks) drop(number uint64) {
+	if number == r.gone && len(r.waiting) > 0 {
+		*r = remarks{waiting: r.waiting[1:], gone: r.gone + 1}
+	}
+}
+
+// pass sends the oldest if it is due, and returns when to be called again.
+func (r *remarks) pass(now node.Time, send func(*wire.Question)) node.Time {
+	if len(r.waiting) == 0 {
+		return node.Never
+	}
+	if now >= r.due {
+		send(&wire.Question{Number: r.gone, Text: r.waiting[0]})
+		r.pause = min(max(2*r.pause, leastRemarkPause), longestRemarkPause)
+		r.due = now + r.pause
+	}
+	return r.due
+}
+
+// carry keeps the remark of an order that has been taken, for each of the site's zones.
+func (s *Site) carry(tell *wire.Tell) {
+	for i := 0; i < len(s.zones) && len(tell.Remark) > 0; i++ {
+		s.zones[i].remarks.add(tell.Remark)
+	}
+}
+
+func (s *Site) passRemarks(now node.Time, p *promise) node.Time {
+	if p.leader.Leader == 0 {
+		return node.Never
+	}
+	return p.remarks.pass(now, func(question *wire.Question) { s.link.Send(now, p.leader.Leader, question) })
+}
+
+// hearRecorded takes an agent's word that it needs a remark no more.
+func (s *Site) hearRecorded(from node.ID, answer *wire.Answer) {
+	for i := range s.zones {
+		if p := &s.zones[i]; from == node.Agent(p.leader.Zone, from.Index()) {
+			p.remarks.drop(answer.Number)
+		}
+	}
+}
