@@ -14,13 +14,13 @@ import (
 // Loading a relay takes a crew, and commissioning it again. So a plan that follows another keeps whatever is still proven.
 
 // Keep plans a grid that has already changed under a running plan. It may have other sites, but has the same relays.
-// The new defaults can be loaded one at a time on that grid.
+// The new defaults can be loaded one at a time on that grid. A mode for fire that cannot be given a direct way from fast trip is left out.
 func Keep(running *plan.Plan, g *grid.Grid, options Options) (*plan.Plan, error) {
 	blank, err := newAssembly(g, nil, false)
 	if err != nil {
 		return nil, err
 	}
-	options.After = &Running{Grid: g, Plan: withSitesOf(blank.plan, running)}
+	options.After, options.mend = &Running{Grid: g, Plan: withSitesOf(blank.plan, running)}, true
 	if err := options.After.Plan.Fits(g); err != nil {
 		return nil, fmt.Errorf("the plan to keep must have the grid's feeders, relays, transfers and islands; amend adds or removes a relay: %w", err)
 	}
@@ -59,6 +59,9 @@ func (options *Options) solveKeeping(part *grid.Part) outcome {
 	}
 	part = withNeededBands(part, r.Plan)
 	kept := r.verify(before, part)
+	if kept.err == nil && options.mend {
+		kept.err = RefuseCrossings(kept.planned())
+	}
 	if kept.err == nil && lacksNothing(part, kept.planned()) {
 		return kept
 	}

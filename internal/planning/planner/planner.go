@@ -49,6 +49,8 @@ type Options struct {
 	crew    *crew.Crew
 	// replay says that the running plan may have been made for the running grid.
 	replay bool
+	// mend says that the running groups do not stand as they are where they reclose between two modes for fire.
+	mend bool
 	// keep, if set, may fill in a part that is not to be planned, and says whether it has.
 	keep func(*plan.Plan, *grid.Part) bool
 	// stated has the stamps in a table that is verified, by the relays' names.
