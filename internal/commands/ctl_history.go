@@ -15,7 +15,8 @@ import (
 func (o *ctlOptions) historyCommand() *cobra.Command {
 	var from, to, zone string
 	var csv bool
-	cmd := o.command("history --from TIME [--to TIME] [--csv]", "List each feeder's periods: what was ordered and by whom, what it had, and any doubt", 0, func([]string) (ctlCall, error) {
+	var cmd *cobra.Command
+	cmd = o.command("history --from TIME [--to TIME] [--csv]", "List each feeder's periods: what was ordered and by whom, what it had, and any doubt", 0, func([]string) (ctlCall, error) {
 		call, clock := ctlCall{method: http.MethodGet, path: []string{"history"}, query: url.Values{}}, userClock{time.Now(), zone}
 		if csv {
 			call.path = []string{"history.csv"}
@@ -32,6 +33,9 @@ func (o *ctlOptions) historyCommand() *cobra.Command {
 				return call, fmt.Errorf("--%s: %w", end[0], err)
 			}
 			call.query.Set(end[0], at.UTC().Format(time.RFC3339Nano))
+		}
+		if day, bare := parseAny(to, time.DateOnly); bare {
+			cmd.PrintErrf("This history ends as %s begins. To include that day, give --to %s.\n", to, day.AddDate(0, 0, 1).Format(time.DateOnly))
 		}
 		return call, nil
 	})

@@ -7,6 +7,10 @@ interface Change {
   reclosing?: string[];
 }
 
+interface Pending { name: string; withdrawn?: boolean; waits_for: { name: string; zone: string; why?: string; remedy?: string }[] }
+
+interface Rerouting { name: string; from: string; to?: string; line: string; tie_relay?: string; opens: number; at_relay: boolean; beyond: number[] }
+
 interface ModeMove { relay: string; from: number; to: number; wave: number; made: boolean }
 
 interface Hold { id: string; relay?: string; site?: string; by: string; reason: string; at?: string; certified_at?: string }
@@ -31,7 +35,7 @@ interface Summary {
   name: string; substation: string; state: 'live' | 'leaderless' | 'unheard' | 'unbegun'; age_s: number; epoch: number | null; term: number | null;
   relay_count: number; relays_adapted?: number; relays_silent?: number; relays_metered?: number; metered_age_s?: number; relays_local?: number; relays_astray?: number; holds?: number; agent_count: number; agents_ready: number;
   mode: string | null; ordered_mode: string | null; shortfalls?: Shortfall[]; no_fast_trip?: { cause: string; remedy: string };
-  plain_order?: string; modes?: string[]; change?: Change; bypassed?: string; attention: Notice[];
+  plain_order?: string; modes?: string[]; change?: Change; pending?: Pending[]; bypassed?: string; attention: Notice[];
 }
 
 interface Person { name: string; by: string; role: 'reader' | 'operator' | 'supervisor'; zones: string[] }
@@ -73,7 +77,7 @@ interface ZoneEvent { id: number; at: string; kind: string; notable: boolean; zo
 interface Move { relay: number; from: number; to: number; afterMs: number; at?: string; doubt?: string }
 
 interface Watch {
-  zone: Zone; feeder: Feeder;
+  zone: Zone; feeder: Feeder & { reroutings: Rerouting[] };
   /** What the nodes of the transfers that may be asked for or open say, if they answer. */
   ties: Map<string, Standing | undefined>;
   /** state was solved for the groups and caps in solvedFor. */

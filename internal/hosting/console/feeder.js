@@ -74,7 +74,7 @@ const relayMarks = (watch, index, planned) => (x, y) => {
  * @param {(relay: number) => void} choose
  */
 function liveDiagram(watch, pair, choose) {
-  const { zone, feeder } = watch, sources = new Map(zone.sites.filter(s => !s.transfer).map(s => [s.name, s]));
+  const { zone, feeder } = watch, sources = new Map(zone.sites.filter(s => !s.transfer).map(s => [s.name, s])), routes = routesOf(watch);
   return oneLine(feeder.busbar, feeder.relays.slice(0, feeder.own).map((r, i) => {
     const index = zone.relays.findIndex(live => live.name === r.name), live = zone.relays[index];
     /** @param {(site: LiveSite | undefined) => number} share */
@@ -83,7 +83,7 @@ function liveDiagram(watch, pair, choose) {
     return {
       ...r, group: standing(live), groups: (live.group ?? 0) > live.default ? live.groups : live.default, normal: live.default, unsure: live.stale || live.group === null, colour: pairColour(pair, i), marks: relayMarks(watch, index, r),
       caption: `${unknown ? '?' : mva(s => Math.min(Math.abs(s?.output ?? 0), s?.cap ?? 0))} ≤ ${mva(s => s?.cap ?? 1)} MVA`,
-      ties: r.ties.map(tie => ({ ...tie, state: zone.sites.some(s => s.transfer && s.connected && tie.transfers.includes(s.name)) ? 'asked-for' : '' })),
+      ...supplyOf(routes, i), ties: r.ties.map(tie => ({ ...tie, state: tieState(routes, tie.transfers) })),
     };
   }), choose);
 }
@@ -214,7 +214,7 @@ function feederView(watch, { drills, lastDrill, events, redraw }) {
   const heard = (...children) => html('div', { class: !live && 'stale' }, children);
   return [heading, notices, heard(modePanel(zone)), html('div', {}, standingPanel([zone], false)),
     heard(panel(['One-line diagram', html('span', { class: 'note' }, 'each square has its group, in grey if that is the default; e is its epoch, green its lease, and purple a group of another mode; sites show offer ≤ cap')],
-      html('div', { class: 'scroll', id: 'diagram' }, liveDiagram(watch, shown && feeder.pairs[shown.pair], choose)), lastSwitch(watch))),
+      html('div', { class: 'scroll', id: 'diagram' }, liveDiagram(watch, shown && feeder.pairs[shown.pair], choose)), routeNotes(watch), lastSwitch(watch))),
     html('div', { class: 'columns' },
       html('div', {}, heard(livePair(watch, shown), panel('Relays', html('div', { class: 'scroll', id: 'relays' }, relayTable(watch)))), historyPanel(zone.name)),
       html('div', {}, heard(holdPanel(zone)), events, pastPanel(zone), heard(panel('Sites and transfers', fireDayNotes(zone), html('div', { class: 'scroll', id: 'sites' }, siteTable(watch))))))];

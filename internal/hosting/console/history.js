@@ -15,18 +15,19 @@ const mostPeriods = 500, historyPatienceMs = 60000;
 const withTime = text => /^\d{4}-\d\d-\d\d$/.test(text) ? `${text} 00:00` : text;
 
 /**
- * Reads the ends of a span. One that has yet to end is cut short by the API.
+ * Reads the ends of a span. It includes the whole of a last day that is given with no time. One that has yet to end is cut short by the API.
  * @param {string} fromText
  * @param {string} toText
  * @returns {Record<string, string>}
  */
 function historySpan(fromText, toText) {
   const from = (fromText ? pastTime(withTime(fromText)) : new Date(Date.now() - dayMs)).toISOString(), start = Date.parse(from);
-  if (!toText) return { from };
+  if (!toText || toText === 'now') return { from };
+  if (toText.startsWith('-')) return { from, to: pastTime(toText).toISOString() };
   // A time with no date is the first such after the start or, if no start was given, the nearest.
   const after = fromText ? start : Date.now() - dayMs / 2, days = [-1, 0, 1, 2].map(ahead => new Date(after + ahead * dayMs).toISOString().slice(0, 10));
   const to = writtenTime(withTime(toText), '14:05, or 2026-05-01 14:05', days, times => times.find(at => at.getTime() > after) ?? times[0]);
-  if (withTime(toText) !== toText && to.getTime() <= start) to.setDate(to.getDate() + 1); // the rest of that day is meant
+  if (withTime(toText) !== toText) to.setDate(to.getDate() + 1);
   return { from, to: to.toISOString() };
 }
 
@@ -84,7 +85,7 @@ function historyPanel(zone) {
       return event.submitter?.id === 'export-history' ? exportHistory(query) : periodTable(query);
     });
   };
-  return panel(['History', html('span', { class: 'note' }, 'give a date or a time, such as 2026-05-01 06:00')], html('form', { id: 'history', class: 'bar', onsubmit },
+  return panel(['History', html('span', { class: 'note' }, 'give a time, such as 2026-05-01 06:00 or -2h, or dates, which include both days')], html('form', { id: 'history', class: 'bar', onsubmit },
     html('input', { name: 'from', 'aria-label': 'History from', placeholder: 'from a day ago' }), html('input', { name: 'to', 'aria-label': 'History to', placeholder: 'to now' }),
     html('button', {}, 'Show history'), html('button', { id: 'export-history' }, 'History as CSV')),
   html('div', { id: 'periods', role: 'status' }, shownHistory?.zone === zone && shownHistory.answer));

@@ -127,7 +127,10 @@ function modeButtons(zones) {
 }
 
 /** @param {Summary} zone */
-function modeText({ mode, ordered_mode: ordered, change }) {
+function modeText({ mode, ordered_mode: ordered, change, pending }) {
+  // A switch's mode has its name, and only says that this feeder's relays are ready for it.
+  const awaited = !change && pending?.find(p => !p.withdrawn && [p.name, `${p.name}+fast-trip`].includes(mode ?? ''));
+  if (awaited) return `ready for ${mode}, NOT in force yet`;
   if (!change && mode && ordered && ordered !== 'normal' && mode !== ordered) return `${mode}, NOT ${ordered}`;
   if (!change) return mode ?? 'mode not known';
   if (change.step === 'reading') return 'mode not known: reading its relays';
@@ -150,7 +153,7 @@ function modeCounts(zones) {
   /** @type {Map<string, number>} */
   const counts = new Map();
   for (const z of zones) {
-    const key = z.state !== 'live' || z.mode === null ? 'not known' : z.change ? `${z.change.stalled ? 'stalled' : 'changing'} to ${z.change.to}` : z.shortfalls ? modeText(z) : `in ${z.mode}`;
+    const key = z.state !== 'live' || z.mode === null ? 'not known' : z.change ? `${z.change.stalled ? 'stalled' : 'changing'} to ${z.change.to}` : z.shortfalls || modeText(z) !== z.mode ? modeText(z) : `in ${z.mode}`;
     counts.set(key, (counts.get(key) ?? 0) + 1);
   }
   return counts;
@@ -174,9 +177,11 @@ function modeSummary(zones) {
 function modePanel(zone) {
   const { change, mode_orders: orders = [] } = zone;
   const ordered = orders.map(o => `${holder(o)}${sinceText(o) && ` at ${sinceText(o)}`}${o.reason && `: ${o.reason}`}`).join('; and again by ');
-  return (zone.modes || zone.mode !== 'normal' || change) && panel(['Mode', ordered && html('span', { class: 'note' }, `last ordered by ${ordered}`)],
+  return (zone.modes || zone.mode !== 'normal' || change || zone.pending) && panel(['Mode', ordered && html('span', { class: 'note' }, `last ordered by ${ordered}`)],
   html('div', { id: 'modes', class: 'bar' }, chip(change?.stalled || zone.shortfalls ? 'alarm' : 'note', modeText(zone)), html('span', { class: 'actions' }, modeButtons([zone]))),
   zone.shortfalls?.map(s => html('p', {}, shortfallChip(s))),
+  zone.pending?.map(p => p.waits_for.map(w => html('p', { class: 'pending' }, `${p.name} waits for `,
+    html('a', { href: linkTo(w.zone, w.name === w.zone ? {} : { relay: w.name }) }, w.name), `, which ${w.why}${w.remedy ? `: ${w.remedy}` : ''}.`))),
   change && [change.waits_for.filter(w => w.why).map(w => html('p', {}, `It waits for ${w.name}, which ${w.why}: ${w.remedy}. `,
     w.may_bypass && declareOutButton(zone.name, w.name))),
     change.reclosing && html('p', { class: 'verdict' }, `It is ${heldUpText(change)}`),

@@ -32,10 +32,12 @@ function writtenTime(text, examples, days, choose) {
 }
 
 /**
- * Reads a time that has been. One with no date is the last such.
+ * Reads a time that has been. One with no date is the last such, and -2h or -1h30m is so long ago.
  * @param {string} text
  */
 function pastTime(text) {
+  const ago = /^-(?=\d)(?:(\d+)h)?(?:(\d+)m)?(?:(\d+)s)?$/.exec(text.trim());
+  if (ago) return new Date(Date.now() - 1000 * ago.slice(1).reduce((seconds, count) => 60 * seconds + Number(count ?? 0), 0));
   const days = [1, 0, -1, -2].map(ahead => new Date(Date.now() + ahead * dayMs).toISOString().slice(0, 10));
   return writtenTime(text, '14:05:30.250, or 2026-05-01 14:05:30', days, times => {
     const at = times.find(at => at.getTime() <= Date.now());

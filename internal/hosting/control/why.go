@@ -28,10 +28,14 @@ func because(code, text string, names ...string) *Reason {
 func (z *zone) whyPinned(r int) *Reason {
 	heard, planned, commissioning, m := &z.view.Relays[r], &z.plan.Relays[r], z.commissioning(r), z.view.Modes
 	switch {
-	case m.Unknown:
-		return because("mode", "the feeder's mode is not known yet")
 	case r == z.out():
 		return because("bypassed", "it is declared out")
+	case heard.Astray: // no order has chosen the group of this one, or of the next
+		return because("local", "it was found on an unexpected group, and who moved it is unknown")
+	case heard.Local:
+		return because("local", "a person chose its group, or has taken local control of it")
+	case m.Unknown:
+		return because("mode", "the feeder's mode is not known yet")
 	case m.In != 0 && m.Phase == node.Closed:
 		return because("mode", "it is assigned its group for ", z.plan.ModeName(m.In))
 	case m.In != 0 || z.goal() != 0:
@@ -50,10 +54,6 @@ func (z *zone) whyPinned(r int) *Reason {
 		return because("unreadable", "its node cannot read it")
 	case heard.Silent || heard.Unheard:
 		return because("silent", "its node is not heard")
-	case heard.Astray:
-		return because("local", "it was found on an unexpected group, and who moved it is unknown")
-	case heard.Local:
-		return because("local", "a person has taken local control of it")
 	case len(z.inLocalControl()) > 0:
 		return because("zone_local", "nothing is leased beside a relay in local control or on an unexpected group: ", z.inLocalControl()...)
 	case !planned.Leased():

@@ -21,8 +21,10 @@ interface DrawnRelay {
   /** state is a word such as "open"; any other than that or none is drawn as in use. */
   ties: { name: string; state: string }[];
   colour?: string;
-  /** Its line is isolated. */
-  open?: boolean;
+  /** Its own line is isolated, or another within its section is. */
+  open?: boolean; split?: boolean;
+  /** How its line is drawn, if the substation is not known to feed it. */
+  supply?: { colour: string; text: string; dashed?: boolean };
   /** It may have left its group. */
   unsure?: boolean;
   /** Replaces the sites' size. */

@@ -32,10 +32,16 @@ func (a *Atlas) feeder(zone int) (*feeder, *grid.Tree, error) {
 	return a.study.newFeeder(a.partOf[zone], tree, a.study.plan.Zones[zone]), tree, nil
 }
 
-// Feeder returns what the script calls a Feeder, with no states.
+// Feeder returns what the script calls a Feeder, with no states, and with what each transfer and island does to it.
 func (a *Atlas) Feeder(zone int) (any, error) {
-	f, _, err := a.feeder(zone)
-	return f, err
+	f, tree, err := a.feeder(zone)
+	if err != nil {
+		return nil, err
+	}
+	return struct {
+		*feeder
+		Reroutings []rerouting `json:"reroutings"`
+	}{f, a.study.reroutings(f, a.partOf[zone], tree)}, nil
 }
 
 // Moment is how a zone stands.
