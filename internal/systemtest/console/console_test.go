@@ -16,7 +16,7 @@ import (
 )
 
 // A relay's square has the end of its epoch, and a green bar for what is left of its lease. Orange frames replay the last moves
-// slowly, each with its true delay. A red tie has a transfer asked for. Each section shows what its sites offer, beside the cap
+// slowly, each with its true delay. A red tie is closed, asked for or unknown. Each section shows what its sites offer, beside the cap
 // that the zone is prepared for.
 //
 //reference:operations The console
