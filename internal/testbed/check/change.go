@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
+	"github.com/epochrelay/epochrelay/internal/testbed/check/figures"
 	"github.com/epochrelay/epochrelay/internal/testbed/history"
 )
 
@@ -133,8 +134,8 @@ func (c *change) saveEnds(unfinished bool) {
 		c.unsaved = 0
 	}
 	if c.unsaved == 0 && s.chosen && p.covers(c.at) {
-		o := outcome{took: p.now - c.at, unfinished: unfinished, blocked: s.hindered(c.at)}
-		p.figures.save.add(o)
+		o := figures.Outcome{Took: p.now - c.at, Unfinished: unfinished, Blocked: s.hindered(c.at)}
+		p.figures.Save.Add(o)
 		s.links[0].zone.sample(Save, c.at, o)
 	}
 }
@@ -161,10 +162,10 @@ func (r *relay) deliveryEnds(d *delivery, unfinished bool) {
 	z := r.zone
 	// A relay that is due to move takes the epoch only with its new group.
 	blocked := r.cutFrom(d) || r.heldUp(d.at)
-	o := outcome{took: z.part.now - d.at, unfinished: unfinished, blocked: blocked}
+	o := figures.Outcome{Took: z.part.now - d.at, Unfinished: unfinished, Blocked: blocked}
 	r.judgeLearning(d, o)
 	if z.covers(d.at) {
-		z.part.figures.all.add(o)
+		z.part.figures.All.Add(o)
 		z.sample(All, d.at, o)
 	}
 }

@@ -1,6 +1,8 @@
 package check
 
-import "slices"
+import (
+	"slices"
+)
 
 // cutOffFrom reports whether a relay off the fault's path still sees enough to trip, though a breaker on that path has opened.
 // Only a machine can drive that current, on lines that have lost their supply, and the relay backs nothing up there.

@@ -1,12 +1,11 @@
 package check
 
 import (
-	"cmp"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
+	"github.com/epochrelay/epochrelay/internal/testbed/check/figures"
 	"github.com/epochrelay/epochrelay/internal/testbed/history"
 	"github.com/epochrelay/epochrelay/internal/testbed/report"
 )
@@ -74,22 +73,5 @@ func (z *zone) explainFallbacks() {
 		explained.Listed = append(explained.Listed, report.Fallback{AtS: (f.at - z.part.zero).Seconds(), Zone: z.Name, Relay: f.relay.Name, Cause: cause, Detail: detail})
 	}
 	z.fallbacks, z.late = nil, nil
-	mergeFallbacks(&z.part.figures.fallbacks, explained)
-}
-
-const mostListedFallbacks = 100
-
-// mergeFallbacks keeps the least expected, and of those the earliest.
-func mergeFallbacks(all *report.Fallbacks, more report.Fallbacks) {
-	for cause, count := range more.ByCause {
-		all.Count(cause, count)
-	}
-	rank := func(f report.Fallback) int {
-		return slices.Index([]report.FallbackCause{report.Unexplained, report.LateProcess, report.NewLeader, report.PoorNetwork, report.AfterFailure}, f.Cause)
-	}
-	all.Listed = append(all.Listed, more.Listed...)
-	slices.SortFunc(all.Listed, func(a, b report.Fallback) int {
-		return cmp.Or(rank(a)-rank(b), cmp.Compare(a.AtS, b.AtS), cmp.Compare(a.Relay, b.Relay))
-	})
-	all.Listed = all.Listed[:min(len(all.Listed), mostListedFallbacks)]
+	figures.MergeFallbacks(&z.part.figures.Fallbacks, explained)
 }

@@ -104,9 +104,9 @@ func (p *part) incept(r *history.Record) {
 	}
 	f.refuseLoops()
 	if z.covers(p.now) {
-		p.figures.faults.Count++
+		p.figures.Faults.Count++
 		if z.inMidSwitch() {
-			p.figures.faults.DuringSwitch++
+			p.figures.Faults.DuringSwitch++
 		}
 	}
 }

@@ -8,57 +8,9 @@ import (
 	"github.com/epochrelay/epochrelay/internal/physics/protection"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
+	"github.com/epochrelay/epochrelay/internal/testbed/check/figures"
 	"github.com/epochrelay/epochrelay/internal/testbed/report"
 )
-
-// This file measures what each mode does for the faults that strike in it, beside what other settings would have done.
-
-// The schemes that are compared, in the order of report.Compared.
-const (
-	system = iota
-	fixed
-	selective
-	normalOnly
-	compared
-)
-
-// schemeTally sums up one scheme's faults. ClearingS and customers leave out those that it misses.
-type schemeTally struct {
-	missed               int
-	clearingS, customers float64
-	// ownS and systemS are its time and the system's, over the faults that neither misses.
-	ownS, systemS float64
-}
-
-// modeTally sums up the faults of one mode.
-type modeTally struct {
-	faults              int
-	longestS, customers float64
-	schemes             [compared]schemeTally
-}
-
-func (t *modeTally) add(other *modeTally) {
-	t.faults, t.longestS, t.customers = t.faults+other.faults, max(t.longestS, other.longestS), t.customers+other.customers
-	for i, more := range other.schemes {
-		s := &t.schemes[i]
-		s.missed, s.clearingS, s.customers = s.missed+more.missed, s.clearingS+more.clearingS, s.customers+more.customers
-		s.ownS, s.systemS = s.ownS+more.ownS, s.systemS+more.systemS
-	}
-}
-
-func compare[T any](t *modeTally, of func(s *schemeTally) T) report.Compared[T] {
-	return report.Compared[T]{System: of(&t.schemes[system]), Fixed: of(&t.schemes[fixed]), Selective: of(&t.schemes[selective]), NormalOnly: of(&t.schemes[normalOnly])}
-}
-
-func (t *modeTally) report() *report.Mode {
-	return &report.Mode{
-		Faults: t.faults, LongestS: t.longestS, CustomersShare: t.customers / float64(t.faults),
-		Missed:    compare(t, func(s *schemeTally) int { return s.missed }),
-		ClearingS: compare(t, func(s *schemeTally) float64 { return share(s.clearingS, float64(t.faults-s.missed)) }),
-		Lost:      compare(t, func(s *schemeTally) float64 { return share(s.customers, float64(t.faults-s.missed)) }),
-		Gain:      compare(t, func(s *schemeTally) float64 { return share(s.ownS-s.systemS, s.ownS) }),
-	}
-}
 
 // cleared is how a scheme ends a fault.
 type cleared struct{ operateS, customers float64 }
@@ -103,17 +55,17 @@ func (f *fault) onFixed(setting func(*witness) *protection.Settings) cleared {
 }
 
 // clearances has one for each scheme.
-func (f *fault) clearances() (all [compared]cleared) {
+func (f *fault) clearances() (all [figures.SchemeCount]cleared) {
 	p := f.zone.part
 	// With no relay set to trip, the source clears it: an island's battery has its own protection.
 	bySource := cleared{(p.now - f.at - p.header.Breaker).Seconds(), 1}
-	if all[system] = bySource; len(f.path) > 0 {
-		all[system], bySource.operateS = f.clearedBy(f.first(), f.first().operateS), math.Inf(1)
+	if all[figures.System] = bySource; len(f.path) > 0 {
+		all[figures.System], bySource.operateS = f.clearedBy(f.first(), f.first().operateS), math.Inf(1)
 	}
-	all[normalOnly] = f.onDefaults(bySource)
-	if all[fixed], all[selective] = all[normalOnly], all[normalOnly]; f.zone.Compared {
-		all[fixed] = f.onFixed(func(w *witness) *protection.Settings { return w.Baseline })
-		all[selective] = f.onFixed(func(w *witness) *protection.Settings { return w.Selective })
+	all[figures.NormalOnly] = f.onDefaults(bySource)
+	if all[figures.Fixed], all[figures.Selective] = all[figures.NormalOnly], all[figures.NormalOnly]; f.zone.Compared {
+		all[figures.Fixed] = f.onFixed(func(w *witness) *protection.Settings { return w.Baseline })
+		all[figures.Selective] = f.onFixed(func(w *witness) *protection.Settings { return w.Selective })
 	}
 	return all
 }
@@ -127,20 +79,20 @@ func (f *fault) measureMode() {
 	missed := func(c cleared) bool {
 		return math.IsInf(c.operateS, 1) || f.LimitS > 0 && c.operateS > f.LimitS+roundingS
 	}
-	systemS := all[system].operateS + breakerS
-	t := modeTally{faults: 1, customers: all[system].customers, longestS: min(systemS, report.Infinite)}
+	systemS := all[figures.System].operateS + breakerS
+	t := figures.ModeTally{Faults: 1, Customers: all[figures.System].customers, LongestS: min(systemS, report.Infinite)}
 	for scheme, c := range all {
-		s := &t.schemes[scheme]
+		s := &t.Schemes[scheme]
 		if missed(c) {
-			s.missed = 1
+			s.Missed = 1
 			continue
 		}
-		if s.clearingS, s.customers = c.operateS+breakerS, c.customers; !missed(all[system]) {
-			s.ownS, s.systemS = s.clearingS, systemS
+		if s.ClearingS, s.Customers = c.operateS+breakerS, c.customers; !missed(all[figures.System]) {
+			s.OwnS, s.SystemS = s.ClearingS, systemS
 		}
 	}
-	tallyOf(&p.figures.modes, f.mode).add(&t)
+	figures.TallyOf(&p.figures.Modes, f.mode).Add(&t)
 	if f.mode == plan.Normal && slices.ContainsFunc(z.Modes, func(m plan.Mode) bool { return m.Kind == plan.Restoration && m.Isolated }) {
-		p.figures.tied.add(&t)
+		p.figures.Tied.Add(&t)
 	}
 }

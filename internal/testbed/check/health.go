@@ -137,7 +137,7 @@ func (p *part) inject(r *history.Record) {
 	f := failure{Failure: r.Failure, id: r.ID, since: p.now}
 	// Every stream has its own record of a failure of the whole network.
 	if whole := f.Kind == "network" || len(f.Nodes) == 0; p.covers(p.now) && (!whole || p == p.parts[0]) {
-		p.figures.activity.Failures++
+		p.figures.Activity.Failures++
 	}
 	switch f.Kind {
 	case "network":

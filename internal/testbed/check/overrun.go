@@ -1,6 +1,8 @@
 package check
 
-import "github.com/epochrelay/epochrelay/internal/testbed/history"
+import (
+	"github.com/epochrelay/epochrelay/internal/testbed/history"
+)
 
 // This file follows a write that lands after W, on a relay that cannot fence it. Its node waits for one that comes within
 // device.LongestHold, so that must leave the zone as it was proven. The node then takes it for a person's choice.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
+	"github.com/epochrelay/epochrelay/internal/testbed/check/figures"
 	"github.com/epochrelay/epochrelay/internal/testbed/history"
 )
 
@@ -39,7 +40,9 @@ type part struct {
 	retries       []retry
 
 	verdicts verdicts
-	figures  figures
+	figures  figures.Set
+	// promptness is of moves, and learning of epochs.
+	promptness, learning promptness
 }
 
 // retry is a check that failed, but may yet pass on a record from a machine with a slower clock.
@@ -56,7 +59,7 @@ func (p *part) Add(r *history.Record) {
 	case p.malformed != nil || p.err != nil:
 		return
 	case r.Kind == history.Spent && r.Cost != nil:
-		p.figures.costs = append(p.figures.costs, *r.Cost)
+		p.figures.Costs = append(p.figures.Costs, *r.Cost)
 		return
 	case p.ended && (len(p.retries) == 0 || r.Kind != history.Stored && r.Kind != history.Certified):
 		return
@@ -200,7 +203,7 @@ func (p *part) reject(format string, args ...any) {
 
 func (p *part) unexpected(r *history.Record) {
 	if r.Kind == history.Refused {
-		p.figures.activity.Refusals++
+		p.figures.Activity.Refusals++
 		return
 	}
 	p.reject("a %q record is unknown, incomplete, or about the wrong kind of node", r.Kind)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
+	"github.com/epochrelay/epochrelay/internal/testbed/check/figures"
 )
 
 // This file measures what waiting for permits costs the sites, and checks that it ends (P6).
@@ -17,8 +18,8 @@ func (s *site) catchUp() {
 		if s.Index < len(p.header.SiteKW) {
 			weight *= p.header.SiteKW[s.Index]
 		}
-		p.figures.available += weight * float64(s.status.Output)
-		p.figures.withheld += weight * float64(s.withheld(s.status))
+		p.figures.Available += weight * float64(s.status.Output)
+		p.figures.Withheld += weight * float64(s.withheld(s.status))
 	}
 	s.accounted = p.now
 	s.judgeIsolation()
@@ -88,21 +89,21 @@ func (s *site) riseEnds(r rise, unfinished bool) {
 	if !s.chosen || !p.covers(r.at) {
 		return
 	}
-	o := outcome{took: p.now - r.at, unfinished: unfinished, blocked: s.hindered(r.at)}
+	o := figures.Outcome{Took: p.now - r.at, Unfinished: unfinished, Blocked: s.hindered(r.at)}
 	for _, l := range s.links {
 		for i := range l.zone.relays {
 			// Only a relay that has had to move up can have kept the site waiting.
 			relay := &l.zone.relays[i]
-			o.blocked = o.blocked || relay.hindered(r.at) && relay.below.since(r.at)
+			o.Blocked = o.Blocked || relay.hindered(r.at) && relay.below.since(r.at)
 		}
 	}
 	if s.Transfer {
-		p.figures.transfer.add(o)
+		p.figures.Transfer.Add(o)
 		for _, l := range s.links[:min(1, len(s.links))] {
 			l.zone.sample(Permit, r.at, o)
 		}
 	} else {
-		p.figures.permit.add(o)
+		p.figures.Permit.Add(o)
 	}
 }
 

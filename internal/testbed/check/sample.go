@@ -1,6 +1,10 @@
 package check
 
-import "time"
+import (
+	"time"
+
+	"github.com/epochrelay/epochrelay/internal/testbed/check/figures"
+)
 
 // Measure names a set of samples.
 type Measure string
@@ -24,8 +28,8 @@ type Sample struct {
 	Blocked, Unfinished bool
 }
 
-func (z *zone) sample(of Measure, at time.Duration, o outcome) {
+func (z *zone) sample(of Measure, at time.Duration, o figures.Outcome) {
 	if p := z.part; p.options.Samples != nil {
-		p.options.Samples(Sample{Of: of, Zone: z.Index, At: at - p.zero, Took: o.took, Blocked: o.blocked, Unfinished: o.unfinished})
+		p.options.Samples(Sample{Of: of, Zone: z.Index, At: at - p.zero, Took: o.Took, Blocked: o.Blocked, Unfinished: o.Unfinished})
 	}
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
+	"github.com/epochrelay/epochrelay/internal/testbed/check/figures"
 )
 
 // This file compares each relay with an instant oracle: how soon it follows, and how often it is right.
@@ -76,7 +77,7 @@ func (z *zone) consult(cause *delivery, from int) {
 		}
 		r.lastRight[r.oracle], r.oracle = p.now, group
 		if z.covers(p.now) {
-			p.figures.changes.Oracle++
+			p.figures.Changes.Oracle++
 		}
 		r.progress()
 	}
@@ -190,8 +191,8 @@ func (z *zone) modeHeldUp(m move) bool {
 
 func (r *relay) moveEnds(m move, unfinished bool) {
 	z, p := r.zone, r.zone.part
-	o := outcome{took: p.now - m.at, unfinished: unfinished}
-	o.blocked = r.cutFrom(m.delivery) || r.heldUp(m.at) || z.modeHeldUp(m) || r.aimedElsewhere(m)
+	o := figures.Outcome{Took: p.now - m.at, Unfinished: unfinished}
+	o.Blocked = r.cutFrom(m.delivery) || r.heldUp(m.at) || z.modeHeldUp(m) || r.aimedElsewhere(m)
 	m.switchover.moved(r, m.at, o)
 	deferred := r.above.since(m.at) && r.anyAhead(false, func(other *relay) bool { return other.putOff(m.at) })
 	if !deferred {
@@ -199,14 +200,14 @@ func (r *relay) moveEnds(m move, unfinished bool) {
 	}
 	switch {
 	case !z.covers(m.at):
-	case deferred && !o.blocked:
-		p.figures.deferred++
+	case deferred && !o.Blocked:
+		p.figures.Deferred++
 	default:
-		p.figures.switching.add(o)
+		p.figures.Switching.Add(o)
 		z.sample(Switching, m.at, o)
-		p.figures.forced.add(outcome{took: r.forcedSince(m.at)})
-		if !o.blocked {
-			z.switching.add(o.duration())
+		p.figures.Forced.Add(figures.Outcome{Took: r.forcedSince(m.at)})
+		if !o.Blocked {
+			z.switching.Add(o.Duration())
 		}
 	}
 }
@@ -230,7 +231,7 @@ func (s *site) inDoubt(m move) bool {
 func (r *relay) healEnds(unfinished bool) {
 	since := r.isolated.edge
 	blocked := r.zone.stalled.since(since+r.zone.part.lag) || r.heldUp(since+r.zone.part.lag)
-	r.zone.part.figures.heal.add(outcome{took: r.zone.part.now - since, unfinished: unfinished, blocked: blocked})
+	r.zone.part.figures.Heal.Add(figures.Outcome{Took: r.zone.part.now - since, Unfinished: unfinished, Blocked: blocked})
 	r.healing = false
 }
 
@@ -249,23 +250,23 @@ func (r *relay) account() {
 	case r.group != r.oracle:
 		wrong = p.covered(max(since, r.lastRight[r.group]+settleWithin))
 	}
-	p.figures.runningS += p.covered(since).Seconds()
+	p.figures.RunningS += p.covered(since).Seconds()
 	if r.group == r.top {
-		p.figures.fallbackS += wrong.Seconds()
+		p.figures.FallbackS += wrong.Seconds()
 	}
 	if r.isolated.on {
 		return
 	}
-	p.figures.reachableS += p.covered(since).Seconds()
-	p.figures.wrongS += wrong.Seconds()
+	p.figures.ReachableS += p.covered(since).Seconds()
+	p.figures.WrongS += wrong.Seconds()
 	if r.Groups() > 1 {
-		p.figures.switchableS += p.covered(since).Seconds()
-		p.figures.switchableWrongS += wrong.Seconds()
+		p.figures.SwitchableS += p.covered(since).Seconds()
+		p.figures.SwitchableWrongS += wrong.Seconds()
 	}
 }
 
 func (r *relay) countSwitch(cause node.Cause) {
-	z, changes := r.zone, &r.zone.part.figures.changes
+	z, changes := r.zone, &r.zone.part.figures.Changes
 	r.judgeSwings()
 	if !z.covers(z.part.now) {
 		return

@@ -224,7 +224,7 @@ func (s *site) schedule(status plan.Status) {
 	s.declined.set(false, p.now)
 	s.refusedIn, s.refusalSaved = 0, false
 	if s.counts = status.Connected && s.restores() && p.covers(p.now); s.counts {
-		p.figures.activity.Restorations.Asked++
+		p.figures.Activity.Restorations.Asked++
 	}
 	before, switched := s.wish, s.Control == plan.Switched
 	c := &change{site: s, at: p.now, status: status, unsaved: len(s.links)}
@@ -238,7 +238,7 @@ func (s *site) schedule(status plan.Status) {
 		}
 	}
 	if s.chosen && p.covers(p.now) {
-		p.figures.activity.Changes++
+		p.figures.Activity.Changes++
 	}
 	for _, l := range s.links {
 		l.unlogged = append(l.unlogged, &delivery{change: c})
@@ -333,10 +333,10 @@ func (s *site) move(r *history.Record) {
 		position = plan.Away
 	}
 	if position == plan.Away && s.position != plan.Away && s.chosen && p.covers(p.now) {
-		p.figures.activity.Transfers++
+		p.figures.Activity.Transfers++
 	}
 	if position == plan.Away && s.counts {
-		p.figures.activity.Restorations.Permitted, s.counts = p.figures.activity.Restorations.Permitted+1, false
+		p.figures.Activity.Restorations.Permitted, s.counts = p.figures.Activity.Restorations.Permitted+1, false
 	}
 	if position == plan.Away && !r.ByHand && s.Control == plan.Switched {
 		for _, z := range s.zones() {

@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
+	"github.com/epochrelay/epochrelay/internal/testbed/check/figures"
 	"github.com/epochrelay/epochrelay/internal/testbed/report"
 )
 
@@ -24,33 +24,7 @@ type switchover struct {
 	// modal is set for a change of mode, from one to another.
 	modal    bool
 	from, to int
-	outcome
-}
-
-// switchTally sums up the changes of one cause.
-type switchTally struct {
-	// sizes counts them by the number of relays moved.
-	sizes map[int]int
-	report.Switches
-}
-
-func (t *switchTally) add(other *switchTally) {
-	if t.sizes == nil {
-		t.sizes = map[int]int{}
-	}
-	for size, count := range other.sizes {
-		t.sizes[size] += count
-		t.Count, t.RelaysMax = t.Count+count, max(t.RelaysMax, size)
-	}
-	t.WavesMax, t.LeaseWaves = max(t.WavesMax, other.WavesMax), max(t.LeaseWaves, other.LeaseWaves)
-	t.LeftBehindMax = max(t.LeftBehindMax, other.LeftBehindMax)
-}
-
-func (t *switchTally) report() report.Switches {
-	for rank := (t.Count + 1) / 2; rank > 0; rank -= t.sizes[t.RelaysP50] {
-		t.RelaysP50++
-	}
-	return t.Switches
+	figures.Outcome
 }
 
 func (s *site) cause() string {
@@ -101,9 +75,9 @@ func (z *zone) measureWaves(s *switchover, from int) {
 }
 
 // moved takes in the end of one relay's move.
-func (s *switchover) moved(r *relay, at time.Duration, o outcome) {
+func (s *switchover) moved(r *relay, at time.Duration, o figures.Outcome) {
 	z, f := r.zone, &r.zone.part.figures
-	s.took, s.blocked, s.unfinished = max(s.took, o.took), s.blocked || o.blocked, s.unfinished || o.unfinished
+	s.Took, s.Blocked, s.Unfinished = max(s.Took, o.Took), s.Blocked || o.Blocked, s.Unfinished || o.Unfinished
 	if r.away.since(at) {
 		s.behind++
 	}
@@ -111,36 +85,8 @@ func (s *switchover) moved(r *relay, at time.Duration, o outcome) {
 		return
 	}
 	if s.relays >= wholeFeeder {
-		f.feeder.add(s.outcome)
-		z.sample(Feeder, at, s.outcome)
+		f.Feeder.Add(s.Outcome)
+		z.sample(Feeder, at, s.Outcome)
 	}
-	tallyOf(&f.switches, s.cause).add(&switchTally{sizes: map[int]int{s.relays: 1}, Switches: report.Switches{WavesMax: s.waves, LeaseWaves: s.leaseWaves, LeftBehindMax: s.behind}})
-}
-
-// tallyOf returns a map's tally for a key, making either if need be.
-func tallyOf[T any](tallies *map[string]*T, key string) *T {
-	if *tallies == nil {
-		*tallies = map[string]*T{}
-	}
-	if (*tallies)[key] == nil {
-		(*tallies)[key] = new(T)
-	}
-	return (*tallies)[key]
-}
-
-func (f *figures) fillModes(r *report.Report) {
-	var all switchTally
-	r.Switches.ByCause, r.ByMode = map[string]report.Switches{}, map[string]*report.Mode{}
-	for cause, t := range f.switches {
-		all.add(t)
-		r.Switches.ByCause[cause] = t.report()
-	}
-	r.Switches.Switches = all.report()
-	for mode, t := range f.modes {
-		r.ByMode[mode] = t.report()
-	}
-	if f.tied.faults > 0 {
-		r.ByMode[plan.Normal].Tied = f.tied.report()
-	}
-	r.SettleMs.Feeder, r.SettleMs.FeederWithBlocked = f.feeder.report(), f.feeder.whole()
+	figures.TallyOf(&f.Switches, s.cause).Add(&figures.SwitchTally{Sizes: map[int]int{s.relays: 1}, Switches: report.Switches{WavesMax: s.waves, LeaseWaves: s.leaseWaves, LeftBehindMax: s.behind}})
 }

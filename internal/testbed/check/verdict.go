@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/epochrelay/epochrelay/internal/testbed/check/figures"
 	"github.com/epochrelay/epochrelay/internal/testbed/report"
 )
 
@@ -66,9 +67,9 @@ type promptness struct {
 	firstAt     time.Duration
 }
 
-func (p *promptness) add(r *relay, at time.Duration, o outcome) {
-	late := o.took > settleWithin+r.zone.part.slack
-	if o.unfinished && !late {
+func (p *promptness) add(r *relay, at time.Duration, o figures.Outcome) {
+	late := o.Took > settleWithin+r.zone.part.slack
+	if o.Unfinished && !late {
 		return // The run ended too soon to tell.
 	}
 	p.count++
@@ -131,7 +132,7 @@ func (c *Checker) total(of ...promise) (total report.Verdict) {
 // cut off to test the fallback, and an outage of over 15 s to test P6.
 //
 //reference:report Checking a run
-func (c *Checker) listUntested(r *report.Report, f *figures) {
+func (c *Checker) listUntested(r *report.Report, f *figures.Set) {
 	r.Untested = []string{}
 	for _, finding := range r.Findings()[:convergence] {
 		if finding.Checked == 0 && finding.Held {
@@ -143,7 +144,7 @@ func (c *Checker) listUntested(r *report.Report, f *figures) {
 			r.UntestedParts = append(r.UntestedParts, name)
 		}
 	}
-	part(&r.Promises.P1, f.margins, "P1's margin in a fault")
+	part(&r.Promises.P1, f.Margins, "P1's margin in a fault")
 	part(&r.Promises.P4, r.P4Parts.Fallback.Checked, "P4's fallback in 5 s")
 	part(&r.Promises.P4, r.P4Parts.Settle.Checked, "P4's 500 ms")
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
+	"github.com/epochrelay/epochrelay/internal/testbed/check/figures"
 	"github.com/epochrelay/epochrelay/internal/testbed/check/oracle"
 	"github.com/epochrelay/epochrelay/internal/testbed/report"
 )
@@ -82,7 +83,7 @@ type zone struct {
 	fallbacks []fallback
 	late      []lateness
 
-	switching histogram
+	switching figures.Histogram
 	timeline  *report.Timeline
 	room      int
 }
@@ -205,7 +206,7 @@ func (z *zone) end() {
 	z.closeMode()
 	for _, c := range z.couplings {
 		if m := c.undercut(); m.MarginS < marginS-roundingS {
-			p.figures.faults.Undercuts = tightestOf(append(p.figures.faults.Undercuts, m))
+			p.figures.Faults.Undercuts = figures.TightestOf(append(p.figures.Faults.Undercuts, m))
 		}
 	}
 	for i := range z.relays {

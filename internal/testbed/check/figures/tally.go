@@ -1,4 +1,4 @@
-package check
+package figures
 
 import (
 	"math"
@@ -9,14 +9,14 @@ import (
 	"github.com/epochrelay/epochrelay/internal/testbed/report"
 )
 
-const (
-	forever = time.Duration(math.MaxInt64)
-	// octaveBits gives 128 buckets to each doubling, so that none is wider than 1%.
-	octaveBits = 7
-)
+// Forever is the duration of what never ends.
+const Forever = time.Duration(math.MaxInt64)
 
-// histogram counts durations, to the microsecond or to 1%.
-type histogram struct {
+// octaveBits gives 128 buckets to each doubling, so that none is wider than 1%.
+const octaveBits = 7
+
+// Histogram counts durations, to the microsecond or to 1%.
+type Histogram struct {
 	buckets  []int
 	count    int
 	infinite int
@@ -35,16 +35,17 @@ func topOf(bucket int) time.Duration {
 	return time.Duration((bucket-shift<<octaveBits+1)<<shift-1) * time.Microsecond
 }
 
-func (h *histogram) grow(buckets int) {
+func (h *Histogram) grow(buckets int) {
 	if buckets > len(h.buckets) {
 		h.buckets = append(h.buckets, make([]int, buckets-len(h.buckets))...)
 	}
 }
 
-func (h *histogram) add(d time.Duration) {
+// Add counts a duration.
+func (h *Histogram) Add(d time.Duration) {
 	h.count++
 	h.longest = max(h.longest, d)
-	if d == forever {
+	if d == Forever {
 		h.infinite++
 		return
 	}
@@ -53,7 +54,7 @@ func (h *histogram) add(d time.Duration) {
 	h.buckets[bucket]++
 }
 
-func (h *histogram) merge(other *histogram) {
+func (h *Histogram) merge(other *Histogram) {
 	h.grow(len(other.buckets))
 	for i, n := range other.buckets {
 		h.buckets[i] += n
@@ -61,75 +62,78 @@ func (h *histogram) merge(other *histogram) {
 	h.count, h.infinite, h.longest = h.count+other.count, h.infinite+other.infinite, max(h.longest, other.longest)
 }
 
-func inMs(d time.Duration) float64 {
-	if d == forever {
+// InMs gives a duration as a report has it.
+func InMs(d time.Duration) float64 {
+	if d == Forever {
 		return report.Infinite
 	}
 	return float64(d) / float64(time.Millisecond)
 }
 
-// percentile is the least duration that so many percent of the samples do not exceed.
-func (h *histogram) percentile(percent int) float64 {
+// Percentile is the least duration that so many percent of the samples do not exceed.
+func (h *Histogram) Percentile(percent int) float64 {
 	rank := (h.count*percent + 99) / 100
 	for bucket, n := range h.buckets {
 		if rank -= n; rank <= 0 {
-			return inMs(min(topOf(bucket), h.longest))
+			return InMs(min(topOf(bucket), h.longest))
 		}
 	}
-	return inMs(h.longest)
+	return InMs(h.longest)
 }
 
 // slowestMean is the mean, in milliseconds, of the slowest twentieth of the samples.
-func (h *histogram) slowestMean() (mean float64, count int) {
+func (h *Histogram) slowestMean() (mean float64, count int) {
 	count = (h.count + 19) / 20
 	left := count
 	for bucket, n := range slices.Backward(h.buckets) {
 		n = min(n, left)
 		left -= n
-		mean += inMs(min(topOf(bucket), h.longest)) * float64(n) / float64(count)
+		mean += InMs(min(topOf(bucket), h.longest)) * float64(n) / float64(count)
 	}
 	return mean, count
 }
 
-func (h *histogram) spread() report.Spread {
-	s := report.Spread{Count: h.count, P50: h.percentile(50), P99: h.percentile(99), Max: inMs(h.longest)}
+func (h *Histogram) spread() report.Spread {
+	s := report.Spread{Count: h.count, P50: h.Percentile(50), P99: h.Percentile(99), Max: InMs(h.longest)}
 	below := 0
 	for bucket, n := range h.buckets {
 		if below += n; n > 0 {
-			s.Steps = append(s.Steps, report.Step{Ms: inMs(topOf(bucket)), Share: float64(below) / float64(h.count)})
+			s.Steps = append(s.Steps, report.Step{Ms: InMs(topOf(bucket)), Share: float64(below) / float64(h.count)})
 		}
 	}
 	return s
 }
 
-// outcome is how a sample ended.
-type outcome struct {
-	took                time.Duration
-	blocked, unfinished bool
+// Outcome is how a sample ended.
+type Outcome struct {
+	Took                time.Duration
+	Blocked, Unfinished bool
 }
 
-func (o outcome) duration() time.Duration {
-	if o.unfinished {
-		return forever
+// Duration is Forever for one that never ended.
+func (o Outcome) Duration() time.Duration {
+	if o.Unfinished {
+		return Forever
 	}
-	return o.took
+	return o.Took
 }
 
 // waits keeps blocked samples apart from the rest.
 type waits struct {
-	free, blocked histogram
+	free, blocked Histogram
 	// stranded counts blocked samples that never ended.
 	stranded int
 }
 
-func (w *waits) add(o outcome) {
+// Add counts a sample.
+func (w *waits) Add(o Outcome) {
 	switch {
-	case !o.blocked:
-		w.free.add(o.duration())
-	case o.unfinished:
+	case !o.Blocked:
+		w.free.Add(o.Duration())
+	case o.Unfinished:
 		w.stranded++
 	default:
-		w.blocked.add(o.took)
+		w.blocked.Add(o.Took)
 	}
 }
 
@@ -145,11 +149,11 @@ func (w *waits) report() report.Waits {
 
 // whole leaves no sample out.
 func (w *waits) whole() report.Waits {
-	var all histogram
+	var all Histogram
 	all.merge(&w.free)
 	all.merge(&w.blocked)
 	for range w.stranded {
-		all.add(forever)
+		all.Add(Forever)
 	}
 	whole := w.report()
 	whole.Spread = all.spread()
@@ -159,18 +163,17 @@ func (w *waits) whole() report.Waits {
 // schemes gathers operate times under the running system, the fixed setting and the oracle.
 type schemes struct {
 	sumS  [3]float64
-	times [3]histogram
+	times [3]Histogram
 }
 
-// add counts a relay's part in a fault, if it would operate under all three.
-func (s *schemes) add(w *witness) {
-	seconds := [3]float64{w.operateS, w.timeOn(w.top), w.timeOn(w.ideal)}
+// Add counts a relay's part in a fault, if it would operate under all three.
+func (s *schemes) Add(seconds [3]float64) {
 	if math.IsInf(slices.Max(seconds[:]), 1) {
 		return
 	}
 	for i, t := range seconds {
 		s.sumS[i] += t
-		s.times[i].add(time.Duration(t * float64(time.Second)))
+		s.times[i].Add(time.Duration(t * float64(time.Second)))
 	}
 }
 
@@ -198,8 +201,8 @@ func (s *schemes) slowest() (r report.Schemes) {
 	return r
 }
 
-// least returns the lesser of two figures, either of which may be missing.
-func least(a, b *float64) *float64 {
+// Least returns the lesser of two figures, either of which may be missing.
+func Least(a, b *float64) *float64 {
 	if a == nil || b != nil && *b < *a {
 		return b
 	}

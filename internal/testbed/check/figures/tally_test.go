@@ -1,4 +1,4 @@
-package check
+package figures
 
 import (
 	"slices"
@@ -14,16 +14,16 @@ import (
 func TestPercentilesNeverFlatter(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		samples := rapid.SliceOfN(rapid.Int64Range(0, int64(time.Hour)), 1, 300).Draw(t, "samples")
-		var halves [2]histogram
+		var halves [2]Histogram
 		for i, s := range samples {
-			halves[i%2].add(time.Duration(s))
+			halves[i%2].Add(time.Duration(s))
 		}
 		halves[0].merge(&halves[1])
 		slices.Sort(samples)
 		for _, percent := range []int{50, 99} {
-			exact := inMs(time.Duration(samples[(len(samples)*percent+99)/100-1]))
-			require.GreaterOrEqual(t, halves[0].percentile(percent), exact)
-			require.LessOrEqual(t, halves[0].percentile(percent), exact*1.01+0.002)
+			exact := InMs(time.Duration(samples[(len(samples)*percent+99)/100-1]))
+			require.GreaterOrEqual(t, halves[0].Percentile(percent), exact)
+			require.LessOrEqual(t, halves[0].Percentile(percent), exact*1.01+0.002)
 		}
 	})
 }
