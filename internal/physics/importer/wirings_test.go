@@ -71,7 +71,7 @@ func (w *wiring) unit(shunt, series []int, shuntKV, seriesKV, tap float64, more 
 		w.parts, dotted("a", shunt), dotted("a", series), shuntKV, seriesKV, more, tap)
 	across := spiceNode("a", shunt[0]) + " " + spiceNode("a", shunt[1])
 	inner, turns := fmt.Sprint("c", w.parts), seriesKV*tap/shuntKV
-	w.impedance(spiceNode("a", series[0]), inner, (0.01+0.08i)*complex(math.Pow(seriesKV*tap, 2)/0.2, 0)+1e-6)
+	w.impedance(spiceNode("a", series[0]), inner, (0.01+0.08i)*complex(seriesKV*seriesKV*tap*tap/0.2, 0)+1e-6)
 	coil := w.part("e", "%s %s %s %g", inner, spiceNode("a", series[1]), across, turns)
 	w.part("f", "%s %s %g", across, coil, -turns)
 }
