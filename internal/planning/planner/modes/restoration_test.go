@@ -28,3 +28,9 @@ func TestARestorationThinsFurtherRatherThanTakeSevenWaves(t *testing.T) {
 func TestATieIsProvenWhereLoadTakesHalfOfTheResidual(t *testing.T) {
 	require.NotEmpty(t, supplied(t, 501, "F46", "F43").Moves)
 }
+
+// A backup's clock must start higher than its primary's by the load between them over the dropout ratio. A primary that is set for
+// the load alone takes away its backup's reach.
+func TestARestorationLeavesItsBackupsRoomToDropOut(t *testing.T) {
+	require.Empty(t, supplied(t, 2901, "F76", "F75").Unbacked)
+}
