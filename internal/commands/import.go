@@ -101,6 +101,7 @@ func networkFlags(cmd *cobra.Command) *importer.Options {
 	flags.StringVar(&options.RelayList, "relays", "", "CSV list of relays and fuses: relay, line, ...")
 	flags.StringVar(&options.TypeFile, "types", "", "TOML file of relay types and curves, which the list of relays can name")
 	flags.StringVar(&options.SiteList, "sites", "", "CSV list of sites: site, bus, kind, kva, ...")
+	flags.StringSliceVar((*[]string)(&options.LeaveOut), "leave-out", nil, "`items` of the model to do without, as its errors name them; * stands for any text")
 	return options
 }
 

@@ -18,7 +18,7 @@ func (h *heeded) Set(text string) error {
 	number, err := strconv.ParseFloat(text, 64)
 	isZero := err == nil && number == 0 && (h.Type() == "float64" || h.Type() == "int")
 	switch {
-	case h.given:
+	case h.given && h.Type() != "stringSlice":
 		return errors.New("it may be given only once")
 	case text == "":
 		return errors.New("it needs a value")

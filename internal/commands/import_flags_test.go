@@ -36,7 +36,7 @@ func TestNoFlagOfImportIsIgnoredInSilence(t *testing.T) {
 		"source-mva": "90", "source-xr": "7", "source-z0z1": "2", "line-z0z1": "3.5", "vector-group": "Dyn", "inverter-limit": "1.5",
 		"machine-reactance": "0.25", "fixed-taps": "true", "keep-settings": "true", "propose-transfers": "true", "fuses": "save",
 		"max-depth": "1", "max-relays": "1", "phase-fault-ohm": "0.125", "ground-fault-ohm": "0.25",
-		"fresh": "true", "keep": "absent.toml",
+		"fresh": "true", "keep": "absent.toml", "leave-out": "load.absent",
 		// No model has what these lists name.
 		"services": savedAs(t, "services.csv", "line\nx\n"),
 		"relays":   savedAs(t, "relays.csv", "relay,line\nR,x\n"), "sites": savedAs(t, "sites.csv", "site,bus,kind,kva\nS,x,solar,9\n"),

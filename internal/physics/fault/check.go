@@ -2,10 +2,10 @@ package fault
 
 import (
 	"cmp"
-	"fmt"
 	"math"
 	"slices"
 
+	"github.com/epochrelay/epochrelay/internal/files"
 	"github.com/epochrelay/epochrelay/internal/physics/grid"
 	"github.com/epochrelay/epochrelay/internal/physics/protection"
 )
@@ -96,10 +96,10 @@ func (s *Solver) checkBuses() error {
 		bus, v := &s.part.Grid.Buses[index], s.silent.Voltage(index)
 		toGround, between := math.Sqrt(3)*largest(v)/1000, largest([3]complex128{v[0] - v[1], v[1] - v[2], v[2] - v[0]})/1000
 		if math.IsNaN(toGround) || math.IsInf(toGround, 0) {
-			return fmt.Errorf("[[bus]] %q: name: its network has no solution, since some impedances cancel", bus.Name)
+			return grid.EntryErrorf("bus", bus.Name, "name: its network has no solution, since some impedances cancel")
 		}
 		if s.Phases(index) == [3]bool{true, true, true} && between > 0.1*bus.KV && !regulated(toGround/bus.KV) && !regulated(between/bus.KV) {
-			return cmp.Or(s.checkShorts(), fmt.Errorf("[[bus]] %q: kv: is %g, but the sources and transformers put it at %.4g kV", bus.Name, bus.KV, between))
+			return cmp.Or(s.checkShorts(), grid.EntryErrorf("bus", bus.Name, "kv: is %g, but the sources and transformers put it at %.4g kV", bus.KV, between))
 		}
 	}
 	return nil
@@ -127,7 +127,7 @@ func (s *Solver) checkShorts() error {
 		}
 		for place, line := range wired.Lines {
 			if l := &g.Lines[line]; (l.From == to.Bus || l.To == to.Bus) && !joined(place) {
-				return fmt.Errorf("[[line]] %q: name: it shorts transformer %q, which is off its neutral tap; open the line, or take it out", l.Name, t.Name)
+				return grid.EntryErrorf("line", l.Name, "name: it shorts transformer %q, which is off its neutral tap; open the line, or take it out", t.Name)
 			}
 		}
 	}
@@ -135,36 +135,40 @@ func (s *Solver) checkShorts() error {
 }
 
 func (s *Solver) checkLoads() error {
+	var problems files.Problems
 	g := s.part.Grid
 	for _, index := range s.part.Loads {
 		l := &g.Loads[index]
 		for _, leg := range l.Legs {
 			// A star point that only loads hold in place has no voltage without them.
 			if kv := s.nominalKV(l.Bus, leg); max(leg[0], leg[1]) < grid.Neutral && !matches(kv/l.LegKV) {
-				return fmt.Errorf("[[load]] %q: leg_kv: is %g, but bus %q, at %g kV, puts %.4g kV across leg %v", l.Name, l.LegKV, g.Buses[l.Bus].Name, g.Buses[l.Bus].KV, kv, leg)
+				problems.Add(grid.EntryErrorf("load", l.Name, "leg_kv: is %g, but bus %q, at %g kV, puts %.4g kV across leg %v", l.LegKV, g.Buses[l.Bus].Name, g.Buses[l.Bus].KV, kv, leg))
+				break
 			}
 		}
 	}
-	return nil
+	return problems.Err()
 }
 
 // No site may be over three times the fault level at its bus. That catches VA given for kVA.
 //
 //reference:grid What is refused
 func (s *Solver) checkSites() error {
+	var problems files.Problems
 	g := s.part.Grid
 	for i, index := range s.part.Sites {
 		site := &g.Sites[index]
 		if kv := s.siteKV(index); !matches(kv / site.KV) {
-			return fmt.Errorf("[[site]] %q: kv: is %g, but bus %q gives it %.4g kV, in the order A, B, C", site.Name, site.KV, g.Buses[site.Bus].Name, kv)
+			problems.Add(grid.EntryErrorf("site", site.Name, "kv: is %g, but bus %q gives it %.4g kV, in the order A, B, C", site.KV, g.Buses[site.Bus].Name, kv))
+			continue
 		}
 		alone := Result{solver: s, unfaulted: s.respond(s.plants[i].rows[:], s.plants[i].pattern[:])}
 		s.spare = append(s.spare, alone.unfaulted) // thousands of sites would otherwise keep a field each
 		if risePU := protection.Magnitude(alone.terminalPU(i)) * site.RatedA(); risePU > 3 {
-			return fmt.Errorf("[[site]] %q: kva: is %g, but the fault level at bus %q is only %.4g kVA", site.Name, site.KVA, g.Buses[site.Bus].Name, site.KVA/risePU)
+			problems.Add(grid.EntryErrorf("site", site.Name, "kva: is %g, but the fault level at bus %q is only %.4g kVA", site.KVA, g.Buses[site.Bus].Name, site.KVA/risePU))
 		}
 	}
-	return nil
+	return problems.Err()
 }
 
 // At peak, each load must get at least 0.6 of its voltage. That catches watts given for kW, metres for km, and MVA for kVA.
@@ -177,7 +181,7 @@ func (s *Solver) checkPeak() error {
 		l := &g.Loads[index]
 		for _, leg := range l.Legs {
 			if pu := s.legKV(l.Bus, leg) / l.LegKV; !(pu >= collapsedPU && pu <= 1/collapsedPU) {
-				return fmt.Errorf("[[load]] %q: at peak it gets %.2g of its voltage, at bus %q; check the units of kw, kvar and leg_kv, and of each length_km and kva that supplies it", l.Name, pu, g.Buses[l.Bus].Name)
+				return grid.EntryErrorf("load", l.Name, "at peak it gets %.2g of its voltage, at bus %q; %w", pu, g.Buses[l.Bus].Name, grid.ErrCollapsed)
 			}
 		}
 	}

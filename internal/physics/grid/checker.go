@@ -1,6 +1,7 @@
 package grid
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"math"
@@ -8,6 +9,24 @@ import (
 	"strings"
 	"time"
 )
+
+// EntryError is a mistake in one entry of a grid.
+type EntryError struct {
+	Table, Name string
+	cause       error
+}
+
+// EntryErrorf formats its cause as fmt.Errorf does.
+func EntryErrorf(table, name, format string, args ...any) error {
+	return &EntryError{table, name, fmt.Errorf(format, args...)}
+}
+
+func (e *EntryError) Error() string { return fmt.Sprintf("[[%s]] %q: %v", e.Table, e.Name, e.cause) }
+
+func (e *EntryError) Unwrap() error { return e.cause }
+
+// ErrCollapsed is the cause of a load's getting too little of its voltage at peak.
+var ErrCollapsed = errors.New("check the units of kw, kvar and leg_kv, and of each length_km and kva that supplies it")
 
 // checker keeps the first mistake, with the entry and the key that it lies in.
 type checker struct {
@@ -33,7 +52,7 @@ func (c *checker) need(holds bool, key, cause string) {
 	case c.table == "":
 		c.err = fmt.Errorf("%s: %s", key, cause)
 	default:
-		c.err = fmt.Errorf("[[%s]] %q: %s: %s", c.table, c.name, key, cause)
+		c.err = EntryErrorf(c.table, c.name, "%s: %s", key, cause)
 	}
 }
 

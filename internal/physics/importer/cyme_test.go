@@ -56,21 +56,20 @@ func TestACYMEExportIsTheSameHoweverItIsSaved(t *testing.T) {
 }
 
 // These are refused: imperial units, a source's impedance per unit, a line by phase whose spacing gives only mean distances, a load
-// in amps, and a negative load. So are open, zigzag and centre-tapped banks, a regulator in delta, and a source that is not a
-// grounded wye.
+// in amps, a negative load, and a source that is not a grounded wye.
 //
 //reference:cyme What is refused
 func TestWhatACYMEExportCannotMeanIsRefusedWithItsPlace(t *testing.T) {
 	for want, pairs := range map[string][]string{
-		`network.txt: .*SI units`:                            {"[SI]", "[IMPERIAL]"},
-		`load file must be in the same folder`:               {"load.txt", "load.bak"},
-		`network.txt:\d+: .*hill.*5 values for 4`:            {"3000.0", "3000,0"},
-		`network.txt:\d+: .*LineCableID.*no "LOST"`:          {"town,UG", "town,LOST"},
-		`load.txt:\d+: .*no such section`:                    {"lane,farms", "lame,farms"},
-		`load.txt:\d+: .*in per cent`:                        {"-80.0", "0.8"},
-		`\[SERIES REACTOR SETTING\] tie.*not supported`:      {"[SWITCH ", "[SERIES REACTOR "},
-		`network.txt:\d+: .*Conn: "15" is not supported`:     {"T1,1,", "T1,15,"},
-		`(?s)equipment.txt:\d+: .*GMR.*load.txt:\d+: .*many`: {"0.74", "0", "80.0,30.0", "many,30.0"},
+		`network.txt: .*SI units`:                                                                {"[SI]", "[IMPERIAL]"},
+		`load file must be in the same folder`:                                                   {"load.txt", "load.bak"},
+		`network.txt:\d+: .*hill.*5 values for 4`:                                                {"3000.0", "3000,0"},
+		`network.txt:\d+: .*LineCableID.*no "LOST"`:                                              {"town,UG", "town,LOST"},
+		`load.txt:\d+: .*no such section`:                                                        {"lane,farms", "lame,farms"},
+		`load.txt:\d+: .*in per cent`:                                                            {"-80.0", "0.8"},
+		`\[SERIES REACTOR SETTING\] tie.*not supported`:                                          {"[SWITCH ", "[SERIES REACTOR "},
+		`network.txt:\d+: .*Conn: only a single-phase service transformer may have a centre tap`: {"T1,1,", "T1,15,"},
+		`(?s)equipment.txt:\d+: .*GMR.*load.txt:\d+: .*many`:                                     {"0.74", "0", "80.0,30.0", "many,30.0"},
 	} {
 		_, _, err := Read(savedExport(t, pairs...), Options{})
 		require.Error(t, err, want)

@@ -2,8 +2,10 @@ package importer
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/epochrelay/epochrelay/internal/physics/importer/draft"
+	"github.com/epochrelay/epochrelay/internal/physics/importer/omit"
 )
 
 // givenFlag is a flag as the user gave it.
@@ -38,6 +40,11 @@ func (o Options) flags() []givenFlag {
 //
 //reference:import Errors and notes
 func noteFlags(d *draft.Draft, options Options) {
+	for _, entry := range options.LeaveOut {
+		if !slices.Contains(d.AppliedTo(omit.Flag), entry) {
+			d.Notes = append(d.Notes, fmt.Sprint(omit.List{entry}, " has no effect, as it names nothing more that can be left out"))
+		}
+	}
 	for _, flag := range options.flags() {
 		switch flag.value {
 		case 0.0, 0, "", false:

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/epochrelay/epochrelay/internal/files"
 	"github.com/epochrelay/epochrelay/internal/physics/fault"
 	"github.com/epochrelay/epochrelay/internal/physics/grid"
 	"github.com/epochrelay/epochrelay/internal/physics/importer/cyme"
@@ -74,6 +75,13 @@ func ReadAll(paths []string, options Options) (g *grid.Grid, notes []string, err
 	if err := options.validate(); err != nil {
 		return nil, nil, err
 	}
+	if g, notes, err = readAll(paths, options); err != nil {
+		return nil, nil, withFurtherObstacles(err, paths, options)
+	}
+	return g, notes, nil
+}
+
+func readAll(paths []string, options Options) (g *grid.Grid, notes []string, err error) {
 	options.Snapshot, options.edits = options.CurrentsOnly, newEdits(options.Earlier)
 	d, err := readModels(paths, options)
 	if err != nil {
@@ -81,7 +89,7 @@ func ReadAll(paths []string, options Options) (g *grid.Grid, notes []string, err
 	}
 	path := draft.Some(paths)
 	options.edits.keepTypes(d)
-	if err := equip(d, options); err != nil {
+	if err := equip(path, d, options); err != nil {
 		return nil, nil, err
 	}
 	options.edits.keepEquipment(d, options)
@@ -93,7 +101,7 @@ func ReadAll(paths []string, options Options) (g *grid.Grid, notes []string, err
 		return nil, nil, err
 	}
 	if err := fault.Check(d.Grid); err != nil {
-		return nil, nil, fmt.Errorf("%s: %w", path, err)
+		return nil, nil, d.Located(path, err)
 	}
 	noteIdealSources(d)
 	noteFlags(d, options)
@@ -123,7 +131,21 @@ func readModel(path string, options Options) (*draft.Draft, error) {
 	if err := readTypes(d, options.TypeFile); err != nil {
 		return nil, err
 	}
-	return d, settle(path, d, options)
+	if err := settle(path, d, options); err != nil {
+		return nil, err
+	}
+	if d.HasStatedLoad && errors.Is(checkNetwork(d), grid.ErrCollapsed) {
+		options.Overloaded = true
+		return readModel(path, options)
+	}
+	return d, nil
+}
+
+// checkNetwork is fault.Check for a draft whose devices are not complete.
+func checkNetwork(d *draft.Draft) error {
+	network := *d.Grid
+	network.Relays = nil
+	return fault.Check(&network)
 }
 
 // settle leaves a draft with only its live network, valid, and with its regulators on their taps.
@@ -142,13 +164,13 @@ func settle(path string, d *draft.Draft, options Options) error {
 		d.LeftOut = append(d.LeftOut, "some wires of "+wire+": "+unreached)
 	}
 	if err := d.Consistent(); err != nil {
-		return fmt.Errorf("%s: %w", path, err)
+		return d.Located(path, err)
 	}
 	if err := refuseBypasses(d, options.FixedTaps); err != nil {
 		return fmt.Errorf("%s: %w", path, err)
 	}
 	if err := refuseStrayPhases(d); err != nil {
-		return fmt.Errorf("%s: %w", path, err)
+		return d.Located(path, err)
 	}
 	if d.FreeAngles {
 		alignSources(d)
@@ -173,10 +195,7 @@ func (o Options) tell(format string, args ...any) {
 }
 
 func validate(path string, d *draft.Draft) error {
-	if err := d.Validate(); err != nil {
-		return fmt.Errorf("%s does not make a valid grid: %w", path, err)
-	}
-	return nil
+	return d.Located(path+" does not make a valid grid", d.Validate())
 }
 
 func (o Options) validate() error {
@@ -203,7 +222,7 @@ func (o Options) validate() error {
 }
 
 // equip adds what the lists give, proposes what is still lacking, and forms the feeders.
-func equip(d *draft.Draft, options Options) error {
+func equip(path string, d *draft.Draft, options Options) error {
 	t := newTree(d.Grid)
 	if seatDevices(d, t) {
 		t = newTree(d.Grid)
@@ -228,7 +247,8 @@ func equip(d *draft.Draft, options Options) error {
 	})
 	p := newProposal(d, t)
 	if !options.CurrentsOnly {
-		if err := requireSettings(d, d.Relays); err != nil {
+		// Fitting relays can take minutes, so whatever would refuse the grid comes first.
+		if err := errors.Join(requireSettings(d, d.Relays), d.Located(path, checkNetwork(d))); err != nil {
 			return err
 		}
 		p.limitReach(options)
@@ -259,10 +279,9 @@ func equip(d *draft.Draft, options Options) error {
 }
 
 func requireSettings(d *draft.Draft, relays []grid.Relay) error {
+	var problems files.Problems
 	for _, relay := range relays {
-		if err := d.Unset[relay.Name]; err != nil {
-			return err
-		}
+		problems.Add(d.Unset[relay.Name])
 	}
-	return nil
+	return problems.Err()
 }

@@ -233,7 +233,7 @@ func TestWhatIsNotUnderstoodIsAnErrorWithItsLine(t *testing.T) {
 		"edit circuit.c pu=1.05":                        "name Vsource.source",
 		"set frequency=50":                              "the circuit's own frequency is 60 Hz",
 		"new line.l s e phases=2.5":                     "and whole",
-		"new vccs.i bus1=s prated=100":                  "changes fault currents and is not supported",
+		"new upfc.i bus1=s":                             "changes fault currents and is not supported",
 		"new transformer.t windings=4":                  "must be from 2 to 3",
 		"new transformer.t bus=s":                       "winding 2 has no bus",
 		"new generator.g usermodel=x.dll":               "a model that cannot be read",

@@ -1,7 +1,6 @@
 package importer
 
 import (
-	"fmt"
 	"math/cmplx"
 	"slices"
 
@@ -33,7 +32,7 @@ func refuseStrayPhases(d *draft.Draft) error {
 				for _, node := range nodes {
 					leg := grid.Leg{node, grid.Ground}
 					if isSpare(node) && cmplx.Abs(flow.Across(bus, leg)) > leastPU*1000*leg.Share()*d.Buses[bus].KV {
-						return fmt.Errorf("line %s carries a phase on a node above 3; give that wire its phase's node at both ends", line.Name)
+						return grid.EntryErrorf("line", line.Name, "it carries a phase on a node above 3; give that wire its phase's node at both ends")
 					}
 				}
 			}

@@ -17,10 +17,6 @@ new line.head bus1=sub bus2=a linecode=oh length=1 units=km
 new line.tail bus1=a bus2=b linecode=oh length=1 units=km
 `
 
-// One run lists the first error of each bad record, up to 200 for each model. Ratings and voltages are judged once every record can
-// be read, so a second run may find more.
-//
-//reference:import Errors and notes
 func TestOneRunListsEveryBadRecordOfEveryModel(t *testing.T) {
 	slips := save(t, "slips.dss", hamlet+`new line.jumper bus1=b bus2=c linecode=lost
 new transformer.t1 phases=1 buses=[b.1 h1.1] kvs=[7.2 0.24] kvas=[37,5 37,5]
@@ -32,7 +28,8 @@ new load.shop bus1=b kw=many`)
 	for _, place := range []string{"slips.dss:5:", "slips.dss:6:", "slips.dss:7:", "slips.dss:9:", "volts.dss:5:", "volts.dss:6:"} {
 		require.ErrorContains(t, err, place)
 	}
-	require.Equal(t, 5, strings.Count(err.Error(), "\n"), err)
+	require.ErrorContains(t, err, `is named "hamlet" too`)
+	require.Equal(t, 6, strings.Count(err.Error(), "\n"), err)
 }
 
 // When several models are joined, each keeps its own source, and lists use the names with their prefixes. The grid has one set of

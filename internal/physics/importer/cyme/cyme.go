@@ -78,16 +78,19 @@ func Read(path string, supplied draft.Supplied) (*draft.Draft, error) {
 		name = cmp.Or(heads[0].text("NetworkID"), name)
 	}
 	b := &builder{Draft: draft.New(name), export: e, supplied: supplied, buses: map[string]int{}, sections: map[*row]*section{}}
+	b.dropOmitted()
 	b.refuseUnread()
 	for _, s := range b.readSections() {
 		b.addSection(s)
 	}
+	b.Reading = nil
 	b.addSources()
 	b.addLoads()
 	b.eachConnected(capacitors, b.addCapacitor)
 	for _, table := range inverterTables() {
 		b.eachConnected(table, b.addInverter)
 	}
+	b.Reading = nil
 	b.noteUnread()
 	for _, name := range e.guessed {
 		b.NoteInFull("these files are taken to be part of the export, though they are named otherwise", name)
@@ -98,7 +101,7 @@ func Read(path string, supplied draft.Supplied) (*draft.Draft, error) {
 // refuseUnread refuses each thing on a section or a node that could change a current, and that is not read.
 //
 // These devices are refused: a machine, a motor, a reactor, a series capacitor, a network protector, an autotransformer, a grounding
-// bank, or a bank with three windings. Take it out, and give a generator with `--sites`.
+// bank, or a bank with three windings. Leave it out, and give a generator with `--sites`.
 //
 //reference:cyme What is refused
 func (b *builder) refuseUnread() {
@@ -109,8 +112,12 @@ func (b *builder) refuseUnread() {
 	for _, table := range slices.Sorted(maps.Keys(b.tables)) {
 		for _, r := range b.tables[table] {
 			isPlaced := r.cell("sectionid") != "" || r.cell("nodeid") != ""
-			if isPlaced && !slices.Contains(known, table) && (r.status() != disconnected || !isShunt(table)) {
-				r.failf("row", "this kind of device is not supported; take it out, and give a generator with --sites")
+			switch {
+			case !isPlaced || slices.Contains(known, table) || isShunt(table) && r.status() == disconnected:
+			case isShunt(table):
+				r.failf("row", "this kind of device is not supported; leave it out, and give a generator with --sites")
+			default:
+				r.failf("row", "this kind of device is not supported")
 			}
 		}
 	}
@@ -150,6 +157,7 @@ func (b *builder) each(table string, visit func(*row, *section)) {
 		if named := b.find("SECTION", "SectionID", r.text("SectionID")); named == nil {
 			r.failf("SectionID", "there is no such section")
 		} else if s := b.sections[named]; s != nil {
+			b.from(r)
 			visit(r, s)
 		}
 	}
@@ -196,11 +204,13 @@ func (b *builder) addSection(s *section) {
 	}
 	parts := slices.Concat(s.devices[atFrom], first, s.devices[middle], second, s.devices[atTo])
 	s.ends = [2]int{s.from, s.to}
+	b.from(s.row)
 	if len(parts) == 0 {
 		b.AddJumper(s.name, s.from, s.to, s.phases)
 	}
 	near := s.from
 	for i, part := range parts {
+		b.from(part)
 		far := s.to
 		if i < len(parts)-1 {
 			far = b.BusBeside(near, s.name+".inner")
@@ -215,8 +225,8 @@ func (b *builder) addSection(s *section) {
 		case part.status() != connected:
 			line := b.AddJumper(part.name(), near, far, s.phases)
 			b.Lines[line].Open = part.status() == disconnected
-		case part.table == transformers:
-			b.addTransformer(part, s, near, far)
+		case part.table == transformers || part.table == unitsByPhase:
+			b.addBank(part, s, near, far)
 			s.ends[1] = far
 		case part.table == regulators:
 			b.addRegulator(part, s, near, far)

@@ -1,7 +1,6 @@
 package cyme
 
 import (
-	"cmp"
 	"fmt"
 	"math"
 	"regexp"
@@ -10,6 +9,7 @@ import (
 
 	"github.com/epochrelay/epochrelay/internal/physics/grid"
 	"github.com/epochrelay/epochrelay/internal/physics/importer/draft"
+	"github.com/epochrelay/epochrelay/internal/physics/importer/omit"
 	"github.com/epochrelay/epochrelay/internal/physics/protection"
 )
 
@@ -18,6 +18,7 @@ const (
 	reclosers    = "RECLOSER SETTING"
 	fuses        = "FUSE SETTING"
 	transformers = "TRANSFORMER SETTING"
+	unitsByPhase = "TRANSFORMER BYPHASE SETTING"
 	regulators   = "REGULATOR SETTING"
 
 	// idealPercent stands for no impedance.
@@ -26,7 +27,11 @@ const (
 
 // seriesTables are in the order that devices take at one place.
 func seriesTables() []string {
-	return []string{"SWITCH SETTING", "SECTIONALIZER SETTING", "MISCELLANEOUS SETTING", breakers, reclosers, fuses, transformers, regulators}
+	return append(switchTables(), breakers, reclosers, fuses, transformers, unitsByPhase, regulators)
+}
+
+func switchTables() []string {
+	return []string{"SWITCH SETTING", "SECTIONALIZER SETTING", "MISCELLANEOUS SETTING"}
 }
 
 // A switch or a sectionaliser is a switch on its closed phases, or a tie if it has none. A breaker or a recloser is an adaptive
@@ -47,6 +52,9 @@ func (b *builder) addSwitch(r *row, s *section, from, to int) {
 	if len(closed) == 0 && s.wire != nil {
 		b.OpenPoints[s.name] = b.Lines[relay.Line].Name
 	}
+	if b.Omits(b.supplied, r.item()) {
+		return
+	}
 	switch r.table {
 	case fuses:
 		b.Links[relay.Name] = b.linkOf(r.equipment("EqID", "FUSE"))
@@ -60,7 +68,7 @@ func (b *builder) addSwitch(r *row, s *section, from, to int) {
 		b.Applies(draft.KeepSettings, relay.Name)
 		b.Note("an export has no curves, so the planner sets these", relay.Name)
 		if b.supplied.KeepSettings {
-			b.Unset[relay.Name] = fmt.Errorf("%s:%d: %s: an export has no curves; give its settings with --relays", r.path, r.line, relay.Name)
+			b.Unset[relay.Name] = omit.Offer(fmt.Errorf("%s: %s: an export has no curves; give its settings with --relays", r.place(), relay.Name), r.item())
 		}
 	default:
 		return
@@ -128,13 +136,13 @@ func (b *builder) linkOf(kind *row) protection.Link {
 
 // sides puts first the bus that a device's primary faces.
 func sides(r *row, s *section, from, to int) [2]int {
-	if strings.EqualFold(r.text("FromNodeID"), s.text("ToNodeID")) {
+	if strings.EqualFold(r.text(r.column("FromNodeID", "FeedingNode")), s.text("ToNodeID")) {
 		return [2]int{to, from}
 	}
 	return [2]int{from, to}
 }
 
-// A regulator in wye becomes a unit on each phase, on the exported tap.
+// A regulator in wye becomes a unit on each phase, on the exported tap. One in open or closed delta is refused.
 //
 //reference:cyme What is read
 func (b *builder) addRegulator(r *row, s *section, from, to int) {
@@ -168,71 +176,4 @@ func legKV(connection string, lineKV float64) float64 {
 		return lineKV
 	}
 	return lineKV / math.Sqrt(3)
-}
-
-// A transformer with wye or delta windings is a bank on its fixed taps, with its Z0 and its neutrals' impedances. The low side of a
-// delta-wye bank lags by 30°. Its tap changer and its core are not read.
-//
-//reference:cyme What is read
-func (b *builder) addTransformer(r *row, s *section, from, to int) {
-	kind, buses := r.equipment("EqID", "TRANSFORMER"), sides(r, s, from, to)
-	kind.choice("VoltageUnit", "KVLL")
-	stated, names := r, []string{"Y_Y", "D_Y", "D_D", "YNG_YNG", "", "", "Y_D", "D_YNG", "YNG_D", "Y_YNG", "YNG_Y"}
-	if r.text("Conn") == "" {
-		stated = kind
-	}
-	name := names[stated.choice("Conn", names...)]
-	b.Note("transformers are connected as follows, where Y is grounded and YNG is not", r.name()+" "+name)
-	if len(s.phases) < 3 && name != names[0] {
-		r.failf("Conn", "a bank of one or two phases must be grounded wye on both sides")
-		return
-	}
-	t := grid.Transformer{Name: b.Unique("transformer", r.name()), KVA: kind.positive("KVA")}
-	if isUnit := kind.number("Type") == 1; isUnit {
-		t.KVA *= float64(len(s.phases))
-	}
-	z := draft.Impedance(kind.number("Z1"), kind.number("XR"))
-	if imag(z) < idealPercent {
-		b.Note("these transformers have no reactance in the export", r.name())
-	}
-	t.XPercent = []float64{draft.Round(max(imag(z), idealPercent))}
-	connections, kv := strings.Split(name, "_"), [2]float64{kind.positive("KVLLprim"), kind.positive("KVLLsec")}
-	for i, column := range []string{"PrimTap", "SecondaryTap"} {
-		legs := legsOf(connections[i], s.phases)
-		if connections[i] == delta && connections[1-i] != delta && kv[i] > kv[1-i] { // so that the low side lags
-			legs = []grid.Leg{{grid.A, grid.C}, {grid.B, grid.A}, {grid.C, grid.B}}
-		}
-		coilKV := legKV(connections[i], kv[i]) * cmp.Or(r.numberOr(column, 0), 100) / 100
-		t.Windings = append(t.Windings, grid.Winding{Bus: buses[i], Legs: legs, CoilKV: draft.Round(coilKV), RPercent: draft.Round(real(z) / 2)})
-	}
-	setZeroSequence(&t, r, kind, connections, kv)
-	if r.text("SettingOption") != "" {
-		b.Note("the tap changers of these transformers are taken to be on their neutral taps", r.name())
-	}
-	b.ratedKV, b.Transformers = append(b.ratedKV, kv), append(b.Transformers, t)
-}
-
-// setZeroSequence gives a bank its Z0 and the impedances in its neutrals, unless its legs already do.
-func setZeroSequence(t *grid.Transformer, r, kind *row, connections []string, kv [2]float64) {
-	neutrals := [2]complex128{complex(r.numberOr("RgPrim", 0), r.numberOr("XgPrim", 0)), complex(r.numberOr("RgSec", 0), r.numberOr("XgSec", 0))}
-	z1 := draft.Impedance(kind.number("Z1"), kind.number("XR"))
-	z0 := cmp.Or(draft.Impedance(kind.numberOr("Z0", 0), kind.numberOr("XR0", 0)), z1)
-	isSolid := neutrals == [2]complex128{}
-	if len(t.Windings[0].Legs) < 3 && !isSolid {
-		r.failf("RgPrim", "only a three-phase bank may have an impedance in its neutral")
-	}
-	if len(t.Windings[0].Legs) < 3 || !slices.Contains(connections, grounded) || slices.Contains(connections, floating) || isSolid && z0 == z1 {
-		return
-	}
-	arm := func(percent complex128) *grid.Impedance {
-		return &grid.Impedance{RPercent: draft.Round(real(percent)), XPercent: draft.Round(imag(percent))}
-	}
-	t.OwnZero = true
-	for i, connection := range connections {
-		if connection == delta {
-			t.ZeroGround = arm(z0 / 2)
-		} else {
-			t.Windings[i].Zero = arm(z0/2 + 3*neutrals[i]*complex(t.KVA/(10*kv[i]*kv[i]), 0))
-		}
-	}
 }

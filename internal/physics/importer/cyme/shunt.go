@@ -60,6 +60,7 @@ func (b *builder) addLoads() {
 		known[key].models = append(known[key].models, model)
 	})
 	for _, d := range demands {
+		b.from(d.row)
 		device := devices[deviceOf(d.row)]
 		if device == nil {
 			d.failf("DeviceNumber", "[LOADS] has no such load on that section")

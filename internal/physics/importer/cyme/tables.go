@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	"github.com/epochrelay/epochrelay/internal/files"
+	"github.com/epochrelay/epochrelay/internal/physics/importer/omit"
 )
 
 var (
@@ -156,7 +157,8 @@ func onlyOf(rows []*row, column string) (only *row) {
 // failf records a row's first problem.
 func (r *row) failf(column, format string, args ...any) {
 	if !r.flawed {
-		r.export.problems.Add(fmt.Errorf("%s:%d: [%s] %.40s: %s: %s", r.path, r.line, r.table, r.cells[0], column, fmt.Sprintf(format, args...)))
+		err := fmt.Errorf("%s: [%s] %.40s: %s: %s", r.place(), r.table, r.cells[0], column, fmt.Sprintf(format, args...))
+		r.export.problems.Add(omit.Offer(err, r.item()))
 	}
 	r.flawed = true
 }

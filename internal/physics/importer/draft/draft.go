@@ -13,6 +13,7 @@ import (
 
 	"github.com/epochrelay/epochrelay/internal/files/words"
 	"github.com/epochrelay/epochrelay/internal/physics/grid"
+	"github.com/epochrelay/epochrelay/internal/physics/importer/omit"
 	"github.com/epochrelay/epochrelay/internal/physics/importer/wires"
 	"github.com/epochrelay/epochrelay/internal/physics/protection"
 )
@@ -32,6 +33,10 @@ type Supplied struct {
 	Snapshot bool
 	// Fuses is grid.SaveFuses or grid.BlowFuses, for reclosers with fast shots that do not say.
 	Fuses string
+	// LeaveOut names what is not to be read.
+	LeaveOut omit.List
+	// Overloaded says that the network cannot carry the power that its loads state, which the model scales down.
+	Overloaded bool
 }
 
 // Regulator is an automatic tap changer, in the volts of its voltage transformer's secondary.
@@ -117,7 +122,14 @@ type Draft struct {
 	FreeAngles bool
 	// Notes tell the user what was assumed or left out.
 	Notes []string
+	// HasStatedLoad says that loads draw more than the model ever scales them to.
+	HasStatedLoad bool
+	// Reading is the origin of whatever is named next. It may be nil.
+	Reading *Origin
 
+	origins    map[[2]string]*Origin
+	tabulated  map[string]protection.Element
+	omitted    map[string]bool
 	taken      map[[2]string][]string
 	conductors map[string]int
 	noted      map[string]*[]string
@@ -132,6 +144,7 @@ func New(name string) *Draft {
 		GridForming: map[string]Former{}, Links: map[string]protection.Link{}, Unset: map[string]error{}, LegOf: map[string]string{}, CTs: map[string]LineEnd{},
 		Shots: map[string]ShotSource{}, Classed: map[string]string{}, taken: map[[2]string][]string{}, conductors: map[string]int{}, noted: map[string]*[]string{},
 		applied: map[Flag][]string{}, OpenPoints: map[string]string{}, inFull: map[string]bool{},
+		origins: map[[2]string]*Origin{}, omitted: map[string]bool{}, tabulated: map[string]protection.Element{},
 	}
 	d.Grid = &grid.Grid{Name: d.Unique("grid", name), Limits: grid.DefaultLimits()}
 	return d

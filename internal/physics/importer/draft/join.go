@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/epochrelay/epochrelay/internal/physics/grid"
+	"github.com/epochrelay/epochrelay/internal/physics/importer/omit"
 	"github.com/epochrelay/epochrelay/internal/physics/protection"
 )
 
@@ -22,7 +23,10 @@ func (d *Draft) Join(other *Draft, label string) {
 	}
 	for flag, items := range other.applied {
 		for _, item := range items {
-			d.Applies(flag, item+" of "+label)
+			if flag != omit.Flag { // whose items are its own entries
+				item += " of " + label
+			}
+			d.Applies(flag, item)
 		}
 	}
 }
@@ -81,6 +85,9 @@ func (d *Draft) joinNetwork(other *grid.Grid, named func(string) string) {
 
 // joinNames takes in all that is found by name.
 func (d *Draft) joinNames(other *Draft, named func(string) string) {
+	for key, origin := range other.origins {
+		d.origins[[2]string{key[0], named(key[1])}] = origin
+	}
 	for name, err := range other.Unset {
 		d.Unset[named(name)] = err
 	}

@@ -30,6 +30,7 @@ func (d *Draft) Unique(kind, name string) string {
 		unique = d.Unique(kind, fmt.Sprintf("%s~%d", name, earlier+1))
 	}
 	d.taken[key] = append(d.taken[key], unique)
+	d.origins[[2]string{kind, unique}] = d.Reading
 	return unique
 }
 

@@ -10,11 +10,6 @@ import (
 	"github.com/epochrelay/epochrelay/internal/physics/protection"
 )
 
-type curveKey struct {
-	name string
-	fuse bool
-}
-
 // builtInPoints are those of OpenDSS's own tabulated curves.
 func builtInPoints(name string) []protection.Point {
 	return map[string][]protection.Point{
@@ -65,32 +60,14 @@ func (d device) element(name string, baseA, dial float64) protection.Element {
 		d.refuse("there is no curve %q", name)
 		return protection.Element{}
 	}
-	e := d.tabulated(name, points)
+	if len(points) == 1 {
+		points = append(points, protection.Point{1000 * points[0][0], points[0][1]})
+	}
+	e, err := d.Tabulated(name, d.Class == "fuse", points, nil)
+	if err != nil {
+		d.refuse("tcc_curve.%s: %v", name, err)
+	}
 	e.PickupA, e.TMS = draft.Round(e.PickupA*baseA), dial
-	return e
-}
-
-// tabulated returns the element for a table with a base of 1 A. It picks up at the table's first point.
-func (d device) tabulated(name string, points []protection.Point) protection.Element {
-	key := curveKey{name, d.Class == "fuse"}
-	e, known := d.curves[key]
-	if !known {
-		table := &protection.Table{Fuse: key.fuse}
-		for _, p := range points {
-			table.Points = append(table.Points, protection.Point{draft.Round(p[0] / points[0][0]), p[1]})
-		}
-		if len(points) == 1 {
-			table.Points = append(table.Points, protection.Point{1000, points[0][1]})
-		}
-		if _, _, taken := d.CurveNamed(name); taken {
-			name += "-table"
-		}
-		e = protection.Element{Curve: protection.Curve(d.Unique("curve", name)), PickupA: points[0][0], Table: table}
-		d.curves[key] = e
-	}
-	if err := e.Table.Validate(); err != nil {
-		d.refuse("tcc_curve.%s: %v", key.name, err)
-	}
 	return e
 }
 

@@ -7,7 +7,6 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/epochrelay/epochrelay/internal/physics/grid"
 	"github.com/epochrelay/epochrelay/internal/physics/importer/draft"
 	"github.com/epochrelay/epochrelay/internal/physics/importer/script"
 	"github.com/epochrelay/epochrelay/internal/physics/importer/wires"
@@ -257,8 +256,9 @@ type placed struct {
 //
 //reference:opendss The network
 func (b *builder) addLine(o *script.Object) {
-	_, hasFrom := o.Last("bus1")
-	if _, hasTo := o.Last("bus2"); !hasFrom || !hasTo {
+	bus1, hasFrom := o.Last("bus1")
+	bus2, hasTo := o.Last("bus2")
+	if !hasFrom || !hasTo {
 		if o.Replace(); o.Enabled() {
 			o.Failf("it needs both bus1 and bus2")
 		}
@@ -278,11 +278,11 @@ func (b *builder) addLine(o *script.Object) {
 		o.Failf("its length is negative")
 	}
 	open := [2]bool{o.Open(1, s.phases), o.Open(2, s.phases)}
-	from, to := b.terminals(o, s.phases)
+	from, to := nodeNumbers(bus1, s.phases, s.phases), nodeNumbers(bus2, s.phases, s.phases)
 	for wire := s.phases - 1; wire >= 0 && s.phases > 1; wire-- {
-		if from.nodes[wire] == grid.Ground && to.nodes[wire] == grid.Ground {
+		if from[wire] == 0 && to[wire] == 0 {
 			s.ground(wire)
-			from.nodes, to.nodes = slices.Delete(from.nodes, wire, wire+1), slices.Delete(to.nodes, wire, wire+1)
+			from, to = slices.Delete(from, wire, wire+1), slices.Delete(to, wire, wire+1)
 		}
 	}
 	// With no unit anywhere the ohms are still right, and the length is taken as thousands of feet.
@@ -292,11 +292,30 @@ func (b *builder) addLine(o *script.Object) {
 	lengthUnitKm := cmp.Or(s.lengthUnitM, s.unitM, s.statedUnitM, metresPerKft) / 1000
 	perKm := complex(1/(s.perUnit*lengthUnitKm), 0)
 	z, y := s.at(b.script.FrequencyHz)
-	br := branch{from: from, to: to, construction: s.name, z: z.Scaled(perKm), y: y.Scaled(perKm), lengthKm: max(s.length*lengthUnitKm, 1e-9)}
+	z, y = z.Scaled(perKm), y.Scaled(perKm)
+	circuits, first := circuitsOf(from), 0
+	b.refuseCoupling(o, z, y, circuits)
+	for _, circuit := range circuits {
+		count := len(circuit)
+		b.addCircuit(o, open, branch{
+			from: b.placed(bus1, b.seated(bus1, circuit)), to: b.placed(bus2, b.seated(bus2, to[first:first+count])),
+			construction: s.name, z: among(z, first, count), y: among(y, first, count),
+			lengthKm: max(s.length*lengthUnitKm, 1e-9), withstandKA: s.withstandKA,
+		})
+		first += count
+	}
+	if len(circuits) > 1 {
+		delete(b.lines, o) // a device would protect only one of them
+		b.Note("these lines have over four wires, and become a line for each circuit", o.Name)
+	}
+}
+
+// addCircuit adds a line that may be open at either end.
+func (b *builder) addCircuit(o *script.Object, open [2]bool, br branch) {
 	// A line that is open at one end is still live. A switch has no length to speak of.
 	halfOpen := o.Enabled() && open[0] != open[1] && br.lengthKm > draft.JumperKm
-	br.withstandKA = s.withstandKA
 	br.open = !o.Enabled() || open[0] || open[1]
+	delete(b.lines, o)
 	b.addBranch(o, br)
 	if at, added := b.lines[o]; added && halfOpen {
 		end := slices.Index(open[:], true)

@@ -12,11 +12,10 @@ import (
 	"github.com/epochrelay/epochrelay/internal/physics/grid"
 	"github.com/epochrelay/epochrelay/internal/physics/importer/draft"
 	"github.com/epochrelay/epochrelay/internal/physics/importer/script"
-	"github.com/epochrelay/epochrelay/internal/physics/protection"
 )
 
 // maxWires bounds the conductors of one element.
-const maxWires = 16
+const maxWires = 24
 
 type builder struct {
 	*draft.Draft
@@ -31,11 +30,12 @@ type builder struct {
 	spans       map[replayKey]*span
 	replayed    map[*script.Object]*bank
 	geometries  map[geometryKey]*construction
-	curves      map[curveKey]protection.Element
 	deviceNames map[string]bool
 	// switched are the capacitors that have a control.
 	switched map[*script.Object]bool
 	boosted  map[int]*boostedBus
+	// seats is by a bus and the number of an OpenDSS node.
+	seats map[[2]int]seat
 	// loadOf and siteOf give what the grid's loads and sites came from, by their names.
 	loadOf, siteOf map[string]*script.Object
 	shapes         map[*script.Object]*shape
@@ -55,7 +55,7 @@ type builder struct {
 
 // Read runs a master file and builds its circuit.
 func Read(path string, supplied draft.Supplied, settle Settle) (*draft.Draft, error) {
-	s, err := script.Run(path, func(s *script.Script) error { return allocate(s, supplied, settle) })
+	s, err := script.Run(path, supplied.LeaveOut, func(s *script.Script) error { return allocate(s, supplied, settle) })
 	if err != nil {
 		return nil, err
 	}
@@ -79,15 +79,15 @@ func newBuilder(s *script.Script, supplied draft.Supplied) *builder {
 		buses: map[string]int{}, neutrals: map[int][]int{}, lines: map[*script.Object]placed{}, banks: map[*script.Object]*bank{},
 		codes: map[replayKey]*construction{}, spans: map[replayKey]*span{}, replayed: map[*script.Object]*bank{},
 		geometries: map[geometryKey]*construction{}, shapes: map[*script.Object]*shape{}, builtIn: builtInShape(),
-		switched: map[*script.Object]bool{}, deviceNames: map[string]bool{}, curves: map[curveKey]protection.Element{},
-		boosted: map[int]*boostedBus{}, loadOf: map[string]*script.Object{}, siteOf: map[string]*script.Object{},
+		switched: map[*script.Object]bool{}, deviceNames: map[string]bool{},
+		boosted: map[int]*boostedBus{}, seats: map[[2]int]seat{}, loadOf: map[string]*script.Object{}, siteOf: map[string]*script.Object{},
 	}
 }
 
 // build reads the circuit as the script now has it.
 func (b *builder) build() error {
 	s := b.script
-	for _, pass := range []func(*script.Object){b.markSwitched, b.markBooster, b.addElement, b.addControl} {
+	for _, pass := range []func(*script.Object){b.markSwitched, b.markBooster, b.markCircuits, b.addElement, b.addControl} {
 		for _, o := range s.Objects {
 			b.try(o, pass)
 		}
@@ -112,10 +112,12 @@ func (b *builder) build() error {
 
 // try reads an object that has no error so far. If it gets one, no control finds it.
 func (b *builder) try(o *script.Object, read func(*script.Object)) {
-	if o.Flawed || b.script.Stopped() {
+	if o.Flawed || b.script.Stopped() || o.LeftOut && b.Omits(b.supplied, o.Item()) {
 		return
 	}
+	b.Reading = &draft.Origin{Place: o.Place.String(), Item: o.Item()}
 	read(o)
+	b.Reading = nil
 	b.script.Next(o)
 	if o.Flawed {
 		delete(b.lines, o)
@@ -150,6 +152,8 @@ func (b *builder) addElement(o *script.Object) {
 		}
 	case "reactor":
 		b.addReactor(o)
+	case "vccs":
+		b.addControlledSource(o)
 	case "capacitor":
 		b.addCapacitor(o)
 	case "load":
@@ -229,31 +233,59 @@ func (t terminal) grounded() bool {
 
 // statedTerminal reads bus.node.node. Phases go to nodes 1, 2, 3 and any other conductor to ground, unless it says otherwise.
 func (b *builder) statedTerminal(p script.Property, phases, conductors int) terminal {
-	parts := strings.Split(strings.TrimRight(p.Word(), "."), ".")
-	t := terminal{bus: b.bus(parts[0]), nodes: make([]grid.Node, conductors)}
-	for i := range t.nodes {
-		number := 0
-		if i+1 < len(parts) {
-			var err error
-			if number, err = strconv.Atoi(parts[i+1]); err != nil || number < 0 {
-				p.Failf("%.20q is not a node number", parts[i+1])
+	return b.seated(p, nodeNumbers(p, phases, conductors))
+}
+
+func nodeNumbers(p script.Property, phases, conductors int) []int {
+	words, numbers := strings.Split(strings.TrimRight(p.Word(), "."), ".")[1:], make([]int, conductors)
+	for i := range numbers {
+		if i < len(words) {
+			number, err := strconv.Atoi(words[i])
+			if err != nil || number < 0 {
+				p.Failf("%.20q is not a node number", words[i])
 				number = 0
 			}
+			numbers[i] = number
 		} else if i < phases {
-			number = i + 1
+			numbers[i] = i + 1
 		}
-		if number >= int(grid.Neutral) {
-			if !slices.Contains(b.neutrals[t.bus], number) {
-				b.neutrals[t.bus] = append(b.neutrals[t.bus], number)
-			}
-			if number = int(grid.Neutral) + slices.Index(b.neutrals[t.bus], number); number > int(grid.LastNode) {
-				p.Failf("a bus may have %d nodes at most", grid.LastNode)
-				number = 0
-			}
+	}
+	return numbers
+}
+
+// seated finds some nodes of the bus that a property names.
+func (b *builder) seated(p script.Property, numbers []int) terminal {
+	named := b.bus(busName(p))
+	t := terminal{bus: named}
+	for _, number := range numbers {
+		at, isFurther := b.seats[[2]int{named, number}]
+		if !isFurther {
+			at = seat{named, b.node(p, named, number)}
 		}
-		t.nodes[i] = grid.Node(number)
+		if t.grounded() {
+			t.bus = at.bus
+		} else if at.bus != t.bus && at.node != grid.Ground {
+			p.Failf("it joins two circuits of that bus; give the one on nodes above 3 a bus of its own")
+		}
+		t.nodes = append(t.nodes, at.node)
 	}
 	return t
+}
+
+// node numbers a bus's neutrals in the order that they come.
+func (b *builder) node(p script.Property, bus, number int) grid.Node {
+	if number < int(grid.Neutral) {
+		return grid.Node(number)
+	}
+	if !slices.Contains(b.neutrals[bus], number) {
+		b.neutrals[bus] = append(b.neutrals[bus], number)
+	}
+	node := grid.Neutral + grid.Node(slices.Index(b.neutrals[bus], number))
+	if node > grid.LastNode {
+		p.Failf("a bus may have %d nodes at most", grid.LastNode)
+		return grid.Ground
+	}
+	return node
 }
 
 func (b *builder) bus(name string) int {
@@ -282,7 +314,7 @@ func (b *builder) terminals(o *script.Object, phases int) (from, to terminal) {
 	to = terminal{from.bus, make([]grid.Node, phases)}
 	var first string
 	var second *script.Property
-	apart := o.Class == "line"
+	apart := false
 	for _, p := range o.All() {
 		switch p.Name {
 		case "bus1":

@@ -7,6 +7,7 @@ import (
 
 	"github.com/epochrelay/epochrelay/internal/physics/grid"
 	"github.com/epochrelay/epochrelay/internal/physics/importer/draft"
+	"github.com/epochrelay/epochrelay/internal/physics/importer/omit"
 	"github.com/epochrelay/epochrelay/internal/physics/importer/script"
 )
 
@@ -50,7 +51,7 @@ func (b *builder) addDevice(o *script.Object) {
 	elsewhere := apart && !b.inSeries(watched, measured, element, terminal)
 	relay, placed := b.place(element, terminal)
 	if !placed {
-		if element.Enabled() {
+		if element.Enabled() || element.LeftOut {
 			b.LeaveOut("as it is on no line or transformer", o.String())
 		}
 		o.Replace()
@@ -163,6 +164,7 @@ func (d device) readShots(relay *grid.Relay) {
 
 // refuse records why the settings cannot be kept, which is an error unless a list replaces the device.
 func (d device) refuse(format string, args ...any) {
-	d.Unset[d.name] = cmp.Or(d.Unset[d.name], fmt.Errorf("%s: %s: %s; give its settings with --relays", d.Place, d.Object, fmt.Sprintf(format, args...)))
+	err := fmt.Errorf("%s: %s: %s; give its settings with --relays", d.Place, d.Object, fmt.Sprintf(format, args...))
+	d.Unset[d.name] = cmp.Or(d.Unset[d.name], omit.Offer(err, d.Item()))
 	d.Replace()
 }

@@ -20,6 +20,7 @@ const ungroundedOhm = 1e9
 type equivalent struct {
 	kv, baseMVA float64
 	by          string // "mva", "isc" or "ohm"
+	phases      int
 	// mva and amps hold the three-phase fault level, then the one-phase.
 	mva, amps  [2]float64
 	x1r1, x0r0 float64
@@ -37,6 +38,9 @@ func (e *equivalent) set(p script.Property) {
 	e.named[p.Name] = true
 	n := int(p.Name[len(p.Name)-1] - '0')
 	switch p.Name {
+	case "phases":
+		e.phases = p.Int(1, maxWires)
+		return
 	case "mvasc3", "mvasc1":
 		e.by, e.mva[(3-n)/2] = "mva", p.Positive()
 	case "isc3", "isc1":
@@ -94,10 +98,13 @@ func setSequence(z *[3]complex128, given *[3]bool, n int, value complex128) {
 }
 
 func (e *equivalent) derive() {
-	baseOhm, ampsPerMVA := complex(e.kv*e.kv/e.baseMVA, 0), 1000/math.Sqrt(3)/e.kv
+	baseOhm, ampsPerMVA := complex(e.kv*e.kv/e.baseMVA, 0), [2]float64{1000 / math.Sqrt(3) / e.kv, 1000 / math.Sqrt(3) / e.kv}
+	if e.phases == 1 {
+		ampsPerMVA[1] = 1000 / e.kv
+	}
 	switch e.by {
 	case "isc":
-		e.mva = [2]float64{e.amps[0] / ampsPerMVA, e.amps[1] / ampsPerMVA}
+		e.mva = [2]float64{e.amps[0] / ampsPerMVA[0], e.amps[1] / ampsPerMVA[1]}
 		fallthrough
 	case "mva":
 		// Find the zero-sequence impedance of the given angle with which |2 z1 + z0| / 3 gives the one-phase level.
@@ -110,9 +117,12 @@ func (e *equivalent) derive() {
 				e.z[i] = e.perUnit[i] * baseOhm
 			}
 		}
+		if e.phases == 1 {
+			e.z[0], e.z[2], e.zeroStated = e.z[1], e.z[1], true
+		}
 		e.mva = [2]float64{e.kv * e.kv / cmplx.Abs(e.z[1]), 3 * e.kv * e.kv / cmplx.Abs(2*e.z[1]+e.z[0])}
 	}
-	e.amps = [2]float64{e.mva[0] * ampsPerMVA, e.mva[1] * ampsPerMVA}
+	e.amps = [2]float64{e.mva[0] * ampsPerMVA[0], e.mva[1] * ampsPerMVA[1]}
 	for i := range e.z {
 		if e.perUnitGiven == [3]bool{} {
 			e.perUnit[i] = e.z[i] / baseOhm
@@ -120,25 +130,28 @@ func (e *equivalent) derive() {
 	}
 }
 
-// A `Vsource` becomes a source, from fault levels, currents, ohms or per unit.
+// A `Vsource` becomes a source, from fault levels, currents, ohms or per unit. One of a single phase is one phase of a source on a
+// bus of its own, `NAME.behind`.
 //
 //reference:opendss The network
 func (b *builder) addSource(o *script.Object) {
-	if b.isCutOff(o, 3) {
+	phases := o.Int("phases", 3, maxWires)
+	if b.isCutOff(o, phases) {
 		return
 	}
-	t := b.bus1(o, 3, 3)
-	if p, given := o.Last("bus2"); given && !b.terminal(p, 3, 3).grounded() {
+	t := b.bus1(o, phases, phases)
+	if p, given := o.Last("bus2"); given && !b.terminal(p, phases, phases).grounded() {
 		p.Failf("a source in series, or with an ungrounded star point, is not supported")
 	}
-	if o.Int("phases", 3, maxWires) != 3 || !slices.Equal(t.nodes, grid.ThreePhase()) || !strings.HasPrefix(o.Word("sequence", "p"), "p") {
-		o.Failf("only three-phase, positive-sequence sources on nodes 1, 2 and 3 are supported")
+	isSingle := phases == 1 && t.nodes[0].IsPhase()
+	if isPositive := strings.HasPrefix(o.Word("sequence", "p"), "p"); !isSingle && (!isPositive || !slices.Equal(t.nodes, grid.ThreePhase())) {
+		o.Failf("a source must be on one of the nodes 1, 2 and 3, or on all three in positive sequence")
 	}
 	if hz := o.Positive("frequency", o.FrequencyHz); hz != b.script.FrequencyHz {
 		o.Failf("it runs at %g Hz, and the circuit at %g Hz; put Set DefaultBaseFrequency before New Circuit", hz, b.script.FrequencyHz)
 	}
 	b.noteDefault(o, "basekv")
-	e := equivalent{kv: 115, baseMVA: 100, by: "mva", mva: [2]float64{2000, 2100}, x1r1: 4, x0r0: 3, named: map[string]bool{}}
+	e := equivalent{phases: 3, kv: 115, baseMVA: 100, by: "mva", mva: [2]float64{2000, 2100}, x1r1: 4, x0r0: 3, named: map[string]bool{}}
 	e.derive()
 	for _, p := range o.All() {
 		if e.set(p); p.Ends {
@@ -146,18 +159,24 @@ func (b *builder) addSource(o *script.Object) {
 		}
 	}
 	e.derive()
-	source := grid.Source{Name: b.Unique("source", o.Name), Bus: t.bus, KV: draft.Round(e.kv * o.Positive("pu", 1)), AngleDeg: o.Number("angle", 0)}
-	b.coverSourceShapes(o, e.kv, source.KV)
-	z1, z0 := b.sourceImpedance(o, &e)
+	source, kv := grid.Source{Name: b.Unique("source", o.Name), Bus: t.bus, AngleDeg: o.Number("angle", 0)}, e.kv
+	if isSingle { // whose basekv is to ground
+		kv, source.Bus = draft.Round(math.Sqrt(3)*kv), b.BusBeside(t.bus, o.Name+".behind")
+		source.AngleDeg = math.Mod(source.AngleDeg+120*float64(t.nodes[0]-grid.A), 360)
+		b.AddJumper(o.Name+draft.SwitchSuffix, source.Bus, t.bus, t.nodes)
+	}
+	source.KV = draft.Round(kv * o.Positive("pu", 1))
+	b.coverSourceShapes(o, kv, source.KV)
+	z1, z0 := b.sourceImpedance(o, &e, kv)
 	if cmplx.Abs(z0) > ungroundedOhm {
 		z0 = ungroundedOhm
 	}
 	draft.SetImpedance(&source, z1, z0)
-	b.Sources, b.sourceKV = append(b.Sources, source), append(b.sourceKV, e.kv)
-	b.rate(o, t.bus, grid.Leg{grid.A, grid.B}, e.kv)
+	b.Sources, b.sourceKV = append(b.Sources, source), append(b.sourceKV, kv)
+	b.rate(o, t.bus, grid.Leg{grid.A, grid.B}, kv)
 }
 
-func (b *builder) sourceImpedance(o *script.Object, e *equivalent) (z1, z0 complex128) {
+func (b *builder) sourceImpedance(o *script.Object, e *equivalent, lineKV float64) (z1, z0 complex128) {
 	ideal, ratio := complex(1e-6, 0.001), b.frequencyRatio(o)
 	if p, given := o.Last("puzideal"); given {
 		ideal = p.Complex()
@@ -170,7 +189,7 @@ func (b *builder) sourceImpedance(o *script.Object, e *equivalent) (z1, z0 compl
 		if e.zeroStated && !isIdeal && draft.Finite(e.z[:]...) {
 			earthing = atRatio(draft.Earthing(e.z[1], e.z[0]), ratio)
 		}
-		return b.SuppliedStrength(b.supplied, o.String(), e.kv, earthing)
+		return b.SuppliedStrength(b.supplied, o.String(), lineKV, earthing)
 	case isIdeal && ratio > 1:
 		model.Failf("OpenDSS passes over it for a source whose basefreq is below the circuit's frequency")
 	case isIdeal:

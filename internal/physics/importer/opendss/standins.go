@@ -12,6 +12,11 @@ import (
 func (b *builder) addStandIn(o *script.Object, c connection, kva float64) {
 	b.Note("these give power, and are taken for inverters that are rated at the most that they give", o.String())
 	site := grid.Site{Name: o.Name, Kind: grid.Solar, Bus: c.bus, KVA: draft.Round(kva), KV: c.kv, LimitPU: b.AssumeLimit(b.supplied, o.String())}
+	b.addOnLegs(site, c)
+}
+
+// addOnLegs adds a site of any number of phases.
+func (b *builder) addOnLegs(site grid.Site, c connection) {
 	if len(c.legs) == 3 {
 		b.AddSite(site)
 	} else {
@@ -69,4 +74,45 @@ func (b *builder) addCurrentSource(o *script.Object) {
 	b.nameEarlierPlaces(o)
 	b.LeaveOut("as a current source's angle is not read", "any power that "+o.String()+" draws")
 	b.addStandIn(o, c, amps*c.legKV*float64(phases))
+}
+
+// A `VCCS` becomes an inverter of its `Prated`. With `RMSMode` its limit is `Imaxpu`, or 1.2 if that is more. Otherwise its `BP2`
+// curve limits it, which is not read, so that `--inverter-limit` must give the limit.
+//
+//reference:opendss Sites
+func (b *builder) addControlledSource(o *script.Object) {
+	phases := o.Int("phases", 1, 3)
+	if b.isCutOff(o, phases) {
+		return
+	}
+	b.noteDefault(o, "prated")
+	t := b.bus1(o, phases, phases)
+	c := connection{bus: t.bus, kv: o.Positive("vrated", 208) / 1000}
+	if c.legKV = c.kv; phases == 3 {
+		c.legKV /= math.Sqrt(3)
+	}
+	for _, node := range t.nodes {
+		c.legs = append(c.legs, grid.Leg{node, grid.Ground})
+	}
+	b.rate(o, c.bus, c.legs[0], c.legKV)
+	b.nameEarlierPlaces(o)
+	site := grid.Site{Name: o.Name, Kind: grid.Solar, Bus: c.bus, KV: c.kv}
+	for _, solves := range append(b.drawnCases(o), lastCase) {
+		seen := o.In(solves)
+		site.KVA = max(site.KVA, draft.Round(seen.Positive("prated", 250)/1000*max(1, math.Abs(seen.Number("ppct", 100))/100)))
+		site.LimitPU = max(site.LimitPU, b.controlledLimit(seen))
+	}
+	b.addOnLegs(site, c)
+}
+
+func (b *builder) controlledLimit(o *script.Object) float64 {
+	mode, given := o.Last("rmsmode")
+	statedPU, hasCurve := o.Positive("imaxpu", 1.1), o.Word("bp2", "") != ""
+	switch byPhasors := given && mode.Bool(); {
+	case byPhasors && statedPU >= grid.InverterLimitPU:
+		return statedPU
+	case !byPhasors && hasCurve && b.supplied.InverterLimitPU == 0:
+		o.Failf("its bp2 curve limits its current, and is not read; supply --inverter-limit")
+	}
+	return max(statedPU, b.AssumeLimit(b.supplied, o.String()))
 }

@@ -50,7 +50,7 @@ func (b *builder) addLine(r row) {
 		return
 	}
 	for _, s := range switches {
-		b.guarded[s.index] = grid.Relay{Line: line, AtTo: s.bus("bus") == to}
+		b.guarded[s.index] = onLine(line, s.bus("bus") == to)
 	}
 	if dead {
 		return

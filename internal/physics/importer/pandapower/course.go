@@ -84,12 +84,13 @@ func (r row) factors(column string) span {
 
 // scalings covers the element's own column.
 //
-// A load's or a motor's `scaling` below 1 may lower `min_load`. The power that it states counts as well.
+// A load's or a motor's `scaling` below 1 may lower `min_load`. The power that it states counts as well,
+// unless the network cannot carry it, or with `--leave-out stated-load`. It is then named in `left_out`.
 //
 //reference:pandapower What is read
 func (r row) scalings() span {
 	own, draws := r.course("scaling", 1), strings.HasSuffix(r.name, "load") || r.name == "motor"
-	if !draws || own.peak() < 0 || own.peak() >= 1 || r.builder.supplied.Snapshot {
+	if !draws || own.peak() < 0 || own.peak() >= 1 || !r.builder.TakesStatedLoad(r.builder.supplied) {
 		return own
 	}
 	r.builder.Note("these are taken at their stated power, though their scaling is below 1", r.String())

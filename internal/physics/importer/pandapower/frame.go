@@ -122,7 +122,7 @@ func (b *builder) table(name string) []row {
 		Data    [][]any `json:"data"`
 	}
 	if json.Unmarshal(text, &saved) != nil || !strings.HasSuffix(saved.Class, "DataFrame") {
-		b.fail(fmt.Errorf("%s: the entry %.40q is no table that is known; delete it from the net", b.path, name))
+		b.fail(fmt.Errorf("%s: the entry %.40q is no table that is known", b.path, name))
 		return nil
 	}
 	if err := b.unwrap(saved, &split); err != nil || len(split.Index) != len(split.Data) || saved.Orient != "split" && len(saved.Object) > len(`"{}"`) {

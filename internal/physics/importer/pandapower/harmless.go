@@ -16,7 +16,8 @@ import (
 //
 //reference:pandapower What is passed over
 var harmlessEntries = strings.Fields(`
-	res_* _* converged OPF_converged measurement
+	res_* _* converged OPF_converged pf_converged measurement
+	CGMES report_container
 	poly_cost pwl_cost q_capability_*
 	std_types sn_mva
 	group substation output_writer line_geodata
@@ -24,12 +25,18 @@ var harmlessEntries = strings.Fields(`
 
 // harmlessColumns are by table, or by pattern of tables.
 var harmlessColumns = map[string][]string{
-	// Labels, drawings, and what steers a load flow or a dispatch. Limits on power do count where the element is `controllable`.
+	// Labels, drawings, and what steers a load flow or a dispatch, with those that the converters from CIM, PowerFactory and UCTE add.
+	// Limits on power do count where the element is `controllable`.
 	"*": strings.Fields(`
 		name std_type type zone geo coords note* comment* description uuid equipment origin_* subnet voltLvl substation profile phys_type
 		pf_* folder_id *_idx dist_* *_eur
 		min_vm_pu max_vm_pu min_p_mw max_p_mw min_q_mvar max_q_mvar max_loading_percent controllable slack_weight
-		curve_style reactive_capability_curve id_q_capability_characteristic id_characteristic_table`),
+		curve_style reactive_capability_curve id_q_capability_characteristic id_characteristic_table
+		*_id *_id_?v terminal terminal_* cim_topnode Busbar_name *Region_name tapchanger*_class
+		referencePriority governorSCD sVCControlMode RegulatingControl.*
+		sernum chr_name for_name site grid substat sta_ctrl order section ?_disp_m* amica_name ucte_country`),
+	// Its power in an earlier load flow.
+	"ext_grid": strings.Fields(`p_mw q_mvar`),
 	// Ratings for steady load.
 	"line": strings.Fields(`max_i_ka df`),
 	// A rating for steady load.
@@ -37,7 +44,7 @@ var harmlessColumns = map[string][]string{
 	// A rating, a load flow's aim, IEC 60909's corrections, and the place of the magnetising branch.
 	"trafo*": strings.Fields(`df tap_set_vm_pu oltc pt_percent leakage_*_ratio_hv`),
 	// Its power is given directly, and in a fault every load is a constant impedance.
-	"*load": strings.Fields(`cos_phi const_*_percent`),
+	"*load": strings.Fields(`cos_phi const_*_percent pnight cNrCust cPrCust UtilFactor cSmax cSav ccosphi`),
 	// They steer a load flow, or enter only IEC 60909's corrections.
 	"gen": strings.Fields(`vm_pu slack cos_phi pg_percent power_station_trafo`),
 	// The proof covers every output up to the rating.

@@ -4,6 +4,7 @@ package pandapower
 import (
 	"cmp"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"maps"
 	"path/filepath"
@@ -13,6 +14,7 @@ import (
 	"github.com/epochrelay/epochrelay/internal/files"
 	"github.com/epochrelay/epochrelay/internal/physics/grid"
 	"github.com/epochrelay/epochrelay/internal/physics/importer/draft"
+	"github.com/epochrelay/epochrelay/internal/physics/importer/omit"
 )
 
 type builder struct {
@@ -31,10 +33,12 @@ type builder struct {
 	outOfService map[string]bool
 	// switches holds those of each line and transformer, by kind and index, until it claims them.
 	switches map[[2]string][]row
-	// guarded holds the place of a device on each switch, by the switch's index.
-	guarded  map[string]grid.Relay
-	hot      map[heated]int
-	tapTable []row
+	// guarded gives the place of a device on each switch, by the switch's index.
+	guarded         map[string]func() grid.Relay
+	fuseTypes       map[string]attributes
+	characteristics []row
+	hot             map[heated]int
+	tapTable        []row
 	// series has where controllers take each cell, drives which of them do, and timed the rows that have such a cell.
 	series   map[cellKey]*series
 	drives   []drive
@@ -45,7 +49,7 @@ type builder struct {
 	// named holds the reason and the name of what has been left out.
 	named   map[[2]string]bool
 	missing map[string][]string
-	unread  []string
+	unread  files.Problems
 	err     error
 	// problems are those of single elements, after which the others are still read.
 	problems files.Problems
@@ -59,7 +63,7 @@ func Read(path string, supplied draft.Supplied) (*draft.Draft, error) {
 	}
 	b := &builder{
 		path: path, supplied: supplied, buses: map[string]int{}, outOfService: map[string]bool{},
-		switches: map[[2]string][]row{}, guarded: map[string]grid.Relay{}, hot: map[heated]int{}, missing: map[string][]string{},
+		switches: map[[2]string][]row{}, guarded: map[string]func() grid.Relay{}, hot: map[heated]int{}, missing: map[string][]string{},
 		series: map[cellKey]*series{}, timed: map[[2]string]bool{}, profiles: map[string]*points{}, named: map[[2]string]bool{},
 		leastShare: 1, leastLevel: 1,
 	}
@@ -77,7 +81,10 @@ func Read(path string, supplied draft.Supplied) (*draft.Draft, error) {
 	if b.err == nil {
 		b.addElements()
 	}
-	return b.Draft, cmp.Or(b.problems.Err(), b.err, b.unreadData(), b.missingData())
+	if b.err != nil { // the rows after it have not been read
+		return nil, errors.Join(b.problems.Err(), b.err)
+	}
+	return b.Draft, errors.Join(b.problems.Err(), b.unread.Err(), b.missingData())
 }
 
 func (b *builder) fail(err error) { b.err = cmp.Or(b.err, err) }
@@ -99,6 +106,11 @@ func (b *builder) readSettings() {
 	}{2}
 	b.setting("user_pf_options", &options)
 	b.switchRX = options.SwitchRX
+	var types struct {
+		Fuse map[string]attributes `json:"fuse"`
+	}
+	_ = json.Unmarshal(b.net["std_types"], &types) // without them, each fuse has its one curve
+	b.fuseTypes = types.Fuse
 }
 
 func (b *builder) readVersion(key string) {
@@ -130,17 +142,39 @@ func (b *builder) try(r row, read func(row)) {
 	if b.err != nil {
 		return
 	}
-	read(r)
-	r.finish()
-	b.problems.Add(b.err)
+	defer delete(b.switches, switchKey(r))
+	if r.item() != "" && b.Omits(b.supplied, r.item()) {
+		return
+	}
+	b.Reading = &draft.Origin{Place: r.place(), Item: r.item()}
+	if read(r); b.err == nil {
+		r.finish()
+	}
+	b.problems.Add(omit.Offer(b.err, r.item()))
+	b.err, b.Reading = nil, nil
+}
+
+// addOther reads an entry of the net that is not known.
+func (b *builder) addOther(name string) {
+	if b.Omits(b.supplied, name) {
+		return
+	}
+	rows := b.table(name)
+	b.problems.Add(omit.Offer(b.err, name))
 	b.err = nil
+	for _, r := range rows {
+		if r.live() {
+			b.try(r, func(r row) {
+				r.failf("this kind of element changes fault currents, or is unknown, and is not supported")
+			})
+		}
+	}
 }
 
 func (b *builder) addElements() {
 	b.readSeries()
 	for _, r := range b.table("switch") {
-		b.addSwitch(r)
-		r.finish()
+		b.try(r, b.addSwitch)
 	}
 	for _, r := range b.table("line") { // one that is out of service may be a tie
 		b.try(r, b.addLine)
@@ -149,11 +183,11 @@ func (b *builder) addElements() {
 		"ext_grid": b.addSource, "trafo": b.addTransformer, "trafo3w": b.addThreeWinding, "impedance": b.addImpedance,
 		"load": b.addLoad, "asymmetric_load": b.addUnbalancedLoad, "ward": b.addWard, "shunt": b.addShunt,
 		"gen": b.addGenerator, "sgen": b.addStaticGenerator, "asymmetric_sgen": b.addUnbalancedGenerator,
-		"storage": b.addStorage, "motor": b.addMotor, "protection": b.addProtection,
+		"storage": b.addStorage, "motor": b.addMotor,
 	}
 	for _, name := range slices.Sorted(maps.Keys(b.net)) {
 		switch read := readers[name]; {
-		case b.err != nil, matchesAny(harmlessEntries, name):
+		case b.err != nil, matchesAny(harmlessEntries, name), name == "protection":
 		case name == "trafo", name == "trafo3w":
 			for _, r := range b.table(name) {
 				if !r.live() {
@@ -165,23 +199,13 @@ func (b *builder) addElements() {
 		case read != nil:
 			b.each(name, read)
 		default:
-			b.each(name, func(r row) {
-				r.failf("this kind of element changes fault currents, or is unknown, and is not supported; take it out of service or delete it")
-			})
+			b.addOther(name)
 		}
 	}
+	b.each("protection", b.addProtection)
 	b.refuseStraySwitches()
 	b.nameUnfollowed()
 	b.CoverLeastLoad(b.leastShare * b.leastLevel)
-}
-
-func (b *builder) unreadData() error {
-	const shown = 40
-	if len(b.unread) == 0 {
-		return nil
-	}
-	return fmt.Errorf("%s has values that would have no effect, since their column is unknown or does not apply. "+
-		"Correct or drop each column, or start its name with \"note\":\n  %s", b.path, strings.Join(b.unread[:min(len(b.unread), shown)], "\n  "))
 }
 
 func (b *builder) missingData() error {

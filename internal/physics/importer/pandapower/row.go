@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/epochrelay/epochrelay/internal/physics/importer/draft"
+	"github.com/epochrelay/epochrelay/internal/physics/importer/omit"
 )
 
 // frame is what the rows of a table share.
@@ -29,8 +30,24 @@ type row struct {
 
 func (r row) String() string { return r.name + " " + r.index }
 
+func (r row) place() string {
+	return fmt.Sprintf("%s: table %s, index %s", r.builder.path, r.name, r.index)
+}
+
+// item is the name by which the user can leave the element out. A source has none, nor a switch, whose line would be closed without it.
+//
+// `--leave-out` takes an element as `sgen.3`, a column as `line.my_column`, and another entry of the net by its name.
+//
+//reference:pandapower What is refused
+func (r row) item() string {
+	if r.name == "ext_grid" || r.name == "switch" {
+		return ""
+	}
+	return r.name + "." + r.index
+}
+
 func (r row) errorf(format string, args ...any) error {
-	return fmt.Errorf("%s: table %s, index %s: %s", r.builder.path, r.name, r.index, fmt.Sprintf(format, args...))
+	return fmt.Errorf("%s: %s", r.place(), fmt.Sprintf(format, args...))
 }
 
 func (r row) failf(format string, args ...any) {
@@ -68,9 +85,14 @@ func (r row) moot(columns ...string) {
 // finish records the filled cells that have not been read and are not harmless, once for each column.
 func (r row) finish() {
 	for i, column := range r.headings {
-		if !r.used[i] && !r.settled[i] && r.has(column) {
-			r.settled[i] = true
-			r.builder.unread = append(r.builder.unread, fmt.Sprintf("table %s, index %s: %.60s = %.40s", r.name, r.index, column, label(r.cells[i])))
+		if r.used[i] || r.settled[i] || !r.has(column) {
+			continue
+		}
+		r.settled[i] = true
+		if item := r.name + "." + column; !r.builder.Omits(r.builder.supplied, item) {
+			err := r.errorf("%.60s = %.40s would have no effect, since the column is unknown or does not apply; "+
+				"correct it, or start its name with \"note\"", column, label(r.cells[i]))
+			r.builder.unread.Add(omit.Offer(err, item))
 		}
 	}
 }

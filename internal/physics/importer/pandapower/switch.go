@@ -1,7 +1,6 @@
 package pandapower
 
 import (
-	"encoding/json"
 	"maps"
 	"slices"
 
@@ -22,7 +21,7 @@ func (b *builder) addSwitch(r row) {
 	case "b":
 		z, open := draft.Impedance(ohm, 1/b.switchRX), !closed || !r.live() || b.outOfService[r.text("element")]
 		if line := b.addLump(r, grid.Line{From: bus, To: r.bus("element"), Open: open}, z, z); line != grid.None {
-			b.guarded[r.index] = grid.Relay{Line: line}
+			b.guarded[r.index] = onLine(line, false)
 		}
 	case "l", "t", "t3":
 		if ohm > negligibleOhm {
@@ -59,39 +58,4 @@ func (b *builder) refuseStraySwitches() {
 	for _, key := range slices.SortedFunc(maps.Keys(b.switches), func(a, b [2]string) int { return slices.Compare(a[:], b[:]) }) {
 		b.switches[key][0].failf("no element of kind %s has the index %.20s", key[0], key[1])
 	}
-}
-
-// In `protection`, an `OCRelay` is an adaptive relay on its switch's line. Curves are not read, so a fuse, or a relay under
-// `--keep-settings`, needs a row in `--relays`.
-//
-//reference:pandapower What is read
-func (b *builder) addProtection(r row) {
-	var saved wrapped
-	var device struct {
-		Switch    any   `json:"switch_index"`
-		InService *bool `json:"in_service"`
-	}
-	text, _ := json.Marshal(r.cell("object")) // it was JSON
-	if json.Unmarshal(text, &saved) != nil || b.unwrap(saved, &device) != nil {
-		r.failf("object is no protection device")
-		return
-	}
-	if device.InService != nil && !*device.InService {
-		return
-	}
-	if number, wrapped := device.Switch.(map[string]any); wrapped { // one of numpy's
-		device.Switch = number["_object"]
-	}
-	relay, onLine := b.guarded[label(device.Switch)]
-	if !onLine {
-		r.failf("only a device on the switch of a line, or between two buses, is supported; take it out of service, and see --relays")
-		return
-	}
-	relay.Name = b.Unique("relay", r.String())
-	if saved.Class != "OCRelay" || b.supplied.KeepSettings {
-		b.Unset[relay.Name] = r.errorf("the curve of the %.40s on %s is not read; give its settings with --relays", saved.Class, b.Lines[relay.Line].Name)
-	} else {
-		b.Note("the planner replaces the model's settings", r.String())
-	}
-	b.Relays = append(b.Relays, relay)
 }

@@ -24,10 +24,10 @@ func (b *builder) followTable(r row, names []string, sides []side) {
 		return
 	}
 	step := b.tapTable[at]
-	if step.numberOr("angle_deg", 0) != 0 || r.flag("tap_at_star_point", false) {
-		r.failf("a tap changer that follows a table must not shift phase or sit at the star point")
+	if step.numberOr("angle_deg", 0) != 0 {
+		r.failf("a tap changer that follows a table must not shift phase")
 	}
-	sides[tapped].kv *= step.positive("voltage_ratio")
+	sides[tapped].tap(r, step.positive("voltage_ratio"))
 	for i, column := range r.headings {
 		if strings.HasPrefix(column, "vk") && step.has(column) {
 			r.cells[i] = step.cell(column)

@@ -12,8 +12,9 @@ import (
 
 // bank is a transformer. Its impedances are in percent on its rating.
 type bank struct {
-	mva   float64
-	sides []side
+	mva      float64
+	switches []row
+	sides    []side
 	// arms are the positive-sequence star, and ground the branch from the centre of the zero-sequence one.
 	arms   []complex128
 	ground *complex128
@@ -54,11 +55,12 @@ func sequences(r row, test string) (z1, z0 complex128) {
 }
 
 // A `trafo` or a `trafo3w` is a bank on its present tap, with its magnetising branch. A tap changer with no `tap_neutral` does
-// nothing. A `trafo3w` works on if one of its buses is out of service.
+// nothing. A `trafo3w` may have its tap changer at its star point, and works on if one of its buses is out of service.
 //
 //reference:pandapower What is read
 func (b *builder) addTransformer(r row) {
-	k := &bank{sides: b.sides(r, "hv", "lv")}
+	k := &bank{switches: b.switches[switchKey(r)]}
+	k.sides = b.sides(r, "hv", "lv")
 	if k.sides == nil {
 		return
 	}
@@ -135,7 +137,8 @@ func (b *builder) zeroSequence(r row, k *bank, z0 complex128) {
 //reference:pandapower Zero sequence of transformers
 func (b *builder) addThreeWinding(r row) {
 	names := []string{"hv", "mv", "lv"}
-	k := &bank{sides: b.sides(r, names...), mva: r.positive("sn_hv_mva"), plain: true}
+	k := &bank{switches: b.switches[switchKey(r)], mva: r.positive("sn_hv_mva"), plain: true}
+	k.sides = b.sides(r, names...)
 	if k.sides == nil {
 		return
 	}
@@ -148,8 +151,8 @@ func (b *builder) addThreeWinding(r row) {
 	}
 	arm := func(tests [3]complex128, i int) complex128 { return (tests[i] + tests[(i+2)%3] - tests[(i+1)%3]) / 2 }
 	for i := range k.sides {
-		s, z0 := &k.sides[i], arm(zero, i)
-		k.arms, k.plain = append(k.arms, arm(positive, i)), k.plain && zero[i] == positive[i] && s.connection != "y"
+		s, z0 := &k.sides[i], k.sides[i].onTap(arm(zero, i))
+		k.arms, k.plain = append(k.arms, s.onTap(arm(positive, i))), k.plain && zero[i] == positive[i] && s.connection != "y"
 		switch {
 		case s.earthed():
 			s.zero = &z0
@@ -186,6 +189,7 @@ func (b *builder) addBank(r row, k *bank, units float64) {
 		}
 	}
 	b.Transformers = append(b.Transformers, t)
+	b.guardBank(k.switches)
 
 	// The magnetising branch.
 	hv, mw, mva := k.sides[0], units*r.size("pfe_kw", 0)/1000, k.mva*r.numberOr("i0_percent", 0)/100

@@ -22,6 +22,8 @@ type side struct {
 	connection string
 	bus        int
 	kv, lagDeg float64
+	// starTap is the ratio of a tap changer at the star point, which leaves the winding's ohms as they are. It is 0 without one.
+	starTap float64
 	// zero is its arm of the zero-sequence star, in percent, if it has one.
 	zero *complex128
 }
@@ -86,7 +88,25 @@ func lag(r row, column, clock string, own bool) float64 {
 	return degrees
 }
 
+// tap changes the winding's voltage.
+func (s *side) tap(r row, ratio float64) {
+	s.kv *= ratio
+	if r.name == "trafo3w" && r.flag("tap_at_star_point", false) {
+		s.starTap = ratio
+	}
+}
+
+// onTap turns the percent of the winding's arm into that on its tapped voltage.
+func (s side) onTap(percent complex128) complex128 {
+	return percent / complex(cmp.Or(s.starTap*s.starTap, 1), 0)
+}
+
 // applyTap changes the voltage of the winding that a tap changer is on.
+//
+// A tap changer that shifts phase is refused off its neutral tap, and so is one that follows a spline. So is a phase shift that is no
+// multiple of 30°.
+//
+//reference:pandapower What is refused
 func applyTap(r row, tap string, names []string, sides []side) {
 	if tap == "tap" && r.flag("tap_dependency_table", false) {
 		r.builder.followTable(r, names, sides)
@@ -109,14 +129,13 @@ func applyTap(r row, tap string, names []string, sides []side) {
 	if low, high := r.numberOr(tap+"_min", math.Inf(-1)), r.numberOr(tap+"_max", math.Inf(1)); position < min(low, high) || position > max(low, high) {
 		r.failf("%s_pos is %g, outside %g to %g", tap, position, low, high)
 	}
-	if r.numberOr(tap+"_step_degree", 0) != 0 || kind != "" && kind != "Ratio" && kind != "Symmetrical" ||
-		r.flag(tap+"_phase_shifter", false) || r.flag("tap_at_star_point", false) {
-		r.failf("a tap changer that shifts phase or sits at the star point is supported only on its neutral tap")
+	if r.numberOr(tap+"_step_degree", 0) != 0 || kind != "" && kind != "Ratio" && kind != "Symmetrical" || r.flag(tap+"_phase_shifter", false) {
+		r.failf("a tap changer that shifts phase is supported only on its neutral tap")
 	}
 	ratio := 1 + (position-neutral)*r.number(tap+"_step_percent")/100
 	for i, name := range names {
 		if name == r.text(tap+"_side") && ratio > 0 {
-			sides[i].kv *= ratio
+			sides[i].tap(r, ratio)
 			return
 		}
 	}

@@ -14,10 +14,25 @@ import (
 
 // Limits on a whole model. A file counts each time that it is read, so files that redirect to each other
 // many times over are stopped as surely as a loop is.
-const (
-	maxFiles     = 10_000
-	maxLineBytes = 1 << 20
-)
+const maxFiles = 10_000
+
+// isTooLong says whether a line would take too much memory.
+//
+// A line may hold 2 million values. `Save Circuit` writes a shape on one line, and a year of minutes takes half a million.
+//
+//reference:opendss What is refused
+func isTooLong(line string) bool {
+	if len(line) <= maxLineValues {
+		return false
+	}
+	count := 0
+	for range strings.FieldsFuncSeq(line, func(c rune) bool { return strings.ContainsRune(" \t,|()[]{}\"'=", c) }) {
+		count++
+	}
+	return count > maxLineValues
+}
+
+const maxLineValues = 2_000_000
 
 type reading struct {
 	folder       string
@@ -68,8 +83,8 @@ func (s *Script) runText(path, text string) {
 		switch {
 		case s.stopped || s.quit:
 			return
-		case len(line) > maxLineBytes:
-			s.failf(at, "the line is longer than the limit of %d MiB", maxLineBytes>>20)
+		case isTooLong(line):
+			s.failf(at, "the line has more than the limit of %d values", maxLineValues)
 		case commented || strings.HasPrefix(line, "/*"): // a block comment takes whole lines
 			commented = !strings.Contains(line, "*/")
 		default:

@@ -57,6 +57,7 @@ func HarmlessList() []Harmless {
 		{"storage pvsystem", "kw daily yearly duty", "OpenDSS holds their output to the rating, whatever these say"},
 		{sites, `xd h d purr %r %x vmaxpu balanced kvdc kp pitol safevoltage safemode amplimitgain userdata shaftmodel shaftdata dynadata
 			dynout simmechflg delt0 basefreq`, "Behaviour after a fault's first cycles, or within an inverter's limit. A grid-forming battery's %r and %x are used"},
+		{"vccs", "bp1 filter fsample vrmstau irmstau", "They shape its current within its limit"},
 		{"regcontrol", "delay tapdelay revdelay inversetime reset", "They set how soon a tap is reached, and not which"},
 		{"capcontrol", `element terminal type ptratio ctratio onsetting offsetting delay voltoverride vmax vmin delayoff deadtime ctphase
 			ptphase vbus eventlog usermodel userdata pctminkvar reset controlsignal`, "They set when a capacitor is switched, and it is proven both in and out"},

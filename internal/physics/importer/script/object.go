@@ -18,6 +18,8 @@ type Object struct {
 	ActedAt int
 	// Flawed says that an error names it already.
 	Flawed bool
+	// LeftOut says that the user does without it, so that it takes no assignment.
+	LeftOut bool
 	// NewNames says that a device is written for current OpenDSS, which gives it no curve by default.
 	NewNames bool
 
@@ -35,8 +37,21 @@ type Object struct {
 func (o *Object) String() string { return o.Class + "." + o.Name }
 
 // Failf fails the script at the object's definition.
-func (o *Object) Failf(format string, args ...any) {
-	o.script.failf(o.Place, "%s: %s", o, fmt.Sprintf(format, args...))
+func (o *Object) Failf(format string, args ...any) { o.FailForf(o.Item(), format, args...) }
+
+// FailForf is Failf for a problem that goes if another item than the object is left out.
+func (o *Object) FailForf(item, format string, args ...any) {
+	o.script.failForf(item, o.Place, "%s: %s", o, fmt.Sprintf(format, args...))
+}
+
+// Item is the name by which the user can leave the object out. A source has none, nor has data whose users would take defaults.
+func (o *Object) Item() string {
+	const leavable = `line transformer autotrans reactor capacitor fault load isource vccs loadshape energymeter sensor
+		relay recloser fuse swtcontrol regcontrol capcontrol ` + sites + " " + unmodelledClasses
+	if !listed(o.Class, leavable) {
+		return ""
+	}
+	return o.String()
 }
 
 // All returns the assignments in order. Each must then be read, or be harmless.
@@ -104,7 +119,7 @@ func (o *Object) Word(name, otherwise string) string {
 
 // Enabled reports whether the object is part of the circuit.
 func (o *Object) Enabled() bool {
-	enabled := true
+	enabled := !o.LeftOut
 	for _, p := range o.properties {
 		if p.Name == "enabled" {
 			enabled = p.Bool()
@@ -166,6 +181,9 @@ func isCopiedInPart(p Property) bool {
 // copies only a part keep the assignment, and replay it themselves.
 func (o *Object) like(p Property) {
 	other := o.script.Named(p, o.Class)
+	if other.LeftOut {
+		p.Failf("that one is left out")
+	}
 	o.keep()
 	o.script.copied, o.isCopy, o.NewNames = true, true, o.NewNames || other.NewNames
 	if listed(o.Class, "line linecode transformer xfmrcode autotrans") {

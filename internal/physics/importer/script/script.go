@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	"github.com/epochrelay/epochrelay/internal/files"
+	"github.com/epochrelay/epochrelay/internal/physics/importer/omit"
 )
 
 // maxSteps bounds assignments and batch matches, which like and batchedit can multiply.
@@ -43,6 +44,7 @@ type Script struct {
 	VoltageBasesKV              []float64
 	ControlsOff                 bool
 
+	leaveOut  omit.List
 	allocator Allocator
 	// allocations is how many rounds AllocateLoads takes.
 	allocations int
@@ -75,8 +77,8 @@ type Script struct {
 }
 
 // Run runs a master file and everything that it redirects to. Problems that leave the rest readable are kept for Err.
-func Run(path string, allocator Allocator) (*Script, error) {
-	s := &Script{allocator: allocator, allocations: 2, defaultHz: 60, inert: inertClasses(), vocabulary: map[string][]string{
+func Run(path string, leaveOut omit.List, allocator Allocator) (*Script, error) {
+	s := &Script{leaveOut: leaveOut, allocator: allocator, allocations: 2, defaultHz: 60, inert: inertClasses(), vocabulary: map[string][]string{
 		"commands": strings.Fields(commandNames), "options": strings.Fields(optionNames),
 	}}
 	s.clear()
@@ -127,9 +129,12 @@ func (s *Script) Note(topic, item string) {
 // Find returns an object, or nil.
 func (s *Script) Find(class, name string) *Object { return s.byName[[2]string{class, name}] }
 
-func (s *Script) failf(at Place, format string, args ...any) {
+func (s *Script) failf(at Place, format string, args ...any) { s.failForf("", at, format, args...) }
+
+// failForf is failf for a problem that goes if an item is left out.
+func (s *Script) failForf(item string, at Place, format string, args ...any) {
 	if s.err == nil {
-		s.err = fmt.Errorf("%s: %s", at, fmt.Sprintf(format, args...))
+		s.err = omit.Offer(fmt.Errorf("%s: %s", at, fmt.Sprintf(format, args...)), item)
 	}
 }
 
@@ -177,6 +182,7 @@ func (s *Script) define(at Place, class, name string, fields []field) {
 	if object == nil {
 		object = &Object{Place: at, Class: class, Name: name, EarthModel: s.earthModel, FrequencyHz: s.FrequencyHz, script: s, since: s.solves}
 		object.terminals.builds = s.builds
+		object.LeftOut = object.Item() != "" && s.leaveOut.Find(object.Item()) != ""
 		s.byName[[2]string{class, name}], s.Objects = object, append(s.Objects, object)
 		if object.isGear() || class == "regcontrol" {
 			s.controls = append(s.controls, object)
@@ -192,6 +198,9 @@ func (s *Script) define(at Place, class, name string, fields []field) {
 func (s *Script) edit(at Place, object *Object, fields []field) {
 	s.active, s.activeClass, s.copied, object.frozen = object, object.Class, false, nil
 	s.spend(at, len(fields))
+	if object.LeftOut {
+		return
+	}
 	names, index := s.propertiesOf(object.Class), -1
 	if len(names) == 0 {
 		s.editOther(at, object, fields)
@@ -202,7 +211,7 @@ func (s *Script) edit(at Place, object *Object, fields []field) {
 			index = expand(object.oldName(f.name), names)
 		}
 		if index < 0 || index >= len(names) {
-			s.failf(at, "%s has no property for %.60q", object, strings.TrimPrefix(f.name+"="+f.text, "="))
+			s.failForf(object.Item(), at, "%s has no property for %.60q", object, strings.TrimPrefix(f.name+"="+f.text, "="))
 			return
 		}
 		p := Property{Place: at, Name: names[index], Text: f.text, owner: object, folder: s.files.folder}

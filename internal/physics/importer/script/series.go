@@ -40,7 +40,7 @@ func (p Property) Series(count int) (values []float64) {
 	if header {
 		var headings []byte
 		headings, content, _ = bytes.Cut(content, []byte("\n"))
-		layout.headings = len(split(strings.TrimSpace(string(headings))))
+		layout.header = strings.TrimSpace(string(headings))
 	}
 	return p.read(layout, content, column-1, count)[0]
 }
@@ -55,10 +55,20 @@ func (p Property) Columns(width, count int) [][]float64 {
 // table is what a script says of a file of numbers.
 type table struct {
 	format string
-	// width counts the columns up to the last that is read, and headings those of its header, if it has one.
-	width, headings int
+	// width counts the columns up to the last that is read.
+	width  int
+	header string
 	// chosen is set if the script picks a column, and so expects others.
 	chosen bool
+}
+
+// vouchesFor says whether the header has a heading for each value of a row. A heading or a time may hold a space.
+func (t table) vouchesFor(row string, fields []field) bool {
+	commas := func(text string) int { return strings.Count(strings.TrimRight(text, ", \t"), ",") }
+	if commas(t.header) == 0 {
+		return len(split(t.header)) == len(fields)
+	}
+	return commas(t.header) == commas(row)
 }
 
 func (t table) isBinary() bool { return t.format == "dblfile" || t.format == "sngfile" }
@@ -141,8 +151,8 @@ func (p Property) checkRow(t table, row int, text string, fields []field) bool {
 		p.Failf("row %d of the file has an empty cell", row)
 	case slices.ContainsFunc(fields[:read], func(f field) bool { return strings.Contains(f.text, ";") }):
 		p.Failf("row %d of the file has a semicolon; part its columns with commas, and %s", row, writeWhole)
-	case len(fields) == t.headings: // the header vouches for its columns
-	case hasDecimalCommas(fields), isCut && len(fields) > read && (!t.chosen || t.headings > 0):
+	case t.vouchesFor(text, fields):
+	case hasDecimalCommas(fields), isCut && len(fields) > read && (!t.chosen || t.header != ""):
 		p.Failf("row %d of the file, %.40q, may have a number that OpenDSS would cut in two; %s, or pick a column with mult=(file=NAME column=N)", row, text, writeWhole)
 	case isCut && (len(fields) > read || !t.chosen):
 		p.owner.script.Note("rows of these shapes' files have whole numbers side by side, which are taken for two columns and not for one number", p.owner.String())

@@ -34,7 +34,7 @@ type Property struct {
 
 // Failf fails the script at this property.
 func (p Property) Failf(format string, args ...any) {
-	p.owner.script.failf(p.Place, "%s: %s=%.60s: %s", p.owner, p.Name, p.Text, fmt.Sprintf(format, args...))
+	p.owner.script.failForf(p.owner.Item(), p.Place, "%s: %s=%.60s: %s", p.owner, p.Name, p.Text, fmt.Sprintf(format, args...))
 }
 
 // Replace counts the assignment as read, because something else takes its place. Reading its value does the same.

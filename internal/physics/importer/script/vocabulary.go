@@ -73,6 +73,7 @@ func properties(class string) []string {
 			" phfastpickup phslowpickup gndfastpickup gndslowpickup singlephtrip singlephlockout eventlog debugtrace ratedcurrent interruptingrating",
 		"fuse":       monitoring + " fusecurve ratedcurrent delay action normal state" + control + " curvemultiplier interruptingrating",
 		"isource":    "bus1 amps angle frequency phases scantype sequence yearly daily duty bus2" + conversion,
+		"vccs":       "bus1 phases prated vrated ppct bp1 bp2 filter fsample rmsmode imaxpu vrmstau irmstau" + conversion,
 		"swtcontrol": "switchedobj switchedterm action lock delay normal state reset" + control,
 		"regcontrol": `transformer winding vreg band ptratio ctprim r x bus delay reversible revvreg revband revr revx
 			tapdelay debugtrace maxtapchange inversetime tapwinding vlimit ptphase revthreshold revdelay revneutral
@@ -83,10 +84,10 @@ func properties(class string) []string {
 	}[class])
 }
 
-// `VCCS`, `UPFC` and the other special sources can be defined, but are an error unless they are disabled.
+// `UPFC` and the other special sources can be defined, but are an error unless they are disabled or left out.
 //
 //reference:opendss What is refused
-const unmodelledClasses = "vccs upfc vsconverter gicline gicsource gictransformer generic5"
+const unmodelledClasses = "upfc vsconverter gicline gicsource gictransformer generic5"
 
 const commandNames = `new edit more m ~ select save show solve enable disable plot reset compile set dump open close
 	redirect help quit ? next panel sample clear about calcvoltagebases setkvbase buildy get init export fileedit
