@@ -87,6 +87,7 @@ func forgedCentres(p *spec.Plan, end time.Time) map[string][]diary.Entry {
 		"order stands":                  slices.Concat(met, back),
 		"order stands: ends early":      slices.Concat(timed, back),
 		"order stands: ends while held": slices.Concat(timed, says(diary.Entry{Op: "hold", Node: "z0"}, "{}"), later, back),
+		"hold keeps fast trip":          slices.Concat(met, says(diary.Entry{Op: "hold", Node: "z0"}, "{}"), cancel, back),
 		"order stands: restored":        slices.Concat(met, restored, back),
 		"order called for: early":       fast,
 		"order called for: cancelled":   slices.Concat(stand("", "scheduled"), cancel, fast),

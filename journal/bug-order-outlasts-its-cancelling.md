@@ -31,3 +31,10 @@ That rule was tried: an API dropped its unsaved order if a log might have forgot
 ## Tests
 
 Those of `api/unsaved_order_test.go`.
+
+## Later: the alarm
+
+The alarm is back, by a narrower rule. An order is `overdue`, with an alarm, if a log has a cancelling of its name that is dated no earlier than its last giving. An order that is given afterwards is dated later, and so raises none.
+A cancelling with `given_at` is about one edition, and does not count. The alarm ends no order, so a wrong clock can cost only a false alarm, which giving the order again clears. It lasts while a log remembers the cancelling.
+
+The 404 for an unknown id had said that a waiting order "is given up". That is false once another centre's zones have logged the order, or the logs have forgotten the cancelling. It now says that the order may yet arrive.

@@ -17,7 +17,11 @@ func standingChecks() []check {
 		{unsaved, "WITHOUT=GUESS_FOLLOWS_NO_STEP", "Revived"},
 
 		{callback, "", holds},
-		{callback, "WITHOUT=EVERY_END_IS_LOOKED_AT", undone},
+		{callback, "WITHOUT=HOLD_KEEPS_THE_MODE", undone},
+		{callback, "WITHOUT=HOLD_CALLS_THE_END_BACK", undone},
+		{callback, "WITHOUT=OVERRIDE_KNOWS_ITS_HOLDS", undone},
+		{callback, "WITHOUT=RELEASE_FOLLOWS_THE_ORDERS", "Unfollowed"},
+		{callback, "REACH=OVERRIDDEN", reached},
 		{callback, "WITHOUT=ISLAND_KEEPS_ITS_ENDS", undone},
 		{callback, "WITHOUT=EARLIER_END_STAYS", "Revived"},
 
@@ -39,7 +43,6 @@ func standingChecks() []check {
 		{orders, "WITHOUT=ANY_CLOCK_STARTS", "Unfollowed"},
 		{orders, "WITHOUT=START_IS_LOGGED", undone},
 		{orders, "WITHOUT=HOLD_PUTS_OFF_THE_END", undone},
-		{orders, "WITHOUT=HOLD_CALLS_THE_END_BACK", undone},
 		{orders, "WITHOUT=END_IS_NOT_PASSED_ON", undone},
 		{orders, "WITHOUT=CANCELLING_IS_KEPT", "Revived"},
 		{orders, "WITHOUT=REPEAT_OUTDATES_CANCELLING", undone},

@@ -10,6 +10,7 @@ func waitingChecks() []check {
 		{ages, "WITHOUT=ONLY_TRUE_AGES_COUNT", "Unfollowed"},
 		{ages, "WITHOUT=NODE_REMEMBERS_STOPS", "Held"},
 		{ages, "WITHOUT=AGE_SPARES_A_LATER_ORDER", "Unfollowed"},
+		{ages, "WITHOUT=NEW_NODE_HAS_HEARD_NONE", "Held"},
 		{ages, "REACH=GOES_ON_AFTER_A_BLACKOUT", reached},
 
 		{used, "", holds},

@@ -10,7 +10,8 @@ var (
 	refuseOnATie          = change{"zone", "if ask.Standing != nil {", "if ask.Standing != nil && (tt.modes.switches.serves == 0 || ask.Standing.Lifted != 0) {"}
 	endByAnyClock         = change{"zone", "day = tt.cfg.Calendar()", "day = tt.cfg.Calendar()\nday.Sure = day.Latest"}
 	startOnlyIfSure       = change{"zone", "startsBy = day.Latest", "startsBy = day.Sure"}
-	endUnderAHold         = change{"zone", "tt.desk.anyRelayHeld() && tt.zone.LimitsReclosing(order.Mode)", "false"}
+	endUnderAHold         = change{"zone", "tt.modes.guardsACrew(order.Mode)", "false"}
+	recloseUnderAHold     = change{"zone", "if mo.guardsACrew(mo.zone.OrderOf(mo.left)) {", "if false {"}
 	dropAnEarlyCancelling = change{"ledger", "case stale:", "case stale || order.Lifted != 0 && !found:"}
 	successorKeepsNoTime  = change{"zone", "timetable{", "timetable{ordersDue: node.Never, "}
 	unstart               = change{"zone", "case over && tt.clockMayEnd(order, complete):", "case order.Started != 0 && !tt.hasCome(now, order.From, day.Latest) && order.From != 0:\norder.Started = 0\ntt.desk.write(order)\ncase over && tt.clockMayEnd(order, complete):"}
@@ -23,6 +24,7 @@ var standingBugs = []bug{
 	planting("any-clock-ends-an-order", "Invariants", endByAnyClock),
 	planting("doubt-keeps-an-order-waiting", "Invariants", startOnlyIfSure),
 	planting("order-ends-under-a-hold", "Invariants", endUnderAHold),
+	planting("normal-recloses-under-a-hold", "Invariants", recloseUnderAHold),
 	planting("order-outruns-its-cancelling", "Invariants", dropAnEarlyCancelling),
 	planting("new-leader-forgets-the-time", "Invariants", successorKeepsNoTime),
 }
@@ -35,8 +37,7 @@ var standingRules = []rule{
 	without("END_NEEDS_AGREEMENT", "DoubtStartsAFastTripAndNeverEndsOne", endByAnyClock),
 	without("ANY_CLOCK_STARTS", "DoubtStartsAFastTripAndNeverEndsOne", startOnlyIfSure),
 	without("START_IS_LOGGED", "DoubtStartsAFastTripAndNeverEndsOne", unstart),
-	without("HOLD_PUTS_OFF_THE_END", "AHoldPutsOffATimedEnd", endUnderAHold),
-	without("HOLD_CALLS_THE_END_BACK", "AHoldCallsBackATimedEndThatHasStalled", change{"zone", "\ttt.callBack()\n", ""}),
+	without("HOLD_PUTS_OFF_THE_END", "../systemtest/orders/CancellingAReusedIDLeavesTheOrderThatGuardsACrew", endUnderAHold),
 	without("END_IS_NOT_PASSED_ON", "operator/ATimedEndIsNotPassedOn", change{"operator", "if k.Lapsed {\n\t\tk.Lifted, k.Lapsed = 0, false", "if note.Lapsed {\nk.Lifted, k.Lapsed = 1, false"}),
 	without("CANCELLING_IS_KEPT", "AnOrderThatComesAfterItsCancellingIsSpent", dropAnEarlyCancelling),
 	without("REPEAT_OUTDATES_CANCELLING", "ACancellingEndsNoLaterRepeat", change{"wire", "joined.stand(nil) {", "false {"}),
@@ -52,28 +53,31 @@ var standingRules = []rule{
 	without("CANCELLING_ENDS_ONLY_THE_SEEN", "operator/PartedCentresAgreeWhateverTheOrderOfTheirWords", change{"wire", "joined.stand(nil) {", "joined.stand(nil) && len(n.Words) != len(other.Words) {"}),
 	without("KNOWN_GIVING_IS_NO_WORD", "operator/AGivingThatWasCancelledAtOneAPIIsSpentAtAnother", change{"wire", "w.Key == all[i].Key && w.Ended", "w.Key == all[i].Key && w.From == all[i].From && w.Ended"},
 		change{"wire", "!beyond.Has(w.Key)", "!slices.Contains(beyond, w)"}),
-	without("KNOWN_CANCELLING_IS_NO_WORD", "../hosting/api/ARepeatedCancellingEndsNoLaterOrder", change{"../hosting/control", "d.admitCancelling(request, d.keyOf(ctx), read)", "d.admitCancelling(request, d.keyOf(context.Background()), read)"}),
-	without("UNKNOWN_CANCELLING_IS_LOGGED", "../hosting/api/ACancellingEndsAnOrderThatOnlyACutOffAPIHas", change{"../hosting/control", "d.spread(ctx, blank, nil)", ""}),
-	without("CANCELLING_SPARES_THE_LATER", "../hosting/api/NoClockOfAnAPISaysWhetherAnOrderOutlastsACancelling", change{"operator", "known.Unsaved && known.Waives() &&", "known.Unsaved &&"}),
-	without("ZONES_GIVE_THE_DATE", "../hosting/api/NoClockOfAnAPISaysWhetherAnOrderOutlastsACancelling", change{"../hosting/control", ".Add(d.correction())", ""}),
-	without("FIRST_VIEW_MENDS_DATES", "../hosting/api/NoClockOfAnAPISaysWhetherAnOrderOutlastsACancelling", change{"../hosting/control", "+= lack.Milliseconds()", "+= 0 * lack.Milliseconds()"}),
-	without("GUESS_FOLLOWS_NO_STEP", "../hosting/api/AClockThatIsMendedInACutLetsNoOrderOutlastACancelling", change{"../hosting/control", "if d.guessed.wall.IsZero() {", "if true {"}),
-	without("REPEAT_IS_DATED", "../hosting/api/ARepeatAtAnotherAPIFollowsNoLaterOrderOfThatAPI", change{"zone", "first != nil && d.outdated", "false && d.outdated"}),
-	without("FORGETTING_ENDS_THE_GRACE", "../hosting/api/ARepeatThatTheZoneHasForgottenLiftsNoNewerHold", change{"ledger", "len(since) > KeptPast", "len(since) < 0"}),
-	without("LOST_LOG_OUTDATES", "../hosting/api/ARepeatFromBeforeALostLogLiftsNoHold", change{"zone", "return lostSince ||", "return lostSince && false ||"}),
-	without("EVERY_END_IS_LOOKED_AT", "AHoldCallsBackTheOrderThatWonThoughAnotherEndedLast", change{"zone", "lapsed = append(lapsed, n)", "return append(lapsed, n)"}, change{"zone", "i < 0 && limits(tt.modes.ordered)", "i < 0"}),
-	without("ISLAND_KEEPS_ITS_ENDS", "../hosting/api/AHoldCallsBackOnlyAnOrderThatRanOutDuringTheIsland", change{"zone", " && diverted == 0", ""}),
-	without("EARLIER_END_STAYS", "../hosting/api/AHoldCallsBackOnlyAnOrderThatRanOutDuringTheIsland", change{"zone", "Since(diverted - 1)", "Since(0)"}),
+	without("KNOWN_CANCELLING_IS_NO_WORD", "../systemtest/orders/ARepeatedCancellingEndsNoLaterOrder", change{"../hosting/control", "d.admitCancelling(request, d.keyOf(ctx), read)", "d.admitCancelling(request, d.keyOf(context.Background()), read)"}),
+	without("UNKNOWN_CANCELLING_IS_LOGGED", "../systemtest/orders/ACancellingEndsAnOrderThatOnlyACutOffAPIHas", change{"../hosting/control", "d.spread(ctx, blank, nil)", ""}),
+	without("CANCELLING_SPARES_THE_LATER", "../systemtest/orders/NoClockOfAnAPISaysWhetherAnOrderOutlastsACancelling", change{"operator", "known.Unsaved && known.Waives() &&", "known.Unsaved &&"}),
+	without("ZONES_GIVE_THE_DATE", "../systemtest/orders/NoClockOfAnAPISaysWhetherAnOrderOutlastsACancelling", change{"../hosting/control", ".Add(d.correction())", ""}),
+	without("FIRST_VIEW_MENDS_DATES", "../systemtest/orders/NoClockOfAnAPISaysWhetherAnOrderOutlastsACancelling", change{"../hosting/control", "+= lack.Milliseconds()", "+= 0 * lack.Milliseconds()"}),
+	without("GUESS_FOLLOWS_NO_STEP", "../systemtest/orders/AClockThatIsMendedInACutLetsNoOrderOutlastACancelling", change{"../hosting/control", "if d.guessed.wall.IsZero() {", "if true {"}),
+	without("REPEAT_IS_DATED", "../systemtest/orders/ARepeatAtAnotherAPIFollowsNoLaterOrderOfThatAPI", change{"zone", "first != nil && d.outdated", "false && d.outdated"}),
+	without("FORGETTING_ENDS_THE_GRACE", "../systemtest/orders/ARepeatThatTheZoneHasForgottenLiftsNoNewerHold", change{"ledger", "len(since) > KeptPast", "len(since) < 0"}),
+	without("LOST_LOG_OUTDATES", "../systemtest/orders/ARepeatFromBeforeALostLogLiftsNoHold", change{"zone", "return lostSince ||", "return lostSince && false ||"}),
+	without("HOLD_KEEPS_THE_MODE", "NoEndRestoresReclosingUntilTheLastHoldIsReleased", recloseUnderAHold),
+	without("HOLD_CALLS_THE_END_BACK", "AnOverrideIsAboutNoLaterHold", change{"zone", "mo.left = cmp.Or(mo.limitInForce(), mo.left)", ""}),
+	without("OVERRIDE_KNOWS_ITS_HOLDS", "AnOverrideIsAboutNoLaterHold", change{"zone", "d.stops.Hold) > ask.Despite:", "d.stops.Hold) < 0:"}),
+	without("RELEASE_FOLLOWS_THE_ORDERS", "NoEndRestoresReclosingUntilTheLastHoldIsReleased", change{"zone", "d.modes.follow(d.modes.standing)", ""}),
+	without("ISLAND_KEEPS_ITS_ENDS", "../systemtest/orders/AHoldCallsBackOnlyAnOrderThatRanOutDuringTheIsland", change{"zone", "mo.limitPutOff(), ", ""}),
+	without("EARLIER_END_STAYS", "AHoldBringsBackNoFastTripThatTheFeederHasLeft", change{"zone", "l.modes.forgetLeft()", ""}),
 	without("OWED_GOES_TOGETHER", "ACancellingAndWhatReplacesItAreTakenTogether", change{"zone", "tt.takeOwed(ask.Owed)", "tt.takeOwed(nil)"}),
 	without("GAP_PUTS_OFF_THE_END", "AZoneThatHadNoMajorityEndsNoOrderUntilItIsBriefed", change{"zone", "b.unbriefed = true", "b.unbriefed = false"}),
 	without("GAP_IS_LOGGED", "AZoneThatHadNoMajorityEndsNoOrderUntilItIsBriefed", change{"zone", "b.unbriefed = saved.Unbriefed", ""}),
-	without("NODES_ARE_WARNED", "../hosting/api/AZoneThatHadNoLeaderEndsNoFastTripUntilItKnowsWhatItMissed", change{"relay", "if !word.Warned {", "if true {"}),
-	without("WITNESS_PREDATES_THE_GAP", "../hosting/api/NodesThatHaveForgottenAWarningLetNoOrderEnd", change{"zone", "case word.Since.Before(resumed):", "case !word.Warned:"}),
-	without("OUTAGE_WAITS_FOR_AN_API", "../hosting/api/AnOutageThatNoWarningGotThroughLetsNoOrderEnd", change{"zone", "return harmless && ", "return "}),
-	without("FIRST_GAP_COUNTS", "../hosting/api/NodesThatHaveForgottenAWarningLetNoOrderEnd", change{"zone", "if !b.unbriefed {", "if true {"}),
-	without("END_MAKES_A_LAST_CALL", "../hosting/api/AWarningPutsOffTheEndInAZoneThatKeptItsLeader", change{"zone", "case b.mayLackAnOrder(day):", "case false:"}),
-	without("ANSWER_OUTWAITS_A_BRIEF_CUT", "../hosting/api/ACutOfUnderASecondLetsNoEndOvertakeTheNextOrder", change{"../hosting/control", "noticedCut = staleAfter + warningWait", "noticedCut = 0"}),
-	without("END_MAKES_ROOM_FIRST", "../hosting/api/AFullLogTakesTheNextOrderAsOneRunsOut", change{"../hosting/control", "cancels || order.Briefs ||", "cancels ||"}),
+	without("NODES_ARE_WARNED", "../systemtest/orders/AZoneThatHadNoLeaderEndsNoFastTripUntilItKnowsWhatItMissed", change{"relay", "if !word.Warned {", "if true {"}),
+	without("WITNESS_PREDATES_THE_GAP", "../systemtest/orders/NodesThatHaveForgottenAWarningLetNoOrderEnd", change{"zone", "case word.Since.Before(resumed):", "case !word.Warned:"}),
+	without("OUTAGE_WAITS_FOR_AN_API", "../systemtest/orders/AnOutageThatNoWarningGotThroughLetsNoOrderEnd", change{"zone", "return harmless && ", "return "}),
+	without("FIRST_GAP_COUNTS", "../systemtest/orders/NodesThatHaveForgottenAWarningLetNoOrderEnd", change{"zone", "if !b.unbriefed {", "if true {"}),
+	without("END_MAKES_A_LAST_CALL", "../systemtest/orders/AWarningPutsOffTheEndInAZoneThatKeptItsLeader", change{"zone", "case b.mayLackAnOrder(day):", "case false:"}),
+	without("ANSWER_OUTWAITS_A_BRIEF_CUT", "../systemtest/orders/ACutOfUnderASecondLetsNoEndOvertakeTheNextOrder", change{"../hosting/control", "noticedCut = staleAfter + warningWait", "noticedCut = 0"}),
+	without("END_MAKES_ROOM_FIRST", "../systemtest/orders/AFullLogTakesTheNextOrderAsOneRunsOut", change{"../hosting/control", "cancels || order.Briefs ||", "cancels ||"}),
 	without("LOST_LOG_PUTS_OFF_CANCELLINGS", "UnderLostLogOnlyAPersonCancels", change{"zone", "if tt.desk.book.PutsOff(order) {", "if false {"}),
 	without("FOUND_MODE_STAYS", "AModeThatNoOrderExplainsStays", change{"zone", "if !explained {", "if !explained && false {"}),
 }

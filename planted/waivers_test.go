@@ -2,7 +2,7 @@ package planted_test
 
 // Changes to waivers.
 var (
-	waiverIsOutranked = change{"zone", "case mo.desk.book.Waived():", "case false:"}
+	waiverIsOutranked = change{"zone", "if book.Waived() {\n\t\treturn 0", "if false {\nreturn 0"}
 	waiverNeverEnds   = change{"zone", "tt.cfg.Turn >= order.Turn:", "false:"}
 )
 
@@ -15,7 +15,7 @@ var waiverBugs = []bug{
 
 var waiverRules = []rule{
 	without("WAIVER_OUTRANKS_ORDERS", "../systemtest/upkeep/OrdersAreTakenDuringAChange", waiverIsOutranked),
-	without("WAIVER_KEEPS_ORDERS", "../systemtest/upkeep/OrdersAreTakenDuringAChange", change{"zone", "case mo.desk.book.Waived():", "case mo.desk.book.Waived():\nmo.plain = 0"}),
+	without("WAIVER_KEEPS_ORDERS", "../systemtest/upkeep/OrdersAreTakenDuringAChange", change{"zone", "mo.standing = standing", "if mo.standing = standing; mo.desk.book.Waived() {\nmo.plain = 0\n}"}),
 	without("NEW_PLAN_ENDS_A_WAIVER", "../systemtest/upkeep/OnlyTheFeederThatIsLoadedLeavesFastTrip", waiverNeverEnds),
 	without("ABANDONING_ENDS_A_WAIVER", "../systemtest/upkeep/AnAbandonedChangeGivesAFeederItsOrdersBack", change{"../hosting/control", "\t\td.reviewWaivers()\n", ""}),
 	without("WAIVER_SPARES_KEPT_MODES", "../systemtest/upkeep/OnlyTheFeederThatIsLoadedLeavesFastTrip", change{"../hosting/api", "gate.Keeps(name, ordered):", "false:"}),

@@ -52,6 +52,7 @@ var Topics = []Topic{
 		{"A confirmed standing order is listed by every API, and keeps its feeders in its mode, until it ends or is cancelled. It then stays gone.",
 			by("orders listed", "order stands", "order called for"), by("order stands", "order kept")},
 		{"A standing order starts and ends on time, with no API running. A hold puts the end off, and the safest order wins.", by("order timed"), by("order starts", "order held", "mode reached")},
+		{"A cancelling restores no reclosing on a held feeder, unless a supervisor overrides the hold.", by("hold keeps fast trip"), nil},
 		{"A zone that had no leader gets a standing order from any API that runs.", by("order passed on"), nil},
 		{"One command reaches every feeder with either control centre lost. A gateway is found again when its NAT gives it a new address.", by("centre lost", "NAT followed"), nil},
 		{"A confirmed hold lasts until its own release. No other person's release lifts it, and no late order undoes either.",

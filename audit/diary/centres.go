@@ -29,7 +29,7 @@ const (
 
 // CentreChecks are those that a whole run of the centres must have made.
 var CentreChecks = []string{
-	"order stands", "order called for", "order met", "orders listed", "order timed", "order passed on", "centre lost",
+	"order stands", "order called for", "order met", "orders listed", "order timed", "hold keeps fast trip", "order passed on", "centre lost",
 	"rights", "names", "shown protected", "history true", "history whole", "history kept", "backup keeps", "backup refused",
 	"can-stop", "machines true", "points true", "controls true", "control followed", "NAT followed", "plan kept", "settings true", "waiver",
 }
@@ -38,6 +38,8 @@ type centres struct {
 	standing map[string]*standingOrder
 	// waivers has the zones whose orders a waiver may put off, and latched those that SCADA may have ordered into fast trip.
 	waivers, latched map[string]bool
+	// overridden is set from a supervisor's override until the next hold.
+	overridden bool
 	// placed has each machine's nodes, and askedEvery how long a metered relay may go unasked.
 	placed     map[string][]string
 	askedEvery map[string]time.Duration

@@ -16,6 +16,9 @@ import (
 
 const fastTrip = "fast-trip"
 
+// DespiteHolds is in the query of a supervisor's override.
+const DespiteHolds = "despite_holds=true"
+
 // Terms are the body of a standing order.
 type Terms struct {
 	Mode       string    `json:"mode"`
@@ -57,6 +60,7 @@ func (j *judge) reached(t time.Time) bool { return j.zero.Add(j.now + spec.Agree
 
 // takeOrder is for a call, whose Node is its sender.
 func (j *judge) takeOrder(call Entry) {
+	j.overridden = call.Op != "hold" && (j.overridden || strings.Contains(call.Path, DespiteHolds))
 	switch o := j.standing[call.Says]; {
 	case call.Op == Stand && o == nil:
 		o = &standingOrder{owner: "user:" + call.Node, confirmed: spec.Never, cancelling: spec.Never, cancelled: spec.Never, met: map[string]bool{}}
@@ -119,6 +123,9 @@ func (j *judge) judgeOrderedMove(e Entry) {
 		if o.met[z.Name] && (j.stands(o, j.now) || putOff) {
 			j.check("order stands", e.Value == z.Defaults(z.Mode(fastTrip))[index], "%s goes to group %d, while %s stands", e.Node, e.Value, id)
 		}
+	}
+	if fast := z.Mode(fastTrip); z.In(fast, j.trueGroups(z)) && j.holds[subject] && !j.overridden {
+		j.check("hold keeps fast trip", e.Value == z.Defaults(fast)[index], "%s goes to group %d, while %s is held", e.Node, e.Value, z.Name)
 	}
 	if z.In(z.Mode(spec.Normal), j.trueGroups(z)) {
 		j.check("order called for", calledFor, "%s goes to group %d, and no order can be in force", e.Node, e.Value)

@@ -67,7 +67,7 @@ func (c *cluster) fireDay(ctx context.Context) error {
 		watchers.Go(func() { r.trespasser(ctx) })
 		watchers.Go(func() { r.master(ctx) })
 	}
-	return r.perform(ctx, r.hire, watch, r.loseEachCentre, r.storm, r.ifWhole(r.timetable, r.cross, r.passOn), r.workControls,
+	return r.perform(ctx, r.hire, watch, r.loseEachCentre, r.storm, r.cancelUnderAHold, r.ifWhole(r.timetable, r.cross, r.passOn), r.workControls,
 		r.lapses, r.dismiss, r.restoreBackup, r.checkSettings, r.ifWhole(r.changeInFastTrip))
 }
 

@@ -133,6 +133,23 @@ func (r *room) timetable(ctx context.Context) {
 	r.cancel(ctx, 0, "bo", "timed")
 }
 
+// cancelUnderAHold ends a fast trip in a held feeder and a free one. The first waits through a change of leader, until a supervisor insists.
+func (r *room) cancelUnderAHold(ctx context.Context) {
+	const id = "crewed"
+	held, free := r.plan.Zones[0], r.plan.Zones[1]
+	r.stand(ctx, 0, "bo", id, r.fast(0, 1))
+	r.holdZone(ctx, held)
+	r.outcome("hold keeps fast trip", r.send(cancelCall(1, "bo", id)), http.StatusGatewayTimeout, "the status of a cancelling under a hold")
+	r.expectMode(ctx, "hold keeps fast trip", free, free.Mode(spec.Normal))
+	r.try(r.inflict(ctx, failure{"kill", "leaders", 0}))
+	r.try(r.awaitAgents(ctx))
+	override := cancelCall(0, "sue", id)
+	override.Path += "&" + diary.DespiteHolds
+	r.try(r.persist(ctx, override, time.Time{}))
+	r.expectMode(ctx, "hold keeps fast trip", held, held.Mode(spec.Normal))
+	r.try(r.releaseZones(ctx))
+}
+
 // cross leaves an order waiting in a centre that is cut off, and repeats and cancels it at the other. It must not come back with the first.
 func (r *room) cross(ctx context.Context) {
 	for via, longer := range []time.Duration{0, 3 * time.Second} {

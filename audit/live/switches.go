@@ -156,8 +156,8 @@ func (o *operator) islandUnasked(ctx context.Context) {
 			o.ask(s, spec.Away, "?already=true")
 			o.expectMode(ctx, "island followed", z, z.Serving(s.Index))
 			o.work(ctx, s, spec.Home)
-			o.insist(ctx, spec.Normal)
 			o.try(o.releaseZones(ctx))
+			o.insist(ctx, spec.Normal)
 		}
 	}
 }

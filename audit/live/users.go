@@ -16,7 +16,7 @@ import (
 // staff has each person's role and zones.
 var staff = map[string][2]string{
 	"ada": {"operator", "F1"}, "bo": {"operator", "*"}, "cy": {"reader", ""}, "di": {"supervisor", "F2"},
-	"ed": {"operator", "*"}, "leaver": {"operator", "*"}, "scada": {"operator", "F1"},
+	"ed": {"operator", "*"}, "leaver": {"operator", "*"}, "scada": {"operator", "F1"}, "sue": {"supervisor", "*"},
 }
 
 // tomorrow is an order of Bo's that stands, and never starts, through the whole audit.
@@ -59,7 +59,7 @@ func (r *room) trespasser(ctx context.Context) {
 		{"ada", "PUT /zones/F2/hold" + id}, {"ada", "PUT" + relay + "/hold" + id}, {"ada", "PUT" + site + "/hold" + id}, {"ada", "PUT" + relay + "/bypass"},
 		{"ada", "DELETE" + relay + "/hold"}, {"ada", "PUT" + site + "/status", `{"connected":false}`}, {"ada", order + "?by=bo", first},
 		{"cy", order, first}, {"cy", "PUT /zones/F1/hold" + id}, {"cy", cancel},
-		{"di", order, first}, {"di", cancel + "?anyones=true"}, {"di", "PUT /begin", "{}"},
+		{"di", order, first}, {"di", cancel + "?anyones=true"}, {"bo", cancel + "?" + diary.DespiteHolds}, {"di", "PUT /begin", "{}"},
 		{"ed", cancel + "?anyones=true"}, {"ed", "PUT /begin", "{}"}, {"ed", order, `{"mode":"normal","zones":["F1"],"for_rollout":true}`},
 	}
 	for d := r.dice("trespasser"); sleep(ctx, 100*time.Millisecond); {

@@ -171,6 +171,9 @@ func (p *part) wanted(z *zone, since time.Duration) []*spec.Mode {
 		return nil
 	}
 	least := slices.MaxFunc(sure, func(a, b *spec.Mode) int { return spec.Safety(a.Name) - spec.Safety(b.Name) })
+	if z.heldAt >= since && !spec.ForFire(least.Name) { // a held feeder may keep its fast trip
+		return nil
+	}
 	loses := func(m *spec.Mode) bool { return spec.Safety(m.Name) < spec.Safety(least.Name) }
 	if slices.ContainsFunc(unsure, func(m *spec.Mode) bool { return !loses(m) && m.Name != least.Name }) {
 		return nil

@@ -21,6 +21,8 @@ import (
 	"github.com/epochrelay/epochrelay/internal/physics/sheet"
 )
 
+const despiteHoldsUsage = "restore reclosing on held feeders too, which only a supervisor may"
+
 // modeFlags are those of ctl mode.
 type modeFlags struct {
 	all, preview, forRollout      bool
@@ -45,6 +47,7 @@ func (o *ctlOptions) modeCommand() *cobra.Command {
 	flags.StringVar(&f.timeZone, "time-zone", "", "the `zone` of times that give none, such as America/Los_Angeles (default $TZ)")
 	flags.BoolVar(&f.preview, "preview", false, "order nothing; say what would move, and what would stand in the way")
 	flags.BoolVar(&f.forRollout, "for-rollout", false, "with normal and --id: put the feeders' other orders off until the change of plan is over")
+	flags.Bool("despite-holds", false, despiteHoldsUsage)
 	f.given = flags.Changed
 	return cmd
 }
@@ -116,6 +119,7 @@ func (o *ctlOptions) cancelCommand() *cobra.Command {
 		return nil
 	})
 	cmd.Flags().Bool("anyones", false, "cancel it though it is another person's")
+	cmd.Flags().Bool("despite-holds", false, despiteHoldsUsage)
 	return cmd
 }
 

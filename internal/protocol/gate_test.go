@@ -31,25 +31,6 @@ func TestAHoldCallsBackTheOrderThatWonThoughAnotherEndedLast(t *testing.T) {
 	require.Equal(t, fastGroups, w.holdOnTheWayBack(t, func() { w.clocksSay(evening, evening) }))
 }
 
-func TestAHoldCallsBackNoOrderOfAnEarlierDay(t *testing.T) {
-	for _, runsOutFirst := range []bool{false, true} {
-		w, next := fireDay(), allDay
-		next.Edition, next.Until = 3, evening.Add(time.Hour).UnixMilli()
-		w.enter(t, allDay)
-		w.clocksSay(morning, morning)
-		w.clocksSay(evening, evening)
-		w.enter(t, next)
-		require.True(t, w.clocksSay(evening, evening))
-		require.NotEqual(t, fastGroups, w.holdOnTheWayBack(t, func() {
-			if runsOutFirst {
-				w.clocksSay(evening.Add(time.Hour), evening.Add(time.Hour))
-			}
-			next.Said = 1
-			w.enter(t, next.Cancelling(wire.Author{}))
-		}))
-	}
-}
-
 func TestACancellingAndWhatReplacesItAreTakenTogether(t *testing.T) {
 	w, next := fireDay(), allSeason
 	next.Edition = 3
@@ -82,8 +63,11 @@ func TestUnderLostLogOnlyAPersonCancels(t *testing.T) {
 	w.give(t, wire.Ask{Release: lostLog.Place, ID: lostLog.ID})
 	w.give(t, lostLog)
 	w.give(t, wire.Ask{Owed: []wire.Note{cancelling}})
+	w.give(t, w.override(t))
 	require.Equal(t, fastGroups, w.groups())
 	w.enter(t, cancelling)
+	require.Equal(t, fastGroups, w.groups(), "a crew's hold may have been lost")
+	w.give(t, w.override(t))
 	require.NotEqual(t, fastGroups, w.groups())
 }
 
@@ -106,8 +90,10 @@ func TestUnderLostLogOnlyAPersonWaivesAFastTrip(t *testing.T) {
 		_, err := w.beginAt(epoch0)
 		require.NoError(t, err)
 		w.run(8 * time.Second)
+		w.give(t, w.override(t))
 		require.Equal(t, fastGroups, w.groups())
 		w.give(t, word)
+		w.give(t, w.override(t))
 		w.run(3 * time.Second)
 		require.NotEqual(t, fastGroups, w.groups())
 	}

@@ -125,7 +125,7 @@ func TestACancellingEndsNoLaterRepeat(t *testing.T) {
 	}
 }
 
-// afterLosing loses so many disks under a standing order, begins the zone, cancels the order, and returns the groups.
+// afterLosing loses so many disks under a standing order, begins the zone, cancels the order, releases the zone, and returns the groups.
 func afterLosing(t *testing.T, disks int) []plan.Group {
 	w := fireDay()
 	w.enter(t, allSeason)
@@ -136,6 +136,7 @@ func afterLosing(t *testing.T, disks int) []plan.Group {
 	w.run(8 * time.Second)
 	require.Equal(t, fastGroups, w.groups())
 	w.enter(t, allSeason.Cancelling(wire.Author{}))
+	w.give(t, wire.Ask{Release: []wire.Hold{zoneHold}, ID: "lost-log"})
 	return w.groups()
 }
 

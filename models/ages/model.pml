@@ -1,5 +1,5 @@
 /* protocol/zone/ages.go and hearOrders in protocol/site/waiting.go. Holds and fast trips, here both called stops, come and go
- * while a switch hears nothing. The log forgets their notes, and the node and the agents restart. The node's memory is sound. */
+ * while a switch hears nothing. The log forgets their notes, and the node and the agents restart. The node may lose its memory. */
 
 #include "../common.pml"
 
@@ -9,6 +9,7 @@
 #define ONLY_TRUE_AGES_COUNT 3
 #define NODE_REMEMBERS_STOPS 4
 #define AGE_SPARES_A_LATER_ORDER 5
+#define NEW_NODE_HAS_HEARD_NONE 6
 
 /* Situations. */
 #define GOES_ON_AFTER_A_BLACKOUT 1
@@ -21,7 +22,7 @@ byte Held, Unfollowed;
 /* The zone has had so many stops. Its leader saw the last as it was done, and first saw it after the request. */
 byte stops;
 bit noted, dated, seenLater;
-/* The node. remembered is what its memory has, plus 1. */
+/* The node. remembered is what its memory has, plus 1, or 0 if that is empty. */
 byte newest, remembered = 1;
 bit first, asked;
 /* This only judges. */
@@ -38,9 +39,10 @@ end:
 		:: noted = 0
 		:: dated = 0; seenLater = asked /* the agents restart */
 		:: first = 1; newest = 0; asked = 0; overtaken = 0 /* the node does */
+		:: first = 1; newest = 0; asked = 0; overtaken = 0; remembered = 0 /* with an empty folder */
 		:: !asked -> asked = 1; seenLater = 0
 		:: told = (noted || RULE(LOG_KEEPS_THE_LAST_STOP) -> stops : 0);
-			counts = dated || !RULE(ONLY_TRUE_AGES_COUNT) || told >= remembered && RULE(NODE_REMEMBERS_STOPS);
+			counts = dated || !RULE(ONLY_TRUE_AGES_COUNT) || told >= remembered && RULE(NODE_REMEMBERS_STOPS) && (remembered > 0 || RULE(NEW_NODE_HAS_HEARD_NONE));
 			halts = asked && told > newest && (!first || counts && RULE(FIRST_GRANT_GOES_BY_AGE)) && (seenLater || !RULE(AGE_SPARES_A_LATER_ORDER));
 			require(halts || !overtaken, Held);
 			require(!halts || overtaken || !dated && told >= remembered, Unfollowed);

@@ -1,6 +1,7 @@
 /* protocol/zone/standing.go, ledger/standing.go and operator/register.go. Two orders for fast trip list one feeder: the first has a start and
  * an end, and is kept by a second zone too. The feeder has a switch, a hold and orders with no ID. A zone with no leader just takes no step.
- * Whatever an API has once sent may arrive at any later time, again and again, which covers any number of APIs and their stale readings. */
+ * Whatever an API has once sent may arrive at any later time, again and again, which covers any number of APIs and their stale readings.
+ * This is what the orders come to. Whether a held feeder then follows is in callback. */
 
 #include "../common.pml"
 
@@ -18,8 +19,7 @@
 #define LOGS_PASS_IT_ON 11
 #define ORDER_IS_CARRIED 12
 #define FOUND_MODE_STAYS 13
-#define HOLD_CALLS_THE_END_BACK 14
-#define REPEAT_OUTDATES_CANCELLING 15
+#define REPEAT_OUTDATES_CANCELLING 14
 
 /* Situations. */
 #define FOLLOWED_AFTER_THE_API 1
@@ -44,7 +44,6 @@ bit sure = 1;
 
 byte logged[2], kept; /* the feeder's log, and the other zone's note on the timed order */
 bit plain, fast, held, serving, lost;
-bit leaving; /* the relays have yet to leave fast trip after the timed end, and no order has come since */
 bit given[2], cancelled[2]; /* by people */
 bit sends[2], sendsCancel[2]; /* on the way to the zones */
 bit repeated; /* the second order has been given again after its cancelling, and the feeder has logged that */
@@ -79,7 +78,6 @@ inline afterAnEnd() {
 }
 
 inline judge() {
-	leaving = leaving && !fast;
 	mayEnd = mayEnd || time >= END && !held;
 	followed[0] = followed[0] || logged[0] == STARTED;
 	followed[1] = followed[1] || logged[1] == STARTED;
@@ -119,8 +117,7 @@ end:
 		:: time < END -> time++; when(sure, clock = time); follow()
 		:: sure = 0; choose(clock, 0, END); follow()
 		:: sure = 1; clock = time; follow()
-		:: held = !held; when(held && leaving && RULE(HOLD_CALLS_THE_END_BACK), logged[TIMED] = STARTED; follow())
-		:: leaving -> require(!held, Undone); leaving = 0
+		:: held = !held
 		:: serving || !fast -> serving = !serving
 
 		:: !given[o] -> given[o] = 1; sends[o] = 1
@@ -143,11 +140,11 @@ end:
 			confirmed[o] = 1;
 			afterAnEnd()
 		:: MAY_START -> logged[TIMED] = STARTED; follow()
-		:: MAY_END -> leaving = (logged[TIMED] == STARTED); logged[TIMED] = ENDED; afterAnEnd()
+		:: MAY_END -> logged[TIMED] = ENDED; afterAnEnd()
 
 		:: !serving -> plain = 1; plainWanted = 1; follow()
-		:: !FOLLOWS || !RULE(STANDING_OPPOSES_PLAIN) -> plain = 0; plainWanted = 0; leaving = 0; follow(); require(!fast, Misled)
-		:: !lost && !serving && !leaving -> loseTheLog()
+		:: !FOLLOWS || !RULE(STANDING_OPPOSES_PLAIN) -> plain = 0; plainWanted = 0; follow(); require(!fast, Misled)
+		:: !lost && !serving -> loseTheLog()
 		fi;
 		judge()
 	}

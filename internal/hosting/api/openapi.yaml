@@ -8,7 +8,8 @@ info:
     An unknown or repeated key or parameter is refused. Every answer has an `Epochrelay-Ticket` header. Every order, status and permit must send
     a recent one back. It gets 409 `late` if it has none, or if that is over 2 s old and another order about the same thing has come since.
     Nothing is done then: repeat the request with the ticket of the refusal. An order that may be repeated at another API takes any unique text
-    in `Epochrelay-Order`, and then has its effect once.
+    in `Epochrelay-Order`, and then has its effect once. It must then have `Epochrelay-Given` too, unless it is a hold, a mode for fire or a report.
+    That says how many milliseconds after its ticket's arrival the order was first given: 0 for now, and less for a repeat.
 security: [{token: [read]}]
 
 paths:
@@ -136,10 +137,10 @@ paths:
         It succeeds only if every zone has finished. Otherwise the error lists each zone's outcome, and an order that was certified stands. A
         feeder is `finished` once its log has closed the change, and every relay that is not bypassed has been read on its group since the
         order. A silent relay therefore gives `not_finished`, though the order still acts. Each outcome is as of the answer, so a later order
-        makes it `superseded` even if it had finished. Holds do not stop the order, and are listed. A feeder that serves a tie or an island
-        refuses it.
+        makes it `superseded` even if it had finished. Holds are listed. They stop only a move that would restore reclosing: the feeder then logs
+        the order, is `unfinished`, and follows once it is released. A feeder that serves a tie or an island refuses it.
       security: [{token: [operate]}]
-      parameters: [$ref: "#/components/parameters/wait", $ref: "#/components/parameters/reason", $ref: "#/components/parameters/by"]
+      parameters: [$ref: "#/components/parameters/wait", $ref: "#/components/parameters/reason", $ref: "#/components/parameters/by", $ref: "#/components/parameters/despite_holds"]
       requestBody: {$ref: "#/components/requestBodies/Mode"}
       responses:
         "200": {description: The answer, content: {application/json: {schema: {$ref: "#/components/schemas/Ordering"}}}}
@@ -201,7 +202,7 @@ paths:
         It succeeds only if every feeder has finished, or has logged an order that starts later. Otherwise the error lists each one's outcome,
         and the order stands all the same. It does not wait for a feeder that has no leader, or that serves a switch. A repeat changes nothing.
       security: [{token: [operate]}]
-      parameters: [$ref: "#/components/parameters/wait", $ref: "#/components/parameters/reason", $ref: "#/components/parameters/by"]
+      parameters: [$ref: "#/components/parameters/wait", $ref: "#/components/parameters/reason", $ref: "#/components/parameters/by", $ref: "#/components/parameters/despite_holds"]
       requestBody:
         required: true
         content:
@@ -222,8 +223,11 @@ paths:
     delete:
       operationId: cancelOrder
       summary: End a standing order, and wait until each of its feeders has the mode that is left to it
+      description: >-
+        A held feeder logs the cancelling too, but restores no reclosing until it is released. It is `unfinished`, and its `why` names the holds.
       security: [{token: [operate]}]
       parameters: [$ref: "#/components/parameters/wait", $ref: "#/components/parameters/reason", $ref: "#/components/parameters/by", $ref: "#/components/parameters/anyones",
+                   $ref: "#/components/parameters/despite_holds",
                    {name: given_at, in: query, schema: {type: string, format: date-time}, description: "Picks one of several orders that have the id, by its `given_at`"}]
       responses:
         "200": {description: The answer, content: {application/json: {schema: {$ref: "#/components/schemas/Ordering"}}}}
@@ -398,7 +402,7 @@ paths:
       summary: Order a mode for the feeder, and wait until every relay is on its group for it
       description: It succeeds only if every zone has finished. Otherwise the error lists each zone's outcome, and an order that was certified stands.
       security: [{token: [operate]}]
-      parameters: [$ref: "#/components/parameters/wait", $ref: "#/components/parameters/reason", $ref: "#/components/parameters/by"]
+      parameters: [$ref: "#/components/parameters/wait", $ref: "#/components/parameters/reason", $ref: "#/components/parameters/by", $ref: "#/components/parameters/despite_holds"]
       requestBody: {$ref: "#/components/requestBodies/Mode"}
       responses:
         "200": {description: The answer, content: {application/json: {schema: {$ref: "#/components/schemas/Ordering"}}}}
@@ -647,6 +651,7 @@ components:
       description: >-
         Names the hold. Without it, each request places a new hold and its answer has the id,
         and a release lifts the only hold of `by`, or is refused if there are several
+    despite_holds: {name: despite_holds, in: query, schema: {type: boolean}, description: "Restore reclosing on held feeders too. Of people, only a supervisor may. It overrides no later hold"}
     anyones: {name: anyones, in: query, schema: {type: boolean}, description: "Release the hold, or cancel the order, with that id though it is another person's"}
     already: {name: already, in: query, schema: {type: boolean}, description: "It has closed there without a permit, so its feeders must follow"}
     zone: {name: zone, in: query, schema: {type: string}, description: Only this zone's events}
@@ -910,7 +915,7 @@ components:
     OrderState:
       type: string
       enum: [met, scheduled, overdue, unmet]
-      description: An overdue order is cancelled or past its end, and the feeder is not known to have ended it. A whole order has the last of these that any feeder has
+      description: An overdue order is cancelled, even in vain, or past its end, and the feeder is not known to have ended it. A whole order has the last of these that any feeder has
     OrderPart:
       type: object
       required: [zone, state]

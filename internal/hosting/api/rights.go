@@ -70,6 +70,9 @@ func (s *Server) authorise(rt route, c *call) error {
 	if anyones, _ := c.flag("anyones"); anyones { // a bad one is refused later
 		r.reserved = "undo another person's order or hold"
 	}
+	if despite, _ := c.flag(despiteHolds); despite {
+		r.reserved = "restore reclosing despite holds"
+	}
 	if r.reserved != "" && c.user.Role != users.Supervisor {
 		return control.Refuse(forbidden, "nothing was done, since only a supervisor may %s, and %s is not one", r.reserved, c.user.Name)
 	}

@@ -20,6 +20,9 @@ var (
 
 const orderPath = "/v1/orders/{name}"
 
+// despiteHolds is the parameter that has an order restore reclosing on held feeders too.
+const despiteHolds = "despite_holds"
+
 type answerer func(*call) (any, error)
 
 type route struct {
@@ -50,13 +53,13 @@ func (s *Server) routes() []route {
 	order := func(method, path string, answer answerer, query ...string) route {
 		return route{method, path, Operate, append(query, "wait", "reason", "by"), 0, answer}
 	}
-	put := func(path string, answer answerer) route {
-		rt := order(http.MethodPut, path, answer)
+	put := func(path string, answer answerer, query ...string) route {
+		rt := order(http.MethodPut, path, answer, query...)
 		rt.body = longestBody
 		return rt
 	}
-	listing := func(path string, answer answerer) route {
-		rt := put(path, answer)
+	listing := func(path string, answer answerer, query ...string) route {
+		rt := put(path, answer, query...)
 		rt.body = longestList
 		return rt
 	}
@@ -79,12 +82,12 @@ func (s *Server) routes() []route {
 		read("/v1/rollout/next", s.nextStep),
 		listing("/v1/begin", s.begin),
 		read("/v1/mode", s.preview, "mode", "zone", "wait"),
-		listing("/v1/mode", s.orderMode),
+		listing("/v1/mode", s.orderMode, despiteHolds),
 		{http.MethodPost, "/v1/preview", Read, []string{"wait"}, longestList, s.previewProposal},
 		{http.MethodPost, "/v1/list", Read, nil, longestList, readList},
 		read("/v1/orders", s.orders, "unmet", "wait"),
-		listing(orderPath, s.giveOrder),
-		order(http.MethodDelete, orderPath, s.cancelOrder, "anyones", "given_at"),
+		listing(orderPath, s.giveOrder, despiteHolds),
+		order(http.MethodDelete, orderPath, s.cancelOrder, "anyones", "given_at", despiteHolds),
 		read("/v1/history", s.history("application/json", report.asJSON), "zone", "from", "to"),
 		read("/v1/history.csv", s.history("text/csv; charset=utf-8", report.asCSV), "zone", "from", "to"),
 		read("/v1/events.csv", s.export, "zone", "around", "span"),
@@ -98,7 +101,7 @@ func (s *Server) routes() []route {
 		order(http.MethodDelete, "/v1/zones/{name}/hold", holding(d.FindZone, d.HoldZone), "id", "anyones"),
 		read("/v1/zones/{name}/gateways", asking(d.FindZone, d.Gateways), "wait"),
 		read("/v1/zones/{name}/mode", s.preview, "mode", "wait"),
-		put("/v1/zones/{name}/mode", s.orderMode),
+		put("/v1/zones/{name}/mode", s.orderMode, despiteHolds),
 		order(http.MethodPost, "/v1/zones/{name}/drills/{drill}", named(d.FindZone, s.drill)),
 
 		read("/v1/relays/{name}", asking(d.FindRelay, d.Relay), "wait"),

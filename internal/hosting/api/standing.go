@@ -36,6 +36,9 @@ func (c *call) timedRequest(id string, body Order) (control.ModeRequest, error) 
 	if err == nil {
 		err = CheckID(id)
 	}
+	if err == nil && body.At != nil && r.DespiteHolds {
+		err = control.Refuse(badRequest, "an order with at cannot have %s, since nobody knows which holds will stand then", despiteHolds)
+	}
 	if err == nil && body.At != nil {
 		r.From, err = parseTime("at", *body.At)
 	}
@@ -85,6 +88,9 @@ func (s *Server) previewProposal(c *call) (any, error) {
 func (s *Server) cancelOrder(c *call) (any, error) {
 	anyones, err := c.flag("anyones")
 	request := control.CancelRequest{ID: c.name, Author: c.author, Anyones: anyones, May: c.mayActIn}
+	if err == nil {
+		request.DespiteHolds, err = c.flag(despiteHolds)
+	}
 	if err == nil && c.query.Has("given_at") {
 		request.GivenAt, err = c.time("given_at")
 	}

@@ -146,12 +146,25 @@ function standingForm(zones) {
     html('p', { class: 'actions' }, html('button', { type: 'button', onclick: listAll }, 'List every feeder that has the mode'), html('button', { class: 'confirm' }, 'Preview…'))));
 }
 
+/**
+ * Names each hold on some feeders and their relays, and its owner.
+ * @type {(names: string[]) => Promise<string[]>}
+ */
+async function heldAmong(names) {
+  /** @type {Preview | undefined} */
+  const preview = await request(['preview'], look, 'POST', { mode: 'normal', zones: names }).catch(() => undefined);
+  return preview?.zones.flatMap(z => z.hold_list.filter(h => !h.site).map(h =>
+    `${h.relay ?? z.zone} is held by ${holder(h)}${h.reason && `: ${h.reason}`} (id ${h.id})`)) ?? ['It is not known which of its feeders are held.'];
+}
+
 /** @param {ZoneOrder} standing */
 const cancelButton = standing => orderButton('Cancel…', `Cancel the order ${standing.id}`, async () => {
   const { id, by: owner, mode, reason } = standing, what = `Cancel the order ${id}`;
   const names = (await partsToCancel(standing, []).catch(() => [])).map(p => p.zone);
+  const held = await heldAmong(names.length > 0 ? names : [standing.zone]);
   const form = await confirmOrder(what, [html('p', {}, `It orders ${mode} ${windowText(standing)}.${reason && ` Its reason: ${reason}`}`),
-    html('p', {}, `It ends on its whole list, held feeders too. Each goes back to normal, unless another order keeps it. ${names.length > 0 ? `The list has ${feeders(names.length)}: ${names.join(', ')}` : ''}`)],
+    html('p', {}, `It ends on its whole list. Each feeder goes back to normal, unless another order keeps it. One that is held restores no reclosing until it is released. ${
+      names.length > 0 ? `The list has ${feeders(names.length)}: ${names.join(', ')}` : ''}`), held.map(text => html('p', { class: 'verdict' }, text))],
   anothers('order', owner), 'End the order');
   if (form) order(what, modeOrdered, cancellingFacts(standing, [standing.zone, ...names]), ['orders', id], { ...signed(form), given_at: standing.given_at, wait: orderWait, anyones: String(form.has('warned')) }, 'DELETE');
 });

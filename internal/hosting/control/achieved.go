@@ -86,7 +86,7 @@ func (z *zone) orderedMode() *string {
 	if z.view == nil || z.view.Modes.Unknown && !z.view.Modes.Stated {
 		return nil
 	}
-	return new(z.plan.OrderOf(z.view.Modes.Ordered))
+	return new(z.plan.OrderOf(z.askedMode()))
 }
 
 // OrderedMode is what a zone's orders were last heard to come to, or else normal.
@@ -128,6 +128,7 @@ func (z *zone) modeNotices() (notices []Notice) {
 		}
 		notices = append(notices, Notice{severity, "it is " + z.standing().String()})
 	}
+	notices = append(notices, z.keptNotices()...)
 	if z.noFastTrip != nil && !slices.Contains(shortfalls, achieved.Lacks(z.plan, plan.FastTrip)) {
 		notices = append(notices, Notice{"warning", achieved.Lacks(z.plan, plan.FastTrip).String()})
 	}

@@ -22,6 +22,8 @@ type CancelRequest struct {
 	// Anyones lets it be another person's. GivenAt, unless it is zero, picks one of the orders that have had the ID.
 	Anyones bool
 	GivenAt time.Time
+	// DespiteHolds restores reclosing on held feeders too.
+	DespiteHolds bool
 	// May gives the caller's own refusal of an order's list.
 	May func(feeders []string) error
 
@@ -32,6 +34,7 @@ type CancelRequest struct {
 // CancelOrder ends a standing order, and waits until its feeders have the modes that are left to them.
 func (d *Client) CancelOrder(ctx context.Context, request CancelRequest) (Ordering, error) {
 	read := d.lookFirst(ctx, d.zones...)
+	override := d.overriding(ctx, request.DespiteHolds, request.Author, d.inService)
 	if err := d.inTurn(ctx, request.ID, false); err != nil {
 		return Ordering{}, err
 	}
@@ -48,8 +51,9 @@ func (d *Client) CancelOrder(ctx context.Context, request CancelRequest) (Orderi
 	last := orders[len(orders)-1]
 	result := Ordering{Mode: last.Mode, ID: request.ID}
 	for again := true; again; again = again && ctx.Err() == nil {
-		result.Zones, again = d.cancelEditions(ctx, orders, spared, read)
+		result.Zones, again = d.cancelEditions(ctx, orders, spared, override, read)
 	}
+	override.amend(result.Zones)
 	opening := d.orderStands(last, read)
 	d.mu.Lock()
 	defer d.mu.Unlock()
@@ -77,7 +81,7 @@ func (d *Client) cancelUnknown(ctx context.Context, r CancelRequest, read uint64
 	if !d.saved(blank) {
 		return refusal
 	}
-	return adding(refusal, "If one of yours with that id still waits at another API, it is given up")
+	return adding(refusal, "If one of yours with that id still waits at another API, it may yet arrive, and `ctl orders` will then show it")
 }
 
 // admitCancelling returns what to send, and the other editions that are left alone on purpose.
@@ -185,11 +189,12 @@ func cancelling(k operator.Known, who wire.Author) wire.Note {
 
 // cancelEditions sends the cancellings of one ID, of which two APIs may each have drawn an edition. Every listed zone must
 // log them, even one that never had the order, since a copy may be on its way. So if one that was missed is back, that is to be done again.
-func (d *Client) cancelEditions(ctx context.Context, orders []wire.Note, spared []operator.Known, read uint64) (outcomes []Ordered, again bool) {
+func (d *Client) cancelEditions(ctx context.Context, orders []wire.Note, spared []operator.Known, override override, read uint64) (outcomes []Ordered, again bool) {
 	var missed []*zone
 	for _, order := range orders {
 		missed = append(missed, d.spread(ctx, order, d.zonesWhere(func(z *zone) bool { return z.lacksCancelling(order) }))...)
 	}
+	override.giveAll(ctx, orders...)
 	listing := func(z *zone) []wire.Note {
 		return slices.DeleteFunc(slices.Clone(orders), func(n wire.Note) bool { return !n.Zones.Has(z.plan.Index) })
 	}

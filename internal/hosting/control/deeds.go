@@ -173,6 +173,10 @@ func (z *zone) placing(note wire.Note) Event {
 		}
 		return e
 	}
+	if note.Subject == wire.OverrideOrder {
+		e.Text = "a supervisor restores reclosing despite holds"
+		return e
+	}
 	if note.Index < len(z.plan.Relays) {
 		e.Relay = z.plan.Relays[note.Index].Name
 	}

@@ -27,6 +27,8 @@ type ModeRequest struct {
 	// Turn and Change are as in wire.Terms.
 	Turn   int
 	Change uint64
+	// DespiteHolds restores reclosing on held feeders too.
+	DespiteHolds bool
 	// Barred says why each of some zones is not to be given an order with no ID.
 	Barred map[string]string
 }
@@ -59,15 +61,17 @@ func (d *Client) GiveOrder(ctx context.Context, request ModeRequest) (Ordering, 
 	if err != nil {
 		return Ordering{}, err
 	}
-	key := d.keyOf(ctx)
+	key, override := d.keyOf(ctx), d.overriding(ctx, request.DespiteHolds, request.Author, list.zones)
 	order, err := d.admitOrder(ctx, request.note(list, key), key, list)
 	if err != nil {
 		return Ordering{}, err
 	}
 	zones, read, sent := list.all(), d.next(), time.Now()
 	missed := d.spread(ctx, order, zones)
+	override.giveAll(ctx, order)
 	result := Ordering{Mode: order.Mode, ID: order.ID}
 	result.Zones = d.awaitOutcomes(ctx, order, zones, func(z *zone) Ordered { return z.judgeOrder(order, read) })
+	override.amend(result.Zones)
 	result.Zones = append(result.Zones, list.bad...)
 	full := d.zonesWhere(func(z *zone) bool { return len(z.crowdedOut) > 0 && order.Zones.Has(z.plan.Index) })
 	d.awaitWarnings(ctx, append(missed, full...), sent)

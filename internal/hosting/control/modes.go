@@ -230,6 +230,9 @@ func (z *zone) preview(name string, live bool) ZonePreview {
 	if p.Now = z.mode(); z.served() >= 0 {
 		p.Obstacles = append(p.Obstacles, "it serves "+z.plan.Sites[z.served()].Name)
 	}
+	if why, held := z.holdsAgainst(number); held {
+		p.Obstacles = append(p.Obstacles, why)
+	}
 	if z.staysInFastTrip(number) {
 		p.Obstacles = append(p.Obstacles, noDirectChange.Name+" "+noDirectChange.Why)
 	}
@@ -261,12 +264,14 @@ func (d *Client) OrderMode(ctx context.Context, request ModeRequest) (Ordering, 
 	}
 	name, zones, who := request.Mode, list.zones, request.Author
 	ctx = d.newest.arrive(ctx, theMode{}, name)
+	override := d.overriding(ctx, request.DespiteHolds, who, zones)
 	result := Ordering{Mode: name, Zones: make([]Ordered, len(zones))}
 	if many(len(zones)) {
 		d.expectOrders(zones)
 	}
-	inTurns(len(zones), func(i int) { result.Zones[i] = d.giveMode(ctx, zones[i], name, who, len(zones)) })
+	inTurns(len(zones), func(i int) { result.Zones[i] = d.giveMode(ctx, zones[i], name, who, override, len(zones)) })
 	d.awaitZones(ctx, func() []*zone { return followAll(name, zones, result.Zones) })
+	override.amend(result.Zones)
 	left, asides := d.leaveOut(list.missed, name)
 	result.Zones = slices.Concat(result.Zones, left, list.bad)
 	return result, result.conclude("", asides)
@@ -287,7 +292,7 @@ func (d *Client) awaitZones(ctx context.Context, judge func() []*zone) {
 	}
 }
 
-func (d *Client) giveMode(ctx context.Context, z *zone, name string, who wire.Author, zones int) Ordered {
+func (d *Client) giveMode(ctx context.Context, z *zone, name string, who wire.Author, override override, zones int) Ordered {
 	number, _ := z.plan.Takes(name)
 	// A zone takes an order for normal at any time, to be rid of another. One that could do nothing is refused here.
 	if number == 0 && d.confirm(ctx, z, func() bool { return z.goal() != 0 && z.view.Modes.Ordered == 0 }) {
@@ -301,6 +306,9 @@ func (d *Client) giveMode(ctx context.Context, z *zone, name string, who wire.Au
 		return Ordered{Zone: z.plan.Name, Outcome: overruled, Why: "a later order has overtaken this one, which it was not sent", Holds: z.holds()}
 	}
 	view, err := d.orderAmong(ctx, z, wire.Ask{Mode: &number, Author: who}, zones)
+	if err == nil && !view.Declined && len(view.Holds) > 0 && view.Modes.LastPlain() == number {
+		override.give(ctx, z)
+	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if err != nil {

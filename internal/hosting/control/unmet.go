@@ -92,7 +92,7 @@ func (d *Client) Orders(ctx context.Context) StandingOrders {
 	for _, k := range d.knownOrders().Sorted() {
 		order := StandingOrder{OrderTerms: termsOf(k.Note), State: OrderMet, Unmet: []OrderPart{}}
 		for _, z := range d.inService {
-			if k.Zones.Has(z.plan.Index) && k.Concerns(z.plan.Index, z.book) {
+			if k.Concerns(z.plan.Index, z.book) || z.lingers(k) {
 				order.add(z.partOf(k, read))
 				order.MeteredAgeS = max(order.MeteredAgeS, z.meteredAgeS(time.Now()))
 			} else if part, outside := z.outsideOf(k); outside {
@@ -123,6 +123,9 @@ func (d *Client) ordersOf(z *zone, read uint64) (orders []ZoneOrder) {
 	for _, k := range z.concerning {
 		orders = append(orders, ZoneOrder{termsOf(k.Note), z.partOf(k, read), k.Unsaved})
 	}
+	if ended, lingers := z.lastEnded(); lingers && !among(z.concerning, ended) {
+		orders = append(orders, ZoneOrder{termsOf(ended), z.partOf(d.register.known[ended.Edition], read), false})
+	}
 	for _, k := range d.register.forAll {
 		if part, outside := z.outsideOf(k); outside {
 			orders = append(orders, ZoneOrder{termsOf(k.Note), part, k.Unsaved})
@@ -142,7 +145,7 @@ func (z *zone) outsideOf(k operator.Known) (OrderPart, bool) {
 	}
 	mode, takes := z.plan.Takes(k.Mode)
 	ordered := slices.ContainsFunc(z.concerning, func(other operator.Known) bool { return other.Mode == k.Mode })
-	ordered = ordered || z.view != nil && z.view.Modes.Ordered == mode
+	ordered = ordered || z.view != nil && z.askedMode() == mode
 	return part, takes && !ordered
 }
 
@@ -156,10 +159,17 @@ func (s *Summary) OrdersIn(state OrderState) (count int) {
 	return count
 }
 
+// outlasted is why a Disputed order is overdue.
+const outlasted = "it still stands, since its cancelling failed; cancel it again, or give it again if it is still meant"
+
 func orderNotices(orders []ZoneOrder) []Notice {
 	notices := []Notice{}
 	for _, o := range orders {
-		if severity, grave := map[OrderState]string{OrderUnmet: "alarm", OrderOverdue: "warning"}[o.State]; grave {
+		severity, grave := map[OrderState]string{OrderUnmet: "alarm", OrderOverdue: "warning"}[o.State]
+		if o.Why == outlasted {
+			severity = "alarm"
+		}
+		if grave {
 			notices = append(notices, Notice{severity, fmt.Sprintf("the order %s for %s is %s: %s", o.ID, o.Mode, o.State, o.Why)})
 		}
 	}
@@ -172,22 +182,28 @@ func (z *zone) partOf(k operator.Known, read uint64) OrderPart {
 	outcome, over := z.judgeOrder(k.Note, read), timeIsUp(k)
 	note, _ := z.book.Edition(k.Edition)
 	switch {
+	case z.lingers(k) && !k.Concerns(z.plan.Index, z.book):
+		part.Why = "it has ended, but " + z.whyKept()
 	case k.Cancelled() && z.book.PutsOff(k.Note):
 		part.Why = "it is cancelled, but a later order may have been lost with the zone's log; release " + ledger.Relearned.ID + ", or cancel it again"
 	case k.Cancelled():
 		part.Why = "it is cancelled, and the zone has yet to log that"
 	case over && !live:
 		part.Why = "its time is up, but no leader answers"
+	case note.Started == 0 && k.From > now.UnixMilli() && k.Disputed:
+		part.Why = outlasted
 	case note.Started == 0 && k.From > now.UnixMilli():
 		part.State, part.Why = OrderScheduled, outcome.Why
 	case outcome.Outcome != finished:
 		part.State, part.Why = OrderUnmet, outcome.Why
-	case over && z.plan.LimitsReclosing(k.Mode) && slices.ContainsFunc(z.view.Holds, func(h wire.Hold) bool { return h.Subject != wire.OneSite }):
-		part.Why = "its time is up, but the feeder is held, so reclosing stays off until the hold is released or the order is cancelled"
+	case over && z.plan.LimitsReclosing(k.Mode) && len(z.crews()) > 0:
+		part.Why = "its time is up, but " + z.keptByCrews(z.view.Modes.Ordered)
 	case over && z.view.Unbriefed:
 		part.Why = "its time is up, but the zone has been without a leader, out of reach or full, and waits for any orders that other zones have kept for it; mend those, or cancel it"
 	case over:
 		part.Why = "its time is up, but the zone's clocks do not agree on that; mend them, or cancel it"
+	case k.Disputed:
+		part.Why = outlasted
 	default:
 		part.State, part.Why = OrderMet, outcome.Why
 	}
@@ -247,8 +263,8 @@ func (z *zone) followStanding(note wire.Note, mode int, r *Ordered) {
 		r.Why, r.open = "the zone's clocks do not agree that its start has come", true
 	case m.Unknown:
 		r.Why, r.open = "its mode is unknown: "+z.change(time.Now()).waiting(), true
-	case m.Ordered != mode:
-		r.Why = z.keeps(m.Ordered)
+	case z.askedMode() != mode:
+		r.Why = z.keeps(z.askedMode())
 	default:
 		z.followMoves(r)
 	}
@@ -307,6 +323,8 @@ func (z *zone) judgeCancelling(orders []wire.Note, spared []operator.Known, read
 	switch m := z.view.Modes; {
 	case m.Unknown:
 		r.Why = "its mode is unknown, and it will stay in the one that it is found in"
+	case m.Kept:
+		r.Outcome, r.Why = unfinished, "it has the cancelling, but "+z.whyKept()
 	case z.goal() != m.Ordered:
 		r.Why = "it stays in " + z.plan.ModeName(z.goal()) + " while that switch needs it"
 	case z.staysInFastTrip(m.Ordered):

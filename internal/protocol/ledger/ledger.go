@@ -48,8 +48,9 @@ type Entry struct {
 	Resumed   wire.Point
 	// Alone says that the zone has an order that a clock could end, and had stopped hearing any API before any such time.
 	Alone bool
-	// Diverted is the count of the first deed since a switch took the zone over, until its relays are back. It is otherwise 0.
-	Diverted uint64
+	// Left is a mode that limits reclosing, from when no order asks for it until the relays are out of it and no switch is served.
+	// A hold keeps the zone in it. It is otherwise 0, as it is once a supervisor has overridden the holds.
+	Left int
 	// Stops are zero unless they change.
 	Stops Stops
 	// Hazards are all that stand, in order of relay.
@@ -127,8 +128,8 @@ func (e *Entry) Fields(c *codec.Codec) {
 	later, resumed := len(e.Origin.Later) > 0, e.Resumed.Term != 0
 	hazards, counting := len(e.Hazards) > 0, e.Countdowns != Countdowns{}
 	reigns := len(e.Lineage) > 0
-	diverted, stops := e.Diverted != 0, e.Stops != Stops{}
-	codec.Flags(c, &old.declined, &chosen, &origin, &preceded, &hazards, &e.Unbriefed, &counting, &later, &resumed, &reigns, &e.Witnessed, &diverted, &e.Alone, &stops)
+	diverted, stops, left := false, e.Stops != Stops{}, e.Left != 0
+	codec.Flags(c, &old.declined, &chosen, &origin, &preceded, &hazards, &e.Unbriefed, &counting, &later, &resumed, &reigns, &e.Witnessed, &diverted, &e.Alone, &stops, &left)
 	wire.Modes(c, &e.Modes)
 	if v == 2 {
 		codec.List(c, &old.notes, wire.NoteHead)
@@ -179,13 +180,16 @@ func (e *Entry) Fields(c *codec.Codec) {
 		e.Resumed.Fields(c)
 	}
 	if diverted {
-		codec.Whole(c, &e.Diverted)
+		codec.Whole(c, new(uint64)) // only earlier releases wrote it
 	}
 	if reigns {
 		codec.List(c, (*[]Reign)(&e.Lineage), reignFields)
 	}
 	if stops {
 		e.Stops.fields(c)
+	}
+	if left {
+		codec.Whole(c, &e.Left)
 	}
 }
 
@@ -309,7 +313,7 @@ func (e *Entry) Fold(later *Entry) {
 	e.Precedents = e.Precedents.With(later.Precedents...)
 	e.Holds, e.Floors, e.Groups, e.Modes, e.Chosen = later.Holds, later.Floors, later.Groups, later.Modes, later.Chosen
 	e.Released, e.Switches, e.Origin = later.Released, later.Switches, later.Origin
-	e.Unbriefed, e.Resumed, e.Diverted = later.Unbriefed, later.Resumed, later.Diverted
+	e.Unbriefed, e.Resumed, e.Left = later.Unbriefed, later.Resumed, later.Left
 	e.Alone, e.Stops = later.Alone, cmp.Or(later.Stops, e.Stops)
 	e.Absent = later.Absent
 	e.Hazards, e.Countdowns = later.Hazards, later.Countdowns

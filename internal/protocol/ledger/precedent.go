@@ -48,6 +48,8 @@ func TopicOf(ask *wire.Ask) Topic {
 	switch {
 	case len(ask.Release) > 0:
 		return hold(releasing, ask.Release)
+	case ask.Despite != 0:
+		return Topic{matter: releasing}
 	case len(ask.Place) > 0:
 		return hold(placing, ask.Place)
 	case ask.Bypass != nil:

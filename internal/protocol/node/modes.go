@@ -3,9 +3,11 @@ package node
 // Modes is what a zone's log says of its modes. A mode is given by its number in the plan's zone, and
 // normal is 0. The zero value is a zone in normal, with nothing asked of it.
 type Modes struct {
-	// Ordered is the mode that operators' orders come to.
+	// Ordered is the mode that operators' orders come to, unless Kept is set.
 	Ordered int `json:"ordered,omitempty"`
-	// Standing says that the zone follows a standing order. Plain then keeps the last order that had no ID.
+	// Kept says that they have come to another since, which would restore reclosing, so that only holds keep Ordered.
+	Kept bool `json:"kept,omitempty"`
+	// Standing says that the zone follows a standing order, or is Kept. Plain then keeps the last order that had no ID.
 	Standing bool `json:"standing,omitempty"`
 	Plain    int  `json:"plain,omitempty"`
 	// In is the mode on whose order of moves the relays stand.

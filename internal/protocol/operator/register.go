@@ -19,6 +19,8 @@ type Known struct {
 	Over bool
 	// Unsaved says that this node was given it, and has seen it in no log.
 	Unsaved bool
+	// Disputed says that it stands, though by the clocks its name was cancelled after it was last given.
+	Disputed bool
 }
 
 // Register has the standing orders by their editions.
@@ -60,6 +62,10 @@ func (r Register) Read(books ...ledger.Book) Register {
 			next[edition] = known
 		}
 	}
+	for edition, known := range next {
+		known.Disputed = known.Orders() && cancellings.dispute(known.Note)
+		next[edition] = known
+	}
 	return next
 }
 
@@ -97,6 +103,18 @@ func (c cancellingsByName) of(order wire.Note) (last *wire.Note) {
 		}
 	}
 	return last
+}
+
+// dispute reports whether a cancelling that was meant for every edition is no older than an order's last giving.
+func (c cancellingsByName) dispute(order wire.Note) bool {
+	for _, note := range c[order.Name()] {
+		forOneEdition := slices.ContainsFunc(note.Words, func(w wire.Word) bool { return w.Said > note.Said })
+		if order.Said != 0 && note.Said >= order.Said && !forOneEdition {
+			return true
+		}
+	}
+	// An order that returns to a log takes the place of its own cancelling there, and keeps the word of that.
+	return slices.ContainsFunc(order.Words, func(w wire.Word) bool { return w.Ended && w.From != 0 && w.Said == order.Said })
 }
 
 // settle says what becomes of a logged order whose name has been cancelled since, at an API that had not heard of it.

@@ -28,6 +28,8 @@ const (
 	RestoreOrder
 	// StandingOrder is an order for a mode that lasts until it is cancelled or its time is up.
 	StandingOrder
+	// OverrideOrder notes a supervisor's word to restore reclosing despite holds.
+	OverrideOrder
 )
 
 // Hold takes something out of adaptive service.
@@ -92,6 +94,9 @@ type Note struct {
 
 // Stands reports whether a note is a hold that is in force.
 func (n Note) Stands() bool { return n.Subject < ModeOrder && n.Lifted == 0 }
+
+// HoldsRelays reports whether a note is a hold on the feeder or one of its relays, in force or not.
+func (n Note) HoldsRelays() bool { return n.Subject == WholeZone || n.Subject == OneRelay }
 
 // Lasts reports whether a note is a hold or a standing order that has not ended, and so may not be forgotten.
 func (n Note) Lasts() bool { return n.Stands() || n.Orders() }

@@ -8,7 +8,7 @@ import (
 
 var verbs = map[wire.Subject]string{
 	wire.WholeZone: "hold", wire.OneRelay: "hold", wire.OneSite: "hold", wire.RestoreOrder: "release",
-	wire.OutOrder: "bypass", wire.BackOrder: "reinstate", wire.InServiceOrder: "reinstate",
+	wire.OutOrder: "bypass", wire.BackOrder: "reinstate", wire.InServiceOrder: "reinstate", wire.OverrideOrder: "override",
 }
 
 // actsIn says who has done what in some of a zone's notes, besides ordering modes.
@@ -20,7 +20,7 @@ func actsIn(zone int, notes ledger.Book) (acts []node.Act) {
 			continue
 		case n.Subject == wire.OneSite:
 			act.To = node.Site(n.Index)
-		case n.Subject != wire.WholeZone:
+		case n.Subject != wire.WholeZone && n.Subject != wire.OverrideOrder:
 			act.To = node.Relay(zone, n.Index)
 		}
 		acts = append(acts, act)

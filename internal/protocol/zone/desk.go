@@ -1,7 +1,6 @@
 package zone
 
 import (
-	"cmp"
 	"slices"
 
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
@@ -113,9 +112,6 @@ func (d *desk) handOver(entry *ledger.Entry) {
 	entry.Precedents, d.newPrecedents = d.newPrecedents, nil
 	if d.noteFire(entry.Modes.Ordered); d.stops != d.log.saved.Stops {
 		entry.Stops = d.stops
-	}
-	if m := entry.Modes; m.Serves != 0 || m.In != 0 && d.zone.Modes[m.In-1].Kind != plan.Ordered {
-		entry.Diverted = cmp.Or(d.log.saved.Diverted, d.log.saved.Notes.Count()+1)
 	}
 }
 

@@ -29,6 +29,8 @@ type modes struct {
 	// plain is the last order with no ID, and standing has the modes that standing orders ask for. ordered follows from them.
 	plain    int
 	standing []int
+	// left is as in ledger.Entry.
+	left int
 	// change is nil while the relays are on their ladders.
 	change *switching.Change
 	// phased is when this leader last certified another phase, or was elected.
@@ -68,9 +70,9 @@ func (mo *modes) next() node.Modes {
 	m := node.Modes{
 		Ordered: mo.ordered, In: mo.in, Phase: mo.phase, Out: mo.out, Returning: mo.outAskedBack,
 		Unknown: mo.unknown(), Stated: mo.certainty == stated, Doubted: mo.doubted,
-		Serves: mo.switches.serves, Away: mo.switches.away, Locked: mo.switches.locked,
+		Serves: mo.switches.serves, Away: mo.switches.away, Locked: mo.switches.locked, Kept: mo.kept(),
 	}
-	if len(mo.standing) > 0 || mo.unknown() && mo.plain != 0 {
+	if len(mo.standing) > 0 || m.Kept || (mo.unknown() && mo.plain != 0) {
 		m.Standing, m.Plain = true, mo.plain
 	}
 	return m
@@ -112,6 +114,9 @@ func (mo *modes) meet(now node.Time) {
 		m.Serves, m.Stated = 0, m.Stated || m.Ordered != 0 // an older release had no such flag
 	}
 	mo.adopt(m)
+	if !m.Unknown {
+		mo.left = mo.log.saved.Left
+	}
 	if m.In != 0 {
 		mo.change = mo.newChange(m.In)
 		if m.Phase == node.Closed {
@@ -128,7 +133,7 @@ const modeID = "mode "
 // renumbered reports whether logged modes cannot mean what they did. A rollout checks only what is certified,
 // and an entry that is not can outlast it on one disk.
 func (mo *modes) renumbered(m node.Modes) bool {
-	if max(m.Ordered, m.In, m.Plain) > len(mo.zone.Modes) {
+	if max(m.Ordered, m.In, m.Plain, mo.log.saved.Left) > len(mo.zone.Modes) {
 		return true
 	}
 	switched := func(mode int) bool { return mode != 0 && mo.zone.Modes[mode-1].Kind != plan.Ordered }
@@ -138,7 +143,7 @@ func (mo *modes) renumbered(m node.Modes) bool {
 		plain = m.Plain
 	}
 	renamed := plain != 0 && note.Index == plain && strings.HasPrefix(note.ID, modeID) && note.ID != modeID+mo.zone.ModeName(plain)
-	unexplained := m.Ordered != plain && !slices.Contains(StandingModes(mo.zone, mo.desk.book), m.Ordered)
+	unexplained := m.Ordered != plain && !m.Kept && !slices.Contains(StandingModes(mo.zone, mo.desk.book), m.Ordered)
 	withoutItsSwitch := switched(m.In) && m.Serves != node.Site(mo.zone.Modes[m.In-1].Switch)
 	return renamed || !m.Unknown && (switched(m.Ordered) || unexplained) || switched(m.Plain) || withoutItsSwitch
 }

@@ -46,6 +46,7 @@ func (d *desk) takeOrder(m *link.Message, ask *wire.Ask) {
 		d.close()
 		return
 	}
+	newestHold := d.stops.Hold
 	for _, h := range ask.Release {
 		d.decide(d.book.Lift(h, ask.ID, ask.Author, ask.Anyones))
 	}
@@ -65,9 +66,12 @@ func (d *desk) takeOrder(m *link.Message, ask *wire.Ask) {
 	for _, h := range ask.Place {
 		d.takeHold(m, ask, h)
 	}
+	if ask.Despite != 0 {
+		d.takeOverride(ask)
+	}
 	d.setPrecedent(ask)
 	d.close()
-	d.holds = d.book.Holds()
+	d.reviewHolds(newestHold)
 	for _, p := range ask.Passes {
 		if p.Relay < len(d.passes) {
 			d.passes[p.Relay] = wire.Pass{Relay: p.Relay, Digest: p.Digest}
@@ -82,7 +86,16 @@ func (d *desk) takeHold(m *link.Message, ask *wire.Ask, h wire.Hold) {
 	}
 	hold := wire.Note{Hold: h, Author: ask.Author, ID: cmp.Or(ask.ID, fmt.Sprintf("%x-%d", m.Boot, ask.Number))}
 	d.decide(d.book.Place(hold))
-	d.timetable.reviewOrdersAt(0)
+}
+
+// reviewHolds takes the holds from the book, given the newest that it had before. They can decide the mode.
+func (d *desk) reviewHolds(newestBefore uint64) {
+	d.holds = d.book.Holds()
+	if d.stops.Hold > newestBefore {
+		d.modes.meetHold()
+	} else {
+		d.modes.follow(d.modes.standing)
+	}
 }
 
 // takeRestore notes who has released a relay that a person had moved.
@@ -142,8 +155,7 @@ func (d *desk) hearOfLogs(first uint64) {
 	_, known := d.book.Find(ledger.IsRelearned)
 	if note, outcome := d.book.Place(ledger.Relearned); outcome == wire.Taken && !known {
 		d.write(note)
-		d.holds = d.book.Holds()
-		d.timetable.reviewOrdersAt(0)
+		d.reviewHolds(0)
 	}
 }
 

@@ -1,7 +1,6 @@
 package zone
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -72,7 +71,6 @@ func (tt *timetable) reviewOrdersAt(at node.Time) { tt.ordersDue = min(tt.orders
 
 func (tt *timetable) timeOrders(now node.Time) {
 	tt.ordersDue = node.Never
-	tt.callBack()
 	var day node.TimeOfDay // one for all, so that no order ends before the next starts at the same time
 	if slices.ContainsFunc(tt.desk.book, tt.goesByTheClock) {
 		day = tt.cfg.Calendar()
@@ -94,54 +92,14 @@ func (tt *timetable) startAndEnd(now node.Time, day node.TimeOfDay, complete boo
 	}
 }
 
-// callBack has an order stand again if a hold comes after its timed end, and before the relays are back in normal, as in a stalled change or an island.
-func (tt *timetable) callBack() {
-	present := cmp.Or(tt.zone.Base(tt.modes.in), tt.modes.in)
-	limits := func(mode int) bool { return tt.zone.LimitsReclosing(tt.zone.OrderOf(mode)) }
-	stillAsked := present == tt.modes.ordered || slices.Contains(tt.modes.standing, present)
-	diverted := tt.log.saved.Diverted
-	if stillAsked || !limits(present) && diverted == 0 || tt.desk.book.Waived() {
-		return
-	}
-	lapsed := endedByTheClock(tt.desk.book, tt.guardsACrew)
-	if !limits(present) {
-		lapsed = ledger.Book(lapsed).Since(diverted - 1)
-	}
-	i := slices.IndexFunc(lapsed, func(order wire.Note) bool { return order.Mode == tt.zone.OrderOf(present) })
-	if len(lapsed) == 0 || i < 0 && limits(tt.modes.ordered) {
-		return
-	}
-	order := lapsed[max(0, i)]
-	order.Started, order.Lifted, order.Lapsed, order.Lifter = tt.desk.book.Count()+1, 0, false, wire.Author{}
-	tt.desk.write(order)
-}
-
-// endedByTheClock returns the orders that would guard a crew, and that have run out since a person last ended any, newest first.
-func endedByTheClock(book ledger.Book, guardsACrew func(wire.Note) bool) (lapsed []wire.Note) {
-	var since uint64
-	for _, n := range slices.Backward(book) {
-		switch {
-		case n.Subject == wire.ModeOrder:
-			return lapsed
-		case !guardsACrew(n):
-		case n.Cancelled():
-			since = max(since, n.Lifted)
-		case n.CancelledAgain():
-			since = max(since, n.Started)
-		case n.Lifted > since:
-			lapsed = append(lapsed, n)
-		}
-	}
-	return lapsed
-}
-
-// clockMayEnd reports whether an order may end just because its time is up.
+// clockMayEnd reports whether an order may end just because its time is up. One that guards a crew stands until the
+// release, since its last call must come just before reclosing does.
 func (tt *timetable) clockMayEnd(order wire.Note, complete bool) bool {
 	return (complete || !tt.mayBeReplaced(order)) && !tt.guardsACrew(order)
 }
 
 func (tt *timetable) guardsACrew(order wire.Note) bool {
-	return order.Started != 0 && tt.desk.anyRelayHeld() && tt.zone.LimitsReclosing(order.Mode)
+	return order.Started != 0 && tt.modes.guardsACrew(order.Mode)
 }
 
 func (tt *timetable) hasYetToStart(order wire.Note) bool {
@@ -236,13 +194,17 @@ func safety(zone *plan.Zone, mode int) int {
 // follow takes the modes that standing orders ask for. A zone whose mode is unknown finds that first.
 func (mo *modes) follow(standing []int) {
 	mo.standing = standing
-	switch {
-	case mo.unknown():
-	case mo.desk.book.Waived():
-		mo.ordered = 0
-	default:
-		mo.ordered = Safest(mo.zone, mo.ordered, append(slices.Clip(standing), mo.plain)...)
+	if !mo.unknown() {
+		mo.bind(Asked(mo.zone, mo.desk.book, mo.ordered, mo.plain))
 	}
+}
+
+// Asked returns the mode that a zone's orders come to, given the one that it is bound for, and the last order with no ID.
+func Asked(zone *plan.Zone, book ledger.Book, present, plain int) int {
+	if book.Waived() {
+		return 0
+	}
+	return Safest(zone, present, append(StandingModes(zone, book), plain)...)
 }
 
 // listOrders puts into an event those of some notes that order the zone into a mode.

@@ -26,16 +26,12 @@ func (s *switchState) newestHold(sw *switches) (newest uint64, stands bool) {
 		return 0, false
 	}
 	saved := sw.log.saved
-	return numberOf(saved, saved.Stops.Hold), slices.ContainsFunc(saved.Notes, func(n wire.Note) bool { return holdsRelays(n) && n.Stands() })
-}
-
-func holdsRelays(note wire.Note) bool {
-	return note.Subject == wire.WholeZone || note.Subject == wire.OneRelay
+	return numberOf(saved, saved.Stops.Hold), slices.ContainsFunc(saved.Notes, func(n wire.Note) bool { return n.HoldsRelays() && n.Stands() })
 }
 
 // noteHold takes in any note.
 func (d *desk) noteHold(note wire.Note) {
-	if holdsRelays(note) {
+	if note.HoldsRelays() {
 		d.stops.Hold = max(d.stops.Hold, note.Placed)
 	}
 }

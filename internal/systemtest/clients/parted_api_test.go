@@ -17,21 +17,21 @@ import (
 //reference:scada Quality and events
 func TestSCADAGoesToTheAPIThatHearsItsFeeder(t *testing.T) {
 	rig.WithTwoAPIs(t, func(t *testing.T, c *rig.TwoAPIs) {
-		latch := firstLatch(t, c.World, scadaClient(c.Cluster, c.Urls[:]...))
+		latch := rig.FirstLatch(t, c.World, c.ScadaClient(c.Urls[:]...))
 		c.Sever(c.Network, rig.Operator, c.Agents()...)
 		time.Sleep(15 * time.Second)
-		require.NoError(t, latch(latchOn))
+		require.NoError(t, latch(rig.LatchOn))
 		c.Await("fast trip", c.TripsFast)
 	})
 }
 
 func TestSCADAControlsFeedersThatDifferentAPIsHear(t *testing.T) {
 	rig.WithTwoAPIs(t, func(t *testing.T, c *rig.TwoAPIs) {
-		latch := firstLatch(t, c.World, scadaClient(c.Cluster, c.Urls[:]...))
+		latch := rig.FirstLatch(t, c.World, c.ScadaClient(c.Urls[:]...))
 		c.Sever(c.Network, rig.Operator, c.Agents()...)
 		c.Sever(c.Network, node.Operator(1), node.Agent(1, 0), node.Agent(1, 1), node.Agent(1, 2))
 		time.Sleep(15 * time.Second)
-		require.NoError(t, latch(latchOn))
+		require.NoError(t, latch(rig.LatchOn))
 		c.Await("fast trip", c.TripsFast)
 	})
 }

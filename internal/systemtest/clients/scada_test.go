@@ -4,7 +4,6 @@ import (
 	"context"
 	"io"
 	"log/slog"
-	"strings"
 	"testing"
 	"time"
 
@@ -39,40 +38,12 @@ func TestSCADAGoesStaleOnlyWithTheLastAPI(t *testing.T) {
 	})
 }
 
-// scadaClient has the token of an operator called scada.
-func scadaClient(c *rig.Cluster, urls ...string) *api.Client {
-	client, err := api.NewClient(strings.Join(urls, ","), c.Hire("scada", users.Operator, "*").Tokens[api.Operate], "")
-	require.NoError(c.T, err)
-	return client
-}
-
-const latchOn, latchOff = 3, 4
-
-// firstLatch starts an outstation and its master. The result selects and operates the first feeder's output.
-func firstLatch(t *testing.T, w host.World, client scada.API) func(code byte) error {
-	outstation, err := scada.Open(t.Context(), client, plan.FastTrip, slog.New(slog.DiscardHandler))
-	require.NoError(t, err)
-	listener, err := w.Listen("tcp", "127.0.0.1:0")
-	require.NoError(t, err)
-	go outstation.Serve(t.Context(), listener, &scada.Door{Options: scada.Options{Address: 10}})
-	conn, err := w.Dial(t.Context(), "tcp", listener.Addr().String())
-	require.NoError(t, err)
-	t.Cleanup(func() { _ = conn.Close() })
-	master, err := dnp3.Open(conn, dnp3.Options{Outstation: 10, Timeout: 5 * time.Second, Notify: func(error) {}})
-	require.NoError(t, err)
-	return func(code byte) error {
-		operate, _, err := master.Select(dnp3.Control{12, 1, 0x17, 1, 0, code, 1, 15: 0})
-		require.NoError(t, err)
-		return operate()
-	}
-}
-
 func TestAControlThatIsTakenSucceedsThoughItsFeederFallsShort(t *testing.T) {
 	rig.InBubble(t, func(t *testing.T, w host.World) {
 		c := rig.Weakened(t, w, rig.OnlyStopsReclosing)
-		latch := firstLatch(t, w, scadaClient(c, c.URL))
+		latch := rig.FirstLatch(t, w, c.ScadaClient(c.URL))
 		for range 2 { // the second finds that the relays have moved
-			require.NoError(t, latch(latchOn))
+			require.NoError(t, latch(rig.LatchOn))
 			c.AwaitGroups(c.InMode(plan.NoReclose))
 			time.Sleep(time.Second)
 		}
@@ -106,18 +77,18 @@ func (l losing) Do(ctx context.Context, method, path string, body any) (io.ReadC
 func TestAControlWhoseAnswerIsLostUndoesNoLaterOrder(t *testing.T) {
 	rig.InBubble(t, func(t *testing.T, w host.World) {
 		c := rig.RunningTwo(t, w, rig.WithModes)
-		client := losing{scadaClient(c.Cluster, c.Urls[:]...), make(chan func(), 1)}
-		latch := firstLatch(t, w, client)
+		client := losing{c.ScadaClient(c.Urls[:]...), make(chan func(), 1)}
+		latch := rig.FirstLatch(t, w, client)
 		for _, url := range c.Urls {
 			code := make(chan control.Code, 1)
 			client.meanwhile <- func() { code <- c.Mode(plan.FastTrip).Through(c.Client(url)) }
-			status := latch(latchOff)
+			status := latch(rig.LatchOff)
 			require.Empty(t, <-code)
 			time.Sleep(5 * time.Second)
 			require.Equal(t, c.InMode(plan.FastTrip), c.Groups())
 			require.Equal(t, dnp3.Inhibited, status)
 
-			require.NoError(t, latch(latchOff), "a new control is no repeat")
+			require.NoError(t, latch(rig.LatchOff), "a new control is no repeat")
 			c.Await("normal", func() bool { return *c.Shown().Mode == plan.Normal })
 		}
 	})

@@ -36,7 +36,7 @@ func TestTheConsoleGivesATrueAccountOfARequestThatTimedOut(t *testing.T) {
 }
 
 func TestTheConsoleSaysWhichFeedersAnOrdersEndLeavesInFastTrip(t *testing.T) {
-	onFourFeeders(t, func(_ *testing.T, c *rig.Cluster, tab *pagetest.Tab) {
+	rig.OnFourFeeders(t, func(_ *testing.T, c *rig.Cluster, tab *pagetest.Tab) {
 		const kept = "until normal is ordered: F2 in fast-trip"
 		c.Must("PUT", "/v1/zones/F2/mode"+rig.LongWait, rig.FastTrip)
 		tab.Await(rig.Shows("1 in fast-trip"))
@@ -54,7 +54,7 @@ func TestTheConsoleSaysWhichFeedersAnOrdersEndLeavesInFastTrip(t *testing.T) {
 }
 
 func TestTheConsoleCallsAnOrderThatLosesSavedAndACancelledOnePast(t *testing.T) {
-	onFourFeeders(t, func(t *testing.T, c *rig.Cluster, tab *pagetest.Tab) {
+	rig.OnFourFeeders(t, func(t *testing.T, c *rig.Cluster, tab *pagetest.Tab) {
 		c.Must("PUT", rig.RedFlag, `{"mode":"fast-trip","zones":["F2"]}`)
 		rig.Press(tab, "Standing orders")
 		tab.Await(rig.Shows("It stands until") + " && document.querySelector('#give')")
@@ -85,7 +85,7 @@ func TestAHoldCanBeRepeatedInTheConsoleBeforeItsZoneIsHeard(t *testing.T) {
 }
 
 func TestAHalfFilledOrderOutlastsALookAtAFeeder(t *testing.T) {
-	onFourFeeders(t, func(t *testing.T, _ *rig.Cluster, tab *pagetest.Tab) {
+	rig.OnFourFeeders(t, func(t *testing.T, _ *rig.Cluster, tab *pagetest.Tab) {
 		rig.Press(tab, "Standing orders")
 		tab.Await(`document.querySelector('#give')`)
 		tab.Eval(`document.querySelector('#give').mode.value = 'normal'`)

@@ -18,7 +18,7 @@ import (
 //
 //reference:operations The console
 func TestAPreviewTakesAPastedListOrNone(t *testing.T) {
-	onFourFeeders(t, func(t *testing.T, c *rig.Cluster, tab *pagetest.Tab) {
+	rig.OnFourFeeders(t, func(t *testing.T, c *rig.Cluster, tab *pagetest.Tab) {
 		const ticked = `[...document.querySelectorAll('dialog [name=zone]:checked')].map(box => box.value)`
 		// Both clicks come before the preview does.
 		tab.Eval(`{ const button = document.querySelector('[aria-label="Order fast-trip"]'); button.onclick(); button.onclick() }`)
@@ -48,7 +48,7 @@ func TestAPreviewTakesAPastedListOrNone(t *testing.T) {
 //
 //reference:operations The console
 func TestEnterGoesToWhatIsFoundAndBringsItIntoSight(t *testing.T) {
-	onFourFeeders(t, func(_ *testing.T, c *rig.Cluster, tab *pagetest.Tab) {
+	rig.OnFourFeeders(t, func(_ *testing.T, c *rig.Cluster, tab *pagetest.Tab) {
 		relays := c.Plan.Zones[3].Relays
 		name := relays[len(relays)-1].Name
 		tab.Eval(`document.querySelector('header').style.marginBottom = '100vh'`) // so that no feeder fits on the screen
@@ -65,7 +65,7 @@ func TestEnterGoesToWhatIsFoundAndBringsItIntoSight(t *testing.T) {
 }
 
 func TestAModeHasOneColourOnEveryFeeder(t *testing.T) {
-	onFourFeeders(t, func(t *testing.T, c *rig.Cluster, tab *pagetest.Tab) {
+	rig.OnFourFeeders(t, func(t *testing.T, c *rig.Cluster, tab *pagetest.Tab) {
 		c.Must("PUT", rig.RedFlag, rig.FastTrip)
 		numbers, looks := map[any]bool{}, map[any]bool{}
 		for _, zone := range c.Plan.Zones {

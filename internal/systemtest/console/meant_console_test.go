@@ -12,7 +12,7 @@ import (
 )
 
 func TestTheConsoleCancelsOnlyTheOrderThatItsDialogShowed(t *testing.T) {
-	onFourFeeders(t, func(t *testing.T, c *rig.Cluster, tab *pagetest.Tab) {
+	rig.OnFourFeeders(t, func(t *testing.T, c *rig.Cluster, tab *pagetest.Tab) {
 		const fire = "/v1/orders/fire?by=Ada&wait=20s"
 		c.Must("PUT", fire, `{"mode":"fast-trip","zones":["F2"]}`)
 		rig.Press(tab, "Standing orders")

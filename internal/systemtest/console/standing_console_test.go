@@ -31,17 +31,8 @@ func draft(tab *pagetest.Tab, fields map[string]string) {
 	rig.Press(tab, "Preview…")
 }
 
-func onFourFeeders(t *testing.T, test func(*testing.T, *rig.Cluster, *pagetest.Tab)) {
-	rig.InBubble(t, func(t *testing.T, w host.World) {
-		tab := pagetest.NewTab(t)
-		c := rig.DeployedOn(t, w, rig.FourFeeders, nil).Run()
-		c.Operate(tab)
-		test(t, c, tab)
-	})
-}
-
 func TestGivingAndCancellingAStandingOrderInTheConsole(t *testing.T) {
-	onFourFeeders(t, func(t *testing.T, c *rig.Cluster, tab *pagetest.Tab) {
+	rig.OnFourFeeders(t, func(t *testing.T, c *rig.Cluster, tab *pagetest.Tab) {
 		restore := c.Without(node.Agent(2, 0), node.Agent(2, 1), node.Agent(2, 2))
 		rig.Press(tab, "Standing orders")
 		draft(tab, map[string]string{"order": "red-flag", "list": "Risk\tCircuit ID\nhigh\tF2\n\nhigh\tF3\nlow\tF99\nhigh\tF2\n"})
@@ -75,7 +66,7 @@ func TestGivingAndCancellingAStandingOrderInTheConsole(t *testing.T) {
 //
 //reference:operations The console
 func TestAnOrdersTimesAreInTheBrowsersZone(t *testing.T) {
-	onFourFeeders(t, func(t *testing.T, c *rig.Cluster, tab *pagetest.Tab) {
+	rig.OnFourFeeders(t, func(t *testing.T, c *rig.Cluster, tab *pagetest.Tab) {
 		tab.InZone("America/Los_Angeles")
 		rig.Press(tab, "Give a standing order")
 		rig.Press(tab, "Preview…")
@@ -100,7 +91,7 @@ func TestAnOrdersTimesAreInTheBrowsersZone(t *testing.T) {
 }
 
 func TestAnOrderFromTheConsoleStartsAndEndsByItself(t *testing.T) {
-	onFourFeeders(t, func(t *testing.T, c *rig.Cluster, tab *pagetest.Tab) {
+	rig.OnFourFeeders(t, func(t *testing.T, c *rig.Cluster, tab *pagetest.Tab) {
 		rig.Press(tab, "Standing orders")
 		tab.Eval(fmt.Sprintf(`Date.now = () => %d`, time.Now().UnixMilli())) // the bubble has its own date
 		draft(tab, map[string]string{"order": "brief", "list": "F2, F4", "at": "+1m", "until": "+100s"})
@@ -116,7 +107,7 @@ func TestAnOrderFromTheConsoleStartsAndEndsByItself(t *testing.T) {
 }
 
 func TestTheConsoleMarksAnOrderThatNoLogHas(t *testing.T) {
-	onFourFeeders(t, func(_ *testing.T, c *rig.Cluster, tab *pagetest.Tab) {
+	rig.OnFourFeeders(t, func(_ *testing.T, c *rig.Cluster, tab *pagetest.Tab) {
 		for zone := range c.Plan.Zones {
 			c.Without(node.Agent(zone, 0), node.Agent(zone, 1), node.Agent(zone, 2))
 		}

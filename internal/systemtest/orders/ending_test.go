@@ -64,7 +64,7 @@ func TestCancellingAReusedIDLeavesTheOrderThatGuardsACrew(t *testing.T) {
 		require.False(t, c.IsIn("F2", plan.FastTrip))
 
 		c.Must("PUT", rig.DailyOrder, rig.SecondOnly)
-		c.Must("DELETE", rig.DailyOrder+"&given_at="+c.StandingOrders()[0].GivenAt.Format(time.RFC3339), "")
+		c.Must("DELETE", rig.DailyOrder+"&despite_holds=true&given_at="+c.StandingOrders()[0].GivenAt.Format(time.RFC3339), "")
 		require.True(t, c.OnLadders())
 		c.Throughout(3*time.Second, "the new order", func() bool { return c.IsIn("F2", plan.FastTrip) })
 	})
@@ -109,7 +109,7 @@ func TestTwoOrdersWithOneIDFromOneSecondCanBothBeCancelled(t *testing.T) {
 		both := rig.DailyOrder + "&given_at=" + at.Format(time.RFC3339)
 		require.Contains(t, rig.Decoded[control.Ordering](c.Cluster, "DELETE", both, "").Message, "STILL STANDS")
 		require.True(t, c.TripsFast())
-		c.Must("DELETE", both, "")
+		c.Must("DELETE", both+"&despite_holds=true", "")
 		require.Empty(t, c.StandingOrders())
 	})
 }

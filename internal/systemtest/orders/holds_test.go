@@ -174,8 +174,9 @@ func TestHoldsDoNotLoadALink(t *testing.T) {
 			n.Spoil(20*time.Millisecond, 60*time.Millisecond, 0.1)
 			defer n.Spoil(0, 0, 0)
 			began := time.Now()
-			for _, mode := range []string{rig.FastTrip, rig.Normal, rig.FastTrip, rig.Normal} {
-				c.Must("PUT", c.Zone+"/mode"+rig.LongWait, mode)
+			for range 2 {
+				c.Must("PUT", c.Zone+"/mode"+rig.LongWait, rig.FastTrip)
+				c.Must("PUT", c.Zone+"/mode"+rig.LongWait+"&despite_holds=true", rig.Normal)
 			}
 			return time.Since(began)
 		}

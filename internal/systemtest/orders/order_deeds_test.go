@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/epochrelay/epochrelay/internal/hosting/control"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/systemtest/rig"
 )
@@ -72,10 +73,11 @@ func (d *orderDay) restoreFirst(restore func(func(node.ID) bool)) {
 		}
 	}
 	for _, zone := range d.Plan.Zones {
-		for _, id := range []string{"crew", "lost-log"} {
-			d.Must("DELETE", "/v1/zones/"+url.PathEscape(zone.Name)+"/hold?wait=30s&id="+id, "")
+		path := "/v1/zones/" + url.PathEscape(zone.Name)
+		for _, hold := range rig.Decoded[control.Zone](d.Cluster, "GET", path, "").HoldList {
+			d.Must("DELETE", path+"/hold?wait=30s&id="+hold.ID, "")
 		}
 	}
 	d.Must("PUT", "/v1/mode"+rig.LongWait, rig.Normal)
-	d.told, d.everCancelled, d.held = [2]toldOfID{}, [2]bool{true, true}, false
+	d.told, d.everCancelled, d.held, d.crewed, d.crews = [2]toldOfID{}, [2]bool{true, true}, false, false, nil
 }

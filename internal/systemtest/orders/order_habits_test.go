@@ -21,7 +21,9 @@ func (d *orderDay) habits() (deeds []func()) {
 	some(4, func() { d.cancel(id()) })
 	some(2, d.repeat)
 	some(2, func() { d.meddle(id()) })
-	some(1, d.hold)
+	some(2, d.hold)
+	some(1, d.release)
+	some(1, func() { d.override(id()) })
 	for _, failure := range likelyFailures {
 		some(1, func() { d.toggle(failure) })
 	}
@@ -45,7 +47,7 @@ func (d *orderDay) routine() {
 	wait := func() { time.Sleep(shortOrder) }
 	var steps []func()
 	failure := rig.Pick(d.random, likelyFailures...)
-	switch d.random.IntN(6) {
+	switch d.random.IntN(7) {
 	case 0, 1: // one order replaces another
 		steps = []func(){cancel(0), give(1), give(0), rig.Pick(d.random, cancel(1), wait)}
 		failure = rig.Pick(d.random, failure, firstLeaderless)
@@ -55,6 +57,8 @@ func (d *orderDay) routine() {
 		failure = rig.Pick(d.random, failure, eastCutOff+api)
 	case 4: // a script runs again
 		steps = []func(){give(0), cancel(0), give(0), d.repeat, d.repeat}
+	case 5: // an order ends under a crew, perhaps by a supervisor's word, and another crew comes
+		steps = []func(){cancel(1), give(0), d.hold, cancel(0), rig.Pick(d.random, d.release, func() { d.override(0) }), give(0), d.hold, cancel(0), d.repeat}
 	default: // a crew works past an order's end
 		steps = []func(){cancel(1), give(1), d.hold, wait, func() { d.meddle(1) }}
 	}

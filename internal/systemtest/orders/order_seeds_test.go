@@ -43,7 +43,10 @@ type orderDay struct {
 
 	mu   sync.Mutex
 	told [2]toldOfID
-	held bool
+	// held says that a confirmed hold stands, which nobody has tried to override. crewed says that it has met a fast trip.
+	held, crewed bool
+	// crews are the ids of the holds that may stand.
+	crews []string
 	// waived says that a waiver may stand, and tied that a tie may be asked for. Only a rollout allows the first.
 	waived, tied, rollout bool
 }
@@ -74,6 +77,8 @@ type toldOfID struct {
 	keptAt *int
 	// cancelled says that the last word was a confirmed cancelling.
 	cancelled bool
+	// cancelledInVain says that one has failed since the order was last confirmed.
+	cancelledInVain bool
 }
 
 func (t toldOfID) guards() bool { return t.outlast || time.Now().Before(t.until) }
@@ -90,6 +95,10 @@ func (d *orderDay) tell(change func()) {
 }
 
 func (d *orderDay) guarded() bool {
+	return d.crewed || d.ordered()
+}
+
+func (d *orderDay) ordered() bool {
 	return !d.waived && slices.ContainsFunc(d.told[:], toldOfID.guards)
 }
 
@@ -142,9 +151,9 @@ func (d *orderDay) give(id int) {
 	d.tell(func() {
 		told := &d.told[id]
 		told.cancelled = false
-		kept := d.mends[firstLeaderless] != nil && d.guarded() && strings.Contains(string(a.Body), "stands until")
+		kept := d.mends[firstLeaderless] != nil && d.ordered() && strings.Contains(string(a.Body), "stands until")
 		if a.Code == "" {
-			*told = toldOfID{until: until, outlast: d.held}
+			*told, d.crewed = toldOfID{until: until, outlast: d.held}, d.held
 		} else if kept && until.After(told.until) {
 			*told = toldOfID{until: until, keptAt: new(d.disturbed)}
 		}
@@ -161,23 +170,43 @@ func (d *orderDay) forgetTheKept() {
 	}
 }
 
-func (d *orderDay) cancel(id int) {
+func (d *orderDay) cancel(id int) { d.cancelWith(id, "") }
+
+func (d *orderDay) cancelWith(id int, query string) {
 	d.everCancelled[id] = true
 	d.tell(func() { d.told[id] = toldOfID{}; d.forgetTheKept() })
-	a := d.send("DELETE", pathOfDay(id), "")
-	d.tell(func() { d.told[id].cancelled = a.Code == "" })
+	a := d.send("DELETE", pathOfDay(id)+query, "")
+	d.tell(func() { d.told[id].cancelled, d.told[id].cancelledInVain = a.Code == "", a.Code != "" })
 }
 
 func (d *orderDay) hold() {
-	if d.send("PUT", d.Zone+"/hold?id=crew", "").Code != "" {
+	crew := fmt.Sprint("crew-", time.Now().UnixMicro())
+	d.crews = append(d.crews, crew)
+	if d.send("PUT", d.Zone+"/hold?id="+crew, "").Code != "" {
 		return
 	}
 	d.tell(func() {
 		d.held = true
 		for id, told := range d.told {
-			d.told[id].outlast = told.outlast || told.keptAt == nil && time.Now().Before(told.until)
+			stands := told.keptAt == nil && time.Now().Before(told.until)
+			d.told[id].outlast, d.crewed = told.outlast || stands, d.crewed || (stands && !d.waived)
 		}
 	})
+}
+
+// override has a supervisor cancel an order despite the holds.
+func (d *orderDay) override(id int) {
+	d.tell(func() { d.held, d.crewed = false, false })
+	d.cancelWith(id, "&despite_holds=true")
+}
+
+func (d *orderDay) release() {
+	d.tell(func() {
+		d.held, d.crewed = false, false
+		d.told[0].outlast, d.told[1].outlast = false, false
+		d.forgetTheKept()
+	})
+	d.crews = slices.DeleteFunc(d.crews, func(crew string) bool { return d.send("DELETE", d.Zone+"/hold?id="+crew, "").Code == "" })
 }
 
 func (d *orderDay) toggle(failure int) {
@@ -231,9 +260,10 @@ func (d *orderDay) requireRest() {
 		var listed []string
 		for _, order := range d.StandingOrders() {
 			listed = append(listed, order.Zones...)
-			if order.Until.IsZero() {
-				require.Equal(d.T, control.OrderMet, order.State, "%+v", order)
-				require.False(d.T, d.told[order.ID[len(order.ID)-1]-'0'].cancelled, "%s stands though it was cancelled", order.ID)
+			if order.Until.IsZero() && !d.awaitsACrew(order) {
+				told := d.told[order.ID[len(order.ID)-1]-'0']
+				require.True(d.T, order.State == control.OrderMet || told.cancelledInVain, "%+v", order)
+				require.False(d.T, told.cancelled, "%s stands though it was cancelled", order.ID)
 				continue
 			}
 			require.Contains(d.T, order.Unmet[0].Why, "the feeder is held")
@@ -242,6 +272,11 @@ func (d *orderDay) requireRest() {
 			require.Equal(d.T, slices.Contains(listed, zone.Name), d.IsIn(zone.Name, plan.FastTrip), zone.Name)
 		}
 	}
+}
+
+// awaitsACrew reports whether an order is listed only because it has ended under a hold.
+func (d *orderDay) awaitsACrew(order control.StandingOrder) bool {
+	return len(d.crews) > 0 && order.State == control.OrderOverdue && strings.HasPrefix(order.Unmet[0].Why, "it has ended, but the feeder is held")
 }
 
 // play has half a day, which ends at rest. With no rollout, a restore of its start may follow.

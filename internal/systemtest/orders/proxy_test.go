@@ -23,8 +23,8 @@ func holdInAProxy(t *testing.T, api int) {
 	})
 }
 
-// However new its ticket, an order for another mode gets `late` if the same API has had one for fire since. So does a
-// cancelling after its order, and a release after its hold.
+// However new its ticket, an order for another mode gets `late` if any API has had one for fire since. So does a
+// cancelling after its order, and a release or an override after its hold.
 //
 //reference:requests Tickets
 func TestAnOrderThatAProxyHeldFollowsNoConfirmedOne(t *testing.T) { holdInAProxy(t, 1) }
@@ -48,6 +48,7 @@ func TestAFastTripOrAHoldThatIsRejectedMakesNoOrderLate(t *testing.T) {
 			{"/v1/mode", "", `{"mode": "fast-trip", "zones": ["nowhere"]}`, "PUT", rig.Normal},
 			{rig.RedFlag, "", `{"mode": "fast-trip", "zones": ["nowhere"]}`, "DELETE", ""},
 			{rig.RedFlag, "", `{"mode": "fast-trip", "until": "1999-01-01T00:00:00Z"}`, "DELETE", ""},
+			{rig.RedFlag, "", `{"mode": "fast-trip", "zones": ["F2"], "for_rollout": true}`, "DELETE", ""},
 			{c.Zone + "/hold", "?id=-", "", "DELETE", ""},
 		} {
 			ticket := c.Ticket()

@@ -10,7 +10,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/epochrelay/epochrelay/internal/files/bugtest"
 	"github.com/epochrelay/epochrelay/internal/files/sweeptest"
 	"github.com/epochrelay/epochrelay/internal/hosting/control"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
@@ -208,11 +207,48 @@ func (r *retreat) cancelInVainWhileParted() {
 }
 
 func TestAnOrderThatOutlastsAFailedCancellingRaisesAnAlarm(t *testing.T) {
-	bugtest.Open(t, "it is shown as met")
 	retreats(t, func(r *retreat) {
 		r.cancelInVainWhileParted()
-		for _, order := range r.StandingOrders() {
-			require.False(r.T, order.ID == r.id && order.State == control.OrderMet, "it is shown as met")
+		if r.otherwise == plan.FastTrip { // a waiver ends everywhere
+			require.False(t, r.cameBack())
+			return
 		}
+		for _, r.URL = range r.Urls {
+			require.Equal(t, control.OrderOverdue, r.StandingOrders()[0].State)
+			require.Contains(t, r.alarms(), "its cancelling failed")
+		}
+		r.give()
+		require.Equal(t, control.OrderMet, r.StandingOrders()[0].State)
 	})
+}
+
+func TestAnOrderThatACancellingNeverFoundRaisesAnAlarm(t *testing.T) {
+	rig.InBubble(t, func(t *testing.T, w host.World) {
+		r := fromFastTrip(t, w)
+		r.body = r.FirstOnly()
+		inCentre, heal := r.apart()
+		inCentre(0, r.giveAtTheFirst)
+		inCentre(1, func() {
+			r.URL = r.Urls[1]
+			require.Contains(t, r.TurnedDown("DELETE", "/v1/orders/x?by=Ada", "").Message, "it may yet arrive")
+		})
+		heal()
+		time.Sleep(20 * time.Second)
+		require.True(t, r.TripsFast())
+		require.Contains(t, r.alarms(), "its cancelling failed")
+	})
+}
+
+func (r *retreat) giveAtTheFirst() {
+	require.Empty(r.T, r.request("PUT", 0, 30*time.Second, json.RawMessage(r.body)))
+}
+
+// alarms are the first feeder's.
+func (r *retreat) alarms() (texts string) {
+	for _, notice := range r.Shown().Attention {
+		if notice.Severity == "alarm" {
+			texts += notice.Text + "\n"
+		}
+	}
+	return texts
 }

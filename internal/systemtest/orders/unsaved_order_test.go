@@ -36,7 +36,7 @@ func TestCancellingAnOverdueOrderByNameSparesTheNext(t *testing.T) {
 		time.Sleep(8 * time.Second)
 		heal := c.Network.Cut(rig.Operator)
 		require.Equal(t, control.NotCertified, c.Keyed(0, "next", "PUT", rig.HastyRedFlag, rig.FastTrip))
-		require.Empty(t, c.Keyed(1, "end", "DELETE", rig.RedFlag+"&given_at="+given.Format(time.RFC3339), ""))
+		require.Empty(t, c.Keyed(1, "end", "DELETE", rig.RedFlag+"&despite_holds=true&given_at="+given.Format(time.RFC3339), ""))
 		heal()
 		c.Await("the next order", c.TripsFast)
 	})

@@ -93,6 +93,15 @@ func Says(selector, text string) string {
 	return fmt.Sprintf("document.querySelector(%q)?.textContent.includes(%q)", selector, text)
 }
 
+func OnFourFeeders(t *testing.T, test func(*testing.T, *Cluster, *pagetest.Tab)) {
+	InBubble(t, func(t *testing.T, w host.World) {
+		tab := pagetest.NewTab(t)
+		c := DeployedOn(t, w, FourFeeders, nil).Run()
+		c.Operate(tab)
+		test(t, c, tab)
+	})
+}
+
 func RunningSideSteps(t testing.TB, w host.World) *Cluster {
 	return DeployedOn(t, w, WithSideSteps, nil).Run()
 }

@@ -50,7 +50,7 @@ func TestATieWorksUnderAStandingOrderAndNoDeviceRecloses(t *testing.T) {
 	})
 }
 
-// If an order's time is up but the feeder has yet to get back to normal, a new hold puts the order back in force.
+// If a fast trip has ended but the feeder has yet to get back to normal, a new hold turns it round, even after a supervisor's override.
 //
 //reference:operations Standing orders
 func TestAHoldCallsBackAnOrderThatEndedOnATie(t *testing.T) {

@@ -83,7 +83,7 @@ func TestBeginningAZoneWithItsTiesNameEndsNoFastTrip(t *testing.T) {
 				time.Sleep(5 * time.Second)
 				require.True(t, c.TripsFast())
 				if order == rig.RedFlag {
-					c.Must("DELETE", rig.RedFlag, "")
+					c.Must("DELETE", rig.RedFlag+"&despite_holds=true", "")
 					require.True(t, c.OnLadders())
 				}
 			})

@@ -1,6 +1,7 @@
 package check
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -34,6 +35,11 @@ type orders struct {
 	standingOrders []*standingOrder
 	// plain is the last order with no ID. loggedMode is what the newest epoch makes of them all.
 	plain, loggedMode int
+	// keptIn is the mode that holds keep the zone in, whatever its orders come to, or 0.
+	keptIn int
+	// lastModes and lastHeld are of the epoch before.
+	lastModes node.Modes
+	lastHeld  bool
 }
 
 // wallClocks has the failures that keep a wall clock wrong. misdated holds while there is any.
@@ -116,6 +122,9 @@ func (z *zone) forgetCancellings() {
 
 // resolved is the mode that the zone's orders come to.
 func (z *zone) resolved() int {
+	if z.keptIn != 0 {
+		return z.keptIn
+	}
 	if slices.ContainsFunc(z.standingOrders, (*standingOrder).governs) {
 		return z.loggedMode
 	}
@@ -124,7 +133,9 @@ func (z *zone) resolved() int {
 
 // logOrders takes in those of the newest epoch.
 func (z *zone) logOrders(c *history.Certificate) {
-	if len(z.standingOrders) == 0 {
+	wasKeptIn := z.keptIn
+	z.judgeKeeping(c)
+	if len(z.standingOrders) == 0 && z.keptIn == wasKeptIn {
 		return
 	}
 	var asked []int
@@ -138,7 +149,7 @@ func (z *zone) logOrders(c *history.Certificate) {
 		}
 	}
 	switch m := &c.Modes; {
-	case len(asked) == 0:
+	case len(asked) == 0, m.Kept:
 	case slices.ContainsFunc(z.standingOrders, func(o *standingOrder) bool { return o.waives && o.started() }):
 		z.loggedMode = 0
 		if m.Ordered != 0 && !m.Unknown {
@@ -155,6 +166,27 @@ func (z *zone) logOrders(c *history.Certificate) {
 	}
 	if z.resolved() != z.ordered {
 		z.bind()
+	}
+}
+
+// judgeKeeping requires that holds, and only they, keep a feeder in a mode for fire that no order asks for. No simulated operator overrides them.
+func (z *zone) judgeKeeping(c *history.Certificate) {
+	m, last, wasHeld := c.Modes, z.lastModes, z.lastHeld
+	held := c.ZoneHeld || slices.ContainsFunc(c.Held, func(id node.ID) bool { return id.Role() == node.RoleRelay })
+	z.lastModes, z.lastHeld, z.keptIn = m, held, 0
+	if m.Unknown || last.Unknown && !m.Kept || max(m.In, m.Ordered, last.Ordered) >= len(z.routes) {
+		return
+	}
+	if m.Kept {
+		z.keptIn = m.Ordered
+	}
+	forFire := func(mode int) bool { return plan.ForFire(z.routes[mode].Name) }
+	leaves := forFire(cmp.Or(z.Base(m.In), m.In)) && !forFire(m.Ordered)
+	switch {
+	case m.Kept && !held:
+		z.violate(invariants, z.part.now, "Unfollowed: the log kept %s, though nothing was held", z.routes[m.Ordered].Name)
+	case held && leaves && (!wasHeld || forFire(last.Ordered)):
+		z.violate(invariants, z.part.now, "Held: the log was bound to restore reclosing on a feeder that was held")
 	}
 }
 
@@ -185,7 +217,7 @@ func (z *zone) judgeTurn(o *standingOrder, state node.OrderState) {
 // judgeOrders requires that a zone with nothing in its way starts and ends each order when it should.
 //
 // `Unordered`: a standing order stops with no cancelling, or before its time. One that starts or ends late is `Unfollowed`, and
-// one that ends by its time under a hold is `Held`.
+// one that ends by its time under a hold is `Held`. So is any end of a fast trip that restores reclosing there.
 //
 //reference:report Invariants
 func (z *zone) judgeOrders() {

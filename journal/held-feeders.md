@@ -1,0 +1,25 @@
+# A held feeder keeps its fast trip, however that ends
+
+**Problem.** A timed end waited for a crew's hold. A cancelling, an order for `normal`, a waiver and SCADA's latch off did not, and their answers did not name the hold.
+With a hold on one recloser, `ctl cancel` exited with 0 and put every relay back on a group that recloses. The manual said so in bold, which protected nobody.
+
+| Option | Why it lost |
+|---|---|
+| Refuse the order on a held feeder | The other feeders of a list must still end it. A cancelling is also passed on by APIs, with nobody there to be refused |
+| Leave the order standing there, as a timed end did | An order with no id has no note that could stand. A cancelled note that stands again also breaks the merging of logs, by which any API knows what a zone is owed |
+| Extend `callBack` to cancellings | It searched the book for an order to revive, and had already needed three rules and a count in the log. It could not serve an order for `normal` either |
+| Put the override in the cancelling's note | It would be passed on hours later, and override holds that the supervisor never saw |
+
+**Chosen.** The rule is about the mode, and not about orders. The log remembers the mode that is being left (`Left`), and while a hold stands the leader is bound for it (`Kept`).
+`callBack`, `endedByTheClock` and the log's `Diverted` went. Orders are logged and merged as before.
+
+- A timed order that guards a crew still does not lapse until the release. That no longer decides whether the feeder recloses. It keeps the [last call](bug-order-never-ends-after-a-gap.md) for missed orders just before reclosing returns.
+- The override is a second, small order, which the API sends once the first is logged. It costs one more epoch. It counts as a release of every hold, so the rules for late and repeated orders cover it unchanged.
+  A first version sent it only to zones that were kept. A zone that another order kept in fast trip then did not know its key, and a repeat could have acted later. So every held zone gets it.
+- `lost-log` counts as a hold, since it stands for the holds that may have been lost. Five tests had cancelled under it. Only a mode that is stated to a new log passes it, or no such statement could ever be followed.
+- The API shows the mode that the orders come to as `ordered_mode`. If SCADA's `ordered` stayed on after a latch off, nobody would latch on again when the risk came back, and the release would then end the fast trip.
+- A fast trip of an old plan that moves no relay restores nothing, so no hold keeps it.
+
+**What is left.** The record's `ordered_mode` names the kept mode until the release, as it did at a timed end. A feeder that cannot turn round, because a relay that its fast trip needs has been bypassed, goes on to normal.
+
+**Tests.** Those of `protocol/crews_test.go` and `systemtest/orders/crews_test.go`, the model `callback`, `TestADayOfOrders`, and the audit's `hold keeps fast trip`.
