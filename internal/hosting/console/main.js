@@ -97,7 +97,7 @@ function draw() {
     html('header', {}, html('a', { href: '#' }, html('b', {}, 'epochrelay'), utility && ` ${utility.name}`),
       signedIn && utility && !onOrders && html('a', { href: ordersLink }, 'Standing orders'),
       watch || now.machines || onOrders ? html('a', { href: '#' }, '← all feeders') : Boolean(utility?.machine_count) && html('a', { href: machinesLink }, 'Machines'),
-      signedIn && utility && [!watch && !onOrders && html('input', { type: 'search', placeholder: 'Find a feeder, relay or site', 'aria-label': 'Find a feeder, relay or site', value: now.search, oninput, onkeydown }),
+      signedIn && utility && [!watch && !onOrders && html('input', { type: 'search', 'data-key': location.hash, placeholder: 'Find a feeder, relay or site', 'aria-label': 'Find a feeder, relay or site', value: now.search, oninput, onkeydown }),
         html('span', { class: 'actions' }, utility.drills.length > 0 && chip('drill', 'training: simulated grid'), chip(stale ? 'alarm' : 'good', stale ? 'stale' : 'live'),
           utility.user && html('span', { id: 'user' }, `${utility.user.name}, ${utility.user.role}`),
           html('button', { onclick: signOut }, utility.access === 'read' ? 'Sign out (reading only)' : 'Sign out'))]),
@@ -118,7 +118,9 @@ function follow() {
     address.delete('token');
     choices.set(Object.fromEntries(address));
   }
-  now.seeking = true;
+  // A search or a dialog belongs to the page that is left.
+  Object.assign(now, { seeking: true, search: '', found: undefined });
+  document.querySelector('dialog')?.close();
   eventLog(choices.get('feeder')).deep = eventFilter !== '';
   if (sessionStorage.getItem('token')) poll();
   else draw();

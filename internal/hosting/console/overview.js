@@ -21,22 +21,29 @@ function figures({ zones, holds }) {
   return html('div', { class: 'figures' },
     figure('feeders live', live.length, ` of ${number(zones.length)}`, stale > 0 && 'alarm'),
     figure('agents ready', ready, ` of ${number(agents)}`, ready < agents && 'warning'),
-    figure(`relays faster than their default${unknown}`, anyLive ? sum(live, z => z.relays_adapted) : undefined, ` of ${number(sum(live, z => z.relay_count))}`),
+    figure(`relays on leased groups${unknown}`, anyLive ? sum(live, z => z.relays_adapted) : undefined, ` of ${number(sum(live, z => z.relay_count))}`),
     figure(`relays silent${unknown}${metered > 0 ? `; ${number(metered)} metered, up to a minute behind` : ''}`, anyLive ? silent : undefined, '', silent > 0 && 'warning'),
     // A hold outlives an outage, so the last that was heard counts.
     figure(`holds${stale > never ? `; ${feeders(stale - never)} as last heard` : ''}${never > 0 ? `; ${feeders(never)} unknown` : ''}`,
       heard.length > 0 ? holds : undefined, ''));
 }
 
+/** @param {Summary} z */
+const zoneNotice = z => html('tr', { 'data-key': z.name },
+  html('td', {}, chip(z.attention[0].severity, z.attention[0].severity)),
+  html('td', {}, html('a', { href: linkTo(z.name) }, z.name)),
+  html('td', {}, z.attention.map(notice => notice.text).join('; '), z.state !== 'live' && ` (for ${age(z.age_s)})`));
+
 /** @param {Utility} utility */
 function attention({ zones, attention: ofMachines }) {
   const troubled = zones.filter(z => z.attention.length > 0).sort((a, b) => gravity(a) - gravity(b));
   if (troubled.length + ofMachines.length === 0) return html('p', { class: 'verdict true' }, 'Nothing needs attention.');
+  // The gravest come first, and among those a feeder's protection comes before a machine.
+  const rows = severities.map(severity => [
+    troubled.slice(0, listedNotices).filter(z => z.attention[0].severity === severity).map(zoneNotice),
+    ofMachines.filter(notice => notice.severity === severity).map(machineNotice)]);
   return panel(`Needs attention (${number(troubled.length + ofMachines.length)})`,
-    html('div', { id: 'attention' }, html('table', {}, ofMachines.map(machineNotice), troubled.slice(0, listedNotices).map(z => html('tr', { 'data-key': z.name },
-      html('td', {}, chip(z.attention[0].severity, z.attention[0].severity)),
-      html('td', {}, html('a', { href: linkTo(z.name) }, z.name)),
-      html('td', {}, z.attention.map(notice => notice.text).join('; '), z.state !== 'live' && ` (for ${age(z.age_s)})`))))),
+    html('div', { id: 'attention' }, html('table', {}, rows)),
     troubled.length > listedNotices && html('p', { class: 'note' }, `${number(troubled.length - listedNotices)} more are marked below.`));
 }
 
@@ -47,7 +54,7 @@ function tile(zone) {
     href: linkTo(zone.name), class: `tile ${severities[gravity(zone)] ?? ''} ${!live ? 'old' : zone.mode === 'normal' ? '' : 'moded'}`,
     style: `--adapted:${percent(live ? (zone.relays_adapted ?? 0) / zone.relay_count || 0 : 0)}`,
     title: [zone.name, modeText(zone), ...zone.metered_age_s ? [`metered: read up to ${age(zone.metered_age_s)} ago`] : [], ...zone.attention.map(notice => notice.text)].join('\n'),
-  }, html('b', {}, zone.name), html('span', {}, live && (zone.change || zone.shortfalls || zone.mode !== 'normal') ? modeText(zone) : live ? `${zone.relays_adapted} of ${zone.relay_count} on leased groups`
+  }, html('b', {}, zone.name), html('span', {}, live && (zone.change || zone.shortfalls || zone.mode !== 'normal') ? modeText(zone) : live ? `normal, ${zone.relays_adapted} of ${zone.relay_count} leased`
     : zone.state === 'unbegun' ? 'not begun' : zone.epoch === null ? 'not heard yet' : `stale for ${age(zone.age_s)}`));
 }
 
@@ -89,7 +96,7 @@ function overview(utility, search, found, events) {
   return [figures(utility), html('div', { class: 'columns' },
     html('div', {}, html('div', {}, search && found && foundList(found)), html('div', {}, modeSummary([...substations.values()].flat())), html('div', {}, attention(utility)),
       html('div', {}, standingPanel(zones, true)),
-      panel(['Feeders', html('span', { class: 'note' }, 'the bar is the share of relays that are faster than their default')],
+      panel(['Feeders', html('span', { class: 'note' }, 'the bar is the share of relays on leased groups')],
         substations.size === 0 && html('p', { class: 'note' }, 'No feeder or substation has that in its name.'),
         html('div', { class: `map ${[...substations.values()].flat().length > 48 ? 'dense' : ''}` }, [...substations].map(([name, feeders]) =>
           html('div', { class: 'substation' }, html('span', {}, name), feeders.map(tile)))))),
