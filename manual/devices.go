@@ -13,7 +13,7 @@ func init() {
 			"pickup", "pulse", "was_leased", "watchdog")),
 		page.Section("Switchgear", page.Text("`[profile.NAME.switch]` needs all of these."), page.Keys("hosting/devices/gateway.SwitchPoints", "toml")),
 		page.Section("MMS", keys("report", "t_selector", "s_selector", "p_selector", "ap_title", "ae_qualifier", "password")),
-		page.Section("Inverters", keys("deadband", "requests_per_s", "sole_writer", "reads_restart", "timers_tested", "follows_changes")),
+		page.Section("Inverters", keys("deadband", "requests_per_s", "sole_writer", "restart_s", "reads_restart", "timers_tested", "follows_changes")),
 		page.Section("Points", page.Text("Addresses are those on the wire, counted from 0.")))
 
 	declare("devices", "What gateways do",

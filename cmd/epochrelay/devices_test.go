@@ -64,7 +64,7 @@ func TestTheShippedSwitchgearProfileReachesItsEmulator(t *testing.T) {
 	profile, err := os.ReadFile("../../examples/profiles/switchgear.toml")
 	require.NoError(t, err)
 	text := "version = 1\n" + string(profile) + "[profile.relay]\nprotocol = 'dnp3'\nselect = 'analog-output:0'\nactive = 'counter:0'\n" +
-		"pickup = ['binary:0']\nlocal = 'binary:1'\npulse = 'binary-output:0'\n"
+		"pickup = ['binary:0']\nlocal = 'binary:1'\npulse = 'binary-output:0'\ndirect = true\n"
 	const device = "[[device]]\nnode = '%s'\nprofile = '%s'\naddress = '%s1:%d'\n"
 	tie := slices.IndexFunc(p.Sites, func(s plan.Site) bool { return s.Control == plan.Switched })
 	text += fmt.Sprintf(device, p.Sites[tie].Name, "switchgear", hosts, 6000)

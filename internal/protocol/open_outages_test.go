@@ -6,21 +6,25 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/epochrelay/epochrelay/internal/files/bugtest"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/device"
 )
 
-// An inverter that lost power with its node may give its full output 7 s later.
+// An inverter that lost power with its node may give its full output 12 s later. One that may be quicker is only read.
 func TestNoLeaseOutlastsTheRestartOfASiteThatLostPower(t *testing.T) {
-	bugtest.Open(t, "a lease still counts on the limit")
+	const restart = 12 * time.Second
 	for phase := time.Duration(0); phase < 4*time.Second; phase += 500 * tick {
-		w := newWorld(3)
-		w.play(t, "output 100; run 5s")
-		w.run(phase)
-		require.EqualValues(t, 2, w.groups()[2])
-		w.play(t, "kill s0; run 3500ms; kill leader follower1 follower2; run 3500ms")
-		require.EqualValues(t, 3, w.groups()[2], "a lease still counts on the limit")
+		for agentsLast := 500 * tick; agentsLast < 7*time.Second; agentsLast += time.Second {
+			w := newWorld(3)
+			w.play(t, "output 100; run 5s")
+			w.run(phase)
+			require.EqualValues(t, 2, w.groups()[2])
+			w.play(t, "kill s0")
+			w.run(agentsLast)
+			w.play(t, "kill leader follower1 follower2")
+			w.run(restart - agentsLast)
+			require.EqualValues(t, 3, w.groups()[2], "a lease still counts on the limit")
+		}
 	}
 }
 

@@ -112,6 +112,11 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $value }} relays of {{ $labels.zone }} are not believed, or have overrun their write bound."
+      - alert: EpochrelayRelayUnvouched
+        expr: epochrelay_relays_unvouched > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} relays of {{ $labels.zone }} have neither alive nor direct, so no fast trip there can be confirmed."
       # A leader's series vanish while it is unheard, which must not restart a long wait.
       - alert: EpochrelayRelayUncommissioned
         expr: last_over_time(epochrelay_relays_uncommissioned[5m]) > 0

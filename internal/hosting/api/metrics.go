@@ -52,6 +52,7 @@ func zoneMetrics() []zoneMetric {
 		{"relays_bypassed", "Relays that are declared out.", true, func(s z) int { return one(s.Bypassed != "") }},
 		{"relays_astray", "Relays on a default that no leader gave them.", true, func(s z) int { return s.Astray }},
 		{"relays_in_doubt", "Relays that answer but are not believed, or that have overrun their write bound.", true, func(s z) int { return s.InDoubt }},
+		{"relays_unvouched", "Relays whose answers may be a converter's stored ones.", true, func(s z) int { return s.Unvouched }},
 		{"relays_unwritable", "Relays that can be read but not written.", true, func(s z) int { return s.Unwritable }},
 		{"relays_uncommissioned", "Relays with no pass for their present device and settings.", true, func(s z) int { return s.Uncommissioned }},
 		{"relays_revoked", "Relays that have lost their pass, since their fallback is in doubt.", true, func(s z) int { return s.Revoked }},

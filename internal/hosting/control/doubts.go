@@ -52,7 +52,7 @@ func (z *zone) doubted() (notices []Notice) {
 	for r := range z.view.Relays {
 		why, name := z.whyDoubted(r), z.plan.Relays[r].Name
 		if z.view.Relays[r].Unvouched {
-			notices = append(notices, Notice{"warning", name + " " + unvouchedText + ": " + unvouchedRemedy})
+			notices = append(notices, Notice{"alarm", name + " " + unvouchedText + ": " + unvouchedRemedy})
 		}
 		switch {
 		case z.view.Relays[r].Doubt == device.Forgetful:

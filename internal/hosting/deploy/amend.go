@@ -26,6 +26,8 @@ type Numbering struct {
 	RecordDays map[node.ID]int `json:"record_days,omitempty"`
 	// Served says that a machine's nodes share one process and one port.
 	Served bool `json:"served,omitempty"`
+	// RestartsChecked says that no profile of it can date from when sole_writer allowed an inverter a shorter restart.
+	RestartsChecked bool `json:"restarts_checked,omitempty"`
 }
 
 func (n *Numbering) processes() inventory.Processes {

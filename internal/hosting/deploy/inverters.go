@@ -6,8 +6,19 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/epochrelay/epochrelay/internal/hosting/devices/gateway"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
+
+// stateRestarts writes down what sole_writer says of an inverter's restart, so that its node can tell that from an older statement.
+func stateRestarts(devices map[node.ID]*gateway.Device) {
+	for _, d := range devices {
+		if d.SoleWriter && d.RestartS == 0 {
+			d.RestartS = gateway.LeastRestartS
+		}
+	}
+}
 
 // onlyRead names the sites that the plan would limit and their gateways will not, with one note for each reason.
 func (l *Layout) onlyRead() (notes []string) {

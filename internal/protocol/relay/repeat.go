@@ -10,7 +10,8 @@ import (
 
 // A device whose answers may be stored ones is in doubt until it shows its last move, so a lost write would stall its zone.
 // The zone still allows for that move, and making it again is safe. But a store would hide a person too, so the tries soon end.
-// A move that was accepted behind good flags is most likely only slow to show. It is made again much later, if a leader is still waiting.
+// A move that was accepted behind good flags is most likely only slow to show, and is not tried so soon. While good flags or a
+// refusal show that the device is in reach, any move is made again much later, if a leader is still waiting.
 const repeatInterval, repeatFor = time.Second, 5 * time.Second
 
 func (s *state) mayRepeat(now node.Time) bool {
@@ -18,11 +19,12 @@ func (s *state) mayRepeat(now node.Time) bool {
 	if !justRead || !s.unmoved || !s.selecting() || s.spec.leases(s.write.Group) {
 		return false
 	}
-	if s.flagged && s.write.accepted {
-		awaited := now < s.grantedAt+repeatFor && !s.fenced
-		return awaited && s.sent >= s.wrote+device.LongestHold
+	if slowToShow := s.flagged && s.write.accepted; !slowToShow && now < s.write.sent+repeatFor {
+		return s.sent >= s.wrote+repeatInterval
 	}
-	return now < s.write.sent+repeatFor && s.sent >= s.wrote+repeatInterval
+	inReach := s.flagged || s.write.turnedDown
+	awaited := now < s.grantedAt+repeatFor && !s.fenced
+	return inReach && awaited && s.sent >= s.wrote+device.LongestHold
 }
 
 // turnedDown is a selection that the device has turned down, and that may be made again until a time.

@@ -12,18 +12,20 @@ import (
 
 func TestAnUnshownMoveIsRepeatedLateOnlyIfTheLeaderStillAsks(t *testing.T) {
 	for _, c := range []struct {
-		outcome device.Outcome
-		flagged bool
-		seconds []int
+		outcome             device.Outcome
+		flagged, turnedDown bool
+		seconds             []int
 	}{
-		{device.Done, false, []int{1, 2, 3, 4}},
-		{device.Done, true, []int{30}},
-		{device.Unknown, true, []int{1, 2, 3, 4}},
+		{device.Done, false, false, []int{1, 2, 3, 4}},
+		{device.Done, true, false, []int{30}},
+		{device.Unknown, false, false, []int{1, 2, 3, 4}},
+		{device.Unknown, true, false, []int{1, 2, 3, 4, 34}},
+		{device.Unknown, false, true, []int{1, 2, 3, 4, 34}},
 	} {
 		spec, p := Spec{Default: 1, Others: 1, WriteBound: 50 * ms}, &puppet{}
 		p.state = newState(p.now, &spec, p)
 		p.look(device.Reading{Group: 1})
-		unmoved := device.Answer{Outcome: c.outcome, Unfenced: true, Unmoved: true, Flagged: c.flagged}
+		unmoved := device.Answer{Outcome: c.outcome, Unfenced: true, Unmoved: true, Flagged: c.flagged, TurnedDown: c.turnedDown}
 		p.choose(p.now, 2, 0, node.CauseGrant)
 		p.answered(p.now, unmoved)
 		var seconds []int

@@ -22,6 +22,7 @@ func TestAConcentratorsOldValuesInventNoPerson(t *testing.T) {
 		require.Equal(t, c.InMode(plan.FastTrip), c.Groups())
 		head := rig.Decoded[control.Relay](c, "GET", path, "")
 		require.Equal(t, []bool{false, true}, []bool{head.Local, head.Stale})
+		require.Contains(t, string(c.Call("GET", "/metrics", "").Body), `epochrelay_relays_unvouched{zone="F1"} 1`)
 	})
 }
 

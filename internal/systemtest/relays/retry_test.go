@@ -2,6 +2,7 @@ package relays_test
 
 import (
 	"fmt"
+	"net/http"
 	"testing"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 
 	"github.com/epochrelay/epochrelay/internal/hosting/devices/gateway"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
+	"github.com/epochrelay/epochrelay/internal/protocol/device"
 	"github.com/epochrelay/epochrelay/internal/systemtest/rig"
 )
 
@@ -28,13 +30,19 @@ func TestARefusedSelectionIsMadeAgainAfterARelease(t *testing.T) {
 	})
 }
 
-func TestAChangeThatAnUnvouchedRelayRefusesCanBeCalledOff(t *testing.T) {
+func TestAChangeThatAnUnvouchedRelayRefusesIsCalledOffOnlyOnceThatMoves(t *testing.T) {
 	rig.InBubble(t, func(t *testing.T, w host.World) {
 		feeder, id, _ := headOn(t, w, gateway.DNP3, func(d *gateway.Device) { d.Direct, d.WasLeased = false, "" })
 		feeder.Turn(id, "writes refused")
 		feeder.Call("PUT", feeder.Zone+"/mode?wait=2s", rig.FastTrip)
+		for range 3 {
+			require.Equal(t, http.StatusGatewayTimeout, feeder.Call("PUT", feeder.Zone+"/mode?wait=30s", rig.Normal).Status)
+		}
+		feeder.Turn(id, "writes sound")
+		time.Sleep(device.LongestHold)
 		feeder.Call("PUT", feeder.Zone+"/mode?wait=30s", rig.Normal)
 		feeder.Must("PUT", feeder.Zone+"/mode?wait=30s", rig.Normal)
+		require.Equal(t, feeder.Defaults(), feeder.Groups())
 	})
 }
 

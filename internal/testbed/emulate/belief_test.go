@@ -53,6 +53,8 @@ func (c meteredConn) Read(b []byte) (int, error) {
 type meeting struct {
 	*wired
 	*metered
+	// restart replaces the driver, as a restart of its node does.
+	restart func(adapt func(*gateway.Device))
 }
 
 type occasion struct {
@@ -84,7 +86,12 @@ func (o occasion) meet(t *testing.T, name string, test func(*testing.T, meeting)
 			}
 			w := drive(t, n, bench, d)
 			time.Sleep(time.Second)
-			test(t, meeting{w, m})
+			test(t, meeting{w, m, func(adapt func(*gateway.Device)) {
+				w.stop()
+				adapt(&d)
+				w.start(n, d)
+				time.Sleep(time.Second)
+			}})
 		})
 	})
 }
@@ -371,7 +378,7 @@ func TestAnUnvouchedRelayIsNotTakenToHaveStayed(t *testing.T) {
 		m.turn("writes refused")
 		require.Nil(t, m.do(device.Select, 3).Reading)
 		time.Sleep(device.LongestHold + time.Second)
-		require.Equal(t, &device.Reading{Group: 2}, m.read().Reading)
+		require.Equal(t, device.Answer{Doubt: device.Stale, Unmoved: true}, m.read())
 		m.turn("slow 300ms")
 		require.Nil(t, m.do(device.Select, 3).Reading)
 		m.turn("converter stores")

@@ -225,7 +225,7 @@ func TestAnInverterIsSentFewRequestsByDefault(t *testing.T) {
 	inVirtualTime(t, func(t *testing.T, n network) {
 		bench, requests := newInverter(t, n), new(counter)
 		start := now()
-		p := govern(t, n, bench, gateway.Device{Protocol: gateway.SunSpec, SoleWriter: true, SwitchMS: 100, Address: relayed(t, n, bench.Address(), requests, io.Discard)})
+		p := govern(t, n, bench, gateway.Device{Protocol: gateway.SunSpec, SoleWriter: true, RestartS: gateway.LeastRestartS, SwitchMS: 100, Address: relayed(t, n, bench.Address(), requests, io.Discard)})
 		require.Equal(t, device.Refused, p.write(1, longRevert).Outcome, "its timer is tested first")
 		require.Equal(t, device.Done, p.tries())
 		requests.mutex.Lock()
@@ -274,7 +274,7 @@ func TestAWriteFollowsTheReadOfTheControlsAtOnce(t *testing.T) {
 	t.Parallel()
 	inVirtualTime(t, func(t *testing.T, n network) {
 		bench, requests := newInverter(t, n, emulate.SingleWrites), new(counter)
-		d := gateway.Device{Protocol: gateway.SunSpec, SwitchMS: 100, RequestsPerS: 2, SoleWriter: true, ReadsRestart: new(false), TimersTested: true, FollowsChanges: true, Address: relayed(t, n, bench.Address(), requests, io.Discard)}
+		d := gateway.Device{Protocol: gateway.SunSpec, SwitchMS: 100, RequestsPerS: 2, SoleWriter: true, RestartS: gateway.LeastRestartS, ReadsRestart: new(false), TimersTested: true, FollowsChanges: true, Address: relayed(t, n, bench.Address(), requests, io.Discard)}
 		p := govern(t, n, bench, d)
 		p.sets(1, longRevert, 250)
 		p.stop()

@@ -81,6 +81,8 @@ type wired struct {
 	*emulate.Bench
 	t       *testing.T
 	driver  *gateway.RelayDriver
+	stop    func()
+	memory  *node.Memory
 	answers chan device.Answer
 	changes chan struct{}
 }
@@ -95,18 +97,24 @@ func (w *wired) Changed(node.Time) {
 }
 
 func drive(t *testing.T, n network, bench *emulate.Bench, d gateway.Device) *wired {
-	w := &wired{Bench: bench, t: t, answers: make(chan device.Answer, 1), changes: make(chan struct{}, 1)}
-	var err error
-	w.driver, err = gateway.NewRelayDriver(n.direct(), d)
-	require.NoError(t, err)
-	ctx, cancel := context.WithCancel(t.Context())
+	w := &wired{Bench: bench, t: t, answers: make(chan device.Answer, 1), changes: make(chan struct{}, 1), memory: node.NewMemory(nil, false, nil)}
+	w.start(n, d)
+	return w
+}
+
+func (w *wired) start(n network, d gateway.Device) {
+	host := n.direct()
+	host.Memory = w.memory
+	driver, err := gateway.NewRelayDriver(host, d)
+	require.NoError(w.t, err)
+	ctx, cancel := context.WithCancel(w.t.Context())
 	var running sync.WaitGroup
-	running.Go(func() { w.driver.Run(ctx, w) })
-	t.Cleanup(func() {
+	running.Go(func() { driver.Run(ctx, w) })
+	w.driver, w.stop = driver, func() {
 		cancel()
 		running.Wait()
-	})
-	return w
+	}
+	w.t.Cleanup(w.stop)
 }
 
 func (w *wired) give(command device.Command) device.Answer {

@@ -23,8 +23,8 @@ func answering(t *testing.T, bodies ...string) *Master {
 	return m
 }
 
-// An outstation that refuses to be read by range is asked for class 0. One that gives no flags is asked for them ever less often,
-// until that takes a thousandth of the time. If it answers in 25 ms, it is asked at each reading for 5 minutes after a restart or its first refusal.
+// An outstation that refuses to be read by range is asked for class 0. One that gives no flags is asked for them between readings,
+// ever less often, until that takes a thousandth of the time. If it answers in 25 ms, it is asked at each reading for 5 minutes after a restart or its first refusal.
 //
 //reference:devices Readings
 func TestAnOutstationThatTakesNoRangeIsReadByClass(t *testing.T) {

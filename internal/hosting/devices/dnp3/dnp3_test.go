@@ -308,7 +308,7 @@ func FuzzOutstation(f *testing.F) {
 func FuzzMaster(f *testing.F) {
 	f.Add([]byte("\x14\x01\x01\x00\x00\x00\x00\x01\x04\x00\x00\x00\x01\x01\x00\x00\x09\x00\x02"))
 	f.Fuzz(func(t *testing.T, body []byte) {
-		m := &Master{options: Options{Unflagged: true}}
+		m := &Master{options: Options{Unflagged: true, Flagged: new(Kinds)}}
 		if values, err := m.pick([]Point{group, {Binary, 9}}, body); err == nil {
 			require.Contains(t, []int64{0, 1}, values[1])
 		}

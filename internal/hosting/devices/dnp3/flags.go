@@ -1,6 +1,9 @@
 package dnp3
 
-import "time"
+import (
+	"errors"
+	"time"
+)
 
 const (
 	// longestBoot is for how long after a restart an outstation may refuse what it will later give.
@@ -9,19 +12,72 @@ const (
 	quickAnswer = 25 * time.Millisecond
 )
 
-// flagless is an outstation that gives no flags, perhaps only while it boots. Asking for them again makes a
-// reading late, so a slow one is asked ever less often.
-type flagless struct {
+// Kinds is a set of kinds of point. It may be stored.
+type Kinds uint64
+
+func (k Kind) bit() Kinds { return 1 << k }
+
+// learnFlags takes in a reading: the kinds that had flags on every point, and those that did not.
+// Flags that stay away for longer than any boot are forgotten, since the outstation has been replaced or set up anew.
+func (m *Master) learnFlags(with, without Kinds) {
+	given := m.options.Flagged
+	m.unflagged = without
+	*given |= with
+	switch {
+	case *given&without == 0:
+		m.flagsMissed = time.Time{}
+	case m.flagsMissed.IsZero():
+		m.flagsMissed = time.Now()
+	case time.Since(m.flagsMissed) > longestBoot:
+		*given &^= without
+	}
+}
+
+// refusals is when an outstation that refuses flags was asked for them. It may only be booting.
+type refusals struct {
 	// booted is when it last showed a restart, or began to refuse flags: its restart may have gone unseen.
 	booted, asked time.Time
 	// takes is how long its last read took.
 	takes time.Duration
 }
 
-// due reports whether to ask it for flags again.
-func (f *flagless) due() bool {
-	if f.takes <= quickAnswer && time.Since(f.booted) < longestBoot {
-		return true
+// needsFlags reports whether a value of some kind counts only with its flags.
+func (m *Master) needsFlags(kinds Kinds) bool {
+	return !m.options.Unflagged || *m.options.Flagged&kinds != 0
+}
+
+func (m *Master) refusesFlags() bool { return m.takes != withFlags && m.unflagged != 0 }
+
+// asksAtEachReading reports whether a reading is worthless without flags, or the question costs next to nothing.
+func (m *Master) asksAtEachReading() bool {
+	cheap := m.refusals.takes <= quickAnswer && time.Since(m.refusals.booted) < longestBoot
+	return m.refusesFlags() && (m.needsFlags(m.unflagged) || cheap)
+}
+
+// FlagsDue reports whether it is time for AskForFlags. That comes ever more seldom.
+func (m *Master) FlagsDue() bool {
+	r := &m.refusals
+	wait := max(time.Second, min(r.asked.Sub(r.booted), 1000*r.takes))
+	return m.refusesFlags() && !m.asksAtEachReading() && time.Since(r.asked) >= wait
+}
+
+// AskForFlags finds out whether an outstation that has refused flags now gives them. Call it while nothing waits for a reading.
+func (m *Master) AskForFlags(points ...Point) error {
+	_, err := m.fetchFlags(points)
+	if errors.Is(err, errRejected) {
+		return nil
 	}
-	return time.Since(f.asked) >= max(time.Second, min(f.asked.Sub(f.booted), 1000*f.takes))
+	if err == nil {
+		m.options.Notify(nil) // they may put the last reading in doubt
+	}
+	return err
+}
+
+func (m *Master) fetchFlags(points []Point) ([]byte, error) {
+	m.refusals.asked = time.Now()
+	body, err := m.fetch(points, withFlags)
+	if !errors.Is(err, errRejected) {
+		m.takes = withFlags
+	}
+	return body, err
 }

@@ -9,8 +9,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/epochrelay/epochrelay/internal/files/bugtest"
 )
 
 // withoutFlags opens an outstation that takes some time over each answer. It refuses flags until lost is set, and they then show a lost point.
@@ -44,62 +42,73 @@ func withoutFlags(t *testing.T, takes time.Duration, booted bool, test func(m *M
 	})
 }
 
-// slowestRead reads for a time.
-func slowestRead(t *testing.T, m *Master, d time.Duration) (slowest time.Duration) {
+// slowestRead reads for a time, and asks for flags in between as a gateway does. It counts those questions.
+func slowestRead(t *testing.T, m *Master, d time.Duration) (slowest time.Duration, questions int) {
 	for end := time.Now().Add(d); time.Now().Before(end); time.Sleep(70 * time.Millisecond) {
 		began := time.Now()
 		_, err := m.Read(group)
 		require.NoError(t, err)
 		slowest = max(slowest, time.Since(began))
+		if m.FlagsDue() {
+			require.NoError(t, m.AskForFlags(group))
+			questions++
+		}
 	}
-	return slowest
+	return slowest, questions
 }
 
 func TestASlowOutstationWithNoFlagsHasNoLateReading(t *testing.T) {
-	bugtest.Open(t, "a reading is late")
 	const takes = 300 * time.Millisecond
 	withoutFlags(t, takes, false, func(m *Master, _ *atomic.Bool) {
 		slowestRead(t, m, time.Second)
-		require.Equal(t, takes, slowestRead(t, m, time.Minute), "a reading is late")
+		slowest, _ := slowestRead(t, m, time.Minute)
+		require.Equal(t, takes, slowest)
 	})
 }
 
 // An earlier connection may have cleared its restart indication.
 func TestASlowOutstationIsAskedForFlagsEverLessOften(t *testing.T) {
 	withoutFlags(t, 300*time.Millisecond, false, func(m *Master, lost *atomic.Bool) {
-		asked := map[time.Time]bool{}
-		for range 2000 {
-			slowestRead(t, m, time.Millisecond)
-			asked[m.flagless.asked] = true
-		}
-		require.Less(t, len(asked), 15)
+		_, questions := slowestRead(t, m, 13*time.Minute)
+		require.Less(t, questions, 15)
 		lost.Store(true)
 		time.Sleep(5 * time.Minute)
+		require.True(t, m.FlagsDue())
+		require.NoError(t, m.AskForFlags(group))
 		_, err := m.Read(group)
 		require.ErrorContains(t, err, "has flags")
 	})
 }
 
-// believedAfterBoot counts the readings that pass though flags would now show a lost point.
-func believedAfterBoot(t *testing.T, takes time.Duration) (readings int) {
-	withoutFlags(t, takes, true, func(m *Master, lost *atomic.Bool) {
+func TestAQuickOutstationsFlagsCountAsSoonAsItHasBooted(t *testing.T) {
+	withoutFlags(t, 15*time.Millisecond, true, func(m *Master, lost *atomic.Bool) {
 		slowestRead(t, m, 20500*time.Millisecond)
 		lost.Store(true)
-		for _, err := m.Read(group); err == nil; _, err = m.Read(group) {
-			readings++
-			require.Less(t, time.Duration(readings)*takes, 21*time.Second)
-		}
+		_, err := m.Read(group)
+		require.ErrorContains(t, err, "has flags")
 	})
-	return readings
-}
-
-func TestAQuickOutstationsFlagsCountAsSoonAsItHasBooted(t *testing.T) {
-	require.Zero(t, believedAfterBoot(t, 15*time.Millisecond))
 }
 
 func TestASlowOutstationsFlagsCountAsSoonAsItHasBooted(t *testing.T) {
-	bugtest.Open(t, "it is believed without them")
-	require.Zero(t, believedAfterBoot(t, 300*time.Millisecond), "it is believed without them")
+	withoutFlags(t, 300*time.Millisecond, true, func(m *Master, lost *atomic.Bool) {
+		*m.options.Flagged = Counter.bit() // from before its boot
+		for range 30 {
+			_, err := m.Read(group)
+			require.ErrorContains(t, err, "has lost its flags")
+		}
+		lost.Store(true)
+		_, err := m.Read(group)
+		require.ErrorContains(t, err, "has flags")
+	})
+}
+
+func TestOnlyFlagsThatWereAskedForAreRemembered(t *testing.T) {
+	for want, script := range map[Kinds][]string{Counter.bit(): {flaggedFour}, 0: {"", "", flaggedFour, ""}} {
+		m := answering(t, script...)
+		_, err := m.Read(group)
+		require.NoError(t, err)
+		require.Equal(t, want, *m.options.Flagged)
+	}
 }
 
 func TestABriefRefusalOfFlagsOnAnOldConnectionIsSoonOver(t *testing.T) {
@@ -112,6 +121,8 @@ func TestABriefRefusalOfFlagsOnAnOldConnectionIsSoonOver(t *testing.T) {
 		slowestRead(t, m, 2*time.Second)
 		lost.Store(true)
 		time.Sleep(3 * time.Second)
+		require.True(t, m.FlagsDue())
+		require.NoError(t, m.AskForFlags(group))
 		_, err = m.Read(group)
 		require.ErrorContains(t, err, "has flags")
 	})

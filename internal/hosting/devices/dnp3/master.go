@@ -3,6 +3,7 @@ package dnp3
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -29,6 +30,8 @@ type Options struct {
 	Unsolicited bool
 	// Unflagged accepts a value with no flags, from an outstation that will give none.
 	Unflagged bool
+	// Flagged has the kinds that have come with flags, and so never count without. The master keeps it up to date for the next connection.
+	Flagged *Kinds
 	// Aside, if it is set, takes what the master sends unasked. It must lead to the same connection.
 	Aside io.Writer
 	// Notify is called with nil for each event or restart, and with the cause once the
@@ -55,9 +58,10 @@ type Master struct {
 	// What the outstation has turned out to do.
 	subscribed, keepsRestart bool
 	takes                    readForm
-	// lacksFlags is set by a point that came without them.
-	lacksFlags bool
-	flagless   flagless
+	// unflagged has the kinds that the last reading gave without flags. Some that used to have them have lacked them since flagsMissed.
+	unflagged   Kinds
+	flagsMissed time.Time
+	refusals    refusals
 	// direct has the controls that it takes only with no select. That differs from point to point.
 	direct map[string]bool
 }
@@ -75,6 +79,7 @@ var (
 // Open starts a master on a connection.
 func Open(conn io.ReadWriter, options Options) (*Master, error) {
 	const mostFragments = 16
+	options.Flagged = cmp.Or(options.Flagged, new(Kinds))
 	m := &Master{
 		link:    link{in: bufio.NewReader(conn), out: conn, aside: options.Aside, direction: fromMaster, addressed: true, own: options.Master, peer: options.Outstation},
 		options: options, responses: make(chan []byte, mostFragments), direct: map[string]bool{},
@@ -188,7 +193,7 @@ func (m *Master) recover() error {
 		return nil
 	}
 	if m.keepsRestart = m.clearPause != 0; !m.keepsRestart {
-		m.flagless.booted = time.Now()
+		m.refusals.booted, m.flagsMissed = time.Now(), time.Time{}
 	}
 	if time.Now().Before(m.clearAt) {
 		return nil
@@ -234,7 +239,8 @@ func (m *Master) fetch(points []Point, form readForm) ([]byte, error) {
 // Read reads points in one request, if the outstation vouches for them all. A binary point is 0 or 1.
 //
 // A DNP3 reading needs the one flag ONLINE on each point, and no indication of device trouble or a corrupt configuration. The
-// gateway asks for variations with flags. If it gets none, it needs `alive` or `direct`.
+// gateway asks for variations with flags. If it gets none, it needs `alive` or `direct`. Its node remembers a relay that has
+// given flags, and believes no reading of that one without them until it has answered so for 5 minutes.
 //
 //reference:devices Readings
 func (m *Master) Read(points ...Point) (_ []int64, err error) {
@@ -258,18 +264,16 @@ func (m *Master) Read(points ...Point) (_ []int64, err error) {
 	return m.pick(points, body)
 }
 
-// fetchBest asks for flags again now and then while it gets none, since they may have been refused only during a boot.
+// fetchBest reads in the best form that the outstation takes. It may have refused flags only during a boot.
 func (m *Master) fetchBest(points []Point) ([]byte, error) {
-	if m.takes != withFlags && m.lacksFlags && (m.flagless.due() || !m.options.Unflagged) {
-		m.flagless.asked = time.Now()
-		if body, err := m.fetch(points, withFlags); !errors.Is(err, errRejected) {
-			m.takes, m.lacksFlags = withFlags, false
+	if m.asksAtEachReading() {
+		if body, err := m.fetchFlags(points); !errors.Is(err, errRejected) {
 			return body, err
 		}
 	}
 	began := time.Now()
 	body, err := m.fetch(points, m.takes)
-	m.flagless.takes = time.Since(began)
+	m.refusals.takes = time.Since(began)
 	if errors.Is(err, errRejected) && m.takes == withFlags {
 		return m.fetchAfterRefusal(points)
 	}
@@ -289,7 +293,7 @@ func (m *Master) fetchAfterRefusal(points []Point) ([]byte, error) {
 	}
 	flagged, err := m.fetch(points, withFlags)
 	if errors.Is(err, errRejected) {
-		m.takes, m.flagless.booted = form, time.Now()
+		m.takes, m.refusals.booted = form, time.Now()
 		return plain, nil
 	}
 	return flagged, err
@@ -306,21 +310,40 @@ func (m *Master) pick(points []Point, body []byte) ([]int64, error) {
 			found[Point{Kind(h.group), o.index}] = o
 		}
 	}
-	values := make([]int64, len(points))
+	values, flagged, unflagged := make([]int64, len(points)), Kinds(0), Kinds(0)
 	for i, point := range points {
 		o, present := found[point]
-		switch m.lacksFlags = m.lacksFlags || !o.flagged; {
+		switch {
 		case !present:
 			return nil, fmt.Errorf("%w: %s is missing", ErrUnusable, point)
-		case o.flagged && o.flags != online:
+		case !o.flagged:
+			unflagged |= point.Kind.bit()
+		case o.flags != online:
 			return nil, fmt.Errorf("%w: %s has flags %#02x, so it is offline, forced, chattering or in error", ErrUnusable, point, o.flags)
-		case !o.flagged && !m.options.Unflagged:
-			return nil, fmt.Errorf("%w: %s has no flags, so it may be lost; have the outstation send them, or give alive or direct", ErrUnusable, point)
-		default:
-			values[i] = o.value
+		case m.takes != classZero: // there, a bad point that was not asked for may have brought flags to its neighbours
+			flagged |= point.Kind.bit()
 		}
+		values[i] = o.value
+	}
+	m.learnFlags(flagged&^unflagged, unflagged)
+	if err := m.checkFlagged(points, found); err != nil {
+		return nil, err
 	}
 	return values, nil
+}
+
+// checkFlagged refuses a point that has come without the flags that it needs.
+func (m *Master) checkFlagged(points []Point, found map[Point]object) error {
+	for _, point := range points {
+		switch {
+		case found[point].flagged || !m.needsFlags(point.Kind.bit()):
+		case m.options.Unflagged:
+			return fmt.Errorf("%w: %s has lost its flags, so the outstation may be booting; it is believed without them after %v", ErrUnusable, point, longestBoot)
+		default:
+			return fmt.Errorf("%w: %s has no flags, so it may be lost; have the outstation send them, or give alive or direct", ErrUnusable, point)
+		}
+	}
+	return nil
 }
 
 // Control is a request that changes an output.

@@ -21,6 +21,8 @@ type relayPort interface {
 	prepare(device.Command) (armed, error)
 	// silent says why the relay must be polled though its profile asks for reports, or is nil.
 	silent() error
+	// chore is a request that is due and that nothing waits for, or nil.
+	chore() func() error
 }
 
 // sample is what one read showed. How old it is, only later ones can tell.
@@ -85,6 +87,7 @@ type session[P any] interface {
 	set(point P, value int64) (armed, error)
 	pulse(point P) (armed, error)
 	silent() error
+	chore() func() error
 }
 
 // wiring is a relay's profile in one protocol's terms.

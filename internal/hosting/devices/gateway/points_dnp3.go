@@ -17,7 +17,7 @@ func dnp3Opener(d Device) (relayOpener, error) {
 	return opener(d, parseDNP3, func(conn connection, w *wiring[dnp3.Point], notify func(error)) (session[dnp3.Point], error) {
 		master, err := dnp3.Open(conn, dnp3.Options{
 			Master: uint16(valueOr(d.Master, 0)), Outstation: uint16(d.unit()), Timeout: d.timeout(),
-			Unsolicited: d.reports(), Unflagged: d.vouched(), Notify: notify, Aside: aside{conn}, Tasks: conn.tasks,
+			Unsolicited: d.reports(), Unflagged: d.Vouched(), Flagged: conn.flagged, Notify: notify, Aside: aside{conn}, Tasks: conn.tasks,
 		})
 		return dnp3Session{master, w.inputs}, err
 	})
@@ -71,6 +71,13 @@ func (s dnp3Session) pulse(point dnp3.Point) (armed, error) { return s.arm(dnp3.
 func (s dnp3Session) arm(control dnp3.Control) (armed, error) {
 	operate, selected, err := s.Select(control)
 	return armed{send: func() error { return written(operate(), dnp3Doubt) }, selected: selected}, dnp3Doubt(err)
+}
+
+func (s dnp3Session) chore() func() error {
+	if !s.FlagsDue() {
+		return nil
+	}
+	return func() error { return s.AskForFlags(s.inputs...) }
 }
 
 var errNoEvents = errors.New("it refuses to send unsolicited events, or has not cleared its restart indication")

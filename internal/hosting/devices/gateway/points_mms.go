@@ -199,3 +199,5 @@ func (s *mmsSession) pulse(name mms.Name) (armed, error) {
 }
 
 func (s *mmsSession) silent() error { return s.unreported }
+
+func (*mmsSession) chore() func() error { return nil }

@@ -37,7 +37,7 @@ func newModbus(d Device, conn net.Conn) *modbus.Client {
 func modbusOpener(d Device) (relayOpener, error) {
 	many := new(bool)
 	return opener(d, parseRegister, func(conn connection, w *wiring[register], _ func(error)) (session[register], error) {
-		return modbusSession{newModbus(d, conn), w.inputs, !d.vouched(), many}, nil
+		return modbusSession{newModbus(d, conn), w.inputs, !d.Vouched(), many}, nil
 	})
 }
 
@@ -116,6 +116,8 @@ func (s modbusSession) pulse(point register) (armed, error) {
 }
 
 func (modbusSession) silent() error { return nil }
+
+func (modbusSession) chore() func() error { return nil }
 
 // modbusDoubt makes a doubt of any error that leaves the connection sound.
 func modbusDoubt(err error) error {

@@ -1,0 +1,46 @@
+package deploy
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/epochrelay/epochrelay/internal/hosting/service"
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+)
+
+// checkNewRelays refuses a relay whose answers may be a converter's stored ones, unless its name or its place is deployed already.
+// Such a relay must stay free to be moved, replaced or restored, and to lose a `direct` that has become false.
+func (l *Layout) checkNewRelays(zones []*plan.Zone, installed map[node.ID]*service.Config) error {
+	names, places := map[string]bool{}, map[string]bool{}
+	for _, zone := range zones {
+		for r := range zone.Relays {
+			names[zone.Relays[r].Name] = !zone.Relays[r].IsFuse()
+		}
+	}
+	for _, c := range installed {
+		if c.Device != nil {
+			places[c.Device.Place()] = true
+		}
+	}
+	var unvouched []*service.Config
+	for _, machine := range slices.Sorted(maps.Keys(l.machines)) {
+		for _, c := range l.machines[machine] {
+			if c.Relay != nil && !c.Device.Vouched() && !names[c.Name] && !places[c.Device.Place()] {
+				unvouched = append(unvouched, c)
+			}
+		}
+	}
+	if len(unvouched) == 0 {
+		return nil
+	}
+	others := ""
+	if len(unvouched) > 1 {
+		others = fmt.Sprintf(", like those of %d more", len(unvouched)-1)
+	}
+	return fmt.Errorf("relay %s (%s): its profile has neither alive nor direct%s, so nothing would show that its answers are new. "+
+		"Give alive a point that keeps changing, such as a counter or the seconds of its clock. "+
+		"Give direct = true only if no converter or concentrator stands before it: otherwise a relay that recloses could be shown in fast trip",
+		unvouched[0].Name, unvouched[0].Node, others)
+}

@@ -1,0 +1,45 @@
+package gateway
+
+import (
+	"github.com/epochrelay/epochrelay/internal/hosting/devices/dnp3"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+)
+
+// What a relay's driver has its node remember, so that a restart makes no doubtful reading a good one.
+const (
+	// flagsFact has the kinds of point that a DNP3 device has given with flags.
+	flagsFact node.Fact = "dnp3_flags_given"
+	// unshownFact is the move that an unvouched relay has yet to show.
+	unshownFact node.Fact = "move_unshown"
+)
+
+// recall runs before the node starts.
+func (r *RelayDriver) recall() {
+	memory := r.host.Memory
+	r.kept = map[node.Fact]uint64{flagsFact: memory.Get(flagsFact), unshownFact: memory.Get(unshownFact)}
+	r.flagged = dnp3.Kinds(r.kept[flagsFact])
+	if r.unvouched() {
+		r.unshown.unpack(r.kept[unshownFact])
+	}
+}
+
+// remember follows each write and each reading.
+func (r *RelayDriver) remember() {
+	r.keep(flagsFact, uint64(r.flagged))
+	r.keep(unshownFact, r.unshown.pack())
+}
+
+func (r *RelayDriver) keep(fact node.Fact, value uint64) {
+	if r.kept[fact] == value {
+		return
+	}
+	r.kept[fact] = value
+	r.host.Post(func(node.Time) {
+		// A switch's next life must still find a memory blank to which no zone has added.
+		if memory := r.host.Memory; memory.Blank() && r.device.Switch != nil {
+			memory.Note(fact, value)
+		} else {
+			memory.Set(fact, value)
+		}
+	})
+}

@@ -1,0 +1,40 @@
+package emulate_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/epochrelay/epochrelay/internal/protocol/device"
+)
+
+func TestARelayThatHasGivenFlagsIsNotBelievedWithout(t *testing.T) {
+	for name, meanwhile := range map[string]func(meeting){
+		"on a new connection":  func(meeting) {},
+		"after a node's start": func(m meeting) { m.restart(asItWas) },
+	} {
+		on("dnp3").meet(t, name, func(t *testing.T, m meeting) {
+			m.showsItsDefault()
+			m.turn("outstation never-flagged")
+			meanwhile(m)
+			time.Sleep(time.Minute)
+			require.Equal(t, device.Answer{Doubt: device.BadPoint}, m.read())
+			m.turn("outstation sound")
+			time.Sleep(time.Second)
+			m.showsItsDefault()
+		})
+	}
+}
+
+func TestARelayThatIsReplacedByOneWithNoFlagsIsBelievedInTheEnd(t *testing.T) {
+	on("dnp3").meet(t, "", func(t *testing.T, m meeting) {
+		m.turn("outstation never-flagged")
+		time.Sleep(4 * time.Minute)
+		require.Equal(t, device.Answer{Doubt: device.BadPoint}, m.read())
+		time.Sleep(time.Minute + time.Second)
+		m.showsItsDefault()
+		m.restart(asItWas)
+		m.showsItsDefault()
+	})
+}
