@@ -66,6 +66,9 @@ func deviceChecks() []check {
 		{pass, "WITHOUT=DOUBT_STRIKES_OUT", overstayed},
 		{pass, "WITHOUT=LOG_FORGETS_PASS", overstayed},
 		{pass, "WITHOUT=COPY_HAS_NO_PASS", overstayed},
+		{pass, "WITHOUT=USED_PASS_IS_TRIED", overstayed},
+		{pass, "WITHOUT=USE_IS_STORED_FIRST", overstayed},
+		{pass, "WITHOUT=TRIAL_OUTLASTS_A_RESTART", overstayed},
 		{pass, "REACH=LEASED_AFTER_A_DOUBT", reached},
 		{pass, "REACH=BACKUP_HIDES_A_DOUBT", reached},
 	}

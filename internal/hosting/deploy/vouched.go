@@ -40,7 +40,7 @@ func (l *Layout) checkNewRelays(zones []*plan.Zone, installed map[node.ID]*servi
 		others = fmt.Sprintf(", like those of %d more", len(unvouched)-1)
 	}
 	return fmt.Errorf("relay %s (%s): its profile has neither alive nor direct%s, so nothing would show that its answers are new. "+
-		"Give alive a point that keeps changing, such as a counter or the seconds of its clock. "+
+		"Give alive a point that keeps changing, such as a counter or a bit that the relay's logic turns on and off. "+
 		"Give direct = true only if no converter or concentrator stands before it: otherwise a relay that recloses could be shown in fast trip",
 		unvouched[0].Name, unvouched[0].Node, others)
 }

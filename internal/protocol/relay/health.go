@@ -21,6 +21,7 @@ const (
 type health struct {
 	failures [device.Pulse + 1]failures
 	trust    trust
+	trial    trial
 	// fenceless says that the doubt is of its fence, and not of its heartbeat logic.
 	fenceless bool
 	// givenUp has, for each group, when a selection of it last failed to show.

@@ -26,7 +26,10 @@ const (
 func struckOut(pass uint64) uint64 { return pass &^ 1 }
 
 // Trust puts a pass in the memory of a stopped node, or with NoPass takes the last one out.
-func Trust(memory *node.Memory, pass uint64) { memory.Set(passFact, pass) }
+func Trust(memory *node.Memory, pass uint64) {
+	memory.Set(passFact, pass)
+	memory.Set(trialFact, uint64(noTrial))
+}
 
 // Trusts reports whether a node has a pass.
 func Trusts(memory *node.Memory, pass uint64) bool {
@@ -65,6 +68,8 @@ func (n *Node) recallTrust() trust {
 func (n *Node) rememberTrust() {
 	if n.state.trust == doubted {
 		n.cfg.Memory.Set(passFact, struckOut(n.pass))
+	} else if n.state.trust == trusted {
+		n.cfg.Memory.Set(trialFact, uint64(n.state.trial.next()))
 	}
 }
 
