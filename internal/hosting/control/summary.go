@@ -69,7 +69,7 @@ type Tallies struct {
 	Local      int `json:"relays_local"`
 	Unwritable int `json:"relays_unwritable"`
 	InDoubt    int `json:"relays_in_doubt"`
-	Unvouched  int `json:"relays_unvouched"`
+	Unvouched  int `json:"-"` // Attention names each
 	Astray     int `json:"relays_astray"`
 	Metered    int `json:"relays_metered"`
 	// Local includes Astray. Exposed counts those relays, and the switches that are in force without their settings.
