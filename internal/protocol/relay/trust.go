@@ -66,10 +66,12 @@ func (n *Node) recallTrust() trust {
 }
 
 func (n *Node) rememberTrust() {
-	if n.state.trust == doubted {
+	switch n.state.trust {
+	case doubted:
 		n.cfg.Memory.Set(passFact, struckOut(n.pass))
-	} else if n.state.trust == trusted {
+	case trusted:
 		n.cfg.Memory.Set(trialFact, uint64(n.state.trial.next()))
+	case untested:
 	}
 }
 

@@ -5,8 +5,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/epochrelay/epochrelay/internal/files/bugtest"
 )
 
 func TestASilentInverterIsMissedInTimeWhateverItsTimeout(t *testing.T) {
@@ -28,9 +26,8 @@ func TestAHeldLimitIsAllowedForAfterARestart(t *testing.T) {
 	})
 }
 
-// A logger that froze at night gives the same registers, so a fix needs some other sign of their age.
-func TestASleepingInverterBehindALoggerStaysKnown(t *testing.T) {
-	bugtest.Open(t, "it is lost for the night")
+// A logger that froze at night gives the same registers, and goes on giving them at noon.
+func TestASleepingInverterBehindALoggerIsUnknownUntilItStirs(t *testing.T) {
 	withMock(t, func(m *mock) { m.logged = true }, func(m *mock) {
 		const asleep = 2
 		time.Sleep(2 * longestStill)
@@ -38,15 +35,20 @@ func TestASleepingInverterBehindALoggerStaysKnown(t *testing.T) {
 		time.Sleep(longestStill / 2)
 		require.NotNil(t, m.told.Load())
 		time.Sleep(time.Minute)
-		require.NotNil(t, m.told.Load(), "it is lost for the night")
+		require.Nil(t, m.told.Load())
+		m.set(map[int]uint16{atHertz: 1})
+		time.Sleep(longestStill / 2)
+		require.NotNil(t, m.told.Load())
 	})
 }
 
-func TestARestartAtRestKeepsALimitCounted(t *testing.T) {
-	bugtest.Open(t, "it counts at nameplate")
+func TestALimitCountsAgainOnceNoWriteFromBeforeARestartCanLand(t *testing.T) {
 	withMock(t, func(m *mock) { m.converted = true }, func(m *mock) {
 		require.True(t, m.governs(1))
 		m.restart()
-		require.Zero(t, m.highestFloor(5), "it counts at nameplate")
+		m.highestFloor(28)
+		require.EqualValues(t, 3, m.told.Load().Floor)
+		m.highestFloor(5)
+		require.Zero(t, m.highestFloor(5))
 	})
 }

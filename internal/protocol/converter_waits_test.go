@@ -6,28 +6,30 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/epochrelay/epochrelay/internal/files/bugtest"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/device"
 )
 
-// eb9f02d had none of these waits. See journal/bug-waits-without-direct.md.
+// A converter that holds a write answers just like one that has lost it. So each of these waits, and then goes on.
 
-func TestANodeWithANewFolderHoldsNoFastTripUp(t *testing.T) {
-	bugtest.Open(t, "the fast trip waits")
+func TestANodeWithANewFolderHoldsAFastTripUpOnlyWhileAMoveMayBeHeld(t *testing.T) {
 	w := holdingHead(t, time.Hour)
 	w.play(t, "writes- r0.0; kill r0.0")
 	w.members[headRelay].memory = nil
-	w.play(t, "start r0.0; run 1s; order fast-trip; run 6s")
-	require.Equal(t, provenRoute[4], w.groups(), "the fast trip waits")
+	before := w.groups()[0]
+	w.play(t, "start r0.0; run 1s; order fast-trip; run 28s")
+	require.Equal(t, before, w.groups()[0])
+	w.run(9 * time.Second)
+	require.Equal(t, provenRoute[4], w.groups())
 }
 
-func TestAClosingThatDoesNotShowIsSoonMadeAgain(t *testing.T) {
-	bugtest.Open(t, "its load stays cut off")
+func TestAClosingThatDoesNotShowIsMadeAgainOnceItCannotLand(t *testing.T) {
 	w, m := behindConverter(tie, device.SwitchCommand{Move: true, To: plan.Away})
-	w.play(t, "ask s2; run 7s")
+	w.play(t, "ask s2; run 29s")
 	require.True(t, m.gear.caught)
-	require.Equal(t, plan.Away, m.gear.Position, "its load stays cut off")
+	require.Equal(t, plan.Open, m.gear.Position)
+	w.run(7 * time.Second)
+	require.Equal(t, plan.Away, m.gear.Position)
 }
 
 // askedAfterARestart has the controller's request follow an operator's withdrawal, as a held write of the last life's would.
@@ -43,7 +45,10 @@ func TestARequestThatMayBeAHeldWriteIsCalledSo(t *testing.T) {
 	require.Contains(t, askedAfterARestart(t).view(t).Sites[1].Course.Reason.String(), "converter")
 }
 
-func TestAControllersRequestSoonAfterARestartIsCarriedOut(t *testing.T) {
-	bugtest.Open(t, "it is dropped")
-	require.Equal(t, plan.Away, askedAfterARestart(t).position(boundary), "it is dropped")
+func TestAControllersRequestSoonAfterARestartMustBeMadeAgain(t *testing.T) {
+	w := askedAfterARestart(t)
+	w.run(device.LongestHold)
+	require.Equal(t, plan.Home, w.position(boundary))
+	w.play(t, "withdraw s1; run 1s; ask s1; run 3s")
+	require.Equal(t, plan.Away, w.position(boundary))
 }

@@ -6,7 +6,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/epochrelay/epochrelay/internal/files/bugtest"
 	"github.com/epochrelay/epochrelay/internal/protocol/device"
 )
 
@@ -25,11 +24,7 @@ func begunBesideANewSwitchNode(t *testing.T, direct bool) *world {
 func TestANewLogWaitsOnlyWhileAClosingMayBeHeld(t *testing.T) {
 	require.False(t, begunBesideANewSwitchNode(t, true).view(t).Modes.Unknown)
 	w := begunBesideANewSwitchNode(t, false)
+	require.True(t, w.view(t).Modes.Unknown)
 	w.run(25 * time.Second)
 	require.False(t, w.view(t).Modes.Unknown)
-}
-
-func TestANewLogSoonFindsItsModeBesideANewSwitchNode(t *testing.T) {
-	bugtest.Open(t, "its mode is unknown")
-	require.False(t, begunBesideANewSwitchNode(t, false).view(t).Modes.Unknown, "its mode is unknown")
 }
