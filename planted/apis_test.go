@@ -6,8 +6,8 @@ var (
 	forgetPrecedents = change{"zone", "d.precedents = saved.Precedents", ""}
 	skipNeedless     = change{"zone", "ask.Dating == nil || d.taking.Outcome.Refused()", "ask.Dating == nil || d.taking.Outcome != wire.Taken"}
 	ignoreKey        = change{"zone", "WithKey(ask.Dating.Key)", "WithKey(0)"}
-	ignoreWanted     = change{"site", "if tell.Wanted == 0 {", "if true {"}
-	startIsNoRival   = change{"site", "last = q.started //", "//"}
+	ignoreWanted     = change{"requests", "if tell.Wanted == 0 {", "if true {"}
+	startIsNoRival   = change{"requests", "last = q.started //", "//"}
 )
 
 var apiBugs = []bug{
@@ -27,10 +27,10 @@ var apiRules = []rule{
 	without("NEEDLESS_IS_PRECEDENT", waitsAtOneAPI, skipNeedless),
 	without("REQUEST_HAS_DATE", waitsAtOneAPI, ignoreWanted),
 	without("START_IS_A_RIVAL", waitsAtOneAPI, startIsNoRival),
-	without("START_IS_A_RIVAL", "../systemtest/orders/WithTwoAPIsAnOrderFromBeforeARestartMovesNoSwitchgear", change{"site", "case s.requests.predates &&", "case false &&"}),
+	without("START_IS_A_RIVAL", "../systemtest/orders/WithTwoAPIsAnOrderFromBeforeARestartMovesNoSwitchgear", change{"switchgear", "case s.requests.Predates() &&", "case false &&"}),
 	without("KEY_TAKEN_ONCE", repeatedAtAnother, ignoreKey),
-	without("KEY_TAKEN_ONCE", repeatedAtAnother, change{"site", "case tell.Key != 0 &&", "case false &&"}),
+	without("KEY_TAKEN_ONCE", repeatedAtAnother, change{"requests", "case tell.Key != 0 &&", "case false &&"}),
 	without("RENEW_ON_PROOF", "../systemtest/orders/AnOrderThatTheNetworkHeldUndoesNoLaterOneAtAnotherAPI", change{"../hosting/control", "case !o.Renew(upto):", "case false:"},
 		change{"../hosting/api", "return max(1, p.issued, p.proved)", "return p.now()"}),
-	without("CHECK_OVERTAKES", "../systemtest/orders/AFeederTakesOneTransferAtATimeFromTwoAPIs", change{"site", "if tell.Checks {", "if false {"}),
+	without("CHECK_OVERTAKES", "../systemtest/orders/AFeederTakesOneTransferAtATimeFromTwoAPIs", change{"requests", "if tell.Checks {", "if false {"}),
 }

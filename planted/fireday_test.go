@@ -11,7 +11,7 @@ var (
 	tieEndsInNormal   = change{"zone", "mo.in = mo.zone.Base(mo.in)", "mo.in = 0"}
 	foundTieIsNoOrder = change{"zone", "ordered, isOrder = mo.zone.Base(goal), false", "ordered, isOrder = 0, false"}
 	baseIsRuledOut    = change{"zone", "pe.mayGoBy(mode) || pe.onTheWay(mode)", "pe.mayGoBy(mode)"}
-	anySupplierWillDo = change{"site", "return p.permits.Taken && !p.permits.FromFastTrip", "return false"}
+	anySupplierWillDo = change{"switchgear", "return p.Taken && !p.FromFastTrip", "return false"}
 )
 
 var fireDayBugs = []bug{
@@ -27,5 +27,5 @@ var fireDayRules = []rule{
 	without("TIE_RETURNS_TO_BASE", "zone/AZoneInFastTripServesATieFromThereAndReturnsThere", tieEndsInNormal),
 	without("FOUND_TIE_KEEPS_BASE", "zone/ANewLogUnderATieKeepsTheFastTripThatItCameFrom", foundTieIsNoOrder),
 	without("BASE_IS_ON_THE_WAY", "zone/AReleasedRelayGoesByABaseThatIsRuledOut", baseIsRuledOut),
-	without("SUPPLIER_TRIPS_ONCE", "site/AFeederInFastTripIsFedOnlyByAnother", anySupplierWillDo),
+	without("SUPPLIER_TRIPS_ONCE", "switchgear/AFeederInFastTripIsFedOnlyByAnother", anySupplierWillDo),
 }

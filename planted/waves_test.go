@@ -2,7 +2,7 @@ package planted_test
 
 // Changes to the shortcuts by which a change of mode saves time.
 var (
-	closeOnTheAnswer    = change{"site", "if !s.permitted() || slices", "if slices"}
+	closeOnTheAnswer    = change{"switchgear", "if !z.away() || !z.all", "if !z.all"}
 	narrowUnderARepeat  = change{"switching", " && step != p.sure", ""}
 	stepAheadOutOfTurn  = change{"zone", "le.modes.stepUnder(r, c, le.log.flight.Modes.Phase)", "offer{group: c.Groups[r], from: from, step: true}"}
 	stepWithoutMajority = []change{
@@ -18,7 +18,7 @@ var waveBugs = []bug{
 }
 
 var waveRules = []rule{
-	without("ANSWER_RUNS_OUT", "AnEarlyAnswerRunsOutWhileTheRelaysMove", change{"site", "case answered && now > s.answerEnds():", "case false:"}),
+	without("ANSWER_RUNS_OUT", "AnEarlyAnswerRunsOutWhileTheRelaysMove", change{"switchgear", "case answered && now > z.answerEnds():", "case false:"}),
 	without("ANSWER_IS_NO_PERMIT", "AnEarlyAnswerIsNoPermit", closeOnTheAnswer),
 	without("REPEAT_NEEDS_STEP", "switching/OnlyAnAnswerThatShowsTheStepOutrunsItsRepeat", narrowUnderARepeat),
 	without("STEP_AWAITS_MAJORITY", "AStepThatNoFollowerSignsMovesNothing", stepWithoutMajority...),

@@ -1,4 +1,4 @@
-/* protocol/zone/ages.go and hearOrders in protocol/site/waiting.go. Holds and fast trips, here both called stops, come and go
+/* protocol/zone/ages.go and hearOrders in protocol/switchgear/waiting.go. Holds and fast trips, here both called stops, come and go
  * while a switch hears nothing. The log forgets their notes, and the node and the agents restart. The node may lose its memory. */
 
 #include "../common.pml"

@@ -1,4 +1,4 @@
-/* A tie on a fire day: ModeFor in planning/plan, steer in protocol/zone, and protocol/site/fireday.go. The model of changes of mode has the
+/* A tie on a fire day: ModeFor in planning/plan, steer in protocol/zone, and protocol/switchgear/fireday.go. The model of changes of mode has the
  * relays' moves and the recall of permits, so here a zone is only its log, and its permit goes once the switch has let go of it. */
 
 #include "../common.pml"

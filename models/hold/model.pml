@@ -1,4 +1,4 @@
-/* protocol/zone/switches.go and site/switch.go. A zone is in a tie's mode, and the tie asks for ever. An operator may hold the
+/* protocol/zone/switches.go and switchgear/switch.go. A zone is in a tie's mode, and the tie asks for ever. An operator may hold the
  * zone, and an island may form. A second leader may be elected, and the first never finds out. */
 
 #include "../common.pml"

@@ -1,4 +1,4 @@
-/* protocol/zone/sections.go and site/roll.go. Two switches open one line, and neither energises it past the other.
+/* protocol/zone/sections.go and switchgear/roll.go. Two switches open one line, and neither energises it past the other.
  * Switch 0 is the one that closes. Switch 1 is opened, ordered and declined at any time, and its node and the log may be lost.
  * What happens to it after it has been read for a closing is past any rule, so the verdict goes by when that closing fell due, or by a second ago.
  * A closing away falls due while the relays still move, and its roll is called then. An operator may hold the zone meanwhile. */

@@ -1,4 +1,4 @@
-/* protocol/zone/roll.go and site/roll.go. A withdrawn tie cuts its load off only if its zone could just now take the relays back.
+/* protocol/zone/roll.go and switchgear/roll.go. A withdrawn tie cuts its load off only if its zone could just now take the relays back.
  * The relay, the leader's majority and the log are lost at any time, and the leader learns of that late or never.
  * What fails after it has been heard for an opening is past any rule, so the verdict goes by when that opening fell due. */
 

@@ -1,4 +1,4 @@
-/* protocol/site/course.go. A switch closes only on an order that is still unused, whatever restarts.
+/* protocol/switchgear/course.go. A switch closes only on an order that is still unused, whatever restarts.
  * The model of modes has the permits, so here they are always given. The node's disk is left out, since it may be old.
  * Unless BLIND, the node reads its switchgear between any two things that others do to it.
  * But once it has seen a lockout, that may end and the request may change unread,

@@ -1,4 +1,4 @@
-/* A request that waits while something else is ordered: protocol/zone/waiting.go and protocol/site/waiting.go. A zone serves one tie,
+/* A request that waits while something else is ordered: protocol/zone/waiting.go and protocol/switchgear/waiting.go. A zone serves one tie,
  * which cuts load off. Grants and reports are lost or late, and the node may restart. With ATTENDED, a person works the tie. */
 
 #include "../common.pml"

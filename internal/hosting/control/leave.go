@@ -10,7 +10,7 @@ import (
 	"github.com/epochrelay/epochrelay/internal/protocol/wire"
 )
 
-// A switch with no device is closed on an answer, so none gives a leave that has lapsed. protocol/site/leave.go is the other half.
+// A switch with no device is closed on an answer, so none gives a leave that has lapsed. protocol/switchgear/leave.go is the other half.
 
 // expire takes the leave out of an answer that the network has held up, or that a request has kept while its node was silent.
 func (s *Standing) expire(site *plan.Site, asked *wire.Tell, now node.Time) {

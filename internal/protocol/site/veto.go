@@ -48,7 +48,9 @@ func (s *Site) plain() bool {
 // recallSharing assumes switchgear wherever there may be any, until that zone is heard. An older configuration does not say where.
 func (s *Site) recallSharing(beside []int) {
 	for i, z := range s.site.Zones {
-		s.zones[i].permits.Shared = s.plain() && (slices.Contains(beside, z) || s.cfg.Memory.Get(lastShared) == 1)
+		if s.plain() && (slices.Contains(beside, z) || s.cfg.Memory.Get(lastShared) == 1) {
+			s.permits.AssumeShared(i)
+		}
 	}
 }
 
@@ -58,7 +60,8 @@ func (s *Site) hearRoll(now node.Time, p *promise, grant *wire.SiteGrant) {
 		return
 	}
 	var shared uint64
-	if s.permit(now, p, grant); slices.ContainsFunc(s.zones, s.calls) {
+	s.permits.Take(now, p.place, grant)
+	if s.permits.NeedsRoll() {
 		shared = 1
 	}
 	s.cfg.Memory.Set(lastShared, shared)

@@ -9,7 +9,7 @@ import (
 )
 
 // A request or a withdrawal can wait for hours, and meet a later order. Only the switch's node knows whether it has
-// moved, so the zone tells it, and goes on serving it until it reports that it has stopped. site/waiting.go is the other half.
+// moved, so the zone tells it, and goes on serving it until it reports that it has stopped. switchgear/waiting.go is the other half.
 
 // yieldsToFire reports whether a switch that the zone serves would keep it from the mode for fire that is ordered, and may yet stop.
 func (s *switchState) yieldsToFire(sw *switches) bool {

@@ -1,4 +1,4 @@
-package site
+package switchgear
 
 import (
 	"testing"
@@ -14,17 +14,18 @@ func TestAFeederInFastTripIsFedOnlyByAnother(t *testing.T) {
 	tie := plan.Site{Transfer: true, Control: plan.Switched, Bands: []uint16{plan.FullOutput}, Zones: []int{0, 1}}
 	// The supplier comes first.
 	for fast, closes := range map[[2]bool]bool{{false, false}: true, {true, false}: true, {true, true}: true, {false, true}: false} {
-		s := New(0, node.Config{Outside: deaf{}}, Spec{Site: tie, Agents: []int{3, 3}, Isolates: []bool{false, true}, Remote: true})
+		s := remote(tie, false, true)
 		s.tell(0, true, false)
 		for range 4 {
-			for i := range s.zones {
-				z := &s.zones[i]
-				z.permits.Permits = wire.Permits{Away: true, Taken: true, Accepted: true, FromFastTrip: fast[i], Cleared: s.roll.number}
-				z.permits.wishNumber, z.saved = s.wishNumber, s.seq
+			for i := range s.permits.zones {
+				z := &s.permits.zones[i]
+				z.Permits = wire.Permits{Away: true, Taken: true, Accepted: true, FromFastTrip: fast[i], Cleared: s.permits.roll.number}
+				z.wishNumber = s.site.WishNumber()
 			}
-			s.operate(0)
+			s.save()
+			s.Operate(0)
 		}
-		require.Equal(t, closes, s.gear.Position == plan.Away, fast)
+		require.Equal(t, closes, s.Position() == plan.Away, fast)
 		require.Equal(t, !closes, s.refusal() == node.Declined{Reason: node.WouldReclose}, fast)
 	}
 }

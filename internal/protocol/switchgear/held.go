@@ -1,4 +1,4 @@
-package site
+package switchgear
 
 import (
 	"slices"
@@ -41,9 +41,10 @@ func (h *heldWrites) awaits(write device.SwitchCommand) bool { return h.of(write
 
 // orderUnderway reports whether this order's own write was accepted, and a stored reading may be hiding it.
 // It is then most likely only slow to show, and a second copy would have to be waited out.
-func (g *gear) orderUnderway() bool {
-	sent := g.order.Ask && g.last == g.order && g.written >= g.orderedAt
-	return sent && g.unvouched && g.held.awaits(g.order) && g.held.of(g.order).accepted
+func (s *Switch) orderUnderway() bool {
+	w, own := &s.write, s.order.write
+	sent := own.Ask && w.last == own && w.written >= s.order.at
+	return sent && s.reading.unvouched && w.held.awaits(own) && w.held.of(own).accepted
 }
 
 func (h *heldWrites) sent(now node.Time, write device.SwitchCommand, accepted bool) {
@@ -96,17 +97,17 @@ func (h *heldWrites) remember(memory *node.Memory) {
 // In that time no change of the request undoes an operator's order.
 //
 //reference:devices Switchgear
-func (s *Site) inheritWrites(r device.SwitchReading, unfenced bool) {
+func (s *Switch) inheritWrites(r device.SwitchReading, unfenced bool) {
 	atRest := r.Position != plan.Open && r.Asks == (r.Position == plan.Away) && !r.Local
-	s.gear.origin.homeUnfenced = unfenced && r.Position == plan.Home
+	s.origin.homeUnfenced = unfenced && r.Position == plan.Home
 	s.inheritClosing()
 	for i, write := range switchWrites {
 		remembered := s.cfg.Memory.Get(heldFact)>>i&1 == 1
-		switch w := &s.gear.held[i]; {
+		switch w := &s.write.held[i]; {
 		case remembered, unfenced && !atRest, unfenced && write.Move && s.live() && r.Position == plan.Away:
-			w.Sent(s.requests.started)
+			w.Sent(s.requests.Started())
 		case unfenced && write.Ask:
-			w.Sent(s.requests.started)
+			w.Sent(s.requests.Started())
 			w.guessedUntil = w.Until()
 		}
 	}
@@ -122,17 +123,17 @@ type origin struct {
 }
 
 // hearServed takes in that a zone serves the switch. A first grant may be for the last life, whatever this one has asked.
-func (s *Site) hearServed(first bool) {
-	if o := &s.gear.origin; !o.served && (first || !o.stirred) {
+func (s *Switch) hearServed(first bool) {
+	if o := &s.origin; !o.served && (first || !o.stirred) {
 		o.served = true
 		s.inheritClosing()
 	}
 }
 
 // inheritClosing is for switchgear that may be at rest under a held closing. A zone serves it until that is ruled out.
-func (s *Site) inheritClosing() {
-	if o := s.gear.origin; o.homeUnfenced && o.served {
-		s.gear.held.of(moveTo(plan.Away)).Sent(s.requests.started)
+func (s *Switch) inheritClosing() {
+	if o := s.origin; o.homeUnfenced && o.served {
+		s.write.held.of(moveTo(plan.Away)).Sent(s.requests.Started())
 	}
 }
 
@@ -142,40 +143,31 @@ func (s *Site) inheritClosing() {
 // away, the agents keep its permits, a hold names the switch, and the gateway makes no move but to open it from away.
 //
 //reference:devices Switchgear
-func (g *gear) settled() bool {
-	onlyOpens := g.Position == plan.Away && !g.held.awaits(moveTo(plan.Home))
-	return g.known && (onlyOpens || !g.held.movesFrom(g.Position))
+func (s *Switch) settled() bool {
+	onlyOpens := s.reading.Position == plan.Away && !s.write.held.awaits(moveTo(plan.Home))
+	return s.reading.known && (onlyOpens || !s.write.held.movesFrom(s.reading.Position))
 }
 
 // mayMove reports whether a move may be sent beside those that may be held.
-func (g *gear) mayMove(to plan.Position) bool {
-	cutsSupply := g.Position == plan.Away && to == plan.Open
-	return cutsSupply || !g.held.movesFrom(g.Position) && !g.held.movesFrom(to)
-}
-
-func moveTo(position plan.Position) device.SwitchCommand {
-	return device.SwitchCommand{Move: true, To: position}
-}
-
-// asking is the write that turns the request on or off.
-func asking(on bool) device.SwitchCommand {
-	if on {
-		return device.SwitchCommand{Ask: true, To: plan.Away}
-	}
-	return device.SwitchCommand{Ask: true, To: plan.Home}
+func (s *Switch) mayMove(to plan.Position) bool {
+	cutsSupply := s.reading.Position == plan.Away && to == plan.Open
+	held := &s.write.held
+	return cutsSupply || (!held.movesFrom(s.reading.Position) && !held.movesFrom(to))
 }
 
 // strayRequest reports whether a change of the request may be a held write for which no order is waiting.
 // A mere guess protects only an order to this life: no earlier life confirmed one that a held write could undo.
-func (s *Site) strayRequest(was, is device.SwitchReading) bool {
-	g := s.gear
-	held, wanted := g.held.of(asking(is.Asks)), g.wanted == is.Asks
-	overtaken := g.heldAt > g.orderedAt || is.Asks && g.overruledAt > g.orderedAt
-	if awaited := g.ordered && !g.dropped && wanted && !overtaken; is.Asks == was.Asks || awaited {
+func (s *Switch) strayRequest(was, is device.SwitchReading) bool {
+	o := &s.order
+	held, wanted := s.write.held.of(asking(is.Asks)), o.asks == is.Asks
+	overtaken := s.stops.heldAt > o.at || (is.Asks && s.stops.overruledAt > o.at)
+	if awaited := o.state == waiting && wanted && !overtaken; is.Asks == was.Asks || awaited {
 		return false
 	}
-	return held.suspected() || held.Open() && s.requests.taken.from != 0 && !wanted
+	return held.suspected() || (held.Open() && s.requests.Taken().From != 0 && !wanted)
 }
 
 // confirmable reports whether an operator may be told how it stands.
-func (g *gear) confirmable() bool { return g.settled() && !g.held.of(asking(!g.Asks)).suspected() }
+func (s *Switch) confirmable() bool {
+	return s.settled() && !s.write.held.of(asking(!s.reading.Asks)).suspected()
+}

@@ -1,4 +1,4 @@
-package site
+package switchgear
 
 import (
 	"slices"
@@ -10,9 +10,9 @@ import (
 // by another. Neither zone knows the other's mode, so each tells the switch along with its permits.
 
 // reclosingSupplier is the place of a zone that would feed one in fast trip and is not in it, or -1.
-func (s *Site) reclosingSupplier() int {
-	if s.gear.Position == plan.Away || s.all(func(p permits) bool { return !p.isolates || !p.FromFastTrip }) {
+func (s *Switch) reclosingSupplier() int {
+	if s.reading.Position == plan.Away || s.permits.all(func(p permit) bool { return !p.isolates || !p.FromFastTrip }) {
 		return -1
 	}
-	return slices.IndexFunc(s.zones, func(p promise) bool { return p.permits.Taken && !p.permits.FromFastTrip })
+	return slices.IndexFunc(s.permits.zones, func(p permit) bool { return p.Taken && !p.FromFastTrip })
 }

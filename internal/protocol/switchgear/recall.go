@@ -1,4 +1,4 @@
-package site
+package switchgear
 
 import (
 	"slices"
@@ -10,16 +10,16 @@ import (
 const lastAlone node.Fact = "switch.alone"
 
 // remember keeps how switchgear stands for the node's next life.
-func (s *Site) remember() {
-	g, memory, alone := s.gear, s.cfg.Memory, uint64(0)
-	if s.seq == 0 {
+func (s *Switch) remember() {
+	memory, alone := s.cfg.Memory, uint64(0)
+	if s.site.Seq() == 0 {
 		return
 	}
-	g.held.remember(memory)
-	if g.State == node.Unrecalled {
+	s.write.held.remember(memory)
+	if s.course.State == node.Unrecalled {
 		return
 	}
-	if s.all(func(p permits) bool { return !p.Shared && !p.Barred }) {
+	if s.permits.all(func(p permit) bool { return !p.Shared && !p.Barred }) {
 		alone = 1
 	}
 	memory.Set(lastAlone, alone)
@@ -27,16 +27,15 @@ func (s *Site) remember() {
 
 // recall takes up any refusal that the zones' logs have, but no order. No reading shows a person or a lockout that came
 // and went while the node was down, and its disk may be too old to show one that it saw.
-func (s *Site) recall(now node.Time) {
-	g := s.gear
-	refused := slices.IndexFunc(s.zones, func(p promise) bool { return p.permits.Logged.State == node.Void })
+func (s *Switch) recall(now node.Time) {
+	refused := slices.IndexFunc(s.permits.zones, func(p permit) bool { return p.Logged.State == node.Void })
 	switch {
-	case !g.Asks && !s.all(func(p permits) bool { return p.Logged.Reason != node.Unwatched }):
+	case !s.reading.Asks && s.permits.any(func(p permit) bool { return p.Logged.Reason == node.Unwatched }):
 		s.enter(now, node.Course{State: node.Halted, Reason: node.Unwatched})
-	case !g.Asks:
+	case !s.reading.Asks:
 		s.enter(now, node.Course{State: node.Halted})
 	case refused >= 0:
-		s.enterFor(now, s.zones[refused].permits.Logged, s.site.Zones[refused])
+		s.enterFor(now, s.permits.zones[refused].Logged, s.plan.Zones[refused])
 	default:
 		s.enter(now, node.Course{State: node.Void, Reason: node.NoOrder})
 	}

@@ -1,4 +1,5 @@
-package site
+// Package requests puts the requests that operators give one site into one order, and refuses those that are stale or repeated.
+package requests
 
 import (
 	"slices"
@@ -15,13 +16,14 @@ import (
 // keptKeys is how many requests are known again when their client repeats them at another API.
 const keptKeys = 256
 
-// request names an operator's request.
-type request struct {
-	from         node.ID
+// Request names an operator's request.
+type Request struct {
+	From         node.ID
 	boot, number uint64
 }
 
-func requestOf(m *link.Message, tell *wire.Tell) request { return request{m.From, m.Boot, tell.Number} }
+// Of names the request in a message.
+func Of(m *link.Message, tell *wire.Tell) Request { return Request{m.From, m.Boot, tell.Number} }
 
 // wording tells apart the requests that have one status.
 type wording struct {
@@ -39,18 +41,18 @@ type opening struct {
 // requester is what a site knows of one operator.
 type requester struct {
 	// last is its last request. overtaken is 0 unless that was refused, and is then the time of what came between.
-	last      request
+	last      Request
 	overtaken node.Time
 	// tookAt is when a request of its was last taken, and checkedAt when it last asked on behalf of another transfer.
 	tookAt, checkedAt node.Time
 }
 
-// requests puts operators' requests in one order.
-type requests struct {
+// Judge puts operators' requests in one order.
+type Judge struct {
 	started node.Time
 	of      map[node.ID]*requester
 	// taken is the last that was taken. keys ends with its key.
-	taken request
+	taken Request
 	keys  []uint64
 	// firstAt is when that request first came, if it is a repeat that its key shows.
 	firstAt node.Time
@@ -63,12 +65,25 @@ type requests struct {
 	predates bool
 }
 
-func newRequests(now node.Time) requests {
-	return requests{started: max(1, now), of: map[node.ID]*requester{}}
+// NewJudge returns that of a node which has just started.
+func NewJudge(now node.Time) *Judge {
+	return &Judge{started: max(1, now), of: map[node.ID]*requester{}}
 }
 
-// hear takes in any message of an operator's.
-func (q *requests) hear(m *link.Message, tell *wire.Tell) {
+// Started is when this life of the node did.
+func (q *Judge) Started() node.Time { return q.started }
+
+// Taken is the last request that was taken, if any.
+func (q *Judge) Taken() Request { return q.taken }
+
+// FirstAt is when that request first came.
+func (q *Judge) FirstAt() node.Time { return q.firstAt }
+
+// Predates reports whether an earlier life may have taken another operator's request since that one was wanted.
+func (q *Judge) Predates() bool { return q.predates }
+
+// Hear takes in any message of an operator's.
+func (q *Judge) Hear(m *link.Message, tell *wire.Tell) {
 	if q.of[m.From] == nil {
 		q.of[m.From] = new(requester)
 	}
@@ -77,17 +92,17 @@ func (q *requests) hear(m *link.Message, tell *wire.Tell) {
 	}
 }
 
-// judged reports whether a request has been taken or refused already, or a later one of its operator's has.
-func (q *requests) judged(r request) bool {
-	last := q.of[r.from].last
+// Judged reports whether a request has been taken or refused already, or a later one of its operator's has.
+func (q *Judge) Judged(r Request) bool {
+	last := q.of[r.From].last
 	return r.boot == last.boot && r.number <= last.number
 }
 
-// admit judges a request, and reports whether to take it. several says that an earlier life may have taken another operator's.
+// Admit judges a request, and reports whether to take it. several says that an earlier life may have taken another operator's.
 // used says that a switch has the last one as its order, so that a repeat would be a second.
-func (q *requests) admit(m *link.Message, tell *wire.Tell, several, used bool) bool {
-	r, own := requestOf(m, tell), q.of[m.From]
-	if q.judged(r) {
+func (q *Judge) Admit(m *link.Message, tell *wire.Tell, several, used bool) bool {
+	r, own := Of(m, tell), q.of[m.From]
+	if q.Judged(r) {
 		return false
 	}
 	own.last, own.overtaken = r, 0
@@ -116,7 +131,8 @@ func (q *requests) admit(m *link.Message, tell *wire.Tell, several, used bool) b
 	default:
 		q.said, q.givenAt = said, max(q.givenAt, m.Arrived-tell.Stale)
 		key := tell.Key
-		if q.opening = nil; tell.Opened {
+		q.opening = nil
+		if tell.Opened {
 			key, q.opening = 0, &last // the request itself has yet to have its turn
 		}
 		q.noteKey(key)
@@ -126,10 +142,10 @@ func (q *requests) admit(m *link.Message, tell *wire.Tell, several, used bool) b
 	return true
 }
 
-func (q *requests) noteKey(key uint64) { q.keys = append(q.keys[max(0, len(q.keys)-keptKeys+1):], key) }
+func (q *Judge) noteKey(key uint64) { q.keys = append(q.keys[max(0, len(q.keys)-keptKeys+1):], key) }
 
-// hearController takes in a request or a withdrawal that the switchgear has made by itself.
-func (q *requests) hearController(now node.Time, asks bool) {
+// HearController takes in a request or a withdrawal that the switchgear has made by itself.
+func (q *Judge) HearController(now node.Time, asks bool) {
 	if asks != q.said.status.Connected {
 		q.noteKey(0) // the last request has had its turn, even if the switchgear never took it
 	}
@@ -139,14 +155,14 @@ func (q *requests) hearController(now node.Time, asks bool) {
 	}
 }
 
-// doubt sets predates for the request that has just been taken.
-func (q *requests) doubt(m *link.Message, tell *wire.Tell, several bool) {
+// Doubt sets predates for the request that has just been taken.
+func (q *Judge) Doubt(m *link.Message, tell *wire.Tell, several bool) {
 	q.predates = several && wantedAfter(m, tell) < q.started
 }
 
-// takeBack refuses that request after all.
-func (q *requests) takeBack() {
-	q.of[q.taken.from].overtaken, q.keys = q.started, q.keys[:len(q.keys)-1]
+// TakeBack refuses that request after all.
+func (q *Judge) TakeBack() {
+	q.of[q.taken.From].overtaken, q.keys = q.started, q.keys[:len(q.keys)-1]
 }
 
 // wantedAfter is the earliest that the instant Wanted can have been, on this node's clock.
@@ -158,7 +174,7 @@ func wantedAfter(m *link.Message, tell *wire.Tell) node.Time {
 }
 
 // lastRival is the last time at which another operator may have done something that a request must not follow, or 0.
-func (q *requests) lastRival(from node.ID, tell *wire.Tell, several bool) (last node.Time) {
+func (q *Judge) lastRival(from node.ID, tell *wire.Tell, several bool) (last node.Time) {
 	if several {
 		last = q.started // an earlier life may have taken anything
 	}
@@ -175,9 +191,9 @@ func (q *requests) lastRival(from node.ID, tell *wire.Tell, several bool) (last 
 	return last
 }
 
-// report adds to an answer that its request was overtaken, if it was.
-func (q *requests) report(now node.Time, r request, told *wire.Told) {
-	if own := q.of[r.from]; own.last == r && own.overtaken != 0 {
+// Report adds to an answer that its request was overtaken, if it was.
+func (q *Judge) Report(now node.Time, r Request, told *wire.Told) {
+	if own := q.of[r.From]; own.last == r && own.overtaken != 0 {
 		told.Overtaken, told.OvertakenFor = true, now-own.overtaken
 	}
 }

@@ -1,4 +1,4 @@
-package site
+package switchgear
 
 import (
 	"testing"
@@ -13,12 +13,14 @@ import (
 
 func TestOnlyTravelThatIsSeenExcusesAnOpeningThatShowsLate(t *testing.T) {
 	for travels, want := range map[bool]node.SwitchState{true: node.Requested, false: node.Void} {
-		s := Switch{remoteIsland()}
+		s := remote(island)
 		s.tell(0, true, false)
-		g := s.gear
-		g.equipment, g.write, g.Position = struct{ device.Switch }{}, 10*time.Second, plan.Home
+		s.equipment, s.write.bound, s.reading.Position = struct{ device.Switch }{}, 10*time.Second, plan.Home
 		answer := func(at node.Time, c device.SwitchCommand, a device.SwitchAnswer) {
-			g.command, g.sent, g.pending = c, at, true
+			s.write.command, s.write.sent, s.write.state = c, at, readSent
+			if c.Writes() {
+				s.write.state = writeSent
+			}
 			s.Answered(at, a)
 		}
 		answer(0, moveTo(plan.Open), device.SwitchAnswer{Outcome: device.Done})
@@ -26,6 +28,6 @@ func TestOnlyTravelThatIsSeenExcusesAnOpeningThatShowsLate(t *testing.T) {
 			answer(at, device.SwitchCommand{}, device.SwitchAnswer{Travels: travels})
 		}
 		answer(8*time.Second, device.SwitchCommand{}, device.SwitchAnswer{Reading: &device.SwitchReading{Position: plan.Open, Asks: true}})
-		require.Equal(t, want, g.State)
+		require.Equal(t, want, s.course.State)
 	}
 }
