@@ -13,4 +13,4 @@
 
 `ctl history --to` keeps its meaning, the start of a day. That is documented, and a script that adds up months by it would count a day twice. It now says which day it leaves out.
 
-**Tests.** `TestTheDiagramShowsWhereASectionIsFedFrom`, `TestAPersonsChoiceIsTheReasonInAnyMode`, `TestTheConsoleReadsAndShowsTimesAsPeopleMeanThem`.
+**Tests.** `TestTheDiagramShowsWhereASectionIsFedFrom`, `TestAFeederNamesTheOtherFeedersRelayThatATieWaitsFor`, `TestAPersonsChoiceIsTheReasonInAnyMode`, `TestTheConsoleReadsAndShowsTimesAsPeopleMeanThem`.

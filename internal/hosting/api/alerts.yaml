@@ -62,6 +62,11 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.zone }} has fire risk, and no fast trip. Its zone gives the cause and the remedy."
+      - alert: EpochrelayReclosesBetweenModes
+        expr: epochrelay_zone_recloses_between_modes > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.zone }} would reclose between two of its modes for fire. Order only one of them, and roll out a plan from plan --keep."
       - alert: EpochrelayProofOutdated
         expr: epochrelay_zone_proof_outdated > 0
         labels: {severity: warning}

@@ -40,6 +40,7 @@ func zoneMetrics() []zoneMetric {
 		{"zone_orders_unmet", "Standing orders that have started, and that the feeder is not known to meet.", false, func(s z) int { return s.OrdersIn(control.OrderUnmet) }},
 		{"zone_orders_overdue", "Standing orders that are cancelled or past their end, and that the feeder is not known to have ended.", false, func(s z) int { return s.OrdersIn(control.OrderOverdue) }},
 		{"zone_proof_outdated", "1 if only an earlier release has proven the feeder's settings, or its ordered pairs are not accepted.", false, func(s z) int { return one(s.ProofOutdated) }},
+		{"zone_recloses_between_modes", "1 if the feeder's plan has two modes for fire with no direct way between them.", false, func(s z) int { return one(s.ReclosesBetweenModes) }},
 		{"zone_no_fast_trip", "1 if the feeder has fire risk, and its plan has no fast trip.", false, func(s z) int { return one(s.NoFastTrip != nil) }},
 		{"zone_exposures", "Relays in local control, and switches in force without their settings.", true, func(s z) int { return s.Exposed }},
 		{"zone_switches_stuck_open", "Switches that have load cut off, and do not close by themselves.", true, func(s z) int { return s.StuckOpen }},

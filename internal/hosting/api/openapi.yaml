@@ -1152,6 +1152,20 @@ components:
         plain_order: {type: string, description: "Its last order with no id. Left out for normal"}
         shortfalls: {$ref: "#/components/schemas/Shortfalls"}
         proof_outdated: {type: boolean, description: "Only an earlier release has proven its settings, or its ordered pairs are not accepted"}
+        recloses_between_modes: {type: boolean, description: "Its plan has two modes for fire with no direct way between them"}
+        pending:
+          description: The orders for its transfers and islands that have not been carried out
+          type: array
+          items:
+            type: object
+            required: [name, waits_for]
+            properties:
+              name: {type: string}
+              withdrawn: {type: boolean, description: The order is to go home}
+              waits_for:
+                description: The other feeders, or their relays, that hold it up. This feeder's own are in `change`
+                type: array
+                items: {type: object, required: [name, zone], properties: {name: {type: string}, zone: {type: string}, why: {type: string}, remedy: {type: string}, may_bypass: {type: boolean}}}
         no_fast_trip:
           description: Present if the feeder has fire risk, and its plan has no fast trip
           type: object

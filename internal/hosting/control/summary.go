@@ -48,9 +48,13 @@ type Summary struct {
 	NoFastTrip *plan.Shortfall `json:"no_fast_trip,omitempty"`
 	// ProofOutdated says that only an earlier release has proven its settings, or that nobody has accepted its ordered pairs.
 	ProofOutdated bool `json:"proof_outdated,omitempty"`
+	// ReclosesBetweenModes says that its plan has two modes for fire with no direct way between them.
+	ReclosesBetweenModes bool `json:"recloses_between_modes,omitempty"`
 	// Modes are those that can be ordered, if there is a choice.
 	Modes  []string `json:"modes,omitempty"`
 	Change *Change  `json:"change,omitempty"`
+	// Pending are the orders for its transfers and islands that have not been carried out.
+	Pending []Pending `json:"pending,omitempty"`
 	// Orders are the standing ones that it follows, or is to. Other zones' logs may tell of them.
 	Orders []ZoneOrder `json:"orders,omitempty"`
 	// Bypassed names the relay that is declared out, if any.
@@ -142,6 +146,10 @@ func (d *Client) summaryBesides(told absences, now time.Time, z *zone, read uint
 			s.Bypassed = z.plan.Relays[z.out()].Name
 		}
 	}
+	if fault := z.plan.CrossingFault(); fault != "" {
+		s.ReclosesBetweenModes = true
+		s.Attention = append(s.Attention, Notice{"alarm", "it " + fault + ", and may keep one when the other is ordered. Order only one of them, fast-trip if it has that, and have the protection engineer " + plan.CrossingRemedy})
+	}
 	if z.hasChoice() {
 		s.Modes = z.orderables()
 	}
@@ -177,6 +185,10 @@ func (d *Client) summaryBesides(told absences, now time.Time, z *zone, read uint
 		}
 		if s.Change != nil {
 			s.Attention = append(s.Attention, s.Change.notice())
+		}
+		s.Pending = d.pendingIn(now, z)
+		for _, pending := range s.Pending {
+			s.Attention = append(s.Attention, pending.notice())
 		}
 		say("alarm", s.Astray, "1 relay is on an unexpected group, until it is released",
 			"relays are on unexpected groups, until they are released")
