@@ -10,16 +10,17 @@ let draftProblem = '';
 let drafted = new FormData();
 
 /**
- * Reads the start or the end of an order. A time with no date is today's.
- * @type {(what: string, text: string) => string | undefined}
+ * Reads the start or the end of an order. A time with no date is today's, or is on the day of the start.
+ * @type {(what: string, text: string, start?: string) => string | undefined}
  */
-function comingTime(what, text) {
+function comingTime(what, text, start) {
   if (text === '') return undefined;
   const [, count, unit] = /^\+(\d{1,6}(?:\.\d+)?) ?([smh])$/.exec(text) ?? [];
   if (unit) return new Date(Date.now() + Number(count) * 1000 * 60 ** 'smh'.indexOf(unit)).toISOString();
   try {
-    return writtenTime(text, '06:00, 2030-05-01 06:00 or +90m', [new Date().toLocaleDateString('sv')], ([at], dated) => {
+    return writtenTime(text, '06:00, 2030-05-01 06:00 or +90m', [new Date(start ?? Date.now()).toLocaleDateString('sv')], ([at], dated) => {
       if (!dated && /[Z+-]/.test(text)) throw new Error('it may be another day in that zone, so give the date too');
+      if (start && at.getTime() <= Date.parse(start)) throw new Error(`it must come after the start${dated ? '' : ', so give its date too'}`);
       if (!dated && at.getTime() < Date.now()) throw new Error('that time has passed today, so give its date too');
       return at;
     }).toISOString();
@@ -99,7 +100,7 @@ const cancellingFacts = (terms, names) => async answer => {
 /** @param {HTMLFormElement} draft */
 async function giveStanding(draft) {
   const filled = new FormData(draft), [mode, id, start, end] = ['mode', 'order', 'at', 'until'].map(name => String(filled.get(name)).trim());
-  const terms = { mode, at: comingTime('the start', start), until: comingTime('the end', end) };
+  const at = start === 'now' ? undefined : comingTime('the start', start), terms = { mode, at, until: comingTime('the end', end, at) };
   const names = await pastedNames(String(filled.get('list')));
   /** @type {Preview} */
   const preview = await request(['preview'], look, 'POST', { ...terms, id, zones: names });
@@ -142,7 +143,7 @@ function standingForm(zones) {
     field('Id', 'order', 'such as red-flag'), field('Start', 'at', 'now'), field('End', 'until', 'when it is cancelled'),
     html('p', { class: 'note' }, `Write 06:00, 2030-05-01 06:00 or +90m. Times are in this browser's zone, ${Intl.DateTimeFormat().resolvedOptions().timeZone}.`),
     html('label', {}, 'Feeders', html('textarea', { name: 'list', rows: 8, spellcheck: 'false', placeholder: listHint }, String(drafted.get('list') ?? ''))),
-    html('div', { role: 'status' }, draftProblem && html('p', { class: 'verdict' }, `Nothing is ordered: ${draftProblem.replace(/^nothing is ordered, since /, '')}`)),
+    html('div', { role: 'status' }, draftProblem && html('p', { class: 'verdict' }, `Nothing is ordered: ${inLocalTime(draftProblem.replace(/^nothing is ordered, since /, ''))}`)),
     html('p', { class: 'actions' }, html('button', { type: 'button', onclick: listAll }, 'List every feeder that has the mode'), html('button', { class: 'confirm' }, 'Preview…'))));
 }
 

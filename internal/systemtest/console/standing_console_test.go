@@ -74,7 +74,7 @@ func TestAnOrdersTimesAreInTheBrowsersZone(t *testing.T) {
 		rig.Press(tab, "List every feeder that has the mode")
 		for start, problem := range map[string]string{
 			"soon": "the start: give a time such as", "00:00": "has passed today", "2090-03-12 02:30": "no such date or time",
-			"2089-11-06 01:30": "comes twice", "2090-05-02 06:00": "until must come after at",
+			"2089-11-06 01:30": "comes twice", "2090-05-02 06:00": "the end: it must come after the start",
 		} {
 			draft(tab, map[string]string{"order": "may", "at": start, "until": "2090-05-01 20:00"})
 			tab.Await(rig.Says("#give .verdict", problem) + " && !document.querySelector('dialog')")

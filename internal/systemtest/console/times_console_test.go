@@ -27,6 +27,7 @@ func TestTheConsoleReadsAndShowsTimesAsPeopleMeanThem(t *testing.T) {
 		tab.Await(`window.ended?.met && window.ended.text.includes('its time is up')`)
 
 		tab.Eval(`Date.now = () => Date.parse('2026-05-01T23:07:00-07:00'), null`)
+		require.Equal(t, "2026-05-11T03:00:00.000Z", tab.Eval(`comingTime('the end', '20:00', comingTime('the start', '2026-05-10 06:00'))`))
 		for typed, want := range map[string]string{
 			`'22:55', '23:30'`:           "2026-05-02T05:55:00.000Z 2026-05-02T06:30:00.000Z",
 			`'23:30', '01:00'`:           "2026-05-01T06:30:00.000Z 2026-05-01T08:00:00.000Z",
