@@ -4,6 +4,7 @@ import (
 	"flag"
 	"fmt"
 	"math/rand/v2"
+	"strings"
 	"testing"
 	"time"
 
@@ -27,6 +28,8 @@ type crossings struct {
 	mends [4]func()
 	// due is the mode that the last request calls for, if that was confirmed.
 	due string
+	// inVain says that a cancelling has failed since the last request that was confirmed.
+	inVain bool
 }
 
 func (c *crossings) toggle(i int) {
@@ -55,12 +58,14 @@ func (c *crossings) step() {
 		reboot(c.TwoAPIs, node.Operator(at))
 	case draw == 4:
 		giving := requests[plan.FastTrip].Meanwhile(c.Client(c.Urls[at]))
-		c.T.Log("both at once:", cancelRedFlag.Through(c.Client(c.Urls[1-at])), <-giving)
-		c.due = ""
+		cancelling := cancelRedFlag.Through(c.Client(c.Urls[1-at]))
+		c.T.Log("both at once:", cancelling, <-giving)
+		c.due, c.inVain = "", cancelling != ""
 	default:
 		code := requests[mode].Through(c.Client(c.Urls[at]))
 		c.T.Log(mode, "at API", at, code)
 		c.due = map[control.Code]string{"": mode}[code]
+		c.inVain = code != "" && (c.inVain || mode == plan.Normal)
 	}
 	time.Sleep(time.Duration(c.random.IntN(3)) * 1500 * time.Millisecond)
 }
@@ -82,7 +87,8 @@ func (c *crossings) requireAgreement() {
 		orders := c.StandingOrders()
 		require.Equal(c.T, mode == plan.FastTrip, len(orders) > 0)
 		for _, order := range orders {
-			require.Equal(c.T, control.OrderMet, order.State)
+			alarmed := c.inVain && order.State == control.OrderOverdue && strings.Contains(order.Unmet[0].Why, "its cancelling failed")
+			require.True(c.T, alarmed || order.State == control.OrderMet, "%+v", order)
 		}
 	}
 }

@@ -58,10 +58,11 @@ func (s *shift) took(g *given, zone int) (surely, perhaps bool) {
 
 func (s *shift) judge() {
 	events := rig.Decoded[control.Page](s.Cluster, "GET", "/v1/events?limit=20000", "").Events
+	var modes []string
 	for z, zone := range s.Plan.Zones {
 		own := slices.DeleteFunc(slices.Clone(events), func(e *control.Event) bool { return e.Zone != zone.Name })
 		s.judgeDeeds(z, own)
-		s.judgeEnd(z, own)
+		modes = append(modes, s.judgeEnd(z, own))
 		s.judgeSwitches(z, own)
 		for _, g := range s.where(func(g *given) bool { return slices.Contains(g.zones, z) }) {
 			if g.kind == "mode" {
@@ -72,6 +73,7 @@ func (s *shift) judge() {
 		}
 	}
 	s.judgeExport(events)
+	s.judgeRelease(modes)
 	counts := map[string]int{}
 	for _, g := range s.orders {
 		counts[fmt.Sprint(g.kind, " ", g.Status)]++
@@ -115,7 +117,8 @@ func (s *shift) judgeDeeds(zone int, events []*control.Event) {
 }
 
 // judgeEnd wants the holds and the mode that the events add up to, in the last reading and on the devices.
-func (s *shift) judgeEnd(zone int, events []*control.Event) {
+// A feeder that is held may still be in fast trip. It returns the mode.
+func (s *shift) judgeEnd(zone int, events []*control.Event) string {
 	var told, shown []string
 	mode := plan.Normal
 	for _, e := range events {
@@ -134,7 +137,21 @@ func (s *shift) judgeEnd(zone int, events []*control.Event) {
 	}
 	require.Equal(s.T, told, shown)
 	last := s.history[zone][len(s.history[zone])-1]
-	require.True(s.T, s.allIn(zone, mode, last.groups), "zone %d is on %v, and not in %s", zone, last.groups, mode)
+	held := slices.ContainsFunc(s.HoldsOf(zone), func(h control.Hold) bool { return h.Site == "" })
+	kept := held && s.allIn(zone, plan.FastTrip, last.groups)
+	require.True(s.T, kept || s.allIn(zone, mode, last.groups), "zone %d is on %v, and not in %s", zone, last.groups, mode)
+	return mode
+}
+
+// judgeRelease wants each feeder in the mode that was last ordered, once its holds are released.
+func (s *shift) judgeRelease(modes []string) {
+	for zone, mode := range modes {
+		for _, hold := range s.HoldsOf(zone) {
+			placed := s.where(func(g *given) bool { return g.kind == "hold" && g.id == hold.ID })[0]
+			s.Must("DELETE", placed.path+"/hold"+rig.LongWait+"&anyones=true&id="+hold.ID, "")
+		}
+		s.Await("its last mode", func() bool { return s.allIn(zone, mode, s.groupsOf(zone)) })
+	}
 }
 
 func (s *shift) allIn(zone int, mode string, groups []plan.Group) bool {
@@ -193,9 +210,21 @@ func (s *shift) judgeMode(zone int, g *given) {
 	case "superseded":
 		require.NotEmpty(s.T, rivals, "zone %d had no other order: %v", zone, g)
 	default:
+		if s.blamesAHold(g, zone) {
+			return
+		}
 		away := s.during(zone, g.to.Add(-time.Second), g.to, func(groups []plan.Group) bool { return !s.allIn(zone, g.mode, groups) })
 		require.True(s.T, troubled || len(rivals) > 0 && away || g.to.Sub(g.from) < time.Second, "zone %d was sound, and is blamed: %v", zone, g)
 	}
+}
+
+// blamesAHold reports whether an answer for normal names a hold that had been given on the zone or its relays.
+func (s *shift) blamesAHold(g *given, zone int) bool {
+	i := slices.IndexFunc(g.Refusal().Zones, func(z control.Ordered) bool { return z.Zone == s.Plan.Zones[zone].Name })
+	return g.mode == plan.Normal && slices.ContainsFunc(s.orders, func(o *given) bool {
+		onRelays := o.kind == "hold" && o.zones[0] == zone && !strings.HasPrefix(o.path, "/v1/sites/")
+		return onRelays && o.from.Before(g.to) && strings.Contains(g.Refusal().Zones[i].Why, "(id "+o.id+")")
+	})
 }
 
 // judgeHold wants a hold shown, and its relays off their leases, until the order that released it was given.

@@ -112,11 +112,8 @@ func (s *shift) play(seed uint64) {
 // watch reads every device, more often than any can change its group.
 func (s *shift) watch(over <-chan struct{}) {
 	for {
-		for z, zone := range s.Plan.Zones {
-			groups := make([]plan.Group, len(zone.Relays))
-			for r := range groups {
-				groups[r] = s.Relays[node.Relay(z, r)].Group()
-			}
+		for z := range s.Plan.Zones {
+			groups := s.groupsOf(z)
 			if past := s.history[z]; len(past) == 0 || !slices.Equal(past[len(past)-1].groups, groups) {
 				s.history[z] = append(past, moment{time.Now(), groups})
 			}
@@ -127,6 +124,14 @@ func (s *shift) watch(over <-chan struct{}) {
 		case <-time.After(sampled):
 		}
 	}
+}
+
+func (s *shift) groupsOf(zone int) []plan.Group {
+	groups := make([]plan.Group, len(s.Plan.Zones[zone].Relays))
+	for r := range groups {
+		groups[r] = s.Relays[node.Relay(zone, r)].Group()
+	}
+	return groups
 }
 
 func upTo(dice *rand.Rand, most time.Duration) time.Duration {

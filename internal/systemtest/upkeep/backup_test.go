@@ -63,7 +63,7 @@ func TestARestoreOnAFireDayMovesNoRelayAndSaysWhatIsLost(t *testing.T) {
 				require.Contains(t, c.Recorded(late).Doubt, "is lost, since it was restored from a backup")
 				require.Equal(t, "unknown", c.Recorded(late).Mode)
 				require.Empty(t, c.Recorded(now).Doubt)
-				c.Must("PUT", c.Zone+"/mode"+rig.LongWait, rig.Normal)
+				c.Must("PUT", c.Zone+"/mode"+rig.LongWait+despiteHolds, rig.Normal)
 				require.Equal(t, c.Defaults(), c.Groups())
 
 				c.Archive()(rig.Nobody)

@@ -260,6 +260,8 @@ func (c *changer) judge() {
 	require.Equal(c.T, c.truth.Digest(), running.Grid.Digest())
 }
 
+const despiteHolds = "&despite_holds=true"
+
 // judgeModes requires that fast trip still takes each relay to the group that the running plan has for it.
 func (c *changer) judgeModes() {
 	for _, zone := range c.Plan.Zones {
@@ -273,7 +275,7 @@ func (c *changer) judgeModes() {
 				require.Equal(c.T, path[len(path)-1], device.Group(), zone.Relays[r].Name)
 			}
 		}
-		c.Must("PUT", c.ZonePath(zone.Index)+"/mode"+rig.LongWait, `{"mode": "normal"}`)
+		c.Must("PUT", c.ZonePath(zone.Index)+"/mode"+rig.LongWait+despiteHolds, rig.Normal)
 	}
 }
 

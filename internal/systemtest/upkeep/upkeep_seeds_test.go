@@ -81,7 +81,7 @@ func (w *walker) sight() {
 	if at := rig.Amid(); w.Groups()[0] == group {
 		w.sightings = append(slices.Clip(w.sightings), sighting{at, group})
 	}
-	w.Must("PUT", w.Zone+"/mode"+rig.LongWait, rig.Normal)
+	w.Must("PUT", w.Zone+"/mode"+rig.LongWait+despiteHolds, rig.Normal)
 }
 
 // settle waits for what the manual asks before the next procedure.
