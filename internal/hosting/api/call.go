@@ -106,6 +106,7 @@ func (s *Server) handler() http.Handler {
 
 func (s *Server) guard(rt route) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
+		r, answering := outlastingHalfClose(r)
 		c := &call{request: r, bearer: s.credentials.Load().bearerOf(r), name: r.PathValue("name")}
 		wait, err := c.admit(w, rt)
 		if err == nil {
@@ -143,6 +144,7 @@ func (s *Server) guard(rt route) http.HandlerFunc {
 			}
 		}
 		answered()
+		answering()
 		s.finish(w, c, answer, err)
 	}
 }

@@ -7,7 +7,9 @@ import (
 	"io"
 	"log/slog"
 	"net"
+	"net/http"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -23,6 +25,9 @@ type caller struct {
 	net.Conn
 	// socket is nil in memory.
 	socket syscall.RawConn
+
+	// ended is set once the client has stopped sending, which with TLS need not show in the socket.
+	ended atomic.Bool
 
 	writing sync.Mutex
 	// ahead is how much of the next answer has been sent.
@@ -113,29 +118,72 @@ func (c *caller) sendAhead() bool {
 	return err == nil
 }
 
-// waits reports whether the connection is open. To prove it, a byte is sent: an open socket
-// acknowledges that, and a closed one resets the connection.
+// waits reports whether the client still wants its answer. To prove it, a byte is sent: an open socket acknowledges that,
+// and a closed one resets the connection. One that has closed only its sending half is served, but proves nothing,
+// since that is also how a proxy passes on that its own client has gone.
 func (c *caller) waits(ctx context.Context, prove bool) bool {
 	if c.socket == nil {
 		return true
 	}
-	open, before := c.state()
-	if !open || !prove {
-		return open
+	if prove {
+		return c.sends() && c.reads(ctx) && c.sends()
 	}
+	return c.sends() || c.reads(ctx)
+}
+
+// sends reports whether the client's sending half is open.
+func (c *caller) sends() bool {
+	return !c.ended.Load() && c.state().State == unix.BPF_TCP_ESTABLISHED
+}
+
+// reads sends a byte, and reports whether the client has acknowledged it.
+func (c *caller) reads(ctx context.Context) bool {
 	ctx, cancel := context.WithTimeout(ctx, defaultWait)
 	defer cancel()
+	before := c.state()
 	for pause, sent := 100*time.Microsecond, c.sendAhead(); sent && ctx.Err() == nil; pause = min(2*pause, 10*time.Millisecond) {
-		if open, now := c.state(); !open || now.Bytes_acked > before.Bytes_acked && now.Unacked == 0 {
-			return open && ctx.Err() == nil
+		now := c.state()
+		if now.State != unix.BPF_TCP_ESTABLISHED && now.State != unix.BPF_TCP_CLOSE_WAIT {
+			return false
+		}
+		if now.Bytes_acked > before.Bytes_acked && now.Unacked == 0 {
+			return ctx.Err() == nil
 		}
 		time.Sleep(pause)
 	}
 	return false
 }
 
-func (c *caller) state() (open bool, info *unix.TCPInfo) {
-	var err error
-	closed := c.socket.Control(func(fd uintptr) { info, err = unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO) })
-	return closed == nil && err == nil && info.State == unix.BPF_TCP_ESTABLISHED, info
+// outlastingHalfClose returns a request whose context ends only once its client has gone. net/http ends it as soon as the
+// client stops sending, though that may still wait for its answer (RFC 9112, 9.6). answering must be called before any of that is written.
+func outlastingHalfClose(r *http.Request) (_ *http.Request, answering func()) {
+	c, known := r.Context().Value(callerKey{}).(*caller)
+	if !known || c.socket == nil {
+		return r, func() {}
+	}
+	ctx, cancel := context.WithCancel(context.WithoutCancel(r.Context()))
+	judge := sync.OnceFunc(func() {
+		c.ended.Store(true)
+		if !c.reads(ctx) {
+			cancel()
+		}
+	})
+	stop := context.AfterFunc(r.Context(), judge)
+	return r.WithContext(ctx), func() {
+		if stop() && c.sends() {
+			context.AfterFunc(r.Context(), cancel) // no byte can go ahead of an answer that has begun
+		} else {
+			judge()
+		}
+	}
+}
+
+// state is empty once this end has been closed.
+func (c *caller) state() (info unix.TCPInfo) {
+	_ = c.socket.Control(func(fd uintptr) {
+		if read, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+			info = *read
+		}
+	})
+	return info
 }

@@ -134,6 +134,6 @@ type inProcess struct{ http.Handler }
 
 func (p inProcess) RoundTrip(r *http.Request) (*http.Response, error) {
 	recorder := httptest.NewRecorder()
-	p.ServeHTTP(recorder, r.Clone(r.Context()))
+	p.ServeHTTP(recorder, r.Clone(context.WithValue(r.Context(), callerKey{}, nil)))
 	return recorder.Result(), nil
 }
