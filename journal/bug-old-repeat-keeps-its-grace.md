@@ -11,3 +11,6 @@
 **Cost.** An API hears of another's order up to 0.3 s late. So such a repeat is also refused if an order about the same thing came just before it: `TestAnOldRepeatFollowsAnOrderFromJustBeforeItsFirstTry`. No fix was tried. The API cannot tell just before from just after, so any allowance brings the bug back for that long.
 
 **Tests.** `TestAnOldRepeatFollowsNoOrderFromJustAfterItsFirstTry`, and the model `used`.
+
+**Later.** The leader can tell just before from just after. Its views already date each deed on its own clock, for the events. The API now takes the age of an order from that, less the drift, which bounds when it was certified however late the view came.
+The refusal is left only within one trip of a view, or if the leader changed before the API heard of the order. `TestAnOldRepeatFollowsNoOrderThatItsAPIHeardOfLate` holds the other side.

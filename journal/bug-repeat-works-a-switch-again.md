@@ -19,3 +19,6 @@
 To let that repeat pass if the log has no other status was tried. That test passed, but an old withdrawal was then no longer `superseded` after a hold: `TestARepeatAfterAHoldOpensNoSectionThatIsHome` and `TestAnOldWithdrawalClosesNoSectionThatHasBeenOpenedSince` failed. The node would have to store its keys, which was not built.
 
 **Tests.** Those of `api/used_orders_test.go`, and the model `used`.
+
+**Later.** Two more ways to let that withdrawal's repeat pass were argued, and neither was built. The API could remember that the first try was its own, or the node could store its last key.
+In both, a crew may have opened the section since, and told a node that then restarted before its zone or its disk had the word. The old repeat would give leave to close on them, where it now asks for a new order.

@@ -10,7 +10,7 @@ import (
 )
 
 // A zone may never have had a request's first try, or have forgotten it. So a repeat says how far the log
-// had got when it was first given, and follows no later order on its topic. Only this API's own clock takes part.
+// had got when it was first given, and follows no later order on its topic. Only steady clocks take part.
 
 // keptTakings bounds a zone's chronicle.
 const keptTakings = 256
@@ -21,6 +21,8 @@ type chronicle struct {
 	// The last view came at heard. It had these orders of this API and of the others, in this log.
 	heard node.Time
 	last  [3]uint64
+	// dated says when some epochs were certified at the latest, by their leader's word. That is closer than a view that came late.
+	dated []sighting
 	// repeats are the last that this API has had taken.
 	repeats []repeat
 }
@@ -51,6 +53,10 @@ func (c *chronicle) note(now node.Time, view *wire.View) {
 		c.takings, c.last = append(c.takings[max(0, len(c.takings)-keptTakings+1):], taking{view.Certificate.Epoch, c.heard, now}), orders
 	}
 	c.heard = now
+	for i := 0; view.Page != nil && i < len(view.Page.Dates); i++ {
+		date := view.Page.Dates[i]
+		c.dated = append(c.dated[max(0, len(c.dated)-keptTakings+1):], sighting{date.Epoch, now - node.AtLeast(view.Now-date.At)})
+	}
 }
 
 // epochAt is that of the last order that was surely taken by an instant, or with perhaps set, that may have been.
@@ -58,6 +64,11 @@ func (c *chronicle) epochAt(at node.Time, perhaps bool) (epoch uint64) {
 	for i, t := range c.takings {
 		if t.by <= at || perhaps && (i == 0 || t.after <= at) {
 			epoch = t.epoch
+		}
+	}
+	for _, d := range c.dated {
+		if d.by <= at {
+			epoch = max(epoch, d.epoch)
 		}
 	}
 	return epoch

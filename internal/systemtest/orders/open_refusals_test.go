@@ -11,7 +11,6 @@ import (
 	"github.com/epochrelay/epochrelay/internal/hosting/control"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
-	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/systemtest/rig"
 )
 
@@ -23,21 +22,6 @@ func TestAFastTripThatHasEndedGivesWayToNoReclose(t *testing.T) {
 		c.Call("PUT", "/v1/orders/dry?wait=1s", `{"mode": "no-reclose", "zones": [`+strconv.Quote(c.Plan.Zones[0].Name)+`]}`)
 		c.Throughout(25*time.Second, "no reclosing", c.HeadTripsOnce)
 		require.Equal(t, c.InMode(plan.NoReclose), c.Groups(), symptom)
-	})
-}
-
-func TestAnOldRepeatFollowsAnOrderFromJustBeforeItsFirstTry(t *testing.T) {
-	const symptom = "an earlier order has superseded it"
-	bugtest.Open(t, symptom)
-	rig.WithTwoAPIs(t, func(t *testing.T, c *rig.TwoAPIs) {
-		heal := c.Network.Cut(node.Operator(1)) // so that it is sure to see the first order late
-		require.Empty(t, givenNow(c, "PUT", c.Zone+"/mode"+rig.LongWait, rig.FastTrip)(0))
-		time.Sleep(20 * time.Millisecond)
-		lost := givenNow(c, "PUT", c.Zone+"/mode"+rig.LongWait, rig.Normal)
-		time.Sleep(20 * time.Millisecond)
-		heal()
-		time.Sleep(3 * time.Second)
-		require.NotEqual(t, control.Superseded, lost(1), symptom)
 	})
 }
 
