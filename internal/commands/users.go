@@ -39,7 +39,7 @@ func newUsers() *cobra.Command {
 	add.Flags().StringVar(&role, "role", "", "reader, operator or supervisor")
 	add.Flags().StringSliceVar(&zones, "zones", nil, "the `feeders` in which they may give orders: names, or patterns such as 'N*' or '*'")
 	renew := usersCommand("renew DIR NAME", "Write a new token for a person, and revoke their old one", func(cmd *cobra.Command, d *deploy.Deployment, name string) error {
-		return issueToken(cmd, d, name, cmp.Or(out, name+".token"), func(token users.Hash) error { return d.RenewUser(name, token) })
+		return issueToken(cmd, d, name, cmp.Or(out, name+".token"), func(token users.Hash) error { return d.Access().RenewUser(name, token) })
 	})
 	for _, issuing := range []*cobra.Command{add, renew} {
 		issuing.Flags().StringVar(&out, "out", "", "a new `file` for the token (default NAME.token)")
@@ -71,14 +71,14 @@ func addUser(cmd *cobra.Command, d *deploy.Deployment, u users.User, file string
 		return err
 	}
 	u.Token = users.HashOf(tokenIn(file))
-	people, _ := d.Users() // adding will show the failure
+	people, _ := d.Access().Users() // adding will show the failure
 	if i := people.Index(u.Name); i >= 0 && reflect.DeepEqual(people[i], u) {
 		printToken(cmd, file)
 		return nil
 	}
 	return issueToken(cmd, d, u.Name, file, func(token users.Hash) error {
 		u.Token = token
-		return d.AddUser(u)
+		return d.Access().AddUser(u)
 	})
 }
 
@@ -94,7 +94,7 @@ func tokenIn(file string) string {
 
 // issueToken writes a token before it is listed, since only its hash is kept.
 func issueToken(cmd *cobra.Command, d *deploy.Deployment, name, file string, list func(users.Hash) error) error {
-	if _, err := os.Lstat(file); err == nil && !d.NeverListed(tokenIn(file), name) {
+	if _, err := os.Lstat(file); err == nil && !d.Access().NeverListed(tokenIn(file), name) {
 		return fmt.Errorf("%s is there already: name a new file for the token with --out", file)
 	}
 	token := users.NewToken(d.Deployment, name)
@@ -113,7 +113,7 @@ func printToken(cmd *cobra.Command, file string) {
 }
 
 func removeUser(cmd *cobra.Command, d *deploy.Deployment, name string) error {
-	if err := d.RemoveUser(name); err != nil {
+	if err := d.Access().RemoveUser(name); err != nil {
 		return usersError(err)
 	}
 	fmt.Fprintln(cmd.OutOrStdout(), "Removed. "+reloadAPIs+" Their holds and orders stand.")
@@ -121,7 +121,7 @@ func removeUser(cmd *cobra.Command, d *deploy.Deployment, name string) error {
 }
 
 func listUsers(cmd *cobra.Command, d *deploy.Deployment, _ string) error {
-	people, err := d.Users()
+	people, err := d.Access().Users()
 	if err != nil {
 		return err
 	}

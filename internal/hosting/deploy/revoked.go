@@ -103,7 +103,7 @@ func (d *Deployment) revokeIssued(nodes []node.ID) error {
 		chosen[id] = true
 	}
 	if slices.ContainsFunc(nodes, isAPI) {
-		d.revokeTokens(ended)
+		d.Access().revokeTokens(ended)
 	}
 	for _, c := range configs {
 		for _, peer := range c.Peers {

@@ -102,5 +102,5 @@ func (d *Deployment) Salvage(aside string, loss record.Loss) (Flaws, error) {
 		}
 		return draft.reissueTo(false)
 	})
-	return flaws, errors.Join(err, d.RevokeUsers())
+	return flaws, errors.Join(err, d.Access().RevokeUsers())
 }

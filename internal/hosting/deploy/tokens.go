@@ -17,10 +17,10 @@ import (
 var tokenLevels = []api.Access{api.Read, api.Operate}
 
 // shareTokens gives every API the tokens of some folders. One that any of those lacks is replaced.
-func (d *Deployment) shareTokens(from []string) error {
+func (a *Access) shareTokens(from []string) error {
 	for _, level := range tokenLevels {
 		token, err := keptToken(from, level)
-		for _, folder := range d.apiFolders() {
+		for _, folder := range a.deployment.apiFolders() {
 			if err == nil {
 				err = errors.Join(os.MkdirAll(folder, 0o700), files.Replace(filepath.Join(folder, level.TokenFile()), token, files.Secret))
 			}
@@ -49,19 +49,19 @@ func keptToken(folders []string, level api.Access) ([]byte, error) {
 }
 
 // revokeTokens lists every API's tokens as revoked at them all.
-func (d *Deployment) revokeTokens(all keys.Revoked) {
-	for _, folder := range d.apiFolders() {
+func (a *Access) revokeTokens(all keys.Revoked) {
+	for _, folder := range a.deployment.apiFolders() {
 		for _, level := range tokenLevels {
 			token, err := api.ReadToken(filepath.Join(folder, level.TokenFile()))
 			if err == nil {
-				d.revokeToken(all, users.HashOf(token))
+				a.revokeToken(all, users.HashOf(token))
 			}
 		}
 	}
 }
 
-func (d *Deployment) revokeToken(all keys.Revoked, token users.Hash) {
-	for _, id := range d.APIs() {
+func (a *Access) revokeToken(all keys.Revoked, token users.Hash) {
+	for _, id := range a.deployment.APIs() {
 		all.Join(keys.Revoked{id: {token.Print()}})
 	}
 }

@@ -17,13 +17,19 @@ import (
 
 // The deployment keeps the list of people, and each API's folder has a copy. Like a revocation, a change to it waits for no rollout.
 
+// Access is who may use a deployment's APIs: its people, and the tokens that are nobody's own. Its state is in their files.
+type Access struct{ deployment *Deployment }
+
+// Access returns the deployment's.
+func (d *Deployment) Access() *Access { return &Access{d} }
+
 // Users lists the people. One whose token has been revoked has none.
-func (d *Deployment) Users() (users.List, error) {
-	people, err := users.Load(filepath.Join(d.dir, users.FileName))
+func (a *Access) Users() (users.List, error) {
+	people, err := users.Load(filepath.Join(a.deployment.dir, users.FileName))
 	if err != nil || len(people) == 0 {
 		return people, err
 	}
-	revoked, err := d.revoked()
+	revoked, err := a.deployment.revoked()
 	for id, prints := range revoked {
 		if isAPI(id) {
 			people = people.Without(prints)
@@ -33,8 +39,8 @@ func (d *Deployment) Users() (users.List, error) {
 }
 
 // shareUsers gives every API the list, or none if nobody is on it.
-func (d *Deployment) shareUsers() error {
-	people, err := d.Users()
+func (a *Access) shareUsers() error {
+	people, err := a.Users()
 	if err != nil {
 		return err
 	}
@@ -42,40 +48,40 @@ func (d *Deployment) shareUsers() error {
 	if len(people) == 0 {
 		write = os.RemoveAll
 	}
-	for _, folder := range d.apiFolders() {
+	for _, folder := range a.deployment.apiFolders() {
 		err = errors.Join(err, write(filepath.Join(folder, users.FileName)))
 	}
 	return err
 }
 
 // AddUser lists a new person.
-func (d *Deployment) AddUser(u users.User) error {
+func (a *Access) AddUser(u users.User) error {
 	if err := u.Check(); err != nil {
 		return err
 	}
-	return d.editUsers(func(people users.List) (users.List, error) {
+	return a.editUsers(func(people users.List) (users.List, error) {
 		if i := people.Index(u.Name); i >= 0 {
 			return nil, UserError{fmt.Errorf("%s is listed already: renew their token, or remove them first to change their rights", people[i].Name)}
 		}
-		return append(people, u), d.checkZones(u.Zones)
+		return append(people, u), a.checkZones(u.Zones)
 	})
 }
 
 // NeverListed reports whether a token was made for a person, by a command that ended before it had listed it.
-func (d *Deployment) NeverListed(token, name string) bool {
-	people, err := d.Users()
-	revoked, revokedErr := d.revoked()
+func (a *Access) NeverListed(token, name string) bool {
+	people, err := a.Users()
+	revoked, revokedErr := a.deployment.revoked()
 	hash := users.HashOf(token)
 	listed := slices.ContainsFunc(people, func(u users.User) bool { return u.Token == hash })
-	dropped := slices.ContainsFunc(d.APIs(), func(id node.ID) bool { return slices.Contains(revoked[id], hash.Print()) })
-	return errors.Join(err, revokedErr) == nil && users.MadeFor(token, d.Deployment, name) && !listed && !dropped
+	dropped := slices.ContainsFunc(a.deployment.APIs(), func(id node.ID) bool { return slices.Contains(revoked[id], hash.Print()) })
+	return errors.Join(err, revokedErr) == nil && users.MadeFor(token, a.deployment.Deployment, name) && !listed && !dropped
 }
 
 // UserError is a request about people that cannot be met.
 type UserError struct{ error }
 
-func (d *Deployment) checkZones(patterns []string) error {
-	p, err := plan.Load(filepath.Join(d.apiFolders()[0], plan.FileName))
+func (a *Access) checkZones(patterns []string) error {
+	p, err := plan.Load(filepath.Join(a.deployment.apiFolders()[0], plan.FileName))
 	if err != nil {
 		return err
 	}
@@ -89,28 +95,28 @@ func (d *Deployment) checkZones(patterns []string) error {
 }
 
 // RemoveUser takes a person off the list.
-func (d *Deployment) RemoveUser(name string) error {
-	repeated := name != "" && strings.EqualFold(name, d.Removed)
-	if people, err := d.Users(); err == nil && repeated && people.Index(name) < 0 {
+func (a *Access) RemoveUser(name string) error {
+	repeated := name != "" && strings.EqualFold(name, a.deployment.Removed)
+	if people, err := a.Users(); err == nil && repeated && people.Index(name) < 0 {
 		return nil
 	}
-	return d.editUser(name, func(people users.List, i int) users.List { return slices.Delete(people, i, i+1) })
+	return a.editUser(name, func(people users.List, i int) users.List { return slices.Delete(people, i, i+1) })
 }
 
 // RenewUser gives a person another token.
-func (d *Deployment) RenewUser(name string, token users.Hash) error {
-	return d.editUser(name, func(people users.List, i int) users.List {
+func (a *Access) RenewUser(name string, token users.Hash) error {
+	return a.editUser(name, func(people users.List, i int) users.List {
 		people[i].Token = token
 		return people
 	})
 }
 
 // RevokeUsers leaves everyone listed, with no token.
-func (d *Deployment) RevokeUsers() error {
-	if people, err := d.Users(); err != nil || len(people) == 0 {
+func (a *Access) RevokeUsers() error {
+	if people, err := a.Users(); err != nil || len(people) == 0 {
 		return err
 	}
-	return d.changeUsers(func(people users.List) (users.List, error) {
+	return a.changeUsers(func(people users.List) (users.List, error) {
 		for i := range people {
 			people[i].Token = users.Hash{}
 		}
@@ -118,8 +124,8 @@ func (d *Deployment) RevokeUsers() error {
 	})
 }
 
-func (d *Deployment) editUser(name string, edit func(people users.List, i int) users.List) error {
-	return d.editUsers(func(people users.List) (users.List, error) {
+func (a *Access) editUser(name string, edit func(people users.List, i int) users.List) error {
+	return a.editUsers(func(people users.List) (users.List, error) {
 		i := people.Index(name)
 		if i < 0 {
 			return nil, UserError{fmt.Errorf("nobody named %q is listed", name)}
@@ -129,17 +135,17 @@ func (d *Deployment) editUser(name string, edit func(people users.List, i int) u
 }
 
 // editUsers is changeUsers for a deployment that must have an API.
-func (d *Deployment) editUsers(edit func(users.List) (users.List, error)) error {
-	if len(d.APIs()) == 0 {
+func (a *Access) editUsers(edit func(users.List) (users.List, error)) error {
+	if len(a.deployment.APIs()) == 0 {
 		return UserError{errors.New("the deployment has no API")}
 	}
-	return d.changeUsers(edit)
+	return a.changeUsers(edit)
 }
 
 // changeUsers revokes every token that an edit drops, so that no older folder brings it back.
-func (d *Deployment) changeUsers(edit func(users.List) (users.List, error)) error {
-	return d.change(func(draft *Deployment) error {
-		before, err := draft.Users()
+func (a *Access) changeUsers(edit func(users.List) (users.List, error)) error {
+	return a.deployment.change(func(draft *Deployment) error {
+		before, err := draft.Access().Users()
 		if err != nil {
 			return err
 		}
@@ -154,21 +160,21 @@ func (d *Deployment) changeUsers(edit func(users.List) (users.List, error)) erro
 			}
 			kept := slices.ContainsFunc(after, func(other users.User) bool { return other.Token == u.Token })
 			if !kept && u.Token != (users.Hash{}) {
-				draft.revokeToken(dropped, u.Token)
+				draft.Access().revokeToken(dropped, u.Token)
 			}
 		}
-		return errors.Join(draft.revokeAtAPIs(dropped), after.Save(filepath.Join(draft.dir, users.FileName)), draft.shareUsers())
+		return errors.Join(draft.Access().revokeAtAPIs(dropped), after.Save(filepath.Join(draft.dir, users.FileName)), draft.Access().shareUsers())
 	})
 }
 
-func (d *Deployment) revokeAtAPIs(tokens keys.Revoked) error {
-	all, err := d.revoked()
+func (a *Access) revokeAtAPIs(tokens keys.Revoked) error {
+	all, err := a.deployment.revoked()
 	if err != nil || len(tokens) == 0 {
 		return err
 	}
 	all.Join(tokens)
-	for _, id := range d.APIs() {
-		err = errors.Join(err, d.tellRevoked(d.machineOf(id), &service.Config{Node: id}, all, nil))
+	for _, id := range a.deployment.APIs() {
+		err = errors.Join(err, a.deployment.tellRevoked(a.deployment.machineOf(id), &service.Config{Node: id}, all, nil))
 	}
-	return errors.Join(err, all.Save(filepath.Join(d.dir, revokedFile)))
+	return errors.Join(err, all.Save(filepath.Join(a.deployment.dir, revokedFile)))
 }

@@ -142,7 +142,7 @@ func TestARemovalTakesEffectAtEveryAPIAndEndsStreams(t *testing.T) {
 			require.NoError(t, err)
 			streams = append(streams, stream)
 		}
-		require.NoError(t, c.Deployment.RemoveUser("ada"))
+		require.NoError(t, c.Deployment.Access().RemoveUser("ada"))
 		require.NoError(t, os.WriteFile(list, older, 0o600)) // even so
 		c.ReloadEveryAPI()
 		bob.Must("PUT", c.Zone+"/hold", "")
@@ -165,7 +165,7 @@ func TestARestoreBringsBackNobodysToken(t *testing.T) {
 		ada.URL = c.URL
 		require.EqualValues(t, "unauthenticated", ada.Call("GET", "/v1/utility", "").Code)
 		ada.Tokens[api.Operate] += "2"
-		require.NoError(t, c.Deployment.RenewUser("ada", users.HashOf(ada.Tokens[api.Operate])))
+		require.NoError(t, c.Deployment.Access().RenewUser("ada", users.HashOf(ada.Tokens[api.Operate])))
 		c.ReloadEveryAPI()
 		require.Len(t, rig.Decoded[api.Utility](ada, "GET", "/v1/utility", "").User.Zones, len(c.Plan.Zones))
 	})

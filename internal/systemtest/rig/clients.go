@@ -30,7 +30,7 @@ func WithInverter(t testing.TB, inv *inventory.Inventory, site string) {
 // Hire adds a person, and returns the cluster as their token reaches it.
 func (c *Cluster) Hire(name string, role users.Role, zones ...string) *Cluster {
 	token := strings.TrimSpace(string(api.NewToken()))
-	require.NoError(c.T, c.Deployment.AddUser(users.User{Name: name, Role: role, Zones: zones, Token: users.HashOf(token)}))
+	require.NoError(c.T, c.Deployment.Access().AddUser(users.User{Name: name, Role: role, Zones: zones, Token: users.HashOf(token)}))
 	c.ReloadEveryAPI()
 	return &Cluster{T: c.T, URL: c.URL, HTTP: c.HTTP, Tokens: map[api.Access]string{api.Operate: token}}
 }
