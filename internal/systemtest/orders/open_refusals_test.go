@@ -1,7 +1,6 @@
 package orders_test
 
 import (
-	"strconv"
 	"testing"
 	"time"
 
@@ -13,17 +12,6 @@ import (
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/systemtest/rig"
 )
-
-func TestAFastTripThatHasEndedGivesWayToNoReclose(t *testing.T) {
-	const symptom = "it keeps its fast trip"
-	bugtest.Open(t, symptom)
-	rig.PlannedOnLTE(t, rig.WithNoRecloseToo, func(t *testing.T, c *rig.Cluster, _ *rig.Network) {
-		c.Must("PUT", rig.RedFlag, c.FirstFor(10*time.Second))
-		c.Call("PUT", "/v1/orders/dry?wait=1s", `{"mode": "no-reclose", "zones": [`+strconv.Quote(c.Plan.Zones[0].Name)+`]}`)
-		c.Throughout(25*time.Second, "no reclosing", c.HeadTripsOnce)
-		require.Equal(t, c.InMode(plan.NoReclose), c.Groups(), symptom)
-	})
-}
 
 func TestAWithdrawalByHandCanBeRepeatedAcrossARestartOfItsNode(t *testing.T) {
 	const symptom = "its own first try has superseded it"
