@@ -7,7 +7,7 @@ func init() {
 	declare("profiles", "Device profiles",
 		page.Text("A `[profile.NAME]` in the inventory describes one kind of [relay](../devices.md#profiles), [switchgear](../switchgear.md) or [inverter](../inverters.md). "+
 			"`deploy` refuses a key that the protocol has no use for."),
-		page.Section("Any device", keys("protocol", "unit", "master", "switch_ms", "poll_ms", "timeout_ms")),
+		page.Section("Any device", keys("protocol", "unit", "master", "switch_ms", "poll_ms", "timeout_ms", "ca", "certificate", "key")),
 		page.Section("Relays and switchgear", keys("local", "arm", "healthy", "alive", "alive_ms", "direct")),
 		page.Section("Relays", keys("select", "select_bits", "active", "active_bits", "active_early", "zero_based", "stamp", "stamp_bits",
 			"pickup", "pulse", "was_leased", "watchdog")),

@@ -44,7 +44,7 @@ func OpenBench(c *Config, modesAlone bool, log *slog.Logger) (*Bench, error) {
 	}
 	b := &Bench{answers: make(chan device.Answer, 1), direct: c.Device.Direct, note: noteOf(c, log)}
 	driver, err := gateway.NewRelayDriver(gateway.Host{
-		Now: host.Now, Post: func(input func(node.Time)) { input(host.Now()) }, Log: log, Commissioning: true,
+		Now: host.Now, Post: func(input func(node.Time)) { input(host.Now()) }, Log: log, Path: c.Path, Commissioning: true,
 	}, *c.Device)
 	if err != nil {
 		return nil, err

@@ -55,7 +55,7 @@ func (r *twoBlocks) open(t *testing.T) relayPort {
 		})
 		require.NoError(t, err)
 	}
-	port, err := r.opener(connection{Conn: near, unsent: new(atomic.Pointer[guard]), behind: new(atomic.Int64)}, func(error) {})
+	port, err := r.opener(newConnection(near), func(error) {})
 	require.NoError(t, err)
 	return port
 }
