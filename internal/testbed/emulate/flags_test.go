@@ -16,7 +16,7 @@ func TestARelayThatHasGivenFlagsIsNotBelievedWithout(t *testing.T) {
 	} {
 		on("dnp3").meet(t, name, func(t *testing.T, m meeting) {
 			m.showsItsDefault()
-			m.turn("outstation never-flagged")
+			m.turn("outstation refuses-flags")
 			meanwhile(m)
 			time.Sleep(time.Minute)
 			require.Equal(t, device.Answer{Doubt: device.BadPoint}, m.read())
@@ -25,6 +25,21 @@ func TestARelayThatHasGivenFlagsIsNotBelievedWithout(t *testing.T) {
 			m.showsItsDefault()
 		})
 	}
+}
+
+func TestASlowRelayIsAskedForFlagsBetweenReadings(t *testing.T) {
+	const takes, readings = 300 * time.Millisecond, 60
+	on("dnp3", "outstation refuses-flags", "lag 300ms").meet(t, "", func(t *testing.T, m meeting) {
+		time.Sleep(5 * time.Second)
+		before := m.requests.Load()
+		for range readings {
+			asked := time.Now()
+			m.showsItsDefault()
+			require.Less(t, time.Since(asked), takes+10*time.Millisecond)
+			time.Sleep(time.Second - takes)
+		}
+		require.InDelta(t, 4, m.requests.Load()-before-readings, 2, "questions about flags")
+	})
 }
 
 func TestARelayThatIsReplacedByOneWithNoFlagsIsBelievedInTheEnd(t *testing.T) {

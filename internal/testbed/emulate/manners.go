@@ -76,8 +76,9 @@ func (b *served[M]) withManners(knobs Knobs) Knobs {
 		"blocks": word(func(m *manners) *string { return &m.blocks }, true, "apart"),
 		// On DNP3, never clears its restart indication (`keeps-restart`), answers a repeated number from its cache (`repeats-answers`),
 		// sends each frame twice (`repeats-frames`), or leaves out a counter's flags unless asked (`unflagged`) or always (`never-flagged`).
+		// With `refuses-flags` it turns down a read that asks for them.
 		"outstation": word(func(m *manners) *string { return &m.outstation }, true,
-			"keeps-restart", "repeats-answers", "repeats-frames", "unflagged", "never-flagged"),
+			"keeps-restart", "repeats-answers", "repeats-frames", "unflagged", "never-flagged", "refuses-flags"),
 		// Refuses a write unless it was armed within a time. Without this, a relay that has once been armed allows its W.
 		"arming": length(func(m *manners) *time.Duration { return &m.arming }),
 		// Holds up each write for a time.

@@ -59,6 +59,8 @@ type Condition struct {
 	Trouble, Corrupt bool
 	// Unflagged has it send counters with no flags unless it is asked for them, and NeverFlagged even then.
 	Unflagged, NeverFlagged bool
+	// RefusesFlags has it turn down a read that names a variation of its counters, and send them with no flags.
+	RefusesFlags bool
 	// KeepsRestart has it ignore the clearing of the restart indication, and RefusesSelect know no select.
 	KeepsRestart, RefusesSelect bool
 }
@@ -264,7 +266,11 @@ func (s *session) read(headers []header) (body []byte, rejected uint16) {
 			continue
 		}
 		const bareCounter = 5
-		if c := s.condition; kind == Counter && (c.NeverFlagged || c.Unflagged && h.variation == 0) {
+		switch c := s.condition; {
+		case kind != Counter:
+		case c.RefusesFlags && h.variation != 0:
+			return nil, unknownObject
+		case c.RefusesFlags, c.NeverFlagged, c.Unflagged && h.variation == 0:
 			h.variation = bareCounter
 		}
 		// A variation that is not offered is answered in the usual one.
