@@ -238,8 +238,8 @@ func (m *Master) fetch(points []Point, form readForm) ([]byte, error) {
 
 // Read reads points in one request, if the outstation vouches for them all. A binary point is 0 or 1.
 //
-// A DNP3 reading needs the one flag ONLINE on each point, and no indication of device trouble or a corrupt configuration. The
-// gateway asks for variations with flags. If it gets none, it needs `alive` or `direct`. Its node remembers a relay that has
+// A DNP3 reading needs the one flag ONLINE on each point, though a counter may also have ROLLOVER or DISCONTINUITY. There must be no
+// indication of device trouble or a corrupt configuration. The gateway asks for variations with flags. If it gets none, it needs `alive` or `direct`. Its node remembers a relay that has
 // given flags, and believes no reading of that one without them until it has answered so for 5 minutes.
 //
 //reference:devices Readings
@@ -300,25 +300,18 @@ func (m *Master) fetchAfterRefusal(points []Point) ([]byte, error) {
 }
 
 func (m *Master) pick(points []Point, body []byte) ([]int64, error) {
-	headers, err := parseHeaders(body, true)
-	if err != nil {
-		return nil, fmt.Errorf("%w: %w", ErrUnusable, err)
-	}
-	found := map[Point]object{}
-	for _, h := range headers {
-		for _, o := range h.objects {
-			found[Point{Kind(h.group), o.index}] = o
-		}
-	}
+	found, unread := parsePoints(body)
 	values, flagged, unflagged := make([]int64, len(points)), Kinds(0), Kinds(0)
 	for i, point := range points {
 		o, present := found[point]
 		switch {
+		case !present && unread != nil:
+			return nil, fmt.Errorf("%w: %s was not found: %w", ErrUnusable, point, unread)
 		case !present:
 			return nil, fmt.Errorf("%w: %s is missing", ErrUnusable, point)
 		case !o.flagged:
 			unflagged |= point.Kind.bit()
-		case o.flags != online:
+		case !point.Kind.sound(o.flags):
 			return nil, fmt.Errorf("%w: %s has flags %#02x, so it is offline, forced, chattering or in error", ErrUnusable, point, o.flags)
 		case m.takes != classZero: // there, a bad point that was not asked for may have brought flags to its neighbours
 			flagged |= point.Kind.bit()

@@ -1,6 +1,7 @@
 package dnp3
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"math"
@@ -76,6 +77,8 @@ const (
 // A point's flags.
 const (
 	online = 0x01
+	// counted are a counter's rollover and discontinuity. They bear on the difference of two values, and not on either.
+	counted = 0x60
 	// quality covers online, restart, communication lost, and forced from afar or nearby; and then
 	// a binary's chatter, a counter's rollover and break, or an analog's faults of range and reference.
 	quality = 0x7f
@@ -160,54 +163,82 @@ func (c *cursor) number(width int) uint64 {
 }
 
 // parseHeaders reads a fragment's body. The headers of a read carry no objects.
-func parseHeaders(body []byte, withObjects bool) (headers []header, err error) {
+func parseHeaders(body []byte, withObjects bool) (headers []header, _ error) {
 	for c := (cursor{rest: body}); len(c.rest) > 0; {
-		start := c.take(3)
-		h := header{group: start[0], variation: start[1], qualifier: start[2]}
-		var count, indexWidth int
-		switch h.qualifier {
-		case range8, range16:
-			width := 1 + int(h.qualifier)
-			h.first = int(c.number(width))
-			h.last = int(c.number(width))
-			count = h.last - h.first + 1
-		case allPoints:
-		case count8, count16, indexed8, indexed16:
-			count, indexWidth = int(c.number(1+int(h.qualifier&0x0f-count8))), int(h.qualifier>>4)
-		default:
-			return nil, fmt.Errorf("%w: qualifier %#x", errMalformed, h.qualifier)
+		h, err := c.header()
+		if err == nil && withObjects {
+			err = c.objects(&h)
+		} else if err == nil {
+			c.indexes(&h)
 		}
-		form, known := layouts[[2]byte{h.group, h.variation}]
-		switch {
-		case count < 0 || h.qualifier <= range16 && count == 0:
-			return nil, fmt.Errorf("%w: a range runs backwards", errMalformed)
-		case !withObjects:
-			for i := 0; i < count && indexWidth > 0 && !c.short; i++ {
-				h.objects = append(h.objects, object{index: uint16(c.number(indexWidth))})
-			}
-		case !known || form.size() == 0 && h.qualifier > range16:
-			return nil, fmt.Errorf("%w: group %d, variation %d is unknown", errMalformed, h.group, h.variation)
-		case form.size() == 0:
-			bits := c.take((count + 7) / 8)
-			for i := 0; i < count && !c.short; i++ {
-				h.objects = append(h.objects, object{index: uint16(h.first + i), value: int64(bits[i/8] >> (i % 8) & 1)})
-			}
-		default:
-			for i := 0; i < count && !c.short; i++ {
-				index := uint16(h.first + i)
-				if indexWidth > 0 {
-					index = uint16(c.number(indexWidth))
-				}
-				h.objects = append(h.objects, form.decode(index, c.take(form.size())))
-			}
+		if err := cmp.Or(c.checkWhole(h), err); err != nil {
+			return nil, err
 		}
-		if c.short {
-			return nil, fmt.Errorf("%w: group %d is cut short", errMalformed, h.group)
-		}
-		h.count = count
 		headers = append(headers, h)
 	}
 	return headers, nil
+}
+
+// errUnknown is for a form whose size is not known, so that nothing after it can be found.
+var errUnknown = fmt.Errorf("%w: its form is unknown", errMalformed)
+
+func (c *cursor) header() (header, error) {
+	start := c.take(3)
+	h := header{group: start[0], variation: start[1], qualifier: start[2]}
+	switch h.qualifier {
+	case range8, range16:
+		width := 1 + int(h.qualifier)
+		h.first = int(c.number(width))
+		h.last = int(c.number(width))
+		if h.last < h.first {
+			return h, fmt.Errorf("%w: a range runs backwards", errMalformed)
+		}
+		h.count = h.last - h.first + 1
+	case allPoints:
+	case count8, count16, indexed8, indexed16:
+		h.count = int(c.number(1 + int(h.qualifier&0x0f-count8)))
+	default:
+		return h, fmt.Errorf("%w: qualifier %#x", errUnknown, h.qualifier)
+	}
+	return h, nil
+}
+
+// indexWidth is the bytes of the index before each object.
+func (h header) indexWidth() int { return int(h.qualifier >> 4) }
+
+func (c *cursor) indexes(h *header) {
+	for i := 0; i < h.count && h.indexWidth() > 0 && !c.short; i++ {
+		h.objects = append(h.objects, object{index: uint16(c.number(h.indexWidth()))})
+	}
+}
+
+func (c *cursor) objects(h *header) error {
+	form, known := layouts[[2]byte{h.group, h.variation}]
+	switch packed := form.size() == 0; {
+	case !known || (packed && h.qualifier > range16):
+		return fmt.Errorf("%w: group %d, variation %d", errUnknown, h.group, h.variation)
+	case packed:
+		bits := c.take((h.count + 7) / 8)
+		for i := 0; i < h.count && !c.short; i++ {
+			h.objects = append(h.objects, object{index: uint16(h.first + i), value: int64(bits[i/8] >> (i % 8) & 1)})
+		}
+	default:
+		for i := 0; i < h.count && !c.short; i++ {
+			index := uint16(h.first + i)
+			if h.indexWidth() > 0 {
+				index = uint16(c.number(h.indexWidth()))
+			}
+			h.objects = append(h.objects, form.decode(index, c.take(form.size())))
+		}
+	}
+	return nil
+}
+
+func (c *cursor) checkWhole(h header) error {
+	if c.short {
+		return fmt.Errorf("%w: group %d is cut short", errMalformed, h.group)
+	}
+	return nil
 }
 
 // noWholeNumber is the value of a fraction. It is no group and no stamp.

@@ -61,6 +61,14 @@ func decode(b []byte) (element, error) {
 	return e, nil
 }
 
+// tagOf is the identifier octet of an element, or 0 if there is none.
+func tagOf(e element) byte {
+	if e == nil {
+		return 0
+	}
+	return byte(e.ClassType) | byte(e.TagType) | byte(e.Tag)
+}
+
 func is(e element, tag byte) bool { return e != nil && e.Identifier == identifier(tag) }
 
 // find follows the first child with each tag in turn, and returns nil if one is missing.

@@ -1,6 +1,7 @@
 package mms
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -14,8 +15,6 @@ const (
 	noChecks, bothChecks = "\x06\x00", "\x06\xc0"
 	// lastError names the variable that comes first in the report of a control that failed.
 	lastError = "LastApplError"
-	// numberAt is the place of ctlNum in a control's request.
-	numberAt = 2
 )
 
 // ControlModel is how a control is operated.
@@ -37,31 +36,14 @@ func (n Name) IsControl() bool {
 // object names what a control's Oper is part of.
 func (n Name) object() Name { return Name{n.Domain, strings.TrimSuffix(n.Item, controlSuffix)} }
 
-func (c *Client) model(control Name) (ControlModel, error) {
-	if model, known := c.models[control]; known {
-		return model, nil
-	}
-	name := Name{control.Domain, strings.Replace(control.object().Item, "$CO$", "$CF$", 1)}.member("ctlModel")
-	values, err := c.fetch(name)
-	if err != nil {
-		return 0, err
-	}
-	model := ControlModel(values[0].N)
-	if model < Direct || model > SelectedEnhanced {
-		return 0, fmt.Errorf("%w: %s is %d, so it cannot be operated", ErrUnusable, name, model)
-	}
-	c.models[control] = model
-	return model, nil
-}
-
 // Operation is a control that is ready to be turned on. Either Operate or Cancel must follow.
 type Operation struct {
 	client  *Client
 	control Name
-	model   ControlModel
-	number  int64
-	began   time.Time
-	checks  string
+	controlType
+	number int64
+	began  time.Time
+	checks string
 }
 
 // Prepare changes nothing. It selects a control that needs it, which the server then holds for its sboTimeout.
@@ -75,7 +57,7 @@ func (c *Client) PrepareClosing(control Name) (Operation, error) {
 func (c *Client) prepare(control Name, checks string) (o Operation, err error) {
 	c.operated++
 	o = Operation{client: c, control: control, number: int64(c.operated), began: time.Now(), checks: checks}
-	if o.model, err = c.model(control); err != nil {
+	if o.controlType, err = c.typeOf(control); err != nil {
 		return o, err
 	}
 	switch o.model {
@@ -85,21 +67,33 @@ func (c *Client) prepare(control Name, checks string) (o Operation, err error) {
 			err = fmt.Errorf("selecting %s: %w", control, TemporarilyUnavailable)
 		}
 	case SelectedEnhanced:
-		err = c.write(control.object().member("SBOw"), o.request(text(byte(Bits), o.checks)))
+		err = o.send(control.object().member("SBOw"), o.members)
 	default:
 	}
 	return o, err
 }
 
-func (o Operation) request(checks ...element) element {
-	const automaticBay = 4
-	return nest(structure, slices.Concat([]element{
-		integer(byte(Boolean), 1),
-		nest(structure, integer(byte(Integer), automaticBay), text(byte(Octets), "epochrelay")),
-		integer(byte(Unsigned), o.number),
-		Value{Type: Time, N: o.began.Unix()}.encode(),
-		integer(byte(Boolean), 0), // not a test
-	}, checks)...)
+func (o Operation) request(members []member) element {
+	request := nest(structure)
+	for _, m := range members {
+		request.AppendChild(memberValues[m](o))
+	}
+	return request
+}
+
+// send forgets a type that turns out to be wrong. The server may have been booting when it would not describe it.
+func (o Operation) send(to Name, members []member) error {
+	err := o.client.write(to, o.request(members))
+	if errors.Is(err, TypeInconsistent) {
+		delete(o.client.types, o.control)
+	}
+	return err
+}
+
+// sent reports whether a request that the server quotes is this one. Without a ctlNum, nothing tells it from an earlier.
+func (o Operation) sent(quoted element) bool {
+	at := slices.Index(o.members, numberMember)
+	return at < 0 || number(child(quoted, at)) == o.number
 }
 
 // Selected reports whether the server holds a selection for it.
@@ -110,14 +104,15 @@ func (o Operation) Cancel() error {
 	if !o.Selected() {
 		return nil
 	}
-	return o.client.write(o.control.object().member("Cancel"), o.request())
+	unchecked := slices.DeleteFunc(slices.Clone(o.members), func(m member) bool { return m.name == "Check" })
+	return o.send(o.control.object().member("Cancel"), unchecked)
 }
 
 // Operate turns the control on, and waits for its end if the server will tell of that.
 func (o Operation) Operate() error {
 	c := o.client
 	drain(c.endings)
-	if err := c.write(o.control, o.request(text(byte(Bits), o.checks))); err != nil || o.model < DirectEnhanced {
+	if err := o.send(o.control, o.members); err != nil || o.model < DirectEnhanced {
 		return err
 	}
 	timeout := time.NewTimer(c.options.Timeout)
@@ -130,7 +125,7 @@ func (o Operation) Operate() error {
 			switch {
 			case !open:
 				return c.lost
-			case e.control != o.control || e.number != o.number:
+			case e.control != o.control || !o.sent(e.request):
 			case e.failed:
 				return fmt.Errorf("%w: %s was accepted, and then failed", ErrUnusable, o.control)
 			default:
@@ -143,7 +138,7 @@ func (o Operation) Operate() error {
 // ending is a command termination.
 type ending struct {
 	control Name
-	number  int64
+	request element
 	failed  bool
 }
 
@@ -155,6 +150,6 @@ func endingOf(pdu element) (ending, bool) {
 		return ending{}, false
 	}
 	last := len(variables) - 1
-	e := ending{control: decodeName(find(variables[last], 0xa0)), number: number(child(values[last], numberAt)), failed: last > 0}
+	e := ending{control: decodeName(find(variables[last], 0xa0)), request: values[last], failed: last > 0}
 	return e, e.control.IsControl()
 }

@@ -5,6 +5,9 @@ import (
 	"strings"
 )
 
+// numberAt is the place of ctlNum in the requests of AddControl's controls.
+const numberAt = 2
+
 // ErrFailed is what a pulse returns to have the server accept the control and then report that it failed.
 var ErrFailed = errors.New("the control failed")
 

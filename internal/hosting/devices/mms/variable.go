@@ -58,6 +58,8 @@ const (
 	Text     Type = 0x8a
 	// Time is in whole seconds since 1970.
 	Time Type = 0x91
+	// BinaryTime is the first edition's time of a control.
+	BinaryTime Type = 0x8c
 
 	structure = 0xa2
 )

@@ -1,0 +1,73 @@
+package dnp3
+
+import (
+	"cmp"
+	"errors"
+)
+
+// otherBytes has the size of each variation, from 1, of the groups that class 0 may bring and no profile can name.
+// A variation of size 0 is not among them.
+var otherBytes = map[byte][]int{
+	groupDoubleBit: {0, 1},
+	21:             {5, 3, 0, 0, 11, 9, 0, 0, 4, 2}, // frozen counters
+	31:             {5, 3, 11, 9, 4, 2, 5, 9},       // frozen analogs
+	34:             {2, 4, 4},                       // deadbands
+	40:             {0, 0, 5, 9},                    // analog outputs in floating point
+	50:             {6, 10, 6, 11},                  // times
+	102:            {1},                             // bytes
+}
+
+const (
+	groupDoubleBit = 3
+	// The variation of groupString is its length.
+	groupString = 110
+)
+
+// otherBits is the size of each of a header's objects, if they are to be passed over, and otherwise 0.
+func (h header) otherBits() int {
+	sizes, variation := otherBytes[h.group], int(h.variation)
+	switch {
+	case h.group == groupDoubleBit && variation == 1:
+		return 2
+	case h.group == groupString:
+		return 8 * variation
+	case variation >= 1 && variation <= len(sizes):
+		return 8 * sizes[variation-1]
+	}
+	return 0
+}
+
+// parsePoints finds the points in the response to a read. With errUnknown, it gives those that came first.
+//
+// Class 0 may have double-bit inputs, frozen values, strings and other kinds of point that no profile uses. The gateway passes them
+// over. It reads nothing that comes after an object whose size it does not know, such as a maker's own.
+//
+//reference:devices Readings
+func parsePoints(body []byte) (map[Point]object, error) {
+	found := map[Point]object{}
+	for c := (cursor{rest: body}); len(c.rest) > 0; {
+		h, err := c.header()
+		if bits := h.otherBits(); err == nil && bits > 0 {
+			c.take((h.count*(bits+8*h.indexWidth()) + 7) / 8)
+		} else if err == nil {
+			err = c.objects(&h)
+		}
+		if err := cmp.Or(c.checkWhole(h), err); errors.Is(err, errUnknown) {
+			return found, err
+		} else if err != nil {
+			return nil, err
+		}
+		for _, o := range h.objects {
+			found[Point{Kind(h.group), o.index}] = o
+		}
+	}
+	return found, nil
+}
+
+// sound reports whether a point's flags say that its value is the present one.
+func (k Kind) sound(flags byte) bool {
+	if k == Counter {
+		flags &^= counted
+	}
+	return flags == online
+}
