@@ -4,11 +4,12 @@ package models_test
 func peopleChecks() []check {
 	var (
 		release = configuration{"releases", "release", ""}
+		open    = configuration{"open", "overtake", ""}
 		begin   = configuration{"beginnings", "begin", ""}
 		hold    = configuration{"holds", "hold", ""}
 	)
 	return []check{
-		{release, "", holds}, {begin, "", holds}, {hold, "", holds},
+		{release, "", holds}, {open, "", holds}, {begin, "", holds}, {hold, "", holds},
 
 		{release, "WITHOUT=PUT_BACK_IN_ORDER", misplaced},
 		{release, "WITHOUT=BACK_BY_OWN_ORDER", misplaced},
@@ -18,6 +19,10 @@ func peopleChecks() []check {
 		{release, "WITHOUT=LAPSE_IS_A_RELEASE", misplaced},
 		{release, "WITHOUT=LAST_READING_COUNTS", misplaced},
 		{release, "WITHOUT=BASE_IS_ON_THE_WAY", stuck},
+		{open, "WITHOUT=WAIT_IN_THE_CHANGE", "Reclosing"},
+		{open, "WITHOUT=ONLY_FROM_NORMAL", misplaced},
+		{open, "WITHOUT=OVERTAKE_NOBODY", misplaced},
+		{open, "WITHOUT=STRAYS_FIRST", misplaced},
 		{begin, "WITHOUT=STAY_UNLESS_STATED", unasked},
 		{begin, "WITHOUT=STATED_NEEDS_ORDER", unproven},
 		{begin, "WITHOUT=STAY_UNDER_SWITCH", uncovered},
@@ -28,6 +33,7 @@ func peopleChecks() []check {
 		{hold, "WITHOUT=ISLAND_OPENS_TIE", unfollowed},
 
 		{release, "REACH=BACK_THROUGH_NORMAL", reached},
+		{open, "REACH=STRAY_IS_DRAWN", reached},
 		{begin, "REACH=STATED_AGAIN", reached},
 		{hold, "REACH=HAD_CLOSED", reached},
 		{hold, "REACH=FOLLOWED_AFTER_TIE", reached},

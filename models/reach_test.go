@@ -2,11 +2,16 @@ package models_test
 
 func reachChecks() []check {
 	silence, knock, heir := configuration{"silence", "silence", ""}, configuration{"knock", "knock", ""}, configuration{"heir", "heir", ""}
+	slow := configuration{"slow", "slow", ""}
 	return []check{
 		{silence, "", holds},
 		{silence, "WITHOUT=SILENCE_IS_THE_LINKS", "Unnoticed"},
 		{silence, "WITHOUT=SLOW_NODE_SAYS_SO", "FalseSilence"},
 		{silence, "REACH=WAITS_FOR_THE_DEVICE", reached},
+
+		{slow, "", holds},
+		{slow, "WITHOUT=LEADER_WAITS_FOR_A_READING", "Overread"},
+		{slow, "REACH=ANSWERED_AFTER_A_LOSS", reached},
 
 		{knock, "", holds},
 		{knock, "WITHOUT=FOLLOWER_PROBES", "FoundLate"},

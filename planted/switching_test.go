@@ -14,6 +14,10 @@ var (
 	narrowByOldAnswer = change{"switching", "if number >= p.granted ||", "if true ||"}
 	lapseWithoutDrift = change{"switching", "node.AtMost(min(report.Remaining, relay.lease))", "min(report.Remaining, relay.lease)"}
 	putBackAnywhere   = change{"switching", "func (s Standing) Turn(r int) Turn {", "func (s Standing) Turn(r int) Turn {\nif s.Open = false; true {\nreturn s.straight(r)\n}"}
+	waitWithAPerson   = change{"switching", "turn.Group == plan.Inactive && s.waitsInTheChange(r)", "false"}
+	countOnAPerson    = change{"switching", " && s.Relays[r].May[0] == s.Zone.Relays[r].Default()", ""}
+	overtakeAPerson   = change{"switching", "if !s.Open || group == plan.Inactive {", "if true {"}
+	ignoreStrays      = change{"switching", "return Turn{WaitsFor: stray, Draws: true}", "return goTo(p.path[p.end(s.Direction)])"}
 	leaveForPeople    = change{"switching", "case positions[i] == plan.Away && !own:", "case false:"}
 )
 
@@ -31,6 +35,10 @@ var switchingBugs = []bug{
 	planting("lapse-without-drift", "P1|Invariants", lapseWithoutDrift),
 	planting("put-back-out-of-order", "Invariants", putBackAnywhere),
 	planting("leave-a-switch-for-a-persons-group", "P1", leaveForPeople),
+	planting("released-relay-waits-on-a-reclosing-group", "Invariants", waitWithAPerson),
+	planting("count-on-a-persons-move-beside-a-silent-relay", "P1|Invariants", countOnAPerson),
+	planting("released-relay-overtakes-a-persons", "P1|Invariants", overtakeAPerson),
+	planting("put-back-among-relays-out-of-order", "Invariants", ignoreStrays),
 	planting("release-straight-to-its-place", "Invariants", change{"switching", "range s.Others {", "range s.Others[:0] {"}),
 }
 
@@ -59,8 +67,12 @@ var switchingRules = []rule{
 	without("PUT_BACK_IN_ORDER", "switching/AReleasedRelayTakesItsTurn", putBackAnywhere),
 	without("PUT_BACK_AS_OTHERS_ALLOW", "switching/InAnOpenChangeAReleasedRelayGoesWhereTheOthersAllow", change{"switching", "\tif !s.Open {", "if true {"}),
 	without("BACK_BY_OWN_ORDER", "InNormalReleasedRelaysGoBackByTheOrderThatTheyLieOn", change{"switching", "range s.Others {", "range s.Others[:0] {"}),
-	without("STRAIGHT_OFF_ORDER", "switching/OffEveryOrderAReleasedRelayGoesStraight", change{"switching", "\treturn straight\n}", "return waitFor(r)\n}"}),
+	without("STRAIGHT_OFF_ORDER", "switching/OffEveryOrderAReleasedRelayGoesStraight", change{"switching", "return s.behindPeople(r, straight)", "return waitFor(r)"}),
 	without("LAST_READING_COUNTS", "switching/AReleasedRelayKeepsToTheOrderOnWhichAnUnreadOneWasLastRead", change{"switching", "last.proven() &&", "false &&"}),
+	without("WAIT_IN_THE_CHANGE", "switching/AReleasedRelayThatMustWaitIsTakenBackWhereItStands", waitWithAPerson),
+	without("ONLY_FROM_NORMAL", "switching/ARelayThatAPersonHasMovedOnWaitsForOneThatIsSilent", countOnAPerson),
+	without("OVERTAKE_NOBODY", "switching/AReleasedRelayOvertakesNoRelayOfAPersons", overtakeAPerson),
+	without("STRAYS_FIRST", "switching/TheZonesOwnRelaysGetInOrderBeforeOneIsPutAmongThem", ignoreStrays),
 	without("LEASES_END_FIRST", "switching/NoReleasedRelayLeavesNormalBesideAPersonsLease", change{"switching", "stand.Leased && other != r", "stand.Leased && false"}),
 	without("STATED_NEEDS_ORDER", "switching/AStatedModeNeedsAProvenOrderAndNoSwitchAgainstIt", change{"switching", "case g.proves(goal):", "case true:"}),
 	without("STAY_UNDER_SWITCH", "ForgottenChoicesUnderAClosedTieAreNotGuessedAt", leaveForPeople),

@@ -1,18 +1,53 @@
 package relay
 
 import (
+	"time"
+
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/protocol/peer"
 	"github.com/epochrelay/epochrelay/internal/protocol/wire"
 )
 
+// Every grant ends in a reading, and a leader that gets no answer asks again. A device that is slower than the leader's
+// patience would so be read without end, and never for the newest grant. Its node therefore tells the leader to wait.
+
+// quickReading leaves time for a move's two commands within the patience of a leader on the fastest link.
+const quickReading = 10 * time.Millisecond
+
+// reassurance is what the leader has been told of a grant that is not yet answered.
+type reassurance struct {
+	// askedAgain is set by a grant that comes while another is unanswered, until the next step.
+	askedAgain bool
+	// due is when to tell it again. Each grant makes that due at once.
+	due node.Time
+}
+
 // owes reports whether a grant has yet to be answered.
 func (n *Node) owes() bool { return n.waiting != nil || n.reportDue }
 
-// reassure answers a leader that has had to ask again, so that it can tell a slow device from a dead link.
-func (n *Node) reassure(now node.Time) {
-	if n.askedAgain && n.spec.WriteBound > peer.QuickWrite {
-		n.link.Send(now, n.leader.Leader, &wire.Working{Term: n.leader.Term, Number: n.newest})
+// reassure lets the leader tell a slow device from a dead link. It returns when that is next due.
+//
+// A node whose relay takes over 10 ms to answer says so on each grant, and again until it has the answer. Its leader repeats
+// nothing meanwhile, and does not take it for silent until four readings and three times W have passed.
+//
+//reference:devices Moving a relay
+func (n *Node) reassure(now node.Time) node.Time {
+	word := wire.Working{Term: n.leader.Term, Number: n.newest}
+	if usual := n.state.usualReading(); usual > quickReading {
+		word.Reading = usual
 	}
-	n.askedAgain = false
+	awaitsWrite := n.reassured.askedAgain && n.spec.WriteBound > peer.QuickWrite
+	awaitsAnswer := word.Reading > 0 && n.state.pending
+	n.reassured.askedAgain = false
+	if !n.owes() || (!awaitsWrite && !awaitsAnswer) {
+		return node.Never
+	}
+	if now >= n.reassured.due {
+		n.link.Send(now, n.leader.Leader, new(word))
+		n.reassured.due = now + word.Within()
+	}
+	if !awaitsAnswer {
+		return node.Never
+	}
+	return n.reassured.due
 }

@@ -1,13 +1,25 @@
 package wire
 
-import "github.com/epochrelay/epochrelay/internal/protocol/codec"
+import (
+	"time"
+
+	"github.com/epochrelay/epochrelay/internal/protocol/codec"
+)
 
 // Working says that a relay's node has the grant (Term, Number), and that only its device keeps the answer back.
-type Working struct{ Term, Number uint64 }
+type Working struct {
+	Term, Number uint64
+	// Reading is how long the device takes to answer, or 0 if it is quick.
+	Reading time.Duration
+}
+
+// Within is how soon the node will answer, or say this again.
+func (m *Working) Within() time.Duration { return min(2*m.Reading, 500*time.Millisecond) }
 
 // Fields implements codec.Value.
 func (m *Working) Fields(c *codec.Codec) {
 	kindWorking.fields(c)
 	codec.Whole(c, &m.Term)
 	codec.Whole(c, &m.Number)
+	codec.Whole(c, &m.Reading)
 }

@@ -114,6 +114,8 @@ const (
 	// Overran says that a write is about to change the relay's group or restart its timer, later than W after it was sent. Its node
 	// waits for it up to `until_ns`.
 	Overran Kind = "overran"
+	// Overread says that a relay whose answers are slow has been read for 10 s with no pause, and for no reason of its own.
+	Overread Kind = "overread"
 	// PowerOff says that the relay trips nothing until its next Active.
 	PowerOff Kind = "power_off"
 	// Limited gives the `level` that a site's inverter keeps to. The top level is no limit. For a remote site it is the node's
@@ -126,6 +128,9 @@ const (
 	Bypassed  Kind = "bypassed"
 	InService Kind = "in_service"
 )
+
+// OverreadAfter is longer than any change keeps one slow relay busy.
+const OverreadAfter = 10 * time.Second
 
 // Record is one line of a history. A field that is left out is zero.
 //

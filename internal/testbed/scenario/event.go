@@ -184,7 +184,7 @@ func (e *Event) readFailure(t *table) {
 		if !t.has("step") && !t.has("drift") {
 			t.fail("step", "is missing, and so is drift")
 		}
-	case SlowDisk, SlowLink:
+	case SlowDisk, SlowLink, SlowAnswers:
 		t.require("delay")
 		fallthrough
 	case FullDisk:

@@ -214,6 +214,8 @@ const (
 	BadWrites Kind = "bad_writes"
 	// LostReports keeps a relay from telling of a change until it is read.
 	LostReports Kind = "lost_reports"
+	// SlowAnswers has each of a relay's answers take `delay` longer, as over a cellular link.
+	SlowAnswers Kind = "slow_answers"
 	// StuckPickup keeps a relay picked up for `delay` (by default 200 ms) after it shows a dropout.
 	StuckPickup Kind = "stuck_pickup"
 	// DeadWatchdog breaks a relay's heartbeat logic. Its `mode` is `never_falls_back` (the default) or `ignores_pulses`. With `at =
@@ -232,7 +234,7 @@ const (
 	WrongSettings Kind = "wrong_settings"
 )
 
-var deviceKinds = []Kind{RestartDevice, LocalControl, BadWrites, LostReports, StuckPickup, DeadWatchdog, DeviceClock, DropConnection, Bypass, WrongSettings}
+var deviceKinds = []Kind{RestartDevice, LocalControl, BadWrites, LostReports, SlowAnswers, StuckPickup, DeadWatchdog, DeviceClock, DropConnection, Bypass, WrongSettings}
 
 // OfDevice says whether the event befalls a device.
 func (k Kind) OfDevice() bool { return slices.Contains(deviceKinds, k) }

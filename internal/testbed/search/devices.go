@@ -249,6 +249,8 @@ func (s *script) againstRelays(turn uint64) func() {
 		return s.pulsesGoUnheeded
 	case turn == 16:
 		return s.holdsOtherSettings
+	case turn == 28 || turn == 38:
+		return s.answersAreSlow
 	}
 	return nil
 }
@@ -272,4 +274,27 @@ func (s *script) visitsFrozenNodes() {
 //reference:testbed What a seed draws
 func (s *script) pulsesGoUnheeded() {
 	s.forGood(s.moment()/4+time.Second, "dead_watchdog", "count = %d\nmode = \"ignores_pulses\"\nleased = true\nunrelied = true", s.count())
+}
+
+// answersAreSlow puts relays behind cellular links. A feeder with modes is ordered into fast trip, and people visit it there.
+//
+// One seed in 25 has relays that take from 25 ms to 1 s to answer. Half of those have leaders replaced, or datagrams lost, as well.
+//
+//reference:testbed What a seed draws
+func (s *script) answersAreSlow() {
+	for range 1 + s.IntN(2) {
+		between := s.span(25*time.Millisecond, time.Second)
+		s.event(0, s.rough, "slow_answers", "count = %d\ndelay = %q", oneOf(s.Rand, 100, s.count()), oneOf(s.Rand, between, between, time.Second))
+	}
+	if s.modal {
+		ordered := s.moment() / 4
+		s.plainOrder(ordered, s.rough)
+		s.event(ordered+s.length(), s.span(3*time.Second, 5*time.Second), "local_control", "count = %d\nmode = \"normal\"", s.count())
+	}
+	switch s.IntN(4) {
+	case 0:
+		s.leaderAfterLeader(s.moment())
+	case 1:
+		s.badNetwork(s.moment(), s.length())
+	}
 }

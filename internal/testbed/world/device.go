@@ -128,6 +128,8 @@ func stateOf(id node.ID, failures []timeline.Failure) (s deviceState) {
 			wrong.Writes, wrong.Delay, s.mixed = model.Writes(e.Mode), e.Delay, e.Mode == scenario.Mixed
 		case scenario.LostReports:
 			wrong.LosesReports = true
+		case scenario.SlowAnswers:
+			wrong.Distance = e.Delay
 		case scenario.WrongSettings:
 			wrong.OtherStamp = true
 		case scenario.StuckPickup:

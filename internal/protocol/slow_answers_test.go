@@ -1,0 +1,81 @@
+package protocol_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+	"github.com/epochrelay/epochrelay/internal/testbed/model"
+)
+
+// distances are how long the relays take to answer, from a good cellular link to a poor one.
+var distances = []time.Duration{40 * tick, 120 * tick, 400 * tick, time.Second}
+
+// distantWorld is a zone whose relays have long taken some time to answer.
+func distantWorld(p *plan.Plan, distance time.Duration) *world {
+	w := worldOf(p)
+	for r := range 3 {
+		w.members[node.Relay(0, r)].device.Fail(model.Failures{Distance: distance})
+	}
+	w.run(10 * time.Second)
+	return w
+}
+
+func TestASlowRelayIsReadNoMoreOftenThanAQuickOne(t *testing.T) {
+	const watched = 20 * time.Second
+	commands := func(distance time.Duration) int {
+		w := distantWorld(withASideStep(), distance)
+		w.play(t, "order fast-trip; run 12s")
+		require.Equal(t, []plan.Group{4, 4, 4}, w.groups(), "with answers in %v", distance)
+		head := w.members[headRelay]
+		head.commands = 0
+		w.run(watched)
+		return head.commands
+	}
+	quick := commands(0)
+	for _, distance := range distances {
+		slow := commands(distance)
+		require.LessOrEqual(t, slow, quick+1, "with answers in %v", distance)
+		require.Less(t, time.Duration(slow)*distance, watched*2/3, "it has no rest, with answers in %v", distance)
+	}
+}
+
+func TestASlowRelayThatIsReleasedSoonReturnsToFastTrip(t *testing.T) {
+	for _, distance := range distances {
+		w := distantWorld(withASideStep(), distance)
+		w.play(t, "order fast-trip; run 12s; panel-3 r0.0; run 3s; hand-back r0.0; run 4s; order r0.0")
+		w.run(100*tick + 4*distance)
+		require.Equal(t, []plan.Group{4, 4, 4}, w.groups(), "with answers in %v", distance)
+	}
+}
+
+func TestASlowRelayIsSilentOnlyOnceItsNodeIsCutOff(t *testing.T) {
+	w := distantWorld(withASideStep(), time.Second)
+	w.play(t, "order fast-trip")
+	for range 120 {
+		w.run(100 * tick)
+		require.False(t, w.view(t).Relays[1].Silent)
+	}
+	w.play(t, "cut r0.1; run 3600ms")
+	require.True(t, w.view(t).Relays[1].Silent)
+}
+
+// A relay keeps its lease while three answers fit in its timer T, and in what the lease has left after T and W. A slower one
+// stays on its default, and is leased again once it is quick.
+//
+//reference:devices Moving a relay
+func TestASlowRelayKeepsItsLeaseOrStaysOnItsDefault(t *testing.T) {
+	for distance, group := range map[time.Duration]plan.Group{40 * tick: 1, 120 * tick: 1, 200 * tick: 3, time.Second: 3} {
+		w := distantWorld(chain(3), distance)
+		head := w.members[headRelay]
+		head.selections = 0
+		w.run(20 * time.Second)
+		require.Equal(t, group, w.groups()[0], "with answers in %v", distance)
+		require.Zero(t, head.selections, "with answers in %v", distance)
+		w.play(t, "writes- r0.0 r0.1 r0.2; run 8s")
+		require.Equal(t, []plan.Group{1, 1, 1}, w.groups(), "after answers in %v", distance)
+	}
+}
