@@ -2,7 +2,7 @@ package planted_test
 
 // Changes to how a zone goes on without one agent.
 var (
-	countTheAbsent   = change{"replica", "r.log.absent != 0 && raftID(", "false && raftID("}
+	countTheAbsent   = change{"replica", "l.absent != 0 && raftID(", "false && raftID("}
 	backWhenAppended = change{"replica", "absent != 0 || e.GetIndex() <= l.committed {", "true {"}
 	overlookAReturn  = change{"replica", "if slices.ContainsFunc(d.entries, returns) {", "if slices.ContainsFunc(d.entries, returns) && false {"}
 )
@@ -27,10 +27,10 @@ var absenceRules = []rule{
 	without("BACK_WHEN_COMMITTED", bothSign, backWhenAppended),
 	without("COUNT_NO_VOTE", "replica/TheVoteOfAnAgentThatIsOutDoesNotCount", change{"replica/absence.go", " pb.MsgVoteResp,", ""}),
 	without("COUNT_NO_ACK", bothSign, change{"replica/absence.go", " pb.MsgAppResp,", ""}),
-	without("COUNT_NO_ACK", bothSign, change{"replica", " && !r.isOut(m.GetFrom()):", ":"}),
-	without("ABSENT_DOES_NOT_STAND", noStanding, change{"replica", " && !r.isOut(r.id)", ""}),
-	without("ABSENT_DOES_NOT_STAND", noStanding, change{"replica", "return r.isOut(r.id)", "return false"}),
-	without("ABSENT_SIGNS_NOTHING", "replica/AnAgentSignsNothingUntilItKnowsThatItIsBack", change{"replica", " || r.isOut(r.id)", ""}),
+	without("COUNT_NO_ACK", bothSign, change{"replica", " && !r.log.isOut(m.GetFrom()):", ":"}),
+	without("ABSENT_DOES_NOT_STAND", noStanding, change{"replica", " && !r.log.isOut(r.id)", ""}),
+	without("ABSENT_DOES_NOT_STAND", noStanding, change{"replica", "return l.isOut(m.GetTo())\n", "return false\n"}),
+	without("ABSENT_SIGNS_NOTHING", "replica/AnAgentSignsNothingUntilItKnowsThatItIsBack", change{"replica", " || r.log.isOut(r.id)", ""}),
 	without("PARTNER_SHOWS_IT", "replica/AnAgentsOwnDiskDoesNotShowThatAnotherIsOut", change{"replica", ":= a.state.surelyAbsent()", ":= max(a.state.surelyAbsent(), own.surelyAbsent())"}),
 	without("OUT_IS_COMMITTED", outForSure, change{"replica", ":= a.state.surelyAbsent()", ":= a.state.head().Absent"}),
 	without("NO_RETURN_IN_LOG", outForSure, overlookAReturn),

@@ -43,7 +43,7 @@ var replicaRules = []rule{
 	without("FRESH_VOTES", "replica/AVoteFromBeforeTheCampaignDoesNotCount", change{"replica", "from.SentAfter < r.election.campaigned", "false"}),
 	without("SYNC_FIRST", "replica/AnEntryIsSignedOnlyOnceItIsOnDisk", ackBeforeSync),
 	without("SIGN_IN_TERM", "replica/AnEntryIsSignedOnlyInItsOwnTerm",
-		change{"replica", "if term != r.log.term ||", "if"}, change{"replica", " || entries[0].GetTerm() != r.log.term", ""}),
+		change{"replica", "if term != r.log.term ||", "if"}, change{"replica", " || entries[0].GetTerm() != l.term", ""}),
 	without("MAJORITY_SIGNS", "replica/ALeaderIsNoPartOfTheMajorityUntilItsDiskHasTheEntry", change{"replica", "return len(f.Certificate.Signatures) >=", "return 1+len(f.Followers) >="}),
 	without("ANSWER_FROM_MEMORY", "replica/ASignerThatHasLostItsDiskIsGivenTheEntryInFlight",
 		change{"replica", "codec.Append(nil, r.log.durable().compact())}", "codec.Append(nil, &durable{term: r.log.term, index: r.log.applied, logTerm: r.log.termAt(r.log.applied)})}"}),

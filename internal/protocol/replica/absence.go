@@ -7,6 +7,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/epochrelay/epochrelay/internal/protocol/ledger"
+	"github.com/epochrelay/epochrelay/internal/protocol/link"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
 
@@ -43,25 +44,25 @@ func (d *durable) surelyAbsent() node.ID {
 }
 
 // isOut reports whether the log leaves out the agent with a number of Raft's.
-func (r *Replica) isOut(id uint64) bool {
-	return r.log.absent != 0 && raftID(r.log.absent.Index()) == id
+func (l *log) isOut(id uint64) bool {
+	return l.absent != 0 && raftID(l.absent.Index()) == id
 }
 
 // countsAbsent reports whether a message would have an agent that is out vote, acknowledge or stand.
-func (r *Replica) countsAbsent(m *pb.Message) bool {
+func (l *log) countsAbsent(m *pb.Message) bool {
 	switch m.GetType() {
 	case pb.MsgPreVoteResp, pb.MsgVoteResp, pb.MsgAppResp, pb.MsgHeartbeatResp:
-		return r.isOut(m.GetFrom())
+		return l.isOut(m.GetFrom())
 	case pb.MsgTimeoutNow:
-		return r.isOut(r.id)
+		return l.isOut(m.GetTo())
 	default:
 		return false
 	}
 }
 
 // feedsAbsent reports whether a message has entries for an agent that is out.
-func (r *Replica) feedsAbsent(m *pb.Message) bool {
-	return r.isOut(m.GetTo()) && (m.GetType() == pb.MsgApp || m.GetType() == pb.MsgSnap)
+func (l *log) feedsAbsent(m *pb.Message) bool {
+	return l.isOut(m.GetTo()) && (m.GetType() == pb.MsgApp || m.GetType() == pb.MsgSnap)
 }
 
 // apply folds committed entries in. Both survivors must know of an absence after a power cut, and of a return
@@ -75,6 +76,14 @@ func (r *Replica) apply(entries []*pb.Entry) {
 	}
 }
 
+// presences are the signs of life of the zone's other agents.
+type presences struct {
+	link   *link.Link
+	others []node.ID
+	// of goes by agent.
+	of []presence
+}
+
 // presence is what shows whether another agent lives.
 type presence struct {
 	// unechoed is when the first message went that it may not have answered.
@@ -85,44 +94,47 @@ type presence struct {
 
 // thirdStands reports whether this follower could go on with another that has lost their leader. It is
 // then only a link that has failed, and with that agent out, the leader's death would stop the zone.
-func (r *Replica) thirdStands(now node.Time, leader node.ID) bool {
-	return slices.ContainsFunc(r.others, func(id node.ID) bool {
-		stands := r.presences[id.Index()].stood > max(0, now-2*heartbeat)
-		return id != leader && stands && r.link.Echoed(id) > max(0, now-partedAfter)
+func (p *presences) thirdStands(now node.Time, leader node.ID) bool {
+	return slices.ContainsFunc(p.others, func(id node.ID) bool {
+		stands := p.of[id.Index()].stood > max(0, now-2*heartbeat)
+		return id != leader && stands && p.link.Echoed(id) > max(0, now-partedAfter)
 	})
 }
 
-func (r *Replica) hearOfThird(now node.Time, from node.ID) {
-	for _, id := range r.others {
+// hearCandidate takes in that an agent has asked this follower for a vote.
+func (p *presences) hearCandidate(now node.Time, from node.ID) { p.of[from.Index()].stood = now }
+
+func (p *presences) hearOfThird(now node.Time, from node.ID) {
+	for _, id := range p.others {
 		if id != from {
-			r.presences[id.Index()].reported = now
+			p.of[id.Index()].reported = now
 		}
 	}
 }
 
 // lastSign is the last time at which an agent is known to have heard another.
-func (r *Replica) lastSign(id node.ID) node.Time {
-	return max(r.link.Echoed(id), r.presences[id.Index()].reported)
+func (p *presences) lastSign(id node.ID) node.Time {
+	return max(p.link.Echoed(id), p.of[id.Index()].reported)
 }
 
 // expectEcho notes a message to which a live agent would reply. Other silences show nothing: followers do not talk.
-func (r *Replica) expectEcho(now node.Time, to node.ID, m *pb.Message) {
+func (p *presences) expectEcho(now node.Time, to node.ID, m *pb.Message) {
 	beats := m.GetType() == pb.MsgHeartbeat || m.GetType() == pb.MsgHeartbeatResp
-	if p := &r.presences[to.Index()]; beats && r.lastSign(to) >= p.unechoed {
-		p.unechoed = now
+	if own := &p.of[to.Index()]; beats && p.lastSign(to) >= own.unechoed {
+		own.unechoed = now
 	}
 }
 
-func (r *Replica) longSilent(now node.Time, id node.ID) bool {
-	since := r.presences[id.Index()].unechoed
-	return now-since > absentAfter && r.lastSign(id) < since
+func (p *presences) longSilent(now node.Time, id node.ID) bool {
+	since := p.of[id.Index()].unechoed
+	return now-since > absentAfter && p.lastSign(id) < since
 }
 
 // Absent returns the agent that a leader's next entry is to leave out, or 0. last is the one that its last entry does.
 func (r *Replica) Absent(now node.Time, last node.ID) node.ID {
 	elected := r.leaderState.elected
 	if out := r.log.absent; out != 0 {
-		if r.lastSign(out) >= elected && !r.longSilent(now, out) {
+		if r.presences.lastSign(out) >= elected && !r.presences.longSilent(now, out) {
 			return 0
 		}
 		return last
@@ -131,7 +143,7 @@ func (r *Replica) Absent(now node.Time, last node.ID) node.ID {
 		return 0
 	}
 	for _, id := range r.others {
-		if r.longSilent(now, id) {
+		if r.presences.longSilent(now, id) {
 			return id
 		}
 	}

@@ -139,7 +139,7 @@ func TestOnlyOneAgentIsOutAtATime(t *testing.T) {
 	s.now += 2 * absentAfter
 	s.leaderState.confirmed = s.now
 	s.say(2, nil)
-	require.True(t, s.longSilent(s.now, partner))
+	require.True(t, s.presences.longSilent(s.now, partner))
 	require.Zero(t, s.Absent(s.now, third))
 }
 

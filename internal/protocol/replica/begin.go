@@ -59,9 +59,9 @@ func (r *Replica) Unbegun() bool {
 func (r *Replica) Founding() bool { return r.recovery.founding != nil || r.recovery.expects }
 
 // watchFounder takes in the base that an agent is now trying to found, or 0.
-func (r *Replica) watchFounder(agent node.ID, base uint64) {
-	if agent == r.promise.to {
-		r.recovery.expects = base == r.promise.base
+func (rec *recovery) watchFounder(p promise, agent node.ID, base uint64) {
+	if agent == p.to {
+		rec.expects = base == p.base
 	}
 }
 
@@ -81,7 +81,7 @@ func (r *Replica) Found(now node.Time, base uint64, holds []wire.Note, modes nod
 	if rec := &r.recovery; r.role == asking {
 		r.promiseTo(now, r.cfg.ID, base)
 		rec.founding, rec.askAt, rec.asked = &founding{base, holds, modes}, now, 0
-		clear(r.fetching) // answers that are on their way have no promise
+		clear(r.pieces.fetching) // answers that are on their way have no promise
 	}
 }
 

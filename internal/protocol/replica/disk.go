@@ -83,7 +83,7 @@ func (r *Replica) write(now node.Time) node.Time {
 			w.arriving = append(w.arriving, node.Stored{Epoch: e.GetIndex(), Term: e.GetTerm(), Entry: digest(e.GetData())})
 		}
 	}
-	w.disk.Write(r.stored())
+	w.disk.Write(r.log.stored(r.label))
 	return node.Never
 }
 

@@ -12,7 +12,7 @@ import (
 
 // inPieces gives the first half of a fellow's answer now, and returns what gives the rest.
 func (s *stage) inPieces(fellow int, body wire.Recovery) (finish func()) {
-	whole, number := codec.AppendMessage(nil, &body), s.fetching[fellow].number
+	whole, number := codec.AppendMessage(nil, &body), s.pieces.fetching[fellow].number
 	half := len(whole) / 2
 	s.say(fellow, &wire.Piece{Fetch: number, Bytes: whole[:half]})
 	return func() { s.say(fellow, &wire.Piece{Fetch: number, Offset: half, Bytes: whole[half:], Last: true}) }
@@ -23,7 +23,7 @@ func TestAnAnswerInPiecesIsAsOldAsItsFirstQuestion(t *testing.T) {
 		s := newStage(5)
 		if !early {
 			s.now += pastTheWindow
-			clear(s.fetching)
+			clear(s.pieces.fetching)
 		}
 		s.now += time.Second
 		s.Step(s.now)

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"go.etcd.io/raft/v3"
+
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
 
@@ -27,31 +29,29 @@ func (r *Replica) ResignIfUnfit(now node.Time) {
 	w := &r.writer
 	w.stuck = w.writing && now-w.started > w.patience(now)
 	switch {
-	case r.role == handingOver && now >= r.leaderState.handover.until, r.Leads() && r.hasLostMajority(now):
+	case r.role == handingOver && now >= r.leaderState.handover.until, r.Leads() && r.leaderState.hasLostMajority(now, r.RoundTrip()):
 		r.startRaft(now) // Raft has no call to step down without an heir, but it starts as a follower
-	case r.Leads() && r.diskIsUnfit(now) && len(r.others) > 0:
+	case r.Leads() && w.isUnfit(now, r.flight) && len(r.others) > 0:
 		r.cfg.Outside.Emit(node.Resigned{Reason: "its disk fails, or lags the others'"})
-		r.handOver(now, r.furthestFollower())
+		r.handOver(now, r.leaderState.furthestFollower(r.raft.Status(), r.others))
 	}
 }
 
-func (r *Replica) hasLostMajority(now node.Time) bool {
-	g := &r.leaderState
-	return now-max(g.elected, g.confirmed) > 3*heartbeat+9*r.RoundTrip()/2
+func (g *leaderState) hasLostMajority(now node.Time, trip time.Duration) bool {
+	return now-max(g.elected, g.confirmed) > 3*heartbeat+9*trip/2
 }
 
-// diskIsUnfit leaves out a disk that hangs with all the others': nobody would do better.
-func (r *Replica) diskIsUnfit(now node.Time) bool {
-	w := &r.writer
+// isUnfit leaves out a disk that hangs with all the others': nobody would do better.
+func (w *writer) isUnfit(now node.Time, f *flight) bool {
 	lags := w.writing && now-w.outvoted > slowDisk
-	holdsUp := w.writing && r.flight != nil && now-r.flight.outrun > w.patience(now)
+	holdsUp := w.writing && f != nil && now-f.outrun > w.patience(now)
 	return w.failing || lags || holdsUp
 }
 
 // furthestFollower is the one that has most of the log and, of those, the last that was heard.
-func (r *Replica) furthestFollower() node.ID {
-	progress, heard := r.raft.Status().Progress, r.leaderState.inTerm
-	return slices.MaxFunc(r.others, func(a, b node.ID) int {
+func (g *leaderState) furthestFollower(status raft.Status, others []node.ID) node.ID {
+	progress, heard := status.Progress, g.inTerm
+	return slices.MaxFunc(others, func(a, b node.ID) int {
 		i, j := a.Index(), b.Index()
 		return cmp.Or(cmp.Compare(progress[raftID(i)].Match, progress[raftID(j)].Match), cmp.Compare(heard[i], heard[j]))
 	})
@@ -62,13 +62,13 @@ func (r *Replica) MakeWay(now, until node.Time, heirs []node.ID) {
 	r.Favour(now, heirs, r.cfg.ID)
 	r.election.shyUntil = until
 	r.handOver(now, heirs[0])
-	r.leaderState.handover.until += lossyTries * r.briskGap()
+	r.leaderState.handover.until += lossyTries * briskGap(r.RoundTrip())
 }
 
 // handOver allows the time to mend one loss, on the way to the heir's log or to its campaign.
 func (r *Replica) handOver(now node.Time, heir node.ID) {
 	r.become(handingOver)
-	r.leaderState.handover, r.flight = handover{heir, now + r.repair() + 2*r.RoundTrip()}, nil
+	r.leaderState.handover, r.flight = handover{heir, now + repairAfter(r.RoundTrip()) + 2*r.RoundTrip()}, nil
 	r.leaderState.beaten = now
 	r.urgeHeir(now)
 }
@@ -83,10 +83,10 @@ func (r *Replica) urgeHeir(now node.Time) {
 // keepHandingOver makes up for a lost message if it is time, and returns when it is next due.
 func (r *Replica) keepHandingOver(now node.Time) node.Time {
 	g := &r.leaderState
-	if now >= g.beaten+r.briskGap() {
+	if now >= g.beaten+briskGap(r.RoundTrip()) {
 		g.beaten = now
 		r.raft.Tick()
 		r.urgeHeir(now)
 	}
-	return min(g.beaten+r.briskGap(), g.handover.until)
+	return min(g.beaten+briskGap(r.RoundTrip()), g.handover.until)
 }

@@ -17,34 +17,34 @@ import (
 func (r *Replica) trace(entry *ledger.Entry) {
 	s := &r.survey
 	if r.leaderState.proposed == 0 {
-		r.beginReign(entry)
+		s.beginReign(entry, r.log, r.cfg.Boot)
 	} else if len(s.lineage) > 0 && len(s.unheard) == 0 {
 		entry.Witnessed, s.lineage = true, nil
 	}
 }
 
-func (r *Replica) beginReign(entry *ledger.Entry) {
-	s, before := &r.survey, r.log.durable()
+func (s *survey) beginReign(entry *ledger.Entry, l *log, boot uint64) {
+	before := l.durable()
 	for n := len(before.entries); n > 0 && len(before.entries[n-1].data) == 0; n-- {
 		before.entries = before.entries[:n-1]
 	}
-	reign := ledger.Reign{Term: r.log.term, Boot: r.cfg.Boot, Follows: before.lastTerm()}
+	reign := ledger.Reign{Term: l.term, Boot: boot, Follows: before.lastTerm()}
 	borneOut := s.begun && len(s.unheard) == 0 && !s.outruns(before)
 	if s.asFound && !borneOut {
 		reign.FoundAt = before.lastIndex()
 	}
 	if s.lineage = before.head().Lineage; len(s.lineage) > 0 || reign.FoundAt != 0 {
 		entry.Lineage, s.lineage = ledger.Lineage{reign}, s.lineage.With(reign)
-		r.AwaitWitnesses(s.witnesses...)
+		s.await(s.witnesses...)
 	}
 }
 
 // noteRestart follows a request to recover. An agent that has kept running may have missed what a majority has lost.
-func (r *Replica) noteRestart(agent node.ID) {
-	s, isNew := &r.survey, r.log.last() == r.log.state.Began
-	if r.Recovered() && !isNew && !slices.Contains(s.restarted, agent) {
+func (s *survey) noteRestart(agent node.ID, l *log, agents int) {
+	isNew := l.last() == l.state.Began
+	if !isNew && !slices.Contains(s.restarted, agent) {
 		s.restarted = append(s.restarted, agent)
-		s.asFound = s.asFound || len(s.restarted) >= node.Majority(r.agents)
+		s.asFound = s.asFound || len(s.restarted) >= node.Majority(agents)
 	}
 }
 

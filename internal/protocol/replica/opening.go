@@ -10,9 +10,8 @@ import (
 // first epoch, which is proposed in the same step, would wait a round trip and a sync. So it goes in the same message.
 
 // opensTerm reports whether a message is to wait for the term's first epoch.
-func (r *Replica) opensTerm(m *pb.Message) bool {
-	g := &r.leaderState
-	return r.Leads() && m.GetType() == pb.MsgApp && g.proposed == 0 && len(g.opening) < len(r.others)
+func (g *leaderState) opensTerm(m *pb.Message, followers int) bool {
+	return m.GetType() == pb.MsgApp && g.proposed == 0 && len(g.opening) < followers
 }
 
 // open sends the messages that have waited, with the entry that has just been proposed.

@@ -79,8 +79,8 @@ func LabelOf(blob []byte) (Label, error) {
 }
 
 // stored is the log as it goes to disk.
-func (r *Replica) stored() []byte {
-	return codec.Append(nil, &labelled{r.label, codec.Append(nil, r.log.durable())})
+func (l *log) stored(label Label) []byte {
+	return codec.Append(nil, &labelled{label, codec.Append(nil, l.durable())})
 }
 
 // Own says whom the agent works for. A stranger's stored state counts as none. Call it before the first step.

@@ -66,32 +66,32 @@ func (r *Replica) recover(now node.Time) node.Time {
 	if r.role != asking {
 		return node.Never
 	}
+	q := question{base: rec.founding.base(), oldestBase: r.oldestBase, since: rec.met}
 	if now >= rec.askAt {
 		for _, id := range r.others {
-			if len(r.fetching[id.Index()].bytes) == 0 {
-				r.ask(now, id)
+			if len(r.pieces.fetching[id.Index()].bytes) == 0 {
+				r.pieces.ask(now, id, q)
 			}
 		}
 		rec.asked++
-		r.complain(now)
+		rec.complain(now, r.others, &r.survey, r.cfg.Outside)
 		rec.askAt = now + max(min(slowestRecoveryRetry, r.RoundTrip()), min(longestRecoveryRetry, time.Duration(rec.asked)*25*time.Millisecond))
 	}
-	return min(rec.askAt, r.askForPieces(now))
+	return min(rec.askAt, r.pieces.askForMore(now, r.others, q))
 }
 
 // complain says whom recovery waits for, after firstComplaint and then ever more seldom.
-func (r *Replica) complain(now node.Time) {
-	rec := &r.recovery
+func (rec *recovery) complain(now node.Time, others []node.ID, s *survey, outside node.Outside) {
 	if now-rec.started < firstComplaint<<rec.complaints {
 		return
 	}
 	rec.complaints++
-	awaited := slices.DeleteFunc(slices.Clone(r.others), func(id node.ID) bool { return rec.answers[id.Index()] != nil })
-	if len(awaited) == 0 && r.survey.begun && r.survey.unanswered() {
-		awaited = slices.Clone(r.survey.unheard)
+	awaited := slices.DeleteFunc(slices.Clone(others), func(id node.ID) bool { return rec.answers[id.Index()] != nil })
+	if len(awaited) == 0 && s.begun && s.unanswered() {
+		awaited = slices.Clone(s.unheard)
 	}
 	if len(awaited) > 0 {
-		r.cfg.Outside.Emit(node.Awaiting{Nodes: awaited})
+		outside.Emit(node.Awaiting{Nodes: awaited})
 	}
 }
 

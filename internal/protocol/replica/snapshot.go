@@ -27,8 +27,7 @@ func (r *Replica) sendSnapshot(now node.Time, to node.ID, message *wire.Raft) {
 		r.endOffer(to)
 		return
 	}
-	r.fetches++
-	o.fetch = fetch{number: r.fetches, bytes: codec.AppendMessage(nil, message)}
+	o.fetch = fetch{number: r.pieces.number(), bytes: codec.AppendMessage(nil, message)}
 }
 
 // endOffer has Raft go on as if the snapshot had arrived. If it has not, the follower's next refusal brings another.
@@ -47,7 +46,7 @@ func (r *Replica) offerPieces(now node.Time) node.Time {
 			next = min(next, o.againAt)
 		default:
 			o.heard, o.againAt = false, now+max(r.link.Patience(id), longestRecoveryRetry)
-			piece := r.pieceOf(now, &o.fetch, id)
+			piece := r.pieces.next(now, &o.fetch, id)
 			piece.Snapshot = true
 			r.sendPiece(now, id, piece)
 		}
@@ -75,7 +74,7 @@ func (r *Replica) takeReceipt(m *link.Message, receipt *wire.Piece) {
 
 // takeSnapshot takes in a piece of a snapshot. The whole is then one message that was slow.
 func (r *Replica) takeSnapshot(now node.Time, m *link.Message, piece *wire.Piece) {
-	f := &r.arriving[m.From.Index()]
+	f := &r.pieces.arriving[m.From.Index()]
 	if !r.Recovered() || piece.Fetch < f.number {
 		return
 	}

@@ -54,9 +54,11 @@ func (r *Replica) AddWitnesses(ids ...node.ID) {
 }
 
 // AwaitWitnesses asks nodes that have not followed this log until they answer. One may know a log that began higher.
-func (r *Replica) AwaitWitnesses(ids ...node.ID) {
+func (r *Replica) AwaitWitnesses(ids ...node.ID) { r.survey.await(ids...) }
+
+func (s *survey) await(ids ...node.ID) {
 	for _, id := range ids {
-		if s := &r.survey; !slices.Contains(s.unheard, id) {
+		if !slices.Contains(s.unheard, id) {
 			s.unheard = append(s.unheard, id)
 		}
 	}
@@ -90,7 +92,7 @@ func (r *Replica) witnessed(now node.Time, best *durable) bool {
 	}
 	switch {
 	case !s.outruns(best):
-		return len(s.unheard) == 0 || !s.unanswered() && now >= r.surveyEnd()
+		return len(s.unheard) == 0 || !s.unanswered() && now >= s.end(r.RoundTrip())
 	case r.recovery.met < s.heard:
 		r.recovery.startOver(now) // that certificate may be newer than the agents' answers
 	default:
@@ -99,7 +101,7 @@ func (r *Replica) witnessed(now node.Time, best *durable) bool {
 	return false
 }
 
-func (r *Replica) surveyEnd() node.Time { return r.survey.started + witnessWait + 4*r.RoundTrip() }
+func (s *survey) end(trip time.Duration) node.Time { return s.started + witnessWait + 4*trip }
 
 // unanswered reports whether no witness has been heard.
 func (s *survey) unanswered() bool { return len(s.unheard) == len(s.witnesses) }
@@ -115,7 +117,7 @@ func (r *Replica) askWitnesses(now node.Time) node.Time {
 			r.link.Send(now, id, &wire.Recover{})
 		}
 		s.askAt = now + lateInterval
-		if end := r.surveyEnd(); now < end {
+		if end := s.end(r.RoundTrip()); now < end {
 			s.askAt = min(end, now+witnessInterval)
 		} else if s.unanswered() && r.role == asking {
 			s.askAt = now + longestRecoveryRetry
