@@ -47,7 +47,7 @@ func processors(role node.Role) int {
 	return 1
 }
 
-// serviceUnit takes a description, the lines that run the program, and its processors.
+// serviceUnit takes a description, the lines that run the program, and its processors. Its one capability is for ports below 1024.
 const serviceUnit = `[Unit]
 Description=epochrelay %s
 Wants=network-online.target
@@ -64,7 +64,8 @@ Environment=GOMAXPROCS=%d
 StateDirectory=epochrelay
 UMask=0077
 NoNewPrivileges=yes
-CapabilityBoundingSet=
+CapabilityBoundingSet=CAP_NET_BIND_SERVICE
+AmbientCapabilities=CAP_NET_BIND_SERVICE
 ProtectSystem=strict
 ProtectHome=yes
 PrivateTmp=yes

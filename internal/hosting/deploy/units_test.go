@@ -28,3 +28,16 @@ func TestOnlyAMachineWithManyAgentsGetsASecondProcessor(t *testing.T) {
 	require.Contains(t, unit(101, node.Agent), "GOMAXPROCS=2\n")
 	require.Contains(t, unit(300, node.Relay), "GOMAXPROCS=1\n")
 }
+
+// A unit's only capability is `CAP_NET_BIND_SERVICE`, so an API may listen on port 443, and nodes on any UDP port.
+//
+//reference:deployment Deploying
+func TestEveryUnitMayBindALowPortAndNothingMore(t *testing.T) {
+	folder := t.TempDir()
+	require.NoError(t, writeUnits(folder, []node.ID{node.Operator(0), node.Agent(0, 0)}, true))
+	for _, unit := range []string{templateUnit(node.RoleOperator), serveUnit} {
+		text, err := os.ReadFile(filepath.Join(folder, unitsFolder, unit))
+		require.NoError(t, err)
+		require.Contains(t, string(text), "\nCapabilityBoundingSet=CAP_NET_BIND_SERVICE\nAmbientCapabilities=CAP_NET_BIND_SERVICE\n")
+	}
+}

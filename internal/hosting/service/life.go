@@ -125,6 +125,11 @@ func (l *life) listen(m Member) error {
 		return err
 	}
 	n.Unsent, n.Failed = n.Emit, l.fail
+	l.process.checkedBuffers.Do(func() {
+		if err := n.CheckBuffers(); err != nil {
+			l.log.Warn("the socket's buffers are small, so a burst of datagrams may be lost", "error", err)
+		}
+	})
 	return nil
 }
 
