@@ -48,6 +48,8 @@ type Copier struct {
 	termSeen time.Time
 	// drift takes zones that began together apart. It is seeded by the agent, so that a run can be repeated.
 	drift *rand.Rand
+	// leaving is set by Leave, and copied as Copied says.
+	leaving, copied bool
 }
 
 // stream is a walk through the days that another agent has.
@@ -195,6 +197,7 @@ func (c *Copier) ask(now time.Time, s *stream) (_ []Note, err error) {
 		}
 	}
 	s.had, s.ended = n.extent, false
+	n.Compared = c.Compared()
 	c.numbered++
 	s.patience, n.Pieces = min(cmp.Or(s.patience, firstPatience), CopyEvery), s.pace.pieces()
 	n.Number, s.number, s.asked, s.due = c.numbered, c.numbered, now, now.Add(s.patience)
@@ -227,11 +230,15 @@ func (c *Copier) Hear(now time.Time, from node.ID, text []byte) (notes []Note, e
 		replies, err := c.settings.serve(n)
 		for i := 0; err == nil && i < len(replies); i++ {
 			notes = append(notes, replies[i].to(from))
+			c.noteServed(replies[i])
 		}
 		return notes, err
 	}
 	s := c.stream(from, n.List || n.Of != 0)
-	if s == nil || s.number == 0 {
+	if s != nil && n.Urge && c.Compared() {
+		s.urge(now)
+	}
+	if s == nil || s.number == 0 || n.Urge {
 		return nil, nil
 	}
 	if c.stream(from, true) == nil {

@@ -35,6 +35,10 @@ type note struct {
 	Differs bool
 	// More replies to the same question are on their way.
 	More bool
+	// Urge is set in a reply to no question, from an agent that is about to stop.
+	Urge bool
+	// Compared says that the asker has been through all of its peers' records once.
+	Compared bool
 	// List asks which copies the server has of the first day from File on, and Held says.
 	List bool
 	Held []holding
@@ -42,7 +46,7 @@ type note struct {
 
 func (n *note) Fields(c *codec.Codec) {
 	codec.Whole(c, &n.Version)
-	codec.Flags(c, &n.Reply, &n.Differs, &n.More, &n.List)
+	codec.Flags(c, &n.Reply, &n.Differs, &n.More, &n.List, &n.Urge, &n.Compared)
 	codec.Whole(c, &n.Number)
 	codec.Whole(c, &n.Pieces)
 	codec.Whole(c, &n.Of)

@@ -172,9 +172,12 @@ func (l *life) end() (err error) {
 	if n.Node == nil {
 		return nil
 	}
+	stopped := errors.Is(context.Cause(l.alive), context.Canceled)
+	if agent != nil && stopped {
+		agent.handOverRecord(l.process)
+	}
 	err = l.process.Call(func() error {
 		n.halt()
-		stopped := errors.Is(context.Cause(l.alive), context.Canceled)
 		if agent != nil && stopped {
 			agent.signOff()
 		}
