@@ -13,4 +13,4 @@ A and B then start on just the disks that they would have if C had died earlier.
 
 **Cost.** A dead agents' machine must be replaced before an upgrade.
 
-**Test.** `TestAnAgentIsOutOnlyAfterALongSilence` shows the wait.
+**Test.** `TestAZoneThatIsUpgradedBesideADeadAgentWaitsForItAndLosesNoHold` plays both histories.

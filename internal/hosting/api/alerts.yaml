@@ -129,6 +129,11 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $value }} relays of {{ $labels.zone }} are not commissioned, and stay on their defaults."
+      - alert: EpochrelaySecondNode
+        expr: epochrelay_machine_second_node > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "A node of {{ $labels.machine }} runs twice: on {{ $labels.runs_on }}. Stop the one with the old folder."
       - alert: EpochrelayMachineTrouble
         expr: epochrelay_machine_trouble > 0
         for: 15s

@@ -20,6 +20,7 @@ func collectMachines(out chan<- prometheus.Metric, machines []census.Machine) {
 	info := describe("machine_info", "1, with the machine's centre and its last known build.", "machine", "centre", "build")
 	lastWord := describe("machine_last_word_seconds", "The most time since this API or a leader heard the machine.", "machine")
 	trouble := describe("machine_trouble", "1 for each cause of trouble that the machine has, or a single 0.", "machine", "cause")
+	doubled := describe("machine_second_node", "1 if one of the machine's nodes runs twice, with the two machines that run it.", "machine", "runs_on")
 	for _, m := range machines {
 		build := ""
 		if m.Build != nil {
@@ -32,8 +33,13 @@ func collectMachines(out chan<- prometheus.Metric, machines []census.Machine) {
 		if len(m.Troubles) == 0 {
 			out <- prometheus.MustNewConstMetric(trouble, prometheus.GaugeValue, 0, m.Name, "")
 		}
+		twice, runsOn := false, ""
 		for _, t := range m.Troubles {
 			out <- prometheus.MustNewConstMetric(trouble, prometheus.GaugeValue, 1, m.Name, string(t.Cause))
+			if t.Cause == census.SecondNode {
+				twice, runsOn = true, t.RunsOn
+			}
 		}
+		out <- prometheus.MustNewConstMetric(doubled, prometheus.GaugeValue, float64(one(twice)), m.Name, runsOn)
 	}
 }

@@ -86,7 +86,8 @@ paths:
       description: >-
         It counts only agents and APIs that reply after the request, in zones whose leaders a majority then confirms. It does not count an
         agent that is recovering, cut off, out, unable to write its disk, or unable to reach any relay that its leader hears. The loss of
-        relays' and sites' nodes does not by itself make the answer no, but their feeders cannot finish a change of mode meanwhile.
+        relays' and sites' nodes makes the answer no only if one of their feeders is changing its mode, or has an order that is unmet or starts
+        within an hour.
       parameters:
         - {name: machine, in: query, required: true, schema: {type: array, items: {type: string}}}
         - $ref: "#/components/parameters/wait"
@@ -1066,7 +1067,7 @@ components:
                   properties:
                     cause:
                       type: string
-                      enum: [dead, stopped, stale_key, firewall, other_release, other_plan, disk, clock, firewall_or_frozen, silent, unknown]
+                      enum: [dead, stopped, stale_key, firewall, other_release, other_plan, disk, clock, firewall_or_frozen, silent, second_node, unknown]
                       x-enumDescriptions:
                         dead: The network reports that it cannot find the host
                         stopped: Its port is closed, or only some of its process's nodes answer. A node whose own key is revoked refuses to start. A firewall can imitate a closed port
@@ -1078,9 +1079,11 @@ components:
                         clock: Its time of day is over 0.5 s from the middle one of the machines with agents or APIs
                         firewall_or_frozen: The host is up, but no datagram comes from it
                         silent: Nothing comes from it, and the network reports nothing. A stopped machine that dials out looks like this too
+                        second_node: One of its nodes runs twice, as when a machine comes back with an old folder. This is an alarm
                         unknown: A node takes no part, and nothing shows why yet
                     text: {type: string, description: Words that follow the machine's name}
                     nodes: {type: array, items: {type: string}, description: "Up to eight that it concerns, unless that is the whole machine"}
+                    runs_on: {type: string, description: "For `second_node`, the names and addresses of both machines"}
     Stopping:
       type: object
       required: [safe, message, zones, last_api, relays, sites]
@@ -1097,11 +1100,12 @@ components:
               zone: {type: string}
               effect:
                 type: string
-                enum: [stops, cannot_recover, stalls, lacks_record, unknown]
+                enum: [stops, cannot_recover, stalls, misses_order, lacks_record, unknown]
                 x-enumDescriptions:
                   stops: The zone would lose its majority, and go on once the machines are back
                   cannot_recover: The zone would stop, and then still wait for an agent that is silent now
                   stalls: The zone is changing its mode, and would lose a relay's or a switch's node
+                  misses_order: The zone would lose such a node, and has an order that is unmet or starts within an hour
                   lacks_record: Every agent that would stay has yet to copy all of the record. This can be a removed feeder
                   unknown: The zone has no leader that answers, or an agent that it needs did not reply or reach a relay in time
               why: {type: string}

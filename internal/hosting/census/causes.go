@@ -25,8 +25,12 @@ const (
 	OtherPlan        Cause = "other_plan"
 	Disk             Cause = "disk"
 	Clock            Cause = "clock"
+	SecondNode       Cause = "second_node"
 	Unknown          Cause = "unknown"
 )
+
+// ExplainsSilence reports whether a cause keeps a machine's nodes from being heard.
+func (c Cause) ExplainsSilence() bool { return c != Disk && c != Clock && c != SecondNode }
 
 // Trouble is one thing that is wrong with a machine. Its text follows the machine's name.
 type Trouble struct {
@@ -34,6 +38,8 @@ type Trouble struct {
 	Text  string `json:"text"`
 	// Nodes are some that it concerns. It is empty if that is the whole machine.
 	Nodes []node.ID `json:"nodes,omitempty"`
+	// RunsOn names both machines of a SecondNode.
+	RunsOn string `json:"runs_on,omitempty"`
 }
 
 // A hint counts for hintRounds. But a link refuses a peer only every 10 s, and kernels ration ICMP.
@@ -118,7 +124,7 @@ func (c *Census) ownTroubles(now time.Time, m *machine) (troubles []Trouble) {
 		if m.long() {
 			lost = nil
 		}
-		troubles = append(troubles, Trouble{cause, text, some(lost)})
+		troubles = append(troubles, Trouble{Cause: cause, Text: text, Nodes: some(lost)})
 	}
 	for _, t := range []Trouble{
 		{Cause: OtherRelease, Text: runsOtherRelease},

@@ -39,7 +39,7 @@ func (c *Census) findPartings(now time.Time, found findings) {
 		}
 	}
 	for m, missed := range unexplained {
-		found[m] = []Trouble{{Unknown, "has nodes that take no part, and the cause is not known yet", some(missed)}}
+		found[m] = []Trouble{{Cause: Unknown, Text: "has nodes that take no part, and the cause is not known yet", Nodes: some(missed)}}
 	}
 	found.addCuts(cuts)
 	for m := range stale {

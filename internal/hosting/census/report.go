@@ -43,6 +43,7 @@ func (c *Census) Report(now time.Time) []Machine {
 	c.findPartings(now, found)
 	c.findBrokenPaths(found)
 	c.findClocks(found)
+	c.findDoubles(now, found)
 	all := make([]Machine, len(c.machines))
 	for i, m := range c.machines {
 		all[i] = c.describe(now, m)

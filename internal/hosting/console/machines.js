@@ -11,7 +11,8 @@ const machineNotice = ({ severity, text }) => html('tr', {},
 
 /** @param {Machine} m */
 function machineRow(m) {
-  const troubles = m.troubles.map(({ cause, text, nodes }) => html('div', {}, chip('warning', cause.replaceAll('_', ' ')), ` It ${text}`, nodes && ` (${nodes.join(', ')})`));
+  const troubles = m.troubles.map(({ cause, text, nodes }) => html('div', {},
+    chip(cause === 'second_node' ? 'alarm' : 'warning', cause.replaceAll('_', ' ')), ` It ${text}`, nodes && ` (${nodes.join(', ')})`));
   return [m.name, m.centre ?? '', m.address ?? '', number(m.agents), number(m.gateways), m.api ? 'yes' : '', m.build ?? 'not known',
     [m.last_word_s === null ? 'none yet' : `${age(m.last_word_s)} ago`, m.metered && chip('note', 'metered')], troubles.length > 0 ? troubles : 'none found'];
 }

@@ -21,10 +21,15 @@ const (
 	wouldWait = "cannot_recover"
 	// wouldStall is for one whose change of mode may need a gateway that goes.
 	wouldStall = "stalls"
+	// wouldMiss is for one that would lose a gateway, and has an order that is unmet or starts within dueWithin.
+	wouldMiss = "misses_order"
 	// wouldLack is for one whose other agents have all yet to copy its record.
 	wouldLack     = "lacks_record"
 	effectUnknown = "unknown"
 )
+
+// dueWithin allows for a machine that is slow to come back.
+const dueWithin = time.Hour
 
 // Stopping says whether some machines can be stopped together, and started again.
 type Stopping struct {
@@ -265,8 +270,8 @@ func (d *Client) effectOn(z *zone, o *outage, read uint64) (effect, why string) 
 	needed := node.Majority(len(z.ids))
 	why = fmt.Sprintf("it needs %d of its %d agents, and would have %d%s", needed, len(z.ids), left, strings.Join(flaws, ""))
 	switch goesOn := left >= needed || !o.takesAny(z.ids); {
-	case goesOn && o.takesGateway(z) && z.change(now) != nil:
-		return wouldStall, "it is changing its mode, which may need a gateway that would go"
+	case goesOn && o.takesGateway(z):
+		return d.effectOnOrders(now, z, read)
 	case goesOn:
 		return "", ""
 	case left+unconfirmed >= needed:
@@ -275,6 +280,30 @@ func (d *Client) effectOn(z *zone, o *outage, read uint64) (effect, why string) 
 		return wouldWait, why + ". Those that restart would wait until they hear every other agent"
 	}
 	return wouldStop, why
+}
+
+// effectOnOrders is effectOn for a live zone that would go on, but lose a gateway.
+func (d *Client) effectOnOrders(now time.Time, z *zone, read uint64) (effect, why string) {
+	const needsGateway = ", which may need a gateway that would go"
+	if z.change(now) != nil {
+		return wouldStall, "it is changing its mode" + needsGateway
+	}
+	for _, order := range d.ordersOf(z, read) {
+		switch {
+		case order.State == OrderUnmet:
+			return wouldMiss, fmt.Sprintf("it has yet to meet the order %s for %s%s", order.ID, order.Mode, needsGateway)
+		case order.State == OrderScheduled && order.At.Sub(now) <= dueWithin:
+			return wouldMiss, fmt.Sprintf("at %s it starts the order %s for %s%s", instant(order.At.UnixMilli()), order.ID, order.Mode, needsGateway)
+		}
+	}
+	if ordered := z.view.Modes.Ordered; ordered != 0 { // the order may have no id, and then it is in no list
+		var outcome Ordered
+		z.followMoves(&outcome)
+		if outcome.Outcome != finished {
+			return wouldMiss, "it has yet to meet its order for " + z.plan.OrderOf(ordered) + needsGateway
+		}
+	}
+	return "", ""
 }
 
 const (
@@ -324,7 +353,7 @@ func (s *Stopping) sumUp() string {
 	var harms []string
 	for _, effect := range [][2]string{
 		{wouldStop, "would stop"}, {wouldWait, "would stop, and could not recover"}, {wouldStall, "would stall in a change of mode"},
-		{wouldLack, "would lack part of the record"}, {effectUnknown, "cannot be confirmed"},
+		{wouldMiss, "could miss an order that is unmet, or due within an hour"}, {wouldLack, "would lack part of the record"}, {effectUnknown, "cannot be confirmed"},
 	} {
 		var names []string
 		for _, z := range s.Zones {

@@ -46,6 +46,13 @@ func (d *Client) Hear(w *hail.Word, authentic bool) {
 	}
 }
 
+// HearPresence implements service.Hailer.
+func (d *Client) HearPresence(w *hail.Word, source netip.Addr) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.census.HearPresence(time.Now(), w, source)
+}
+
 // Blind implements service.Hailer.
 func (d *Client) Blind() bool {
 	d.mu.Lock()
@@ -106,19 +113,23 @@ func (d *Client) Machines() (Machines, error) {
 	return Machines{machineNotices(all), all}, nil
 }
 
-// machineNotices has one for each machine's trouble, but a single one where many have the same.
+// machineNotices has one for each machine's trouble, but a single one where many have the same. Alarms come first.
 func machineNotices(all []census.Machine) []Notice {
 	var texts []string
+	notices := []Notice{}
 	having := map[string][]string{}
 	for _, m := range all {
 		for _, t := range m.Troubles {
+			if t.Cause == census.SecondNode {
+				notices = append(notices, Notice{"alarm", "machine " + m.Name + " " + t.Text})
+				continue
+			}
 			if having[t.Text] == nil {
 				texts = append(texts, t.Text)
 			}
 			having[t.Text] = append(having[t.Text], m.Name)
 		}
 	}
-	notices := []Notice{}
 	for _, text := range texts {
 		names := having[text]
 		if len(names) > mostNamed {
@@ -147,7 +158,7 @@ func (d *Client) Overview(ctx context.Context, fold bool) Overview {
 	now := time.Now()
 	machines, unheard := d.census.Report(now), map[string]census.Trouble{}
 	for _, m := range machines {
-		if i := slices.IndexFunc(m.Troubles, func(t census.Trouble) bool { return t.Cause != census.Disk && t.Cause != census.Clock }); i >= 0 {
+		if i := slices.IndexFunc(m.Troubles, func(t census.Trouble) bool { return t.Cause.ExplainsSilence() }); i >= 0 {
 			unheard[m.Name] = m.Troubles[i]
 		}
 	}

@@ -121,7 +121,7 @@ func (d *Client) picture(z *zone, read uint64) (Zone, *wire.View) {
 	}
 	for a, id := range z.ids {
 		leads, out := picture.State == Live && z.view.Certificate.Leader == a, z.view != nil && z.view.Absent == id
-		picture.Agents = append(picture.Agents, Agent{id, z.agents[a].healthAt(now), leads, out, d.census.MachineOf(id)})
+		picture.Agents = append(picture.Agents, Agent{id, z.shownHealth(now, read, a), leads, out, d.census.MachineOf(id)})
 	}
 	if z.view == nil {
 		return picture, nil

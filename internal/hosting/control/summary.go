@@ -132,7 +132,7 @@ func (d *Client) summary(now time.Time, z *zone, read uint64) Summary {
 func (d *Client) summaryBesides(told absences, now time.Time, z *zone, read uint64) Summary {
 	s := Summary{
 		Name: z.plan.Name, Number: z.plan.Index, Substation: d.Grid.Feeders[d.Place(z.plan.Index)].Substation, State: z.state(now, read),
-		AgeS: seconds(now.Sub(z.heard)), Counts: z.count(now), NoFastTrip: z.noFastTrip, ProofOutdated: z.plan.Outdated, Orders: d.ordersOf(z, read),
+		AgeS: seconds(now.Sub(z.heard)), Counts: z.count(now, read), NoFastTrip: z.noFastTrip, ProofOutdated: z.plan.Outdated, Orders: d.ordersOf(z, read),
 	}
 	s.Attention = orderNotices(s.Orders)
 	if z.view != nil {
@@ -239,10 +239,10 @@ func (z *zone) unbegun(now time.Time) bool {
 	return slices.ContainsFunc(z.agents, func(a agent) bool { return a.unbegun && a.heard.After(z.heard) && now.Sub(a.heard) <= staleAfter })
 }
 
-func (z *zone) count(now time.Time) Counts {
+func (z *zone) count(now time.Time, read uint64) Counts {
 	c := Counts{Agents: len(z.agents), Switches: z.switches, Elections: z.elections}
 	for i := range z.agents {
-		switch z.agents[i].healthAt(now) {
+		switch z.shownHealth(now, read, i) {
 		case agentReady:
 			c.AgentsReady++
 		case agentDiskFailing:

@@ -71,6 +71,7 @@ func (d *Deployment) machineOf(id node.ID) string {
 
 func keyless(c *service.Config) []byte {
 	bare := *c
+	bare.Machine = ""
 	bare.Peers, bare.Identity, bare.Also, bare.Losses, bare.Endings = slices.Clone(c.Peers), service.Identity{}, nil, nil, nil
 	for i := range bare.Peers {
 		bare.Peers[i].Public, bare.Peers[i].Also = keys.Public{ID: bare.Peers[i].ID}, nil

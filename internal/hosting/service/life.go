@@ -148,6 +148,7 @@ func (l *life) start() error {
 	if err := n.Start(n.hailed(work)); err != nil {
 		return err
 	}
+	l.process.presence.join(n)
 	l.log.Info("started", "listen", n.Config.Listen, "plan", n.Config.Plan)
 	if work.Talk != nil {
 		l.talking.Add(1)
@@ -177,6 +178,7 @@ func (l *life) end() (err error) {
 		agent.handOverRecord(l.process)
 	}
 	err = l.process.Call(func() error {
+		l.process.presence.leave(n)
 		n.halt()
 		if agent != nil && stopped {
 			agent.signOff()
@@ -225,6 +227,7 @@ func essence(c *Config) [sha256.Size]byte {
 	fixed := *c
 	fixed.Peers, fixed.Machines, fixed.RecordDays, fixed.Identity = nil, nil, 0, Identity{}
 	fixed.Also, fixed.Losses, fixed.Endings = nil, nil, nil
+	fixed.Machine = "" // only an alarm's text has it
 	if c.Zone != nil {
 		fixed.Moves = 0 // an agent only labels its state with it
 	}

@@ -37,6 +37,14 @@ const (
 	// The About of each is the end that is neither its sender nor its receiver. A probe about the agent itself goes to its disk.
 	Probe
 	Echo
+	// Presence lists nodes that a process runs. It is sent unasked, and sealed with the DeploymentSecret. Its Nonce counts the process's turns.
+	Presence
+)
+
+// A Presence fits one packet with MostNodes, and a machine's name of LongestName bytes.
+const (
+	MostNodes   = 180
+	LongestName = 100
 )
 
 // Contact is how a node stands with a peer. It is 0 until the node has watched for long enough.
@@ -82,8 +90,12 @@ type Word struct {
 	Plan    Print
 	// Wall is the sender's time of day, in milliseconds since 1970.
 	Wall uint64
-	// Again is when a call will be repeated.
+	// Again is when a call or a presence will be repeated.
 	Again time.Duration
+	// Only a presence has these. Process is drawn at its start, and Machine is the name in its folder.
+	Process uint64
+	Machine []byte
+	Nodes   []node.ID
 }
 
 // Fields implements codec.Value.
@@ -104,6 +116,11 @@ func (w *Word) Fields(c *codec.Codec) {
 	codec.Fixed(c, w.Plan[:])
 	codec.Whole(c, &w.Wall)
 	codec.Whole(c, &w.Again)
+	if w.Kind == Presence {
+		codec.Whole(c, &w.Process)
+		codec.Bytes(c, &w.Machine)
+		codec.Plain(c, &w.Nodes, codec.Whole)
+	}
 }
 
 // Onward returns what a node sends for an authentic probe or echo, and to whom. That is nil for a word that is not on its way.
@@ -133,8 +150,26 @@ func Echoes(id node.ID) bool { return id.Role() == node.RoleRelay || id.Role() =
 // Is reports whether a datagram is this package's.
 func Is(datagram []byte) bool { return len(datagram) > 0 && datagram[0] == mark }
 
+// Secrets are what words are sealed with. Those of a node.Rotating have a second one for some peers.
+type Secrets interface {
+	Shared(peer node.ID) ([32]byte, bool)
+}
+
+// DeploymentSecret is a deployment's name. Every folder of it has that, however old its keys are, and no datagram shows it.
+//
+// A process's list of its nodes is sealed with the deployment's name, so that it is believed after its keys are revoked. Whoever
+// has had a machine's folder or the record, or has recorded such lists, can raise the alarm `second_node`. It moves nothing.
+//
+//reference:security Datagrams
+type DeploymentSecret string
+
+// Shared implements Secrets.
+func (s DeploymentSecret) Shared(node.ID) ([32]byte, bool) {
+	return sha256.Sum256([]byte(domain + s)), s != ""
+}
+
 // Seal returns a word's datagram, with a tag for each secret that the receiver may have.
-func Seal(keys node.Keys, to node.ID, w *Word) []byte {
+func Seal(keys Secrets, to node.ID, w *Word) []byte {
 	text := codec.AppendMessage([]byte{mark}, w)
 	if w.Kind == Rebuff {
 		return text
@@ -143,7 +178,7 @@ func Seal(keys node.Keys, to node.ID, w *Word) []byte {
 }
 
 // Open returns a datagram's word, or nil if it has none, and reports whether its sender sealed it for this node.
-func Open(keys node.Keys, datagram []byte) (w *Word, authentic bool) {
+func Open(keys Secrets, datagram []byte) (w *Word, authentic bool) {
 	w = new(Word)
 	rest, err := new(codec.Scratch).DecodePrefix(datagram[1:], w)
 	if err != nil {
@@ -157,7 +192,7 @@ func Open(keys node.Keys, datagram []byte) (w *Word, authentic bool) {
 	return w, authentic
 }
 
-func tags(keys node.Keys, peer node.ID, text []byte) (all [][]byte) {
+func tags(keys Secrets, peer node.ID, text []byte) (all [][]byte) {
 	add := func(secret [32]byte, shared bool) {
 		if shared {
 			mac := hmac.New(sha256.New, secret[:])

@@ -14,6 +14,7 @@ func (l *Leader) Describe(now node.Time, view *wire.View) {
 	view.Count, view.Print = l.log.saved.Notes.Count(), l.log.saved.Notes.Print()
 	view.Modes, view.Phased = l.log.saved.Modes, now-l.modes.phased
 	view.CutOff, view.Absent = l.replica.CutOff(now), l.log.saved.Absent
+	view.Quiet = l.replica.Quiet(now)
 	view.Unbriefed = l.log.saved.Unbriefed
 	if view.Unbriefed {
 		view.Lacks = l.briefing.mayLack(now)

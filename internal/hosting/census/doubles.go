@@ -1,0 +1,109 @@
+package census
+
+import (
+	"fmt"
+	"net/netip"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/epochrelay/epochrelay/internal/protocol/hail"
+)
+
+const (
+	// missedPresences is how many in a row may be lost before a process counts as gone.
+	missedPresences = 4
+	// mostProcesses bounds those that are remembered for one node. Each restart leaves one behind for a while.
+	mostProcesses = 4
+)
+
+// process is one that says that it runs a node.
+type process struct {
+	id, count uint64
+	// place is its machine, by the name in its own folder and by its address.
+	place string
+	// first, previous and last are when its first word came, and its last two.
+	first, previous, last time.Time
+	lapses                time.Time
+}
+
+// runsBeside reports whether each has spoken twice since the other first did. So one word that was delayed past a restart shows nothing.
+func (p *process) runsBeside(other *process) bool {
+	return !p.previous.Before(other.first) && !other.previous.Before(p.first)
+}
+
+// HearPresence takes in an authentic word of that kind, and where it came from, if that is known.
+func (c *Census) HearPresence(now time.Time, w *hail.Word, source netip.Addr) {
+	place := placeOf(strings.ToValidUTF8(string(w.Machine), "?"), source)
+	for _, id := range w.Nodes {
+		if n := c.members[id]; n != nil {
+			n.notePresence(now, w, place)
+		}
+	}
+}
+
+func placeOf(machine string, source netip.Addr) string {
+	if machine == "" {
+		machine = "a machine whose folder does not name it"
+	}
+	if !source.IsValid() {
+		return machine
+	}
+	return fmt.Sprintf("%s at %s", machine, source)
+}
+
+func (n *member) notePresence(now time.Time, w *hail.Word, place string) {
+	n.processes = slices.DeleteFunc(n.processes, func(p *process) bool { return now.After(p.lapses) })
+	i := slices.IndexFunc(n.processes, func(p *process) bool { return p.id == w.Process })
+	if i < 0 {
+		if len(n.processes) == mostProcesses {
+			quietest := slices.MinFunc(n.processes, func(a, b *process) int { return a.last.Compare(b.last) })
+			n.processes = slices.DeleteFunc(n.processes, func(p *process) bool { return p == quietest })
+		}
+		i = len(n.processes)
+		n.processes = append(n.processes, &process{id: w.Process, first: now})
+	}
+	p := n.processes[i]
+	if w.Nonce <= p.count { // a copy, or one that was overtaken
+		return
+	}
+	p.count, p.place = w.Nonce, place
+	p.previous, p.last = p.last, now
+	p.lapses = now.Add(missedPresences*w.Again + w.Again/2)
+}
+
+// doubledOn returns the places of two processes that both run the node now, or nil.
+func (n *member) doubledOn(now time.Time) []string {
+	for i, p := range n.processes {
+		for _, other := range n.processes[:i] {
+			if now.Before(p.lapses) && now.Before(other.lapses) && p.runsBeside(other) {
+				return slices.Sorted(slices.Values([]string{p.place, other.place}))
+			}
+		}
+	}
+	return nil
+}
+
+// findDoubles names the machines that should be alone in running a node, and are not.
+func (c *Census) findDoubles(now time.Time, found findings) {
+	for _, m := range c.machines {
+		var doubled []*member
+		var places []string
+		for _, n := range m.members {
+			if pair := n.doubledOn(now); pair != nil {
+				doubled = append(doubled, n)
+				places = append(places, strings.Join(pair, " and on "))
+			}
+		}
+		if doubled == nil {
+			continue
+		}
+		subject := doubled[0].id.String()
+		if len(doubled) > 1 {
+			subject = fmt.Sprintf("each of %d nodes, such as %s,", len(doubled), subject)
+		}
+		runsOn := strings.Join(slices.Compact(slices.Sorted(slices.Values(places))), ", or on ")
+		text := fmt.Sprintf("has a node that runs twice: %s runs on %s. Two nodes can move one device against each other, so stop the one with the old folder at once", subject, runsOn)
+		found[m] = append(found[m], Trouble{Cause: SecondNode, Text: text, Nodes: some(doubled), RunsOn: runsOn})
+	}
+}

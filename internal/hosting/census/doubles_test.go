@@ -1,0 +1,47 @@
+package census
+
+import (
+	"net/netip"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/epochrelay/epochrelay/internal/protocol/hail"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+)
+
+// speak has a process say, for the so-manyth time, that it runs r0.0. Five seconds then pass.
+func (w *world) speak(process, count uint64, machine string) {
+	word := &hail.Word{Kind: hail.Presence, Process: process, Nonce: count, Again: 10 * time.Second, Machine: []byte(machine), Nodes: []node.ID{node.Relay(0, 0)}}
+	w.HearPresence(w.now, word, netip.AddrFrom4([4]byte{192, 0, 2, byte(process)}))
+	w.run(5 * time.Second)
+}
+
+func TestANodeThatRunsTwiceIsNamedUntilOneStops(t *testing.T) {
+	w := newWorld(2, 2, false)
+	for count := range uint64(3) {
+		w.speak(1, count+1, "m0")
+		w.speak(2, count+1, "retired")
+	}
+	require.Equal(t, map[string]Cause{"m0": SecondNode}, w.causes())
+	trouble := w.Report(w.now)[1].Troubles[0]
+	require.Contains(t, trouble.Text, "r0.0 runs on m0 at 192.0.2.1 and on retired at 192.0.2.2")
+	require.Equal(t, []node.ID{node.Relay(0, 0)}, trouble.Nodes)
+	for count := range uint64(9) {
+		w.speak(1, count+4, "m0")
+	}
+	require.Empty(t, w.causes())
+}
+
+func TestRestartsAreNoSecondNode(t *testing.T) {
+	w := newWorld(2, 2, false)
+	for process := uint64(2); process < 3*mostProcesses; process++ {
+		w.speak(process, 1, "m0")
+		w.speak(process-1, 4, "m0") // the last word of the one before was delayed
+		w.speak(process-1, 4, "m0") // and copied
+		w.speak(process, 2, "m0")
+		w.speak(process, 3, "m0")
+		require.Empty(t, w.causes())
+	}
+}
