@@ -30,7 +30,9 @@ To run on 253d071, the rigs must leave out the inventory's newer keys, and give 
 
 ## Others that were mended
 
-- `devices-slow-inverter-freed-late` spoiled an inverter's timer while that was still being tested, since the test sets limits too. It now waits for a promise. It also timed from any datagram, and so gave negative times. It now counts only the agents'.
+- `devices-slow-inverter-freed-late` spoiled an inverter's timer while that was still being tested, since the test sets limits too. Waiting for a promise did not help, so it waits for a limit that has lasted 15 s. It also timed from any datagram, and so gave negative times. It now counts only the agents', and measures 10.5 to 13.4 s against a bound of 15. On 253d071 it said BUG in one run of two.
+- `audit-record-copy-falls-behind` took an honest "could not be read", on its lossy link, for a lost record. It asks for those times once more. 253d071 still loses 126 answers of 162.
+- `clients-fallback-misdated` met the lease that a restarted node now lets run out. It judges the fallback within the outage, by the first event.
 - `core-failing-disk-blocks-recovery` tried to raise its hard limit on file size. It now changes only the soft one.
 - `net-dead-neighbours-fill-buffer` used `os.pidfd_open`, which not every build of Python has.
 
