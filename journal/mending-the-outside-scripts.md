@@ -33,6 +33,7 @@ To run on 253d071, the rigs must leave out the inventory's newer keys, and give 
 - `devices-slow-inverter-freed-late` spoiled an inverter's timer while that was still being tested, since the test sets limits too. Waiting for a promise did not help, so it waits for a limit that has lasted 15 s. It also timed from any datagram, and so gave negative times. It now counts only the agents', and measures 10.5 to 13.4 s against a bound of 15. On 253d071 it said BUG in one run of two.
 - `audit-record-copy-falls-behind` took an honest "could not be read", on its lossy link, for a lost record. It asks for those times once more. 253d071 still loses 126 answers of 162.
 - `clients-fallback-misdated` met the lease that a restarted node now lets run out. It judges the fallback within the outage, by the first event.
+- `admin-interrupted-amend-leaves-links` seemed to need a quiet machine. In truth a shell's background job ignores SIGINT, and `amend` inherited that. The script now restores the signal, and says BUG on eb9f02d.
 - `core-failing-disk-blocks-recovery` tried to raise its hard limit on file size. It now changes only the soft one.
 - `net-dead-neighbours-fill-buffer` used `os.pidfd_open`, which not every build of Python has.
 
@@ -40,3 +41,6 @@ To run on 253d071, the rigs must leave out the inventory's newer keys, and give 
 
 The new twin with `alive` showed a real bug, which 4cca65ba and eb9f02d have too. A sound relay whose `alive` steps once a second was `silent` for good, and a fast trip never moved it.
 Each reading waits for a step, and the leader allowed only three write bounds. Steps of 0.1 and 0.25 s worked, and at 0.5 s the order outlasted its wait.
+
+Since the leader waits for a slow reading, such a feeder reaches fast trip. On 5b951e4e the twin still says BUG, because the relay is called `silent` for 0.1 to 0.2 s now and then, and the mode is `partial` meanwhile.
+The likely cause, not yet tried: a reading takes anything up to one step, and the leader's allowance goes by the shorter of the last two.
