@@ -95,7 +95,7 @@ which are mostly random bytes. `gzip -9` saves 4%, and `xz -6` 29% for a new dep
 
 ### Method
 
-Each run is played at commit 19406e2 with [`spread`](../docs/testing.md#across-machines) and `--pack 250`, from a fresh
+Each run is played at commit 19406e2 with [`spread`](../docs/reference/testbed.md#across-machines) and `--pack 250`, from a fresh
 seed. It lasts 20 s: 17 s of churn with a skew of 1.1, and 14 s of faults. No delay is injected. For each Larkspur
 there are 500 changes and 2 faults a second, and 24 machines. Each machine runs about 15 agents, and the relays, sites
 and simulated grid of one or two substations. The `tenfold` scenario is the same load, for longer and with 2 ms links.

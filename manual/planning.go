@@ -10,7 +10,15 @@ func init() {
 		page.Section("How currents are bounded"),
 		page.Section("What is left out", page.Text("These come on top of [what every proof leaves out](../planning.md#what-is-left-out).")),
 		page.Section("Large fuses"),
-		page.Section("Refusals"),
+		page.Section("Refusals", page.Text("These causes are common:\n"+
+			"\n"+
+			"| Cause | What to try |\n"+
+			"|---|---|\n"+
+			"| A far fault draws little more than the load | Add a relay further out, or accept a lower resistance |\n"+
+			"| Each relay in series raises the ground pickups before it by its section's imbalance | Use fewer relays in series |\n"+
+			"| Rooftop solar blurs the direction of weak ground faults | Give relays `directional = false` |\n"+
+			"| A large rotating generator on a weak feeder hides far faults from the backup | Add a relay, or accept `no_backup` |\n"+
+			"| The feeder is ungrounded, so a ground fault draws almost nothing | Add a grounding bank |")),
 		page.Section("How groups are chosen"),
 		page.Section("Schemes and kept settings"),
 		page.Section("The output folder"),
@@ -57,6 +65,24 @@ func init() {
 		page.Section("States and faults"),
 		page.Sorted("Checks"),
 		page.Section("What is excused"),
+		page.Section("The plan against fixed settings", page.Text("[What adapting gains](../gain.md) describes the utilities, and gives the conclusion.\n"+
+			"\n"+
+			"    go test ./internal/testbed/trial -run none -bench 'Fixed//seed=290[12]' -benchtime 1x -timeout 0 -first 2901\n"+
+			"\n"+
+			"The plan is made with `--scheme leases`. It has two rivals, each with one setting for normal running, transfers and islands alike. `fixed` is the fastest found, and may stop relays from tripping. In `selective` every relay trips, so a fault cuts off the same customers as under the plan.\n"+
+			"Both keep the margins, but neither has to provide backups, guard conductors or leave room for growth.\n"+
+			"\n"+
+			"| | The plan | `selective` | `fixed` |\n"+
+			"|---|---|---|---|\n"+
+			"| Mixed: mean clearing time, ms | 323–327 | 330–334 | 163–165 |\n"+
+			"| Mixed: customers cut off | 17% | 17% | 35–37% |\n"+
+			"| Mixed: faults missed in an island | None | 4–7% | None |\n"+
+			"| Mixed: faults missed in a restoration | None | 0.3–0.5% | 0.01–0.04% |\n"+
+			"| Plain: mean clearing time, ms | 363–371 | 351–358 | 90 |\n"+
+			"| Plain: customers cut off | 15–16% | 15–16% | About 100% |\n"+
+			"\n"+
+			"These figures may flatter the plan. The rivals come from a local search, and a [second search](../../journal/fixed-setting.md#a-second-search) improved `selective` by up to 1%.\n"+
+			"The plan's groups are also taken to follow the sites instantly.")),
 		page.Sorted("Families of small grids", page.Text("Bounds fail on unusual equipment sooner than on many faults, so many small grids are tried too.")),
 		page.Section("Directed sweeps and spoiled plans"))
 
