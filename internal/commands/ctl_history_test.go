@@ -1,25 +1,23 @@
 package commands
 
 import (
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 )
 
-func TestAPastTimeIsADateATimeOrSoLongAgo(t *testing.T) {
-	clock := userClock{time.Date(2030, 5, 2, 12, 0, 0, 0, time.UTC), "America/Los_Angeles"}
-	for given, want := range map[string]string{
-		"2030-05-01": "2030-05-01T07:00:00Z", "2030-05-01 06:00": "2030-05-01T13:00:00Z", "2030-05-01T06:00:00.25+02:00": "2030-05-01T04:00:00.25Z", "-90m": "2030-05-02T10:30:00Z",
-	} {
-		at, err := clock.readPast(given)
-		require.NoError(t, err)
-		require.Equal(t, want, at.UTC().Format(time.RFC3339Nano))
+func TestCtlSaysWhichDayAHistoryLeavesOut(t *testing.T) {
+	api := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { _, _ = w.Write([]byte("{}")) }))
+	defer api.Close()
+	token := filepath.Join(t.TempDir(), "read.token")
+	require.NoError(t, os.WriteFile(token, []byte("a-token-that-is-long-enough"), 0o600))
+	history := func(to string) string {
+		return exitsWith(t, 0, "ctl", "--api", api.URL, "--token-file", token, "history", "--time-zone", "UTC", "--from", "2026-05-01", "--to", to)
 	}
-	for _, given := range []string{"", "06:00", "2030-02-31", "May", "24h"} {
-		_, err := clock.readPast(given)
-		require.ErrorContains(t, err, "is not a time", given)
-	}
-	_, err := userClock{}.readPast("2030-05-01")
-	require.ErrorContains(t, err, "has no time zone")
+	require.Contains(t, history("2026-05-31"), "ends as 2026-05-31 begins. To include that day, give --to 2026-06-01.")
+	require.NotContains(t, history("2026-05-31T12:00"), "To include")
 }

@@ -134,6 +134,16 @@ function holdPanel(zone) {
 const switchPath = site => [site.island ? 'islands' : 'transfers', site.name];
 
 /**
+ * Warns that the feeder on show is in a mode for fire, in which it declines a transfer.
+ * @param {string} name
+ */
+function fireDayWarning(name) {
+  const zone = now.watch?.zone, cause = zone?.transfers.find(s => s.name === name)?.declined_in_fire;
+  const inFire = ['fast-trip', 'fast-trip-head', 'no-reclose'].includes(zone?.ordered_mode ?? '');
+  return cause && inFire && html('p', { class: 'verdict' }, `${zone?.name} will decline it while ${zone?.ordered_mode} is ordered: ${cause}.`);
+}
+
+/**
  * The two orders for a transfer or an island, each with what must be true before it is given.
  * @param {Switch} site
  */
@@ -154,7 +164,7 @@ function switchButtons(site) {
       before = asks ? `Its node will make the moves itself, once its feeders permit them.${sheds}` : 'Its node will close it onto its own feeder, which must be fit for that.';
     }
     const moved = !asks ? 'its switchgear is back in its normal position' : site.island ? 'its switchgear has formed the island' : 'its switchgear has closed';
-    const form = await confirmOrder(`${text} ${site.name}`, [html('p', {}, before), logged && !driven && (asks || site.island) &&
+    const form = await confirmOrder(`${text} ${site.name}`, [html('p', {}, before), asks && fireDayWarning(site.name), logged && !driven && (asks || site.island) &&
       html('label', {}, html('input', { type: 'checkbox', name: 'already' }), 'It has happened already, without a permit, and the feeder must follow')]);
     if (!form) return;
     const already = form.has('already');

@@ -5,6 +5,8 @@ import (
 	"net/url"
 	"testing"
 
+	"github.com/epochrelay/epochrelay/internal/hosting/devices/gateway"
+	"github.com/epochrelay/epochrelay/internal/hosting/host"
 	"github.com/epochrelay/epochrelay/internal/planning/page/pagetest"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
@@ -48,6 +50,36 @@ func TestTheDiagramShowsWhereASectionIsFedFrom(t *testing.T) {
 func modeNumber(c *rig.Cluster, name string) int {
 	number, _ := c.Plan.Zones[0].ModeNamed(name)
 	return number
+}
+
+func TestTheDiagramFollowsSwitchgearThatAPersonOpens(t *testing.T) {
+	rig.InBubble(t, func(t *testing.T, w host.World) {
+		tab, g := pagetest.NewTab(t), rig.RunningGeared(t, w, plan.Restoration, gateway.Modbus)
+		g.Operate(tab)
+		g.OpenFeeder(tab)
+		g.Must("PUT", g.Path+rig.LongWait, "")
+		tab.Await(rig.Says("#routes", g.Name+" is in force") + " && " + rig.Says("#diagram", ": fed from F2"))
+		g.Turn("hand open")
+		tab.Await(rig.Says("#routes", g.Name+" is open") + " && " + rig.Says("#diagram", "cut off") + " && !" + rig.Says("#diagram", "fed from"))
+	})
+}
+
+func TestTheDiagramShowsATransferThatNeedsNoMode(t *testing.T) {
+	inConsole(t, rig.Running, func(_ *testing.T, c *rig.Cluster, tab *pagetest.Tab) {
+		c.Must("PUT", "/v1/transfers/F1-to-F2"+rig.LongWait, "")
+		tab.Await(gaps(1) + " && " + rig.Says("#diagram", ": fed from F2") + " && !" + rig.Says(".notices", "not in force"))
+		c.Must("DELETE", "/v1/transfers/F1-to-F2"+rig.LongWait, "")
+		tab.Await(gaps(0) + " && !" + rig.Says("#diagram", "fed from"))
+	})
+}
+
+func TestTheDialogOfATieWarnsThatAFastTripDeclinesIt(t *testing.T) {
+	inConsole(t, rig.RunningModes, func(_ *testing.T, c *rig.Cluster, tab *pagetest.Tab) {
+		c.Must("PUT", c.Zone+"/mode"+rig.LongWait, rig.FastTrip)
+		tab.Await(rig.Says("#modes .chip", "fast-trip"))
+		rig.Press(tab, "Ask for "+c.SwitchOf(plan.Restoration))
+		tab.Await(rig.Says("dialog .verdict", "will decline it while fast-trip is ordered"))
+	})
 }
 
 func TestAPersonsChoiceIsTheReasonInAnyMode(t *testing.T) {
