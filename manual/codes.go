@@ -8,13 +8,13 @@ import (
 	"go.yaml.in/yaml/v3"
 
 	"github.com/epochrelay/epochrelay/internal/hosting/api"
-	"github.com/epochrelay/epochrelay/internal/hosting/control"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/reply"
 	"github.com/epochrelay/epochrelay/manual/page"
 )
 
 func init() {
 	code := func(value string) string { return page.Code(value) }
-	withStatus := func(value string) string { return strconv.Itoa(api.StatusOf(control.Code(value))) + " " + code(value) }
+	withStatus := func(value string) string { return strconv.Itoa(api.StatusOf(reply.Code(value))) + " " + code(value) }
 	declare("codes", "Codes in answers",
 		page.Text("These are the words that `ctl` and [the API](api.md) use in their answers. They come from "+page.Link(openAPIFile)+"."),
 		page.Section("Errors", page.Text("`ctl` exits with 2 after a 4xx, and with 3 after any other failure. After a 504, the order may still take effect."),

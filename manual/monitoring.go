@@ -66,7 +66,7 @@ func metrics(w *page.Writer) {
 		for node := range ast.Preorder(file) {
 			switch node := node.(type) {
 			case *ast.CallExpr:
-				if types.ExprString(node.Fun) == "describe" || strings.HasSuffix(types.ExprString(node.Fun), "Vec") {
+				if types.ExprString(node.Fun) == "newDesc" || strings.HasSuffix(types.ExprString(node.Fun), "Vec") {
 					add(node)
 				}
 			case *ast.CompositeLit:

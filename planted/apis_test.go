@@ -30,7 +30,7 @@ var apiRules = []rule{
 	without("START_IS_A_RIVAL", "../systemtest/orders/WithTwoAPIsAnOrderFromBeforeARestartMovesNoSwitchgear", change{"switchgear", "case s.requests.Predates() &&", "case false &&"}),
 	without("KEY_TAKEN_ONCE", repeatedAtAnother, ignoreKey),
 	without("KEY_TAKEN_ONCE", repeatedAtAnother, change{"requests", "case tell.Key != 0 &&", "case false &&"}),
-	without("RENEW_ON_PROOF", "../systemtest/orders/AnOrderThatTheNetworkHeldUndoesNoLaterOneAtAnotherAPI", change{"../hosting/control", "case !o.Renew(upto):", "case false:"},
+	without("RENEW_ON_PROOF", "../systemtest/orders/AnOrderThatTheNetworkHeldUndoesNoLaterOneAtAnotherAPI", change{"../hosting/control/dispatch", "case !o.Renew(upto):", "case false:"},
 		change{"../hosting/api", "return max(1, p.issued, p.proved)", "return p.now()"}),
 	without("CHECK_OVERTAKES", "../systemtest/orders/AFeederTakesOneTransferAtATimeFromTwoAPIs", change{"requests", "if tell.Checks {", "if false {"}),
 }

@@ -18,7 +18,7 @@ var orderDayBugs = map[string][]change{
 	"end-overtakes-a-kept-order":   takingOut("GAP_PUTS_OFF_THE_END", "END_MAKES_A_LAST_CALL"),
 	"order-ends-under-a-hold":      takingOut("HOLD_PUTS_OFF_THE_END", "HOLD_CALLS_THE_END_BACK"),
 	"cancelling-under-lost-log":    append(takingOut("LOST_LOG_PUTS_OFF_CANCELLINGS"), change{"operator", " && !book.PutsOff(k.Note)\n\t}", "\n}"}),
-	"anyone-ends-an-overdue-order": {{"../hosting/control", "return ledger.MayEnd(", "return timeIsUp(k) || ledger.MayEnd("}},
+	"anyone-ends-an-overdue-order": {{"../hosting/control/standing", "return ledger.MayEnd(", "return timeIsUp(k) || ledger.MayEnd("}},
 }
 
 func takingOut(names ...string) (changes []change) {

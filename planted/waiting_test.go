@@ -32,7 +32,7 @@ var waitingRules = []rule{
 	without("USED_KEY_IS_NO_ORDER", "../systemtest/switches/ARepeatClosesNoTieThatAnIslandHasOpened", change{"site", "used := s.gear != nil &&", "used := false &&"}),
 	without("CONTROLLER_OUTDATES", "../systemtest/switches/ARepeatUndoesNoLaterRequestOfTheController", change{"switchgear", "s.requests.HearController(now, is.Asks)", ""}),
 	without("LOG_SHOWS_A_LATER_REQUEST", "../systemtest/orders/AnOldRepeatReplacesNoStatusFromBeforeARestart", change{"requests", "case tell.Replaced &&", "case false &&"}),
-	without("OLD_REPEAT_CROSSES_NOTHING", "../systemtest/orders/AnOldRepeatFollowsNoOrderFromJustAfterItsFirstTry", change{"../hosting/control", "o.First != nil && o.Waited()", "false && o.Waited()"}),
+	without("OLD_REPEAT_CROSSES_NOTHING", "../systemtest/orders/AnOldRepeatFollowsNoOrderFromJustAfterItsFirstTry", change{"../hosting/control/dispatch", "o.First != nil && o.Waited()", "false && o.Waited()"}),
 	without("HOLD_STOPS_A_WITHDRAWAL", "switchgear/EachNewHoldStopsAWithdrawalOnce", withdrawalOutlastsHold),
 	without("HOLD_AWAITS_A_WITHDRAWAL", "zone/AHoldAwaitsASwitchThatIsOnItsWayHome", change{"zone", "s.mayReturn(sw) || ", ""}),
 	without("PRESUMED_IS_NO_READING", "zone/APresumedPositionIsNoReadingForANewLog", change{"zone", "return mo.unknown() && s.standing.Presumed", "return false && s.standing.Presumed"}),

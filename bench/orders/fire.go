@@ -13,7 +13,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/epochrelay/epochrelay/internal/hosting/control"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/describe"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/picture"
 	"github.com/epochrelay/epochrelay/internal/physics/grid"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 )
@@ -125,7 +126,7 @@ func (s *fireSeason) lose(centre int) action {
 }
 
 func (s *fireSeason) awaitLeaders(ctx context.Context) error {
-	return errors.Join(s.pause(ctx), s.await(ctx, func(z control.Summary) bool { return z.State != control.Live }))
+	return errors.Join(s.pause(ctx), s.await(ctx, func(z describe.Summary) bool { return z.State != picture.Live }))
 }
 
 func (s *fireSeason) regain(centre int) action {

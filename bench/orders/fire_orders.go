@@ -11,7 +11,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/epochrelay/epochrelay/internal/hosting/control"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/standing"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 )
 
@@ -122,13 +122,13 @@ func (s *fireSeason) checkStopped(zones []*plan.Zone) error {
 
 // checkNamed counts the feeders whose devices fall short of an order. ctl orders must name each, with its tie or a silent relay.
 func (s *fireSeason) checkNamed(ctx context.Context, o *order) (short int, err error) {
-	var shown control.StandingOrders
+	var shown standing.StandingOrders
 	text, err := s.output(ctx, s.ctlArgs("orders", "--unmet")...)
 	if err = errors.Join(err, json.Unmarshal(text, &shown)); err != nil {
 		return 0, err
 	}
 	why := map[string]string{}
-	if i := slices.IndexFunc(shown.Orders, func(other control.StandingOrder) bool { return other.ID == o.id }); i >= 0 {
+	if i := slices.IndexFunc(shown.Orders, func(other standing.StandingOrder) bool { return other.ID == o.id }); i >= 0 {
 		for _, part := range shown.Orders[i].Unmet {
 			why[part.Zone] = part.Why
 		}

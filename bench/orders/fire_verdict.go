@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"github.com/epochrelay/epochrelay/internal/hosting/api"
-	"github.com/epochrelay/epochrelay/internal/hosting/control"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/describe"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 )
 
@@ -73,8 +73,8 @@ func watch(ctx context.Context, client *api.Client) (claims []claim) {
 	return claims
 }
 
-func showsProtected(z *control.Summary) bool {
-	met := slices.ContainsFunc(z.Orders, func(o control.ZoneOrder) bool { return o.Mode == plan.FastTrip && o.State == control.OrderMet })
+func showsProtected(z *describe.Summary) bool {
+	met := slices.ContainsFunc(z.Orders, func(o describe.ZoneOrder) bool { return o.Mode == plan.FastTrip && o.State == describe.OrderMet })
 	return met || z.Mode != nil && *z.Mode == plan.FastTrip
 }
 

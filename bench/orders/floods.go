@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"github.com/epochrelay/epochrelay/internal/hosting/api"
-	"github.com/epochrelay/epochrelay/internal/hosting/control"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/reply"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 )
 
@@ -25,7 +25,7 @@ type flood struct {
 
 	mu sync.Mutex
 	// took has the answers' times by their codes, and done counts each client's successes.
-	took map[control.Code][]time.Duration
+	took map[reply.Code][]time.Duration
 	done []int
 }
 
@@ -46,7 +46,7 @@ func (d *deployment) playFloods(ctx context.Context, out io.Writer) error {
 }
 
 func (d *deployment) playFlood(ctx context.Context, f *flood, out io.Writer) error {
-	f.took, f.done = map[control.Code][]time.Duration{}, make([]int, f.clients)
+	f.took, f.done = map[reply.Code][]time.Duration{}, make([]int, f.clients)
 	flooding, stop := context.WithCancel(ctx)
 	defer stop()
 	var clients sync.WaitGroup
@@ -81,13 +81,13 @@ func (d *deployment) playFlood(ctx context.Context, f *flood, out io.Writer) err
 func (f *flood) run(ctx context.Context, client *api.Client, i int) {
 	for {
 		method, path := f.request(i, f.done[i])
-		began, code := time.Now(), control.Code("ok")
+		began, code := time.Now(), reply.Code("ok")
 		body, err := client.Do(ctx, method, path, nil)
 		if err == nil {
 			_, err = io.Copy(io.Discard, body)
 			err = errors.Join(err, body.Close())
 		}
-		switch refusal, refused := errors.AsType[*control.Refusal](err); {
+		switch refusal, refused := errors.AsType[*reply.Refusal](err); {
 		case ctx.Err() != nil:
 			return
 		case refused:

@@ -13,7 +13,8 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/epochrelay/epochrelay/internal/hosting/api"
-	"github.com/epochrelay/epochrelay/internal/hosting/control"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/describe"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/picture"
 )
 
 // kind is what a process runs.
@@ -59,7 +60,7 @@ func (d *deployment) measure(ctx context.Context, s step) (string, error) {
 	d.elections = 0
 	for i := range zones {
 		d.elections += zones[i].Elections
-		if zones[i].State != control.Live {
+		if zones[i].State != picture.Live {
 			notLive++
 		}
 	}
@@ -83,8 +84,8 @@ func cpuOf(pid int) float64 {
 	return time.Duration(used.Nano()).Seconds()
 }
 
-func zonesOf(ctx context.Context, client *api.Client) ([]control.Summary, error) {
-	var utility struct{ Zones []control.Summary }
+func zonesOf(ctx context.Context, client *api.Client) ([]describe.Summary, error) {
+	var utility struct{ Zones []describe.Summary }
 	err := client.Get(ctx, "/v1/utility", &utility)
 	return utility.Zones, err
 }
@@ -99,17 +100,17 @@ func (d *deployment) read(ctx context.Context, path string) error {
 }
 
 func (d *deployment) awaitAgents(ctx context.Context) error {
-	return d.await(ctx, func(z control.Summary) bool { return z.State != control.Unbegun })
+	return d.await(ctx, func(z describe.Summary) bool { return z.State != picture.Unbegun })
 }
 
 func (d *deployment) awaitModes(ctx context.Context) error {
-	return d.await(ctx, func(z control.Summary) bool {
-		return z.State != control.Live || z.Mode == nil || z.AgentsReady < z.Agents
+	return d.await(ctx, func(z describe.Summary) bool {
+		return z.State != picture.Live || z.Mode == nil || z.AgentsReady < z.Agents
 	})
 }
 
 // await returns once no zone is behind.
-func (d *deployment) await(ctx context.Context, behind func(control.Summary) bool) error {
+func (d *deployment) await(ctx context.Context, behind func(describe.Summary) bool) error {
 	ctx, cancel := context.WithTimeout(ctx, longestStart)
 	defer cancel()
 	for {

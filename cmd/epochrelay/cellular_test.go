@@ -12,7 +12,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/epochrelay/epochrelay/internal/files/sweeptest"
-	"github.com/epochrelay/epochrelay/internal/hosting/control"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/describe"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/picture"
 	"github.com/epochrelay/epochrelay/internal/hosting/host/hosttest"
 	"github.com/epochrelay/epochrelay/internal/hosting/record"
 )
@@ -26,12 +27,12 @@ func (c *cellular) obeys(when, mode string) {
 	c.ctl("report", c.plan.Sites[0].Name, "0", "--wait", "30s").exits(0)
 	token := filepath.Join(c.folder("cc2"), "operate.token")
 	answer := c.centre.shell(fmt.Sprintf(`curl -sS --noproxy '*' -H "Authorization: Bearer $(cat %q)" '%s/v1/zones/F1/gateways?wait=30s'`, token, secondAPI))
-	var all control.Gateways
+	var all picture.Gateways
 	require.NoError(c.t, json.Unmarshal([]byte(answer), &all))
-	require.True(c.t, slices.ContainsFunc(all.Gateways, func(g control.Gateway) bool { return g.Name == "F1.R2" && g.Answers }), answer)
+	require.True(c.t, slices.ContainsFunc(all.Gateways, func(g picture.Gateway) bool { return g.Name == "F1.R2" && g.Answers }), answer)
 }
 
-func (c *cellular) pole() (relay control.Relay) {
+func (c *cellular) pole() (relay describe.Relay) {
 	c.read(&relay, "show", "relay", "F1.R2")
 	return relay
 }
@@ -89,9 +90,9 @@ func TestAnIdleRelayOnAMeteredLinkKeepsToItsBudget(t *testing.T) {
 		require.Less(t, monthly, 30.0)
 		require.Equal(t, followed, c.followed("cc1"), "no mapping has expired")
 
-		var zone control.Summary
+		var zone describe.Summary
 		var stay record.Stay
-		var relay control.Relay
+		var relay describe.Relay
 		c.eventually("a reading in mid-rest", func() bool {
 			relay = c.pole()
 			return *relay.AgeS > 20 && *relay.AgeS < 40

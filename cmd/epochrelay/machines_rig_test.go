@@ -14,7 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
-	"github.com/epochrelay/epochrelay/internal/hosting/control"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/fleet"
 )
 
 const estateMachines = `api = [{machine = "cc1"}, {machine = "cc2"}]
@@ -63,7 +63,7 @@ func newEstate(t *testing.T, layout string) estate {
 }
 
 // machines is ctl's answer. It waits while the API takes up new tokens.
-func (e estate) machines() (all control.Machines) {
+func (e estate) machines() (all fleet.Machines) {
 	e.eventually("ctl machines", func() bool {
 		p := e.ctl("machines")
 		return p.Wait() == nil && json.Unmarshal([]byte(p.output()), &all) == nil

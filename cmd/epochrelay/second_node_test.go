@@ -11,7 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/epochrelay/epochrelay/internal/files/sweeptest"
-	"github.com/epochrelay/epochrelay/internal/hosting/control"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/reply"
 )
 
 // returnWithOldFolder has a dead machine's relay given to the farm, and then starts the dead one as it was.
@@ -41,7 +41,7 @@ func TestAMachineThatReturnsWithAnOldFolderRaisesAnAlarm(t *testing.T) {
 	inBothLayouts(t, "alone", func(t *testing.T, layout string) {
 		e := newEstate(t, layout)
 		e.returnWithOldFolder("pole", repaired, layout == "--serve")
-		isAlarm := func(n control.Notice) bool { return n.Severity == "alarm" }
+		isAlarm := func(n reply.Notice) bool { return n.Severity == "alarm" }
 		e.eventually("the alarm", func() bool { return slices.ContainsFunc(e.machines().Attention, isAlarm) })
 		const both = "r0.1 runs on farm at 192.0.2.5 and on pole at 192.0.2.6"
 		require.Contains(t, e.machines().Attention[0].Text, both)

@@ -12,7 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/epochrelay/epochrelay/internal/commands/cli"
-	"github.com/epochrelay/epochrelay/internal/hosting/control"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/fleet"
 )
 
 func (o *ctlOptions) utilityCommand() *cobra.Command {
@@ -40,7 +40,7 @@ func (o *ctlOptions) machineCommands() []*cobra.Command {
 // printStopping prints the answer to can-stop, and returns an error unless it is yes.
 func printStopping(out io.Writer, answer io.Reader) error {
 	var text bytes.Buffer
-	var verdict control.Stopping
+	var verdict fleet.Stopping
 	if err := cmp.Or(printJSON(out, io.TeeReader(answer, &text)), json.Unmarshal(text.Bytes(), &verdict)); err != nil {
 		return failed(err)
 	}

@@ -17,7 +17,7 @@ import (
 
 	"github.com/epochrelay/epochrelay/internal/files/words"
 	"github.com/epochrelay/epochrelay/internal/hosting/api"
-	"github.com/epochrelay/epochrelay/internal/hosting/control"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/standing"
 	"github.com/epochrelay/epochrelay/internal/physics/sheet"
 )
 
@@ -136,7 +136,7 @@ func (o *ctlOptions) ordersCommand() *cobra.Command {
 func notingUnheard(printList func(*cobra.Command, []string) error) func(*cobra.Command, []string) error {
 	return func(cmd *cobra.Command, args []string) error {
 		var text bytes.Buffer
-		var list control.StandingOrders
+		var list standing.StandingOrders
 		cmd.SetOut(io.MultiWriter(cmd.OutOrStdout(), &text))
 		err := cmp.Or(printList(cmd, args), json.Unmarshal(text.Bytes(), &list))
 		if err == nil && len(list.Unheard) > 0 {

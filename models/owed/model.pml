@@ -1,4 +1,4 @@
-/* protocol/zone/owed.go, briefing.go, inquiry.go and lastcall.go, and hosting/control/register.go and warn.go.
+/* protocol/zone/owed.go, briefing.go, inquiry.go and lastcall.go, and hosting/control/standing/register.go and warn.go.
  * A feeder follows an order for fast trip. A second is given to replace it, and only then
  * is the first cancelled, or its time up. Other zones keep what the feeder misses. It may lose its leader at any time, and once be restored from a backup.
  * It may also miss the order under a leader: its log is full, its agents are out of reach, or it is cut off too briefly to notice.

@@ -1,4 +1,4 @@
-/* protocol/zone/precedence.go and hosting/control/repeats.go. A release with no id is tried any number of times. Once it has been
+/* protocol/zone/precedence.go and hosting/control/dispatch/repeats.go. A release with no id is tried any number of times. Once it has been
  * taken, or 2 s after it was first given, a new hold may be confirmed. The log may forget the release's key, or be lost. */
 
 #include "../common.pml"

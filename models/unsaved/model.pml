@@ -1,4 +1,4 @@
-/* hosting/control/daytime.go, cancelUnknown in cancel.go, and Read in protocol/operator/register.go. An order waits at an API
+/* hosting/control/standing/daytime.go, cancelUnknown in cancel.go, and Read in protocol/operator/register.go. An order waits at an API
  * that is cut off, and may have started so. Its clock may step at any time. The id is cancelled at another API, before or
  * after the order. The zones' time is right, and their logs remember the cancelling. */
 

@@ -1,4 +1,4 @@
-/* protocol/requests/requests.go and hosting/control/statuses.go. One dated order for a switch is tried any number of times,
+/* protocol/requests/requests.go and hosting/control/sites/statuses.go. One dated order for a switch is tried any number of times,
  * and any try may be lost. Another operator or the switchgear's controller may ask for the opposite, and its zone may stop it.
  * A hand-operated switch's node may restart, once the API has seen what its zone has saved. The model order has switchgear's restarts. */
 

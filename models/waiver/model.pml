@@ -1,4 +1,4 @@
-/* protocol/zone/standing.go, hosting/control/waivers.go and hosting/ready/modes.go. A feeder has an order for fast trip while its
+/* protocol/zone/standing.go, hosting/control/standing/waivers.go and hosting/ready/modes.go. A feeder has an order for fast trip while its
  * substation's plan is changed. Its relays may or may not have to be loaded. The change may be abandoned and begun again. */
 
 #include "../common.pml"

@@ -1,4 +1,4 @@
-/* protocol/wire/words.go, and hosting/control/give.go and cancel.go. An order stands in one feeder. Two requests give it again and two cancel it.
+/* protocol/wire/words.go, and hosting/control/standing/give.go and cancel.go. An order stands in one feeder. Two requests give it again and two cancel it.
  * Each may be tried at both of two APIs, which read the log only when they can. Whatever has been sent may arrive at any later time, again and again. */
 
 #include "../common.pml"

@@ -8,6 +8,11 @@ import (
 	"time"
 
 	"github.com/epochrelay/epochrelay/internal/hosting/control"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/describe"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/fleet"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/picture"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/reply"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/sites"
 	"github.com/epochrelay/epochrelay/internal/hosting/record"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/planning/studypage"
@@ -19,8 +24,8 @@ type health struct {
 }
 
 func (s *Server) ready(*call) (any, error) {
-	if !s.Client.Hearing() {
-		return nil, control.Refuse(notReady, "no zone's leader answers")
+	if !s.Client.Watcher.Hearing() {
+		return nil, reply.Refuse(notReady, "no zone's leader answers")
 	}
 	return health{"ok"}, nil
 }
@@ -34,7 +39,7 @@ type Utility struct {
 	// Node is the API that answers.
 	Node node.ID `json:"node"`
 	// Others are where to go if it is lost.
-	Others []control.OtherAPI `json:"other_apis,omitempty"`
+	Others []fleet.OtherAPI `json:"other_apis,omitempty"`
 	// Turn counts the changes of plan before the API started. One may leave the digest as it was.
 	Turn int `json:"turn,omitempty"`
 	// Access is that of the caller's token.
@@ -52,14 +57,14 @@ func (s *Server) utility(c *call) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	return Utility{s.Client.Grid.Name, s.Client.Plan.Digest, s.credentials.Load().deployment, s.node, s.Client.OtherAPIs(), s.turn, c.access.String(), s.person(c.user), s.drills(), s.Client.Overview(c, fold), s.Client.Holds()}, nil
+	return Utility{s.Client.Grid.Name, s.Client.Plan.Digest, s.credentials.Load().deployment, s.node, s.Client.Fleet.OtherAPIs(), s.turn, c.access.String(), s.person(c.user), s.drills(), s.Client.Overview(c, fold), s.Client.Watcher.Holds()}, nil
 }
 
 // unlessSimulated refuses an order for a site or a switch of a simulated grid, which would at once give it another.
 func (s *Server) unlessSimulated(order func(*call, int) (any, error)) func(*call, int) (any, error) {
 	return func(c *call, site int) (any, error) {
 		if s.Drills != nil {
-			return nil, control.Refuse(control.HasDevice, "%s follows the scenario of this training cluster, and takes no order", s.Client.Plan.Sites[site].Name)
+			return nil, reply.Refuse(reply.HasDevice, "%s follows the scenario of this training cluster, and takes no order", s.Client.Plan.Sites[site].Name)
 		}
 		return order(c, site)
 	}
@@ -75,7 +80,7 @@ func (s *Server) drills() []string {
 func (s *Server) drill(c *call, zone int) (any, error) {
 	name := c.request.PathValue("drill")
 	if !slices.Contains(s.drills(), name) {
-		return nil, control.Refuse(control.NotFound, "there is no drill %q; this grid has %v", name, s.drills())
+		return nil, reply.Refuse(reply.NotFound, "there is no drill %q; this grid has %v", name, s.drills())
 	}
 	s.Drills.Start(name, zone)
 	return health{"started"}, nil
@@ -83,25 +88,27 @@ func (s *Server) drill(c *call, zone int) (any, error) {
 
 func (s *Server) zone(c *call, zone int) (any, error) { return s.Client.Zone(c, zone), nil }
 
-func (s *Server) study(_ *call, zone int) (any, error) { return s.atlas.Feeder(s.Client.Place(zone)) }
+func (s *Server) study(_ *call, zone int) (any, error) {
+	return s.atlas.Feeder(s.Client.Names.Place(zone))
+}
 
 // faults solves the study's faults for the groups and caps that a zone has now.
 func (s *Server) faults(c *call, zone int) (any, error) {
-	picture := s.Client.Zone(c, zone)
-	if picture.Mode != nil && *picture.Mode != plan.Normal || slices.ContainsFunc(picture.Relays, func(r control.Relay) bool { return r.Group != nil && *r.Group > r.Default }) {
-		return nil, control.Refuse(control.ModeRefused, "faults are solved only while %s and all of its relays are in normal; the study has the other modes", picture.Name)
+	described := s.Client.Zone(c, zone)
+	if described.Mode != nil && *described.Mode != plan.Normal || slices.ContainsFunc(described.Relays, func(r describe.Relay) bool { return r.Group != nil && *r.Group > r.Default }) {
+		return nil, reply.Refuse(reply.ModeRefused, "faults are solved only while %s and all of its relays are in normal; the study has the other modes", described.Name)
 	}
-	now := studypage.Moment{Assumed: picture.State != control.Live, Caps: map[int]float64{}}
-	planned := s.planned.Zones[s.Client.Place(zone)]
-	for i := 0; i < len(planned.Relays) && len(picture.Relays) > 0; i++ {
-		relay := picture.Relays[slices.IndexFunc(picture.Relays, func(r control.Relay) bool { return r.Name == planned.Relays[i].Name })]
+	now := studypage.Moment{Assumed: described.State != picture.Live, Caps: map[int]float64{}}
+	planned := s.planned.Zones[s.Client.Names.Place(zone)]
+	for i := 0; i < len(planned.Relays) && len(described.Relays) > 0; i++ {
+		relay := described.Relays[slices.IndexFunc(described.Relays, func(r describe.Relay) bool { return r.Name == planned.Relays[i].Name })]
 		now.Assumed = now.Assumed || !relay.Fuse && (relay.Stale || relay.Group == nil || *relay.Group == plan.Inactive)
 		if relay.Group == nil || relay.Stale && relay.LeaseS == 0 && *relay.Group < relay.Default {
 			relay.Group = &relay.Default
 		}
 		now.Groups = append(now.Groups, *relay.Group)
 	}
-	for i, site := range picture.Sites {
+	for i, site := range described.Sites {
 		now.Caps[planned.Sites[i].Index] = site.Cap
 	}
 	return s.atlas.Solve(planned.Index, now)
@@ -113,16 +120,16 @@ func (s *Server) recorded(c *call, relays []node.ID) (any, error) {
 		return nil, err
 	}
 	if now := time.Now(); at.Sub(now) > record.Tolerance {
-		return nil, control.Refuse(badRequest, "at is in the future: it is now %s", now.UTC().Format(time.RFC3339))
+		return nil, reply.Refuse(badRequest, "at is in the future: it is now %s", now.UTC().Format(time.RFC3339))
 	}
-	return s.Client.RecordedOfAny(c, relays, at)
+	return s.Client.Archive.RecordedOfAny(c, relays, at)
 }
 
 func (s *Server) search(c *call) (any, error) {
 	if c.query.Get("q") == "" {
-		return nil, control.Refuse(badRequest, "q must be part of a name")
+		return nil, reply.Refuse(badRequest, "q must be part of a name")
 	}
-	return s.Client.Search(c.query.Get("q")), nil
+	return s.Client.Names.Search(c.query.Get("q")), nil
 }
 
 // Pass is the body that logs a relay's pass.
@@ -138,7 +145,7 @@ func (s *Server) pass(c *call, relay node.ID) (any, error) {
 	}
 	digest, err := strconv.ParseUint(body.Digest, 16, 64)
 	if err != nil || digest == 0 || len(body.Digest) != 16 {
-		return nil, control.Refuse(badRequest, "digest must be 16 hexadecimal digits, not all of them 0")
+		return nil, reply.Refuse(badRequest, "digest must be 16 hexadecimal digits, not all of them 0")
 	}
 	return s.Client.Pass(c, relay, digest)
 }
@@ -151,7 +158,7 @@ type Status struct {
 	Output    *float64 `json:"output,omitempty"`
 }
 
-type giver func(context.Context, int, plan.Status) (control.Standing, error)
+type giver func(context.Context, int, plan.Status) (sites.Standing, error)
 
 func (give giver) status(c *call, site int) (any, error) {
 	var body Status
@@ -159,13 +166,13 @@ func (give giver) status(c *call, site int) (any, error) {
 	case err != nil:
 		return nil, err
 	case body.Connected == nil:
-		return nil, control.Refuse(badRequest, "connected is missing")
+		return nil, reply.Refuse(badRequest, "connected is missing")
 	case !*body.Connected && body.Output != nil && *body.Output != 0:
-		return nil, control.Refuse(badRequest, "a site that is not connected has no output")
+		return nil, reply.Refuse(badRequest, "a site that is not connected has no output")
 	case !*body.Connected:
 		return give(c, site, plan.Status{})
 	case body.Output == nil || math.Abs(*body.Output) > 1:
-		return nil, control.Refuse(badRequest, "output must be a share of nameplate, from -1 (charging) to 1")
+		return nil, reply.Refuse(badRequest, "output must be a share of nameplate, from -1 (charging) to 1")
 	}
 	// Rounded away from zero, so that no site is taken to give less than it does.
 	size := math.Ceil(math.Abs(*body.Output)*plan.FullOutput - 1e-9)

@@ -19,6 +19,8 @@ import (
 	"unicode/utf8"
 
 	"github.com/epochrelay/epochrelay/internal/hosting/control"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/dispatch"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/reply"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/protocol/wire"
 )
@@ -37,37 +39,37 @@ const (
 
 // The codes of errors that arise before a request reaches the zones.
 const (
-	badRequest       control.Code = "bad_request"
-	unauthenticated  control.Code = "unauthenticated"
-	forbidden        control.Code = "forbidden"
-	crossOrigin      control.Code = "cross_origin"
-	methodNotAllowed control.Code = "method_not_allowed"
-	tooLarge         control.Code = "too_large"
-	notReady         control.Code = "not_ready"
-	internal         control.Code = "internal"
+	badRequest       reply.Code = "bad_request"
+	unauthenticated  reply.Code = "unauthenticated"
+	forbidden        reply.Code = "forbidden"
+	crossOrigin      reply.Code = "cross_origin"
+	methodNotAllowed reply.Code = "method_not_allowed"
+	tooLarge         reply.Code = "too_large"
+	notReady         reply.Code = "not_ready"
+	internal         reply.Code = "internal"
 )
 
-func statuses() map[control.Code]int {
-	return map[control.Code]int{
+func statuses() map[reply.Code]int {
+	return map[reply.Code]int{
 		badRequest: 400, unauthenticated: 401, forbidden: 403, crossOrigin: 403,
-		control.NotFound: 404, control.NotRecorded: 404, methodNotAllowed: 405,
-		control.NotGoverned: 409, control.HasDevice: 409, control.Superseded: 409,
-		control.TransferRefused: 409, control.TransferConflict: 409, control.TransferUnknown: 409, control.ClockBehind: 409,
-		control.TransferDeclined: 409, control.ModeRefused: 409, control.ModeUnknown: 409, control.BypassRefused: 409, control.TooManyHolds: 409, control.Shed: 409,
-		control.AnothersOrder: 409, control.TooManyOrders: 409,
-		control.WhichHold: 409, control.WhichOrder: 409, control.AnothersHold: 409, control.FallsShort: 409, control.NoSuchMode: 404, control.NotFinished: 504,
+		reply.NotFound: 404, reply.NotRecorded: 404, methodNotAllowed: 405,
+		reply.NotGoverned: 409, reply.HasDevice: 409, reply.Superseded: 409,
+		reply.TransferRefused: 409, reply.TransferConflict: 409, reply.TransferUnknown: 409, reply.ClockBehind: 409,
+		reply.TransferDeclined: 409, reply.ModeRefused: 409, reply.ModeUnknown: 409, reply.BypassRefused: 409, reply.TooManyHolds: 409, reply.Shed: 409,
+		reply.AnothersOrder: 409, reply.TooManyOrders: 409,
+		reply.WhichHold: 409, reply.WhichOrder: 409, reply.AnothersHold: 409, reply.FallsShort: 409, reply.NoSuchMode: 404, reply.NotFinished: 504,
 		late: 409, tooLarge: 413, busy: 429, internal: 500, notReady: 503,
-		control.Unreachable: 504, control.NotSaved: 504, control.NotPermitted: 504, control.NotCertified: 504, control.NotBegun: 504,
-		control.NotTaken: 504,
+		reply.Unreachable: 504, reply.NotSaved: 504, reply.NotPermitted: 504, reply.NotCertified: 504, reply.NotBegun: 504,
+		reply.NotTaken: 504,
 	}
 }
 
 // StatusOf is the HTTP status that goes with a code.
-func StatusOf(code control.Code) int { return statuses()[code] }
+func StatusOf(code reply.Code) int { return statuses()[code] }
 
 // Failure is the body of every error.
 type Failure struct {
-	Error *control.Refusal `json:"error"`
+	Error *reply.Refusal `json:"error"`
 }
 
 // call is a request that has passed the guards.
@@ -95,11 +97,11 @@ func (s *Server) handler() http.Handler {
 	for path, allowed := range methods {
 		mux.HandleFunc(path, func(w http.ResponseWriter, r *http.Request) {
 			w.Header().Set("Allow", strings.Join(allowed, ", "))
-			refuse(w, r, control.Refuse(methodNotAllowed, "this path takes %s", strings.Join(allowed, " or ")))
+			refuse(w, r, reply.Refuse(methodNotAllowed, "this path takes %s", strings.Join(allowed, " or ")))
 		})
 	}
 	mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
-		refuse(w, r, control.Refuse(control.NotFound, "there is no such path; /openapi.yaml lists them"))
+		refuse(w, r, reply.Refuse(reply.NotFound, "there is no such path; /openapi.yaml lists them"))
 	})
 	return mux
 }
@@ -129,7 +131,7 @@ func (s *Server) guard(rt route) http.HandlerFunc {
 			if err == nil {
 				origin := order.origin(c, given)
 				c.key = origin.Key
-				ctx = s.Client.WithGiven(control.WithOrigin(control.WithWanted(ctx, order), origin), given)
+				ctx = s.Client.WithGiven(dispatch.WithOrigin(dispatch.WithWanted(ctx, order), origin), given)
 				s.log.Info("order", append(c.origin(), c.words()...)...) // it may take effect though the API ends before its answer
 			}
 		}
@@ -154,37 +156,37 @@ func (c *call) admit(w http.ResponseWriter, rt route) (wait time.Duration, err e
 	r := c.request
 	switch {
 	case rt.access > Public && fromElsewhere(r):
-		return 0, control.Refuse(crossOrigin, "pages of other origins may not use this API")
+		return 0, reply.Refuse(crossOrigin, "pages of other origins may not use this API")
 	case c.access == Public && rt.access > Public:
 		w.Header().Set("WWW-Authenticate", "Bearer")
-		return 0, control.Refuse(unauthenticated, "give a valid token, as Authorization: Bearer TOKEN")
+		return 0, reply.Refuse(unauthenticated, "give a valid token, as Authorization: Bearer TOKEN")
 	case c.access < rt.access:
-		return 0, control.Refuse(forbidden, "this token can only read")
+		return 0, reply.Refuse(forbidden, "this token can only read")
 	case characters(r.RequestURI) > longestURL:
-		return 0, control.Refuse(tooLarge, "the path and query are over %d characters", longestURL)
+		return 0, reply.Refuse(tooLarge, "the path and query are over %d characters", longestURL)
 	}
 	if c.query, err = url.ParseQuery(r.URL.RawQuery); err != nil {
-		return 0, control.Refuse(badRequest, "the query: %v", err)
+		return 0, reply.Refuse(badRequest, "the query: %v", err)
 	}
 	for key, values := range c.query {
 		repeats := key == "machine" || key == "zone" && rt.path == "/v1/mode"
 		if !slices.Contains(rt.query, key) || len(values) > 1 && !repeats {
-			return 0, control.Refuse(badRequest, "the query has %q; this path takes %v, once each", key, rt.query)
+			return 0, reply.Refuse(badRequest, "the query has %q; this path takes %v, once each", key, rt.query)
 		}
 	}
 	if wait = defaultWait; c.query.Has("wait") {
 		if wait, err = time.ParseDuration(c.query.Get("wait")); err != nil || wait < time.Millisecond || wait > longestWait {
-			return 0, control.Refuse(badRequest, "wait must be a time such as 2s, from 1ms to %v", longestWait)
+			return 0, reply.Refuse(badRequest, "wait must be a time such as 2s, from 1ms to %v", longestWait)
 		}
 	}
 	by, reason := strings.TrimSpace(c.query.Get("by")), c.query.Get("reason")
 	switch {
 	case utf8.RuneCountInString(by) > longestName || !utf8.ValidString(by):
-		return 0, control.Refuse(badRequest, "by must be a name of at most %d characters, in UTF-8", longestName)
+		return 0, reply.Refuse(badRequest, "by must be a name of at most %d characters, in UTF-8", longestName)
 	case !utf8.ValidString(reason):
-		return 0, control.Refuse(badRequest, "reason must be in UTF-8")
+		return 0, reply.Refuse(badRequest, "reason must be in UTF-8")
 	case utf8.RuneCountInString(reason) > longestReason && rt.keepsReason():
-		return 0, control.Refuse(badRequest, "reason has %d characters, and a zone's log keeps at most %d", utf8.RuneCountInString(reason), longestReason)
+		return 0, reply.Refuse(badRequest, "reason has %d characters, and a zone's log keeps at most %d", utf8.RuneCountInString(reason), longestReason)
 	}
 	by, err = c.signature(by)
 	c.author = wire.Author{By: by, Reason: reason, At: max(1, time.Now().Unix())}
@@ -202,7 +204,7 @@ var holdID = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,39}$`)
 // CheckID refuses what cannot name a hold or a standing order.
 func CheckID(id string) error {
 	if !holdID.MatchString(id) {
-		return control.Refuse(badRequest, "id must be 1 to 40 letters, digits, dots, dashes or underscores, and start with a letter or a digit")
+		return reply.Refuse(badRequest, "id must be 1 to 40 letters, digits, dots, dashes or underscores, and start with a letter or a digit")
 	}
 	return nil
 }
@@ -217,7 +219,7 @@ func (c *call) holdOrder() (control.HoldOrder, error) {
 	}
 	var err error
 	if order.Anyones, err = c.flag("anyones"); order.Anyones && order.ID == "" {
-		return order, control.Refuse(badRequest, "anyones needs the id of the hold")
+		return order, reply.Refuse(badRequest, "anyones needs the id of the hold")
 	}
 	return order, err
 }
@@ -225,7 +227,7 @@ func (c *call) holdOrder() (control.HoldOrder, error) {
 func (c *call) flag(name string) (bool, error) {
 	set, err := strconv.ParseBool(cmp.Or(c.query.Get(name), "false"))
 	if err != nil {
-		return false, control.Refuse(badRequest, "%s must be true or false", name)
+		return false, reply.Refuse(badRequest, "%s must be true or false", name)
 	}
 	return set, nil
 }
@@ -238,7 +240,7 @@ func parseTime(name, text string) (time.Time, error) {
 		_, err = at.MarshalText() // it refuses offsets that Parse takes, such as +24:00
 	}
 	if err != nil {
-		return at, control.Refuse(badRequest, "%s must be a time with its zone, such as 2030-05-01T12:00:00Z; in a query, write + as %%2B", name)
+		return at, reply.Refuse(badRequest, "%s must be a time with its zone, such as 2030-05-01T12:00:00Z; in a query, write + as %%2B", name)
 	}
 	return node.Bounded(at), nil
 }
@@ -250,13 +252,13 @@ func (c *call) readBody(w http.ResponseWriter, rt route) (err error) {
 	longest := cmp.Or(rt.body, longestBody)
 	c.body, err = io.ReadAll(http.MaxBytesReader(w, c.request.Body, longest))
 	if _, over := errors.AsType[*http.MaxBytesError](err); over {
-		return control.Refuse(tooLarge, "the body is over %d bytes", longest)
+		return reply.Refuse(tooLarge, "the body is over %d bytes", longest)
 	}
 	if err != nil {
-		return control.Refuse(badRequest, "the body: %v", err)
+		return reply.Refuse(badRequest, "the body: %v", err)
 	}
 	if len(c.body) > 0 && rt.body == 0 {
-		return control.Refuse(badRequest, "this request takes no body")
+		return reply.Refuse(badRequest, "this request takes no body")
 	}
 	return nil
 }
@@ -266,20 +268,20 @@ func (c *call) decode(value any) error {
 	decoder := json.NewDecoder(bytes.NewReader(c.body))
 	decoder.DisallowUnknownFields()
 	if !json.Valid(c.body) {
-		return control.Refuse(badRequest, "the body is not one JSON value")
+		return reply.Refuse(badRequest, "the body is not one JSON value")
 	}
 	keys := c.keys()
 	for i, key := range keys {
 		if slices.ContainsFunc(keys[:i], sameKey(key)) {
-			return control.Refuse(badRequest, "the body has the key %q twice", key)
+			return reply.Refuse(badRequest, "the body has the key %q twice", key)
 		}
 	}
 	err := decoder.Decode(value)
 	if wrong, ok := errors.AsType[*json.UnmarshalTypeError](err); ok {
-		return control.Refuse(badRequest, "the body has a JSON %s in the wrong place: %q", wrong.Value, wrong.Field)
+		return reply.Refuse(badRequest, "the body has a JSON %s in the wrong place: %q", wrong.Value, wrong.Field)
 	}
 	if err != nil {
-		return control.Refuse(badRequest, "the body: %v", err)
+		return reply.Refuse(badRequest, "the body: %v", err)
 	}
 	return nil
 }
@@ -308,11 +310,11 @@ func sameKey(key string) func(string) bool {
 
 // finish logs a request, and answers with an error, a handler's own output, or JSON.
 func (s *Server) finish(w http.ResponseWriter, c *call, answer any, err error) {
-	code, status := control.Code("ok"), http.StatusOK
+	code, status := reply.Code("ok"), http.StatusOK
 	if err != nil {
-		refusal, known := errors.AsType[*control.Refusal](err)
+		refusal, known := errors.AsType[*reply.Refusal](err)
 		if !known {
-			refusal = &control.Refusal{Code: internal, Message: err.Error()}
+			refusal = &reply.Refusal{Code: internal, Message: err.Error()}
 		}
 		code, status, answer = refusal.Code, StatusOf(refusal.Code), Failure{refusal}
 	}
@@ -345,7 +347,7 @@ func (s *Server) finish(w http.ResponseWriter, c *call, answer any, err error) {
 }
 
 // logCall keeps readings to the debug level. Orders are logged with their outcome.
-func (s *Server) logCall(c *call, code control.Code, answer any) {
+func (s *Server) logCall(c *call, code reply.Code, answer any) {
 	r, level := c.request, slog.LevelDebug
 	fields := append(c.origin(), "code", code)
 	switch {

@@ -10,7 +10,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/epochrelay/epochrelay/internal/hosting/control"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/picture"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/reply"
 	"github.com/epochrelay/epochrelay/internal/physics/sheet"
 )
 
@@ -48,14 +49,14 @@ func (t *turns) takeForList(events int) {
 func whole(name, text string) (int64, error) {
 	n, err := strconv.ParseInt(text, 10, 64)
 	if err != nil || n < 0 {
-		return 0, control.Refuse(badRequest, "%s must be a whole number, 0 or more", name)
+		return 0, reply.Refuse(badRequest, "%s must be a whole number, 0 or more", name)
 	}
 	return n, nil
 }
 
-func (s *Server) filter(c *call) (f control.Filter, err error) {
+func (s *Server) filter(c *call) (f picture.Filter, err error) {
 	if c.query.Has("zone") {
-		zone, err := s.Client.FindZone(c.query.Get("zone"))
+		zone, err := s.Client.Names.FindZone(c.query.Get("zone"))
 		if err != nil {
 			return f, err
 		}
@@ -97,9 +98,9 @@ func (s *Server) export(c *call) (any, error) {
 	}
 	span, err := time.ParseDuration(cmp.Or(c.query.Get("span"), "1m"))
 	if err != nil || span <= 0 {
-		return nil, control.Refuse(badRequest, "span must be a time such as 30s")
+		return nil, reply.Refuse(badRequest, "span must be a time such as 30s")
 	}
-	events := s.Client.Export(c, f.Zone, around.Add(-span), around.Add(span))
+	events := s.Client.Watcher.Export(c, f.Zone, around.Add(-span), around.Add(span))
 	s.turns.takeForList(len(events))
 	var out bytes.Buffer
 	table := sheet.NewWriter(&out, "time", "zone", "kind", "relay", "site", "group", "epoch", "text", "by", "reason", "doubt")

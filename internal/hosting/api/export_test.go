@@ -7,10 +7,11 @@ import (
 	"strings"
 
 	"github.com/epochrelay/epochrelay/internal/hosting/control"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/reply"
 )
 
 // Codes lists every error's code.
-func Codes() []control.Code { return slices.Collect(maps.Keys(statuses())) }
+func Codes() []reply.Code { return slices.Collect(maps.Keys(statuses())) }
 
 // Routes describes each route in a line.
 func Routes() (lines []string) {

@@ -10,7 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/epochrelay/epochrelay/internal/hosting/api"
-	"github.com/epochrelay/epochrelay/internal/hosting/control"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/reply"
 	"github.com/epochrelay/epochrelay/internal/systemtest/rig"
 )
 
@@ -32,6 +32,6 @@ func TestARefusalAtTheNextAPIDoesNotSayThatTheFirstDidNothing(t *testing.T) {
 	defer second.Close()
 	client, err := api.NewClient(first.URL+","+second.URL, "token", "")
 	require.NoError(t, err)
-	require.Equal(t, control.NotCertified, rig.Order{Method: "PUT", Path: "/v1/mode", Body: nil}.Through(client))
+	require.Equal(t, reply.NotCertified, rig.Order{Method: "PUT", Path: "/v1/mode", Body: nil}.Through(client))
 	require.EqualValues(t, "unauthenticated", rig.Order{Method: "PUT", Path: "/v1/mode", Body: nil}.Through(client))
 }

@@ -11,7 +11,8 @@ import (
 	"strings"
 	"time"
 
-	"github.com/epochrelay/epochrelay/internal/hosting/control"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/archive"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/reply"
 	"github.com/epochrelay/epochrelay/internal/hosting/record"
 	"github.com/epochrelay/epochrelay/internal/physics/sheet"
 	"github.com/epochrelay/epochrelay/internal/protocol/achieved"
@@ -20,19 +21,19 @@ import (
 // report is a history that is sent while it is read, since a season's may be too long to hold.
 type report struct {
 	from, to time.Time
-	feeders  iter.Seq[control.FeederHistory]
+	feeders  iter.Seq[archive.FeederHistory]
 }
 
 func (s *Server) history(contentType string, write func(report, io.Writer) error) answerer {
 	return func(c *call) (any, error) {
-		zones := s.Client.EveryZone()
+		zones := s.Client.Watcher.EveryZone()
 		from, to, err := c.pastSpan()
 		if err == nil && c.query.Has("zone") {
-			zones, err = s.Client.FindEveryZone(c.query.Get("zone"))
+			zones, err = s.Client.Watcher.FindEveryZone(c.query.Get("zone"))
 		}
 		return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			w.Header().Set("Content-Type", contentType)
-			feeders := s.paced(s.Client.Histories(r.Context(), zones, from, to), http.NewResponseController(w))
+			feeders := s.paced(s.Client.Archive.Histories(r.Context(), zones, from, to), http.NewResponseController(w))
 			if write(report{from, to, feeders}, w) != nil || r.Context().Err() != nil {
 				panic(http.ErrAbortHandler) // so that a part cannot pass for the whole
 			}
@@ -53,14 +54,14 @@ func (c *call) pastSpan() (from, to time.Time, err error) {
 	}
 	from, to = from.UTC().Truncate(time.Millisecond), to.UTC().Truncate(time.Millisecond)
 	if err == nil && (!from.Before(to) || from.Unix() < 0) {
-		err = control.Refuse(badRequest, "from must lie between 1970 and now, which is %s, and before to", milliseconds(now))
+		err = reply.Refuse(badRequest, "from must lie between 1970 and now, which is %s, and before to", milliseconds(now))
 	}
 	return from, to, err
 }
 
 // paced counts each period as an event, and gives the client time for each feeder.
-func (s *Server) paced(feeders iter.Seq[control.FeederHistory], out *http.ResponseController) iter.Seq[control.FeederHistory] {
-	return func(yield func(control.FeederHistory) bool) {
+func (s *Server) paced(feeders iter.Seq[archive.FeederHistory], out *http.ResponseController) iter.Seq[archive.FeederHistory] {
+	return func(yield func(archive.FeederHistory) bool) {
 		for feeder := range feeders {
 			for periods := range slices.Chunk(feeder.Periods, batch) {
 				s.turns.take(len(periods))

@@ -7,13 +7,13 @@ import (
 	"sync"
 	"time"
 
-	"github.com/epochrelay/epochrelay/internal/hosting/control"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/reply"
 )
 
 // Holds and lists of events can come in floods, so only some of each are served at a time. Orders for modes pass no lane.
 
 // busy is the code of a request that found no place in its lane.
-const busy control.Code = "busy"
+const busy reply.Code = "busy"
 
 // laneWait is how long a request waits for a place. It also keeps a client that repeats at once from filling the API with refusals.
 const laneWait = 500 * time.Millisecond
@@ -35,7 +35,7 @@ func (l *lane) enter() (leave func(), err error) {
 	select {
 	case l.places <- struct{}{}:
 	case <-time.After(laneWait):
-		return nil, control.Refuse(busy, "the API has too many %s to serve, so nothing was done; try again in a second", l.what)
+		return nil, reply.Refuse(busy, "the API has too many %s to serve, so nothing was done; try again in a second", l.what)
 	}
 	free := sync.OnceFunc(func() { <-l.places })
 	overdue := time.AfterFunc(l.longest, free)

@@ -1,7 +1,7 @@
 package api
 
 import (
-	"github.com/epochrelay/epochrelay/internal/hosting/control"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/reply"
 	"github.com/epochrelay/epochrelay/internal/physics/sheet"
 )
 
@@ -18,7 +18,7 @@ func readList(c *call) (any, error) {
 	}
 	names, err := sheet.PastedList(body.Text, ListHeadings...)
 	if err != nil {
-		return nil, control.Refuse(badRequest, "%v", err)
+		return nil, reply.Refuse(badRequest, "%v", err)
 	}
 	return map[string][]string{"zones": names}, nil
 }

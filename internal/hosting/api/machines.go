@@ -4,23 +4,23 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/epochrelay/epochrelay/internal/hosting/census"
-	"github.com/epochrelay/epochrelay/internal/hosting/control"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/reply"
 )
 
-func (s *Server) machines(*call) (any, error) { return s.Client.Machines() }
+func (s *Server) machines(*call) (any, error) { return s.Client.Fleet.Machines() }
 
 func (s *Server) canStop(c *call) (any, error) {
 	if !c.query.Has("machine") {
-		return nil, control.Refuse(badRequest, "machine must name one of the inventory's, and may be given several times")
+		return nil, reply.Refuse(badRequest, "machine must name one of the inventory's, and may be given several times")
 	}
-	return s.Client.CanStop(c, c.query["machine"])
+	return s.Client.Fleet.CanStop(c, c.query["machine"])
 }
 
 func collectMachines(out chan<- prometheus.Metric, machines []census.Machine) {
-	info := describe("machine_info", "1, with the machine's centre and its last known build.", "machine", "centre", "build")
-	lastWord := describe("machine_last_word_seconds", "The most time since this API or a leader heard the machine.", "machine")
-	trouble := describe("machine_trouble", "1 for each cause of trouble that the machine has, or a single 0.", "machine", "cause")
-	doubled := describe("machine_second_node", "1 if one of the machine's nodes runs twice, with the two machines that run it.", "machine", "runs_on")
+	info := newDesc("machine_info", "1, with the machine's centre and its last known build.", "machine", "centre", "build")
+	lastWord := newDesc("machine_last_word_seconds", "The most time since this API or a leader heard the machine.", "machine")
+	trouble := newDesc("machine_trouble", "1 for each cause of trouble that the machine has, or a single 0.", "machine", "cause")
+	doubled := newDesc("machine_second_node", "1 if one of the machine's nodes runs twice, with the two machines that run it.", "machine", "runs_on")
 	for _, m := range machines {
 		build := ""
 		if m.Build != nil {

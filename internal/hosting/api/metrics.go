@@ -4,7 +4,9 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
-	"github.com/epochrelay/epochrelay/internal/hosting/control"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/describe"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/fleet"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/picture"
 	"github.com/epochrelay/epochrelay/internal/protocol/wire"
 )
 
@@ -23,22 +25,22 @@ type zoneMetric struct {
 	name, help string
 	// fresh series are left out while their zone is not live, so that no alert rests on old data.
 	fresh bool
-	value func(*control.Summary) int
+	value func(*describe.Summary) int
 }
 
 func one(set bool) int { return map[bool]int{true: 1}[set] }
 
 func zoneMetrics() []zoneMetric {
-	type z = *control.Summary
+	type z = *describe.Summary
 	return append([]zoneMetric{
-		{"zone_live", "1 if the zone's leader answers.", false, func(s z) int { return one(s.State == control.Live) }},
-		{"zone_unbegun", "1 if the zone has no log or an old one, and waits to be begun.", false, func(s z) int { return one(s.State == control.Unbegun) }},
+		{"zone_live", "1 if the zone's leader answers.", false, func(s z) int { return one(s.State == picture.Live) }},
+		{"zone_unbegun", "1 if the zone has no log or an old one, and waits to be begun.", false, func(s z) int { return one(s.State == picture.Unbegun) }},
 		{"zone_epoch", "The newest certified epoch.", true, func(s z) int { return int(*s.Epoch) }},
 		{"zone_holds", "Operators' holds in force.", true, func(s z) int { return s.Holds }},
 		{"zone_change_stalled", "1 if a change of mode is stalled.", true, func(s z) int { return one(s.Change != nil && s.Change.Stalled) }},
 		{"zone_orders", "Standing orders that list the feeder.", false, func(s z) int { return len(s.Orders) }},
-		{"zone_orders_unmet", "Standing orders that have started, and that the feeder is not known to meet.", false, func(s z) int { return s.OrdersIn(control.OrderUnmet) }},
-		{"zone_orders_overdue", "Standing orders that are cancelled or past their end, and that the feeder is not known to have ended.", false, func(s z) int { return s.OrdersIn(control.OrderOverdue) }},
+		{"zone_orders_unmet", "Standing orders that have started, and that the feeder is not known to meet.", false, func(s z) int { return s.OrdersIn(describe.OrderUnmet) }},
+		{"zone_orders_overdue", "Standing orders that are cancelled or past their end, and that the feeder is not known to have ended.", false, func(s z) int { return s.OrdersIn(describe.OrderOverdue) }},
 		{"zone_proof_outdated", "1 if only an earlier release has proven the feeder's settings, or its ordered pairs are not accepted.", false, func(s z) int { return one(s.ProofOutdated) }},
 		{"zone_recloses_between_modes", "1 if the feeder's plan has two modes for fire with no direct way between them.", false, func(s z) int { return one(s.ReclosesBetweenModes) }},
 		{"zone_no_fast_trip", "1 if the feeder has fire risk, and its plan has no fast trip.", false, func(s z) int { return one(s.NoFastTrip != nil) }},
@@ -67,7 +69,7 @@ func zoneMetrics() []zoneMetric {
 
 // keeperMetrics are those that a removed feeder has too.
 func keeperMetrics() []zoneMetric {
-	type z = *control.Summary
+	type z = *describe.Summary
 	return []zoneMetric{
 		{"agents_state_damaged", "Agents that found their stored state corrupt.", false, func(s z) int { return s.StatesDamaged }},
 		{"agents_record_failing", "Agents that cannot write the retained record.", false, func(s z) int { return s.RecordsFailing }},
@@ -78,22 +80,22 @@ func keeperMetrics() []zoneMetric {
 
 // scrape is a prometheus.Collector of one reading.
 type scrape struct {
-	zones, removed   []control.Summary
-	machines         control.Machines
+	zones, removed   []describe.Summary
+	machines         fleet.Machines
 	saving, settling wire.Histogram
 }
 
 func (*scrape) Describe(chan<- *prometheus.Desc) {}
 
-func describe(name, help string, labels ...string) *prometheus.Desc {
+func newDesc(name, help string, labels ...string) *prometheus.Desc {
 	return prometheus.NewDesc("epochrelay_"+name, help, labels, nil)
 }
 
-func collectZones(out chan<- prometheus.Metric, metrics []zoneMetric, zones []control.Summary) {
+func collectZones(out chan<- prometheus.Metric, metrics []zoneMetric, zones []describe.Summary) {
 	for _, m := range metrics {
-		series := describe(m.name, m.help, "zone")
+		series := newDesc(m.name, m.help, "zone")
 		for i := range zones {
-			if z := &zones[i]; !m.fresh || z.State == control.Live {
+			if z := &zones[i]; !m.fresh || z.State == picture.Live {
 				out <- prometheus.MustNewConstMetric(series, prometheus.GaugeValue, float64(m.value(z)), z.Name)
 			}
 		}
@@ -103,9 +105,9 @@ func collectZones(out chan<- prometheus.Metric, metrics []zoneMetric, zones []co
 func (s *scrape) Collect(out chan<- prometheus.Metric) {
 	collectZones(out, zoneMetrics(), s.zones)
 	collectZones(out, keeperMetrics(), s.removed)
-	age := describe("zone_age_seconds", "Time since the leader's last answer.", "zone")
-	switches := describe("switches_total", "Changes of group that were seen.", "zone")
-	elections := describe("elections_total", "Changes of leader that were seen.", "zone")
+	age := newDesc("zone_age_seconds", "Time since the leader's last answer.", "zone")
+	switches := newDesc("switches_total", "Changes of group that were seen.", "zone")
+	elections := newDesc("elections_total", "Changes of leader that were seen.", "zone")
 	for i := range s.zones {
 		z := &s.zones[i]
 		out <- prometheus.MustNewConstMetric(age, prometheus.GaugeValue, z.AgeS, z.Name)
@@ -114,17 +116,17 @@ func (s *scrape) Collect(out chan<- prometheus.Metric) {
 	}
 	s.collectModes(out)
 	collectMachines(out, s.machines.Machines)
-	out <- histogram(describe("saving_seconds", "From a site's change reaching a leader to its certificate, once for each epoch."), &s.saving)
-	out <- histogram(describe("settling_seconds", "From the cause of an epoch reaching a leader to each moved relay's report."), &s.settling)
+	out <- histogram(newDesc("saving_seconds", "From a site's change reaching a leader to its certificate, once for each epoch."), &s.saving)
+	out <- histogram(newDesc("settling_seconds", "From the cause of an epoch reaching a leader to each moved relay's report."), &s.settling)
 }
 
 func (s *scrape) collectModes(out chan<- prometheus.Metric) {
-	mode := describe("zone_mode", "1 for the mode that the feeder has, or for partial or changing.", "zone", "mode")
-	ordered := describe("zone_mode_ordered", "1 for the mode that its orders come to.", "zone", "mode")
-	shortfall := describe("zone_mode_shortfall", "1 for each way in which the feeder has less than was ordered, or a single 0.", "zone", "code", "relay")
+	mode := newDesc("zone_mode", "1 for the mode that the feeder has, or for partial or changing.", "zone", "mode")
+	ordered := newDesc("zone_mode_ordered", "1 for the mode that its orders come to.", "zone", "mode")
+	shortfall := newDesc("zone_mode_shortfall", "1 for each way in which the feeder has less than was ordered, or a single 0.", "zone", "code", "relay")
 	for i := range s.zones {
 		z := &s.zones[i]
-		if z.State != control.Live {
+		if z.State != picture.Live {
 			continue
 		}
 		if z.Mode != nil {
@@ -154,8 +156,8 @@ func histogram(series *prometheus.Desc, h *wire.Histogram) prometheus.Metric {
 
 func (s *Server) metrics(c *call) (any, error) {
 	reading, registry := &scrape{zones: s.Client.Summaries(c), removed: s.Client.Removed()}, prometheus.NewRegistry()
-	reading.saving, reading.settling = s.Client.Times()
-	reading.machines, _ = s.Client.Machines() // an API that knows none has no such series
+	reading.saving, reading.settling = s.Client.Watcher.Times()
+	reading.machines, _ = s.Client.Fleet.Machines() // an API that knows none has no such series
 	registry.MustRegister(reading, s.answers)
 	return promhttp.HandlerFor(registry, promhttp.HandlerOpts{}), nil
 }

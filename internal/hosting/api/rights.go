@@ -8,7 +8,8 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/epochrelay/epochrelay/internal/hosting/control"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/picture"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/reply"
 	"github.com/epochrelay/epochrelay/internal/hosting/users"
 	"github.com/epochrelay/epochrelay/internal/protocol/ledger"
 )
@@ -46,7 +47,7 @@ func (b bearer) signature(by string) (string, error) {
 	case b.user == nil:
 		return b.others.Unchecked(by), nil
 	case by != "" && !b.user.IsCalled(by):
-		return "", control.Refuse(forbidden, "nothing was done, since this is the token of %s, who cannot act as %q; leave by out", b.user.Name, by)
+		return "", reply.Refuse(forbidden, "nothing was done, since this is the token of %s, who cannot act as %q; leave by out", b.user.Name, by)
 	}
 	return b.user.Recorded(), nil
 }
@@ -74,7 +75,7 @@ func (s *Server) authorise(rt route, c *call) error {
 		r.reserved = "restore reclosing despite holds"
 	}
 	if r.reserved != "" && c.user.Role != users.Supervisor {
-		return control.Refuse(forbidden, "nothing was done, since only a supervisor may %s, and %s is not one", r.reserved, c.user.Name)
+		return reply.Refuse(forbidden, "nothing was done, since only a supervisor may %s, and %s is not one", r.reserved, c.user.Name)
 	}
 	return c.mayActIn(r.feeders)
 }
@@ -86,28 +87,28 @@ func (s *Server) reachOf(rt route, c *call) (reach, error) {
 		if err != nil {
 			return reach{}, err
 		}
-		return reach{feeders: d.Touched(site)}, nil
+		return reach{feeders: d.Names.Touched(site)}, nil
 	}
 	switch strings.Split(rt.path, "/")[2] {
 	case "zones":
-		_, err := d.FindZone(c.name)
+		_, err := d.Names.FindZone(c.name)
 		r := reach{feeders: []string{c.name}}
 		if c.query.Get("id") == ledger.Relearned.ID {
 			r.reserved = "place or release " + ledger.Relearned.ID
 		}
 		return r, err
 	case "relays":
-		relay, err := d.FindRelay(c.name)
+		relay, err := d.Names.FindRelay(c.name)
 		if err != nil {
 			return reach{}, err
 		}
 		return reach{feeders: []string{d.Plan.Zones[relay.Zone()].Name}}, nil
 	case "sites":
-		return ofSite(d.FindSite(c.name))
+		return ofSite(d.Names.FindSite(c.name))
 	case "transfers":
-		return ofSite(d.FindTransfer(c.name))
+		return ofSite(d.Names.FindTransfer(c.name))
 	case "islands":
-		return ofSite(d.FindIsland(c.name))
+		return ofSite(d.Names.FindIsland(c.name))
 	case "begin":
 		return reach{s.listedIn(c).feeders, "begin a zone"}, nil
 	case "mode", "orders":
@@ -130,7 +131,7 @@ func (s *Server) listedIn(c *call) (r reach) {
 		body.Zones = s.everyFeeder()
 	}
 	r.feeders = slices.DeleteFunc(body.Zones, func(name string) bool {
-		_, err := s.Client.FindZone(name)
+		_, err := s.Client.Names.FindZone(name)
 		return err != nil
 	})
 	return r
@@ -144,7 +145,7 @@ func (b bearer) mayActIn(feeders []string) error {
 	if len(outside) == 0 {
 		return nil
 	}
-	return control.Refuse(forbidden, "nothing was done, since that reaches outside the zones of %s, to %s", b.user.Name, strings.Join(outside, ", "))
+	return reply.Refuse(forbidden, "nothing was done, since that reaches outside the zones of %s, to %s", b.user.Name, strings.Join(outside, ", "))
 }
 
 // credit gives an event with a person's name to those of their orders for which a zone's log keeps none.
@@ -152,7 +153,7 @@ func (s *Server) credit(rt route, c *call) {
 	if c.user == nil || rt.access < Operate {
 		return
 	}
-	e := control.Event{Kind: "ordered", By: c.author.By, Reason: c.author.Reason, Notable: true}
+	e := picture.Event{Kind: "ordered", By: c.author.By, Reason: c.author.Reason, Notable: true}
 	switch kind := path.Base(rt.path); {
 	case kind == "begin":
 		e.Text = "an operator asks for the zone to be begun"
@@ -166,11 +167,11 @@ func (s *Server) credit(rt route, c *call) {
 		return
 	}
 	r, _ := s.reachOf(rt, c) // it has been authorised
-	s.Client.Announce(r.feeders, e)
+	s.Client.Watcher.Announce(r.feeders, e)
 }
 
 // mayHaveActed reports whether an order that ended so was carried out, or may yet be.
 func mayHaveActed(err error) bool {
-	refusal, refused := errors.AsType[*control.Refusal](err)
+	refusal, refused := errors.AsType[*reply.Refusal](err)
 	return !refused || len(refusal.Zones) > 0 || StatusOf(refusal.Code) == http.StatusGatewayTimeout
 }

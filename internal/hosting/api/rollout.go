@@ -12,7 +12,7 @@ import (
 	"strings"
 
 	"github.com/epochrelay/epochrelay/internal/files"
-	"github.com/epochrelay/epochrelay/internal/hosting/control"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/reply"
 	"github.com/epochrelay/epochrelay/internal/hosting/ready"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
@@ -111,7 +111,7 @@ func (s *Server) readGate() (*ready.Gate, error) {
 func (s *Server) nextStep(c *call) (any, error) {
 	gate, err := s.readGate()
 	if errors.Is(err, fs.ErrNotExist) {
-		return nil, control.Refuse(control.NotFound, "no rollout is under way")
+		return nil, reply.Refuse(reply.NotFound, "no rollout is under way")
 	} else if err != nil {
 		return nil, err
 	}
@@ -121,7 +121,7 @@ func (s *Server) nextStep(c *call) (any, error) {
 	self := Client{endpoints: []*endpoint{{base: "http://localhost"}}, token: token, http: http.Client{Transport: inProcess{s.handler()}}}
 	_, err = gate.Check(ctx, self.Get)
 	if ctx.Err() != nil { // nodes that were not given their time would pass for stopped
-		return nil, control.Refuse(control.Unreachable, "the nodes could not all be asked in %v; epochrelay rollout step takes as long as that needs", longestWait)
+		return nil, reply.Refuse(reply.Unreachable, "the nodes could not all be asked in %v; epochrelay rollout step takes as long as that needs", longestWait)
 	}
 	if early, refused := errors.AsType[*ready.TooEarly](err); refused {
 		return NextStep{Step: gate.Step, WaitsFor: early.First()}, nil

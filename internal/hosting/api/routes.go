@@ -64,7 +64,7 @@ func (s *Server) routes() []route {
 		return rt
 	}
 	status := func(path string, give giver) route {
-		return put(path, named(d.FindSite, s.unlessSimulated(give.status)))
+		return put(path, named(d.Names.FindSite, s.unlessSimulated(give.status)))
 	}
 	return []route{
 		public("/{$}", fixed(console.Page())),
@@ -94,38 +94,38 @@ func (s *Server) routes() []route {
 		read("/v1/events", s.events, "zone", "notable", "after", "limit"),
 		read("/v1/events/stream", s.stream, "zone", "notable", "after"),
 
-		read("/v1/zones/{name}", named(d.FindZone, s.zone), "wait"),
-		read("/v1/zones/{name}/study", named(d.FindZone, s.study)),
-		read("/v1/zones/{name}/faults", named(d.FindZone, s.faults), "wait"),
-		order(http.MethodPut, "/v1/zones/{name}/hold", holding(d.FindZone, d.HoldZone), "id"),
-		order(http.MethodDelete, "/v1/zones/{name}/hold", holding(d.FindZone, d.HoldZone), "id", "anyones"),
-		read("/v1/zones/{name}/gateways", asking(d.FindZone, d.Gateways), "wait"),
+		read("/v1/zones/{name}", named(d.Names.FindZone, s.zone), "wait"),
+		read("/v1/zones/{name}/study", named(d.Names.FindZone, s.study)),
+		read("/v1/zones/{name}/faults", named(d.Names.FindZone, s.faults), "wait"),
+		order(http.MethodPut, "/v1/zones/{name}/hold", holding(d.Names.FindZone, d.HoldZone), "id"),
+		order(http.MethodDelete, "/v1/zones/{name}/hold", holding(d.Names.FindZone, d.HoldZone), "id", "anyones"),
+		read("/v1/zones/{name}/gateways", asking(d.Names.FindZone, d.Watcher.Gateways), "wait"),
 		read("/v1/zones/{name}/mode", s.preview, "mode", "wait"),
 		put("/v1/zones/{name}/mode", s.orderMode, despiteHolds),
-		order(http.MethodPost, "/v1/zones/{name}/drills/{drill}", named(d.FindZone, s.drill)),
+		order(http.MethodPost, "/v1/zones/{name}/drills/{drill}", named(d.Names.FindZone, s.drill)),
 
-		read("/v1/relays/{name}", asking(d.FindRelay, d.Relay), "wait"),
-		read("/v1/relays/{name}/record", named(d.FindRecorded, s.recorded), "at", "wait"),
-		order(http.MethodPut, "/v1/relays/{name}/hold", holding(d.FindRelay, s.holdRelay), "id"),
-		order(http.MethodDelete, "/v1/relays/{name}/hold", holding(d.FindRelay, d.HoldRelay), "id", "anyones"),
-		order(http.MethodPut, "/v1/relays/{name}/bypass", named(d.FindRelay, s.bypass)),
-		order(http.MethodDelete, "/v1/relays/{name}/bypass", named(d.FindRelay, s.reinstate), "already"),
-		put("/v1/relays/{name}/pass", named(d.FindRelay, s.pass)),
-		order(http.MethodDelete, "/v1/relays/{name}/pass", named(d.FindRelay, s.removePass)),
+		read("/v1/relays/{name}", asking(d.Names.FindRelay, d.Relay), "wait"),
+		read("/v1/relays/{name}/record", named(d.Archive.FindRecorded, s.recorded), "at", "wait"),
+		order(http.MethodPut, "/v1/relays/{name}/hold", holding(d.Names.FindRelay, s.holdRelay), "id"),
+		order(http.MethodDelete, "/v1/relays/{name}/hold", holding(d.Names.FindRelay, d.HoldRelay), "id", "anyones"),
+		order(http.MethodPut, "/v1/relays/{name}/bypass", named(d.Names.FindRelay, s.bypass)),
+		order(http.MethodDelete, "/v1/relays/{name}/bypass", named(d.Names.FindRelay, s.reinstate), "already"),
+		put("/v1/relays/{name}/pass", named(d.Names.FindRelay, s.pass)),
+		order(http.MethodDelete, "/v1/relays/{name}/pass", named(d.Names.FindRelay, s.removePass)),
 
-		read("/v1/sites/{name}", asking(d.FindSite, d.Standing), "wait"),
-		status("/v1/sites/{name}/status", d.Report),
-		status("/v1/sites/{name}/permit", d.Permit),
-		order(http.MethodPut, "/v1/sites/{name}/hold", holding(d.FindSite, s.holdSite), "id"),
-		order(http.MethodDelete, "/v1/sites/{name}/hold", holding(d.FindSite, d.HoldSite), "id", "anyones"),
+		read("/v1/sites/{name}", asking(d.Names.FindSite, d.Sites.Standing), "wait"),
+		status("/v1/sites/{name}/status", d.Sites.Report),
+		status("/v1/sites/{name}/permit", d.Sites.Permit),
+		order(http.MethodPut, "/v1/sites/{name}/hold", holding(d.Names.FindSite, s.holdSite), "id"),
+		order(http.MethodDelete, "/v1/sites/{name}/hold", holding(d.Names.FindSite, d.HoldSite), "id", "anyones"),
 
-		read("/v1/transfers/{name}", asking(d.FindTransfer, d.ShowSwitch), "wait"),
-		order(http.MethodPut, "/v1/transfers/{name}", named(d.FindTransfer, s.unlessSimulated(s.transfer)), "already"),
-		order(http.MethodDelete, "/v1/transfers/{name}", named(d.FindTransfer, s.unlessSimulated(s.withdraw))),
+		read("/v1/transfers/{name}", asking(d.Names.FindTransfer, d.Sites.ShowSwitch), "wait"),
+		order(http.MethodPut, "/v1/transfers/{name}", named(d.Names.FindTransfer, s.unlessSimulated(s.transfer)), "already"),
+		order(http.MethodDelete, "/v1/transfers/{name}", named(d.Names.FindTransfer, s.unlessSimulated(s.withdraw))),
 
-		read("/v1/islands/{name}", asking(d.FindIsland, d.ShowSwitch), "wait"),
-		order(http.MethodPut, "/v1/islands/{name}", named(d.FindIsland, s.unlessSimulated(s.transfer)), "already"),
-		order(http.MethodDelete, "/v1/islands/{name}", named(d.FindIsland, s.unlessSimulated(s.withdraw)), "already"),
+		read("/v1/islands/{name}", asking(d.Names.FindIsland, d.Sites.ShowSwitch), "wait"),
+		order(http.MethodPut, "/v1/islands/{name}", named(d.Names.FindIsland, s.unlessSimulated(s.transfer)), "already"),
+		order(http.MethodDelete, "/v1/islands/{name}", named(d.Names.FindIsland, s.unlessSimulated(s.withdraw)), "already"),
 	}
 }
 

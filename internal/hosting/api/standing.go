@@ -4,7 +4,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/epochrelay/epochrelay/internal/hosting/control"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/dispatch"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/reply"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/standing"
 )
 
 // Order is the body that gives a standing order. At and Until are times with their zones.
@@ -22,7 +24,7 @@ type Proposal struct {
 	ID *string `json:"id,omitempty"`
 }
 
-func (s *Server) standingRequest(c *call, id string, body Order) (control.ModeRequest, error) {
+func (s *Server) standingRequest(c *call, id string, body Order) (dispatch.ModeRequest, error) {
 	r, err := c.timedRequest(id, body)
 	if err == nil && body.ForRollout {
 		err = s.waive(&r)
@@ -30,14 +32,14 @@ func (s *Server) standingRequest(c *call, id string, body Order) (control.ModeRe
 	return r, err
 }
 
-func (c *call) timedRequest(id string, body Order) (control.ModeRequest, error) {
+func (c *call) timedRequest(id string, body Order) (dispatch.ModeRequest, error) {
 	r, err := c.modeRequest(body.Mode)
 	r.ID = id
 	if err == nil {
 		err = CheckID(id)
 	}
 	if err == nil && body.At != nil && r.DespiteHolds {
-		err = control.Refuse(badRequest, "an order with at cannot have %s, since nobody knows which holds will stand then", despiteHolds)
+		err = reply.Refuse(badRequest, "an order with at cannot have %s, since nobody knows which holds will stand then", despiteHolds)
 	}
 	if err == nil && body.At != nil {
 		r.From, err = parseTime("at", *body.At)
@@ -49,9 +51,9 @@ func (c *call) timedRequest(id string, body Order) (control.ModeRequest, error) 
 	switch now := time.Now(); {
 	case err != nil:
 	case !r.Until.After(now):
-		err = control.Refuse(badRequest, "until has passed: it is now %s", now.UTC().Format(time.RFC3339))
+		err = reply.Refuse(badRequest, "until has passed: it is now %s", now.UTC().Format(time.RFC3339))
 	case !r.Until.After(r.From):
-		err = control.Refuse(badRequest, "until must come after at")
+		err = reply.Refuse(badRequest, "until must come after at")
 	}
 	return r, err
 }
@@ -65,7 +67,7 @@ func (s *Server) giveOrder(c *call) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	return s.Client.GiveOrder(c, request)
+	return s.Client.Standing.GiveOrder(c, request)
 }
 
 func (s *Server) previewProposal(c *call) (any, error) {
@@ -77,7 +79,7 @@ func (s *Server) previewProposal(c *call) (any, error) {
 	if body.ID != nil {
 		request, err = s.standingRequest(c, *body.ID, body.Order)
 	} else if body.At != nil || body.Until != nil || body.ForRollout {
-		err = control.Refuse(badRequest, "only an order with an id can have at or until, or be for a rollout")
+		err = reply.Refuse(badRequest, "only an order with an id can have at or until, or be for a rollout")
 	}
 	if err != nil {
 		return nil, err
@@ -87,7 +89,7 @@ func (s *Server) previewProposal(c *call) (any, error) {
 
 func (s *Server) cancelOrder(c *call) (any, error) {
 	anyones, err := c.flag("anyones")
-	request := control.CancelRequest{ID: c.name, Author: c.author, Anyones: anyones, May: c.mayActIn}
+	request := standing.CancelRequest{ID: c.name, Author: c.author, Anyones: anyones, May: c.mayActIn}
 	if err == nil {
 		request.DespiteHolds, err = c.flag(despiteHolds)
 	}
@@ -97,7 +99,7 @@ func (s *Server) cancelOrder(c *call) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	return s.Client.CancelOrder(c, request)
+	return s.Client.Standing.CancelOrder(c, request)
 }
 
 func (s *Server) orders(c *call) (any, error) {
@@ -105,7 +107,7 @@ func (s *Server) orders(c *call) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	all := s.Client.Orders(c)
-	all.Orders = slices.DeleteFunc(all.Orders, func(o control.StandingOrder) bool { return unmet && len(o.Unmet) == 0 })
+	all := s.Client.Standing.Orders(c)
+	all.Orders = slices.DeleteFunc(all.Orders, func(o standing.StandingOrder) bool { return unmet && len(o.Unmet) == 0 })
 	return all, nil
 }

@@ -7,6 +7,8 @@ import (
 	"slices"
 
 	"github.com/epochrelay/epochrelay/internal/hosting/control"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/dispatch"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/reply"
 	"github.com/epochrelay/epochrelay/internal/hosting/ready"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
@@ -31,7 +33,7 @@ func (s *Server) unlessUnderWay(objects func(*ready.Gate) error) error {
 }
 
 // barred says why each of some zones cannot follow an order for a mode now.
-func (s *Server) barred(r control.ModeRequest) (map[string]string, error) {
+func (s *Server) barred(r dispatch.ModeRequest) (map[string]string, error) {
 	why := map[string]string{}
 	return why, s.unlessUnderWay(func(g *ready.Gate) error {
 		for _, zone := range s.Client.Plan.Zones {
@@ -47,24 +49,24 @@ func (s *Server) barred(r control.ModeRequest) (map[string]string, error) {
 }
 
 // waive makes an order a waiver, for the change of plan that the folder has. It takes no feeder out of a mode that it may keep.
-func (s *Server) waive(r *control.ModeRequest) error {
+func (s *Server) waive(r *dispatch.ModeRequest) error {
 	timed := !r.From.IsZero() || !r.Until.IsZero()
 	if r.Mode != plan.Normal || r.Zones == nil || timed {
-		return control.Refuse(badRequest, "an order for a rollout is for normal, names its feeders, and has neither at nor until")
+		return reply.Refuse(badRequest, "an order for a rollout is for normal, names its feeders, and has neither at nor until")
 	}
 	gate, err := s.readGate()
 	if errors.Is(err, fs.ErrNotExist) || err == nil && gate.Turn <= s.turn {
-		return control.Refuse(control.ModeRefused, "this API's folder shows no change of plan to come: begin one, and copy the folder")
+		return reply.Refuse(reply.ModeRefused, "this API's folder shows no change of plan to come: begin one, and copy the folder")
 	} else if err != nil {
 		return err
 	}
 	zones, err := s.zonesNamed(r.Zones)
 	for _, zone := range zones {
-		switch name, ordered := s.Client.Plan.Zones[zone].Name, s.Client.OrderedMode(zone); {
+		switch name, ordered := s.Client.Plan.Zones[zone].Name, s.Client.Watcher.OrderedMode(zone); {
 		case !gate.Concerns(zone):
-			return control.Refuse(control.ModeRefused, "the change of plan does not concern %s: leave it out", name)
+			return reply.Refuse(reply.ModeRefused, "the change of plan does not concern %s: leave it out", name)
 		case ordered != plan.Normal && gate.Keeps(name, ordered):
-			return control.Refuse(control.ModeRefused, "%s may stay in %s through the change of plan: leave it out", name, ordered)
+			return reply.Refuse(reply.ModeRefused, "%s may stay in %s through the change of plan: leave it out", name, ordered)
 		}
 	}
 	r.Turn, r.Change = gate.Turn, gate.Change()
@@ -85,7 +87,7 @@ func (s *Server) awaits(waiver wire.Terms) bool {
 func (s *Server) mayBypass(relay node.ID) error {
 	return s.unlessUnderWay(func(g *ready.Gate) error {
 		if g.Concerns(relay.Zone()) {
-			return control.Refuse(control.BypassRefused, "the plan of %s is being changed: %s", s.Client.Plan.Zones[relay.Zone()].Name, orAbandon)
+			return reply.Refuse(reply.BypassRefused, "the plan of %s is being changed: %s", s.Client.Plan.Zones[relay.Zone()].Name, orAbandon)
 		}
 		return nil
 	})
@@ -94,7 +96,7 @@ func (s *Server) mayBypass(relay node.ID) error {
 func (s *Server) mayTransfer(site int) error {
 	return s.unlessUnderWay(func(g *ready.Gate) error {
 		if id := node.Site(site); slices.Contains(g.Withdrawn, id) || slices.Contains(g.Home, id) {
-			return control.Refuse(control.TransferRefused, "%s must not be in force while the plan is changed: %s", s.Client.Plan.Sites[site].Name, orAbandon)
+			return reply.Refuse(reply.TransferRefused, "%s must not be in force while the plan is changed: %s", s.Client.Plan.Sites[site].Name, orAbandon)
 		}
 		return nil
 	})
@@ -112,7 +114,7 @@ func (s *Server) changing(zone int) (is bool) {
 func (s *Server) mayHold(id node.ID) error {
 	return s.unlessUnderWay(func(g *ready.Gate) error {
 		if g.Leaves(id) {
-			return control.Refuse(control.NotGoverned, "a change of plan is taking it out of its feeder, and a hold could not follow: hold the feeder instead")
+			return reply.Refuse(reply.NotGoverned, "a change of plan is taking it out of its feeder, and a hold could not follow: hold the feeder instead")
 		}
 		return nil
 	})

@@ -6,46 +6,32 @@ import (
 	"slices"
 	"time"
 
+	"github.com/epochrelay/epochrelay/internal/hosting/control/picture"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/reply"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/protocol/operator"
 	"github.com/epochrelay/epochrelay/internal/protocol/wire"
 )
 
-const wasBypassed = "was bypassed before the log was lost"
-
 // Bypassing is a relay that has been declared out, or let back in.
 type Bypassing struct {
-	Relay  string  `json:"relay"`
-	Out    bool    `json:"out"`
-	Epochs []Epoch `json:"epochs"`
-}
-
-// out is the index of the relay that is declared out, or -1.
-func (z *zone) out() int {
-	if z.view == nil || z.view.Modes.Out == 0 {
-		return -1
-	}
-	return z.view.Modes.Out.Index()
-}
-
-// mayBypass reports whether the zone could go on without a relay.
-func (z *zone) mayBypass(r int) bool {
-	m, goal := &z.view.Modes, z.goal()
-	return z.out() < 0 && z.plan.MayBypass(r, m.Changing(goal, z.plan.Base(goal), len(z.plan.Modes))...) && (!m.Unknown || z.view.Relays[r].Spared)
+	Relay  string        `json:"relay"`
+	Out    bool          `json:"out"`
+	Epochs []reply.Epoch `json:"epochs"`
 }
 
 // outOf checks the relays that an operator names as bypassed in beginning some zones, and gives each zone its own.
-func (d *Client) outOf(zones []*zone, bypassed []node.ID) (map[*zone]node.ID, error) {
-	out := map[*zone]node.ID{}
+func (d *Client) outOf(zones []*picture.Zone, bypassed []node.ID) (map[*picture.Zone]node.ID, error) {
+	out := map[*picture.Zone]node.ID{}
 	for _, id := range bypassed {
-		z := d.zones[id.Zone()]
-		switch name := z.plan.Relays[id.Index()].Name; {
+		z := d.Watcher.Zones[id.Zone()]
+		switch name := z.Plan.Relays[id.Index()].Name; {
 		case !slices.Contains(zones, z):
-			return nil, Refuse(BypassRefused, "%s is in %s, which is not among the zones to begin", name, z.plan.Name)
-		case !z.plan.Sparable(id.Index()):
-			return nil, Refuse(BypassRefused, "the plan proves nothing without %s: put it back in service first", name)
+			return nil, reply.Refuse(reply.BypassRefused, "%s is in %s, which is not among the zones to begin", name, z.Plan.Name)
+		case !z.Plan.Sparable(id.Index()):
+			return nil, reply.Refuse(reply.BypassRefused, "the plan proves nothing without %s: put it back in service first", name)
 		case cmp.Or(out[z], id) != id:
-			return nil, Refuse(BypassRefused, "%s is named already, and no change is proven without two relays", z.plan.Relays[out[z].Index()].Name)
+			return nil, reply.Refuse(reply.BypassRefused, "%s is named already, and no change is proven without two relays", z.Plan.Relays[out[z].Index()].Name)
 		}
 		out[z] = id
 	}
@@ -54,71 +40,71 @@ func (d *Client) outOf(zones []*zone, bypassed []node.ID) (map[*zone]node.ID, er
 
 // Bypass declares out a relay that has been bypassed, so that a change of mode goes on without it.
 func (d *Client) Bypass(ctx context.Context, relay node.ID, who wire.Author) (Bypassing, error) {
-	z, r := d.zones[relay.Zone()], relay.Index()
-	name := z.plan.Relays[r].Name
-	view, err := d.order(ctx, z, wire.Ask{Bypass: &wire.Bypass{Relay: r, Out: true}, Author: who})
+	z, r := d.Watcher.Zones[relay.Zone()], relay.Index()
+	name := z.Plan.Relays[r].Name
+	view, err := d.Dispatcher.Order(ctx, z, wire.Ask{Bypass: &wire.Bypass{Relay: r, Out: true}, Author: who})
 	if err != nil {
 		return Bypassing{}, err
 	}
-	d.mu.Lock()
-	defer d.mu.Unlock()
+	d.Watcher.Lock()
+	defer d.Watcher.Unlock()
 	switch m := view.Modes; {
 	case view.Outcome == wire.Needless && m.Out != relay:
-		return Bypassing{}, Refuse(Superseded, "%s was declared out, and has been reinstated since", name)
+		return Bypassing{}, reply.Refuse(reply.Superseded, "%s was declared out, and has been reinstated since", name)
 	case !view.Declined:
-		return Bypassing{name, true, []Epoch{{z.plan.Name, view.Certificate.Epoch}}}, nil
+		return Bypassing{name, true, []reply.Epoch{{Zone: z.Plan.Name, Epoch: view.Certificate.Epoch}}}, nil
 	case m.Out != 0 && m.Unknown:
-		return Bypassing{}, Refuse(BypassRefused, "%s is out already, and no change is proven without two relays: if it is in service, reinstate it with already", z.plan.Relays[m.Out.Index()].Name)
+		return Bypassing{}, reply.Refuse(reply.BypassRefused, "%s is out already, and no change is proven without two relays: if it is in service, reinstate it with already", z.Plan.Relays[m.Out.Index()].Name)
 	case m.Out != 0:
-		return Bypassing{}, Refuse(BypassRefused, "%s is out already, and no change is proven without two relays", z.plan.Relays[m.Out.Index()].Name)
+		return Bypassing{}, reply.Refuse(reply.BypassRefused, "%s is out already, and no change is proven without two relays", z.Plan.Relays[m.Out.Index()].Name)
 	case m.Unknown:
-		return Bypassing{}, Refuse(BypassRefused, "%s has yet to find its mode, and may need %s: it is declared out only once waits_for gives it may_bypass", z.plan.Name, name)
-	case z.view == nil || z.change(time.Now()) == nil:
-		return Bypassing{}, Refuse(BypassRefused, "%s is not changing mode, so nothing waits for %s", z.plan.Name, name)
+		return Bypassing{}, reply.Refuse(reply.BypassRefused, "%s has yet to find its mode, and may need %s: it is declared out only once waits_for gives it may_bypass", z.Plan.Name, name)
+	case z.View == nil || z.Change(time.Now()) == nil:
+		return Bypassing{}, reply.Refuse(reply.BypassRefused, "%s is not changing mode, so nothing waits for %s", z.Plan.Name, name)
 	}
-	return Bypassing{}, Refuse(BypassRefused, "the plan does not prove this change without %s: mend it, or order the mode that %s came from", name, z.plan.Name)
+	return Bypassing{}, reply.Refuse(reply.BypassRefused, "the plan does not prove this change without %s: mend it, or order the mode that %s came from", name, z.Plan.Name)
 }
 
 // InService tells a zone that has lost its log that a relay is not bypassed, whatever is remembered.
 func (d *Client) InService(ctx context.Context, relay node.ID, who wire.Author) (Bypassing, error) {
-	z, r := d.zones[relay.Zone()], relay.Index()
-	name := z.plan.Relays[r].Name
-	view, err := d.order(ctx, z, wire.Ask{Bypass: &wire.Bypass{Relay: r, InService: true}, Author: who})
+	z, r := d.Watcher.Zones[relay.Zone()], relay.Index()
+	name := z.Plan.Relays[r].Name
+	view, err := d.Dispatcher.Order(ctx, z, wire.Ask{Bypass: &wire.Bypass{Relay: r, InService: true}, Author: who})
 	if err != nil {
 		return Bypassing{}, err
 	} else if view.Declined {
-		return Bypassing{}, Refuse(BypassRefused, "%s is declared out, and may be on the wrong group: keep it bypassed, and reinstate it", name)
+		return Bypassing{}, reply.Refuse(reply.BypassRefused, "%s is declared out, and may be on the wrong group: keep it bypassed, and reinstate it", name)
 	}
-	return Bypassing{name, false, []Epoch{{z.plan.Name, view.Certificate.Epoch}}}, nil
+	return Bypassing{name, false, []reply.Epoch{{Zone: z.Plan.Name, Epoch: view.Certificate.Epoch}}}, nil
 }
 
 // Reinstate has a relay put on the group that it should have, and waits until its bypass may come off.
 func (d *Client) Reinstate(ctx context.Context, relay node.ID, who wire.Author) (Bypassing, error) {
-	z, r := d.zones[relay.Zone()], relay.Index()
-	name := z.plan.Relays[r].Name
-	if z.plan.Relays[r].IsFuse() {
-		return Bypassing{}, Refuse(NotGoverned, "%s is a fuse", name)
+	z, r := d.Watcher.Zones[relay.Zone()], relay.Index()
+	name := z.Plan.Relays[r].Name
+	if z.Plan.Relays[r].IsFuse() {
+		return Bypassing{}, reply.Refuse(reply.NotGoverned, "%s is a fuse", name)
 	}
 	job := operator.Reinstatement{Relay: relay, Author: who}
-	view, err := d.order(ctx, z, job.Prepare())
+	view, err := d.Dispatcher.Order(ctx, z, job.Prepare())
 	if err != nil {
 		return Bypassing{}, err
 	}
 	job.Prepared(view)
 	why, began, asked := "no leader says how far it is", view.Began, view.Noted
-	d.reach(ctx, z, view.Certificate.Epoch)
-	for pause := time.Duration(0); job.Progress(view) != operator.Back; pause = min(2*pause+time.Millisecond, longestPause) {
+	d.Watcher.Reach(ctx, z, view.Certificate.Epoch)
+	for pause := time.Duration(0); job.Progress(view) != operator.Back; pause = min(2*pause+time.Millisecond, picture.LongestPause) {
 		switch progress := job.Progress(view); {
 		case progress == operator.NoPlace:
-			return Bypassing{}, Refuse(BypassRefused, "keep %s bypassed: it has no place until %s has been read and has finished changing mode", name, z.plan.Name)
+			return Bypassing{}, reply.Refuse(reply.BypassRefused, "keep %s bypassed: it has no place until %s has been read and has finished changing mode", name, z.Plan.Name)
 		case ctx.Err() != nil:
-			return Bypassing{}, Refuse(NotFinished, "keep %s bypassed, and ask again: %s", name, why)
+			return Bypassing{}, reply.Refuse(reply.NotFinished, "keep %s bypassed, and ask again: %s", name, why)
 		case d.bypassedSince(z, r, asked):
-			return Bypassing{}, Refuse(Superseded, "keep %s bypassed: it has been declared out since this was first asked", name)
+			return Bypassing{}, reply.Refuse(reply.Superseded, "keep %s bypassed: it has been declared out since this was first asked", name)
 		case progress == operator.InPlace:
-			last, err := d.order(ctx, z, job.LastWord())
+			last, err := d.Dispatcher.Order(ctx, z, job.LastWord())
 			if err != nil {
-				return Bypassing{}, Refuse(NotCertified, "%s is on its group, and %s may be counting on it already: keep it bypassed, and ask again at once", name, z.plan.Name)
+				return Bypassing{}, reply.Refuse(reply.NotCertified, "%s is on its group, and %s may be counting on it already: keep it bypassed, and ask again at once", name, z.Plan.Name)
 			}
 			if job.Progress(last) == operator.Back {
 				view = last
@@ -126,22 +112,22 @@ func (d *Client) Reinstate(ctx context.Context, relay node.ID, who wire.Author) 
 			}
 		}
 		time.Sleep(pause)
-		read := d.refresh(ctx, z)
-		d.mu.Lock()
-		if z.read >= read && z.view.Began == began {
-			if view, why = z.view, "it "+cmp.Or(z.trouble(r).Why, "has not been read on its group yet"); view.Modes.Phase != node.Closed || view.Modes.Unknown {
-				why = "a change is open, and " + z.change(time.Now()).waiting()
+		read := d.Watcher.Refresh(ctx, z)
+		d.Watcher.Lock()
+		if z.Read >= read && z.View.Began == began {
+			if view, why = z.View, "it "+cmp.Or(z.Trouble(r).Why, "has not been read on its group yet"); view.Modes.Phase != node.Closed || view.Modes.Unknown {
+				why = "a change is open, and " + z.Change(time.Now()).Waiting()
 			}
 		}
-		d.mu.Unlock()
+		d.Watcher.Unlock()
 	}
-	return Bypassing{name, false, []Epoch{{z.plan.Name, view.Certificate.Epoch}}}, nil
+	return Bypassing{name, false, []reply.Epoch{{Zone: z.Plan.Name, Epoch: view.Certificate.Epoch}}}, nil
 }
 
 // bypassedSince reports whether a relay has been declared out after a count of deeds.
-func (d *Client) bypassedSince(z *zone, r int, count uint64) bool {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	_, found := z.book.Since(count).Find(func(n wire.Note) bool { return n.Hold == wire.Hold{Subject: wire.OutOrder, Index: r} })
+func (d *Client) bypassedSince(z *picture.Zone, r int, count uint64) bool {
+	d.Watcher.Lock()
+	defer d.Watcher.Unlock()
+	_, found := z.Book.Since(count).Find(func(n wire.Note) bool { return n.Hold == wire.Hold{Subject: wire.OutOrder, Index: r} })
 	return found
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/epochrelay/epochrelay/internal/hosting/control/picture"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/protocol/operator"
@@ -19,29 +20,15 @@ const (
 	notPutBack  = "refused"
 )
 
-// watch returns the first of a zone's views that is done, from one that is given, or else the last that was current.
-func (d *Client) watch(ctx context.Context, z *zone, view *wire.View, done func(*wire.View) bool) *wire.View {
-	for pause := time.Duration(0); !done(view) && ctx.Err() == nil; pause = min(2*pause+2*time.Millisecond, longestPause) {
-		time.Sleep(pause)
-		read := d.refresh(ctx, z)
-		d.mu.Lock()
-		if z.read >= read {
-			view = z.view
-		}
-		d.mu.Unlock()
-	}
-	return view
-}
-
 // awaitSwitches waits until no switch can close on a feeder whose hold is certified, and says if one had.
-func (d *Client) awaitSwitches(ctx context.Context, z *zone, view *wire.View, result *Holding) {
-	d.mu.Lock()
-	if z.view != nil && z.view.Certificate.Epoch >= view.Certificate.Epoch {
-		view = z.view // the relays may have used up the wait
+func (d *Client) awaitSwitches(ctx context.Context, z *picture.Zone, view *wire.View, result *Holding) {
+	d.Watcher.Lock()
+	if z.View != nil && z.View.Certificate.Epoch >= view.Certificate.Epoch {
+		view = z.View // the relays may have used up the wait
 	}
-	d.mu.Unlock()
-	for i, s := range d.watch(ctx, z, view, func(v *wire.View) bool { return !v.MayClose() }).Sites {
-		name := z.plan.Sites[i].Name
+	d.Watcher.Unlock()
+	for i, s := range d.Watcher.Watch(ctx, z, view, func(v *wire.View) bool { return !v.MayClose() }).Sites {
+		name := z.Plan.Sites[i].Name
 		if s.Position == plan.Away {
 			result.Closed = append(result.Closed, name)
 			result.Message += ". " + name + " HAD CLOSED, or been given leave to, and stays so"
@@ -54,32 +41,32 @@ func (d *Client) awaitSwitches(ctx context.Context, z *zone, view *wire.View, re
 }
 
 // awaitHandBack gives a zone a moment to hear that a person has left.
-func (d *Client) awaitHandBack(ctx context.Context, z *zone, r int) {
+func (d *Client) awaitHandBack(ctx context.Context, z *picture.Zone, r int) {
 	wait := operator.HandBackWait
 	if deadline, bounded := ctx.Deadline(); bounded {
 		wait = min(wait, time.Until(deadline)/2)
 	}
 	ctx, cancel := context.WithTimeout(ctx, wait)
 	defer cancel()
-	d.refresh(ctx, z)
-	d.mu.Lock()
-	view := z.view
-	d.mu.Unlock()
+	d.Watcher.Refresh(ctx, z)
+	d.Watcher.Lock()
+	view := z.View
+	d.Watcher.Unlock()
 	if view != nil {
-		d.watch(ctx, z, view, func(v *wire.View) bool { return operator.HandedBack(v, r) })
+		d.Watcher.Watch(ctx, z, view, func(v *wire.View) bool { return operator.HandedBack(v, r) })
 	}
 }
 
 // awaitReturn waits until a relay that a person had moved is back, or will not be until someone does more.
-func (d *Client) awaitReturn(ctx context.Context, z *zone, view *wire.View, r int, result *Holding) {
-	id := node.Relay(z.plan.Index, r)
-	view = d.watch(ctx, z, view, func(v *wire.View) bool {
-		first := &v.Relays[ahead(v, r)]
-		_, undecided := operator.Undecided(z.plan, v)
+func (d *Client) awaitReturn(ctx context.Context, z *picture.Zone, view *wire.View, r int, result *Holding) {
+	id := node.Relay(z.Plan.Index, r)
+	view = d.Watcher.Watch(ctx, z, view, func(v *wire.View) bool {
+		first := &v.Relays[picture.Ahead(v, r)]
+		_, undecided := operator.Undecided(z.Plan, v)
 		needsAPerson := first.Local && !first.Released || undecided || v.Modes.Doubted != 0 || v.Modes.Out == id
 		return needsAPerson || !v.Relays[r].Local && !v.Relays[r].Unheard
 	})
-	heard, name := &view.Relays[r], z.plan.Relays[r].Name
+	heard, name := &view.Relays[r], z.Plan.Relays[r].Name
 	switch {
 	case !heard.Local && !heard.Unheard:
 		result.PutBack = putBack
@@ -92,10 +79,10 @@ func (d *Client) awaitReturn(ctx context.Context, z *zone, view *wire.View, r in
 		result.PutBack, result.Message = toBePutBack, result.Message+". "+name+" is declared out, and WILL NOT MOVE until it is reinstated"
 	case view.Modes.Unknown:
 		result.PutBack = toBePutBack
-		result.Message += ". " + name + " is released, but WILL NOT MOVE until " + z.plan.Name + " knows its mode" + d.whyUnknown(z)
+		result.Message += ". " + name + " is released, but WILL NOT MOVE until " + z.Plan.Name + " knows its mode" + d.whyUnknown(z)
 	case heard.WaitsFor != 0:
-		first := ahead(view, r)
-		result.PutBack, result.WaitsFor = toBePutBack, z.plan.Relays[first].Name
+		first := picture.Ahead(view, r)
+		result.PutBack, result.WaitsFor = toBePutBack, z.Plan.Relays[first].Name
 		result.Message += ". " + name + " is released, and WAITS FOR " + result.WaitsFor
 		if view.Relays[first].Local && !view.Relays[first].Released {
 			result.Message += ", which must be released too"
@@ -107,24 +94,14 @@ func (d *Client) awaitReturn(ctx context.Context, z *zone, view *wire.View, r in
 }
 
 // whyUnknown ends a sentence with what a zone needs to find its mode.
-func (d *Client) whyUnknown(z *zone) string {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	if z.view == nil || !z.view.Modes.Unknown {
+func (d *Client) whyUnknown(z *picture.Zone) string {
+	d.Watcher.Lock()
+	defer d.Watcher.Unlock()
+	if z.View == nil || !z.View.Modes.Unknown {
 		return ""
 	}
-	if text, undecided := z.undecided(); undecided {
+	if text, undecided := z.Undecided(); undecided {
 		return ": " + text
 	}
-	return ": " + z.change(time.Now()).waiting()
-}
-
-// ahead is the first of the relays that a released one waits for, or itself.
-func ahead(view *wire.View, r int) int {
-	for range view.Relays {
-		if next := view.Relays[r].WaitsFor; next != 0 {
-			r = next.Index()
-		}
-	}
-	return r
+	return ": " + z.Change(time.Now()).Waiting()
 }

@@ -7,13 +7,15 @@ import (
 	"slices"
 	"time"
 
-	"github.com/epochrelay/epochrelay/internal/hosting/control"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/describe"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/picture"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/sites"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
 
 // lastWord objects to a stopped zone that the API has not heard since it started. The zone may have taken an order
 // between the check before step 1 and its stop.
-func (s *survey) lastWord(zone int, z *control.Summary) {
+func (s *survey) lastWord(zone int, z *describe.Summary) {
 	switch agent := node.Agent(zone, 0); {
 	case !s.Turning || z.Epoch != nil:
 	case slices.Contains(s.Unseen, agent):
@@ -33,7 +35,7 @@ func (s *survey) discount(ctx context.Context) error {
 		if !slices.ContainsFunc(s.Going, dead) || z.Tallies == nil || z.Bypassed == "" && z.Local == 0 {
 			continue
 		}
-		zone, err := get[control.Zone](ctx, s, "zones/"+url.PathEscape(z.Name)+silence)
+		zone, err := get[describe.Zone](ctx, s, "zones/"+url.PathEscape(z.Name)+silence)
 		if err != nil {
 			return err
 		}
@@ -58,7 +60,7 @@ func (s *survey) running(ctx context.Context) error {
 		return err
 	}
 	for i := range s.zones {
-		if z := &s.zones[i]; z.State == control.Live {
+		if z := &s.zones[i]; z.State == picture.Live {
 			s.atRest(z)
 		} else {
 			s.object("%s is %s, so its mode is not known", z.Name, z.State)
@@ -67,14 +69,14 @@ func (s *survey) running(ctx context.Context) error {
 	if err := errors.Join(s.guarded(ctx), s.logs(ctx)); err != nil {
 		return err
 	}
-	err := s.gateways(ctx, func(g control.Gateway) {
+	err := s.gateways(ctx, func(g picture.Gateway) {
 		if !g.Answers {
 			s.miss(g.Node, g.Name)
 		} else if holdsOtherSettings(g) {
 			s.loadedEarly(g)
 		}
 	})
-	return errors.Join(err, s.sites(ctx, slices.Concat(s.Sites, s.Gone), func(site Site, standing *control.Standing) {
+	return errors.Join(err, s.sites(ctx, slices.Concat(s.Sites, s.Gone), func(site Site, standing *sites.Standing) {
 		switch restarted := s.Needs == Withdrawn && slices.Contains(s.Withdrawn, site.Node); {
 		case restarted && standing != nil:
 			s.object("the node of %s (%s) still has the old plan: restart it", site.Name, site.Node)
@@ -107,7 +109,7 @@ func (s *survey) staysOff(id node.ID) bool {
 }
 
 // keptOff judges a node's own word, or the want of one.
-func (s *survey) keptOff(site Site, standing *control.Standing) {
+func (s *survey) keptOff(site Site, standing *sites.Standing) {
 	switch off := s.staysOff(site.Node); {
 	case standing == nil || off && !standing.Known:
 		s.miss(site.Node, site.Name)
@@ -122,11 +124,11 @@ func (s *survey) keptOff(site Site, standing *control.Standing) {
 // they run, a status that would stay in the log, or an agent that the others would wait for at their start.
 func (s *survey) logs(ctx context.Context) error {
 	running := s.Needs != Stopped
-	return each(s.zones, func(z control.Summary) error {
+	return each(s.zones, func(z describe.Summary) error {
 		if len(s.Going)+len(s.Moving)+len(s.Withdrawn) == 0 && (!running || z.AgentsReady == z.Agents) {
 			return nil
 		}
-		zone, err := get[control.Zone](ctx, s, "zones/"+url.PathEscape(z.Name)+silence)
+		zone, err := get[describe.Zone](ctx, s, "zones/"+url.PathEscape(z.Name)+silence)
 		for _, agent := range zone.Agents {
 			if running && agent.Health != "ready" {
 				s.object("agent %s of %s is %s, and the others would not start again without it: mend or replace it first", agent.Node, z.Name, agent.Health)
@@ -165,7 +167,7 @@ func (s *survey) stopped(ctx context.Context) (remaining time.Duration, err erro
 	}
 	for i := range s.zones {
 		z := &s.zones[i]
-		if s.atRest(z); z.State != control.Unheard {
+		if s.atRest(z); z.State != picture.Unheard {
 			s.object("an agent of %s still runs", z.Name)
 		}
 		remaining = max(remaining, Quiet-time.Duration(z.AgeS*float64(time.Second)))
@@ -178,7 +180,7 @@ func (s *survey) stopped(ctx context.Context) (remaining time.Duration, err erro
 		return remaining, nil
 	}
 	watched := slices.DeleteFunc(slices.Concat(s.Sites, s.Gone), func(site Site) bool { return !s.staysOff(site.Node) || slices.Contains(s.Withdrawn, site.Node) })
-	err = s.sites(ctx, watched, func(site Site, standing *control.Standing) {
+	err = s.sites(ctx, watched, func(site Site, standing *sites.Standing) {
 		if step := s.Taken[site.Node]; step == 0 {
 			if s.keptOff(site, standing); standing != nil && standing.Driven && !standing.Fenced && slices.Contains(s.Home, site.Node) {
 				s.unfenced(site.Name, site.Node)
@@ -187,7 +189,7 @@ func (s *survey) stopped(ctx context.Context) (remaining time.Duration, err erro
 			s.object("the node of %s (%s) still runs, so step %d is not done", site.Name, site.Node, step)
 		}
 	})
-	err = errors.Join(err, s.gateways(ctx, func(g control.Gateway) {
+	err = errors.Join(err, s.gateways(ctx, func(g picture.Gateway) {
 		switch step, loading := s.Taken[g.Node], s.Loadings[g.Node]; {
 		case loading.Witness == OldGateway:
 			s.loaded(g, loading)
@@ -212,7 +214,7 @@ func (s *survey) stopped(ctx context.Context) (remaining time.Duration, err erro
 
 // restarted checks that every node has the new plan, and every relay its new stamp and default.
 func (s *survey) restarted(ctx context.Context) error {
-	err := s.gateways(ctx, func(g control.Gateway) {
+	err := s.gateways(ctx, func(g picture.Gateway) {
 		switch {
 		case !g.Answers && slices.Contains(s.Unseen, g.Node):
 		case !g.Answers:
@@ -229,7 +231,7 @@ func (s *survey) restarted(ctx context.Context) error {
 			s.askWord(g.Name + " (" + g.Node.String() + ")")
 		}
 	})
-	return errors.Join(err, s.sites(ctx, s.Sites, func(site Site, standing *control.Standing) {
+	return errors.Join(err, s.sites(ctx, s.Sites, func(site Site, standing *sites.Standing) {
 		if standing == nil && !slices.Contains(s.Unseen, site.Node) {
 			s.object("the node of %s (%s) does not run on the new plan", site.Name, site.Node)
 		} else if standing != nil && standing.Fenced {

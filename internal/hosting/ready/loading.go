@@ -6,7 +6,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/epochrelay/epochrelay/internal/hosting/control"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/picture"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/device"
 )
@@ -38,10 +38,10 @@ type Loading struct {
 // NeedsWord reports whether only the operator can say that it is done.
 func (l Loading) NeedsWord() bool { return l.Changes && l.Witness == Operator }
 
-func holdsOtherSettings(g control.Gateway) bool { return g.Settings == device.OtherSettings.String() }
+func holdsOtherSettings(g picture.Gateway) bool { return g.Settings == device.OtherSettings.String() }
 
 // loaded judges a relay of an earlier wave by its old gateway. One that is silent has been seen or answered for, unless its wave was the last.
-func (s *survey) loaded(g control.Gateway, loading Loading) {
+func (s *survey) loaded(g picture.Gateway, loading Loading) {
 	switch {
 	case !g.Answers && loading.Step == s.Step-1 && loading.Changes:
 		s.miss(g.Node, g.Name)
@@ -57,7 +57,7 @@ func (s *survey) loaded(g control.Gateway, loading Loading) {
 	}
 }
 
-func (s *survey) offNewDefault(g control.Gateway, group plan.Group) {
+func (s *survey) offNewDefault(g picture.Gateway, group plan.Group) {
 	s.object("%s is on group %d, and not on its new default, %d: has it been loaded?", g.Name, *g.Group, group)
 }
 
@@ -82,19 +82,19 @@ func (s *survey) askWord(names string) {
 }
 
 // lostWitness reports whether nobody has told of a new relay's loading, since its profile has been mended to read no stamp.
-func (s *survey) lostWitness(g control.Gateway) bool {
+func (s *survey) lostWitness(g picture.Gateway) bool {
 	return s.Loadings[g.Node].Witness == NewGateway && g.Settings == device.Unchecked.String() && !slices.Contains(s.Loaded, g.Node)
 }
 
 // loadedEarly objects to a relay that should still hold the old plan.
-func (s *survey) loadedEarly(g control.Gateway) {
+func (s *survey) loadedEarly(g picture.Gateway) {
 	s.object("%s (%s) does not show the running plan's stamp: load it with that plan. If it has the new one already, "+
 		"leave it so: stop its gateway, and name that with --unheard", g.Name, g.Node)
 }
 
 // unloaded checks that every relay still holds the old plan.
 func (s *survey) unloaded(ctx context.Context) error {
-	return s.gateways(ctx, func(g control.Gateway) {
+	return s.gateways(ctx, func(g picture.Gateway) {
 		switch {
 		case holdsOtherSettings(g):
 			s.object("%s (%s) does not show the old plan's stamp: finish the change, or load it with that plan again", g.Name, g.Node)

@@ -7,7 +7,8 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/epochrelay/epochrelay/internal/hosting/control"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/describe"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/picture"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/achieved"
 )
@@ -38,19 +39,19 @@ const orWaive = "To hold it in normal until the change is over, copy each API's 
 //
 //reference:rollout What each step checks
 func (s *survey) judgeByRelays(ctx context.Context) error {
-	var changing []*control.Summary
+	var changing []*describe.Summary
 	for i := range s.zones {
 		if s.zones[i].Change != nil && !s.committed() {
 			changing = append(changing, &s.zones[i])
 		}
 	}
-	return each(changing, func(z *control.Summary) error {
+	return each(changing, func(z *describe.Summary) error {
 		gateways, err := s.gatewaysOf(ctx, z.Name)
-		unread := func(g control.Gateway) bool {
+		unread := func(g picture.Gateway) bool {
 			return z.Change.Step == "reading" && !g.Answers && slices.Contains(s.Unseen, g.Node)
 		}
 		cutOff := slices.ContainsFunc(gateways, s.hasLostFence) || slices.ContainsFunc(gateways, unread)
-		heard := slices.DeleteFunc(gateways, func(g control.Gateway) bool { return !g.Answers })
+		heard := slices.DeleteFunc(gateways, func(g picture.Gateway) bool { return !g.Answers })
 		if cutOff && onDefaults(heard) == len(heard) {
 			z.Change = nil
 		}
@@ -62,7 +63,7 @@ func (s *survey) judgeByRelays(ctx context.Context) error {
 func (g *Gate) committed() bool { return g.Needs == Stopped && !g.Turning }
 
 // atRest objects to a zone whose relays do not all fall back to defaults that the order was proven for.
-func (s *survey) atRest(z *control.Summary) {
+func (s *survey) atRest(z *describe.Summary) {
 	ordered := plan.Normal
 	if z.OrderedMode != nil {
 		ordered = *z.OrderedMode
@@ -87,11 +88,11 @@ func (s *survey) atRest(z *control.Summary) {
 }
 
 // followsOrders objects if the change would keep a feeder from following an order, unless an operator has waived that, or would lose one.
-func (s *survey) followsOrders(z *control.Summary, ordered string) {
-	waived := slices.ContainsFunc(z.Orders, func(o control.ZoneOrder) bool { return o.ForRollout && o.State != control.OrderOverdue })
-	awaited := slices.IndexFunc(z.Orders, func(o control.ZoneOrder) bool {
-		outranked := o.State == control.OrderUnmet && plan.ForFire(ordered)
-		return o.Mode != ordered && o.Mode != plan.Normal && o.State != control.OrderOverdue && slices.Contains(z.Modes, o.Mode) && !outranked
+func (s *survey) followsOrders(z *describe.Summary, ordered string) {
+	waived := slices.ContainsFunc(z.Orders, func(o describe.ZoneOrder) bool { return o.ForRollout && o.State != describe.OrderOverdue })
+	awaited := slices.IndexFunc(z.Orders, func(o describe.ZoneOrder) bool {
+		outranked := o.State == describe.OrderUnmet && plan.ForFire(ordered)
+		return o.Mode != ordered && o.Mode != plan.Normal && o.State != describe.OrderOverdue && slices.Contains(z.Modes, o.Mode) && !outranked
 	})
 	switch {
 	case !s.Keeps(z.Name, ordered) && s.Needs == Stopped:
@@ -107,7 +108,7 @@ func (s *survey) followsOrders(z *control.Summary, ordered string) {
 
 // expectKept gives a feeder's gateways the defaults of a kept mode, if more of its relays are on those than on normal's.
 // The relays are asked, since an API that has restarted knows no stopped zone's mode.
-func (s *survey) expectKept(zone string, gateways []control.Gateway) {
+func (s *survey) expectKept(zone string, gateways []picture.Gateway) {
 	for _, mode := range slices.Sorted(maps.Keys(s.Modes[zone].Kept)) {
 		inMode := slices.Clone(gateways)
 		for i := range inMode {
@@ -119,7 +120,7 @@ func (s *survey) expectKept(zone string, gateways []control.Gateway) {
 	}
 }
 
-func onDefaults(gateways []control.Gateway) (count int) {
+func onDefaults(gateways []picture.Gateway) (count int) {
 	for _, g := range gateways {
 		if g.Group != nil && *g.Group == g.Default {
 			count++

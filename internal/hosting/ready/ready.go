@@ -15,7 +15,10 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/epochrelay/epochrelay/internal/files/words"
-	"github.com/epochrelay/epochrelay/internal/hosting/control"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/describe"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/picture"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/reply"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/sites"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
@@ -133,7 +136,7 @@ type API func(ctx context.Context, path string, into any) error
 type survey struct {
 	*Gate
 	api   API
-	zones []control.Summary
+	zones []describe.Summary
 
 	mu     sync.Mutex
 	causes []string
@@ -199,7 +202,7 @@ func (g *Gate) Check(ctx context.Context, api API) (found Findings, err error) {
 	utility, err := get[struct {
 		Plan, Deployment string
 		Turn             int
-		Zones            []control.Summary
+		Zones            []describe.Summary
 	}](ctx, s, "utility")
 	if err != nil {
 		return found, err
@@ -238,8 +241,8 @@ func (g *Gate) Check(ctx context.Context, api API) (found Findings, err error) {
 	return found, err
 }
 
-func (s *survey) gateways(ctx context.Context, look func(control.Gateway)) error {
-	return each(s.zones, func(z control.Summary) error {
+func (s *survey) gateways(ctx context.Context, look func(picture.Gateway)) error {
+	return each(s.zones, func(z describe.Summary) error {
 		gateways, err := s.gatewaysOf(ctx, z.Name)
 		for _, gateway := range gateways {
 			look(gateway)
@@ -248,8 +251,8 @@ func (s *survey) gateways(ctx context.Context, look func(control.Gateway)) error
 	})
 }
 
-func (s *survey) gatewaysOf(ctx context.Context, name string) ([]control.Gateway, error) {
-	zone, err := get[control.Gateways](ctx, s, "zones/"+url.PathEscape(name)+"/gateways"+silence)
+func (s *survey) gatewaysOf(ctx context.Context, name string) ([]picture.Gateway, error) {
+	zone, err := get[picture.Gateways](ctx, s, "zones/"+url.PathEscape(name)+"/gateways"+silence)
 	s.expectKept(name, zone.Gateways)
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -261,20 +264,20 @@ func (s *survey) gatewaysOf(ctx context.Context, name string) ([]control.Gateway
 	return zone.Gateways, err
 }
 
-func (g *Gate) hasLostFence(gateway control.Gateway) bool {
+func (g *Gate) hasLostFence(gateway picture.Gateway) bool {
 	return slices.ContainsFunc(gateway.Fences, func(number int) bool { return number != g.Fence })
 }
 
 // sites asks each site that has a node under the API's plan. The standing of one that is silent is nil.
-func (s *survey) sites(ctx context.Context, sites []Site, look func(Site, *control.Standing)) error {
-	return each(sites, func(site Site) error {
-		standing, err := get[control.Standing](ctx, s, site.Kind+"s/"+url.PathEscape(site.Name)+silence)
-		switch refusal, refused := errors.AsType[*control.Refusal](err); {
+func (s *survey) sites(ctx context.Context, named []Site, look func(Site, *sites.Standing)) error {
+	return each(named, func(site Site) error {
+		standing, err := get[sites.Standing](ctx, s, site.Kind+"s/"+url.PathEscape(site.Name)+silence)
+		switch refusal, refused := errors.AsType[*reply.Refusal](err); {
 		case err == nil:
 			look(site, &standing)
-		case refused && refusal.Code == control.Unreachable:
+		case refused && refusal.Code == reply.Unreachable:
 			look(site, nil)
-		case refused && (refusal.Code == control.NotFound || refusal.Code == control.NotGoverned):
+		case refused && (refusal.Code == reply.NotFound || refusal.Code == reply.NotGoverned):
 			if s.Needs == Restarted {
 				look(site, nil)
 			}

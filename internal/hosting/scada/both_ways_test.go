@@ -11,7 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/epochrelay/epochrelay/internal/hosting/api"
-	"github.com/epochrelay/epochrelay/internal/hosting/control"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/reply"
 	"github.com/epochrelay/epochrelay/internal/hosting/devices/dnp3"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 )
@@ -38,7 +38,7 @@ func (s *slowToTrip) Do(ctx context.Context, _, _ string, body any) (io.ReadClos
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.logged = append(s.logged, order.Mode)
-	return nil, &control.Refusal{Code: control.NotFinished, Zones: []control.Ordered{{Zone: order.Zones[0], Outcome: "unfinished", Epoch: 7}}}
+	return nil, &reply.Refusal{Code: reply.NotFinished, Zones: []reply.Ordered{{Zone: order.Zones[0], Outcome: "unfinished", Epoch: 7}}}
 }
 
 func TestADeadZoneKeepsNoOtherFromItsLatchOff(t *testing.T) {

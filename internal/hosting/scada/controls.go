@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"github.com/epochrelay/epochrelay/internal/hosting/api"
-	"github.com/epochrelay/epochrelay/internal/hosting/control"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/reply"
 	"github.com/epochrelay/epochrelay/internal/hosting/devices/dnp3"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 )
@@ -76,7 +76,7 @@ func (o *Outstation) operate(ctx context.Context, master string, latches []dnp3.
 // order returns each feeder's status. Every try has the whole list, or a zone would take it for a new order, which could undo a later one.
 func (o *Outstation) order(ctx context.Context, master, mode string, feeders []string) map[string]dnp3.Status {
 	ctx = api.AsOneOrder(ctx)
-	outcomes := map[string]control.Ordered{}
+	outcomes := map[string]reply.Ordered{}
 	isOpen := func(name string) bool { return statusOf(outcomes[name]) == dnp3.DownstreamFail }
 	for wait := firstWait; slices.ContainsFunc(feeders, isOpen) && wait < answerWithin && ctx.Err() == nil; wait *= 2 {
 		query := url.Values{"wait": {wait.String()}, "reason": {"DNP3 control from " + master}}
@@ -97,8 +97,8 @@ func (o *Outstation) order(ctx context.Context, master, mode string, feeders []s
 }
 
 // put returns an outcome for each feeder. If the whole order is refused, that is its code.
-func (o *Outstation) put(ctx context.Context, path string, order api.Mode) []control.Ordered {
-	var result control.Ordering
+func (o *Outstation) put(ctx context.Context, path string, order api.Mode) []reply.Ordered {
+	var result reply.Ordering
 	answer, err := o.api.Do(ctx, http.MethodPut, path, order)
 	if err == nil {
 		err = errors.Join(json.NewDecoder(answer).Decode(&result), answer.Close())
@@ -106,16 +106,16 @@ func (o *Outstation) put(ctx context.Context, path string, order api.Mode) []con
 	if err == nil {
 		return result.Zones
 	}
-	refusal, answered := errors.AsType[*control.Refusal](err)
+	refusal, answered := errors.AsType[*reply.Refusal](err)
 	if !answered {
-		refusal = &control.Refusal{Code: control.Unreachable, Message: err.Error()}
+		refusal = &reply.Refusal{Code: reply.Unreachable, Message: err.Error()}
 	}
 	if len(refusal.Zones) > 0 {
 		return refusal.Zones
 	}
-	outcomes := make([]control.Ordered, len(order.Zones))
+	outcomes := make([]reply.Ordered, len(order.Zones))
 	for i, name := range order.Zones {
-		outcomes[i] = control.Ordered{Zone: name, Outcome: string(refusal.Code), Why: refusal.Message}
+		outcomes[i] = reply.Ordered{Zone: name, Outcome: string(refusal.Code), Why: refusal.Message}
 	}
 	return outcomes
 }
@@ -127,12 +127,12 @@ func (o *Outstation) put(ctx context.Context, path string, order api.Mode) []con
 // later order is in the way.
 //
 //reference:scada Controls
-func statusOf(outcome control.Ordered) dnp3.Status {
-	code := control.Code(outcome.Outcome)
+func statusOf(outcome reply.Ordered) dnp3.Status {
+	code := reply.Code(outcome.Outcome)
 	switch class := api.StatusOf(code); {
 	case outcome.Taken(): // even if the feeder falls short of it
 		return 0
-	case code == control.Late:
+	case code == reply.Late:
 	case outcome.Refused(), class == http.StatusConflict:
 		return dnp3.Inhibited
 	case class == http.StatusUnauthorized, class == http.StatusForbidden:

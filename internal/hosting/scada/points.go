@@ -7,7 +7,8 @@ import (
 	"slices"
 
 	"github.com/epochrelay/epochrelay/internal/hosting/api"
-	"github.com/epochrelay/epochrelay/internal/hosting/control"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/describe"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/picture"
 	"github.com/epochrelay/epochrelay/internal/hosting/devices/dnp3"
 	"github.com/epochrelay/epochrelay/internal/physics/sheet"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
@@ -39,35 +40,35 @@ func (in Input) String() string {
 // Of is the input's index for a feeder. A feeder's number is that of its zone, which no amendment changes or gives to another.
 func (in Input) Of(feeder int) int { return feeder*perFeeder + int(in) }
 
-// picture is one answer of the API. Its feeders are in the places of their numbers, with nil for any that has been removed.
-type picture struct {
+// snapshot is one answer of the API. Its feeders are in the places of their numbers, with nil for any that has been removed.
+type snapshot struct {
 	mode    string
-	feeders []*control.Summary
+	feeders []*describe.Summary
 	own     []string
 }
 
-func pictureOf(u *api.Utility, mode string) *picture {
-	p := &picture{mode: mode, own: u.User.Zones}
+func snapshotOf(u *api.Utility, mode string) *snapshot {
+	p := &snapshot{mode: mode, own: u.User.Zones}
 	for i := range u.Zones {
 		zone := &u.Zones[i]
-		p.feeders = append(p.feeders, make([]*control.Summary, max(0, zone.Number+1-len(p.feeders)))...)
+		p.feeders = append(p.feeders, make([]*describe.Summary, max(0, zone.Number+1-len(p.feeders)))...)
 		p.feeders[zone.Number] = zone
 	}
 	return p
 }
 
-// unheard is the picture of the same feeders, with nothing known of them.
-func (p *picture) unheard() *picture {
-	lost := &picture{mode: p.mode, own: p.own, feeders: slices.Clone(p.feeders)}
+// unheard is the snapshot of the same feeders, with nothing known of them.
+func (p *snapshot) unheard() *snapshot {
+	lost := &snapshot{mode: p.mode, own: p.own, feeders: slices.Clone(p.feeders)}
 	for i, zone := range p.feeders {
 		if zone != nil {
-			lost.feeders[i] = &control.Summary{Name: zone.Name, Modes: zone.Modes, State: control.Unheard}
+			lost.feeders[i] = &describe.Summary{Name: zone.Name, Modes: zone.Modes, State: picture.Unheard}
 		}
 	}
 	return lost
 }
 
-func (p *picture) feeder(number int) *control.Summary {
+func (p *snapshot) feeder(number int) *describe.Summary {
 	if number >= len(p.feeders) {
 		return nil
 	}
@@ -75,13 +76,13 @@ func (p *picture) feeder(number int) *control.Summary {
 }
 
 // known has those of a feeder's inputs that can be vouched for.
-func (p *picture) known(zone *control.Summary) map[Input]bool {
-	if zone.State != control.Live {
+func (p *snapshot) known(zone *describe.Summary) map[Input]bool {
+	if zone.State != picture.Live {
 		return map[Input]bool{Stale: true}
 	}
 	known := map[Input]bool{
 		Stale: false, Changing: zone.Change != nil, Stalled: zone.Change != nil && zone.Change.Stalled,
-		Standing: len(zone.Orders) > zone.OrdersIn(control.OrderScheduled),
+		Standing: len(zone.Orders) > zone.OrdersIn(describe.OrderScheduled),
 	}
 	if zone.OrderedMode != nil {
 		known[Ordered] = *zone.OrderedMode == p.mode
@@ -94,7 +95,7 @@ func (p *picture) known(zone *control.Summary) map[Input]bool {
 }
 
 // points follow some earlier inputs. One that is not known keeps its last value, with bad quality. Those of a removed feeder are offline.
-func (p *picture) points(before []dnp3.Bit) (inputs, outputs []dnp3.Bit) {
+func (p *snapshot) points(before []dnp3.Bit) (inputs, outputs []dnp3.Bit) {
 	outputs = make([]dnp3.Bit, max(len(p.feeders), len(before)/perFeeder))
 	inputs = make([]dnp3.Bit, len(outputs)*perFeeder)
 	for number, zone := range p.feeders {
@@ -115,7 +116,7 @@ func (p *picture) points(before []dnp3.Bit) (inputs, outputs []dnp3.Bit) {
 }
 
 // bar says why a feeder has no control, or is 0.
-func (p *picture) bar(number int) dnp3.Status {
+func (p *snapshot) bar(number int) dnp3.Status {
 	switch zone := p.feeder(number); {
 	case zone == nil || !slices.Contains(zone.Modes, p.mode):
 		return dnp3.NotSupported
@@ -126,14 +127,14 @@ func (p *picture) bar(number int) dnp3.Status {
 }
 
 // refusal says why a feeder's control cannot be selected now, or is 0.
-func (p *picture) refusal(number int) dnp3.Status {
-	if zone := p.feeder(number); zone != nil && zone.State != control.Live {
+func (p *snapshot) refusal(number int) dnp3.Status {
+	if zone := p.feeder(number); zone != nil && zone.State != picture.Live {
 		return cmp.Or(p.bar(number), dnp3.DownstreamFail)
 	}
 	return p.bar(number)
 }
 
-func (p *picture) list(out io.Writer) error {
+func (p *snapshot) list(out io.Writer) error {
 	notes := map[dnp3.Status]string{dnp3.NotSupported: "the feeder has no " + p.mode, dnp3.NotAuthorized: "outside the token's zones"}
 	table := sheet.NewWriter(out, "type", "index", "feeder", "substation", "point", "note")
 	for number, zone := range p.feeders {

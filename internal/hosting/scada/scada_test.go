@@ -18,7 +18,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/epochrelay/epochrelay/internal/hosting/api"
-	"github.com/epochrelay/epochrelay/internal/hosting/control"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/describe"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/picture"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/reply"
 	"github.com/epochrelay/epochrelay/internal/hosting/devices/dnp3"
 	"github.com/epochrelay/epochrelay/internal/hosting/host/hosttest"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
@@ -44,11 +46,11 @@ func (s *scripted) Do(_ context.Context, _, _ string, body any) (io.ReadCloser, 
 	return nil, s.answers[min(len(s.orders), len(s.answers))-1]
 }
 
-func feeder(name string, number int, ordered, mode string) control.Summary {
-	return control.Summary{Name: name, Number: number, State: control.Live, OrderedMode: &ordered, Mode: &mode, Modes: []string{plan.Normal, plan.FastTrip}}
+func feeder(name string, number int, ordered, mode string) describe.Summary {
+	return describe.Summary{Name: name, Number: number, State: picture.Live, OrderedMode: &ordered, Mode: &mode, Modes: []string{plan.Normal, plan.FastTrip}}
 }
 
-func opened(t *testing.T, zones ...control.Summary) (*Outstation, *scripted) {
+func opened(t *testing.T, zones ...describe.Summary) (*Outstation, *scripted) {
 	s := &scripted{utility: api.Utility{User: &api.Person{Zones: []string{"A", "B"}}}}
 	s.utility.Zones = zones
 	o, err := Open(t.Context(), s, plan.FastTrip, slog.New(slog.DiscardHandler))
@@ -69,9 +71,9 @@ func (o *Outstation) shown(number int, quality dnp3.Flags) string {
 }
 
 func TestOnlyAWholeFastTripIsAchieved(t *testing.T) {
-	stalled, unread := feeder("F", 0, plan.FastTrip, control.Changing), feeder("F", 0, "", "")
-	stalled.Change, unread.Mode, unread.OrderedMode = &control.Change{Stalled: true}, nil, nil
-	for want, zones := range map[string][]control.Summary{
+	stalled, unread := feeder("F", 0, plan.FastTrip, picture.Changing), feeder("F", 0, "", "")
+	stalled.Change, unread.Mode, unread.OrderedMode = &picture.Change{Stalled: true}, nil, nil
+	for want, zones := range map[string][]describe.Summary{
 		"normal":                   {feeder("F", 0, plan.Normal, plan.Normal)},
 		"ordered achieved":         {feeder("F", 0, plan.FastTrip, plan.FastTrip)},
 		"ordered short":            {feeder("F", 0, plan.FastTrip, "partial"), feeder("F", 0, plan.FastTrip, plan.NoReclose)},
@@ -106,7 +108,7 @@ func TestAnOldReadingIsNotServedAsGood(t *testing.T) {
 func TestNoPointShiftsAsFeedersGoAndCome(t *testing.T) {
 	b := feeder("B", 1, plan.FastTrip, plan.FastTrip)
 	o, s := opened(t, feeder("A", 0, plan.Normal, plan.Normal), b)
-	s.utility.Zones = []control.Summary{feeder("=C", 2, plan.Normal, plan.Normal), b}
+	s.utility.Zones = []describe.Summary{feeder("=C", 2, plan.Normal, plan.Normal), b}
 	o.take(o.read(t.Context()))
 	require.Equal(t, make([]dnp3.Bit, perFeeder), o.inputs[:perFeeder])
 	require.Equal(t, "ordered achieved", o.shown(1, dnp3.Good))
@@ -124,14 +126,14 @@ func TestNoPointShiftsAsFeedersGoAndCome(t *testing.T) {
 //
 //reference:scada Controls
 func TestAControlSucceedsOnlyOnceItsZoneHasLoggedIt(t *testing.T) {
-	zones := func(outcomes ...control.Ordered) error {
-		return &control.Refusal{Code: control.NotFinished, Zones: outcomes}
+	zones := func(outcomes ...reply.Ordered) error {
+		return &reply.Refusal{Code: reply.NotFinished, Zones: outcomes}
 	}
-	logged, silent := control.Ordered{Zone: "A", Outcome: "unfinished", Epoch: 7}, control.Ordered{Zone: "A", Outcome: "not_certified"}
-	removed := control.Refuse("unauthenticated", "")
+	logged, silent := reply.Ordered{Zone: "A", Outcome: "unfinished", Epoch: 7}, reply.Ordered{Zone: "A", Outcome: "not_certified"}
+	removed := reply.Refuse("unauthenticated", "")
 	for want, cases := range map[dnp3.Status][][]error{
-		0:                   {{zones(logged)}, {errors.New("reset"), control.Refuse(control.Late, ""), zones(silent), zones(logged)}},
-		dnp3.Inhibited:      {{zones(control.Ordered{Zone: "A", Outcome: "refused"})}, {control.Refuse(control.ModeRefused, "")}},
+		0:                   {{zones(logged)}, {errors.New("reset"), reply.Refuse(reply.Late, ""), zones(silent), zones(logged)}},
+		dnp3.Inhibited:      {{zones(reply.Ordered{Zone: "A", Outcome: "refused"})}, {reply.Refuse(reply.ModeRefused, "")}},
 		dnp3.NotAuthorized:  {{removed}},
 		dnp3.DownstreamFail: {{zones(silent)}, {errors.New("reset")}, {zones(silent), removed}},
 	} {
@@ -143,7 +145,7 @@ func TestAControlSucceedsOnlyOnceItsZoneHasLoggedIt(t *testing.T) {
 	}
 
 	o, s := opened(t, feeder("A", 0, plan.Normal, plan.Normal), feeder("B", 1, plan.Normal, plan.Normal))
-	s.answers = []error{zones(silent, control.Ordered{Zone: "B", Epoch: 3}), zones(logged)}
+	s.answers = []error{zones(silent, reply.Ordered{Zone: "B", Epoch: 3}), zones(logged)}
 	require.Equal(t, []dnp3.Status{0, 0}, o.operate(t.Context(), "master", []dnp3.Latch{{Index: 0}, {Index: 1}}))
 	require.Equal(t, slices.Repeat([]api.Mode{{Mode: plan.Normal, Zones: []string{"A", "B"}}}, 2), s.orders)
 }

@@ -12,7 +12,9 @@ import (
 	"time"
 
 	"github.com/epochrelay/epochrelay/internal/hosting/api"
-	"github.com/epochrelay/epochrelay/internal/hosting/control"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/describe"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/picture"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/reply"
 	"github.com/epochrelay/epochrelay/internal/hosting/devices/dnp3"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 )
@@ -42,7 +44,7 @@ type Outstation struct {
 	table dnp3.Table
 
 	mutex  sync.Mutex
-	last   *picture
+	last   *snapshot
 	inputs []dnp3.Bit
 	// heard is when last came. It is zero while the API is lost.
 	heard time.Time
@@ -52,12 +54,12 @@ type Outstation struct {
 func Open(ctx context.Context, client API, mode string, log *slog.Logger) (*Outstation, error) {
 	o := &Outstation{api: client, mode: mode, log: log}
 	p, err := o.read(ctx)
-	if refusal, ok := errors.AsType[*control.Refusal](err); ok && api.StatusOf(refusal.Code) == http.StatusUnauthorized {
+	if refusal, ok := errors.AsType[*reply.Refusal](err); ok && api.StatusOf(refusal.Code) == http.StatusUnauthorized {
 		return nil, SetupError{err}
 	} else if err != nil {
 		return nil, err
 	}
-	offers := func(zone *control.Summary) bool { return zone != nil && slices.Contains(zone.Modes, mode) }
+	offers := func(zone *describe.Summary) bool { return zone != nil && slices.Contains(zone.Modes, mode) }
 	if mode == plan.Normal || !slices.ContainsFunc(p.feeders, offers) {
 		return nil, SetupError{fmt.Errorf("no feeder can be ordered from normal into a mode %q", mode)}
 	}
@@ -66,7 +68,7 @@ func Open(ctx context.Context, client API, mode string, log *slog.Logger) (*Outs
 	return o, nil
 }
 
-func (o *Outstation) read(ctx context.Context) (*picture, error) {
+func (o *Outstation) read(ctx context.Context) (*snapshot, error) {
 	asked := time.Now()
 	ctx, cancel := context.WithTimeout(ctx, readWithin)
 	defer cancel()
@@ -78,10 +80,10 @@ func (o *Outstation) read(ctx context.Context) (*picture, error) {
 		return nil, errors.New("the API's answer is too old")
 	case u.User == nil:
 		return nil, SetupError{errors.New("that token is a shared one: give SCADA its own, with epochrelay users add")}
-	case slices.ContainsFunc(u.Zones, func(zone control.Summary) bool { return zone.Number >= mostFeeders }):
+	case slices.ContainsFunc(u.Zones, func(zone describe.Summary) bool { return zone.Number >= mostFeeders }):
 		return nil, SetupError{fmt.Errorf("DNP3 has room for the points of only %d feeders", mostFeeders)}
 	}
-	return pictureOf(u, o.mode), nil
+	return snapshotOf(u, o.mode), nil
 }
 
 // List writes the point list as CSV.
@@ -106,7 +108,7 @@ func (o *Outstation) watch(ctx context.Context) {
 
 // seek looks for another API while a feeder is stale. It runs beside watch, so that a dead API delays no reading.
 func (o *Outstation) seek(ctx context.Context) {
-	stale := func(zone *control.Summary) bool { return zone != nil && zone.State != control.Live }
+	stale := func(zone *describe.Summary) bool { return zone != nil && zone.State != picture.Live }
 	for {
 		select {
 		case <-ctx.Done():
@@ -119,7 +121,7 @@ func (o *Outstation) seek(ctx context.Context) {
 	}
 }
 
-func (o *Outstation) take(p *picture, err error) {
+func (o *Outstation) take(p *snapshot, err error) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	if err != nil {
@@ -134,7 +136,7 @@ func (o *Outstation) take(p *picture, err error) {
 }
 
 // current first gives up a reading that is too old.
-func (o *Outstation) current() *picture {
+func (o *Outstation) current() *snapshot {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	if time.Since(o.heard) > believedFor {
@@ -154,7 +156,7 @@ func (o *Outstation) lose(why error) {
 }
 
 // show needs the lock.
-func (o *Outstation) show(p *picture) {
+func (o *Outstation) show(p *snapshot) {
 	inputs, outputs := p.points(o.inputs)
 	o.last, o.inputs = p, inputs
 	o.table.Set(inputs, outputs, time.Now())

@@ -18,7 +18,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/epochrelay/epochrelay/internal/hosting/api"
-	"github.com/epochrelay/epochrelay/internal/hosting/control"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/describe"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/reply"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/sites"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
 	"github.com/epochrelay/epochrelay/internal/hosting/host/hosttest"
 	"github.com/epochrelay/epochrelay/internal/hosting/inventory"
@@ -32,7 +34,7 @@ import (
 func TestRefusedRequestsChangeNothing(t *testing.T) {
 	rig.InBubble(t, func(t *testing.T, w host.World) {
 		c := rig.Running(t, w)
-		refused := func(code control.Code, method, path, body string, headers ...string) {
+		refused := func(code reply.Code, method, path, body string, headers ...string) {
 			t.Helper()
 			a := c.Call(method, path, body, headers...)
 			require.Equal(t, code, a.Code, "%s %.80s %.80s %v", method, path, body, headers)
@@ -82,9 +84,9 @@ func TestRefusedRequestsChangeNothing(t *testing.T) {
 		refused("method_not_allowed", "OPTIONS", c.Zone+"/hold", "")
 		require.Equal(t, http.StatusRequestHeaderFieldsTooLarge, c.Call("PUT", c.Zone+"/hold", "", "Cookie", strings.Repeat("x", 40_000)).Status)
 
-		require.False(t, rig.Decoded[control.Standing](c, "GET", c.Site, "").Connected)
-		require.False(t, rig.Decoded[control.Standing](c, "GET", rig.There, "").Connected)
-		require.Zero(t, rig.Decoded[control.Zone](c, "GET", c.Zone, "").Holds)
+		require.False(t, rig.Decoded[sites.Standing](c, "GET", c.Site, "").Connected)
+		require.False(t, rig.Decoded[sites.Standing](c, "GET", rig.There, "").Connected)
+		require.Zero(t, rig.Decoded[describe.Zone](c, "GET", c.Zone, "").Holds)
 		c.AwaitGroups(c.Fastest())
 		require.Equal(t, http.StatusOK, c.Call("GET", c.Zone, "", "Origin", c.URL, "Authorization", "bearer "+c.Tokens[api.Read]).Status)
 	})
@@ -124,7 +126,7 @@ func TestTLSAndNewTokens(t *testing.T) {
 	require.Equal(t, 1, response.ProtoMajor, "on HTTP/2 an order that was given up could not be told")
 
 	require.Equal(t, http.StatusOK, c.Call("GET", "/healthz", "", "Authorization", "").Status)
-	require.Equal(t, control.Code("not_ready"), c.Call("GET", "/readyz", "", "Authorization", "").Code)
+	require.Equal(t, reply.Code("not_ready"), c.Call("GET", "/readyz", "", "Authorization", "").Code)
 	client, err := api.NewClient(c.URL, c.Tokens[api.Read], filepath.Join(c.Folder, "tls.crt"))
 	require.NoError(t, err)
 	body, err := client.Do(t.Context(), "GET", "/v1/utility", nil)
@@ -159,7 +161,7 @@ func TestAReloadWithABadTokenChangesNoKey(t *testing.T) {
 		reloadWith("short")
 		c.Must("PUT", c.Site+"/status?wait=30s", `{"connected": true, "output": 0.1}`)
 		reloadWith(rand.Text())
-		require.Equal(t, control.Code("unreachable"), c.Call("PUT", c.Site+"/status?wait=1s", `{"connected": false}`).Code)
+		require.Equal(t, reply.Code("unreachable"), c.Call("PUT", c.Site+"/status?wait=1s", `{"connected": false}`).Code)
 	})
 }
 

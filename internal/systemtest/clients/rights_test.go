@@ -15,6 +15,8 @@ import (
 
 	"github.com/epochrelay/epochrelay/internal/hosting/api"
 	"github.com/epochrelay/epochrelay/internal/hosting/control"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/picture"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/reply"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
 	"github.com/epochrelay/epochrelay/internal/hosting/users"
 	"github.com/epochrelay/epochrelay/internal/planning/page/pagetest"
@@ -25,7 +27,7 @@ import (
 
 // authors has the name in each event after one.
 func authors(c *rig.Cluster, after int64) (names []string) {
-	for _, e := range rig.Decoded[control.Page](c, "GET", fmt.Sprint("/v1/events?limit=1000&after=", after), "").Events {
+	for _, e := range rig.Decoded[picture.Page](c, "GET", fmt.Sprint("/v1/events?limit=1000&after=", after), "").Events {
 		if e.By != "" {
 			names = append(names, e.By)
 		}
@@ -81,7 +83,7 @@ func TestNobodyActsUnderAnothersNameOrOutsideTheirZones(t *testing.T) {
 		own := fmt.Sprintf(`"zones": [%q]`, second)
 		require.EqualValues(t, "bad_request", sue.Call("PUT", "/v1/begin", `{"all": true, `+own+`}`).Code)
 		require.EqualValues(t, "bad_request", sue.Call("PUT", "/v1/mode", fmt.Sprintf(`{"mode": "normal", "zones": [%q], %s}`, first, own)).Code)
-		require.Equal(t, control.AnothersOrder, sue.Call("PUT", "/v1/orders/red-flag", `{"mode": "normal", `+own+`}`).Code)
+		require.Equal(t, reply.AnothersOrder, sue.Call("PUT", "/v1/orders/red-flag", `{"mode": "normal", `+own+`}`).Code)
 
 		ada.Forbids("PUT", "/v1/begin", `{`+own+`}`)
 		ada.Forbids("PUT", "/v1/orders/waiver", `{"mode": "normal", "for_rollout": true, `+own+`}`)
@@ -90,7 +92,7 @@ func TestNobodyActsUnderAnothersNameOrOutsideTheirZones(t *testing.T) {
 		require.True(t, c.TripsFast())
 
 		sue.Must("PUT", "/v1/orders/mine"+rig.LongWait, `{"mode": "fast-trip", `+own+`}`)
-		require.Equal(t, control.AnothersOrder, ada.Call("DELETE", "/v1/orders/mine", "").Code)
+		require.Equal(t, reply.AnothersOrder, ada.Call("DELETE", "/v1/orders/mine", "").Code)
 		ada.Forbids("DELETE", "/v1/orders/mine?anyones=true", "")
 		require.Len(t, rex.StandingOrders(), 2)
 		c.Hire("sam", users.Supervisor, "F*").Must("DELETE", "/v1/orders/red-flag?anyones=true&wait=30s", "")
@@ -116,8 +118,8 @@ func TestTheRecordTakesTheNameFromTheToken(t *testing.T) {
 			require.Equal(t, []string{"user:ada"}, authors(c, before), o)
 		}
 		for _, by := range []string{"ada", "user:ada"} {
-			require.Equal(t, control.AnothersHold, c.Call("DELETE", c.Zone+"/hold?id=line&by="+by, "").Code)
-			require.Equal(t, control.AnothersOrder, c.Call("DELETE", "/v1/orders/red-flag?by="+by, "").Code)
+			require.Equal(t, reply.AnothersHold, c.Call("DELETE", c.Zone+"/hold?id=line&by="+by, "").Code)
+			require.Equal(t, reply.AnothersOrder, c.Call("DELETE", "/v1/orders/red-flag?by="+by, "").Code)
 			require.Equal(t, "shared token: "+by, rig.Decoded[control.Holding](c, "PUT", c.Zone+"/hold?by="+by, "").Hold.By)
 		}
 	})

@@ -10,7 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/epochrelay/epochrelay/internal/hosting/api"
-	"github.com/epochrelay/epochrelay/internal/hosting/control"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/reply"
 	"github.com/epochrelay/epochrelay/internal/hosting/devices/dnp3"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
 	"github.com/epochrelay/epochrelay/internal/hosting/scada"
@@ -80,7 +80,7 @@ func TestAControlWhoseAnswerIsLostUndoesNoLaterOrder(t *testing.T) {
 		client := losing{c.ScadaClient(c.Urls[:]...), make(chan func(), 1)}
 		latch := rig.FirstLatch(t, w, client)
 		for _, url := range c.Urls {
-			code := make(chan control.Code, 1)
+			code := make(chan reply.Code, 1)
 			client.meanwhile <- func() { code <- c.Mode(plan.FastTrip).Through(c.Client(url)) }
 			status := latch(rig.LatchOff)
 			require.Empty(t, <-code)

@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/epochrelay/epochrelay/internal/hosting/api"
-	"github.com/epochrelay/epochrelay/internal/hosting/control"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/reply"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
 	"github.com/epochrelay/epochrelay/internal/planning/page/pagetest"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
@@ -108,7 +108,7 @@ func TestTheConsoleSaysWhatItDoesNotKnow(t *testing.T) {
 		for a := range 3 {
 			c.Stops[node.Agent(1, a)]()
 		}
-		require.Equal(t, control.NotPermitted, c.Call("PUT", rig.There+"?wait=500ms", "").Code)
+		require.Equal(t, reply.NotPermitted, c.Call("PUT", rig.There+"?wait=500ms", "").Code)
 		tab.Await(rig.Shows("asked for, NOT permitted"))
 		require.Equal(t, false, tab.Eval(rig.Shows("covered")))
 

@@ -11,7 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/epochrelay/epochrelay/internal/hosting/api"
-	"github.com/epochrelay/epochrelay/internal/hosting/control"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/describe"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
 	"github.com/epochrelay/epochrelay/internal/planning/page/pagetest"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
@@ -106,7 +106,7 @@ func TestTwoPeoplesHoldsInTheConsole(t *testing.T) {
 		rig.Press(tab, "Release the hold of "+rig.Markup+" on "+feeder)
 		rig.Sign(tab, rig.Markup, "done")
 		tab.Await(rig.Outcome("partly", "STILL HELD by Bo"))
-		require.Equal(t, "Bo", rig.Decoded[control.Zone](c, "GET", c.Zone, "").HoldList[0].By)
+		require.Equal(t, "Bo", rig.Decoded[describe.Zone](c, "GET", c.Zone, "").HoldList[0].By)
 		require.Equal(t, c.Defaults(), c.Groups())
 		require.Equal(t, false, tab.Eval(`Boolean(window.run || document.querySelector('img'))`), "names stay text")
 	})

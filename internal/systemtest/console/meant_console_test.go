@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/epochrelay/epochrelay/internal/hosting/control"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/reply"
 	"github.com/epochrelay/epochrelay/internal/planning/page/pagetest"
 	"github.com/epochrelay/epochrelay/internal/systemtest/rig"
 )
@@ -51,7 +51,7 @@ func TestACancellingThatNamesItsEditionEndsAGivingThatWaits(t *testing.T) {
 		time.Sleep(time.Until(given))
 		require.Empty(t, c.Keyed(1, "give", "PUT", rig.RedFlag, rig.FastTrip))
 		time.Sleep(5 * time.Second)
-		require.Equal(t, control.NotCertified, c.Keyed(0, "waits", "PUT", rig.HastyRedFlag, rig.FastTrip))
+		require.Equal(t, reply.NotCertified, c.Keyed(0, "waits", "PUT", rig.HastyRedFlag, rig.FastTrip))
 		require.Empty(t, c.Keyed(1, "end", "DELETE", rig.RedFlag+"&given_at="+given.UTC().Format(time.RFC3339), ""))
 		heal()
 		time.Sleep(10 * time.Second)

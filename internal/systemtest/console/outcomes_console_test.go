@@ -8,7 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/epochrelay/epochrelay/internal/hosting/control"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/sites"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
 	"github.com/epochrelay/epochrelay/internal/planning/page/pagetest"
 	"github.com/epochrelay/epochrelay/internal/systemtest/rig"
@@ -115,7 +115,7 @@ func TestAPermitIsNotShownOnceItIsReturned(t *testing.T) {
 		tab.Await(rig.Shows("epoch not known") + " && " + transferRow("F1-to-F2", "permitted") + ` && document.querySelector('#past option')`)
 		rig.Press(tab, "Return F1-to-F2")
 		rig.Sign(tab, "Ada", "done")
-		c.Await("the return", func() bool { return !rig.Decoded[control.Standing](c, "GET", rig.There, "").Connected })
+		c.Await("the return", func() bool { return !rig.Decoded[sites.Standing](c, "GET", rig.There, "").Connected })
 	})
 }
 

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/epochrelay/epochrelay/internal/hosting/control"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/describe"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
 	"github.com/epochrelay/epochrelay/internal/planning/page/pagetest"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
@@ -77,7 +78,7 @@ func TestTheConsolesTotalsAndOutcomesAreOfTheFeedersThatAreTicked(t *testing.T) 
 		c := rig.DeployedOn(t, w, rig.FourFeeders, nil).Run()
 		c.Operate(tab)
 		zones := rig.Decoded[control.Preview](c, "GET", "/v1/mode?mode=fast-trip", "").Zones
-		total := func(zones []control.ZonePreview) string {
+		total := func(zones []describe.ZonePreview) string {
 			relays := 0
 			for _, z := range zones {
 				relays += z.Relays
@@ -112,7 +113,7 @@ func TestRepeatingAModeKeepsWhoOrderedItFirst(t *testing.T) {
 		for range 40 { // which is more than the log remembers of other orders
 			c.Must("PUT", c.Zone+"/mode"+rig.LongWait+"&by=Bo", rig.FastTrip)
 		}
-		orders := rig.Decoded[control.Zone](c, "GET", c.Zone, "").ModeOrders
+		orders := rig.Decoded[describe.Zone](c, "GET", c.Zone, "").ModeOrders
 		require.Equal(t, []any{2, "red flag"}, []any{len(orders), orders[0].Reason})
 		c.Must("PUT", c.Zone+"/mode"+rig.LongWait+"&by=Cy", rig.Normal)
 		tab.Await(rig.Shows("last ordered by Cy") + " && !" + rig.Shows("and again by"))
@@ -136,7 +137,7 @@ func TestTheConsoleDatesAHoldAndAFallbackByWhenTheyHappened(t *testing.T) {
 		healed := time.Now()
 		heal()
 		<-held
-		certified := rig.Decoded[control.Zone](c, "GET", c.Zone, "").HoldDates[0].CertifiedAt
+		certified := rig.Decoded[describe.Zone](c, "GET", c.Zone, "").HoldDates[0].CertifiedAt
 		require.WithinRange(t, certified, healed, time.Now())
 		tab.Await(`document.querySelectorAll('#holds tr')[1]?.cells[3].textContent === ` + shownTime(certified))
 

@@ -10,7 +10,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/epochrelay/epochrelay/internal/hosting/api"
-	"github.com/epochrelay/epochrelay/internal/hosting/control"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/fleet"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/reply"
 	"github.com/epochrelay/epochrelay/internal/hosting/daemon"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
 	"github.com/epochrelay/epochrelay/internal/hosting/service"
@@ -46,7 +47,7 @@ func runTwice(t *testing.T, c *rig.Cluster, w host.World, edit func(*service.Con
 func TestASecondNodeIsAnAlarmUntilItStops(t *testing.T) {
 	rig.InBubble(t, func(t *testing.T, w host.World) {
 		c := rig.Running(t, w)
-		notices := func() []control.Notice { return rig.Decoded[control.Machines](c, "GET", "/v1/machines", "").Attention }
+		notices := func() []reply.Notice { return rig.Decoded[fleet.Machines](c, "GET", "/v1/machines", "").Attention }
 		stop := runTwice(t, c, w, func(stranger *service.Config) { stranger.Deployment = "another" })
 		require.Empty(t, notices(), "only a folder of this deployment is believed")
 		stop()

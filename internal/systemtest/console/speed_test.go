@@ -12,7 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/epochrelay/epochrelay/internal/hosting/api"
-	"github.com/epochrelay/epochrelay/internal/hosting/control"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/describe"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
 	"github.com/epochrelay/epochrelay/internal/hosting/host/hosttest"
 	"github.com/epochrelay/epochrelay/internal/hosting/inventory"
@@ -170,7 +170,7 @@ func standingIn(b *testing.B, name string) *rig.Cluster {
 	started := time.Now()
 	c.Start(rig.Operator)
 	c.Await("every zone", func() bool {
-		return !slices.ContainsFunc(rig.Decoded[api.Utility](c, "GET", "/v1/utility", "").Zones, func(z control.Summary) bool { return len(z.Attention) > 0 })
+		return !slices.ContainsFunc(rig.Decoded[api.Utility](c, "GET", "/v1/utility", "").Zones, func(z describe.Summary) bool { return len(z.Attention) > 0 })
 	})
 	b.Logf("the API took %v to start and hear every zone", time.Since(started))
 	return c

@@ -10,7 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/epochrelay/epochrelay/internal/hosting/api"
-	"github.com/epochrelay/epochrelay/internal/hosting/control"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/describe"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
 	"github.com/epochrelay/epochrelay/internal/planning/page/pagetest"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
@@ -58,7 +58,7 @@ func TestGivingAndCancellingAStandingOrderInTheConsole(t *testing.T) {
 		tab.Press("Space")
 		rig.Press(tab, "End the order")
 		tab.Await(rig.Outcome("done", "the order red-flag is cancelled") + " && !document.querySelector('#orders') && " + rig.Outcome("failed", "the order does NOT stand"))
-		require.Equal(t, "normal", *rig.Decoded[control.Zone](c, "GET", "/v1/zones/F2", "").Mode)
+		require.Equal(t, "normal", *rig.Decoded[describe.Zone](c, "GET", "/v1/zones/F2", "").Mode)
 	})
 }
 

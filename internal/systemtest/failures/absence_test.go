@@ -7,14 +7,14 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/epochrelay/epochrelay/internal/hosting/control"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/describe"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/systemtest/rig"
 )
 
 func shownOut(c *rig.Cluster) (out []node.ID) {
-	for _, a := range rig.Decoded[control.Zone](c, "GET", c.Zone, "").Agents {
+	for _, a := range rig.Decoded[describe.Zone](c, "GET", c.Zone, "").Agents {
 		if a.Out {
 			out = append(out, a.Node)
 		}

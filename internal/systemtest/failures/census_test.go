@@ -13,7 +13,8 @@ import (
 
 	"github.com/epochrelay/epochrelay/internal/hosting/api"
 	"github.com/epochrelay/epochrelay/internal/hosting/census"
-	"github.com/epochrelay/epochrelay/internal/hosting/control"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/fleet"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/reply"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
 	"github.com/epochrelay/epochrelay/internal/hosting/inventory"
 	"github.com/epochrelay/epochrelay/internal/hosting/service"
@@ -42,7 +43,7 @@ func startMachine(c *rig.Cluster, name string) {
 
 func causes(c *rig.Cluster) map[string]census.Cause {
 	causes := map[string]census.Cause{}
-	for _, m := range rig.Decoded[control.Machines](c, "GET", "/v1/machines", "").Machines {
+	for _, m := range rig.Decoded[fleet.Machines](c, "GET", "/v1/machines", "").Machines {
 		for _, trouble := range m.Troubles {
 			causes[m.Name] = trouble.Cause
 		}
@@ -58,7 +59,7 @@ func causes(c *rig.Cluster) map[string]census.Cause {
 func TestOneDeadMachineGivesOneNoticeThatNamesIt(t *testing.T) {
 	rig.InBubble(t, func(t *testing.T, w host.World) {
 		c := rig.Running(t, kernelless{w})
-		notices := func() []control.Notice {
+		notices := func() []reply.Notice {
 			utility := rig.Decoded[api.Utility](c, "GET", "/v1/utility?fold=true", "")
 			for _, zone := range utility.Zones {
 				utility.Attention = append(utility.Attention, zone.Attention...)
@@ -74,7 +75,7 @@ func TestOneDeadMachineGivesOneNoticeThatNamesIt(t *testing.T) {
 			c.Await("no notice", func() bool { return len(notices()) == 0 })
 			c.StopMachine(machine)
 			time.Sleep(time.Minute)
-			require.Equal(t, []control.Notice{{Severity: "warning", Text: folded}}, notices()[1:])
+			require.Equal(t, []reply.Notice{{Severity: "warning", Text: folded}}, notices()[1:])
 			require.Contains(t, fmt.Sprint(rig.Decoded[api.Utility](c, "GET", "/v1/utility", "").Zones[0].Attention), unfolded)
 			require.Contains(t, notices()[0].Text, "machine "+machine+" gives no sign of life")
 			require.Contains(t, string(c.Must("GET", "/metrics", "")), `epochrelay_machine_trouble{cause="silent",machine="`+machine+`"} 1`)
@@ -91,7 +92,7 @@ func TestANewLeaderDoesNotVouchForADeadAgent(t *testing.T) {
 		c.Restart(c.Deployment.Machines["substation"]...)
 		for range 100 {
 			time.Sleep(100 * time.Millisecond)
-			depot := rig.Decoded[control.Machines](c, "GET", "/v1/machines", "").Machines[1]
+			depot := rig.Decoded[fleet.Machines](c, "GET", "/v1/machines", "").Machines[1]
 			require.Equal(t, census.Silent, depot.Troubles[0].Cause)
 			require.Greater(t, *depot.LastWordS, 60.0)
 		}

@@ -10,7 +10,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/epochrelay/epochrelay/internal/hosting/control"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/describe"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/picture"
 	"github.com/epochrelay/epochrelay/internal/hosting/disk"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
 	"github.com/epochrelay/epochrelay/internal/hosting/record"
@@ -19,17 +20,17 @@ import (
 )
 
 // requireLiveWith waits for the zone to settle, and requires that it has its holds.
-func requireLiveWith(c *rig.Cluster, before control.Zone) control.Zone {
+func requireLiveWith(c *rig.Cluster, before describe.Zone) describe.Zone {
 	c.T.Helper()
 	time.Sleep(15 * time.Second)
-	after := rig.Decoded[control.Zone](c, "GET", c.Zone, "")
-	require.Equal(c.T, []any{control.Live, before.HoldList}, []any{after.State, after.HoldList})
+	after := rig.Decoded[describe.Zone](c, "GET", c.Zone, "")
+	require.Equal(c.T, []any{picture.Live, before.HoldList}, []any{after.State, after.HoldList})
 	return after
 }
 
-func held(c *rig.Cluster) control.Zone {
+func held(c *rig.Cluster) describe.Zone {
 	c.Must("PUT", c.Zone+"/hold?by=crew", "")
-	return rig.Decoded[control.Zone](c, "GET", c.Zone, "")
+	return rig.Decoded[describe.Zone](c, "GET", c.Zone, "")
 }
 
 // No damage to its folder stops an agent's start, nor does a folder that cannot be opened or written. A damaged `members.json`
@@ -106,7 +107,7 @@ func TestAHoldOutlastsTheRemovalOfEveryRunningAgentsState(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			rig.InBubble(t, func(t *testing.T, w host.World) {
 				c := rig.Running(t, w).Alone()
-				var before control.Zone
+				var before describe.Zone
 				if holdFirst {
 					before = held(c)
 					time.Sleep(15 * time.Second)

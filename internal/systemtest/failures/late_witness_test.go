@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/epochrelay/epochrelay/internal/hosting/control"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/describe"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/systemtest/rig"
@@ -24,7 +24,7 @@ func putBackBehind(t *testing.T, late func(node.ID) bool, afterAnElection bool, 
 		}
 		c.Must("PUT", c.Zone+"/hold"+rig.LongWait, "")
 		time.Sleep(time.Second)
-		used := *rig.Decoded[control.Zone](c, "GET", c.Zone, "").Epoch
+		used := *rig.Decoded[describe.Zone](c, "GET", c.Zone, "").Epoch
 		var cut, restarted []node.ID
 		for id := range c.Files {
 			if late(id) {

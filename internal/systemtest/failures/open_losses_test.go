@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/epochrelay/epochrelay/internal/files/bugtest"
-	"github.com/epochrelay/epochrelay/internal/hosting/control"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/describe"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/systemtest/rig"
@@ -34,7 +34,7 @@ func TestOldDisksAreSeenAfterABlackoutThoughEveryRelayWasSilent(t *testing.T) {
 		heal()
 		start()
 		time.Sleep(10 * time.Second)
-		held := rig.Decoded[control.Zone](c, "GET", c.Zone, "").Held
+		held := rig.Decoded[describe.Zone](c, "GET", c.Zone, "").Held
 		require.True(t, held == nil || *held, symptom)
 	})
 }

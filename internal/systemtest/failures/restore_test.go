@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/epochrelay/epochrelay/internal/hosting/control"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/describe"
 	"github.com/epochrelay/epochrelay/internal/hosting/disk"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
@@ -29,7 +30,7 @@ func waitsAndResumesHeld(c *rig.Cluster, used uint64) {
 	require.True(c.T, rig.Decoded[control.Begun](c, "PUT", "/v1/begin"+rig.LongWait, `{"zones": [`+string(name)+`]}`).Zones[0].Held)
 	c.Restart(c.Agents()...)
 	c.Leader()
-	z := rig.Decoded[control.Zone](c, "GET", c.Zone, "")
+	z := rig.Decoded[describe.Zone](c, "GET", c.Zone, "")
 	require.True(c.T, *z.Held)
 	require.Greater(c.T, *z.Epoch, used)
 }
@@ -50,7 +51,7 @@ func TestOlderCopiesOfEveryDiskMakeAZoneWait(t *testing.T) {
 					restore = func() { c.Data = copied }
 				}
 				c.Must("PUT", c.Relay+"/hold"+rig.LongWait, "")
-				used := *rig.Decoded[control.Zone](c, "GET", c.Zone, "").Epoch
+				used := *rig.Decoded[describe.Zone](c, "GET", c.Zone, "").Epoch
 				stopped := slices.DeleteFunc(slices.Clone(everyone), func(id node.ID) bool {
 					return left == "the API" && id == rig.Operator || left == "the relays" && id.Role() == node.RoleRelay
 				})
@@ -78,9 +79,9 @@ func TestAnAPIThatWasOutOfReachRemovesAPassThatCameBack(t *testing.T) {
 		c.Leader()
 		c.PutBackUnseen(n, restore)
 		c.Await("a hold", func() bool {
-			return len(c.Events("begun")) > 0 && *rig.Decoded[control.Zone](c, "GET", c.Zone, "").Held || rig.Idle()
+			return len(c.Events("begun")) > 0 && *rig.Decoded[describe.Zone](c, "GET", c.Zone, "").Held || rig.Idle()
 		})
-		require.Empty(t, rig.Decoded[control.Relay](c, "GET", c.Relay, "").Pass)
+		require.Empty(t, rig.Decoded[describe.Relay](c, "GET", c.Relay, "").Pass)
 	})
 }
 
@@ -97,7 +98,7 @@ func TestAnAPIThatWasOutOfReachHoldsAZoneThatWentBack(t *testing.T) {
 		c.Must("PUT", c.Relay+"/hold"+rig.LongWait+"&by=Ada", "")
 		c.PutBackUnseen(n, restore)
 		c.Await("a hold", func() bool {
-			return len(c.Events("lost")) == 1 && *rig.Decoded[control.Zone](c, "GET", c.Zone, "").Held
+			return len(c.Events("lost")) == 1 && *rig.Decoded[describe.Zone](c, "GET", c.Zone, "").Held
 		})
 		require.Equal(t, "Ada", c.Events("lost")[0].By)
 		require.Empty(t, c.Events("released"))
@@ -130,7 +131,7 @@ func TestACorruptStateRaisesAnAlarmUntilAPersonHasSeenIt(t *testing.T) {
 		require.NoError(t, os.Remove(filepath.Join(c.Data, id.String(), disk.DamagedFile)))
 		c.AwaitSeries("agents_state_damaged", 0)
 
-		used := *rig.Decoded[control.Zone](c, "GET", c.Zone, "").Epoch
+		used := *rig.Decoded[describe.Zone](c, "GET", c.Zone, "").Epoch
 		corrupt(c, id, 1)
 		corrupt(c, node.Agent(0, 2), 0)
 		c.Restart(id, node.Agent(0, 2))

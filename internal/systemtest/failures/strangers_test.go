@@ -8,7 +8,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/epochrelay/epochrelay/internal/hosting/control"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/describe"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/picture"
 	"github.com/epochrelay/epochrelay/internal/hosting/disk"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
 	"github.com/epochrelay/epochrelay/internal/hosting/record"
@@ -41,7 +42,7 @@ func TestASpareMachinesDiskFromARehearsalIsSetAside(t *testing.T) {
 					identify(c, own)
 				}
 				c.Run().Must("PUT", c.Zone+"/hold?by=crew", "")
-				before := rig.Decoded[control.Zone](c, "GET", c.Zone, "")
+				before := rig.Decoded[describe.Zone](c, "GET", c.Zone, "")
 
 				rehearsal := rig.Deployed(t, w, nil)
 				if own != nil {
@@ -58,8 +59,8 @@ func TestASpareMachinesDiskFromARehearsalIsSetAside(t *testing.T) {
 				c.Start(spare)
 				time.Sleep(15 * time.Second)
 
-				after := rig.Decoded[control.Zone](c, "GET", c.Zone, "")
-				require.Equal(t, []any{control.Live, before.HoldList, 1}, []any{after.State, after.HoldList, after.StatesDamaged})
+				after := rig.Decoded[describe.Zone](c, "GET", c.Zone, "")
+				require.Equal(t, []any{picture.Live, before.HoldList, 1}, []any{after.State, after.HoldList, after.StatesDamaged})
 				for _, kept := range []string{disk.SlotFile(1), record.Folder} {
 					aside, _ := filepath.Glob(filepath.Join(folder, record.EarlierFolder, "*", kept))
 					require.Len(t, aside, 1, kept)
@@ -67,8 +68,8 @@ func TestASpareMachinesDiskFromARehearsalIsSetAside(t *testing.T) {
 				require.NoError(t, os.RemoveAll(filepath.Join(folder, disk.ForeignFolder)))
 				c.Restart(c.Agents()...)
 				time.Sleep(15 * time.Second)
-				after = rig.Decoded[control.Zone](c, "GET", c.Zone, "")
-				require.Equal(t, []any{control.Live, before.HoldList, 0}, []any{after.State, after.HoldList, after.StatesDamaged})
+				after = rig.Decoded[describe.Zone](c, "GET", c.Zone, "")
+				require.Equal(t, []any{picture.Live, before.HoldList, 0}, []any{after.State, after.HoldList, after.StatesDamaged})
 			})
 		})
 	}
@@ -94,9 +95,9 @@ func TestADeploymentThatIsInstalledOnAnothersDisksBeginsHeld(t *testing.T) {
 			c.Start(id)
 		}
 		time.Sleep(10 * time.Second)
-		require.EqualValues(t, "unbegun", rig.Decoded[control.Zone](c, "GET", c.Zone, "").State)
+		require.EqualValues(t, "unbegun", rig.Decoded[describe.Zone](c, "GET", c.Zone, "").State)
 		c.Must("PUT", "/v1/begin?wait=30s", `{"all": true}`)
-		holds := rig.Decoded[control.Zone](c, "GET", c.Zone, "").HoldList
+		holds := rig.Decoded[describe.Zone](c, "GET", c.Zone, "").HoldList
 		require.Len(t, holds, 1)
 		require.Equal(t, "lost-log", holds[0].ID)
 	})

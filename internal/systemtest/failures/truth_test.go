@@ -12,6 +12,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/epochrelay/epochrelay/internal/hosting/control"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/describe"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/picture"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/reply"
 	"github.com/epochrelay/epochrelay/internal/hosting/disk"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
 	"github.com/epochrelay/epochrelay/internal/hosting/record"
@@ -25,22 +28,22 @@ func TestWhatIsNotKnownIsNull(t *testing.T) {
 		c := rig.Deployed(t, w, nil)
 		c.Start(rig.Operator)
 		zone := rig.Decoded[rig.Object](c, "GET", c.Zone, "")
-		require.Subset(t, zone, rig.Object{"state": control.Unheard, "epoch": nil, "term": nil, "held": nil})
+		require.Subset(t, zone, rig.Object{"state": picture.Unheard, "epoch": nil, "term": nil, "held": nil})
 		require.NotContains(t, zone, "holds")
 
 		for _, id := range c.Agents() {
 			c.Start(id)
 		}
-		c.Await("an empty zone", func() bool { return rig.Decoded[control.Zone](c, "GET", c.Zone, "").State == control.Unbegun })
+		c.Await("an empty zone", func() bool { return rig.Decoded[describe.Zone](c, "GET", c.Zone, "").State == picture.Unbegun })
 		require.Regexp(t, `epochrelay_zone_unbegun{zone="F1.*} 1`, string(c.Must("GET", "/metrics?", "")))
-		require.Equal(t, control.NotCertified, c.Call("PUT", c.Zone+"/hold?wait=300ms", "").Code)
+		require.Equal(t, reply.NotCertified, c.Call("PUT", c.Zone+"/hold?wait=300ms", "").Code)
 		refusal := c.Call("PUT", "/v1/begin?wait=1s", `{"zones": ["F2"]}`)
-		require.Equal(t, control.NotBegun, refusal.Code)
+		require.Equal(t, reply.NotBegun, refusal.Code)
 		name, _ := json.Marshal(c.Plan.Zones[0].Name)
 		begun := rig.Decoded[control.Begun](c, "PUT", "/v1/begin"+rig.LongWait, `{"zones": [`+string(name)+`]}`).Zones
 		require.Equal(t, []bool{true, false}, []bool{begun[0].Begun, begun[0].Held})
 		require.Subset(t, rig.Decoded[rig.Object](c, "GET", c.Relay, ""), rig.Object{"group": nil, "epoch": nil, "round_trip_s": nil, "stale": true})
-		require.Nil(t, rig.Decoded[control.Zone](c, "GET", c.Zone, "").Sites[0].Output)
+		require.Nil(t, rig.Decoded[describe.Zone](c, "GET", c.Zone, "").Sites[0].Output)
 	})
 }
 
@@ -58,11 +61,11 @@ func TestAHoldIsNotLostWithTheDisks(t *testing.T) {
 		for _, id := range c.Agents() {
 			c.Start(id)
 		}
-		c.Await("an empty zone", func() bool { return rig.Decoded[control.Zone](c, "GET", c.Zone, "").State == control.Unbegun })
+		c.Await("an empty zone", func() bool { return rig.Decoded[describe.Zone](c, "GET", c.Zone, "").State == picture.Unbegun })
 		begun := rig.Decoded[control.Begun](c, "PUT", "/v1/begin"+rig.LongWait, `{"all": true}`).Zones
 		require.Equal(t, []bool{true, true, false, false}, []bool{begun[0].Begun, begun[0].Held, begun[1].Begun, begun[1].Held})
 		require.Greater(t, begun[0].Epoch.Epoch, before)
-		require.True(t, rig.Decoded[control.Relay](c, "GET", c.Relay, "").Held, "the API remembered it")
+		require.True(t, rig.Decoded[describe.Relay](c, "GET", c.Relay, "").Held, "the API remembered it")
 		require.Empty(t, c.Events("released"))
 		require.Len(t, c.Events("begun"), 1)
 
@@ -156,7 +159,7 @@ func TestTheRecordIsRightOrInDoubtAfterAGatewayFreezes(t *testing.T) {
 		require.Equal(t, slow, stay.Group)
 		require.WithinDuration(t, fell, stay.Since, time.Second)
 
-		switches := slices.DeleteFunc(c.Events("switched"), func(e *control.Event) bool {
+		switches := slices.DeleteFunc(c.Events("switched"), func(e *picture.Event) bool {
 			return e.Relay != c.Plan.Zones[0].Relays[0].Name || e.At.Before(frozen)
 		})
 		require.Equal(t, []int{int(slow), int(fast)}, []int{*switches[0].Group, *switches[len(switches)-1].Group})
@@ -184,7 +187,7 @@ func TestAFallbackWithNoLeaderStillHasItsEvent(t *testing.T) {
 		thaw()
 		c.AwaitGroups(c.Fastest())
 		for r, relay := range c.Plan.Zones[0].Relays {
-			require.Equal(t, c.Fastest()[r] != relay.Default(), slices.ContainsFunc(c.Events("switched"), func(e *control.Event) bool {
+			require.Equal(t, c.Fastest()[r] != relay.Default(), slices.ContainsFunc(c.Events("switched"), func(e *picture.Event) bool {
 				return e.Relay == relay.Name && e.At.After(stopped) && *e.Group == int(relay.Default())
 			}), relay.Name)
 		}
@@ -198,15 +201,15 @@ func TestARelaySaysWhyItIsOnItsDefault(t *testing.T) {
 		because := func(code, metric string) {
 			t.Helper()
 			c.Await(code, func() bool {
-				why := rig.Decoded[control.Relay](c, "GET", c.Relay, "").Why
+				why := rig.Decoded[describe.Relay](c, "GET", c.Relay, "").Why
 				return why != nil && why.Code == code
 			})
 			if metric != "" {
 				require.Regexp(t, `epochrelay_`+metric+`{zone="F1.*} 1`, string(c.Must("GET", "/metrics", "")))
-				require.NotEmpty(t, rig.Decoded[control.Zone](c, "GET", c.Zone, "").Attention)
+				require.NotEmpty(t, rig.Decoded[describe.Zone](c, "GET", c.Zone, "").Attention)
 			}
 		}
-		require.Nil(t, rig.Decoded[control.Relay](c, "GET", c.Relay, "").Why)
+		require.Nil(t, rig.Decoded[describe.Relay](c, "GET", c.Relay, "").Why)
 		c.Must("DELETE", c.Relay+"/pass", "")
 		because("not_commissioned", "relays_uncommissioned")
 		c.Must("PUT", c.Relay+"/pass", `{"digest": "0000000000000001"}`)
@@ -230,7 +233,7 @@ func TestARelaySaysWhyItIsOnItsDefault(t *testing.T) {
 		because("silent", "relays_silent")
 		time.Sleep(plan.LongestFallback)
 		thaw()
-		c.Await("its pass to be revoked", func() bool { return rig.Decoded[control.Relay](c, "GET", c.Relay, "").Commissioning == "revoked" })
+		c.Await("its pass to be revoked", func() bool { return rig.Decoded[describe.Relay](c, "GET", c.Relay, "").Commissioning == "revoked" })
 		because("pass_revoked", "relays_revoked")
 		require.NotEmpty(t, slices.Concat(c.Events("local")[1:], c.Events("unwritable")[1:]), "each alert is raised and cleared")
 	})

@@ -14,7 +14,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/epochrelay/epochrelay/internal/hosting/api"
-	"github.com/epochrelay/epochrelay/internal/hosting/control"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/reply"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/sites"
 	"github.com/epochrelay/epochrelay/internal/hosting/devices/gateway"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
 	"github.com/epochrelay/epochrelay/internal/hosting/inventory"
@@ -66,7 +67,7 @@ func TestAnOrderThatWaitsAtOneAPIUndoesNoLaterOneAtAnother(t *testing.T) {
 			between()
 			time.Sleep(time.Second)
 			heal()
-			require.Equal(t, control.Superseded, <-code, earlier.Path)
+			require.Equal(t, reply.Superseded, <-code, earlier.Path)
 		}
 		election := func() { reboot(c, c.Leader()) }
 
@@ -81,7 +82,7 @@ func TestAnOrderThatWaitsAtOneAPIUndoesNoLaterOneAtAnother(t *testing.T) {
 		cross(status(c, 0.2), status(c, 0.9), func() {})
 		require.InDelta(t, 0.9, c.Output(), 0)
 		cross(status(c, 0.2), status(c, 0.8), func() { reboot(c, node.Site(0)) })
-		require.False(t, rig.Decoded[control.Standing](c.Cluster, "GET", c.Site, "").Known)
+		require.False(t, rig.Decoded[sites.Standing](c.Cluster, "GET", c.Site, "").Known)
 	})
 }
 
@@ -107,7 +108,7 @@ func TestAnOrderThatIsRepeatedAtAnotherAPITakesEffectOnce(t *testing.T) {
 			require.Empty(t, c.Call("PUT", path, bodies[0], "Epochrelay-Order", "first").Code)
 			c.Must("PUT", path, bodies[1])
 			c.URL = c.Urls[1]
-			require.Equal(t, control.Superseded, c.Call("PUT", path, bodies[0], "Epochrelay-Order", "first").Code)
+			require.Equal(t, reply.Superseded, c.Call("PUT", path, bodies[0], "Epochrelay-Order", "first").Code)
 		}
 		requireTheLaterOnes(c)
 		for _, c.URL = range c.Urls {
@@ -125,7 +126,7 @@ func TestAFeederTakesOneTransferAtATimeFromTwoAPIs(t *testing.T) {
 		var took time.Duration
 		for range rounds {
 			var both sync.WaitGroup
-			codes, asked := make([]control.Code, 2), time.Now()
+			codes, asked := make([]reply.Code, 2), time.Now()
 			for i, path := range paths {
 				both.Go(func() {
 					codes[i] = rig.Order{Method: "PUT", Path: path + rig.LongWait, Body: nil}.Through(c.Client(c.Urls[i]))
@@ -133,8 +134,8 @@ func TestAFeederTakesOneTransferAtATimeFromTwoAPIs(t *testing.T) {
 			}
 			both.Wait()
 			took += time.Since(asked)
-			require.ElementsMatch(t, []control.Code{"", control.TransferConflict}, codes)
-			require.False(t, rig.Decoded[control.Standing](c.Cluster, "GET", paths[1-slices.Index(codes, "")], "").Connected)
+			require.ElementsMatch(t, []reply.Code{"", reply.TransferConflict}, codes)
+			require.False(t, rig.Decoded[sites.Standing](c.Cluster, "GET", paths[1-slices.Index(codes, "")], "").Connected)
 			c.Must("DELETE", paths[slices.Index(codes, "")], "")
 			time.Sleep(time.Second)
 		}
@@ -215,7 +216,7 @@ func TestARolloutBindsEveryAPIAndIsCheckedAtEach(t *testing.T) {
 		require.NoError(t, err)
 		a.Next(0, "--wait", "30s")
 		for _, a.URL = range urls {
-			require.Equal(t, control.ModeRefused, a.Call("PUT", "/v1/mode", rig.FastTrip).Code)
+			require.Equal(t, reply.ModeRefused, a.Call("PUT", "/v1/mode", rig.FastTrip).Code)
 		}
 
 		a.Restart(node.Site(tie))
@@ -242,7 +243,7 @@ func TestAnOrderThatTheNetworkHeldUndoesNoLaterOneAtAnotherAPI(t *testing.T) {
 			c.URL = c.Urls[1]
 			c.Must("PUT", path, bodies[1])
 			c.URL = c.Urls[0]
-			require.Equal(t, control.Late, c.Call("PUT", path, bodies[0], "Epochrelay-Ticket", old).Code)
+			require.Equal(t, reply.Late, c.Call("PUT", path, bodies[0], "Epochrelay-Ticket", old).Code)
 		}
 		requireTheLaterOnes(c)
 	})
@@ -268,7 +269,7 @@ func TestWithTwoAPIsAnOrderFromBeforeARestartMovesNoSwitchgear(t *testing.T) {
 		time.Sleep(time.Second)
 		g.Start(g.ID)
 		time.Sleep(5 * time.Second)
-		require.Equal(t, control.Late, g.Call("PUT", g.Path, "", "Epochrelay-Ticket", old, "Epochrelay-Given", "6000").Code)
+		require.Equal(t, reply.Late, g.Call("PUT", g.Path, "", "Epochrelay-Ticket", old, "Epochrelay-Given", "6000").Code)
 		g.Made()
 		g.Must("PUT", g.Path+rig.LongWait, "")
 		g.Made("open", "away")

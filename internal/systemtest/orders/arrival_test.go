@@ -7,7 +7,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/epochrelay/epochrelay/internal/hosting/control"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/describe"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/reply"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/sites"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
@@ -28,8 +30,8 @@ func TestAnOrderThatWaitsIsNotSentAfterALaterOneThatSaysOtherwise(t *testing.T) 
 			c.Must("DELETE", path, "")
 			thaw()
 			code := <-earlier
-			require.False(t, rig.Decoded[control.Standing](c, "GET", path, "").Connected, undone)
-			require.Equal(t, control.Superseded, code)
+			require.False(t, rig.Decoded[sites.Standing](c, "GET", path, "").Connected, undone)
+			require.Equal(t, reply.Superseded, code)
 		},
 		"an island and the report that it has formed": func(t *testing.T, w host.World) {
 			c := rig.RunningModes(t, w)
@@ -40,8 +42,8 @@ func TestAnOrderThatWaitsIsNotSentAfterALaterOneThatSaysOtherwise(t *testing.T) 
 			c.Must("PUT", "/v1/islands/"+name+"?already=true&wait=10s", "")
 			thaw()
 			code := <-earlier
-			require.Equal(t, "away", rig.Decoded[control.Standing](c, "GET", "/v1/islands/"+name, "").Position, undone)
-			require.Equal(t, control.Superseded, code)
+			require.Equal(t, "away", rig.Decoded[sites.Standing](c, "GET", "/v1/islands/"+name, "").Position, undone)
+			require.Equal(t, reply.Superseded, code)
 		},
 		"a machine's wish and its disconnection": func(t *testing.T, w host.World) {
 			c := rig.DeployedOn(t, w, rig.WithAMachine, nil).Run()
@@ -50,8 +52,8 @@ func TestAnOrderThatWaitsIsNotSentAfterALaterOneThatSaysOtherwise(t *testing.T) 
 			later := c.Waiting("PUT", c.Site+"/status"+rig.LongWait, `{"connected": false}`)
 			thaw()
 			code, confirmed := <-earlier, <-later
-			require.False(t, rig.Decoded[control.Standing](c, "GET", c.Site, "").Connected, undone)
-			require.Equal(t, []control.Code{control.Superseded, ""}, []control.Code{code, confirmed})
+			require.False(t, rig.Decoded[sites.Standing](c, "GET", c.Site, "").Connected, undone)
+			require.Equal(t, []reply.Code{reply.Superseded, ""}, []reply.Code{code, confirmed})
 		},
 		"a release and the next hold": func(t *testing.T, w host.World) {
 			c := rig.RunningModes(t, w)
@@ -62,8 +64,8 @@ func TestAnOrderThatWaitsIsNotSentAfterALaterOneThatSaysOtherwise(t *testing.T) 
 			earlier := c.Waiting("DELETE", path, "")
 			c.Must("PUT", path+"&id=job-42", "")
 			code := <-earlier
-			require.Len(t, rig.Decoded[control.Zone](c, "GET", c.Zone, "").HoldList, 1, undone)
-			require.Equal(t, control.Superseded, code)
+			require.Len(t, rig.Decoded[describe.Zone](c, "GET", c.Zone, "").HoldList, 1, undone)
+			require.Equal(t, reply.Superseded, code)
 		},
 		"normal and fast trip, as an island ends": func(t *testing.T, w host.World) {
 			network := rig.NewNetwork(w)
@@ -78,7 +80,7 @@ func TestAnOrderThatWaitsIsNotSentAfterALaterOneThatSaysOtherwise(t *testing.T) 
 			heal()
 			code, confirmed := <-earlier, <-later
 			require.Equal(t, c.InMode(plan.FastTrip), c.Groups(), undone)
-			require.Equal(t, []control.Code{control.Superseded, ""}, []control.Code{code, confirmed})
+			require.Equal(t, []reply.Code{reply.Superseded, ""}, []reply.Code{code, confirmed})
 		},
 	} {
 		t.Run(name, func(t *testing.T) { rig.InBubble(t, test) })

@@ -9,7 +9,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/epochrelay/epochrelay/internal/hosting/control"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/describe"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/reply"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
@@ -20,7 +21,7 @@ func TestAnOrderThatWaitsForAZoneDoesNotHoldUpItsBeginning(t *testing.T) {
 	rig.InBubble(t, func(t *testing.T, w host.World) {
 		c := rig.Running(t, w)
 		c.LoseLog(0)
-		held := make(chan control.Code)
+		held := make(chan reply.Code)
 		go func() { held <- c.Call("PUT", c.Relay+"/hold"+rig.LongWait, "").Code }()
 		time.Sleep(5 * time.Second)
 		c.Must("PUT", "/v1/begin", `{"all": true}`)
@@ -49,6 +50,6 @@ func TestABypassThatNothingRemembersIsNamedAtTheBeginning(t *testing.T) {
 		c.Must("PUT", "/v1/begin"+rig.LongWait, fmt.Sprintf(`{"all": true, "bypassed": [%q]}`, name))
 		time.Sleep(10 * time.Second)
 		require.True(t, c.Alarmed(name+" is declared out"))
-		require.Equal(t, plan.Normal, *rig.Decoded[control.Zone](c, "GET", c.Zone, "").Mode)
+		require.Equal(t, plan.Normal, *rig.Decoded[describe.Zone](c, "GET", c.Zone, "").Mode)
 	})
 }

@@ -8,7 +8,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/epochrelay/epochrelay/internal/hosting/control"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/describe"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/reply"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
 	"github.com/epochrelay/epochrelay/internal/protocol/ledger"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
@@ -22,7 +23,7 @@ func TestACutOfUnderASecondLetsNoEndOvertakeTheNextOrder(t *testing.T) {
 	try := func(t *testing.T, c *rig.TwoAPIs) {
 		c.Must("PUT", rig.RedFlag, rig.Between(0, 10*time.Second))
 		healing := time.AfterFunc(700*time.Millisecond, c.Network.Cut(append(c.Agents(), firstRelays(c.Cluster)...)...))
-		require.Equal(t, control.NotCertified, c.Call("PUT", "/v1/orders/next?wait=200ms", rig.FastTrip).Code)
+		require.Equal(t, reply.NotCertified, c.Call("PUT", "/v1/orders/next?wait=200ms", rig.FastTrip).Code)
 		require.False(t, healing.Stop(), "it was answered before any node could be warned")
 		c.Without(node.Operator(0), node.Operator(1))
 		c.Throughout(25*time.Second, "it has left fast trip", c.TripsFast)
@@ -44,7 +45,7 @@ func TestAWarningPutsOffTheEndInAZoneThatKeptItsLeader(t *testing.T) {
 				c.Must("PUT", rig.RedFlag, first)
 				c.Without(rig.Operator)
 				c.Sever(c.Network, node.Operator(1), c.Agents()...)
-				require.Equal(t, control.NotCertified, c.Call("PUT", rig.DailyOrder, next).Code)
+				require.Equal(t, reply.NotCertified, c.Call("PUT", rig.DailyOrder, next).Code)
 				time.Sleep(25 * time.Second)
 				require.Equal(t, name == "follows on", c.TripsFast())
 			})
@@ -66,11 +67,11 @@ func TestAFullLogTakesTheNextOrderAsOneRunsOut(t *testing.T) {
 				for i := range ledger.MostOrders {
 					c.Must("PUT", fmt.Sprint("/v1/orders/job-", i, rig.LongWait), brief)
 				}
-				require.Equal(t, control.NotFinished, c.Call("PUT", rig.DailyOrder, rig.FastTrip).Code)
+				require.Equal(t, reply.NotFinished, c.Call("PUT", rig.DailyOrder, rig.FastTrip).Code)
 				meanwhile(c)
 				c.Throughout(25*time.Second, "fast trip", c.TripsFast)
 				require.Len(t, c.StandingOrders(), 1)
-				require.Equal(t, control.OrderMet, c.StandingOrders()[0].State)
+				require.Equal(t, describe.OrderMet, c.StandingOrders()[0].State)
 			})
 		})
 	}
@@ -84,7 +85,7 @@ func TestAFullLogGivesItsOnePlaceToTheOrderThatHasStarted(t *testing.T) {
 			c.Must("PUT", fmt.Sprint("/v1/orders/job-", i, rig.LongWait), tomorrow)
 		}
 		c.Call("PUT", "/v1/orders/autumn", rig.Between(time.Hour, 2*time.Hour))
-		require.Equal(t, control.NotFinished, c.Call("PUT", rig.DailyOrder, rig.FastTrip).Code)
+		require.Equal(t, reply.NotFinished, c.Call("PUT", rig.DailyOrder, rig.FastTrip).Code)
 		c.Throughout(25*time.Second, "fast trip", c.TripsFast)
 		require.Len(t, c.StandingOrders(), ledger.MostOrders+1)
 	})
@@ -107,7 +108,7 @@ func TestAWarningLastsAsLongAsItsOrder(t *testing.T) {
 				c.Must("PUT", rig.RedFlag, rig.Between(0, 20*time.Second))
 				c.Sever(c.Network, node.Operator(0), node.Agents(c.Plan.Zones[1])...)
 				c.Sever(c.Network, node.Operator(1), c.Agents()...)
-				require.Equal(t, control.NotCertified, c.Call("PUT", rig.DailyOrder, next).Code)
+				require.Equal(t, reply.NotCertified, c.Call("PUT", rig.DailyOrder, next).Code)
 				meanwhile(c)
 				c.Throughout(39*time.Second-time.Since(began), "fast trip", c.TripsFast)
 				c.Await("the end", c.OnLadders)
@@ -121,7 +122,7 @@ func TestAnAPIThatMissesAKeeperOverridesNoWarning(t *testing.T) {
 		c := rig.DeployedOn(t, w, rig.FourFeeders, nil).Run()
 		c.Must("PUT", rig.RedFlag, c.FirstFor(20*time.Second))
 		mend := c.Without(slices.Concat(c.Agents(), node.Agents(c.Plan.Zones[2]), node.Agents(c.Plan.Zones[3]))...)
-		require.Equal(t, control.NotCertified, c.Call("PUT", "/v1/orders/next", c.FirstOnly()).Code)
+		require.Equal(t, reply.NotCertified, c.Call("PUT", "/v1/orders/next", c.FirstOnly()).Code)
 		c.Without(node.Agents(c.Plan.Zones[1])...)
 		c.Without(rig.Operator)()
 		mend()
@@ -168,9 +169,9 @@ func TestAnAPIThatKnowsOfACancellingOverridesItsOrdersWarning(t *testing.T) {
 		c.Must("PUT", rig.RedFlag, c.FirstFor(15*time.Second))
 		c.Without(node.Agents(c.Plan.Zones[3])...)
 		mend := c.Without(c.Agents()...)
-		require.Equal(t, control.NotCertified, c.Call("PUT", "/v1/orders/next", c.FirstOnly()).Code)
+		require.Equal(t, reply.NotCertified, c.Call("PUT", "/v1/orders/next", c.FirstOnly()).Code)
 		heal := n.Cut(firstRelays(c)...)
-		require.Equal(t, control.NotCertified, c.Call("DELETE", "/v1/orders/next", "").Code)
+		require.Equal(t, reply.NotCertified, c.Call("DELETE", "/v1/orders/next", "").Code)
 		c.Without(rig.Operator)()
 		heal()
 		mend()
@@ -189,9 +190,9 @@ func TestAnAPIThatKnowsOnlyAnEarlierCancellingOverridesNoWarning(t *testing.T) {
 		for _, zone := range []int{0, 2, 3} {
 			c.Sever(c.Network, node.Operator(0), node.Agents(c.Plan.Zones[zone])...)
 		}
-		require.Equal(t, control.NotCertified, c.Keyed(1, "end", "DELETE", next, ""))
+		require.Equal(t, reply.NotCertified, c.Keyed(1, "end", "DELETE", next, ""))
 		time.Sleep(3 * time.Second)
-		require.Equal(t, control.NotCertified, c.Keyed(0, "again", "PUT", next, both))
+		require.Equal(t, reply.NotCertified, c.Keyed(0, "again", "PUT", next, both))
 		c.Throughout(32*time.Second, "fast trip", c.TripsFast)
 	})
 }
@@ -204,17 +205,17 @@ func TestACancellingThatAZoneNeverHadOverridesNoLaterWarning(t *testing.T) {
 		c.Must("PUT", rig.RedFlag, c.FirstFor(25*time.Second))
 		mend := c.Without(c.Agents()...)
 		time.Sleep(2 * time.Second)
-		require.Equal(t, control.NotCertified, c.Keyed(0, "give", "PUT", next, both))
+		require.Equal(t, reply.NotCertified, c.Keyed(0, "give", "PUT", next, both))
 		time.Sleep(2 * time.Second)
 		c.Sever(c.Network, node.Operator(1), node.Agents(c.Plan.Zones[1])...)
 		for _, zone := range []int{0, 2, 3} {
 			c.Sever(c.Network, node.Operator(0), node.Agents(c.Plan.Zones[zone])...)
 		}
-		require.Equal(t, control.NotCertified, c.Keyed(1, "end", "DELETE", next, ""))
+		require.Equal(t, reply.NotCertified, c.Keyed(1, "end", "DELETE", next, ""))
 		time.Sleep(3 * time.Second)
 		mend()
 		time.Sleep(2 * time.Second)
-		require.Equal(t, control.NotCertified, c.Keyed(0, "again", "PUT", next, both))
+		require.Equal(t, reply.NotCertified, c.Keyed(0, "again", "PUT", next, both))
 		time.Sleep(30 * time.Second)
 		require.True(t, c.TripsFast(), "it has left fast trip")
 	})

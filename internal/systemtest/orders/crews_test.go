@@ -8,7 +8,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/epochrelay/epochrelay/internal/hosting/control"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/describe"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/picture"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/reply"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
 	"github.com/epochrelay/epochrelay/internal/hosting/users"
 	"github.com/epochrelay/epochrelay/internal/planning/page/pagetest"
@@ -39,20 +41,20 @@ func TestAnEndWaitsOnlyOnTheHeldFeederAndNamesTheHold(t *testing.T) {
 		c.Must("PUT", e.give, rig.FastTrip)
 		c.Must("PUT", c.Relay+crewsHold, "")
 		refusal := c.TurnedDown(e.method, e.path, e.body)
-		require.Equal(t, control.NotFinished, refusal.Code)
+		require.Equal(t, reply.NotFinished, refusal.Code)
 		require.Contains(t, refusal.Message, heldByCy+" at ")
 		require.False(t, c.IsIn("F2", plan.FastTrip))
 
 		c.Without(c.Agents()...)()
 		c.Without(rig.Operator)()
 		c.Throughout(10*time.Second, "fast trip", c.TripsFast)
-		shown := rig.Decoded[control.Zone](c, "GET", c.Zone, "")
+		shown := rig.Decoded[describe.Zone](c, "GET", c.Zone, "")
 		require.Equal(t, []string{plan.FastTrip, plan.Normal}, []string{*shown.Mode, *shown.OrderedMode})
 		require.Equal(t, "warning", shown.Attention[0].Severity)
 		require.Contains(t, shown.Attention[0].Text, heldByCy)
 		if e.give == rig.DailyOrder {
 			order := c.StandingOrders()[0]
-			require.Equal(t, []any{control.OrderOverdue, []string{shown.Name}}, []any{order.State, order.Zones})
+			require.Equal(t, []any{describe.OrderOverdue, []string{shown.Name}}, []any{order.State, order.Zones})
 		}
 
 		c.Must("DELETE", c.Relay+crewsHold, "")
@@ -72,11 +74,11 @@ func TestOnlyASupervisorOverridesAHoldAndIsNamed(t *testing.T) {
 		c.Must("PUT", c.Zone+crewsHold, "")
 		despite := e.path + "&despite_holds=true" // the order has ended by the time that Sue gives it, so it needs no anyones
 		ada.Forbids(e.method, despite, e.body)
-		require.Equal(t, control.NotFinished, ada.Call(e.method, e.path, e.body).Code)
+		require.Equal(t, reply.NotFinished, ada.Call(e.method, e.path, e.body).Code)
 		sue.Must(e.method, despite, e.body)
-		require.True(t, c.OnLadders() && *rig.Decoded[control.Zone](c, "GET", c.Zone, "").Held)
-		events := rig.Decoded[struct{ Events []control.Event }](c, "GET", "/v1/events?notable=true", "").Events
-		require.True(t, slices.ContainsFunc(events, func(e control.Event) bool {
+		require.True(t, c.OnLadders() && *rig.Decoded[describe.Zone](c, "GET", c.Zone, "").Held)
+		events := rig.Decoded[struct{ Events []picture.Event }](c, "GET", "/v1/events?notable=true", "").Events
+		require.True(t, slices.ContainsFunc(events, func(e picture.Event) bool {
 			return e.By == "user:sue" && e.Text == "a supervisor restores reclosing despite holds"
 		}))
 	})

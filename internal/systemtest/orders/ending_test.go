@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/epochrelay/epochrelay/internal/hosting/control"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/reply"
 	"github.com/epochrelay/epochrelay/internal/hosting/users"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
@@ -23,7 +24,7 @@ func TestAnOperatorCannotCancelAnothersOrderThatHasRunOut(t *testing.T) {
 		mend := c.Without(c.Agents()[:2]...)
 		c.Without(rig.Operator)()
 		bob.URL = c.URL
-		require.Equal(t, control.AnothersOrder, bob.Call("DELETE", rig.DailyOrder, "").Code)
+		require.Equal(t, reply.AnothersOrder, bob.Call("DELETE", rig.DailyOrder, "").Code)
 		mend()
 		c.Throughout(10*time.Second, "fast trip", c.TripsFast)
 	})
@@ -58,8 +59,8 @@ func TestCancellingAReusedIDLeavesTheOrderThatGuardsACrew(t *testing.T) {
 		c.Must("PUT", c.Zone+"/hold"+rig.LongWait, "")
 		time.Sleep(12 * time.Second)
 		c.Must("PUT", rig.DailyOrder, rig.FastTrip)
-		require.Contains(t, rig.Decoded[control.Ordering](c, "DELETE", rig.DailyOrder, "").Message, "STILL STANDS on "+c.Plan.Zones[0].Name)
-		require.Equal(t, control.WhichOrder, c.Call("DELETE", rig.DailyOrder, "").Code)
+		require.Contains(t, rig.Decoded[reply.Ordering](c, "DELETE", rig.DailyOrder, "").Message, "STILL STANDS on "+c.Plan.Zones[0].Name)
+		require.Equal(t, reply.WhichOrder, c.Call("DELETE", rig.DailyOrder, "").Code)
 		c.Throughout(3*time.Second, "fast trip", c.TripsFast)
 		require.False(t, c.IsIn("F2", plan.FastTrip))
 
@@ -75,9 +76,9 @@ func TestAnUnfinishedCancellingHasNoBearingOnAnothersOrderOfItsID(t *testing.T) 
 		ada, bob, sue := c.Hire("ada", users.Operator, "*"), c.Hire("bob", users.Operator, "F2"), c.Hire("sue", users.Supervisor, "*")
 		ada.Must("PUT", rig.DailyOrder, c.FirstOnly())
 		c.Without(c.Agents()[:2]...)
-		require.Equal(t, control.NotCertified, ada.Call("DELETE", rig.DailyOrder, "").Code)
+		require.Equal(t, reply.NotCertified, ada.Call("DELETE", rig.DailyOrder, "").Code)
 		bob.Must("PUT", rig.DailyOrder, rig.SecondOnly)
-		require.Equal(t, control.AnothersOrder, sue.Call("DELETE", rig.DailyOrder, "").Code)
+		require.Equal(t, reply.AnothersOrder, sue.Call("DELETE", rig.DailyOrder, "").Code)
 		bob.Must("DELETE", rig.DailyOrder, "")
 		require.False(t, c.IsIn("F2", plan.FastTrip))
 	})
@@ -90,7 +91,7 @@ func TestCancellingAReusedIDJustTooLateLeavesTheOrderThatGuardsACrew(t *testing.
 		time.Sleep(12 * time.Second)
 		c.Must("PUT", rig.DailyOrder, fmt.Sprintf(`{"mode": "fast-trip", "zones": ["F2"], "until": %q}`, time.Now().Add(5*time.Second).Format(time.RFC3339)))
 		time.Sleep(6 * time.Second)
-		require.Equal(t, control.WhichOrder, c.Call("DELETE", rig.DailyOrder, "").Code)
+		require.Equal(t, reply.WhichOrder, c.Call("DELETE", rig.DailyOrder, "").Code)
 		require.True(t, c.TripsFast())
 	})
 }
@@ -107,7 +108,7 @@ func TestTwoOrdersWithOneIDFromOneSecondCanBothBeCancelled(t *testing.T) {
 		heal()
 		time.Sleep(15 * time.Second)
 		both := rig.DailyOrder + "&given_at=" + at.Format(time.RFC3339)
-		require.Contains(t, rig.Decoded[control.Ordering](c.Cluster, "DELETE", both, "").Message, "STILL STANDS")
+		require.Contains(t, rig.Decoded[reply.Ordering](c.Cluster, "DELETE", both, "").Message, "STILL STANDS")
 		require.True(t, c.TripsFast())
 		c.Must("DELETE", both+"&despite_holds=true", "")
 		require.Empty(t, c.StandingOrders())

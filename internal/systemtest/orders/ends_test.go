@@ -7,7 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/epochrelay/epochrelay/internal/hosting/control"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/reply"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/ledger"
@@ -44,7 +44,7 @@ func TestAFullLogTakesTheNextOrderWithTheCancellingThatMakesRoom(t *testing.T) {
 			c.Must("PUT", fmt.Sprint("/v1/orders/job-", i, rig.LongWait), tomorrow)
 		}
 		defer c.WatchReclosing()()
-		require.Equal(t, control.NotFinished, c.Call("PUT", rig.DailyOrder, rig.FastTrip).Code)
+		require.Equal(t, reply.NotFinished, c.Call("PUT", rig.DailyOrder, rig.FastTrip).Code)
 		c.Must("DELETE", rig.RedFlag, "")
 		time.Sleep(3 * time.Second)
 	})
@@ -62,7 +62,7 @@ func TestACancellingSucceedsThoughTheOrderThatIsLeftFallsShort(t *testing.T) {
 	rig.InBubble(t, func(t *testing.T, w host.World) {
 		c := rig.Weakened(t, w, rig.OnlyStopsReclosing)
 		for _, path := range []string{rig.RedFlag, rig.DailyOrder} {
-			require.Equal(t, control.FallsShort, c.Call("PUT", path, rig.FastTrip).Code)
+			require.Equal(t, reply.FallsShort, c.Call("PUT", path, rig.FastTrip).Code)
 		}
 		require.Contains(t, string(c.Must("DELETE", rig.RedFlag, "")), "its fuse is too slow")
 	})

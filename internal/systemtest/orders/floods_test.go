@@ -7,7 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/epochrelay/epochrelay/internal/hosting/control"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/picture"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/systemtest/rig"
@@ -45,11 +45,11 @@ func TestAFloodOfExportsIsPacedAndLeavesRoomForAShortList(t *testing.T) {
 	rig.InBubble(t, func(t *testing.T, w host.World) {
 		c := rig.Running(t, w)
 		for range 5000 {
-			c.Operator.API.Client.Note(0, "refused", "one of many")
+			c.Operator.API.Client.Watcher.Note(0, "refused", "one of many")
 		}
 		paths := []string{"/v1/events?limit=20000", "/v1/events.csv?around=" + time.Now().UTC().Format(time.RFC3339)}
 		served := c.Flood(40, "GET", func(i int) string { return paths[min(i%8, 1)] }, func() {
-			require.Len(t, rig.Decoded[control.Page](c, "GET", "/v1/events", "").Events, 100)
+			require.Len(t, rig.Decoded[picture.Page](c, "GET", "/v1/events", "").Events, 100)
 		})
 		require.Equal(t, 8, served)
 	})

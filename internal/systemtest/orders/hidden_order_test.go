@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/epochrelay/epochrelay/internal/hosting/control"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/describe"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/systemtest/rig"
@@ -28,7 +28,7 @@ func TestAFastTripOutlastsALogThatIsLostInAnIsland(t *testing.T) {
 		c.Without(c.Leader())()
 		head()
 		time.Sleep(10 * time.Second)
-		require.Equal(t, plan.FastTrip, *rig.Decoded[control.Zone](c, "GET", c.Zone, "").OrderedMode)
+		require.Equal(t, plan.FastTrip, *rig.Decoded[describe.Zone](c, "GET", c.Zone, "").OrderedMode)
 		c.Must("DELETE", "/v1/islands/"+name+rig.LongWait, "")
 		c.Await("fast trip", c.TripsFast)
 	})

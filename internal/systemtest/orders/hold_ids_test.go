@@ -8,6 +8,7 @@ import (
 
 	"github.com/epochrelay/epochrelay/internal/hosting/api"
 	"github.com/epochrelay/epochrelay/internal/hosting/control"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/reply"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
 	"github.com/epochrelay/epochrelay/internal/systemtest/rig"
 )
@@ -19,8 +20,8 @@ func TestOneCrewsReleaseEndsNoHoldOfAnother(t *testing.T) {
 			for _, thing := range []string{c.Zone, c.Relay, c.Site} {
 				path := thing + "/hold" + rig.LongWait + words
 				first, second := rig.Decoded[control.Holding](c, "PUT", path, ""), rig.Decoded[control.Holding](c, "PUT", path, "")
-				require.Equal(t, control.WhichHold, c.Call("DELETE", path, "").Code)
-				require.Equal(t, []control.Hold{*second.Hold}, rig.Decoded[control.Holding](c, "DELETE", path+"&id="+first.Hold.ID, "").Holds)
+				require.Equal(t, reply.WhichHold, c.Call("DELETE", path, "").Code)
+				require.Equal(t, []reply.Hold{*second.Hold}, rig.Decoded[control.Holding](c, "DELETE", path+"&id="+first.Hold.ID, "").Holds)
 				c.Must("DELETE", path, "")
 			}
 		}

@@ -13,6 +13,9 @@ import (
 
 	"github.com/epochrelay/epochrelay/internal/hosting/api"
 	"github.com/epochrelay/epochrelay/internal/hosting/control"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/describe"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/picture"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/reply"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/systemtest/rig"
@@ -35,15 +38,15 @@ func TestOnePersonsTwoHoldsAreReleasedOneAtATime(t *testing.T) {
 		require.Equal(t, []any{false, true, first.Hold, 2}, []any{second.Already, repeat.Already, repeat.Hold, len(repeat.Holds)})
 
 		unsure := c.Call("DELETE", hold, "").Refusal()
-		require.Equal(t, []any{control.WhichHold, second.Holds}, []any{unsure.Code, unsure.Holds})
+		require.Equal(t, []any{reply.WhichHold, second.Holds}, []any{unsure.Code, unsure.Holds})
 		rest := rig.Decoded[control.Holding](c, "DELETE", hold+"&id="+first.Hold.ID, "")
-		require.Equal(t, []any{true, []control.Hold{*second.Hold}}, []any{rest.Held, rest.Holds})
+		require.Equal(t, []any{true, []reply.Hold{*second.Hold}}, []any{rest.Held, rest.Holds})
 
 		// The same words again are a new hold, which a stale release does not lift.
 		third := rig.Decoded[control.Holding](c, "PUT", hold+"&reason=crew+1", "")
 		stale := rig.Decoded[control.Holding](c, "DELETE", hold+"&id="+first.Hold.ID, "")
 		require.Equal(t, []any{true, third.Holds}, []any{stale.Already, stale.Holds})
-		require.Equal(t, control.Superseded, c.Call("PUT", hold+"&reason=crew+1&id="+first.Hold.ID, "").Code)
+		require.Equal(t, reply.Superseded, c.Call("PUT", hold+"&reason=crew+1&id="+first.Hold.ID, "").Code)
 		require.Len(t, rig.Decoded[control.Holding](c, "PUT", hold+"&reason=crew+1&id=job-7", "").Holds, 3, "an id tells holds with the same words apart")
 		require.Equal(t, c.Defaults(), c.Groups())
 		for _, bad := range []string{"&id=", "&id=a%20b", "&id=" + strings.Repeat("a", 41), "&anyones=true"} {
@@ -61,7 +64,7 @@ func TestAReleaseIsCreditedToWhoeverGaveIt(t *testing.T) {
 		id := rig.Decoded[control.Holding](c, "PUT", c.Zone+"/hold?by=Ada&reason=pole+12", "").Hold.ID
 		release := c.Zone + "/hold?by=Bo&reason=Ada+has+gone+home&id=" + id
 		warning := c.Call("DELETE", release, "").Refusal()
-		require.Equal(t, []any{control.AnothersHold, "Ada", 1}, []any{warning.Code, warning.Holds[0].By, len(c.HoldsOf(0))})
+		require.Equal(t, []any{reply.AnothersHold, "Ada", 1}, []any{warning.Code, warning.Holds[0].By, len(c.HoldsOf(0))})
 		c.Must("DELETE", release+"&anyones=true", "")
 		e := c.Events("released")[0]
 		require.Equal(t, []string{id, "Bo", "Ada has gone home", "the hold of Ada on the feeder is released"}, []string{e.Hold, e.By, e.Reason, e.Text})
@@ -99,7 +102,7 @@ func TestHoldsAreCountedOnceEach(t *testing.T) {
 		c.Must("DELETE", c.Site+"/hold?by=Ada", "")
 		c.Must("PUT", c.Zone+"/hold?by=Ada", "")
 		c.Must("PUT", c.Zone+"/hold?by=Bo", "")
-		require.Contains(t, rig.Decoded[control.Zone](c, "GET", c.Zone, "").Attention, control.Notice{Severity: "note", Text: "2 operators' holds"})
+		require.Contains(t, rig.Decoded[describe.Zone](c, "GET", c.Zone, "").Attention, reply.Notice{Severity: "note", Text: "2 operators' holds"})
 	})
 }
 
@@ -110,7 +113,7 @@ func TestAHoldOnASiteIsRefusedByAllOfItsZonesOrNamesThem(t *testing.T) {
 		c.Must("PUT", "/v1/zones/F2/mode", rig.Normal) // which takes no hold's place
 		fill(c, 1, 100)
 		for range 2 { // the second time, the API has yet to hear of any hold
-			require.Equal(t, control.TooManyHolds, c.Call("PUT", c.Site+"/hold?by=crew-1", "").Code)
+			require.Equal(t, reply.TooManyHolds, c.Call("PUT", c.Site+"/hold?by=crew-1", "").Code)
 			require.Empty(t, c.HoldsOf(0))
 			c.Stops[rig.Operator]()
 			c.Start(rig.Operator)
@@ -119,7 +122,7 @@ func TestAHoldOnASiteIsRefusedByAllOfItsZonesOrNamesThem(t *testing.T) {
 		c.Must("DELETE", fmt.Sprintf("/v1/zones/F2/hold?by=%060d", 0), "")
 		heal := n.Cut(node.Agents(c.Plan.Zones[1])...)
 		half := c.Call("PUT", c.Site+"/hold?by=crew-1", "").Refusal()
-		require.Equal(t, []any{control.NotCertified, "finished", "not_certified"}, []any{half.Code, half.Zones[0].Outcome, half.Zones[1].Outcome})
+		require.Equal(t, []any{reply.NotCertified, "finished", "not_certified"}, []any{half.Code, half.Zones[0].Outcome, half.Zones[1].Outcome})
 		heal()
 		whole := rig.Decoded[control.Holding](c, "PUT", c.Site+"/hold"+rig.LongWait+"&by=crew-1&id="+half.Holds[0].ID, "")
 		require.Equal(t, []any{c.HoldsOf(0), c.HoldsOf(0)[0].ID}, []any{whole.Holds, c.HoldsOf(1)[99].ID}, "a repeat makes it one hold in both")
@@ -136,24 +139,24 @@ func TestEventsAreDatedToWhenTheyWereCertified(t *testing.T) {
 		c := rig.Running(t, n)
 		heal := n.Cut(c.Agents()...)
 		time.Sleep(13 * time.Second)
-		require.Equal(t, control.NotSaved, c.Call("PUT", c.Site+"/status?wait=100ms", rig.Full).Code)
+		require.Equal(t, reply.NotSaved, c.Call("PUT", c.Site+"/status?wait=100ms", rig.Full).Code)
 		time.AfterFunc(2*time.Second, heal)
 		healed := time.Now().Add(2 * time.Second)
 		c.Must("PUT", c.Zone+"/hold"+rig.LongWait, "")
 		require.WithinRange(t, c.Events("held")[0].At, healed, time.Now())
-		var last *control.Event
+		var last *picture.Event
 		c.Await("the site's status", func() bool {
-			last = slices.MaxFunc(c.Events("status"), func(a, b *control.Event) int { return int(a.ID - b.ID) })
+			last = slices.MaxFunc(c.Events("status"), func(a, b *picture.Event) int { return int(a.ID - b.ID) })
 			return strings.HasSuffix(last.Text, "100%")
 		})
 		require.WithinRange(t, last.At, healed, time.Now())
-		require.True(t, slices.ContainsFunc(c.Events("switched"), func(e *control.Event) bool { return e.At.After(healed.Add(-15*time.Second)) && e.At.Before(healed) }), "a relay fell back meanwhile")
+		require.True(t, slices.ContainsFunc(c.Events("switched"), func(e *picture.Event) bool { return e.At.After(healed.Add(-15*time.Second)) && e.At.Before(healed) }), "a relay fell back meanwhile")
 
 		// The zone certifies a hold, and the API hears of that only much later.
 		n.Spoil(20*time.Millisecond, 20*time.Millisecond, 0)
 		given := time.Now()
 		time.AfterFunc(10*time.Millisecond, func() { time.AfterFunc(8*time.Second, n.Cut(rig.Operator)) })
-		require.Equal(t, control.NotCertified, c.Call("PUT", c.Zone+"/hold?by=Ada", "").Code)
+		require.Equal(t, reply.NotCertified, c.Call("PUT", c.Zone+"/hold?by=Ada", "").Code)
 		c.Await("its event", func() bool { return len(c.Events("held")) == 2 })
 		late := c.Events("held")[1]
 		require.Equal(t, []string{"Ada", ""}, []string{late.By, late.Doubt})
@@ -195,7 +198,7 @@ func TestHoldsDoNotLoadALink(t *testing.T) {
 		n.Spoil(200*time.Millisecond, 300*time.Millisecond, 0) // in which the parts of a long message overtake those of the last
 		time.Sleep(2 * time.Second)
 		for range 4 {
-			require.Equal(t, control.Live, rig.Decoded[control.Zone](c, "GET", c.Zone, "").State)
+			require.Equal(t, picture.Live, rig.Decoded[describe.Zone](c, "GET", c.Zone, "").State)
 		}
 	})
 }

@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/epochrelay/epochrelay/internal/hosting/control"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/describe"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/systemtest/rig"
 )
@@ -20,7 +20,7 @@ func orderers(c *rig.Cluster) (names []string) {
 			names = append(names, order.Given.By)
 		}
 	}
-	for _, order := range rig.Decoded[control.Zone](c, "GET", c.Zone, "").ModeOrders {
+	for _, order := range rig.Decoded[describe.Zone](c, "GET", c.Zone, "").ModeOrders {
 		names = append(names, order.By)
 	}
 	return names

@@ -7,7 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/epochrelay/epochrelay/internal/hosting/control"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/reply"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
 	"github.com/epochrelay/epochrelay/internal/protocol/ledger"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
@@ -15,9 +15,9 @@ import (
 )
 
 // givenNow returns what tries one request at an API, with its key and its true date.
-func givenNow(c *rig.TwoAPIs, method, path, body string) func(api int) control.Code {
+func givenNow(c *rig.TwoAPIs, method, path, body string) func(api int) reply.Code {
 	given := time.Now()
-	return func(api int) control.Code {
+	return func(api int) reply.Code {
 		return c.Keyed(api, given.String(), method, path, body, "Epochrelay-Given", fmt.Sprint(-time.Since(given).Milliseconds()))
 	}
 }
@@ -51,7 +51,7 @@ func TestARepeatThatTheZoneHasForgottenBringsNoHoldBack(t *testing.T) {
 			c.Must("DELETE", fmt.Sprint(hold, i), "")
 		}
 		time.Sleep(time.Second)
-		require.Equal(t, control.Superseded, place(1))
+		require.Equal(t, reply.Superseded, place(1))
 		require.False(t, *c.Shown().Held)
 	})
 }
@@ -65,9 +65,9 @@ func TestARepeatAtAnotherAPIFollowsNoLaterOrderOfThatAPI(t *testing.T) {
 	rig.WithTwoAPIs(t, func(t *testing.T, c *rig.TwoAPIs) {
 		c.Network.Cut(rig.Operator)
 		toNormal := givenNow(c, "PUT", c.Zone+"/mode?wait=3s", rig.Normal)
-		require.Equal(t, control.NotCertified, toNormal(0))
+		require.Equal(t, reply.NotCertified, toNormal(0))
 		require.Empty(t, givenNow(c, "PUT", c.Zone+"/mode"+rig.LongWait, rig.FastTrip)(1))
-		require.Equal(t, control.Superseded, toNormal(1))
+		require.Equal(t, reply.Superseded, toNormal(1))
 		require.True(t, c.TripsFast())
 	})
 }
@@ -106,7 +106,7 @@ func TestTheRepeatOfAWordThatNoLogHadFollowsNoLaterOne(t *testing.T) {
 			c.Keyed(1, "later", later, rig.RedFlag, bodies[later])
 			heal()
 			time.Sleep(3 * time.Second)
-			require.Equal(t, control.Superseded, c.Keyed(0, "first", first, rig.HastyRedFlag, bodies[first]), first)
+			require.Equal(t, reply.Superseded, c.Keyed(0, "first", first, rig.HastyRedFlag, bodies[first]), first)
 		}
 	})
 }
@@ -116,7 +116,7 @@ func TestARepeatThatASiteNeverHadReplacesNoLaterStatus(t *testing.T) {
 		low, alike := givenNow(c, "PUT", c.Site+"/status", output(0.2)), givenNow(c, "PUT", c.Site+"/status", output(0.9))
 		time.Sleep(3 * time.Second)
 		c.Must("PUT", c.Site+"/status", output(0.9))
-		require.Equal(t, []control.Code{control.Superseded, control.Superseded, ""}, []control.Code{low(0), low(1), alike(1)})
+		require.Equal(t, []reply.Code{reply.Superseded, reply.Superseded, ""}, []reply.Code{low(0), low(1), alike(1)})
 		require.InDelta(t, 0.9, c.Output(), 0)
 	})
 }
@@ -128,7 +128,7 @@ func TestAnOlderRepeatGetsNoNewerOneRefused(t *testing.T) {
 			time.Sleep(4 * time.Second)
 			newer := givenNow(c, "PUT", path, bodies[1])
 			time.Sleep(4 * time.Second)
-			require.Equal(t, []control.Code{"", ""}, []control.Code{older(1), newer(1)})
+			require.Equal(t, []reply.Code{"", ""}, []reply.Code{older(1), newer(1)})
 		}
 		requireTheLaterOnes(c)
 	})
@@ -141,7 +141,7 @@ func TestAnOlderCancellingGetsNoNewerOrderRefused(t *testing.T) {
 		time.Sleep(4 * time.Second)
 		newer := givenNow(c, "PUT", rig.RedFlag, rig.FastTrip)
 		time.Sleep(4 * time.Second)
-		require.Equal(t, []control.Code{"", ""}, []control.Code{older(1), newer(1)})
+		require.Equal(t, []reply.Code{"", ""}, []reply.Code{older(1), newer(1)})
 	})
 }
 
@@ -154,7 +154,7 @@ func TestARepeatFromBeforeALostLogLiftsNoHold(t *testing.T) {
 		c.Archive()(func(node.ID) bool { return false })
 		c.BeginRestored()
 		c.Urls[0] = c.URL
-		require.Equal(t, control.Superseded, release(0))
+		require.Equal(t, reply.Superseded, release(0))
 	})
 }
 
@@ -181,7 +181,7 @@ func TestAStatusThatHasWaitedForItsNodeIsTaken(t *testing.T) {
 		start := c.Without(node.Site(0))
 		time.Sleep(time.Second)
 		waiting := givenNow(c, "PUT", c.Site+"/status", output(0.2))
-		require.Equal(t, control.Unreachable, waiting(0))
+		require.Equal(t, reply.Unreachable, waiting(0))
 		time.Sleep(20 * time.Second)
 		start()
 		time.Sleep(time.Second)
@@ -196,7 +196,7 @@ func TestAnOldRepeatFollowsNoOrderFromJustAfterItsFirstTry(t *testing.T) {
 			time.Sleep(time.Second)
 			c.Must("PUT", path, bodies[1])
 			time.Sleep(3 * time.Second)
-			require.Equal(t, []control.Code{control.Superseded, control.Superseded}, []control.Code{old(0), old(1)}, path)
+			require.Equal(t, []reply.Code{reply.Superseded, reply.Superseded}, []reply.Code{old(0), old(1)}, path)
 		}
 		requireTheLaterOnes(c)
 	})
@@ -210,7 +210,7 @@ func TestAnOldRepeatForNormalFollowsNoCancellingThatIsForgotten(t *testing.T) {
 		for i := range 17 {
 			c.Call("DELETE", fmt.Sprint("/v1/orders/job-", i), "")
 		}
-		require.Equal(t, []control.Code{control.Superseded, ""}, []control.Code{relax(1), protect(1)})
+		require.Equal(t, []reply.Code{reply.Superseded, ""}, []reply.Code{relax(1), protect(1)})
 	})
 }
 
@@ -219,8 +219,8 @@ func TestARepeatedRemovalOfAPassThatIsBackIsNotConfirmed(t *testing.T) {
 		c := rig.Running(t, w)
 		path, body := fmt.Sprint("/v1/relays/", c.LoneRelay().Name, "/pass"), fmt.Sprintf(`{"digest": %q}`, c.LoneRelay().Pass)
 		remove := c.Repeatable("DELETE", path)
-		require.Equal(t, []control.Code{"", ""}, []control.Code{remove(), remove()})
+		require.Equal(t, []reply.Code{"", ""}, []reply.Code{remove(), remove()})
 		c.Must("PUT", path, body)
-		require.Equal(t, control.Superseded, remove())
+		require.Equal(t, reply.Superseded, remove())
 	})
 }

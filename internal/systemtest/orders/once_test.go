@@ -7,7 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/epochrelay/epochrelay/internal/hosting/control"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/reply"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/systemtest/rig"
 )
@@ -16,11 +16,11 @@ func TestACancellingThatFailedEndsNoRepeatThatItNeverSaw(t *testing.T) {
 	rig.WithTwoAPIs(t, func(t *testing.T, c *rig.TwoAPIs) {
 		heal := c.Network.Cut(rig.Operator)
 		for range 2 {
-			require.Equal(t, control.NotCertified, c.Keyed(0, "give", "PUT", rig.HastyRedFlag, c.FirstOnly()))
+			require.Equal(t, reply.NotCertified, c.Keyed(0, "give", "PUT", rig.HastyRedFlag, c.FirstOnly()))
 		}
 		require.Empty(t, c.Keyed(1, "give", "PUT", rig.RedFlag, c.FirstOnly()))
-		require.Equal(t, control.NotCertified, c.Keyed(0, "in vain", "PUT", rig.HastyRedFlag, c.FirstOnly()))
-		require.Equal(t, control.NotCertified, c.Keyed(0, "end", "DELETE", rig.HastyRedFlag, ""))
+		require.Equal(t, reply.NotCertified, c.Keyed(0, "in vain", "PUT", rig.HastyRedFlag, c.FirstOnly()))
+		require.Equal(t, reply.NotCertified, c.Keyed(0, "end", "DELETE", rig.HastyRedFlag, ""))
 		require.Empty(t, c.Keyed(1, "again", "PUT", rig.RedFlag, c.FirstOnly()))
 		heal()
 		c.Throughout(6*time.Second, "fast trip", c.TripsFast)
@@ -40,7 +40,7 @@ func TestARepeatedCancellingEndsNoLaterOrder(t *testing.T) {
 		require.Empty(t, c.Keyed(1, "end", "DELETE", rig.RedFlag, ""))
 		c.Must("PUT", rig.RedFlag, c.FirstOnly())
 		for api := range c.Urls {
-			require.Equal(t, control.Superseded, c.Keyed(api, "end", "DELETE", rig.RedFlag, ""))
+			require.Equal(t, reply.Superseded, c.Keyed(api, "end", "DELETE", rig.RedFlag, ""))
 		}
 		c.Throughout(3*time.Second, "fast trip", c.TripsFast)
 	})
@@ -50,7 +50,7 @@ func TestACancellingThatWasFirstGivenBeforeAnOrderDoesNotEndIt(t *testing.T) {
 	rig.WithTwoAPIs(t, func(t *testing.T, c *rig.TwoAPIs) {
 		time.Sleep(10 * time.Second)
 		c.Must("PUT", rig.RedFlag, c.FirstOnly())
-		require.Equal(t, control.Superseded, c.Keyed(1, "end", "DELETE", rig.RedFlag, "", "Epochrelay-Given", "-5000"))
+		require.Equal(t, reply.Superseded, c.Keyed(1, "end", "DELETE", rig.RedFlag, "", "Epochrelay-Given", "-5000"))
 		c.Throughout(3*time.Second, "fast trip", c.TripsFast)
 	})
 }
@@ -64,7 +64,7 @@ func TestARepeatedOrderDoesNotUndoItsCancelling(t *testing.T) {
 		time.AfterFunc(550*time.Millisecond, heal)
 		c.Keyed(1, "give", "PUT", rig.HastyRedFlag, c.FirstOnly())
 		c.Throughout(3*time.Second, "normal", c.OnLadders)
-		require.Equal(t, control.Superseded, c.Keyed(0, "again", "PUT", rig.RedFlag, c.FirstOnly()))
+		require.Equal(t, reply.Superseded, c.Keyed(0, "again", "PUT", rig.RedFlag, c.FirstOnly()))
 		require.Empty(t, c.StandingOrders())
 	})
 }
@@ -72,11 +72,11 @@ func TestARepeatedOrderDoesNotUndoItsCancelling(t *testing.T) {
 func TestAnOrderThatFollowsOneThatTimedOutKeepsItsOwnKey(t *testing.T) {
 	rig.WithTwoAPIs(t, func(t *testing.T, c *rig.TwoAPIs) {
 		heal := c.Network.Cut(rig.Operator)
-		require.Equal(t, control.NotCertified, c.Keyed(0, "first", "PUT", c.Zone+"/mode?wait=500ms", rig.Normal))
+		require.Equal(t, reply.NotCertified, c.Keyed(0, "first", "PUT", c.Zone+"/mode?wait=500ms", rig.Normal))
 		heal()
 		require.Empty(t, c.Keyed(0, "second", "PUT", c.Zone+"/mode"+rig.LongWait, rig.Normal))
 		require.Empty(t, c.Keyed(1, "third", "PUT", c.Zone+"/mode"+rig.LongWait, rig.FastTrip))
-		require.Equal(t, control.Superseded, c.Keyed(1, "second", "PUT", c.Zone+"/mode"+rig.LongWait, rig.Normal))
+		require.Equal(t, reply.Superseded, c.Keyed(1, "second", "PUT", c.Zone+"/mode"+rig.LongWait, rig.Normal))
 		require.True(t, c.TripsFast())
 	})
 }
@@ -94,9 +94,9 @@ func TestARepeatUndoesNeitherALaterBypassNorALaterReinstatement(t *testing.T) {
 		}
 		bypassOnTheWayTo(rig.FastTrip)
 		require.Empty(t, c.Keyed(0, "back", "DELETE", path, ""))
-		require.Equal(t, control.Superseded, c.Keyed(0, rig.FastTrip, "PUT", path, ""))
+		require.Equal(t, reply.Superseded, c.Keyed(0, rig.FastTrip, "PUT", path, ""))
 		bypassOnTheWayTo(rig.Normal)
-		require.Equal(t, control.Superseded, c.Keyed(1, "back", "DELETE", path, ""))
+		require.Equal(t, reply.Superseded, c.Keyed(1, "back", "DELETE", path, ""))
 		require.Equal(t, name, c.Shown().Bypassed)
 	})
 }
@@ -107,7 +107,7 @@ func TestARepeatAtAnAPIThatNeverKnewTheOrderDoesNotUndoItsCancelling(t *testing.
 		c.Must("PUT", rig.RedFlag, c.FirstOnly())
 		require.Empty(t, c.Keyed(1, "again", "PUT", rig.RedFlag, c.FirstOnly()))
 		c.Must("DELETE", rig.RedFlag, "")
-		require.Equal(t, control.NotCertified, c.Keyed(0, "again", "PUT", rig.HastyRedFlag, c.FirstOnly()))
+		require.Equal(t, reply.NotCertified, c.Keyed(0, "again", "PUT", rig.HastyRedFlag, c.FirstOnly()))
 		heal()
 		c.Throughout(5*time.Second, "normal", c.OnLadders)
 		require.Empty(t, c.StandingOrders())
@@ -117,11 +117,11 @@ func TestARepeatAtAnAPIThatNeverKnewTheOrderDoesNotUndoItsCancelling(t *testing.
 func TestAnOrderThatFollowsOneThatTimedOutHasEveryRelayReadAgain(t *testing.T) {
 	rig.WithTwoAPIs(t, func(t *testing.T, c *rig.TwoAPIs) {
 		c.Network.Spoil(50*time.Millisecond, 51*time.Millisecond, 0)
-		require.Equal(t, control.NotCertified, c.Call("PUT", c.Zone+"/mode?wait=100ms", rig.FastTrip).Code)
+		require.Equal(t, reply.NotCertified, c.Call("PUT", c.Zone+"/mode?wait=100ms", rig.FastTrip).Code)
 		c.Network.Spoil(time.Millisecond, 2*time.Millisecond, 0)
 		time.Sleep(7 * time.Second)
 		require.True(t, c.TripsFast())
 		c.Network.Cut(node.Relay(0, 0))
-		require.Equal(t, control.NotFinished, c.Call("PUT", c.Zone+"/mode?wait=1s", rig.FastTrip).Code)
+		require.Equal(t, reply.NotFinished, c.Call("PUT", c.Zone+"/mode?wait=1s", rig.FastTrip).Code)
 	})
 }

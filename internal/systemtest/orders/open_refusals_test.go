@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/epochrelay/epochrelay/internal/files/bugtest"
-	"github.com/epochrelay/epochrelay/internal/hosting/control"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/reply"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/systemtest/rig"
@@ -27,6 +27,6 @@ func TestAWithdrawalByHandCanBeRepeatedAcrossARestartOfItsNode(t *testing.T) {
 		time.Sleep(3 * time.Second)
 		c.Without(c.NodeOfSwitch(name))()
 		time.Sleep(time.Second)
-		require.NotEqual(t, control.Superseded, withdraw(), symptom)
+		require.NotEqual(t, reply.Superseded, withdraw(), symptom)
 	})
 }

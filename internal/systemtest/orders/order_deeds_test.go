@@ -7,7 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/epochrelay/epochrelay/internal/hosting/control"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/describe"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/systemtest/rig"
 )
@@ -74,7 +74,7 @@ func (d *orderDay) restoreFirst(restore func(func(node.ID) bool)) {
 	}
 	for _, zone := range d.Plan.Zones {
 		path := "/v1/zones/" + url.PathEscape(zone.Name)
-		for _, hold := range rig.Decoded[control.Zone](d.Cluster, "GET", path, "").HoldList {
+		for _, hold := range rig.Decoded[describe.Zone](d.Cluster, "GET", path, "").HoldList {
 			d.Must("DELETE", path+"/hold?wait=30s&id="+hold.ID, "")
 		}
 	}

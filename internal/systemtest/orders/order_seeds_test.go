@@ -14,7 +14,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/epochrelay/epochrelay/internal/files/sweeptest"
-	"github.com/epochrelay/epochrelay/internal/hosting/control"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/describe"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/standing"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
@@ -245,11 +246,11 @@ func (d *orderDay) requireTold() {
 		return
 	}
 	d.URL = d.Urls[0]
-	list := rig.Decoded[control.StandingOrders](d.Cluster, "GET", "/v1/orders", "")
+	list := rig.Decoded[standing.StandingOrders](d.Cluster, "GET", "/v1/orders", "")
 	orders := list.Orders
 	for id, told := range d.told {
 		if len(list.Unheard) == 0 && told.keptAt == nil && told.guards() {
-			require.True(d.T, slices.ContainsFunc(orders, func(o control.StandingOrder) bool { return o.ID == fmt.Sprint("day-", id) }), "day-%d is lost: %+v", id, orders)
+			require.True(d.T, slices.ContainsFunc(orders, func(o standing.StandingOrder) bool { return o.ID == fmt.Sprint("day-", id) }), "day-%d is lost: %+v", id, orders)
 		}
 	}
 }
@@ -262,7 +263,7 @@ func (d *orderDay) requireRest() {
 			listed = append(listed, order.Zones...)
 			if order.Until.IsZero() && !d.awaitsACrew(order) {
 				told := d.told[order.ID[len(order.ID)-1]-'0']
-				require.True(d.T, order.State == control.OrderMet || told.cancelledInVain, "%+v", order)
+				require.True(d.T, order.State == describe.OrderMet || told.cancelledInVain, "%+v", order)
 				require.False(d.T, told.cancelled, "%s stands though it was cancelled", order.ID)
 				continue
 			}
@@ -275,8 +276,8 @@ func (d *orderDay) requireRest() {
 }
 
 // awaitsACrew reports whether an order is listed only because it has ended under a hold.
-func (d *orderDay) awaitsACrew(order control.StandingOrder) bool {
-	return len(d.crews) > 0 && order.State == control.OrderOverdue && strings.HasPrefix(order.Unmet[0].Why, "it has ended, but the feeder is held")
+func (d *orderDay) awaitsACrew(order standing.StandingOrder) bool {
+	return len(d.crews) > 0 && order.State == describe.OrderOverdue && strings.HasPrefix(order.Unmet[0].Why, "it has ended, but the feeder is held")
 }
 
 // play has half a day, which ends at rest. With no rollout, a restore of its start may follow.

@@ -16,6 +16,10 @@ import (
 
 	"github.com/epochrelay/epochrelay/internal/hosting/api"
 	"github.com/epochrelay/epochrelay/internal/hosting/control"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/describe"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/picture"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/reply"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/sites"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
 	"github.com/epochrelay/epochrelay/internal/hosting/inventory"
 	"github.com/epochrelay/epochrelay/internal/hosting/record"
@@ -28,22 +32,22 @@ func TestAPermitComesOnlyAfterTheRelaysHaveMoved(t *testing.T) {
 	rig.InBubble(t, func(t *testing.T, w host.World) {
 		c := rig.Running(t, w)
 		require.NotEqual(t, c.Fastest(), c.Assigned(0))
-		s := rig.Decoded[control.Standing](c, "PUT", c.Site+"/permit"+rig.LongWait, rig.Full)
+		s := rig.Decoded[sites.Standing](c, "PUT", c.Site+"/permit"+rig.LongWait, rig.Full)
 		for r, group := range c.Groups() {
 			require.GreaterOrEqual(t, group, c.Assigned(0)[r])
 		}
 		require.True(t, s.Saved && s.Permitted)
 		require.Len(t, s.Epochs, len(c.Plan.Sites[0].Zones))
-		zone := rig.Decoded[control.Zone](c, "GET", c.Zone, "")
+		zone := rig.Decoded[describe.Zone](c, "GET", c.Zone, "")
 		require.GreaterOrEqual(t, *zone.Epoch, s.Epochs[0].Epoch)
 		require.Equal(t, []float64{1, 1}, []float64{*zone.Sites[0].Output, zone.Sites[0].Cap})
 
-		s = rig.Decoded[control.Standing](c, "PUT", c.Site+"/status", `{"connected": true, "output": -0.1001}`)
+		s = rig.Decoded[sites.Standing](c, "PUT", c.Site+"/status", `{"connected": true, "output": -0.1001}`)
 		require.Equal(t, -0.101, s.Output, "it is rounded away from zero")
-		require.Equal(t, s, rig.Decoded[control.Standing](c, "GET", c.Site, ""))
+		require.Equal(t, s, rig.Decoded[sites.Standing](c, "GET", c.Site, ""))
 		c.Must("PUT", c.Site+"/status", `{"connected": false}`)
 		c.AwaitGroups(c.Fastest())
-		require.Equal(t, c.Fastest()[0], *rig.Decoded[control.Relay](c, "GET", c.Relay, "").Group)
+		require.Equal(t, c.Fastest()[0], *rig.Decoded[describe.Relay](c, "GET", c.Relay, "").Group)
 	})
 }
 
@@ -56,14 +60,14 @@ func TestNothingIsCalledSavedWithoutAMajority(t *testing.T) {
 				c.Stops[id]()
 			}
 		}
-		require.Equal(t, control.NotSaved, c.Call("PUT", c.Site+"/status?wait=300ms", rig.Full).Code)
-		require.Equal(t, control.NotCertified, c.Call("PUT", c.Zone+"/hold?wait=300ms", "").Code)
-		c.Await("a stale zone", func() bool { return rig.Decoded[control.Zone](c, "GET", c.Zone, "").State == control.Leaderless })
-		require.True(t, rig.Decoded[control.Relay](c, "GET", c.Relay, "").Stale)
+		require.Equal(t, reply.NotSaved, c.Call("PUT", c.Site+"/status?wait=300ms", rig.Full).Code)
+		require.Equal(t, reply.NotCertified, c.Call("PUT", c.Zone+"/hold?wait=300ms", "").Code)
+		c.Await("a stale zone", func() bool { return rig.Decoded[describe.Zone](c, "GET", c.Zone, "").State == picture.Leaderless })
+		require.True(t, rig.Decoded[describe.Relay](c, "GET", c.Relay, "").Stale)
 		require.NotRegexp(t, `epochrelay_zone_epoch{zone="F1`, string(c.Must("GET", "/metrics", "")))
 
 		c.Stops[node.Site(0)]()
-		require.Equal(t, control.Unreachable, c.Call("PUT", c.Site+"/status?wait=300ms", rig.Full).Code)
+		require.Equal(t, reply.Unreachable, c.Call("PUT", c.Site+"/status?wait=300ms", rig.Full).Code)
 	})
 }
 
@@ -72,25 +76,25 @@ func TestAFeederTakesOneTransferAtATime(t *testing.T) {
 		c := rig.Running(t, w)
 		for range 5 {
 			var both sync.WaitGroup
-			codes := make([]control.Code, 2)
+			codes := make([]reply.Code, 2)
 			for i, path := range []string{rig.There, rig.Back} {
 				both.Go(func() { codes[i] = c.Call("PUT", path+rig.LongWait, "").Code })
 			}
 			both.Wait()
-			require.ElementsMatch(t, []control.Code{"", control.TransferConflict}, codes)
+			require.ElementsMatch(t, []reply.Code{"", reply.TransferConflict}, codes)
 			c.Must("DELETE", []string{rig.There, rig.Back}[slices.Index(codes, "")], "")
 		}
 
-		require.True(t, rig.Decoded[control.Standing](c, "PUT", rig.There+rig.LongWait, "").Permitted)
+		require.True(t, rig.Decoded[sites.Standing](c, "PUT", rig.There+rig.LongWait, "").Permitted)
 		c.Stops[rig.Operator]()
 		c.Start(rig.Operator)
-		require.Equal(t, control.TransferConflict, c.Call("PUT", rig.Back, "").Code, "the interlock outlives the API")
-		tie := rig.Decoded[control.Standing](c, "GET", rig.There, "").Node
+		require.Equal(t, reply.TransferConflict, c.Call("PUT", rig.Back, "").Code, "the interlock outlives the API")
+		tie := rig.Decoded[sites.Standing](c, "GET", rig.There, "").Node
 		c.Stops[tie]()
-		require.Equal(t, control.TransferUnknown, c.Call("PUT", rig.Back+"?wait=300ms", "").Code)
+		require.Equal(t, reply.TransferUnknown, c.Call("PUT", rig.Back+"?wait=300ms", "").Code)
 		c.Start(tie)
-		require.Equal(t, control.TransferUnknown, c.Call("PUT", rig.Back, "").Code, "a restarted tie may still be closed")
-		require.False(t, rig.Decoded[control.Standing](c, "GET", rig.Back, "").Connected)
+		require.Equal(t, reply.TransferUnknown, c.Call("PUT", rig.Back, "").Code, "a restarted tie may still be closed")
+		require.False(t, rig.Decoded[sites.Standing](c, "GET", rig.Back, "").Connected)
 		c.Must("DELETE", rig.There, "")
 		c.Must("PUT", rig.Back+rig.LongWait, "")
 	})
@@ -105,9 +109,9 @@ func TestWhatThePlanOrADeviceForbidsIsRefused(t *testing.T) {
 	c.Start(rig.Operator)
 	c.Start(node.Site(0))
 	refusal := c.Call("PUT", rig.Back, "")
-	require.Equal(t, control.TransferRefused, refusal.Code)
+	require.Equal(t, reply.TransferRefused, refusal.Code)
 	require.Contains(t, string(refusal.Body), "no settings cover it")
-	require.Equal(t, control.HasDevice, c.Call("PUT", c.Site+"/status"+rig.LongWait, rig.Full).Code)
+	require.Equal(t, reply.HasDevice, c.Call("PUT", c.Site+"/status"+rig.LongWait, rig.Full).Code)
 }
 
 func TestHoldsAreCertifiedAndRecorded(t *testing.T) {
@@ -132,8 +136,8 @@ func TestHoldsAreCertifiedAndRecorded(t *testing.T) {
 		c.Stops[rig.Operator]()
 		c.Start(rig.Operator)
 		require.NotEqual(t, first, c.Leader())
-		require.True(t, *rig.Decoded[control.Zone](c, "GET", c.Zone, "").Held)
-		require.Equal(t, control.Unreachable, c.Call("GET", c.Relay+"/record?wait=600ms&at=2001-01-01T00:00:00Z", "").Code)
+		require.True(t, *rig.Decoded[describe.Zone](c, "GET", c.Zone, "").Held)
+		require.Equal(t, reply.Unreachable, c.Call("GET", c.Relay+"/record?wait=600ms&at=2001-01-01T00:00:00Z", "").Code)
 		c.Start(first)
 		c.Must("DELETE", c.Zone+"/hold"+rig.LongWait, "")
 		c.AwaitGroups(c.Fastest())
@@ -141,7 +145,7 @@ func TestHoldsAreCertifiedAndRecorded(t *testing.T) {
 		require.Equal(t, c.Defaults()[0], stay.Group)
 		require.LessOrEqual(t, stay.Certificate.Epoch, held.Epochs[0].Epoch) // the answer may name a later epoch that has the hold too
 		require.True(t, stay.Certificate.ZoneHeld)
-		require.Equal(t, control.NotRecorded, c.Call("GET", c.Relay+"/record?at=2001-01-01T00:00:00Z", "").Code)
+		require.Equal(t, reply.NotRecorded, c.Call("GET", c.Relay+"/record?at=2001-01-01T00:00:00Z", "").Code)
 
 		c.Must("PUT", c.Relay+"/hold", "")
 		c.AwaitGroups(append(c.Defaults()[:1], c.Fastest()[1:]...))
@@ -203,14 +207,14 @@ func TestEventsAreStreamedAndCanBeResumed(t *testing.T) {
 			require.Fail(t, "the stream ended", lines)
 			return nil
 		}
-		before := rig.Decoded[control.Page](c, "GET", "/v1/events", "").Last
+		before := rig.Decoded[picture.Page](c, "GET", "/v1/events", "").Last
 		live := until("", "held")
 		require.Subset(t, until(fmt.Sprint("?after=", before), "held"), live[2:])
 		require.Equal(t, "event: gap", until("?after=1", "gap")[0])
 
 		c.Must("PUT", "/v1/zones/F2/hold", "")
 		listed := func(query string) (lines []string) {
-			page := rig.Decoded[control.Page](c, "GET", fmt.Sprint("/v1/events?after=", before, query), "")
+			page := rig.Decoded[picture.Page](c, "GET", fmt.Sprint("/v1/events?after=", before, query), "")
 			require.False(t, page.Gap)
 			for _, e := range page.Events {
 				lines = append(lines, fmt.Sprintf("%s %s %s %v", e.Zone, e.Kind, e.Relay, e.Notable))

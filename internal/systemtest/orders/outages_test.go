@@ -9,7 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/epochrelay/epochrelay/internal/hosting/control"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/reply"
 	"github.com/epochrelay/epochrelay/internal/hosting/devices/gateway"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
@@ -21,7 +21,7 @@ func TestAnOrderThatOutlastsAForgottenCancellingIsListedAndCanBeCancelled(t *tes
 	rig.WithTwoAPIs(t, func(t *testing.T, c *rig.TwoAPIs) {
 		heal := c.Network.Cut(rig.Operator)
 		c.Keyed(0, "give", "PUT", rig.HastyRedFlag, rig.FastTrip)
-		require.Equal(t, control.NotFound, c.Keyed(1, "end", "DELETE", rig.RedFlag, ""))
+		require.Equal(t, reply.NotFound, c.Keyed(1, "end", "DELETE", rig.RedFlag, ""))
 		for i := range 17 {
 			c.Call("DELETE", fmt.Sprint("/v1/orders/other-", i), "")
 		}

@@ -7,7 +7,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/epochrelay/epochrelay/internal/hosting/control"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/describe"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/reply"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/standing"
 	"github.com/epochrelay/epochrelay/internal/protocol/ledger"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/systemtest/rig"
@@ -35,10 +37,10 @@ func TestNoEndOvertakesTheOrderThatReplacesIt(t *testing.T) {
 				end := first(c)
 				defer c.WatchReclosing()()
 				mend := c.Without(c.Agents()[:2]...)
-				require.Equal(t, control.NotCertified, c.Call("PUT", rig.DailyOrder, rig.FastTrip).Code)
+				require.Equal(t, reply.NotCertified, c.Call("PUT", rig.DailyOrder, rig.FastTrip).Code)
 				time.Sleep(10 * time.Second)
 				mend()
-				c.Await("a leader", func() bool { return len(rig.Decoded[control.StandingOrders](c, "GET", "/v1/orders", "").Unheard) == 0 })
+				c.Await("a leader", func() bool { return len(rig.Decoded[standing.StandingOrders](c, "GET", "/v1/orders", "").Unheard) == 0 })
 				end()
 				time.Sleep(3 * time.Second)
 			})
@@ -55,7 +57,7 @@ func TestAZoneThatHadNoLeaderEndsNoFastTripUntilItKnowsWhatItMissed(t *testing.T
 		c.Must("PUT", rig.RedFlag, rig.Between(0, 10*time.Second))
 		defer c.WatchReclosing()()
 		mend := c.Without(c.Agents()...)
-		require.Equal(t, control.NotCertified, c.Call("PUT", rig.DailyOrder, rig.FastTrip).Code)
+		require.Equal(t, reply.NotCertified, c.Call("PUT", rig.DailyOrder, rig.FastTrip).Code)
 		restart := c.Without(rig.Operator)
 		mend()
 		time.Sleep(20 * time.Second)
@@ -67,7 +69,7 @@ func TestAZoneThatHadNoLeaderEndsNoFastTripUntilItKnowsWhatItMissed(t *testing.T
 		keeper()
 		c.Await("the first order's end", func() bool {
 			orders := c.StandingOrders()
-			return len(orders) == 1 && orders[0].ID == "daily" && orders[0].State == control.OrderMet
+			return len(orders) == 1 && orders[0].ID == "daily" && orders[0].State == describe.OrderMet
 		})
 	})
 }
@@ -94,9 +96,9 @@ func TestAnOrderThatWaitsForRoomIsPassedOnThoughManyEndAtOnce(t *testing.T) {
 			c.Must("PUT", fmt.Sprint("/v1/orders/job-", i, rig.LongWait), brief)
 		}
 		time.Sleep(time.Second)
-		require.Equal(t, control.NotFinished, c.Call("PUT", rig.DailyOrder, rig.FastTrip).Code)
+		require.Equal(t, reply.NotFinished, c.Call("PUT", rig.DailyOrder, rig.FastTrip).Code)
 		time.Sleep(25 * time.Second)
 		require.Len(t, c.StandingOrders(), 1)
-		require.Equal(t, control.OrderMet, c.StandingOrders()[0].State)
+		require.Equal(t, describe.OrderMet, c.StandingOrders()[0].State)
 	})
 }

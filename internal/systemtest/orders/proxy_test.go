@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/epochrelay/epochrelay/internal/hosting/control"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/reply"
 	"github.com/epochrelay/epochrelay/internal/systemtest/rig"
 )
 
@@ -35,7 +35,7 @@ func TestAnEndThatAProxyHeldFollowsNoConfirmedOrderOrHold(t *testing.T) {
 			ticket := c.Ticket()
 			time.Sleep(time.Millisecond)
 			c.Must("PUT", path, body)
-			require.Equal(t, control.Late, c.Call("DELETE", path, "", "Epochrelay-Ticket", ticket).Code, path)
+			require.Equal(t, reply.Late, c.Call("DELETE", path, "", "Epochrelay-Ticket", ticket).Code, path)
 		}
 	})
 }
@@ -53,8 +53,8 @@ func TestAFastTripOrAHoldThatIsRejectedMakesNoOrderLate(t *testing.T) {
 		} {
 			ticket := c.Ticket()
 			time.Sleep(time.Millisecond)
-			require.Contains(t, []control.Code{"bad_request", control.NotFound}, c.Call("PUT", each.path+each.query, each.rejected).Code)
-			assert.NotEqual(t, control.Late, c.Call(each.method, each.path, each.body, "Epochrelay-Ticket", ticket).Code, each)
+			require.Contains(t, []reply.Code{"bad_request", reply.NotFound}, c.Call("PUT", each.path+each.query, each.rejected).Code)
+			assert.NotEqual(t, reply.Late, c.Call(each.method, each.path, each.body, "Epochrelay-Ticket", ticket).Code, each)
 		}
 	})
 }
@@ -64,7 +64,7 @@ func TestAFastTripWithOneBadNameKeepsOutWhatAProxyHeld(t *testing.T) {
 		ticket := c.Ticket()
 		time.Sleep(time.Millisecond)
 		c.Call("PUT", "/v1/mode?wait=1s", `{"mode": "fast-trip", "zones": ["nowhere", `+strconv.Quote(c.Plan.Zones[0].Name)+`]}`)
-		require.Equal(t, control.Late, c.Call("PUT", c.Zone+"/mode", rig.Normal, "Epochrelay-Ticket", ticket).Code)
+		require.Equal(t, reply.Late, c.Call("PUT", c.Zone+"/mode", rig.Normal, "Epochrelay-Ticket", ticket).Code)
 	})
 }
 

@@ -11,7 +11,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/epochrelay/epochrelay/internal/hosting/control"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/describe"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/reply"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/sites"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
@@ -66,14 +68,14 @@ func TestOfABurstOfReportsTheFirstAndTheLastAreSaved(t *testing.T) {
 	rig.InBubble(t, func(t *testing.T, w host.World) {
 		c := slowDisks(t, w, 80*time.Millisecond)
 		var burst sync.WaitGroup
-		codes := make([]control.Code, 4)
+		codes := make([]reply.Code, 4)
 		for i := range codes {
 			burst.Go(func() { codes[i] = c.Call("PUT", c.Site+"/status", output(float64(i+1)/8)).Code })
 			time.Sleep(5 * time.Millisecond)
 		}
 		burst.Wait()
-		require.Equal(t, []control.Code{"", control.Superseded, control.Superseded, ""}, codes)
-		require.InDelta(t, 0.5, rig.Decoded[control.Standing](c, "GET", c.Site, "").Output, 0)
+		require.Equal(t, []reply.Code{"", reply.Superseded, reply.Superseded, ""}, codes)
+		require.InDelta(t, 0.5, rig.Decoded[sites.Standing](c, "GET", c.Site, "").Output, 0)
 	})
 }
 
@@ -82,7 +84,7 @@ func TestRepeatsOfAnOrderThatOutlastsItsWaitAreConfirmedInTheEnd(t *testing.T) {
 		c := slowDisks(t, w, 700*time.Millisecond)
 		require.True(t, insist(c, c.Site+"/status?wait=500ms", output(0.2)), "a status")
 		require.True(t, insist(c, c.Zone+"/hold?wait=500ms&by=crew&id=job", ""), "a hold")
-		require.Len(t, rig.Decoded[control.Zone](c, "GET", c.Zone, "").HoldList, 1)
+		require.Len(t, rig.Decoded[describe.Zone](c, "GET", c.Zone, "").HoldList, 1)
 	})
 }
 
@@ -100,7 +102,7 @@ func TestAnOrderThatWaitedForAReadingDoesNotUndoALaterOne(t *testing.T) {
 		c.Must("DELETE", "/v1/transfers/F1-to-F2", "")
 		thaw()
 		givenUp.Wait()
-		require.False(t, rig.Decoded[control.Standing](c, "GET", "/v1/transfers/F1-to-F2", "").Connected)
+		require.False(t, rig.Decoded[sites.Standing](c, "GET", "/v1/transfers/F1-to-F2", "").Connected)
 		require.Empty(t, c.Events("ordered"), "it was never sent")
 	})
 }
@@ -108,18 +110,18 @@ func TestAnOrderThatWaitedForAReadingDoesNotUndoALaterOne(t *testing.T) {
 func TestARestartOfASitesNodeRevivesNoRequestThatWasOvertaken(t *testing.T) {
 	rig.InBubble(t, func(t *testing.T, w host.World) {
 		c := rig.Running(t, w)
-		id := rig.Decoded[control.Standing](c, "GET", c.Site, "").Node
+		id := rig.Decoded[sites.Standing](c, "GET", c.Site, "").Node
 		for relay := range c.Relays {
 			c.Turn(relay, "pickup on") // so that the permit waits
 		}
-		older := make(chan control.Code)
+		older := make(chan reply.Code)
 		go func() { older <- c.Call("PUT", c.Site+"/permit?wait=10s", output(1)).Code }()
 		time.Sleep(1500 * time.Millisecond)
 		c.Must("PUT", c.Site+"/status", `{"connected": false}`)
 		c.Restart(id)
 		code := <-older
-		require.False(t, rig.Decoded[control.Standing](c, "GET", c.Site, "").Connected, "the older request is in force")
-		require.Equal(t, control.Superseded, code)
+		require.False(t, rig.Decoded[sites.Standing](c, "GET", c.Site, "").Connected, "the older request is in force")
+		require.Equal(t, reply.Superseded, code)
 	})
 }
 
@@ -127,13 +129,13 @@ func TestARestartOfASitesNodeRevivesNoRequestThatWasOvertaken(t *testing.T) {
 func TestADisconnectionThatWasOvertakenIsToldSoThoughItsNodeRestarts(t *testing.T) {
 	rig.InBubble(t, func(t *testing.T, w host.World) {
 		c := rig.Running(t, w)
-		id := rig.Decoded[control.Standing](c, "GET", c.Site, "").Node
+		id := rig.Decoded[sites.Standing](c, "GET", c.Site, "").Node
 		c.Stops[id]()
-		older := make(chan control.Code)
+		older := make(chan reply.Code)
 		go func() { older <- c.Call("PUT", c.Site+"/status?wait=10s", `{"connected": false}`).Code }()
 		time.Sleep(3 * time.Second)
 		c.Call("PUT", c.Site+"/status?wait=1s", output(1))
 		c.Start(id)
-		require.Equal(t, control.Superseded, <-older)
+		require.Equal(t, reply.Superseded, <-older)
 	})
 }

@@ -7,7 +7,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/epochrelay/epochrelay/internal/hosting/control"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/describe"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/reply"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/systemtest/rig"
@@ -23,9 +24,9 @@ func TestAnotherAPIPassesOnTheOrderOfOneThatIsLost(t *testing.T) {
 	rig.InBubble(t, func(t *testing.T, w host.World) {
 		c := rig.RunningTwo(t, w, rig.WithModes)
 		mend := c.Without(c.Agents()[:2]...)
-		require.Equal(t, control.NotCertified, giveRedFlag(c).Through(c.Client(c.Urls[0])))
+		require.Equal(t, reply.NotCertified, giveRedFlag(c).Through(c.Client(c.Urls[0])))
 		c.Without(rig.Operator)
-		require.Equal(t, control.OrderUnmet, c.StandingOrders()[0].State) // which reads the zone that keeps it
+		require.Equal(t, describe.OrderUnmet, c.StandingOrders()[0].State) // which reads the zone that keeps it
 		require.True(t, c.Alarmed("the order red-flag for fast-trip is unmet"))
 		mend()
 		c.Await("fast trip", c.TripsFast)
@@ -43,11 +44,11 @@ func TestACancellingThatWasGivenUpEndsNoOrderThatAnotherAPIHasConfirmedSince(t *
 		first, second := c.Client(c.Urls[0]), c.Client(c.Urls[1])
 		require.Empty(t, giveRedFlag(c).Through(first))
 		heal := c.Network.Cut(rig.Operator)
-		require.Equal(t, control.NotCertified, cancelRedFlag.Through(first))
+		require.Equal(t, reply.NotCertified, cancelRedFlag.Through(first))
 		require.Empty(t, giveRedFlag(c).Through(second))
 		heal()
 		c.Throughout(10*time.Second, "fast trip", c.TripsFast)
-		require.Equal(t, control.OrderMet, c.StandingOrders()[0].State)
+		require.Equal(t, describe.OrderMet, c.StandingOrders()[0].State)
 		require.Empty(t, cancelRedFlag.Through(first))
 		c.Throughout(5*time.Second, "normal", c.OnLadders)
 	})
@@ -61,7 +62,7 @@ func TestAnOrderThatWaitsAtOneAPIDoesNotComeBackAfterItsRepeatIsCancelled(t *tes
 		c := rig.RunningTwo(t, w, rig.WithModes)
 		first, second := c.Client(c.Urls[0]), c.Client(c.Urls[1])
 		heal := c.Network.Cut(rig.Operator)
-		require.Equal(t, control.NotCertified, giveRedFlag(c).Through(first))
+		require.Equal(t, reply.NotCertified, giveRedFlag(c).Through(first))
 		require.Empty(t, giveRedFlag(c).Through(second))
 		require.Empty(t, cancelRedFlag.Through(second))
 		heal()

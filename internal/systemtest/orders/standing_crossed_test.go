@@ -11,7 +11,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/epochrelay/epochrelay/internal/files/sweeptest"
-	"github.com/epochrelay/epochrelay/internal/hosting/control"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/describe"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/reply"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
@@ -64,7 +65,7 @@ func (c *crossings) step() {
 	default:
 		code := requests[mode].Through(c.Client(c.Urls[at]))
 		c.T.Log(mode, "at API", at, code)
-		c.due = map[control.Code]string{"": mode}[code]
+		c.due = map[reply.Code]string{"": mode}[code]
 		c.inVain = code != "" && (c.inVain || mode == plan.Normal)
 	}
 	time.Sleep(time.Duration(c.random.IntN(3)) * 1500 * time.Millisecond)
@@ -83,12 +84,12 @@ func (c *crossings) requireAgreement() {
 	require.Contains(c.T, []string{"", mode}, c.due, "the last request was confirmed")
 	require.Equal(c.T, mode == plan.FastTrip, c.TripsFast())
 	for _, c.URL = range c.Urls {
-		require.Equal(c.T, mode, *rig.Decoded[control.Zone](c.Cluster, "GET", "/v1/zones/F2", "").Mode)
+		require.Equal(c.T, mode, *rig.Decoded[describe.Zone](c.Cluster, "GET", "/v1/zones/F2", "").Mode)
 		orders := c.StandingOrders()
 		require.Equal(c.T, mode == plan.FastTrip, len(orders) > 0)
 		for _, order := range orders {
-			alarmed := c.inVain && order.State == control.OrderOverdue && strings.Contains(order.Unmet[0].Why, "its cancelling failed")
-			require.True(c.T, alarmed || order.State == control.OrderMet, "%+v", order)
+			alarmed := c.inVain && order.State == describe.OrderOverdue && strings.Contains(order.Unmet[0].Why, "its cancelling failed")
+			require.True(c.T, alarmed || order.State == describe.OrderMet, "%+v", order)
 		}
 	}
 }

@@ -11,7 +11,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/epochrelay/epochrelay/internal/files/sweeptest"
-	"github.com/epochrelay/epochrelay/internal/hosting/control"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/describe"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/reply"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/standing"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
@@ -51,12 +53,12 @@ func fromAWaiver(t *testing.T, w host.World) *retreat {
 	return &retreat{rig.BothAPIs(a.Cluster, network), "x", `{"mode": "normal", "zones": ["F2"], "for_rollout": true}`, plan.FastTrip}
 }
 
-func (r *retreat) request(method string, at int, wait time.Duration, body any) control.Code {
+func (r *retreat) request(method string, at int, wait time.Duration, body any) reply.Code {
 	return rig.Order{Method: method, Path: fmt.Sprintf("/v1/orders/%s?by=Ada&wait=%v", r.id, wait), Body: body}.Through(r.Client(r.Urls[at]))
 }
 
 func (r *retreat) giveInVain(wait time.Duration) {
-	require.Equal(r.T, control.NotCertified, r.request("PUT", 0, wait, json.RawMessage(r.body)))
+	require.Equal(r.T, reply.NotCertified, r.request("PUT", 0, wait, json.RawMessage(r.body)))
 }
 
 func (r *retreat) give() {
@@ -72,7 +74,7 @@ func (r *retreat) cameBack() (back bool) {
 		back = back || r.IsIn("F2", plan.FastTrip) != (r.otherwise == plan.FastTrip)
 	}
 	for _, r.URL = range r.Urls {
-		back = back || slices.ContainsFunc(r.StandingOrders(), func(o control.StandingOrder) bool { return o.ID == r.id })
+		back = back || slices.ContainsFunc(r.StandingOrders(), func(o standing.StandingOrder) bool { return o.ID == r.id })
 	}
 	return back
 }
@@ -198,8 +200,8 @@ func (r *retreat) cancelInVainWhileParted() {
 	inCentre, heal := r.apart()
 	inCentre(0, func() { r.giveInVain(10 * time.Second) })
 	inCentre(1, func() {
-		require.Equal(r.T, control.NotCertified, r.request("PUT", 1, 10*time.Second, json.RawMessage(r.body)))
-		require.Equal(r.T, control.NotCertified, r.request("DELETE", 1, 10*time.Second, nil))
+		require.Equal(r.T, reply.NotCertified, r.request("PUT", 1, 10*time.Second, json.RawMessage(r.body)))
+		require.Equal(r.T, reply.NotCertified, r.request("DELETE", 1, 10*time.Second, nil))
 	})
 	heal()
 	time.Sleep(20 * time.Second)
@@ -214,11 +216,11 @@ func TestAnOrderThatOutlastsAFailedCancellingRaisesAnAlarm(t *testing.T) {
 			return
 		}
 		for _, r.URL = range r.Urls {
-			require.Equal(t, control.OrderOverdue, r.StandingOrders()[0].State)
+			require.Equal(t, describe.OrderOverdue, r.StandingOrders()[0].State)
 			require.Contains(t, r.alarms(), "its cancelling failed")
 		}
 		r.give()
-		require.Equal(t, control.OrderMet, r.StandingOrders()[0].State)
+		require.Equal(t, describe.OrderMet, r.StandingOrders()[0].State)
 	})
 }
 

@@ -10,7 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/epochrelay/epochrelay/internal/hosting/control"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/reply"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/systemtest/rig"
 )
@@ -23,7 +23,7 @@ func TestACancellingOutlastsTheLogsMemoryAndARestartOfItsAPI(t *testing.T) {
 	rig.OnFireDay(t, func(t *testing.T, c *rig.Cluster) {
 		c.Must("PUT", rig.RedFlag, c.FirstOnly())
 		mend := c.Without(c.Agents()[:2]...)
-		require.Equal(t, control.NotCertified, c.Call("DELETE", rig.RedFlag, "").Code)
+		require.Equal(t, reply.NotCertified, c.Call("DELETE", rig.RedFlag, "").Code)
 		for i := range 20 {
 			c.Must("PUT", fmt.Sprint("/v1/orders/job-", i, rig.LongWait), `{"mode": "fast-trip", "zones": ["F2"]}`)
 			c.Must("DELETE", fmt.Sprint("/v1/orders/job-", i, rig.LongWait), "")

@@ -13,6 +13,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/epochrelay/epochrelay/internal/hosting/control"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/describe"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/reply"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/standing"
 	"github.com/epochrelay/epochrelay/internal/hosting/record"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/ledger"
@@ -24,22 +27,22 @@ func TestOnlyItsCancellingStopsAStandingOrder(t *testing.T) {
 	rig.OnFireDay(t, func(t *testing.T, c *rig.Cluster) {
 		c.Must("PUT", "/v1/orders/crew?wait=30s&by=Bob", c.FirstOnly())
 		require.True(t, c.TripsFast())
-		require.Equal(t, plan.Normal, *rig.Decoded[control.Zone](c, "GET", "/v1/zones/F2", "").OrderedMode, "F2 only keeps the order")
+		require.Equal(t, plan.Normal, *rig.Decoded[describe.Zone](c, "GET", "/v1/zones/F2", "").OrderedMode, "F2 only keeps the order")
 		c.Must("PUT", rig.RedFlag, rig.FastTrip)
 		c.Must("PUT", rig.RedFlag, rig.FastTrip)
 		require.Len(t, c.StandingOrders(), 2, "a repeat is no new order")
-		require.Equal(t, control.AnothersOrder, c.Call("PUT", rig.RedFlag, c.FirstOnly()).Code)
-		require.Equal(t, control.AnothersOrder, c.Call("POST", "/v1/preview", `{"mode": "normal", "id": "crew"}`).Code)
+		require.Equal(t, reply.AnothersOrder, c.Call("PUT", rig.RedFlag, c.FirstOnly()).Code)
+		require.Equal(t, reply.AnothersOrder, c.Call("POST", "/v1/preview", `{"mode": "normal", "id": "crew"}`).Code)
 
-		ended := rig.Decoded[control.Ordering](c, "DELETE", rig.RedFlag, "")
+		ended := rig.Decoded[reply.Ordering](c, "DELETE", rig.RedFlag, "")
 		require.Contains(t, ended.Message, ": it keeps fast-trip, for the order crew for fast-trip by Bob")
 		require.Contains(t, rig.Decoded[control.Preview](c, "POST", "/v1/preview", rig.Normal).Zones[0].Obstacles[0], "the order crew")
 		refusal := c.TurnedDown("PUT", "/v1/mode", rig.Normal)
-		require.Equal(t, []any{control.ModeRefused, "refused", "finished"}, []any{refusal.Code, refusal.Zones[0].Outcome, refusal.Zones[1].Outcome})
+		require.Equal(t, []any{reply.ModeRefused, "refused", "finished"}, []any{refusal.Code, refusal.Zones[0].Outcome, refusal.Zones[1].Outcome})
 		require.Contains(t, refusal.Message, "the order crew for fast-trip by Bob")
 		require.NotContains(t, refusal.Message, "give it an id")
-		require.Equal(t, control.AnothersOrder, c.Call("DELETE", "/v1/orders/crew?by=Ada", "").Code)
-		require.Equal(t, control.NotFinished, c.Call("PUT", "/v1/orders/all-clear", rig.Normal).Code)
+		require.Equal(t, reply.AnothersOrder, c.Call("DELETE", "/v1/orders/crew?by=Ada", "").Code)
+		require.Equal(t, reply.NotFinished, c.Call("PUT", "/v1/orders/all-clear", rig.Normal).Code)
 		require.True(t, c.Alarmed("the order all-clear for normal is unmet: it keeps fast-trip"))
 		c.Throughout(3*time.Second, "the safer mode wins", c.TripsFast)
 
@@ -48,14 +51,14 @@ func TestOnlyItsCancellingStopsAStandingOrder(t *testing.T) {
 		require.Regexp(t, "the order all-clear .* give it an id", c.TurnedDown("PUT", "/v1/mode", rig.FastTrip).Message)
 		c.Must("DELETE", "/v1/orders/crew", "")
 		c.Must("DELETE", "/v1/orders/all-clear", "")
-		require.Equal(t, control.NotFound, c.Call("DELETE", "/v1/orders/never", "").Code)
+		require.Equal(t, reply.NotFound, c.Call("DELETE", "/v1/orders/never", "").Code)
 		require.Empty(t, c.StandingOrders())
 		require.Equal(t, []any{"crew", "Ada"}, []any{c.Events("cancelled")[1].Order, c.Events("cancelled")[1].By})
 		require.Empty(t, c.Events("missed"))
 
 		c.Must("PUT", "/v1/mode"+rig.LongWait, rig.FastTrip)
 		c.Must("PUT", rig.RedFlag, rig.FastTrip)
-		require.Contains(t, rig.Decoded[control.Ordering](c, "DELETE", rig.RedFlag, "").Message, "an order with no id")
+		require.Contains(t, rig.Decoded[reply.Ordering](c, "DELETE", rig.RedFlag, "").Message, "an order with no id")
 		require.True(t, c.TripsFast(), "the end of one order ends no other")
 	})
 }
@@ -67,7 +70,7 @@ func TestBadNamesAreAllListedAndStopNoOther(t *testing.T) {
 		for _, path := range []string{"/v1/mode" + rig.LongWait, rig.RedFlag} {
 			c.Must("PUT", "/v1/mode"+rig.LongWait, rig.Normal)
 			refusal := c.TurnedDown("PUT", path, list)
-			require.Equal(t, []any{control.NotFound, 3, true}, []any{refusal.Code, len(refusal.Zones), c.TripsFast()})
+			require.Equal(t, []any{reply.NotFound, 3, true}, []any{refusal.Code, len(refusal.Zones), c.TripsFast()})
 			require.Regexp(t, "F77.*F88", refusal.Message)
 		}
 		require.Regexp(t, "F7.*F8", c.TurnedDown("PUT", "/v1/orders/none", `{"mode": "fast-trip", "zones": ["F7", "F8"]}`).Message)
@@ -89,7 +92,7 @@ func TestAStandingOrderWaitsForASwitchAndThenActsWithNoAPI(t *testing.T) {
 			rig.OnFireDay(t, func(t *testing.T, c *rig.Cluster) {
 				name := c.SwitchOf(kind)
 				c.Must("PUT", path+name+rig.LongWait, "")
-				require.Equal(t, control.NotFinished, c.Call("PUT", rig.RedFlag, rig.FastTrip).Code)
+				require.Equal(t, reply.NotFinished, c.Call("PUT", rig.RedFlag, rig.FastTrip).Code)
 				c.Throughout(8*time.Second, "the switch's groups", func() bool { return slices.Equal(c.Groups(), c.InMode(name)) })
 				require.Contains(t, string(c.Must("GET", path+name, "")), `"permitted":true`)
 				require.True(t, c.Alarmed("the order red-flag for fast-trip is unmet"))
@@ -100,9 +103,9 @@ func TestAStandingOrderWaitsForASwitchAndThenActsWithNoAPI(t *testing.T) {
 				restart := c.Without(rig.Operator)
 				c.Await("fast trip", c.TripsFast)
 				restart()
-				c.Await("the order to be met", func() bool { return c.StandingOrders()[0].State == control.OrderMet })
+				c.Await("the order to be met", func() bool { return c.StandingOrders()[0].State == describe.OrderMet })
 				require.False(t, c.Alarmed("unmet"))
-				require.Empty(t, rig.Decoded[control.StandingOrders](c, "GET", "/v1/orders?unmet=true", "").Orders)
+				require.Empty(t, rig.Decoded[standing.StandingOrders](c, "GET", "/v1/orders?unmet=true", "").Orders)
 			})
 		})
 	}
@@ -116,12 +119,12 @@ func TestAZoneWithNoLeaderFollowsLaterThoughTheAPIHasRestarted(t *testing.T) {
 	rig.OnFireDay(t, func(t *testing.T, c *rig.Cluster) {
 		mend := c.Without(c.Agents()[:2]...)
 		refusal := c.TurnedDown("PUT", rig.RedFlag, c.FirstOnly())
-		require.Equal(t, control.NotCertified, refusal.Code)
+		require.Equal(t, reply.NotCertified, refusal.Code)
 		require.NotContains(t, refusal.Message, "NO zone's log")
 		c.Without(rig.Operator)()
 		time.Sleep(3 * time.Second)
 		order := c.StandingOrders()[0]
-		require.Equal(t, []any{control.OrderUnmet, true, []string{c.Plan.Zones[0].Name}}, []any{order.State, order.Saved, order.Zones})
+		require.Equal(t, []any{describe.OrderUnmet, true, []string{c.Plan.Zones[0].Name}}, []any{order.State, order.Saved, order.Zones})
 		require.True(t, c.Alarmed("the order red-flag for fast-trip is unmet: no leader answers"))
 		mend()
 		c.Await("fast trip", c.TripsFast)
@@ -146,8 +149,8 @@ func TestAnOrderThatNoLogHasSaysSoAndIsStillDelivered(t *testing.T) {
 		mend := c.Without(node.Agent(0, 0), node.Agent(0, 1), node.Agent(1, 0), node.Agent(1, 1))
 		require.Contains(t, c.TurnedDown("PUT", "/v1/orders/red-flag", rig.FastTrip).Message, "is in NO zone's log yet")
 		require.False(t, c.StandingOrders()[0].Saved)
-		require.Equal(t, control.NotCertified, c.Call("PUT", "/v1/orders/slip", rig.FastTrip).Code)
-		require.Equal(t, control.NotCertified, c.Call("DELETE", "/v1/orders/slip", "").Code)
+		require.Equal(t, reply.NotCertified, c.Call("PUT", "/v1/orders/slip", rig.FastTrip).Code)
+		require.Equal(t, reply.NotCertified, c.Call("DELETE", "/v1/orders/slip", "").Code)
 		mend()
 		c.Await("fast trip", c.TripsFast)
 		time.Sleep(3 * time.Second)
@@ -157,7 +160,7 @@ func TestAnOrderThatNoLogHasSaysSoAndIsStillDelivered(t *testing.T) {
 
 func TestAnOrderStartsAndEndsOnTimeWithNoAPI(t *testing.T) {
 	rig.OnFireDay(t, func(t *testing.T, c *rig.Cluster) {
-		require.Equal(t, "scheduled", rig.Decoded[control.Ordering](c, "PUT", rig.RedFlag, rig.Between(10*time.Second, 40*time.Second)).Zones[0].Outcome)
+		require.Equal(t, "scheduled", rig.Decoded[reply.Ordering](c, "PUT", rig.RedFlag, rig.Between(10*time.Second, 40*time.Second)).Zones[0].Outcome)
 		c.Must("PUT", "/v1/mode", rig.Normal)
 		require.False(t, c.Alarmed("unmet"))
 		restart := c.Without(rig.Operator)
@@ -183,7 +186,7 @@ func TestATimedEndRestoresNoReclosingOnAHeldFeeder(t *testing.T) {
 		c.Must("PUT", c.Relay+"/hold", "")
 		c.Throughout(20*time.Second, "fast trip", c.TripsFast)
 		order := c.StandingOrders()[0]
-		require.Equal(t, []any{control.OrderOverdue, []string{c.Plan.Zones[0].Name}}, []any{order.State, order.Zones})
+		require.Equal(t, []any{describe.OrderOverdue, []string{c.Plan.Zones[0].Name}}, []any{order.State, order.Zones})
 		require.Contains(t, order.Unmet[0].Why, "the feeder is held")
 		c.Must("DELETE", c.Relay+"/hold", "")
 		c.Await("normal", c.OnLadders)
@@ -237,8 +240,8 @@ func TestAStandingOrderOutlastsALostLog(t *testing.T) {
 				c.LoseLog(0, others...)
 				c.Must("PUT", "/v1/begin"+rig.LongWait, `{"all": true}`)
 				c.Throughout(10*time.Second, "fast trip", c.TripsFast)
-				require.Equal(t, control.OrderMet, c.StandingOrders()[0].State)
-				require.Equal(t, control.ModeRefused, c.Call("PUT", c.Zone+"/mode", rig.Normal).Code)
+				require.Equal(t, describe.OrderMet, c.StandingOrders()[0].State)
+				require.Equal(t, reply.ModeRefused, c.Call("PUT", c.Zone+"/mode", rig.Normal).Code)
 				require.Contains(t, c.TurnedDown("DELETE", rig.RedFlag, "").Message, "(id lost-log)")
 				c.Must("DELETE", rig.RedFlag+"&despite_holds=true", "")
 				require.True(t, c.OnLadders())
@@ -271,12 +274,12 @@ func TestStandingOrdersAreBoundedAndAForgottenOneDoesNotSpread(t *testing.T) {
 	rig.OnFireDay(t, func(t *testing.T, c *rig.Cluster) {
 		c.Must("PUT", rig.RedFlag, rig.FastTrip)
 		mend := c.Without(node.Agent(1, 0), node.Agent(1, 1))
-		require.Equal(t, control.NotCertified, c.Call("DELETE", rig.RedFlag, "").Code)
-		require.Equal(t, control.OrderOverdue, c.StandingOrders()[0].State)
+		require.Equal(t, reply.NotCertified, c.Call("DELETE", rig.RedFlag, "").Code)
+		require.Equal(t, describe.OrderOverdue, c.StandingOrders()[0].State)
 		for i := range ledger.MostOrders {
 			c.Must("PUT", fmt.Sprint("/v1/orders/job-", i, rig.LongWait), c.FirstOnly())
 		}
-		require.Equal(t, control.TooManyOrders, c.Call("PUT", "/v1/orders/more", c.FirstOnly()).Code)
+		require.Equal(t, reply.TooManyOrders, c.Call("PUT", "/v1/orders/more", c.FirstOnly()).Code)
 		for i := range ledger.MostOrders {
 			c.Must("DELETE", fmt.Sprint("/v1/orders/job-", i, rig.LongWait), "")
 		}

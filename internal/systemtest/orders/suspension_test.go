@@ -7,7 +7,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/epochrelay/epochrelay/internal/hosting/control"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/describe"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/picture"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/reply"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
 	"github.com/epochrelay/epochrelay/internal/hosting/host/bubble"
 	"github.com/epochrelay/epochrelay/internal/systemtest/rig"
@@ -33,8 +35,8 @@ func TestAnAgeCountsASuspensionOfTheAPIsMachine(t *testing.T) {
 		}
 		machine.slept.Store(int64(time.Hour))
 		time.Sleep(50 * time.Millisecond)
-		z := rig.Decoded[control.Zone](c, "GET", c.Zone, "")
-		require.NotEqual(t, control.Live, z.State)
+		z := rig.Decoded[describe.Zone](c, "GET", c.Zone, "")
+		require.NotEqual(t, picture.Live, z.State)
 		require.GreaterOrEqual(t, z.AgeS, 3600.0, "the suspension is left out")
 	})
 }
@@ -49,6 +51,6 @@ func TestATicketExpiresInASuspensionOfTheAPIsMachine(t *testing.T) {
 		time.Sleep(time.Millisecond)
 		machine.slept.Store(int64(time.Hour))
 		c.Must("DELETE", c.Zone+"/hold"+rig.LongWait, "")
-		require.Equal(t, control.Code("late"), c.Call("PUT", c.Zone+"/hold", "", "Epochrelay-Ticket", old).Code)
+		require.Equal(t, reply.Code("late"), c.Call("PUT", c.Zone+"/hold", "", "Epochrelay-Ticket", old).Code)
 	})
 }

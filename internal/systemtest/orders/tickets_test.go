@@ -11,6 +11,8 @@ import (
 
 	"github.com/epochrelay/epochrelay/internal/hosting/api"
 	"github.com/epochrelay/epochrelay/internal/hosting/control"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/describe"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/dispatch"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
 	"github.com/epochrelay/epochrelay/internal/systemtest/rig"
 )
@@ -33,7 +35,7 @@ func TestAScriptRepeatsItsOrderWithTheTicketOfTheRefusal(t *testing.T) {
 		for _, bad := range []string{"", "another-boot.1", c.Ticket() + "000"} {
 			status, header := head(c, "PUT", c.Zone+"/hold?id=job", bad)
 			require.Equal(t, http.StatusConflict, status)
-			require.False(t, *rig.Decoded[control.Zone](c, "GET", c.Zone, "").Held)
+			require.False(t, *rig.Decoded[describe.Zone](c, "GET", c.Zone, "").Held)
 			status, _ = head(c, "DELETE", c.Zone+"/hold?id=job", header.Get("Epochrelay-Ticket"))
 			require.Equal(t, http.StatusOK, status)
 		}
@@ -62,7 +64,7 @@ func TestAClientOnADeadLinkHoldsUpNoOtherOrder(t *testing.T) {
 		defer desks.Wait()
 		for range 3 {
 			desks.Go(func() {
-				_, _ = c.Operator.API.Client.HoldZone(control.WithWanted(context.Background(), new(darkDesk)), 0, control.HoldOrder{})
+				_, _ = c.Operator.API.Client.HoldZone(dispatch.WithWanted(context.Background(), new(darkDesk)), 0, control.HoldOrder{})
 			})
 		}
 		time.Sleep(100 * time.Millisecond)

@@ -7,7 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/epochrelay/epochrelay/internal/hosting/control"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/reply"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/systemtest/rig"
 )
@@ -18,12 +18,12 @@ import (
 func TestACancellingEndsAnOrderThatOnlyACutOffAPIHas(t *testing.T) {
 	rig.WithTwoAPIs(t, func(t *testing.T, c *rig.TwoAPIs) {
 		heal := c.Network.Cut(rig.Operator)
-		require.Equal(t, control.NotCertified, c.Keyed(0, "give", "PUT", rig.HastyRedFlag, rig.FastTrip))
+		require.Equal(t, reply.NotCertified, c.Keyed(0, "give", "PUT", rig.HastyRedFlag, rig.FastTrip))
 		c.Keyed(1, "end", "DELETE", rig.RedFlag, "")
 		heal()
 		time.Sleep(5 * time.Second)
 		require.Empty(t, c.StandingOrders(), "the order outlasts its cancelling")
-		require.Equal(t, control.NotFound, c.Keyed(0, "end again", "DELETE", rig.RedFlag, ""))
+		require.Equal(t, reply.NotFound, c.Keyed(0, "end again", "DELETE", rig.RedFlag, ""))
 		c.Must("PUT", rig.RedFlag, rig.FastTrip)
 	})
 }
@@ -35,7 +35,7 @@ func TestCancellingAnOverdueOrderByNameSparesTheNext(t *testing.T) {
 		given := c.StandingOrders()[0].GivenAt
 		time.Sleep(8 * time.Second)
 		heal := c.Network.Cut(rig.Operator)
-		require.Equal(t, control.NotCertified, c.Keyed(0, "next", "PUT", rig.HastyRedFlag, rig.FastTrip))
+		require.Equal(t, reply.NotCertified, c.Keyed(0, "next", "PUT", rig.HastyRedFlag, rig.FastTrip))
 		require.Empty(t, c.Keyed(1, "end", "DELETE", rig.RedFlag+"&despite_holds=true&given_at="+given.Format(time.RFC3339), ""))
 		heal()
 		c.Await("the next order", c.TripsFast)
@@ -59,7 +59,7 @@ func TestNoClockOfAnAPISaysWhetherAnOrderOutlastsACancelling(t *testing.T) {
 				for _, gives := range []bool{!givenLast, givenLast} {
 					time.Sleep(time.Second)
 					if gives {
-						require.Equal(t, control.NotCertified, c.Keyed(0, "waits", "PUT", rig.HastyRedFlag, rig.FastTrip))
+						require.Equal(t, reply.NotCertified, c.Keyed(0, "waits", "PUT", rig.HastyRedFlag, rig.FastTrip))
 						continue
 					}
 					require.Empty(t, c.Keyed(1, "give", "PUT", rig.RedFlag, rig.FastTrip))
@@ -76,7 +76,7 @@ func TestNoClockOfAnAPISaysWhetherAnOrderOutlastsACancelling(t *testing.T) {
 func TestAnOrderThatWasGivenWithNoLeaderIsKeptByTheFirstZoneToHaveOne(t *testing.T) {
 	rig.OnFireDay(t, func(t *testing.T, c *rig.Cluster) {
 		listed, keeper := c.Without(c.Agents()...), c.Without(node.Agents(c.Plan.Zones[1])...)
-		require.Equal(t, control.NotCertified, c.Call("PUT", rig.HastyRedFlag, c.FirstOnly()).Code)
+		require.Equal(t, reply.NotCertified, c.Call("PUT", rig.HastyRedFlag, c.FirstOnly()).Code)
 		keeper()
 		time.Sleep(6 * time.Second)
 		c.Without(rig.Operator)()
@@ -90,7 +90,7 @@ func TestAClockThatIsMendedInACutLetsNoOrderOutlastACancelling(t *testing.T) {
 		heal := c.Network.Cut(rig.Operator)
 		reboot(c, rig.Operator)
 		c.Network.Ahead.Store(rig.Operator, time.Hour)
-		require.Equal(t, control.NotCertified, c.Keyed(0, "waits", "PUT", rig.HastyRedFlag, rig.FastTrip))
+		require.Equal(t, reply.NotCertified, c.Keyed(0, "waits", "PUT", rig.HastyRedFlag, rig.FastTrip))
 		c.Network.Ahead.Delete(rig.Operator)
 		require.Empty(t, c.Keyed(1, "give", "PUT", rig.RedFlag, rig.FastTrip))
 		require.Empty(t, c.Keyed(1, "end", "DELETE", rig.RedFlag, ""))

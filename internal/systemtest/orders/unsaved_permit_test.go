@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/epochrelay/epochrelay/internal/hosting/control"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/reply"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/systemtest/rig"
@@ -19,7 +19,7 @@ func TestAPermitThatNoZoneHasSavedIsNoSuccess(t *testing.T) {
 		c.Must("PUT", c.Site+"/permit"+rig.LongWait, rig.Full)
 		c.Sever(n, node.Site(0), c.Agents()...)
 		refusal := c.TurnedDown("PUT", c.Site+"/permit?wait=1s", `{"connected": true, "output": 0.9}`)
-		require.Equal(t, control.NotSaved, refusal.Code)
+		require.Equal(t, reply.NotSaved, refusal.Code)
 		require.Contains(t, refusal.Message, "its limit is 1")
 		time.Sleep(15 * time.Second)
 		c.Must("PUT", c.Site+"/permit?wait=1s", rig.Full) // with no coordinator, no site is held back

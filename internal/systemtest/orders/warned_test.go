@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/epochrelay/epochrelay/internal/hosting/control"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/reply"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/systemtest/rig"
 )
@@ -40,7 +40,7 @@ func TestAnOutageThatNoWarningGotThroughLetsNoOrderEnd(t *testing.T) {
 		c.Must("PUT", rig.RedFlag, rig.Between(0, 10*time.Second))
 		defer c.WatchReclosing()()
 		mend, heal := c.Without(c.Agents()...), c.Network.Cut(firstRelays(c.Cluster)...)
-		require.Equal(t, control.NotCertified, c.Call("PUT", rig.DailyOrder, rig.FastTrip).Code)
+		require.Equal(t, reply.NotCertified, c.Call("PUT", rig.DailyOrder, rig.FastTrip).Code)
 		c.Without(node.Operator(0), node.Operator(1))
 		time.Sleep(3 * time.Second)
 		heal()
@@ -54,7 +54,7 @@ func TestAnOrderWithAShortWaitLeavesItsWarningToo(t *testing.T) {
 		c.Must("PUT", rig.RedFlag, rig.Between(0, 10*time.Second))
 		defer c.WatchReclosing()()
 		mend := c.Without(c.Agents()...)
-		require.Equal(t, control.NotCertified, c.Call("PUT", "/v1/orders/next?wait=200ms", rig.FastTrip).Code)
+		require.Equal(t, reply.NotCertified, c.Call("PUT", "/v1/orders/next?wait=200ms", rig.FastTrip).Code)
 		c.Without(node.Agents(c.Plan.Zones[1])...)
 		c.Without(rig.Operator)()
 		mend()
@@ -68,7 +68,7 @@ func TestAWarningOutlastsTheEpochsOfAZoneThatIsCutOff(t *testing.T) {
 		defer c.WatchReclosing()()
 		c.Without(rig.Operator)
 		c.Sever(c.Network, node.Operator(1), c.Agents()...)
-		require.Equal(t, control.NotCertified, c.Call("PUT", rig.DailyOrder, rig.FastTrip).Code)
+		require.Equal(t, reply.NotCertified, c.Call("PUT", rig.DailyOrder, rig.FastTrip).Code)
 		time.Sleep(5 * time.Second)
 		c.Without(c.Agents()...)()
 		time.Sleep(20 * time.Second)
@@ -79,8 +79,8 @@ func TestACancellingSpendsItsOrdersWarning(t *testing.T) {
 	rig.OnFireDay(t, func(t *testing.T, c *rig.Cluster) {
 		c.Must("PUT", rig.RedFlag, rig.Between(0, 30*time.Second))
 		mend := c.Without(c.Agents()...)
-		require.Equal(t, control.NotCertified, c.Call("PUT", rig.DailyOrder, rig.FastTrip).Code)
-		require.Equal(t, control.NotCertified, c.Call("DELETE", rig.DailyOrder, "").Code)
+		require.Equal(t, reply.NotCertified, c.Call("PUT", rig.DailyOrder, rig.FastTrip).Code)
+		require.Equal(t, reply.NotCertified, c.Call("DELETE", rig.DailyOrder, "").Code)
 		mend()
 		time.Sleep(5 * time.Second)
 		c.Without(rig.Operator)
@@ -93,7 +93,7 @@ func TestACancellingSpendsItsOrdersWarning(t *testing.T) {
 func TestAWarningIsSpentOnceItsOrderHasBeenPassedOn(t *testing.T) {
 	rig.OnFireDay(t, func(t *testing.T, c *rig.Cluster) {
 		mend := c.Without(c.Agents()...)
-		require.Equal(t, control.NotCertified, c.Call("PUT", rig.RedFlag, rig.Between(0, 20*time.Second)).Code)
+		require.Equal(t, reply.NotCertified, c.Call("PUT", rig.RedFlag, rig.Between(0, 20*time.Second)).Code)
 		mend()
 		c.Await("fast trip", c.TripsFast)
 		c.Without(node.Agents(c.Plan.Zones[1])...)
@@ -110,7 +110,7 @@ func TestNodesThatHaveForgottenAWarningLetNoOrderEnd(t *testing.T) {
 		c.Must("PUT", rig.RedFlag, rig.Between(0, 10*time.Second))
 		defer c.WatchReclosing()()
 		mend := c.Without(c.Agents()...)
-		require.Equal(t, control.NotCertified, c.Call("PUT", rig.DailyOrder, rig.FastTrip).Code)
+		require.Equal(t, reply.NotCertified, c.Call("PUT", rig.DailyOrder, rig.FastTrip).Code)
 		c.Without(node.Agents(c.Plan.Zones[1])...)
 		c.Without(append(firstRelays(c), rig.Operator)...)()
 		mend()

@@ -12,7 +12,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/epochrelay/epochrelay/internal/files"
-	"github.com/epochrelay/epochrelay/internal/hosting/control"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/describe"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/picture"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
 	"github.com/epochrelay/epochrelay/internal/hosting/keys"
 	"github.com/epochrelay/epochrelay/internal/hosting/service"
@@ -29,8 +30,8 @@ func TestTheRecordNamesWhoBypassedARelay(t *testing.T) {
 		c.Stops[id]()
 		c.Call("PUT", c.Zone+"/mode?wait=1s", rig.FastTrip)
 		c.Await("the offer", func() bool {
-			waits := rig.Decoded[control.Zone](c, "GET", c.Zone+rig.LongWait, "").Change.WaitsFor
-			return slices.ContainsFunc(waits, func(w control.Wait) bool { return w.Name == name && w.MayBypass })
+			waits := rig.Decoded[describe.Zone](c, "GET", c.Zone+rig.LongWait, "").Change.WaitsFor
+			return slices.ContainsFunc(waits, func(w picture.Wait) bool { return w.Name == name && w.MayBypass })
 		})
 		c.Must("PUT", "/v1/relays/"+url.PathEscape(name)+"/bypass"+rig.LongWait+"&by=Roberta", "")
 		time.Sleep(10 * time.Second)

@@ -9,7 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/epochrelay/epochrelay/internal/hosting/control"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/describe"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
 	"github.com/epochrelay/epochrelay/internal/hosting/record"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
@@ -85,7 +85,7 @@ func TestAnAgentOnANewDiskIsNeverShownAsSoundWithoutTheRecord(t *testing.T) {
 			time.Sleep(10 * time.Second)
 			c.Start(agent)
 			c.Await("a sound zone", func() bool {
-				zone := rig.Decoded[control.Zone](c, "GET", c.Zone+rig.LongWait, "")
+				zone := rig.Decoded[describe.Zone](c, "GET", c.Zone+rig.LongWait, "")
 				return zone.AgentsReady == len(c.Agents()) && zone.RecordsBehind == 0
 			})
 			stay, err := record.Query([]string{c.RecordOf(agent)}, node.Relay(0, 0), then)
@@ -101,7 +101,7 @@ func TestAnAgentThatHasYetToCompareItsRecordSaysSoWithinFiveSeconds(t *testing.T
 	rig.InBubble(t, func(t *testing.T, w host.World) {
 		network := rig.NewNetwork(w)
 		c := rig.Running(t, network).Alone()
-		behind := func() int { return rig.Decoded[control.Zone](c, "GET", c.Zone+rig.LongWait, "").RecordsBehind }
+		behind := func() int { return rig.Decoded[describe.Zone](c, "GET", c.Zone+rig.LongWait, "").RecordsBehind }
 		follower := c.Agents()[(c.Leader().Index()+1)%len(c.Agents())]
 		c.Stops[follower]()
 		heal := c.Sever(network, follower, c.Agents()...)

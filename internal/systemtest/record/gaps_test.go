@@ -15,7 +15,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/epochrelay/epochrelay/internal/hosting/control"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/describe"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/systemtest/rig"
@@ -87,13 +87,13 @@ func TestAnAgentThatItsLeaderDoesNotHearIsNoSpare(t *testing.T) {
 		follower := c.Agents()[(c.Leader().Index()+1)%3]
 		heal := c.Sever(network, follower, slices.DeleteFunc(c.Agents(), func(id node.ID) bool { return id == follower })...)
 		time.Sleep(5 * time.Second)
-		zone := rig.Decoded[control.Zone](c, "GET", c.Zone, "")
+		zone := rig.Decoded[describe.Zone](c, "GET", c.Zone, "")
 		require.Equal(t, 2, zone.AgentsReady, "ready agents")
 		require.Equal(t, "cut_off", zone.Agents[follower.Index()].Health)
 		require.Contains(t, c.Notices(), "one more agent's restart would stop it")
 		heal()
 		time.Sleep(5 * time.Second)
-		require.Equal(t, 3, rig.Decoded[control.Zone](c, "GET", c.Zone, "").AgentsReady)
+		require.Equal(t, 3, rig.Decoded[describe.Zone](c, "GET", c.Zone, "").AgentsReady)
 	})
 }
 
@@ -128,7 +128,7 @@ func TestARelayThatCannotHearIsShownAsSilent(t *testing.T) {
 		network.Severed = slices.DeleteFunc(network.Severed, func(h rig.Hop) bool { return h.From == head })
 		network.Counting.Unlock()
 		time.Sleep(5 * time.Second)
-		require.True(t, rig.Decoded[control.Relay](c, "GET", c.Relay, "").Stale)
+		require.True(t, rig.Decoded[describe.Relay](c, "GET", c.Relay, "").Stale)
 		require.Contains(t, c.Notices(), "1 relay is silent")
 	})
 }
@@ -143,7 +143,7 @@ func TestAnAgentThatCannotCatchUpIsNoSpare(t *testing.T) {
 		ready := func() (count int) {
 			for range 10 {
 				time.Sleep(time.Second / 2)
-				count = rig.Decoded[control.Zone](c, "GET", c.Zone, "").AgentsReady
+				count = rig.Decoded[describe.Zone](c, "GET", c.Zone, "").AgentsReady
 			}
 			return count
 		}

@@ -19,7 +19,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/epochrelay/epochrelay/internal/files/sweeptest"
-	"github.com/epochrelay/epochrelay/internal/hosting/control"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/archive"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/reply"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
 	"github.com/epochrelay/epochrelay/internal/hosting/inventory"
 	"github.com/epochrelay/epochrelay/internal/hosting/record"
@@ -395,8 +396,8 @@ func TestTheHistorySaysWhatAnOrderWaitedFor(t *testing.T) {
 func TestTheHistoryOutlastsAFeederThatGoesAndComesAgain(t *testing.T) {
 	sweeptest.Long(t)
 	rig.DuringRedFlag(t, func(t *testing.T, a *rig.Amender, g *grid.Grid) {
-		feeders := func(at time.Time, query string) []control.FeederHistory {
-			return rig.Decoded[struct{ Feeders []control.FeederHistory }](a.Cluster, "GET", "/v1/history"+rig.Spanning(at, at.Add(time.Second))+query, "").Feeders
+		feeders := func(at time.Time, query string) []archive.FeederHistory {
+			return rig.Decoded[struct{ Feeders []archive.FeederHistory }](a.Cluster, "GET", "/v1/history"+rig.Spanning(at, at.Add(time.Second))+query, "").Feeders
 		}
 		before := rig.Amid()
 		want := feeders(before, "")
@@ -424,7 +425,7 @@ func TestTheHistorysTableKeepsUsersTextAsText(t *testing.T) {
 		for _, query := range []string{"", "?from=yesterday", rig.Spanning(to, from), rig.Spanning(from, from), rig.Spanning(to.Add(time.Hour), to.Add(2*time.Hour)), rig.Spanning(time.Time{}, to)} {
 			require.EqualValues(t, "bad_request", c.Call("GET", "/v1/history.csv"+query, "").Code, query)
 		}
-		require.Equal(t, control.NotFound, c.Call("GET", "/v1/history"+rig.Spanning(from, to)+"&zone=nowhere", "").Code)
+		require.Equal(t, reply.NotFound, c.Call("GET", "/v1/history"+rig.Spanning(from, to)+"&zone=nowhere", "").Code)
 		untilNow := c.History(from, to.AddDate(1, 0, 0))[0]
 		require.WithinDuration(t, time.Now(), untilNow[len(untilNow)-1].To, time.Second)
 	})

@@ -11,7 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/epochrelay/epochrelay/internal/hosting/control"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/picture"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
 	"github.com/epochrelay/epochrelay/internal/hosting/record"
 	"github.com/epochrelay/epochrelay/internal/planning/page/pagetest"
@@ -114,7 +114,7 @@ func TestSwitchesThatNeverArriveLeaveAnEvent(t *testing.T) {
 		}
 		network.Set(0, 0)
 		c.Await("the gap", func() bool {
-			return slices.ContainsFunc(c.Events("missed"), func(e *control.Event) bool { return e.Relay == c.Plan.Zones[0].Relays[0].Name && e.Doubt != "" })
+			return slices.ContainsFunc(c.Events("missed"), func(e *picture.Event) bool { return e.Relay == c.Plan.Zones[0].Relays[0].Name && e.Doubt != "" })
 		})
 		require.NotEmpty(t, c.Recorded(time.Now().Add(-17*time.Second)).Doubt)
 	})

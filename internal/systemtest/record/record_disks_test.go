@@ -11,7 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/epochrelay/epochrelay/internal/hosting/control"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/describe"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
 	"github.com/epochrelay/epochrelay/internal/hosting/record"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
@@ -43,7 +43,7 @@ func TestNoRecordIsLostWhereADeadAnOldAndAnEmptyDiskMeet(t *testing.T) {
 				network.Spoil(200*time.Millisecond, 201*time.Millisecond, 0) // so that catching up takes a while
 				c.Start(old)
 				time.Sleep(3 * time.Second) // for the API to hear it
-				for began := time.Now(); rig.Decoded[control.Zone](c, "GET", c.Zone+"?wait=100ms", "").RecordsBehind > 0; time.Sleep(100 * time.Millisecond) {
+				for began := time.Now(); rig.Decoded[describe.Zone](c, "GET", c.Zone+"?wait=100ms", "").RecordsBehind > 0; time.Sleep(100 * time.Millisecond) {
 					require.Less(t, time.Since(began), 5*time.Minute, "the alert never ends")
 				}
 				c.Stops[wiped]()

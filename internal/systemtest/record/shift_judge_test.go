@@ -11,6 +11,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/epochrelay/epochrelay/internal/hosting/control"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/picture"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/reply"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/systemtest/rig"
 )
@@ -31,7 +33,7 @@ func (g *given) String() string {
 
 // outcomeIn is what the answer says of a zone, if it lists them.
 func (s *shift) outcomeIn(g *given, zone int) string {
-	var answer control.Ordering
+	var answer reply.Ordering
 	require.NoError(s.T, json.Unmarshal(g.Body, &answer))
 	for _, z := range append(answer.Zones, g.Refusal().Zones...) {
 		if z.Zone == s.Plan.Zones[zone].Name {
@@ -57,10 +59,10 @@ func (s *shift) took(g *given, zone int) (surely, perhaps bool) {
 }
 
 func (s *shift) judge() {
-	events := rig.Decoded[control.Page](s.Cluster, "GET", "/v1/events?limit=20000", "").Events
+	events := rig.Decoded[picture.Page](s.Cluster, "GET", "/v1/events?limit=20000", "").Events
 	var modes []string
 	for z, zone := range s.Plan.Zones {
-		own := slices.DeleteFunc(slices.Clone(events), func(e *control.Event) bool { return e.Zone != zone.Name })
+		own := slices.DeleteFunc(slices.Clone(events), func(e *picture.Event) bool { return e.Zone != zone.Name })
 		s.judgeDeeds(z, own)
 		modes = append(modes, s.judgeEnd(z, own))
 		s.judgeSwitches(z, own)
@@ -87,7 +89,7 @@ func (s *shift) judge() {
 var eventKinds = map[string]string{"hold": "held", "release": "released", "mode": "ordered"}
 
 // judgeDeeds wants one event for each order that acted, in its author's name, and none for any other.
-func (s *shift) judgeDeeds(zone int, events []*control.Event) {
+func (s *shift) judgeDeeds(zone int, events []*picture.Event) {
 	told := map[string]int{}
 	for _, e := range events {
 		if e.Kind != "held" && e.Kind != "released" && e.Kind != "ordered" {
@@ -118,7 +120,7 @@ func (s *shift) judgeDeeds(zone int, events []*control.Event) {
 
 // judgeEnd wants the holds and the mode that the events add up to, in the last reading and on the devices.
 // A feeder that is held may still be in fast trip. It returns the mode.
-func (s *shift) judgeEnd(zone int, events []*control.Event) string {
+func (s *shift) judgeEnd(zone int, events []*picture.Event) string {
 	var told, shown []string
 	mode := plan.Normal
 	for _, e := range events {
@@ -137,7 +139,7 @@ func (s *shift) judgeEnd(zone int, events []*control.Event) string {
 	}
 	require.Equal(s.T, told, shown)
 	last := s.history[zone][len(s.history[zone])-1]
-	held := slices.ContainsFunc(s.HoldsOf(zone), func(h control.Hold) bool { return h.Site == "" })
+	held := slices.ContainsFunc(s.HoldsOf(zone), func(h reply.Hold) bool { return h.Site == "" })
 	kept := held && s.allIn(zone, plan.FastTrip, last.groups)
 	require.True(s.T, kept || s.allIn(zone, mode, last.groups), "zone %d is on %v, and not in %s", zone, last.groups, mode)
 	return mode
@@ -181,7 +183,7 @@ func (s *shift) during(zone int, from, to time.Time, fit func([]plan.Group) bool
 	return false
 }
 
-func (s *shift) judgeSwitches(zone int, events []*control.Event) {
+func (s *shift) judgeSwitches(zone int, events []*picture.Event) {
 	for _, e := range events {
 		if e.Kind == "switched" && e.Doubt == "" && e.At.After(s.history[zone][0].at.Add(dateSlack)) {
 			r := slices.IndexFunc(s.Plan.Zones[zone].Relays, func(r plan.Relay) bool { return r.Name == e.Relay })
@@ -220,7 +222,7 @@ func (s *shift) judgeMode(zone int, g *given) {
 
 // blamesAHold reports whether an answer for normal names a hold that had been given on the zone or its relays.
 func (s *shift) blamesAHold(g *given, zone int) bool {
-	i := slices.IndexFunc(g.Refusal().Zones, func(z control.Ordered) bool { return z.Zone == s.Plan.Zones[zone].Name })
+	i := slices.IndexFunc(g.Refusal().Zones, func(z reply.Ordered) bool { return z.Zone == s.Plan.Zones[zone].Name })
 	return g.mode == plan.Normal && slices.ContainsFunc(s.orders, func(o *given) bool {
 		onRelays := o.kind == "hold" && o.zones[0] == zone && !strings.HasPrefix(o.path, "/v1/sites/")
 		return onRelays && o.from.Before(g.to) && strings.Contains(g.Refusal().Zones[i].Why, "(id "+o.id+")")
@@ -228,14 +230,14 @@ func (s *shift) blamesAHold(g *given, zone int) bool {
 }
 
 // judgeHold wants a hold shown, and its relays off their leases, until the order that released it was given.
-func (s *shift) judgeHold(zone int, g *given, events []*control.Event) {
+func (s *shift) judgeHold(zone int, g *given, events []*picture.Event) {
 	until := time.Now()
-	if i := slices.IndexFunc(events, func(e *control.Event) bool { return e.Kind == "released" && e.Hold == g.id }); i >= 0 {
+	if i := slices.IndexFunc(events, func(e *picture.Event) bool { return e.Kind == "released" && e.Hold == g.id }); i >= 0 {
 		until = s.where(func(o *given) bool { return o.reason == events[i].Reason })[0].from
 	}
 	for _, r := range s.readings {
-		if r.zone == zone && r.State == control.Live && r.from.After(g.to) && r.to.Before(until) {
-			require.True(s.T, slices.ContainsFunc(r.HoldList, func(h control.Hold) bool { return h.ID == g.id && h.By == g.by }), "a reading lacks %v", g)
+		if r.zone == zone && r.State == picture.Live && r.from.After(g.to) && r.to.Before(until) {
+			require.True(s.T, slices.ContainsFunc(r.HoldList, func(h reply.Hold) bool { return h.ID == g.id && h.By == g.by }), "a reading lacks %v", g)
 		}
 	}
 	var answer control.Holding
@@ -247,7 +249,7 @@ func (s *shift) judgeHold(zone int, g *given, events []*control.Event) {
 	}
 }
 
-func (s *shift) judgeExport(events []*control.Event) {
+func (s *shift) judgeExport(events []*picture.Event) {
 	var want, got []string
 	for _, e := range events {
 		want = append(want, fmt.Sprintln(e.At.Format("2006-01-02T15:04:05.000Z"), e.Zone, e.Kind, e.Relay, e.Site, e.Text, e.By, e.Reason, e.Doubt))

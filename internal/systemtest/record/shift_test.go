@@ -14,7 +14,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/epochrelay/epochrelay/internal/files/sweeptest"
-	"github.com/epochrelay/epochrelay/internal/hosting/control"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/describe"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/picture"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/reply"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
@@ -67,7 +69,7 @@ type shift struct {
 type reading struct {
 	zone     int
 	from, to time.Time
-	control.Zone
+	describe.Zone
 }
 
 // For operators at length, run `go test ./internal/systemtest/record -run AShift -shift.seeds 100 -timeout 2h`.
@@ -102,8 +104,8 @@ func (s *shift) play(seed uint64) {
 	s.fail(dice(-1))
 	working.Wait()
 	s.Await("every zone at rest", func() bool {
-		return !slices.ContainsFunc(s.Operator.API.Client.Summaries(s.T.Context()), func(z control.Summary) bool {
-			return z.State != control.Live || z.Change != nil || z.Silent > 0
+		return !slices.ContainsFunc(s.Operator.API.Client.Summaries(s.T.Context()), func(z describe.Summary) bool {
+			return z.State != picture.Live || z.Change != nil || z.Silent > 0
 		})
 	})
 	time.Sleep(time.Second)
@@ -210,7 +212,7 @@ func (s *shift) give(g *given, method, path string, query url.Values, body strin
 	for try := 1; ; try++ {
 		g.from = time.Now()
 		g.Answer = s.Call(method, path+"?"+query.Encode(), body)
-		if g.to = time.Now(); g.kind != "mode" || g.Code != control.Late || try == 3 {
+		if g.to = time.Now(); g.kind != "mode" || g.Code != reply.Late || try == 3 {
 			break
 		}
 		// The manual has a client repeat it. A new reason shows if the refused try has acted.
@@ -284,7 +286,7 @@ func (s *shift) orderMode(dice *rand.Rand, g *given, query url.Values) {
 
 func (s *shift) read(zone int) {
 	r := reading{zone: zone, from: time.Now()}
-	r.Zone = rig.Decoded[control.Zone](s.Cluster, "GET", s.ZonePath(zone)+"?wait=1s", "")
+	r.Zone = rig.Decoded[describe.Zone](s.Cluster, "GET", s.ZonePath(zone)+"?wait=1s", "")
 	r.to = time.Now()
 	s.mu.Lock()
 	defer s.mu.Unlock()

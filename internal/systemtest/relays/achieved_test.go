@@ -12,6 +12,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/epochrelay/epochrelay/internal/hosting/control"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/describe"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/reply"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/achieved"
@@ -43,11 +45,11 @@ func TestWhatAPlanCannotGiveOfAFastTripIsSaidEverywhere(t *testing.T) {
 				preview := rig.Decoded[control.Preview](c, "GET", "/v1/mode?mode=fast-trip", "").Zones[0]
 				require.Equal(t, []any{want.mode, []string{want.shortfall}}, []any{preview.Achieves, rig.CodesOf(preview.Shortfalls)})
 
-				var answer control.Ordering
+				var answer reply.Ordering
 				if a := c.Call("PUT", "/v1/mode"+rig.LongWait, rig.FastTrip); want.outcome == "finished" {
 					require.NoError(t, json.Unmarshal(a.Body, &answer))
 				} else {
-					require.Equal(t, control.FallsShort, a.Code)
+					require.Equal(t, reply.FallsShort, a.Code)
 					answer.Zones, answer.Message = a.Refusal().Zones, a.Refusal().Message
 				}
 				require.Equal(t, []string{want.outcome, "finished", "finished", "finished"}, outcomesOf(answer.Zones))
@@ -56,7 +58,7 @@ func TestWhatAPlanCannotGiveOfAFastTripIsSaidEverywhere(t *testing.T) {
 				require.Equal(t, c.Plan.Zones[0].Ends(c.Plan.Zones[0].ForFastTrip()), c.Groups())
 				c.RequireStanding(want.mode, want.mode, want.shortfall)
 
-				require.Equal(t, "all 4 feeders are in normal", rig.Decoded[control.Ordering](c, "PUT", "/v1/mode"+rig.LongWait, rig.Normal).Message)
+				require.Equal(t, "all 4 feeders are in normal", rig.Decoded[reply.Ordering](c, "PUT", "/v1/mode"+rig.LongWait, rig.Normal).Message)
 			})
 		})
 	}
@@ -76,17 +78,17 @@ func TestAFeederWithFireRiskAndNoFastTripFailsEveryOrderThatLeavesItOut(t *testi
 					fmt.Sprintf(`{"mode": "fast-trip", "zones": [%q, "F2"]}`, name): {"finished", "left_out"},
 				} {
 					failure := c.Call("PUT", "/v1/mode"+rig.LongWait, body).Refusal()
-					require.Equal(t, []any{control.FallsShort, outcomes}, []any{failure.Code, outcomesOf(failure.Zones)})
+					require.Equal(t, []any{reply.FallsShort, outcomes}, []any{failure.Code, outcomesOf(failure.Zones)})
 					require.Regexp(t, regexp.QuoteMeta(name)+": it is left out.*"+regexp.QuoteMeta(says), failure.Message)
 					require.Contains(t, failure.Message, "still reclosing: "+c.Plan.Zones[0].Relays[0].Name)
 				}
 				alone := c.Call("PUT", c.Zone+"/mode", rig.FastTrip).Refusal()
-				require.Equal(t, control.NoSuchMode, alone.Code)
+				require.Equal(t, reply.NoSuchMode, alone.Code)
 				require.Contains(t, alone.Message, says)
 				for _, query := range []string{"", "&zone=F2&zone=" + url.QueryEscape(name)} {
 					require.Contains(t, rig.Decoded[control.Preview](c, "GET", "/v1/mode?mode=fast-trip"+query, "").Unproven[0], says)
 				}
-				zone := rig.Decoded[control.Zone](c, "GET", c.Zone, "")
+				zone := rig.Decoded[describe.Zone](c, "GET", c.Zone, "")
 				require.Equal(t, plan.Normal, *zone.Mode)
 				require.NotEmpty(t, zone.NoFastTrip.Remedy)
 				require.Contains(t, zone.Attention[0].Text, says)
@@ -108,16 +110,16 @@ func TestAnOrderForEveryHeadFailsUntilAFeederWithoutThatModeIsInFastTrip(t *test
 		require.Equal(t, []string{name + ": " + says}, rig.Decoded[control.Preview](c, "GET", "/v1/mode?mode=fast-trip-head", "").Unproven)
 		for _, body := range bodies {
 			failure := c.Call("PUT", "/v1/mode"+rig.LongWait, body).Refusal()
-			require.Equal(t, []any{control.FallsShort, "finished"}, []any{failure.Code, failure.Zones[0].Outcome})
+			require.Equal(t, []any{reply.FallsShort, "finished"}, []any{failure.Code, failure.Zones[0].Outcome})
 			require.Contains(t, failure.Message, name+": it is left out, since "+says)
 		}
 		c.Must("PUT", c.Zone+"/mode"+rig.LongWait, rig.FastTrip)
 		for _, body := range bodies {
-			require.Contains(t, rig.Decoded[control.Ordering](c, "PUT", "/v1/mode"+rig.LongWait, body).Message, name+": it has no fast-trip-head, and stays in fast-trip")
+			require.Contains(t, rig.Decoded[reply.Ordering](c, "PUT", "/v1/mode"+rig.LongWait, body).Message, name+": it has no fast-trip-head, and stays in fast-trip")
 		}
 		c.Turn(node.Relay(0, 0), fmt.Sprint("panel ", c.Plan.Zones[0].Relays[0].Default()))
 		rig.Amid()
-		require.Equal(t, control.FallsShort, c.Call("PUT", "/v1/mode"+rig.LongWait, bodies[0]).Code)
+		require.Equal(t, reply.FallsShort, c.Call("PUT", "/v1/mode"+rig.LongWait, bodies[0]).Code)
 	})
 }
 
@@ -141,7 +143,7 @@ func TestALogInAFastTripThatMovesNothingIsShownAsNormal(t *testing.T) {
 		}
 		c.RequireStanding(plan.Normal, "", want...)
 		c.Must("PUT", "/v1/mode"+rig.LongWait, rig.Normal)
-		require.Equal(t, plan.Normal, *rig.Decoded[control.Zone](c, "GET", c.Zone, "").OrderedMode)
+		require.Equal(t, plan.Normal, *rig.Decoded[describe.Zone](c, "GET", c.Zone, "").OrderedMode)
 	})
 }
 
@@ -160,7 +162,7 @@ func TestAFeederHasFastTripOnlyWhileEveryRelayIsKnownToBeOnIt(t *testing.T) {
 
 		c.Turn(head, "stamp 0")
 		c.RequireStanding(achieved.Partial, "unknown", "wrong_settings "+zone.Relays[0].Name)
-		require.Equal(t, control.NotFinished, c.Call("PUT", c.Zone+"/mode?wait=1s", rig.FastTrip).Code)
+		require.Equal(t, reply.NotFinished, c.Call("PUT", c.Zone+"/mode?wait=1s", rig.FastTrip).Code)
 		c.Turn(head, fmt.Sprint("stamp ", zone.Relays[0].Stamp))
 		c.RequireStanding(plan.FastTrip, plan.FastTrip)
 
@@ -170,7 +172,7 @@ func TestAFeederHasFastTripOnlyWhileEveryRelayIsKnownToBeOnIt(t *testing.T) {
 		c.RequireStanding(achieved.Partial, "unknown", "unheard "+name)
 		c.Call("PUT", c.Zone+"/mode?wait=2s", rig.Normal) // only a change that waits for it lets it be bypassed
 		c.Must("PUT", "/v1/relays/"+url.PathEscape(name)+"/bypass"+rig.LongWait, "")
-		answer := rig.Decoded[control.Ordering](c, "PUT", c.Zone+"/mode"+rig.LongWait, rig.FastTrip)
+		answer := rig.Decoded[reply.Ordering](c, "PUT", c.Zone+"/mode"+rig.LongWait, rig.FastTrip)
 		c.RequireStanding(achieved.Partial, achieved.Partial, "bypassed "+name)
 		require.Equal(t, achieved.Partial, answer.Zones[0].Achieved)
 		require.Contains(t, answer.Message, name+" is bypassed")

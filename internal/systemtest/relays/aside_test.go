@@ -9,6 +9,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/epochrelay/epochrelay/internal/hosting/control"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/describe"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/picture"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/reply"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
 	"github.com/epochrelay/epochrelay/internal/physics/grid"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
@@ -41,13 +44,13 @@ func TestWhicheverRelayIsSilentTheOthersStopReclosing(t *testing.T) {
 				heal := links.Cut(node.Relay(0, silent))
 				require.NotEmpty(t, c.ReclosersBut(silent))
 				due := time.Now().Add(stopsWithin(c, silent))
-				require.Equal(t, control.NotFinished, c.Call("PUT", rig.BriefRedFlag, c.FirstOnly()).Code)
+				require.Equal(t, reply.NotFinished, c.Call("PUT", rig.BriefRedFlag, c.FirstOnly()).Code)
 				time.Sleep(time.Until(due))
 				require.Empty(t, c.ReclosersBut(silent))
 
 				time.Sleep(2 * time.Second)
-				zone, order := rig.Decoded[control.Zone](c, "GET", c.Zone, ""), c.StandingOrders()[0]
-				require.Equal(t, []any{control.Changing, control.OrderUnmet}, []any{*zone.Mode, order.State})
+				zone, order := rig.Decoded[describe.Zone](c, "GET", c.Zone, ""), c.StandingOrders()[0]
+				require.Equal(t, []any{picture.Changing, describe.OrderUnmet}, []any{*zone.Mode, order.State})
 				require.Contains(t, order.Unmet[0].Why, relay.Name+", which is silent; meanwhile")
 				still := []string{}
 				if relay.Settings(relay.Default()).Recloses() {
@@ -74,7 +77,7 @@ func TestACancellingUndoesAFastTripThatWasHeldUp(t *testing.T) {
 		time.Sleep(4 * time.Second)
 		require.Equal(t, aside, c.Groups()[0])
 		c.Call("DELETE", rig.BriefRedFlag, "")
-		c.Await("normal", func() bool { return *rig.Decoded[control.Zone](c, "GET", c.Zone, "").Mode == plan.Normal })
+		c.Await("normal", func() bool { return *rig.Decoded[describe.Zone](c, "GET", c.Zone, "").Mode == plan.Normal })
 		require.True(t, c.OnLadders())
 	})
 }
@@ -112,7 +115,7 @@ func TestASilentRelayKeepsAFeederInTheFastTripThatItHas(t *testing.T) {
 		refusal := c.TurnedDown("PUT", c.Zone+"/mode?wait=3s", `{"mode": "fast-trip-head"}`)
 		require.Contains(t, refusal.Message, c.Plan.Zones[0].Relays[silent].Name+", which is silent")
 		c.Throughout(5*time.Second, "fast trip", c.TripsFast)
-		zone := rig.Decoded[control.Zone](c, "GET", c.Zone, "")
+		zone := rig.Decoded[describe.Zone](c, "GET", c.Zone, "")
 		require.Equal(t, []string{"partial", plan.HeadAlone}, []string{*zone.Mode, *zone.OrderedMode})
 		require.Contains(t, fmt.Sprint(zone.Shortfalls), c.Plan.Zones[0].Relays[0].Name+" is still on its group for fast-trip")
 		heal()
@@ -126,7 +129,7 @@ func TestANewLeaderBeginsNoCrossingBesideARelayThatItHasNotHeard(t *testing.T) {
 		silent, _ := c.LastAwaited()
 		links.Cut(node.Relay(0, silent))
 		time.Sleep(10 * time.Second)
-		require.Equal(t, control.NotFinished, c.Call("PUT", c.Zone+"/mode?wait=1s", `{"mode": "fast-trip-head"}`).Code)
+		require.Equal(t, reply.NotFinished, c.Call("PUT", c.Zone+"/mode?wait=1s", `{"mode": "fast-trip-head"}`).Code)
 		c.Without(c.Leader())
 		c.Throughout(10*time.Second, "fast trip", c.TripsFast)
 	})
@@ -136,7 +139,7 @@ func TestNoCrossingBeginsBeforeEachRelayHasBeenRead(t *testing.T) {
 	onLTE(t, func(t *testing.T, c *rig.Cluster, links *rig.Network) {
 		c.Must("PUT", rig.RedFlag, rig.Between(0, 30*time.Second))
 		ends := c.StandingOrders()[0].Until
-		require.Equal(t, control.NotFinished, c.Call("PUT", "/v1/orders/head", `{"mode": "fast-trip-head"}`).Code)
+		require.Equal(t, reply.NotFinished, c.Call("PUT", "/v1/orders/head", `{"mode": "fast-trip-head"}`).Code)
 		silent, _ := c.LastAwaited()
 		time.Sleep(time.Until(ends))
 		heal := links.Cut(node.Relay(0, silent))
@@ -162,7 +165,7 @@ func TestAFeederLeavesNoFastTripForOneThatDoesNotSpareItsBypassedRelay(t *testin
 		c.Call("DELETE", rig.BriefRedFlag, "")
 		c.Throughout(5*time.Second, "fast trip", func() bool { return slices.Equal(before, c.Groups()) })
 		require.Empty(t, c.ReclosersBut(spared[0]))
-		require.Equal(t, "partial", *rig.Decoded[control.Zone](c, "GET", c.Zone, "").Mode)
+		require.Equal(t, "partial", *rig.Decoded[describe.Zone](c, "GET", c.Zone, "").Mode)
 		require.Contains(t, c.StandingOrders()[0].Unmet[0].Why, relay)
 	})
 }
@@ -174,9 +177,9 @@ func TestNothingReclosesWhileACrossingWaitsForARelayThatIgnoresWrites(t *testing
 		for _, name := range []string{plan.HeadAlone, plan.FastTrip} {
 			require.Equal(t, 2, rig.Decoded[control.Preview](c, "GET", "/v1/mode?mode="+name, "").Zones[0].Waves)
 			c.Turn(node.Relay(0, stuck), "writes ignored")
-			require.Equal(t, control.NotFinished, c.Call("PUT", c.Zone+"/mode?wait=1s", fmt.Sprintf(`{"mode": %q}`, name)).Code)
+			require.Equal(t, reply.NotFinished, c.Call("PUT", c.Zone+"/mode?wait=1s", fmt.Sprintf(`{"mode": %q}`, name)).Code)
 			c.Throughout(20*time.Second, "no reclosing", func() bool { return len(c.ReclosersBut(-1)) == 0 })
-			change := rig.Decoded[control.Zone](c, "GET", c.Zone, "").Change
+			change := rig.Decoded[describe.Zone](c, "GET", c.Zone, "").Change
 			require.Equal(t, []any{true, c.Plan.Zones[0].Relays[stuck].Name, []string{}}, []any{change.Stalled, change.WaitsFor[0].Name, change.Reclosing})
 			require.Len(t, change.WaitsFor, 1)
 			c.Turn(node.Relay(0, stuck), "writes sound")
@@ -198,7 +201,7 @@ func TestAnEarlierPlanChangesFastTripWithoutReclosing(t *testing.T) {
 				c.Throughout(15*time.Second, "fast trip", c.TripsFast)
 				c.Without(c.Leader())
 				c.Throughout(15*time.Second, "fast trip", c.TripsFast)
-				zone := rig.Decoded[control.Zone](c, "GET", c.Zone, "")
+				zone := rig.Decoded[describe.Zone](c, "GET", c.Zone, "")
 				require.Equal(t, []string{plan.FastTrip, plan.HeadAlone}, []string{*zone.Mode, *zone.OrderedMode})
 				require.True(t, c.Alarmed("no way between the two modes"))
 				c.Turn(node.Relay(0, stuck), "writes sound")

@@ -14,6 +14,9 @@ import (
 
 	"github.com/epochrelay/epochrelay/internal/hosting/api"
 	"github.com/epochrelay/epochrelay/internal/hosting/control"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/describe"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/picture"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/reply"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/achieved"
@@ -33,20 +36,20 @@ func TestAStalledChangeGoesOnWithoutABypassedRelayWhichIsSetBeforeItReturns(t *t
 		c := rig.RunningModes(t, w)
 		id, name := c.FirstMover()
 		path := "/v1/relays/" + url.PathEscape(name) + "/bypass"
-		zone := func() control.Zone { return rig.Decoded[control.Zone](c, "GET", c.Zone+rig.LongWait, "") }
+		zone := func() describe.Zone { return rig.Decoded[describe.Zone](c, "GET", c.Zone+rig.LongWait, "") }
 		require.Contains(t, refusal(c, "PUT", path), "is not changing mode")
 
 		c.Stops[id]()
-		require.Equal(t, control.NotFinished, c.Call("PUT", c.Zone+"/mode?wait=1s", rig.FastTrip).Code)
+		require.Equal(t, reply.NotFinished, c.Call("PUT", c.Zone+"/mode?wait=1s", rig.FastTrip).Code)
 		c.Await("the offer", func() bool {
-			return slices.ContainsFunc(zone().Change.WaitsFor, func(w control.Wait) bool { return w.Name == name && w.MayBypass })
+			return slices.ContainsFunc(zone().Change.WaitsFor, func(w picture.Wait) bool { return w.Name == name && w.MayBypass })
 		})
 		require.Contains(t, refusal(c, "PUT", c.Relay+"/bypass"), "does not prove this change without", "the head")
 		require.True(t, rig.Decoded[control.Bypassing](c, "PUT", path+rig.LongWait, "").Out)
 		require.Contains(t, refusal(c, "PUT", c.Relay+"/bypass"), "is out already")
 
 		c.Stops[c.Leader()]()
-		require.Contains(t, rig.Decoded[control.Ordering](c, "PUT", c.Zone+"/mode"+rig.LongWait, rig.FastTrip).Zones[0].Why, name)
+		require.Contains(t, rig.Decoded[reply.Ordering](c, "PUT", c.Zone+"/mode"+rig.LongWait, rig.FastTrip).Zones[0].Why, name)
 		want := c.InMode(plan.FastTrip)
 		want[id.Index()] = c.Defaults()[id.Index()]
 		c.AwaitGroups(want)
@@ -70,7 +73,7 @@ func TestABypassOutlivesItsLog(t *testing.T) {
 				c := rig.RunningModes(t, w)
 				id, name := c.FirstMover()
 				path := c.DeclareOut(id, name)
-				zone := func() control.Zone { return rig.Decoded[control.Zone](c, "GET", c.Zone+rig.LongWait, "") }
+				zone := func() describe.Zone { return rig.Decoded[describe.Zone](c, "GET", c.Zone+rig.LongWait, "") }
 
 				var forget []node.ID
 				for r := range c.Plan.Zones[0].Relays {
@@ -93,7 +96,7 @@ func TestABypassOutlivesItsLog(t *testing.T) {
 				}
 				c.LoseLog(kept, forget...)
 				if knows == "the operator" {
-					require.Equal(t, control.BypassRefused, c.Call("PUT", "/v1/begin", fmt.Sprintf(`{"zones": ["F2"], "bypassed": [%q]}`, name)).Code)
+					require.Equal(t, reply.BypassRefused, c.Call("PUT", "/v1/begin", fmt.Sprintf(`{"zones": ["F2"], "bypassed": [%q]}`, name)).Code)
 					c.Must("PUT", "/v1/begin"+rig.LongWait, fmt.Sprintf(`{"all": true, "mode": "fast-trip", "bypassed": [%q]}`, name))
 				} else {
 					c.Must("PUT", "/v1/begin"+rig.LongWait, `{"all": true, "mode": "fast-trip"}`)
@@ -114,7 +117,7 @@ func TestARelayStaysOutAfterAReinstateHasFailed(t *testing.T) {
 		c := rig.RunningModes(t, w)
 		id, name := c.FirstMover()
 		path := c.DeclareOut(id, name)
-		require.Equal(t, control.NotFinished, c.Call("DELETE", path+"?wait=1s", "").Code)
+		require.Equal(t, reply.NotFinished, c.Call("DELETE", path+"?wait=1s", "").Code)
 		c.Start(id)
 		time.Sleep(10 * time.Second)
 		require.True(t, c.Alarmed(name+" is declared out"))
@@ -135,7 +138,7 @@ func TestReinstateSetsARelayThatWasNeverDeclaredOut(t *testing.T) {
 		require.Equal(t, c.InMode(plan.FastTrip), c.Groups())
 
 		c.Stops[id]()
-		require.Equal(t, control.NotFinished, c.Call("DELETE", path+"?wait=1s", "").Code, "its last reading is from before the work")
+		require.Equal(t, reply.NotFinished, c.Call("DELETE", path+"?wait=1s", "").Code, "its last reading is from before the work")
 	})
 }
 
@@ -153,8 +156,8 @@ func TestABypassThatIsRememberedIsAskedAboutThoughAnotherRelayIsNamed(t *testing
 
 		c.Must("DELETE", "/v1/relays/"+url.PathEscape(mistaken)+"/bypass?already=true", "")
 		c.Must("PUT", path+rig.LongWait, "")
-		c.Await("the mode", func() bool { return rig.Decoded[control.Zone](c, "GET", c.Zone, "").Mode != nil })
-		require.Equal(t, name, rig.Decoded[control.Zone](c, "GET", c.Zone, "").Bypassed)
+		c.Await("the mode", func() bool { return rig.Decoded[describe.Zone](c, "GET", c.Zone, "").Mode != nil })
+		require.Equal(t, name, rig.Decoded[describe.Zone](c, "GET", c.Zone, "").Bypassed)
 	})
 }
 
@@ -174,7 +177,7 @@ func TestTheWordThatARelayIsInServiceOutlastsItsLeader(t *testing.T) {
 		c.Must("DELETE", path+"?already=true", "")
 		c.Restart(c.Leader())
 		c.Start(id)
-		c.Await("the mode", func() bool { return rig.Decoded[control.Zone](c, "GET", c.Zone+rig.LongWait, "").Mode != nil })
+		c.Await("the mode", func() bool { return rig.Decoded[describe.Zone](c, "GET", c.Zone+rig.LongWait, "").Mode != nil })
 	})
 }
 
@@ -189,9 +192,9 @@ func TestABeginningThatIsRefusedBeginsNoZone(t *testing.T) {
 		for _, id := range node.Agents(c.Plan.Zones[1]) {
 			c.Start(id)
 		}
-		unbegun := func() bool { return rig.Decoded[control.Zone](c, "GET", "/v1/zones/F2", "").State == "unbegun" }
+		unbegun := func() bool { return rig.Decoded[describe.Zone](c, "GET", "/v1/zones/F2", "").State == "unbegun" }
 		c.Await("the lost log", unbegun)
-		require.Equal(t, control.BypassRefused, c.Call("PUT", "/v1/begin"+rig.LongWait, fmt.Sprintf(`{"all": true, "bypassed": [%q]}`, name)).Code)
+		require.Equal(t, reply.BypassRefused, c.Call("PUT", "/v1/begin"+rig.LongWait, fmt.Sprintf(`{"all": true, "bypassed": [%q]}`, name)).Code)
 		time.Sleep(3 * time.Second)
 		require.True(t, unbegun())
 	})
@@ -202,7 +205,7 @@ func TestAReinstateThatHasFailedUndoesNoLaterChoice(t *testing.T) {
 		c := rig.RunningModes(t, w)
 		id, name := c.FirstMover()
 		path := c.DeclareOut(id, name)
-		require.Equal(t, control.NotFinished, c.Call("DELETE", path+"?wait=1s", "").Code)
+		require.Equal(t, reply.NotFinished, c.Call("DELETE", path+"?wait=1s", "").Code)
 		c.Start(id)
 		c.AwaitGroups(c.InMode(plan.FastTrip))
 		time.Sleep(10 * time.Second)
@@ -238,7 +241,7 @@ func TestAReinstateThatNeverSetItsRelayUndoesNoLaterChoice(t *testing.T) {
 					c.AwaitTheirs(id)
 					c.Stops[id]()
 				}
-				require.Equal(t, control.NotFinished, c.Call("DELETE", path+"?wait=1s", "").Code)
+				require.Equal(t, reply.NotFinished, c.Call("DELETE", path+"?wait=1s", "").Code)
 				time.Sleep(10 * time.Second)
 				c.SetAtPanel(id, chosen)
 				if c.Turn(id, "refuse off"); story != "it takes no write" {

@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/epochrelay/epochrelay/internal/hosting/control"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/describe"
 	"github.com/epochrelay/epochrelay/internal/hosting/devices/gateway"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
@@ -20,7 +20,7 @@ func TestAConcentratorsOldValuesInventNoPerson(t *testing.T) {
 		c.Turn(id, "converter polls")
 		c.Must("PUT", c.Zone+"/mode?wait=20s", rig.FastTrip)
 		require.Equal(t, c.InMode(plan.FastTrip), c.Groups())
-		head := rig.Decoded[control.Relay](c, "GET", path, "")
+		head := rig.Decoded[describe.Relay](c, "GET", path, "")
 		require.Equal(t, []bool{false, true}, []bool{head.Local, head.Stale})
 		require.Contains(t, string(c.Call("GET", "/metrics", "").Body), `epochrelay_relays_unvouched{zone="F1"} 1`)
 	})
@@ -29,7 +29,7 @@ func TestAConcentratorsOldValuesInventNoPerson(t *testing.T) {
 func TestAPassVouchesForTheAgeOfFlaggedReadings(t *testing.T) {
 	rig.InBubble(t, func(t *testing.T, w host.World) {
 		c, _, path := headOn(t, w, gateway.DNP3, func(d *gateway.Device) { d.Direct = false })
-		require.False(t, rig.Decoded[control.Relay](c, "GET", path, "").Stale)
+		require.False(t, rig.Decoded[describe.Relay](c, "GET", path, "").Stale)
 	})
 }
 
@@ -41,7 +41,7 @@ func TestAConvertersRetryLeavesNoHeadOnFastTrip(t *testing.T) {
 		c.Must("PUT", c.Zone+"/mode?wait=20s", rig.FastTrip)
 		c.Must("PUT", c.Zone+"/mode?wait=20s", rig.Normal)
 		require.Equal(t, c.Defaults()[0], c.Groups()[0])
-		require.False(t, rig.Decoded[control.Relay](c, "GET", path, "").Local)
+		require.False(t, rig.Decoded[describe.Relay](c, "GET", path, "").Local)
 	})
 }
 

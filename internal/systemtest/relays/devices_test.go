@@ -9,7 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/epochrelay/epochrelay/internal/hosting/control"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/reply"
 	"github.com/epochrelay/epochrelay/internal/hosting/devices/gateway"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
 	"github.com/epochrelay/epochrelay/internal/hosting/inventory"
@@ -135,10 +135,10 @@ func TestARepeatOfAPassThatHasBeenRevokedIsNotConfirmed(t *testing.T) {
 		c.Turn(rig.Lone, "overrun 7s")
 		n.Narrow.Store(rig.Operator, true) // its orders arrive, and no view does
 		for range 2 {
-			require.Equal(t, control.NotCertified, c.Call("PUT", path+"?wait=5s", body).Code)
+			require.Equal(t, reply.NotCertified, c.Call("PUT", path+"?wait=5s", body).Code)
 		}
 		n.Narrow.Delete(rig.Operator)
 		awaitLone(c, "pass_revoked")
-		require.Equal(t, control.Superseded, c.Call("PUT", path, body).Code, "it is said to have its pass")
+		require.Equal(t, reply.Superseded, c.Call("PUT", path, body).Code, "it is said to have its pass")
 	})
 }

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/epochrelay/epochrelay/internal/hosting/control"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/describe"
 	"github.com/epochrelay/epochrelay/internal/hosting/devices/gateway"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
 	"github.com/epochrelay/epochrelay/internal/systemtest/rig"
@@ -19,6 +19,6 @@ func TestASlowRelayWithNoFlagsDoesNotShowAsSilent(t *testing.T) {
 		c.Turn(id, "lag 200ms")
 		c.Turn(id, "drop 100ms")
 		time.Sleep(5 * time.Second)
-		c.Throughout(20*time.Second, "it is heard", func() bool { return !rig.Decoded[control.Relay](c, "GET", path, "").Stale })
+		c.Throughout(20*time.Second, "it is heard", func() bool { return !rig.Decoded[describe.Relay](c, "GET", path, "").Stale })
 	})
 }

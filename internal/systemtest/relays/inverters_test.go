@@ -12,7 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/epochrelay/epochrelay/internal/hosting/control"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/describe"
 	"github.com/epochrelay/epochrelay/internal/hosting/devices/gateway"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
 	"github.com/epochrelay/epochrelay/internal/hosting/inventory"
@@ -53,9 +53,9 @@ func runWithInverter(t *testing.T, w host.World, edit func(*gateway.Device), qui
 
 // counted is what the zone counts on of that site, in thousandths. Its status must be known.
 func counted(c *rig.Cluster) int {
-	var zone struct{ Sites []control.Site }
+	var zone struct{ Sites []describe.Site }
 	require.NoError(c.T, json.Unmarshal(c.Must("GET", c.Zone, ""), &zone))
-	site := zone.Sites[slices.IndexFunc(zone.Sites, func(s control.Site) bool { return s.Node == inverterSite })]
+	site := zone.Sites[slices.IndexFunc(zone.Sites, func(s describe.Site) bool { return s.Node == inverterSite })]
 	require.False(c.T, site.Unbound)
 	return int(site.Cap*plan.FullOutput + 0.5)
 }

@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/epochrelay/epochrelay/internal/hosting/control"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/describe"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
 	"github.com/epochrelay/epochrelay/internal/hosting/inventory"
 	"github.com/epochrelay/epochrelay/internal/hosting/record"
@@ -41,8 +41,8 @@ func TestEveryAnswerGivesAMeteredRelaysTrueAge(t *testing.T) {
 		recorded := func(at time.Time) record.Stay {
 			return rig.Decoded[record.Stay](c, "GET", c.Relay+"/record?at="+at.UTC().Format(time.RFC3339Nano), "")
 		}
-		require.InDelta(t, 28, *rig.Decoded[control.Relay](c, "GET", c.Relay, "").AgeS, 3)
-		require.InDelta(t, 28, rig.Decoded[control.Zone](c, "GET", c.Zone, "").MeteredAgeS, 3)
+		require.InDelta(t, 28, *rig.Decoded[describe.Relay](c, "GET", c.Relay, "").AgeS, 3)
+		require.InDelta(t, 28, rig.Decoded[describe.Zone](c, "GET", c.Zone, "").MeteredAgeS, 3)
 		require.InDelta(t, 28, c.StandingOrders()[0].MeteredAgeS, 3)
 
 		unread := time.Now().Add(-15 * time.Second)
@@ -54,10 +54,10 @@ func TestEveryAnswerGivesAMeteredRelaysTrueAge(t *testing.T) {
 		c.Stops[node.Relay(0, 0)]()
 		died := time.Now()
 		time.Sleep(node.MeteredSilence)
-		dead := rig.Decoded[control.Relay](c, "GET", c.Relay, "")
+		dead := rig.Decoded[describe.Relay](c, "GET", c.Relay, "")
 		require.True(t, dead.Silent && dead.Stale && dead.Metered)
 		require.Greater(t, *dead.AgeS, time.Since(died).Seconds())
-		require.Equal(t, control.OrderUnmet, c.StandingOrders()[0].State)
+		require.Equal(t, describe.OrderUnmet, c.StandingOrders()[0].State)
 		require.Equal(t, "unknown", recorded(died).Mode)
 	})
 }

@@ -14,6 +14,11 @@ import (
 
 	"github.com/epochrelay/epochrelay/internal/hosting/api"
 	"github.com/epochrelay/epochrelay/internal/hosting/control"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/describe"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/lookup"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/picture"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/reply"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/sites"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
 	"github.com/epochrelay/epochrelay/internal/hosting/record"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
@@ -29,22 +34,22 @@ func TestAnOrderForAModeSucceedsOnlyOnceEveryRelayHasMoved(t *testing.T) {
 		require.Empty(t, preview.Obstacles)
 		require.Greater(t, preview.Waves, 1)
 		require.Len(t, rig.Decoded[control.Preview](c, "GET", "/v1/mode?mode=fast-trip", "").Zones, 2)
-		require.Equal(t, control.NoSuchMode, c.Call("PUT", "/v1/mode", `{"mode": "fast"}`).Code)
-		require.Equal(t, control.NoSuchMode, c.Call("PUT", c.Zone+"/mode", fmt.Sprintf(`{"mode": %q}`, c.SwitchOf(plan.Island))).Code)
+		require.Equal(t, reply.NoSuchMode, c.Call("PUT", "/v1/mode", `{"mode": "fast"}`).Code)
+		require.Equal(t, reply.NoSuchMode, c.Call("PUT", c.Zone+"/mode", fmt.Sprintf(`{"mode": %q}`, c.SwitchOf(plan.Island))).Code)
 		require.EqualValues(t, "bad_request", c.Call("PUT", "/v1/mode", `{"mode": "fast-trip", "zones": []}`).Code)
 
 		c.Must("PUT", c.Relay+"/hold?by=Ada", "")
-		done := rig.Decoded[control.Ordering](c, "PUT", "/v1/mode?wait=30s&by=Bo&reason=wind", rig.FastTrip)
+		done := rig.Decoded[reply.Ordering](c, "PUT", "/v1/mode?wait=30s&by=Bo&reason=wind", rig.FastTrip)
 		require.Equal(t, c.InMode(plan.FastTrip), c.Groups())
 		require.Equal(t, []any{2, "Ada"}, []any{len(done.Zones), done.Zones[0].Holds[0].By})
-		zone := rig.Decoded[control.Zone](c, "GET", c.Zone, "")
+		zone := rig.Decoded[describe.Zone](c, "GET", c.Zone, "")
 		require.Equal(t, []any{plan.FastTrip, "Bo", "wind", "mode"}, []any{*zone.Mode, zone.ModeOrder.By, zone.ModeOrder.Reason, zone.Relays[0].Why.Code})
 		during := c.VouchedInstant()
 		require.Empty(t, rig.Decoded[control.Holding](c, "PUT", c.Zone+"/hold", "").Unconfirmed, "a hold keeps the mode")
 		c.Must("DELETE", c.Zone+"/hold", "")
 		c.Must("DELETE", c.Relay+"/hold?by=Ada", "")
 		require.Regexp(t, `epochrelay_zone_mode{mode="fast-trip",zone="F2"} 1`, string(c.Must("GET", "/metrics", "")))
-		require.Equal(t, control.TransferDeclined, c.Call("PUT", "/v1/islands/"+c.SwitchOf(plan.Island), "").Code)
+		require.Equal(t, reply.TransferDeclined, c.Call("PUT", "/v1/islands/"+c.SwitchOf(plan.Island), "").Code)
 		c.Must("DELETE", "/v1/islands/"+c.SwitchOf(plan.Island), "")
 
 		c.Must("PUT", "/v1/mode"+rig.LongWait, rig.Normal)
@@ -66,16 +71,16 @@ func TestAStalledChangeNamesItsRelay(t *testing.T) {
 		c := rig.RunningModes(t, w)
 		id, name := c.FirstMover()
 		c.Stops[id]()
-		c.Await("its silence", func() bool { return rig.Decoded[control.Zone](c, "GET", c.Zone, "").Silent == 1 })
+		c.Await("its silence", func() bool { return rig.Decoded[describe.Zone](c, "GET", c.Zone, "").Silent == 1 })
 		require.Equal(t, []string{name + " is silent"}, rig.Decoded[control.Preview](c, "GET", c.Zone+"/mode?mode=fast-trip", "").Zones[0].Obstacles)
 		var failure api.Failure
 		require.NoError(t, json.Unmarshal(c.Call("PUT", "/v1/mode?wait=12s", rig.FastTrip).Body, &failure))
-		require.Equal(t, []any{control.NotFinished, "unfinished", "finished"}, []any{failure.Error.Code, failure.Error.Zones[0].Outcome, failure.Error.Zones[1].Outcome})
+		require.Equal(t, []any{reply.NotFinished, "unfinished", "finished"}, []any{failure.Error.Code, failure.Error.Zones[0].Outcome, failure.Error.Zones[1].Outcome})
 		require.Contains(t, failure.Error.Message, name+", which is silent")
-		zone := rig.Decoded[control.Zone](c, "GET", c.Zone, "")
-		require.Equal(t, []any{control.Changing, true, name, "alarm"}, []any{*zone.Mode, zone.Change.Stalled, zone.Change.WaitsFor[0].Name, zone.Attention[0].Severity})
+		zone := rig.Decoded[describe.Zone](c, "GET", c.Zone, "")
+		require.Equal(t, []any{picture.Changing, true, name, "alarm"}, []any{*zone.Mode, zone.Change.Stalled, zone.Change.WaitsFor[0].Name, zone.Attention[0].Severity})
 		for _, move := range zone.Moves {
-			r := slices.IndexFunc(zone.Relays, func(r control.Relay) bool { return r.Name == move.Relay })
+			r := slices.IndexFunc(zone.Relays, func(r describe.Relay) bool { return r.Name == move.Relay })
 			require.True(t, move.Made || c.Groups()[r] != move.To, "%+v", move)
 			require.True(t, !move.Made || c.Groups()[r] > zone.Relays[r].Default, "%+v", move)
 		}
@@ -85,7 +90,7 @@ func TestAStalledChangeNamesItsRelay(t *testing.T) {
 		c.Stops[leader]()
 		c.Start(leader)
 		c.Await("the same stall under a new leader", func() bool {
-			next := rig.Decoded[control.Zone](c, "GET", c.Zone, "")
+			next := rig.Decoded[describe.Zone](c, "GET", c.Zone, "")
 			return next.Term != nil && *next.Term > *zone.Term && next.Change != nil && next.Change.Stalled
 		})
 		require.Len(t, c.Events("stalled"), 1)
@@ -100,13 +105,13 @@ func TestASwitchIsPermittedOnlyOnItsOwnGroups(t *testing.T) {
 		c := rig.RunningModes(t, w)
 		island, tie := "/v1/islands/"+c.SwitchOf(plan.Island), "/v1/transfers/"+c.SwitchOf(plan.Restoration)
 		for path, other := range map[string]string{island: tie, tie: island} {
-			s := rig.Decoded[control.Standing](c, "PUT", path+rig.LongWait, "")
+			s := rig.Decoded[sites.Standing](c, "PUT", path+rig.LongWait, "")
 			require.Equal(t, c.InMode(s.Name), c.Groups())
 			require.Equal(t, []any{true, "away"}, []any{s.Permitted, s.Position})
-			require.Equal(t, control.ModeRefused, c.Call("PUT", c.Zone+"/mode", rig.FastTrip).Code)
-			require.Equal(t, control.TransferConflict, c.Call("PUT", other+rig.LongWait, "").Code)
-			require.Equal(t, control.NotPermitted, c.Call("DELETE", other, "").Code, "that would be leave to close the line that both open")
-			require.Equal(t, "home", rig.Decoded[control.Standing](c, "DELETE", path+rig.LongWait, "").Position)
+			require.Equal(t, reply.ModeRefused, c.Call("PUT", c.Zone+"/mode", rig.FastTrip).Code)
+			require.Equal(t, reply.TransferConflict, c.Call("PUT", other+rig.LongWait, "").Code)
+			require.Equal(t, reply.NotPermitted, c.Call("DELETE", other, "").Code, "that would be leave to close the line that both open")
+			require.Equal(t, "home", rig.Decoded[sites.Standing](c, "DELETE", path+rig.LongWait, "").Position)
 			for r, group := range c.Groups() {
 				require.LessOrEqual(t, group, c.Defaults()[r])
 			}
@@ -114,13 +119,13 @@ func TestASwitchIsPermittedOnlyOnItsOwnGroups(t *testing.T) {
 		}
 
 		c.Must("PUT", c.Zone+"/hold", "")
-		require.Equal(t, control.TransferDeclined, c.Call("PUT", island, "").Code)
+		require.Equal(t, reply.TransferDeclined, c.Call("PUT", island, "").Code)
 		thaw := c.Freeze(c.MoverOf(c.SwitchOf(plan.Island)))
 		c.Must("PUT", island+"?already=true", "")
-		c.Await("the exposure", func() bool { return rig.Decoded[control.Zone](c, "GET", c.Zone, "").Exposed == 1 })
+		c.Await("the exposure", func() bool { return rig.Decoded[describe.Zone](c, "GET", c.Zone, "").Exposed == 1 })
 		thaw()
 		c.AwaitGroups(c.InMode(c.SwitchOf(plan.Island)))
-		c.Await("its end", func() bool { return rig.Decoded[control.Zone](c, "GET", c.Zone, "").Exposed == 0 })
+		c.Await("its end", func() bool { return rig.Decoded[describe.Zone](c, "GET", c.Zone, "").Exposed == 0 })
 	})
 }
 
@@ -133,15 +138,15 @@ func TestBeginConfirmsAMode(t *testing.T) {
 		c := rig.RunningModes(t, w)
 		c.Must("PUT", c.Zone+"/mode"+rig.LongWait, rig.FastTrip)
 		c.LoseLog(0)
-		require.Equal(t, control.NoSuchMode, c.Call("PUT", "/v1/begin", `{"all": true, "mode": "fast"}`).Code)
+		require.Equal(t, reply.NoSuchMode, c.Call("PUT", "/v1/begin", `{"all": true, "mode": "fast"}`).Code)
 		begun := time.Now()
 		c.Must("PUT", "/v1/begin"+rig.LongWait, `{"all": true, "mode": "fast-trip"}`)
 		c.Await("the mode", func() bool {
-			mode := rig.Decoded[control.Zone](c, "GET", c.Zone, "").Mode
+			mode := rig.Decoded[describe.Zone](c, "GET", c.Zone, "").Mode
 			return mode != nil && *mode == plan.FastTrip
 		})
-		require.False(t, slices.ContainsFunc(c.Events("switched"), func(e *control.Event) bool { return e.At.After(begun) }))
-		require.Equal(t, plan.Normal, *rig.Decoded[control.Zone](c, "GET", "/v1/zones/F2", "").Mode, "a zone with a log is left alone")
+		require.False(t, slices.ContainsFunc(c.Events("switched"), func(e *picture.Event) bool { return e.At.After(begun) }))
+		require.Equal(t, plan.Normal, *rig.Decoded[describe.Zone](c, "GET", "/v1/zones/F2", "").Mode, "a zone with a log is left alone")
 	})
 }
 
@@ -154,7 +159,7 @@ func TestEachPersonReleasesTheirOwnHold(t *testing.T) {
 		c.Start(rig.Operator)
 		c.Stops[c.Leader()]()
 		c.Leader()
-		require.Equal(t, []string{"Ada", rig.Markup}, rig.Decoded[control.Relay](c, "GET", c.Relay, "").Why.Names)
+		require.Equal(t, []string{"Ada", rig.Markup}, rig.Decoded[describe.Relay](c, "GET", c.Relay, "").Why.Names)
 		require.True(t, rig.Decoded[control.Holding](c, "DELETE", c.Zone+"/hold", "").Held, "a release with no name undoes neither")
 		rest := rig.Decoded[control.Holding](c, "DELETE", c.Zone+"/hold?reason=%40done&by="+url.QueryEscape(rig.Markup), "")
 		require.Equal(t, []any{true, 1, "Ada", "pole 12"}, []any{rest.Held, len(rest.Holds), rest.Holds[0].By, rest.Holds[0].Reason})
@@ -171,7 +176,7 @@ func TestEachPersonReleasesTheirOwnHold(t *testing.T) {
 		for i := range 100 {
 			c.Must("PUT", fmt.Sprint(c.Relay, "/hold?reason=", strings.Repeat("x", 200), "&by=", i), "")
 		}
-		require.Equal(t, control.TooManyHolds, c.Call("PUT", c.Zone+"/hold?by=Ada", "").Code)
+		require.Equal(t, reply.TooManyHolds, c.Call("PUT", c.Zone+"/hold?by=Ada", "").Code)
 		require.True(t, rig.Decoded[control.Holding](c, "PUT", c.Zone+"/hold", "").Held)
 	})
 }
@@ -180,7 +185,7 @@ func TestARelayNamesWhatKeepsItOnItsGroup(t *testing.T) {
 	rig.InBubble(t, func(t *testing.T, w host.World) {
 		c := rig.Running(t, w)
 		zone := c.Plan.Zones[0]
-		why := func(r int) *control.Reason { return rig.Decoded[control.Zone](c, "GET", c.Zone, "").Relays[r].Why }
+		why := func(r int) *describe.Reason { return rig.Decoded[describe.Zone](c, "GET", c.Zone, "").Relays[r].Why }
 		raised := func(groups []plan.Group, but int) int {
 			for r, group := range groups {
 				if r != but && group > c.Fastest()[r] {
@@ -201,17 +206,17 @@ func TestARelayNamesWhatKeepsItOnItsGroup(t *testing.T) {
 
 		pair := zone.Pairs[slices.IndexFunc(zone.Pairs, func(p plan.Pair) bool { return p.Ordered })]
 		c.Stops[node.Relay(0, pair.Primary)]()
-		var trails *control.Reason
+		var trails *describe.Reason
 		c.Await("the backup to trail it", func() bool { // its own lease may end first, and it is then resting
 			trails = why(pair.Backup)
 			return trails != nil && trails.Code != "resting"
 		})
 		require.Equal(t, []any{"neighbour", []string{zone.Relays[pair.Primary].Name}}, []any{trails.Code, trails.Names})
 
-		found := rig.Decoded[control.Found](c, "GET", "/v1/search?q=f2", "").Found
-		require.Equal(t, control.Thing{Kind: "zone", Name: "F2", Zone: "F2"}, found[0])
-		require.Subset(t, found, []control.Thing{{Kind: "relay", Name: "F2.R3", Zone: "F2"}, {Kind: "transfer", Name: "F2-to-F1", Zone: "F2"}})
-		require.Equal(t, []control.Thing{{Kind: "site", Name: "F2.solar1", Zone: "F2"}}, rig.Decoded[control.Found](c, "GET", "/v1/search?q=F2.solar1+", "").Found)
+		found := rig.Decoded[lookup.Found](c, "GET", "/v1/search?q=f2", "").Found
+		require.Equal(t, lookup.Thing{Kind: "zone", Name: "F2", Zone: "F2"}, found[0])
+		require.Subset(t, found, []lookup.Thing{{Kind: "relay", Name: "F2.R3", Zone: "F2"}, {Kind: "transfer", Name: "F2-to-F1", Zone: "F2"}})
+		require.Equal(t, []lookup.Thing{{Kind: "site", Name: "F2.solar1", Zone: "F2"}}, rig.Decoded[lookup.Found](c, "GET", "/v1/search?q=F2.solar1+", "").Found)
 	})
 }
 
@@ -229,7 +234,7 @@ func TestANewZoneNamesTheSwitchThatItWaitsFor(t *testing.T) {
 		// Each is withdrawn only once it is named, so the zone would wait for ever for one that is not.
 		named := 0
 		c.Await("its mode", func() bool {
-			zone := rig.Decoded[control.Zone](c, "GET", "/v1/zones/F4", "")
+			zone := rig.Decoded[describe.Zone](c, "GET", "/v1/zones/F4", "")
 			if zone.Change != nil && zone.Change.Stalled && len(zone.Change.WaitsFor) > 0 && strings.Contains(zone.Change.WaitsFor[0].Name, "-to-") {
 				wait := zone.Change.WaitsFor[0]
 				require.Contains(t, zone.Attention[0].Text, wait.Name+", which "+wait.Why)

@@ -14,14 +14,17 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/epochrelay/epochrelay/internal/hosting/api"
-	"github.com/epochrelay/epochrelay/internal/hosting/control"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/describe"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/picture"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/reply"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/sites"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/systemtest/rig"
 )
 
-func outcomesOf(zones []control.Ordered) (outcomes []string) {
+func outcomesOf(zones []reply.Ordered) (outcomes []string) {
 	for _, z := range zones {
 		outcomes = append(outcomes, z.Outcome)
 	}
@@ -37,13 +40,13 @@ func TestAModeIsNotFinishedWhileAPersonHasLeftARelayOffIt(t *testing.T) {
 			c.Turn(node.Relay(0, 0), knob)
 			time.Sleep(time.Second)
 			failure := c.Call("PUT", c.Zone+"/mode?wait=1s", rig.FastTrip).Refusal()
-			require.Equal(t, control.NotFinished, failure.Code, knob)
+			require.Equal(t, reply.NotFinished, failure.Code, knob)
 			require.Contains(t, failure.Message, head.Name)
 		}
 		c.Must("DELETE", c.Relay+"/hold"+rig.LongWait+"&by=Ada", "")
 		c.Must("PUT", c.Zone+"/mode"+rig.LongWait, rig.FastTrip)
 		require.Equal(t, c.InMode(plan.FastTrip), c.Groups())
-		require.True(t, slices.ContainsFunc(c.Events("ordered"), func(e *control.Event) bool { return e.Relay == head.Name && e.By == "Ada" }))
+		require.True(t, slices.ContainsFunc(c.Events("ordered"), func(e *picture.Event) bool { return e.Relay == head.Name && e.By == "Ada" }))
 	})
 }
 
@@ -65,11 +68,11 @@ func TestALaterOrderSupersedesOneInFeedersThatHadFinishedToo(t *testing.T) {
 		c.Stops[id]()
 		first := make(chan rig.Answer)
 		go func() { first <- c.Call("PUT", "/v1/mode"+rig.LongWait, rig.FastTrip) }()
-		c.Await("the other feeder", func() bool { return *rig.Decoded[control.Zone](c, "GET", "/v1/zones/F2", "").Mode == plan.FastTrip })
+		c.Await("the other feeder", func() bool { return *rig.Decoded[describe.Zone](c, "GET", "/v1/zones/F2", "").Mode == plan.FastTrip })
 		time.Sleep(time.Second) // in which the first order sees that too
 		c.Call("PUT", "/v1/mode?wait=1s&by=Bo", rig.Normal)
 		failure := (<-first).Refusal()
-		require.Equal(t, []any{control.Superseded, []string{"superseded", "superseded"}}, []any{failure.Code, outcomesOf(failure.Zones)})
+		require.Equal(t, []any{reply.Superseded, []string{"superseded", "superseded"}}, []any{failure.Code, outcomesOf(failure.Zones)})
 		require.Contains(t, failure.Message, "F2: normal has been ordered since, by Bo")
 	})
 }
@@ -100,9 +103,9 @@ func TestARefusedOrderForAModeLeavesNoTrace(t *testing.T) {
 		tie := "/v1/transfers/" + c.SwitchOf(plan.Restoration)
 		c.Must("PUT", tie+rig.LongWait, "")
 		for _, mode := range []string{rig.FastTrip, rig.Normal} {
-			require.Equal(t, control.ModeRefused, c.Call("PUT", c.Zone+"/mode?by=Ada", mode).Code)
+			require.Equal(t, reply.ModeRefused, c.Call("PUT", c.Zone+"/mode?by=Ada", mode).Code)
 		}
-		require.Nil(t, rig.Decoded[control.Zone](c, "GET", c.Zone, "").ModeOrder)
+		require.Nil(t, rig.Decoded[describe.Zone](c, "GET", c.Zone, "").ModeOrder)
 		require.Empty(t, c.Events("ordered"))
 	})
 }
@@ -111,11 +114,11 @@ func TestATransferIsDeclinedOverARelayInLocalControl(t *testing.T) {
 	rig.InBubble(t, func(t *testing.T, w host.World) {
 		c := rig.Running(t, w)
 		c.Turn(node.Relay(1, 0), "panel 1")
-		c.Await("the alarm", func() bool { return rig.Decoded[control.Zone](c, "GET", "/v1/zones/F2", "").Local == 1 })
+		c.Await("the alarm", func() bool { return rig.Decoded[describe.Zone](c, "GET", "/v1/zones/F2", "").Local == 1 })
 		failure := c.Call("PUT", rig.There+rig.LongWait, "").Refusal()
-		require.Equal(t, control.TransferDeclined, failure.Code)
+		require.Equal(t, reply.TransferDeclined, failure.Code)
 		require.Contains(t, failure.Message, "F2: a relay of the feeder is in local control")
-		require.False(t, rig.Decoded[control.Standing](c, "GET", rig.There, "").Connected)
+		require.False(t, rig.Decoded[sites.Standing](c, "GET", rig.There, "").Connected)
 	})
 }
 
@@ -124,9 +127,9 @@ func TestStreamsThatCatchUpTakeTurns(t *testing.T) {
 	rig.InBubble(t, func(t *testing.T, w host.World) {
 		const streams, kept = 20, 5000
 		c := rig.Running(t, w)
-		after := rig.Decoded[control.Page](c, "GET", "/v1/events", "").Last
+		after := rig.Decoded[picture.Page](c, "GET", "/v1/events", "").Last
 		for i := range kept {
-			c.Operator.API.Client.Note(0, "drill", fmt.Sprint(i))
+			c.Operator.API.Client.Watcher.Note(0, "drill", fmt.Sprint(i))
 		}
 		var sent atomic.Int64
 		var readers sync.WaitGroup

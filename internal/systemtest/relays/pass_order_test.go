@@ -8,7 +8,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/epochrelay/epochrelay/internal/hosting/control"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/describe"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/reply"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/systemtest/rig"
@@ -26,11 +27,11 @@ func TestAPassThatComesBackIsSeenThoughAnOrderForItIsUnanswered(t *testing.T) {
 		config := c.Nodes[node.Relay(0, 0)].Node.Config
 		// It is for other settings, and never reaches an agent.
 		lost := c.Call("PUT", "/v1/relays/"+url.PathEscape(config.Name)+"/pass?wait=1s", fmt.Sprintf(`{"digest": "%016x"}`, config.Pass()+2))
-		require.Equal(t, control.NotCertified, lost.Code)
+		require.Equal(t, reply.NotCertified, lost.Code)
 		c.PutBackUnseen(n, restore)
 		heal()
 		time.Sleep(20 * time.Second)
-		require.Empty(t, rig.Decoded[control.Relay](c, "GET", c.Relay, "").Pass, "the pass has come back")
-		require.True(t, *rig.Decoded[control.Zone](c, "GET", c.Zone, "").Held)
+		require.Empty(t, rig.Decoded[describe.Relay](c, "GET", c.Relay, "").Pass, "the pass has come back")
+		require.True(t, *rig.Decoded[describe.Zone](c, "GET", c.Zone, "").Held)
 	})
 }

@@ -9,6 +9,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/epochrelay/epochrelay/internal/hosting/control"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/describe"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/reply"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
@@ -39,12 +41,12 @@ func TestBeginInMidChangeAsksForAModeAndMayBeGivenAgain(t *testing.T) {
 		c := rig.RunningModes(t, w)
 		last, _ := c.LastInFastTrip()
 		c.Stops[last]()
-		require.Equal(t, control.NotFinished, c.Call("PUT", c.Zone+"/mode?wait=8s", rig.FastTrip).Code)
+		require.Equal(t, reply.NotFinished, c.Call("PUT", c.Zone+"/mode?wait=8s", rig.FastTrip).Code)
 		stalled := c.Groups()
 		c.LoseLog(0)
 		c.Start(last)
 		refusal := c.Call("PUT", "/v1/begin"+rig.LongWait, `{"all": true}`)
-		require.Equal(t, control.ModeUnknown, refusal.Code)
+		require.Equal(t, reply.ModeUnknown, refusal.Code)
 		require.Contains(t, string(refusal.Body), "begin it again with the mode that it is to be in: normal or fast-trip")
 		require.True(t, c.Alarmed("is in no one mode"))
 		require.Equal(t, stalled, c.Groups())
@@ -71,15 +73,15 @@ func TestBeginUnderAClosedTieOverwritesNoChoice(t *testing.T) {
 		require.NotEqual(t, c.InMode(tie), chosen)
 		for _, body := range []string{`{"all": true}`, `{"all": true, "mode": "normal"}`, `{"all": true, "mode": "fast-trip"}`} {
 			refusal := c.Call("PUT", "/v1/begin"+rig.LongWait, body)
-			require.Equal(t, control.ModeUnknown, refusal.Code)
+			require.Equal(t, reply.ModeUnknown, refusal.Code)
 			require.Contains(t, string(refusal.Body), tie+" away")
 			require.Contains(t, string(refusal.Body), "at the panel")
 		}
 		refusal := c.Call("PUT", c.Zone+"/mode"+rig.LongWait+"&by=Ada", rig.FastTrip)
-		require.Equal(t, control.ModeRefused, refusal.Code)
+		require.Equal(t, reply.ModeRefused, refusal.Code)
 		require.Contains(t, string(refusal.Body), "at the panel")
 		time.Sleep(10 * time.Second)
-		require.Nil(t, rig.Decoded[control.Zone](c, "GET", c.Zone, "").ModeOrder)
+		require.Nil(t, rig.Decoded[describe.Zone](c, "GET", c.Zone, "").ModeOrder)
 		require.NotContains(t, string(c.Must("GET", "/v1/events", "")), "is ordered")
 		require.Equal(t, chosen, c.Groups())
 
@@ -87,7 +89,7 @@ func TestBeginUnderAClosedTieOverwritesNoChoice(t *testing.T) {
 			c.SetAtPanel(id, c.InMode(tie)[id.Index()])
 		}
 		c.Await("the tie's mode", func() bool {
-			mode := rig.Decoded[control.Zone](c, "GET", c.Zone, "").Mode
+			mode := rig.Decoded[describe.Zone](c, "GET", c.Zone, "").Mode
 			return mode != nil && *mode == tie
 		})
 	})
@@ -196,7 +198,7 @@ func TestAReleaseSaysThatItsRelayStaysWhileTheModeIsUnknown(t *testing.T) {
 		c.AwaitTheirs(head)
 		chosen := c.Groups()
 		c.LoseLog(0)
-		require.Equal(t, control.ModeUnknown, c.Call("PUT", "/v1/begin"+rig.LongWait, `{"all": true}`).Code)
+		require.Equal(t, reply.ModeUnknown, c.Call("PUT", "/v1/begin"+rig.LongWait, `{"all": true}`).Code)
 		answer := c.PutBack(head)
 		require.Equal(t, "waiting", answer.PutBack)
 		require.Regexp(t, "WILL NOT MOVE until .* begin it again with the mode", answer.Message)

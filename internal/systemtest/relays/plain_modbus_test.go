@@ -8,7 +8,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/epochrelay/epochrelay/internal/hosting/control"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/describe"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/reply"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/sites"
 	"github.com/epochrelay/epochrelay/internal/hosting/devices/gateway"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
 	"github.com/epochrelay/epochrelay/internal/hosting/inventory"
@@ -62,7 +64,7 @@ func headOn(t *testing.T, w host.World, protocol gateway.Protocol, adapt func(*g
 func TestAnEarlierReleasesPassIsVoidAndItsRelayStillChangesMode(t *testing.T) {
 	rig.InBubble(t, func(t *testing.T, w host.World) {
 		c, _, path := behindAConverter(t, w, true)
-		head := rig.Decoded[control.Relay](c, "GET", path, "")
+		head := rig.Decoded[describe.Relay](c, "GET", path, "")
 		require.Equal(t, []any{"void", "pass_void", false}, []any{head.Commissioning, head.Why.Code, head.Stale})
 		require.Contains(t, head.Why.Text, "commission it again")
 		require.Equal(t, c.Defaults()[0], c.Groups()[0])
@@ -115,14 +117,14 @@ func TestALostWriteDoesNotStallAPlainModbusRelay(t *testing.T) {
 func TestAnIdleModbusRelayThatDiesBehindAStoreIsSeen(t *testing.T) {
 	rig.InBubble(t, func(t *testing.T, w host.World) {
 		c, id, path := behindAConverter(t, w, false)
-		ordered := rig.Decoded[control.Ordering](c, "PUT", c.Zone+"/mode?wait=30s", rig.FastTrip)
+		ordered := rig.Decoded[reply.Ordering](c, "PUT", c.Zone+"/mode?wait=30s", rig.FastTrip)
 		require.Equal(t, achieved.Partial, ordered.Zones[0].Achieved)
 		require.True(t, slices.ContainsFunc(ordered.Zones[0].Shortfalls, func(s achieved.Shortfall) bool { return s.Code == achieved.Unheard }))
 		c.Turn(id, "converter stores")
 		time.Sleep(30 * time.Second)
 		then := time.Now()
 		time.Sleep(30 * time.Second)
-		require.True(t, rig.Decoded[control.Relay](c, "GET", path, "").Stale, "it looks healthy")
+		require.True(t, rig.Decoded[describe.Relay](c, "GET", path, "").Stale, "it looks healthy")
 		require.Contains(t, c.Recorded(then).Doubt, "may have left it since")
 		require.Contains(t, string(c.Must("GET", c.Zone, "")), "give its profile alive")
 	})
@@ -133,7 +135,7 @@ func TestSwitchgearThatMayBeAnsweredForIsNeverKnown(t *testing.T) {
 		profile := emulate.SwitchProfile(gateway.Modbus)
 		profile.Alive, profile.Direct = "", false
 		g := rig.RunningGearedAs(t, w, plan.Restoration, profile)
-		shown := rig.Decoded[control.Standing](g.Cluster, "GET", g.Path+rig.LongWait, "")
+		shown := rig.Decoded[sites.Standing](g.Cluster, "GET", g.Path+rig.LongWait, "")
 		require.Equal(t, []any{"home", false}, []any{shown.Position, shown.Known})
 	})
 }
@@ -165,7 +167,7 @@ func TestAnOrderNamesARelayThatMayBeAnsweredForInEveryMode(t *testing.T) {
 	rig.InBubble(t, func(t *testing.T, w host.World) {
 		c, _, _ := behindAConverter(t, w, false)
 		for _, order := range []string{rig.FastTrip, rig.Normal} {
-			require.Contains(t, rig.Decoded[control.Ordering](c, "PUT", c.Zone+"/mode?wait=30s", order).Message, "a converter's store", order)
+			require.Contains(t, rig.Decoded[reply.Ordering](c, "PUT", c.Zone+"/mode?wait=30s", order).Message, "a converter's store", order)
 		}
 	})
 }

@@ -7,7 +7,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/epochrelay/epochrelay/internal/hosting/control"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/describe"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/reply"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/systemtest/rig"
@@ -23,7 +24,7 @@ func TestARelayThatIsAstrayIsCountedAsOne(t *testing.T) {
 		time.Sleep(2 * time.Second)
 		c.Restart(head)
 		time.Sleep(4 * time.Second)
-		zone := rig.Decoded[control.Zone](c, "GET", c.Zone, "")
+		zone := rig.Decoded[describe.Zone](c, "GET", c.Zone, "")
 		require.True(t, zone.Relays[0].Astray)
 		require.Equal(t, 1, zone.Astray, "relays_astray")
 		require.True(t, c.Alarmed("until it is released"))
@@ -39,7 +40,7 @@ func TestFaultsAreSolvedOnlyForGroupsThatTheRelaysHave(t *testing.T) {
 	rig.InBubble(t, func(t *testing.T, w host.World) {
 		c := rig.RunningModes(t, w)
 		c.Must("PUT", c.Zone+"/mode"+rig.LongWait, rig.FastTrip)
-		require.Equal(t, control.ModeRefused, c.Call("GET", c.Zone+"/faults", "").Code, "it answers for other groups")
+		require.Equal(t, reply.ModeRefused, c.Call("GET", c.Zone+"/faults", "").Code, "it answers for other groups")
 		c.Must("PUT", c.Zone+"/mode"+rig.LongWait, rig.Normal)
 		require.Equal(t, "Now", rig.Decoded[rig.Object](c, "GET", c.Zone+"/faults"+rig.LongWait, "")["name"])
 		c.Stops[node.Relay(0, 0)]()

@@ -21,7 +21,8 @@ import (
 	"github.com/epochrelay/epochrelay/internal/files"
 	"github.com/epochrelay/epochrelay/internal/files/sweeptest"
 	"github.com/epochrelay/epochrelay/internal/hosting/api"
-	"github.com/epochrelay/epochrelay/internal/hosting/control"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/describe"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/standing"
 	"github.com/epochrelay/epochrelay/internal/hosting/deploy"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
 	"github.com/epochrelay/epochrelay/internal/hosting/inventory"
@@ -314,7 +315,7 @@ func (c *Cluster) Stillness(feeders ...string) (check func()) {
 // Unmet says why the red flag is, by the feeders' names.
 func (c *Cluster) Unmet() map[string]string {
 	orders, why := c.StandingOrders(), map[string]string{}
-	i := slices.IndexFunc(orders, func(o control.StandingOrder) bool { return o.ID == "red-flag" })
+	i := slices.IndexFunc(orders, func(o standing.StandingOrder) bool { return o.ID == "red-flag" })
 	require.GreaterOrEqual(c.T, i, 0, "the order is lost")
 	for _, part := range orders[i].Unmet {
 		why[part.Zone] = part.Why
@@ -346,8 +347,8 @@ func (a *Amender) Do(step deploy.Step) {
 	a.Follow(step, next)
 }
 
-func (c *Cluster) RelaysShown() []control.Relay {
-	return Decoded[control.Zone](c, "GET", c.Zone+LongWait, "").Relays
+func (c *Cluster) RelaysShown() []describe.Relay {
+	return Decoded[describe.Zone](c, "GET", c.Zone+LongWait, "").Relays
 }
 
 func Amending(t *testing.T, w host.World, utility func() (*grid.Grid, *plan.Plan)) *Amender {

@@ -11,7 +11,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/epochrelay/epochrelay/internal/hosting/api"
-	"github.com/epochrelay/epochrelay/internal/hosting/control"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/describe"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/reply"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/sites"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
 	"github.com/epochrelay/epochrelay/internal/hosting/inventory"
 	"github.com/epochrelay/epochrelay/internal/physics/grid"
@@ -66,21 +68,21 @@ type Order struct {
 	Body         any
 }
 
-func (o Order) Through(client *api.Client) control.Code {
+func (o Order) Through(client *api.Client) reply.Code {
 	answer, err := client.Do(context.Background(), o.Method, o.Path, o.Body)
 	if err == nil {
 		err = answer.Close()
 	}
-	if refusal, ok := errors.AsType[*control.Refusal](err); ok {
+	if refusal, ok := errors.AsType[*reply.Refusal](err); ok {
 		return refusal.Code
 	} else if err != nil {
-		return control.Code(err.Error())
+		return reply.Code(err.Error())
 	}
 	return ""
 }
 
-func (o Order) Meanwhile(client *api.Client) <-chan control.Code {
-	code := make(chan control.Code, 1)
+func (o Order) Meanwhile(client *api.Client) <-chan reply.Code {
+	code := make(chan reply.Code, 1)
 	go func() { code <- o.Through(client) }()
 	return code
 }
@@ -90,10 +92,10 @@ func (c *TwoAPIs) Mode(name string) Order {
 }
 
 func (c *TwoAPIs) Output() float64 {
-	return Decoded[control.Standing](c.Cluster, "GET", c.Site, "").Output
+	return Decoded[sites.Standing](c.Cluster, "GET", c.Site, "").Output
 }
 
-func (c *TwoAPIs) Shown() control.Zone { return Decoded[control.Zone](c.Cluster, "GET", c.Zone, "") }
+func (c *TwoAPIs) Shown() describe.Zone { return Decoded[describe.Zone](c.Cluster, "GET", c.Zone, "") }
 
 func (c *TwoAPIs) SilenceTheFirst() {
 	c.Stops[node.Operator(0)]()
@@ -109,7 +111,7 @@ func WithTwoAPIs(t *testing.T, test func(*testing.T, *TwoAPIs)) {
 }
 
 // Keyed sends a request to one API, under a client's own name for it.
-func (c *TwoAPIs) Keyed(api int, key, method, path, body string, headers ...string) control.Code {
+func (c *TwoAPIs) Keyed(api int, key, method, path, body string, headers ...string) reply.Code {
 	c.URL = c.Urls[api]
 	return c.Call(method, path, body, append(headers, "Epochrelay-Order", key)...).Code
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/epochrelay/epochrelay/internal/hosting/api"
 	"github.com/epochrelay/epochrelay/internal/hosting/backup"
 	"github.com/epochrelay/epochrelay/internal/hosting/control"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/describe"
 	"github.com/epochrelay/epochrelay/internal/hosting/daemon"
 	"github.com/epochrelay/epochrelay/internal/hosting/deploy"
 	"github.com/epochrelay/epochrelay/internal/hosting/disk"
@@ -128,7 +129,7 @@ func Idle() bool {
 }
 
 func (c *Cluster) Notices() string {
-	return fmt.Sprint(Decoded[control.Zone](c, "GET", c.Zone, "").Attention)
+	return fmt.Sprint(Decoded[describe.Zone](c, "GET", c.Zone, "").Attention)
 }
 
 func (c *Cluster) Slot(id node.ID, slot int) string {

@@ -21,7 +21,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/epochrelay/epochrelay/internal/hosting/api"
-	"github.com/epochrelay/epochrelay/internal/hosting/control"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/describe"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/reply"
 	"github.com/epochrelay/epochrelay/internal/hosting/daemon"
 	"github.com/epochrelay/epochrelay/internal/hosting/deploy"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
@@ -304,7 +305,7 @@ func (c *Cluster) Launch(id node.ID, build func(*service.Node, *slog.Logger) (se
 // Answer is a response, which has been checked against the description.
 type Answer struct {
 	Status int
-	Code   control.Code
+	Code   reply.Code
 	Body   []byte
 }
 
@@ -326,7 +327,7 @@ var firstTries sync.Map
 func (c *Cluster) Call(method, path, body string, headers ...string) Answer {
 	c.T.Helper()
 	a := c.callOnce(method, path, body, headers...)
-	if a.Code == control.Late && !slices.Contains(headers, "Epochrelay-Ticket") {
+	if a.Code == reply.Late && !slices.Contains(headers, "Epochrelay-Ticket") {
 		return c.callOnce(method, path, body, headers...)
 	}
 	return a
@@ -417,7 +418,7 @@ func (c *Cluster) Await(what string, done func() bool) {
 	}
 }
 
-func ShownGroups(zone control.Zone) (shown []plan.Group) {
+func ShownGroups(zone describe.Zone) (shown []plan.Group) {
 	for _, relay := range zone.Relays {
 		if relay.Group != nil {
 			shown = append(shown, *relay.Group)
@@ -429,7 +430,7 @@ func ShownGroups(zone control.Zone) (shown []plan.Group) {
 func (c *Cluster) AwaitGroups(want []plan.Group) {
 	c.T.Helper()
 	c.Await(fmt.Sprintf("groups %d", want), func() bool {
-		shown := ShownGroups(Decoded[control.Zone](c, "GET", c.Zone, ""))
+		shown := ShownGroups(Decoded[describe.Zone](c, "GET", c.Zone, ""))
 		return slices.Equal(c.Groups(), want) && slices.Equal(shown, want)
 	})
 }

@@ -8,7 +8,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/epochrelay/epochrelay/internal/hosting/control"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/fleet"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/picture"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
 	"github.com/epochrelay/epochrelay/internal/hosting/inventory"
 	"github.com/epochrelay/epochrelay/internal/physics/grid"
@@ -31,8 +32,8 @@ func (c *Cluster) StopMachine(name string) {
 	}
 }
 
-func (c *Cluster) CanStop(machines ...string) control.Stopping {
-	return Decoded[control.Stopping](c, "GET", "/v1/can-stop?machine="+strings.Join(machines, "&machine="), "")
+func (c *Cluster) CanStop(machines ...string) fleet.Stopping {
+	return Decoded[fleet.Stopping](c, "GET", "/v1/can-stop?machine="+strings.Join(machines, "&machine="), "")
 }
 
 // Effect is that of stopping some machines on the first zone that it harms, or else empty.
@@ -78,7 +79,7 @@ func (c *Cluster) Agents() []node.ID {
 	return []node.ID{node.Agent(0, 0), node.Agent(0, 1), node.Agent(0, 2)}
 }
 
-func (c *Cluster) Events(kind string) (events []*control.Event) {
-	page := Decoded[control.Page](c, "GET", "/v1/events?limit=1000&zone="+url.QueryEscape(c.Plan.Zones[0].Name), "")
-	return slices.DeleteFunc(page.Events, func(e *control.Event) bool { return e.Kind != kind })
+func (c *Cluster) Events(kind string) (events []*picture.Event) {
+	page := Decoded[picture.Page](c, "GET", "/v1/events?limit=1000&zone="+url.QueryEscape(c.Plan.Zones[0].Name), "")
+	return slices.DeleteFunc(page.Events, func(e *picture.Event) bool { return e.Kind != kind })
 }

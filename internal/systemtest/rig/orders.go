@@ -15,7 +15,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/epochrelay/epochrelay/internal/hosting/api"
-	"github.com/epochrelay/epochrelay/internal/hosting/control"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/describe"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/reply"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/standing"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
 	"github.com/epochrelay/epochrelay/internal/hosting/record"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
@@ -23,8 +25,8 @@ import (
 )
 
 // Waiting gives an order whose client stays, and returns once it has arrived.
-func (c *Cluster) Waiting(method, path, body string) <-chan control.Code {
-	code := make(chan control.Code, 1)
+func (c *Cluster) Waiting(method, path, body string) <-chan reply.Code {
+	code := make(chan reply.Code, 1)
 	go func() { code <- c.Call(method, path, body).Code }()
 	time.Sleep(200 * time.Millisecond)
 	return code
@@ -49,7 +51,7 @@ func (c *Cluster) FirstFor(span time.Duration) string {
 // Flood sends some requests a millisecond apart, and runs during. Some must be refused, and quickly. It returns how many came before the first of those.
 func (c *Cluster) Flood(count int, method string, path func(i int) string, during func()) (served int) {
 	var clients sync.WaitGroup
-	codes := make([]control.Code, count)
+	codes := make([]reply.Code, count)
 	for i := range codes {
 		clients.Go(func() {
 			sent := time.Now()
@@ -64,12 +66,12 @@ func (c *Cluster) Flood(count int, method string, path func(i int) string, durin
 		served++
 	}
 	require.Less(c.T, served, count)
-	require.Subset(c.T, []control.Code{"", "busy"}, codes)
+	require.Subset(c.T, []reply.Code{"", "busy"}, codes)
 	return served
 }
 
-func (a Answer) Refusal() *control.Refusal {
-	failure := api.Failure{Error: new(control.Refusal)}
+func (a Answer) Refusal() *reply.Refusal {
+	failure := api.Failure{Error: new(reply.Refusal)}
 	_ = json.Unmarshal(a.Body, &failure) // call has checked it
 	return failure.Error
 }
@@ -78,8 +80,8 @@ func (c *Cluster) ZonePath(zone int) string {
 	return "/v1/zones/" + url.PathEscape(c.Plan.Zones[zone].Name)
 }
 
-func (c *Cluster) HoldsOf(zone int) []control.Hold {
-	return Decoded[control.Zone](c, "GET", c.ZonePath(zone), "").HoldList
+func (c *Cluster) HoldsOf(zone int) []reply.Hold {
+	return Decoded[describe.Zone](c, "GET", c.ZonePath(zone), "").HoldList
 }
 
 // Exported returns the rows of the last ten minutes, each by its columns' names.
@@ -107,10 +109,10 @@ const (
 var Operator = node.Operator(0)
 
 func (c *Cluster) Leader() node.ID {
-	var agents []control.Agent
-	leads := func(a control.Agent) bool { return a.Leads }
+	var agents []describe.Agent
+	leads := func(a describe.Agent) bool { return a.Leads }
 	c.Await("a leader", func() bool {
-		agents = Decoded[control.Zone](c, "GET", c.Zone, "").Agents
+		agents = Decoded[describe.Zone](c, "GET", c.Zone, "").Agents
 		return slices.ContainsFunc(agents, leads)
 	})
 	return agents[slices.IndexFunc(agents, leads)].Node
@@ -163,15 +165,15 @@ func Between(from, until time.Duration) string {
 	return fmt.Sprintf(`{"mode": "fast-trip", "at": %q, "until": %q}`, now.Add(from).Format(time.RFC3339), now.Add(until).Format(time.RFC3339))
 }
 
-func (c *Cluster) TurnedDown(method, path, body string) *control.Refusal {
+func (c *Cluster) TurnedDown(method, path, body string) *reply.Refusal {
 	var failure api.Failure
 	require.NoError(c.T, json.Unmarshal(c.Call(method, path, body).Body, &failure))
 	require.NotNil(c.T, failure.Error, "%s %s succeeded", method, path)
 	return failure.Error
 }
 
-func (c *Cluster) StandingOrders() []control.StandingOrder {
-	return Decoded[control.StandingOrders](c, "GET", "/v1/orders", "").Orders
+func (c *Cluster) StandingOrders() []standing.StandingOrder {
+	return Decoded[standing.StandingOrders](c, "GET", "/v1/orders", "").Orders
 }
 
 // TripsFast goes by the first feeder's devices.

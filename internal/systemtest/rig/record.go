@@ -11,7 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/epochrelay/epochrelay/internal/hosting/api"
-	"github.com/epochrelay/epochrelay/internal/hosting/control"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/archive"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
 	"github.com/epochrelay/epochrelay/internal/hosting/record"
 	"github.com/epochrelay/epochrelay/internal/planning/page/pagetest"
@@ -47,7 +47,7 @@ func Spanning(from, to time.Time) string {
 }
 
 func (c *Cluster) History(from, to time.Time) (periods [][]record.Period) {
-	for _, feeder := range Decoded[struct{ Feeders []control.FeederHistory }](c, "GET", "/v1/history"+Spanning(from, to), "").Feeders {
+	for _, feeder := range Decoded[struct{ Feeders []archive.FeederHistory }](c, "GET", "/v1/history"+Spanning(from, to), "").Feeders {
 		periods = append(periods, feeder.Periods)
 	}
 	require.Len(c.T, periods, len(c.Plan.Zones))

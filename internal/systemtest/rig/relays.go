@@ -15,6 +15,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/epochrelay/epochrelay/internal/hosting/control"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/describe"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/picture"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/reply"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
 	"github.com/epochrelay/epochrelay/internal/hosting/inventory"
 	"github.com/epochrelay/epochrelay/internal/hosting/record"
@@ -67,19 +70,19 @@ func CodesOf(shortfalls []achieved.Shortfall) (codes []string) {
 func (c *Cluster) RequireStanding(mode, recorded string, shortfalls ...string) {
 	c.T.Helper()
 	then := Amid()
-	zone, metrics := Decoded[control.Zone](c, "GET", c.Zone, ""), string(c.Must("GET", "/metrics", ""))
-	for _, s := range []control.Summary{zone.Summary, Decoded[struct{ Zones []control.Summary }](c, "GET", "/v1/utility", "").Zones[0]} {
+	zone, metrics := Decoded[describe.Zone](c, "GET", c.Zone, ""), string(c.Must("GET", "/metrics", ""))
+	for _, s := range []describe.Summary{zone.Summary, Decoded[struct{ Zones []describe.Summary }](c, "GET", "/v1/utility", "").Zones[0]} {
 		require.Equal(c.T, []any{mode, plan.FastTrip, shortfalls}, []any{*s.Mode, *s.OrderedMode, CodesOf(s.Shortfalls)})
 	}
 	require.Contains(c.T, metrics, `epochrelay_zone_mode{mode="`+mode+`",zone="F1 `)
 	require.Contains(c.T, metrics, `epochrelay_zone_mode_ordered{mode="fast-trip",zone="F1 `)
 	require.Len(c.T, regexp.MustCompile(`(?m)^epochrelay_zone_mode_shortfall.*zone="F1 .* 1$`).FindAllString(metrics, -1), len(shortfalls))
-	events := slices.DeleteFunc(c.Events("mode"), func(e *control.Event) bool { return e.Zone != zone.Name })
+	events := slices.DeleteFunc(c.Events("mode"), func(e *picture.Event) bool { return e.Zone != zone.Name })
 	told := events[len(events)-1].Text
 	require.Equal(c.T, mode == plan.FastTrip, strings.HasPrefix(told, "the feeder is in fast-trip"), told)
 	for _, s := range zone.Shortfalls {
 		require.Contains(c.T, told, s.Text)
-		require.True(c.T, slices.ContainsFunc(zone.Attention, func(n control.Notice) bool { return strings.Contains(n.Text, s.Text) }), s.Text)
+		require.True(c.T, slices.ContainsFunc(zone.Attention, func(n reply.Notice) bool { return strings.Contains(n.Text, s.Text) }), s.Text)
 	}
 
 	// A relay that is on its own group must not speak for the feeder.
@@ -159,8 +162,8 @@ func WithAnotherHead(path string, edit func(zone *plan.Zone, mode *plan.Mode, en
 func (c *Cluster) DeclareOut(id node.ID, name string) string {
 	path := "/v1/relays/" + url.PathEscape(name) + "/bypass"
 	c.Stops[id]()
-	require.Equal(c.T, control.NotFinished, c.Call("PUT", c.Zone+"/mode?wait=1s", FastTrip).Code)
-	c.Await("the change", func() bool { return Decoded[control.Zone](c, "GET", c.Zone+LongWait, "").Change != nil })
+	require.Equal(c.T, reply.NotFinished, c.Call("PUT", c.Zone+"/mode?wait=1s", FastTrip).Code)
+	c.Await("the change", func() bool { return Decoded[describe.Zone](c, "GET", c.Zone+LongWait, "").Change != nil })
 	c.Must("PUT", path+LongWait, "")
 	c.Must("PUT", c.Zone+"/mode"+LongWait, FastTrip)
 	return path
@@ -180,8 +183,8 @@ func (c *Cluster) HeadTripsOnce() bool {
 // Lone is a relay whose lease no other's depends on.
 var Lone = node.Relay(0, 3)
 
-func (c *Cluster) LoneRelay() control.Relay {
-	return Decoded[control.Relay](c, "GET", fmt.Sprint("/v1/relays/", c.Plan.Zones[0].Relays[Lone.Index()].Name), "")
+func (c *Cluster) LoneRelay() describe.Relay {
+	return Decoded[describe.Relay](c, "GET", fmt.Sprint("/v1/relays/", c.Plan.Zones[0].Relays[Lone.Index()].Name), "")
 }
 
 const FastTrip, Normal = `{"mode": "fast-trip"}`, `{"mode": "normal"}`
@@ -252,7 +255,7 @@ func (c *Cluster) SetAtPanel(id node.ID, group plan.Group) {
 
 func (c *Cluster) AwaitTheirs(id node.ID) {
 	c.Await("the person's choice", func() bool {
-		return Decoded[control.Relay](c, "GET", "/v1/relays/"+url.PathEscape(c.NameOf(id)), "").Local
+		return Decoded[describe.Relay](c, "GET", "/v1/relays/"+url.PathEscape(c.NameOf(id)), "").Local
 	})
 }
 

@@ -11,7 +11,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/epochrelay/epochrelay/internal/hosting/control"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/describe"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/reply"
 	"github.com/epochrelay/epochrelay/internal/hosting/devices/gateway"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
@@ -48,16 +49,16 @@ func (c *Cluster) SwitchesAreHome() {
 }
 
 func (c *Cluster) Alarmed(text string) bool {
-	return slices.ContainsFunc(Decoded[control.Zone](c, "GET", c.Zone, "").Attention, func(n control.Notice) bool {
+	return slices.ContainsFunc(Decoded[describe.Zone](c, "GET", c.Zone, "").Attention, func(n reply.Notice) bool {
 		return n.Severity == "alarm" && strings.Contains(n.Text, text)
 	})
 }
 
 // RestartedOnAnOrder stops a gateway whose request is logged and unused, and gives a withdrawal that waits for it.
-func RestartedOnAnOrder(t *testing.T, w host.World) (g *Geared, withdrawal <-chan control.Code) {
+func RestartedOnAnOrder(t *testing.T, w host.World) (g *Geared, withdrawal <-chan reply.Code) {
 	g = RunningGeared(t, w, plan.Restoration, gateway.Modbus)
 	thaw := g.Freeze(g.MoverOf(g.Plan.Sites[g.ID.Index()].Name))
-	require.Equal(t, control.NotPermitted, g.Call("PUT", g.Path+"?wait=700ms", "").Code)
+	require.Equal(t, reply.NotPermitted, g.Call("PUT", g.Path+"?wait=700ms", "").Code)
 	g.Stops[g.ID]()
 	thaw()
 	return g, g.Waiting("DELETE", g.Path+LongWait, "")
@@ -108,9 +109,9 @@ func (c *Cluster) ForgetsOrders() {
 }
 
 // Repeatable returns what tries one request, with its key and its true date.
-func (c *Cluster) Repeatable(method, path string) func() control.Code {
+func (c *Cluster) Repeatable(method, path string) func() reply.Code {
 	given := time.Now()
-	return func() control.Code {
+	return func() reply.Code {
 		return c.Call(method, path, "", "Epochrelay-Ticket", c.Ticket(), "Epochrelay-Order", given.String(), "Epochrelay-Given", fmt.Sprint(-time.Since(given).Milliseconds())).Code
 	}
 }
@@ -126,7 +127,7 @@ func (g *Geared) WithdrawalWaits(at string) (mend func()) {
 		g.Cluster.Turn(mover, "pickup on")
 		mend = func() { g.Cluster.Turn(mover, "pickup off") }
 	}
-	require.Equal(g.T, control.NotPermitted, g.Call("DELETE", g.Path+"?wait=1s", "").Code)
+	require.Equal(g.T, reply.NotPermitted, g.Call("DELETE", g.Path+"?wait=1s", "").Code)
 	require.Equal(g.T, at, g.Gear.Position())
 	return mend
 }

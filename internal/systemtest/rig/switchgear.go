@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/epochrelay/epochrelay/internal/hosting/control"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/sites"
 	"github.com/epochrelay/epochrelay/internal/hosting/devices/gateway"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
 	"github.com/epochrelay/epochrelay/internal/hosting/inventory"
@@ -102,7 +102,7 @@ func (g *Geared) Turn(lines ...string) {
 func (g *Geared) AwaitShown(position string) {
 	g.T.Helper()
 	g.Await("the position "+position, func() bool {
-		s := Decoded[control.Standing](g.Cluster, "GET", g.Path+LongWait, "")
+		s := Decoded[sites.Standing](g.Cluster, "GET", g.Path+LongWait, "")
 		return s.Driven && s.Position == position && s.Known == (position != "")
 	})
 }

@@ -7,7 +7,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/epochrelay/epochrelay/internal/hosting/control"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/reply"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/sites"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
@@ -26,10 +27,10 @@ func TestAPersonWhoTakesARelayStopsATransferThatHasAsked(t *testing.T) {
 					c.Turn(node.Relay(1, 0), "panel 1")
 					time.AfterFunc(time.Second, heal)
 				})
-				want := map[string]control.Code{"?wait=30s": control.TransferDeclined, "?wait=2s": control.NotPermitted}[wait]
+				want := map[string]reply.Code{"?wait=30s": reply.TransferDeclined, "?wait=2s": reply.NotPermitted}[wait]
 				require.Equal(t, want, c.Call("PUT", rig.There+wait, "").Code)
 				time.Sleep(2 * plan.Promise)
-				standing := rig.Decoded[control.Standing](c, "GET", rig.There, "")
+				standing := rig.Decoded[sites.Standing](c, "GET", rig.There, "")
 				require.False(t, standing.Connected || standing.Permitted)
 				require.Contains(t, c.Events("ordered")[0].Text, "local control, and its request is withdrawn")
 			})
@@ -48,11 +49,11 @@ func TestASwitchThatIsDeclinedAfterAskingStaysOpenUntilItIsAskedAgain(t *testing
 		tie, mover := "/v1/transfers/"+name, c.MoverOf(name)
 		thaw := c.Freeze(mover)
 		time.AfterFunc(time.Second, func() { c.Call("PUT", c.Zone+"/hold?wait=1s", "") })
-		require.Equal(t, control.TransferDeclined, c.Call("PUT", tie+rig.LongWait, "").Code)
+		require.Equal(t, reply.TransferDeclined, c.Call("PUT", tie+rig.LongWait, "").Code)
 		thaw()
 		c.Must("DELETE", c.Zone+"/hold"+rig.LongWait, "")
 		c.AwaitGroups(c.Fastest())
-		shown := rig.Decoded[control.Standing](c, "GET", tie, "")
+		shown := rig.Decoded[sites.Standing](c, "GET", tie, "")
 		require.Equal(t, []any{false, "open"}, []any{shown.Permitted, shown.Position})
 		c.Must("PUT", tie+rig.LongWait, "")
 	})
@@ -68,7 +69,7 @@ func TestATransferThatMayBeInForceIsNotTakenBack(t *testing.T) {
 		c.Turn(node.Relay(1, 0), "panel 1")
 		time.AfterFunc(3*time.Second, heal)
 		require.Contains(t, c.Call("PUT", rig.There+rig.LongWait, "").Refusal().Message, "It stays asked for")
-		require.True(t, rig.Decoded[control.Standing](c, "GET", rig.There, "").Connected)
+		require.True(t, rig.Decoded[sites.Standing](c, "GET", rig.There, "").Connected)
 	})
 }
 
@@ -93,15 +94,15 @@ func TestARepeatGivesNoLeaveToCloseThatAFirstRequestWouldNotGet(t *testing.T) {
 				tie := "/v1/transfers/" + c.SwitchOf(plan.Restoration)
 				c.Must("PUT", tie+rig.LongWait, "")
 				if meanwhile == nil {
-					require.True(t, rig.Decoded[control.Standing](c, "PUT", tie+rig.LongWait, "").Permitted)
+					require.True(t, rig.Decoded[sites.Standing](c, "PUT", tie+rig.LongWait, "").Permitted)
 					return
 				}
 				meanwhile(c)
 				time.Sleep(2 * time.Second)
 				repeat := c.Call("PUT", tie+rig.LongWait, "")
-				require.Equal(t, control.TransferDeclined, repeat.Code, "leave to close")
+				require.Equal(t, reply.TransferDeclined, repeat.Code, "leave to close")
 				require.Contains(t, repeat.Refusal().Message, "If it is still open, do not close it")
-				shown := rig.Decoded[control.Standing](c, "GET", tie, "")
+				shown := rig.Decoded[sites.Standing](c, "GET", tie, "")
 				require.True(t, shown.Connected, "it may be closed, so its request stands")
 				require.False(t, shown.Permitted && shown.Declined != "")
 			})
@@ -125,7 +126,7 @@ func TestADeclinedRestorationSaysWhileItsSectionMustStayOpen(t *testing.T) {
 			c.Call("PUT", "/v1/zones/"+supplier.Name+"/hold?wait=1s", "")
 		})
 		answer := c.Call("PUT", tie+"?wait=30s", "")
-		require.Equal(t, control.TransferDeclined, answer.Code)
+		require.Equal(t, reply.TransferDeclined, answer.Code)
 		require.Equal(t, c.InMode(name)[moved.Index()], c.Groups()[moved.Index()])
 		require.Contains(t, answer.Refusal().Message, "withdraw it")
 		require.Contains(t, c.Call("DELETE", tie, "").Refusal().Message, "must stay open")

@@ -6,7 +6,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/epochrelay/epochrelay/internal/hosting/control"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/describe"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/reply"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/sites"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/systemtest/rig"
@@ -21,10 +23,10 @@ func TestATieWorksUnderAStandingOrderAndNoDeviceRecloses(t *testing.T) {
 		c.Must("PUT", rig.RedFlag, rig.FastTrip)
 		stop := c.WatchReclosing()
 		defer stop()
-		require.Equal(t, control.TransferDeclined, c.Call("PUT", takenInFire, "").Code)
+		require.Equal(t, reply.TransferDeclined, c.Call("PUT", takenInFire, "").Code)
 		c.Must("DELETE", takenInFire, "")
 
-		require.True(t, rig.Decoded[control.Standing](c, "PUT", givenInFire, "").Permitted)
+		require.True(t, rig.Decoded[sites.Standing](c, "PUT", givenInFire, "").Permitted)
 		name := plan.FireDayName("F2-to-F1")
 		for _, zone := range c.Plan.Zones {
 			number, _ := zone.ModeNamed(name)
@@ -34,11 +36,11 @@ func TestATieWorksUnderAStandingOrderAndNoDeviceRecloses(t *testing.T) {
 		}
 		c.Without(c.Leader())
 		time.Sleep(5 * time.Second)
-		zone := rig.Decoded[control.Zone](c, "GET", c.Zone, "")
-		require.Equal(t, []any{name, plan.FastTrip, control.OrderUnmet}, []any{*zone.Mode, *zone.OrderedMode, c.StandingOrders()[0].State})
+		zone := rig.Decoded[describe.Zone](c, "GET", c.Zone, "")
+		require.Equal(t, []any{name, plan.FastTrip, describe.OrderUnmet}, []any{*zone.Mode, *zone.OrderedMode, c.StandingOrders()[0].State})
 
 		c.Must("DELETE", givenInFire, "")
-		c.Await("the order to be met", func() bool { return c.StandingOrders()[0].State == control.OrderMet })
+		c.Await("the order to be met", func() bool { return c.StandingOrders()[0].State == describe.OrderMet })
 		require.True(t, c.TripsFast())
 
 		c.Must("PUT", givenInFire, "")
@@ -72,14 +74,14 @@ func TestASupplierThatReclosesIsRefusedAndOneInFastTripFeedsAnyFeeder(t *testing
 		c.SwitchesAreHome()
 		c.Must("PUT", "/v1/zones/F2/mode"+rig.LongWait, rig.FastTrip)
 		refusal := c.TurnedDown("PUT", givenInFire, "")
-		require.Equal(t, control.TransferDeclined, refusal.Code)
+		require.Equal(t, reply.TransferDeclined, refusal.Code)
 		require.Contains(t, refusal.Message, "order fast trip for both")
 		c.Must("DELETE", givenInFire, "")
 		c.Must("PUT", "/v1/mode"+rig.LongWait, rig.Normal)
 
 		c.Must("PUT", rig.RedFlag, c.FirstOnly())
-		require.True(t, rig.Decoded[control.Standing](c, "PUT", givenInFire, "").Permitted)
+		require.True(t, rig.Decoded[sites.Standing](c, "PUT", givenInFire, "").Permitted)
 		require.Equal(t, c.InMode(plan.FireDayName("F2-to-F1")), c.Groups())
-		require.Equal(t, "F2-to-F1", *rig.Decoded[control.Zone](c, "GET", "/v1/zones/F2", "").Mode)
+		require.Equal(t, "F2-to-F1", *rig.Decoded[describe.Zone](c, "GET", "/v1/zones/F2", "").Mode)
 	})
 }

@@ -8,7 +8,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/epochrelay/epochrelay/internal/hosting/control"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/describe"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/reply"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/sites"
 	"github.com/epochrelay/epochrelay/internal/hosting/devices/gateway"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
 	"github.com/epochrelay/epochrelay/internal/hosting/inventory"
@@ -50,18 +52,18 @@ func TestARelayThatKeepsSwitchgearAtHomeOnAFireDayIsNamed(t *testing.T) {
 				defer c.WatchReclosing()()
 				c.Without(node.Relay(1, silent))
 				time.Sleep(10 * time.Second)
-				require.Equal(t, control.NotPermitted, c.Call("PUT", givenInFire, "").Code)
+				require.Equal(t, reply.NotPermitted, c.Call("PUT", givenInFire, "").Code)
 
-				name, waits := c.Plan.Zones[1].Relays[silent].Name, rig.Decoded[control.Zone](c, "GET", "/v1/zones/F2", "").Change.WaitsFor
+				name, waits := c.Plan.Zones[1].Relays[silent].Name, rig.Decoded[describe.Zone](c, "GET", "/v1/zones/F2", "").Change.WaitsFor
 				require.Len(t, waits, 1)
 				require.Equal(t, []any{name, spared}, []any{waits[0].Name, waits[0].MayBypass})
 				bypass := "/v1/relays/" + name + "/bypass" + rig.LongWait
 				if !spared {
-					require.Equal(t, control.BypassRefused, c.Call("PUT", bypass, "").Code)
+					require.Equal(t, reply.BypassRefused, c.Call("PUT", bypass, "").Code)
 					return
 				}
 				c.Must("PUT", bypass, "")
-				require.True(t, rig.Decoded[control.Standing](c, "PUT", givenInFire, "").Permitted)
+				require.True(t, rig.Decoded[sites.Standing](c, "PUT", givenInFire, "").Permitted)
 			})
 		})
 	}

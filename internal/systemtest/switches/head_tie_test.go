@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/epochrelay/epochrelay/internal/hosting/control"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/describe"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/systemtest/rig"
 )
@@ -22,7 +22,7 @@ func TestATieThatIsClosedByHandMakesNoFeederInFastTripHeadReclose(t *testing.T) 
 		defer c.WatchReclosing()()
 		c.Must("PUT", givenInFire+"&already=true", "")
 		time.Sleep(5 * time.Second)
-		require.Equal(t, plan.FireDayName("F2-to-F1"), *rig.Decoded[control.Zone](c, "GET", "/v1/zones/F2"+rig.LongWait, "").Mode)
+		require.Equal(t, plan.FireDayName("F2-to-F1"), *rig.Decoded[describe.Zone](c, "GET", "/v1/zones/F2"+rig.LongWait, "").Mode)
 		c.Must("DELETE", givenInFire, "")
 		c.Await("fast-trip-head", func() bool { return c.IsIn("F2", plan.HeadAlone) })
 	})

@@ -6,7 +6,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/epochrelay/epochrelay/internal/hosting/control"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/reply"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/sites"
 	"github.com/epochrelay/epochrelay/internal/hosting/devices/gateway"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
@@ -28,12 +29,12 @@ func TestALeaveThatNobodyHeardLapsesWithNoSwitchgearAbout(t *testing.T) {
 	rig.InBubble(t, func(t *testing.T, w host.World) {
 		c := rig.RunningModes(t, w)
 		tie, thaw := slowSupplier(c)
-		require.Equal(t, control.NotPermitted, c.Call("PUT", tie+"?wait=2s", "").Code)
+		require.Equal(t, reply.NotPermitted, c.Call("PUT", tie+"?wait=2s", "").Code)
 		thaw()
-		c.Await("the permit, for one who polls", func() bool { return rig.Decoded[control.Standing](c, "GET", tie, "").Permitted })
+		c.Await("the permit, for one who polls", func() bool { return rig.Decoded[sites.Standing](c, "GET", tie, "").Permitted })
 		c.Turn(node.Relay(1, 0), "panel 1")
 		time.Sleep(3 * time.Second)
-		shown := rig.Decoded[control.Standing](c, "GET", tie, "")
+		shown := rig.Decoded[sites.Standing](c, "GET", tie, "")
 		require.True(t, shown.Connected, "it may be closed, so its request stands")
 		read, repeat = shown.Permitted || shown.Position != "", c.Call("PUT", tie+"?wait=2s", "").Code == ""
 	})
@@ -62,14 +63,14 @@ func TestAReadingShowsALeaveForAsLongAsItStands(t *testing.T) {
 				requireShown := func(permitted bool, position string) {
 					time.Sleep(3 * time.Second)
 					asked := time.Now()
-					s := rig.Decoded[control.Standing](c, "GET", tie, "")
+					s := rig.Decoded[sites.Standing](c, "GET", tie, "")
 					require.Equal(t, []any{true, permitted, position, !permitted, ""}, []any{s.Connected, s.Permitted, s.Position, s.Doubt != "", s.Declined})
 					require.Less(t, time.Since(asked), 500*time.Millisecond)
 				}
 				c.Must("PUT", tie+rig.LongWait, "")
 				requireShown(true, tc.position)
 				time.AfterFunc(3*time.Second, c.Freeze(nodeAt(c, tie)))
-				require.True(t, rig.Decoded[control.Standing](c, "GET", tie, "").Permitted, "a pause of its node ends no leave")
+				require.True(t, rig.Decoded[sites.Standing](c, "GET", tie, "").Permitted, "a pause of its node ends no leave")
 				c.Turn(node.Relay(1, 0), "panel 1")
 				requireShown(false, "")
 				require.NotEmpty(t, c.Call("PUT", tie+"?wait=2s", "").Code, staleLeave)
@@ -91,20 +92,20 @@ func TestAReadingGivesNoLeaveThatARepeatHasBeenDenied(t *testing.T) {
 			c.Stops[id]()
 		}
 		time.Sleep(2 * time.Second)
-		require.Equal(t, control.NotPermitted, c.Call("PUT", tie+"?wait=5s", "").Code)
-		require.False(t, rig.Decoded[control.Standing](c, "GET", tie, "").Permitted, staleLeave)
+		require.Equal(t, reply.NotPermitted, c.Call("PUT", tie+"?wait=5s", "").Code)
+		require.False(t, rig.Decoded[sites.Standing](c, "GET", tie, "").Permitted, staleLeave)
 	})
 }
 
 func TestAReadingAfterALostAnswerGivesNoLapsedLeave(t *testing.T) {
-	var shown control.Standing
+	var shown sites.Standing
 	rig.InBubble(t, func(t *testing.T, w host.World) {
 		c := rig.RunningModes(t, w)
 		tie := "/v1/transfers/" + c.SwitchOf(plan.Restoration)
 		c.Call("PUT", tie+rig.LongWait, "") // the API cannot tell that this answer is lost
 		c.Turn(c.MoverOf(c.SwitchOf(plan.Restoration)), "panel 1")
 		time.Sleep(3 * time.Second)
-		shown = rig.Decoded[control.Standing](c, "GET", tie, "")
+		shown = rig.Decoded[sites.Standing](c, "GET", tie, "")
 	})
 	require.False(t, shown.Permitted, staleLeave)
 }
@@ -116,10 +117,10 @@ func TestAReadingAfterALostAnswerGivesNoLeaveOntoALockout(t *testing.T) {
 		g.Must("PUT", tie+rig.LongWait, "")
 		g.Must("DELETE", tie+rig.LongWait, "")
 		time.Sleep(3 * time.Second)
-		require.Equal(t, "home", rig.Decoded[control.Standing](g.Cluster, "GET", tie, "").Position)
+		require.Equal(t, "home", rig.Decoded[sites.Standing](g.Cluster, "GET", tie, "").Position)
 		g.Turn("hand open")
 		time.Sleep(3 * time.Second)
-		require.Empty(t, rig.Decoded[control.Standing](g.Cluster, "GET", tie, "").Position, staleLeave)
+		require.Empty(t, rig.Decoded[sites.Standing](g.Cluster, "GET", tie, "").Position, staleLeave)
 	})
 }
 
@@ -131,10 +132,10 @@ func TestAnOrderThatIsOvertakenGetsNoLapsedLeave(t *testing.T) {
 		tie := "/v1/transfers/" + c.SwitchOf(plan.Restoration)
 		c.Must("PUT", tie+rig.LongWait, "")
 		heal := c.Sever(n, node.Operator(0), nodeAt(c, tie))
-		repeat := make(chan control.Code)
+		repeat := make(chan reply.Code)
 		go func() { repeat <- c.Call("PUT", tie+"?wait=15s", "").Code }()
 		time.Sleep(3 * time.Second)
-		require.Equal(t, control.Unreachable, c.Call("DELETE", tie+"?wait=1s", "").Code)
+		require.Equal(t, reply.Unreachable, c.Call("DELETE", tie+"?wait=1s", "").Code)
 		c.Turn(node.Relay(1, 0), "panel 1")
 		time.Sleep(3 * time.Second)
 		heal()
@@ -148,23 +149,23 @@ func TestALeaveThatTheNetworkHoldsUpIsNotGiven(t *testing.T) {
 		c := rig.Running(t, n)
 		c.Must("PUT", rig.There+rig.LongWait, "")
 		n.Spoil(time.Second, time.Second, 0)
-		shown := rig.Decoded[control.Standing](c, "GET", rig.There+"?wait=5s", "")
+		shown := rig.Decoded[sites.Standing](c, "GET", rig.There+"?wait=5s", "")
 		require.Equal(t, []any{true, false, true, ""}, []any{shown.Connected, shown.Permitted, shown.Doubt != "", shown.Declined}, staleLeave)
-		require.Equal(t, control.NotPermitted, c.Call("PUT", rig.There+"?wait=8s", "").Code, staleLeave)
+		require.Equal(t, reply.NotPermitted, c.Call("PUT", rig.There+"?wait=8s", "").Code, staleLeave)
 		n.Spoil(time.Millisecond, time.Millisecond, 0)
 		time.Sleep(5 * time.Second)
-		require.True(t, rig.Decoded[control.Standing](c, "GET", rig.There, "").Permitted)
+		require.True(t, rig.Decoded[sites.Standing](c, "GET", rig.There, "").Permitted)
 	})
 }
 
 // waitsThrough has the API lose a tie's node while that takes its leave, and the island's switchgear then moves.
 func waitsThrough(t *testing.T, knob string, repeated bool) {
-	var code control.Code
+	var code reply.Code
 	rig.InBubble(t, func(t *testing.T, w host.World) {
 		n := rig.NewNetwork(w)
 		g := rig.RunningGeared(t, n, plan.Island, gateway.Modbus)
 		tie, thaw := slowSupplier(g.Cluster)
-		first := make(chan control.Code)
+		first := make(chan reply.Code)
 		go func() { first <- g.Call("PUT", tie+"?wait=15s", "").Code }()
 		if time.Sleep(time.Second); repeated {
 			g.Call("PUT", tie+"?wait=1s", "")
@@ -190,7 +191,7 @@ func TestARetractionGetsNoLeaveOntoAnIsland(t *testing.T) {
 
 // Its zones are down, so the transfer frees itself, and its order waits in vain for a save.
 func TestAnOrderThatRunsOutGetsNoLeaveFromAnOldAnswer(t *testing.T) {
-	var code control.Code
+	var code reply.Code
 	rig.InBubble(t, func(t *testing.T, w host.World) {
 		n := rig.NewNetwork(w)
 		c := rig.Running(t, n)
@@ -202,5 +203,5 @@ func TestAnOrderThatRunsOutGetsNoLeaveFromAnOldAnswer(t *testing.T) {
 		})
 		code = c.Call("PUT", rig.There+"?wait=30s", "").Code
 	})
-	require.Equal(t, control.NotPermitted, code, staleLeave)
+	require.Equal(t, reply.NotPermitted, code, staleLeave)
 }

@@ -17,7 +17,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/epochrelay/epochrelay/internal/hosting/api"
-	"github.com/epochrelay/epochrelay/internal/hosting/control"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/reply"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/sites"
 	"github.com/epochrelay/epochrelay/internal/hosting/devices/gateway"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
 	"github.com/epochrelay/epochrelay/internal/hosting/inventory"
@@ -59,13 +60,13 @@ func TestAnOrderThatWaitedForItsGatewayThroughALockoutIsDropped(t *testing.T) {
 					} else {
 						g.Stops[g.ID]()
 					}
-					answer := make(chan control.Code, 1)
+					answer := make(chan reply.Code, 1)
 					go func() { answer <- g.Call(method, g.Path+rig.LongWait, "").Code }()
 					time.Sleep(time.Second)
 					g.Turn("local off")
 					time.Sleep(time.Second)
 					back()
-					require.Equal(t, control.NotTaken, <-answer)
+					require.Equal(t, reply.NotTaken, <-answer)
 					time.Sleep(time.Hour / 60)
 					g.Made()
 					g.Must(method, g.Path+rig.LongWait, "")
@@ -96,13 +97,13 @@ func TestAnOrderThatWaitedForARestartIsDroppedWhereverItsSwitchStands(t *testing
 				time.Sleep(time.Second)
 				g.Stops[g.ID]()
 				require.NoError(t, os.RemoveAll(filepath.Join(g.Data, g.ID.String())))
-				answer := make(chan control.Code, 1)
+				answer := make(chan reply.Code, 1)
 				go func() { answer <- g.Call(c.method, g.Path+rig.LongWait, "").Code }()
 				time.Sleep(3 * time.Second)
 				g.Turn("local off")
 				time.Sleep(time.Second)
 				g.Start(g.ID)
-				require.Equal(t, control.NotTaken, <-answer)
+				require.Equal(t, reply.NotTaken, <-answer)
 				time.Sleep(3 * time.Second)
 				g.Made()
 				g.Must(c.method, g.Path+rig.LongWait, "")
@@ -117,7 +118,7 @@ func TestAnOrderThatWaitedForARestartIsAnsweredIfItsSwitchHasItAlready(t *testin
 		for _, method := range []string{"PUT", "DELETE"} {
 			g.Must(method, g.Path+rig.LongWait, "")
 			g.Stops[g.ID]()
-			answer := make(chan control.Code, 1)
+			answer := make(chan reply.Code, 1)
 			go func() { answer <- g.Call(method, g.Path+rig.LongWait, "").Code }()
 			time.Sleep(3 * time.Second)
 			g.Start(g.ID)
@@ -146,13 +147,13 @@ func TestAReportThatIsRefusedCancelsNoOrder(t *testing.T) {
 				n := rig.NewNetwork(w)
 				g := rig.RunningGeared(t, n, plan.Island, gateway.Modbus)
 				heal := g.Sever(n, node.Operator(0), g.ID)
-				order, report := make(chan control.Code), make(chan control.Code)
+				order, report := make(chan reply.Code), make(chan reply.Code)
 				go func() { order <- g.Call("PUT", g.Path+rig.LongWait, "").Code }()
 				time.Sleep(3 * time.Second)
 				go func() { report <- g.Call(method, g.Path+"?already=true&wait=30s", "").Code }()
 				time.Sleep(time.Second)
 				heal()
-				require.Equal(t, []control.Code{control.HasDevice, ""}, []control.Code{<-report, <-order})
+				require.Equal(t, []reply.Code{reply.HasDevice, ""}, []reply.Code{<-report, <-order})
 			})
 		})
 	}
@@ -186,7 +187,7 @@ func TestARepeatGivesNoLeaveToCloseOntoALockout(t *testing.T) {
 		g.Must("PUT", tie, "")
 		g.Turn("hand open")
 		time.Sleep(time.Second)
-		require.Equal(t, control.TransferDeclined, g.Call("PUT", tie, "").Code)
+		require.Equal(t, reply.TransferDeclined, g.Call("PUT", tie, "").Code)
 		g.Turn("local off")
 		time.Sleep(time.Second)
 		g.Must("PUT", tie, "")
@@ -198,11 +199,11 @@ func TestASwitchThatIsOnlyReportedIsNotPermittedUntilItsRelaysHaveMoved(t *testi
 		c := rig.RunningModes(t, w)
 		name := c.SwitchOf(plan.Island)
 		thaw, path := c.Freeze(c.MoverOf(name)), "/v1/islands/"+name+rig.LongWait
-		s := rig.Decoded[control.Standing](c, "PUT", path+"&already=true", "")
+		s := rig.Decoded[sites.Standing](c, "PUT", path+"&already=true", "")
 		require.Equal(t, "away", s.Position)
 		require.False(t, s.Permitted)
 		thaw()
-		c.Await("its permit", func() bool { return rig.Decoded[control.Standing](c, "GET", path, "").Permitted })
+		c.Await("its permit", func() bool { return rig.Decoded[sites.Standing](c, "GET", path, "").Permitted })
 	})
 }
 
@@ -215,7 +216,7 @@ func TestAnOrderThatMayHaveWaitedForTheAPIThroughALockoutIsDropped(t *testing.T)
 		g.Turn("local off")
 		time.Sleep(2 * time.Second)
 		thaw() // an order in its socket is read only now
-		require.Equal(t, control.NotTaken, g.Call("DELETE", g.Path+rig.LongWait, "").Code)
+		require.Equal(t, reply.NotTaken, g.Call("DELETE", g.Path+rig.LongWait, "").Code)
 		time.Sleep(3 * time.Second)
 		g.Made()
 		g.Must("DELETE", g.Path+rig.LongWait, "")
@@ -252,8 +253,8 @@ func TestAWithdrawalThatWaitsClosedCanBeTakenBack(t *testing.T) {
 		g.Must("PUT", g.Path+rig.LongWait, "")
 		g.Cluster.Turn(g.MoverOf(g.Name), "panel 1")
 		time.Sleep(time.Second)
-		require.Equal(t, control.NotPermitted, g.Call("DELETE", g.Path+"?wait=1s", "").Code)
-		require.True(t, rig.Decoded[control.Standing](g.Cluster, "PUT", g.Path+rig.LongWait, "").Connected)
+		require.Equal(t, reply.NotPermitted, g.Call("DELETE", g.Path+"?wait=1s", "").Code)
+		require.True(t, rig.Decoded[sites.Standing](g.Cluster, "PUT", g.Path+rig.LongWait, "").Connected)
 		g.Made("open", "away")
 	})
 }
@@ -294,9 +295,9 @@ func TestAnOrderThatTheNetworkHoldsThroughALockoutIsDropped(t *testing.T) {
 		client, err := api.NewClient(g.URL, g.Tokens[api.Operate], "")
 		require.NoError(t, err)
 		_, err = client.Do(t.Context(), "DELETE", g.Path+rig.LongWait, nil)
-		refusal, _ := errors.AsType[*control.Refusal](err)
+		refusal, _ := errors.AsType[*reply.Refusal](err)
 		require.NotNil(t, refusal, "it closed after the lockout: %v", err)
-		require.Equal(t, control.NotTaken, refusal.Code)
+		require.Equal(t, reply.NotTaken, refusal.Code)
 		time.Sleep(3 * time.Second)
 		g.Made()
 
@@ -348,7 +349,7 @@ func TestASectionThatWasOpenedForARefusedRequestBarsOthers(t *testing.T) {
 		g := rig.RunningGeared(t, w, plan.Island, gateway.Modbus)
 		g.Turn("hand open")
 		time.Sleep(time.Second)
-		require.Equal(t, control.TransferDeclined, g.Call("PUT", "/v1/transfers/"+g.SwitchOf(plan.Restoration)+rig.LongWait, "").Code)
+		require.Equal(t, reply.TransferDeclined, g.Call("PUT", "/v1/transfers/"+g.SwitchOf(plan.Restoration)+rig.LongWait, "").Code)
 		g.Turn("local off")
 		time.Sleep(time.Second)
 		g.Call("DELETE", g.Path+"?wait=2s", "")
@@ -391,7 +392,7 @@ func TestASectionThatThePlanRefusesBarsOthers(t *testing.T) {
 			rig.ChangeSite(t, p, slices.IndexFunc(p.Sites, func(s plan.Site) bool { return s.Name == name }), func(s *plan.Site) { s.Refused = "no settings cover it" })
 		})
 		g.Must("PUT", g.Path+rig.LongWait, "")
-		require.Equal(t, control.TransferRefused, g.Call("PUT", tie, "").Code)
+		require.Equal(t, reply.TransferRefused, g.Call("PUT", tie, "").Code)
 		g.Call("DELETE", g.Path+"?wait=5s", "")
 		require.NotEqual(t, "home", g.Gear.Position(), "it has energised the line")
 		g.Call("DELETE", tie, "")
@@ -405,10 +406,10 @@ func TestASectionThatTheInterlockRefusesCountsAsOpen(t *testing.T) {
 			rig.ChangeSite(t, p, slices.IndexFunc(p.Sites, func(s plan.Site) bool { return "/v1/transfers/"+s.Name == rig.There }), func(s *plan.Site) { s.Control = plan.Switched })
 		}).Run()
 		c.Must("PUT", rig.Back+rig.LongWait, "")
-		require.Equal(t, control.TransferConflict, c.Call("PUT", rig.There+rig.LongWait, "").Code)
-		shown := rig.Decoded[control.Standing](c, "GET", rig.There, "")
+		require.Equal(t, reply.TransferConflict, c.Call("PUT", rig.There+rig.LongWait, "").Code)
+		shown := rig.Decoded[sites.Standing](c, "GET", rig.There, "")
 		require.Equal(t, []any{"open", false, true}, []any{shown.Position, shown.Connected, shown.Saved})
 		c.Must("DELETE", rig.Back+rig.LongWait, "")
-		require.Equal(t, "home", rig.Decoded[control.Standing](c, "DELETE", rig.There+rig.LongWait, "").Position)
+		require.Equal(t, "home", rig.Decoded[sites.Standing](c, "DELETE", rig.There+rig.LongWait, "").Position)
 	})
 }

@@ -8,7 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/epochrelay/epochrelay/internal/hosting/control"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/describe"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/systemtest/rig"
@@ -32,7 +32,7 @@ func TestARepeatedRequestTellsANewLogNothingOfAClosedSwitch(t *testing.T) {
 				require.Contains(t, string(c.Must("GET", c.Zone, "")), "has not said where it stands")
 
 				c.Must("PUT", path+name+rig.LongWait+"&already=true", "")
-				c.Await("its mode", func() bool { return rig.Decoded[control.Zone](c, "GET", c.Zone, "").Mode != nil })
+				c.Await("its mode", func() bool { return rig.Decoded[describe.Zone](c, "GET", c.Zone, "").Mode != nil })
 				require.Equal(t, c.InMode(name), c.Groups())
 				c.Must("DELETE", path+name+rig.LongWait, "")
 				c.Await("normal", c.OnLadders)

@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/epochrelay/epochrelay/internal/hosting/control"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/reply"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/systemtest/rig"
@@ -18,7 +18,7 @@ func TestADeclinedTransferDoesNotSayThatAReleasedFeederIsHeld(t *testing.T) {
 		c.SwitchesAreHome()
 		tie := "/v1/transfers/" + c.SwitchOf(plan.Restoration)
 		c.Must("PUT", c.Zone+"/hold?id=crew", "")
-		require.Equal(t, control.TransferDeclined, c.Call("PUT", tie, "").Code)
+		require.Equal(t, reply.TransferDeclined, c.Call("PUT", tie, "").Code)
 		require.Contains(t, string(c.Must("GET", tie, "")), "is held")
 		c.Must("DELETE", c.Zone+"/hold?id=crew", "")
 		time.Sleep(5 * time.Second)

@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/epochrelay/epochrelay/internal/hosting/control"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/reply"
 	"github.com/epochrelay/epochrelay/internal/hosting/devices/gateway"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
@@ -15,11 +15,11 @@ import (
 )
 
 // eachScript runs a test for each way in which a script may repeat an order with a new ticket.
-func eachScript(t *testing.T, test func(t *testing.T, w host.World, give func(c *rig.Cluster, method, path string) control.Code)) {
+func eachScript(t *testing.T, test func(t *testing.T, w host.World, give func(c *rig.Cluster, method, path string) reply.Code)) {
 	for name, headers := range map[string][]string{"undated": nil, "dated afresh": {"Epochrelay-Given", "0", "Epochrelay-Order", "restore-1"}} {
 		t.Run(name, func(t *testing.T) {
 			rig.InBubble(t, func(t *testing.T, w host.World) {
-				test(t, w, func(c *rig.Cluster, method, path string) control.Code {
+				test(t, w, func(c *rig.Cluster, method, path string) reply.Code {
 					return c.Call(method, path+"?wait=8s", "", append([]string{"Epochrelay-Ticket", c.Ticket()}, headers...)...).Code
 				})
 			})
@@ -32,50 +32,50 @@ func eachScript(t *testing.T, test func(t *testing.T, w host.World, give func(c 
 //
 //reference:requests Tickets
 func TestAScriptsRepeatClosesNothingAfterALockout(t *testing.T) {
-	eachScript(t, func(t *testing.T, w host.World, give func(*rig.Cluster, string, string) control.Code) {
+	eachScript(t, func(t *testing.T, w host.World, give func(*rig.Cluster, string, string) reply.Code) {
 		g := rig.RunningGeared(t, w, plan.Restoration, gateway.Modbus)
 		mover := g.MoverOf(g.Name)
 		g.Cluster.Turn(mover, "pickup on")
-		require.Equal(t, control.NotPermitted, give(g.Cluster, "PUT", g.Path))
+		require.Equal(t, reply.NotPermitted, give(g.Cluster, "PUT", g.Path))
 		g.Made("open")
 		g.Turn("local on")
 		time.Sleep(time.Second)
 		g.Turn("local off")
 		g.Cluster.Turn(mover, "pickup off")
 		time.Sleep(2 * time.Second)
-		require.Equal(t, control.NotTaken, give(g.Cluster, "PUT", g.Path))
+		require.Equal(t, reply.NotTaken, give(g.Cluster, "PUT", g.Path))
 		g.Made()
 		g.Must("PUT", g.Path+rig.LongWait, "")
 	})
 }
 
 func TestARepeatRevivesNoRequestThatAHoldHasStopped(t *testing.T) {
-	eachScript(t, func(t *testing.T, w host.World, give func(*rig.Cluster, string, string) control.Code) {
+	eachScript(t, func(t *testing.T, w host.World, give func(*rig.Cluster, string, string) reply.Code) {
 		g := rig.RunningGeared(t, w, plan.Restoration, gateway.Modbus)
 		thaw := g.Freeze(g.MoverOf(g.Name))
 		time.Sleep(5 * time.Second)
-		require.Equal(t, control.NotPermitted, give(g.Cluster, "PUT", g.Path))
+		require.Equal(t, reply.NotPermitted, give(g.Cluster, "PUT", g.Path))
 		g.Must("PUT", g.Zone+"/hold?id=crew", "")
 		g.Must("DELETE", g.Zone+"/hold?id=crew", "")
 		thaw()
-		require.Equal(t, control.NotTaken, give(g.Cluster, "PUT", g.Path))
+		require.Equal(t, reply.NotTaken, give(g.Cluster, "PUT", g.Path))
 		g.Made()
 		g.Must("PUT", g.Path+rig.LongWait, "")
 	})
 }
 
 func TestARepeatGivesNoLeaveToCloseAHeldSectionByHand(t *testing.T) {
-	eachScript(t, func(t *testing.T, w host.World, give func(*rig.Cluster, string, string) control.Code) {
+	eachScript(t, func(t *testing.T, w host.World, give func(*rig.Cluster, string, string) reply.Code) {
 		c := rig.RunningModes(t, w)
 		c.SwitchesAreHome()
 		name := c.SwitchOf(plan.Restoration)
 		tie := "/v1/transfers/" + name
 		c.Must("PUT", tie+rig.LongWait, "")
 		thaw := c.Freeze(c.MoverOf(name))
-		require.Equal(t, control.NotPermitted, give(c, "DELETE", tie))
+		require.Equal(t, reply.NotPermitted, give(c, "DELETE", tie))
 		c.Must("PUT", c.Zone+"/hold?id=crew", "")
 		thaw()
-		require.Equal(t, control.TransferDeclined, give(c, "DELETE", tie))
+		require.Equal(t, reply.TransferDeclined, give(c, "DELETE", tie))
 		c.Must("DELETE", tie+rig.LongWait, "")
 	})
 }
@@ -99,7 +99,7 @@ func TestAFastTripStopsARequestThatItsZoneHadNotHeard(t *testing.T) {
 		n := rig.NewNetwork(w)
 		g := rig.RunningGeared(t, n, plan.Restoration, gateway.Modbus)
 		heal := g.PartFromItsZone(n, g.ID)
-		require.Equal(t, control.NotPermitted, g.Call("PUT", g.Path, "").Code)
+		require.Equal(t, reply.NotPermitted, g.Call("PUT", g.Path, "").Code)
 		g.Must("PUT", "/v1/mode"+rig.LongWait, rig.FastTrip)
 		heal()
 		time.Sleep(10 * time.Second)
@@ -131,7 +131,7 @@ func TestARequestThatNeverArrivedIsNotRepeatedAfterAHold(t *testing.T) {
 		time.Sleep(5 * time.Second)
 		g.Must("PUT", g.Zone+"/hold?id=crew", "")
 		g.Must("DELETE", g.Zone+"/hold?id=crew", "")
-		require.Equal(t, control.NotTaken, g.Call("PUT", g.Path, "", "Epochrelay-Given", "-3000").Code)
+		require.Equal(t, reply.NotTaken, g.Call("PUT", g.Path, "", "Epochrelay-Given", "-3000").Code)
 		g.Made()
 	})
 }
@@ -140,11 +140,11 @@ func TestARepeatRevivesNoHandOperatedRequestThatAHoldHasStopped(t *testing.T) {
 	rig.OnFireDay(t, func(t *testing.T, c *rig.Cluster) {
 		c.SwitchesAreHome()
 		name := c.SwitchOf(plan.Restoration)
-		give := func() control.Code {
+		give := func() reply.Code {
 			return c.Call("PUT", "/v1/transfers/"+name, "", "Epochrelay-Order", "restore-1").Code
 		}
 		thaw := c.Freeze(c.MoverOf(name))
-		require.Equal(t, control.NotPermitted, give())
+		require.Equal(t, reply.NotPermitted, give())
 		c.Must("PUT", c.Zone+"/hold?id=crew", "")
 		c.Must("DELETE", c.Zone+"/hold?id=crew", "")
 		thaw()
@@ -172,7 +172,7 @@ func TestAFastTripThatCameAndWentUnheardStopsARequest(t *testing.T) {
 		n := rig.NewNetwork(w)
 		g := rig.RunningGeared(t, n, plan.Restoration, gateway.Modbus)
 		heal := g.PartFromItsZone(n, g.ID)
-		require.Equal(t, control.NotPermitted, g.Call("PUT", g.Path, "").Code)
+		require.Equal(t, reply.NotPermitted, g.Call("PUT", g.Path, "").Code)
 		g.Must("PUT", g.Zone+"/mode"+rig.LongWait, rig.FastTrip)
 		g.Must("PUT", g.Zone+"/mode"+rig.LongWait, rig.Normal)
 		heal()
@@ -193,6 +193,6 @@ func TestAnElectionDatesNoUnheardHoldAfresh(t *testing.T) {
 		g.Without(g.Leader())
 		time.Sleep(2 * time.Second)
 		heal()
-		require.NotEqual(t, control.TransferDeclined, <-withdrawal, "an earlier hold has stopped it since")
+		require.NotEqual(t, reply.TransferDeclined, <-withdrawal, "an earlier hold has stopped it since")
 	})
 }

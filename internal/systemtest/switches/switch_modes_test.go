@@ -7,7 +7,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/epochrelay/epochrelay/internal/hosting/control"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/describe"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/sites"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/achieved"
@@ -22,11 +23,11 @@ func TestATiesModeIsOnlyPartialWhileARelayIsOffItsGroup(t *testing.T) {
 	rig.OnFireDay(t, func(t *testing.T, c *rig.Cluster) {
 		c.SwitchesAreHome()
 		c.Must("PUT", rig.RedFlag, rig.FastTrip)
-		require.True(t, rig.Decoded[control.Standing](c, "PUT", givenInFire, "").Permitted)
+		require.True(t, rig.Decoded[sites.Standing](c, "PUT", givenInFire, "").Permitted)
 		head, name := node.Relay(0, 0), plan.FireDayName("F2-to-F1")
 		requireShown := func(mode string, named bool) {
 			then := rig.Amid()
-			zone, period, stay := rig.Decoded[control.Zone](c, "GET", c.Zone, ""), c.PeriodAt(then), c.Recorded(then)
+			zone, period, stay := rig.Decoded[describe.Zone](c, "GET", c.Zone, ""), c.PeriodAt(then), c.Recorded(then)
 			require.Equal(t, []string{mode, mode, mode}, []string{*zone.Mode, period.Achieved, stay.Mode})
 			require.Equal(t, []string{plan.FastTrip, plan.FastTrip}, []string{period.Ordered, stay.OrderedMode})
 			for _, shortfalls := range [][]achieved.Shortfall{zone.Shortfalls, period.Exceptions, stay.Shortfalls} {
@@ -48,7 +49,7 @@ func TestNormalIsOnlyPartialWhileARelayIsOnAnotherModesGroup(t *testing.T) {
 		c, head := rig.RunningSideSteps(t, w), node.Relay(0, 0)
 		requireShown := func(mode string, exceptions int) {
 			then := rig.Amid()
-			zone, period := rig.Decoded[control.Zone](c, "GET", c.Zone, ""), c.PeriodAt(then)
+			zone, period := rig.Decoded[describe.Zone](c, "GET", c.Zone, ""), c.PeriodAt(then)
 			require.Equal(t, []any{mode, mode, exceptions, exceptions}, []any{*zone.Mode, period.Achieved, len(zone.Shortfalls), len(period.Exceptions)})
 		}
 		c.SetAtPanel(head, c.InMode(plan.FastTrip)[0])

@@ -11,7 +11,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/epochrelay/epochrelay/internal/hosting/control"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/describe"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/reply"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/sites"
 	"github.com/epochrelay/epochrelay/internal/hosting/devices/gateway"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
 	"github.com/epochrelay/epochrelay/internal/planning/page/pagetest"
@@ -39,11 +41,11 @@ func TestAfterALockoutAnOperatorsOrderClosesEitherWay(t *testing.T) {
 				}
 				g.Turn("hand open")
 				g.Await("the alarm", func() bool { return g.Alarmed("stays open until it is withdrawn or asked for") })
-				require.Equal(t, control.NotTaken, g.Call(method, g.Path+"?wait=1s", "").Code)
+				require.Equal(t, reply.NotTaken, g.Call(method, g.Path+"?wait=1s", "").Code)
 				g.Turn("local off")
 				time.Sleep(5 * time.Second)
 				g.Made()
-				require.Equal(t, end, rig.Decoded[control.Standing](g.Cluster, method, g.Path+rig.LongWait, "").Position)
+				require.Equal(t, end, rig.Decoded[sites.Standing](g.Cluster, method, g.Path+rig.LongWait, "").Position)
 				g.Made(end)
 			})
 		})
@@ -59,7 +61,7 @@ func TestADeclinedRestorationDoesNotCloseTheSectionThatLockedOut(t *testing.T) {
 		g.Turn("local off")
 		g.Cluster.Turn(mover, "pickup on")
 		time.AfterFunc(time.Second, func() { g.Call("PUT", g.Zone+"/hold?wait=1s", "") })
-		require.Equal(t, control.TransferDeclined, g.Call("PUT", g.Path+rig.LongWait, "").Code)
+		require.Equal(t, reply.TransferDeclined, g.Call("PUT", g.Path+rig.LongWait, "").Code)
 		g.Cluster.Turn(mover, "pickup off")
 		g.Must("DELETE", g.Zone+"/hold"+rig.LongWait, "")
 		time.Sleep(10 * time.Second)
@@ -71,7 +73,7 @@ func TestSlowSwitchgearIsNotSaidToHaveDroppedARequestThatItMayTake(t *testing.T)
 	rig.InBubble(t, func(t *testing.T, w host.World) {
 		g := rig.RunningGearedAs(t, w, plan.Restoration, emulate.SwitchProfile(gateway.DNP3))
 		g.Turn("slow 150ms")
-		require.Equal(t, control.NotPermitted, g.Call("PUT", g.Path+"?wait=120ms", "").Code)
+		require.Equal(t, reply.NotPermitted, g.Call("PUT", g.Path+"?wait=120ms", "").Code)
 		g.AwaitShown("away")
 	})
 }
@@ -80,7 +82,7 @@ func TestARepeatOfATransferWaitsWithTheFirst(t *testing.T) {
 	rig.InBubble(t, func(t *testing.T, w host.World) {
 		c := rig.Running(t, w)
 		time.AfterFunc(3*time.Second, c.Freeze(nodeAt(c, rig.There)))
-		first := make(chan control.Code)
+		first := make(chan reply.Code)
 		go func() { first <- c.Call("PUT", rig.There+rig.LongWait, "").Code }()
 		time.Sleep(time.Second)
 		repeat := c.Call("PUT", rig.There+rig.LongWait, "").Code
@@ -94,14 +96,14 @@ func TestATransferDoesNotFreeItselfOverAPersonWhileTheAPIIsDown(t *testing.T) {
 		n := rig.NewNetwork(w)
 		c := rig.Running(t, n)
 		heal := n.Cut(node.Agent(1, 0), node.Agent(1, 1), node.Agent(1, 2))
-		require.Equal(t, control.NotPermitted, c.Call("PUT", rig.There+"?wait=2s", "").Code)
+		require.Equal(t, reply.NotPermitted, c.Call("PUT", rig.There+"?wait=2s", "").Code)
 		back := n.Cut(node.Operator(0))
 		c.Turn(node.Relay(1, 0), "panel 1")
 		time.Sleep(time.Second)
 		heal()
 		time.Sleep(3 * plan.Promise)
 		back()
-		require.False(t, rig.Decoded[control.Standing](c, "GET", rig.There+rig.LongWait, "").Permitted)
+		require.False(t, rig.Decoded[sites.Standing](c, "GET", rig.There+rig.LongWait, "").Permitted)
 	})
 }
 
@@ -165,7 +167,7 @@ func TestAnOrderThatIsWaitingDoesNotOutlastALockoutAndARestart(t *testing.T) {
 	rig.InBubble(t, func(t *testing.T, w host.World) {
 		g := rig.RunningGeared(t, w, plan.Restoration, gateway.Modbus)
 		thaw := g.Freeze(g.MoverOf(g.Name))
-		answer := make(chan control.Code)
+		answer := make(chan reply.Code)
 		go func() { answer <- g.Call("PUT", g.Path+rig.LongWait, "").Code }()
 		time.Sleep(2 * time.Second)
 		g.Stops[g.ID]()
@@ -174,7 +176,7 @@ func TestAnOrderThatIsWaitingDoesNotOutlastALockoutAndARestart(t *testing.T) {
 		thaw()
 		time.Sleep(4 * time.Second)
 		g.Turn("local off")
-		require.Equal(t, control.TransferDeclined, <-answer)
+		require.Equal(t, reply.TransferDeclined, <-answer)
 		time.Sleep(5 * time.Second)
 		g.Made()
 	})
@@ -192,7 +194,7 @@ func TestADeclinedRestorationDoesNotCloseASectionThatWasLockedOutSinceItsGateway
 			time.Sleep(time.Second)
 		}
 		time.AfterFunc(time.Second, func() { g.Call("PUT", g.Zone+"/hold?wait=1s", "") })
-		require.Equal(t, control.TransferDeclined, g.Call("PUT", g.Path+rig.LongWait, "").Code)
+		require.Equal(t, reply.TransferDeclined, g.Call("PUT", g.Path+rig.LongWait, "").Code)
 		g.Cluster.Turn(mover, "pickup off")
 		time.Sleep(10 * time.Second)
 		g.Made("open")
@@ -221,10 +223,10 @@ func TestARefusalOfATransferWhoseNodeHasRestartedOutlastsItsZone(t *testing.T) {
 		c.Restart(nodeAt(c, rig.There))
 		c.Turn(node.Relay(1, 0), "panel 1")
 		time.AfterFunc(3*time.Second, heal)
-		require.Equal(t, control.TransferDeclined, c.Call("PUT", rig.There+rig.LongWait, "").Code)
+		require.Equal(t, reply.TransferDeclined, c.Call("PUT", rig.There+rig.LongWait, "").Code)
 		n.Cut(agents...)
 		time.Sleep(3 * plan.Promise)
-		require.False(t, rig.Decoded[control.Standing](c, "GET", rig.There, "").Permitted, "it has freed itself")
+		require.False(t, rig.Decoded[sites.Standing](c, "GET", rig.There, "").Permitted, "it has freed itself")
 	})
 }
 
@@ -238,6 +240,6 @@ func TestANewLogNamesTheSwitchThatItWaitsFor(t *testing.T) {
 		c.LoseLog(0)
 		c.Call("PUT", "/v1/begin?wait=5s", `{"all": true}`)
 		c.Await("its name", func() bool { return c.Alarmed(name) && c.Alarmed("has not said where it stands") })
-		require.Nil(t, rig.Decoded[control.Zone](c, "GET", c.Zone, "").Mode)
+		require.Nil(t, rig.Decoded[describe.Zone](c, "GET", c.Zone, "").Mode)
 	})
 }

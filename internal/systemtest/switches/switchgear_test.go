@@ -6,7 +6,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/epochrelay/epochrelay/internal/hosting/control"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/describe"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/reply"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/sites"
 	"github.com/epochrelay/epochrelay/internal/hosting/devices/gateway"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
 	"github.com/epochrelay/epochrelay/internal/planning/page/pagetest"
@@ -34,7 +36,7 @@ func TestSwitchgearClosesOnlyOnceItsRelaysAreReady(t *testing.T) {
 				g.Start(g.ID)
 				g.Start(leader)
 				g.Await("the stall", func() bool {
-					change := rig.Decoded[control.Zone](g.Cluster, "GET", g.Zone, "").Change
+					change := rig.Decoded[describe.Zone](g.Cluster, "GET", g.Zone, "").Change
 					return change != nil && change.Stalled
 				})
 				g.Made("open")
@@ -50,7 +52,7 @@ func TestSwitchgearClosesOnlyOnceItsRelaysAreReady(t *testing.T) {
 				g.AwaitShown("")
 				g.Turn("drop 0s")
 
-				require.Equal(t, "home", rig.Decoded[control.Standing](g.Cluster, "DELETE", g.Path+rig.LongWait, "").Position)
+				require.Equal(t, "home", rig.Decoded[sites.Standing](g.Cluster, "DELETE", g.Path+rig.LongWait, "").Position)
 				g.Made("open", "home")
 				g.AwaitGroups(g.Fastest())
 			})
@@ -64,8 +66,8 @@ func TestModbusSwitchgearWithNoPointThatMustChangeStillMoves(t *testing.T) {
 		profile.Alive, profile.Direct = "", false
 		g := rig.RunningGearedAs(t, w, plan.Restoration, profile)
 		g.Turn("slow 100ms")
-		require.Equal(t, "away", rig.Decoded[control.Standing](g.Cluster, "PUT", g.Path+rig.LongWait, "").Position)
-		require.Equal(t, "home", rig.Decoded[control.Standing](g.Cluster, "DELETE", g.Path+rig.LongWait, "").Position)
+		require.Equal(t, "away", rig.Decoded[sites.Standing](g.Cluster, "PUT", g.Path+rig.LongWait, "").Position)
+		require.Equal(t, "home", rig.Decoded[sites.Standing](g.Cluster, "DELETE", g.Path+rig.LongWait, "").Position)
 		g.Made("open", "away", "open", "home")
 	})
 }
@@ -80,16 +82,16 @@ func TestSwitchgearClosedByHandIsReportedAndFollowed(t *testing.T) {
 		g.AwaitShown("away")
 		g.Start(mover)
 		g.AwaitGroups(g.InMode(g.Name))
-		g.Await("its end", func() bool { return rig.Decoded[control.Zone](g.Cluster, "GET", g.Zone, "").Exposed == 0 })
-		require.Equal(t, control.HasDevice, g.Call("PUT", g.Path+"?already=true&wait=30s", "").Code)
+		g.Await("its end", func() bool { return rig.Decoded[describe.Zone](g.Cluster, "GET", g.Zone, "").Exposed == 0 })
+		require.Equal(t, reply.HasDevice, g.Call("PUT", g.Path+"?already=true&wait=30s", "").Code)
 
 		// The person opens it again. It is asked for and permitted, and yet stays open until they hand it back.
 		g.Turn("hand open")
 		g.AwaitShown("open")
-		g.Await("a refusal", func() bool { return g.Call("DELETE", g.Path+"?wait=500ms", "").Code == control.NotTaken })
+		g.Await("a refusal", func() bool { return g.Call("DELETE", g.Path+"?wait=500ms", "").Code == reply.NotTaken })
 		g.Made()
 		g.Turn("local off")
-		require.Equal(t, "home", rig.Decoded[control.Standing](g.Cluster, "DELETE", g.Path+rig.LongWait, "").Position)
+		require.Equal(t, "home", rig.Decoded[sites.Standing](g.Cluster, "DELETE", g.Path+rig.LongWait, "").Position)
 		require.Equal(t, "home", g.Gear.Position())
 	})
 }

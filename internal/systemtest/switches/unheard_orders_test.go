@@ -6,7 +6,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/epochrelay/epochrelay/internal/hosting/control"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/reply"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/sites"
 	"github.com/epochrelay/epochrelay/internal/hosting/devices/gateway"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
@@ -27,7 +28,7 @@ func TestWhatARestartedNodeHasMissedStopsOnlyAnEarlierRequest(t *testing.T) {
 						missed(g.Cluster)
 						time.Sleep(time.Second)
 					}
-					require.Equal(t, control.NotPermitted, g.Call("PUT", g.Path, "").Code)
+					require.Equal(t, reply.NotPermitted, g.Call("PUT", g.Path, "").Code)
 					if position == "home" {
 						missed(g.Cluster)
 					}
@@ -48,7 +49,7 @@ func TestASecondFastTripThatWentUnheardStopsARequest(t *testing.T) {
 		time.Sleep(time.Second)
 		heal := g.PartFromItsZone(n, g.ID)
 		g.Must("PUT", g.Zone+"/mode"+rig.LongWait, rig.Normal)
-		require.Equal(t, control.NotPermitted, g.Call("PUT", g.Path, "").Code)
+		require.Equal(t, reply.NotPermitted, g.Call("PUT", g.Path, "").Code)
 		g.FastTripComesAndGoes()
 		heal()
 		time.Sleep(10 * time.Second)
@@ -69,7 +70,7 @@ func TestARequestByHandThatNeverArrivedIsNotRepeatedAfterAHold(t *testing.T) {
 					c.Start(id)
 				}
 				time.Sleep(3 * time.Second)
-				require.Equal(t, control.TransferDeclined, c.Call("PUT", "/v1/transfers/"+name+rig.LongWait, "", "Epochrelay-Given", "-10000").Code)
+				require.Equal(t, reply.TransferDeclined, c.Call("PUT", "/v1/transfers/"+name+rig.LongWait, "", "Epochrelay-Given", "-10000").Code)
 				c.Must("PUT", "/v1/transfers/"+name+rig.LongWait, "")
 			})
 		})
@@ -80,12 +81,12 @@ func TestAnUndatedRepeatOfAWithdrawalThatNeverArrivedClosesNoHeldSection(t *test
 	rig.InBubble(t, func(t *testing.T, w host.World) {
 		n := rig.NewNetwork(w)
 		g := rig.RunningGeared(t, n, plan.Restoration, gateway.Modbus)
-		withdraw := func() control.Code {
+		withdraw := func() reply.Code {
 			return g.Call("DELETE", g.Path+"?wait=8s", "", "Epochrelay-Ticket", g.Ticket(), "Epochrelay-Order", "return-1").Code
 		}
 		g.Must("PUT", g.Path+rig.LongWait, "")
 		heal := g.Sever(n, rig.Operator, g.ID)
-		require.Equal(t, control.Unreachable, withdraw())
+		require.Equal(t, reply.Unreachable, withdraw())
 		g.Must("PUT", g.Zone+"/hold?id=crew", "")
 		heal()
 		require.NotEmpty(t, withdraw())
@@ -142,11 +143,11 @@ func TestARepeatFromBeforeAHoldSpoilsNoLaterOrderByHand(t *testing.T) {
 				time.Sleep(30 * time.Second)
 				c.HoldComesAndGoes()
 				thaw := c.Freeze(c.MoverOf(name))
-				require.Equal(t, control.NotPermitted, c.Call(method, tie, "").Code)
+				require.Equal(t, reply.NotPermitted, c.Call(method, tie, "").Code)
 				c.Call(method, tie, "", "Epochrelay-Given", "-25000")
 				thaw()
 				want := map[string]string{"PUT": "away", "DELETE": "home"}[method]
-				c.Await(want, func() bool { return rig.Decoded[control.Standing](c, "GET", tie, "").Position == want })
+				c.Await(want, func() bool { return rig.Decoded[sites.Standing](c, "GET", tie, "").Position == want })
 			})
 		})
 	}
@@ -163,7 +164,7 @@ func TestWhatItsZoneHasForgottenStopsARequest(t *testing.T) {
 					heal := g.PartFromItsZone(n, g.ID)
 					g.Without(g.ID)()
 					time.Sleep(5 * time.Second)
-					require.Equal(t, control.NotPermitted, g.Call("PUT", g.Path, "").Code)
+					require.Equal(t, reply.NotPermitted, g.Call("PUT", g.Path, "").Code)
 					missed(g.Cluster)
 					forget(g.Cluster)
 					heal()

@@ -6,7 +6,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/epochrelay/epochrelay/internal/hosting/control"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/describe"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/reply"
 	"github.com/epochrelay/epochrelay/internal/hosting/devices/gateway"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
 	"github.com/epochrelay/epochrelay/internal/planning/page/pagetest"
@@ -20,7 +21,7 @@ func TestAHoldThatCameAndWentUnheardStopsAWaitingRequest(t *testing.T) {
 		g := rig.RunningGeared(t, n, plan.Restoration, gateway.Modbus)
 		thaw := g.Freeze(g.MoverOf(g.Name))
 		time.Sleep(5 * time.Second)
-		require.Equal(t, control.NotPermitted, g.Call("PUT", g.Path, "").Code)
+		require.Equal(t, reply.NotPermitted, g.Call("PUT", g.Path, "").Code)
 		heal := n.Cut(g.ID)
 		g.Must("PUT", g.Zone+"/hold?id=crew", "")
 		g.Must("DELETE", g.Zone+"/hold?id=crew", "")
@@ -42,7 +43,7 @@ func TestASwitchWhosePositionWasLostBarsOthers(t *testing.T) {
 		tie := "/v1/transfers/" + name + rig.LongWait
 		g.Turn("hand open")
 		time.Sleep(time.Second)
-		require.Equal(t, control.TransferDeclined, g.Call("PUT", tie, "").Code)
+		require.Equal(t, reply.TransferDeclined, g.Call("PUT", tie, "").Code)
 		g.Turn("local off")
 		g.LoseLog(0, g.NodeOfSwitch(name))
 		g.Must("PUT", "/v1/begin"+rig.LongWait, `{"all": true}`)
@@ -59,7 +60,7 @@ func TestAnElectionEndsNoExposure(t *testing.T) {
 	rig.InBubble(t, func(t *testing.T, w host.World) {
 		g := rig.RunningGeared(t, w, plan.Restoration, gateway.Modbus)
 		exposures := func() int {
-			return rig.Decoded[struct{ Zones []control.Summary }](g.Cluster, "GET", "/v1/utility", "").Zones[0].Exposed
+			return rig.Decoded[struct{ Zones []describe.Summary }](g.Cluster, "GET", "/v1/utility", "").Zones[0].Exposed
 		}
 		g.Must("PUT", g.Path+rig.LongWait, "")
 		g.Stops[g.MoverOf(g.Name)]()

@@ -8,7 +8,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/epochrelay/epochrelay/internal/hosting/control"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/reply"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/sites"
 	"github.com/epochrelay/epochrelay/internal/hosting/devices/gateway"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
 	"github.com/epochrelay/epochrelay/internal/hosting/inventory"
@@ -32,7 +33,7 @@ func TestARepeatUndoesNoLaterRequestOfTheController(t *testing.T) {
 				time.Sleep(3 * time.Second)
 				g.Turn("request on")
 				g.AwaitShown("away")
-				require.Equal(t, control.Superseded, withdraw())
+				require.Equal(t, reply.Superseded, withdraw())
 				time.Sleep(5 * time.Second)
 				require.Equal(t, "away", g.Gear.Position())
 			})
@@ -50,7 +51,7 @@ func TestARepeatClosesNoTieThatAnIslandHasOpened(t *testing.T) {
 		g.AwaitShown("open")
 		g.Call("DELETE", island, "")
 		time.Sleep(5 * time.Second)
-		require.Equal(t, control.NotTaken, ask())
+		require.Equal(t, reply.NotTaken, ask())
 		time.Sleep(5 * time.Second)
 		require.Equal(t, "open", g.Gear.Position())
 	})
@@ -63,14 +64,14 @@ func TestARepeatAfterAHoldOpensNoSectionThatIsHome(t *testing.T) {
 		tie := "/v1/transfers/" + c.SwitchOf(plan.Restoration)
 		c.Must("PUT", tie+rig.LongWait, "")
 		withdraw := c.Repeatable("DELETE", tie+rig.LongWait)
-		require.Equal(t, []control.Code{"", ""}, []control.Code{withdraw(), withdraw()})
+		require.Equal(t, []reply.Code{"", ""}, []reply.Code{withdraw(), withdraw()})
 		time.Sleep(time.Second)
 		c.Must("PUT", c.Zone+"/hold?id=crew", "")
 		time.Sleep(time.Second)
-		require.Equal(t, control.TransferDeclined, withdraw(), "its client may have had no answer, and would close the section now")
-		require.Equal(t, "home", rig.Decoded[control.Standing](c, "GET", tie, "").Position)
+		require.Equal(t, reply.TransferDeclined, withdraw(), "its client may have had no answer, and would close the section now")
+		require.Equal(t, "home", rig.Decoded[sites.Standing](c, "GET", tie, "").Position)
 		c.Without(c.NodeOfSwitch(c.SwitchOf(plan.Restoration)))()
-		require.Equal(t, control.Superseded, withdraw(), "its node has forgotten the key")
+		require.Equal(t, reply.Superseded, withdraw(), "its node has forgotten the key")
 	})
 }
 
@@ -85,12 +86,12 @@ func TestAnOldWithdrawalClosesNoSectionThatHasBeenOpenedSince(t *testing.T) {
 				old := c.Repeatable("DELETE", rig.There+rig.LongWait)
 				time.Sleep(3 * time.Second)
 				c.Must("PUT", rig.Back+rig.LongWait, "")
-				require.Equal(t, control.TransferConflict, c.Call("PUT", rig.There+rig.LongWait, "").Code)
+				require.Equal(t, reply.TransferConflict, c.Call("PUT", rig.There+rig.LongWait, "").Code)
 				c.Must("DELETE", rig.Back+rig.LongWait, "")
 				if time.Sleep(time.Second); restarts {
 					c.Without(c.NodeOfSwitch(name))()
 				}
-				require.Equal(t, control.Superseded, old())
+				require.Equal(t, reply.Superseded, old())
 			})
 		})
 	}
@@ -140,10 +141,10 @@ func TestARequestByHandIsNotSupersededByItsOwnFirstTry(t *testing.T) {
 		require.NotEmpty(t, ask())
 		start()
 		time.Sleep(5 * time.Second)
-		require.NotEqual(t, control.Superseded, ask(), "its refusal had it counted as open")
+		require.NotEqual(t, reply.Superseded, ask(), "its refusal had it counted as open")
 		time.Sleep(5 * time.Second)
 		c.Without(c.NodeOfSwitch(name))()
 		time.Sleep(time.Second)
-		require.NotEqual(t, control.Superseded, ask(), "the log has its own status")
+		require.NotEqual(t, reply.Superseded, ask(), "the log has its own status")
 	})
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/epochrelay/epochrelay/internal/hosting/control"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/reply"
 	"github.com/epochrelay/epochrelay/internal/hosting/devices/gateway"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
@@ -25,7 +26,7 @@ func TestAFastTripStopsARequestThatHasMovedNothing(t *testing.T) {
 					g := rig.RunningGeared(t, w, kind, gateway.Modbus)
 					thaw := g.Freeze(g.MoverOf(g.Name))
 					time.Sleep(5 * time.Second)
-					require.Equal(t, control.NotPermitted, g.Call("PUT", g.Path, "").Code)
+					require.Equal(t, reply.NotPermitted, g.Call("PUT", g.Path, "").Code)
 					g.Call("PUT", order+"?wait=2s", rig.FastTrip)
 					thaw()
 					time.Sleep(10 * time.Second)
@@ -105,7 +106,7 @@ func TestAHoldEndsTheWaitOfAHandOperatedWithdrawal(t *testing.T) {
 		time.Sleep(time.Second)
 		c.Must("PUT", c.Zone+"/hold?id=crew", "")
 		thaw()
-		require.Equal(t, control.TransferDeclined, <-withdrawal)
+		require.Equal(t, reply.TransferDeclined, <-withdrawal)
 		c.Must("DELETE", tie, "")
 	})
 }

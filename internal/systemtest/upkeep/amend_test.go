@@ -15,7 +15,9 @@ import (
 	"github.com/epochrelay/epochrelay/internal/commands"
 	"github.com/epochrelay/epochrelay/internal/files/sweeptest"
 	"github.com/epochrelay/epochrelay/internal/hosting/api"
-	"github.com/epochrelay/epochrelay/internal/hosting/control"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/describe"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/picture"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/reply"
 	"github.com/epochrelay/epochrelay/internal/hosting/deploy"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
 	"github.com/epochrelay/epochrelay/internal/hosting/host/hosttest"
@@ -50,7 +52,7 @@ func inConsole(a *rig.Amender, use func(*pagetest.Tab)) {
 }
 
 func showsRelays(a *rig.Amender, zone string) (names []string) {
-	for _, r := range rig.Decoded[control.Zone](a.Cluster, "GET", zone, "").Relays {
+	for _, r := range rig.Decoded[describe.Zone](a.Cluster, "GET", zone, "").Relays {
 		if r.Group != nil && !r.Stale {
 			names = append(names, r.Name)
 		}
@@ -81,10 +83,10 @@ func TestAmendingLeavesTheOtherSubstationRunning(t *testing.T) {
 		// farStays waits until the far zone shows its fastest groups. Since the last call its relays must have done nothing.
 		farActs, farPlan := int64(-1), a.Plan.Digest
 		farStays := func(when deploy.Action) {
-			var zone control.Zone
+			var zone describe.Zone
 			a.Await("the far zone's leases", func() bool {
-				zone = rig.Decoded[control.Zone](a.Cluster, "GET", far+rig.LongWait, "")
-				return zone.State == control.Live && zone.Adapted > 0 && slices.Equal(rig.ShownGroups(zone), rig.AssignedIn(a.Plan.Zones[4]))
+				zone = rig.Decoded[describe.Zone](a.Cluster, "GET", far+rig.LongWait, "")
+				return zone.State == picture.Live && zone.Adapted > 0 && slices.Equal(rig.ShownGroups(zone), rig.AssignedIn(a.Plan.Zones[4]))
 			})
 			require.Equal(t, farPlan, zone.Certificate.Plan)
 			acts := a.Acts[4].Load()
@@ -152,7 +154,7 @@ func TestAmendingLeavesTheOtherSubstationRunning(t *testing.T) {
 			default:
 			}
 		})
-		require.Equal(t, control.NotFound, a.Call("GET", "/v1/rollout/next", "").Code)
+		require.Equal(t, reply.NotFound, a.Call("GET", "/v1/rollout/next", "").Code)
 		require.Nil(t, rig.Decoded[api.Progress](a.Cluster, "GET", "/v1/rollout", "").Rollout)
 		a.Await("the new relay", func() bool { return slices.Contains(showsRelays(a, a.Zone), joins) })
 		a.Must("PUT", "/v1/sites/"+comes+"/permit"+rig.LongWait, rig.Full)
@@ -170,7 +172,7 @@ func TestAmendingLeavesTheOtherSubstationRunning(t *testing.T) {
 			rig.Press(tab, "Check the next step")
 			tab.Await(rig.Shows(goes+" is connected: disconnect it") + " && " + rig.Shows("holds "+goes+": release it") + " && " + rig.Shows(leaves+"goes"))
 		})
-		require.Equal(t, "Bo", rig.Decoded[control.Zone](a.Cluster, "GET", a.Zone, "").HoldList[1].By)
+		require.Equal(t, "Bo", rig.Decoded[describe.Zone](a.Cluster, "GET", a.Zone, "").HoldList[1].By)
 		a.Must("DELETE", "/v1/sites/"+goes+"/hold?by=Bo", "")
 		a.Must("PUT", "/v1/sites/"+goes+"/status"+rig.LongWait, `{"connected": false}`)
 		a.Await("step 1 to be ready", func() bool { return rig.Decoded[api.NextStep](a.Cluster, "GET", "/v1/rollout/next", "").Ready })
@@ -180,14 +182,14 @@ func TestAmendingLeavesTheOtherSubstationRunning(t *testing.T) {
 		}
 		want := []string{whole.Relays[0].Name, "F1.R4", "F1.R5", joins}
 		a.Await("the relays that are left", func() bool { return slices.Equal(want, showsRelays(a, a.Zone)) })
-		require.Equal(t, control.NotFound, a.Call("GET", "/v1/sites/"+goes, "").Code)
+		require.Equal(t, reply.NotFound, a.Call("GET", "/v1/sites/"+goes, "").Code)
 		require.NoFileExists(t, filepath.Join(a.Dir, "keys", "r0.1.key"))
 		lists, _ := filepath.Glob(filepath.Join(a.Dir, "machines", "*", "a0.*.revoked"))
 		require.Len(t, lists, 3, "so that no older folder brings its key back")
 		a.Must("GET", a.Zone+"/faults", "")
 
 		// A hold and the record still mean the relay that they meant, though its place in the grid has moved twice.
-		holds := rig.Decoded[control.Zone](a.Cluster, "GET", a.Zone, "").HoldList
+		holds := rig.Decoded[describe.Zone](a.Cluster, "GET", a.Zone, "").HoldList
 		require.Len(t, holds, 1)
 		require.Equal(t, "F1.R4", holds[0].Relay)
 		require.True(t, rig.Decoded[record.Stay](a.Cluster, "GET", "/v1/relays/F1.R4/record?at="+url.QueryEscape(then.Format(time.RFC3339Nano)), "").Held)

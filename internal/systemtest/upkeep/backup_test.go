@@ -9,6 +9,7 @@ import (
 
 	"github.com/epochrelay/epochrelay/internal/files/sweeptest"
 	"github.com/epochrelay/epochrelay/internal/hosting/control"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/describe"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
@@ -43,7 +44,7 @@ func TestARestoreOnAFireDayMovesNoRelayAndSaysWhatIsLost(t *testing.T) {
 				restore, taken := c.Archive(), time.Now().UTC().Format(time.RFC3339)
 				c.Must("PUT", c.Zone+"/hold?id=late", "")
 				c.Must("PUT", c.Zone+"/mode"+rig.LongWait, rig.FastTrip)
-				late, used := rig.Amid(), *rig.Decoded[control.Zone](c, "GET", c.Zone, "").Epoch
+				late, used := rig.Amid(), *rig.Decoded[describe.Zone](c, "GET", c.Zone, "").Epoch
 				acts := c.Acts[0].Load()
 
 				restore(survives)
@@ -51,7 +52,7 @@ func TestARestoreOnAFireDayMovesNoRelayAndSaysWhatIsLost(t *testing.T) {
 				require.True(t, begun.Begun && begun.Held)
 				require.Greater(t, begun.Epoch.Epoch, used)
 				now := rig.Amid()
-				zone := rig.Decoded[control.Zone](c, "GET", c.Zone, "")
+				zone := rig.Decoded[describe.Zone](c, "GET", c.Zone, "")
 				require.Equal(t, new(plan.FastTrip), zone.Mode)
 				require.Zero(t, zone.Local+zone.StatesDamaged)
 				require.Equal(t, acts, c.Acts[0].Load(), "no relay has moved")
@@ -119,7 +120,7 @@ func TestARestoredOrderStandsAndItsEndMovesNoRelay(t *testing.T) {
 				restore(rig.Nobody)
 				c.BeginRestored()
 				time.Sleep(time.Minute)
-				require.Equal(t, new(plan.FastTrip), rig.Decoded[control.Zone](c, "GET", c.Zone, "").Mode)
+				require.Equal(t, new(plan.FastTrip), rig.Decoded[describe.Zone](c, "GET", c.Zone, "").Mode)
 				require.Equal(t, acts, c.Acts[0].Load(), "no relay has moved")
 				orders := string(c.Must("GET", "/v1/orders", ""))
 				require.Contains(t, orders, `"red-flag"`)

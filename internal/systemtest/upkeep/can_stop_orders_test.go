@@ -7,7 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/epochrelay/epochrelay/internal/hosting/control"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/describe"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/systemtest/rig"
@@ -54,7 +54,7 @@ func TestAnAgentThatStoppedASecondAgoIsNotReady(t *testing.T) {
 				c.Stops[c.Agents()[lost]]()
 				time.Sleep(time.Second)
 				for range 40 {
-					zone := rig.Decoded[control.Zone](c, "GET", c.Zone, "")
+					zone := rig.Decoded[describe.Zone](c, "GET", c.Zone, "")
 					require.Equal(t, 2, zone.AgentsReady)
 					require.NotEqual(t, "ready", zone.Agents[lost].Health)
 					time.Sleep(100 * time.Millisecond)

@@ -17,7 +17,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/epochrelay/epochrelay/internal/files/sweeptest"
-	"github.com/epochrelay/epochrelay/internal/hosting/control"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/describe"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/picture"
 	"github.com/epochrelay/epochrelay/internal/hosting/deploy"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
 	"github.com/epochrelay/epochrelay/internal/physics/grid"
@@ -226,7 +227,7 @@ func (c *changer) loadSafely(id node.ID, to, holding *plan.Plan) {
 func (c *changer) judge() {
 	for zone := range c.Plan.Zones {
 		c.Await("a leader", func() bool {
-			return rig.Decoded[control.Zone](c.Cluster, "GET", c.ZonePath(zone), "").State == control.Live
+			return rig.Decoded[describe.Zone](c.Cluster, "GET", c.ZonePath(zone), "").State == picture.Live
 		})
 	}
 	c.ReportSwitches()

@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/epochrelay/epochrelay/internal/hosting/api"
-	"github.com/epochrelay/epochrelay/internal/hosting/control"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/sites"
 	"github.com/epochrelay/epochrelay/internal/hosting/devices/gateway"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
 	"github.com/epochrelay/epochrelay/internal/hosting/service"
@@ -35,7 +35,7 @@ func TestSwitchgearThatMustStayAtHomeHearsNoAgentThatWasNotStopped(t *testing.T)
 		time.Sleep(2 * time.Second)
 		tie.Turn("request on")
 		time.Sleep(3 * time.Second)
-		require.False(t, rig.Decoded[control.Standing](a.Cluster, "GET", tie.Path, "").Saved, "it takes its agents' word")
+		require.False(t, rig.Decoded[sites.Standing](a.Cluster, "GET", tie.Path, "").Saved, "it takes its agents' word")
 		abandon(a, 0)
 		tie.AwaitShown("away")
 	})

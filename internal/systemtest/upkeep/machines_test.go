@@ -15,7 +15,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/epochrelay/epochrelay/internal/hosting/api"
-	"github.com/epochrelay/epochrelay/internal/hosting/control"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/describe"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/picture"
 	"github.com/epochrelay/epochrelay/internal/hosting/daemon"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
 	"github.com/epochrelay/epochrelay/internal/hosting/service"
@@ -129,8 +130,8 @@ func TestAPeerThatCannotBeFoundIsTheOnlyOneLost(t *testing.T) {
 				found := rename(c, lost, name)
 				silent := func(want int) {
 					c.Await(fmt.Sprint(want, " silent relays"), func() bool {
-						z := rig.Decoded[control.Zone](c, "GET", c.Zone, "")
-						return z.State == control.Live && z.Silent == want
+						z := rig.Decoded[describe.Zone](c, "GET", c.Zone, "")
+						return z.State == picture.Live && z.Silent == want
 					})
 				}
 				c.Restart(c.Agents()...)

@@ -10,7 +10,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/epochrelay/epochrelay/internal/hosting/control"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/reply"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/sites"
 	"github.com/epochrelay/epochrelay/internal/hosting/devices/gateway"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
 	"github.com/epochrelay/epochrelay/internal/hosting/inventory"
@@ -100,12 +101,12 @@ func TestNoTransferIsGivenBesideARelayWithOtherSettings(t *testing.T) {
 		c.Turn(node.Relay(0, 1), "stamp 0")
 		time.Sleep(5 * time.Second)
 		path := "/v1/transfers/" + c.Plan.Sites[firstTransfer(c.Plan).Index()].Name + rig.LongWait
-		require.Equal(t, control.TransferRefused, c.Call("PUT", path, "").Code)
+		require.Equal(t, reply.TransferRefused, c.Call("PUT", path, "").Code)
 
 		c.Stops[node.Relay(0, 1)]()
 		time.Sleep(10 * time.Second)
 		require.Equal(t, "wrong", c.RelaysShown()[1].Settings)
-		require.Equal(t, control.TransferDeclined, c.Call("PUT", path, "").Code, "its gateway has died")
+		require.Equal(t, reply.TransferDeclined, c.Call("PUT", path, "").Code, "its gateway has died")
 	})
 }
 
@@ -117,7 +118,7 @@ func TestASwitchThatIsRefusedForAnotherPlanCountsAsOpen(t *testing.T) {
 		c.Turn(node.Relay(1, 0), "stamp 0")
 		time.Sleep(5 * time.Second)
 		require.Contains(t, c.Call("PUT", tie+rig.LongWait, "").Refusal().Message, "does not show its plan's stamp")
-		shown := rig.Decoded[control.Standing](c, "GET", tie, "")
+		shown := rig.Decoded[sites.Standing](c, "GET", tie, "")
 		require.Equal(t, []any{false, "open"}, []any{shown.Permitted, shown.Position})
 	})
 }
@@ -132,10 +133,10 @@ func TestASwitchThatIsRefusedDuringAChangeOfPlanCountsAsOpen(t *testing.T) {
 				a.Next(0, "--wait", "30s")
 				refusal := a.Call("PUT", path+rig.LongWait, "").Refusal()
 				require.Contains(t, refusal.Message, "must not be in force while the plan is changed")
-				shown := rig.Decoded[control.Standing](a.Cluster, "GET", path, "")
+				shown := rig.Decoded[sites.Standing](a.Cluster, "GET", path, "")
 				require.Equal(t, []any{false, false, "open"}, []any{shown.Connected, shown.Permitted, shown.Position})
 				require.Contains(t, refusal.Message, "It counts as open until it is withdrawn")
-				require.Equal(t, "home", rig.Decoded[control.Standing](a.Cluster, "DELETE", path+rig.LongWait, "").Position)
+				require.Equal(t, "home", rig.Decoded[sites.Standing](a.Cluster, "DELETE", path+rig.LongWait, "").Position)
 			})
 		})
 	}
@@ -155,8 +156,8 @@ func TestATransferBesideDeadGatewaysWaitsForThemOnce(t *testing.T) {
 		path := "/v1/transfers/" + c.Plan.Sites[firstTransfer(c.Plan).Index()].Name
 		require.Regexp(t, "the gateway of F..R2 .* longer wait", string(c.Call("PUT", path+"?wait=1s", "").Body))
 		time.Sleep(5 * time.Second)
-		require.False(t, rig.Decoded[control.Standing](c, "GET", path, "").Connected, "it was asked for before the gateways had had their time")
-		require.True(t, rig.Decoded[control.Standing](c, "PUT", path+"?wait=2900ms", "").Permitted)
+		require.False(t, rig.Decoded[sites.Standing](c, "GET", path, "").Connected, "it was asked for before the gateways had had their time")
+		require.True(t, rig.Decoded[sites.Standing](c, "PUT", path+"?wait=2900ms", "").Permitted)
 	})
 }
 

@@ -10,7 +10,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/epochrelay/epochrelay/internal/hosting/control"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/archive"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/describe"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/reply"
 	"github.com/epochrelay/epochrelay/internal/hosting/disk"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
 	"github.com/epochrelay/epochrelay/internal/hosting/record"
@@ -64,7 +66,7 @@ func TestAFreshInstallKeepsTheRecord(t *testing.T) {
 					want[then] = stay
 					c = reinstalled(c, heir)
 				}
-				require.Positive(t, rig.Decoded[control.Zone](c, "GET", c.Zone, "").StatesDamaged)
+				require.Positive(t, rig.Decoded[describe.Zone](c, "GET", c.Zone, "").StatesDamaged)
 
 				var folders []string
 				for _, id := range c.Agents() { // as the alarm says
@@ -72,11 +74,11 @@ func TestAFreshInstallKeepsTheRecord(t *testing.T) {
 					folders = append(folders, c.RecordOf(id))
 				}
 				require.False(t, c.Recorded(rig.Amid()).SetAside)
-				require.Zero(t, rig.Decoded[control.Zone](c, "GET", c.Zone, "").StatesDamaged)
+				require.Zero(t, rig.Decoded[describe.Zone](c, "GET", c.Zone, "").StatesDamaged)
 				for then, stay := range want {
 					require.Equal(t, stay, c.Recorded(then))
 					span := url.Values{"from": {then.Format(time.RFC3339Nano)}}
-					periods := rig.Decoded[struct{ Feeders []control.FeederHistory }](c, "GET", "/v1/history?"+span.Encode(), "").Feeders[0].Periods
+					periods := rig.Decoded[struct{ Feeders []archive.FeederHistory }](c, "GET", "/v1/history?"+span.Encode(), "").Feeders[0].Periods
 					require.Equal(t, "normal", periods[0].Achieved, periods[0].Doubt)
 					require.Contains(t, periods[0].Doubt, "earlier deployment")
 					require.True(t, slices.ContainsFunc(periods, func(p record.Period) bool { return p.Achieved == "normal" && p.Doubt == "" }))
@@ -86,7 +88,7 @@ func TestAFreshInstallKeepsTheRecord(t *testing.T) {
 						require.Equal(t, stay, offline)
 					}
 				}
-				require.Equal(t, control.NotRecorded, c.Call("GET", c.Relay+"/record?at="+url.QueryEscape(begun.Add(-time.Hour).Format(time.RFC3339)), "").Code)
+				require.Equal(t, reply.NotRecorded, c.Call("GET", c.Relay+"/record?at="+url.QueryEscape(begun.Add(-time.Hour).Format(time.RFC3339)), "").Code)
 			})
 		})
 	}

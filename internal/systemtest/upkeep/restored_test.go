@@ -9,7 +9,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/epochrelay/epochrelay/internal/hosting/control"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/describe"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/sites"
 	"github.com/epochrelay/epochrelay/internal/hosting/deploy"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
 	"github.com/epochrelay/epochrelay/internal/hosting/host/hosttest"
@@ -66,7 +67,7 @@ func TestABackupThatIsPutBackInMidRolloutLiftsNoFence(t *testing.T) {
 			a.Do(step)
 		}
 		time.Sleep(15 * time.Second)
-		zone := rig.Decoded[control.Zone](a.Cluster, "GET", a.Zone, "")
+		zone := rig.Decoded[describe.Zone](a.Cluster, "GET", a.Zone, "")
 		require.NotEmpty(t, zone.Relays)
 		for _, relay := range zone.Relays {
 			require.False(t, relay.Silent, "%s is still fenced", relay.Name)
@@ -163,6 +164,6 @@ func TestABackupLiftsNoFenceOfSwitchgear(t *testing.T) {
 		require.NoError(t, os.Remove(filepath.Join(filepath.Dir(a.Files[tie.ID]), service.FenceFileName(tie.ID))))
 		a.Restart(tie.ID)
 		time.Sleep(20 * time.Second)
-		require.True(t, rig.Decoded[control.Standing](a.Cluster, "GET", tie.Path, "").Fenced, "it hears the old plan's agents")
+		require.True(t, rig.Decoded[sites.Standing](a.Cluster, "GET", tie.Path, "").Fenced, "it hears the old plan's agents")
 	})
 }

@@ -12,7 +12,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/epochrelay/epochrelay/internal/commands"
-	"github.com/epochrelay/epochrelay/internal/hosting/control"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/describe"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/picture"
 	"github.com/epochrelay/epochrelay/internal/hosting/deploy"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
 	"github.com/epochrelay/epochrelay/internal/hosting/inventory"
@@ -81,11 +82,11 @@ func TestEachStepOfARolloutIsRefusedUntilTheLastIsDone(t *testing.T) {
 
 		step(3, 2, "an agent of F2 still runs")
 		stop(steps[1].Nodes...)
-		c.Await("silence", func() bool { return rig.Decoded[control.Zone](c, "GET", "/v1/zones/F2", "").State == control.Unheard })
+		c.Await("silence", func() bool { return rig.Decoded[describe.Zone](c, "GET", "/v1/zones/F2", "").State == picture.Unheard })
 		wrong := fmt.Sprint("panel ", c.Defaults()[0]+1)
 		c.Turn(head, wrong)
 		step(3, 2, "and not on its default")
-		require.GreaterOrEqual(t, rig.Decoded[control.Zone](c, "GET", c.Zone, "").AgeS, ready.Quiet.Seconds(), "it waited")
+		require.GreaterOrEqual(t, rig.Decoded[describe.Zone](c, "GET", c.Zone, "").AgeS, ready.Quiet.Seconds(), "it waited")
 		putBack := func() {
 			c.Turn(head, fmt.Sprint("panel ", c.Defaults()[0]))
 			c.Turn(head, "local off")

@@ -11,7 +11,7 @@ import (
 
 	"github.com/epochrelay/epochrelay/internal/files/sweeptest"
 	"github.com/epochrelay/epochrelay/internal/hosting/api"
-	"github.com/epochrelay/epochrelay/internal/hosting/control"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/reply"
 	"github.com/epochrelay/epochrelay/internal/hosting/deploy"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
 	"github.com/epochrelay/epochrelay/internal/hosting/record"
@@ -59,7 +59,7 @@ func TestFeedersGoAndComeWhileTheOthersStayInFastTrip(t *testing.T) {
 				}
 				require.Contains(t, a.AmendTo(gridtest.WithoutFeeder(g, feeder), c.elsewhere), feeder+"\tgoes")
 				require.Equal(t, c.less, feederNames(a.Cluster))
-				require.Equal(t, control.NotFound, a.Call("GET", "/v1/zones/"+feeder, "").Code)
+				require.Equal(t, reply.NotFound, a.Call("GET", "/v1/zones/"+feeder, "").Code)
 				time.Sleep(10 * time.Second)
 				meanwhile := time.Now()
 				time.Sleep(10 * time.Second)
@@ -119,6 +119,6 @@ func TestAnOrderCanBeRepeatedOnceOneOfItsFeedersHasGone(t *testing.T) {
 		a.AmendTo(gridtest.WithoutFeeder(g, "F6"), "F3")
 		a.Must("PUT", rig.RedFlag, rig.FastTrip)
 		require.Len(t, a.StandingOrders(), 1)
-		require.Equal(t, control.AnothersOrder, a.Call("PUT", rig.RedFlag, a.FirstOnly()).Code)
+		require.Equal(t, reply.AnothersOrder, a.Call("PUT", rig.RedFlag, a.FirstOnly()).Code)
 	})
 }

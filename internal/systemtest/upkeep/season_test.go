@@ -10,7 +10,7 @@ import (
 
 	"github.com/epochrelay/epochrelay/internal/files/sweeptest"
 	"github.com/epochrelay/epochrelay/internal/hosting/api"
-	"github.com/epochrelay/epochrelay/internal/hosting/control"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/reply"
 	"github.com/epochrelay/epochrelay/internal/hosting/deploy"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
 	"github.com/epochrelay/epochrelay/internal/hosting/inventory"
@@ -135,7 +135,7 @@ func TestOrdersAreTakenDuringAChange(t *testing.T) {
 		a.Waive(0, "F2", "F3")
 		a.TakeSteps(func(action deploy.Action) {
 			if action == deploy.LoadRelays {
-				require.Equal(t, control.ModeRefused, a.Call("PUT", "/v1/mode"+rig.LongWait, rig.FastTrip).Code)
+				require.Equal(t, reply.ModeRefused, a.Call("PUT", "/v1/mode"+rig.LongWait, rig.FastTrip).Code)
 				require.True(t, a.IsIn("F6", plan.FastTrip))
 				require.Contains(t, a.TurnedDown("PUT", rig.RedFlag, `{"mode": "fast-trip", "zones": ["F4"]}`).Message, "the order red-flag stands")
 			}

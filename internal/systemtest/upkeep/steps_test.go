@@ -13,6 +13,9 @@ import (
 
 	"github.com/epochrelay/epochrelay/internal/hosting/api"
 	"github.com/epochrelay/epochrelay/internal/hosting/control"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/describe"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/picture"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/reply"
 	"github.com/epochrelay/epochrelay/internal/hosting/deploy"
 	"github.com/epochrelay/epochrelay/internal/hosting/devices/gateway"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
@@ -72,12 +75,12 @@ func TestARolloutRefusesWhatItCannotBearAndHasAWayBack(t *testing.T) {
 		require.Contains(t, a.Next(2), tie+" is asked for or in force")
 		a.Must("DELETE", "/v1/transfers/"+tie+rig.LongWait, "")
 		a.Next(0, "--wait", "30s")
-		require.Equal(t, control.TransferRefused, a.Call("PUT", "/v1/transfers/"+tie, "").Code)
-		require.Equal(t, control.TransferRefused, a.Call("PUT", "/v1/islands/"+island, "").Code)
-		require.Equal(t, control.ModeRefused, a.Call("PUT", "/v1/mode", rig.FastTrip).Code)
+		require.Equal(t, reply.TransferRefused, a.Call("PUT", "/v1/transfers/"+tie, "").Code)
+		require.Equal(t, reply.TransferRefused, a.Call("PUT", "/v1/islands/"+island, "").Code)
+		require.Equal(t, reply.ModeRefused, a.Call("PUT", "/v1/mode", rig.FastTrip).Code)
 		require.Contains(t, fmt.Sprint(rig.Decoded[control.Preview](a.Cluster, "GET", "/v1/mode?mode=fast-trip", "").Zones[0].Obstacles), "must stay as it is while its plan is changed")
 		require.Empty(t, rig.Decoded[control.Preview](a.Cluster, "GET", "/v1/mode?mode=normal", "").Zones[0].Obstacles)
-		require.Equal(t, control.BypassRefused, a.Call("PUT", a.Relay+"/bypass", "").Code)
+		require.Equal(t, reply.BypassRefused, a.Call("PUT", a.Relay+"/bypass", "").Code)
 		a.Restart(node.Site(index))
 		a.Next(0, "--wait", "30s")
 
@@ -91,8 +94,8 @@ func TestARolloutRefusesWhatItCannotBearAndHasAWayBack(t *testing.T) {
 		require.Contains(t, abandon(a, 0), "a0.0")
 		a.Restart(append(steps[1].Nodes, node.Site(index))...)
 		a.Await("the island's settings", func() bool {
-			return slices.ContainsFunc(rig.Decoded[struct{ Zones []control.Summary }](a.Cluster, "GET", "/v1/utility", "").Zones, func(z control.Summary) bool {
-				return z.State == control.Live && z.Mode != nil && *z.Mode != plan.Normal
+			return slices.ContainsFunc(rig.Decoded[struct{ Zones []describe.Summary }](a.Cluster, "GET", "/v1/utility", "").Zones, func(z describe.Summary) bool {
+				return z.State == picture.Live && z.Mode != nil && *z.Mode != plan.Normal
 			})
 		})
 		a.Must("GET", "/v1/transfers/"+tie, "")
@@ -114,7 +117,7 @@ func heldAfterStepOne(t *testing.T, w host.World) (a *rig.Amender, copyFolder fu
 	a.Write(rig.Without(g, g.Sites[0].Name, ""))
 	a.Give(0, "")
 	a.Next(0)
-	require.Equal(t, control.NotGoverned, a.Call("PUT", a.Site+"/hold?by=Ada", "").Code)
+	require.Equal(t, reply.NotGoverned, a.Call("PUT", a.Site+"/hold?by=Ada", "").Code)
 	copyFolder = a.BackUp(a.Folder)
 	require.NoError(t, api.Announce(a.Folder, nil, nil))
 	a.Must("PUT", a.Site+"/hold?by=Ada", "")
@@ -136,7 +139,7 @@ func TestNoHoldIsLeftOnWhatHasGone(t *testing.T) {
 			a.Next(0, "--unchecked")
 		}
 		a.Restart(append(steps[0].Nodes, rig.Operator)...)
-		a.Await("a leader", func() bool { return rig.Decoded[control.Zone](a.Cluster, "GET", a.Zone, "").State == control.Live })
+		a.Await("a leader", func() bool { return rig.Decoded[describe.Zone](a.Cluster, "GET", a.Zone, "").State == picture.Live })
 		require.Empty(t, a.HoldsOf(0))
 	})
 }
@@ -344,9 +347,9 @@ func TestARelayThatHasDiedCanBeRemoved(t *testing.T) {
 					a.Open()
 					a.Follow(step, next)
 				}
-				a.Await("a leader", func() bool { return rig.Decoded[control.Zone](a.Cluster, "GET", a.Zone, "").State == control.Live })
+				a.Await("a leader", func() bool { return rig.Decoded[describe.Zone](a.Cluster, "GET", a.Zone, "").State == picture.Live })
 				a.Must("PUT", a.Zone+"/mode"+rig.LongWait, rig.FastTrip)
-				require.Zero(t, rig.Decoded[control.Zone](a.Cluster, "GET", a.Zone, "").Local)
+				require.Zero(t, rig.Decoded[describe.Zone](a.Cluster, "GET", a.Zone, "").Local)
 			})
 		})
 	}

@@ -14,7 +14,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/epochrelay/epochrelay/internal/files/sweeptest"
-	"github.com/epochrelay/epochrelay/internal/hosting/control"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/describe"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/picture"
 	"github.com/epochrelay/epochrelay/internal/hosting/deploy"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
 	"github.com/epochrelay/epochrelay/internal/hosting/inventory"
@@ -90,8 +91,8 @@ func (w *walker) settle() {
 	w.reportSites()
 	for zone := range w.Plan.Zones {
 		w.Await("every agent, with its record", func() bool {
-			z := rig.Decoded[control.Zone](w.Cluster, "GET", w.ZonePath(zone), "")
-			return z.State == control.Live && z.AgentsReady == len(z.Agents) && z.RecordsBehind == 0
+			z := rig.Decoded[describe.Zone](w.Cluster, "GET", w.ZonePath(zone), "")
+			return z.State == picture.Live && z.AgentsReady == len(z.Agents) && z.RecordsBehind == 0
 		})
 	}
 }

@@ -80,7 +80,7 @@ func (t *trainer) Start(name string, zone int) {
 	})
 }
 
-func (t *trainer) note(zone int, text string) { t.client.Note(zone, "drill", text) }
+func (t *trainer) note(zone int, text string) { t.client.Watcher.Note(zone, "drill", text) }
 
 func (t *trainer) fail(s *station, d drill, zone int, random *rand.Rand) {
 	f := timeline.Failure{Number: int(t.failures.Add(-1)), Event: &scenario.Event{Kind: d.kind, Target: d.target}, Node: node.Agent(zone, 0)}

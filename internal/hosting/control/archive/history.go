@@ -1,0 +1,117 @@
+package archive
+
+import (
+	"context"
+	"iter"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/epochrelay/epochrelay/internal/hosting/control/dispatch"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/picture"
+	"github.com/epochrelay/epochrelay/internal/hosting/record"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+	"github.com/epochrelay/epochrelay/internal/protocol/wire"
+)
+
+const (
+	// historiesAtOnce bounds the feeders whose records are being read, for all requests together.
+	historiesAtOnce = 32
+	// An agent that still answers otherwise has testifyWithin for each part of a history. It is looked at every testifyLook.
+	testifyWithin, testifyLook = 10 * time.Second, time.Second
+)
+
+// FeederHistory is one feeder's periods.
+type FeederHistory struct {
+	Feeder string `json:"feeder"`
+	// Unread lists the agents whose records could not be read. The others have copies.
+	Unread  []node.ID       `json:"unread,omitempty"`
+	Periods []record.Period `json:"periods"`
+}
+
+// Histories gives that of each of some zones in turn, from the agents' records. It reads a few ahead, and stops if the context ends.
+func (d *Client) Histories(ctx context.Context, zones []int, from, to time.Time) iter.Seq[FeederHistory] {
+	return func(yield func(FeederHistory) bool) {
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		var earlier earlierRecords
+		var finding sync.WaitGroup
+		finding.Go(func() { earlier = d.findEarlier(ctx) })
+		kept := func() earlierRecords {
+			finding.Wait()
+			return earlier
+		}
+		var ahead []chan FeederHistory
+		for zones := zones; len(zones)+len(ahead) > 0; ahead = ahead[1:] {
+			for ; len(zones) > 0 && len(ahead) < historiesAtOnce; zones = zones[1:] {
+				z, done := d.watcher.Zones[zones[0]], make(chan FeederHistory, 1)
+				ahead = append(ahead, done)
+				go func() { done <- d.history(ctx, z, from, to, kept) }()
+			}
+			if next := <-ahead[0]; ctx.Err() != nil || !yield(next) {
+				return
+			}
+		}
+	}
+}
+
+func (d *Client) history(ctx context.Context, z *picture.Zone, from, to time.Time, kept func() earlierRecords) FeederHistory {
+	d.histories <- struct{}{}
+	defer func() { <-d.histories }()
+	h := record.NewHistory(from, to)
+	for i := range z.IDs {
+		agent := z.IDs[(i+z.Plan.Index)%len(z.IDs)] // the first does most of the work
+		h.Hear(agent, d.asking(ctx, agent))
+	}
+	if earlier := h.Earlier(z.Plan.Name); earlier != nil {
+		earlier.Unread = slices.Clone(kept().unread)
+		for _, agent := range kept().holders[z.Plan.Name] {
+			earlier.Hear(agent, d.asking(ctx, agent))
+		}
+		h.Prepend(earlier)
+	}
+	slices.Sort(h.Unread)
+	return FeederHistory{z.Plan.Name, h.Unread, h.Periods()}
+}
+
+// earlierRecords says which agents have set each feeder's record aside, by its name, and which could not say.
+type earlierRecords struct {
+	holders map[string][]node.ID
+	unread  []node.ID
+}
+
+func (d *Client) findEarlier(ctx context.Context) earlierRecords {
+	const noZone = -1
+	_, agents := d.keepers(noZone)
+	feeders, errs := make([][]string, len(agents)), make([]error, len(agents))
+	dispatch.InTurns(len(agents), func(i int) { feeders[i], errs[i] = record.FeedersKept(d.asking(ctx, agents[i])) })
+	kept := earlierRecords{holders: map[string][]node.ID{}}
+	for i, agent := range agents {
+		if errs[i] != nil {
+			kept.unread = append(kept.unread, agent)
+		}
+		for _, name := range feeders[i] {
+			kept.holders[name] = append(kept.holders[name], agent)
+		}
+	}
+	return kept
+}
+
+func (d *Client) asking(ctx context.Context, agent node.ID) record.Ask {
+	return func(question []byte) []byte { return d.inquire(ctx, d.watcher.Zones[agent.Zone()], agent, question) }
+}
+
+func (d *Client) inquire(ctx context.Context, z *picture.Zone, agent node.ID, text []byte) []byte {
+	ctx, cancel := context.WithTimeout(ctx, testifyWithin)
+	defer cancel()
+	question := &wire.Question{Number: d.watcher.Next(), Text: text}
+	for ctx.Err() == nil && !slices.Contains(d.watcher.Absent(z), agent) {
+		look, stop := context.WithTimeout(ctx, testifyLook)
+		answer, answered := d.watcher.Question(look, agent, question)
+		stop()
+		if answered {
+			return answer
+		}
+	}
+	return nil
+}

@@ -1,0 +1,37 @@
+package describe
+
+import (
+	"fmt"
+	"strings"
+
+	"github.com/epochrelay/epochrelay/internal/hosting/control/picture"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/reply"
+	leader "github.com/epochrelay/epochrelay/internal/protocol/zone"
+)
+
+// keptByCrews says what a feeder in a mode waits for before it restores reclosing.
+func keptByCrews(z *picture.Zone, mode int) string {
+	var each []string
+	for _, h := range z.Crews() {
+		each = append(each, strings.TrimSuffix(h.String()+" at "+h.Relay, " at "))
+	}
+	return fmt.Sprintf("the feeder is held by %s, so it keeps %s until it is released, or a supervisor overrides that with despite_holds",
+		reply.Listed(each, " and "), z.Plan.OrderOf(mode))
+}
+
+// WhyKept is keptByCrews for a zone that is kept.
+func WhyKept(z *picture.Zone) string { return keptByCrews(z, z.View.Modes.Ordered) }
+
+// holdsAgainst says whether holds would keep the zone from a mode, if that were ordered now.
+func holdsAgainst(z *picture.Zone, mode int) (why string, against bool) {
+	present := z.View.Modes.Ordered
+	return keptByCrews(z, present), leader.RestoresReclosing(z.Plan, present, mode) && len(z.Crews()) > 0
+}
+
+// keptNotices warns of a kept zone, unless an overdue order does.
+func keptNotices(z *picture.Zone) []reply.Notice {
+	if _, listed := z.LastEnded(); listed || !z.Kept() {
+		return nil
+	}
+	return []reply.Notice{{Severity: "warning", Text: z.Plan.OrderOf(z.AskedMode()) + " is ordered, but " + WhyKept(z)}}
+}

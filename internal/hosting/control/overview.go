@@ -1,0 +1,132 @@
+package control
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/epochrelay/epochrelay/internal/hosting/census"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/describe"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/fleet"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/picture"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/reply"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+	"github.com/epochrelay/epochrelay/internal/protocol/wire"
+)
+
+// Overview is every zone at a glance, and the machines' notices.
+type Overview struct {
+	Zones     []describe.Summary `json:"zones"`
+	Machines  int                `json:"machine_count"`
+	Attention []reply.Notice     `json:"attention"`
+}
+
+// Overview asks every zone's leader how it stands. If it is to fold, zones do not repeat the warnings that a machine's notice stands for.
+func (d *Client) Overview(ctx context.Context, fold bool) Overview {
+	read := d.Watcher.Refresh(ctx, d.Watcher.InService...)
+	d.Watcher.Lock()
+	defer d.Watcher.Unlock()
+	now := time.Now()
+	machines, unheard := d.Fleet.Report(now), map[string]census.Trouble{}
+	for _, m := range machines {
+		if i := slices.IndexFunc(m.Troubles, func(t census.Trouble) bool { return t.Cause.ExplainsSilence() }); i >= 0 {
+			unheard[m.Name] = m.Troubles[i]
+		}
+	}
+	isTold := func(id node.ID) bool {
+		t, troubled := unheard[d.Fleet.MachineOf(id)]
+		concerned := t.Nodes == nil || slices.Contains(t.Nodes, id)
+		return troubled && (concerned || id.Role() != node.RoleSite) // a site that is heard can have no status too
+	}
+	o := Overview{make([]describe.Summary, len(d.Watcher.InService)), len(machines), fleet.MachineNotices(machines)}
+	var spareless, silent []string
+	for i, z := range d.Watcher.InService {
+		var told describe.Absences
+		if fold && len(unheard) > 0 {
+			told = fleet.AbsencesOf(z, now, isTold)
+		}
+		s := d.summaryBesides(told, now, z, read)
+		if s.State == picture.Live && told.Agents > 0 && s.Spare() == 0 {
+			spareless = append(spareless, s.Name)
+		}
+		if s.State == picture.Live && told.Relays+told.Sites > 0 {
+			silent = append(silent, s.Name)
+		}
+		o.Zones[i] = s
+	}
+	o.warnOf(spareless, "one more agent's restart would stop")
+	o.warnOf(silent, "relays or sites are silent in")
+	return o
+}
+
+// warnOf says once what the machines' troubles mean for some zones.
+func (o *Overview) warnOf(zones []string, text string) {
+	if len(zones) > 0 {
+		o.Attention = append(o.Attention, reply.Notice{Severity: "warning", Text: text + " " + fleet.CountedZones(zones)})
+	}
+}
+
+// Zone asks a zone's leader how it stands.
+func (d *Client) Zone(ctx context.Context, index int) describe.Zone {
+	z := d.Watcher.Zones[index]
+	picture, view := d.picture(z, d.Watcher.Refresh(ctx, z))
+	if view != nil {
+		describe.Explain(z.Plan, view, picture.Relays) // slow enough to be kept out of the lock
+	}
+	picture.Relays = slices.DeleteFunc(picture.Relays, func(r describe.Relay) bool { return z.Plan.Relays[r.Node.Index()].Vacant() })
+	return picture
+}
+
+func (d *Client) picture(z *picture.Zone, read uint64) (describe.Zone, *wire.View) {
+	d.Watcher.Lock()
+	defer d.Watcher.Unlock()
+	now := time.Now()
+	digest := func() string { return d.roster.Digest(d.Plan, z.Plan.Index) }
+	return describe.ZoneOf(z, now, read, d.summary(now, z, read), d.Fleet.MachineOf, digest), z.View
+}
+
+// Relay asks a relay's leader how it stands.
+func (d *Client) Relay(ctx context.Context, id node.ID) (describe.Relay, error) {
+	picture := d.Zone(ctx, id.Zone())
+	if len(picture.Relays) == 0 {
+		return describe.Relay{}, reply.Refuse(reply.Unreachable, "no leader of %s has answered yet", picture.Name)
+	}
+	return picture.Relays[slices.IndexFunc(picture.Relays, func(r describe.Relay) bool { return r.Node == id })], nil
+}
+
+// Summaries asks every zone's leader how it stands, and returns them in the plan's order.
+func (d *Client) Summaries(ctx context.Context) []describe.Summary {
+	read := d.Watcher.Refresh(ctx, d.Watcher.InService...)
+	d.Watcher.Lock()
+	defer d.Watcher.Unlock()
+	now, all := time.Now(), make([]describe.Summary, len(d.Watcher.InService))
+	for i, z := range d.Watcher.InService {
+		all[i] = d.summary(now, z, read)
+	}
+	return all
+}
+
+func (d *Client) summary(now time.Time, z *picture.Zone, read uint64) describe.Summary {
+	return d.summaryBesides(describe.Absences{}, now, z, read)
+}
+
+// summaryBesides gives no warning of the absences that have been told of.
+func (d *Client) summaryBesides(told describe.Absences, now time.Time, z *picture.Zone, read uint64) describe.Summary {
+	return describe.SummaryOf(z, now, read, describe.Surroundings{
+		Substation: d.Grid.Feeders[d.Names.Place(z.Plan.Index)].Substation,
+		Orders:     d.Standing.OrdersOf(z, read), Attended: d.Sites.AttendedIn(z), Told: told, ZonesOf: d.Watcher.ZonesOf,
+	})
+}
+
+// Removed has only the troubles of removed feeders' agents, which still keep their records.
+func (d *Client) Removed() (all []describe.Summary) {
+	d.Watcher.Lock()
+	defer d.Watcher.Unlock()
+	for _, z := range d.Watcher.Zones {
+		if z.Plan.Retired {
+			counts, _ := z.Troubles(time.Now())
+			all = append(all, describe.Summary{Name: z.Title(), Counts: describe.Counts{Troubled: counts}})
+		}
+	}
+	return all
+}
