@@ -14,6 +14,7 @@ import (
 
 	"github.com/epochrelay/epochrelay/internal/hosting/keys"
 	"github.com/epochrelay/epochrelay/internal/hosting/record"
+	"github.com/epochrelay/epochrelay/internal/hosting/record/write"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
@@ -55,7 +56,7 @@ func (d *deployment) writeSeasonOf(zone *plan.Zone) error {
 		return err
 	}
 	dir, signer := filepath.Join(d.dir, "season", ids[0].String()), key.Signer()
-	l := &pastLeader{zone: zone, now: d.seasonStart(), Recorder: record.NewRecorder(record.Settings{
+	l := &pastLeader{zone: zone, now: d.seasonStart(), Recorder: write.NewRecorder(record.Settings{
 		Dir: dir, Zone: zone.Index, Plan: d.plan.Digest, Planned: zone, Days: func() int { return d.season },
 		Signer: func() *keys.Signer { return signer }, Tasks: func(write func()) { write() },
 	})}
@@ -84,7 +85,7 @@ func linkAll(from, to string) error {
 
 // pastLeader tells a recorder what a leader would.
 type pastLeader struct {
-	*record.Recorder
+	*write.Recorder
 	zone   *plan.Zone
 	now    time.Time
 	epoch  uint64

@@ -15,7 +15,7 @@ import (
 	"github.com/epochrelay/epochrelay/internal/hosting/control/describe"
 	"github.com/epochrelay/epochrelay/internal/hosting/control/picture"
 	"github.com/epochrelay/epochrelay/internal/hosting/host/hosttest"
-	"github.com/epochrelay/epochrelay/internal/hosting/record"
+	"github.com/epochrelay/epochrelay/internal/hosting/record/query"
 )
 
 // obeys requires an order to finish, which needs the pole, and then each API to reach a gateway by itself.
@@ -91,7 +91,7 @@ func TestAnIdleRelayOnAMeteredLinkKeepsToItsBudget(t *testing.T) {
 		require.Equal(t, followed, c.followed("cc1"), "no mapping has expired")
 
 		var zone describe.Summary
-		var stay record.Stay
+		var stay query.Stay
 		var relay describe.Relay
 		c.eventually("a reading in mid-rest", func() bool {
 			relay = c.pole()

@@ -10,6 +10,7 @@ import (
 
 	"github.com/epochrelay/epochrelay/internal/files"
 	"github.com/epochrelay/epochrelay/internal/hosting/record"
+	"github.com/epochrelay/epochrelay/internal/hosting/record/query"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
 
@@ -40,7 +41,7 @@ func newRecord() *cobra.Command {
 				}
 				dirs = append(dirs, filepath.Join(data, record.Folder))
 			}
-			stay, err := record.Query(dirs, relay, at)
+			stay, err := query.Query(dirs, relay, at)
 			if err != nil {
 				return err
 			}

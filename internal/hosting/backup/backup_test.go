@@ -21,6 +21,7 @@ import (
 	"github.com/epochrelay/epochrelay/internal/hosting/disk"
 	"github.com/epochrelay/epochrelay/internal/hosting/keys"
 	"github.com/epochrelay/epochrelay/internal/hosting/record"
+	"github.com/epochrelay/epochrelay/internal/hosting/record/query"
 	"github.com/epochrelay/epochrelay/internal/hosting/service"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/protocol/replica"
@@ -104,13 +105,13 @@ func TestTheSampleOpensWithItsLogAndItsRecord(t *testing.T) {
 		require.NoError(t, store.Close())
 		records = append(records, filepath.Join(r.agent(t, machine), record.Folder))
 	}
-	before, err := record.Query(records, node.Relay(0, 0), taken.Add(-10*time.Second))
+	before, err := query.Query(records, node.Relay(0, 0), taken.Add(-10*time.Second))
 	require.NoError(t, err)
 	require.Empty(t, before.Doubt)
 
 	const lost = `{"version":1,"losses":[{"from":"2000-01-01T00:00:00Z","to":"2100-01-01T00:00:00Z"}]}`
 	require.NoError(t, os.WriteFile(filepath.Join(records[2], "context/lost.json"), []byte(lost), 0o600))
-	after, err := record.Query(records, node.Relay(0, 0), taken.Add(time.Second))
+	after, err := query.Query(records, node.Relay(0, 0), taken.Add(time.Second))
 	require.NoError(t, err)
 	require.Contains(t, after.Doubt, "to 2100-01-01T00:00:00.000Z is lost")
 }

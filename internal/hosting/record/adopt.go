@@ -15,7 +15,7 @@ func Adopt(data, old string) error {
 	if err := errors.Join(os.MkdirAll(to, 0o700), files.Sync(data)); err != nil {
 		return err
 	}
-	for _, from := range append(earlierIn(old), old) {
+	for _, from := range append(EarlierIn(old), old) {
 		if err := os.Rename(from, filepath.Join(to, rand.Text())); err != nil {
 			return err
 		}

@@ -18,11 +18,11 @@ import (
 
 const signedKey = `,"signed":"`
 
-// line is an entry with its text, as far as its signature or its seal.
-type line struct {
-	*entry
-	body      []byte
-	signature *node.Signature
+// Line is an entry with its text, as far as its signature or its seal.
+type Line struct {
+	*Entry
+	Body      []byte
+	Signature *node.Signature
 }
 
 // cutField takes a text of a known length, and its key, off the end of an unfinished JSON object.
@@ -38,46 +38,47 @@ func cutField(object []byte, key string, length int) (rest, value []byte) {
 	return object[:start], value[:length]
 }
 
-func lineOf(e *entry, text []byte) *line {
+// LineOf takes the signature and the seal off an entry's text.
+func LineOf(e *Entry, text []byte) *Line {
 	text = bytes.TrimSuffix(bytes.TrimSuffix(text, []byte("\n")), []byte("}"))
-	text, _ = cutField(text, sealKey, sealDigits)
+	text, _ = cutField(text, SealKey, sealDigits)
 	text, signed := cutField(text, signedKey, base64.RawStdEncoding.EncodedLen(ed25519.SignatureSize))
-	l := &line{entry: e, body: bytes.Clone(text)}
+	l := &Line{Entry: e, Body: bytes.Clone(text)}
 	if signed != nil {
-		l.signature = new(node.Signature)
-		_, _ = base64.RawStdEncoding.Decode(l.signature[:], signed) // a malformed one fits nothing
+		l.Signature = new(node.Signature)
+		_, _ = base64.RawStdEncoding.Decode(l.Signature[:], signed) // a malformed one fits nothing
 	}
 	return l
 }
 
-// text is the line as it stands at an offset.
-func (l *line) text(offset int64) []byte {
-	object := slices.Clip(l.body)
-	if l.signature != nil {
-		object = append(base64.RawStdEncoding.AppendEncode(append(object, signedKey...), l.signature[:]), '"')
+// Text is the line as it stands at an offset.
+func (l *Line) Text(offset int64) []byte {
+	object := slices.Clip(l.Body)
+	if l.Signature != nil {
+		object = append(base64.RawStdEncoding.AppendEncode(append(object, signedKey...), l.Signature[:]), '"')
 	}
-	return sealed(append(object, '}'), offset)
+	return Sealed(append(object, '}'), offset)
 }
 
-// chain follows the lines after a header.
-type chain struct {
+// Chain follows the lines after a header.
+type Chain struct {
 	// sum is that of the lines before the present run of marks.
 	sum node.Digest
 	// run has those of its marks that are still needed: the first, the last, and each one in furthest or led.
-	run []*line
+	run []*Line
 	// furthest has, for each relay that has given its word, the mark that extends it most.
 	furthest []extension
-	led      *line
+	led      *Line
 }
 
 type extension struct {
 	relay int
-	mark  *line
+	mark  *Line
 }
 
-// add takes in a line, and returns those that are now sure to stay in the chain.
-func (c *chain) add(l *line) (settled []*line) {
-	if l.Heard == nil || len(c.run) > 0 && !l.sameEra(c.run[0].entry) {
+// Add takes in a line, and returns those that are now sure to stay in the chain.
+func (c *Chain) Add(l *Line) (settled []*Line) {
+	if l.Heard == nil || len(c.run) > 0 && !l.SameEra(c.run[0].Entry) {
 		settled, c.run, c.led = c.run, nil, nil
 		for i := range c.furthest {
 			c.furthest[i].mark = nil
@@ -95,86 +96,88 @@ func (c *chain) add(l *line) (settled []*line) {
 	return settled
 }
 
-func (c *chain) mark(l *line) {
+func (c *Chain) mark(l *Line) {
 	for i, e := range c.furthest {
-		if l.Heard.covers(e.relay) && (e.mark == nil || !l.Heard.Until.Before(e.mark.Heard.Until)) {
+		if l.Heard.Covers(e.relay) && (e.mark == nil || !l.Heard.Until.Before(e.mark.Heard.Until)) {
 			c.furthest[i].mark = l
 		}
 	}
-	if c.led == nil || !l.led().Before(c.led.led()) {
+	if c.led == nil || !l.Led().Before(c.led.Led()) {
 		c.led = l
 	}
 	c.run = append(c.run, l)
 	first := c.run[0]
-	c.run = slices.DeleteFunc(c.run, func(old *line) bool {
+	c.run = slices.DeleteFunc(c.run, func(old *Line) bool {
 		extends := slices.ContainsFunc(c.furthest, func(e extension) bool { return e.mark == old })
 		return !extends && old != first && old != l && old != c.led
 	})
 }
 
-func linked(sum node.Digest, lines []*line) node.Digest {
+func linked(sum node.Digest, lines []*Line) node.Digest {
 	for _, l := range lines {
-		sum = sha256.Sum256(slices.Concat(sum[:], l.body))
+		sum = sha256.Sum256(slices.Concat(sum[:], l.Body))
 	}
 	return sum
 }
 
-// statement is what is signed for the lines so far, in a zone's file of that name.
-func (c *chain) statement(zone int, name string) []byte {
+// Statement is what is signed for the lines so far, in a zone's file of that name.
+func (c *Chain) Statement(zone int, name string) []byte {
 	return fmt.Appendf(nil, "epochrelay record v1 %d %s %x", zone, name, linked(c.sum, c.run))
 }
 
-// signer is the agent that signs the lines after a header, and its key.
-type signer struct {
+// Signer is the agent that signs the lines after a header, and its key.
+type Signer struct {
 	Agent node.ID    `json:"agent"`
 	Key   keys.Point `json:"key"`
 }
 
-// gave reports whether the deployment has ever given that key to that agent of a zone. The record has no say in that.
-func (k Keys) gave(s *signer, zone int) bool {
+// Gave reports whether the deployment has ever given that key to that agent of a zone. The record has no say in that.
+func (k Keys) Gave(s *Signer, zone int) bool {
 	if s.Agent.Role() != node.RoleAgent || s.Agent.Zone() != zone {
 		return false
 	}
 	return k.Revoked.HasSigning(s.Agent, s.Key) || slices.ContainsFunc(k.Accepted, func(key keys.Public) bool { return key.ID == s.Agent && key.Signing == s.Key })
 }
 
-func (k Keys) admits(head *line, zone int) bool { return k.gave(head.Header.Signer, zone) }
+// Admits reports whether the deployment gave a header's key to its agent.
+func (k Keys) Admits(head *Line, zone int) bool { return k.Gave(head.Header.Signer, zone) }
 
-// passage is a header and the lines up to the next, as they are read.
-type passage struct {
-	head  *line
-	chain chain
-	// signature is the last. The chain goes that far, and unsigned has the lines that follow, as in a write that was cut short.
-	signature *node.Signature
-	unsigned  []*line
+// Passage is a header and the lines up to the next, as they are read.
+type Passage struct {
+	Head  *Line
+	chain Chain
+	// Signature is the last. The chain goes that far, and unsigned has the lines that follow, as in a write that was cut short.
+	Signature *node.Signature
+	Unsigned  []*Line
 }
 
-// misfit follows the name of a file that its signatures refute.
-const misfit = ", whose signature does not fit"
+// Misfit follows the name of a file that its signatures refute.
+const Misfit = ", whose signature does not fit"
 
-// fits reports whether the lines as far as the last signature are as the header's signer wrote them.
-func (p *passage) fits(zone int, name string) bool {
-	return ed25519.Verify(p.head.Header.Signer.Key[:], p.chain.statement(zone, name), p.signature[:])
+// Fits reports whether the lines as far as the last signature are as the header's signer wrote them.
+func (p *Passage) Fits(zone int, name string) bool {
+	return ed25519.Verify(p.Head.Header.Signer.Key[:], p.chain.Statement(zone, name), p.Signature[:])
 }
 
-func (p *passage) add(l *line, keep func(*line)) {
-	p.unsigned = append(p.unsigned, l)
-	if p.head.Header.Signer != nil && l.signature == nil {
+// Add takes in the next line, and calls keep with each that is then sure to stay in the chain.
+func (p *Passage) Add(l *Line, keep func(*Line)) {
+	p.Unsigned = append(p.Unsigned, l)
+	if p.Head.Header.Signer != nil && l.Signature == nil {
 		return
 	}
-	for _, next := range p.unsigned {
-		for _, settled := range p.chain.add(next) {
+	for _, next := range p.Unsigned {
+		for _, settled := range p.chain.Add(next) {
 			keep(settled)
 		}
 	}
-	p.signature, p.unsigned = l.signature, p.unsigned[:0]
+	p.Signature, p.Unsigned = l.Signature, p.Unsigned[:0]
 }
 
 // linesPerPause take about a millisecond to read.
 const linesPerPause = 150
 
-// nowAndThen returns what to call for each line, so that pause is called for a few.
-func nowAndThen(pause func()) func() {
+// NowAndThen returns what to call for each line, so that pause is called for a few.
+func NowAndThen(pause func()) func() {
 	count := 0
 	return func() {
 		count++
@@ -184,9 +187,9 @@ func nowAndThen(pause func()) func() {
 	}
 }
 
-// readPassages calls keep with each line of a passage's chain, and then end. It calls tick for every line.
-func (f *dayFile) readPassages(tick func(), keep func(*line), end func(*passage)) error {
-	var p *passage
+// ReadPassages calls keep with each line of a passage's chain, and then end. It calls tick for every line.
+func (f *DayFile) ReadPassages(tick func(), keep func(*Line), end func(*Passage)) error {
+	var p *Passage
 	finish := func() {
 		if p == nil {
 			return
@@ -196,13 +199,13 @@ func (f *dayFile) readPassages(tick func(), keep func(*line), end func(*passage)
 		}
 		end(p)
 	}
-	err := f.read(f.whole(), func(e *entry, _ int64) {
+	err := f.ReadSpans(f.Whole(), func(e *Entry, _ int64) {
 		tick()
-		if l := lineOf(e, f.current); e.Header == nil {
-			p.add(l, keep)
+		if l := LineOf(e, f.current); e.Header == nil {
+			p.Add(l, keep)
 		} else {
 			finish()
-			p = &passage{head: l}
+			p = &Passage{Head: l}
 		}
 	})
 	finish()

@@ -13,8 +13,10 @@ const (
 	CompareEvery = 2 * time.Second
 	// Tolerance is how far apart two clocks may be, and still agree.
 	Tolerance = 500 * time.Millisecond
-	// A peer's time counts for heardFor, unless it took longer than slowestReading to get.
-	heardFor, slowestReading = 15 * time.Second, 2 * time.Second
+	// heardFor is how long a peer's time counts.
+	heardFor = 15 * time.Second
+	// SlowestReading is the longest that getting it may have taken.
+	SlowestReading = 2 * time.Second
 	// listenFor is how long an agent that has started, or woken, may take to hear an API that runs.
 	listenFor = 5 * time.Second
 	// outvoting is how many clocks must agree for an agent's to be taken as wrong.
@@ -60,8 +62,8 @@ type Dating struct {
 	Skewed bool
 }
 
-// margin is how far from At a time may be by the API's clock, in which questions are asked, or by any other that agrees.
-func (d Dating) margin() time.Duration {
+// Margin is how far from At a time may be by the API's clock, in which questions are asked, or by any other that agrees.
+func (d Dating) Margin() time.Duration {
 	if d.Unheard {
 		return max(d.Slack, Tolerance)
 	}
@@ -77,7 +79,7 @@ func (c *Clocks) Hear(e node.Clocked) {
 	if c.heard == nil {
 		c.heard = map[node.ID]origin{}
 	}
-	if e.Arrived-e.SentAfter <= slowestReading {
+	if e.Arrived-e.SentAfter <= SlowestReading {
 		c.heard[e.By] = origin{e.By, e.Wall.Add(-e.Arrived), e.Wall.Add(-e.SentAfter), e.Arrived}
 	}
 }

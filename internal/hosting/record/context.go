@@ -13,27 +13,27 @@ import (
 	"github.com/epochrelay/epochrelay/internal/files"
 )
 
-// contextFile is in the record's folder, so that it goes wherever the record does.
-const contextFile = "context/known.json"
+// ContextFile is in the record's folder, so that it goes wherever the record does.
+const ContextFile = "context/known.json"
 
-// context is what an agent's configuration once said, and a search needs long afterwards. It is one sealed line.
-type context struct {
+// Context is what an agent's configuration once said, and a search needs long afterwards. It is one sealed line.
+type Context struct {
 	Version int     `json:"version"`
-	Signers signers `json:"signers"`
+	Signers Signers `json:"signers"`
 	// Terms are by the mode's name, in the plan with which this file was begun. The lines of earlier releases have none.
 	Plan  string            `json:"plan"`
-	Terms map[string]*terms `json:"terms,omitempty"`
+	Terms map[string]*Terms `json:"terms,omitempty"`
 	// Endings are for those who read the folders with no agent.
 	Endings []Ending `json:"endings,omitempty"`
 
 	Seal string `json:"seal,omitzero"`
 }
 
-// readContext takes one that is missing or damaged for an empty one, since the other agents have their own.
-func readContext(dir string) (c context) {
-	line, err := os.ReadFile(filepath.Join(dir, contextFile))
-	if err != nil || json.Unmarshal(line, &c) != nil || c.Version != version || !sealFits(line, c.Seal, 0) {
-		return context{}
+// ReadContext takes one that is missing or damaged for an empty one, since the other agents have their own.
+func ReadContext(dir string) (c Context) {
+	line, err := os.ReadFile(filepath.Join(dir, ContextFile))
+	if err != nil || json.Unmarshal(line, &c) != nil || c.Version != Version || !sealFits(line, c.Seal, 0) {
+		return Context{}
 	}
 	c.Seal = ""
 	return c
@@ -41,15 +41,15 @@ func readContext(dir string) (c context) {
 
 // KeepContext stores what is new of the agents' keys, and any terms that it lacks of its first plan. A record that has yet to begin needs neither.
 func (s Settings) KeepContext(now time.Time, told Keys) error {
-	c := readContext(s.Dir)
+	c := ReadContext(s.Dir)
 	before, _ := json.Marshal(&c) // it was read from JSON
 	if c.Version == 0 {
-		c = context{Version: version, Plan: s.Plan}
+		c = Context{Version: Version, Plan: s.Plan}
 	}
 	if c.Plan == s.Plan && len(c.Terms) < len(s.Planned.Modes) {
-		c.Terms = map[string]*terms{}
+		c.Terms = map[string]*Terms{}
 		for i, mode := range s.Planned.Modes {
-			c.Terms[mode.Name] = termsOf(s.Planned, i+1, 0)
+			c.Terms[mode.Name] = TermsOf(s.Planned, i+1, 0)
 		}
 	}
 	c.Signers.learn(now.UTC(), s.Planned, told)
@@ -58,14 +58,14 @@ func (s Settings) KeepContext(now time.Time, told Keys) error {
 	if err != nil || bytes.Equal(before, after) {
 		return err
 	}
-	path := filepath.Join(s.Dir, contextFile)
+	path := filepath.Join(s.Dir, ContextFile)
 	switch err := os.Mkdir(filepath.Dir(path), 0o700); {
 	case errors.Is(err, fs.ErrNotExist):
 		return nil
 	case err != nil && !errors.Is(err, fs.ErrExist):
 		return err
 	}
-	return files.Replace(path, sealed(after, 0), files.Public)
+	return files.Replace(path, Sealed(after, 0), files.Public)
 }
 
 // ContextKeeper calls KeepContext only if the keys or the file have changed since it last did. A machine may have a thousand agents that keep one.
@@ -76,7 +76,7 @@ type ContextKeeper struct {
 
 // Keep is Settings.KeepContext.
 func (k *ContextKeeper) Keep(s Settings, now time.Time, told Keys) error {
-	file, err := os.Stat(filepath.Join(s.Dir, contextFile))
+	file, err := os.Stat(filepath.Join(s.Dir, ContextFile))
 	if err != nil {
 		if _, err := os.Stat(s.Dir); errors.Is(err, fs.ErrNotExist) {
 			return nil
@@ -97,8 +97,8 @@ func untouched(was, is fs.FileInfo) bool {
 	return os.SameFile(was, is) && was.Size() == is.Size() && was.ModTime().Equal(is.ModTime())
 }
 
-// termsIn returns those of an epoch's entry.
-func (c *context) termsIn(e *entry) *terms {
+// TermsIn returns those of an epoch's entry.
+func (c *Context) TermsIn(e *Entry) *Terms {
 	if e.Terms == nil && e.Certified.Phase == "" && e.Certified.Plan == c.Plan {
 		return c.Terms[e.Certified.Mode]
 	}

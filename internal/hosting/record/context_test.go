@@ -5,6 +5,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -12,6 +13,8 @@ import (
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
+
+var noon = time.Date(2030, 5, 1, 12, 0, 0, 0, time.UTC)
 
 const contextSample = `{"version":1,"signers":{"agents":3,"keys":[{"node":"a4.0","exchange":"dc98f4a83ce8bf7c63f02c52198096919f717e5fa9d21de1ef00427e4e328405","signing":"dc57cef844a38a8349df402bd9cbe0d74924766c110d137ad22a78dd25fed53b"}],"since":"2030-05-01T12:00:00Z"},"plan":"ab","terms":{"storm":{"ordered":"storm","gives":"storm","relays":[],"groups":null}},"seal":"2a2d98a5"}
 `
@@ -24,22 +27,22 @@ func TestAStoredContextOpensAndADamagedOneIsWrittenAnew(t *testing.T) {
 	s := Settings{Dir: t.TempDir(), Plan: "ab", Planned: &plan.Zone{
 		Index: 4, Agents: 3, Modes: []plan.Mode{{Name: "storm", Kind: plan.Ordered}},
 	}}
-	path, told := filepath.Join(s.Dir, contextFile), Keys{Accepted: []keys.Public{key}, Unlisted: true}
+	path, told := filepath.Join(s.Dir, ContextFile), Keys{Accepted: []keys.Public{key}, Unlisted: true}
 	require.NoError(t, os.Mkdir(filepath.Dir(path), 0o700))
 	require.NoError(t, os.WriteFile(path, []byte(strings.Replace(contextSample, `"gives":"storm"`, `"gives":"stork"`, 1)), 0o600))
-	require.Zero(t, readContext(s.Dir))
+	require.Zero(t, ReadContext(s.Dir))
 	require.NoError(t, s.KeepContext(noon, told))
-	written := readContext(s.Dir)
+	written := ReadContext(s.Dir)
 
 	require.NoError(t, os.WriteFile(path, []byte(contextSample), 0o600))
-	stored := readContext(s.Dir)
+	stored := ReadContext(s.Dir)
 	require.Equal(t, written, stored)
-	require.Equal(t, []any{signers{Agents: 3, Keys: told.Accepted, Since: noon}, "storm"}, []any{stored.Signers, stored.Terms["storm"].Gives})
+	require.Equal(t, []any{Signers{Agents: 3, Keys: told.Accepted, Since: noon}, "storm"}, []any{stored.Signers, stored.Terms["storm"].Gives})
 }
 
 func TestAKeeperWritesAgainForNewKeysAndForAFileThatIsLostOrDamaged(t *testing.T) {
 	s := Settings{Dir: filepath.Join(t.TempDir(), Folder), Plan: "ab", Planned: &plan.Zone{Index: 4, Agents: 3}}
-	path := filepath.Join(s.Dir, contextFile)
+	path := filepath.Join(s.Dir, ContextFile)
 	var keeper ContextKeeper
 	var told Keys
 	accept := func() {
@@ -57,7 +60,7 @@ func TestAKeeperWritesAgainForNewKeysAndForAFileThatIsLostOrDamaged(t *testing.T
 		change()
 		for range 2 { // the second has the file as the first left it
 			require.NoError(t, keeper.Keep(s, noon, told))
-			require.Equal(t, told.Accepted, readContext(s.Dir).Signers.Keys, "change %d", i)
+			require.Equal(t, told.Accepted, ReadContext(s.Dir).Signers.Keys, "change %d", i)
 		}
 	}
 }

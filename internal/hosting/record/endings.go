@@ -29,13 +29,13 @@ func (e *Ending) UnmarshalJSON(text []byte) error {
 	return err
 }
 
-// outlives reports whether a header's key had ended before some day. The record has no say in that.
+// Outlives reports whether a header's key had ended before some day. The record has no say in that.
 //
 // Lines count as `unsigned` if their key was revoked or retired more than a day before their file began. If that time is not
 // known, as for the keys that eb9f02d revoked, all of the key's lines do.
 //
 //reference:record Edits
-func outlives(endings []Ending, head *line, day time.Time) bool {
+func Outlives(endings []Ending, head *Line, day time.Time) bool {
 	return slices.ContainsFunc(endings, func(e Ending) bool {
 		return day.After(e.At.Add(reloadTakes)) && slices.Contains(e.Keys, keys.SigningPrints(head.Header.Signer.Key)[0])
 	})

@@ -1,6 +1,6 @@
-// Package record keeps which relay was on which group, when, and under which certificate, long
-// after the log has been compacted. Each agent writes what it learns while it leads, off the
-// switching path, and the zone's other agents copy it. A query reads the folders of them all.
+// Package record is the format of the retained record, which keeps which relay was on which group, when, and under which
+// certificate, long after the log has been compacted. It has the lines, their seals and signatures, and the layout of the folders.
+// Each agent writes what it learns while it leads (write), and the zone's other agents copy it (copier). A query reads the folders of them all (query).
 package record
 
 import (
@@ -15,24 +15,30 @@ import (
 )
 
 const (
-	version = 1
+	// Version is that of the files, and of a search.
+	Version = 1
 	// Folder is the record's place in an agent's data folder.
 	Folder = "record"
 	// DefaultDays is how many days of record an agent keeps, unless it is told otherwise. A season of six months stays whole for a year after its end.
 	DefaultDays = 550
-	dayLength   = 24 * time.Hour
-	// Each UTC day has a file of JSON Lines, which stands on its own.
-	fileLayout = "2006-01-02.jsonl"
+	// DayLength is the span of a file.
+	DayLength = 24 * time.Hour
+	// MarkEvery is how often a leader at least notes how far its relays' words reach.
+	MarkEvery = 5 * time.Second
+	// SyncEvery is the most that a loss of power loses.
+	SyncEvery = 10 * time.Second
+	// FileLayout names the file of a UTC day, which is JSON Lines and stands on its own.
+	FileLayout = "2006-01-02.jsonl"
 )
 
-// entry is a line. At most one of its pointers is set, but for Terms and Aim; with none, it says that the agent still led.
+// Entry is a line. At most one of its pointers is set, but for Terms and Aim; with none, it says that the agent still led.
 //
 // The record is JSON Lines with a version, in one file for each UTC day, such as `record/2030-05-01.jsonl`. Each file repeats
 // the state, and stands on its own. There is a line for each change of group, and for each epoch that moves a relay or changes
 // a hold.
 //
 //reference:record Files
-type entry struct {
+type Entry struct {
 	// At is the time of day, as Clocks gives it.
 	At   time.Time `json:"at"`
 	Term uint64    `json:"term"`
@@ -42,12 +48,12 @@ type entry struct {
 	// Slack is how far from At a hold or a mode may have changed, in nanoseconds.
 	Slack time.Duration `json:"slack,omitzero"`
 
-	Header    *header      `json:"header,omitzero"`
+	Header    *Header      `json:"header,omitzero"`
 	Certified *Certificate `json:"certified,omitzero"`
 	// Terms go with an epoch in which the log is at rest in an operator's mode.
-	Terms *terms `json:"terms,omitzero"`
+	Terms *Terms `json:"terms,omitzero"`
 	// Aim goes with any other epoch while such a mode is ordered, and has its terms.
-	Aim *terms `json:"aim,omitzero"`
+	Aim *Terms `json:"aim,omitzero"`
 	// Retired goes with each epoch of a feeder that has been removed.
 	Retired bool `json:"retired,omitzero"`
 	// Under goes with every epoch, and has the orders in force.
@@ -58,8 +64,8 @@ type entry struct {
 	Act *node.Act `json:"act,omitzero"`
 	// Recalled is of an earlier term, and says nothing of what is in force.
 	Recalled  *Certificate `json:"recalled,omitzero"`
-	Confirmed *confirmed   `json:"confirmed,omitzero"`
-	Heard     *heard       `json:"heard,omitzero"`
+	Confirmed *Confirmed   `json:"confirmed,omitzero"`
+	Heard     *Heard       `json:"heard,omitzero"`
 	// LostSince says that the entries from then until At could not be written.
 	LostSince *time.Time `json:"lost_since,omitzero"`
 
@@ -67,8 +73,8 @@ type entry struct {
 	Seal string `json:"seal,omitzero"`
 }
 
-// led is a time until which the entry shows that its agent led. One that was frozen writes on for a moment.
-func (e *entry) led() time.Time {
+// Led is a time until which the entry shows that its agent led. One that was frozen writes on for a moment.
+func (e *Entry) Led() time.Time {
 	switch {
 	case e.Heard != nil && e.Heard.Led != nil:
 		return *e.Heard.Led
@@ -80,29 +86,30 @@ func (e *entry) led() time.Time {
 	return e.At
 }
 
-// era names a stretch of a term, as a key in JSON.
-func (e *entry) era() string {
+// Era names a stretch of a term, as a key in JSON.
+func (e *Entry) Era() string {
 	if e.Stretch == 0 {
 		return strconv.FormatUint(e.Term, 10)
 	}
 	return fmt.Sprint(e.Term, ".", e.Stretch)
 }
 
-func (e *entry) sameEra(other *entry) bool { return e.Term == other.Term && e.Stretch == other.Stretch }
+// SameEra reports whether two entries are of one stretch of one term.
+func (e *Entry) SameEra(other *Entry) bool { return e.Term == other.Term && e.Stretch == other.Stretch }
 
-// header comes first in a file, and after each break in writing.
-type header struct {
+// Header comes first in a file, and after each break in writing.
+type Header struct {
 	Version int `json:"version"`
 	Zone    int `json:"zone"`
 	// Signer is nil for an earlier release, which did not sign.
-	Signer *signer `json:"signer,omitzero"`
+	Signer *Signer `json:"signer,omitzero"`
 	// Thin says that the needless marks have been taken out.
 	Thin bool `json:"thin,omitzero"`
 }
 
-// confirmed is a relay's own word that it came onto a group at about Since. It vouches for that
+// Confirmed is a relay's own word that it came onto a group at about Since. It vouches for that
 // group from From to Until, which later entries of the term extend.
-type confirmed struct {
+type Confirmed struct {
 	Relay int        `json:"relay"`
 	Group plan.Group `json:"group"`
 	Epoch uint64     `json:"epoch"`
@@ -128,18 +135,19 @@ const (
 	ByUnknown = "unknown"
 )
 
-func moverName(m node.Mover) string {
+// MoverName is who or what moved a relay, as the record has it.
+func MoverName(m node.Mover) string {
 	return map[node.Mover]string{
 		node.ByGrant: ByGrant, node.ByFallback: ByFallback, node.ByPerson: ByPerson, node.ByOutside: ByOutside, node.Found: ByUnknown,
 	}[m]
 }
 
-// heard extends the last word of the relay Only or, without one, of every relay that is not in Except.
+// Heard extends the last word of the relay Only or, without one, of every relay that is not in Except.
 //
 // Every 1 to 5 s, a line called a mark says how far the relays have been heard.
 //
 //reference:record Files
-type heard struct {
+type Heard struct {
 	Until  time.Time `json:"until,omitzero"`
 	Only   *int      `json:"only,omitempty"`
 	Except []int     `json:"except,omitempty"`
@@ -147,7 +155,8 @@ type heard struct {
 	Led *time.Time `json:"led,omitempty"`
 }
 
-func (h *heard) covers(relay int) bool {
+// Covers reports whether the mark extends a relay's word.
+func (h *Heard) Covers(relay int) bool {
 	if h.Only != nil {
 		return *h.Only == relay
 	}
@@ -194,3 +203,19 @@ func CertificateOf(e *node.Certified, planDigest string) *Certificate {
 	}
 	return c
 }
+
+// PassageBytes is the size at which a passage is ended, so that no search need check a whole large file.
+const PassageBytes = 4 << 20
+
+// Order is one that is in force. Only a history says who went on to cancel it.
+type Order struct {
+	ID        string    `json:"id,omitempty"`
+	Edition   uint64    `json:"edition,omitempty"`
+	Mode      string    `json:"mode"`
+	Until     time.Time `json:"until,omitzero"`
+	Given     node.Deed `json:"given"`
+	Cancelled node.Deed `json:"cancelled,omitzero"`
+}
+
+// Nearby is more than the time between two entries of a leader, and than a report lags.
+const Nearby = 15 * time.Second

@@ -8,11 +8,11 @@ import (
 // show that a zone has run though its log may be lost. It is 0 if there is no record, and at least 1
 // if there is one that cannot be read.
 func Highest(dir string, zone int) (highest uint64) {
-	for _, dir := range append(copiesIn(dir), dir) {
-		if names, _ := days(dir); len(names) > 0 {
+	for _, dir := range append(CopiesIn(dir), dir) {
+		if names, _ := Days(dir); len(names) > 0 {
 			highest = max(highest, 1)
-			_ = withFile(filepath.Join(dir, names[len(names)-1]), zone, func(f *dayFile) error {
-				return f.read(f.whole(), func(e *entry, _ int64) {
+			_ = WithFile(filepath.Join(dir, names[len(names)-1]), zone, func(f *DayFile) error {
+				return f.ReadSpans(f.Whole(), func(e *Entry, _ int64) {
 					if highest = max(highest, e.Term); e.Certified != nil {
 						highest = max(highest, e.Certified.Epoch)
 					}

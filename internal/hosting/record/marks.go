@@ -6,10 +6,10 @@ import (
 	"time"
 )
 
-// decodeMark reads a mark exactly as this package writes one, and returns nil for any other line.
+// DecodeMark reads a mark exactly as this package writes one, and returns nil for any other line.
 // The present day has thousands of them, and package json takes five times as long over each.
-func decodeMark(text []byte) *entry {
-	s, e := scanner{rest: text}, entry{}
+func DecodeMark(text []byte) *Entry {
+	s, e := scanner{rest: text}, Entry{}
 	s.expect(`{"at":`)
 	e.At = s.time()
 	s.expect(`,"term":`)
@@ -35,8 +35,8 @@ type scanner struct {
 	failed bool
 }
 
-func (s *scanner) heard() *heard {
-	h := new(heard)
+func (s *scanner) heard() *Heard {
+	h := new(Heard)
 	if s.take(`"until":`) {
 		h.Until = s.time()
 		s.expect(",")
@@ -85,4 +85,16 @@ func (s *scanner) quoted() (text []byte) {
 func (s *scanner) time() (at time.Time) {
 	s.failed = at.UnmarshalText(s.quoted()) != nil || s.failed
 	return at
+}
+
+// Skim decodes as much of a line as the chain needs. That covers the whole text of any but a header or a mark.
+func Skim(text []byte) (*Entry, error) {
+	if isHeader(text) || bytes.Contains(text, []byte(`"heard":`)) {
+		return DecodeLine(text)
+	}
+	e := new(Entry)
+	if _, rest, found := bytes.Cut(text, []byte(`"confirmed":{"relay":`)); found {
+		e.Confirmed = &Confirmed{Relay: int((&scanner{rest: rest}).number(16))}
+	}
+	return e, nil
 }

@@ -3,8 +3,6 @@ package record
 import (
 	"bytes"
 	"encoding/json"
-	"slices"
-	"time"
 
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
@@ -13,12 +11,8 @@ import (
 
 const remarkHeading = "remark 1 "
 
-const (
-	// MostRemarks may wait at one API. The oldest are then left to its log.
-	MostRemarks = 1000
-	// keptRemarks are known again, of each API. That is more than can wait, since later ones may be answered first.
-	keptRemarks = 4 * MostRemarks
-)
+// MostRemarks may wait at one API. The oldest are then left to its log.
+const MostRemarks = 1000
 
 // Remark returns the question that has a leader record an act.
 func Remark(act node.Act) []byte {
@@ -30,19 +24,4 @@ func Remark(act node.Act) []byte {
 func ActIn(question []byte) (act node.Act, is bool) {
 	text, is := bytes.CutPrefix(question, []byte(remarkHeading))
 	return act, is && json.Unmarshal(text, &act) == nil
-}
-
-// Remark records an API's act once, if the agent leads, and reports whether it has been written yet.
-func (r *Recorder) Remark(now time.Time, api node.ID, act node.Act) (written bool) {
-	j := &r.journal
-	known := j.remarked[api]
-	if slices.Contains(known, act) {
-		has := func(e entry) bool { return e.Act != nil && *e.Act == act }
-		return !slices.ContainsFunc(j.pending, has) && !slices.ContainsFunc(r.writing, has)
-	}
-	if j.term != 0 {
-		j.remarked[api] = append(known[max(0, len(known)-keptRemarks):], act)
-		j.add(entry{At: now.UTC(), Act: &act})
-	}
-	return false
 }

@@ -13,17 +13,20 @@ import (
 // line ends with a seal, a checksum of its text and of its offset in the file. An edit breaks the
 // seal of its own line, and one that adds or removes text breaks every seal after it too.
 
-const sealKey, sealDigits = `,"seal":"`, 8
+// SealKey comes before a seal.
+const SealKey = `,"seal":"`
+
+const sealDigits = 8
 
 // sealOf is that of a line that starts at an offset with some text.
 func sealOf(text []byte, offset int64) uint32 {
 	return crc32.Update(uint32(offset), crc32.IEEETable, text)
 }
 
-// sealed makes a JSON object into the line for an offset.
-func sealed(object []byte, offset int64) []byte {
+// Sealed makes a JSON object into the line for an offset.
+func Sealed(object []byte, offset int64) []byte {
 	text := bytes.TrimSuffix(object, []byte("}"))
-	return fmt.Appendf(text, "%s%08x\"}\n", sealKey, sealOf(text, offset))
+	return fmt.Appendf(text, "%s%08x\"}\n", SealKey, sealOf(text, offset))
 }
 
 // seals follows those of the lines that are read from one file, in order.
@@ -33,7 +36,7 @@ type seals struct {
 }
 
 // intact reports whether a line is as its agent wrote it, as far as can be told.
-func (s *seals) intact(line []byte, e *entry, offset int64) bool {
+func (s *seals) intact(line []byte, e *Entry, offset int64) bool {
 	if e.Seal == "" {
 		return !s.begun && e.Certified.wellSigned() && e.Recalled.wellSigned()
 	}
@@ -45,7 +48,7 @@ func (s *seals) intact(line []byte, e *entry, offset int64) bool {
 func sealFits(line []byte, seal string, offset int64) bool {
 	// A crash may have left the last line whole but for its newline.
 	line = bytes.TrimSuffix(line, []byte("\n"))
-	text := line[:max(0, len(line)-len(sealKey)-len(seal)-len(`"}`))]
+	text := line[:max(0, len(line)-len(SealKey)-len(seal)-len(`"}`))]
 	sum, err := strconv.ParseUint(seal, 16, 32)
 	return err == nil && uint32(sum) == sealOf(text, offset)
 }

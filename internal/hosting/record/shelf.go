@@ -3,8 +3,6 @@ package record
 import (
 	"errors"
 	"fmt"
-	"hash/crc32"
-	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -14,25 +12,16 @@ import (
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
 
-const (
-	// copiesFolder, inside the record's own, has a folder for each agent.
-	copiesFolder = "copies"
-	// tailBytes is how much of a copy's end tells it from a file with another past.
-	tailBytes = 768
-)
+// copiesFolder, inside the record's own, has a folder for each agent.
+const copiesFolder = "copies"
 
-// extent is how far a file goes.
-type extent struct {
-	Size int64
-	Tail uint32
-}
-
-func (s Settings) copiesOf(agent node.ID) string {
+// CopiesOf is the folder of the copies of another agent's record.
+func (s Settings) CopiesOf(agent node.ID) string {
 	return filepath.Join(s.Dir, copiesFolder, agent.String())
 }
 
-// copiesIn lists the folders in which a record keeps its copies.
-func copiesIn(dir string) (dirs []string) {
+// CopiesIn lists the folders in which a record keeps its copies.
+func CopiesIn(dir string) (dirs []string) {
 	copies, _ := os.ReadDir(filepath.Join(dir, copiesFolder))
 	for _, of := range copies {
 		dirs = append(dirs, filepath.Join(dir, copiesFolder, of.Name()))
@@ -40,101 +29,28 @@ func copiesIn(dir string) (dirs []string) {
 	return dirs
 }
 
-// extentOf is zero for a file that is missing.
-func extentOf(path string) (extent, error) {
-	e, _, err := endOf(path)
-	return e, err
-}
+// SetAside is the path of an earlier version of a day's file.
+func SetAside(path string, number int) string { return fmt.Sprintf("%s.%d", path, number) }
 
-// endOf returns a file's extent, and the tail itself.
-func endOf(path string) (e extent, tail []byte, err error) {
-	if info, missing := os.Stat(path); missing == nil && !info.IsDir() {
-		tail, _, err = around(path, info.Size(), 0)
-		e = extent{info.Size(), tailOf(tail)}
-	}
-	return e, tail, err
-}
-
-// covers reports whether a file goes at least as far as an extent, with the same past.
-func covers(path string, e extent) bool {
-	before, _, err := around(path, e.Size, 0)
-	return err == nil && tailOf(before) == e.Tail
-}
-
-func tailOf(text []byte) uint32 { return crc32.ChecksumIEEE(text[max(0, len(text)-tailBytes):]) }
-
-// around returns the tail before an offset, and up to so many bytes after it.
-func around(path string, offset, most int64) (before, after []byte, err error) {
-	file, err := os.Open(path)
-	if err != nil {
-		return nil, nil, err
-	}
-	defer func() { _ = file.Close() }()
-	back := min(offset, tailBytes)
-	text := make([]byte, back+most)
-	count, err := file.ReadAt(text, offset-back)
-	if errors.Is(err, io.EOF) {
-		err = nil
-	}
-	back = min(back, int64(count))
-	return text[:back:back], text[back:count], err
-}
-
-func appendTo(path string, text []byte) error {
-	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
-		return err
-	}
-	file, err := os.OpenFile(path, os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o600)
-	if err != nil {
-		return err
-	}
-	_, err = file.Write(text)
-	return errors.Join(err, file.Close())
-}
-
-func setAside(path string, number int) string { return fmt.Sprintf("%s.%d", path, number) }
-
-// versions lists a day's file, and then those that were set aside for it.
-func versions(path string) []string {
-	for paths := []string{path}; ; paths = append(paths, setAside(path, len(paths))) {
-		if _, err := os.Stat(setAside(path, len(paths))); err != nil {
+// Versions lists a day's file, and then those that were set aside for it.
+func Versions(path string) []string {
+	for paths := []string{path}; ; paths = append(paths, SetAside(path, len(paths))) {
+		if _, err := os.Stat(SetAside(path, len(paths))); err != nil {
 			return paths
 		}
 	}
 }
 
-// firstDay is the first that any of some folders has from a day on, or "". A walk through a long record cannot list it at each step.
-func firstDay(from string, dirs ...string) (string, error) {
-	for i := 0; from != "" && i < len(dirs); i++ {
-		if _, err := os.Lstat(filepath.Join(dirs[i], from)); err == nil {
-			return from, nil
-		}
-	}
-	names, err := daysIn(dirs...)
-	if i, _ := slices.BinarySearch(names, from); i < len(names) {
-		return names[i], nil
-	}
-	return "", err
-}
-
-// dayAfter leaves "" as it is, which comes before every day.
-func dayAfter(name string) string {
-	if name == "" {
-		return ""
-	}
-	return dayOf(name).Add(dayLength).Format(fileLayout)
-}
-
-// dayOf is when the day of a file's name began.
-func dayOf(name string) time.Time {
-	start, _ := time.Parse(fileLayout, name) // only such names are listed, or taken in a note
+// DayOf is when the day of a file's name began.
+func DayOf(name string) time.Time {
+	start, _ := time.Parse(FileLayout, name) // only such names are listed, or taken in a note
 	return start
 }
 
-// daysIn lists the days that any of some folders has, oldest first.
-func daysIn(dirs ...string) (all []string, err error) {
+// DaysIn lists the days that any of some folders has, oldest first.
+func DaysIn(dirs ...string) (all []string, err error) {
 	for _, dir := range dirs {
-		names, err := days(dir)
+		names, err := Days(dir)
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return nil, err
 		}
@@ -142,4 +58,59 @@ func daysIn(dirs ...string) (all []string, err error) {
 	}
 	slices.Sort(all)
 	return slices.Compact(all), nil
+}
+
+// A fresh install is a new deployment, whose agents set the old one's record aside. It may number the
+// feeders and relays otherwise, so a relay is looked for there by its name, in the folders of any zone's agents.
+
+// EarlierFolder is in an agent's data folder. It has a folder for each record that was set aside, laid out as a data folder is.
+const EarlierFolder = "earlier"
+
+// KeepsEarlier reports whether a data folder has a record that was set aside.
+func KeepsEarlier(data string) bool { return len(EarlierIn(data)) > 0 }
+
+// EarlierIn lists the folders of the records that a data folder has set aside.
+func EarlierIn(data string) (folders []string) {
+	entries, _ := os.ReadDir(filepath.Join(data, EarlierFolder))
+	for _, entry := range entries {
+		folders = append(folders, filepath.Join(data, EarlierFolder, entry.Name()))
+	}
+	return folders
+}
+
+// Expired counts files and not dates, so that a wall clock that jumps ahead cannot empty the record.
+// Nor can the days that another clock has dated ahead, which do not count until they come.
+func Expired(names []string, keep int, now time.Time) []string {
+	past, _ := slices.BinarySearch(names, now.UTC().Format(FileLayout))
+	return names[:max(0, past-keep)]
+}
+
+// Prune removes a folder's expired days, but for the current one.
+func Prune(dir string, keep int, now time.Time, current string) error {
+	names, err := Days(dir)
+	for _, name := range Expired(names, keep, now) {
+		if name != current {
+			for _, path := range Versions(filepath.Join(dir, name)) {
+				err = errors.Join(err, os.Remove(path))
+			}
+		}
+	}
+	return err
+}
+
+// IsDay reports whether a name is that of a day's file.
+func IsDay(name string) bool {
+	_, err := time.Parse(FileLayout, name)
+	return err == nil
+}
+
+// Days lists a record's files, oldest first.
+func Days(dir string) (names []string, err error) {
+	files, err := os.ReadDir(dir)
+	for _, file := range files {
+		if IsDay(file.Name()) {
+			names = append(names, file.Name())
+		}
+	}
+	return names, err
 }

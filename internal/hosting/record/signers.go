@@ -29,8 +29,8 @@ type Keys struct {
 	Endings []Ending
 }
 
-// signers are the keys of a zone's agents, past and present.
-type signers struct {
+// Signers are the keys of a zone's agents, past and present.
+type Signers struct {
 	Agents int           `json:"agents"`
 	Keys   []keys.Public `json:"keys"`
 	// Missed counts the revoked keys that are not among them. None of those signed after Since.
@@ -38,13 +38,13 @@ type signers struct {
 	Since  time.Time `json:"since,omitzero"`
 }
 
-func (s *signers) add(key keys.Public) {
+func (s *Signers) add(key keys.Public) {
 	if !slices.Contains(s.Keys, key) {
 		s.Keys = append(s.Keys, key)
 	}
 }
 
-func (s *signers) learn(now time.Time, zone *plan.Zone, told Keys) {
+func (s *Signers) learn(now time.Time, zone *plan.Zone, told Keys) {
 	agents, had, missed := node.Agents(zone), keys.Revoked{}, 0
 	for _, key := range told.Accepted {
 		if slices.Contains(agents, key.ID) {
@@ -67,8 +67,8 @@ func (s *signers) learn(now time.Time, zone *plan.Zone, told Keys) {
 	s.Agents, s.Missed = zone.Agents, max(missed, s.Missed)
 }
 
-// join adds what another agent knows.
-func (s *signers) join(other signers) {
+// Join adds what another agent knows.
+func (s *Signers) Join(other Signers) {
 	if other.Agents == 0 {
 		return
 	}
@@ -81,7 +81,7 @@ func (s *signers) join(other signers) {
 }
 
 // Verify reports whether any key of that agent made a signature.
-func (s *signers) Verify(agent node.ID, message []byte, signature node.Signature) bool {
+func (s *Signers) Verify(agent node.ID, message []byte, signature node.Signature) bool {
 	for _, key := range slices.Backward(s.Keys) {
 		if key.ID == agent && verifier.Verify(key.Signing, message, signature) {
 			return true
@@ -91,21 +91,21 @@ func (s *signers) Verify(agent node.ID, message []byte, signature node.Signature
 }
 
 // knowsAll reports whether every key that can have signed at a time is among them.
-func (s *signers) knowsAll(at time.Time) bool { return s.Agents != 0 && !at.Before(s.Since) }
+func (s *Signers) knowsAll(at time.Time) bool { return s.Agents != 0 && !at.Before(s.Since) }
 
-// admits reports whether a header's key is among them, or may be one that they have missed.
-func (s *signers) admits(head *line, zone int) bool {
-	return !s.knowsAll(head.At) || Keys{Accepted: s.Keys}.admits(head, zone)
+// Admits reports whether a header's key is among them, or may be one that they have missed.
+func (s *Signers) Admits(head *Line, zone int) bool {
+	return !s.knowsAll(head.At) || Keys{Accepted: s.Keys}.Admits(head, zone)
 }
 
-// refute reports whether a certificate, signed at about that time, is not as a majority signed it.
+// Refute reports whether a certificate, signed at about that time, is not as a majority signed it.
 //
 // A certificate is not verified if its keys may be missing. That applies to what was signed before the folders began to keep
 // keys, if a key was retired by then or the deployment is older than f9ef0a8. In a folder with no `context`, only a malformed
 // signature is noticed.
 //
 //reference:record Edits
-func (s *signers) refute(c *Certificate, zone int, signed time.Time) bool {
+func (s *Signers) Refute(c *Certificate, zone int, signed time.Time) bool {
 	if c == nil || !s.knowsAll(signed) {
 		return false
 	}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
 	"github.com/epochrelay/epochrelay/internal/hosting/record"
+	"github.com/epochrelay/epochrelay/internal/hosting/record/query"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
 
@@ -24,7 +25,7 @@ type lookup struct {
 	// done is how many of them have their answers.
 	done int
 	// searcher is dropped, with all that it keeps, once no search has come for a while.
-	searcher *record.Searcher
+	searcher *query.Searcher
 	idle     *host.Timer
 }
 
@@ -79,19 +80,19 @@ func (l *lookup) forget() {
 	l.searcher, l.searches, l.done = nil, slices.Delete(l.searches, 0, l.done), 0
 }
 
-func (a *Agent) consult(searcher *record.Searcher, question []byte) ([]byte, error) {
+func (a *Agent) consult(searcher *query.Searcher, question []byte) ([]byte, error) {
 	told, _ := a.toldKeys()
-	if !record.IsInquiry(question) {
+	if !query.IsInquiry(question) {
 		searcher.Told, searcher.Pause = &told, a.node.pause
 		return searcher.Advance(question, a.lookup.settings.Dir)
 	}
-	return a.lookup.settings.Testify(question, told, a.node.pause)
+	return query.Testify(a.lookup.settings, question, told, a.node.pause)
 }
 
 func (a *Agent) search(s *search) {
 	l := &a.lookup
 	if l.searcher == nil {
-		l.searcher = new(record.Searcher)
+		l.searcher = new(query.Searcher)
 		l.idle = a.node.NewTimer(l.forget)
 	}
 	l.idle.Set(a.node.Loop().Now() + keptLines)

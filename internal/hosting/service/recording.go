@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/epochrelay/epochrelay/internal/hosting/record"
+	"github.com/epochrelay/epochrelay/internal/hosting/record/write"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/protocol/wire"
 )
@@ -49,7 +50,7 @@ func (a *Agent) reach() (now time.Time, heard []node.Time) {
 
 func (a *Agent) flush() {
 	if a.flushing = a.recorder.Flush(a.reach()); a.flushing {
-		a.flusher.Set(a.node.Loop().Now() + record.FlushEvery)
+		a.flusher.Set(a.node.Loop().Now() + write.FlushEvery)
 	}
 }
 

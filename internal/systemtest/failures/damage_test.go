@@ -15,6 +15,7 @@ import (
 	"github.com/epochrelay/epochrelay/internal/hosting/disk"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
 	"github.com/epochrelay/epochrelay/internal/hosting/record"
+	"github.com/epochrelay/epochrelay/internal/hosting/record/copier"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/systemtest/rig"
 )
@@ -116,7 +117,7 @@ func TestAHoldOutlastsTheRemovalOfEveryRunningAgentsState(t *testing.T) {
 					require.NoError(t, errors.Join(os.Remove(c.Slot(id, 0)), os.Remove(c.Slot(id, 1))))
 				}
 				if holdFirst {
-					time.Sleep(2 * record.CopyEvery)
+					time.Sleep(2 * copier.CopyEvery)
 				} else {
 					before = held(c)
 				}

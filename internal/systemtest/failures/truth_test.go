@@ -18,6 +18,7 @@ import (
 	"github.com/epochrelay/epochrelay/internal/hosting/disk"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
 	"github.com/epochrelay/epochrelay/internal/hosting/record"
+	"github.com/epochrelay/epochrelay/internal/hosting/record/query"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/systemtest/rig"
@@ -142,8 +143,8 @@ func TestTheRecordIsRightOrInDoubtAfterAGatewayFreezes(t *testing.T) {
 		watch(3 * time.Second)
 		c.AwaitGroups(c.Fastest())
 
-		recorded := func(at time.Time) record.Stay {
-			return rig.Decoded[record.Stay](c, "GET", c.RecordAt(at)+"&wait=30s", "")
+		recorded := func(at time.Time) query.Stay {
+			return rig.Decoded[query.Stay](c, "GET", c.RecordAt(at)+"&wait=30s", "")
 		}
 		last := truth[len(truth)-1]
 		c.Await("the record", func() bool { return recorded(last.at).Doubt == "" })

@@ -23,6 +23,7 @@ import (
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
 	"github.com/epochrelay/epochrelay/internal/hosting/inventory"
 	"github.com/epochrelay/epochrelay/internal/hosting/record"
+	"github.com/epochrelay/epochrelay/internal/hosting/record/query"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/systemtest/rig"
@@ -122,7 +123,7 @@ func TestHoldsAreCertifiedAndRecorded(t *testing.T) {
 		require.Empty(t, held.Unconfirmed)
 		c.AwaitGroups(c.Defaults())
 		during := time.Now()
-		recorded := func(at time.Time) (stay record.Stay) {
+		recorded := func(at time.Time) (stay query.Stay) {
 			c.Await("the record", func() bool {
 				return json.Unmarshal(c.Call("GET", c.RecordAt(at)+"&wait=2s", "").Body, &stay) == nil && stay.Held
 			})
@@ -165,14 +166,14 @@ func TestTheRecordOutlivesItsLeadersDisk(t *testing.T) {
 		c.Must("PUT", c.Zone+"/hold"+rig.LongWait, "")
 		heir := filepath.Join(c.Data, node.Agent(0, (first.Index()+1)%3).String(), record.Folder)
 		c.Await("a copy", func() bool {
-			stay, err := record.Query([]string{heir}, node.Relay(0, 0), asked)
+			stay, err := query.Query([]string{heir}, node.Relay(0, 0), asked)
 			return err == nil && stay.Doubt == ""
 		})
 		c.Stops[first]()
 		require.NoError(t, os.RemoveAll(filepath.Join(c.Data, first.String())))
 		c.Start(first)
 		c.Leader()
-		stay := rig.Decoded[record.Stay](c, "GET", c.RecordAt(asked)+"&wait=30s", "")
+		stay := rig.Decoded[query.Stay](c, "GET", c.RecordAt(asked)+"&wait=30s", "")
 		require.Equal(t, []any{c.Fastest()[0], ""}, []any{stay.Group, stay.Doubt})
 	})
 }

@@ -11,7 +11,7 @@ import (
 
 	"github.com/epochrelay/epochrelay/internal/hosting/control/describe"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
-	"github.com/epochrelay/epochrelay/internal/hosting/record"
+	"github.com/epochrelay/epochrelay/internal/hosting/record/query"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/systemtest/rig"
 )
@@ -36,7 +36,7 @@ func TestALostDiskCostsTheRecordTenSecondsOnABadLink(t *testing.T) {
 		time.Sleep(time.Second / 2)
 		churn(c, 9*time.Second)
 		for _, agent := range c.Agents() {
-			stay, err := record.Query([]string{c.RecordOf(agent)}, node.Relay(0, 0), then)
+			stay, err := query.Query([]string{c.RecordOf(agent)}, node.Relay(0, 0), then)
 			require.True(t, err == nil && !stay.HeldUnknown, "%s has a copy that ends before %v: %v", agent, then, err)
 		}
 	})
@@ -88,7 +88,7 @@ func TestAnAgentOnANewDiskIsNeverShownAsSoundWithoutTheRecord(t *testing.T) {
 				zone := rig.Decoded[describe.Zone](c, "GET", c.Zone+rig.LongWait, "")
 				return zone.AgentsReady == len(c.Agents()) && zone.RecordsBehind == 0
 			})
-			stay, err := record.Query([]string{c.RecordOf(agent)}, node.Relay(0, 0), then)
+			stay, err := query.Query([]string{c.RecordOf(agent)}, node.Relay(0, 0), then)
 			require.True(t, err == nil && !stay.HeldUnknown, "%s lacks the record: %v", agent, err)
 		}
 	})

@@ -24,6 +24,7 @@ import (
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
 	"github.com/epochrelay/epochrelay/internal/hosting/inventory"
 	"github.com/epochrelay/epochrelay/internal/hosting/record"
+	"github.com/epochrelay/epochrelay/internal/hosting/record/query"
 	"github.com/epochrelay/epochrelay/internal/physics/grid"
 	"github.com/epochrelay/epochrelay/internal/physics/grid/gridtest"
 	"github.com/epochrelay/epochrelay/internal/planning/page/pagetest"
@@ -38,7 +39,7 @@ var historySeeds = flag.Int("history.seeds", 4, "how many `seeds` TestTheHistory
 var switchedLine = regexp.MustCompile(`time=(\S+) .*msg=switched relay=(\d+) group=(\d+)`)
 
 // groupsDuring lists, for each relay of a zone, every group that its own log has it on in a period. The log cuts times down to milliseconds.
-func groupsDuring(c *rig.Cluster, zone *plan.Zone, p record.Period) [][]plan.Group {
+func groupsDuring(c *rig.Cluster, zone *plan.Zone, p query.Period) [][]plan.Group {
 	groups := make([][]plan.Group, len(zone.Relays))
 	for r := range groups {
 		groups[r] = []plan.Group{zone.Relays[r].Default()}
@@ -59,7 +60,7 @@ func groupsDuring(c *rig.Cluster, zone *plan.Zone, p record.Period) [][]plan.Gro
 }
 
 // requireTrue checks every instant of a feeder's periods, and adds up how long it had each mode.
-func requireTrue(c *rig.Cluster, zone *plan.Zone, periods []record.Period, from, to time.Time, lengths map[string]time.Duration) {
+func requireTrue(c *rig.Cluster, zone *plan.Zone, periods []query.Period, from, to time.Time, lengths map[string]time.Duration) {
 	fast, _ := zone.ModeNamed(plan.FastTrip)
 	for _, p := range periods {
 		require.True(c.T, p.From.Equal(from) && p.To.After(from), "%+v follows %v", p, from)
@@ -152,7 +153,7 @@ func (d *fireDay) outage(down []node.ID, relay node.ID) {
 }
 
 // untold is the doubt that leads up to a stop of a zone's metered gateway, which takes with it all since its last answer.
-func (d *fireDay) untold(zone int, periods []record.Period) (all time.Duration) {
+func (d *fireDay) untold(zone int, periods []query.Period) (all time.Duration) {
 	for i := range periods {
 		p, longest := &periods[i], time.Duration(0)
 		for _, at := range d.gatewayStops[zone] {
@@ -199,7 +200,7 @@ func TestTheHistoryAgreesWithTheDevicesOwnLogs(t *testing.T) {
 					}
 				}
 				for at, o := range d.given {
-					p := history[o.zone][slices.IndexFunc(history[o.zone], func(p record.Period) bool { return p.To.After(at) })]
+					p := history[o.zone][slices.IndexFunc(history[o.zone], func(p query.Period) bool { return p.To.After(at) })]
 					if p.Ordered != "unknown" {
 						require.Len(t, p.Orders, 1, "%+v", p)
 						require.Equal(t, o, givenOrder{o.zone, p.Ordered, p.Orders[0].Given.By})
@@ -232,7 +233,7 @@ func lapseUnderAnOrder(c *rig.Cluster) (from, lapse, to time.Time) {
 	to = rig.Amid()
 	periods := c.History(from, to)[0]
 	requireTrue(c, c.Plan.Zones[0], periods, from, to, map[string]time.Duration{})
-	i := slices.IndexFunc(periods, func(p record.Period) bool { return p.Achieved == achieved.Partial })
+	i := slices.IndexFunc(periods, func(p query.Period) bool { return p.Achieved == achieved.Partial })
 	require.Positive(c.T, i, "the lapse is found")
 	return from, periods[i].From, to
 }

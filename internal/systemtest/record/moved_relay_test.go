@@ -10,7 +10,7 @@ import (
 
 	"github.com/epochrelay/epochrelay/internal/hosting/deploy"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
-	"github.com/epochrelay/epochrelay/internal/hosting/record"
+	"github.com/epochrelay/epochrelay/internal/hosting/record/query"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/systemtest/rig"
 )
@@ -22,8 +22,8 @@ func TestARelaysPastFollowsItsName(t *testing.T) {
 	rig.InBubble(t, func(t *testing.T, w host.World) {
 		const name = "F1.R3"
 		a, at := rig.Amending(t, w, rig.Utility), rig.Amid()
-		past := func() record.Stay {
-			return rig.Decoded[record.Stay](a.Cluster, "GET", strings.Replace(a.RecordAt(at), a.Relay, "/v1/relays/"+name, 1)+"&wait=10s", "")
+		past := func() query.Stay {
+			return rig.Decoded[query.Stay](a.Cluster, "GET", strings.Replace(a.RecordAt(at), a.Relay, "/v1/relays/"+name, 1)+"&wait=10s", "")
 		}
 		want := past()
 		require.Empty(t, want.Doubt)

@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
-	"github.com/epochrelay/epochrelay/internal/hosting/record"
+	"github.com/epochrelay/epochrelay/internal/hosting/record/query"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/systemtest/rig"
 )
@@ -28,7 +28,7 @@ func TestAHoldThatFollowsTheAPIsStartIsNotRecordedBeforeItWasAskedFor(t *testing
 				asked := time.Now()
 				c.Must("PUT", c.Zone+"/hold", "")
 				time.Sleep(15 * time.Second)
-				stay, err := record.Query(dirs, node.Relay(0, 0), asked.Add(-17*time.Millisecond))
+				stay, err := query.Query(dirs, node.Relay(0, 0), asked.Add(-17*time.Millisecond))
 				require.NoError(t, err)
 				require.True(t, stay.HeldUnknown || !stay.Held, "held before it was asked for, with clocks %v behind", behind)
 			})
@@ -50,7 +50,7 @@ func TestAModeThatIsNotRecordedIsUnknownThoughThePlanHasNone(t *testing.T) {
 		time.Sleep(2 * time.Second)
 		c.Restart(c.Agents()...)
 		time.Sleep(10 * time.Second)
-		stay := rig.Decoded[record.Stay](c, "GET", c.Relay+"/record?at="+dark.UTC().Format(time.RFC3339Nano), "")
+		stay := rig.Decoded[query.Stay](c, "GET", c.Relay+"/record?at="+dark.UTC().Format(time.RFC3339Nano), "")
 		require.True(t, stay.HeldUnknown)
 		require.Equal(t, "unknown", stay.Mode, "it reads as normal")
 	})

@@ -13,7 +13,7 @@ import (
 
 	"github.com/epochrelay/epochrelay/internal/hosting/control/describe"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
-	"github.com/epochrelay/epochrelay/internal/hosting/record"
+	"github.com/epochrelay/epochrelay/internal/hosting/record/query"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/systemtest/rig"
 )
@@ -50,7 +50,7 @@ func TestNoRecordIsLostWhereADeadAnOldAndAnEmptyDiskMeet(t *testing.T) {
 				require.NoError(t, os.RemoveAll(filepath.Dir(c.RecordOf(wiped))))
 
 				for _, at := range []time.Time{at, later} {
-					stay, err := record.Query([]string{c.RecordOf(old)}, node.Relay(0, 0), at)
+					stay, err := query.Query([]string{c.RecordOf(old)}, node.Relay(0, 0), at)
 					require.NoError(t, err)
 					require.Empty(t, stay.Doubt)
 				}

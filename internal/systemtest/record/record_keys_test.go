@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
-	"github.com/epochrelay/epochrelay/internal/hosting/record"
+	"github.com/epochrelay/epochrelay/internal/hosting/record/query"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/systemtest/rig"
@@ -26,7 +26,7 @@ func rotate(c *rig.Cluster, steps int) {
 	}
 }
 
-func requireSoundRecord(c *rig.Cluster, at time.Time) record.Stay {
+func requireSoundRecord(c *rig.Cluster, at time.Time) query.Stay {
 	c.T.Helper()
 	stay := c.Recorded(at)
 	require.Empty(c.T, stay.Doubt)

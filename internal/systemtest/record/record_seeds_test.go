@@ -16,7 +16,7 @@ import (
 
 	"github.com/epochrelay/epochrelay/internal/files/sweeptest"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
-	"github.com/epochrelay/epochrelay/internal/hosting/record"
+	"github.com/epochrelay/epochrelay/internal/hosting/record/query"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/achieved"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
@@ -202,14 +202,14 @@ func (s *trial) judge(t *testing.T) {
 		}
 	}
 	var asked, sure, heldSure, fastSure int
-	searcher := new(record.Searcher)
+	searcher := new(query.Searcher)
 	for _, i := range s.instants {
 		relay, asking := node.Relay(0, i.relay), dirs
 		if s.random.IntN(3) == 0 {
 			asking = dirs[s.random.IntN(len(dirs)):][:1]
 		}
 		stay, err := searcher.Query(asking, relay, i.at)
-		if asked++; errors.Is(err, record.ErrUnknown) {
+		if asked++; errors.Is(err, query.ErrUnknown) {
 			continue
 		}
 		require.NoError(t, err)

@@ -22,6 +22,9 @@ import (
 	"github.com/epochrelay/epochrelay/internal/hosting/host/hosttest"
 	"github.com/epochrelay/epochrelay/internal/hosting/keys"
 	"github.com/epochrelay/epochrelay/internal/hosting/record"
+	"github.com/epochrelay/epochrelay/internal/hosting/record/copier"
+	"github.com/epochrelay/epochrelay/internal/hosting/record/query"
+	"github.com/epochrelay/epochrelay/internal/hosting/record/write"
 	"github.com/epochrelay/epochrelay/internal/hosting/service"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
@@ -98,7 +101,7 @@ func queryNinetyDays(t *testing.T, w host.World) {
 			draw := rand.New(rand.NewPCG(1, uint64(i)))
 			for range 3 {
 				r, at, start := draw.IntN(5), first.Add(time.Duration(draw.Int64N(int64(90*24*time.Hour)))), time.Now()
-				stay := rig.Decoded[record.Stay](c, "GET", fmt.Sprint("/v1/relays/", url.PathEscape(c.Plan.Zones[0].Relays[r].Name), "/record?wait=30s&at=", at.Format(time.RFC3339Nano)), "")
+				stay := rig.Decoded[query.Stay](c, "GET", fmt.Sprint("/v1/relays/", url.PathEscape(c.Plan.Zones[0].Relays[r].Name), "/record?wait=30s&at=", at.Format(time.RFC3339Nano)), "")
 				assert.Equal(t, []any{groupAt(r, at), "", true}, []any{int(stay.Group), stay.Doubt, stay.Certificate != nil}, "relay %d at %v", r, at)
 				took[i] = max(took[i], time.Since(start))
 			}
@@ -124,7 +127,7 @@ func queryBusyRecord(t *testing.T, w host.World) {
 		c.Must("PUT", c.Zone+"/mode"+rig.LongWait, rig.Normal)
 	}
 	at := time.Now()
-	time.Sleep(record.CopyEvery + 2*record.FlushEvery)
+	time.Sleep(copier.CopyEvery + 2*write.FlushEvery)
 	var clients sync.WaitGroup
 	start := time.Now()
 	for range 100 {

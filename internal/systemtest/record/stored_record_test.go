@@ -13,6 +13,7 @@ import (
 
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
 	"github.com/epochrelay/epochrelay/internal/hosting/record"
+	"github.com/epochrelay/epochrelay/internal/hosting/record/query"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/achieved"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
@@ -67,7 +68,7 @@ func requireSignaturesChecked(c *rig.Cluster, t *testing.T, at time.Time) {
 		}
 		editRecords(t, copies, sinceF9ef0a8, "")
 		editRecords(t, copies, pattern, with)
-		stay, err := record.Query(copies, node.Relay(0, 0), at)
+		stay, err := query.Query(copies, node.Relay(0, 0), at)
 		require.NoError(t, err)
 		if with == "" {
 			require.Empty(t, stay.Doubt)
@@ -158,7 +159,7 @@ func TestAnEarlierReleasesRecordOfFastTripOutlastsItsPlan(t *testing.T) {
 				want.Certificate.Ordered, want.Unsigned = "", true
 				want.Doubt = "an earlier release recorded that mode, and did not say whether a relay was bypassed"
 				ageRecords(c, t)
-				stay, err := record.Query(records(c), node.Relay(0, 0), then)
+				stay, err := query.Query(records(c), node.Relay(0, 0), then)
 				require.NoError(t, err)
 				require.Equal(t, []any{"unknown", plan.FastTrip, achieved.Unrecorded}, []any{stay.Mode, stay.OrderedMode, stay.Shortfalls[0].Code}, "with no plan at hand")
 
@@ -171,7 +172,7 @@ func TestAnEarlierReleasesRecordOfFastTripOutlastsItsPlan(t *testing.T) {
 					later := record.Settings{Dir: c.RecordOf(id), Plan: "another", Planned: next.Zones[0]}
 					require.NoError(t, later.KeepContext(time.Now(), record.Keys{}))
 				}
-				stay, err = record.Query(records(c), node.Relay(0, 0), then)
+				stay, err = query.Query(records(c), node.Relay(0, 0), then)
 				require.NoError(t, err)
 				require.Equal(t, want, stay)
 			})

@@ -9,7 +9,7 @@ import (
 	"github.com/epochrelay/epochrelay/internal/hosting/control/describe"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
 	"github.com/epochrelay/epochrelay/internal/hosting/inventory"
-	"github.com/epochrelay/epochrelay/internal/hosting/record"
+	"github.com/epochrelay/epochrelay/internal/hosting/record/query"
 	"github.com/epochrelay/epochrelay/internal/planning/page/pagetest"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
@@ -38,8 +38,8 @@ func meteredInFastTrip(t *testing.T, w host.World) *rig.Cluster {
 func TestEveryAnswerGivesAMeteredRelaysTrueAge(t *testing.T) {
 	rig.InBubble(t, func(t *testing.T, w host.World) {
 		c := meteredInFastTrip(t, w)
-		recorded := func(at time.Time) record.Stay {
-			return rig.Decoded[record.Stay](c, "GET", c.Relay+"/record?at="+at.UTC().Format(time.RFC3339Nano), "")
+		recorded := func(at time.Time) query.Stay {
+			return rig.Decoded[query.Stay](c, "GET", c.Relay+"/record?at="+at.UTC().Format(time.RFC3339Nano), "")
 		}
 		require.InDelta(t, 28, *rig.Decoded[describe.Relay](c, "GET", c.Relay, "").AgeS, 3)
 		require.InDelta(t, 28, rig.Decoded[describe.Zone](c, "GET", c.Zone, "").MeteredAgeS, 3)

@@ -20,7 +20,7 @@ import (
 	"github.com/epochrelay/epochrelay/internal/hosting/control/reply"
 	"github.com/epochrelay/epochrelay/internal/hosting/control/sites"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
-	"github.com/epochrelay/epochrelay/internal/hosting/record"
+	"github.com/epochrelay/epochrelay/internal/hosting/record/query"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/systemtest/rig"
@@ -54,7 +54,7 @@ func TestAnOrderForAModeSucceedsOnlyOnceEveryRelayHasMoved(t *testing.T) {
 
 		c.Must("PUT", "/v1/mode"+rig.LongWait, rig.Normal)
 		c.AwaitGroups(c.Fastest())
-		stay := rig.Decoded[record.Stay](c, "GET", c.RecordAt(during), "")
+		stay := rig.Decoded[query.Stay](c, "GET", c.RecordAt(during), "")
 		require.Equal(t, []any{c.InMode(plan.FastTrip)[0], plan.FastTrip, ""}, []any{stay.Group, stay.Mode, stay.Doubt})
 		metrics := string(c.Must("GET", "/metrics", ""))
 		require.Regexp(t, `epochrelay_saving_seconds_count [1-9]`, metrics)

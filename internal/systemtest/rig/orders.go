@@ -19,7 +19,7 @@ import (
 	"github.com/epochrelay/epochrelay/internal/hosting/control/reply"
 	"github.com/epochrelay/epochrelay/internal/hosting/control/standing"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
-	"github.com/epochrelay/epochrelay/internal/hosting/record"
+	"github.com/epochrelay/epochrelay/internal/hosting/record/query"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
@@ -141,7 +141,7 @@ func (c *Cluster) RecordAt(at time.Time) string {
 func (c *Cluster) VouchedInstant() time.Time {
 	at := time.Now().Truncate(time.Millisecond).Add(time.Millisecond)
 	c.Await("the relay's word", func() bool {
-		var stay record.Stay
+		var stay query.Stay
 		a := c.Call("GET", c.RecordAt(at), "")
 		return a.Code == "" && json.Unmarshal(a.Body, &stay) == nil && stay.Doubt == "" && !stay.HeldUnknown
 	})

@@ -14,6 +14,7 @@ import (
 	"github.com/epochrelay/epochrelay/internal/hosting/control/archive"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
 	"github.com/epochrelay/epochrelay/internal/hosting/record"
+	"github.com/epochrelay/epochrelay/internal/hosting/record/query"
 	"github.com/epochrelay/epochrelay/internal/planning/page/pagetest"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
@@ -46,7 +47,7 @@ func Spanning(from, to time.Time) string {
 	return "?" + url.Values{"from": {from.Format(time.RFC3339Nano)}, "to": {to.Format(time.RFC3339Nano)}}.Encode()
 }
 
-func (c *Cluster) History(from, to time.Time) (periods [][]record.Period) {
+func (c *Cluster) History(from, to time.Time) (periods [][]query.Period) {
 	for _, feeder := range Decoded[struct{ Feeders []archive.FeederHistory }](c, "GET", "/v1/history"+Spanning(from, to), "").Feeders {
 		periods = append(periods, feeder.Periods)
 	}
@@ -55,12 +56,12 @@ func (c *Cluster) History(from, to time.Time) (periods [][]record.Period) {
 }
 
 // PeriodAt is the first feeder's, cut down to a millisecond.
-func (c *Cluster) PeriodAt(at time.Time) record.Period {
+func (c *Cluster) PeriodAt(at time.Time) query.Period {
 	return c.History(at, at.Add(time.Millisecond))[0][0]
 }
 
-func (c *Cluster) Recorded(at time.Time) record.Stay {
-	return Decoded[record.Stay](c, "GET", c.RecordAt(at)+"&wait=10s", "")
+func (c *Cluster) Recorded(at time.Time) query.Stay {
+	return Decoded[query.Stay](c, "GET", c.RecordAt(at)+"&wait=10s", "")
 }
 
 // Amid returns an instant after which nothing happens until the record has it.

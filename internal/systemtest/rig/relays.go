@@ -20,7 +20,7 @@ import (
 	"github.com/epochrelay/epochrelay/internal/hosting/control/reply"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
 	"github.com/epochrelay/epochrelay/internal/hosting/inventory"
-	"github.com/epochrelay/epochrelay/internal/hosting/record"
+	"github.com/epochrelay/epochrelay/internal/hosting/record/query"
 	"github.com/epochrelay/epochrelay/internal/physics/grid"
 	"github.com/epochrelay/epochrelay/internal/physics/protection"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
@@ -87,9 +87,9 @@ func (c *Cluster) RequireStanding(mode, recorded string, shortfalls ...string) {
 
 	// A relay that is on its own group must not speak for the feeder.
 	asked := node.Relay(0, len(zone.Relays)-1)
-	offline, err := record.Query([]string{c.RecordOf(c.Agents()[0])}, asked, then)
+	offline, err := query.Query([]string{c.RecordOf(c.Agents()[0])}, asked, then)
 	require.NoError(c.T, err)
-	for _, stay := range []record.Stay{c.Recorded(then), offline} {
+	for _, stay := range []query.Stay{c.Recorded(then), offline} {
 		require.Equal(c.T, []any{recorded, plan.FastTrip}, []any{stay.Mode, stay.OrderedMode})
 		require.Len(c.T, stay.Shortfalls, len(shortfalls))
 		for i, s := range zone.Shortfalls {

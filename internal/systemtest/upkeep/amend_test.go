@@ -22,7 +22,7 @@ import (
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
 	"github.com/epochrelay/epochrelay/internal/hosting/host/hosttest"
 	"github.com/epochrelay/epochrelay/internal/hosting/inventory"
-	"github.com/epochrelay/epochrelay/internal/hosting/record"
+	"github.com/epochrelay/epochrelay/internal/hosting/record/query"
 	"github.com/epochrelay/epochrelay/internal/physics/grid"
 	"github.com/epochrelay/epochrelay/internal/planning/page/pagetest"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
@@ -192,7 +192,7 @@ func TestAmendingLeavesTheOtherSubstationRunning(t *testing.T) {
 		holds := rig.Decoded[describe.Zone](a.Cluster, "GET", a.Zone, "").HoldList
 		require.Len(t, holds, 1)
 		require.Equal(t, "F1.R4", holds[0].Relay)
-		require.True(t, rig.Decoded[record.Stay](a.Cluster, "GET", "/v1/relays/F1.R4/record?at="+url.QueryEscape(then.Format(time.RFC3339Nano)), "").Held)
+		require.True(t, rig.Decoded[query.Stay](a.Cluster, "GET", "/v1/relays/F1.R4/record?at="+url.QueryEscape(then.Format(time.RFC3339Nano)), "").Held)
 
 		var deployed bytes.Buffer
 		require.Zero(t, commands.Converse([]string{"deploy", filepath.Join(a.Scratch, plan.FileName), "--out", a.Dir,

@@ -16,6 +16,7 @@ import (
 	"github.com/epochrelay/epochrelay/internal/hosting/disk"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
 	"github.com/epochrelay/epochrelay/internal/hosting/record"
+	"github.com/epochrelay/epochrelay/internal/hosting/record/query"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/systemtest/rig"
 )
@@ -57,7 +58,7 @@ func TestAFreshInstallKeepsTheRecord(t *testing.T) {
 			rig.InBubble(t, func(t *testing.T, w host.World) {
 				c, begun := rig.Running(t, w), time.Now()
 				c.Must("PUT", c.Zone+"/hold?by=crew", "")
-				want := map[time.Time]record.Stay{}
+				want := map[time.Time]query.Stay{}
 				for range 2 {
 					then := rig.Amid()
 					stay := c.Recorded(then)
@@ -81,9 +82,9 @@ func TestAFreshInstallKeepsTheRecord(t *testing.T) {
 					periods := rig.Decoded[struct{ Feeders []archive.FeederHistory }](c, "GET", "/v1/history?"+span.Encode(), "").Feeders[0].Periods
 					require.Equal(t, "normal", periods[0].Achieved, periods[0].Doubt)
 					require.Contains(t, periods[0].Doubt, "earlier deployment")
-					require.True(t, slices.ContainsFunc(periods, func(p record.Period) bool { return p.Achieved == "normal" && p.Doubt == "" }))
+					require.True(t, slices.ContainsFunc(periods, func(p query.Period) bool { return p.Achieved == "normal" && p.Doubt == "" }))
 					if heir(node.Agent(0, 0)).Zone() == 0 {
-						offline, err := record.Query(folders, node.Relay(0, 0), then)
+						offline, err := query.Query(folders, node.Relay(0, 0), then)
 						require.NoError(t, err)
 						require.Equal(t, stay, offline)
 					}

@@ -14,7 +14,7 @@ import (
 	"github.com/epochrelay/epochrelay/internal/hosting/control/reply"
 	"github.com/epochrelay/epochrelay/internal/hosting/deploy"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
-	"github.com/epochrelay/epochrelay/internal/hosting/record"
+	"github.com/epochrelay/epochrelay/internal/hosting/record/query"
 	"github.com/epochrelay/epochrelay/internal/physics/grid"
 	"github.com/epochrelay/epochrelay/internal/physics/grid/gridtest"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
@@ -52,7 +52,7 @@ func TestFeedersGoAndComeWhileTheOthersStayInFastTrip(t *testing.T) {
 				time.Sleep(5 * time.Second)
 				wasInFastTrip := func() {
 					for _, relay := range []string{head, "F4.R1"} {
-						stay := rig.Decoded[record.Stay](a.Cluster, "GET", recordPath(relay, then), "")
+						stay := rig.Decoded[query.Stay](a.Cluster, "GET", recordPath(relay, then), "")
 						require.Equal(t, plan.FastTrip, stay.Mode)
 						require.Empty(t, stay.Doubt)
 					}
@@ -64,7 +64,7 @@ func TestFeedersGoAndComeWhileTheOthersStayInFastTrip(t *testing.T) {
 				meanwhile := time.Now()
 				time.Sleep(10 * time.Second)
 				wasInFastTrip()
-				require.Contains(t, rig.Decoded[record.Stay](a.Cluster, "GET", recordPath(head, meanwhile), "").Doubt, "its feeder has been removed")
+				require.Contains(t, rig.Decoded[query.Stay](a.Cluster, "GET", recordPath(head, meanwhile), "").Doubt, "its feeder has been removed")
 
 				require.Contains(t, a.AmendTo(g, c.elsewhere, feeder), feeder+"\tis a new feeder")
 				require.Equal(t, c.again, feederNames(a.Cluster))
@@ -75,7 +75,7 @@ func TestFeedersGoAndComeWhileTheOthersStayInFastTrip(t *testing.T) {
 				require.True(t, a.IsIn(feeder, plan.FastTrip))
 				require.Contains(t, string(a.Call("GET", "/v1/zones/"+feeder+"/study", "").Body), feeder+".R2")
 				wasInFastTrip()
-				require.Contains(t, rig.Decoded[record.Stay](a.Cluster, "GET", recordPath(head, meanwhile), "").Doubt, "its feeder has been removed")
+				require.Contains(t, rig.Decoded[query.Stay](a.Cluster, "GET", recordPath(head, meanwhile), "").Doubt, "its feeder has been removed")
 				a.Says(0, "deploy", filepath.Join(a.Scratch, plan.FileName), "--out", a.Dir,
 					"--grid", filepath.Join(a.Scratch, "grid.toml"), "--inventory", filepath.Join(a.Scratch, "inventory.toml"))
 			})

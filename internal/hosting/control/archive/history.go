@@ -9,7 +9,7 @@ import (
 
 	"github.com/epochrelay/epochrelay/internal/hosting/control/dispatch"
 	"github.com/epochrelay/epochrelay/internal/hosting/control/picture"
-	"github.com/epochrelay/epochrelay/internal/hosting/record"
+	"github.com/epochrelay/epochrelay/internal/hosting/record/query"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/protocol/wire"
 )
@@ -25,8 +25,8 @@ const (
 type FeederHistory struct {
 	Feeder string `json:"feeder"`
 	// Unread lists the agents whose records could not be read. The others have copies.
-	Unread  []node.ID       `json:"unread,omitempty"`
-	Periods []record.Period `json:"periods"`
+	Unread  []node.ID      `json:"unread,omitempty"`
+	Periods []query.Period `json:"periods"`
 }
 
 // Histories gives that of each of some zones in turn, from the agents' records. It reads a few ahead, and stops if the context ends.
@@ -58,7 +58,7 @@ func (d *Client) Histories(ctx context.Context, zones []int, from, to time.Time)
 func (d *Client) history(ctx context.Context, z *picture.Zone, from, to time.Time, kept func() earlierRecords) FeederHistory {
 	d.histories <- struct{}{}
 	defer func() { <-d.histories }()
-	h := record.NewHistory(from, to)
+	h := query.NewHistory(from, to)
 	for i := range z.IDs {
 		agent := z.IDs[(i+z.Plan.Index)%len(z.IDs)] // the first does most of the work
 		h.Hear(agent, d.asking(ctx, agent))
@@ -84,7 +84,7 @@ func (d *Client) findEarlier(ctx context.Context) earlierRecords {
 	const noZone = -1
 	_, agents := d.keepers(noZone)
 	feeders, errs := make([][]string, len(agents)), make([]error, len(agents))
-	dispatch.InTurns(len(agents), func(i int) { feeders[i], errs[i] = record.FeedersKept(d.asking(ctx, agents[i])) })
+	dispatch.InTurns(len(agents), func(i int) { feeders[i], errs[i] = query.FeedersKept(d.asking(ctx, agents[i])) })
 	kept := earlierRecords{holders: map[string][]node.ID{}}
 	for i, agent := range agents {
 		if errs[i] != nil {
@@ -97,7 +97,7 @@ func (d *Client) findEarlier(ctx context.Context) earlierRecords {
 	return kept
 }
 
-func (d *Client) asking(ctx context.Context, agent node.ID) record.Ask {
+func (d *Client) asking(ctx context.Context, agent node.ID) query.Ask {
 	return func(question []byte) []byte { return d.inquire(ctx, d.watcher.Zones[agent.Zone()], agent, question) }
 }
 

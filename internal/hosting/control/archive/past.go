@@ -13,6 +13,7 @@ import (
 	"github.com/epochrelay/epochrelay/internal/hosting/control/picture"
 	"github.com/epochrelay/epochrelay/internal/hosting/control/reply"
 	"github.com/epochrelay/epochrelay/internal/hosting/record"
+	"github.com/epochrelay/epochrelay/internal/hosting/record/query"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/protocol/wire"
@@ -56,8 +57,8 @@ func (d *Client) FindRecorded(name string) (relays []node.ID, err error) {
 }
 
 // RecordedOfAny is Recorded for the one of some relays that had their name at the time: the last to have been recorded by then.
-func (d *Client) RecordedOfAny(ctx context.Context, relays []node.ID, at time.Time) (record.Stay, error) {
-	var stays []record.Stay
+func (d *Client) RecordedOfAny(ctx context.Context, relays []node.ID, at time.Time) (query.Stay, error) {
+	var stays []query.Stay
 	var unrecorded error
 	for _, relay := range relays {
 		stay, err := d.Recorded(ctx, relay, at)
@@ -71,24 +72,24 @@ func (d *Client) RecordedOfAny(ctx context.Context, relays []node.ID, at time.Ti
 		}
 	}
 	if stays == nil {
-		return record.Stay{}, unrecorded
+		return query.Stay{}, unrecorded
 	}
-	return slices.MaxFunc(stays, func(a, b record.Stay) int { return a.Since.Compare(b.Since) }), nil
+	return slices.MaxFunc(stays, func(a, b query.Stay) int { return a.Since.Compare(b.Since) }), nil
 }
 
 // Recorded says which group a relay was on at a time, from the records that its agents keep.
-func (d *Client) Recorded(ctx context.Context, relay node.ID, at time.Time) (record.Stay, error) {
+func (d *Client) Recorded(ctx context.Context, relay node.ID, at time.Time) (query.Stay, error) {
 	z := d.watcher.Zones[relay.Zone()]
 	select {
 	case d.searching[relay.Zone()] <- struct{}{}:
 		defer func() { <-d.searching[relay.Zone()] }()
 	case <-ctx.Done():
-		return record.Stay{}, reply.Refuse(reply.Unreachable, "the agents of %s are busy with other searches of the record", z.Plan.Name)
+		return query.Stay{}, reply.Refuse(reply.Unreachable, "the agents of %s are busy with other searches of the record", z.Plan.Name)
 	}
 	missing := d.watcher.Absent(z)
-	stay, err := record.Gather(relay, at, d.tour(ctx, z.IDs, &missing))
-	if errors.Is(err, record.ErrUnknown) {
-		stay, err = d.recordedEarlier(ctx, record.Sought{Name: d.recordedName(relay), Relay: relay}, at, &missing)
+	stay, err := query.Gather(relay, at, d.tour(ctx, z.IDs, &missing))
+	if errors.Is(err, query.ErrUnknown) {
+		stay, err = d.recordedEarlier(ctx, query.Sought{Name: d.recordedName(relay), Relay: relay}, at, &missing)
 	}
 	if z.Plan.Retired && stay.Doubt != "" {
 		stay.AddDoubt("its feeder has been removed, perhaps before that time")
@@ -97,9 +98,9 @@ func (d *Client) Recorded(ctx context.Context, relay node.ID, at time.Time) (rec
 	}
 	gap := fmt.Sprintf("the records of %v could not be read, and may say otherwise", missing)
 	switch {
-	case errors.Is(err, record.ErrUnknown) && len(missing) > 0:
+	case errors.Is(err, query.ErrUnknown) && len(missing) > 0:
 		return stay, reply.Refuse(reply.Unreachable, "nothing was found, but %s", gap)
-	case errors.Is(err, record.ErrUnknown):
+	case errors.Is(err, query.ErrUnknown):
 		return stay, reply.Refuse(reply.NotRecorded, "%v", err)
 	case errors.Is(err, record.ErrAltered):
 		return stay, reply.Refuse(reply.Unreachable, "%v", err)
@@ -119,7 +120,7 @@ func (d *Client) recordedName(relay node.ID) string {
 }
 
 // tour takes a search to some agents, but for those that are missing. It adds any that does not answer to those.
-func (d *Client) tour(ctx context.Context, agents []node.ID, missing *[]node.ID) record.Tour {
+func (d *Client) tour(ctx context.Context, agents []node.ID, missing *[]node.ID) query.Tour {
 	return func(search []byte) ([]byte, error) {
 		for _, agent := range agents {
 			if slices.Contains(*missing, agent) {
@@ -137,7 +138,7 @@ func (d *Client) tour(ctx context.Context, agents []node.ID, missing *[]node.ID)
 
 // recordedEarlier searches the records that were set aside. The zone's own agents mostly have them,
 // so the others are asked only if those leave doubt.
-func (d *Client) recordedEarlier(ctx context.Context, relay record.Sought, at time.Time, missing *[]node.ID) (record.Stay, error) {
+func (d *Client) recordedEarlier(ctx context.Context, relay query.Sought, at time.Time, missing *[]node.ID) (query.Stay, error) {
 	own, others := d.keepers(relay.Relay.Zone())
 	stay, err := d.askKeepers(ctx, own, relay, at, missing)
 	if vouched := err == nil && stay.Doubt == ""; vouched || len(others) == 0 {
@@ -169,14 +170,14 @@ func (d *Client) keepers(zone int) (own, others []node.ID) {
 	return own, others
 }
 
-func (d *Client) askKeepers(ctx context.Context, agents []node.ID, relay record.Sought, at time.Time, missing *[]node.ID) (record.Stay, error) {
-	origins, failed := make([][]record.Origin, len(agents)), make([]bool, len(agents))
+func (d *Client) askKeepers(ctx context.Context, agents []node.ID, relay query.Sought, at time.Time, missing *[]node.ID) (query.Stay, error) {
+	origins, failed := make([][]query.Origin, len(agents)), make([]bool, len(agents))
 	dispatch.InTurns(len(agents), func(i int) {
 		silent := d.watcher.Absent(d.watcher.Zones[agents[i].Zone()])
-		found, err := record.Origins(relay, d.tour(ctx, agents[i:i+1], &silent))
+		found, err := query.Origins(relay, d.tour(ctx, agents[i:i+1], &silent))
 		origins[i], failed[i] = found, err != nil || slices.Contains(silent, agents[i])
 	})
-	holders, tours := map[record.Origin][]node.ID{}, map[record.Origin]record.Tour{}
+	holders, tours := map[query.Origin][]node.ID{}, map[query.Origin]query.Tour{}
 	for i, agent := range agents {
 		if failed[i] && !slices.Contains(*missing, agent) {
 			*missing = append(*missing, agent)
@@ -186,7 +187,7 @@ func (d *Client) askKeepers(ctx context.Context, agents []node.ID, relay record.
 			tours[origin] = d.tour(ctx, holders[origin], missing)
 		}
 	}
-	return record.GatherEarlier(relay, at, tours)
+	return query.GatherEarlier(relay, at, tours)
 }
 
 // search has one agent advance a search. It leaves the others their share of the time.

@@ -1,0 +1,97 @@
+package query
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/epochrelay/epochrelay/internal/hosting/record"
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
+	"github.com/epochrelay/epochrelay/internal/protocol/achieved"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+)
+
+// rivalled stands for the group of a relay that vouches for two.
+const rivalled = -1
+
+// witness follows one more relay's words through a file.
+type witness struct {
+	query
+	last word
+}
+
+// witnesses are the relays of the mode in force that have yet to vouch for a group.
+func (q *query) witnesses() (all []*witness) {
+	if !q.Second || q.Terms == nil {
+		return nil
+	}
+	for r, name := range q.Terms.Relays {
+		if _, vouched := q.Vouched[r]; name != "" && !vouched {
+			all = append(all, &witness{query: query{Relay: node.Relay(q.Relay.Zone(), r), At: q.At}})
+		}
+	}
+	return all
+}
+
+// hear takes the group that a witness has vouched for in a file, if any.
+func (q *query) hear(w *witness) {
+	best, r := word{w.Latest, w.Place, w.Until}, w.Relay.Index()
+	if best.Entry == nil || best.rank(q.At) != sure {
+		return
+	}
+	q.Vouched[r] = int(best.Confirmed.Group)
+	if w.Rivals {
+		q.Vouched[r] = rivalled
+	}
+}
+
+// judgeMode gives the answer the mode that was ordered, and the one that the feeder had.
+func (q *query) judgeMode(stay *Stay) {
+	c := q.InForce
+	stay.OrderedMode = c.Ordered
+	switch {
+	case c.Phase == record.ModeUnknown:
+		stay.Mode, stay.OrderedMode = record.ModeUnknown, cmp.Or(c.Ordered, record.ModeUnknown)
+	case c.Phase != "":
+		stay.Mode = record.ModeChanging
+	case q.Terms != nil:
+		if !q.Terms.Switched {
+			stay.OrderedMode = q.Terms.Ordered
+		}
+		stay.Mode, stay.Shortfalls = q.achieved()
+		if q.Inferred {
+			stay.AddDoubt("an earlier release recorded that mode, and did not say whether a relay was bypassed")
+		}
+	case plan.ForFire(c.Mode):
+		stay.Mode, stay.OrderedMode = record.ModeUnknown, c.Mode
+		stay.Shortfalls = []achieved.Shortfall{{
+			Code: achieved.Unrecorded, Text: "an earlier release recorded that, and did not say whether its groups were fast or went on reclosing",
+		}}
+	case c.Mode != "":
+		stay.Mode = record.ModeUnknown
+		stay.Shortfalls = []achieved.Shortfall{{
+			Code: achieved.Unrecorded, Text: "an earlier release recorded that the log was in " + c.Mode + ", and did not say which groups that needs",
+		}}
+	}
+}
+
+func (q *query) achieved() (mode string, shortfalls []achieved.Shortfall) {
+	known := q.Terms.Standing
+	var unheard []achieved.Shortfall
+	for r, name := range q.Terms.Relays {
+		switch group, vouched := q.Vouched[r]; {
+		case name == "":
+		case !vouched || group == rivalled:
+			unheard = append(unheard, achieved.Of(name, achieved.Unheard, "does not vouch for a group at that time", ""))
+		case group != q.Terms.Groups[r]:
+			known = known.With(achieved.Of(name, achieved.OtherGroup, fmt.Sprintf("was on group %d, and not on %d", group, q.Terms.Groups[r]), ""))
+		}
+	}
+	switch mode = known.Mode(); {
+	case mode == plan.Normal:
+		mode = ""
+	case mode != achieved.Partial && len(unheard) > 0:
+		mode = record.ModeUnknown
+	}
+	return mode, slices.Concat(known.Shortfalls, unheard)
+}
