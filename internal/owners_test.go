@@ -265,11 +265,9 @@ func (c *code) offences(p *types.Package) (all []string) {
 	for _, name := range p.Scope().Names() {
 		if named, ok := p.Scope().Lookup(name).(*types.TypeName); ok {
 			declared = append(declared, named.Type())
-			if count := types.NewMethodSet(types.NewPointer(named.Type())).Len(); count > mostMethods {
-				all = append(all, fmt.Sprintf("%s has %d methods", name, count))
-			}
 		}
 	}
+	all = crowded(p, mostMethods)
 	for _, f := range c.functions {
 		receiver := c.Defs[f.Name].(*types.Func).Signature().Recv()
 		for _, target := range c.targets(f) {
