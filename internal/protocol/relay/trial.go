@@ -28,18 +28,18 @@ func (t trial) next() trial {
 	return onTrial
 }
 
-// watchTrial takes in a move of the device. continuous is as in watchLogic.
+// watchTrial takes in a reading. unaided says that neither a restart of the device nor a selection can have caused a fallback.
+// The last life's selection may land after the first reading, so a lease is looked for only once the node has started.
 //
 // A gateway that restarts, and finds its relay on a default, lets the next lease run out once. So it sees whether the logic
 // still works, even if its disk has lost a revocation.
 //
 //reference:devices Commissioning and the pass
-func (s *state) watchTrial(cause node.Cause, continuous bool) {
-	helped := s.selecting() && !s.spec.leases(s.write.Group)
+func (s *state) watchTrial(cause node.Cause, unaided bool) {
 	switch {
-	case cause == node.CauseFallback && continuous && !helped:
+	case cause == node.CauseFallback && unaided:
 		s.trial = noTrial
-	case cause != node.CauseStart || s.trial != trialUnlessLeased:
+	case !s.started || s.trial != trialUnlessLeased:
 	case s.onLease():
 		s.trial = noTrial
 	default:
