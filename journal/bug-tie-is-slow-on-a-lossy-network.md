@@ -1,6 +1,6 @@
-# A tie is slow to follow its request on a lossy network
+# A tie was slow to follow its request on a lossy network
 
-**Open.** It costs time. No check of safety failed.
+It cost time. No check of safety failed.
 
 **Found by** the audit's `switch follows`, at 758dff8 with seed 1183207130. Its rough network loses or damages a fifth of all datagrams, and delays the rest by up to 60 ms.
 
@@ -16,6 +16,23 @@ The switch's node reported ten changes in those seconds, which suggests five rou
 
 These rules are older than this round. Two of its fixes come near them: 88520c93 asks more relays only for a tie from fast trip, and cf358983 gives a relay up sooner only if its write bound is over 150 ms. Neither applied here. The earlier release was not measured.
 
-**Fix.** None was tried. It would need a new rule for when a relay is given up, and the cause was found too late to model one.
+## Fix
 
-**Test.** `TestAWithdrawnTieIsSoonHomeOnALossyNetwork` is marked as open. Its zone is smaller, and loses two fifths. Six of 30 seeds then took over 10 s, and none at one fifth.
+A return is some twenty exchanges, one after another. Each waited out a loss for a patience that then doubled, as if the node were overloaded or dead. The false silences followed from that.
+
+A link now knows that it is lossy, if two separate runs are missing among the last 32 datagrams from its peer. One outage is a single run, and does not count.
+These are the seconds to get home at 40% loss, in the test's zone, with 200 or 600 seeds. Each row adds to the one before.
+
+| Rule | Median | Longest | Over 10 s |
+|---|---|---|---|
+| A closed tie logs `Barred` only after 2 s | 4.6 | 31 | 11% |
+| What a whole feeder waits for goes twice on a lossy link, as it did on a slow one | 2.3 | 17 | 1.7% |
+| A repeat to a relay goes twice too | 2.3 | 15 | 0.8% |
+| **The first twelve repeats do not slow down** | 2.1 | 5.9 | None |
+| A relay on such a link is silent only after 1.5 s | 2.1 | 6.8 | None |
+
+The last row was dropped, since it gains nothing and would show a dead link later. At 20% loss the median fell from 1.5 s to 1.1, and the longest from 4.9 to 2.9.
+
+Sending every datagram twice was not tried. It would double the load on a link that loses them because it is full.
+
+The test is `TestAWithdrawnTieIsSoonHomeOnALossyNetwork`.

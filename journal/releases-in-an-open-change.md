@@ -28,3 +28,6 @@ No seed showed either, nor did `models/overtake`, which has no bridges. `TestRel
 Letting it go a single step instead was tried, and was worse: it was then the zone's again on a group that was out of order, and the change counted on that.
 
 The checker took the side step of a relay that had been taken back in place for a move out of order. It changes no curve, so it is now judged as any other side step is.
+
+That count of a side step then showed one more bug, in `normal`. A person had left a relay on its side step, which put the groups on no order, so released relays went straight from a state that was as good as proven.
+A person's relay on a one-shot copy of normal's default now lies on every order that the default does (`person-leaves-a-relay-on-its-side-step.toml`).

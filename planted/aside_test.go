@@ -21,6 +21,7 @@ var asideBugs = []bug{
 
 var asideRules = []rule{
 	without("ASIDE_WHEN_HELD", "zone/AChangeIsHeldUpBySilenceOrByLastingTooLong", neverHeldUp),
+	without("ASIDE_AT_ONCE_IF_EPOCHS_ARE_SLOW", "ReclosingStopsInFiveSecondsAndFourHops", change{"zone", "mo.replica.RoundTrip() >= slowEpoch", "false"}),
 	without("ASIDE_WAITS_FOR_NOBODY", "switching/ARelayThatIsHeldUpStepsAsideAndGoesEitherWayFromThere", sideStepWaits),
 	without("PASSING_WAITS", "switching/AHealthyChangePassesTheSideStepByBothWays", passOutOfTurn),
 	without("COUNT_THE_PASSING", "switching/AHealthyChangePassesTheSideStepByBothWays", countOneStep),

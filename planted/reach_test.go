@@ -10,6 +10,7 @@ var reachRules = []rule{
 	without("SILENCE_IS_THE_LINKS", "ASlowRelaysSilenceIsNoticedAsSoonAsAnother", change{"peer", "min(c.write, QuickWrite)", "c.write"}),
 	without("LEADER_WAITS_FOR_A_READING", "ASlowRelayIsReadNoMoreOftenThanAQuickOne", neverBusy),
 	without("SLOW_NODE_SAYS_SO", "ANodeThatWaitsForItsDeviceIsNotSilentUntilItsLinkIs", change{"relay", ":= n.reassured.askedAgain && ", ":= false && "}),
+	without("INSIST_ON_A_LOSSY_LINK", "AWithdrawnTieIsSoonHomeOnALossyNetwork", change{"link", "p.seen.gaps() > 1", "false"}),
 	without("FOLLOWER_PROBES", "link/AMeteredNodeThatHasBeenFollowedKeepsKnockingAtItsOtherPeers", change{"link/follow.go", "l.seal(p, p.probe(now), nil)", ""}),
 	without("KNOCK_ON_AFTER_A_PROBE", "link/AMeteredNodeThatHasBeenFollowedKeepsKnockingAtItsOtherPeers", change{"link", "unsureUntil = now + longestMeteredGap", "unsureUntil = 0"}),
 	without("LEADER_ASKS_THEM_TOO", "ALeaderStaysForAnAPIThatSpeaksOnlyWhenAsked", change{"agent", "%askOperatorsEvery == 1", "%askOperatorsEvery == 1 && c.stage == helping"}),

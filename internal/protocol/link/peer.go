@@ -1,6 +1,7 @@
 package link
 
 import (
+	"math/bits"
 	"slices"
 	"time"
 
@@ -56,6 +57,9 @@ func (w *window) admit(counter uint64) bool {
 	w.below |= bit
 	return fresh
 }
+
+// gaps counts the runs of counters that are missing between two of the last 32.
+func (w *window) gaps() int { return bits.OnesCount32(uint32(^w.below & (w.below >> 1))) }
 
 // roundTrips keeps a median, which a peer's pause does not move as it would a mean.
 type roundTrips struct {

@@ -14,3 +14,9 @@ func (l *Link) Slow(to node.ID) bool {
 	p := l.peers[to]
 	return p != nil && p.trips.shortest.Trip > slowTrip
 }
+
+// Lossy reports whether datagrams from a peer have lately gone missing here and there. One outage, however long, does not count.
+func (l *Link) Lossy(from node.ID) bool {
+	p := l.peers[from]
+	return p != nil && p.seen.gaps() > 1
+}

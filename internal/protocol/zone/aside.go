@@ -14,6 +14,8 @@ const (
 	heldBySilence = 500 * time.Millisecond
 	// heldAnyway is for a relay that answers and has not moved, however slow it may be. It is half of what is promised.
 	heldAnyway = 2500 * time.Millisecond
+	// With a round trip of slowEpoch among the agents, a change will outlast that. Its first epoch names the side steps, which saves two hops.
+	slowEpoch = time.Second
 )
 
 // watchHoldUp tells an open change whether it is held up.
@@ -21,11 +23,12 @@ func (mo *modes) watchHoldUp(now node.Time) {
 	if mo.in == 0 || len(mo.zone.Modes[mo.in-1].SideSteps) == 0 {
 		return
 	}
-	if mo.phase != node.Entering || mo.log.saved.Modes.Phase != node.Entering {
+	foreseen := mo.replica.RoundTrip() >= slowEpoch
+	if mo.phase != node.Entering || (mo.log.saved.Modes.Phase != node.Entering && !foreseen) {
 		mo.change.SetHeldUp(false)
 		return
 	}
-	outlasted := mo.reached(now, mo.countdowns.end(mo.countdowns.inherited.HoldUp))
+	outlasted := foreseen || mo.reached(now, mo.countdowns.end(mo.countdowns.inherited.HoldUp))
 	if !outlasted && !mo.reached(now, mo.phased+heldBySilence) {
 		return
 	}

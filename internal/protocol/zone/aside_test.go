@@ -36,3 +36,8 @@ func TestAChangeIsHeldUpBySilenceOrByLastingTooLong(t *testing.T) {
 	require.Equal(t, 3, named(2*time.Second, false), "relays that take a second are not made to switch twice")
 	require.Equal(t, 4, named(3*time.Second, false))
 }
+
+// nearReplica has followers that answer at once. Nothing else may be asked of it.
+type nearReplica struct{ Replica }
+
+func (nearReplica) RoundTrip() time.Duration { return 0 }

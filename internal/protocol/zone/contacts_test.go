@@ -16,7 +16,7 @@ func TestAnAnswerThatMayOnlyBeQueueingIsWaitedFor(t *testing.T) {
 	const asked node.Time = time.Hour
 	const patience = 30 * time.Millisecond
 	owed, alarm := new(peer.Contact), new(node.Alarm)
-	owed.Asked(asked, patience, alarm)
+	owed.Asked(asked, patience, false, alarm)
 	require.True(t, owed.Overdue(asked+patience, (&leases{tenure: &tenure{pace: pace.New(0)}}).queued(), alarm))
 	queued := pace.New(0)
 	for range 100 {

@@ -245,6 +245,7 @@ func (mo *modes) steer(now node.Time) {
 		if ready && (mo.switches.locked || !mo.zone.Modes[goal-1].Isolated) {
 			mo.in, mo.phase = goal, node.Entering
 			mo.change = mo.newChange(goal).Closed(switching.Back)
+			mo.watchHoldUp(now)
 		}
 	case goal != mo.in && mo.phase != node.Leaving:
 		if !mo.switches.away {

@@ -7,14 +7,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/epochrelay/epochrelay/internal/files/bugtest"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
 
 // This zone has fewer relays than the audit's, so it takes twice the loss.
 func TestAWithdrawnTieIsSoonHomeOnALossyNetwork(t *testing.T) {
-	bugtest.Open(t, "the tie is not home")
 	for seed := range uint64(100) {
 		random := rand.New(rand.NewPCG(seed, 1))
 		w := sharingALine(false)

@@ -1,0 +1,31 @@
+package protocol_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+)
+
+// If the agents are a round trip of 1 s or more apart, the epoch that opens a change names the side steps too.
+//
+//reference:protocol Changes of mode
+func TestReclosingStopsInFiveSecondsAndFourHops(t *testing.T) {
+	for hop, within := range map[time.Duration]time.Duration{150 * tick: 5 * time.Second, 450 * tick: 6800 * tick, 2 * time.Second: 8100 * tick} {
+		for _, failure := range [][2]string{{"cut r0.2", "run 0s"}, {"run 0s", "cut r0.2"}, {"panel-3 r0.2", "run 0s"}} {
+			w := worldOf(withASideStep())
+			w.play(t, "order normal; run 1s; "+failure[0]) // an API is in touch with its zones before an order
+			orderAt, ordered := w.now+40*time.Second, false
+			w.runSlow(40*time.Second+within, func(node.ID) bool { return true }, func() time.Duration {
+				if !ordered && w.now >= orderAt {
+					ordered = true
+					w.play(t, failure[1]+"; order fast-trip")
+				}
+				return hop
+			})
+			require.Equal(t, aside, w.groups()[0], "the head recloses, with hops of %v and %v", hop, failure)
+		}
+	}
+}
