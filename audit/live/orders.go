@@ -144,7 +144,7 @@ func (r *room) cancelUnderAHold(ctx context.Context) {
 	r.try(r.inflict(ctx, failure{"kill", "leaders", 0}))
 	r.try(r.awaitAgents(ctx))
 	override := cancelCall(0, "sue", id)
-	override.Path += "&" + diary.DespiteHolds
+	override.Path += "&anyones=true&" + diary.DespiteHolds
 	r.try(r.persist(ctx, override, time.Time{}))
 	r.expectMode(ctx, "hold keeps fast trip", held, held.Mode(spec.Normal))
 	r.try(r.releaseZones(ctx))
