@@ -80,7 +80,9 @@ func (m *Modes) normalTimes() []float64 {
 //reference:modes What is proven
 func (w *world) normalS(post *bounds.Post) float64 {
 	seconds := slowest(post.Unit, w.normal[w.place(post)], post.Spans[post].Cover.Weakest)
-	return min(max(seconds[study.Phase], seconds[study.Ground]), w.sharedS(post, func(relay int) *Group { return w.normal[relay] }))
+	sharedS := w.sharedS(post, func(relay int) *Group { return w.normal[relay] })
+	// A world's bounds may be coarser than those on which normal was proven to keep the limit, and may even miss a pickup.
+	return min(max(seconds[study.Phase], seconds[study.Ground]), sharedS, w.Part.Grid.Limits.PrimaryS)
 }
 
 // clearingTimes is normalTimes for a change that has been made, with its switch in any position that it is proven for.
