@@ -16,9 +16,11 @@ func init() {
 		page.Section("The list of relays"),
 		page.Section("The list of sites"),
 		page.Section("Services and transfers"),
+		page.Section("The list of curves"),
 		page.Section("Proposed relays"),
 		page.Section("Fault resistance and damage"),
 		page.Sorted("Fitting", page.Text("If there is no plan, `import` alters what neither the model nor you gave, and gives up as little as it can.")),
+		page.Section("Fire risk"),
 		page.Section("Edits that are kept"),
 		page.Section("CSV files", page.Text("These rules hold for every table that epochrelay reads or writes.")))
 

@@ -30,6 +30,8 @@ func newImport() *cobra.Command {
 	flags.BoolVar(&options.ProposeTransfers, "propose-transfers", false, "allow a transfer each way over each tie between feeders")
 	flags.BoolVar(&options.KeepSettings, "keep-settings", false, "keep the model's relays and reclosers on their settings, as fixed devices")
 	flags.StringVar(&options.Fuses, "fuses", "", "save, or blow (the default): whether reclosers' fast shots may open before the fuses beyond them")
+	flags.BoolVar(&options.FireRisk, "fire-risk", false, "give every feeder fire_risk, and propose relays and resistances that allow a fast trip")
+	flags.StringVar(&options.RelayType, "relay-type", "", "the `name` of the type, built in or from --types, of each relay that names none; relays and CTs are fitted to it")
 	flags.IntVar(&options.MaxDepth, "max-depth", 0, "most proposed relays in series (4, or up to 6 where faults would be out of reach)")
 	flags.IntVar(&options.MaxRelays, "max-relays", 0, "most proposed relays on a feeder (20, or up to 60 likewise)")
 	flags.Func("phase-fault-ohm", "highest resistance of a phase fault that must be cleared (2, or less under heavy load)", optional(&options.PhaseFaultOhm))
@@ -100,6 +102,7 @@ func networkFlags(cmd *cobra.Command) *importer.Options {
 	flags.BoolVar(&options.FixedTaps, "fixed-taps", false, "leave regulators on the model's taps, not those for peak load")
 	flags.StringVar(&options.RelayList, "relays", "", "CSV list of relays and fuses: relay, line, ...")
 	flags.StringVar(&options.TypeFile, "types", "", "TOML file of relay types and curves, which the list of relays can name")
+	flags.StringVar(&options.CurveList, "curves", "", "CSV list of the points of devices' curves: curve, multiple or amps, seconds")
 	flags.StringVar(&options.SiteList, "sites", "", "CSV list of sites: site, bus, kind, kva, ...")
 	flags.StringSliceVar((*[]string)(&options.LeaveOut), "leave-out", nil, "`items` of the model to do without, as its errors name them; * stands for any text")
 	return options

@@ -36,8 +36,9 @@ func TestNoFlagOfImportIsIgnoredInSilence(t *testing.T) {
 		"source-mva": "90", "source-xr": "7", "source-z0z1": "2", "line-z0z1": "3.5", "vector-group": "Dyn", "inverter-limit": "1.5",
 		"machine-reactance": "0.25", "fixed-taps": "true", "keep-settings": "true", "propose-transfers": "true", "fuses": "save",
 		"max-depth": "1", "max-relays": "1", "phase-fault-ohm": "0.125", "ground-fault-ohm": "0.25",
-		"fresh": "true", "keep": "absent.toml", "leave-out": "load.absent",
+		"fresh": "true", "keep": "absent.toml", "leave-out": "load.absent", "fire-risk": "true", "relay-type": "wide-range",
 		// No model has what these lists name.
+		"curves":   savedAs(t, "curves.csv", "curve,multiple,seconds\nx,1,9\nx,9,1\n"),
 		"services": savedAs(t, "services.csv", "line\nx\n"),
 		"relays":   savedAs(t, "relays.csv", "relay,line\nR,x\n"), "sites": savedAs(t, "sites.csv", "site,bus,kind,kva\nS,x,solar,9\n"),
 		"transfers": savedAs(t, "transfers.csv", "transfer,open,close\nT,x,y\n"), "types": savedAs(t, "t.toml", "version = 1\n"),

@@ -5,7 +5,9 @@ import (
 
 	"github.com/epochrelay/epochrelay/internal/physics/grid"
 	"github.com/epochrelay/epochrelay/internal/physics/importer"
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/planning/planner"
+	"github.com/epochrelay/epochrelay/internal/planning/planner/modes"
 	"github.com/epochrelay/epochrelay/internal/planning/planner/proof"
 )
 
@@ -50,4 +52,22 @@ func (*proposalJudge) Mend(g *grid.Grid, given map[int]bool) ([]grid.Relay, bool
 		change.Apply(g)
 	}
 	return g.Relays, found
+}
+
+func (*proposalJudge) FastTrips(g *grid.Grid) (speed importer.Speed) {
+	p, err := planner.Plan(g, planner.Options{Scheme: planner.Independent})
+	if err != nil {
+		return speed
+	}
+	for _, zone := range p.Zones {
+		seconds, _ := zone.Longest(zone.ForFastTrip())
+		if zone.NoFastTrip() != nil && zone.LongestS > plan.AtOnceS {
+			continue
+		}
+		speed.Fast, speed.LongestS = speed.Fast+1, max(speed.LongestS, seconds)
+		if seconds <= modes.QuickLongestS {
+			speed.Quick++
+		}
+	}
+	return speed
 }

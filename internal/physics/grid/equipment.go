@@ -56,6 +56,8 @@ type Relay struct {
 	Gateway string `toml:"gateway,omitempty"`
 	// Fixed holds settings that the planner must take as they are. Only `feeder` and `line` are then needed.
 	Fixed *protection.Settings `toml:"fixed,omitempty"`
+	// InService describes the settings that it has now, for the study to show beside the plan's. No proof reads it.
+	InService string `toml:"in_service,omitempty"`
 
 	// BreakerS is the time from a trip until the current stops, or 0 for the 0.083 s that the margin allows for.
 	BreakerS float64 `toml:"breaker_s,omitempty"`

@@ -9,10 +9,18 @@ import (
 	"github.com/epochrelay/epochrelay/internal/physics/protection"
 )
 
+// Typed returns the grid as it will be read from its file, with its DefaultType given to its relays.
+func (g *Grid) Typed() (*Grid, error) {
+	if g.DefaultType == "" {
+		return g, nil
+	}
+	return g.file().grid("", false)
+}
+
 // Validate names the first thing that would keep the grid from being solved or planned.
 func (g *Grid) Validate() error {
 	if g.DefaultType != "" {
-		typed, err := g.file().grid("", false)
+		typed, err := g.Typed()
 		if err != nil {
 			return err
 		}

@@ -33,6 +33,8 @@ func (p narrowPlanner) Try(g *grid.Grid, _ bool) (bool, []importer.Gap) {
 
 func (narrowPlanner) Mend(*grid.Grid, map[int]bool) ([]grid.Relay, bool) { return nil, false }
 
+func (narrowPlanner) FastTrips(*grid.Grid) importer.Speed { return importer.Speed{} }
+
 func savedChain(t *testing.T) string {
 	script := "new circuit.c basekv=11 bus1=b0 r1=0.06 x1=0.6 r0=0.06 x0=0.6\n"
 	for i := range 200 {

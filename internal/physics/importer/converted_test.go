@@ -183,3 +183,10 @@ func TestCYMEServiceTransformersAreRead(t *testing.T) {
 		require.Len(t, g.Parts()[0].Services(), 1)
 	}
 }
+
+func TestAShapesFileWithNoRowsGetsANote(t *testing.T) {
+	for _, text := range []string{"", "load\n", "load"} {
+		_, notes := read(t, save(t, "m.dss", hamlet+"new loadshape.p mult=(file="+save(t, "p.csv", text)+" header=yes)\nnew load.l bus1=b daily=p"), Options{})
+		require.Contains(t, notes, "files have no rows", text)
+	}
+}

@@ -3,6 +3,7 @@ package importer
 import (
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -48,8 +49,9 @@ func TestACYMEExportIsTheSameHoweverItIsSaved(t *testing.T) {
 	} {
 		got, _ := read(t, savedExport(t, pairs...), Options{})
 		if len(pairs) > 2 {
-			require.Contains(t, got.Assumed[len(want.Assumed)], "named otherwise: Equipo.txt, Carga.txt")
-			got.Assumed, got.Marks = got.Assumed[:len(got.Assumed)-1], want.Marks
+			at := slices.IndexFunc(got.Assumed, func(note string) bool { return strings.Contains(note, "named otherwise: Equipo.txt, Carga.txt") })
+			require.GreaterOrEqual(t, at, 0)
+			got.Assumed, got.Marks = slices.Delete(got.Assumed, at, at+1), want.Marks
 		}
 		require.Equal(t, want, got, "%q", pairs)
 	}

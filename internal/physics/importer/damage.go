@@ -17,6 +17,7 @@ func fitWithWires(p *proposal, given []grid.Relay, options Options) *proposal {
 		}
 	}
 	f, planned := fit(p, given, options)
+	f.HasPlan = planned
 	for i, ka := range withstandKA {
 		f.Conductors[i].WithstandKA = ka
 	}

@@ -86,6 +86,8 @@ const (
 	markWritten = "written"
 	markOnBus   = "on bus"
 	markAtLeast = "at least"
+	// markFireRisk says that the import was for fire risk, which a later one must not drop unasked.
+	markFireRisk = "fire risk"
 	// markAll says that the marks cover the whole grid.
 	markAll = "all"
 )

@@ -17,14 +17,20 @@ func isFuse(r grid.Relay) bool { return r.Fixed != nil && r.Fixed.IsFuse() }
 
 func ampsOf(kva, kv float64) float64 { return kva / (math.Sqrt(3) * kv) }
 
-// complete gives a relay its final name and, where nothing says otherwise, a CT for its load and the default type's groups.
+// complete gives a relay its final name and, where nothing says otherwise, a CT for its load and its type's groups.
 func complete(d *draft.Draft, relay *grid.Relay, loadA float64) {
 	relay.Name = d.Unique("device", relay.Name)
-	if relay.Fixed == nil || relay.Type != nil {
-		relay.CTRatio = cmp.Or(relay.CTRatio, ctRatio(loadA))
+	spec := d.TypeOf(relay)
+	if hasCTs := relay.Fixed == nil || relay.Type != nil; hasCTs && relay.CTRatio == 0 {
+		secondaryA := ratedSecondaryA(spec)
+		relay.CTRatio = ratedPrimaryA(loadA) / secondaryA
+		d.Note(fmt.Sprintf("these are taken to have CTs for %g A relays (supply ct_ratio with --relays, or --relay-type)", secondaryA), relay.Name)
+	}
+	if relay.Fixed == nil && relay.Type == nil {
+		d.Applies(draft.RelayType, relay.Name)
 	}
 	if relay.Fixed == nil && relay.Groups == 0 {
-		relay.Groups, relay.SwitchTime = grid.DefaultType().Groups, grid.DefaultType().Blind
+		relay.Groups, relay.SwitchTime = spec.Groups, spec.Blind
 	}
 }
 
@@ -107,16 +113,25 @@ func through(g *grid.Grid, t *tree) []float64 {
 	return t.sumBeyond(func(bus int) float64 { return kva[bus] })
 }
 
-// `ct_ratio` is written as `120` or `600/5`. The default is the smallest usual ratio, from 400/5, that carries 1.5 times the load.
+// `ct_ratio` is written as `120` or `600/5`. The default is the smallest usual CT, from 400 A, that carries 1.5 times the load. Its
+// secondary is 5 A, or 1 A if the relay's type cannot pick up at 10 A.
 //
 //reference:import The list of relays
-func ctRatio(loadA float64) float64 {
+func ratedPrimaryA(loadA float64) float64 {
 	for _, primaryA := range []float64{400, 600, 800, 1200, 2000, 3000} {
 		if primaryA >= 1.5*loadA {
-			return primaryA / 5
+			return primaryA
 		}
 	}
-	return 4000 / 5
+	return 4000
+}
+
+// ratedSecondaryA lets a relay pick up at twice its CT's rating, which heavy load and grading need.
+func ratedSecondaryA(spec *grid.RelayType) float64 {
+	if spec.PickupA.Max < 2*5 {
+		return 1
+	}
+	return 5
 }
 
 func noteUnprotected(d *draft.Draft, t *tree, guard []int) {

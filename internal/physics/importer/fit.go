@@ -19,6 +19,8 @@ type Planner interface {
 	// Mend searches for relays with which a grid has a plan. It adds some, accepts missing backups, and
 	// takes out or alters none whose line is marked as given.
 	Mend(g *grid.Grid, given map[int]bool) (relays []grid.Relay, found bool)
+	// FastTrips plans a grid whose feeders have fire risk.
+	FastTrips(g *grid.Grid) Speed
 	// Work is what the tries so far have taken.
 	Work() fault.Work
 }
@@ -74,6 +76,8 @@ type fitter struct {
 	nearest layout
 	// persist is set once only the planner's slowest search has succeeded.
 	persist bool
+	// workBefore is what the planner had done before this fitting.
+	workBefore fault.Work
 	// weakest holds the least currents of phase faults and of ground faults, by bus.
 	weakest [2][]float64
 }
@@ -81,6 +85,7 @@ type fitter struct {
 // fit returns a fitter with the proposal with which there is a plan, or else the first.
 func fit(p *proposal, given []grid.Relay, options Options) (f *fitter, found bool) {
 	f = &fitter{proposal: p, options: options, mayAdd: options.RelayList == "" && options.MaxDepth+options.MaxRelays == 0}
+	f.workBefore = options.Planner.Work()
 	planned, gaps := f.try()
 	if planned || len(gaps) == 0 && options.RelayList != "" {
 		return f, planned
@@ -125,7 +130,7 @@ func fit(p *proposal, given []grid.Relay, options Options) (f *fitter, found boo
 	return f, false
 }
 
-func (f *fitter) isSpent() bool { return f.options.Planner.Work() > searchWork }
+func (f *fitter) isSpent() bool { return f.options.Planner.Work()-f.workBefore > searchWork }
 
 func (f *fitter) maySlow() bool { return f.mayAdd && f.accepting && !f.options.edits.holdsTimes() }
 
@@ -214,10 +219,14 @@ func (f *fitter) trial(relays []grid.Relay) *grid.Grid {
 	trial := draft.New(f.Name)
 	*trial.Grid = *f.Grid
 	trial.Relays = f.directed(relays)
-	if formFeeders(trial, f.tree, nil) != nil || trial.Validate() != nil {
+	if formFeeders(trial, f.tree, nil) != nil {
 		return nil
 	}
-	return trial.Grid
+	g, err := trial.Typed()
+	if err != nil || g.Validate() != nil {
+		return nil
+	}
+	return g
 }
 
 // mend has the planner try one change at a time, which only a small grid can afford.
@@ -239,6 +248,9 @@ func (f *fitter) mend(first []grid.Relay) bool {
 	for i := range relays {
 		if relays[i].NoBackup != "" {
 			relays[i].NoBackup = noBackupReason
+		}
+		if f.DefaultType != "" && !slices.ContainsFunc(first, func(r grid.Relay) bool { return r.Line == relays[i].Line && r.Type != nil }) {
+			relays[i].Type = nil // it has that only from the trial
 		}
 	}
 	f.Relays = relays

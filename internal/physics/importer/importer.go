@@ -22,9 +22,13 @@ import (
 type Options struct {
 	draft.Supplied
 	// The lists are paths of CSV files.
-	RelayList, SiteList, TransferList, ServiceList string
+	RelayList, SiteList, TransferList, ServiceList, CurveList string
 	// TypeFile is a TOML file of relay types and curves, for the relay list to name.
 	TypeFile string
+	// RelayType names the type of each relay that names none.
+	RelayType string
+	// FireRisk gives every feeder a fast trip, to which the Planner fits what is proposed.
+	FireRisk bool
 	// MaxDepth and MaxRelays bound each feeder's proposed relays; 0 is the default.
 	MaxDepth, MaxRelays int
 	// PhaseFaultOhm and GroundFaultOhm set the grid's limits; nil chooses them from its load.
@@ -43,7 +47,8 @@ type Options struct {
 	// Progress, if set, is told of each stage, from any goroutine.
 	Progress func(stage string)
 
-	edits *edits
+	edits     *edits
+	restraint restraint
 }
 
 // Handles reports whether a file's extension is that of a model that Read takes.
@@ -75,46 +80,70 @@ func ReadAll(paths []string, options Options) (g *grid.Grid, notes []string, err
 	if err := options.validate(); err != nil {
 		return nil, nil, err
 	}
-	if g, notes, err = readAll(paths, options); err != nil {
+	if options.Curves, err = readCurves(options.CurveList); err != nil {
+		return nil, nil, err
+	}
+	isKeptForFire := !options.FireRisk && newEdits(options.Earlier).old[mark(markFireRisk)]
+	options.FireRisk = options.FireRisk || isKeptForFire
+	d, err := equipped(paths, options)
+	if err != nil {
 		return nil, nil, withFurtherObstacles(err, paths, options)
 	}
-	return g, notes, nil
+	if options.FireRisk && options.Planner != nil {
+		d = fitForFire(d, paths, options)
+	}
+	if options.FireRisk {
+		d.edits.next[mark(markFireRisk)] = true
+	}
+	if isKeptForFire {
+		d.Notes = append(d.Notes, "--fire-risk"+keptNote)
+	}
+	for _, note := range d.AllNotes() {
+		d.Assumed = append(d.Assumed, strings.ToValidUTF8(note, "?")) // a path need not be
+	}
+	d.edits.keepRemarks(d.Draft)
+	d.edits.restoreNames(d.Draft)
+	d.Marks = d.edits.marks()
+	return d.Grid, d.Assumed, nil
 }
 
-func readAll(paths []string, options Options) (g *grid.Grid, notes []string, err error) {
+// imported is a complete and checked grid, which may yet get more notes.
+type imported struct {
+	*draft.Draft
+	edits *edits
+}
+
+func equipped(paths []string, options Options) (*imported, error) {
 	options.Snapshot, options.edits = options.CurrentsOnly, newEdits(options.Earlier)
 	d, err := readModels(paths, options)
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	path := draft.Some(paths)
 	options.edits.keepTypes(d)
+	if err := takeRelayType(d, options.RelayType); err != nil {
+		return nil, err
+	}
 	if err := equip(path, d, options); err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	options.edits.keepEquipment(d, options)
 	if err := options.edits.refusal(); err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	options.edits.finish(d)
 	if err := validate(path, d); err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	if err := fault.Check(d.Grid); err != nil {
-		return nil, nil, d.Located(path, err)
+		return nil, d.Located(path, err)
 	}
 	noteIdealSources(d)
 	noteFlags(d, options)
 	if !options.CurrentsOnly {
 		options.edits.nameTheRest(d)
 	}
-	for _, note := range d.AllNotes() {
-		d.Assumed = append(d.Assumed, strings.ToValidUTF8(note, "?")) // a path need not be
-	}
-	options.edits.keepRemarks(d)
-	options.edits.restoreNames(d)
-	d.Marks = options.edits.marks()
-	return d.Grid, d.Assumed, nil
+	return &imported{d, options.edits}, nil
 }
 
 // readModel returns a model's live network, solved and checked, with its devices as it gives them.
@@ -257,6 +286,9 @@ func equip(path string, d *draft.Draft, options Options) error {
 	options.edits.keepPlaces(d, t, false)
 	if err := formFeeders(d, t, rows); err != nil {
 		return fmt.Errorf("%s: %w", options.RelayList, err)
+	}
+	for i := range d.Feeders {
+		d.Feeders[i].FireRisk = options.FireRisk
 	}
 	options.edits.keepFeeders(d)
 	proposeTransfers(d, t, func(int) bool { return options.ProposeTransfers })

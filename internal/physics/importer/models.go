@@ -5,7 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"regexp"
+	"slices"
 
+	"github.com/epochrelay/epochrelay/internal/physics/grid"
 	"github.com/epochrelay/epochrelay/internal/physics/importer/draft"
 )
 
@@ -48,4 +50,25 @@ func readTypes(d *draft.Draft, path string) error {
 		return nil
 	}
 	return d.ReadTypes(path)
+}
+
+// `--relay-type` becomes the grid's `default_type`, and relays are fitted within its ranges.
+//
+//reference:import The list of relays
+func takeRelayType(d *draft.Draft, name string) error {
+	if name == "" {
+		return nil
+	}
+	t := d.TypeNamed(name)
+	if t == nil {
+		return fmt.Errorf("%s: %s", draft.RelayType, noSuchType(name))
+	}
+	if d.DefaultType = name; slices.Contains(d.RelayTypes, t) {
+		d.Applies(draft.TypeFile, name)
+	}
+	return nil
+}
+
+func noSuchType(name string) string {
+	return fmt.Sprintf("there is no type named %q; those built in are %q and %q, and --types gives more", name, grid.DefaultTypeName, grid.WideRangeTypeName)
 }

@@ -38,7 +38,7 @@ func withFurtherObstacles(err error, paths []string, options Options) error {
 			break
 		}
 		options.LeaveOut = given.With(items...)
-		_, _, err = readAll(paths, options)
+		_, err = equipped(paths, options)
 	}
 	if err != nil || len(items) < 2 {
 		return problems.Err()

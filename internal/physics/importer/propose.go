@@ -115,8 +115,8 @@ func (p *proposal) placeAlong(feeders [][]int, options Options) {
 	p.Applies(draft.MaxDepth, p.Name)
 	p.Applies(draft.MaxRelays, p.Name)
 	for _, buses := range feeders {
-		needed := p.extendReach(buses, cmp.Or(options.MaxRelays, zoneSize)-1, cmp.Or(options.MaxDepth, deepest))
-		p.cutExposure(buses, cmp.Or(options.MaxRelays, usualRelays)-1-needed, cmp.Or(options.MaxDepth, usualDepth))
+		needed := p.extendReach(buses, cmp.Or(options.MaxRelays, options.restraint.relays, zoneSize)-1, cmp.Or(options.MaxDepth, deepest))
+		p.cutExposure(buses, cmp.Or(options.MaxRelays, options.restraint.relays, usualRelays)-1-needed, cmp.Or(options.MaxDepth, usualDepth))
 	}
 }
 

@@ -35,18 +35,20 @@ func (p *proposal) limitReach(options Options) {
 			ohm = min(ohm, math.Floor(1000*p.Buses[bus].KV/math.Sqrt(3)/(faultOverLoad*p.loadA(bus))*100)/100)
 		}
 	}
-	p.setReach("phase", &p.Limits.PhaseFaultOhm, options.PhaseFaultOhm, ohm)
+	p.setReach("phase", &p.Limits.PhaseFaultOhm, options.PhaseFaultOhm, ohm, options.restraint)
 	if p.levelKV <= grid.LowVoltageKV { // 20 ohms would draw 11 A
 		ohm = min(ohm, grid.DefaultLimits().PhaseFaultOhm)
 	} else if !hasGroundedLoad(p.Grid) {
 		ohm = math.Inf(1)
 	}
-	p.setReach("ground", &p.Limits.GroundFaultOhm, options.GroundFaultOhm, ohm)
+	p.setReach("ground", &p.Limits.GroundFaultOhm, options.GroundFaultOhm, ohm, options.restraint)
 }
 
-func (p *proposal) setReach(kind string, limit, given *float64, mostOhm float64) {
+func (p *proposal) setReach(kind string, limit, given *float64, mostOhm float64, r restraint) {
 	if given != nil {
 		*limit = *given
+	} else if r.ohm > 0 && r.ohm < min(mostOhm, *limit) {
+		*limit = r.ohm // which fitForFire reports
 	} else if mostOhm < *limit {
 		*limit = mostOhm
 		p.Notes = append(p.Notes, fmt.Sprintf("%s faults must be cleared up to %g ohm, which draws at least %d times the heaviest feeder's load (supply --%[1]s-fault-ohm)",

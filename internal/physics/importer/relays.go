@@ -44,6 +44,9 @@ func readRelays(d *draft.Draft, t *tree, options Options) (map[int]sheet.Row, er
 			if !rows[listed[by].Line].Has("open1_s") {
 				inheritShots(d, &listed[by], &r)
 			}
+			if listed[by].Fixed == nil {
+				listed[by].InService = r.InService
+			}
 			delete(d.Unset, r.Name)
 			d.Note("the list of relays replaces these devices of the model's", r.Name)
 		}
@@ -106,25 +109,25 @@ func readRelay(d *draft.Draft, row sheet.Row, options Options) grid.Relay {
 	}
 	kind := row.Choice("kind", "adaptive", "fixed", "fuse")
 	if kind == "fuse" {
-		relay.Fixed = readFuse(d, row)
+		relay.Fixed = readFuse(d, row, options)
 		return relay
 	}
 	if name := row.Text("type"); name != "" {
 		if relay.Type = cmp.Or(d.TypeNamed(name), d.TypeNamed(strings.ToLower(name))); relay.Type == nil {
-			row.Failf("type", "there is no type named %q; those built in are %q and %q, and --types gives more", name, grid.DefaultTypeName, grid.WideRangeTypeName)
+			row.Failf("type", "%s", noSuchType(name))
 		}
 	}
 	if slices.Contains(d.RelayTypes, relay.Type) {
 		d.Applies(draft.TypeFile, relay.Type.Name)
 	}
-	spec := cmp.Or(relay.Type, grid.DefaultType())
+	spec := d.TypeOf(&relay)
 	if row.Bool("directional") && !spec.Directional {
 		row.Failf("directional", "a relay of type %q cannot tell direction", spec.Name)
 	}
 	relay.BreakerS = between(row, "breaker_ms", 0, 0, 10_000) / 1000
 	readReclosing(d, row, &relay, options)
 	if kind == "fixed" {
-		readFixed(d, row, &relay)
+		readFixed(d, row, &relay, options)
 		return relay
 	}
 	for _, setting := range []string{"curve", "pickup_a", "ground_curve", "ground_pickup_a", "rating_a"} {
@@ -152,13 +155,17 @@ func count(row sheet.Row, column string, otherwise, least, most int) int {
 // A fuse has `rating_a`, and a `link` of `T` (the default) or `K`. Or it has a `curve` and a `pickup_a` of its own.
 //
 //reference:import The list of relays
-func readFuse(d *draft.Draft, row sheet.Row) *protection.Settings {
+func readFuse(d *draft.Draft, row sheet.Row, options Options) *protection.Settings {
 	if row.Bool("directional") {
 		row.Failf("directional", "a fuse cannot tell direction")
 	}
 	if row.Filled("curve") {
-		e := protection.Element{PickupA: row.Positive("pickup_a"), TMS: 1}
-		if e.Curve, e.Table = readCurve(d, row, "curve"); !e.IsFuse() {
+		e, isInAmps := d.SuppliedCurve(options.Supplied, row.Name("curve"))
+		if !isInAmps {
+			e = protection.Element{PickupA: row.Positive("pickup_a"), TMS: 1}
+			e.Curve, e.Table = readCurve(d, row, "curve")
+		}
+		if !e.IsFuse() {
 			row.Failf("curve", "it is not a fuse's curve")
 		}
 		return &protection.Settings{Fuse: true, Phase: e}
@@ -189,16 +196,16 @@ func readReclosing(d *draft.Draft, row sheet.Row, relay *grid.Relay, options Opt
 }
 
 // readFixed reads a relay's own settings, into which its reclosing moves.
-func readFixed(d *draft.Draft, row sheet.Row, relay *grid.Relay) {
-	s := &protection.Settings{Fuse: !row.Bool("directional"), Phase: readElement(d, row, "")}
+func readFixed(d *draft.Draft, row sheet.Row, relay *grid.Relay, options Options) {
+	s := &protection.Settings{Fuse: !row.Bool("directional"), Phase: readElement(d, row, "", options)}
 	if slices.ContainsFunc([]string{"curve", "pickup_a", "tms", "highset_a"}, func(c string) bool { return row.Filled("ground_" + c) }) {
-		s.Ground = readElement(d, row, "ground_")
+		s.Ground = readElement(d, row, "ground_", options)
 	}
 	var fast protection.Shot
 	if relay.FastShots > 0 {
-		fast.Phase = readFast(d, row, "", s.Phase)
+		fast.Phase = readFast(d, row, "", s.Phase, options)
 		if row.Filled("ground_fast_curve") && s.Ground.PickupA > 0 {
-			fast.Ground = readFast(d, row, "ground_", s.Ground)
+			fast.Ground = readFast(d, row, "ground_", s.Ground, options)
 		}
 	}
 	if relay.OpenS != nil {
@@ -210,9 +217,24 @@ func readFixed(d *draft.Draft, row sheet.Row, relay *grid.Relay) {
 // `fast_curve` and `fast_tms` give a fixed recloser's fast shots. With `ground_` before them, they are for its ground element.
 //
 //reference:import The list of relays
-func readFast(d *draft.Draft, row sheet.Row, prefix string, e protection.Element) protection.Element {
-	e.Curve, e.Table = readCurve(d, row, prefix+"fast_curve")
-	e.TMS = row.Positive(prefix + "fast_tms")
+func readFast(d *draft.Draft, row sheet.Row, prefix string, slow protection.Element, options Options) protection.Element {
+	e := readRelayCurve(d, row, prefix+"fast_curve", prefix+"pickup_a", options)
+	e.TMS, e.Stages = row.Positive(prefix+"fast_tms"), slow.Stages
+	return e
+}
+
+// readRelayCurve gives the element for a curve and a pickup. One from the list of curves times from its first point.
+func readRelayCurve(d *draft.Draft, row sheet.Row, column, pickup string, options Options) protection.Element {
+	e, isSupplied := d.SuppliedCurve(options.Supplied, row.Name(column))
+	if !isSupplied {
+		e.Curve, e.Table = readCurve(d, row, column)
+		e.PickupA = row.Positive(pickup)
+		return e
+	}
+	if e.IsFuse() {
+		row.Failf(column, "it is a fuse's curve, in amps")
+	}
+	e.PickupA = draft.Round(e.PickupA * row.Positive(pickup))
 	return e
 }
 
@@ -235,10 +257,9 @@ func readCurve(d *draft.Draft, row sheet.Row, column string) (protection.Curve, 
 // them, they give its ground element. It is not directional unless its row says so.
 //
 //reference:import The list of relays
-func readElement(d *draft.Draft, row sheet.Row, prefix string) protection.Element {
-	var e protection.Element
-	e.Curve, e.Table = readCurve(d, row, prefix+"curve")
-	e.PickupA, e.TMS = row.Positive(prefix+"pickup_a"), row.Positive(prefix+"tms")
+func readElement(d *draft.Draft, row sheet.Row, prefix string, options Options) protection.Element {
+	e := readRelayCurve(d, row, prefix+"curve", prefix+"pickup_a", options)
+	e.TMS = row.Positive(prefix + "tms")
 	if row.Filled(prefix + "highset_a") {
 		e.Stages = []protection.Stage{{PickupA: between(row, prefix+"highset_a", 0, e.PickupA, 1e6), DelayS: between(row, prefix+"highset_s", 0, 0, 100)}}
 	}

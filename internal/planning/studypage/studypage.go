@@ -128,6 +128,7 @@ func addStudy(doc *page.Page, g *grid.Grid, p *plan.Plan, sections []Section) er
 		basis(&g.Limits).addTo(doc)
 		clearingTimes(p).addTo(doc)
 	}
+	changes(g, p).addTo(doc)
 	faultLevels(g).addTo(doc)
 	bands(p).addTo(doc)
 	doc.Heading("Feeders")

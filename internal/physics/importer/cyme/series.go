@@ -57,6 +57,10 @@ func (b *builder) addSwitch(r *row, s *section, from, to int) {
 	}
 	switch r.table {
 	case fuses:
+		if e, isSupplied := b.SuppliedCurve(b.supplied, r.text("EqID")); isSupplied && e.IsFuse() {
+			relay.Fixed = &protection.Settings{Fuse: true, Phase: e}
+			break
+		}
 		b.Links[relay.Name] = b.linkOf(r.equipment("EqID", "FUSE"))
 		var err error
 		relay.Fixed, err = b.Links[relay.Name].Settings()
@@ -119,7 +123,7 @@ var linkName = regexp.MustCompile(`(?:^|[^0-9.])([1-9][0-9]{0,2})[ _-]?([KT])(?:
 // linkOf takes a fuse's link from a name such as 65K or T-40.
 //
 // A fuse gets the K or T link that its `TCCRating` or its name suggests, or else a T link of its rated current. A note says which,
-// and `--relays` corrects it.
+// and `--curves` or `--relays` corrects it.
 //
 //reference:cyme What is read
 func (b *builder) linkOf(kind *row) protection.Link {
@@ -130,7 +134,7 @@ func (b *builder) linkOf(kind *row) protection.Link {
 			return protection.Link(link)
 		}
 	}
-	b.Note("these fuses are taken to be T links of their rated current (supply --relays)", kind.text("ID"))
+	b.Note("these fuses are taken to be T links of their rated current (supply --curves or --relays)", kind.text("ID"))
 	return protection.Link(fmt.Sprintf("%gT", kind.positive("Amps")))
 }
 

@@ -33,6 +33,8 @@ type Supplied struct {
 	Snapshot bool
 	// Fuses is grid.SaveFuses or grid.BlowFuses, for reclosers with fast shots that do not say.
 	Fuses string
+	// Curves are those of the user's own devices.
+	Curves []Curve
 	// LeaveOut names what is not to be read.
 	LeaveOut omit.List
 	// Overloaded says that the network cannot carry the power that its loads state, which the model scales down.
@@ -124,6 +126,8 @@ type Draft struct {
 	Notes []string
 	// HasStatedLoad says that loads draw more than the model ever scales them to.
 	HasStatedLoad bool
+	// HasPlan says that the planner has succeeded with its relays.
+	HasPlan bool
 	// Reading is the origin of whatever is named next. It may be nil.
 	Reading *Origin
 

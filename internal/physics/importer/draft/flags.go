@@ -16,6 +16,8 @@ const (
 	Fuses            Flag = "--fuses"
 	FixedTaps        Flag = "--fixed-taps"
 	TypeFile         Flag = "--types"
+	CurveList        Flag = "--curves"
+	RelayType        Flag = "--relay-type"
 	ProposeTransfers Flag = "--propose-transfers"
 	MaxDepth         Flag = "--max-depth"
 	MaxRelays        Flag = "--max-relays"

@@ -57,15 +57,25 @@ func (d device) element(name string, baseA, dial float64) protection.Element {
 		}
 		return e
 	case len(points) == 0:
-		d.refuse("there is no curve %q", name)
-		return protection.Element{}
+		return d.suppliedElement(name, baseA, dial)
 	}
 	if len(points) == 1 {
 		points = append(points, protection.Point{1000 * points[0][0], points[0][1]})
 	}
-	e, err := d.Tabulated(name, d.Class == "fuse", points, nil)
+	e, err := d.Tabulated(draft.Curve{Name: name, IsFuse: d.Class == "fuse", Points: points})
 	if err != nil {
 		d.refuse("tcc_curve.%s: %v", name, err)
+	}
+	e.PickupA, e.TMS = draft.Round(e.PickupA*baseA), dial
+	return e
+}
+
+// suppliedElement is element for a curve that the model does not hold.
+func (d device) suppliedElement(name string, baseA, dial float64) protection.Element {
+	e, found := d.SuppliedCurve(d.supplied, name)
+	if !found || e.IsFuse() || d.Class == "fuse" {
+		d.refuse("there is no curve %q", name)
+		return protection.Element{}
 	}
 	e.PickupA, e.TMS = draft.Round(e.PickupA*baseA), dial
 	return e

@@ -23,7 +23,7 @@ func (b *builder) addControl(o *script.Object) {
 	}
 }
 
-// An overcurrent `Relay` or a `Recloser` becomes an adaptive relay or, with `--keep-settings`, a fixed device. Any other relay is
+// An overcurrent `Relay` or a `Recloser` becomes an adaptive relay, with its settings as its `in_service` or, with `--keep-settings`, a fixed device. Any other relay is
 // named in `left_out`, and so is a device on a loop, a load, a site or a capacitor.
 //
 //reference:opendss Protective devices
@@ -76,6 +76,9 @@ func (b *builder) addDevice(o *script.Object) {
 			relay.BreakerS = o.Number("breakertime", 0)
 		}
 		d.readShots(&relay)
+		if kind == "current" {
+			relay.InService = d.inService()
+		}
 		b.pass(o, "the planner replaces the model's settings (--keep-settings keeps them, as fixed devices)")
 	case kind == "doc":
 		d.refuse("a relay of type=doc trips only on reverse flow, by a characteristic that is not supported")
@@ -138,6 +141,16 @@ type device struct {
 	*builder
 	*script.Object
 	name string
+}
+
+// inService describes the settings that the planner will replace. Nothing rests on them, so it is empty if they cannot be read.
+func (d device) inService() string {
+	var fixed grid.Relay
+	d.builder = &builder{Draft: draft.New(""), script: d.script, supplied: d.supplied}
+	if !d.script.Tentatively(func() { d.read(&fixed) }) || d.Unset[d.name] != nil {
+		return ""
+	}
+	return fixed.Fixed.Describe()
 }
 
 // readShots gives an adaptive relay its reclosing, which the planner does not choose.

@@ -68,8 +68,8 @@ func (a attributes) points(amps, seconds string) (points []protection.Point) {
 	return points
 }
 
-// In `protection`, an `OCRelay` is an adaptive relay at its switch, which may be on a line or a transformer. Its settings are not
-// read, so under `--keep-settings` it needs a row in `--relays`.
+// In `protection`, an `OCRelay` is an adaptive relay at its switch, which may be on a line or a transformer. Its settings are its
+// `in_service` or, with `--keep-settings`, make it a fixed device with a phase element and no direction.
 //
 //reference:pandapower What is read
 func (b *builder) addProtection(r row) {
@@ -92,16 +92,58 @@ func (b *builder) addProtection(r row) {
 	switch {
 	case class == "Fuse":
 		relay.Fixed, err = b.fuse(r, device)
-	case class != "OCRelay" || b.supplied.KeepSettings:
+	case class != "OCRelay":
 		err = errors.New("that is not supported")
+	case b.supplied.KeepSettings:
+		b.Applies(draft.KeepSettings, r.String())
+		relay.Fixed, err = overcurrent(device)
 	default:
-		b.Note("the planner replaces the model's settings", r.String())
+		if settings, unread := overcurrent(device); unread == nil {
+			relay.InService = settings.Describe()
+		}
+		b.Note("the planner replaces the model's settings (--keep-settings keeps them, as fixed devices)", r.String())
 	}
 	if err != nil {
 		err = r.errorf("the curve of the %.40s on %s is not read, as %v; give its settings with --relays", class, b.Lines[relay.Line].Name, err)
 		b.Unset[relay.Name] = omit.Offer(err, r.item())
 	}
 	b.Relays = append(b.Relays, relay)
+}
+
+// overcurrent reads an inverse curve, two definite stages, or both. pandapower's currents are in kA.
+func overcurrent(device attributes) (*protection.Settings, error) {
+	number := func(name string) float64 {
+		if value, isNumber := device[name].(float64); isNumber {
+			return value
+		}
+		return math.NaN() // which no setting may be
+	}
+	stage := func(name string) protection.Stage {
+		return protection.Stage{PickupA: draft.Round(1000 * number("I_"+name)), DelayS: number("t_" + name)}
+	}
+	low, high := stage("g"), stage("gg")
+	e := protection.Element{PickupA: draft.Round(1000 * number("I_s")), TMS: number("tms"), AdderS: number("t_grade")}
+	e.Curve = map[string]protection.Curve{
+		"standard_inverse": protection.IECStandard, "very_inverse": protection.IECVery,
+		"extremely_inverse": protection.IECExtreme, "long_inverse": protection.IECLong,
+	}[label(device["curve_type"])]
+	switch label(device["oc_relay_type"]) {
+	case "IDMT":
+	case "IDTOC":
+		e.Stages = []protection.Stage{low, high}
+	case "DTOC":
+		e = protection.Element{Curve: protection.Definite, PickupA: low.PickupA, TMS: low.DelayS, Stages: []protection.Stage{high}}
+	default:
+		return nil, errors.New("its oc_relay_type is none of DTOC, IDMT and IDTOC")
+	}
+	if !(e.PickupA > 0) {
+		return nil, errors.New("it has no pickup")
+	}
+	settings := &protection.Settings{Fuse: true, Phase: e}
+	if err := settings.Validate(); err != nil {
+		return nil, err
+	}
+	return settings, nil
 }
 
 // A `Fuse` keeps its curve, straight between its points on log-log paper. If its standard type has `t_min` and `t_total`, those are
@@ -122,7 +164,7 @@ func (b *builder) fuse(r row, device attributes) (*protection.Settings, error) {
 	if len(melt) == 0 || !(melt[0][0] > 0) {
 		return nil, errors.New("the net has no points for it")
 	}
-	element, err := b.Tabulated(name, true, melt, clearing)
+	element, err := b.Tabulated(draft.Curve{Name: name, IsFuse: true, Points: melt, Clearing: clearing})
 	return &protection.Settings{Fuse: true, Phase: element}, err
 }
 

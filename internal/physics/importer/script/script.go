@@ -113,6 +113,18 @@ func (s *Script) Next(o *Object) {
 	s.err, s.stopped = nil, s.stopped || s.problems.Full() || s.steps > maxSteps || s.files.isSpent()
 }
 
+// Tentatively reads what the circuit does not need, and says whether it could. If not, the script has no more problems than before.
+func (s *Script) Tentatively(read func()) bool {
+	before, consulted := s.err, len(s.consulted)
+	read()
+	for _, o := range s.consulted[consulted:] {
+		o.consulted = false
+	}
+	could := s.err == nil
+	s.err, s.consulted = before, s.consulted[:consulted]
+	return could
+}
+
 // Stopped says that no more should be read.
 func (s *Script) Stopped() bool { return s.stopped }
 

@@ -38,8 +38,8 @@ func (p Property) Series(count int) (values []float64) {
 	layout.width = column
 	content := p.content(layout, fields[0].text)
 	if header {
-		var headings []byte
-		headings, content, _ = bytes.Cut(content, []byte("\n"))
+		headings, _, _ := bytes.Cut(content, []byte("\n"))
+		content = content[len(headings):]
 		layout.header = strings.TrimSpace(string(headings))
 	}
 	return p.read(layout, content, column-1, count)[0]
@@ -127,6 +127,9 @@ func (p Property) read(t table, content []byte, first, count int) [][]float64 {
 			}
 			columns[i] = append(columns[i], value)
 		}
+	}
+	if content != nil && len(columns[0]) == 0 {
+		p.owner.script.Note("these shapes' files have no rows, so what follows them is taken at its stated power, which may be below its peak", p.owner.Name)
 	}
 	return columns
 }
