@@ -10,8 +10,8 @@ var (
 	refuseOnATie          = change{"zone", "if ask.Standing != nil {", "if ask.Standing != nil && (tt.modes.switches.serves == 0 || ask.Standing.Lifted != 0) {"}
 	endByAnyClock         = change{"zone", "day = tt.cfg.Calendar()", "day = tt.cfg.Calendar()\nday.Sure = day.Latest"}
 	startOnlyIfSure       = change{"zone", "startsBy = day.Latest", "startsBy = day.Sure"}
-	endUnderAHold         = change{"zone", "tt.modes.guardsACrew(order.Mode)", "false"}
-	recloseUnderAHold     = change{"zone", "if mo.guardsACrew(mo.zone.OrderOf(mo.left)) {", "if false {"}
+	endUnderAHold         = change{"zone", "tt.modes.crews.guard(order.Mode)", "false"}
+	recloseUnderAHold     = change{"zone", "if c.guard(c.modes.zone.OrderOf(c.left)) {", "if false {"}
 	dropAnEarlyCancelling = change{"ledger", "case stale:", "case stale || order.Lifted != 0 && !found:"}
 	successorKeepsNoTime  = change{"zone", "timetable{", "timetable{ordersDue: node.Never, "}
 	unstart               = change{"zone", "case over && tt.clockMayEnd(order, complete):", "case order.Started != 0 && !tt.hasCome(now, order.From, day.Latest) && order.From != 0:\norder.Started = 0\ntt.desk.write(order)\ncase over && tt.clockMayEnd(order, complete):"}
@@ -63,11 +63,11 @@ var standingRules = []rule{
 	without("FORGETTING_ENDS_THE_GRACE", "../systemtest/orders/ARepeatThatTheZoneHasForgottenLiftsNoNewerHold", change{"ledger", "len(since) > KeptPast", "len(since) < 0"}),
 	without("LOST_LOG_OUTDATES", "../systemtest/orders/ARepeatFromBeforeALostLogLiftsNoHold", change{"zone", "return lostSince ||", "return lostSince && false ||"}),
 	without("HOLD_KEEPS_THE_MODE", "NoEndRestoresReclosingUntilTheLastHoldIsReleased", recloseUnderAHold),
-	without("HOLD_CALLS_THE_END_BACK", "AnOverrideIsAboutNoLaterHold", change{"zone", "mo.left = cmp.Or(mo.limitInForce(), mo.left)", ""}),
+	without("HOLD_CALLS_THE_END_BACK", "AnOverrideIsAboutNoLaterHold", change{"zone", "c.left = cmp.Or(c.limitInForce(), c.left)", ""}),
 	without("OVERRIDE_KNOWS_ITS_HOLDS", "AnOverrideIsAboutNoLaterHold", change{"zone", "d.stops.Hold) > ask.Despite:", "d.stops.Hold) < 0:"}),
 	without("RELEASE_FOLLOWS_THE_ORDERS", "NoEndRestoresReclosingUntilTheLastHoldIsReleased", change{"zone", "d.modes.follow(d.modes.standing)", ""}),
-	without("ISLAND_KEEPS_ITS_ENDS", "../systemtest/orders/AHoldCallsBackOnlyAnOrderThatRanOutDuringTheIsland", change{"zone", "mo.limitPutOff(), ", ""}),
-	without("EARLIER_END_STAYS", "AHoldBringsBackNoFastTripThatTheFeederHasLeft", change{"zone", "l.modes.forgetLeft()", ""}),
+	without("ISLAND_KEEPS_ITS_ENDS", "../systemtest/orders/AHoldCallsBackOnlyAnOrderThatRanOutDuringTheIsland", change{"zone", "c.limitPutOff(), ", ""}),
+	without("EARLIER_END_STAYS", "AHoldBringsBackNoFastTripThatTheFeederHasLeft", change{"zone", "l.modes.crews.forgetLeft()", ""}),
 	without("OWED_GOES_TOGETHER", "ACancellingAndWhatReplacesItAreTakenTogether", change{"zone", "tt.takeOwed(ask.Owed)", "tt.takeOwed(nil)"}),
 	without("GAP_PUTS_OFF_THE_END", "AZoneThatHadNoMajorityEndsNoOrderUntilItIsBriefed", change{"zone", "b.unbriefed = true", "b.unbriefed = false"}),
 	without("GAP_IS_LOGGED", "AZoneThatHadNoMajorityEndsNoOrderUntilItIsBriefed", change{"zone", "b.unbriefed = saved.Unbriefed", ""}),

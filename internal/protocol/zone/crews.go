@@ -14,9 +14,19 @@ import (
 //
 // The way back can stall, or wait for an island. A hold that comes meanwhile turns the feeder round.
 
-// guardsACrew reports whether the zone's holds keep it from leaving the mode of an order.
-func (mo *modes) guardsACrew(order string) bool {
-	return mo.desk.anyRelayHeld() && mo.zone.LimitsReclosing(order)
+// crews is what a leader keeps for that rule.
+type crews struct {
+	modes *modes
+	// asked is the mode that the orders last came to. left is as in ledger.Entry.
+	asked, left int
+}
+
+// meet takes up the log's, once the modes have.
+func (c *crews) meet() {
+	mo := c.modes
+	if !mo.unknown() {
+		c.asked, c.left = Asked(mo.zone, mo.desk.book, mo.ordered, mo.plain), mo.log.saved.Left
+	}
 }
 
 // RestoresReclosing reports whether the way from one mode to another does, if only for a while. The way to a mode for fire is left to crossing.go.
@@ -25,77 +35,89 @@ func RestoresReclosing(zone *plan.Zone, from, to int) bool {
 	return limits && to != from && !plan.ForFire(zone.ModeName(to))
 }
 
-// bind has the zone make for the mode that its orders ask for, unless that would restore reclosing under a hold.
-func (mo *modes) bind(asked int) {
-	if asked != mo.ordered {
-		mo.left = cmp.Or(mo.limitInForce(), mo.limitPutOff(), mo.left)
+// guard reports whether the zone's holds keep it from leaving the mode of an order.
+func (c *crews) guard(order string) bool {
+	return c.modes.desk.anyRelayHeld() && c.modes.zone.LimitsReclosing(order)
+}
+
+// hearOrders takes in the mode that they come to.
+func (c *crews) hearOrders(asked int) {
+	if asked != c.asked {
+		c.asked, c.left = asked, cmp.Or(c.limitInForce(), c.limitPutOff(), c.left)
 	}
-	if !RestoresReclosing(mo.zone, mo.left, asked) {
-		mo.left = 0
-	}
-	mo.ordered = asked
-	if mo.guardsACrew(mo.zone.OrderOf(mo.left)) {
-		mo.ordered = mo.left
+	if !RestoresReclosing(c.modes.zone, c.left, asked) {
+		c.left = 0
 	}
 }
 
-// kept reports whether only holds keep the zone in the mode that it is bound for.
-func (mo *modes) kept() bool { return mo.left != 0 && mo.ordered == mo.left }
+// allowed is the mode that the orders ask for, unless that would restore reclosing under a hold.
+func (c *crews) allowed() int {
+	if c.guard(c.modes.zone.OrderOf(c.left)) {
+		return c.left
+	}
+	return c.asked
+}
+
+// keep reports whether only holds keep the zone in the mode that it is bound for.
+func (c *crews) keep() bool { return c.left != 0 && c.modes.ordered == c.left }
 
 // limitInForce is the mode on whose order the relays stand, if that limits reclosing. It is otherwise 0.
-func (mo *modes) limitInForce() int { return mo.ifLimiting(cmp.Or(mo.zone.Base(mo.in), mo.in)) }
-
-// limitPutOff is such a mode that the zone would be in, but for a switch.
-func (mo *modes) limitPutOff() int {
-	if mo.switches.serves == 0 {
-		return 0
-	}
-	return mo.ifLimiting(mo.ordered)
+func (c *crews) limitInForce() int {
+	return c.ifLimiting(cmp.Or(c.modes.zone.Base(c.modes.in), c.modes.in))
 }
 
-func (mo *modes) ifLimiting(mode int) int {
-	if !RestoresReclosing(mo.zone, mode, 0) {
+// limitPutOff is such a mode that the zone would be in, but for a switch.
+func (c *crews) limitPutOff() int {
+	if c.modes.switches.serves == 0 {
+		return 0
+	}
+	return c.ifLimiting(c.modes.ordered)
+}
+
+func (c *crews) ifLimiting(mode int) int {
+	if !RestoresReclosing(c.modes.zone, mode, 0) {
 		return 0
 	}
 	return mode
 }
 
 // meetHold is for a new hold, which no earlier override was about.
-func (mo *modes) meetHold() {
-	mo.left = cmp.Or(mo.limitInForce(), mo.left)
-	mo.follow(mo.standing)
+func (c *crews) meetHold() {
+	c.left = cmp.Or(c.limitInForce(), c.left)
+	c.modes.follow(c.modes.standing)
 }
 
 // meetCarriedHolds is for a new log that has just found its mode. Every such log has the hold Relearned,
 // so that alone does not keep it from the mode that an operator has stated.
-func (mo *modes) meetCarriedHolds() {
+func (c *crews) meetCarriedHolds() {
 	ofACrew := func(n wire.Note) bool { return n.HoldsRelays() && !ledger.IsRelearned(n) }
-	if slices.ContainsFunc(mo.desk.book.Standing(), ofACrew) {
-		mo.meetHold()
+	if slices.ContainsFunc(c.modes.desk.book.Standing(), ofACrew) {
+		c.meetHold()
 	}
 }
 
 // forgetLeft is for when the relays are out of the mode that was left. A later hold brings that back no more.
-func (mo *modes) forgetLeft() {
-	if !mo.kept() && mo.limitInForce() == 0 && mo.switches.serves == 0 {
-		mo.left = 0
+func (c *crews) forgetLeft() {
+	if !c.keep() && c.limitInForce() == 0 && c.modes.switches.serves == 0 {
+		c.left = 0
 	}
 }
 
 // override lets the zone follow its orders despite the holds that stand.
-func (mo *modes) override() {
-	mo.left, mo.ordered = 0, Asked(mo.zone, mo.desk.book, mo.ordered, mo.plain)
+func (c *crews) override() {
+	c.left = 0
+	c.modes.follow(c.modes.standing)
 }
 
 // takeOverride carries out a supervisor's override, unless a hold is newer than all that they can have known of.
 func (d *desk) takeOverride(ask *wire.Ask) {
 	switch {
-	case !d.modes.kept():
+	case !d.modes.crews.keep():
 		d.decide(wire.Note{}, wire.Needless)
 	case numberOf(d.log.saved, d.stops.Hold) > ask.Despite:
 		d.decide(wire.Note{}, wire.Outdated)
 	default:
 		d.decide(d.deed(wire.OverrideOrder, 0, ask.Author), wire.Taken)
-		d.modes.override()
+		d.modes.crews.override()
 	}
 }

@@ -140,7 +140,7 @@ func (mo *modes) takeUp(g switching.Reading, order, goal int) {
 	if planned := &mo.zone.Modes[order-1]; planned.Kind != plan.Ordered {
 		mo.switches.foundInMode(planned)
 	}
-	mo.meetCarriedHolds()
+	mo.crews.meetCarriedHolds()
 	switch {
 	case order == goal && mo.change.Complete():
 		mo.switches.foundAtGoal(g)

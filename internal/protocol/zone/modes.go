@@ -29,8 +29,6 @@ type modes struct {
 	// plain is the last order with no ID, and standing has the modes that standing orders ask for. ordered follows from them.
 	plain    int
 	standing []int
-	// left is as in ledger.Entry.
-	left int
 	// change is nil while the relays are on their ladders.
 	change *switching.Change
 	// phased is when this leader last certified another phase, or was elected.
@@ -38,6 +36,7 @@ type modes struct {
 	words  []word
 
 	countdowns *countdowns
+	crews      *crews
 }
 
 // certainty says whether a zone knows its mode.
@@ -70,7 +69,7 @@ func (mo *modes) next() node.Modes {
 	m := node.Modes{
 		Ordered: mo.ordered, In: mo.in, Phase: mo.phase, Out: mo.out, Returning: mo.outAskedBack,
 		Unknown: mo.unknown(), Stated: mo.certainty == stated, Doubted: mo.doubted,
-		Serves: mo.switches.serves, Away: mo.switches.away, Locked: mo.switches.locked, Kept: mo.kept(),
+		Serves: mo.switches.serves, Away: mo.switches.away, Locked: mo.switches.locked, Kept: mo.crews.keep(),
 	}
 	if len(mo.standing) > 0 || m.Kept || (mo.unknown() && mo.plain != 0) {
 		m.Standing, m.Plain = true, mo.plain
@@ -114,9 +113,7 @@ func (mo *modes) meet(now node.Time) {
 		m.Serves, m.Stated = 0, m.Stated || m.Ordered != 0 // an older release had no such flag
 	}
 	mo.adopt(m)
-	if !m.Unknown {
-		mo.left = mo.log.saved.Left
-	}
+	mo.crews.meet()
 	if m.In != 0 {
 		mo.change = mo.newChange(m.In)
 		if m.Phase == node.Closed {

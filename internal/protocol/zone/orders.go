@@ -92,7 +92,7 @@ func (d *desk) takeHold(m *link.Message, ask *wire.Ask, h wire.Hold) {
 func (d *desk) reviewHolds(newestBefore uint64) {
 	d.holds = d.book.Holds()
 	if d.stops.Hold > newestBefore {
-		d.modes.meetHold()
+		d.modes.crews.meetHold()
 	} else {
 		d.modes.follow(d.modes.standing)
 	}

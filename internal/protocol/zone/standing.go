@@ -99,7 +99,7 @@ func (tt *timetable) clockMayEnd(order wire.Note, complete bool) bool {
 }
 
 func (tt *timetable) guardsACrew(order wire.Note) bool {
-	return order.Started != 0 && tt.modes.guardsACrew(order.Mode)
+	return order.Started != 0 && tt.modes.crews.guard(order.Mode)
 }
 
 func (tt *timetable) hasYetToStart(order wire.Note) bool {
@@ -195,7 +195,8 @@ func safety(zone *plan.Zone, mode int) int {
 func (mo *modes) follow(standing []int) {
 	mo.standing = standing
 	if !mo.unknown() {
-		mo.bind(Asked(mo.zone, mo.desk.book, mo.ordered, mo.plain))
+		mo.crews.hearOrders(Asked(mo.zone, mo.desk.book, mo.ordered, mo.plain))
+		mo.ordered = mo.crews.allowed()
 	}
 }
 
