@@ -153,7 +153,7 @@ func (c *centres) goesOn(centre int, after string, event func()) {
 	began := time.Now()
 	event()
 	mode := []string{plan.Normal, plan.FastTrip}[c.holds%2]
-	c.ctl(centre, "mode", []string{mode, "--all"})
+	c.ctl(centre, "mode", []string{mode, "--all", fmt.Sprint("--despite-holds=", mode == plan.Normal)})
 	took := time.Since(began)
 	c.t.Logf("every feeder had finished an order %v after %s", took.Round(time.Millisecond), after)
 	if hosttest.RealClock() {
