@@ -58,7 +58,8 @@ func (d *Client) Begin(ctx context.Context, chosen []int, mode string, bypassed 
 		zones = nil
 	}
 	for _, index := range chosen {
-		if zones = append(zones, d.Watcher.Zones[index]); lacks(d.Watcher.Zones[index]) {
+		zones = append(zones, d.Watcher.Zones[index])
+		if lacks(d.Watcher.Zones[index]) {
 			return Begun{}, reply.Refuse(reply.NoSuchMode, "%s has no mode %q", d.Watcher.Zones[index].Plan.Name, mode)
 		}
 	}
@@ -180,7 +181,8 @@ func (d *Client) begin(ctx context.Context, z *picture.Zone, mode string, out no
 	})
 	if unknown && !result.Begun && stated != nil {
 		view, err := d.Dispatcher.Order(ctx, z, wire.Ask{Mode: stated})
-		if refusal = err; err == nil && view.Declined && !view.AllRead { // or else awaitMode says why
+		refusal = err
+		if err == nil && view.Declined && !view.AllRead { // or else awaitMode says why
 			refusal = reply.Refuse(reply.ModeRefused, "%s cannot go to %s: it serves a switch, or that mode needs the relay that is bypassed", z.Plan.Name, mode)
 		}
 	}
@@ -200,7 +202,8 @@ func (d *Client) awaitMode(ctx context.Context, z *picture.Zone, result *BegunZo
 		d.Watcher.Lock()
 		if z.View != nil && z.Read >= read {
 			result.Mode, result.Shortfalls, result.Held = z.Mode(), z.Shortfalls(), z.Held(wire.WholeZone, 0)
-			if result.Why, result.refused = z.Undecided(); !result.refused {
+			result.Why, result.refused = z.Undecided()
+			if !result.refused {
 				if change := z.Change(time.Now()); change != nil {
 					result.Why = change.Waiting()
 				}
@@ -209,6 +212,7 @@ func (d *Client) awaitMode(ctx context.Context, z *picture.Zone, result *BegunZo
 			result.Why = cmp.Or(result.Why, "no leader has said which mode it is in")
 		}
 		d.Watcher.Unlock()
-		waiting = unknown && result.Why != "" && !result.refused && ctx.Err() == nil && time.Now().Before(until)
+		unsettled := unknown && result.Why != "" && !result.refused
+		waiting = unsettled && ctx.Err() == nil && time.Now().Before(until)
 	}
 }

@@ -115,7 +115,8 @@ func (d *Client) Reinstate(ctx context.Context, relay node.ID, who wire.Author) 
 		read := d.Watcher.Refresh(ctx, z)
 		d.Watcher.Lock()
 		if z.Read >= read && z.View.Began == began {
-			if view, why = z.View, "it "+cmp.Or(z.Trouble(r).Why, "has not been read on its group yet"); view.Modes.Phase != node.Closed || view.Modes.Unknown {
+			view, why = z.View, "it "+cmp.Or(z.Trouble(r).Why, "has not been read on its group yet")
+			if view.Modes.Phase != node.Closed || view.Modes.Unknown {
 				why = "a change is open, and " + z.Change(time.Now()).Waiting()
 			}
 		}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/epochrelay/epochrelay/internal/hosting/control/picture"
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/protocol/wire"
 )
@@ -42,15 +43,21 @@ func offDefault(z *picture.Zone, hold wire.Hold, current bool) (names []string, 
 	names = []string{}
 	for r := range z.Plan.Relays {
 		planned := &z.Plan.Relays[r]
-		if planned.IsFuse() || hold.Subject == wire.OneRelay && hold.Index != r {
+		if planned.IsFuse() || (hold.Subject == wire.OneRelay && hold.Index != r) {
 			continue
 		}
 		if !current {
 			names, moving = append(names, planned.Name), true
-		} else if heard := &z.View.Relays[r]; heard.Silent || heard.Unheard || heard.Unreadable || !heard.Settled || heard.Due ||
-			heard.Group < planned.Default() || heard.Group != z.View.Certificate.Groups[r] {
-			names, moving = append(names, planned.Name), moving || !heard.Silent && !heard.Local && slices.Contains(z.View.Holds, hold)
+		} else if heard := &z.View.Relays[r]; !restsOnDefault(heard, planned.Default(), z.View.Certificate.Groups[r]) {
+			names, moving = append(names, planned.Name), moving || (!heard.Silent && !heard.Local && slices.Contains(z.View.Holds, hold))
 		}
 	}
 	return names, moving
+}
+
+// restsOnDefault reports whether a relay is known to be on the default that it is assigned, and to stay there.
+func restsOnDefault(heard *wire.RelayView, normal, assigned plan.Group) bool {
+	read := !heard.Silent && !heard.Unheard && !heard.Unreadable
+	still := heard.Settled && !heard.Due
+	return read && still && heard.Group >= normal && heard.Group == assigned
 }

@@ -68,7 +68,7 @@ func rivalOrders(z *picture.Zone, request dispatch.ModeRequest) []string {
 	switch winner := leader.Safest(z.Plan, z.View.Modes.Ordered, append(standing, number, z.View.Modes.LastPlain())...); {
 	case request.ID == "" && leader.Opposes(z.Plan, standing, number):
 		return []string{describe.Opposition(z, request.Mode)}
-	case request.ID != "" && (winner != number || number != 0 && z.Book.Waived()):
+	case request.ID != "" && (winner != number || (number != 0 && z.Book.Waived())):
 		return []string{describe.WhyKeeps(z, winner)}
 	}
 	return nil

@@ -63,8 +63,9 @@ func (d *Client) awaitReturn(ctx context.Context, z *picture.Zone, view *wire.Vi
 	view = d.Watcher.Watch(ctx, z, view, func(v *wire.View) bool {
 		first := &v.Relays[picture.Ahead(v, r)]
 		_, undecided := operator.Undecided(z.Plan, v)
-		needsAPerson := first.Local && !first.Released || undecided || v.Modes.Doubted != 0 || v.Modes.Out == id
-		return needsAPerson || !v.Relays[r].Local && !v.Relays[r].Unheard
+		unreleased := first.Local && !first.Released
+		needsAPerson := unreleased || undecided || v.Modes.Doubted != 0 || v.Modes.Out == id
+		return needsAPerson || (!v.Relays[r].Local && !v.Relays[r].Unheard)
 	})
 	heard, name := &view.Relays[r], z.Plan.Relays[r].Name
 	switch {

@@ -78,7 +78,7 @@ type extension struct {
 
 // Add takes in a line, and returns those that are now sure to stay in the chain.
 func (c *Chain) Add(l *Line) (settled []*Line) {
-	if l.Heard == nil || len(c.run) > 0 && !l.SameEra(c.run[0].Entry) {
+	if l.Heard == nil || (len(c.run) > 0 && !l.SameEra(c.run[0].Entry)) {
 		settled, c.run, c.led = c.run, nil, nil
 		for i := range c.furthest {
 			c.furthest[i].mark = nil

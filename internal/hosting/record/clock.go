@@ -100,7 +100,7 @@ func (c *Clocks) Date(now node.Time, wall time.Time) Dating {
 		}
 	}
 	chosen := best.earliest.Add(best.width() / 2)
-	d.At, d.Unsure = chosen.Add(now), most < 2 || most < len(all) && most < max(outvoting, node.Majority(len(all)))
+	d.At, d.Unsure = chosen.Add(now), most < 2 || (most < len(all) && most < max(outvoting, node.Majority(len(all))))
 	for _, o := range all {
 		if o.of.Role() == node.RoleOperator && best.gap(o) <= Tolerance {
 			d.Spread = max(d.Spread, chosen.Sub(o.earliest), o.latest.Sub(chosen))
@@ -114,7 +114,7 @@ func (c *Clocks) Date(now node.Time, wall time.Time) Dating {
 		}
 	}
 	d.Unheard = !slices.ContainsFunc(all, func(o origin) bool { return o.of.Role() == node.RoleOperator })
-	d.Skewed = best.gap(own) > Tolerance || d.Unsure && most < len(all)
+	d.Skewed = best.gap(own) > Tolerance || (d.Unsure && most < len(all))
 	d.Slack += node.AtMost(now-best.at) - (now - best.at)
 	return d
 }
@@ -132,7 +132,7 @@ func (c *Clocks) TimeOfDay(now node.Time, wall time.Time, agents int) node.TimeO
 		}
 	}
 	listened := now-c.first >= listenFor && now-c.last <= listenFor
-	if d.Unsure || heard < node.Majority(agents) || d.Unheard && !listened {
+	if d.Unsure || heard < node.Majority(agents) || (d.Unheard && !listened) {
 		return node.TimeOfDay{Latest: latest, Likely: d.At}
 	}
 	return node.TimeOfDay{Sure: d.At.Add(-d.Slack), Latest: d.At, Likely: d.At}

@@ -13,7 +13,8 @@ func Highest(dir string, zone int) (highest uint64) {
 			highest = max(highest, 1)
 			_ = WithFile(filepath.Join(dir, names[len(names)-1]), zone, func(f *DayFile) error {
 				return f.ReadSpans(f.Whole(), func(e *Entry, _ int64) {
-					if highest = max(highest, e.Term); e.Certified != nil {
+					highest = max(highest, e.Term)
+					if e.Certified != nil {
 						highest = max(highest, e.Certified.Epoch)
 					}
 				})

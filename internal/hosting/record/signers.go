@@ -61,7 +61,7 @@ func (s *Signers) learn(now time.Time, zone *plan.Zone, told Keys) {
 			}
 		}
 	}
-	if missed > s.Missed || told.Unlisted && s.Agents == 0 {
+	if missed > s.Missed || (told.Unlisted && s.Agents == 0) {
 		s.Since = now
 	}
 	s.Agents, s.Missed = zone.Agents, max(missed, s.Missed)

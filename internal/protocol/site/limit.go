@@ -176,7 +176,7 @@ func (l *driver) observe(asked node.Time) {
 }
 
 func (l *driver) within(output plan.Status, level plan.Level) bool {
-	return !output.Connected || level > 0 && output.Size() <= int(l.site.Bands[level-1])+meterError
+	return !output.Connected || (level > 0 && output.Size() <= int(l.site.Bands[level-1])+meterError)
 }
 
 // due reports whether the equipment lacks a limit of this level that lasts until then.
@@ -241,7 +241,8 @@ func (l *driver) drive(now node.Time, level plan.Level, until node.Time) node.Ti
 		}
 	case l.kept > level:
 		// An earlier limit, on the way to this one, is obeyed sooner.
-		if next = l.obeyAt[l.kept-1]; next <= l.sent {
+		next = l.obeyAt[l.kept-1]
+		if next <= l.sent {
 			next = retry
 		}
 	default:

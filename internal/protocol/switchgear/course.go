@@ -72,7 +72,8 @@ func (s *Switch) stand(now node.Time, is device.SwitchReading) {
 	foundOpen := first && is.Position == plan.Open
 	w.spoilt = !s.settled() && (w.spoilt || overtaken || foundOpen)
 	s.dropOrder(stopped(next.State, is.Position), unbidden)
-	c.unpermitted = is.Position == plan.Away && (c.unpermitted || first || unbidden) && !s.permits.away()
+	found := c.unpermitted || first || unbidden
+	c.unpermitted = is.Position == plan.Away && found && !s.permits.away()
 	c.unaided = next.State == node.Returning && (c.unaided || was.Position == plan.Away || is.Position == plan.Away)
 	if first || next != c.Course || changed {
 		s.enter(now, next)
@@ -84,8 +85,8 @@ func (s *Switch) stand(now node.Time, is device.SwitchReading) {
 func (s *Switch) dropOrder(halts, unbidden bool) {
 	r, o := &s.reading, &s.order
 	needed := r.Asks != o.asks || halts
-	meetsPerson := r.Local && r.at >= o.at
-	if o.untaken() && needed && (meetsPerson || (unbidden && halts)) {
+	meetsPerson := (r.Local && r.at >= o.at) || (unbidden && halts)
+	if o.untaken() && needed && meetsPerson {
 		o.end(dropped)
 	}
 }
@@ -95,6 +96,7 @@ func (s *Switch) after(was, is device.SwitchReading, first, unbidden bool) (next
 	asked, withdrawn := is.Asks && !was.Asks, was.Asks && !is.Asks
 	state, local := s.course.State, is.Local || was.Local
 	watch, unchanged := s.reading.watch, is.Position == was.Position && is.Asks == was.Asks
+	staysOpen := is.Position == plan.Open && !unbidden && !first
 	// A change of the request is then not known to have been made since the switch was stopped.
 	undated := s.write.spoilt || (watch.gap() && is.Position == plan.Open && stopped(state, plan.Open))
 	switch {
@@ -120,7 +122,7 @@ func (s *Switch) after(was, is device.SwitchReading, first, unbidden bool) (next
 		}
 	case local: // whatever its request does until that is seen to be over
 		return next, true
-	case watch.lapsed() && is.Position == plan.Open && !unbidden && !first && !stopped(state, plan.Open):
+	case watch.lapsed() && staysOpen && !stopped(state, plan.Open):
 		return node.Course{Reason: node.Unwatched}, true
 	case first:
 		state = node.Unrecalled

@@ -61,7 +61,8 @@ func (s *Switch) hearOrders(now node.Time, place int, next *wire.SwitchGrant) {
 	fired := (next.Fire && !p.Fire) || next.Fired > p.newestFire
 	p.newestFire = max(p.newestFire, next.Fired)
 	// A hand-operated switch counts as moved.
-	if at := now - next.FiredFor; fired && s.Driven() && (!first || (fireCounts && s.orderedBefore(at))) {
+	at := now - next.FiredFor
+	if stops := !first || (fireCounts && s.orderedBefore(at)); fired && s.Driven() && stops {
 		s.stops.firedIn = zone + 1
 		s.stops.overrule(at, zone)
 	}

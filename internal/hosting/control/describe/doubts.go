@@ -34,7 +34,8 @@ func whyDoubted(z *picture.Zone, r int) *Reason {
 // it up, since it may show no group for a moment as it changes.
 func inDoubt(z *picture.Zone, r int) bool {
 	heard := &z.View.Relays[r]
-	return heard.Doubt == device.Fenceless || heard.Settings == device.OtherSettings || whyDoubted(z, r) != nil && heard.Unreadable && heard.Silent
+	givenUp := heard.Unreadable && heard.Silent && whyDoubted(z, r) != nil
+	return heard.Doubt == device.Fenceless || heard.Settings == device.OtherSettings || givenUp
 }
 
 // Misset names the relays in service that hold other settings than the plan's.

@@ -98,9 +98,9 @@ func judgeRelays(z *picture.Zone, r *reply.Ordered) {
 		heard, wait := &z.View.Relays[i], z.Trouble(i)
 		switch {
 		case z.Words[i].Fuse, i == z.Out():
-		case heard.Astray || heard.Local && heard.Group != z.View.Certificate.Groups[i]:
+		case heard.Astray || (heard.Local && heard.Group != z.View.Certificate.Groups[i]):
 			awaited = append(awaited, wait)
-		case heard.Silent || heard.Unreadable || heard.Unheard || heard.Unasked || !inMode(z, i):
+		case unread(heard) || heard.Unasked || !inMode(z, i):
 			awaited = append(awaited, wait)
 		}
 	}

@@ -90,14 +90,16 @@ func PreviewOf(z *picture.Zone, name string, live bool) ZonePreview {
 	for _, move := range p.Moves {
 		moving[move.Index] = true
 	}
-	if p.Relays, p.Waves = len(moving), picture.Waves(p.Moves); number > 0 {
+	p.Relays, p.Waves = len(moving), picture.Waves(p.Moves)
+	if number > 0 {
 		p.GivesUp = append(p.GivesUp, z.Plan.Modes[number-1].GivesUp...)
 	}
 	if !live {
 		p.Obstacles = append(p.Obstacles, "no leader answers")
 		return p
 	}
-	if p.Now = z.Mode(); z.Served() >= 0 {
+	p.Now = z.Mode()
+	if z.Served() >= 0 {
 		p.Obstacles = append(p.Obstacles, "it serves "+z.Plan.Sites[z.Served()].Name)
 	}
 	if why, held := holdsAgainst(z, number); held {
@@ -142,7 +144,8 @@ func KeepsFastTrip(z *picture.Zone, now time.Time) bool {
 // FollowAll brings every outcome up to date, since a later order can undo one that had finished. It returns the zones to wait for.
 func FollowAll(name string, zones []*picture.Zone, now time.Time, outcomes []reply.Ordered) (open []*picture.Zone) {
 	for i, z := range zones {
-		if followOutcome(z, now, name, &outcomes[i]); outcomes[i].Open {
+		followOutcome(z, now, name, &outcomes[i])
+		if outcomes[i].Open {
 			open = append(open, z)
 		}
 	}

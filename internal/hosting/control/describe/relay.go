@@ -85,7 +85,7 @@ func relayOf(z *picture.Zone, now time.Time, r int, live bool) Relay {
 	}
 	relay.AgeS, relay.Metered = word.AgeS(now), word.Metered
 	relay.Epoch, relay.RoundTripS = reply.Known(word.HeldEpoch), reply.Known(reply.Seconds(heard.RoundTrip))
-	relay.Stale = !live || heard.Silent || heard.Unheard || heard.Unreadable || heard.Unvouched
+	relay.Stale = !live || unread(heard) || heard.Unvouched
 	relay.Silent, relay.Busy, relay.Pinned, relay.Local, relay.Unwritable = word.Silent, heard.Busy, heard.Pinned, heard.Local, heard.Unwritable
 	relay.Commissioning, relay.Pass = commissioningOf(z, r), reply.PassText(heard.Pass)
 	relay.Settings, relay.Stamp = heard.Settings.String(), planned.Stamp
@@ -95,6 +95,9 @@ func relayOf(z *picture.Zone, now time.Time, r int, live bool) Relay {
 	relay.Astray, relay.Why = heard.Astray, whyPinned(z, r)
 	return relay
 }
+
+// unread reports whether its leader has no present reading of a relay.
+func unread(heard *wire.RelayView) bool { return heard.Silent || heard.Unheard || heard.Unreadable }
 
 func commissioningOf(z *picture.Zone, r int) string {
 	switch heard := &z.View.Relays[r]; {

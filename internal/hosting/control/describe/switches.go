@@ -18,11 +18,14 @@ func uncovered(z *picture.Zone) (names []string) {
 	for i, heard := range z.View.Sites {
 		site := &z.Plan.Sites[i]
 		mode := z.Plan.ModeFor(site.Index, m.In, m.Ordered)
+		inItsMode := m.In == mode && m.Phase == node.Closed && site.Refused == ""
 		// With no mode of its own, only its permit shows that the relays are on groups which allow for it.
-		covered := m.In == mode && m.Phase == node.Closed && site.Refused == "" && (mode != 0 || i == z.Served() && m.Away)
-		covered = covered && (z.Out() < 0 || mode != 0 && z.Plan.MayBypass(z.Out(), mode))
-		if heard.Position == plan.Away && !covered ||
-			heard.Position == plan.Home && (heard.Positioned || heard.Saved.Seq > 0) && mode > 0 && m.In == mode && z.Plan.Modes[mode-1].Isolated {
+		allowedFor := mode != 0 || (i == z.Served() && m.Away)
+		proven := z.Out() < 0 || (mode != 0 && z.Plan.MayBypass(z.Out(), mode))
+		covered := inItsMode && allowedFor && proven
+		atHome := heard.Position == plan.Home && (heard.Positioned || heard.Saved.Seq > 0)
+		mustBeOpen := mode > 0 && m.In == mode && z.Plan.Modes[mode-1].Isolated
+		if (heard.Position == plan.Away && !covered) || (atHome && mustBeOpen) {
 			names = append(names, site.Name)
 		}
 	}
@@ -78,7 +81,7 @@ func switchNotices(z *picture.Zone, attended ...int) (notices []reply.Notice) {
 			notices = append(notices, reply.Notice{Severity: "alarm", Text: name + " has cut its load off, and is not known to have closed again: its switchgear refuses, a relay holds it up, or its gateway is not heard or cannot read it. Its lines may be live"})
 		case course.State == node.Barred:
 			notices = append(notices, reply.Notice{Severity: "warning", Text: Barred(&z.Plan.Sites[i], reply.Positions[heard.Position], z)})
-		case course.State != node.Void && course.State != node.Halted || heard.Position == plan.Away:
+		case (course.State != node.Void && course.State != node.Halted) || heard.Position == plan.Away:
 		case heard.Position == plan.Open:
 			notices = append(notices, reply.Notice{Severity: "alarm", Text: name + " stays open until it is withdrawn or asked for again: " + course.Reason.String()})
 		default:

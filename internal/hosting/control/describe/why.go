@@ -178,7 +178,7 @@ func counted(site *plan.Site, heard *wire.SiteView, view *wire.View) (plan.Level
 		return site.Top(), site.Name + " (held)"
 	case heard.Saved.Unbound:
 		return site.Top(), site.Name + " (no status)"
-	case site.Control == plan.Nameplate || site.Control == plan.Switched && heard.Cap > 0:
+	case site.Control == plan.Nameplate || (site.Control == plan.Switched && heard.Cap > 0):
 		return site.Top(), site.Name
 	}
 	return min(heard.Saved.Wish, site.Top()), site.Name

@@ -159,7 +159,8 @@ func siteOf(z *picture.Zone, now time.Time, i int) Site {
 		Cap: reply.Top(planned, heard.Cap), PromiseS: timeLeft(z, now, heard.Promise),
 		Unbound: heard.Saved.Unbound, Held: z.Held(wire.OneSite, planned.Index),
 	}
-	if site.Island, site.Logged = planned.Island, planned.Control == plan.Switched; site.Logged && heard.Positioned {
+	site.Island, site.Logged = planned.Island, planned.Control == plan.Switched
+	if site.Logged && heard.Positioned {
 		site.Position = reply.Positions[heard.Position]
 	}
 	if saved := heard.Saved; saved.Seq > 0 {

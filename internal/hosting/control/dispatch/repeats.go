@@ -46,7 +46,7 @@ type taking struct {
 }
 
 func (c *chronicle) note(now node.Time, view *wire.View) {
-	if view.Certificate == nil || len(c.takings) > 0 && view.Certificate.Epoch < c.takings[len(c.takings)-1].epoch {
+	if view.Certificate == nil || (len(c.takings) > 0 && view.Certificate.Epoch < c.takings[len(c.takings)-1].epoch) {
 		return
 	}
 	if orders := [3]uint64{view.Ordered, view.Rivals.Ordered, view.Began}; orders != c.last || c.takings == nil {
@@ -62,7 +62,7 @@ func (c *chronicle) note(now node.Time, view *wire.View) {
 // epochAt is that of the last order that was surely taken by an instant, or with perhaps set, that may have been.
 func (c *chronicle) epochAt(at node.Time, perhaps bool) (epoch uint64) {
 	for i, t := range c.takings {
-		if t.by <= at || perhaps && (i == 0 || t.after <= at) {
+		if t.by <= at || (perhaps && (i == 0 || t.after <= at)) {
 			epoch = t.epoch
 		}
 	}

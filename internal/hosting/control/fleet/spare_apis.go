@@ -64,7 +64,7 @@ func (s *spareAPIs) awaited() bool {
 	}
 	anotherGoes := s.outage.takesAny(slices.Collect(maps.Keys(s.through)))
 	seemsDown := func(z *picture.Zone) bool { return !mostAreHeard(z) && !s.goesOn(z) }
-	return s.lacking() || anotherGoes && slices.ContainsFunc(s.client.watcher.InService, seemsDown)
+	return s.lacking() || (anotherGoes && slices.ContainsFunc(s.client.watcher.InService, seemsDown))
 }
 
 func (s *spareAPIs) wouldDo(api node.ID) bool {

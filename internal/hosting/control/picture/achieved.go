@@ -81,7 +81,7 @@ func (z *Zone) Mode() *string {
 
 // OrderedMode is the name of the last order that the zone's log has. It is nil while a new log has none.
 func (z *Zone) OrderedMode() *string {
-	if z.View == nil || z.View.Modes.Unknown && !z.View.Modes.Stated {
+	if z.View == nil || (z.View.Modes.Unknown && !z.View.Modes.Stated) {
 		return nil
 	}
 	return new(z.Plan.OrderOf(z.AskedMode()))
@@ -113,7 +113,7 @@ func (z *Zone) announceStanding(in span, arrived bool) {
 		return
 	}
 	z.announced = z.Standing().String()
-	if arrived || before != "" && z.announced != before {
+	if arrived || (before != "" && z.announced != before) {
 		z.Notable(Event{At: in.to, Doubt: in.doubt(), Kind: "mode", Epoch: z.View.Certificate.Epoch, Text: "the feeder is " + z.announced})
 	}
 }

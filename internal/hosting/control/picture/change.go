@@ -68,7 +68,7 @@ type Move struct {
 func (z *Zone) Goal() int {
 	m := z.View.Modes
 	if i := z.Served(); i >= 0 {
-		if s := &z.View.Sites[i]; s.Saved.Status.Connected && s.Course.State != node.Void || s.Position == plan.Away {
+		if s := &z.View.Sites[i]; (s.Saved.Status.Connected && s.Course.State != node.Void) || s.Position == plan.Away {
 			return z.Plan.FirstGoal(m.In, z.Plan.ModeFor(m.Serves.Index(), m.In, m.Ordered))
 		}
 	}
@@ -254,18 +254,19 @@ func (z *Zone) Change(now time.Time) *Change {
 	for r := range z.View.Relays {
 		heard, wait := &z.View.Relays[r], z.Trouble(r)
 		if r == z.Out() {
-			yetToEnter := atBase && goal != 0 || z.Plan.Crosses(m.In, goal)
+			yetToEnter := (atBase && goal != 0) || z.Plan.Crosses(m.In, goal)
 			if yetToEnter && !z.Plan.MayBypass(r, goal) {
 				c.WaitsFor, c.Stalled = append(c.WaitsFor, Wait{Name: wait.Name, Why: "is bypassed", Remedy: "reinstate it"}), true
 			}
 		} else if m.Doubted != 0 && r == m.Doubted.Index() {
 			wait.Why, wait.Remedy = WasBypassed, "declare it out again if it still is; if it is in service, reinstate it with already"
 			c.WaitsFor, c.Stalled = append(c.WaitsFor, wait), true
-		} else if heard.Awaited || heard.Local || heard.Astray || m.Unknown && wait.Why != "" && len(z.Plan.Relays[r].Others) > 0 {
-			if wait.MayBypass = wait.Why != "" && z.mayBypass(r); wait.MayBypass {
+		} else if hidesMode := m.Unknown && wait.Why != "" && len(z.Plan.Relays[r].Others) > 0; heard.Awaited || heard.Local || heard.Astray || hidesMode {
+			wait.MayBypass = wait.Why != "" && z.mayBypass(r)
+			if wait.MayBypass {
 				wait.Remedy += "; or bypass it, and declare that"
 			}
-			c.WaitsFor, c.Stalled = append(c.WaitsFor, wait), c.Stalled || wait.Why != "" && lasted > troubledFor
+			c.WaitsFor, c.Stalled = append(c.WaitsFor, wait), c.Stalled || (wait.Why != "" && lasted > troubledFor)
 		}
 	}
 	if wait, undecided := z.needsWord(); undecided {
@@ -274,7 +275,8 @@ func (z *Zone) Change(now time.Time) *Change {
 	if untold := z.Untold(); len(untold) > 0 {
 		c.WaitsFor, c.Stalled = append(c.WaitsFor, untold...), c.Stalled || lasted > troubledFor
 	}
-	if i := z.Served(); i >= 0 && c.Step == "preparing" && (!atBase || goal != 0 && z.Plan.Modes[goal-1].Isolated && !m.Locked && len(c.WaitsFor) == 0) {
+	awaitsOpening := goal != 0 && z.Plan.Modes[goal-1].Isolated && !m.Locked && len(c.WaitsFor) == 0
+	if i := z.Served(); i >= 0 && c.Step == "preparing" && (!atBase || awaitsOpening) {
 		c.WaitsFor = append(c.WaitsFor, Wait{Name: z.Plan.Sites[i].Name, Why: "has not said that it is open", Remedy: "check its node, and give its order again"})
 	}
 	c.Stalled = c.Stalled || lasted > longestChange
@@ -313,7 +315,8 @@ func (z *Zone) Untold() (waits []Wait) {
 	for i := range z.Plan.Sites {
 		site := &z.Plan.Sites[i]
 		mode := z.Plan.ModeOf(site.Index)
-		if site.Control == plan.Switched && !z.View.Sites[i].Positioned && (!normal || mode == 0 || len(z.Plan.Modes[mode-1].Moves) == 0) {
+		mayBeAway := !normal || mode == 0 || len(z.Plan.Modes[mode-1].Moves) == 0
+		if site.Control == plan.Switched && !z.View.Sites[i].Positioned && mayBeAway {
 			waits = append(waits, Wait{Name: site.Name, Why: "has not said where it stands", Remedy: "check its node, and return it if it is in its normal position. If it is closed, say so with --already"})
 		}
 	}
@@ -324,7 +327,8 @@ func (z *Zone) Untold() (waits []Wait) {
 func (c *Change) Waiting() string {
 	var each []string
 	for _, wait := range c.WaitsFor {
-		if each = append(each, wait.Name); wait.Why != "" {
+		each = append(each, wait.Name)
+		if wait.Why != "" {
 			each[len(each)-1] += ", which " + wait.Why
 		}
 	}
@@ -353,7 +357,8 @@ func (c *Change) Notice() reply.Notice {
 func (z *Zone) compareModes(now time.Time, unseen span, before *wire.View) {
 	was, is, goal := before.Modes, z.View.Modes, z.Goal()
 	if step := [3]int{goal, is.In, int(is.Phase)}; step != z.step || was.Unknown != is.Unknown || before == z.View {
-		if z.step, z.stepped = step, now; is.Phase != node.Closed && was.Ordered == is.Ordered {
+		z.step, z.stepped = step, now
+		if is.Phase != node.Closed && was.Ordered == is.Ordered {
 			z.stepped = now.Add(-z.View.Phased)
 		}
 	}
@@ -382,7 +387,8 @@ func (z *Zone) compareModes(now time.Time, unseen span, before *wire.View) {
 
 // Statable returns the number of the mode that a beginning names. Unlike an order, that may be any in the plan.
 func (z *Zone) Statable(name string) (number int, found bool) {
-	if number, found = z.Plan.Takes(name); found {
+	number, found = z.Plan.Takes(name)
+	if found {
 		return number, true
 	}
 	return z.Plan.ModeNamed(name)
@@ -426,7 +432,7 @@ func (z *Zone) remedy(g switching.Reading) string {
 	names = slices.DeleteFunc(names, func(name string) bool {
 		mode, _ := z.Statable(name)
 		_, found := g.Towards(mode)
-		return !found || !g.Spares(mode) && !away
+		return !found || (!g.Spares(mode) && !away)
 	})
 	if len(names) > 0 {
 		return "begin it again with the mode that it is to be in: " + strings.Join(names, " or ")

@@ -55,7 +55,7 @@ func (z *Zone) checkLog(before, view *wire.View) {
 	if before == nil || view.Began != before.Began {
 		return
 	}
-	if z.copied.Forked || view.Term == before.Term && !z.Stale {
+	if z.copied.Forked || (view.Term == before.Term && !z.Stale) {
 		return
 	}
 	recounted := view.Ordered > before.Ordered && view.Outcome == wire.Taken && view.Noted != 0 && view.Count <= before.Count

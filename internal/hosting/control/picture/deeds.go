@@ -88,7 +88,7 @@ func (z *Zone) compareDeeds(unseen span, before *wire.View) {
 			d.At, d.Epoch, d.Doubt = z.dates[i].at, z.dates[i].Epoch, ""
 		}
 		// Of a first view, only what is known to be from after the client's start is news.
-		if before != z.View || i >= 0 && d.At.After(unseen.from) {
+		if before != z.View || (i >= 0 && d.At.After(unseen.from)) {
 			z.Notable(d.Event)
 		}
 	}

@@ -46,7 +46,7 @@ type Event struct {
 }
 
 func (e *Event) isFor(zone *int) bool {
-	return zone == nil && !e.Echo || zone != nil && e.zone == *zone
+	return (zone == nil && !e.Echo) || (zone != nil && e.zone == *zone)
 }
 
 // Filter chooses events.
@@ -85,7 +85,8 @@ type recent struct {
 func (r *recent) add(e *Event, most int) {
 	if len(r.events) == most {
 		first := r.events[0]
-		if r.since = later(r.since, first.At); first.Echo {
+		r.since = later(r.since, first.At)
+		if first.Echo {
 			r.echoed = later(r.echoed, first.At)
 		}
 		r.dropped, r.events = r.events[0].ID, r.events[1:]
@@ -198,7 +199,8 @@ func (l *Log) Between(zone *int, from, to time.Time) (events []*Event, whole tim
 	whole, lists := l.all.since, [][]*Event{l.all.events, l.notable.events}
 	if zone != nil {
 		own := &l.zones[*zone]
-		if lists = append(lists, own.events); own.since.Before(whole) {
+		lists = append(lists, own.events)
+		if own.since.Before(whole) {
 			whole = own.since
 		}
 		whole = later(whole, own.echoed)

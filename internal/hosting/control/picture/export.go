@@ -18,7 +18,8 @@ const (
 type blinds []span
 
 func (b *blinds) add(s span) {
-	if *b = append(*b, s); len(*b) > keptBlinds {
+	*b = append(*b, s)
+	if len(*b) > keptBlinds {
 		(*b)[1].from = slices.MinFunc((*b)[:2], func(x, y span) int { return x.from.Compare(y.from) }).from
 		*b = (*b)[1:]
 	}

@@ -47,7 +47,8 @@ func (t *movesTaken) take(view *wire.View) (moves []wire.Move, missed bool) {
 		*t = movesTaken{term: view.Term}
 	}
 	added := view.Moved - min(view.Moved, t.count)
-	if t.count += added; added <= uint64(len(view.Moves)) && added <= wire.KeptMoves {
+	t.count += added
+	if added <= uint64(len(view.Moves)) && added <= wire.KeptMoves {
 		return view.Moves[uint64(len(view.Moves))-added:], false
 	}
 	return view.Moves, view.Missed

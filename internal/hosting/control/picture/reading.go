@@ -53,7 +53,8 @@ func (w *Watcher) Refresh(ctx context.Context, zones ...*Zone) (read uint64) {
 	w.Lock()
 	defer w.Unlock()
 	for _, z := range zones {
-		if z.readers, z.wanted = z.readers+1, max(z.wanted, read); z.readers == 1 {
+		z.readers, z.wanted = z.readers+1, max(z.wanted, read)
+		if z.readers == 1 {
 			w.urgent = append(w.urgent, z)
 		}
 	}
@@ -127,10 +128,11 @@ func (w *Watcher) Hurry(now node.Time) {
 			return
 		}
 		retry := z.news != nil && now >= z.retryAt
-		if z.Read >= z.wanted || z.asked > z.wanted && !retry || wall.Before(z.orderDue) {
+		if z.Read >= z.wanted || (z.asked > z.wanted && !retry) || wall.Before(z.orderDue) {
 			continue
 		}
-		if z.asked = w.look(now, z, retry, true); retry {
+		z.asked = w.look(now, z, retry, true)
+		if retry {
 			z.retries = min(z.retries+1, 4)
 		}
 		z.retryAt = now + FirstRetry<<z.retries

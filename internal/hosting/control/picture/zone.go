@@ -143,8 +143,9 @@ func (z *Zone) ShownHealth(now time.Time, read uint64, i int) string {
 // readClock keeps the old origin, with 2% for drift, if a reading that was delayed can explain it.
 func (a *agent) readClock(now time.Time, delay time.Duration, reading node.Time) {
 	latest, drifted := now.Add(-reading), a.origin.Add(now.Sub(a.Heard)/50)
-	if a.origin = drifted; drifted.After(latest) || drifted.Before(latest.Add(-delay)) {
-		a.origin = latest
+	a.origin = latest
+	if explained := !drifted.After(latest) && !drifted.Before(latest.Add(-delay)); explained {
+		a.origin = drifted
 	}
 }
 
@@ -174,7 +175,8 @@ func (z *Zone) Age(now time.Time) {
 // hear takes in an agent's view. next is a number above that of every read so far.
 func (z *Zone) hear(now time.Time, delay time.Duration, from int, view *wire.View, next uint64) {
 	a := &z.Agents[from]
-	if a.Deaf = nil; view.Certificate == nil {
+	a.Deaf = nil
+	if view.Certificate == nil {
 		a.Deaf = view.CutOff
 	}
 	a.readClock(now, delay, view.Now)
@@ -188,9 +190,7 @@ func (z *Zone) hear(now time.Time, delay time.Duration, from int, view *wire.Vie
 	a.Heard, a.recovered, a.DiskFailing, a.unbegun = now, view.Recovered, view.DiskFailing, view.Unbegun != nil
 	z.hearTroubles(now, from, view.Troubles)
 	before := z.View
-	// A view that a majority has confirmed can still come after its successor's.
-	if view.Certificate == nil || view.Read == 0 || before != nil && view.Term < before.Term && view.Read < z.nextRead ||
-		len(view.Relays) != len(z.Plan.Relays) || len(view.Certificate.Groups) != len(view.Relays) || len(view.Sites) != len(z.Plan.Sites) || view.Certificate.Leader != from || !fits(view.Modes, z.Plan) {
+	if !confirmedBy(view, from) || z.isOvertaken(view) || !z.fitsPlan(view) {
 		return
 	}
 	z.checkLog(before, view)
@@ -241,10 +241,27 @@ func (z *Zone) hear(now time.Time, delay time.Duration, from int, view *wire.Vie
 		z.compareSite(unseen, i, &before.Sites[i].Saved, &view.Sites[i].Saved)
 	}
 	for _, e := range switched {
-		if z.routine(e); e.Kind == "switched" {
+		z.routine(e)
+		if e.Kind == "switched" {
 			z.Switches++
 		}
 	}
+}
+
+// confirmedBy reports whether a view is that agent's as its zone's leader, and a majority has confirmed it.
+func confirmedBy(view *wire.View, agent int) bool {
+	return view.Certificate != nil && view.Read != 0 && view.Certificate.Leader == agent
+}
+
+// isOvertaken reports whether a view has come after its successor's, as one that a majority has confirmed still can.
+func (z *Zone) isOvertaken(view *wire.View) bool {
+	return z.View != nil && view.Term < z.View.Term && view.Read < z.nextRead
+}
+
+func (z *Zone) fitsPlan(view *wire.View) bool {
+	relays := len(z.Plan.Relays)
+	sized := len(view.Relays) == relays && len(view.Certificate.Groups) == relays && len(view.Sites) == len(z.Plan.Sites)
+	return sized && fits(view.Modes, z.Plan)
 }
 
 func (z *Zone) addTimes(before *wire.View) {
@@ -286,7 +303,7 @@ func (z *Zone) compareSite(unseen span, i int, was, is *node.Change) {
 		e.Kind, e.Text = "transfer", site.Kind()+" "+site.Name+" is asked for"
 	case site.Transfer && !is.Status.Connected && was.Status.Connected:
 		e.Kind, e.Text = "transfer", site.Kind()+" "+site.Name+" is withdrawn"
-	case site.Transfer || is.Status == was.Status && is.Unbound == was.Unbound:
+	case site.Transfer || (is.Status == was.Status && is.Unbound == was.Unbound):
 		return
 	case is.Status.Connected:
 		e.Text = fmt.Sprintf("%s offers %.0f%%", site.Name, 100*reply.Share(is.Status.Output))

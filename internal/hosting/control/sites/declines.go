@@ -119,7 +119,7 @@ func staysAsked(s Standing) error {
 
 // retract takes back a request that has been declined, unless it has been permitted meanwhile.
 func (d *Client) retract(ctx context.Context, site *plan.Site, declined Standing) (Standing, error) {
-	s, err := d.tell(ctx, site.Index, wire.Tell{Retract: true}, func(s Standing) bool { return !s.untaken && (s.Known || !s.Driven) || s.Permitted })
+	s, err := d.tell(ctx, site.Index, wire.Tell{Retract: true}, func(s Standing) bool { return (!s.untaken && (s.Known || !s.Driven)) || s.Permitted })
 	switch {
 	case s.Permitted:
 		return s, nil

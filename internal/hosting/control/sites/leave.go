@@ -17,7 +17,8 @@ import (
 // expire takes the leave out of an answer that the network has held up, or that a request has kept while its node was silent.
 func (s *Standing) expire(site *plan.Site, asked *wire.Tell, now node.Time) {
 	closes := s.inForce || s.Position == reply.Positions[plan.Home]
-	if closes && asked.Shows && site.Transfer && !s.Driven && now-s.heardAt > picture.StaleAfter {
+	byHand := site.Transfer && !s.Driven
+	if closes && asked.Shows && byHand && now-s.heardAt > picture.StaleAfter {
 		s.Permitted, s.inForce, s.Limit, s.Position, s.lapsed, s.undecided = false, false, 0, "", true, true
 	}
 }

@@ -52,7 +52,7 @@ func (d *Client) askGateways(ctx context.Context, z *picture.Zone) error {
 			}
 		}
 		switch silent := slices.IndexFunc(all.Gateways, func(g picture.Gateway) bool { return !g.Answers }); {
-		case silent < 0 || len(heard) > 0 && ctx.Err() == nil:
+		case silent < 0 || (len(heard) > 0 && ctx.Err() == nil):
 			return nil
 		case ctx.Err() == nil:
 		case len(heard) > 0:

@@ -110,7 +110,8 @@ func (d *Client) standing(site *plan.Site, told *wire.Told) Standing {
 		s.Position = reply.Positions[told.Position]
 	}
 	declined := told.Declined
-	if s.reason = declined.Reason; s.reason != 0 && declined.Zone < len(d.watcher.Zones) {
+	s.reason = declined.Reason
+	if s.reason != 0 && declined.Zone < len(d.watcher.Zones) {
 		s.Declined, s.declined = d.words(declined), declined
 	}
 	if site.Island {
@@ -154,7 +155,7 @@ func (d *Client) tell(ctx context.Context, index int, message wire.Tell, enough 
 	err := reply.Refuse(reply.Unreachable, "the node of %s (%s) does not answer", site.Name, node.Site(index))
 	status := message.Status
 	// An order that is overtaken goes on as a question, but its answer is still acted on.
-	message.Shows = message.Shows || status != nil && !message.Formed || message.Retract
+	message.Shows = message.Shows || (status != nil && !message.Formed) || message.Retract
 	if message.Number == 0 {
 		if status != nil && !dispatch.StillWanted(ctx) {
 			return Standing{}, dispatch.Unwanted(site.Name)
@@ -166,7 +167,8 @@ func (d *Client) tell(ctx context.Context, index int, message wire.Tell, enough 
 		if told.Number != message.Number || len(told.Epochs) != len(site.Zones) {
 			return false
 		}
-		if d.newest.driven.Store(index, told.Driven); told.Driven && !told.Untaken {
+		d.newest.driven.Store(index, told.Driven)
+		if told.Driven && !told.Untaken {
 			message.Status = nil // the switchgear has it, and a gateway that restarts would take a repeat for a new order
 		}
 		standing, err = d.standing(site, told), nil
@@ -184,7 +186,7 @@ func (d *Client) tell(ctx context.Context, index int, message wire.Tell, enough 
 			return told.Dropped
 		case status != nil && told.Driven && told.Seq == 0:
 			return false // it has restarted, and has yet to read its switchgear
-		case status != nil && (told.Status != *status || told.Seq == 0 && d.newest.overtook(index, *status)): // no status reads as a disconnected one
+		case status != nil && (told.Status != *status || (told.Seq == 0 && d.newest.overtook(index, *status))): // no status reads as a disconnected one
 			err = reply.Refuse(reply.Superseded, "a later request has given %s another status", site.Name)
 		}
 		return err != nil || enough(standing)

@@ -12,7 +12,7 @@ func (s Standing) MarshalJSON() ([]byte, error) {
 		Connected *bool    `json:"connected"`
 		Output    *float64 `json:"output"`
 	}{plain: plain(s)}
-	if s.Known || s.Driven && s.Connected {
+	if s.Known || (s.Driven && s.Connected) {
 		shown.Connected, shown.Output = &s.Connected, &s.Output
 	}
 	shown.Known = s.Known && !s.unvouched

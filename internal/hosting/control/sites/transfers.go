@@ -61,7 +61,9 @@ func (d *Client) transfer(ctx context.Context, planned *plan.Site, tell wire.Tel
 	}
 	unproven := planned.Refused != "" // it is only reported, and has no permit to wait for
 	s, err := d.orderSwitch(ctx, planned, who, tell, func(s Standing) bool {
-		return s.Saved && (s.Permitted || s.inForce && already || unproven) || s.Declined != "" && !already
+		granted := s.Permitted || (s.inForce && already) || unproven
+		declined := s.Declined != "" && !already
+		return (s.Saved && granted) || declined
 	})
 	switch {
 	case err != nil:
@@ -69,7 +71,7 @@ func (d *Client) transfer(ctx context.Context, planned *plan.Site, tell wire.Tel
 		err = reply.Refuse(reply.NotSaved, "%s has the report, but not all of its zones have saved it yet", s.Name)
 	case s.inForce && !already && s.Declined != "" && attended(planned, s):
 		err = mayBeOpen(planned, s.Declined)
-	case s.Permitted || s.inForce && already || unproven:
+	case s.Permitted || (s.inForce && already) || unproven:
 	case s.inForce:
 		err = reply.Refuse(reply.NotPermitted, "%s is closed away, but has no permit yet", s.Name)
 	case s.Declined != "" && idle:
@@ -196,8 +198,9 @@ func (d *Client) interlock(ctx context.Context, planned *plan.Site) (free func()
 	var others []*plan.Site
 	for i := range d.plan.Sites {
 		other := &d.plan.Sites[i]
-		if other.Transfer && other != planned && other.Refused == "" && (other.Control != plan.Switched || planned.Control != plan.Switched) &&
-			slices.ContainsFunc(d.names.Feeders(other), func(f int) bool { return slices.Contains(feeders, f) }) {
+		rival := other.Transfer && other != planned && other.Refused == ""
+		bothLogged := other.Control == plan.Switched && planned.Control == plan.Switched
+		if rival && !bothLogged && slices.ContainsFunc(d.names.Feeders(other), func(f int) bool { return slices.Contains(feeders, f) }) {
 			others = append(others, other)
 		}
 	}

@@ -215,7 +215,7 @@ func (d *Client) cancelEditions(ctx context.Context, orders []wire.Note, spared 
 // lacksCancelling reports whether the zone has yet to log one, though it has the order or is on its list.
 func lacksCancelling(z *picture.Zone, order wire.Note) bool {
 	note, has := z.Book.Edition(order.Edition)
-	return note.Orders() || order.Zones.Has(z.Plan.Index) && (!has || note.Said < order.Said)
+	return note.Orders() || (order.Zones.Has(z.Plan.Index) && (!has || note.Said < order.Said))
 }
 
 func (d *Client) noSuchOrder(id string, read uint64) error {

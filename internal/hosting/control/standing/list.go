@@ -94,6 +94,6 @@ func (e *errands) outsideOf(k operator.Known) (describe.OrderPart, bool) {
 	}
 	mode, takes := e.zone.Plan.Takes(k.Mode)
 	ordered := slices.ContainsFunc(e.concerning, func(other operator.Known) bool { return other.Mode == k.Mode })
-	ordered = ordered || e.zone.View != nil && e.zone.AskedMode() == mode
+	ordered = ordered || (e.zone.View != nil && e.zone.AskedMode() == mode)
 	return part, takes && !ordered
 }

@@ -241,7 +241,7 @@ func (d *Client) PassOn(now time.Time) {
 		}
 		waited := now.Sub(e.owedSince)
 		keptElsewhere := slices.ContainsFunc(z.View.Lacks, d.register.lacks)
-		knowsAll := unheard == 0 || waited >= keepersWait && 2*unheard < len(d.watcher.InService) && !keptElsewhere
+		knowsAll := unheard == 0 || (waited >= keepersWait && 2*unheard < len(d.watcher.InService) && !keptElsewhere)
 		ask := wire.Ask{Owed: e.owed, Briefs: z.View.Unbriefed && knowsAll}
 		due := waited >= passOnAfter && z.Heard.After(e.owedSince) // or a cancelling may be unheard
 		if due && ask.AboutStanding() && !e.passingOn {
@@ -257,7 +257,7 @@ func (d *Client) PassOn(now time.Time) {
 }
 
 func (e *errands) isOwed() bool {
-	return len(e.owed) > 0 || e.zone.View != nil && e.zone.View.Unbriefed
+	return len(e.owed) > 0 || (e.zone.View != nil && e.zone.View.Unbriefed)
 }
 
 // OwedBefore returns the protection that the zone is owed, if an order could take away what that is to replace. It needs the lock.

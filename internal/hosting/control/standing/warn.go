@@ -130,7 +130,7 @@ func (d *Client) awaitWarnings(ctx context.Context, missed []*picture.Zone, sent
 			d.errandsOf(z).givenUp = true
 			w := d.errandsOf(z).currentWarning(d.node.Now())
 			noticed := max(time.Since(sent), time.Since(z.Heard)) >= noticedCut
-			return len(w.unwarned) == 0 || noticed && d.node.Now()-w.since >= warningWait
+			return len(w.unwarned) == 0 || (noticed && d.node.Now()-w.since >= warningWait)
 		})
 		d.watcher.Unlock()
 		if len(pending) == 0 {

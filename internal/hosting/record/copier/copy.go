@@ -102,7 +102,7 @@ func (c *Copier) Failing(now time.Time) bool {
 func (c *Copier) Behind(now time.Time) bool {
 	return slices.ContainsFunc(c.streams, func(s *stream) bool {
 		owed := s.inheritance != nil && s.putOff && !s.compared && now.Sub(s.began) > BehindAfter
-		return owed || !s.behind.IsZero() && s.fetched.Sub(s.behind) > BehindAfter && now.Sub(s.fetched) < failingFor
+		return owed || (!s.behind.IsZero() && s.fetched.Sub(s.behind) > BehindAfter && now.Sub(s.fetched) < failingFor)
 	})
 }
 
@@ -193,7 +193,8 @@ func (c *Copier) ask(now time.Time, s *stream) (_ []Note, err error) {
 		return nil, nil
 	}
 	if !n.List {
-		if n.extent, err = extentOf(s.path); err != nil {
+		n.extent, err = extentOf(s.path)
+		if err != nil {
 			s.rest(now)
 			return nil, err
 		}
@@ -275,10 +276,11 @@ func (c *Copier) Hear(now time.Time, from node.ID, text []byte) (notes []Note, e
 		return nil, nil
 	}
 	rest := s.pace.end(s.asked)
-	if s.first = 0; n.Number == s.number {
+	s.first = 0
+	if n.Number == s.number {
 		s.patience = max(leastPatience, 2*now.Sub(s.asked))
 	}
-	if s.inheritance == nil && fits && len(n.Text) == 0 && n.Next == "" && !n.Differs {
+	if s.inheritance == nil && fits && n.saysWhole() {
 		c.finish(now, s)
 		return nil, nil
 	}

@@ -24,8 +24,9 @@ func (c *Copier) Copied() bool { return c.copied }
 // noteServed takes in a reply to a question.
 func (c *Copier) noteServed(reply note) {
 	own := !reply.List && reply.Of == 0
-	whole := len(reply.Text) == 0 && reply.Next == "" && !reply.Differs
-	c.copied = c.copied || (c.leaving && own && whole && reply.Compared)
+	if c.leaving && own && reply.saysWhole() && reply.Compared {
+		c.copied = true
+	}
 }
 
 // urge begins a round at the next Step, unless one is under way.

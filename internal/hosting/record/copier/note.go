@@ -45,6 +45,9 @@ type note struct {
 	Held []holding
 }
 
+// saysWhole reports whether a reply has nothing to add to the copy.
+func (n *note) saysWhole() bool { return len(n.Text) == 0 && n.Next == "" && !n.Differs }
+
 func (n *note) Fields(c *codec.Codec) {
 	codec.Whole(c, &n.Version)
 	codec.Flags(c, &n.Reply, &n.Differs, &n.More, &n.List, &n.Urge, &n.Compared)
@@ -103,8 +106,12 @@ func parseNote(from node.ID, text []byte) (n note, err error) {
 		return !record.IsDay(h.File) || h.Size < 0 || h.Of.Role() != node.RoleAgent || h.Of.Zone() != from.Zone()
 	}
 	named := func(file string) bool { return file == "" || record.IsDay(file) }
-	if codec.Decode(text, &n) != nil || n.Version != noteVersion || n.Size < 0 || !named(n.Next) || slices.ContainsFunc(n.Held, misnamed) ||
-		n.Of == 0 && !named(n.File) || n.Of != 0 && misnamed(holding{n.Of, n.File, n.extent}) {
+	decoded := codec.Decode(text, &n) == nil && n.Version == noteVersion && n.Size >= 0
+	fileNamed := named(n.File)
+	if n.Of != 0 {
+		fileNamed = !misnamed(holding{n.Of, n.File, n.extent})
+	}
+	if !decoded || !fileNamed || !named(n.Next) || slices.ContainsFunc(n.Held, misnamed) {
 		return n, fmt.Errorf("%s sent a note that is not in this build's format", from)
 	}
 	return n, nil

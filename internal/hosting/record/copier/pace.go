@@ -42,18 +42,21 @@ func (p *pace) take(now time.Time, offset int64) {
 // end takes in that the answer to a question is over, or overdue. It returns how long to leave a narrow link to others.
 func (p *pace) end(asked time.Time) (rest time.Duration) {
 	came := p.came
-	if p.came = p.came[:0]; len(came) < 2 {
+	p.came = p.came[:0]
+	if len(came) < 2 {
 		p.extra = max(p.extra, len(came))
 		return 0
 	}
 	least, first := 2*longestTrain, (len(came)+1)/2
-	if p.shuffled = max(0, p.shuffled-1); p.shuffled > 0 {
+	p.shuffled = max(0, p.shuffled-1)
+	if p.shuffled > 0 {
 		first = 1
 	}
 	for i := first; i < len(came); i++ {
 		least = min(least, came[i].Sub(came[i-1]))
 	}
-	if p.narrow = max(0, p.narrow-1); least >= longestTrain/2 && least <= longestTrain && p.shuffled == 0 { // beyond that, one piece is asked for
+	p.narrow = max(0, p.narrow-1)
+	if least >= longestTrain/2 && least <= longestTrain && p.shuffled == 0 { // beyond that, one piece is asked for
 		p.gap, p.narrow = least, lessonLasts
 	}
 	if p.narrow > 0 {

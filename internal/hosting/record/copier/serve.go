@@ -39,7 +39,8 @@ func pieces(path string, n note) (replies []note, err error) {
 	if errors.Is(err, fs.ErrNotExist) {
 		return []note{n}, nil
 	}
-	if n.Differs = tailOf(before) != n.Tail; err != nil || n.Differs || len(after) == 0 {
+	n.Differs = tailOf(before) != n.Tail
+	if err != nil || n.Differs || len(after) == 0 {
 		return []note{n}, err
 	}
 	for piece := range slices.Chunk(after, pieceBytes) {

@@ -101,7 +101,8 @@ func (s *Searcher) checkPart(f *record.DayFile, name string, part record.Span) v
 	}
 	lines, tick := bufio.NewReaderSize(io.NewSectionReader(f, c.upto, part.To-c.upto), record.ProbeBytes), record.NowAndThen(s.pause)
 	for text, err := lines.ReadBytes('\n'); err != io.EOF; text, err = lines.ReadBytes('\n') {
-		if f.Err = cmp.Or(f.Err, err); err != nil {
+		f.Err = cmp.Or(f.Err, err)
+		if err != nil {
 			break
 		}
 		tick()
@@ -144,7 +145,7 @@ func (c *check) verdict(end int64, zone int, name string) verdict {
 	default:
 		v.heads, v.cut = append(slices.Clip(v.heads), c.open.Head), append(slices.Clip(v.cut), rest)
 		v.signed = append(slices.Clip(v.signed), record.Span{From: c.opened, To: end})
-		v.forged = v.forged || c.open.Signature != nil && !c.open.Fits(zone, name)
+		v.forged = v.forged || (c.open.Signature != nil && !c.open.Fits(zone, name))
 	}
 	return v
 }

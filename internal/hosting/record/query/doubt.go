@@ -38,7 +38,7 @@ func (q *query) doubts() (reasons []string) {
 	add(q.Rivals, "the record has it on two groups at that time, so a clock was wrong")
 	add(w.Unsure, "the zone's clocks did not agree when that was recorded, so it may be about another time")
 	firstRelease := w.Confirmed.From.IsZero()
-	if w.vouches(q.At) || firstRelease && !q.At.After(w.At) {
+	if w.vouches(q.At) || (firstRelease && !q.At.After(w.At)) {
 		return reasons
 	}
 	early := q.At.Before(w.Confirmed.From)

@@ -128,7 +128,8 @@ func (h *History) edges() []edge {
 		}
 		h.claims[c] = all.joined()
 		for _, during := range h.claims[c] {
-			if during = during.clip(wider); !during.empty() {
+			during = during.clip(wider)
+			if !during.empty() {
 				edges = append(edges, edge{during[0], f, true}, edge{during[1], f, false})
 			}
 		}

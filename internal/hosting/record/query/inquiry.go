@@ -167,7 +167,7 @@ func (w *witnessing) readFile(f *record.DayFile, name string) error {
 	r := newReading()
 	err := f.ReadPassages(w.tick, func(l *record.Line) { r.take(l.Entry) }, func(p *record.Passage) {
 		switch unsigned := p.Head.Header.Signer == nil; {
-		case unsigned || p.Signature != nil && w.admits(p.Head, w.zone) && p.Fits(w.zone, name):
+		case unsigned || (p.Signature != nil && w.admits(p.Head, w.zone) && p.Fits(w.zone, name)):
 			w.accept(r.finish(), name, unsigned || record.Outlives(w.endings, p.Head, record.DayOf(name)))
 		case p.Signature != nil && record.LostKeys(w.losses, p.Head.At) && p.Fits(w.zone, name):
 			w.accept(r.finish(), name, true)

@@ -27,9 +27,12 @@ type moves struct {
 
 func (q *query) findMoves(e *record.Entry, at place) {
 	m, index := &q.Moves, q.Relay.Index()
-	if c := e.Confirmed; c != nil && c.Relay == index && e.Term == q.Latest.Term && c.Since.After(q.At) &&
-		at.compare(q.Place) > 0 && (m.Next == nil || at.compare(*m.Next) < 0) {
-		if m.Next, m.Reached = &at, 0; c.Epoch != 0 {
+	follows := e.Term == q.Latest.Term && at.compare(q.Place) > 0
+	isNearest := m.Next == nil || at.compare(*m.Next) < 0
+	isLaterWord := e.Confirmed != nil && e.Confirmed.Relay == index && e.Confirmed.Since.After(q.At)
+	if c := e.Confirmed; isLaterWord && follows && isNearest {
+		m.Next, m.Reached = &at, 0
+		if c.Epoch != 0 {
 			m.Reached = int(c.Group)
 		}
 	}

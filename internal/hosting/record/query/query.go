@@ -148,7 +148,7 @@ func (q *query) answer() Stay {
 		q.judgeMode(&stay)
 	}
 	// A leader that dies takes its last second with it, and with that perhaps a hold or a change of mode.
-	if q.InForce == nil || q.Lost || q.Changing || q.Rivals || q.Led[q.era()].Before(at) {
+	if muddled := q.Lost || q.Changing || q.Rivals; q.InForce == nil || muddled || q.Led[q.era()].Before(at) {
 		stay.forgetState()
 	}
 	if altered := q.alteration(); altered != "" {
@@ -252,7 +252,7 @@ func (q *query) searchFile(f *record.DayFile, name string) error {
 	read, signed := map[string]bool{}, q.judgeSigners(q.lines.check(f, name, spans), name)
 	q.MetPlain = q.MetPlain || len(signed.plain) > 0
 	err := f.ReadSpans(spans, func(e *record.Entry, offset int64) {
-		if signed.cut.have(offset) || signed.plain.have(offset) && !q.TakesPlain {
+		if signed.cut.have(offset) || (signed.plain.have(offset) && !q.TakesPlain) {
 			e = new(record.Entry) // which ends each word, as a header does
 		}
 		if at := (place{name, offset}); q.Second {
@@ -351,7 +351,7 @@ func heardAfter(f *record.DayFile, offset int64, at time.Time, relay int, wordTe
 			return 0
 		}
 		offset += int64(len(text))
-		if written.Before(at) || !bytes.Contains(text, wordText) && !bytes.Contains(text, []byte(`"heard":`)) {
+		if written.Before(at) || (!bytes.Contains(text, wordText) && !bytes.Contains(text, []byte(`"heard":`))) {
 			continue
 		}
 		switch e, err := f.Lines.Decode(text); {
@@ -433,7 +433,9 @@ func (q *query) era() string { return (&record.Entry{Term: q.InForce.Term, Stret
 func parseSearch(search []byte) (*query, error) {
 	q := &query{Reach: map[uint64]time.Time{}, Led: map[string]time.Time{}, Vouched: map[int]int{}}
 	err := json.Unmarshal(search, q)
-	if err != nil || q.Version != record.Version || q.Reach == nil || q.Led == nil || q.Vouched == nil || q.Second && q.Latest == nil || q.Latest != nil && q.Latest.Confirmed == nil {
+	lacksMaps := q.Reach == nil || q.Led == nil || q.Vouched == nil
+	lacksWord := (q.Second && q.Latest == nil) || (q.Latest != nil && q.Latest.Confirmed == nil)
+	if err != nil || q.Version != record.Version || lacksMaps || lacksWord {
 		return nil, errors.New("the search is not in this build's format")
 	}
 	return q, nil
@@ -537,7 +539,7 @@ func (q *query) findState(e *record.Entry, read map[string]bool) {
 			q.Terms, q.Inferred = q.context.TermsIn(e), e.Terms == nil
 		}
 	case e.LostSince != nil:
-		q.Lost = q.Lost || !e.LostSince.After(q.At) && !q.At.After(e.At)
+		q.Lost = q.Lost || (!e.LostSince.After(q.At) && !q.At.After(e.At))
 	}
 }
 
@@ -548,15 +550,18 @@ func (q *query) findCertificate(e *record.Entry) {
 	if c != nil && c.Term == q.Latest.Term {
 		q.Plan = c.Plan
 	}
-	if r := e.Recalled; r != nil && r.Epoch == stay.Epoch && index < len(r.Groups) && r.Groups[index] == int(stay.Group) &&
-		(q.Certificate == nil || q.Certificate.Epoch != r.Epoch) {
+	namesGroup := func(c *record.Certificate) bool {
+		return c != nil && index < len(c.Groups) && c.Groups[index] == int(stay.Group)
+	}
+	exact := func(c *record.Certificate) bool { return c != nil && c.Epoch == stay.Epoch }
+	if r := e.Recalled; namesGroup(r) && exact(r) && !exact(q.Certificate) {
 		q.Certificate, q.CertifiedAt = r, time.Time{}
 	}
-	if c == nil || index >= len(c.Groups) || c.Groups[index] != int(stay.Group) || e.Unsure && !q.Latest.Unsure {
+	if !namesGroup(c) || (e.Unsure && !q.Latest.Unsure) {
 		return
 	}
-	exact := func(c *record.Certificate) bool { return c.Epoch == stay.Epoch }
-	if !e.At.After(q.At) && (q.Certificate == nil || exact(c) || !exact(q.Certificate) && c.Epoch > q.Certificate.Epoch) {
+	better := q.Certificate == nil || exact(c) || (!exact(q.Certificate) && c.Epoch > q.Certificate.Epoch)
+	if better && !e.At.After(q.At) {
 		q.Certificate, q.CertifiedAt = c, e.At
 	}
 }

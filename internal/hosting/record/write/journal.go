@@ -168,7 +168,8 @@ func (j *journal) keep(e *epoch, timed bool) record.Entry {
 	if c.Ordered != "" && (kept.Terms == nil || kept.Terms.Switched) {
 		kept.Aim = record.TermsOf(j.zone, m.Ordered, m.Out)
 	}
-	if c.Phase = map[node.Phase]string{node.Entering: "entering", node.Leaving: "leaving"}[m.Phase]; m.Unknown {
+	c.Phase = map[node.Phase]string{node.Entering: "entering", node.Leaving: "leaving"}[m.Phase]
+	if m.Unknown {
 		c.Phase = record.ModeUnknown
 	}
 	if timed {
@@ -185,7 +186,8 @@ func (j *journal) mark(now time.Time, ago []node.Time) {
 	oldest := node.Time(-1)
 	all := new(record.Heard)
 	if j.led != nil {
-		if all.Led = new(time.Time); *j.led != node.Never {
+		all.Led = new(time.Time)
+		if *j.led != node.Never {
 			*all.Led = j.until(now, *j.led)
 		}
 	}

@@ -21,12 +21,13 @@ func (j *journal) date(d record.Dating) {
 		d.Unsure = true
 	}
 	was := j.dating
-	if j.dating = d; !d.Unsure && j.term != 0 {
+	j.dating = d
+	if !d.Unsure && j.term != 0 {
 		j.reached = d.At
 	}
 	passed := d.Steady - was.Steady
 	jump := d.At.Sub(was.At.Add(passed))
-	if j.term == 0 || d.Unsure == was.Unsure && jump.Abs() <= record.Tolerance+node.AtMost(passed)-passed {
+	if j.term == 0 || (d.Unsure == was.Unsure && jump.Abs() <= record.Tolerance+node.AtMost(passed)-passed) {
 		return
 	}
 	j.beginStretch(d.At)
@@ -43,7 +44,8 @@ func (j *journal) drop(now time.Time) {
 	if earlier := j.pending[0].LostSince; earlier != nil {
 		since = *earlier
 	}
-	if j.pending = []record.Entry{{At: now, Term: j.term, Stretch: j.stretch, LostSince: &since}}; j.term == 0 {
+	j.pending = []record.Entry{{At: now, Term: j.term, Stretch: j.stretch, LostSince: &since}}
+	if j.term == 0 {
 		return
 	}
 	j.beginStretch(now)

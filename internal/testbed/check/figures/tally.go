@@ -74,7 +74,8 @@ func InMs(d time.Duration) float64 {
 func (h *Histogram) Percentile(percent int) float64 {
 	rank := (h.count*percent + 99) / 100
 	for bucket, n := range h.buckets {
-		if rank -= n; rank <= 0 {
+		rank -= n
+		if rank <= 0 {
 			return InMs(min(topOf(bucket), h.longest))
 		}
 	}
@@ -97,7 +98,8 @@ func (h *Histogram) spread() report.Spread {
 	s := report.Spread{Count: h.count, P50: h.Percentile(50), P99: h.Percentile(99), Max: InMs(h.longest)}
 	below := 0
 	for bucket, n := range h.buckets {
-		if below += n; n > 0 {
+		below += n
+		if n > 0 {
 			s.Steps = append(s.Steps, report.Step{Ms: InMs(topOf(bucket)), Share: float64(below) / float64(h.count)})
 		}
 	}
@@ -203,7 +205,7 @@ func (s *schemes) slowest() (r report.Schemes) {
 
 // Least returns the lesser of two figures, either of which may be missing.
 func Least(a, b *float64) *float64 {
-	if a == nil || b != nil && *b < *a {
+	if a == nil || (b != nil && *b < *a) {
 		return b
 	}
 	return a
