@@ -43,6 +43,9 @@ One seed in 25 now has slow answers, and `Overread` is a new invariant. The firs
 
 A test found one more. With answers in 1 s, a node thought that it had not been watching its person, counted a new choice with each reading, and so voided every release.
 
+The node first gave the shorter of its last two readings, since the longer may be a frozen node's. But a reading that waits for `alive` takes anything up to one step, so a sound relay was silent now and then, and its fast trip flickered.
+It now gives the longest, counting the one under way. Only a gateway's own timeout can tell a slow answer from none.
+
 **Leases.** No bound changes, since the rule only sends less. A renewal waits for the answer to the last, which costs one round trip of the link. A head with T = 0.4 s keeps its lease with answers in 120 ms.
 
 The tests are in `protocol/slow_answers_test.go`, and the rule is in `models/slow`.

@@ -79,3 +79,21 @@ func TestASlowRelayKeepsItsLeaseOrStaysOnItsDefault(t *testing.T) {
 		require.Equal(t, []plan.Group{1, 1, 1}, w.groups(), "after answers in %v", distance)
 	}
 }
+
+// A reading that waits for `alive` to step takes anything up to one step.
+func TestASlowRelayWhoseAnswersAreUnevenIsNeverSilent(t *testing.T) {
+	for _, step := range []time.Duration{330 * tick, 750 * tick, time.Second} {
+		w := worldOf(withASideStep())
+		for r := range 3 {
+			w.members[node.Relay(0, r)].device.Fail(model.Failures{Distance: step, Uneven: true})
+		}
+		w.play(t, "order fast-trip")
+		for range 600 {
+			w.run(50 * tick)
+			for _, relay := range w.view(t).Relays {
+				require.False(t, relay.Silent, "at %v, with steps of %v", w.now, step)
+			}
+		}
+		require.Equal(t, []plan.Group{4, 4, 4}, w.groups())
+	}
+}

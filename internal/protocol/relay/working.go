@@ -25,6 +25,15 @@ type reassurance struct {
 // owes reports whether a grant has yet to be answered.
 func (n *Node) owes() bool { return n.waiting != nil || n.reportDue }
 
+// slowestAnswer is the longest that the last two answers have taken, or the next has so far. One that waits for `alive` to step can take any time up to that.
+func (s *state) slowestAnswer(now node.Time) time.Duration {
+	slowest := max(s.took[0], s.took[1])
+	if s.pending {
+		slowest = max(slowest, now-s.sent)
+	}
+	return slowest
+}
+
 // reassure lets the leader tell a slow device from a dead link. It returns when that is next due.
 //
 // A node whose relay takes over 10 ms to answer says so on each grant, and again until it has the answer. Its leader repeats
@@ -33,8 +42,8 @@ func (n *Node) owes() bool { return n.waiting != nil || n.reportDue }
 //reference:devices Moving a relay
 func (n *Node) reassure(now node.Time) node.Time {
 	word := wire.Working{Term: n.leader.Term, Number: n.newest}
-	if usual := n.state.usualReading(); usual > quickReading {
-		word.Reading = usual
+	if slowest := n.state.slowestAnswer(now); slowest > quickReading {
+		word.Reading = slowest
 	}
 	awaitsWrite := n.reassured.askedAgain && n.spec.WriteBound > peer.QuickWrite
 	awaitsAnswer := word.Reading > 0 && n.state.pending

@@ -184,7 +184,10 @@ func (e *Event) readFailure(t *table) {
 		if !t.has("step") && !t.has("drift") {
 			t.fail("step", "is missing, and so is drift")
 		}
-	case SlowDisk, SlowLink, SlowAnswers:
+	case SlowAnswers:
+		t.require("delay")
+		e.Delay, e.Uneven = t.duration("delay", time.Microsecond, time.Hour), t.flag("uneven")
+	case SlowDisk, SlowLink:
 		t.require("delay")
 		fallthrough
 	case FullDisk:

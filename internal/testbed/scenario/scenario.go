@@ -214,7 +214,7 @@ const (
 	BadWrites Kind = "bad_writes"
 	// LostReports keeps a relay from telling of a change until it is read.
 	LostReports Kind = "lost_reports"
-	// SlowAnswers has each of a relay's answers take `delay` longer, as over a cellular link.
+	// SlowAnswers has each of a relay's answers take `delay` longer, as over a cellular link. It takes `uneven` too.
 	SlowAnswers Kind = "slow_answers"
 	// StuckPickup keeps a relay picked up for `delay` (by default 200 ms) after it shows a dropout.
 	StuckPickup Kind = "stuck_pickup"
@@ -344,6 +344,8 @@ type Event struct {
 	Forgotten bool `key:"forgotten"`
 	// Doubted has the relay go on answering and taking writes, but mark its readings as invalid.
 	Doubted bool `key:"doubted"`
+	// Uneven has each slow answer wait for the next multiple of `delay`, as one does that waits for `alive` to step.
+	Uneven bool `key:"uneven"`
 	// Restarts has an inverter that cannot be reached come back with no limit.
 	Restarts bool `key:"restarts"`
 	// Fenced lets every relay refuse a stranded write, as a leased one always does. If any such event lacks it, the other relays

@@ -278,13 +278,14 @@ func (s *script) pulsesGoUnheeded() {
 
 // answersAreSlow puts relays behind cellular links. A feeder with modes is ordered into fast trip, and people visit it there.
 //
-// One seed in 25 has relays that take from 25 ms to 1 s to answer. Half of those have leaders replaced, or datagrams lost, as well.
+// One seed in 25 has relays that take from 25 ms to 1 s to answer, evenly or not. Half of those have leaders replaced, or datagrams lost, as well.
 //
 //reference:testbed What a seed draws
 func (s *script) answersAreSlow() {
 	for range 1 + s.IntN(2) {
 		between := s.span(25*time.Millisecond, time.Second)
-		s.event(0, s.rough, "slow_answers", "count = %d\ndelay = %q", oneOf(s.Rand, 100, s.count()), oneOf(s.Rand, between, between, time.Second))
+		s.event(0, s.rough, "slow_answers", "count = %d\ndelay = %q\nuneven = %t",
+			oneOf(s.Rand, 100, s.count()), oneOf(s.Rand, between, between, time.Second), s.chance(0.4))
 	}
 	if s.modal {
 		ordered := s.moment() / 4

@@ -129,7 +129,7 @@ func stateOf(id node.ID, failures []timeline.Failure) (s deviceState) {
 		case scenario.LostReports:
 			wrong.LosesReports = true
 		case scenario.SlowAnswers:
-			wrong.Distance = e.Delay
+			wrong.Distance, wrong.Uneven = e.Delay, e.Uneven
 		case scenario.WrongSettings:
 			wrong.OtherStamp = true
 		case scenario.StuckPickup:
