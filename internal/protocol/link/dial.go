@@ -135,16 +135,9 @@ func (p *peer) probe(now node.Time) header {
 	return h
 }
 
-// Summon probes each known relay of a zone, so that it knocks at all of its peers.
-func (l *Link) Summon(now node.Time, zone int) {
-	var relays []node.ID
-	for id := range l.peers {
-		if id.Role() == node.RoleRelay && id.Zone() == zone {
-			relays = append(relays, id)
-		}
-	}
-	slices.Sort(relays)
-	for _, id := range relays {
+// Summon probes some nodes, so that each knocks at all of its peers.
+func (l *Link) Summon(now node.Time, ids []node.ID) {
+	for _, id := range ids {
 		if p := l.peer(id); p != nil {
 			l.seal(p, p.probe(now), nil)
 		}

@@ -54,6 +54,19 @@ func Agents(zone *plan.Zone) []ID { return members(Agent, zone.Index, zone.Agent
 // Relays lists a zone's relays.
 func Relays(zone *plan.Zone) []ID { return members(Relay, zone.Index, len(zone.Relays)) }
 
+// Field lists a zone's relays, sites and switches. A fuse has no node.
+func Field(zone *plan.Zone) (ids []ID) {
+	for r := range zone.Relays {
+		if !zone.Relays[r].IsFuse() {
+			ids = append(ids, Relay(zone.Index, r))
+		}
+	}
+	for i := range zone.Sites {
+		ids = append(ids, Site(zone.Sites[i].Index))
+	}
+	return ids
+}
+
 func members(name func(zone, index int) ID, zone, count int) []ID {
 	ids := make([]ID, count)
 	for i := range ids {

@@ -19,7 +19,8 @@ const leap = uint64(24 * time.Hour / time.Microsecond)
 
 // Beginning is an order to begin a zone.
 type Beginning struct {
-	Agents []node.ID
+	// Field is the zone's other nodes, which its agents must find again.
+	Agents, Field []node.ID
 	// Origin is the time of day at which this node's clock read 0. The base is the time of day in
 	// microseconds, since no zone certifies an epoch in less than one.
 	Origin time.Time
@@ -88,7 +89,7 @@ func (o *Operator) Begin(b Beginning, done func(Begun, error)) *Request {
 		case view.Certificate != nil && view.Read >= ask.Read:
 			begun := Begun{View: view, Now: first != 0 && view.Began >= first}
 			if begun.Now { // agents that lost their disks have lost their routes too
-				o.link.Summon(now, from.Zone())
+				o.link.Summon(now, b.Field)
 			}
 			done(begun, nil)
 			return true

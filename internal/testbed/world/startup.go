@@ -67,7 +67,7 @@ func (w *World) NewStarter(config node.Config, origin time.Time) node.Machine {
 	var zones []zonestart.Zone
 	for _, listed := range w.again {
 		zone := w.Zone(listed.Index, config.ID)
-		starting := zonestart.Zone{Index: zone.Index, Agents: zone.Agents, Out: w.named(zone.Index)}
+		starting := zonestart.Zone{Index: zone.Index, Agents: zone.Agents, Field: node.Field(zone), Out: w.named(zone.Index)}
 		starting.Orders, starting.Plain = w.standing[zone.Index].carried(zone.Index, w.Origin), w.standing[zone.Index].logged.LastPlain()
 		begun := history.Record{At: w.now, Kind: history.Begun, Zone: zone.Index}
 		if w.standing[zone.Index].stated {

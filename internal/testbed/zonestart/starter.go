@@ -24,6 +24,8 @@ type Zone struct {
 	// Orders and Plain are as a Beginning's Holds and Plain.
 	Orders []wire.Note
 	Plain  int
+	// Field is as in operator.Beginning.
+	Field []node.ID
 }
 
 // Starter is a node.Machine that begins some zones and logs their passes, and then sends nothing more.
@@ -42,7 +44,7 @@ func NewStarter(cfg node.Config, origin time.Time, zones []Zone) *Starter {
 		for i := range agents {
 			agents[i] = node.Agent(zone.Index, i)
 		}
-		s.Start(s.Begin(operator.Beginning{Agents: agents, Origin: origin, Out: zone.Out, Mode: zone.Mode, Holds: zone.Orders, Plain: zone.Plain}, func(_ operator.Begun, err error) {
+		s.Start(s.Begin(operator.Beginning{Agents: agents, Field: zone.Field, Origin: origin, Out: zone.Out, Mode: zone.Mode, Holds: zone.Orders, Plain: zone.Plain}, func(_ operator.Begun, err error) {
 			switch {
 			case err != nil:
 				s.err = errors.Join(s.err, fmt.Errorf("zone %d: %w", zone.Index, err))
