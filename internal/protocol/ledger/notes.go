@@ -91,7 +91,7 @@ func (b Book) LastModes() (run Book) {
 		case len(run) > 0 && run[0].Index == n.Index && !IsCarriedMode(run[0]):
 			run = append(run, n)
 		default:
-			run = Book{n}
+			run = append(run[:0], n)
 		}
 	}
 	return run

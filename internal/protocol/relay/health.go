@@ -53,33 +53,36 @@ func (f *failures) add(now node.Time) {
 
 func (s *state) succeeded(w *write) { s.failures[w.Op] = failures{} }
 
+// action is a command to the device. A method value would cost an allocation at every step.
+type action func(*state, node.Time)
+
 // probe gives the time and the write with which to try an unwritable device on its default. Neither
 // write changes anything there.
-func (s *state) probe() (node.Time, func(node.Time)) {
-	pulse := func(now node.Time) { s.pulse(now, now+s.spec.Lease) }
+func (s *state) probe() (node.Time, action) {
+	pulse := func(s *state, now node.Time) { s.pulse(now, now+s.spec.Lease) }
 	switch selects, pulses := s.failures[device.Select], s.failures[device.Pulse]; {
 	case s.Local || s.PickedUp || s.fenced:
-		return s.sent + time.Second, s.read
+		return s.sent + time.Second, (*state).read
 	case selects.alert() && selects.last == s.blocked:
 		// A refusal may be the unseen end of a pickup, and trying again wears nothing.
 		wait := node.RetryAfter(selects.last - max(selects.first, s.pickedUp))
-		return s.afterRead(selects.last+wait, retryInterval, s.fallBack)
+		return s.afterRead(selects.last+wait, retryInterval, (*state).fallBack)
 	case selects.alert():
-		return s.afterRead(selects.last+probeInterval, retryInterval, s.fallBack)
+		return s.afterRead(selects.last+probeInterval, retryInterval, (*state).fallBack)
 	case pulses.alert():
 		return s.afterRead(pulses.last+probeInterval, retryInterval, pulse)
 	case s.sluggish() && s.retime() < s.sent+watchInterval:
 		return s.afterRead(s.retime(), probeInterval/5, pulse)
 	}
-	return s.sent + watchInterval, s.read
+	return s.sent + watchInterval, (*state).read
 }
 
 // afterRead puts a fresh read before a probe that is due at a time. A person may have moved the device since the last, unreported.
-func (s *state) afterRead(due node.Time, gap time.Duration, probe func(node.Time)) (node.Time, func(node.Time)) {
+func (s *state) afterRead(due node.Time, gap time.Duration, probe action) (node.Time, action) {
 	if s.command.Op == device.Read && s.sent >= due {
 		return s.sent, probe
 	}
-	return max(due, s.sent+gap), s.read
+	return max(due, s.sent+gap), (*state).read
 }
 
 // watchLogic judges the device's heartbeat logic by a reading. continuous says that it answered the

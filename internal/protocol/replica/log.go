@@ -38,6 +38,8 @@ type log struct {
 	offered *pb.Snapshot
 	// long has the indexes of the last long entries.
 	long []uint64
+	// encoded is room to encode it in.
+	encoded []byte
 }
 
 func newLog(d *durable, agents int) *log {

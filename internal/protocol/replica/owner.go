@@ -80,7 +80,8 @@ func LabelOf(blob []byte) (Label, error) {
 
 // stored is the log as it goes to disk.
 func (l *log) stored(label Label) []byte {
-	return codec.Append(nil, &labelled{label, codec.Append(nil, l.durable())})
+	l.encoded = codec.Append(l.encoded[:0], l.durable())
+	return codec.Append(nil, &labelled{label, l.encoded})
 }
 
 // Own says whom the agent works for. A stranger's stored state counts as none. Call it before the first step.

@@ -98,7 +98,7 @@ func (c *crews) meetCarriedHolds() {
 
 // forgetLeft is for when the relays are out of the mode that was left. A later hold brings that back no more.
 func (c *crews) forgetLeft() {
-	if !c.keep() && c.limitInForce() == 0 && c.modes.switches.serves == 0 {
+	if c.left != 0 && !c.keep() && c.limitInForce() == 0 && c.modes.switches.serves == 0 {
 		c.left = 0
 	}
 }

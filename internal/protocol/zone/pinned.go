@@ -13,7 +13,7 @@ type pins struct{ leases *leases }
 // due reports whether a relay is to be pinned. That is logged, and lasts until it is read on its default, or its lease has run out.
 func (p pins) due(r int) bool {
 	le := p.leases
-	return le.modes.countdowns.awaitsLeases() && p.readOnLease(r) && !le.unseen(r) && le.known.Pinned(le.sites.permittedTable(), r)
+	return p.readOnLease(r) && le.modes.countdowns.awaitsLeases() && !le.unseen(r) && le.known.Pinned(le.sites.permittedTable(), r)
 }
 
 func (p pins) readOnLease(r int) bool {
