@@ -106,3 +106,16 @@ new recloser.far monitoredobj=line.l2 phasetrip=123 shots=2 numfast=0 recloseint
 	g.Relays[0].InService = "as the record card has it"
 	require.Equal(t, digest, g.Digest(), "no proof reads it")
 }
+
+func TestAMeshIsNamedWhereItLeavesNoPlan(t *testing.T) {
+	ring := func(km string) string {
+		_, said := imported(t, savedAs(t, "m.dss", `new circuit.c basekv=11 bus1=s r1=0.1 x1=1 r0=0.1 x0=1
+new line.head bus1=s bus2=a r1=0.2 x1=0.35 r0=0.5 x0=1.2 length=1 units=km
+new load.town bus1=a kv=11 kw=9000
+new line.east bus1=a bus2=b r1=1 x1=0.4 r0=1.3 x0=1.2 length=`+km+` units=km
+new line.west like=east bus1=a bus2=b`))
+		return said
+	}
+	require.Regexp(t, "the network is meshed.*: east, west", ring("60"))
+	require.NotContains(t, ring("1"), "meshed")
+}

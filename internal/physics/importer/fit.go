@@ -127,7 +127,19 @@ func fit(p *proposal, given []grid.Relay, options Options) (f *fitter, found boo
 	f.Relays, f.Limits = first, limits
 	f.report(limits)
 	f.Notes = append(f.Notes, "no change to what is proposed gives this grid a plan; plan will say what stands in the way")
+	f.noteMesh()
 	return f, false
+}
+
+// A meshed network often has no plan, since no relay may lie on a loop. A note then names the lines that do.
+//
+//reference:import Errors and notes
+func (f *fitter) noteMesh() {
+	for i, line := range f.Lines {
+		if isLooped := f.beyond[i] == grid.None && !line.Open; isLooped && line.LengthKm > draft.JumperKm && !f.secondary[line.From] {
+			f.Note("the network is meshed, and no relay may lie on these lines of its loops (open a tie in each to make it radial)", line.Name)
+		}
+	}
 }
 
 func (f *fitter) isSpent() bool { return f.options.Planner.Work()-f.workBefore > searchWork }
