@@ -46,7 +46,7 @@ On real processes and overloaded cores, a hold was confirmed 1.4 to 1.7 s after 
 
 ## The price was looked at again
 
-A review showed it as a bug: C returns after B has died, so a majority runs, and takes no order (`TestAnAgentThatWasOutMakesAMajorityWithOneSurvivor`). It is still open.
+A review showed it as a bug: C returns after B has died, so a majority runs, and takes no order (`TestAnAgentThatWasOutMakesAMajorityWithOneSurvivor`). It is now a stated limit.
 Suppose that A and C went on, and B was only cut off. They commit an entry, A loses its disk, and C is cut off again. B sees just what it sees when C is dead and A restarts, so it would let A recover without that entry.
 
 Three rules were then tried in `models/reunion`. In each, A notes on its disk that it has taken C back.

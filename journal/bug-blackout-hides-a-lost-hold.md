@@ -15,3 +15,9 @@ It costs a hold two datagrams for each relay, and up to one round trip and one s
 If every relay is silent it does not wait, and names the held relays as unconfirmed. Only a running API is then a witness.
 
 The tests are `TestOldDisksAreSeenAfterABlackoutAtTheInstantOfAHoldsAnswer` and `TestAnEpochIsCalledKeptOnlyOnceARelaysDiskHasIt`, and the rules are in `models/kept`.
+
+## When no relay can store it
+
+That case was then listed as one that cannot be fixed, since every disk that knew the hold has been put back. But the API had confirmed the hold, and its disk need not be among them.
+So if no relay's node is in reach, or none has stored the epoch in 2 s, the API stores it before it answers, and is a witness after its next start. A usual hold costs nothing more.
+Only images of the API's machine too can now hide the loss, and those are outside what is assumed. The test is `TestOldDisksAreSeenAfterABlackoutThoughEveryRelayWasSilent`.

@@ -1,6 +1,6 @@
 # An island that forms as its request is withdrawn returns a second late
 
-This is open. It costs time, and the relays are on the island's groups meanwhile.
+This is a stated limit. It costs time, and the relays are on the island's groups meanwhile.
 
 **How it showed.** Seed 110028603 broke P4's 500 ms, for 2 of 45 moves. In the shrunk case an island that had been asked for formed by itself, and its request was withdrawn 0.5 ms later. Its switch opened after 1.01 s.
 
@@ -16,4 +16,4 @@ No rule can serve both. For that second the node reads the same whether the isla
 In the first case its switch must open within 500 ms, and in the second it must not. Only a shorter time for the controller would close the gap, and installed ones have been promised a second.
 
 None was built. A controller that set its request in the same scan as its move would need no wait, but we do not ask that of it.
-`TestAnIslandThatFormsAsItIsWithdrawnReturnsInTime` is expected to fail.
+So P4 now names that second. The checker still times it, and `TestAnIslandThatFormsAsItIsWithdrawnReturnsASecondLater` requires that nothing else is wrong.

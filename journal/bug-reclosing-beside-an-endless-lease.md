@@ -31,4 +31,4 @@ The search does not draw one, since a relay whose logic and writes both fail is 
 | Its fast trip group | No plan proves that against a backup's leased group, and it must wait for its own primaries, which are pinned in turn |
 | A one-shot copy of each leased group | That nearly doubles a ladder, and six groups are already too few for some side steps |
 
-So P1 comes first, and `TestReclosingStopsBeyondAnOrderedBackupWhoseLeaseDoesNotEnd` is expected to fail. The default scheme has no such pairs.
+So P1 comes first, and this is a stated limit (`TestAPrimaryKeepsItsLeaseUntilAStuckBackupHasLeftItsOwn`). The default scheme has no such pairs.

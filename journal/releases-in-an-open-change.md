@@ -31,3 +31,8 @@ The checker took the side step of a relay that had been taken back in place for 
 
 That count of a side step then showed one more bug, in `normal`. A person had left a relay on its side step, which put the groups on no order, so released relays went straight from a state that was as good as proven.
 A person's relay on a one-shot copy of normal's default now lies on every order that the default does (`person-leaves-a-relay-on-its-side-step.toml`).
+
+## Left as it is
+
+`second-choice-after-a-lost-folder.toml` still breaks `Undone` under the seed 990034038. A relay is taken back where it stands, its node loses its folder, and a later visit changes nothing. The zone then moves it, as after any such visit.
+The checker has not seen the release take effect, since that needed no write, and so still takes the group for a person's. Asking for a release after every visit to a new node would satisfy it, but would hold up fast trips.

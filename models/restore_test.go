@@ -27,6 +27,7 @@ func restoreChecks() []check {
 		{lineage, "WITHOUT=WITNESS_TELLS_BEFORE", entryLost},
 		{kept, "WITHOUT=ANSWER_AWAITS_WITNESS", entryLost},
 		{kept, "WITHOUT=WITNESS_AWAITS_ITS_WRITE", entryLost},
+		{kept, "WITHOUT=API_IS_THE_LAST_WITNESS", entryLost},
 
 		{kept, "REACH=KEPT_DURING_A_LATER_WRITE", reached},
 		{lineage, "REACH=BORNE_OUT", reached},

@@ -17,7 +17,10 @@ var (
 	reportInMidMove    = change{"switchgear", "r.known = w.sent >= w.quietUntil", "r.known = true"}
 )
 
+var trustAPausedTrip = change{"zone", "min(si.leases.relayTrip, longestFieldTrip)/2", "si.leases.relayTrip/2"}
+
 var siteBugs = []bug{
+	planting("put-off-a-limit-by-a-trip-across-a-pause", "P4|Convergence", trustAPausedTrip),
 	planting("held-closing-is-not-waited-for", "P1", forgetHeldClosing),
 	planting("restart-unrestricted", "P1", restartUnbound),
 	planting("promise-while-abstaining", "P1|Invariants", promiseAbstaining),
@@ -32,6 +35,7 @@ var siteBugs = []bug{
 }
 
 var siteRules = []rule{
+	without("NO_TRIP_PUTS_OFF_A_LIMIT", "ASitesLimitIsRenewedAfterTheRelaysHaveBeenPaused", trustAPausedTrip),
 	without("WISH_NUMBERS", "AFallVoidsEarlierPermits", honourVoidPermit),
 	without("SITE_SITS_OUT", "ARestartedSiteKeepsAnyPromiseOfItsLastLife", restartUnbound),
 	without("ABSTAIN", "NoCopyOfItsMemoryLetsASiteRiseUnderFastRelays", promiseAbstaining),

@@ -7,7 +7,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/epochrelay/epochrelay/internal/files/bugtest"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/protocol/wire"
@@ -149,13 +148,18 @@ func TestALeaseThatOutlastsIgnoredSelectionsIsFoundInTime(t *testing.T) {
 	}
 }
 
-func TestReclosingStopsBeyondAnOrderedBackupWhoseLeaseDoesNotEnd(t *testing.T) {
-	bugtest.Open(t, "its primary recloses")
+// Its side step has the default's curves, which the stuck backup does not trail.
+func TestAPrimaryKeepsItsLeaseUntilAStuckBackupHasLeftItsOwn(t *testing.T) {
 	w := worldOf(withTwoSideSteps())
 	w.play(t, "output 0; run 5s")
 	w.members[node.Relay(0, 0)].device.Fail(model.Failures{NeverFallsBack: true, Writes: "refused"})
 	w.play(t, "run 10s; order fast-trip; run 15s")
-	require.EqualValues(t, aside, w.groups()[1], "its primary recloses")
+	require.Equal(t, []plan.Group{1, 1, 1}, w.groups())
+	view := w.view(t)
+	require.True(t, view.Relays[0].Awaited, "the backup is named")
+	require.NotEqual(t, node.Modes{Ordered: 1, In: 1}, view.Modes, "it passes for a fast trip")
+	w.play(t, "writes- r0.0; run 15s")
+	require.Equal(t, []plan.Group{4, 4, 4}, w.groups())
 }
 
 // With no side step to take, the change never opens.

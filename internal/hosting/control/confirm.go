@@ -7,19 +7,8 @@ import (
 
 	"github.com/epochrelay/epochrelay/internal/hosting/control/picture"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
-	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/protocol/wire"
 )
-
-// witnessWait bounds the wait for the relays' disks, which may all have failed.
-const witnessWait = 2 * time.Second
-
-// awaitWitness waits until a relay's node has stored an epoch, and so would show that agents' disks which lack it are old.
-func (d *Client) awaitWitness(ctx context.Context, z *picture.Zone, epoch uint64) {
-	ctx, cancel := context.WithTimeout(ctx, witnessWait)
-	defer cancel()
-	picture.Ask(ctx, d.Watcher, &wire.Keep{Epoch: epoch}, func(kept *wire.Keep) bool { return kept.Epoch >= epoch }, node.Agents(z.Plan)...)
-}
 
 // awaitDefaults waits until the relays under a certified hold are on their defaults, and names
 // those that are not known to be.

@@ -3,7 +3,7 @@ package wire
 import "github.com/epochrelay/epochrelay/internal/protocol/codec"
 
 // Keep asks that a witness's disk show an epoch. It goes from an operator to the leader, which adds its term, and on to the relays.
-// On the way back it says that one does, or that none is in reach.
+// On the way back it says that one does. With no term, it says that none is in reach.
 type Keep struct{ Term, Epoch uint64 }
 
 // Fields implements codec.Value.

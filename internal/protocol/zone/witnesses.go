@@ -30,7 +30,9 @@ func (l *Leader) Keep(now node.Time, operator node.ID, epoch uint64) {
 	}
 	switch {
 	case epoch > certified: // a later leader has it
-	case epoch <= w.kept || len(inReach) == 0:
+	case epoch <= w.kept:
+		l.link.Send(now, operator, &wire.Keep{Term: l.term, Epoch: epoch})
+	case len(inReach) == 0:
 		l.link.Send(now, operator, &wire.Keep{Epoch: epoch})
 	case w.asked == w.kept || now >= w.askAt:
 		l.deferral.NeedRelays()

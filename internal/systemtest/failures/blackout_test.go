@@ -22,7 +22,9 @@ func TestOldDisksAreSeenAfterABlackoutAtTheInstantOfAHoldsAnswer(t *testing.T) {
 		time.Sleep(5 * time.Second)
 		restore := c.Snapshot()
 		held := rig.Decoded[control.Holding](c, "PUT", c.Zone+"/hold"+rig.LongWait, "")
-		start := c.Without(slices.Sorted(maps.Keys(c.Files))...)
+		ids := slices.Sorted(maps.Keys(c.Files))
+		slices.Reverse(ids) // an agent takes its time to stop, in which the relays' nodes would store the epoch unasked
+		start := c.Without(ids...)
 		restore()
 		start()
 		waitsAndResumesHeld(c, held.Epochs[0].Epoch)

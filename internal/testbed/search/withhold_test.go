@@ -2,6 +2,7 @@ package search
 
 import (
 	"fmt"
+	"os"
 	"strings"
 	"testing"
 
@@ -43,4 +44,13 @@ func TestARolloutWithholdsTransfers(t *testing.T) {
 		}
 	}
 	require.GreaterOrEqual(t, caught, 3)
+}
+
+// TestRegressions plays it. A change to the planner once left that case with nothing to withhold.
+func TestTheCaseOfAnAddedSiteWithholdsTransfers(t *testing.T) {
+	text, err := os.ReadFile("testdata/added-site-withholds-transfers.toml")
+	require.NoError(t, err)
+	drawn, _, err := new(Search).parse(string(text))
+	require.NoError(t, err)
+	require.NotEmpty(t, drawn.Operation.Withheld)
 }
