@@ -60,7 +60,8 @@ func (j *judge) reached(t time.Time) bool { return j.zero.Add(j.now + spec.Agree
 
 // takeOrder is for a call, whose Node is its sender.
 func (j *judge) takeOrder(call Entry) {
-	j.overridden = call.Op != "hold" && (j.overridden || strings.Contains(call.Path, DespiteHolds))
+	overrides := call.Op != Trespass && strings.Contains(call.Path, DespiteHolds)
+	j.overridden = call.Op != "hold" && (j.overridden || overrides)
 	switch o := j.standing[call.Says]; {
 	case call.Op == Stand && o == nil:
 		o = &standingOrder{owner: "user:" + call.Node, confirmed: spec.Never, cancelling: spec.Never, cancelled: spec.Never, met: map[string]bool{}}

@@ -3,6 +3,7 @@ package replay
 import (
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/epochrelay/epochrelay/audit/spec"
@@ -29,8 +30,11 @@ type orders struct {
 	holds   map[string]*hold
 	placing map[int]*hold
 	// heldAt is when the log last had any hold, or spec.Never while it has one.
-	heldAt  time.Duration
-	logLost bool
+	heldAt time.Duration
+	// crewed says that the log has a hold on the zone or a relay, and crewedAt is when that last changed.
+	crewed   bool
+	crewedAt time.Duration
+	logLost  bool
 }
 
 type hold struct{ confirmed, lifted bool }
@@ -107,6 +111,10 @@ func (p *part) judgeTurns(z *zone, c *certificate) {
 	} else {
 		z.heldAt = min(z.heldAt, p.now)
 	}
+	isRelay := func(node string) bool { return strings.HasPrefix(node, "r") }
+	if crewed := c.ZoneHeld || slices.ContainsFunc(c.Held, isRelay); crewed != z.crewed {
+		z.crewed, z.crewedAt = crewed, p.now
+	}
 	for id, state := range c.Orders {
 		o := z.standingOrder(id)
 		switch state {
@@ -144,6 +152,7 @@ func (p *part) judgeKept(r *relay, to int) {
 }
 
 // wanted returns the safest modes that a zone's orders have called for ever since a time, or none if that is not sure.
+// Those that a hold may keep it in come last.
 func (p *part) wanted(z *zone, since time.Duration) []*spec.Mode {
 	plain := z.Mode(z.order)
 	if z.order == "" && len(z.standing) > 0 && !z.logLost {
@@ -171,12 +180,19 @@ func (p *part) wanted(z *zone, since time.Duration) []*spec.Mode {
 		return nil
 	}
 	least := slices.MaxFunc(sure, func(a, b *spec.Mode) int { return spec.Safety(a.Name) - spec.Safety(b.Name) })
-	if z.heldAt >= since && !spec.ForFire(least.Name) { // a held feeder may keep its fast trip
+	recloses := !spec.ForFire(least.Name)
+	if recloses && z.crewedAt >= since { // a hold or its release may have turned the feeder round
 		return nil
 	}
 	loses := func(m *spec.Mode) bool { return spec.Safety(m.Name) < spec.Safety(least.Name) }
 	if slices.ContainsFunc(unsure, func(m *spec.Mode) bool { return !loses(m) && m.Name != least.Name }) {
 		return nil
 	}
-	return slices.DeleteFunc(sure, loses)
+	sure = slices.DeleteFunc(sure, loses)
+	for i := range z.Modes {
+		if kept := &z.Modes[i]; recloses && z.crewed && spec.ForFire(kept.Name) {
+			sure = append(sure, kept)
+		}
+	}
+	return sure
 }

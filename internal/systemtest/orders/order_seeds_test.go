@@ -263,7 +263,8 @@ func (d *orderDay) requireRest() {
 			listed = append(listed, order.Zones...)
 			if order.Until.IsZero() && !d.awaitsACrew(order) {
 				told := d.told[order.ID[len(order.ID)-1]-'0']
-				require.True(d.T, order.State == describe.OrderMet || told.cancelledInVain, "%+v", order)
+				alarmed := told.cancelledInVain && order.State == describe.OrderOverdue && strings.Contains(order.Unmet[0].Why, "its cancelling failed")
+				require.True(d.T, alarmed || order.State == describe.OrderMet, "%+v", order)
 				require.False(d.T, told.cancelled, "%s stands though it was cancelled", order.ID)
 				continue
 			}
