@@ -1,6 +1,7 @@
 package live
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -139,7 +140,15 @@ func (r *room) cancelUnderAHold(ctx context.Context) {
 	held, free := r.plan.Zones[0], r.plan.Zones[1]
 	r.stand(ctx, 0, "bo", id, r.fast(0, 1))
 	r.holdZone(ctx, held)
-	r.outcome("hold keeps fast trip", r.send(cancelCall(1, "bo", id)), http.StatusGatewayTimeout, "the status of a cancelling under a hold")
+	var answer []byte
+	r.try(await(ctx, "a cancelling that names the hold", func() bool { // it is late if its API has only just heard of the order
+		call := cancelCall(1, "bo", id)
+		r.converse(call, func(id int) (status int, _ []byte) {
+			status, answer = r.transmit(id, call, "", "Authorization", r.token(call.Node))
+			return status, answer
+		})
+		return bytes.Contains(answer, []byte("work (id work-"))
+	}))
 	r.expectMode(ctx, "hold keeps fast trip", free, free.Mode(spec.Normal))
 	r.try(r.inflict(ctx, failure{"kill", "leaders", 0}))
 	r.try(r.awaitAgents(ctx))
