@@ -13,6 +13,7 @@ The zone could then call the change off past a relay that had moved. A restart o
 | The same for switchgear | `TestAFailedClosingStrandsNoSectionBehindAConcentrator` failed: its node moves it only from a position that it has read, so one refusal would cut a section off until a crew came. It keeps the old rule, and its position is never shown as known |
 
 A relay is new if the running plan has neither its name nor its address. So one that is replaced, moved, renamed or restored passes, and so does one that loses `direct`.
+New switchgear is refused by the same rule (`TestOnlyNewSwitchgearNeedsDirectOrAlive`).
 The alarm has a name of its own, since a standing `RelayInDoubt` would hide the next relay in doubt.
 
 **Cost.** A change cannot be called off at such a relay while it refuses writes. If its node restarts meanwhile, nothing repeats the move, since an old disk could name one that no certificate allows any more. A visit or either key ends that.
