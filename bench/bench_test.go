@@ -104,9 +104,10 @@ func TestAFeedersFloorIsTwoHopsAndASyncAndThenItsWaves(t *testing.T) {
 	zone := drawn.Plan.Zones[0]
 	number, _ := zone.ModeNamed(plan.FastTrip)
 	waves := float64(slices.Max(zone.Modes[number-1].Waves()))
-	for routes, series := range l.floors(drawn, &primitives{SyncWait: 10 * time.Millisecond}) {
+	hopsBetweenWaves := [reaches]float64{byAgents: 2, byRoutes: 1, inProcess: 0}
+	for reach, series := range l.floors(drawn, &primitives{SyncWait: 10 * time.Millisecond}) {
 		require.InEpsilon(t, 2+10+2+100, series[pool.FirstWave].Percentile(99), 0.005)
-		require.InEpsilon(t, (waves-1)*(1+2*float64(2-routes)+100), series[pool.LaterWaves].Percentile(1), 0.01)
+		require.InEpsilon(t, (waves-1)*(1+2*hopsBetweenWaves[reach]+100), series[pool.LaterWaves].Percentile(1), 0.01)
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/epochrelay/epochrelay/bench/pool"
@@ -24,22 +25,38 @@ const (
 	inverterPoll = 100 * time.Millisecond
 )
 
+// reach is how word passes between the field's nodes.
+type reach int
+
+const (
+	// byAgents has it go through whichever agent is soonest.
+	byAgents reach = iota
+	// byRoutes lets relays and sites reach each other in one hop.
+	byRoutes
+	// inProcess has a substation's nodes in one process, where word takes no time. A whole change then needs only two hops.
+	// That is a substation behind one slow link, and not a modem on each pole.
+	inProcess
+	reaches
+)
+
+// floors has the samples of an ideal protocol, by reach.
+type floors [reaches]map[pool.Name]pool.Series
+
 // ideal is a protocol that spends only what any must. A change goes to all three agents at once, each syncs and tells each relay,
 // and a relay acts on the second word. Each later move waits only for word of those before it. Work, queues, losses and
 // failures cost it nothing, and it sends one copy by each way.
 type ideal struct {
 	line
 	machine *primitives
-	// routes lets relays and sites reach each other. Without them, word goes through whichever agent is soonest.
-	routes bool
-	random *rand.Rand
-	tally  *pool.Tally
+	reach   reach
+	random  *rand.Rand
+	tally   *pool.Tally
 }
 
-// floors draws the samples that an ideal protocol would give in a run: without routes, and with them.
-func (l line) floors(t *timeline.Timeline, machine *primitives) (series [2]map[pool.Name]pool.Series) {
+// floors draws the samples that an ideal protocol would give in a run.
+func (l line) floors(t *timeline.Timeline, machine *primitives) (series floors) {
 	for i := range series {
-		p := &ideal{line: l, machine: machine, routes: i == 1, random: rand.New(rand.NewPCG(t.Scenario.Seed, 1)), tally: pool.NewTally(nil)}
+		p := &ideal{line: l, machine: machine, reach: reach(i), random: rand.New(rand.NewPCG(t.Scenario.Seed, 1)), tally: pool.NewTally(nil)}
 		for _, station := range t.Stations {
 			p.play(t, station)
 		}
@@ -56,10 +73,14 @@ func (p *ideal) hop() time.Duration { return p.network.delay + p.within(p.networ
 
 // word is the time from one field node to another.
 func (p *ideal) word() time.Duration {
-	if p.routes {
+	switch p.reach {
+	case inProcess:
+		return 0
+	case byRoutes:
 		return p.hop()
+	default:
+		return min(p.hop()+p.hop(), p.hop()+p.hop(), p.hop()+p.hop())
 	}
-	return min(p.hop()+p.hop(), p.hop()+p.hop(), p.hop()+p.hop())
 }
 
 // decide returns what draws the time at which a field node can know that a majority has saved a change.
@@ -68,10 +89,14 @@ func (p *ideal) decide(sensed time.Duration) func() time.Duration {
 	for a := range synced {
 		synced[a] = sensed + p.hop() + p.machine.SyncWait
 	}
-	return func() time.Duration {
+	secondWord := func() time.Duration {
 		a, b, c := synced[0]+p.hop(), synced[1]+p.hop(), synced[2]+p.hop()
 		return max(min(a, b), min(max(a, b), c))
 	}
+	if p.reach == inProcess {
+		return sync.OnceValue(secondWord) // one datagram from each agent tells them all
+	}
+	return secondWord
 }
 
 // idealZone is a feeder that always finishes one change before the next.

@@ -25,8 +25,8 @@ type result struct {
 	Seed   uint64
 	Grid   int
 	Series map[pool.Name]pool.Series
-	// Floors has the same series for an ideal protocol: without routes between relays, and with them.
-	Floors [2]map[pool.Name]pool.Series
+	// Floors has the same series for an ideal protocol.
+	Floors floors
 	// Broken has each promise that was, with its first breach.
 	Broken  []string
 	Seconds float64

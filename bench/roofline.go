@@ -17,7 +17,8 @@ func (b *bench) roofline(w io.Writer) {
 	if !b.sim {
 		b.machine.print(w)
 	}
-	table(w, "p99 in ms against its floor, without routes between relays and with them", "Line", "Stage", "Today", "Floor", "Ratio", "With routes", "Ratio")
+	table(w, "p99 in ms against its floor: without routes between relays, with them, and with a substation's relays in one process",
+		"Line", "Stage", "Today", "Floor", "Ratio", "With routes", "Ratio", "In one process", "Ratio")
 	for _, l := range b.lines {
 		if results := b.results[entry{l.name, ours}]; results != nil {
 			l.stages(w, results)
@@ -44,10 +45,10 @@ func (l line) stages(w io.Writer, results []*result) {
 	stage := func(title string, today, floor pool.Name) {
 		took := pooled(results, today).Percentile(99)
 		cells := []string{l.name, title, short(took)}
-		for routes := range 2 {
+		for reach := range reaches {
 			var drawn pool.Series
 			for _, r := range results {
-				drawn = append(drawn, r.Floors[routes][floor]...)
+				drawn = append(drawn, r.Floors[reach][floor]...)
 			}
 			cells = append(cells, short(drawn.Percentile(99)), short(took/drawn.Percentile(99)))
 		}
