@@ -47,6 +47,9 @@ func (b *bench) play(l line, s *system, run int, r *result) error {
 	case l.served:
 		flags = append(flags, "--serve")
 	}
+	if onServers := b.servers > 0 && l.served && !l.crowded; onServers && s.name == ours {
+		flags = append(flags, fmt.Sprint("--servers=", b.servers))
+	}
 	if l.devices != "" {
 		flags = append(flags, "--devices="+l.devices)
 	}

@@ -21,9 +21,14 @@ func newRun() *cobra.Command {
 		Args: cobra.ExactArgs(1),
 	}
 	draw := timelineFlags(cmd, &options)
+	layOut := serversFlag(cmd, &options.Serve)
+	cmd.MarkFlagsMutuallyExclusive("servers", "agents-apart")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		t, err := draw(args[0])
 		if err != nil {
+			return err
+		}
+		if options.Servers, err = layOut(t); err != nil {
 			return err
 		}
 		return runProcesses(cmd, t, out, options)

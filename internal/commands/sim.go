@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/epochrelay/epochrelay/internal/testbed/history"
+	"github.com/epochrelay/epochrelay/internal/testbed/launch"
 	"github.com/epochrelay/epochrelay/internal/testbed/report"
 	"github.com/epochrelay/epochrelay/internal/testbed/scenario"
 	"github.com/epochrelay/epochrelay/internal/testbed/search"
@@ -24,7 +25,8 @@ func init() { subcommands = append(subcommands, newSim) }
 func newSim() *cobra.Command {
 	var options sim.Options
 	var seed, seeds uint64
-	var compare bool
+	var compare, serve bool
+	var layOut func(*timeline.Timeline) (launch.Servers, error)
 	cmd := &cobra.Command{
 		Use:   "sim SCENARIO --out DIR",
 		Short: "Play a scenario in virtual time, and check it",
@@ -45,6 +47,9 @@ func newSim() *cobra.Command {
 			s.Grid.Compare = compare
 			g, p, err := s.BuildToPlay()
 			if err != nil {
+				return err
+			}
+			if _, err := layOut(timeline.New(s, g, p)); err != nil {
 				return err
 			}
 			play := func(ctx context.Context, seed uint64, options sim.Options) (*report.Report, error) {
@@ -74,6 +79,8 @@ func newSim() *cobra.Command {
 	compareFlag(cmd, &compare)
 	cmd.Flags().Uint64Var(&seeds, "seeds", 1, "play this many seeds, counting up")
 	controlFlag(cmd, &options.Control)
+	cmd.Flags().BoolVar(&serve, "serve", false, "as for run; the layout is checked, but changes no result, since nodes share no core or disk in virtual time")
+	layOut = serversFlag(cmd, &serve)
 	return cmd
 }
 

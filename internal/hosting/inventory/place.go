@@ -65,10 +65,8 @@ func (m *Machine) ListenAddress(port int) string {
 // Stations numbers the substation of every zone, from 0.
 type Stations map[int]int
 
-// Place gives each node a machine and a port. Unless the inventory names them, the relays and sites
-// of one substation go together, and its agents to the machines that follow, so each machine deals
-// with few others however large the utility. No two agents of a zone share a machine, and as few as can a centre.
-func (inv *Inventory) Place(substations [][]node.ID) (Placement, error) {
+// StationsOf numbers substations that are given as lists of their nodes.
+func StationsOf(substations [][]node.ID) Stations {
 	stations := Stations{}
 	for s, nodes := range substations {
 		for _, id := range nodes {
@@ -77,7 +75,14 @@ func (inv *Inventory) Place(substations [][]node.ID) (Placement, error) {
 			}
 		}
 	}
-	return inv.PlaceAround(substations, stations, nil)
+	return stations
+}
+
+// Place gives each node a machine and a port. Unless the inventory names them, the relays and sites
+// of one substation go together, and its agents to the machines that follow, so each machine deals
+// with few others however large the utility. No two agents of a zone share a machine, and as few as can a centre.
+func (inv *Inventory) Place(substations [][]node.ID) (Placement, error) {
+	return inv.PlaceAround(substations, StationsOf(substations), nil)
 }
 
 // PlaceAround is Place for nodes of which some run already. Each keeps its machine and its port, unless

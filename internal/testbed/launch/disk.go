@@ -72,18 +72,21 @@ func (s *station) copyDisks(f *timeline.Failure, at time.Duration) {
 // For `wipe`, the dead agent's folder is emptied. For `stale_disk`, it is given its slots of 5.25 s before.
 //
 //reference:testbed Failures on real processes
-func (s *station) replaceDisk(m *member, slots [2][]byte) error {
+func (s *station) replaceDisk(m *member, slots [2][]byte) {
 	if m.id.Role() != node.RoleAgent {
-		return nil
-	}
-	if m.process.dying {
-		m.process.reap()
+		return
 	}
 	replacement := &worker.Disk{Dir: s.launcher.diskOf(m.id), Slots: slots}
-	if m.process.alive() && m.process.launched {
-		// Only its process knows when the dead agent's files have closed.
-		s.send(&worker.Order{Node: m.id, Disk: replacement})
-		return nil
-	}
-	return replacement.Install()
+	p := m.process
+	s.on(p.owner, func() {
+		if p.dying {
+			p.reap()
+		}
+		if p.alive() && p.launched {
+			// Only its process knows when the dead agent's files have closed.
+			p.pipe.Send(&worker.Order{Node: m.id, Disk: replacement})
+		} else {
+			p.owner.check(replacement.Install())
+		}
+	})
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/epochrelay/epochrelay/internal/hosting/inventory"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/testbed/world"
 )
@@ -18,9 +19,15 @@ func (s *Share) findHosts() {
 		agents  bool
 	}
 	s.hosts = map[node.ID]node.ID{}
+	firstOnServer := map[inventory.Process]node.ID{}
 	for _, at := range s.Timeline.Stations {
 		first := map[place]node.ID{}
 		for _, id := range at.Nodes() {
+			if process, onServer := s.Servers[id]; onServer {
+				firstOnServer[process] = cmp.Or(firstOnServer[process], id)
+				s.hosts[id] = firstOnServer[process]
+				continue
+			}
 			where := place{s.Machine.Of(id), id.Role() == node.RoleAgent}
 			first[where] = cmp.Or(first[where], id)
 			s.hosts[id] = first[where]
@@ -33,12 +40,13 @@ func (s *Share) hostOf(id node.ID) node.ID { return cmp.Or(s.hosts[id], id) }
 
 // arrange deals this machine's nodes out to processes, in the order of their start, and counts them.
 func (l *launcher) arrange() (nodes int) {
+	l.served = map[node.ID]*process{}
 	for _, at := range l.Timeline.Stations {
 		s := &station{Station: at, launcher: l, members: map[node.ID]*member{}, stopped: make(chan struct{})}
 		byRole := map[node.Role][]*member{}
 		for _, id := range world.Nodes(at) {
 			if l.Machine.Hosts(id) {
-				m := &member{id: id, slot: nodes}
+				m := &member{id: id, slot: nodes, station: s}
 				s.members[id], byRole[id.Role()], nodes = m, append(byRole[id.Role()], m), nodes+1
 			}
 		}
@@ -61,24 +69,28 @@ func (s *station) deal(members []*member, byPort bool, most int) {
 	l := s.launcher
 	if !byPort {
 		for together := range slices.Chunk(members, most) {
-			s.addProcess(together)
+			s.newProcess().add(together...)
 		}
 		return
 	}
-	served := map[node.ID][]*member{}
 	for _, m := range members {
-		served[l.hostOf(m.id)] = append(served[l.hostOf(m.id)], m)
-	}
-	for _, m := range members {
-		if together := served[m.id]; together != nil {
-			s.addProcess(together)
+		host := l.hostOf(m.id)
+		if l.served[host] == nil {
+			l.served[host] = s.newProcess()
 		}
+		l.served[host].add(m)
 	}
 }
 
-func (s *station) addProcess(members []*member) {
-	p := &process{members: members}
-	switch role := members[0].id.Role(); {
+func (s *station) newProcess() *process {
+	p := &process{owner: s}
+	s.processes = append(s.processes, p)
+	return p
+}
+
+func (p *process) add(members ...*member) {
+	p.members = append(p.members, members...)
+	switch role := p.members[0].id.Role(); {
 	case role == node.RoleAgent:
 		p.role = "agent"
 	case p.packed():
@@ -91,5 +103,4 @@ func (s *station) addProcess(members []*member) {
 	for _, m := range members {
 		m.process = p
 	}
-	s.processes = append(s.processes, p)
 }

@@ -41,6 +41,8 @@ type Options struct {
 	Pack int `json:"pack"`
 	// Serve gives a substation one process and one port for its field, and one for its agents on each of their machines.
 	Serve bool `json:"serve,omitzero"`
+	// Servers, if set, replaces Serve's processes for agents with ones that have several substations.
+	Servers Servers `json:"-"`
 	// AgentsApart leaves each agent a process under Serve, though they share ports. The benchmark's rival
 	// runs all of a machine's in the first one's, and can be killed only by a signal.
 	AgentsApart bool `json:"-"`
@@ -116,6 +118,8 @@ type launcher struct {
 
 	stations  []*station
 	processes []*process
+	// served has the process of each port that nodes share, by the node whose port it is.
+	served map[node.ID]*process
 
 	launched, zero, said time.Duration
 	ready                bool

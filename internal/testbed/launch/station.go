@@ -28,7 +28,8 @@ type station struct {
 	// stopped is closed once the loop has stopped.
 	stopped chan struct{}
 
-	members   map[node.ID]*member
+	members map[node.ID]*member
+	// processes are those that it owns.
 	processes []*process
 	// starter is nil on a machine that does not have the station's grid.
 	starter *member
@@ -42,7 +43,10 @@ type station struct {
 type member struct {
 	id      node.ID
 	slot    int
+	station *station
 	process *process
+	// launched is set once its turn to start has come. Until then orders change only the world.
+	launched bool
 	// node is the starter's, which runs on the station's own loop.
 	node *service.Node
 	// front is set for a device that is reached by a protocol.
@@ -146,6 +150,15 @@ func (s *station) call(act func()) {
 	}
 }
 
+// on acts on a station's loop: at once if that is this one's, and otherwise soon, in the order of the calls.
+func (s *station) on(other *station, act func()) {
+	if other == s {
+		act()
+	} else {
+		other.Post(act)
+	}
+}
+
 // hear takes in what a node says.
 func (s *station) hear(news *worker.News) {
 	switch id := news.Node; {
@@ -224,8 +237,8 @@ func (s *station) Obey(o world.Order) {
 		// Later, since its machine uses the world.
 		s.At(0, func() { s.check(s.runStarter(o.Verb)) })
 	case o.Verb == world.Wipe || o.Verb == world.RollBack:
-		s.check(s.replaceDisk(m, m.copies[o.Failure]))
-	case m.process.launched:
+		s.replaceDisk(m, m.copies[o.Failure])
+	case m.launched:
 		s.carryOut(m, o.Verb)
 	}
 }

@@ -20,7 +20,7 @@ const (
 	talliesFD  = 3
 )
 
-// process holds agents, or relays and sites, of one substation.
+// process holds agents, or the relays and sites of one substation.
 type process struct {
 	*service.Process
 	launcher *pipe.Pipe
