@@ -35,9 +35,9 @@ func TestTheKnownIssuesAreTheTestsThatAreMarkedAsOpen(t *testing.T) {
 		}
 		return nil
 	}))
-	readme, err := os.ReadFile("../README.md")
+	page, err := os.ReadFile("../docs/known-issues.md")
 	require.NoError(t, err)
-	for _, name := range regexp.MustCompile("`(Test\\w+)`").FindAllStringSubmatch(string(readme), -1) {
+	for _, name := range regexp.MustCompile("`(Test\\w+)`").FindAllStringSubmatch(string(page), -1) {
 		listed = append(listed, name[1])
 	}
 	require.ElementsMatch(t, marked, listed)

@@ -17,17 +17,16 @@ import (
 )
 
 func TestTheWrittenManualIsShortEnoughToRead(t *testing.T) {
-	// A limit on length must never be a reason to leave a bug unlisted.
-	knownIssues := regexp.MustCompile(`(?s)\n## Known issues\n.*?\n## `)
-	words := func(name string) int {
-		return len(strings.Fields(knownIssues.ReplaceAllString(read(t, name), "\n## ")))
-	}
+	words := func(name string) int { return len(strings.Fields(read(t, name))) }
 	names, err := fs.Glob(repository, "docs/*.md")
 	require.NoError(t, err)
 	require.NotEmpty(t, names)
 	total := 0
 	for _, name := range append(names, "README.md", "DEVELOPERS.md") {
-		total += words(name)
+		// A limit on length must never be a reason to leave a bug unlisted.
+		if name != "docs/known-issues.md" {
+			total += words(name)
+		}
 	}
 	require.LessOrEqual(t, total, 35_000, "move what is only looked up into the reference")
 	require.LessOrEqual(t, words("README.md"), 600)

@@ -34,7 +34,7 @@ func shows(test, symptom string) error {
 	command.Env = append(os.Environ(), inner+"="+test)
 	output, err := command.CombinedOutput()
 	if err == nil {
-		return errors.New("the bug is gone: remove this mark, and the bug's line in the README")
+		return errors.New("the bug is gone: remove this mark, and the bug's entry in docs/known-issues.md")
 	}
 	if !strings.Contains(string(output), symptom) {
 		return fmt.Errorf("the test fails without showing %q: %w\n%s", symptom, err, output)
