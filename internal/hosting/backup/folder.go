@@ -24,7 +24,7 @@ type folder struct {
 }
 
 // A folder does not count towards most of a zone's agents if its agent has since had another machine or key. Nor does one that
-// is damaged, or restored and not yet begun. A removed feeder's needs no log.
+// is damaged, was copied from a running machine without its `writes-*`, or is restored and not yet begun. A removed feeder's needs no log.
 //
 //reference:deployment Backups
 func readFolder(path string, a *deploy.Agent, d *deploy.Deployment) (folder, error) {
@@ -49,7 +49,8 @@ func readFolder(path string, a *deploy.Agent, d *deploy.Deployment) (folder, err
 	if isStrangers(f.log.Label, d) {
 		return folder{}, fmt.Errorf("%s is another deployment's", path)
 	}
-	f.counts = a.Retired || !found.Damaged() && !a.HasLeft(f.log.Label)
+	whole := !found.Damaged() && found.Lost == nil
+	f.counts = a.Retired || (whole && !a.HasLeft(f.log.Label))
 	return f, nil
 }
 

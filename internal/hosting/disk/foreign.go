@@ -18,6 +18,7 @@ const ForeignFolder = "foreign"
 func (s *Store) SetAside(blob []byte, names ...string) error {
 	s.writing.Lock()
 	defer s.writing.Unlock()
+	s.recall()
 	s.last = nil
 	if err := os.MkdirAll(s.path(ForeignFolder), 0o700); err != nil {
 		return err
@@ -44,7 +45,7 @@ func (s *Store) SetAside(blob []byte, names ...string) error {
 		return err
 	}
 	s.doubt = "it was a stranger's" // so that both slots are written
-	err := s.replace(nil)
+	err := s.commit(ticket{}, nil)
 	if err == nil {
 		s.aside = ""
 	}

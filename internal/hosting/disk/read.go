@@ -1,6 +1,7 @@
 package disk
 
 import (
+	"encoding/binary"
 	"errors"
 	"io"
 	"io/fs"
@@ -13,9 +14,12 @@ import (
 
 // Found is a store's folder as it was found.
 type Found struct {
-	// Blob is that of the newest intact slot, or nil.
-	Blob   []byte
+	// Blob is that of the newest intact slot, or a later one from its Writer, or nil.
+	Blob []byte
+	// Lost is set if a later blob went to a Writer, and may be missing there.
+	Lost   error
 	number uint64
+	ticket ticket
 	// seal is the blob's. Earlier releases left none.
 	seal     []byte
 	slots    [2]slotFile
@@ -30,15 +34,32 @@ type slotFile struct {
 }
 
 // Read looks into a store's folder, which it neither locks nor changes. Only a later release's slot is an error.
-func Read(dir string) (found Found, err error) {
+func Read(dir string) (Found, error) { return ReadIn(nil, dir) }
+
+// ReadIn is Read in a process that has w, which may be nil.
+func ReadIn(w *Writer, dir string) (Found, error) {
+	found, err := readSlots(dir)
+	if err == nil {
+		err = found.redeem(dir, w)
+	}
+	return found, err
+}
+
+func readSlots(dir string) (found Found, err error) {
 	for i := range found.slots {
 		found.slots[i] = readSlot(filepath.Join(dir, SlotFile(i)))
 	}
 	if found.Blob, found.number, err = Newest([2][]byte{found.slots[0].slot, found.slots[1].slot}); err != nil {
 		return Found{}, err
 	}
-	if found.slots[SlotOf(found.number)].spread && len(found.Blob) >= sealSize {
+	newest := &found.slots[SlotOf(found.number)]
+	if newest.spread && len(found.Blob) >= sealSize {
 		found.seal, found.Blob = found.Blob[:sealSize], found.Blob[sealSize:]
+	}
+	if found.number > 0 && binary.BigEndian.Uint32(newest.slot[versionAt:]) == ticketVersion {
+		if found.ticket, found.Blob, err = cutTicket(found.Blob); err != nil {
+			return Found{}, err
+		}
 	}
 	_, err = os.Stat(filepath.Join(dir, outdatedFile))
 	found.outdated = err == nil
@@ -77,7 +98,7 @@ func readAll(file io.Reader, size int64) []byte {
 	return content
 }
 
-// Damaged reports whether a later write than Blob's has been lost, or may have been.
+// Damaged reports whether the slots have lost a write, or may have.
 func (f *Found) Damaged() bool { return f.outdated || f.corrupt() }
 
 // corrupt reports whether a slot is in a state that no write leaves, whole or cut short.

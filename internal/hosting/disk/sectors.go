@@ -24,17 +24,23 @@ func spread(slot []byte, size, unit int) []byte { return spreadIn(nil, slot, siz
 // spreadIn is spread, in room if that is large enough.
 func spreadIn(room, slot []byte, size, unit int) []byte {
 	size = max(size, (len(heading)+len(slot)+sectorData-1)/sectorData*sectorSize)
-	file := append(room[:0], make([]byte, (size+unit-1)/unit*unit)...)
-	filled := copy(file, heading)
-	for at := 0; at < len(file); at += sectorSize {
-		slot = slot[copy(file[max(at, filled):at+sectorData], slot):]
-		binary.BigEndian.PutUint32(file[at+sectorData:], sectorSum(file, at))
-	}
-	return file
+	return inSectors(room, 0, (size+unit-1)/unit*unit, heading, slot)
 }
 
-func sectorSum(file []byte, at int) uint32 {
-	return crc32.Update(uint32(at), castagnoli, file[at:at+sectorData])
+// inSectors lays out size bytes of a file, from an offset on. The first sector has room for all of head.
+func inSectors(room []byte, offset, size int, head, data []byte) []byte {
+	part := append(room[:0], make([]byte, size)...)
+	filled := copy(part, head)
+	for at := 0; at < size; at += sectorSize {
+		data = data[copy(part[max(at, filled):at+sectorData], data):]
+		binary.BigEndian.PutUint32(part[at+sectorData:], sectorSum(part[at:], offset+at))
+	}
+	return part
+}
+
+// sectorSum covers a sector's offset too, so one that was written to the wrong place is not sound.
+func sectorSum(sector []byte, offset int) uint32 {
+	return crc32.Update(uint32(offset), castagnoli, sector[:sectorData])
 }
 
 // gather returns the slot in a file, and whether that is in sectors. Earlier releases wrote it bare.
@@ -51,7 +57,7 @@ func gather(file []byte) (slot []byte, spread bool) {
 // sound reports whether a file is all sectors, and each is as some write left it.
 func sound(file []byte) bool {
 	for at := 0; at < len(file); at += sectorSize {
-		if at+sectorSize > len(file) || sectorSum(file, at) != binary.BigEndian.Uint32(file[at+sectorData:]) {
+		if at+sectorSize > len(file) || sectorSum(file[at:], at) != binary.BigEndian.Uint32(file[at+sectorData:]) {
 			return false
 		}
 	}

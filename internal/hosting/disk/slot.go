@@ -21,6 +21,8 @@ const (
 
 	// sectorsVersion is that of a file with a slot spread over its sectors. The blob then starts with a seal.
 	sectorsVersion = 2
+	// ticketVersion is that of a slot with a ticket after its seal. Earlier releases, which would not follow it, refuse it.
+	ticketVersion = 3
 )
 
 var errLaterVersion = errors.New("this build does not read")
@@ -55,7 +57,7 @@ func Newest(slots [2][]byte) (blob []byte, number uint64, err error) {
 		if slot = intact(slot); slot == nil {
 			continue
 		}
-		if v := binary.BigEndian.Uint32(slot[versionAt:]); v != version {
+		if v := binary.BigEndian.Uint32(slot[versionAt:]); v != version && v != ticketVersion {
 			return nil, 0, fmt.Errorf("the stored state has version %d, which %w", v, errLaterVersion)
 		}
 		if n := binary.BigEndian.Uint64(slot[numberAt:]); n > number && SlotOf(n) == i {

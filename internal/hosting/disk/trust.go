@@ -61,6 +61,9 @@ func (s *Store) judge(found *Found) {
 		s.doubt = "it has been found old or damaged before"
 	case found.Copied():
 		s.doubt = "it is a copy, or another program has changed it"
+	case found.Lost != nil:
+		s.doubt = found.Lost.Error()
+		s.KeepDamaged([]byte(s.doubt + "\n"))
 	}
 }
 
@@ -101,6 +104,7 @@ func (s *Store) Backup() (taken time.Time, is bool) {
 func (s *Store) Outdate() error {
 	s.writing.Lock()
 	defer s.writing.Unlock()
+	s.recall()
 	s.doubt, s.last = "the zone had gone further", nil
 	return s.markOutdated()
 }

@@ -1,10 +1,9 @@
 package disk
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
-	"math/rand/v2"
+	"maps"
 	"os"
 	"sync"
 	"time"
@@ -13,95 +12,178 @@ import (
 const (
 	// TendEvery paces the check that no other program has touched a store's slots.
 	TendEvery = 5 * time.Second
-	// writerReserve has room for the memories of a large substation.
-	writerReserve = 256 << 10
+	// writerReserve has room for the states of a large process, and for some hundred flushes after them.
+	writerReserve = 1 << 20
+	// A blob that is larger than largestShared goes to its own slots, so that it delays no other.
+	largestShared = 32 << 10
 	// So many owners may work on their own stores at once. One that takes longer than longestTurn holds up no other.
 	turns, longestTurn = 4, time.Second
 	// A burst of writes is over once none has come for lull, which is longer than a wave of moves takes.
 	lull = 100 * time.Millisecond
 )
 
-// Writer makes the small blobs of many stores durable with one write and one flush. It keeps them together in a store of
-// its own, until their owners have put them in theirs at leisure. Any goroutine may use it.
+// Writer makes the blobs of a process's stores durable, with one write and one sync for all that are ready. Any goroutine may use it.
 //
-// One flush after a write to each store's own file would be simpler, but the disk would still take each page by itself,
-// and no file system promises that one file's flush covers another. See journal/one-writer.md.
+// Its folder is a store too. A slot has every store's last blob, and each flush adds to that slot's tail. When the tail is full, the
+// other slot takes over. So no room waits for an owner, and one file is whole by itself, even in a copy of a running machine.
+//
+// One goroutine does all of its writing. A disk that hangs holds that one, and one write of each store. See journal/one-log.md.
 type Writer struct {
-	store             *Store
 	wake, done, turns chan struct{}
+	// The goroutine owns these.
+	store *Store
+	batch entries
+	room  []byte
 
-	mu      sync.Mutex
-	waiting Waiting
-	// told are those who wait for the next flush.
-	told []func(error)
-	// flushed is when the last began.
-	flushed time.Time
+	mu sync.Mutex
+	// accounts go by their tickets' numbers.
+	accounts map[uint64]*account
+	queue    []request
+	// answered is signalled after each flush, and flushed is when the last began.
+	answered sync.Cond
+	flushed  time.Time
+	// failure is that of the last flush. While it stands no account is opened, and stores write their own slots.
+	failure error
 	closed  bool
 }
 
-// OpenWriter locks a folder, and takes up the blobs that wait in it. It fails if the folder cannot be written.
+// account is a store's place in a Writer, whose lock guards it.
+type account struct {
+	// entry is the last that was synced. Its serial is 0 until one has been.
+	entry
+	// open is set while it takes writes, and queued counts those that have had no answer.
+	open   bool
+	queued int
+}
+
+// request is a write that waits for a flush. One with no account only asks for the flush.
+type request struct {
+	account *account
+	blob    []byte
+	done    func(error)
+}
+
+// OpenWriter locks a folder, and takes up the blobs in it. It fails if the folder cannot be written.
 func OpenWriter(dir string) (*Writer, error) {
-	store, blob, err := open(dir, writerReserve, 0)
+	store, _, err := open(&Store{dir: dir, reserve: writerReserve})
 	if err != nil {
 		return nil, err
 	}
-	w := &Writer{store: store, wake: make(chan struct{}, 1), done: make(chan struct{}), turns: make(chan struct{}, turns)}
-	if err := w.resume(blob); err != nil {
+	w := &Writer{store: store, wake: make(chan struct{}, 1), done: make(chan struct{}), turns: make(chan struct{}, turns), accounts: map[uint64]*account{}}
+	w.answered.L = &w.mu
+	if err := w.resume(); err != nil {
 		return nil, errors.Join(fmt.Errorf("%s: %w", dir, err), store.Close())
 	}
 	go w.run()
 	return w, nil
 }
 
-// resume returns once the series is on disk, so that an owner can name it.
-func (w *Writer) resume(blob []byte) (err error) {
-	w.waiting, err = decodeWaiting(blob, w.store.Doubt() != "")
+// resume writes what it has found anew, with any doubt about it, since the folder looks sound from then on.
+func (w *Writer) resume() error {
+	last, trust, err := replay(w.store.dir)
 	if err != nil {
 		return err
 	}
-	if w.waiting.series == 0 {
-		w.waiting.series = rand.Uint64() | 1
+	for number, e := range last {
+		w.accounts[number] = &account{entry: e}
 	}
-	return w.store.Write(w.waiting.encode(nil))
+	if trust != trustWhole { // both slots are overwritten whole, so that no write of another history is left in a tail
+		w.store.doubt, w.store.sound = "it is new, damaged or a copy", [2]bool{}
+	}
+	return w.writeAll()
 }
 
 // Dir is the folder that it was opened on.
 func (w *Writer) Dir() string { return w.store.dir }
 
-// Series is what Find must be given later, to be sure of a blob that is put now.
-func (w *Writer) Series() uint64 { return w.waiting.series }
-
-// Find is Waiting.Find. The blob may have yet to be flushed.
-func (w *Writer) Find(name string, series uint64) (blob []byte, sure bool) {
+// find returns the last entry of a ticket that is on disk.
+func (w *Writer) find(number uint64) (e entry, found bool) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	return w.waiting.Find(name, series)
+	if a := w.accounts[number]; a != nil {
+		return a.entry, true
+	}
+	return entry{}, false
 }
 
-// Put replaces a name's blob, and does not wait. Another goroutine calls done, which must not block, once the blob is on disk.
+// enrol returns a new account once a blob is on disk in it, or nil.
+func (w *Writer) enrol(name string, number uint64, blob []byte) *account {
+	a := &account{entry: entry{ticket: number, name: []byte(name)}}
+	w.mu.Lock()
+	a.open = w.failure == nil
+	w.mu.Unlock()
+	taken, err := await(func(done func(error)) bool { return w.put(a, blob, done) })
+	if !taken || err != nil {
+		return nil
+	}
+	return a
+}
+
+// await waits for the outcome of a write, if that is taken.
+func await(begin func(done func(error)) bool) (taken bool, err error) {
+	outcome := make(chan error, 1)
+	if !begin(func(err error) { outcome <- err }) {
+		return false, nil
+	}
+	return true, <-outcome
+}
+
+// put does not wait. If it takes the blob, the writer's goroutine calls done, which must not block, after the sync.
 // A failed flush fails every write in it. The blob may then be on disk or not.
-func (w *Writer) Put(name string, blob []byte, done func(error)) {
+func (w *Writer) put(a *account, blob []byte, done func(error)) (taken bool) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if w.closed {
-		go done(os.ErrClosed)
-		return
+	if w.closed || len(blob) > largestShared {
+		return false
 	}
-	w.waiting.put(name, blob)
-	w.told = append(w.told, done)
+	if a != nil {
+		if !a.open {
+			return false
+		}
+		a.queued++
+	}
+	w.queue = append(w.queue, request{a, blob, done})
 	select {
 	case w.wake <- struct{}{}:
 	default:
 	}
+	return true
 }
 
-// Drop forgets a blob that its owner needs no longer, unless a later one has replaced it. The disk keeps it until the next flush.
-func (w *Writer) Drop(name string, blob []byte) {
+// try shows that a flush still works.
+func (w *Writer) try() error {
+	taken, err := await(func(done func(error)) bool { return w.put(nil, nil, done) })
+	if !taken {
+		return os.ErrClosed
+	}
+	return err
+}
+
+// latest returns an account's last entry, and whether it takes more.
+func (w *Writer) latest(a *account) (last entry, open bool) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if bytes.Equal(w.waiting.blobs[name], blob) {
-		w.waiting.drop(name)
+	return a.entry, a.open && w.failure == nil
+}
+
+// shut has an account take no more writes, waits for those that it has taken, and returns its last entry.
+func (w *Writer) shut(a *account) entry {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	a.open = false
+	for a.queued > 0 {
+		w.answered.Wait()
 	}
+	return a.entry
+}
+
+// forget drops a store's accounts that are shut, but for the one that its slots name.
+func (w *Writer) forget(name string, named uint64) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	maps.DeleteFunc(w.accounts, func(number uint64, a *account) bool {
+		return !a.open && number != named && string(a.name) == name
+	})
 }
 
 // Busy reports whether a burst of writes is under way, which work on the owners' stores would slow down.
@@ -123,42 +205,6 @@ func (w *Writer) Turn() (end func()) {
 	}
 }
 
-func (w *Writer) run() {
-	defer close(w.done)
-	looks := time.NewTicker(TendEvery)
-	defer looks.Stop()
-	var room []byte
-	for {
-		select {
-		case _, open := <-w.wake:
-			if !open {
-				return
-			}
-			room = w.flush(room)
-		case <-looks.C:
-			_ = w.store.Tend() // the next look tries again, and the next flush reports it
-		}
-	}
-}
-
-func (w *Writer) flush(room []byte) []byte {
-	w.mu.Lock()
-	told := w.told
-	w.told = nil
-	if len(told) == 0 {
-		w.mu.Unlock()
-		return room
-	}
-	w.flushed = time.Now()
-	blob := w.waiting.encode(room)
-	w.mu.Unlock()
-	err := w.store.Write(blob)
-	for _, done := range told {
-		done(err)
-	}
-	return blob
-}
-
 // Close flushes what has been put, and unlocks the folder.
 func (w *Writer) Close() error {
 	w.mu.Lock()
@@ -168,5 +214,5 @@ func (w *Writer) Close() error {
 	}
 	w.mu.Unlock()
 	<-w.done
-	return errors.Join(w.store.Tend(), w.store.Close())
+	return w.store.Close()
 }

@@ -35,17 +35,17 @@ type storedMemory struct {
 	// Owner names the node and its deployment, if that has a name.
 	Owner  string               `json:"owner,omitempty"`
 	Facts  map[node.Fact]uint64 `json:"facts"`
-	Ticket ticket               `json:"ticket,omitzero"`
+	Ticket earlierTicket        `json:"ticket,omitzero"`
 }
 
 // readMemory changes nothing, since the folder may be another node's.
 func (s *memoryStore) readMemory(folder string) (storedMemory, error) {
 	stored, copied, err := readFirstVersion(folder)
 	if errors.Is(err, fs.ErrNotExist) {
-		stored, copied, err = readSlots(folder)
+		stored, copied, err = s.readSlots(folder)
 	}
 	if err == nil {
-		stored, err = s.redeem(folder, stored, copied)
+		stored, err = stored.redeem(folder, copied)
 	}
 	if err != nil {
 		return storedMemory{}, fmt.Errorf("%s: %w", folder, err)
@@ -56,13 +56,16 @@ func (s *memoryStore) readMemory(folder string) (storedMemory, error) {
 	return stored, nil
 }
 
-func readSlots(folder string) (stored storedMemory, copied bool, err error) {
-	found, err := disk.Read(folder)
+func (s *memoryStore) readSlots(folder string) (stored storedMemory, copied bool, err error) {
+	found, err := disk.ReadIn(s.writer, folder)
 	if err != nil {
 		return stored, false, err
 	}
 	if found.Damaged() || len(found.Blob) == 0 {
 		return stored, false, errors.New("a slot is corrupt or missing")
+	}
+	if found.Lost != nil && !found.Copied() { // a copy may be old in any case
+		return stored, false, found.Lost
 	}
 	stored, err = decodeMemory(found.Blob)
 	return stored, found.Copied(), err
@@ -78,8 +81,8 @@ func (m *storedMemory) encode() []byte {
 	return blob
 }
 
-func (s *memoryStore) stored(key keys.Point, facts map[node.Fact]uint64, t ticket) storedMemory {
-	return storedMemory{Version: memoryVersion, Key: key, Owner: s.owner, Facts: facts, Ticket: t}
+func (s *memoryStore) encode(key keys.Point, facts map[node.Fact]uint64) []byte {
+	return (&storedMemory{Version: memoryVersion, Key: key, Owner: s.owner, Facts: facts}).encode()
 }
 
 func readFirstVersion(folder string) (stored storedMemory, copied bool, err error) {
@@ -102,57 +105,41 @@ func (m *storedMemory) check(version int, decoding error) error {
 	return decoding
 }
 
-// put returns once the facts are in the memory's own slots.
+// put returns once the facts are on disk.
 func (s *memoryStore) put(key keys.Point, facts map[node.Fact]uint64) error {
-	s.own.Lock()
-	defer s.own.Unlock()
-	t, err := s.newTicket()
-	if err != nil {
-		return err
+	defer s.turn()()
+	if slots := s.slots.Load(); slots != nil {
+		return slots.Write(s.encode(key, facts))
 	}
-	return s.writeSlots(s.stored(key, facts, t))
+	return s.openWith(s.encode(key, facts))
 }
 
-// writeSlots stores facts that have a new ticket, or none.
-func (s *memoryStore) writeSlots(stored storedMemory) (err error) {
-	s.ticket.Store(nil)
-	if s.writer != nil {
-		defer s.writer.Turn()()
+// turn waits for the memory's turn at its own slots, and returns what ends it.
+func (s *memoryStore) turn() (end func()) {
+	if s.writer == nil {
+		return func() {}
 	}
-	if s.slots == nil {
-		err = s.openWith(stored.encode())
-	} else {
-		err = s.slots.Write(stored.encode())
-	}
-	if err != nil || s.writer == nil {
-		return err
-	}
-	void, _ := s.writer.Find(s.name(), 0)
-	s.writer.Drop(s.name(), void)
-	s.written = stored
-	if stored.Ticket != (ticket{}) {
-		s.ticket.Store(&stored.Ticket)
-	}
-	return nil
+	return s.writer.Turn()
 }
 
 // openWith opens the slots and writes a blob. It makes the folder, or upgrades it, if need be.
 func (s *memoryStore) openWith(blob []byte) error {
-	open := reopenMemory
+	open := s.reopen
 	if _, err := os.Stat(s.folder); errors.Is(err, fs.ErrNotExist) {
-		open = makeMemory
+		open = s.create
 	}
-	slots, err := open(s.folder, blob)
+	slots, err := open(blob)
 	if err != nil {
 		return err
 	}
-	s.slots = slots
+	s.slots.Store(slots)
 	go s.tend(slots)
 	return nil
 }
 
-func reopenMemory(folder string, blob []byte) (*disk.Store, error) {
-	return startSlots(folder, blob, func(*disk.Store) error {
+func (s *memoryStore) reopen(blob []byte) (*disk.Store, error) {
+	folder := s.folder
+	return s.startSlots(folder, blob, func(*disk.Store) error {
 		if err := os.Remove(filepath.Join(folder, firstMemoryFile)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
@@ -174,8 +161,7 @@ func (s *memoryStore) tend(slots *disk.Store) {
 				look.Reset(toTending(tendingsApart + rand.N(time.Second)))
 				continue
 			}
-			s.settle()
-			_ = slots.Tend() // the next look tries again, and the next write reports it
+			_ = errors.Join(slots.Settle(), slots.Tend()) // the next look tries again, and the next write reports it
 			look.Reset(toTending(disk.TendEvery))
 		case <-s.closed:
 			return
@@ -183,17 +169,17 @@ func (s *memoryStore) tend(slots *disk.Store) {
 	}
 }
 
+// closeSlots leaves a stopped node's memory whole in its own folder.
 func (s *memoryStore) closeSlots() {
-	s.own.Lock()
-	defer s.own.Unlock()
-	if s.slots != nil {
-		_ = errors.Join(s.slots.Tend(), s.slots.Close()) // every write that counts has been synced
-		s.slots = nil
+	if slots := s.slots.Swap(nil); slots != nil {
+		defer s.turn()()
+		_ = errors.Join(slots.Leave(), slots.Tend(), slots.Close()) // every write that counts has been synced
 	}
 }
 
-// makeMemory has a folder appear with a blob in it.
-func makeMemory(folder string, blob []byte) (*disk.Store, error) {
+// create has the folder appear with a blob in it.
+func (s *memoryStore) create(blob []byte) (*disk.Store, error) {
+	folder := s.folder
 	data := filepath.Dir(folder)
 	draft := filepath.Join(data, "."+filepath.Base(folder))
 	if os.Mkdir(data, 0o700) == nil { // otherwise it is there, or is made below
@@ -207,7 +193,7 @@ func makeMemory(folder string, blob []byte) (*disk.Store, error) {
 	if err := handOver(data, draft); err != nil {
 		return nil, err
 	}
-	return startSlots(draft, blob, func(slots *disk.Store) error {
+	return s.startSlots(draft, blob, func(slots *disk.Store) error {
 		if err := slots.Rename(folder); err != nil {
 			return err
 		}
@@ -216,8 +202,8 @@ func makeMemory(folder string, blob []byte) (*disk.Store, error) {
 }
 
 // startSlots returns slots that have a blob, once a last step has worked too.
-func startSlots(folder string, blob []byte, finish func(*disk.Store) error) (*disk.Store, error) {
-	slots, _, err := disk.OpenSmall(folder)
+func (s *memoryStore) startSlots(folder string, blob []byte, finish func(*disk.Store) error) (*disk.Store, error) {
+	slots, _, err := disk.OpenSmall(s.writer, filepath.Base(s.folder), folder)
 	if err != nil {
 		return nil, err
 	}

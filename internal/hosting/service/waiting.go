@@ -1,19 +1,48 @@
 package service
 
 import (
-	"maps"
-	"slices"
+	"errors"
+	"fmt"
+	"path/filepath"
 
+	"github.com/epochrelay/epochrelay/internal/hosting/disk"
 	"github.com/epochrelay/epochrelay/internal/hosting/keys"
 	"github.com/epochrelay/epochrelay/internal/protocol/codec"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
 
-// usualWaiting has room for a relay's facts.
-const usualWaiting = 384
+// earlierTicket is what a killed node of an earlier release left in its memory. Later facts may wait under it, in a
+// disk.Waiting. The memory's next write has none.
+type earlierTicket struct {
+	// Writer is the writer's folder. It starts at the memory's.
+	Writer string `json:"writer"`
+	Series uint64 `json:"series"`
+	Name   string `json:"name"`
+	Number uint64 `json:"number"`
+}
 
-// waitingFacts is a memory's blob in its process's writer, whose version covers it. The names come
-// first, since the writer stores a start that its blobs share only once.
+// redeem returns the facts that wait under the ticket of those in a folder's slots, or else those themselves.
+// A copy may be old in any case, so it does not need the writer's folder.
+func (m *storedMemory) redeem(folder string, copied bool) (storedMemory, error) {
+	if m.Ticket == (earlierTicket{}) {
+		return *m, nil
+	}
+	dir := filepath.Join(folder, m.Ticket.Writer)
+	waiting, err := disk.ReadWaiting(dir)
+	blob, sure := waiting.Find(m.Ticket.Name, m.Ticket.Series)
+	if err == nil && !sure {
+		err = errors.New("that is missing, damaged or a copy")
+	}
+	if err != nil && !copied {
+		return storedMemory{}, fmt.Errorf("its last facts were in %s: %w", dir, err)
+	}
+	if blob == nil {
+		return *m, nil
+	}
+	return m.after(blob)
+}
+
+// waitingFacts is a memory's blob there.
 type waitingFacts struct {
 	names  [][]byte
 	values []uint64
@@ -27,16 +56,6 @@ func (w *waitingFacts) Fields(c *codec.Codec) {
 	codec.Whole(c, &w.ticket)
 	codec.Fixed(c, w.key[:])
 	c.Require(len(w.names) == len(w.values))
-}
-
-func encodeWaiting(t *ticket, key keys.Point, facts map[node.Fact]uint64) []byte {
-	names := slices.AppendSeq(make([]node.Fact, 0, len(facts)), maps.Keys(facts))
-	slices.Sort(names)
-	w := waitingFacts{names: make([][]byte, len(names)), values: make([]uint64, len(names)), ticket: t.Number, key: key}
-	for i, name := range names {
-		w.names[i], w.values[i] = []byte(name), facts[name]
-	}
-	return codec.Append(make([]byte, 0, usualWaiting), &w)
 }
 
 // after returns the memory with the facts of a blob that waits. One under another ticket is void.

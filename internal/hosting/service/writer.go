@@ -15,10 +15,10 @@ import (
 func WriterFolder(dir, data string) (string, error) {
 	home, err := filepath.Abs(dir)
 	digest := sha256.Sum256([]byte(home))
-	return filepath.Join(cmp.Or(data, StateFolder), fmt.Sprintf("writer-%x", digest[:6])), err
+	return filepath.Join(cmp.Or(data, StateFolder), fmt.Sprintf("writes-%x", digest[:6])), err
 }
 
-// ShareWrites gives the process's relays and sites one writer, in a folder that is its alone. Call it before any node starts,
+// ShareWrites gives the process's nodes one writer, in a folder that is its alone. Call it before any node starts,
 // and what it returns once all have stopped.
 func (p *Process) ShareWrites(folder string) (stop func()) {
 	folder, err := filepath.Abs(folder)
@@ -31,4 +31,13 @@ func (p *Process) ShareWrites(folder string) (stop func()) {
 		return func() {}
 	}
 	return func() { _ = p.writer.Close() } // every write that counts has been synced
+}
+
+// writerBeside returns the process's writer if an agent's folder is beside that one's, or nil. A backup must find both in one copy.
+func (p *Process) writerBeside(folder string) *disk.Writer {
+	folder, err := filepath.Abs(folder)
+	if p.writer == nil || err != nil || filepath.Dir(folder) != filepath.Dir(p.writer.Dir()) {
+		return nil
+	}
+	return p.writer
 }

@@ -82,6 +82,8 @@ type Box struct {
 
 func (b *Box) Wall() time.Time { return time.Now().Add(time.Duration(b.Wrong.Load())) }
 
+func (b *Box) Plain() bool { return !b.StateFull.Load() && b.Slow.Load() == 0 }
+
 func (b *Box) Write(write func() error) error {
 	if b.StateFull.Load() {
 		return syscall.ENOSPC

@@ -32,6 +32,9 @@ func (c *Cluster) serverOf(dir string) *server {
 	}
 	process, err := service.NewProcessIn(c.World)
 	require.NoError(c.T, err)
+	writer, err := service.WriterFolder(dir, c.Data)
+	require.NoError(c.T, err)
+	c.T.Cleanup(process.ShareWrites(writer))
 	s := &server{Runner: service.NewRunner(process)}
 	s.Folder, err = service.OpenFolder(s.Runner, dir, "", func(id node.ID) service.Member {
 		m := c.Member(id)

@@ -75,6 +75,8 @@ type failingDisk struct{ fault atomic.Pointer[func() error] }
 
 func (*failingDisk) Wall() time.Time { return time.Now() }
 
+func (d *failingDisk) Plain() bool { return d.fault.Load() == nil }
+
 func (d *failingDisk) Write(write func() error) error {
 	if fault := d.fault.Load(); fault != nil {
 		return (*fault)()

@@ -166,7 +166,7 @@ func (m *mover) image() (data string) {
 	require.NoError(m.T, rig.CopyFolder(data, m.Data))
 	memories, _ := filepath.Glob(filepath.Join(data, m.id.String(), "memory-*"))
 	require.Len(m.T, memories, 1)
-	slots, blob, err := disk.OpenSmall(memories[0])
+	slots, blob, err := disk.OpenSmall(nil, "", memories[0])
 	require.NoError(m.T, err)
 	require.NoError(m.T, errors.Join(slots.Write(blob), slots.Close()))
 	return data

@@ -51,3 +51,8 @@ func (s *surroundings) Write(write func() error) error {
 	}
 	return write()
 }
+
+func (s *surroundings) Plain() bool {
+	now := s.conditions.Load()
+	return now.SyncDelay == 0 && !now.DiskFull
+}

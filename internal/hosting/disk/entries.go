@@ -1,0 +1,94 @@
+package disk
+
+import (
+	"fmt"
+
+	"github.com/epochrelay/epochrelay/internal/protocol/codec"
+)
+
+const entriesVersion = 1
+
+// trust is what a Writer's folder had been through when an entry was read from it.
+type trust uint8
+
+const (
+	trustWhole trust = iota
+	trustCopied
+	trustDamaged
+)
+
+// entry is the last blob of one store, under one ticket.
+type entry struct {
+	// ticket is that ticket's number, and serial counts the writes under it.
+	ticket, serial uint64
+	trust          trust
+	// name is the store's. It serves only to forget entries whose folders were removed.
+	name, blob []byte
+}
+
+// entries is what a Writer writes: all of them in a slot, or those of one flush in its tail.
+type entries []entry
+
+// Fields implements codec.Value.
+func (list *entries) Fields(c *codec.Codec) {
+	codec.Plain(c, (*[]entry)(list), func(c *codec.Codec, e *entry) {
+		codec.Whole(c, &e.ticket)
+		codec.Whole(c, &e.serial)
+		codec.Whole(c, &e.trust)
+		codec.Bytes(c, &e.name)
+		codec.Bytes(c, &e.blob)
+	})
+}
+
+func (list *entries) encode(room []byte) []byte {
+	return codec.Append(append(room[:0], entriesVersion), list)
+}
+
+func decodeEntries(blob []byte) (list entries, err error) {
+	if len(blob) == 0 {
+		return nil, nil
+	}
+	if blob[0] != entriesVersion {
+		return nil, fmt.Errorf("the shared writes have version %d, which %w", blob[0], errLaterVersion)
+	}
+	return list, codec.Decode(blob[1:], &list)
+}
+
+// readEntries returns the last entry of each ticket in a Writer's folder, which it neither locks nor changes.
+func readEntries(dir string) (map[uint64]entry, error) {
+	// A read that meets a write can see half of a sector. Damage is there each time.
+	const tries = 3
+	for try := 1; ; try++ {
+		last, trust, err := replay(dir)
+		if trust != trustDamaged || try == tries {
+			return last, err
+		}
+	}
+}
+
+func replay(dir string) (last map[uint64]entry, least trust, err error) {
+	found, err := readSlots(dir)
+	if err != nil {
+		return nil, trustWhole, err
+	}
+	tail, whole := found.readTail()
+	cutShort := len(found.slots[SlotOf(found.number)].content) < writerReserve
+	switch {
+	case found.Damaged() || !whole || cutShort:
+		least = trustDamaged
+	case found.Copied():
+		least = trustCopied
+	}
+	last = map[uint64]entry{}
+	for _, blob := range append([][]byte{found.Blob}, tail...) {
+		list, err := decodeEntries(blob)
+		if err != nil {
+			return nil, least, err
+		}
+		for _, e := range list {
+			e.trust = max(e.trust, least)
+			last[e.ticket] = e
+		}
+	}
+	return last, least, nil
+}

@@ -1,0 +1,91 @@
+package disk
+
+import (
+	"encoding/binary"
+	"errors"
+)
+
+// The newest slot of a Writer's store has a tail: later writes, each framed and sealed like a slot, in blocks of its own.
+// A write never touches a block that an earlier one needs, so it can tear only itself.
+//
+// Blocks that an earlier turn of the slot left behind are told apart by the slot's number and seal, which each frame repeats.
+const (
+	blockSize = 4096
+	// tailWindow is how soon after the last seal a tail may grow. A torn write has moved the file's time, and has left no seal.
+	// Within the window the last seal covers that time too, so a power cut does not make the file look like a copy.
+	tailWindow = sealSlack / 2
+)
+
+var errTailBroken = errors.New("another program has changed the file")
+
+// tail is where a store's newest slot can be extended. end is 0 if it cannot.
+type tail struct {
+	end int
+	// head is the slot's own seal.
+	head []byte
+}
+
+// blocksFor is how many bytes of a file some data takes.
+func blocksFor(data int) int {
+	const perBlock = blockSize / sectorSize * sectorData
+	return (data + perBlock - 1) / perBlock * blockSize
+}
+
+// mayExtend reports whether a blob fits the tail, and may go there now.
+func (s *Store) mayExtend(size int) bool {
+	slot := SlotOf(s.number)
+	age := s.clock() - s.dated[slot]
+	fits := s.tail.end+blocksFor(blobAt+2*sealSize+size) <= s.sizes[slot]
+	return s.tail.end > 0 && fits && age >= 0 && age < int64(tailWindow)
+}
+
+// extend returns once a blob is on disk in the tail. After an error the tail is closed, until the next Write starts another.
+// Only a store's one writing goroutine may call it, and only if mayExtend.
+func (s *Store) extend(blob []byte) error {
+	slot, at := SlotOf(s.number), s.tail.end
+	s.tail.end = 0
+	r, _ := rooms.Get().(*room)
+	defer rooms.Put(r)
+	err := s.seal(slot, func(seal []byte) error {
+		r.slot = frame(r.slot, version, s.number, s.tail.head, seal, blob)
+		r.file = inSectors(r.file, at, blocksFor(len(r.slot)), nil, r.slot)
+		_, err := s.slots[slot].WriteAt(r.file, int64(at))
+		return err
+	})
+	if err != nil {
+		s.sound[slot] = false
+		return err
+	}
+	if !s.attached() {
+		return errors.Join(errTailBroken, s.detach())
+	}
+	s.tail.end = at + len(r.file)
+	return nil
+}
+
+// readTail returns the blobs that follow the newest slot, and takes the last one's seal for the file's.
+// whole is false if one of them may be missing.
+func (f *Found) readTail() (blobs [][]byte, whole bool) {
+	file, head := &f.slots[SlotOf(f.number)], f.seal
+	if head == nil {
+		return nil, false
+	}
+	whole = sound(file.content)
+	next := blocksFor(len(heading) + len(intact(file.slot)))
+	for at := next; at < len(file.content); at += blockSize {
+		write := intact(file.slot[at/sectorSize*sectorData-len(heading):])
+		if len(write) < blobAt+2*sealSize {
+			continue
+		}
+		number, parts := binary.BigEndian.Uint64(write[numberAt:]), write[blobAt:]
+		belongs := number == f.number && string(parts[:sealSize]) == string(head)
+		switch {
+		case belongs && at == next:
+			f.seal, blobs = parts[sealSize:2*sealSize], append(blobs, parts[2*sealSize:])
+			next += blocksFor(len(write))
+		case belongs || number > f.number: // it follows a gap, or the writer overtook whoever read the file
+			whole = false
+		}
+	}
+	return blobs, whole
+}
