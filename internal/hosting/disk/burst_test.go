@@ -28,11 +28,12 @@ func timeBursts(b *testing.B, prepare func() func() error) {
 	}
 }
 
-func burstStores(b *testing.B) (stores []*Store) {
-	for range burstRelays {
-		store, _, err := OpenSmall(b.TempDir())
+func burstStores(b *testing.B, w *Writer) (stores []*Store) {
+	for relay := range burstRelays {
+		store, _, err := OpenSmall(w, fmt.Sprint(relay), b.TempDir())
 		require.NoError(b, err)
 		b.Cleanup(func() { _ = store.Close() })
+		require.NoError(b, store.Write(burstBlob))
 		stores = append(stores, store)
 	}
 	return stores
@@ -40,7 +41,7 @@ func burstStores(b *testing.B) (stores []*Store) {
 
 func BenchmarkABurstWithASyncEach(b *testing.B) {
 	timeBursts(b, func() func() error {
-		stores := burstStores(b)
+		stores := burstStores(b, nil)
 		return func() error {
 			var all errgroup.Group
 			for _, store := range stores {
@@ -56,10 +57,11 @@ func BenchmarkABurstThroughWriters(b *testing.B) {
 		w, err := OpenWriter(b.TempDir())
 		require.NoError(b, err)
 		b.Cleanup(func() { _ = w.Close() })
+		stores := burstStores(b, w)
 		return func() (err error) {
 			ended := make(chan error, burstRelays)
-			for relay := range burstRelays {
-				w.Put(fmt.Sprint(relay), burstBlob, func(err error) { ended <- err })
+			for _, store := range stores {
+				store.Submit(burstBlob, func(err error) { ended <- err })
 			}
 			for i := 0; i < burstRelays && err == nil; i++ {
 				err = <-ended

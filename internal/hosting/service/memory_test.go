@@ -88,7 +88,7 @@ func TestANodeRemembersAcrossANewKeyOrAMoveAndTakesNoOtherDeploymentsFacts(t *te
 func TestOnlyAMemoryThatWasMadeCanBeLost(t *testing.T) {
 	holding := func(blob string) func(string) error {
 		return func(folder string) error {
-			slots, err := reopenMemory(folder, []byte(blob))
+			slots, err := (&memoryStore{folder: folder}).reopen([]byte(blob))
 			require.NoError(t, err)
 			return slots.Close()
 		}

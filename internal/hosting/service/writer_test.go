@@ -2,6 +2,7 @@ package service
 
 import (
 	"encoding/hex"
+	"errors"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -64,7 +65,24 @@ func (m *machineDisk) has(want uint64) {
 // die ends a life with no last write.
 func die(s *memoryStore) {
 	s.close()
-	s.closeSlots()
+	if slots := s.slots.Swap(nil); slots != nil {
+		_ = slots.Close()
+	}
+}
+
+func settle(s *memoryStore) {
+	if slots := s.slots.Load(); slots != nil {
+		_ = slots.Settle() // the next write reports it
+	}
+}
+
+// own is the fact in a copy of the memory's folder alone.
+func (m *machineDisk) own(s *memoryStore) uint64 {
+	alone := m.TempDir()
+	require.NoError(m, os.CopyFS(alone, os.DirFS(s.folder)))
+	stored, _, err := s.readSlots(alone)
+	require.NoError(m, err)
+	return stored.Facts["fact"]
 }
 
 func store(s *memoryStore, value uint64) bool {
@@ -79,14 +97,11 @@ func (m *machineDisk) leaveWaiting() *memoryStore {
 	s.close() // nothing settles unasked, and a failure takes no rest
 	require.True(m, store(s, 1))
 	require.True(m, store(s, 2))
-	own, _, err := readSlots(s.folder)
-	require.NoError(m, err)
-	require.EqualValues(m, 1, own.Facts["fact"])
+	require.EqualValues(m, 1, m.own(s))
 	return s
 }
 
-// A relay's or a site's node keeps a few facts in `memory-*`, and assumes the worst if they are lost. Under `serve`, new facts
-// first wait for 5 to 10 s in `writer-*`, beside the nodes' folders. After a kill, the nodes need that folder too.
+// A relay's or a site's node keeps a few facts in `memory-*`, and assumes the worst if they are lost.
 //
 //reference:deployment Data folders
 func TestConfirmedFactsAreFoundWhateverHappensToTheirProcess(t *testing.T) {
@@ -100,6 +115,7 @@ func TestConfirmedFactsAreFoundWhateverHappensToTheirProcess(t *testing.T) {
 		s, value, err := m.open(r, writer)
 		require.NoError(t, err)
 		require.Equal(t, confirmed[r], value)
+		s.close() // nothing settles unasked, since a reader must not meet half of a write
 		memories[r] = s
 	}
 	for r := range relays {
@@ -109,7 +125,7 @@ func TestConfirmedFactsAreFoundWhateverHappensToTheirProcess(t *testing.T) {
 		r := random.IntN(relays)
 		switch random.IntN(10) {
 		case 0:
-			memories[r].settle()
+			settle(memories[r])
 		case 1:
 			memories[r].finish()
 			start(r, m.writer)
@@ -128,34 +144,41 @@ func TestConfirmedFactsAreFoundWhateverHappensToTheirProcess(t *testing.T) {
 		default:
 			var settling sync.WaitGroup
 			if random.IntN(3) == 0 {
-				settling.Go(memories[r].settle)
+				settling.Go(func() { settle(memories[r]) })
 			}
 			require.True(t, store(memories[r], step+1))
 			confirmed[r] = step + 1
 			settling.Wait()
 		}
-		for r, s := range memories {
-			s.own.Lock() // a reader must not meet half of a write
+		for r := range memories {
 			value, err := m.found(r)
-			s.own.Unlock()
 			require.NoError(t, err, "step %d", step)
 			require.Equal(t, confirmed[r], value, "step %d", step)
 		}
 	}
 }
 
-// **The facts that wait in a process's writer** are in slots too, with their version in the first byte.
+// **The facts that a killed process of an earlier version left in `writer-*`** are read from there, until their node next writes.
 //
 //reference:formats Stored
-func TestWaitingFactsAreStoredAsTheirSample(t *testing.T) {
-	const sample = "02016101620201ac0207" + "0900000000000000000000000000000000000000000000000000000000000000"
-	own := storedMemory{Facts: map[node.Fact]uint64{"gone": 1}, Ticket: ticket{Number: 7}}
-	want := storedMemory{Key: keys.Point{9}, Facts: map[node.Fact]uint64{"a": 1, "b": 300}, Ticket: own.Ticket}
-	blob := encodeWaiting(&want.Ticket, want.Key, want.Facts)
-	require.Equal(t, sample, hex.EncodeToString(blob))
-	found, err := own.after(blob)
-	require.NoError(t, err)
-	require.Equal(t, want, found)
+func TestFactsThatWaitInAnEarlierReleasesWriterAreFound(t *testing.T) {
+	const facts = "02016101620201ac0207" + "0900000000000000000000000000000000000000000000000000000000000000"
+	waiting, _ := hex.DecodeString("020901016d002a" + facts) // series 9 has these for "m", under ticket 7
+	m := newMachineDisk(t)
+	s, _, _ := m.open(0, m.writer)
+	leave := func(folder string, blob []byte) {
+		slots, _, err := disk.OpenSmall(nil, "", folder)
+		require.NoError(t, errors.Join(err, slots.Write(blob), slots.Close()))
+	}
+	leave(filepath.Join(m.dir, "writer-old"), waiting)
+	for ticket, want := range map[string]map[node.Fact]uint64{`"series":9,"number":7`: {"a": 1, "b": 300}, `"series":9,"number":8`: {"own": 1}, `"series":5,"number":7`: nil} {
+		leave(s.folder, []byte(`{"version":2,"facts":{"own":1},"ticket":{"writer":"../../writer-old","name":"m",`+ticket+`}}`))
+		found, err := s.load(keys.Point{9})
+		require.Equal(t, want, found)
+		require.Equal(t, want == nil, err != nil)
+	}
+	require.True(t, store(s, 3))
+	m.has(3)
 }
 
 func TestSettlingWaitsForALullButNotForEver(t *testing.T) {
@@ -169,9 +192,7 @@ func TestSettlingWaitsForALullButNotForEver(t *testing.T) {
 				require.True(t, store(s, value))
 			}
 			synctest.Wait()
-			own, _, err := readSlots(s.folder)
-			require.NoError(t, err)
-			return own.Facts["fact"]
+			return m.own(s)
 		}
 		require.EqualValues(t, 1, ownAfter(disk.TendEvery))
 		require.Greater(t, ownAfter(longestPutOff+2*time.Second), uint64(1))
@@ -192,7 +213,7 @@ func TestAMemoryIsLostWithItsWriterOnlyIfItsNodeWasKilled(t *testing.T) {
 		for _, writer := range []*disk.Writer{nil, m.writer} {
 			_, value, err := m.open(0, writer)
 			if killed {
-				require.ErrorContains(t, err, "its last facts were in "+m.writer.Dir())
+				require.ErrorContains(t, err, "its last writes were in "+m.writer.Dir())
 			} else {
 				require.NoError(t, err)
 				require.EqualValues(t, 2, value)
@@ -219,10 +240,10 @@ func TestSlotsThatCannotBeWrittenAreNotHiddenByTheWriter(t *testing.T) {
 	s := m.leaveWaiting()
 	require.NoError(t, os.RemoveAll(s.folder))
 	require.NoError(t, os.WriteFile(s.folder, nil, 0o600))
-	s.settle()
+	settle(s)
 	require.False(t, store(s, 3))
 	require.NoError(t, os.Remove(s.folder))
-	s.settle()
+	require.NoError(t, s.slots.Load().Tend())
 	m.has(2)
 	require.True(t, store(s, 4))
 	m.has(4)
