@@ -142,8 +142,8 @@ func TestAStoreKnowsWhenItsWriterHasLostAWrite(t *testing.T) {
 			return errors.Join(os.Rename(p.writes(), p.writes()+"-was"), os.CopyFS(p.writes(), os.DirFS(p.writes()+"-was")))
 		},
 		"rolled back under its seal": func(p *process, old map[string][]byte) error {
-			putSlots(p.T, p.dir, map[string][]byte{"/writes/state.0": old["/writes/state.0"], "/writes/state.1": old["/writes/state.1"]})
-			return nil
+			putBack := func(path string) error { return os.WriteFile(p.dir+path, old[path], 0o600) }
+			return errors.Join(putBack("/writes/state.0"), putBack("/writes/state.1"))
 		},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -62,8 +62,8 @@ func (f *Found) redeem(dir string, w *Writer) error {
 	}
 	// The two folders of a running machine are copied one after the other, so either copy may be the older.
 	bothCopied := last.trust == trustCopied && f.Copied()
-	whole := last.trust == trustWhole && !older
-	if !found || !(whole || bothCopied) {
+	sure := found && (bothCopied || (last.trust == trustWhole && !older))
+	if !sure {
 		f.Lost = fmt.Errorf("its last writes were in %s, which is missing, damaged or old", folder)
 	}
 	return nil

@@ -76,13 +76,12 @@ func (p *process) boot() {
 	}
 }
 
-func (p *process) start(store int, w *Writer) string {
-	s, blob, err := OpenSmall(w, fmt.Sprint(store), p.folder(store))
+func (p *process) start(store int, w *Writer) {
+	s, _, err := OpenSmall(w, fmt.Sprint(store), p.folder(store))
 	require.NoError(p, err)
 	p.Cleanup(func() { _ = s.Close() })
 	p.rig(s)
 	p.stores[store] = s
-	return string(blob)
 }
 
 // kill ends the process with no last write.
