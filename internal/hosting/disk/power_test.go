@@ -214,6 +214,17 @@ func TestFoldersThatAreRemovedWhileInUseAreWrittenAnew(t *testing.T) {
 	})
 }
 
+func TestNoWriteOfAnAgentIsConfirmedWhileItsSlotsAreGone(t *testing.T) {
+	dir := t.TempDir()
+	folder := filepath.Join(dir, "agent")
+	s, _, err := OpenIn(openWriter(t, filepath.Join(dir, "writes")), "agent", folder)
+	require.NoError(t, err)
+	require.NoError(t, errors.Join(s.Write([]byte("first")), os.RemoveAll(folder), s.Write([]byte("a hold")), s.Close()))
+	found, err := Read(folder)
+	require.NoError(t, errors.Join(err, found.Lost))
+	require.Equal(t, "a hold", string(found.Blob))
+}
+
 func TestAStateThatIsOutdatedOrAStrangersStaysSoWhateverItsWriterHas(t *testing.T) {
 	inProcess(t, 2, func(p *process) {
 		p.write(0, "1")

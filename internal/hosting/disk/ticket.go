@@ -83,7 +83,25 @@ func findEntry(folder string, number uint64, w *Writer) (last entry, found bool,
 // calls done, which must not block, after the sync. Submit itself never waits for the disk.
 func (s *Store) Submit(blob []byte, done func(error)) (taken bool) {
 	a := s.account.Load()
-	return a != nil && s.writer.put(a, blob, done)
+	if a == nil {
+		return false
+	}
+	return s.writer.put(a, blob, func(err error) {
+		if err != nil || !s.precious || s.seemsAttached() {
+			done(err)
+			return
+		}
+		go func() { done(s.Tend()) }() // without the slots, nothing would lead a restart to this blob
+	})
+}
+
+// seemsAttached is attached for the writer's goroutine, which must not wait for one store.
+func (s *Store) seemsAttached() bool {
+	if !s.writing.TryLock() {
+		return false
+	}
+	defer s.writing.Unlock()
+	return s.attached()
 }
 
 // writeOwn writes a blob to the store's own slots, under a new ticket if it can have one.
