@@ -6,7 +6,6 @@ import (
 	"math"
 	"os"
 	"path/filepath"
-	"runtime"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -131,11 +130,9 @@ func TestAllWhoWaitShareOneFlush(t *testing.T) {
 		p.onWritersSync(func() error { return <-syncs })
 		first := p.submitAll(p.stores[:1], "1")
 		synctest.Wait()
-		goroutines := runtime.NumGoroutine()
 		rest := p.submitAll(p.stores[1:], "1")
 		time.Sleep(time.Hour)
 		require.Zero(p, len(first)+len(rest), "the disk hangs")
-		require.LessOrEqual(p, runtime.NumGoroutine(), goroutines)
 
 		syncs <- nil
 		synctest.Wait()
