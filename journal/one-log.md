@@ -64,4 +64,4 @@ The whole command took 4% longer, probably since a node's first write now syncs 
 
 Tests: `TestALossOfPowerKeepsEveryConfirmedWrite`, `TestAStoreKnowsWhenItsWriterHasLostAWrite`, `TestAllWhoWaitShareOneFlush`, `TestAFailedFlushFailsEveryWriteInIt`,
 `TestATailGrowsOnlyUnderItsLastSealAndWithinItsFile`, `TestNoWriteOfAnAgentIsConfirmedWhileItsSlotsAreGone`, `TestACopyOfARunningProcessHasAllThatWasConfirmedBeforeItBegan`,
-`TestABackupFollowsAgentsStatesIntoTheirWriters` and `TestFactsThatWaitInAnEarlierReleasesWriterAreFound`.
+`TestABackupFollowsAgentsStatesIntoTheirWriters`, `TestHoldsOutlastAKillOfEveryProcessAndTheLossOfOneWriter` and `TestFactsThatWaitInAnEarlierReleasesWriterAreFound`.

@@ -1,5 +1,7 @@
 # One writer for a process's relays and sites
 
+[One log for a process](one-log.md) has since replaced this writer, and carries agents too.
+
 ## Problem
 
 A relay stores where it is going before it moves to another default, and again once it has arrived. An order to Larkspur's

@@ -1,5 +1,7 @@
 # Each agent syncs for itself
 
+This is about a log that processes share. The agents of one process now [share one](one-log.md), with no lock between processes.
+
 ## Problem
 
 On one machine 360 agents share a disk, and each epoch takes three syncs: about 5,000 a second at 500

@@ -61,6 +61,7 @@ func TestALossOfPowerKeepsEveryConfirmedWrite(t *testing.T) {
 			images = append(images, left)
 		}
 		judge := func() {
+			require.NotEmpty(p, images, "a write had its answer with no sync")
 			putSlots(p.T, image, images[random.IntN(len(images))])
 			images = nil
 			for i := range stores {
