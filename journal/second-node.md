@@ -20,6 +20,7 @@ None of these was built. The figure is a sum.
 The seal's secret is the deployment's name, which every folder has, no change of keys touches, and no datagram shows.
 A node runs twice if two processes list it, and each has spoken twice since the other first did. So a restart is no alarm, even if the old process's last word is delayed.
 The same rule covers agents and sites.
+A node that left a process, ran elsewhere and came back raised the alarm falsely, since that process's first word was old. A missed word now starts its count afresh, unless the alarm already stands.
 
 **Left.** It is only an alarm. It needs the old machine to reach a present API, and to run this version. Whoever has had a folder can raise it falsely.
 

@@ -22,7 +22,7 @@ type process struct {
 	id, count uint64
 	// place is its machine, by the name in its own folder and by its address.
 	place string
-	// first, previous and last are when its first word came, and its last two.
+	// first, previous and last are when its first word came since any gap, and its last two.
 	first, previous, last time.Time
 	lapses                time.Time
 }
@@ -66,6 +66,10 @@ func (n *member) notePresence(now time.Time, w *hail.Word, place string) {
 	p := n.processes[i]
 	if w.Nonce <= p.count { // a copy, or one that was overtaken
 		return
+	}
+	// The node may have run elsewhere during a gap. Once it is known to run twice, a gap is only a loss.
+	if gap := now.Sub(p.last) > w.Again+w.Again/2; gap && n.doubledOn(now) == nil {
+		p.first = now
 	}
 	p.count, p.place = w.Nonce, place
 	p.previous, p.last = p.last, now

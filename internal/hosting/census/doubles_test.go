@@ -45,3 +45,27 @@ func TestRestartsAreNoSecondNode(t *testing.T) {
 		require.Empty(t, w.causes())
 	}
 }
+
+func TestANodeThatComesBackToItsProcessIsNoSecondNode(t *testing.T) {
+	w := newWorld(2, 2, false)
+	for _, word := range [][2]uint64{{1, 1}, {1, 2}, {2, 1}, {2, 2}, {1, 5}, {1, 6}, {1, 7}} {
+		w.speak(word[0], word[1], "m0")
+		require.Empty(t, w.causes(), word)
+		w.run(5 * time.Second)
+	}
+}
+
+func TestLostWordsDoNotInterruptTheAlarmOfASecondNode(t *testing.T) {
+	w := newWorld(2, 2, false)
+	for count := range uint64(12) {
+		w.speak(1, count+1, "m0")
+		if lost := count > 1 && count%3 != 1; lost {
+			w.run(5 * time.Second)
+		} else {
+			w.speak(2, count+1, "retired")
+		}
+		if count > 1 {
+			require.Equal(t, map[string]Cause{"m0": SecondNode}, w.causes(), count)
+		}
+	}
+}
