@@ -70,12 +70,15 @@ func (s *survey) atRest(z *describe.Summary) {
 	}
 	waitsForSwitch := slices.ContainsFunc(z.Shortfalls, func(f achieved.Shortfall) bool { return f.Code == achieved.Switch })
 	inSwitchsMode := z.Mode != nil && *z.Mode != plan.Normal && (ordered == plan.Normal || waitsForSwitch)
+	keptByHolds := inSwitchsMode && z.Holds > 0 && slices.Contains(z.Modes, *z.Mode)
 	// A fenced gateway follows no later order, and an order is no reason to stop where there is no way back.
 	committed := s.committed()
 	switch {
 	case z.Change != nil && committed:
 	case z.Change != nil:
 		s.object("%s has not finished changing to %s", z.Name, z.Change.To)
+	case keptByHolds:
+		s.object("%s stays in %s only because it is held: wait until its holds are released", z.Name, *z.Mode)
 	case inSwitchsMode:
 		s.object("%s is in %s, and a rollout starts in normal", z.Name, *z.Mode)
 	case z.Bypassed != "":

@@ -183,6 +183,8 @@ type Certificate struct {
 	Ordered string `json:"ordered,omitempty"`
 	Mode    string `json:"mode,omitempty"`
 	Phase   string `json:"phase,omitempty"`
+	// Kept says that holds keep the feeder from the mode that is ordered.
+	Kept bool `json:"kept,omitempty"`
 	// FromRelay says that it was had from a relay, and so lacks the fields from Pinned on.
 	FromRelay bool `json:"from_relay,omitempty"`
 }
@@ -193,7 +195,7 @@ func CertificateOf(e *node.Certified, planDigest string) *Certificate {
 	c := &Certificate{
 		Plan: planDigest, Epoch: from.Epoch, Term: from.Term, Leader: from.Leader, Entry: hex.EncodeToString(from.Entry[:]),
 		Groups: make([]int, len(from.Groups)), Signatures: map[int]string{}, Pinned: e.Pinned,
-		Held: e.Held, ZoneHeld: e.ZoneHeld,
+		Held: e.Held, ZoneHeld: e.ZoneHeld, Kept: e.Modes.Kept,
 	}
 	for i, group := range from.Groups {
 		c.Groups[i] = int(group)

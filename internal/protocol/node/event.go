@@ -80,6 +80,8 @@ type Certified struct {
 	Held     []ID
 	ZoneHeld bool
 	Modes    Modes
+	// Asked is the mode that the orders come to, while holds keep the zone from it (Modes.Kept).
+	Asked int
 	// Unbriefed says that the zone waits to be told of any orders that it has missed.
 	Unbriefed bool
 	// Orders are those that the epoch changes. In a leader's first epoch they are all that the log remembers.

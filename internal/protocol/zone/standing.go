@@ -211,6 +211,9 @@ func Asked(zone *plan.Zone, book ledger.Book, present, plain int) int {
 // listOrders puts into an event those of some notes that order the zone into a mode.
 func (tt *timetable) listOrders(event *node.Certified, notes ledger.Book) {
 	event.Unbriefed = tt.log.saved.Unbriefed
+	if m := event.Modes; m.Kept {
+		event.Asked = Asked(tt.zone, tt.log.saved.Notes, m.Ordered, m.Plain)
+	}
 	for _, n := range notes {
 		order := node.Order{Began: tt.log.saved.Began, Count: n.Changed(), State: stateOf(n), Given: n.Deed()}
 		switch {

@@ -188,7 +188,11 @@ func followStanding(z *picture.Zone, now time.Time, note wire.Note, mode int, r 
 // WhyKeeps says which orders keep the zone in a mode.
 func WhyKeeps(z *picture.Zone, mode int) string {
 	if z.Book.Waived() {
-		return "it is held in normal until its change of plan is over, by " + reply.Listed(describeFollowed(z, wire.Note.Waives), " and ")
+		waivers := reply.Listed(describeFollowed(z, wire.Note.Waives), " and ")
+		if z.Kept() {
+			return "it is ordered to normal until its change of plan is over, by " + waivers + ", but " + WhyKept(z)
+		}
+		return "it is held in normal until its change of plan is over, by " + waivers
 	}
 	name := z.Plan.OrderOf(mode)
 	orders := describeFollowed(z, func(n wire.Note) bool { return n.Mode == name })

@@ -299,7 +299,7 @@ func (d *Client) effectOnOrders(now time.Time, z *picture.Zone, read uint64) (ef
 			return wouldMiss, fmt.Sprintf("at %s it starts the order %s for %s%s", reply.Instant(order.At.UnixMilli()), order.ID, order.Mode, needsGateway)
 		}
 	}
-	if ordered := z.View.Modes.Ordered; ordered != 0 { // the order may have no id, and then it is in no list
+	if ordered := z.View.Modes.Ordered; ordered != 0 && !z.Kept() { // the order may have no id, and then it is in no list
 		var outcome reply.Ordered
 		describe.FollowMoves(z, time.Now(), &outcome)
 		if outcome.Outcome != reply.OutcomeFinished {

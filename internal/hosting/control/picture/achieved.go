@@ -27,7 +27,8 @@ func (z *Zone) Standing() achieved.Standing {
 	m := z.View.Modes
 	s := z.Planned(m.In)
 	inOrderedMode := m.In != 0 && z.Plan.Modes[m.In-1].Kind == plan.Ordered
-	if !inOrderedMode && m.Ordered != 0 && z.Goal() != m.Ordered {
+	putOff := m.Ordered != 0 && !m.Kept && z.Goal() != m.Ordered
+	if !inOrderedMode && putOff {
 		s.Ordered = z.Plan.OrderOf(m.Ordered)
 		s = s.With(achieved.Shortfall{Code: achieved.Switch, Text: "a transfer or an island comes first", Remedy: "return it"})
 	}

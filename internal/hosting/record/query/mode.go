@@ -55,7 +55,7 @@ func (q *query) judgeMode(stay *Stay) {
 	case c.Phase != "":
 		stay.Mode = record.ModeChanging
 	case q.Terms != nil:
-		if !q.Terms.Switched {
+		if !q.Terms.Switched && !c.Kept {
 			stay.OrderedMode = q.Terms.Ordered
 		}
 		stay.Mode, stay.Shortfalls = q.achieved()

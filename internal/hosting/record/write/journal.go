@@ -120,13 +120,22 @@ func (j *journal) certified(now time.Time, e node.Certified) {
 		}
 	}
 	if n := len(j.recent); n == 0 || standsOtherwise(&j.recent[n-1].Certified, &e) {
-		j.inForce = j.under(&e.Modes)
+		j.inForce = j.under(new(asOrdered(&e)))
 	}
 	next, n := &epoch{Certified: e, at: now, under: j.inForce}, len(j.recent)
 	if n == 0 || differ(&j.recent[n-1].Certified, &e) {
 		j.assignment = new(j.keep(next, n == 0 || standsOtherwise(&j.recent[n-1].Certified, &e)))
 	}
 	j.recent = append(slices.Delete(j.recent, 0, max(0, n+1-recentEpochs)), next)
+}
+
+// asOrdered gives an epoch's modes with the one that its orders come to, though holds may keep the zone from that.
+func asOrdered(e *node.Certified) node.Modes {
+	m := e.Modes
+	if m.Kept {
+		m.Ordered = e.Asked
+	}
+	return m
 }
 
 // under lists the standing orders that have started, and the last with no ID if it asks for the mode that they come to.
@@ -154,7 +163,7 @@ func standsOtherwise(a, b *node.Certified) bool {
 // keep adds an epoch. If it changes a hold, an order or the mode, its time matters.
 func (j *journal) keep(e *epoch, timed bool) record.Entry {
 	e.kept = true
-	c, m := record.CertificateOf(&e.Certified, j.plan), e.Modes
+	c, m := record.CertificateOf(&e.Certified, j.plan), asOrdered(&e.Certified)
 	kept := record.Entry{At: e.at, Certified: c, Orders: e.Orders, Under: e.under, Retired: j.zone != nil && j.zone.Retired}
 	if m.Ordered > 0 && m.Ordered <= len(j.zone.Modes) {
 		c.Ordered = j.zone.OrderOf(m.Ordered)
