@@ -146,7 +146,7 @@ func (s *Server) guard(rt route) http.HandlerFunc {
 			}
 		}
 		answered()
-		answering()
+		answering(rt.path == "/v1/events/stream")
 		s.finish(w, c, answer, err)
 	}
 }

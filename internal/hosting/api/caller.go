@@ -156,10 +156,11 @@ func (c *caller) reads(ctx context.Context) bool {
 
 // outlastingHalfClose returns a request whose context ends only once its client has gone. net/http ends it as soon as the
 // client stops sending, though that may still wait for its answer (RFC 9112, 9.6). answering must be called before any of that is written.
-func outlastingHalfClose(r *http.Request) (_ *http.Request, answering func()) {
+// No byte can then go ahead, so only a failed write shows that the client has gone. An endless answer cannot wait for that.
+func outlastingHalfClose(r *http.Request) (_ *http.Request, answering func(endless bool)) {
 	c, known := r.Context().Value(callerKey{}).(*caller)
 	if !known || c.socket == nil {
-		return r, func() {}
+		return r, func(bool) {}
 	}
 	ctx, cancel := context.WithCancel(context.WithoutCancel(r.Context()))
 	judge := sync.OnceFunc(func() {
@@ -169,11 +170,12 @@ func outlastingHalfClose(r *http.Request) (_ *http.Request, answering func()) {
 		}
 	})
 	stop := context.AfterFunc(r.Context(), judge)
-	return r.WithContext(ctx), func() {
-		if stop() && c.sends() {
-			context.AfterFunc(r.Context(), cancel) // no byte can go ahead of an answer that has begun
-		} else {
+	return r.WithContext(ctx), func(endless bool) {
+		switch open := stop() && c.sends(); {
+		case !open:
 			judge()
+		case endless:
+			context.AfterFunc(r.Context(), cancel)
 		}
 	}
 }

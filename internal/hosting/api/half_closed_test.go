@@ -8,6 +8,7 @@ import (
 	"net/http/httptest"
 	"strconv"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -21,7 +22,7 @@ func afterItsEnd(t *testing.T) (dial func() *net.TCPConn, passed <-chan bool) {
 		<-plain.Context().Done()
 		r.Header.Set(ticketHeader, first)
 		sent := g.openAsSaid(r).sent()
-		answering()
+		answering(false)
 		outcomes <- sent && r.Context().Err() == nil
 		_, _ = io.WriteString(w, strconv.FormatBool(sent))
 	}))
@@ -60,4 +61,31 @@ func TestTheRequestOfAClientThatHasGoneStillEnds(t *testing.T) {
 	order(t, conn)
 	require.NoError(t, conn.Close())
 	require.False(t, <-passed)
+}
+
+func TestAnAnswerThatHasBegunOutlastsTheEndOfItsClientsSending(t *testing.T) {
+	begun := make(chan struct{})
+	server := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, plain *http.Request) {
+		r, answering := outlastingHalfClose(plain)
+		answering(false)
+		close(begun)
+		<-plain.Context().Done()
+		select {
+		case <-r.Context().Done():
+		case <-time.After(50 * time.Millisecond): // an end would be passed on at once
+			_, _ = io.WriteString(w, "whole")
+		}
+	}))
+	server.Config.ConnContext, server.Listener = meet, callers{Listener: server.Listener}
+	server.Start()
+	defer server.Close()
+	conn, err := net.Dial("tcp", server.Listener.Addr().String())
+	require.NoError(t, err)
+	defer func() { _ = conn.Close() }()
+	order(t, conn)
+	<-begun
+	require.NoError(t, conn.(*net.TCPConn).CloseWrite())
+	answer, err := io.ReadAll(conn)
+	require.NoError(t, err)
+	require.Contains(t, string(answer), "whole")
 }
