@@ -13,6 +13,8 @@ type queue struct {
 	// wanted is the mean of what each round trip in the window asks for, as of measured.
 	wanted   time.Duration
 	measured node.Time
+	// rounds lets a burst through before a queue counts, since one stall or a spell of jitter looks the same at first.
+	rounds node.Pace
 }
 
 // observe takes in a round trip, and the part of it that was beyond its link's shortest.
@@ -32,8 +34,15 @@ func (q *queue) observe(now node.Time, trip, queued time.Duration) {
 	q.measured = now
 }
 
-// gap is the time between two rounds of work that can wait, after a burst.
+// gap is the time that it asks for between two rounds of notices.
 func (q *queue) gap() time.Duration { return min(max(leastGap, q.wanted), longestHold) }
 
-// burstGap is that time within a burst. It is 0 unless the queue asks for more than the longest gap.
-func (q *queue) burstGap() time.Duration { return max(0, q.wanted-longestHold) }
+func (q *queue) noteRound(now node.Time) { q.rounds.Spend(now, q.gap()) }
+
+// lasting is what it asks for once the burst is spent. All that it asks for beyond the longest hold counts at once.
+func (q *queue) lasting(now node.Time) time.Duration {
+	if q.rounds.Low(now, q.gap()) {
+		return q.wanted
+	}
+	return q.wanted - longestHold
+}

@@ -24,12 +24,15 @@ type SiteGrant struct {
 	// Certificate shows who leads, to a site that does not know yet.
 	Certificate *node.Certificate
 	Switch      *SwitchGrant
-	// Backlog is how long the zone may keep a change that moves no relay waiting for an epoch.
+	// Backlog is how much longer than usual a queue may make a save take.
 	Backlog time.Duration
 	// Yield has the site give up any cap above its wish, so that it needs a permit to undo a fall.
 	Yield bool
 	// Cap is that of the last report heard.
 	Cap plan.Level
+	// Changes up to Heard move no relay, and their epoch starts within Wait. That does not make them saved.
+	Heard uint64
+	Wait  time.Duration
 }
 
 // Fields implements codec.Value.
@@ -46,6 +49,8 @@ func (m *SiteGrant) Fields(c *codec.Codec) {
 	codec.Optional(c, &m.Switch, switchGrant)
 	codec.Whole(c, &m.Backlog)
 	codec.Whole(c, &m.Cap)
+	codec.Whole(c, &m.Heard)
+	codec.Whole(c, &m.Wait)
 }
 
 // Recanted is the Remaining of a site whose equipment is out of reach, and which takes no renewal meanwhile.

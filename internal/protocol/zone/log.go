@@ -17,6 +17,8 @@ type log struct {
 	proof *wire.Proof
 	// ordered is the last epoch of this term with an operator's deed.
 	ordered uint64
+	// regrouped has the last epoch of this term that gave each relay another group.
+	regrouped []uint64
 }
 
 func (g *log) proposed(entry *ledger.Entry) { g.flight = entry }
@@ -29,7 +31,20 @@ func (g *log) certified(proof *wire.Proof) {
 	if len(g.flight.Notes) > 0 {
 		g.ordered = proof.Certificate.Epoch
 	}
+	g.noteGroups(&proof.Certificate)
 	g.proof, g.certificate, g.flight = proof, &proof.Certificate, nil
+}
+
+func (g *log) noteGroups(c *node.Certificate) {
+	if g.certificate == nil {
+		g.regrouped = make([]uint64, len(c.Groups))
+		return
+	}
+	for r, group := range c.Groups {
+		if group != g.certificate.Groups[r] {
+			g.regrouped[r] = c.Epoch
+		}
+	}
 }
 
 // regroups reports whether the epoch in flight names other groups than the last.

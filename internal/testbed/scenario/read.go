@@ -86,6 +86,7 @@ func (s *Scenario) read(t *table) error {
 	s.Name = cmp.Or(t.text("name"), strings.TrimSuffix(filepath.Base(s.Path), ".toml"))
 	s.Seed = t.seed()
 	s.Duration = t.duration("duration", time.Millisecond, longestRun)
+	s.Load = t.share("load")
 	grid, network, links, operation := t.child("grid"), t.child("network"), t.child("links"), t.child("operation")
 	events, _ := typed[[]any](t, "event", "a list of tables, each written [[event]]")
 	t.require("duration", "grid")

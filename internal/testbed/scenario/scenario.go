@@ -33,6 +33,9 @@ type Scenario struct {
 	Network Network `key:"network"`
 	// Links gives some nodes cellular links. Only `sim` and `search` play them.
 	Links Links `json:",omitzero" key:"links"`
+	// Load is the share of its time, from 0 (the default) to 1, that each agent takes its process to be at work. That decides how long
+	// it puts off changes that move no relay. Only `sim` and `search` go by it, since real processes measure theirs.
+	Load float64 `json:",omitzero" key:"load"`
 	// Events are what happens, each written `[[event]]`. There may be 10,000.
 	Events []Event `key:"event"`
 	// Operation is a procedure that operators carry out during the run.

@@ -105,6 +105,7 @@ func Scenario(seed uint64, planned *plan.Plan) string {
 	s.slowWrites = slowWrites(seed)
 	duration += s.calm + writesToHeal*s.slowWrites
 	s.line("name = \"search-%d\"\nseed = %d\nduration = %q", seed, seed, duration)
+	s.load(seed)
 	s.grid(seed)
 	s.line("\n[network]\ndelay = %q\njitter = %q", s.span(10*time.Microsecond, 5*time.Millisecond), s.span(10*time.Microsecond, 3*time.Millisecond))
 	s.cellular(seed)
@@ -165,6 +166,15 @@ func Scenario(seed uint64, planned *plan.Plan) string {
 	}
 	s.crewsWaver(seed)
 	return s.text.String()
+}
+
+// In a third of the seeds the agents' processes are busy, so that changes which move no relay wait for a tick.
+//
+//reference:testbed What a seed draws
+func (s *script) load(seed uint64) {
+	if random := timeline.Dice(seed).For(9).Rand(); random.IntN(3) == 0 {
+		s.line("load = %v", oneOf(random, 0.2, 0.4, 0.5, 1, 1))
+	}
 }
 
 // A third of the grids have modes: fast trip, islands and restoration. Some have 4 groups, slow switching, a dwell time, a
