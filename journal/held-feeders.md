@@ -16,7 +16,9 @@ With a hold on one recloser, `ctl cancel` exited with 0 and put every relay back
 - A timed order that guards a crew still does not lapse until the release. That no longer decides whether the feeder recloses. It keeps the [last call](bug-order-never-ends-after-a-gap.md) for missed orders just before reclosing returns.
 - The override is a second, small order, which the API sends once the first is logged. It costs one more epoch. It counts as a release of every hold, so the rules for late and repeated orders cover it unchanged.
   A first version sent it only to zones that were kept. A zone that another order kept in fast trip then did not know its key, and a repeat could have acted later. So every held zone gets it.
-- `lost-log` counts as a hold, since it stands for the holds that may have been lost. Five tests had cancelled under it. Only a mode that is stated to a new log passes it, or no such statement could ever be followed.
+- `lost-log` counts as a hold, since it stands for the holds that may have been lost. Five tests had cancelled under it. Only a mode that a supervisor names in `begin` passes it, or no such statement could ever be followed.
+  At first any order passed it that came while the mode was unknown. With one relay's node down, an operator's `normal` or SCADA's latch off then restored reclosing, and the checker excused every new log.
+  The log now says which it was (`ByBegin`), so that an election changes nothing. Refusing such orders lost, since SCADA does not repeat a latch off, and the feeder would stay in fast trip after the release.
 - The API shows the mode that the orders come to as `ordered_mode`. If SCADA's `ordered` stayed on after a latch off, nobody would latch on again when the risk came back, and the release would then end the fast trip.
 - A fast trip of an old plan that moves no relay restores nothing, so no hold keeps it.
 

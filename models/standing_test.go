@@ -21,6 +21,7 @@ func standingChecks() []check {
 		{callback, "WITHOUT=HOLD_CALLS_THE_END_BACK", undone},
 		{callback, "WITHOUT=OVERRIDE_KNOWS_ITS_HOLDS", undone},
 		{callback, "WITHOUT=RELEASE_FOLLOWS_THE_ORDERS", "Unfollowed"},
+		{callback, "WITHOUT=ONLY_BEGIN_PASSES_LOST_LOG", undone},
 		{callback, "REACH=OVERRIDDEN", reached},
 		{callback, "WITHOUT=ISLAND_KEEPS_ITS_ENDS", undone},
 		{callback, "WITHOUT=EARLIER_END_STAYS", "Revived"},

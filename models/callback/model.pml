@@ -11,6 +11,7 @@
 #define EARLIER_END_STAYS 4
 #define OVERRIDE_KNOWS_ITS_HOLDS 5
 #define RELEASE_FOLLOWS_THE_ORDERS 6
+#define ONLY_BEGIN_PASSES_LOST_LOG 7
 
 /* Situations. */
 #define OVERRIDDEN 1
@@ -56,6 +57,15 @@ end:
 			when(relays == FAST && RULE(HOLD_CALLS_THE_END_BACK), left = 1);
 			follow()
 		:: held -> held = 0; when(RULE(RELEASE_FOLLOWS_THE_ORDERS), follow())
+
+		/* A new log finds the relays in fast trip, under the hold lost-log. It was told to go to normal, by begin or by an order. */
+		:: relays == FAST && holds < MOST_HOLDS ->
+			holds++; held = 1; asked = 0; ordered = 0; left = 0;
+			if
+			:: excused = holds
+			:: left = RULE(ONLY_BEGIN_PASSES_LOST_LOG)
+			fi;
+			follow()
 
 		:: known = holds
 		:: left && ordered && (known == holds || !RULE(OVERRIDE_KNOWS_ITS_HOLDS)) ->

@@ -180,7 +180,7 @@ func (d *Client) begin(ctx context.Context, z *picture.Zone, mode string, out no
 		return request
 	})
 	if unknown && !result.Begun && stated != nil {
-		view, err := d.Dispatcher.Order(ctx, z, wire.Ask{Mode: stated})
+		view, err := d.Dispatcher.Order(ctx, z, wire.Ask{Mode: stated, ByBegin: true})
 		refusal = err
 		if err == nil && view.Declined && !view.AllRead { // or else awaitMode says why
 			refusal = reply.Refuse(reply.ModeRefused, "%s cannot go to %s: it serves a switch, or that mode needs the relay that is bypassed", z.Plan.Name, mode)

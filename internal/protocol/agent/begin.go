@@ -128,5 +128,7 @@ func (a *Agent) surveyTrips() time.Duration {
 // confirmed is what a log starts with, given what an operator confirms. An empty log never
 // means normal: in a zone that has modes or switches, the devices are read first.
 func (a *Agent) confirmed(order *wire.Begin) node.Modes {
-	return node.Modes{Ordered: order.Mode, Stated: order.Stated && zone.Modal(a.zone), Unknown: zone.Modal(a.zone), Out: order.Out, Doubted: order.Doubted, Plain: order.Plain}
+	m := node.Modes{Ordered: order.Mode, Stated: order.Stated && zone.Modal(a.zone), Unknown: zone.Modal(a.zone), Out: order.Out, Doubted: order.Doubted, Plain: order.Plain}
+	m.ByBegin = m.Stated
+	return m
 }

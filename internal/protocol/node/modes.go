@@ -26,6 +26,8 @@ type Modes struct {
 	Unknown bool `json:"unknown,omitempty"`
 	// Stated says, with Unknown, that an operator has named Ordered, which may then be a switch's mode, as the one to go to.
 	Stated bool `json:"stated,omitempty"`
+	// ByBegin says, with Stated, that it was named in beginning the zone, and not in an order for a mode.
+	ByBegin bool `json:"by_begin,omitempty"`
 	// Doubted is a relay that a lost log is remembered to have had out. The mode stays unknown until an operator says whether it is.
 	Doubted ID `json:"doubted,omitempty"`
 }

@@ -13,7 +13,7 @@ func Modes(c *codec.Codec, m *node.Modes) {
 	codec.Whole(c, &m.Phase)
 	codec.Whole(c, &m.Serves)
 	out, doubted := m.Out != 0, m.Doubted != 0
-	if codec.Flags(c, &m.Away, &m.Locked, &m.Unknown, &m.Returning, &out, &doubted, &m.Stated, &m.Standing, &m.Kept); out {
+	if codec.Flags(c, &m.Away, &m.Locked, &m.Unknown, &m.Returning, &out, &doubted, &m.Stated, &m.Standing, &m.Kept, &m.ByBegin); out {
 		codec.Whole(c, &m.Out)
 	}
 	if doubted {

@@ -64,7 +64,7 @@ func TestWithARelayOutAZoneLeasesNothingAndEntersOnlyModesThatSpareIt(t *testing
 	l.switches.all[0].standing = asking
 	require.Equal(t, node.Bypassed, l.switches.declines(&l.switches.all[0]))
 	l.zone.Modes[fastTrip-1].Spares = nil
-	require.False(t, l.modes.orderMode(long, fastTrip))
+	require.False(t, l.modes.orderMode(long, fastTrip, stated))
 	require.Zero(t, electedOn(node.Modes{Ordered: fastTrip, Out: theRelay}, wire.SwitchReport{}).next(long).In, "an order from before")
 }
 

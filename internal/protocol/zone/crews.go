@@ -88,10 +88,13 @@ func (c *crews) meetHold() {
 }
 
 // meetCarriedHolds is for a new log that has just found its mode. Every such log has the hold Relearned,
-// so that alone does not keep it from the mode that an operator has stated.
-func (c *crews) meetCarriedHolds() {
-	ofACrew := func(n wire.Note) bool { return n.HoldsRelays() && !ledger.IsRelearned(n) }
-	if slices.ContainsFunc(c.modes.desk.book.Standing(), ofACrew) {
+// so that alone does not keep it from a mode that a supervisor has named in beginning it. Any other order waits for that hold too.
+func (c *crews) meetCarriedHolds(byBegin bool) {
+	binds := func(n wire.Note) bool {
+		passed := byBegin && ledger.IsRelearned(n)
+		return n.HoldsRelays() && !passed
+	}
+	if slices.ContainsFunc(c.modes.desk.book.Standing(), binds) {
 		c.meetHold()
 	}
 }

@@ -96,9 +96,9 @@ func (mo *modes) discover(now node.Time) {
 	if !complete || !g.Normal() && !mo.leases.ended(now) {
 		return
 	}
-	if in := g.In(); mo.certainty != stated && len(in) == 1 {
+	if in := g.In(); !mo.certainty.hasGoal() && len(in) == 1 {
 		mo.takeUp(g, in[0], in[0])
-	} else if order, found := g.Towards(mo.ordered); mo.certainty == stated && found {
+	} else if order, found := g.Towards(mo.ordered); mo.certainty.hasGoal() && found {
 		mo.takeUp(g, order, mo.ordered)
 	} else {
 		mo.ordered, mo.certainty = 0, unstated // it is answered as refused, so it must not act later
@@ -107,7 +107,7 @@ func (mo *modes) discover(now node.Time) {
 
 // takeUp has the relays on a mode's order, and the zone bound for a goal.
 func (mo *modes) takeUp(g switching.Reading, order, goal int) {
-	ordered, isOrder := goal, mo.certainty == stated
+	ordered, isOrder, byBegin := goal, mo.certainty.hasGoal(), mo.certainty == statedByBegin
 	if goal != 0 && mo.zone.Modes[goal-1].Kind != plan.Ordered {
 		// A switch's name is no order for normal, so it ends no fast trip that the relays are in or have come from.
 		if mo.zone.Base(goal) == 0 {
@@ -140,7 +140,7 @@ func (mo *modes) takeUp(g switching.Reading, order, goal int) {
 	if planned := &mo.zone.Modes[order-1]; planned.Kind != plan.Ordered {
 		mo.switches.foundInMode(planned)
 	}
-	mo.crews.meetCarriedHolds()
+	mo.crews.meetCarriedHolds(byBegin)
 	switch {
 	case order == goal && mo.change.Complete():
 		mo.switches.foundAtGoal(g)

@@ -44,10 +44,15 @@ type certainty uint8
 
 const (
 	certain certainty = iota
-	// A new log is unstated until the relays have been read, or stated if an operator has named the mode to go to.
+	// A new log is unstated until the relays have been read, or stated if an operator has ordered the mode to go to.
 	unstated
 	stated
+	// It is statedByBegin if a supervisor has named that mode in beginning the zone.
+	statedByBegin
 )
+
+// hasGoal reports whether a new log has been told which mode to go to.
+func (c certainty) hasGoal() bool { return c == stated || c == statedByBegin }
 
 // word is what operators' orders mean for one relay.
 type word struct {
@@ -68,7 +73,7 @@ func (mo *modes) unknown() bool { return mo.certainty != certain }
 func (mo *modes) next() node.Modes {
 	m := node.Modes{
 		Ordered: mo.ordered, In: mo.in, Phase: mo.phase, Out: mo.out, Returning: mo.outAskedBack,
-		Unknown: mo.unknown(), Stated: mo.certainty == stated, Doubted: mo.doubted,
+		Unknown: mo.unknown(), Stated: mo.certainty.hasGoal(), ByBegin: mo.certainty == statedByBegin, Doubted: mo.doubted,
 		Serves: mo.switches.serves, Away: mo.switches.away, Locked: mo.switches.locked, Kept: mo.crews.keep(),
 	}
 	if len(mo.standing) > 0 || m.Kept || (mo.unknown() && mo.plain != 0) {
@@ -83,6 +88,8 @@ func (mo *modes) adopt(m node.Modes) {
 	switch {
 	case !m.Unknown:
 		mo.certainty = certain
+	case m.ByBegin:
+		mo.certainty = statedByBegin
 	case m.Stated:
 		mo.certainty = stated
 	default:
@@ -181,14 +188,14 @@ func (mo *modes) direction() switching.Direction {
 	return switching.Forward
 }
 
-// orderMode carries out an operator's order, and reports whether it could.
-func (mo *modes) orderMode(now node.Time, mode int) bool {
+// orderMode carries out an operator's order, and reports whether it could. as is what a zone whose mode is unknown makes of it.
+func (mo *modes) orderMode(now node.Time, mode int, as certainty) bool {
 	statement := mo.unknown() && mode <= len(mo.zone.Modes)
 	if statement && mo.outOfReach(now, mode) {
 		return false
 	}
 	if statement && (mode == 0 || mo.zone.Modes[mode-1].Kind != plan.Ordered || mo.spares(mode)) {
-		mo.ordered, mo.certainty = mode, stated
+		mo.ordered, mo.certainty = mode, as
 		return true
 	}
 	if mode > len(mo.zone.Modes) {

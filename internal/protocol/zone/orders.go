@@ -58,7 +58,7 @@ func (d *desk) takeOrder(m *link.Message, ask *wire.Ask) {
 		d.timetable.takeStanding(m.Arrived, ask)
 	}
 	if ask.Mode != nil {
-		d.takeMode(m.Arrived, *ask.Mode, ask.Author)
+		d.takeMode(m.Arrived, ask)
 	}
 	if ask.Bypass != nil {
 		d.takeBypass(m, ask)
@@ -204,18 +204,22 @@ func (d *desk) inService(r int) bool {
 }
 
 // takeMode carries out an order for a mode, and notes it by name as well as by number.
-func (d *desk) takeMode(now node.Time, mode int, who wire.Author) {
+func (d *desk) takeMode(now node.Time, ask *wire.Ask) {
+	mode, as := *ask.Mode, stated
+	if ask.ByBegin {
+		as = statedByBegin
+	}
 	if !d.modes.unknown() && Opposes(d.zone, d.modes.standing, mode) {
 		d.decide(wire.Note{}, wire.Opposed)
 		return
 	}
-	done := d.modes.orderMode(now, mode)
+	done := d.modes.orderMode(now, mode, as)
 	if !done {
 		d.decide(wire.Note{}, wire.Impossible)
 		return
 	}
 	d.modes.awaitReadings()
-	note := d.deed(wire.ModeOrder, mode, who)
+	note := d.deed(wire.ModeOrder, mode, ask.Author)
 	if mode != 0 && d.zone.Modes[mode-1].Kind == plan.Ordered {
 		note.ID = modeID + d.zone.ModeName(mode)
 	}

@@ -143,7 +143,7 @@ func (p *part) take(r *history.Record) {
 		p.clear(r.ID)
 	case history.Begun:
 		if z := p.zone(r.Zone); z != nil {
-			z.begin()
+			z.begin(r.Text)
 		}
 	case history.Ordered:
 		if z := p.zone(r.Zone); z != nil {

@@ -40,6 +40,8 @@ type orders struct {
 	// lastModes and lastHeld are of the epoch before.
 	lastModes node.Modes
 	lastHeld  bool
+	// begunIn is the mode that was named when the zone was last begun, if any was.
+	begunIn string
 }
 
 // wallClocks has the failures that keep a wall clock wrong. misdated holds while there is any.
@@ -172,9 +174,12 @@ func (z *zone) logOrders(c *history.Certificate) {
 // judgeKeeping requires that holds, and only they, keep a feeder in a mode for fire that no order asks for. No simulated operator overrides them.
 func (z *zone) judgeKeeping(c *history.Certificate) {
 	m, last, wasHeld := c.Modes, z.lastModes, z.lastHeld
-	held := c.ZoneHeld || slices.ContainsFunc(c.Held, func(id node.ID) bool { return id.Role() == node.RoleRelay })
+	relayHeld := slices.ContainsFunc(c.Held, func(id node.ID) bool { return id.Role() == node.RoleRelay })
+	held := c.ZoneHeld || relayHeld
 	z.lastModes, z.lastHeld, z.keptIn = m, held, 0
-	if m.Unknown || last.Unknown && !m.Kept || max(m.In, m.Ordered, last.Ordered) >= len(z.routes) {
+	// Only a mode that was named in beginning the zone passes the hold of its lost log.
+	passesLostLog := last.ByBegin && z.begunIn != "" && !relayHeld && !m.Kept
+	if m.Unknown || passesLostLog || max(m.In, m.Ordered, last.Ordered) >= len(z.routes) {
 		return
 	}
 	if m.Kept {
@@ -185,7 +190,7 @@ func (z *zone) judgeKeeping(c *history.Certificate) {
 	switch {
 	case m.Kept && !held:
 		z.violate(invariants, z.part.now, "Unfollowed: the log kept %s, though nothing was held", z.routes[m.Ordered].Name)
-	case held && leaves && (!wasHeld || forFire(last.Ordered)):
+	case held && leaves && (!wasHeld || last.Unknown || forFire(last.Ordered)):
 		z.violate(invariants, z.part.now, "Held: the log was bound to restore reclosing on a feeder that was held")
 	}
 }

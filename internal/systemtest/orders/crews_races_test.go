@@ -1,0 +1,48 @@
+package orders_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/epochrelay/epochrelay/internal/hosting/users"
+	"github.com/epochrelay/epochrelay/internal/systemtest/rig"
+)
+
+func TestOnlyBeginPassesLostLogWhileTheModeIsUnknown(t *testing.T) {
+	t.Parallel()
+	const begin, beginInNormal = `{"all": true}`, `{"all": true, "mode": "normal"}`
+	for name, play := range map[string]struct {
+		begins      []string
+		order, kept bool
+	}{
+		"an order":       {[]string{begin}, true, true},
+		"the first word": {[]string{beginInNormal}, false, false},
+		"a later word":   {[]string{begin, beginInNormal}, false, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			rig.OnFireDay(t, func(t *testing.T, c *rig.Cluster) {
+				c.Must("PUT", c.Zone+"/mode"+rig.LongWait, rig.FastTrip)
+				silent, _ := c.FirstMover()
+				mend := c.Without(silent)
+				c.LoseLog(0, rig.Operator)
+				for _, body := range play.begins {
+					c.Must("PUT", "/v1/begin"+rig.LongWait, body)
+				}
+				if play.order {
+					c.Hire("ada", users.Operator, "*").Call("PUT", c.Zone+"/mode", rig.Normal)
+				}
+				c.Without(c.Agents()...)()
+				mend()
+				time.Sleep(15 * time.Second)
+				require.NotEmpty(t, c.HoldsOf(0))
+				require.Equal(t, play.kept, c.TripsFast())
+				if play.kept {
+					c.Must("DELETE", c.Zone+"/hold?wait=30s&id=lost-log", "")
+				}
+				c.Await("normal", c.OnLadders)
+			})
+		})
+	}
+}
