@@ -16,6 +16,8 @@ With a hold on one recloser, `ctl cancel` exited with 0 and put every relay back
 - A timed order that guards a crew still does not lapse until the release. That no longer decides whether the feeder recloses. It keeps the [last call](bug-order-never-ends-after-a-gap.md) for missed orders just before reclosing returns.
 - The override is a second, small order, which the API sends once the first is logged. It costs one more epoch. It counts as a release of every hold, so the rules for late and repeated orders cover it unchanged.
   A first version sent it only to zones that were kept. A zone that another order kept in fast trip then did not know its key, and a repeat could have acted later. So every held zone gets it.
+  Those rules missed a hold through the same API, so an override that a proxy had held up passed it. The API now notes when it first heard of each deed, and refuses an override whose ticket is older than that for any hold.
+  A mark at the API's gate lost: it dates a hold by its arrival, which can be long before anyone can see it, and the gate does not know a cancelling's feeders.
 - `lost-log` counts as a hold, since it stands for the holds that may have been lost. Five tests had cancelled under it. Only a mode that a supervisor names in `begin` passes it, or no such statement could ever be followed.
   At first any order passed it that came while the mode was unknown. With one relay's node down, an operator's `normal` or SCADA's latch off then restored reclosing, and the checker excused every new log.
   The log now says which it was (`ByBegin`), so that an election changes nothing. Refusing such orders lost, since SCADA does not repeat a latch off, and the feeder would stay in fast trip after the release.

@@ -46,3 +46,17 @@ func TestOnlyBeginPassesLostLogWhileTheModeIsUnknown(t *testing.T) {
 		})
 	}
 }
+
+func TestAnOverrideThatAProxyHeldOverridesNoLaterHoldOfItsOwnAPI(t *testing.T) {
+	everyEnding(t, func(t *testing.T, c *rig.Cluster, e ending) {
+		c.Must("PUT", e.give, rig.FastTrip)
+		time.Sleep(3 * time.Second)
+		ticket, despite := c.Ticket(), e.path+"&despite_holds=true"
+		time.Sleep(5 * time.Second)
+		c.Must("PUT", c.Zone+crewsHold, "")
+		c.Call(e.method, despite, e.body, "Epochrelay-Ticket", ticket)
+		c.Throughout(3*time.Second, "fast trip", c.TripsFast)
+		c.Must(e.method, despite, e.body)
+		require.True(t, c.OnLadders())
+	})
+}

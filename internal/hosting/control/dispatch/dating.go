@@ -9,7 +9,6 @@ import (
 
 	"github.com/epochrelay/epochrelay/internal/hosting/control/reply"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
-	"github.com/epochrelay/epochrelay/internal/protocol/wire"
 )
 
 // A zone or a site refuses an order if another API's may have been taken since its client was last known to want it.
@@ -111,7 +110,7 @@ func (at ticketed) Waited() node.Time { return node.Time(at) }
 
 func (at ticketed) Renew(upto node.Time) bool { return node.Time(at) >= upto }
 
-// sighting says that another API's order had been certified in an epoch by a time.
+// sighting says that a log had got to an epoch, or to the deed of that number, by a time.
 type sighting struct {
 	epoch uint64
 	by    node.Time
@@ -120,8 +119,8 @@ type sighting struct {
 // sightings are a zone's, oldest first.
 type sightings []sighting
 
-func (s *sightings) note(now node.Time, view *wire.View) {
-	if epoch := view.Rivals.Ordered; epoch > s.seenBy(now) {
+func (s *sightings) note(now node.Time, epoch uint64) {
+	if epoch > s.seenBy(now) {
 		*s = append((*s)[max(0, len(*s)-keptSightings+1):], sighting{epoch, now})
 	}
 }

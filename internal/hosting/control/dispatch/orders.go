@@ -47,6 +47,8 @@ type line struct {
 	// rivals are the other APIs' orders, as this client has heard of them. taken has the times of everyone's.
 	rivals sightings
 	taken  chronicle
+	// deeds are all that the log has, as this client has heard of them.
+	deeds sightings
 }
 
 // New returns one that has given no order yet. owedBefore is called with the lock held.
@@ -62,12 +64,16 @@ func (d *Client) lineOf(z *picture.Zone) *line { return d.lines[z.Plan.Index] }
 
 // Sight notes which orders a view shows to have been taken by now. It needs the lock.
 func (d *Client) Sight(z *picture.Zone, view *wire.View) {
-	d.lineOf(z).rivals.note(d.node.Now(), view)
+	d.lineOf(z).rivals.note(d.node.Now(), view.Rivals.Ordered)
+	d.lineOf(z).deeds.note(d.node.Now(), view.Began+view.Count)
 	d.lineOf(z).taken.note(d.node.Now(), view)
 }
 
 // Forget drops what was sighted of a zone whose log will use those epochs again. It needs the lock.
-func (d *Client) Forget(z *picture.Zone) { d.lineOf(z).rivals, d.lineOf(z).taken = nil, chronicle{} }
+func (d *Client) Forget(z *picture.Zone) {
+	l := d.lineOf(z)
+	l.rivals, l.deeds, l.taken = nil, nil, chronicle{}
+}
 
 // unconfirmed is the last order that a zone was given, while it is not known to be certified.
 type unconfirmed struct {
@@ -215,7 +221,7 @@ func (d *Client) orderOnce(ctx context.Context, z *picture.Zone, order wire.Ask,
 			defer d.watcher.Unlock()
 			view, l.unconfirmed = v, nil
 			z.OrderAnswered()
-			l.rivals.note(d.node.Now(), v)
+			l.rivals.note(d.node.Now(), v.Rivals.Ordered)
 			l.taken.noteRepeat(&order, origin, v)
 		}
 		if Many(zones) {

@@ -8,6 +8,7 @@ import (
 	"github.com/epochrelay/epochrelay/internal/hosting/control/describe"
 	"github.com/epochrelay/epochrelay/internal/hosting/control/picture"
 	"github.com/epochrelay/epochrelay/internal/hosting/control/reply"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/protocol/wire"
 )
 
@@ -57,9 +58,8 @@ func (o Override) Give(ctx context.Context, z *picture.Zone) {
 	if origin.Key != 0 {
 		origin.Key = ^origin.Key // the log has the order itself under the key
 	}
-	view, err := d.Order(WithOrigin(ctx, origin), z, wire.Ask{Despite: o.known[z], Author: o.who})
+	err := o.send(WithOrigin(ctx, origin), z)
 	if err == nil {
-		d.watcher.Reach(ctx, z, view.Certificate.Epoch)
 		return
 	}
 	d.watcher.Lock()
@@ -69,6 +69,37 @@ func (o Override) Give(ctx context.Context, z *picture.Zone) {
 	if z.Kept() {
 		o.failed[z.Plan.Name] = outcome
 	}
+}
+
+// send refuses an override if this API has heard of a hold only since its ticket, whoever placed that. The request may
+// have been held up on its way, and its supervisor can then have known nothing of the hold.
+func (o Override) send(ctx context.Context, z *picture.Zone) error {
+	d := o.client
+	origin, heard := d.OriginOf(ctx).ByTicket(), o.lastHoldHeard(z)
+	if heard > origin.CrossedBy() {
+		return reply.Refuse(reply.Superseded, "%s may have been held since the override was given; give it anew if it is still meant", z.Plan.Name)
+	}
+	if !origin.Renew(heard) {
+		return reply.Refuse(reply.Late, "%s may have been held since the ticket; if the override is still meant, repeat it with this answer's ticket", z.Plan.Name)
+	}
+	view, err := d.Order(ctx, z, wire.Ask{Despite: o.known[z], Author: o.who})
+	if err == nil {
+		d.watcher.Reach(ctx, z, view.Certificate.Epoch)
+	}
+	return err
+}
+
+// lastHoldHeard is when this API first heard of the newest hold that would be overridden, or 0. The zone itself guards any later one.
+func (o Override) lastHoldHeard(z *picture.Zone) (heard node.Time) {
+	d := o.client
+	d.watcher.Lock()
+	defer d.watcher.Unlock()
+	for _, note := range z.Book.Standing() {
+		if number := z.View.Began + note.Placed; note.HoldsRelays() && number <= o.known[z] {
+			heard = max(heard, d.lineOf(z).deeds.firstOf(number))
+		}
+	}
+	return heard
 }
 
 // Amend puts its failures among the order's outcomes.
