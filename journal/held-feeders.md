@@ -22,6 +22,8 @@ With a hold on one recloser, `ctl cancel` exited with 0 and put every relay back
   At first any order passed it that came while the mode was unknown. With one relay's node down, an operator's `normal` or SCADA's latch off then restored reclosing, and the checker excused every new log.
   The log now says which it was (`ByBegin`), so that an election changes nothing. Refusing such orders lost, since SCADA does not repeat a latch off, and the feeder would stay in fast trip after the release.
 - The API shows the mode that the orders come to as `ordered_mode`. If SCADA's `ordered` stayed on after a latch off, nobody would latch on again when the risk came back, and the release would then end the fast trip.
+- A grant that has left cannot be called back. A hold on one relay was confirmed at once, and the head began to reclose up to 1.7 s later, on 11 of 16 feeders whose relays answered in 700 ms.
+  So while the mode is kept, or its change is open, the answer waits for every relay, as it does for a hold on the feeder. The open change counts too, since a new order for fast trip also turns a feeder round.
 - A fast trip of an old plan that moves no relay restores nothing, so no hold keeps it.
 
 **What is left.** The record's `ordered_mode` names the kept mode until the release, as it did at a timed end. A feeder that cannot turn round, because a relay that its fast trip needs has been bypassed, goes on to normal.

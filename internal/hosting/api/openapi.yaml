@@ -811,7 +811,7 @@ components:
         message: {type: string, description: For people}
         hold_list: {$ref: "#/components/schemas/Holds"}
         epochs: {$ref: "#/components/schemas/Epochs"}
-        unconfirmed: {type: array, items: {type: string}, description: Held relays that have not said that they are on their defaults and switches that may still close; or a released relay that is not back from where a person left it}
+        unconfirmed: {type: array, items: {type: string}, description: Held relays that have not said that they are on their defaults and switches that may still close; or a released relay that is not back from where a person left it. While a fast trip is kept by holds or is under way every relay of the feeder counts as held}
         closed: {type: array, items: {type: string}, description: Switches that had closed before the hold could stop them}
         put_back: {type: string, enum: [done, waiting, refused], description: "Of a released relay that a person had moved. One that is waiting will move once what `message` names is done; one that is refused will not"}
         waits_for: {type: string, description: The relay that must move before it}

@@ -1,13 +1,16 @@
 package control
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
 
 	"github.com/epochrelay/epochrelay/internal/hosting/control/picture"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/protocol/wire"
+	leader "github.com/epochrelay/epochrelay/internal/protocol/zone"
 )
 
 // awaitDefaults waits until the relays under a certified hold are on their defaults, and names
@@ -30,9 +33,10 @@ func (d *Client) awaitDefaults(ctx context.Context, z *picture.Zone, hold wire.H
 // of them can be expected to say otherwise.
 func offDefault(z *picture.Zone, hold wire.Hold, current bool) (names []string, moving bool) {
 	names = []string{}
+	wholeFeeder := hold.Subject == wire.WholeZone || mayYetReclose(z)
 	for r := range z.Plan.Relays {
 		planned := &z.Plan.Relays[r]
-		if planned.IsFuse() || (hold.Subject == wire.OneRelay && hold.Index != r) {
+		if planned.IsFuse() || (!wholeFeeder && hold.Index != r) {
 			continue
 		}
 		if !current {
@@ -42,6 +46,17 @@ func offDefault(z *picture.Zone, hold wire.Hold, current bool) (names []string, 
 		}
 	}
 	return names, moving
+}
+
+// mayYetReclose reports whether a move that restores reclosing may be on its way to any relay. A hold cannot call
+// that back, and the crew at one relay counts on them all.
+func mayYetReclose(z *picture.Zone) bool {
+	if z.View == nil {
+		return true
+	}
+	m := z.View.Modes
+	underWay := m.Phase != node.Closed && leader.RestoresReclosing(z.Plan, cmp.Or(z.Plan.Base(m.In), m.In), 0)
+	return m.Kept || underWay
 }
 
 // restsOnDefault reports whether a relay is known to be on the default that it is assigned, and to stay there.

@@ -1,12 +1,15 @@
 package orders_test
 
 import (
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/epochrelay/epochrelay/internal/hosting/control"
 	"github.com/epochrelay/epochrelay/internal/hosting/users"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/systemtest/rig"
 )
 
@@ -58,5 +61,24 @@ func TestAnOverrideThatAProxyHeldOverridesNoLaterHoldOfItsOwnAPI(t *testing.T) {
 		c.Throughout(3*time.Second, "fast trip", c.TripsFast)
 		c.Must(e.method, despite, e.body)
 		require.True(t, c.OnLadders())
+	})
+}
+
+func TestAHoldOnOneRelayIsNotConfirmedWhileTheHeadMayYetReclose(t *testing.T) {
+	rig.OnFireDay(t, func(t *testing.T, c *rig.Cluster) {
+		c.Must("PUT", c.Zone+"/mode"+rig.LongWait, rig.FastTrip)
+		fast := c.Groups()[0]
+		_, other := c.FirstMover()
+		c.Turn(node.Relay(0, 0), "slow 40ms")
+		var ending sync.WaitGroup
+		defer ending.Wait()
+		ending.Go(func() { c.Call("PUT", c.Zone+"/mode", rig.Normal) })
+		time.Sleep(20 * time.Millisecond)
+		hold := rig.Decoded[control.Holding](c, "PUT", "/v1/relays/"+other+crewsHold, "")
+		require.Equal(t, fast, c.Groups()[0], "the head is out of fast trip at the answer")
+		for range 100 {
+			time.Sleep(10 * time.Millisecond)
+			require.True(t, c.Groups()[0] == fast || len(hold.Unconfirmed) > 0, "the head has begun to reclose since")
+		}
 	})
 }
