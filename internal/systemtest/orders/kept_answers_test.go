@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/epochrelay/epochrelay/internal/hosting/control/reply"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/systemtest/rig"
 )
@@ -13,7 +14,7 @@ func TestAFastTripThatOnlyAHoldKeepsIsNotCalledOrdered(t *testing.T) {
 	rig.OnFireDay(t, func(t *testing.T, c *rig.Cluster) {
 		c.Must("PUT", c.Zone+"/mode"+rig.LongWait, rig.FastTrip)
 		c.Must("PUT", c.Zone+crewsHold, "")
-		c.TurnedDown("PUT", c.Zone+"/mode"+rig.LongWait, rig.Normal)
+		require.Equal(t, reply.NotFinished, c.TurnedDown("PUT", c.Zone+"/mode"+rig.LongWait, rig.Normal).Code)
 		period := c.PeriodAt(rig.Amid())
 		require.Equal(t, plan.FastTrip, period.Achieved)
 		require.Equal(t, plan.Normal, period.Ordered)

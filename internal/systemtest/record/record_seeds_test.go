@@ -225,7 +225,11 @@ func (s *trial) judge(t *testing.T) {
 			if mode == plan.FastTrip && slices.ContainsFunc(stay.Shortfalls, func(f achieved.Shortfall) bool { return f.Code == achieved.Unheard }) {
 				mode = "unknown"
 			}
-			want := []any{e.ZoneHeld || slices.Contains(e.Held, relay), mode, zone.OrderOf(e.Modes.Ordered)}
+			ordered := e.Modes.Ordered
+			if e.Modes.Kept {
+				ordered = e.Asked
+			}
+			want := []any{e.ZoneHeld || slices.Contains(e.Held, relay), mode, zone.OrderOf(ordered)}
 			require.Equal(t, want, []any{stay.Held, stay.Mode, cmp.Or(stay.OrderedMode, plan.Normal)}, what)
 			if mode == plan.FastTrip && i.feeder != nil {
 				fastSure++
