@@ -1,0 +1,65 @@
+# Few processes on a server, and a substation's leaders together
+
+## Problem
+
+`deploy` gives a machine one process, but `run --serve` gave each substation three of its own. So the benchmark measured a layout that nobody deploys.
+And any agent may lead, so a substation's leaders share few datagrams and syncs. Leaders also never go back: at 4cca65ba, after two failures, one of three machines led all of 300 zones.
+A dead machine's whole share goes to the next one along, so 98/103/99 leaders became 98/202/0.
+
+## What is in the product
+
+- `run --serve --servers N` places agents with `deploy`'s own `Inventory.Place`. `Placement.AgentProcesses` then divides a server's agents into as few even processes as keep to about 60 zones. `bench -servers N` passes it on, and not to the rival.
+  `deploy` does not use that division yet. `sim` takes the flags and checks the layout, but its results do not change, since its nodes share no core or disk.
+- The benchmark has a third floor, for relays that share a process. On grid 7 it is 120 ms for `feeder-lte`, against 290, and 20 for `feeder`, against 30.
+
+In the launcher, a process now belongs to its first member's substation, and the others post their orders to that one's loop. One loop for all who share a process would have been simpler, but would put the grids of 60 feeders on one core.
+
+## What is only a patch
+
+[few-servers.patch](few-servers.patch) applies to 8f9b04dd. It changes elections, so it waits for the work listed at the end.
+
+- **A succession** lists a zone's agents in the order in which they should lead. It bears only on timing. The first campaign follows it, and so does the choice of a dead leader's heir.
+- **The choice** (`inventory.Successions`) is the same for a substation's zones. Each process is credited with its share of the zones that it has, and the one that is owed most comes first. Second choices are counted apart for each first machine, which divides a dead server's share.
+  In tests with 120 to 1,200 zones on three to five servers, each server led its share to within one substation. No survivor got more than half of a dead one's, plus one substation.
+- **The way home** (`agent/homing.go`). An earlier agent must keep up for 10 s without a restart. The leader then calls the ordinary canvass, and hands over in a calm moment if that agent reaches the field and the APIs as well.
+  Neighbouring zones go 100 ms apart. Each try doubles the wait, up to ten minutes.
+- `deploy` writes the succession under `serve`, and a reload takes it. `run` and `sim` use it with `--servers`.
+
+These were reasoned and rejected, not built:
+
+| Option | Why not |
+|---|---|
+| Prefer agent 0, with no new setting | Placement turns the agents' numbers by thirds of the utility, so two of six processes would lead nothing |
+| One preferred agent, and the heir by the zone's number | A substation's leaders would part whenever their server is down |
+| Hand over with no canvass | A server that is cut off from the field would get its zones back, and lose them, for ever |
+| One budget of hand-overs for a process | It needs state that agents share. Zones' numbers give the same pace |
+
+## Measurements
+
+`go run ./bench -short -serve -rivals 0 -only feeder -servers N` ran on 32 virtual cores, with the two versions in turn and fresh seeds. Both were from before the shared log and the slow lane.
+**The host was very busy**: the cores waited for it for 75 to 600 s in each 80 to 100 s. So the times show nothing, and even the old layout took two to six times its usual p99.
+
+| Layout | Agents' processes | Nodes' cores | p99 in ms | Elections |
+|---|---|---|---|---|
+| `--serve` alone | 3 for each substation | 4.6, 3.3, 3.9 | 403, 153, 337 | 0, 0, 0 |
+| 3 servers | 6 | 3.2, 2.5, 2.5 | 397, 123, 142 | 0, 0, 0 |
+| 3 servers, with the patch | 6 | 2.7, 2.4, 2.3 | 321, 180, 147 | 8, 2, 2 |
+| 12 servers, with the patch | 12 | 2.4, 3.1, 2.5 | 80, 222, 86 | 2, 1, 1 |
+
+Few processes saved a quarter to a third of the processor time in each pair of runs. What the patch adds is within the noise.
+Its elections are probably zones going home after another agent won the first election. That was not traced.
+
+In virtual time, every leader of 24 zones was killed for 2 s. Without the patch no zone went back. With it all did, over 2.2 s, at the cost of 24 more elections.
+The seeded search was given a fixed succession for every zone, by a change that is not in the patch. No seed failed: 1,500 before the slow lane, and 600 on 8f9b04dd.
+
+## What is left
+
+1. Have the search draw successions, also ones on which agents disagree, and scenarios long enough to go home. Plant bugs in the checks of calm, of the canvass and of keeping up. No test covers the check of calm or a reload yet. See whether the models' elections already allow every such timing.
+2. Trace the elections above. The benchmark should begin only once leaders are home, and `feeder-kill` must be timed, since a death now stops more leaders.
+3. A home whose disk is slow, but keeps up, gets its zones and gives them up again. Only the doubling bounds that. A canvass also costs metered links some bytes.
+4. Give `deploy` several processes on a machine: a unit, a port, a folder and a shared log for each. Pin an agent's process as its machine is pinned, or a new feeder would move others. Backups, `can-stop` and the firewall follow.
+5. Time 3, 4 and 12 servers on a quiet host, and only then make one the layout of `--serve`. Each process has one loop, so 60 zones may be too many for an order to 36 feeders at once. If so, size processes by the server's cores.
+6. Restart three deployed servers in turn, and check that each leads a third again. Then write the manual's part.
+
+Tests: `TestAServersProcessesAreFewAndEvenAndPartNoSubstation`, `TestFailuresReachTheAgentsOfEverySubstationOnAServer`,
+`TestAServersProcessThatIsKilledFromOutsideComesBackWhole` and `TestAFeedersFloorIsTwoHopsAndASyncAndThenItsWaves`.
