@@ -44,7 +44,10 @@ One seed in 25 now has slow answers, and `Overread` is a new invariant. The firs
 A test found one more. With answers in 1 s, a node thought that it had not been watching its person, counted a new choice with each reading, and so voided every release.
 
 The node first gave the shorter of its last two readings, since the longer may be a frozen node's. But a reading that waits for `alive` takes anything up to one step, so a sound relay was silent now and then, and its fast trip flickered.
-It now gives the longest, counting the one under way. Only a gateway's own timeout can tell a slow answer from none.
+It now gives the longest, counting the one under way. Only a gateway's own timeout could then tell a slow answer from none, and with one of 10 s a dead link passed for sound as long. So a reading that has taken 2 s is silence.
+
+A test with real protocols showed that three readings are not the whole measure of a lease. A pulse takes up to four round trips, and a relay at 330 ms fell back and was leased again every 2.5 s, with no alarm.
+The leader used to call it silent, and so rested it. Now two writes must fit too. The node tries that again by pulses on the default, which wear nothing, and at once when its readings become twice as quick.
 
 **Leases.** No bound changes, since the rule only sends less. A renewal waits for the answer to the last, which costs one round trip of the link. A head with T = 0.4 s keeps its lease with answers in 120 ms.
 

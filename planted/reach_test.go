@@ -9,6 +9,8 @@ var reachBugs = []bug{
 var reachRules = []rule{
 	without("SILENCE_IS_THE_LINKS", "ASlowRelaysSilenceIsNoticedAsSoonAsAnother", change{"peer", "min(c.write, QuickWrite)", "c.write"}),
 	without("LEADER_WAITS_FOR_A_READING", "ASlowRelayIsReadNoMoreOftenThanAQuickOne", neverBusy),
+	without("AN_OVERDUE_READING_IS_SILENCE", "ASlowRelayThatStopsAnsweringIsSoonSilent", change{"peer", "if word.Overdue {", "if false {"}),
+	without("TWO_WRITES_FIT_A_LEASE", "ASlowRelayWhoseWritesTakeThreeTripsIsNotWornOut", change{"relay", " && 2*took <= s.leaseRoom()", ""}),
 	without("SLOW_NODE_SAYS_SO", "ANodeThatWaitsForItsDeviceIsNotSilentUntilItsLinkIs", change{"relay", ":= n.reassured.askedAgain && ", ":= false && "}),
 	without("INSIST_ON_A_LOSSY_LINK", "AWithdrawnTieIsSoonHomeOnALossyNetwork", change{"link", "p.seen.gaps() > 1", "false"}),
 	without("FOLLOWER_PROBES", "link/AMeteredNodeThatHasBeenFollowedKeepsKnockingAtItsOtherPeers", change{"link/follow.go", "l.seal(p, p.probe(now), nil)", ""}),

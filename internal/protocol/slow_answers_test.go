@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
+	"github.com/epochrelay/epochrelay/internal/protocol/device"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/testbed/model"
 )
@@ -63,7 +64,7 @@ func TestASlowRelayIsSilentOnlyOnceItsNodeIsCutOff(t *testing.T) {
 	require.True(t, w.view(t).Relays[1].Silent)
 }
 
-// A relay keeps its lease while three answers fit in its timer T, and in what the lease has left after T and W. A slower one
+// A relay keeps its lease while three readings or two writes fit in its timer T, and in what the lease has left after T and W. A slower one
 // stays on its default, and is leased again once it is quick.
 //
 //reference:devices Moving a relay
@@ -96,4 +97,30 @@ func TestASlowRelayWhoseAnswersAreUnevenIsNeverSilent(t *testing.T) {
 		}
 		require.Equal(t, []plan.Group{4, 4, 4}, w.groups())
 	}
+}
+
+// Selecting, operating and reading take a round trip each.
+func TestASlowRelayWhoseWritesTakeThreeTripsIsNotWornOut(t *testing.T) {
+	for trip := 40 * tick; trip <= 130*tick; trip += 30 * tick {
+		w := newWorld(3)
+		w.members[headRelay].device.Fail(model.Failures{Distance: trip, MoreTrips: 2})
+		w.run(10 * time.Second)
+		w.events = nil
+		w.run(30 * time.Second)
+		require.Zero(t, w.headMoves(), "with trips of %v", trip)
+		if w.groups()[0] != 1 {
+			require.Equal(t, device.Sluggish, w.view(t).Relays[0].Doubt, "with trips of %v", trip)
+		}
+		w.play(t, "writes- r0.0; run 8s")
+		require.EqualValues(t, 1, w.groups()[0], "after trips of %v", trip)
+	}
+}
+
+// Its gateway may have been given a long timeout.
+func TestASlowRelayThatStopsAnsweringIsSoonSilent(t *testing.T) {
+	w := slowWorld(t, 5*time.Second)
+	w.play(t, "order fast-trip; run 10s")
+	w.members[headRelay].device.Fail(model.Failures{Distance: 10 * time.Second})
+	w.run(3100 * tick)
+	require.True(t, w.view(t).Relays[0].Silent)
 }

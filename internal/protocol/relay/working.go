@@ -3,6 +3,7 @@ package relay
 import (
 	"time"
 
+	"github.com/epochrelay/epochrelay/internal/protocol/device"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/protocol/peer"
 	"github.com/epochrelay/epochrelay/internal/protocol/wire"
@@ -13,6 +14,9 @@ import (
 
 // quickReading leaves time for a move's two commands within the patience of a leader on the fastest link.
 const quickReading = 10 * time.Millisecond
+
+// longestReading outlasts a modem's waking, and leaves time to show a dead link in about 3 s, whatever the gateway's timeout.
+const longestReading = 2 * time.Second
 
 // reassurance is what the leader has been told of a grant that is not yet answered.
 type reassurance struct {
@@ -34,14 +38,22 @@ func (s *state) slowestAnswer(now node.Time) time.Duration {
 	return slowest
 }
 
+// overdueAt is when the command that is under way has been unanswered for too long.
+func (s *state) overdueAt() node.Time {
+	if s.command.Op == device.Read {
+		return s.sent + longestReading
+	}
+	return s.sent + longestReading + s.spec.WriteBound
+}
+
 // reassure lets the leader tell a slow device from a dead link. It returns when that is next due.
 //
 // A node whose relay takes over 10 ms to answer says so on each grant, and again until it has the answer. Its leader repeats
-// nothing meanwhile, and does not take it for silent until four readings and three times W have passed.
+// nothing meanwhile, and waits for four readings and three times W. But the relay is silent once one reading has taken 2 s, or a write W more.
 //
 //reference:devices Moving a relay
 func (n *Node) reassure(now node.Time) node.Time {
-	word := wire.Working{Term: n.leader.Term, Number: n.newest}
+	word := wire.Working{Term: n.leader.Term, Number: n.newest, Overdue: n.state.pending && now >= n.state.overdueAt()}
 	if slowest := n.state.slowestAnswer(now); slowest > quickReading {
 		word.Reading = slowest
 	}
@@ -54,6 +66,9 @@ func (n *Node) reassure(now node.Time) node.Time {
 	if now >= n.reassured.due {
 		n.link.Send(now, n.leader.Leader, new(word))
 		n.reassured.due = now + word.Within()
+		if awaitsAnswer && !word.Overdue {
+			n.reassured.due = min(n.reassured.due, n.state.overdueAt())
+		}
 	}
 	if !awaitsAnswer {
 		return node.Never

@@ -28,7 +28,7 @@ func samples() []codec.Value {
 		&wire.Raft{Term: 1, Message: []byte{2}, Signatures: &wire.Signatures{Signature: node.Signature{3}, Vouchers: []link.Voucher{{4}, {5, 6}}}},
 		&wire.Recover{},
 		&wire.Missed{Warned: true, Since: wire.Point{Term: 1, Epoch: 2}},
-		&wire.Working{Term: 1, Number: 2, Reading: 3},
+		&wire.Working{Term: 1, Number: 2, Reading: 3, Overdue: true},
 		&wire.Keep{Term: 1, Epoch: 2},
 		&wire.Tell{Number: 1, Status: &charging},
 		&wire.Told{Number: 1, Seq: 2, Remote: true, Status: charging, Wish: 3, Limit: 2, Epochs: []uint64{0, 4}},

@@ -11,6 +11,8 @@ type Working struct {
 	Term, Number uint64
 	// Reading is how long the device takes to answer, or 0 if it is quick.
 	Reading time.Duration
+	// Overdue says that the device has taken too long over one answer to pass for being in reach.
+	Overdue bool
 }
 
 // Within is how soon the node will answer, or say this again.
@@ -22,4 +24,5 @@ func (m *Working) Fields(c *codec.Codec) {
 	codec.Whole(c, &m.Term)
 	codec.Whole(c, &m.Number)
 	codec.Whole(c, &m.Reading)
+	codec.Flags(c, &m.Overdue)
 }
