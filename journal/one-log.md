@@ -57,10 +57,13 @@ The whole command took 4% longer, probably since a node's first write now syncs 
 
 ## What is left
 
+- No other line was timed, nor was the rival, nor a process with 60 agents. `feeder` matters most: its orders can follow a pause, so their first flush writes a whole slot.
 - A flush still wakes a goroutine and the runtime's monitor. `io_uring` would avoid both and never blocks the loop, but some kernels and containers refuse it, so the goroutine would have to stay beside it.
 - A write that just misses a flush waits for two. [That cost a third](shared-sync.md) in a model with syncs of 5 ms, and was not measured again.
 - A process with one node still writes its own slots, on a goroutine for each write.
 - The test bed's `stale_disk` puts back only an agent's own slots. If its whole process was killed, they still lead to the newest state. It is doubted either way.
+
+Eight faults were put into the code by hand, such as a tail with no sync, a ticket forgotten too soon and a doubt that a restart ends. The tests caught each.
 
 Tests: `TestALossOfPowerKeepsEveryConfirmedWrite`, `TestAStoreKnowsWhenItsWriterHasLostAWrite`, `TestAllWhoWaitShareOneFlush`, `TestAFailedFlushFailsEveryWriteInIt`,
 `TestATailGrowsOnlyUnderItsLastSealAndWithinItsFile`, `TestNoWriteOfAnAgentIsConfirmedWhileItsSlotsAreGone`, `TestACopyOfARunningProcessHasAllThatWasConfirmedBeforeItBegan`,
