@@ -1,6 +1,6 @@
 # A second reading of the fixes for the known bugs
 
-A reader who wrote none of it read each change to an existing test, checker, promise or limit since 0ee1347e. The reader's own changes, below, have had no second reading.
+A reader who wrote none of it read each change to an existing test, checker, promise or limit from 0ee1347e to 542e808f. The reader's own changes, below, have had no second reading.
 
 ## What was looser than its reason
 
@@ -12,7 +12,8 @@ A reader who wrote none of it read each change to an existing test, checker, pro
 | The checker's `Reclosing` | A leased relay got 10 s for any slow answer, even of 25 ms | Only for answers over 500 ms |
 | `TestAPastTimeIsADateATimeOrSoLongAgo` | A new test with the same file's name had overwritten it | It is back |
 
-A comparison of the tests' names before and after found that last one. A search for lines that one commit removed and a later one brought back found no other accident.
+The checker also excused any order that ended a fast trip as a new log found its mode. That hid a real bug, and both are mended.
+A comparison of the tests' names before and after found the overwritten test. A search for lines that one commit removed and a later one brought back found no other accident.
 
 ## Promises that are weaker
 
@@ -36,7 +37,7 @@ None of these four is impossible to fix. Each has a price, and needs a rare fail
 
 ## What was agreed
 
-Each test that now asserts the safe side can still fail, and those of waits also require that the wait ends. In each, two histories do look alike to the program.
+Each test that now asserts the safe side can still fail, and those of waits also require that the wait ends. The arguments that they cannot be fixed hold.
 Three are weaker than their names suggest. The tests of an old name and of twins' stamps only pin today's behaviour, and `TestASlowOutstationsFlagsCountAsSoonAsItHasBooted` no longer plays the case that it was marked for, which is the third limit above.
 
 The split of a switch's decisions and the naming of conditions were compared with the old text, branch by branch, and change nothing. The record's tests moved whole.
@@ -45,4 +46,5 @@ Capping normal's clearing time at its proven limit can only make a fast trip har
 ## Seeds that still fail
 
 Of 1,500 more seeds aimed at slow answers, one broke `Overread`. It shrinks to answers of 1 s, 60% loss and a leader's pause. That loads a link, and moves no relay wrongly.
+The shrunk case passes at 542e808f, but its elections now fall at other times, so that does not show that the cause is gone.
 [Another](releases-in-an-open-change.md#left-as-it-is) breaks `Undone`, which is put down to the checker. Neither has a marked test.
