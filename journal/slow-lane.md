@@ -46,6 +46,21 @@ The same flood ran on real processes with `--serve --servers 3`, four times each
 | `switching`, p99 | 209, 249, 198, 185 | 324, 208, 169, 252 |
 | `save`, median | 84 to 117 | 119 to 142 |
 
+Larkspur ran at 200 changes a second for 7 s, with every group and `--serve --servers 3`, on 32 virtual EPYC cores that ran nothing else.
+Each of three seeds ran in turn on 8490017b and 8f9b04dd. The agents had six processes, each about 38% busy, which gives a tick of 40 ms. Times are p99s.
+
+| | Before | After |
+|---|---|---|
+| `switching` | 32, 34, 32 | 32, 33, 33 |
+| `all` | 22, 22, 22 | 52, 46, 54 |
+| `save` | 23, 23, 23 | 53, 50, 54 |
+| A permit | 41, 42, 41 | 40, 42, 41 |
+| Epochs | 5,493, 5,607, 5,401 | 5,216, 5,427, 4,913 |
+| Agents' cores | 2.28, 2.41, 2.30 | 2.30, 2.25, 2.35 |
+
+**That misses the aim of 50 ms for `save` and `all` by up to 4 ms, and saves no processor time.** At this rate a tick of 40 ms merges hardly anything.
+A permit misses its aim of 25 ms with or without the lane. Its median is 12, and the slow ones probably wait for relays to move.
+
 ## What failed
 
 - **Moves in the flood first took 170 ms at p99, against 42.** No relay was slower. The checker ends a move that a later change calls off only when the relay holds that
@@ -67,7 +82,9 @@ Its digests are the same. A whole `sim` run makes 8% fewer allocations when idle
 
 ## What is left
 
-- Larkspur was not timed. The limits to check there, at 200 changes a second, are 50 ms for `save` and `all`, and 25 for a permit. The first two need each process's load to stay under about 35%.
+- [A patch](slow-lane-later.patch), which applies to a1fb86f2, starts the ticks at a load of 25%. That would halve Larkspur's tick, so `save` should take about 35 ms.
+  It passes the tests of `pace`, but has been neither timed nor searched. Do both, and take it.
+- No flood or mass trip has been timed at full size. So it is not shown that the p99 of moves in a flood is no worse.
 - Heartbeats and renewals do not fall on the ticks, and an answer that only confirms what is known still steps the leader.
 - Each entry is decoded three or four times by each agent, which is 2.4% of that profile.
 - In a mode, each relay is polled every second, since `renewDue` clears only on a lease. That is 29 more messages a second for each such zone, on top of 82.
