@@ -10,6 +10,7 @@ A reader who wrote none of it read each change to an existing test, checker, pro
 | The audit's `mode reached` | Any hold, even a site's, excused any groups | A held feeder must be in the ordered mode or in one for fire, from 10 s after the hold |
 | `TestADayOfOrders` | After a failed cancelling, an order could be in any state | It must be met, or have that alarm |
 | The checker's `Reclosing` | A leased relay got 10 s for any slow answer, even of 25 ms | Only for answers over 500 ms |
+| The checker's `Overread` | One election excused 10 s of readings, though a new leader needs only one | It takes two. Neither rule explains the seed below, whose shrunk case had no election in those 10 s |
 | `TestAPastTimeIsADateATimeOrSoLongAgo` | A new test with the same file's name had overwritten it | It is back |
 
 The checker also excused any order that ended a fast trip as a new log found its mode. That hid a real bug, and both are mended.

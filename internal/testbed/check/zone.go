@@ -78,8 +78,9 @@ type zone struct {
 	relearned bool
 	// faulted holds during a short circuit that any of its relays sees.
 	faulted spell
-	// elected is when it last had a new leader.
-	elected   time.Duration
+	// elected is when it last had a new leader, and electedBefore when it had the one before.
+	elected, electedBefore time.Duration
+
 	fallbacks []fallback
 	late      []lateness
 
@@ -90,7 +91,7 @@ type zone struct {
 
 func newZone(p *part, spec *plan.Zone) *zone {
 	z := &zone{
-		Zone: spec, part: p, wiped: longAgo, elected: longAgo, holds: newHolds(), allowed: oracle.NewEnvelope(spec),
+		Zone: spec, part: p, wiped: longAgo, elected: longAgo, electedBefore: longAgo, holds: newHolds(), allowed: oracle.NewEnvelope(spec),
 		relays: make([]relay, len(spec.Relays)), agents: make([]agent, spec.Agents), fastest: make([]plan.Group, len(spec.Relays)),
 	}
 	z.wished = z.allowed.Clone()
