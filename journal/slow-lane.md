@@ -82,7 +82,7 @@ Its digests are the same. A whole `sim` run makes 8% fewer allocations when idle
 
 ## What is left
 
-- [A patch](slow-lane-later.patch), which applies to a1fb86f2, starts the ticks at a load of 25%. That would halve Larkspur's tick, so `save` should take about 35 ms.
+- The figures above had the ticks start at a load of 15%. They now start at 25%. That halves the tick at Larkspur.
   It passes the tests of `pace`, but has been neither timed nor searched. Do both, and take it.
 - No flood or mass trip has been timed at full size. So it is not shown that the p99 of moves in a flood is no worse.
 - Heartbeats and renewals do not fall on the ticks, and an answer that only confirms what is known still steps the leader.

@@ -173,7 +173,7 @@ func Scenario(seed uint64, planned *plan.Plan) string {
 //reference:testbed What a seed draws
 func (s *script) load(seed uint64) {
 	if random := timeline.Dice(seed).For(9).Rand(); random.IntN(3) == 0 {
-		s.line("load = %v", oneOf(random, 0.2, 0.4, 0.5, 1, 1))
+		s.line("load = %v", oneOf(random, 0.3, 0.5, 0.6, 1, 1))
 	}
 }
 
