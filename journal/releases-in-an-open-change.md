@@ -32,7 +32,12 @@ The checker took the side step of a relay that had been taken back in place for 
 That count of a side step then showed one more bug, in `normal`. A person had left a relay on its side step, which put the groups on no order, so released relays went straight from a state that was as good as proven.
 A person's relay on a one-shot copy of normal's default now lies on every order that the default does (`person-leaves-a-relay-on-its-side-step.toml`).
 
-## Left as it is
+## A visit that the checker took for a choice
 
-`second-choice-after-a-lost-folder.toml` still breaks `Undone` under the seed 990034038. A relay is taken back where it stands, its node loses its folder, and a later visit changes nothing. The zone then moves it, as after any such visit.
-The checker has not seen the release take effect, since that needed no write, and so still takes the group for a person's. Asking for a release after every visit to a new node would satisfy it, but would hold up fast trips.
+`second-choice-after-a-lost-folder.toml` broke `Undone` under the seed 990034038, and after changes of timing under the seed 6, one of about 140. In that trace, the head is released, and is taken back where it stands at 13.9 s: a print in its node showed that grant.
+That node loses its folder at 17 s. Two people then visit the relay and change nothing, and the zone moves it at 22.6 s, as after any such visit. No person's choice is undone.
+
+The checker had not seen the release take effect, since that needed no write and the change stayed open. It now takes a released relay for the zone's once its node has taken an epoch that names its group, and has then restarted.
+A visit before that restart, or any change of group, needs a release as before (`visit-after-a-release-in-place.toml`).
+The history cannot tell that grant from a notice of the same epoch. So a release that was still waiting is excused too, if a notice named its group before the restart.
+Asking for a release after every visit to a new node would have satisfied the checker too, but would hold up fast trips.
