@@ -47,5 +47,17 @@ Capping normal's clearing time at its proven limit can only make a fast trip har
 ## Seeds that still fail
 
 Of 1,500 more seeds aimed at slow answers, one broke `Overread`. It shrinks to answers of 1 s, 60% loss and a leader's pause. That loads a link, and moves no relay wrongly.
-The shrunk case passes at 542e808f, but its elections now fall at other times, so that does not show that the cause is gone.
-[Another](releases-in-an-open-change.md#left-as-it-is) breaks `Undone`, which is put down to the checker. Neither has a marked test.
+The shrunk case passes under its own seed, but that was luck: at 319be1bb it failed under 37 of 40 others, also in a zone that had no election. It is now a known issue, with a marked test.
+Seed 19978, which has many elections and no loss, passes there, as its scenario does under 13 other seeds.
+[Another](releases-in-an-open-change.md#a-visit-that-the-checker-took-for-a-choice) broke `Undone`, by a fault of the checker's.
+
+## The 10 s beside a slow relay
+
+The promise has 4cca65ba's words again, and the case is a known issue with a marked test. These are the times until the head of a chain of three stops reclosing, if relays with leases turn slow as the order comes:
+
+| Answers take | 120 ms | 300 ms | 400 ms | 500 ms | 1 s |
+|---|---|---|---|---|---|
+| Only the last relay | 0.6 s | 1.6 s | 2.1 s | 2.6 s | 5.1 s |
+| All three | 1.9 s | 4.0 s | 5.3 s | 6.3 s | 10.03 s |
+
+So the weaker promise was not kept either. The checker allows 10 s only for answers over 500 ms, so a seed that lines these up can still fail.
