@@ -3,7 +3,7 @@ package planted_test
 // Changes to standing orders.
 var (
 	plainIsTaken          = change{"zone", "if !d.modes.unknown() && Opposes(", "if false && Opposes("}
-	plainWins             = change{"zone", "mo.plain = mode\n\tmo.follow(mo.standing)", "mo.plain, mo.ordered = mode, mode"}
+	plainWins             = change{"zone", "d.reviewHolds(newestHold)", "d.reviewHolds(newestHold)\nif ask.Mode != nil && !d.taking.Outcome.Refused() && !d.modes.unknown() && len(d.modes.standing) > 0 {\nd.modes.ordered = *ask.Mode\n}"}
 	forgetThePlainOrder   = change{"zone", "mo.standing = standing", "if mo.standing = standing; len(standing) > 0 {\nmo.plain = 0\n}"}
 	orderEndsASwitch      = change{"zone", "if mo.switches.serving() {\n\t\treturn mo.zone.FirstGoal(", "if mo.switches.serving() && len(mo.standing) == 0 {\n\t\treturn mo.zone.FirstGoal("}
 	leaveUnderASwitch     = change{"zone", "if !mo.switches.away {\n", "if !mo.switches.away || len(mo.standing) > 0 {\n"}
