@@ -38,6 +38,6 @@ A person's relay on a one-shot copy of normal's default now lies on every order 
 That node loses its folder at 17 s. Two people then visit the relay and change nothing, and the zone moves it at 22.6 s, as after any such visit. No person's choice is undone.
 
 The checker had not seen the release take effect, since that needed no write and the change stayed open. It now takes a released relay for the zone's once its node has taken an epoch that names its group, and has then restarted.
-A visit before that restart, or any change of group, needs a release as before (`visit-after-a-release-in-place.toml`).
+A visit before that restart, or any change of group, needs a release as before (`idle-visits-to-a-new-node.toml` keeps the seed).
 The history cannot tell that grant from a notice of the same epoch. So a release that was still waiting is excused too, if a notice named its group before the restart.
 Asking for a release after every visit to a new node would have satisfied the checker too, but would hold up fast trips.
