@@ -21,5 +21,5 @@ var stampRules = []rule{
 	without("STEP_NEEDS_STAMP", "../systemtest/upkeep/AWaveThatWasNeverLoadedStopsTheNextStep", change{"../hosting/ready", "case *g.Stamp != loading.Stamp:", "case false:"}),
 	without("ABANDON_NEEDS_STAMP", "../systemtest/upkeep/ABackupFromBeforeTheFirstWaveIsNotAbandonedAfterIt", change{"../hosting/ready", "err = s.unloaded(ctx)", ""}),
 	without("FENCED_STOPS_PERMITS", "../systemtest/upkeep/SwitchgearThatHasForgottenItsFenceGetsNoPermit", change{"zone", "{ return relay.fenced }", "{ return false }"}),
-	without("PERMIT_NEEDS_A_GATEWAY", "../systemtest/upkeep/SwitchgearThatHasForgottenItsFenceGetsNoPermit", change{"zone", "(answers || !asked)", "(answers || asked || true)"}),
+	without("PERMIT_NEEDS_A_GATEWAY", "zone/ATieThatMovesNoRelayGetsNoPermitWhileEveryGatewayIsSilent", change{"zone", "(answers || !asked)", "(answers || asked || true)"}),
 }
