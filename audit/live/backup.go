@@ -21,8 +21,13 @@ func (r *room) backUp(ctx context.Context) {
 	r.try(os.WriteFile(r.path("passphrase"), []byte(rand.Text()), 0o600))
 	r.note(diary.Entry{Kind: diary.Backup})
 	for _, node := range r.targets("agents") {
-		// A file may go while it is being copied.
-		r.try(await(ctx, "a copy of "+node, func() bool { return mirror(r.path("disks", node), r.path("data", r.machineOf(node), node)) == nil }))
+		// The manual copies a machine's whole data folder, which has its process's log. Here all machines share one.
+		logs, _ := filepath.Glob(r.path("disks", "writes-*")) // the pattern is sound
+		for _, folder := range append([]string{r.path("disks", node)}, logs...) {
+			to := r.path("data", r.machineOf(node), filepath.Base(folder))
+			// A file may go while it is being copied.
+			r.try(await(ctx, "a copy of "+folder, func() bool { return mirror(folder, to) == nil }))
+		}
 	}
 	backup := []string{"backup", r.path("site"), "--inventory", r.path("inventory.toml"), "--passphrase-file", r.path("passphrase"), "--out", r.path("backup"), r.path("data", "witness")}
 	r.ran(ctx, outcome{"backup refused", 2, "two"}, backup...)
