@@ -61,3 +61,10 @@ The promise has 4cca65ba's words again, and the case is a known issue with a mar
 | All three | 1.9 s | 4.0 s | 5.3 s | 6.3 s | 10.03 s |
 
 So the weaker promise was not kept either. The checker allows 10 s only for answers over 500 ms, so a seed that lines these up can still fail.
+
+## A further reading
+
+Another reader went through the narrowed excuses above, `check/retaking.go`, the record's expectation for a kept feeder and the mended plants, and agreed with each.
+`retaking` cannot tell a grant from a notice, so it also excuses a release that was still waiting. An operator had released that relay on that very group, and the later visit changed nothing.
+
+The promise on reclosing has its old wording again, and the slow leased relay is a known issue. The checker still allows it 10 s.
