@@ -12,7 +12,7 @@ import (
 func init() {
 	declare("operations", "Rare cases in the control room",
 		page.Text("This adds to [daily operation](../operations.md), [standing orders](../orders.md) and [alarms](../alarms.md). [Codes in answers](codes.md) explains each error and reason."),
-		page.Section("Modes"), page.Section("Standing orders"), page.Section("Holds and people"), page.Section("Ties and islands"),
+		page.Section("Modes", prose("two-fast-trips")), page.Section("Standing orders"), page.Section("Holds and people"), page.Section("Ties and islands"),
 		page.Section("Beginning a zone"), page.Section("The console"))
 	declare("requests", "Rare cases in the API",
 		page.Text("This adds to [using the API](../api.md), and to its [paths and fields](api.md)."),

@@ -25,8 +25,9 @@ func init() {
 		page.Section("Connections"),
 		page.Section("Moving a relay"),
 		page.Section("Commissioning and the pass"),
-		page.Section("Switchgear"),
-		page.Section("Inverters", page.Text("A limit lease is a site's undertaking to keep to a limit for some seconds, on which the relays' faster groups rest.")))
+		page.Section("Switchgear", prose("switchgear"), page.Text("### Finer rules for switchgear")),
+		page.Section("Inverters", page.Text("A limit lease is a site's undertaking to keep to a limit for some seconds, on which the relays' faster groups rest."),
+			prose("inverters"), page.Text("### Finer rules for inverters")))
 
 	declare("emulators", "Emulators",
 		page.Text("[`epochrelay emulate`](commands.md#epochrelay-emulate) stands in for a device on its own protocol. The relay answers at any unit or outstation address."),

@@ -21,6 +21,7 @@ func init() {
 		page.Section("Fault resistance and damage"),
 		page.Sorted("Fitting", page.Text("If there is no plan, `import` alters what neither the model nor you gave, and gives up as little as it can.")),
 		page.Section("Fire risk"),
+		page.Section("Importing again, and several models", prose("importing-again")),
 		page.Section("Edits that are kept"),
 		page.Section("CSV files", page.Text("These rules hold for every table that epochrelay reads or writes.")))
 

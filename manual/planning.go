@@ -34,7 +34,7 @@ func init() {
 		page.Section("Fast trips"),
 		page.Section("Restorations"),
 		page.Section("Islands"),
-		page.Section("Your own groups"),
+		page.Section("Your own groups", prose("own-groups")),
 		page.Section("In the plan file",
 			page.Text("`plan.jsonl.gz` has a line of JSON with the version, the digest and the sites, and then one for each feeder's zone. These keys of a zone bear on modes:"),
 			page.Keys("planning/plan.Zone", "json", "modes", "lacks", "remedy", "longest_s", "compared"),
@@ -54,7 +54,8 @@ func init() {
 	declare("optimise", "Optimising from tables of currents",
 		page.Text("[`epochrelay optimise`](commands.md#epochrelay-optimise) chooses each directional relay's plug and time multiplier, in a radial or a meshed system. "+
 			"Every backup keeps its margin, and the sum of the relays' own operate times is least. [The journal](../../journal/optimise.md) has its results on published systems."),
-		page.Section("Input", page.Text("Both tables are [CSV files](import.md#csv-files).")),
+		page.Section("Input", page.Text("Both tables are [CSV files](import.md#csv-files). Give `--tms` the relay's real step, since rounding afterwards can cost margin:\n\n"+
+			"    epochrelay optimise --relays relays.csv --pairs pairs.csv --plugs 0.5,1,2 --tms 0.1:1.1:0.01")),
 		page.Section("Output", page.Keys("planning/docr.Solution", "json")),
 		page.Section("Method"))
 

@@ -16,5 +16,5 @@ func init() {
 		page.Section("Backpressure", page.Text("`protocol/pace` makes every decision to hold something back.")),
 		page.Section("Orders from several APIs"),
 		page.Section("Replacing a leader"),
-		page.Section("Restarts"))
+		page.Section("Restarts", prose("recovery"), page.Text("### Finer rules for restarts")))
 }
