@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/epochrelay/epochrelay/internal/hosting/control/reply"
+	"github.com/epochrelay/epochrelay/internal/hosting/users"
 	"github.com/epochrelay/epochrelay/internal/systemtest/rig"
 )
 
@@ -70,4 +71,19 @@ func TestAFastTripWithOneBadNameKeepsOutWhatAProxyHeld(t *testing.T) {
 
 func TestAnOrderThatAProxyHeldFollowsNoneOfAnotherAPI(t *testing.T) {
 	holdInAProxy(t, 0)
+}
+
+// `late` asks for a repeat, which would not help.
+func TestALateCancellingWithNoRightIsToldOfTheRight(t *testing.T) {
+	rig.WithTwoAPIs(t, func(t *testing.T, c *rig.TwoAPIs) {
+		c.URL = c.Urls[0]
+		bob, sue := c.Hire("bob", users.Operator, "*"), c.Hire("sue", users.Supervisor, c.Plan.Zones[1].Name)
+		ticket := c.Ticket()
+		time.Sleep(time.Second)
+		require.Empty(t, c.Keyed(1, "first", "PUT", rig.RedFlag, rig.FastTrip))
+		c.URL = c.Urls[0]
+		require.Equal(t, reply.AnothersOrder, bob.Call("DELETE", "/v1/orders/red-flag", "", "Epochrelay-Ticket", ticket).Code)
+		require.EqualValues(t, "forbidden", sue.Call("DELETE", "/v1/orders/red-flag?anyones=true", "", "Epochrelay-Ticket", ticket).Code)
+		require.Equal(t, reply.Late, c.Call("DELETE", rig.RedFlag, "", "Epochrelay-Ticket", ticket).Code)
+	})
 }

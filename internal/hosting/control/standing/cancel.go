@@ -1,6 +1,7 @@
 package standing
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -40,7 +41,7 @@ func (d *Client) CancelOrder(ctx context.Context, request CancelRequest) (reply.
 	read := d.watcher.LookFirst(ctx, d.watcher.Zones...)
 	override := d.dispatcher.Overriding(ctx, request.DespiteHolds, request.Author, d.watcher.InService)
 	if err := d.inTurn(ctx, request.ID, false); err != nil {
-		return reply.Ordering{}, err
+		return reply.Ordering{}, cmp.Or(d.lacksRight(request, read), err) // a repeat would not help someone with no right
 	}
 	if first := d.dispatcher.OriginOf(ctx).First; first != nil {
 		request.age = d.node.Now() - *first
@@ -101,8 +102,8 @@ func (d *Client) admitCancelling(r CancelRequest, key, read uint64) (orders []wi
 	case !repeated:
 		meant, err = d.meantBy(r, editions, read)
 	}
-	for i := 0; i < len(meant) && err == nil; i++ {
-		err = r.May(d.names.NamesOf(slices.Collect(meant[i].Zones.All())))
+	if err == nil {
+		err = d.outsideZones(r, meant)
 	}
 	if err != nil {
 		return nil, nil, err
@@ -123,6 +124,26 @@ func (d *Client) admitCancelling(r CancelRequest, key, read uint64) (orders []wi
 		return !describe.Among(meant, k.Note) && (timeIsUp(k) || !r.GivenAt.IsZero() || !r.mayEnd(k))
 	})
 	return orders, spared, nil
+}
+
+// lacksRight gives the refusal of a cancelling whose author may not end the order, if that is so.
+func (d *Client) lacksRight(r CancelRequest, read uint64) error {
+	d.watcher.Lock()
+	defer d.watcher.Unlock()
+	meant, err := d.meantBy(r, slices.DeleteFunc(d.withID(r.ID), operator.Known.Blank), read)
+	if reply.CodeOf(err) == reply.AnothersOrder {
+		return err
+	}
+	return d.outsideZones(r, meant)
+}
+
+func (d *Client) outsideZones(r CancelRequest, meant []operator.Known) error {
+	for _, k := range meant {
+		if err := r.May(d.names.NamesOf(slices.Collect(k.Zones.All()))); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (r CancelRequest) mayEnd(k operator.Known) bool {
