@@ -20,6 +20,8 @@ import (
 type flood struct {
 	name    string
 	clients int
+	// pause is what a client waits after each answer.
+	pause time.Duration
 	// request is a client's next, after so many that succeeded.
 	request func(client, done int) (method, path string)
 
@@ -37,7 +39,13 @@ func (d *deployment) playFloods(ctx context.Context, out io.Writer) error {
 	exports := &flood{name: "exports", clients: 1000, request: func(client, _ int) (string, string) {
 		return http.MethodGet, []string{"/v1/events?limit=20000", "/v1/events.csv?span=1h&around=" + around}[client%2]
 	}}
-	for _, f := range []*flood{holds, exports} {
+	floods := []*flood{holds, exports}
+	if d.consoles > 0 {
+		floods = []*flood{{name: "readings of every zone", clients: d.consoles, pause: 250 * time.Millisecond, request: func(int, int) (string, string) {
+			return http.MethodGet, "/v1/utility?fold=true&wait=1000ms"
+		}}}
+	}
+	for _, f := range floods {
 		if err := d.playFlood(ctx, f, out); err != nil {
 			return err
 		}
@@ -100,5 +108,6 @@ func (f *flood) run(ctx context.Context, client *api.Client, i int) {
 		f.mu.Lock()
 		f.took[code] = append(f.took[code], time.Since(began))
 		f.mu.Unlock()
+		time.Sleep(f.pause)
 	}
 }

@@ -21,7 +21,7 @@ type options struct {
 	masterProgram          string
 	feeders, relays, yards int
 	seed, rounds, season   int
-	amendments             int
+	amendments, consoles   int
 	floods                 bool
 	rest, unthinned        time.Duration
 	plainOnly, fire, leave bool
@@ -39,6 +39,7 @@ func main() {
 	flag.DurationVar(&o.rest, "rest", 2*time.Second, "the pause before each order")
 	flag.BoolVar(&o.plainOnly, "plain-only", false, "leave out the standing orders, which older programs do not have")
 	flag.BoolVar(&o.floods, "floods", false, "also time orders for modes while thousands of clients place holds, and export events")
+	flag.IntVar(&o.consoles, "consoles", 0, "also time orders for modes while so many consoles show the first page, in place of those floods")
 	flag.IntVar(&o.season, "season", 0, "also write a record of so many past days, and time its history")
 	flag.DurationVar(&o.unthinned, "unthinned", 12*time.Hour, "how much of the season's last day has all its marks, as the present day does")
 	flag.StringVar(&o.masterProgram, "master", "", "also work the deployment through epochrelay scada, with this build of bench/master")
@@ -73,7 +74,7 @@ func (d *deployment) play(ctx context.Context, out io.Writer) error {
 	}
 	fmt.Fprintln(out, heading)
 	err := d.take(ctx, out, d.steps())
-	if err == nil && d.floods {
+	if err == nil && (d.floods || d.consoles > 0) {
 		err = d.playFloods(ctx, out)
 	}
 	if err == nil && d.masterProgram != "" {

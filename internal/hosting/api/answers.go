@@ -1,7 +1,9 @@
 package api
 
 import (
+	"bytes"
 	"context"
+	"encoding/json"
 	"math"
 	"slices"
 	"strconv"
@@ -32,6 +34,12 @@ func (s *Server) ready(*call) (any, error) {
 
 // Utility is every zone at a glance.
 type Utility struct {
+	Heading
+	control.Overview
+}
+
+// Heading is the part of a Utility that is written for each reader.
+type Heading struct {
 	Name string `json:"name"`
 	Plan string `json:"plan"`
 	// Deployment tells two that run one plan apart.
@@ -47,9 +55,6 @@ type Utility struct {
 	// User is nil for a shared token.
 	User   *Person  `json:"user,omitempty"`
 	Drills []string `json:"drills"`
-	control.Overview
-	// Holds counts a site's hold once, where the zones each count it.
-	Holds int `json:"holds"`
 }
 
 func (s *Server) utility(c *call) (any, error) {
@@ -57,7 +62,18 @@ func (s *Server) utility(c *call) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	return Utility{s.Client.Grid.Name, s.Client.Plan.Digest, s.credentials.Load().deployment, s.node, s.Client.Fleet.OtherAPIs(), s.turn, c.access.String(), s.person(c.user), s.drills(), s.Client.Overview(c, fold), s.Client.Watcher.Holds()}, nil
+	// The overview is megabytes long, so it is also encoded only once.
+	overview, err := shared(s, c, func(ctx context.Context) []byte {
+		text, _ := json.Marshal(s.Client.Overview(ctx, fold)) // it is plain data
+		return append(text, '\n')
+	})
+	if err != nil {
+		return nil, err
+	}
+	heading, err := json.Marshal(Heading{
+		s.Client.Grid.Name, s.Client.Plan.Digest, s.credentials.Load().deployment, s.node, s.Client.Fleet.OtherAPIs(), s.turn, c.access.String(), s.person(c.user), s.drills(),
+	})
+	return document("application/json", bytes.TrimSuffix(heading, []byte("}")), []byte(","), bytes.TrimPrefix(overview, []byte("{"))), err
 }
 
 // unlessSimulated refuses an order for a site or a switch of a simulated grid, which would at once give it another.

@@ -379,10 +379,12 @@ func (c *call) words() []any {
 	return []any{"by", c.author.By, "reason", c.query.Get("reason"), "body", string(c.body)}
 }
 
-// document is an answer that is not JSON.
-func document(contentType string, content []byte) http.HandlerFunc {
+// document is an answer that is already written.
+func document(contentType string, parts ...[]byte) http.HandlerFunc {
 	return func(w http.ResponseWriter, _ *http.Request) {
 		w.Header().Set("Content-Type", contentType)
-		_, _ = w.Write(content)
+		for _, part := range parts {
+			_, _ = w.Write(part)
+		}
 	}
 }

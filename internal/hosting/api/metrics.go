@@ -155,7 +155,11 @@ func histogram(series *prometheus.Desc, h *wire.Histogram) prometheus.Metric {
 }
 
 func (s *Server) metrics(c *call) (any, error) {
-	reading, registry := &scrape{zones: s.Client.Summaries(c), removed: s.Client.Removed()}, prometheus.NewRegistry()
+	zones, err := shared(s, c, s.Client.Summaries)
+	if err != nil {
+		return nil, err
+	}
+	reading, registry := &scrape{zones: zones, removed: s.Client.Removed()}, prometheus.NewRegistry()
 	reading.saving, reading.settling = s.Client.Watcher.Times()
 	reading.machines, _ = s.Client.Fleet.Machines() // an API that knows none has no such series
 	registry.MustRegister(reading, s.answers)

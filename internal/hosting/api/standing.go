@@ -1,6 +1,7 @@
 package api
 
 import (
+	"context"
 	"slices"
 	"time"
 
@@ -107,7 +108,9 @@ func (s *Server) orders(c *call) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	all := s.Client.Standing.Orders(c)
-	all.Orders = slices.DeleteFunc(all.Orders, func(o standing.StandingOrder) bool { return unmet && len(o.Unmet) == 0 })
-	return all, nil
+	return shared(s, c, func(ctx context.Context) standing.StandingOrders {
+		all := s.Client.Standing.Orders(ctx)
+		all.Orders = slices.DeleteFunc(all.Orders, func(o standing.StandingOrder) bool { return unmet && len(o.Unmet) == 0 })
+		return all
+	})
 }

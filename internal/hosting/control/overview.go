@@ -19,15 +19,16 @@ type Overview struct {
 	Zones     []describe.Summary `json:"zones"`
 	Machines  int                `json:"machine_count"`
 	Attention []reply.Notice     `json:"attention"`
+	// Holds counts a site's hold once, where the zones each count it.
+	Holds int `json:"holds"`
 }
 
 // Overview asks every zone's leader how it stands. If it is to fold, zones do not repeat the warnings that a machine's notice stands for.
 func (d *Client) Overview(ctx context.Context, fold bool) Overview {
-	read := d.Watcher.Refresh(ctx, d.Watcher.InService...)
+	read, holds := d.Watcher.Survey(ctx), d.Watcher.Holds()
 	d.Watcher.Lock()
 	defer d.Watcher.Unlock()
-	now := time.Now()
-	machines, unheard := d.Fleet.Report(now), map[string]census.Trouble{}
+	machines, unheard := d.Fleet.Report(time.Now()), map[string]census.Trouble{}
 	for _, m := range machines {
 		if i := slices.IndexFunc(m.Troubles, func(t census.Trouble) bool { return t.Cause.ExplainsSilence() }); i >= 0 {
 			unheard[m.Name] = m.Troubles[i]
@@ -38,9 +39,10 @@ func (d *Client) Overview(ctx context.Context, fold bool) Overview {
 		concerned := t.Nodes == nil || slices.Contains(t.Nodes, id)
 		return troubled && (concerned || id.Role() != node.RoleSite) // a site that is heard can have no status too
 	}
-	o := Overview{make([]describe.Summary, len(d.Watcher.InService)), len(machines), fleet.MachineNotices(machines)}
+	o := Overview{make([]describe.Summary, len(d.Watcher.InService)), len(machines), fleet.MachineNotices(machines), holds}
 	var spareless, silent []string
 	for i, z := range d.Watcher.InService {
+		now := d.Watcher.GiveWay(i)
 		var told describe.Absences
 		if fold && len(unheard) > 0 {
 			told = fleet.AbsencesOf(z, now, isTold)
@@ -96,12 +98,12 @@ func (d *Client) Relay(ctx context.Context, id node.ID) (describe.Relay, error) 
 
 // Summaries asks every zone's leader how it stands, and returns them in the plan's order.
 func (d *Client) Summaries(ctx context.Context) []describe.Summary {
-	read := d.Watcher.Refresh(ctx, d.Watcher.InService...)
+	read := d.Watcher.Survey(ctx)
 	d.Watcher.Lock()
 	defer d.Watcher.Unlock()
-	now, all := time.Now(), make([]describe.Summary, len(d.Watcher.InService))
+	all := make([]describe.Summary, len(d.Watcher.InService))
 	for i, z := range d.Watcher.InService {
-		all[i] = d.summary(now, z, read)
+		all[i] = d.summary(d.Watcher.GiveWay(i), z, read)
 	}
 	return all
 }

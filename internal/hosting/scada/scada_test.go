@@ -51,7 +51,7 @@ func feeder(name string, number int, ordered, mode string) describe.Summary {
 }
 
 func opened(t *testing.T, zones ...describe.Summary) (*Outstation, *scripted) {
-	s := &scripted{utility: api.Utility{User: &api.Person{Zones: []string{"A", "B"}}}}
+	s := &scripted{utility: api.Utility{Heading: api.Heading{User: &api.Person{Zones: []string{"A", "B"}}}}}
 	s.utility.Zones = zones
 	o, err := Open(t.Context(), s, plan.FastTrip, slog.New(slog.DiscardHandler))
 	require.NoError(t, err)

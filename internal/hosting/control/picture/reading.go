@@ -2,6 +2,7 @@ package picture
 
 import (
 	"context"
+	"runtime"
 	"slices"
 	"time"
 
@@ -12,6 +13,8 @@ import (
 const (
 	// hurriedPerSlot keeps a reading of every zone from bringing all the answers at once.
 	hurriedPerSlot = 120
+	// mostHurried is the most zones that a survey asks out of their turn.
+	mostHurried = 4 * hurriedPerSlot
 	// FirstRetry is when a question that a reader waits for is first repeated. Later repeats are ever slower.
 	FirstRetry = 20 * time.Millisecond
 	// orderPatience is how long a reader may wait for the answer to an order, before it asks for itself.
@@ -48,6 +51,39 @@ func (r *reading) wake() {
 // stale, or the context ends.
 func (w *Watcher) Refresh(ctx context.Context, zones ...*Zone) (read uint64) {
 	read = w.Next()
+	w.awaitAnswers(ctx, read, zones)
+	return read
+}
+
+// Survey is Refresh for every zone in service. Where there are many, the polling reaches them all about as soon as hurried
+// questions could. So it carries the reading, and only the zones that it misses are asked besides.
+func (w *Watcher) Survey(ctx context.Context) (read uint64) {
+	read = w.Next()
+	if deadline, set := ctx.Deadline(); set && len(w.InService) > mostHurried {
+		w.Lock()
+		w.surveyed = max(w.surveyed, read)
+		w.Unlock()
+		select {
+		case <-time.After(min(Slots*SlotTime+FirstRetry, time.Until(deadline)/2)):
+		case <-ctx.Done():
+		}
+	}
+	w.awaitAnswers(ctx, read, w.ZonesWhere(func(z *Zone) bool { return !z.Plan.Retired && z.Read < read }))
+	return read
+}
+
+// GiveWay is for each step of a loop over all zones that holds the lock. It lets others have that now and then, and returns the time.
+func (w *Watcher) GiveWay(step int) time.Time {
+	const stepsInOneTurn = 64
+	if step%stepsInOneTurn == stepsInOneTurn-1 {
+		w.Unlock()
+		runtime.Gosched()
+		w.Lock()
+	}
+	return time.Now()
+}
+
+func (w *Watcher) awaitAnswers(ctx context.Context, read uint64, zones []*Zone) {
 	glance, cancel := context.WithTimeout(ctx, staleLook)
 	defer cancel()
 	w.Lock()
@@ -84,7 +120,6 @@ func (w *Watcher) Refresh(ctx context.Context, zones ...*Zone) (read uint64) {
 		z.readers--
 	}
 	w.urgent = slices.DeleteFunc(w.urgent, func(z *Zone) bool { return z.readers == 0 })
-	return read
 }
 
 // LookFirst is refresh before an order, which keeps half of the wait for itself.

@@ -42,6 +42,8 @@ type Watcher struct {
 	// urgent are the zones that readers wait for. budget is how many more may be asked in this slot.
 	urgent []*Zone
 	budget int
+	// surveyed is the number of the last reading that the polling carries.
+	surveyed uint64
 	// paging are the zones that have sent a page of their notes, and have more, with when to ask for that.
 	paging map[*Zone]time.Time
 }
@@ -74,8 +76,9 @@ func (w *Watcher) BeginSlot(wall time.Time) {
 func (w *Watcher) Poll(now node.Time, wall time.Time, z *Zone, everyone bool) {
 	quiet := wall.Sub(z.Heard)
 	everyone = everyone || quiet > 2*Slots*SlotTime || z.mayLoseAnAgent(wall)
-	if everyone || quiet > Slots*SlotTime/2 { // or else a reader has just asked
-		w.look(now, z, everyone, false)
+	awaited := z.Read < w.surveyed
+	if everyone || awaited || quiet > Slots*SlotTime/2 { // or else a reader has just asked
+		w.look(now, z, everyone, awaited)
 	}
 }
 

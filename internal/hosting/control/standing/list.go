@@ -34,7 +34,7 @@ type StandingOrder struct {
 
 // Orders asks every zone for its standing orders.
 func (d *Client) Orders(ctx context.Context) StandingOrders {
-	read := d.watcher.Refresh(ctx, d.watcher.InService...)
+	read := d.watcher.Survey(ctx)
 	d.watcher.Lock()
 	defer d.watcher.Unlock()
 	all := StandingOrders{Orders: []StandingOrder{}, Unheard: d.watcher.Unheard(read)}
