@@ -10,24 +10,24 @@ import (
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
 
-// checkNewDevices refuses a relay or switchgear whose answers may be a converter's stored ones, unless its name or its place is deployed already.
-// Such a device must stay free to be moved, replaced or restored, and to lose a `direct` that has become false.
+// checkNewDevices refuses a relay whose answers may be a converter's stored ones, unless its name or its place is deployed already.
+// Such a relay must stay free to be moved, replaced or restored, and to lose a `direct` that has become false.
 func (l *Layout) checkNewDevices(zones []*plan.Zone, installed map[node.ID]*service.Config) error {
 	names, places := map[string]bool{}, map[string]bool{}
 	for _, zone := range zones {
 		for r := range zone.Relays {
-			names["relay "+zone.Relays[r].Name] = !zone.Relays[r].IsFuse()
+			names[zone.Relays[r].Name] = !zone.Relays[r].IsFuse()
 		}
 	}
 	for _, c := range installed {
-		if c.Device != nil {
-			names[moverName(c)], places[c.Device.Place()] = true, true
+		if c.Relay != nil && c.Device != nil {
+			names[c.Name], places[c.Device.Place()] = true, true
 		}
 	}
 	var unvouched []*service.Config
 	for _, machine := range slices.Sorted(maps.Keys(l.machines)) {
 		for _, c := range l.machines[machine] {
-			if name := moverName(c); name != "" && !c.Device.Vouched() && !names[name] && !places[c.Device.Place()] {
+			if c.Relay != nil && !c.Device.Vouched() && !names[c.Name] && !places[c.Device.Place()] {
 				unvouched = append(unvouched, c)
 			}
 		}
@@ -39,20 +39,8 @@ func (l *Layout) checkNewDevices(zones []*plan.Zone, installed map[node.ID]*serv
 	if len(unvouched) > 1 {
 		others = fmt.Sprintf(", like those of %d more", len(unvouched)-1)
 	}
-	return fmt.Errorf("%s (%s): its profile has neither alive nor direct%s, so nothing would show that its answers are new. "+
+	return fmt.Errorf("relay %s (%s): its profile has neither alive nor direct%s, so nothing would show that its answers are new. "+
 		"Give alive a point that keeps changing, such as a counter or a bit that the relay's logic turns on and off. "+
-		"Give direct = true only if no converter or concentrator stands before it: otherwise a relay that recloses could be shown in fast trip, "+
-		"or a closed tie as open",
-		moverName(unvouched[0]), unvouched[0].Node, others)
-}
-
-// moverName names the relay or the switchgear that a node moves. It is empty for any other node.
-func moverName(c *service.Config) string {
-	switch {
-	case c.Relay != nil:
-		return "relay " + c.Name
-	case c.Device != nil && c.Device.Switch != nil:
-		return "switchgear " + c.Site.Site.Name
-	}
-	return ""
+		"Give direct = true only if no converter or concentrator stands before it: otherwise a relay that recloses could be shown in fast trip",
+		unvouched[0].Name, unvouched[0].Node, others)
 }

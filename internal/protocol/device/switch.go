@@ -38,10 +38,6 @@ type SwitchReading struct {
 type SwitchAnswer struct {
 	Outcome Outcome
 	Reading *SwitchReading
-	// Unvouched is as in Answer.
-	Unvouched bool `json:",omitempty"`
-	// Unmoved says that there is no reading only because the last move has yet to show. Its flags are good, so a person would.
-	Unmoved bool `json:",omitempty"`
 	// Unfenced says that a converter may hold a write. No select counts, since nothing tests that of switchgear.
 	Unfenced bool `json:",omitempty"`
 	// Local says that there is no reading, as in travel, but that the signal for a person or a lockout is on.

@@ -39,14 +39,6 @@ func (h *heldWrites) of(write device.SwitchCommand) *heldWrite {
 // awaits reports whether a write of this life's has yet to show, and still may.
 func (h *heldWrites) awaits(write device.SwitchCommand) bool { return h.of(write).ours }
 
-// orderUnderway reports whether this order's own write was accepted, and a stored reading may be hiding it.
-// It is then most likely only slow to show, and a second copy would have to be waited out.
-func (s *Switch) orderUnderway() bool {
-	w, own := &s.write, s.order.write
-	sent := own.Ask && w.last == own && w.written >= s.order.at
-	return sent && s.reading.unvouched && w.held.awaits(own) && w.held.of(own).accepted
-}
-
 func (h *heldWrites) sent(now node.Time, write device.SwitchCommand, accepted bool) {
 	w := h.of(write)
 	w.Sent(now)

@@ -156,7 +156,7 @@ func (s *Switch) Answer(told *wire.Told, from requests.Request, gives *plan.Stat
 	if !s.Driven() {
 		return
 	}
-	told.Driven, told.Unread, told.Unvouched = true, !s.confirmable(), s.reading.unvouched
+	told.Driven, told.Unread = true, !s.confirmable()
 	told.Untaken, told.Dropped = o.untaken(), o.wasDropped()
 	told.Claimed = o.state == waiting && o.asks && s.requests.Taken().From != from.From
 	mayBeHeld := !o.wasDropped() && s.write.held.awaits(asking(o.asks))

@@ -22,8 +22,6 @@ type reading struct {
 	device.SwitchReading
 	// known says that it is the last, and that no write but a held one can still take effect. stale says that another is called for.
 	known, stale bool
-	// unvouched is as in the answer that brought it.
-	unvouched bool
 	// at is when it was asked for. usual is how long that takes: it rises slowly, so a pause does not count.
 	at    node.Time
 	usual time.Duration
@@ -76,10 +74,7 @@ func (r *reading) callFor(now node.Time) { r.rolledAt, r.stale = now, true }
 
 // sight takes in what any answer to a command shows of the controller.
 func (r *reading) sight(now node.Time, command device.SwitchCommand, a device.SwitchAnswer) {
-	if a.Unmoved {
-		r.opensBy = max(r.opensBy, now)
-	}
-	watched := a.Reading != nil || a.Travels || a.Unmoved
+	watched := a.Reading != nil || a.Travels
 	if moved := command.Move && a.Outcome == device.Done; !watched && !moved {
 		return
 	}
@@ -104,7 +99,7 @@ func (r *reading) renew(now, asked node.Time, a device.SwitchAnswer) {
 	default:
 		r.watch = unbroken
 	}
-	r.blinded, r.unvouched = false, a.Unvouched
+	r.blinded = false
 	if a.Reading.Position == plan.Open {
 		r.opensBy = min(r.opensBy, now)
 	}

@@ -146,9 +146,6 @@ func (s *Switch) Operate(now node.Time) node.Time {
 // drive is Operate for switchgear that has answered its last command.
 func (s *Switch) drive(now node.Time) node.Time {
 	r, w := &s.reading, &s.write
-	if s.orderUnderway() {
-		s.order.write = device.SwitchCommand{}
-	}
 	wanted := s.order.write
 	if to := s.next(now); !wanted.Ask && to != r.Position && s.addressed() {
 		wanted = moveTo(to)

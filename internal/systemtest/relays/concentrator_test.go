@@ -45,12 +45,16 @@ func TestAConvertersRetryLeavesNoHeadOnFastTrip(t *testing.T) {
 	})
 }
 
+func behindAConcentrator() gateway.Device {
+	profile := emulate.SwitchProfile(gateway.DNP3)
+	profile.Direct, profile.Alive = false, "analog-output:1"
+	return profile
+}
+
 func TestARestorationFinishesBehindAConcentrator(t *testing.T) {
 	rig.InBubble(t, func(t *testing.T, w host.World) {
-		profile := emulate.SwitchProfile(gateway.DNP3)
-		profile.Direct = false
-		g := rig.RunningGearedAs(t, w, plan.Restoration, profile)
-		g.Turn("converter polls")
+		g := rig.RunningGearedAs(t, w, plan.Restoration, behindAConcentrator())
+		g.Turn("converter polls-often")
 		time.Sleep(time.Second)
 		g.Must("PUT", g.Path+"?wait=20s", "")
 		g.Must("DELETE", g.Path+"?wait=20s", "")
@@ -62,9 +66,7 @@ func TestAFailedClosingStrandsNoSectionBehindAConcentrator(t *testing.T) {
 	for _, fate := range []string{"lost", "refused"} {
 		t.Run(fate, func(t *testing.T) {
 			rig.InBubble(t, func(t *testing.T, w host.World) {
-				profile := emulate.SwitchProfile(gateway.DNP3)
-				profile.Direct = false
-				g := rig.RunningGearedAs(t, w, plan.Restoration, profile)
+				g := rig.RunningGearedAs(t, w, plan.Restoration, behindAConcentrator())
 				mend := g.WithdrawalWaits("open")
 				g.Turn("writes " + fate)
 				mend()
@@ -114,22 +116,13 @@ func TestARefusedSelectionIsNotMadeAgainAfterALaterOrder(t *testing.T) {
 }
 
 func TestAnIgnoredRequestIsSentAgain(t *testing.T) {
-	for name, vouched := range map[string]bool{"for the same order, with alive": true, "for the next order": false} {
-		t.Run(name, func(t *testing.T) {
-			rig.InBubble(t, func(t *testing.T, w host.World) {
-				profile := emulate.SwitchProfile(gateway.Modbus)
-				if profile.Direct = false; !vouched {
-					profile.Alive = ""
-				}
-				g := rig.RunningGearedAs(t, w, plan.Restoration, profile)
-				g.Turn("writes ignored")
-				time.AfterFunc(time.Second, func() { g.Turn("writes sound") })
-				if !vouched {
-					g.Call("PUT", g.Path+"?wait=2s", "")
-				}
-				g.Call("PUT", g.Path+"?wait=10s", "")
-				g.Made("open", "away")
-			})
-		})
-	}
+	rig.InBubble(t, func(t *testing.T, w host.World) {
+		profile := emulate.SwitchProfile(gateway.Modbus)
+		profile.Direct = false
+		g := rig.RunningGearedAs(t, w, plan.Restoration, profile)
+		g.Turn("writes ignored")
+		time.AfterFunc(time.Second, func() { g.Turn("writes sound") })
+		g.Call("PUT", g.Path+"?wait=10s", "")
+		g.Made("open", "away")
+	})
 }

@@ -2,6 +2,8 @@ package relays_test
 
 import (
 	"log/slog"
+	"os"
+	"regexp"
 	"slices"
 	"testing"
 	"time"
@@ -130,13 +132,19 @@ func TestAnIdleModbusRelayThatDiesBehindAStoreIsSeen(t *testing.T) {
 	})
 }
 
-func TestSwitchgearThatMayBeAnsweredForIsNeverKnown(t *testing.T) {
+// An earlier release deployed such switchgear, and a frozen store could then hide any of its moves.
+func TestSwitchgearThatMayBeAnsweredForIsNeitherKnownNorWorked(t *testing.T) {
 	rig.InBubble(t, func(t *testing.T, w host.World) {
-		profile := emulate.SwitchProfile(gateway.Modbus)
-		profile.Alive, profile.Direct = "", false
-		g := rig.RunningGearedAs(t, w, plan.Restoration, profile)
-		shown := rig.Decoded[sites.Standing](g.Cluster, "GET", g.Path+rig.LongWait, "")
-		require.Equal(t, []any{"home", false}, []any{shown.Position, shown.Known})
+		g := rig.RunningGearedAs(t, w, plan.Restoration, emulate.SwitchProfile(gateway.DNP3))
+		start := g.Without(g.ID)
+		config, err := os.ReadFile(g.Files[g.ID])
+		require.NoError(t, err)
+		require.NoError(t, os.WriteFile(g.Files[g.ID], regexp.MustCompile(`"direct": ?true`).ReplaceAll(config, []byte(`"direct":false`)), 0o600))
+		start()
+		time.Sleep(time.Minute)
+		g.Call("PUT", g.Path+"?wait=10s", "")
+		g.Made()
+		require.False(t, rig.Decoded[sites.Standing](g.Cluster, "GET", g.Path+"?wait=2s", "").Known)
 	})
 }
 

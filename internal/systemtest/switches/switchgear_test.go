@@ -63,7 +63,7 @@ func TestSwitchgearClosesOnlyOnceItsRelaysAreReady(t *testing.T) {
 func TestModbusSwitchgearWithNoPointThatMustChangeStillMoves(t *testing.T) {
 	rig.InBubble(t, func(t *testing.T, w host.World) {
 		profile := emulate.SwitchProfile(gateway.Modbus)
-		profile.Alive, profile.Direct = "", false
+		profile.Alive = ""
 		g := rig.RunningGearedAs(t, w, plan.Restoration, profile)
 		g.Turn("slow 100ms")
 		require.Equal(t, "away", rig.Decoded[sites.Standing](g.Cluster, "PUT", g.Path+rig.LongWait, "").Position)

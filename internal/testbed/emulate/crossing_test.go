@@ -148,6 +148,8 @@ func switchSubject(to plan.Position) func(*testing.T, network, gateway.Protocol)
 		require.NoError(t, err)
 		d := emulate.SwitchProfile(protocol)
 		d.Address, d.SwitchMS, d.Direct = port.Address(), 1000, false
+		alive := map[gateway.Protocol]string{gateway.DNP3: "analog-output:1", gateway.MMS: "EMULATORPROT/GGIO1$ST$IntIn3$stVal", gateway.Modbus: d.Alive}
+		d.Alive, d.Report = alive[protocol], ""
 		driver, err := gateway.NewSwitchDriver(n.direct(), d)
 		require.NoError(t, err)
 		ctx, cancel := context.WithCancel(t.Context())
@@ -166,7 +168,7 @@ func switchSubject(to plan.Position) func(*testing.T, network, gateway.Protocol)
 			shown: func() (bool, bool, bool) {
 				driver.Do(device.SwitchCommand{})
 				a := <-answers
-				return a.Reading != nil && a.Reading.Position == to, a.Reading != nil, a.Reading != nil && !a.Unvouched
+				return a.Reading != nil && a.Reading.Position == to, a.Reading != nil, a.Reading != nil
 			},
 		}
 	}

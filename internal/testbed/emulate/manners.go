@@ -67,8 +67,8 @@ func (b *served[M]) withManners(knobs Knobs) Knobs {
 		// Sets the MMS control model: `direct`, `select`, `enhanced` or `select-enhanced`. With `direct`, DNP3 knows no select.
 		"controls": word(func(m *manners) *string { return &m.controls }, true, "direct", "select", "enhanced", "select-enhanced"),
 		// Answers from a cache (`stores`), or on Modbus hands each reply to the next request (`behind`). With `polls` it answers
-		// reads from a cache that it refreshes every 2 s. With `retries` it passes a write on, and answers that its repeat was refused.
-		"converter": word(func(m *manners) *string { return &m.converter }, false, "stores", "behind", "polls", "retries"),
+		// reads from a cache that it refreshes every 2 s, or with `polls-often` every 200 ms. With `retries` it passes a write on, and answers that its repeat was refused.
+		"converter": word(func(m *manners) *string { return &m.converter }, false, "stores", "behind", "polls", "polls-often", "retries"),
 		// On MMS, holds reports for 1 s (`late`), has `ActSG` as the data set's group (`actsg`), reports to any client (`unasked`), has no
 		// `q` in the data set (`no-quality`), or no trigger for one (`no-trigger`).
 		"reporting": word(func(m *manners) *string { return &m.reports }, true, "late", "actsg", "unasked", "no-quality", "no-trigger"),

@@ -189,7 +189,8 @@ const converterPoll = 2 * time.Second
 
 // answersFromStore reports whether a converter serves what it read at a time.
 func answersFromStore(converter string, read time.Time) bool {
-	return converter == "stores" || converter == "polls" && time.Since(read) < converterPoll
+	keeps := map[string]time.Duration{"polls": converterPoll, "polls-often": converterPoll / 10}[converter]
+	return converter == "stores" || time.Since(read) < keeps
 }
 
 // refresh sets shown. A connection from before a restart is ended, as the relay's reset would end it.

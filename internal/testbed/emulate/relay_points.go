@@ -26,7 +26,7 @@ func translate[T any](err error, outOfRange, blocked, hedged T) (none T) {
 
 // DNP3: `select` is `analog-output:0`, and `active` is `counter:0` or `analog:0`. `stamp` is `analog:2`, `pickup` is `binary:0`,
 // `local` is `binary:1`, `pulse` is `binary-output:0`, and `was_leased` is `binary:34`. Group N is selected by `binary-output:N`,
-// and shown by binary N+1.
+// and shown by binary N+1. For `alive`, `analog-output:1` counts.
 //
 //reference:emulators Points of the relay
 func dnp3Profile() gateway.Device {
@@ -47,7 +47,7 @@ func (c *client) serveDNP3() error {
 			group := int64(c.shown.Group)
 			return dnp3.Values{
 				dnp3.Binary: c.inputs(), dnp3.Counter: {group}, dnp3.Analog: {group, c.noise, int64(c.shown.Stamp)},
-				dnp3.BinaryOutput: make([]int64, 1+c.groups), dnp3.AnalogOutput: {c.written},
+				dnp3.BinaryOutput: make([]int64, 1+c.groups), dnp3.AnalogOutput: {c.written, int64(c.scans % 1000)},
 			}
 		},
 		Operate: func(point dnp3.Point, value int64) dnp3.Status {
@@ -74,7 +74,7 @@ func (c *client) condition() dnp3.Condition {
 		RefusesFlags: m.outstation == "refuses-flags",
 		Flags: map[string]map[dnp3.Point]dnp3.Flags{
 			"invalid": {pickup: dnp3.Offline}, "old": {pickup: dnp3.Lost}, "substituted": {pickup: dnp3.Forced}, "chattering": {pickup: dnp3.Chattering},
-			"lost": {{Kind: dnp3.Counter}: dnp3.Lost, {Kind: dnp3.Analog}: dnp3.Lost},
+			"lost": {{Kind: dnp3.Counter}: dnp3.Lost, {Kind: dnp3.Analog}: dnp3.Lost, {Kind: dnp3.Binary, Index: firstGroupBit}: dnp3.Lost},
 		}[m.quality],
 	}
 }
@@ -86,6 +86,7 @@ const (
 	selectItem  = "LLN0$SP$SGCB$ActSG"
 	activeItem  = "GGIO1$ST$IntIn1$stVal"
 	stampItem   = "GGIO1$ST$IntIn2$stVal"
+	aliveItem   = "GGIO1$ST$IntIn3$stVal"
 	noiseItem   = "GGIO1$ST$Alm1$stVal"
 	pickupItem  = "PTOC1$ST$Str$general"
 	latchItem   = "GGIO1$ST$Alm2$stVal"
@@ -94,7 +95,7 @@ const (
 
 // MMS, in `EMULATORPROT/`: `select` is `LLN0$SP$SGCB$ActSG`, `active` is `GGIO1$ST$IntIn1$stVal`, and `stamp` is
 // `GGIO1$ST$IntIn2$stVal`. `pickup` is `PTOC1$ST$Str$general`, `local` is `LLN0$ST$Loc$stVal`, `was_leased` is
-// `GGIO1$ST$Alm2$stVal`, and `report` is `LLN0$RP$Status01`.
+// `GGIO1$ST$Alm2$stVal`, and `report` is `LLN0$RP$Status01`. For `alive`, `GGIO1$ST$IntIn3$stVal` counts, and is in no report.
 //
 //reference:emulators Points of the relay
 func mmsProfile() gateway.Device {
@@ -112,7 +113,7 @@ func qualityOf(item string) string { return item[:strings.LastIndex(item, "$")] 
 func (c *client) mmsQuality(item string) string {
 	bits := map[[2]string]uint16{
 		{pickupItem, "invalid"}: 0x4000, {pickupItem, "old"}: 0xc100, {pickupItem, "substituted"}: 0x0020, {pickupItem, "chattering"}: 0xc400,
-		{activeItem, "lost"}: 0x4200,
+		{activeItem, "lost"}: 0x4200, {"GGIO1$ST$Ind1$stVal", "lost"}: 0x4200,
 	}[[2]string{item, c.manners().quality}]
 	const unused = 3
 	return string([]byte{unused, byte(bits >> 8), byte(bits)})
@@ -192,6 +193,7 @@ func (c *client) addStatus(server *mms.Server) {
 	status("", activeItem, mms.Integer, func() int64 { return int64(c.shown.Group) })
 	status("", stampItem, mms.Integer, func() int64 { return int64(c.shown.Stamp) })
 	status("", latchItem, mms.Boolean, func() int64 { return c.inputs()[latchBit] })
+	status("", aliveItem, mms.Integer, func() int64 { return int64(c.scans % 1000) })
 	status("", noiseItem, mms.Boolean, func() int64 { return c.noise })
 	behaviour := func() int64 {
 		return map[string]int64{"": mms.BehaviourOn, "blocked": 2, "off": 5}[c.manners().service]

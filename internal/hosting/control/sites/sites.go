@@ -69,8 +69,6 @@ type Standing struct {
 	Doubt string `json:"doubt,omitempty"`
 	// Driven says that its node works the switchgear. Position is then as read, and Known is false while it cannot be.
 	Driven bool `json:"driven,omitempty"`
-	// unvouched switchgear is still moved by its readings, but no client is told that they are known.
-	unvouched bool
 	// Fenced says that a change of plan has cut that node off from its agents.
 	Fenced bool `json:"fenced,omitempty"`
 	// Live says that an island may part and return with no outage.
@@ -97,8 +95,8 @@ func (d *Client) standing(site *plan.Site, told *wire.Told) Standing {
 	s := Standing{
 		Name: site.Name, Node: node.Site(site.Index), Known: told.Seq > 0 && !told.Unread, Driven: told.Driven, Connected: told.Status.Connected, Output: reply.Share(told.Status.Output),
 		Fenced: told.Fenced, Epochs: []reply.Epoch{}, Limit: reply.Top(site, told.Limit), Permitted: told.Status.Connected && told.Limit >= told.Wish && !told.Unread && site.Refused == "",
-		unvouched: told.Unvouched, claimed: told.Claimed,
-		state: told.State, untaken: told.Untaken && !told.Dropped, lapsed: told.Lapsed, undecided: told.Calling, heardAt: d.node.Now() - told.HeldUp,
+		claimed: told.Claimed,
+		state:   told.State, untaken: told.Untaken && !told.Dropped, lapsed: told.Lapsed, undecided: told.Calling, heardAt: d.node.Now() - told.HeldUp,
 	}
 	s.inForce, s.Permitted = s.Permitted, s.Permitted && !told.Unpermitted && (told.Driven || told.Declined.Reason == 0)
 	for i, epoch := range told.Epochs {

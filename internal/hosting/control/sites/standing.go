@@ -15,6 +15,5 @@ func (s Standing) MarshalJSON() ([]byte, error) {
 	if s.Known || (s.Driven && s.Connected) {
 		shown.Connected, shown.Output = &s.Connected, &s.Output
 	}
-	shown.Known = s.Known && !s.unvouched
 	return json.Marshal(shown)
 }

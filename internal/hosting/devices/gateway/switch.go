@@ -72,6 +72,19 @@ func (d Device) WriteBound() time.Duration { return milliseconds(d.SwitchMS, 0) 
 
 // CheckSwitch says why the device cannot be the switchgear of a transfer or an island.
 func (d Device) CheckSwitch() error {
+	err := d.checkSwitchPoints()
+	if err == nil && !d.Vouched() {
+		return errUnvouchedSwitch
+	}
+	return err
+}
+
+// errUnvouchedSwitch refuses a profile. A node that an earlier release gave one still starts, since others may share its process,
+// but believes no reading, and so makes no move.
+var errUnvouchedSwitch = doubt{errors.New("switchgear needs alive or direct, or a converter's store could show a closed tie as open: " +
+	"give alive a point that keeps changing, or direct = true if no converter or concentrator stands before it"), device.Stale}
+
+func (d Device) checkSwitchPoints() error {
 	switch {
 	case d.Switch == nil:
 		return errors.New("switch: a transfer or an island needs a profile that has this table")
@@ -103,7 +116,7 @@ type SwitchDriver struct {
 
 // NewSwitchDriver returns a driver that is not yet connected. Run must be started too.
 func NewSwitchDriver(host Host, d Device) (*SwitchDriver, error) {
-	if err := d.CheckSwitch(); err != nil {
+	if err := d.checkSwitchPoints(); err != nil {
 		return nil, err
 	}
 	relay, err := NewRelayDriver(host, d.asRelay())
@@ -136,8 +149,7 @@ type switchAnswers struct {
 }
 
 func (s switchAnswers) Answered(now node.Time, a device.Answer) {
-	answer := device.SwitchAnswer{Outcome: a.Outcome, Local: a.Local, Travels: a.Doubt == device.NoGroup, Unvouched: a.Unvouched, Unfenced: a.Unfenced || a.BySelect}
-	answer.Unmoved = a.Flagged
+	answer := device.SwitchAnswer{Outcome: a.Outcome, Local: a.Local, Travels: a.Doubt == device.NoGroup, Unfenced: a.Unfenced || a.BySelect}
 	if s.driver.withheld {
 		answer.Outcome = device.Refused
 	}
