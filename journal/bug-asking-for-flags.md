@@ -12,7 +12,7 @@
 
 **Given up.** A slow relay has both faults still. DNP3 allows one request at a time, so asking more or less often trades one for the other.
 Asking only after a restart indication was tried. An independent test dropped the link in mid-boot, and a lost point was then believed for good.
-Asking between commands was not tried, since it could make a selection late. `TestASlowOutstationWithNoFlagsHasNoLateReading` and `TestASlowOutstationsFlagsCountAsSoonAsItHasBooted` are marked.
+Asking between commands was not tried, since it could make a selection late. [Both have since been dealt with](what-a-reading-can-deny.md#a-booting-dnp3-relay-was-believed-without-flags).
 
 **Tests.** `TestAQuickOutstationsFlagsCountAsSoonAsItHasBooted` and `TestASlowOutstationIsAskedForFlagsEverLessOften`.
 

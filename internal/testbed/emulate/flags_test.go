@@ -30,13 +30,14 @@ func TestARelayThatHasGivenFlagsIsNotBelievedWithout(t *testing.T) {
 func TestASlowRelayIsAskedForFlagsBetweenReadings(t *testing.T) {
 	const takes, readings = 300 * time.Millisecond, 60
 	on("dnp3", "outstation refuses-flags", "lag 300ms").meet(t, "", func(t *testing.T, m meeting) {
-		time.Sleep(5 * time.Second)
+		time.Sleep(5*time.Minute + 5*time.Second) // until then it may be booting
+		m.showsItsDefault()
 		before := m.requests.Load()
 		for range readings {
 			asked := time.Now()
 			m.showsItsDefault()
 			require.Less(t, time.Since(asked), takes+10*time.Millisecond)
-			time.Sleep(time.Second - takes)
+			time.Sleep(20*time.Second - takes)
 		}
 		require.InDelta(t, 4, m.requests.Load()-before-readings, 2, "questions about flags")
 	})

@@ -47,7 +47,7 @@ func (c *client) serveDNP3() error {
 			group := int64(c.shown.Group)
 			return dnp3.Values{
 				dnp3.Binary: c.inputs(), dnp3.Counter: {group}, dnp3.Analog: {group, c.noise, int64(c.shown.Stamp)},
-				dnp3.BinaryOutput: make([]int64, 1+c.groups), dnp3.AnalogOutput: {c.written, int64(c.scans % 1000)},
+				dnp3.BinaryOutput: make([]int64, 1+c.groups), dnp3.AnalogOutput: {c.written, c.scans % 1000},
 			}
 		},
 		Operate: func(point dnp3.Point, value int64) dnp3.Status {
@@ -193,7 +193,7 @@ func (c *client) addStatus(server *mms.Server) {
 	status("", activeItem, mms.Integer, func() int64 { return int64(c.shown.Group) })
 	status("", stampItem, mms.Integer, func() int64 { return int64(c.shown.Stamp) })
 	status("", latchItem, mms.Boolean, func() int64 { return c.inputs()[latchBit] })
-	status("", aliveItem, mms.Integer, func() int64 { return int64(c.scans % 1000) })
+	status("", aliveItem, mms.Integer, func() int64 { return c.scans % 1000 })
 	status("", noiseItem, mms.Boolean, func() int64 { return c.noise })
 	behaviour := func() int64 {
 		return map[string]int64{"": mms.BehaviourOn, "blocked": 2, "off": 5}[c.manners().service]

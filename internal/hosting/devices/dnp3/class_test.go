@@ -24,7 +24,7 @@ func answering(t *testing.T, bodies ...string) *Master {
 }
 
 // An outstation that refuses to be read by range is asked for class 0. One that gives no flags is asked for them between readings,
-// ever less often, until that takes a thousandth of the time. If it answers in 25 ms, it is asked at each reading for 5 minutes after a restart or its first refusal.
+// ever less often, until that takes a thousandth of the time. But for 5 minutes after its restart or its first refusal, it is asked after every reading, which then takes twice as long.
 //
 //reference:devices Readings
 func TestAnOutstationThatTakesNoRangeIsReadByClass(t *testing.T) {
@@ -37,7 +37,7 @@ func TestAnOutstationThatTakesNoRangeIsReadByClass(t *testing.T) {
 }
 
 func TestFlagsAreAskedForAgainAfterALongBoot(t *testing.T) {
-	for _, boot := range [][]string{{"", plainFour, ""}, {"", "", plainFour, ""}} {
+	for _, boot := range [][]string{{"", plainFour, "", plainFour}, {"", "", plainFour, "", plainFour}} {
 		m := answering(t, append(boot, lostFour)...)
 		_, err := m.Read(group)
 		require.NoError(t, err)

@@ -5,15 +5,14 @@ import (
 	"time"
 )
 
-const (
-	// longestBoot is for how long after a restart an outstation may refuse what it will later give.
-	longestBoot = 5 * time.Minute
-	// quickAnswer is the longest that a needless request may add to every reading.
-	quickAnswer = 25 * time.Millisecond
-)
+// longestBoot is for how long after a restart an outstation may refuse what it will later give.
+const longestBoot = 5 * time.Minute
 
 // Kinds is a set of kinds of point. It may be stored.
 type Kinds uint64
+
+// outlastedBoot is no kind. It is set once an outstation has refused flags for longer than any boot, until it restarts or gives them.
+const outlastedBoot Kinds = 1 << 63
 
 func (k Kind) bit() Kinds { return 1 << k }
 
@@ -23,6 +22,9 @@ func (m *Master) learnFlags(with, without Kinds) {
 	given := m.options.Flagged
 	m.unflagged = without
 	*given |= with
+	if m.takes == withFlags {
+		*given &^= outlastedBoot
+	}
 	switch {
 	case *given&without == 0:
 		m.flagsMissed = time.Time{}
@@ -48,11 +50,14 @@ func (m *Master) needsFlags(kinds Kinds) bool {
 
 func (m *Master) refusesFlags() bool { return m.takes != withFlags && m.unflagged != 0 }
 
-// asksAtEachReading reports whether a reading is worthless without flags, or the question costs next to nothing.
+// asksAtEachReading reports whether a reading is worthless without flags, or a boot may be about to end and bring them.
 func (m *Master) asksAtEachReading() bool {
-	cheap := m.refusals.takes <= quickAnswer && time.Since(m.refusals.booted) < longestBoot
-	return m.refusesFlags() && (m.needsFlags(m.unflagged) || cheap)
+	mayBeBooting := *m.options.Flagged&outlastedBoot == 0 || m.showsNewRestart()
+	return m.refusesFlags() && (mayBeBooting || m.needsFlags(m.unflagged))
 }
+
+// showsNewRestart reports whether the last response has a restart indication that has yet to be dealt with.
+func (m *Master) showsNewRestart() bool { return m.indications&restarted != 0 && m.clearPause == 0 }
 
 // FlagsDue reports whether it is time for AskForFlags. That comes ever more seldom.
 func (m *Master) FlagsDue() bool {
@@ -78,6 +83,8 @@ func (m *Master) fetchFlags(points []Point) ([]byte, error) {
 	body, err := m.fetch(points, withFlags)
 	if !errors.Is(err, errRejected) {
 		m.takes = withFlags
+	} else if time.Since(m.refusals.booted) > longestBoot {
+		*m.options.Flagged |= outlastedBoot
 	}
 	return body, err
 }

@@ -57,12 +57,13 @@ func slowestRead(t *testing.T, m *Master, d time.Duration) (slowest time.Duratio
 	return slowest, questions
 }
 
-func TestASlowOutstationWithNoFlagsHasNoLateReading(t *testing.T) {
+func TestASlowOutstationWithNoFlagsHasNoLateReadingOnceItCannotBeBooting(t *testing.T) {
 	const takes = 300 * time.Millisecond
 	withoutFlags(t, takes, false, func(m *Master, _ *atomic.Bool) {
-		slowestRead(t, m, time.Second)
+		slowestRead(t, m, longestBoot+2*time.Second)
 		slowest, _ := slowestRead(t, m, time.Minute)
 		require.Equal(t, takes, slowest)
+		require.Equal(t, outlastedBoot, *m.options.Flagged, "the next connection starts afresh")
 	})
 }
 
@@ -120,10 +121,30 @@ func TestABriefRefusalOfFlagsOnAnOldConnectionIsSoonOver(t *testing.T) {
 		lost.Store(false)
 		slowestRead(t, m, 2*time.Second)
 		lost.Store(true)
-		time.Sleep(3 * time.Second)
-		require.True(t, m.FlagsDue())
-		require.NoError(t, m.AskForFlags(group))
 		_, err = m.Read(group)
+		require.ErrorContains(t, err, "has flags")
+	})
+}
+
+func TestASlowOutstationThatIsFirstMetInMidBootShowsItsFlagsAtOnce(t *testing.T) {
+	for name, showsRestart := range map[string]bool{"by its restart": true, "though another master has cleared its restart": false} {
+		t.Run(name, func(t *testing.T) {
+			withoutFlags(t, 300*time.Millisecond, showsRestart, func(m *Master, lost *atomic.Bool) {
+				slowestRead(t, m, 4*time.Minute)
+				time.AfterFunc(100*time.Millisecond, func() { lost.Store(true) }) // in the midst of a reading
+				_, err := m.Read(group)
+				require.ErrorContains(t, err, "has flags")
+			})
+		})
+	}
+}
+
+func TestAnOutstationThatRestartsMayHaveFlagsAgain(t *testing.T) {
+	withoutFlags(t, 300*time.Millisecond, true, func(m *Master, lost *atomic.Bool) {
+		*m.options.Flagged = outlastedBoot // of the one that it replaces
+		slowestRead(t, m, time.Minute)
+		lost.Store(true)
+		_, err := m.Read(group)
 		require.ErrorContains(t, err, "has flags")
 	})
 }

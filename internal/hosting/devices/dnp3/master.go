@@ -194,6 +194,7 @@ func (m *Master) recover() error {
 	}
 	if m.keepsRestart = m.clearPause != 0; !m.keepsRestart {
 		m.refusals.booted, m.flagsMissed = time.Now(), time.Time{}
+		*m.options.Flagged &^= outlastedBoot
 	}
 	if time.Now().Before(m.clearAt) {
 		return nil
@@ -266,17 +267,22 @@ func (m *Master) Read(points ...Point) (_ []int64, err error) {
 
 // fetchBest reads in the best form that the outstation takes. It may have refused flags only during a boot.
 func (m *Master) fetchBest(points []Point) ([]byte, error) {
-	if m.asksAtEachReading() {
-		if body, err := m.fetchFlags(points); !errors.Is(err, errRejected) {
-			return body, err
-		}
-	}
 	began := time.Now()
 	body, err := m.fetch(points, m.takes)
 	m.refusals.takes = time.Since(began)
 	if errors.Is(err, errRejected) && m.takes == withFlags {
 		return m.fetchAfterRefusal(points)
 	}
+	answered := err == nil || errors.Is(err, errRejected)
+	if !answered || !m.asksAtEachReading() {
+		return body, err
+	}
+	// Only a refusal that comes after a reading shows that there were no flags to be had for it.
+	plain := m.indications
+	if flagged, err := m.fetchFlags(points); !errors.Is(err, errRejected) {
+		return flagged, err
+	}
+	m.indications |= plain
 	return body, err
 }
 
