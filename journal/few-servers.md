@@ -14,9 +14,7 @@ A dead machine's whole share goes to the next one along, so 98/103/99 leaders be
 
 In the launcher, a process now belongs to its first member's substation, and the others post their orders to that one's loop. One loop for all who share a process would have been simpler, but would put the grids of 60 feeders on one core.
 
-## What is only a patch
-
-[few-servers.patch](few-servers.patch) applies to 8f9b04dd. It changes elections, so it waits for the work listed at the end.
+## Leaders
 
 - **A succession** lists a zone's agents in the order in which they should lead. It bears only on timing. The first campaign follows it, and so does the choice of a dead leader's heir.
 - **The choice** (`inventory.Successions`) is the same for a substation's zones. Each process is credited with its share of the zones that it has, and the one that is owed most comes first. Second choices are counted apart for each first machine, which divides a dead server's share.
@@ -43,19 +41,25 @@ These were reasoned and rejected, not built:
 |---|---|---|---|---|
 | `--serve` alone | 3 for each substation | 4.6, 3.3, 3.9 | 403, 153, 337 | 0, 0, 0 |
 | 3 servers | 6 | 3.2, 2.5, 2.5 | 397, 123, 142 | 0, 0, 0 |
-| 3 servers, with the patch | 6 | 2.7, 2.4, 2.3 | 321, 180, 147 | 8, 2, 2 |
-| 12 servers, with the patch | 12 | 2.4, 3.1, 2.5 | 80, 222, 86 | 2, 1, 1 |
+| 3 servers, leaders together | 6 | 2.7, 2.4, 2.3 | 321, 180, 147 | 8, 2, 2 |
+| 12 servers, leaders together | 12 | 2.4, 3.1, 2.5 | 80, 222, 86 | 2, 1, 1 |
 
-Few processes saved a quarter to a third of the processor time in each pair of runs. What the patch adds is within the noise.
-Its elections are probably zones going home after another agent won the first election. That was not traced.
+Few processes saved a quarter to a third of the processor time in each pair of runs. What the succession adds is within the noise.
 
-In virtual time, every leader of 24 zones was killed for 2 s. Without the patch no zone went back. With it all did, over 2.2 s, at the cost of 24 more elections.
-The seeded search was given a fixed succession for every zone, by a change that is not in the patch. No seed failed: 1,500 before the slow lane, and 600 on 8f9b04dd.
+In virtual time, every leader of 24 zones was killed for 2 s. Without a succession no zone went back. With it all did, over 2.2 s, at the cost of 24 more elections.
+The stray elections came from the first one. Agents that begin together recover at different times, so two could elect one of themselves before the first choice was ready.
+Sixty deployed zones began as 23/24/13. Each place in the succession now puts the first campaign of a life 200 ms later.
+
+## Why no model changed
+
+A succession only chooses when an agent campaigns, and going home ends in the hand-over that a canvass already had.
+`recovery` has no timers, so any agent may campaign in any state, and `switching` elects its second leader at any moment. Both so allow every timing that a succession can cause.
+The search gives half of its seeds a succession, and in a third of those the agents disagree. Its seeds last 33 s or more, so leaders go home amid the failures and after them.
+No verdict of the search depends on who leads. So each of the six rules of going home has a test, which `planted/` shows to fail without it.
 
 ## What is left
 
-1. Have the search draw successions, also ones on which agents disagree, and scenarios long enough to go home. Plant bugs in the checks of calm, of the canvass and of keeping up. No test covers the check of calm or a reload yet. See whether the models' elections already allow every such timing.
-2. Trace the elections above. The benchmark should begin only once leaders are home, and `feeder-kill` must be timed, since a death now stops more leaders.
+2. `feeder-kill` must be timed, since a death now stops more leaders.
 3. A home whose disk is slow, but keeps up, gets its zones and gives them up again. Only the doubling bounds that. A canvass also costs metered links some bytes.
 4. Give `deploy` several processes on a machine: a unit, a port, a folder and a shared log for each. Pin an agent's process as its machine is pinned, or a new feeder would move others. Backups, `can-stop` and the firewall follow.
 5. Time 3, 4 and 12 servers on a quiet host, and only then make one the layout of `--serve`. Each process has one loop, so 60 zones may be too many for an order to 36 feeders at once. If so, size processes by the server's cores.

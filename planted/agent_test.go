@@ -108,6 +108,14 @@ var agentBugs = []bug{
 }
 
 var agentRules = []rule{
+	// No safety rests on who leads, so only tests hold the rules of going home.
+	without("HOME_ONCE_CALM", "NoLeaderGoesHomeInMidChange", change{"agent", "a.leader.Term()) && a.leader.Calm():", "a.leader.Term()):"}),
+	without("HOME_WHILE_STILL_CALM", "NoLeaderGoesHomeIfAChangeBeginsDuringItsCanvass", change{"agent", "c.home != 0 && a.leader.Calm() {", "c.home != 0 {"}),
+	without("HOME_DOES_AS_WELL", "NoLeaderGoesHomeToAnAgentThatMissesTheField", change{"agent", "< own[kind]-homingSlack {", "< -own[kind] {"}),
+	without("HOME_KEEPS_UP", "NoLeaderGoesHomeToAnAgentThatLacksTheLog", change{"replica", "return stored && !r.log.isOut", "return (stored || true) && !r.log.isOut"}),
+	without("HOME_HAS_RUN_A_WHILE", "NoLeaderGoesHomeToAnAgentThatKeepsRestarting", change{"agent", "if m.NewBoot && m.From == h.heir {", "if false {"}),
+	without("HOMING_BACKS_OFF", "AgentsThatEachPreferTheOtherHandOverEverLessOften", change{"agent", "min(2*h.wait(now), ", "min(h.wait(now), "}),
+
 	without("ORIGIN_IN_LOG", "AnOldMemoryInventsNoPersonInAChangeThatWaitsForItsNode", originUnlogged),
 	without("ACCOUNT_FROM_LAST_STEP", "AnOldMemoryInventsNoPersonInAChangeThatIsTurnedRound", change{"zone", "\t\tle.people.noteLeaving(r, o.epoch)\n", ""}),
 	without("NEWEST_REPORT", "AnOvertakenReportIsNotBelieved", change{"zone/leases.go", " || !m.Newest", ""}),

@@ -10,19 +10,19 @@ import (
 	"github.com/epochrelay/epochrelay/internal/testbed/timeline"
 )
 
-// serversFlag adds --servers to a command that has --serve. It returns what lays a timeline out, which gives nil without the flag.
+// serversFlag adds --servers to a command that has --serve. It returns what lays a timeline out, which gives none without the flag.
 func serversFlag(cmd *cobra.Command, serve *bool) func(*timeline.Timeline) (launch.Servers, error) {
 	count := cmd.Flags().Int("servers", 0, "with --serve, put all agents on `N` servers, chosen as deploy would, in processes of about 60 zones at most")
 	return func(t *timeline.Timeline) (launch.Servers, error) {
 		if !cmd.Flags().Changed("servers") {
-			return nil, nil
+			return launch.Servers{}, nil
 		}
 		if !*serve {
-			return nil, errors.New("--servers needs --serve")
+			return launch.Servers{}, errors.New("--servers needs --serve")
 		}
 		servers, err := launch.OnServers(t, *count)
 		if err != nil {
-			return nil, fmt.Errorf("--servers is %d, but %w", *count, err)
+			return launch.Servers{}, fmt.Errorf("--servers is %d, but %w", *count, err)
 		}
 		cmd.PrintErrf("%s: %v\n", t.Scenario.Name, servers)
 		return servers, nil

@@ -49,12 +49,13 @@ func newSim() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			if _, err := layOut(timeline.New(s, g, p)); err != nil {
+			servers, err := layOut(timeline.New(s, g, p))
+			if err != nil {
 				return err
 			}
 			play := func(ctx context.Context, seed uint64, options sim.Options) (*report.Report, error) {
 				seeded := *s
-				seeded.Seed = seed
+				seeded.Seed, options.Successions = seed, servers.Successions
 				return sim.Play(ctx, timeline.New(&seeded, g, p), options)
 			}
 			return intoRun(cmd, options.Dir, func(stage string) (*report.Report, error) {
@@ -79,7 +80,7 @@ func newSim() *cobra.Command {
 	compareFlag(cmd, &compare)
 	cmd.Flags().Uint64Var(&seeds, "seeds", 1, "play this many seeds, counting up")
 	controlFlag(cmd, &options.Control)
-	cmd.Flags().BoolVar(&serve, "serve", false, "as for run; the layout is checked, but changes no result, since nodes share no core or disk in virtual time")
+	cmd.Flags().BoolVar(&serve, "serve", false, "as for run; the layout decides only who leads, since nodes share no core or disk in virtual time")
 	layOut = serversFlag(cmd, &serve)
 	return cmd
 }

@@ -226,7 +226,7 @@ func (l *life) reload(c *Config, err error) error {
 func essence(c *Config) [sha256.Size]byte {
 	fixed := *c
 	fixed.Peers, fixed.Machines, fixed.RecordDays, fixed.Identity = nil, nil, 0, Identity{}
-	fixed.Also, fixed.Losses, fixed.Endings = nil, nil, nil
+	fixed.Also, fixed.Losses, fixed.Endings, fixed.Succession = nil, nil, nil, nil
 	fixed.Machine = "" // only an alarm's text has it
 	if c.Zone != nil {
 		fixed.Moves = 0 // an agent only labels its state with it

@@ -49,7 +49,9 @@ type canvass struct {
 
 	// The rest is a leader's.
 	quietUntil node.Time
-	results    map[node.ID]wire.Canvass
+	// home is the agent that it would hand back to, if that is what the count is for.
+	home    node.ID
+	results map[node.ID]wire.Canvass
 	// told are the followers that know the Heir.
 	told map[node.ID]bool
 	// tried are the heirs that it has named. One may be unable to win, for want of links to the others.
@@ -137,8 +139,15 @@ func (a *Agent) stepCanvass(now node.Time) node.Time {
 			a.misgiving.settle()
 			return node.Never
 		}
-		if trouble, next := a.newTrouble(now); !trouble && !a.lastingTrouble(now) {
-			return next
+		look := a.watchHome(now)
+		switch trouble, next := a.newTrouble(now); {
+		case trouble || a.lastingTrouble(now):
+			c.home = 0
+		case a.homing.due(now, a.leader.Term()) && a.leader.Calm():
+			c.home = a.homing.heir
+			a.homing.try(now)
+		default:
+			return min(next, look)
 		}
 		a.callCanvass(now, a.leader.IdleAndMetered())
 	}
@@ -179,16 +188,22 @@ func (a *Agent) leadCanvass(now node.Time) {
 	rounds, allIn := c.tally.rounds(), len(c.results) == a.zone.Agents-1
 	if c.stage == counting && c.tally.complete() && (allIn || rounds >= patientRounds) {
 		c.Fit = a.fitFollowers(now)
+		if len(c.Fit) > 0 || !c.homeDoesAsWell(a.leadersOperators(now)) {
+			c.home = 0
+		}
+		if c.home != 0 && a.leader.Calm() {
+			c.Fit = []node.ID{c.home}
+		}
 		if len(c.Fit) > 0 && len(c.Spared) > 0 {
 			a.callCanvass(now, nil) // the heir must reach those too
 			return
 		}
 		if len(c.Fit) > 0 {
 			c.stage, c.Heir = naming, c.Fit[0]
-			if !answers(c.results[c.Heir].Answers).beats(c.tally.best()) {
+			if c.home == 0 && !answers(c.results[c.Heir].Answers).beats(c.tally.best()) {
 				c.Operators = a.leadersOperators(now) + 1
 			}
-		} else if allIn {
+		} else if allIn && c.home == 0 { // otherwise it waits for a calm moment
 			c.stage, c.tried = over, nil
 		}
 	}
@@ -205,6 +220,13 @@ func (a *Agent) leadCanvass(now node.Time) {
 
 func (a *Agent) makeWay(now node.Time) {
 	c := &a.canvass
+	if c.home != 0 {
+		c.stage = over
+		a.cfg.Outside.Emit(node.Resigned{Reason: "the agent that should lead is back"})
+		a.replica.MakeWay(now, now, c.Fit) // it is as fit to lead as it was
+		a.followRole(now)
+		return
+	}
 	c.stage, c.quietUntil, c.tried = over, now+retryPause, append(c.tried, c.Fit...)
 	if len(a.fitFollowers(now)) == 0 {
 		c.quietUntil, c.tried = now+yieldPause, nil

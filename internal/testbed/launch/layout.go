@@ -23,7 +23,7 @@ func (s *Share) findHosts() {
 	for _, at := range s.Timeline.Stations {
 		first := map[place]node.ID{}
 		for _, id := range at.Nodes() {
-			if process, onServer := s.Servers[id]; onServer {
+			if process, onServer := s.Servers.Processes[id]; onServer {
 				firstOnServer[process] = cmp.Or(firstOnServer[process], id)
 				s.hosts[id] = firstOnServer[process]
 				continue

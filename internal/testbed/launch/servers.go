@@ -13,7 +13,11 @@ import (
 const mostServers = 1000
 
 // Servers says which process of which server has each agent.
-type Servers map[node.ID]inventory.Process
+type Servers struct {
+	Processes map[node.ID]inventory.Process
+	// Successions go by zone.
+	Successions map[int]node.Succession
+}
 
 // OnServers lays a timeline's agents out on so many servers.
 //
@@ -23,7 +27,7 @@ type Servers map[node.ID]inventory.Process
 //reference:testbed Real processes
 func OnServers(t *timeline.Timeline, count int) (Servers, error) {
 	if count < 1 || count > mostServers {
-		return nil, fmt.Errorf("it must be from 1 to %d", mostServers)
+		return Servers{}, fmt.Errorf("it must be from 1 to %d", mostServers)
 	}
 	server := inventory.Machine{Runs: []string{inventory.Agents}}
 	server.LastPort = 1 // the test bed chooses the ports
@@ -32,25 +36,27 @@ func OnServers(t *timeline.Timeline, count int) (Servers, error) {
 	for i, station := range t.Stations {
 		for _, zone := range station.Zones {
 			if zone.Agents > count {
-				return nil, fmt.Errorf("a zone's %d agents need a server each", zone.Agents)
+				return Servers{}, fmt.Errorf("a zone's %d agents need a server each", zone.Agents)
 			}
 			agents[i] = append(agents[i], node.Agents(zone)...)
 		}
 	}
 	placement, err := inv.Place(agents)
 	if err != nil {
-		return nil, err
+		return Servers{}, err
 	}
-	return placement.AgentProcesses(inventory.StationsOf(agents)), nil
+	stations := inventory.StationsOf(agents)
+	processes := placement.AgentProcesses(stations)
+	return Servers{processes, inventory.Successions(processes, stations)}, nil
 }
 
 // String sums the layout up.
 func (s Servers) String() string {
 	servers, sizes, largest := map[int]bool{}, map[inventory.Process]int{}, 0
-	for _, process := range s {
+	for _, process := range s.Processes {
 		servers[process.Machine] = true
 		sizes[process]++
 		largest = max(largest, sizes[process])
 	}
-	return fmt.Sprintf("%d agents are in %d processes on %d servers, and the largest has %d", len(s), len(sizes), len(servers), largest)
+	return fmt.Sprintf("%d agents are in %d processes on %d servers, and the largest has %d", len(s.Processes), len(sizes), len(servers), largest)
 }

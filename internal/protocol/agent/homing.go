@@ -1,0 +1,95 @@
+package agent
+
+import (
+	"slices"
+	"time"
+
+	"github.com/epochrelay/epochrelay/internal/protocol/link"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+)
+
+// A leader hands its zone back to an agent that comes before it in the succession, so that leaders do not pile up on the servers
+// that have run longest. That agent must first have followed it for a while, and must do as well in a canvass. The zone must be calm.
+
+const (
+	// soundFor is how long that agent must have kept up. It doubles with each try, up to longestSoundFor, so that
+	// an agent that can follow but not lead costs few elections.
+	soundFor, longestSoundFor = 10 * time.Second, 10 * time.Minute
+	// Neighbouring zones go homingGap apart, since they share a process, and so a process hands over ten in a second.
+	homingGap, homingSlots = 100 * time.Millisecond, 60
+	// homingLook is how often a leader looks whether an earlier agent keeps up.
+	homingLook = 500 * time.Millisecond
+	// homingSlack is how many answers fewer than the leader's still count as doing as well.
+	homingSlack = tallyRounds / 12
+)
+
+// homing outlives a term, so that it remembers its tries.
+type homing struct {
+	// heir has kept up from since, in term.
+	heir          node.ID
+	term          uint64
+	since, lookAt node.Time
+	tried         node.Time
+	more          time.Duration
+}
+
+func (h *homing) wait(now node.Time) time.Duration {
+	if now-h.tried > 2*longestSoundFor {
+		return soundFor
+	}
+	return soundFor + h.more
+}
+
+// hear starts the wait again if the heir has restarted.
+func (h *homing) hear(now node.Time, m *link.Message) {
+	if m.NewBoot && m.From == h.heir {
+		h.since = now
+	}
+}
+
+// watchHome notes which agent before this leader keeps up with it, if any, and returns when to look again.
+func (a *Agent) watchHome(now node.Time) node.Time {
+	h, before := &a.homing, a.cfg.Preferred().Before(a.cfg.ID.Index())
+	if len(before) == 0 {
+		h.heir = 0
+		return node.Never
+	}
+	if now < h.lookAt {
+		return h.lookAt
+	}
+	h.lookAt = now + homingLook
+	var heir node.ID
+	if i := slices.IndexFunc(before, func(agent int) bool { return a.replica.KeepsUp(now, agent) }); i >= 0 {
+		heir = node.Agent(a.zone.Index, before[i])
+	}
+	if heir != h.heir || h.term != a.leader.Term() {
+		h.heir, h.term, h.since = heir, a.leader.Term(), now
+	}
+	return h.lookAt
+}
+
+// due reports whether it is time for the leader of a term to try.
+func (h *homing) due(now node.Time, term uint64) bool {
+	if h.heir == 0 || h.term != term {
+		return false
+	}
+	turn := time.Duration(h.heir.Zone()%homingSlots) * homingGap
+	return now >= h.since+h.wait(now)+turn
+}
+
+// try counts a canvass that is called for this, whatever comes of it.
+func (h *homing) try(now node.Time) {
+	h.more = min(2*h.wait(now), longestSoundFor) - soundFor
+	h.since, h.tried = now, now
+}
+
+// homeDoesAsWell reports whether the canvass has shown that nothing would be lost by handing back.
+func (c *canvass) homeDoesAsWell(leadersOperators int) bool {
+	result, own := c.results[c.home], c.tally.best()
+	for kind := range own {
+		if result.Answers[kind] < own[kind]-homingSlack {
+			return false
+		}
+	}
+	return result.Done && result.Operators >= leadersOperators
+}
