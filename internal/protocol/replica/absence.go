@@ -119,8 +119,14 @@ func (p *presences) lastSign(id node.ID) node.Time {
 
 // expectEcho notes a message to which a live agent would reply. Other silences show nothing: followers do not talk.
 func (p *presences) expectEcho(now node.Time, to node.ID, m *pb.Message) {
-	beats := m.GetType() == pb.MsgHeartbeat || m.GetType() == pb.MsgHeartbeatResp
-	if own := &p.of[to.Index()]; beats && p.lastSign(to) >= own.unechoed {
+	if m.GetType() == pb.MsgHeartbeat || m.GetType() == pb.MsgHeartbeatResp {
+		p.await(now, to)
+	}
+}
+
+// await starts to time an agent's silence, unless that runs already.
+func (p *presences) await(now node.Time, id node.ID) {
+	if own := &p.of[id.Index()]; p.lastSign(id) >= own.unechoed {
 		own.unechoed = now
 	}
 }
