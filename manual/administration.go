@@ -8,7 +8,8 @@ func init() {
 		page.Section("The top of the file", page.Text("An address or a port that is given here applies to every machine."), page.Keys("hosting/inventory.Inventory", "toml")),
 		page.Section("`[[machine]]`", page.Keys("hosting/inventory.Machine", "toml")),
 		page.Section("`[[api]]`", page.Keys("hosting/inventory.API", "toml")),
-		page.Section("`[[device]]`", page.Keys("hosting/inventory.Device", "toml")))
+		page.Section("`[[device]]`", page.Keys("hosting/inventory.Device", "toml")),
+		page.Section("`[[register]]`", page.Keys("hosting/inventory.Register", "toml")))
 	declare("deployment", "Details of a deployment",
 		page.Text("This adds to [deploying](../deploy.md) and [upkeep](../upkeep.md)."),
 		page.Section("Deploying"), page.Section("Processes and reloads"),

@@ -26,18 +26,24 @@ const (
 	frontOffset = 124
 	// An API takes a machine's first port, and serve its second.
 	firstPort, ports = 7000, 2
+	headers          = 28
 )
 
 // carrier is the network between the machines. It needs no privilege, as the kernel's own delays would.
 type carrier struct {
 	fronts [][ports]*net.UDPConn
-	// cut has the machines that nothing reaches or leaves.
+	// cut has the machines that reach only each other.
 	cut []atomic.Bool
+	// wired counts the first machines, which have fibre between them.
+	wired int
+	// carried counts the bytes that were sent, with their IP and UDP headers.
+	carried atomic.Int64
 }
 
 func (d *deployment) front(m int) string { return d.host(frontOffset + m) }
 
-func (c *carrier) open(d *deployment) (err error) {
+func (c *carrier) open(d *deployment, wired int) (err error) {
+	c.wired = wired
 	c.fronts, c.cut = make([][ports]*net.UDPConn, centres+d.yards), make([]atomic.Bool, centres+d.yards)
 	at := func(host string, port int) netip.AddrPort {
 		return netip.AddrPortFrom(netip.MustParseAddr(host), uint16(firstPort+port))
@@ -68,11 +74,12 @@ func (c *carrier) carry(front *net.UDPConn, to int, address netip.AddrPort) {
 		}
 		from, port := int(source.Addr().As4()[3]-1), int(source.Port()-firstPort)
 		known := from < len(c.fronts) && port < ports
-		if !known || c.cut[from].Load() || c.cut[to].Load() {
+		if !known || c.cut[from].Load() != c.cut[to].Load() {
 			continue
 		}
+		c.carried.Add(int64(size + headers))
 		way := lte
-		if max(from, to) < centres {
+		if max(from, to) < c.wired {
 			way = fibre
 		}
 		if rand.Float64() >= way.loss {

@@ -28,17 +28,22 @@ const (
 // deployment is the processes and the devices of one run.
 type deployment struct {
 	options
-	dir     string
-	block   *loopback.Block
-	plan    *plan.Plan
-	devices map[string]*emulate.Bench
-	// deviceLog is where the emulators say what they do.
+	dir      string
+	block    *loopback.Block
+	plan     *plan.Plan
+	planFile string
+	devices  map[string]*emulate.Bench
+	// deviceLog is where the emulators say what they do. stays has what is in the first logged bytes of it.
 	deviceLog *os.File
+	stays     deviceLogs
+	logged    int64
 	processes map[process]*exec.Cmd
 	// spent is the processor time of those that have been killed.
 	spent [kinds]float64
 	apis  int
-	api   *api.Client
+	// desk has the addresses of the APIs that the operator uses, with commas between.
+	desk string
+	api  *api.Client
 	// elections counts those that the API had seen by the end of the last step.
 	elections uint64
 }
@@ -50,8 +55,11 @@ type process struct {
 }
 
 func (p process) kind() kind {
-	if p.verb == "serve" {
+	switch p.verb {
+	case "serve":
 		return kindOf(p.machine)
+	case regionVerb:
+		return emulators
 	}
 	return theAPI
 }
@@ -62,6 +70,10 @@ type utility interface {
 	writeGrid(file string) (name string, err error)
 	// machines gives each one's keys in the inventory, but for its name. The plan has been made by then.
 	machines() ([]string, error)
+	// field gives the inventory's last keys for its one profile, and its devices.
+	field() ([]byte, error)
+	// emulate starts the devices.
+	emulate() error
 }
 
 func (d *deployment) start(ctx context.Context, u utility, apis int) (err error) {
@@ -78,7 +90,11 @@ func (d *deployment) start(ctx context.Context, u utility, apis int) (err error)
 	if err := d.deploy(ctx, u); err != nil {
 		return err
 	}
-	if err := d.emulate(); err != nil {
+	d.stays = deviceLogs{}
+	if d.deviceLog, err = os.OpenFile(filepath.Join(d.dir, "emulators.log"), os.O_RDWR|os.O_CREATE|os.O_APPEND, 0o600); err != nil {
+		return err
+	}
+	if err := u.emulate(); err != nil {
 		return err
 	}
 	for m := range centres + d.yards {
@@ -86,7 +102,17 @@ func (d *deployment) start(ctx context.Context, u utility, apis int) (err error)
 			return err
 		}
 	}
-	d.api, err = d.client(d.address())
+	var each []string
+	for m := range apis {
+		each = append(each, d.addressOf(m))
+	}
+	return d.sitAt(each...)
+}
+
+// sitAt chooses the APIs that the operator uses.
+func (d *deployment) sitAt(addresses ...string) (err error) {
+	d.desk = strings.Join(addresses, ",")
+	d.api, err = d.client(d.desk)
 	return err
 }
 
@@ -123,14 +149,7 @@ func (d *deployment) socket(m int) string   { return filepath.Join(d.dir, machin
 func (d *deployment) tokenFile() string     { return filepath.Join(d.folder(0), "operate.token") }
 func (d *deployment) host(m int) string     { return fmt.Sprint(d.block.Prefix, 1+m) }
 
-// address has every API's, with commas between.
-func (d *deployment) address() string {
-	var each []string
-	for m := range d.apis {
-		each = append(each, fmt.Sprint("http://", d.host(m), ":", apiPort))
-	}
-	return strings.Join(each, ",")
-}
+func (d *deployment) addressOf(m int) string { return fmt.Sprint("http://", d.host(m), ":", apiPort) }
 
 // output runs epochrelay, and returns what it prints even if it fails.
 func (d *deployment) output(ctx context.Context, args ...string) ([]byte, error) {
@@ -156,7 +175,7 @@ func (d *deployment) insist(ctx context.Context, args ...string) error {
 }
 
 func (d *deployment) ctlArgs(args ...string) []string {
-	return append([]string{"ctl", "--api", d.address(), "--token-file", d.tokenFile()}, args...)
+	return append([]string{"ctl", "--api", d.desk, "--token-file", d.tokenFile()}, args...)
 }
 
 const gridText = `[grid]
@@ -187,25 +206,33 @@ func (d *deployment) deploy(ctx context.Context, u utility) error {
 	if err != nil {
 		return err
 	}
-	planned := filepath.Join(cmp.Or(d.keep, d.dir), name, "plan.jsonl.gz")
-	_, err = os.Stat(planned)
+	d.planFile = filepath.Join(cmp.Or(d.keep, d.dir), name, "plan.jsonl.gz")
+	_, err = os.Stat(d.planFile)
 	if errors.Is(err, fs.ErrNotExist) {
-		err = d.command(ctx, "plan", d.gridFile(), "--out", filepath.Dir(planned))
+		err = d.command(ctx, "plan", d.gridFile(), "--out", filepath.Dir(d.planFile))
 	}
 	if err != nil {
 		return err
 	}
-	if d.plan, err = plan.Load(planned); err != nil {
+	if d.plan, err = plan.Load(d.planFile); err != nil {
 		return err
 	}
 	machines, err := u.machines()
 	if err != nil {
 		return err
 	}
-	if err := os.WriteFile(d.inventoryFile(), d.inventory(machines), 0o600); err != nil {
+	devices, err := u.field()
+	if err != nil {
 		return err
 	}
-	return d.command(ctx, "deploy", planned, "--grid", d.gridFile(), "--inventory", d.inventoryFile(), "--out", d.site())
+	if err := os.WriteFile(d.inventoryFile(), d.inventory(machines, devices), 0o600); err != nil {
+		return err
+	}
+	return d.writeSite(ctx)
+}
+
+func (d *deployment) writeSite(ctx context.Context) error {
+	return d.command(ctx, "deploy", d.planFile, "--grid", d.gridFile(), "--inventory", d.inventoryFile(), "--out", d.site())
 }
 
 const inventoryText = `version = 1
@@ -219,16 +246,22 @@ local = "binary:1"
 pulse = "binary-output:0"
 `
 
-func (d *deployment) inventory(machines []string) []byte {
-	text := []byte(inventoryText)
-	if d.fire { // its amendments load relays
-		text = append(text, "stamp = \"analog:2\"\n"...)
-	}
+func (d *deployment) inventory(machines []string, devices []byte) []byte {
+	text := append([]byte(inventoryText), devices...)
 	for m := range d.apis {
 		text = fmt.Appendf(text, "[[api]]\nmachine = %q\nlisten = \"%s:%d\"\n", machine(m), d.host(m), apiPort)
 	}
 	for m, keys := range machines {
 		text = fmt.Appendf(text, "[[machine]]\nname = %q\n%s", machine(m), keys)
+	}
+	return text
+}
+
+const stampKey = "stamp = \"analog:2\"\n"
+
+func (d *deployment) field() (text []byte, _ error) {
+	if d.fire { // its amendments load relays
+		text = []byte(stampKey)
 	}
 	port := firstDevicePort
 	for _, zone := range d.plan.Zones {
@@ -239,7 +272,7 @@ func (d *deployment) inventory(machines []string) []byte {
 			}
 		}
 	}
-	return text
+	return text, nil
 }
 
 var environment = regexp.MustCompile(`(?m)^Environment=(.*)$`)

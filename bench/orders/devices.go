@@ -3,9 +3,7 @@ package main
 import (
 	"fmt"
 	"log/slog"
-	"os"
 	"path/filepath"
-	"slices"
 
 	"github.com/epochrelay/epochrelay/internal/hosting/service"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
@@ -17,9 +15,6 @@ import (
 func (d *deployment) emulate() error {
 	configs, err := filepath.Glob(filepath.Join(filepath.Dir(d.folder(0)), "*", "r[0-9]*.json"))
 	if err != nil {
-		return err
-	}
-	if d.deviceLog, err = os.Create(filepath.Join(d.dir, "emulators.log")); err != nil {
 		return err
 	}
 	log := slog.New(slog.NewJSONHandler(d.deviceLog, nil))
@@ -57,10 +52,12 @@ func (d *deployment) ordered() (names []string) {
 func (d *deployment) checkRelays(mode string) error { return d.checkRelaysOf(d.ordered(), mode) }
 
 func (d *deployment) checkRelaysOf(feeders []string, mode string) error {
-	for _, zone := range d.plan.Zones {
-		if !slices.Contains(feeders, zone.Name) {
-			continue
-		}
+	logs, err := d.readLogs()
+	if err != nil {
+		return err
+	}
+	for _, feeder := range feeders {
+		zone := d.plan.ZoneNamed(feeder)
 		number, _ := zone.Takes(mode)
 		for r := range zone.Relays {
 			relay := &zone.Relays[r]
@@ -68,8 +65,8 @@ func (d *deployment) checkRelaysOf(feeders []string, mode string) error {
 			if number > 0 {
 				want = zone.Ends(number)[r]
 			}
-			if !relay.IsFuse() && d.devices[relay.Name].Group() != want {
-				return fmt.Errorf("the answer is wrong: %s is not on group %d", relay.Name, want)
+			if !relay.IsFuse() && logs.group(relay.Name) != want {
+				return fmt.Errorf("%w: %s is not on group %d", errWrong, relay.Name, want)
 			}
 		}
 	}

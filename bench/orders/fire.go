@@ -5,10 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math/rand/v2"
-	"runtime"
 	"slices"
-	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -16,38 +13,24 @@ import (
 	"github.com/epochrelay/epochrelay/internal/hosting/control/describe"
 	"github.com/epochrelay/epochrelay/internal/hosting/control/picture"
 	"github.com/epochrelay/epochrelay/internal/physics/grid"
-	"github.com/epochrelay/epochrelay/internal/planning/plan"
 )
 
 // fireSeason is four days of a control room's work, as examples/fire-season/README.md tells them.
 type fireSeason struct {
-	*deployment
-	network carrier
-	grid    *grid.Grid
-	random  *rand.Rand
+	story
 
 	tie     grid.Transfer
 	amended []int
-	// valleys has the relays of each, and dark those that are out of reach now.
+	// valleys has the relays of each.
 	valleys [valleys][]string
-	dark    []string
-	// tied has the tie's feeders while it is in use.
-	tied []string
-
-	// The rest is kept for the verdict.
-	began, ended time.Time
-	orders       []*order
-	plans        []planFrom
-	claims       []claim
-	figures      []string
 }
 
 func (s *fireSeason) play(ctx context.Context, out io.Writer) error {
 	if most := frontOffset - centres; s.yards <= valleys || s.yards > most {
-		return fmt.Errorf("-yards: %d is not from %d to %d", s.yards, valleys+1, most)
+		return fmt.Errorf("%w -yards: %d is not from %d to %d", errFlag, s.yards, valleys+1, most)
 	}
 	if s.amendments < 0 || s.amendments > 2 {
-		return fmt.Errorf("-amendments: %d is not from 0 to 2", s.amendments)
+		return fmt.Errorf("%w -amendments: %d is not from 0 to 2", errFlag, s.amendments)
 	}
 	defer s.network.close()
 	started := time.Now()
@@ -55,18 +38,8 @@ func (s *fireSeason) play(ctx context.Context, out io.Writer) error {
 		return err
 	}
 	s.note("%d feeders, %d devices on links like LTE, %d out of reach each day.", s.feeders, len(s.devices), len(s.valleys[0]))
-	fmt.Fprintln(out, heading)
-	err := s.take(ctx, out, []step{
-		inTurn("start", s.awaitAgents),
-		inTurn("begin", func(ctx context.Context) error { return s.insist(ctx, "begin", "--all") }, s.placeTies(nil), s.awaitModes),
-	})
-	if err == nil {
-		s.note("Planned, deployed and begun in %.0f s.", time.Since(started).Seconds())
-		// A season that was cut short is judged as far as it went.
-		err = s.watching(ctx, func() error { return s.take(ctx, out, s.days()) })
-		err = errors.Join(err, s.take(ctx, out, []step{{"history", s.askHistory, s.judge}}))
-	}
-	fmt.Fprintf(out, "\n%s\n", strings.Join(s.figures, "\n"))
+	err := s.tell(ctx, out, started, s.days)
+	s.printFigures(out)
 	return err
 }
 
@@ -76,29 +49,23 @@ func (s *fireSeason) days() []step {
 	amendments := []step{inTurn("new CTs", s.amend("new CTs", s.changeCTs)), inTurn("new site", s.amend("a new site", s.addSite))}
 	return slices.Concat([]step{
 		inTurn("east lost", s.darken(0), s.lose(east), s.awaitLeaders),
-		inTurn("day 1", s.give(day1, "east lost")),
+		inTurn("day 1", s.giveTimed(day1, "east lost")),
 		inTurn("night", s.cancel(day1)),
 		inTurn("east back", s.darken(nowhere), s.regain(east), s.awaitOrders),
 
 		inTurn("west lost", s.closeTie, s.darken(1), s.lose(west), s.awaitLeaders),
-		inTurn("day 2", s.give(day2, "west lost"), s.openTie),
+		inTurn("day 2", s.giveTimed(day2, "west lost"), s.openTie),
 		inTurn("west back", s.regain(west)),
-		inTurn("season", s.give(season, "over day-2"), s.cancel(day2)),
+		inTurn("season", s.giveTimed(season, "over day-2"), s.cancel(day2)),
 
-		inTurn("day 3", s.darken(2), s.give(day3, "over season"), s.closeTie),
+		inTurn("day 3", s.darken(2), s.giveTimed(day3, "over season"), s.closeTie),
 	}, amendments[:s.amendments], []step{
 		inTurn("visit", s.openTie, s.darken(nowhere), s.awaitOrders, s.darken(3), s.visit),
-		inTurn("day 4", s.lose(east), s.give(day4, "as east fails"), s.cancel(day3)),
+		inTurn("day 4", s.lose(east), s.giveTimed(day4, "as east fails"), s.cancel(day3)),
 		inTurn("east back", s.darken(nowhere), s.regain(east), s.endVisit, s.awaitOrders),
 		inTurn("rain", s.cancel(day4), s.cancel(season), s.pause),
 	})
 }
-
-func (s *fireSeason) note(format string, args ...any) {
-	s.figures = append(s.figures, fmt.Sprintf(format, args...))
-}
-
-func (s *fireSeason) pause(ctx context.Context) error { return sleep(ctx, s.rest) }
 
 const nowhere = -1
 
@@ -109,7 +76,7 @@ func (s *fireSeason) darken(valley int) action {
 		for v, relays := range s.valleys {
 			s.network.cut[centres+v].Store(v == valley)
 			if v == valley {
-				s.dark = relays
+				s.dark = setOf(relays)
 			}
 		}
 		return nil
@@ -138,23 +105,8 @@ func (s *fireSeason) regain(centre int) action {
 	}
 }
 
-// placeTies tells the ties of some feeders, or with nil of all, that they are open.
-func (s *fireSeason) placeTies(feeders []int) action {
-	return func(ctx context.Context) error {
-		var commands errgroup.Group
-		commands.SetLimit(4 + runtime.NumCPU())
-		for _, t := range s.grid.Transfers {
-			if feeders == nil || slices.Contains(feeders, t.From) {
-				// A feeder answers only once it has heard from all of its ties.
-				commands.Go(func() error { return s.insist(ctx, "withdraw", t.Name, "--wait", "2s") })
-			}
-		}
-		return commands.Wait()
-	}
-}
-
 func (s *fireSeason) closeTie(ctx context.Context) error {
-	s.tied = []string{s.plan.Zones[s.tie.From].Name, s.plan.Zones[s.tie.To].Name}
+	s.tied = map[string]string{s.plan.Zones[s.tie.From].Name: s.tie.Name, s.plan.Zones[s.tie.To].Name: s.tie.Name}
 	return s.insist(ctx, "transfer", s.tie.Name)
 }
 
@@ -188,11 +140,42 @@ func (s *fireSeason) endVisit(ctx context.Context) error {
 	return releases.Wait()
 }
 
-func (s *fireSeason) darkIn(zone *plan.Zone) (names []string) {
-	for r := range zone.Relays {
-		if name := zone.Relays[r].Name; slices.Contains(s.dark, name) {
-			names = append(names, name)
+func (s *fireSeason) draft(id, by string, size int) *order {
+	o := &order{id: id, by: by, list: s.drawList(size)}
+	s.orders = append(s.orders, o)
+	return o
+}
+
+// giveTimed gives an order, and notes how long it took.
+func (s *fireSeason) giveTimed(o *order, when string) action {
+	return func(ctx context.Context) error {
+		err := s.give(o)(ctx)
+		logs, unread := s.readLogs()
+		if err := errors.Join(err, unread); err != nil {
+			return err
+		}
+		moved, reached, stopped := s.timeOrder(logs, o)
+		s.note("%s, %s: %d listed, %d moved in %.2f s; %d short and named, reclosing off in %.2f s.", o.id, when, len(o.list), moved, reached.Seconds(), o.short, stopped.Seconds())
+		return nil
+	}
+}
+
+// timeOrder gives the time to the last move of the feeders that nothing holds up, and to the last end of reclosing in the others.
+func (s *fireSeason) timeOrder(logs deviceLogs, o *order) (moved int, reached, stopped time.Duration) {
+	for _, feeder := range o.list {
+		zone := s.plan.ZoneNamed(feeder)
+		if s.darkIn(zone) != nil {
+			stopped = max(stopped, s.stoppedAfter(logs, o, zone))
+			continue
+		}
+		var took time.Duration
+		for r := range zone.Relays {
+			stays := logs[zone.Relays[r].Name]
+			took = max(took, stays[len(stays)-1].Time.Sub(o.given))
+		}
+		if took > 0 {
+			moved, reached = moved+1, max(reached, took)
 		}
 	}
-	return names
+	return moved, reached, stopped
 }

@@ -21,7 +21,9 @@ func (s *fireSeason) shownWellInside(p *period) bool {
 
 func TestAFireSeasonAgreesWithTheEmulatorsLogs(t *testing.T) {
 	sweeptest.Long(t)
-	s := &fireSeason{deployment: &deployment{options: options{programs: t.TempDir(), fire: true, amendments: 2, feeders: 24, yards: 6, seed: 7, rest: time.Second}}}
+	t.Parallel()
+	s := &fireSeason{}
+	s.deployment = &deployment{options: options{programs: t.TempDir(), fire: true, amendments: 2, feeders: 24, yards: 6, seed: 7, rest: time.Second}}
 	build(t, "-o", s.programs, "../../cmd/...")
 	defer s.close()
 	require.NoError(t, s.play(t.Context(), t.Output()))

@@ -41,7 +41,7 @@ func (s *fireSeason) writeGrid(file string) (name string, err error) {
 
 // machines has the yards dial out, as from behind a carrier's NAT.
 func (s *fireSeason) machines() (each []string, err error) {
-	if err := errors.Join(s.cast(), s.network.open(s.deployment)); err != nil {
+	if err := errors.Join(s.cast(), s.network.open(s.deployment, centres)); err != nil {
 		return nil, err
 	}
 	for m, name := range centreNames {

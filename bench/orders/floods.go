@@ -59,7 +59,7 @@ func (d *deployment) playFlood(ctx context.Context, f *flood, out io.Writer) err
 	defer stop()
 	var clients sync.WaitGroup
 	for i := range f.clients {
-		client, err := d.client(d.address())
+		client, err := d.client(d.desk)
 		if err != nil {
 			return err
 		}

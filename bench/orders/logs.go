@@ -3,7 +3,8 @@ package main
 import (
 	"bytes"
 	"encoding/json"
-	"os"
+	"io"
+	"math"
 	"slices"
 	"time"
 
@@ -20,19 +21,29 @@ type stay struct {
 // deviceLogs has each relay's stays, in order.
 type deviceLogs map[string][]stay
 
+// readLogs takes in what the emulators have logged since the last call.
 func (d *deployment) readLogs() (deviceLogs, error) {
-	text, err := os.ReadFile(d.deviceLog.Name())
-	logs, whole := deviceLogs{}, text[:bytes.LastIndexByte(text, '\n')+1]
-	for line := range bytes.Lines(whole) {
+	text, err := io.ReadAll(io.NewSectionReader(d.deviceLog, d.logged, math.MaxInt64-d.logged))
+	for line := range bytes.Lines(text[:bytes.LastIndexByte(text, '\n')+1]) {
 		var s stay
 		if err := json.Unmarshal(line, &s); err != nil {
 			return nil, err
 		}
 		if s.Group != plan.Inactive {
-			logs[s.Relay] = append(logs[s.Relay], s)
+			d.stays[s.Relay] = append(d.stays[s.Relay], s)
 		}
+		d.logged += int64(len(line))
 	}
-	return logs, err
+	return d.stays, err
+}
+
+// group is the last that a relay has logged.
+func (l deviceLogs) group(relay string) plan.Group {
+	stays := l[relay]
+	if len(stays) == 0 {
+		return plan.Inactive
+	}
+	return stays[len(stays)-1].Group
 }
 
 // since is the time from which a relay has been only on groups of some kind.

@@ -4,6 +4,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"flag"
 	"fmt"
 	"io"
@@ -25,9 +26,12 @@ type options struct {
 	floods                 bool
 	rest, unthinned        time.Duration
 	plainOnly, fire, leave bool
+	central, losses        bool
+	idle                   time.Duration
 }
 
 func main() {
+	serveRegionIfAsked()
 	var o options
 	flag.StringVar(&o.programs, "programs", ".", "the folder that has epochrelay and epochrelay-node")
 	flag.StringVar(&o.keep, "keep", "", "a folder that keeps plans for later runs")
@@ -45,25 +49,49 @@ func main() {
 	flag.StringVar(&o.masterProgram, "master", "", "also work the deployment through epochrelay scada, with this build of bench/master")
 	flag.BoolVar(&o.fire, "fire", false, "play a fire season in place of all that, as examples/fire-season does")
 	flag.IntVar(&o.amendments, "amendments", 2, "how many of that season's two amendments are made")
+	flag.BoolVar(&o.central, "central", false, "play cellular reclosers on central servers in place of all that, as examples/central does")
+	flag.BoolVar(&o.losses, "losses", false, "have that example lose a control centre as it gives an order")
+	flag.DurationVar(&o.idle, "idle", 2*time.Minute, "for how long that example counts the bytes and cores of an idle fast trip")
 	flag.BoolVar(&o.leave, "leave", false, "leave the run's folder, with every log, in TMPDIR")
 	flag.Parse()
+	if o.central && !isolated() {
+		os.Exit(runIsolated(os.Args[1:]...))
+	}
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	err := run(ctx, o, os.Stdout)
 	stop()
 	if err != nil {
 		fmt.Fprintln(os.Stderr, "orders:", err)
-		os.Exit(1)
+		os.Exit(statusOf(err))
 	}
+}
+
+// The exit statuses, as epochrelay has them.
+const brokenPromise, badInput, failedRun = 1, 2, 3
+
+var errFlag = errors.New("invalid flag")
+
+func statusOf(err error) int {
+	switch {
+	case errors.Is(err, errWrong):
+		return brokenPromise
+	case errors.Is(err, errFlag):
+		return badInput
+	}
+	return failedRun
 }
 
 func run(ctx context.Context, o options, out io.Writer) error {
 	if o.yards < 1 || o.yards > mostYards {
-		return fmt.Errorf("-yards: %d is not from 1 to %d", o.yards, mostYards)
+		return fmt.Errorf("%w -yards: %d is not from 1 to %d", errFlag, o.yards, mostYards)
 	}
 	d := &deployment{options: o}
 	defer d.close()
 	if o.fire {
-		return (&fireSeason{deployment: d}).play(ctx, out)
+		return (&fireSeason{story: story{deployment: d}}).play(ctx, out)
+	}
+	if o.central {
+		return (&central{story: story{deployment: d}}).play(ctx, out)
 	}
 	return d.play(ctx, out)
 }

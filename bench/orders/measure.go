@@ -73,7 +73,7 @@ func (d *deployment) cpu() (used [kinds]float64) {
 	for p, cmd := range d.processes {
 		used[p.kind()] += cpuOf(cmd.Process.Pid)
 	}
-	used[emulators] = cpuOf(os.Getpid())
+	used[emulators] += cpuOf(os.Getpid())
 	return used
 }
 

@@ -58,7 +58,7 @@ func (r *controlRoom) connect(ctx context.Context) (err error) {
 	if err = errors.Join(err, r.signalAPI(syscall.SIGHUP)(ctx)); err != nil {
 		return err
 	}
-	scada := []string{"scada", "--api", r.address(), "--token-file", token}
+	scada := []string{"scada", "--api", r.desk, "--token-file", token}
 	if err := persist(ctx, func() error { return r.readPoints(ctx, append(scada, "points")) }); err != nil {
 		return err
 	}

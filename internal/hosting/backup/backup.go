@@ -31,10 +31,12 @@ import (
 // Sources is what a backup is made of.
 type Sources struct {
 	site, inventory string
-	apiFolder       string
-	data            []string
-	taken           time.Time
-	zones           map[int][]*agent
+	// registers are the inventory's.
+	registers []inventory.Register
+	apiFolder string
+	data      []string
+	taken     time.Time
+	zones     map[int][]*agent
 }
 
 // mostFlaws are named in an error.
@@ -87,7 +89,7 @@ func Find(site, inventoryFile string, data []string) (*Sources, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &Sources{site: site, inventory: inventoryFile, data: data, taken: time.Now().UTC(), zones: zones}
+	s := &Sources{site: site, inventory: inventoryFile, registers: inv.Registers, data: data, taken: time.Now().UTC(), zones: zones}
 	for _, machine := range slices.Sorted(maps.Keys(d.Machines)) {
 		if slices.ContainsFunc(d.Machines[machine], func(id node.ID) bool { return id.Role() == node.RoleOperator }) {
 			s.apiFolder = d.Folder(machine)
@@ -195,6 +197,11 @@ func (s *Sources) fill(to archive) error {
 	}
 	if err := to.addFile(InventoryFile, s.inventory); err != nil {
 		return err
+	}
+	for _, r := range s.registers {
+		if err := to.addFile(path.Clean(r.File), filepath.Join(filepath.Dir(s.inventory), r.File)); err != nil {
+			return err
+		}
 	}
 	if err := files.Locked(s.site, func() error { return s.addSite(to) }); err != nil {
 		return err

@@ -54,7 +54,7 @@ func devicesOf(p *plan.Plan, inv *inventory.Inventory) (map[node.ID]*gateway.Dev
 			err = checkDevice(p, ids[0], device)
 		}
 		if err != nil {
-			return nil, fmt.Errorf("device %d (%s): %w", i+1, entry.Node, err)
+			return nil, fmt.Errorf("%s (%s): %w", cmp.Or(entry.Source, fmt.Sprint("device ", i+1)), entry.Node, err)
 		}
 	}
 	for _, id := range field {

@@ -54,6 +54,8 @@ type Inventory struct {
 	Profiles map[string]gateway.Device `toml:"profile" json:"-"`
 	// Devices lists the relays, inverters and switchgear.
 	Devices []Device `toml:"device" json:"-"`
+	// Registers lists CSV files with more devices.
+	Registers []Register `toml:"register,omitempty" json:"-"`
 	// APIs lists where the API is served. All of them work at once, and a deployment may have none.
 	APIs []*API `toml:"api,omitempty" json:"-"`
 }
@@ -70,6 +72,8 @@ type Device struct {
 	Unit *int `toml:"unit,omitempty"`
 	// IED replaces each {ied} in the profile's points.
 	IED string `toml:"ied,omitempty"`
+	// Source is its file and line, if it comes from a register.
+	Source string `toml:"-"`
 }
 
 // Sockets says where a machine's nodes listen.
@@ -114,7 +118,7 @@ func Read(file string) (*Inventory, error) {
 	if err := inv.complete(); err != nil {
 		return nil, fmt.Errorf("%s: %w", file, err)
 	}
-	return inv, nil
+	return inv, inv.readRegisters(file)
 }
 
 func (inv *Inventory) complete() error {
@@ -167,11 +171,13 @@ func (m *Machine) mayRun() []string {
 	return []string{Agents, Field}
 }
 
-func (m *Machine) validate(earlier []Machine) error {
+// isPlain reports whether a name can be a folder's, or a host's.
+func isPlain(name string) bool {
 	const nameLetters = "abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ0123456789.-_"
-	plain := func(name string) bool {
-		return name != "" && len(name) <= 200 && strings.Trim(name, nameLetters) == "" && name[0] != '.' && name[0] != '-'
-	}
+	return name != "" && len(name) <= 200 && strings.Trim(name, nameLetters) == "" && name[0] != '.' && name[0] != '-'
+}
+
+func (m *Machine) validate(earlier []Machine) error {
 	isIP := func(text string) bool { _, err := netip.ParseAddr(text); return err == nil }
 	linkLocal := func(text string) bool { ip, _ := netip.ParseAddr(text); return ip.Is6() && ip.IsLinkLocalUnicast() }
 	switch {
@@ -181,13 +187,13 @@ func (m *Machine) validate(earlier []Machine) error {
 		return errors.New("it needs a host, or only a name if it dials out")
 	case m.DialsOut() && slices.Contains(m.Runs, Agents):
 		return errors.New("it needs a host, since it runs agents")
-	case !m.DialsOut() && !plain(m.Host) && !isIP(m.Host):
+	case !m.DialsOut() && !isPlain(m.Host) && !isIP(m.Host):
 		return errors.New("host must be a host name or an IP address, with no port")
-	case !plain(m.Name):
+	case !isPlain(m.Name):
 		return errors.New("name may hold only letters, digits, '.', '-' and '_', and must not start with '.' or '-'")
 	case m.Listen != "" && !isIP(m.Listen):
 		return errors.New("listen must be an IP address, with no port")
-	case m.FirstPort < 1 || m.LastPort <= m.FirstPort || m.LastPort > 65535:
+	case m.FirstPort < 1 || m.LastPort <= m.FirstPort || m.LastPort > lastPort:
 		return fmt.Errorf("first_port %d and last_port %d must rise, within 1 to 65535", m.FirstPort, m.LastPort)
 	}
 	for _, kind := range m.Runs {

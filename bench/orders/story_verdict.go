@@ -24,7 +24,7 @@ type planFrom struct {
 	*plan.Plan
 }
 
-func (s *fireSeason) planAt(at time.Time) *plan.Plan {
+func (s *story) planAt(at time.Time) *plan.Plan {
 	last := len(s.plans) - 1
 	for last > 0 && s.plans[last].from.After(at) {
 		last--
@@ -39,13 +39,13 @@ type claim struct {
 }
 
 // watching reads every API, as a console would, while the days are played.
-func (s *fireSeason) watching(ctx context.Context, days func() error) error {
+func (s *story) watching(ctx context.Context, days func() error) error {
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	var watchers sync.WaitGroup
 	claims := make([][]claim, s.apis)
-	for m, address := range api.Addresses(s.address()) {
-		client, err := s.client(address)
+	for m := range s.apis {
+		client, err := s.client(s.addressOf(m))
 		if err != nil {
 			return err
 		}
@@ -78,7 +78,7 @@ func showsProtected(z *describe.Summary) bool {
 	return met || z.Mode != nil && *z.Mode == plan.FastTrip
 }
 
-func (s *fireSeason) askHistory(ctx context.Context) error {
+func (s *story) askHistory(ctx context.Context) error {
 	asked := time.Now()
 	err := s.saveHistory(ctx, s.began, s.ended)
 	s.note("ctl history of these %.0f s took %.1f s.", s.ended.Sub(s.began).Seconds(), time.Since(asked).Seconds())
@@ -86,7 +86,7 @@ func (s *fireSeason) askHistory(ctx context.Context) error {
 }
 
 // judge holds all that the APIs have said against the emulators' logs.
-func (s *fireSeason) judge() error {
+func (s *story) judge() error {
 	logs, unread := s.readLogs()
 	periods, err := s.readHistory()
 	if err := errors.Join(unread, err); err != nil {
@@ -103,13 +103,24 @@ func (s *fireSeason) judge() error {
 	if len(s.claims) == 0 || shares[plan.FastTrip] == 0 {
 		return errors.New("no feeder was ever shown in fast trip")
 	}
+	return errors.Join(firstOf(claims), firstOf(history))
+}
+
+// errWrong marks a broken promise, as against a run that failed.
+var errWrong = errors.New("the answer is wrong")
+
+// firstOf gives the first few of some wrong answers, or nil.
+func firstOf(wrong []error) error {
 	const shown = 2
-	return errors.Join(slices.Concat(claims[:min(shown, len(claims))], history[:min(shown, len(history))])...)
+	if len(wrong) == 0 {
+		return nil
+	}
+	return fmt.Errorf("%w: %w", errWrong, errors.Join(wrong[:min(shown, len(wrong))]...))
 }
 
 func clock(at time.Time) string { return at.UTC().Format("15:04:05.000") }
 
-func (s *fireSeason) wrongClaims(logs deviceLogs) (wrong []error) {
+func (s *story) wrongClaims(logs deviceLogs) (wrong []error) {
 	for _, c := range s.claims {
 		if zone := s.planAt(c.to).Zones[c.feeder]; !logs.had(zone, plan.FastTrip, c.from, c.to) {
 			wrong = append(wrong, fmt.Errorf("%s was wrongly shown as protected at %s", zone.Name, clock(c.to)))
@@ -118,7 +129,7 @@ func (s *fireSeason) wrongClaims(logs deviceLogs) (wrong []error) {
 	return wrong
 }
 
-func (s *fireSeason) wrongPeriods(logs deviceLogs, periods []period) (wrong []error) {
+func (s *story) wrongPeriods(logs deviceLogs, periods []period) (wrong []error) {
 	covered := map[string]time.Duration{}
 	for i := range periods {
 		p := &periods[i]
@@ -160,7 +171,7 @@ func checkExceptions(logs deviceLogs, p *period) error {
 	return nil
 }
 
-func (s *fireSeason) checkAchieved(logs deviceLogs, p *period) error {
+func (s *story) checkAchieved(logs deviceLogs, p *period) error {
 	mode, excepted := p.achieved, []string(nil)
 	switch {
 	case mode == unknown && p.doubt == "":
@@ -182,7 +193,7 @@ func (s *fireSeason) checkAchieved(logs deviceLogs, p *period) error {
 }
 
 // checkOrdered wants each order named with its owner while it stood, and never before it was given or off its list.
-func (s *fireSeason) checkOrdered(p *period) error {
+func (s *story) checkOrdered(p *period) error {
 	for _, o := range s.orders {
 		at, listed := slices.Index(p.orders, o.id), slices.Contains(o.list, p.feeder)
 		stood := listed && p.to.After(o.settled) && p.from.Before(o.cancelled.Add(-time.Millisecond))

@@ -24,16 +24,12 @@ type order struct {
 	list   []string
 	// It was given, had done all that it could, and was cancelled at these times.
 	given, settled, cancelled time.Time
+	// short counts the feeders that fell short of it.
+	short int
 }
 
-func (s *fireSeason) draft(id, by string, size int) *order {
-	o := &order{id: id, by: by, list: s.drawList(size)}
-	s.orders = append(s.orders, o)
-	return o
-}
-
-// give gives an order, waits until it has done all that it can, and notes how long that took.
-func (s *fireSeason) give(o *order, when string) action {
+// give gives an order, and waits until it has done all that it can.
+func (s *story) give(o *order) action {
 	return func(ctx context.Context) error {
 		list := filepath.Join(s.dir, o.id+".csv")
 		if err := os.WriteFile(list, []byte("feeder\n"+strings.Join(o.list, "\n")), 0o600); err != nil {
@@ -44,26 +40,19 @@ func (s *fireSeason) give(o *order, when string) action {
 		if err := s.awaitOrders(ctx); err != nil {
 			return errors.Join(err, answer)
 		}
-		var short int
 		err := persist(ctx, func() (err error) {
-			short, err = s.checkNamed(ctx, o)
+			o.short, err = s.checkNamed(ctx, o)
 			return err
 		})
-		if err == nil && short > 0 && answer == nil {
-			err = fmt.Errorf("the answer is wrong: %s succeeded, though %d feeders fall short", o.id, short)
+		if err == nil && o.short > 0 && answer == nil {
+			err = fmt.Errorf("%w: %s succeeded, though %d feeders fall short", errWrong, o.id, o.short)
 		}
 		o.settled = time.Now()
-		logs, unread := s.readLogs()
-		if err := errors.Join(err, unread); err != nil {
-			return err
-		}
-		moved, reached, stopped := s.timeOrder(logs, o)
-		s.note("%s, %s: %d listed, %d moved in %.2f s; %d short and named, reclosing off in %.2f s.", o.id, when, len(o.list), moved, reached.Seconds(), short, stopped.Seconds())
-		return nil
+		return err
 	}
 }
 
-func (s *fireSeason) cancel(o *order) action {
+func (s *story) cancel(o *order) action {
 	return func(ctx context.Context) error {
 		o.cancelled = time.Now()
 		answer := s.ctl(ctx, "cancel", o.id, "--by", o.by, "--wait", cancelWaits) // it fails if a silent relay holds a feeder up
@@ -75,7 +64,7 @@ func (s *fireSeason) cancel(o *order) action {
 }
 
 // awaitOrders returns once the devices have done all that the orders in force ask, and that they can.
-func (s *fireSeason) awaitOrders(ctx context.Context) error {
+func (s *story) awaitOrders(ctx context.Context) error {
 	var fast, normal []string
 	var heldUp []*plan.Zone
 	for _, zone := range s.plan.Zones {
@@ -83,7 +72,7 @@ func (s *fireSeason) awaitOrders(ctx context.Context) error {
 			return !o.given.IsZero() && o.cancelled.IsZero() && slices.Contains(o.list, zone.Name)
 		})
 		switch whole := s.darkIn(zone) == nil; {
-		case slices.Contains(s.tied, zone.Name):
+		case s.tied[zone.Name] != "":
 		case whole && ordered:
 			fast = append(fast, zone.Name)
 		case whole:
@@ -98,22 +87,26 @@ func (s *fireSeason) awaitOrders(ctx context.Context) error {
 }
 
 // stoppable lists a feeder's reclosers that are in reach, and have a group that trips once and waits for nobody.
-func (s *fireSeason) stoppable(zone *plan.Zone) (relays []*plan.Relay) {
+func (s *story) stoppable(zone *plan.Zone) (relays []*plan.Relay) {
 	mode, _ := zone.Takes(plan.FastTrip)
 	without := append(zone.HeldReclosers(mode), zone.Reclosers(mode)...)
 	for _, r := range zone.Reclosers(0) {
-		if relay := &zone.Relays[r]; !slices.Contains(without, r) && !slices.Contains(s.dark, relay.Name) {
+		if relay := &zone.Relays[r]; !slices.Contains(without, r) && !s.dark[relay.Name] {
 			relays = append(relays, relay)
 		}
 	}
 	return relays
 }
 
-func (s *fireSeason) checkStopped(zones []*plan.Zone) error {
+func (s *story) checkStopped(zones []*plan.Zone) error {
+	logs, err := s.readLogs()
+	if err != nil {
+		return err
+	}
 	for _, zone := range zones {
 		for _, relay := range s.stoppable(zone) {
-			if group := s.devices[relay.Name].Group(); relay.Settings(group).Recloses() {
-				return fmt.Errorf("%s still recloses, on group %d, beside the silent %v", relay.Name, group, s.darkIn(zone))
+			if group := logs.group(relay.Name); relay.Settings(group).Recloses() {
+				return fmt.Errorf("%w: %s still recloses, on group %d, beside the silent %v", errWrong, relay.Name, group, s.darkIn(zone))
 			}
 		}
 	}
@@ -121,7 +114,7 @@ func (s *fireSeason) checkStopped(zones []*plan.Zone) error {
 }
 
 // checkNamed counts the feeders whose devices fall short of an order. ctl orders must name each, with its tie or a silent relay.
-func (s *fireSeason) checkNamed(ctx context.Context, o *order) (short int, err error) {
+func (s *story) checkNamed(ctx context.Context, o *order) (short int, err error) {
 	var shown standing.StandingOrders
 	text, err := s.output(ctx, s.ctlArgs("orders", "--unmet")...)
 	if err = errors.Join(err, json.Unmarshal(text, &shown)); err != nil {
@@ -135,38 +128,24 @@ func (s *fireSeason) checkNamed(ctx context.Context, o *order) (short int, err e
 	}
 	for _, feeder := range o.list {
 		causes := s.darkIn(s.plan.ZoneNamed(feeder))
-		if slices.Contains(s.tied, feeder) {
-			causes = []string{s.tie.Name}
+		if tie := s.tied[feeder]; tie != "" {
+			causes = []string{tie}
 		}
 		if s.checkRelaysOf([]string{feeder}, plan.FastTrip) == nil {
 			continue
 		}
 		short++
 		if !slices.ContainsFunc(causes, func(cause string) bool { return strings.Contains(why[feeder], cause) }) {
-			return 0, fmt.Errorf("%s falls short of %s for %v, but ctl orders says %q", feeder, o.id, causes, why[feeder])
+			return 0, fmt.Errorf("%w: %s falls short of %s for %v, but ctl orders says %q", errWrong, feeder, o.id, causes, why[feeder])
 		}
 	}
 	return short, nil
 }
 
-// timeOrder gives the time to the last move of the feeders that nothing holds up, and to the last end of reclosing in the others.
-func (s *fireSeason) timeOrder(logs deviceLogs, o *order) (moved int, reached, stopped time.Duration) {
-	for _, feeder := range o.list {
-		zone := s.plan.ZoneNamed(feeder)
-		if s.darkIn(zone) != nil {
-			for _, relay := range s.stoppable(zone) {
-				stopped = max(stopped, logs.since(relay.Name, func(g plan.Group) bool { return !relay.Settings(g).Recloses() }).Sub(o.given))
-			}
-			continue
-		}
-		var took time.Duration
-		for r := range zone.Relays {
-			stays := logs[zone.Relays[r].Name]
-			took = max(took, stays[len(stays)-1].Time.Sub(o.given))
-		}
-		if took > 0 {
-			moved, reached = moved+1, max(reached, took)
-		}
+// stoppedAfter is the time from an order until the reclosers in reach on a feeder had all stopped reclosing.
+func (s *story) stoppedAfter(logs deviceLogs, o *order, zone *plan.Zone) (stopped time.Duration) {
+	for _, relay := range s.stoppable(zone) {
+		stopped = max(stopped, logs.since(relay.Name, func(g plan.Group) bool { return !relay.Settings(g).Recloses() }).Sub(o.given))
 	}
-	return moved, reached, stopped
+	return stopped
 }
