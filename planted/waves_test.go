@@ -4,7 +4,7 @@ package planted_test
 var (
 	closeOnTheAnswer    = change{"switchgear", "if !z.away() || !z.all", "if !z.all"}
 	narrowUnderARepeat  = change{"switching", " && step != p.sure", ""}
-	stepAheadOutOfTurn  = change{"zone", "le.modes.stepUnder(r, c, le.log.flight.Modes.Phase)", "offer{group: c.Groups[r], from: from, step: true}"}
+	stepAheadOutOfTurn  = change{"zone", "le.modes.stepUnder(r, c, le.log.flight.Modes.Phase)", "offer{group: c.Groups[r], from: relay.report.Group, step: true}"}
 	stepWithoutMajority = []change{
 		{"relay", "if len(all) < node.Majority(agents) {", "if false {"},
 		{"relay", " && c.Verify(n.cfg.Keys, n.cfg.Plan, n.leader.Zone, n.spec.Agents)", ""},

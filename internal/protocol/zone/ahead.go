@@ -15,9 +15,8 @@ func (le *leases) grantAhead(now node.Time) {
 		return
 	}
 	for r := range le.relays {
-		relay, from := &le.relays[r], le.log.certificate.Groups[r]
-		unready := le.people.have(r) || relay.report.Epoch == 0
-		if c.Groups[r] == from || relay.ahead || unready || !le.only(r, from) {
+		relay := &le.relays[r]
+		if !le.mayGoAhead(r, c) {
 			continue
 		}
 		if onLadders {
@@ -26,6 +25,17 @@ func (le *leases) grantAhead(now node.Time) {
 			le.sendAhead(now, r, le.modes.stepUnder(r, c, le.log.flight.Modes.Phase), c)
 		}
 	}
+	if !onLadders {
+		ahead := func(r int) bool { return le.mayGoAhead(r, c) }
+		armer{le}.armAll(now, c, le.log.flight.Modes.Phase, ahead, func(r int, step offer) { le.sendAhead(now, r, step, c) })
+	}
+}
+
+// mayGoAhead reports whether the epoch in flight moves a relay that is at rest on the last one's group.
+func (le *leases) mayGoAhead(r int, c *node.Certificate) bool {
+	relay, from := &le.relays[r], le.log.certificate.Groups[r]
+	unready := le.people.have(r) || relay.report.Epoch == 0
+	return c.Groups[r] != from && !relay.ahead && !unready && le.only(r, from)
 }
 
 func (le *leases) sendAhead(now node.Time, r int, move offer, c *node.Certificate) {
@@ -36,7 +46,9 @@ func (le *leases) sendAhead(now node.Time, r int, move offer, c *node.Certificat
 	grant.Certificate, relay.ahead = c, true
 	grant.Ordered = len(le.log.flight.Notes) > 0 || relay.told < le.log.ordered
 	le.link.Send(now, relay.ID, grant)
-	if move.step {
+	if grant.Armed() {
+		relay.armed.ahead = true
+	} else if move.step {
 		le.asked(now, &relay.Contact) // no lease is renewed in a change, so nothing else would settle it soon
 	}
 }

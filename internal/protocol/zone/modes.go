@@ -339,15 +339,22 @@ func (mo *modes) shift(now node.Time, r int) offer {
 // stepUnder returns the grant of a relay's next step, if its turn has come, and an epoch in that phase names it.
 func (mo *modes) stepUnder(r int, c *node.Certificate, phase node.Phase) offer {
 	relay, target := &mo.leases.relays[r], c.Groups[r]
-	switch {
-	case relay.report.Busy:
-	case relay.lost: // a move that is never answered would keep the others from going back, and a section from closing again
-	case mo.phase == node.Closed || mo.phase != phase:
-	case crossing{mo}.haltedOn(r) != plan.Inactive:
-	case target == mo.change.Next(r, mo.direction()) && mo.change.MayMove(r, mo.direction()) && halt{mo}.allows(r, target):
+	if !relay.report.Busy && mo.isNextStep(r, target, phase) && mo.change.MayMove(r, mo.direction()) {
 		return offer{group: target, from: relay.report.Group, step: true, epoch: c.Epoch}
 	}
 	return offer{}
+}
+
+// isNextStep reports whether a group that an epoch in some phase names is the one to grant a relay when its turn comes.
+func (mo *modes) isNextStep(r int, target plan.Group, phase node.Phase) bool {
+	switch {
+	case mo.leases.relays[r].lost: // a move that is never answered would keep the others from going back, and a section from closing again
+	case mo.phase == node.Closed || mo.phase != phase:
+	case crossing{mo}.haltedOn(r) != plan.Inactive:
+	default:
+		return target == mo.change.Next(r, mo.direction()) && halt{mo}.allows(r, target)
+	}
+	return false
 }
 
 // awaitReadings has an order wait until each relay has been read since.

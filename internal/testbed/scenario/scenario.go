@@ -126,13 +126,16 @@ func (g *Grid) SiteSpec() device.SiteSpec {
 // Network is how every link behaves, one way.
 type Network = history.Network
 
-// Links says which nodes have cellular links.
+// Links says which nodes have cellular links, and which share a process.
 type Links struct {
 	// NAT is the share of relays' and sites' nodes that are behind NAT. Each gets new addresses when it is killed or cut off, and a path
 	// that it does not use for 30 s is forgotten. Copies of its old datagrams arrive from elsewhere, and the run fails if one moves a route.
 	NAT float64 `key:"nat"`
 	// Metered is the share whose links are metered.
 	Metered float64 `key:"metered"`
+	// Served is the share of relays' nodes that run in their substation's one process, as `serve` has them. Each other has its own.
+	// They are still killed and paused one by one.
+	Served float64 `json:",omitzero" key:"served"`
 }
 
 // NeedsSimulation returns an error if the scenario cannot be played on real processes.

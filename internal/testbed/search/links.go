@@ -72,16 +72,18 @@ const cellularEvery = 13
 // cellular takes no draw, so the rest of the seed is as it would be without it.
 //
 // Whatever else it draws, one seed in 13 has nodes behind NAT, another has metered links, and a third has both.
+// Of any seven seeds, three have each substation's relays in one process, two have most of them there, and two have a process for each.
 //
 //reference:testbed What a seed draws
 func (s *script) cellular(seed uint64) {
 	share := []float64{0.3, 1}[seed/cellularEvery%2]
+	s.line("\n[links]\nserved = %v", [...]float64{1, 0, 0.7, 1, 0, 1, 0.7}[seed%7])
 	switch seed % cellularEvery {
 	case 5:
-		s.line("\n[links]\nnat = %v", share)
+		s.line("nat = %v", share)
 	case 9:
-		s.line("\n[links]\nmetered = %v", share)
+		s.line("metered = %v", share)
 	case 12:
-		s.line("\n[links]\nnat = 1\nmetered = %v", share)
+		s.line("nat = 1\nmetered = %v", share)
 	}
 }
