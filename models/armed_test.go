@@ -1,8 +1,9 @@
 package models_test
 
 func armedChecks() []check {
-	pair, chain := configuration{"armed", "armed", "GRANTS=7"}, configuration{"armed-chain", "armed", "RELAYS=3 GRANTS=5"}
-	aside, two := configuration{"armed-aside", "armed", "ASIDE=1 GRANTS=5"}, configuration{"armed-succession", "armed", "TERMS=2"}
+	pair, chain := configuration{"armed", "armed", ""}, configuration{"armed-chain", "armed", "RELAYS=3 BYPASS=1 GRANTS=4"}
+	aside, two := configuration{"armed-aside", "armed", "ASIDE=1 GRANTS=4"}, configuration{"armed-succession", "armed", "TERMS=2"}
+	bridge := configuration{"armed-bridge", "armed", "BRIDGE=1"}
 	frozen, prompt := configuration{"expiry", "expiry", ""}, configuration{"expiry-prompt", "expiry", "PROMPT=1"}
 	far := configuration{"expiry-far", "expiry", "PROMPT=1 TRIP=5"}
 	return []check{
@@ -10,6 +11,7 @@ func armedChecks() []check {
 		{chain, "", holds},
 		{aside, "", holds},
 		{two, "", holds},
+		{bridge, "", holds},
 		{frozen, "", holds},
 		{prompt, "", holds},
 		{far, "", holds},
@@ -17,7 +19,7 @@ func armedChecks() []check {
 		{pair, "WITHOUT=STEP_AWAITS_CUE", unproven},
 		{pair, "WITHOUT=CUE_NAMES_GROUP", unproven},
 		{pair, "WITHOUT=CUE_NAMES_GRANT", unproven},
-		{two, "WITHOUT=CUE_NAMES_TERM", unproven},
+		{two, "GRANTS=6 WITHOUT=CUE_NAMES_TERM", unproven},
 		{pair, "WITHOUT=CUE_IS_ON_ITS_WAY", unproven},
 		{pair, "WITHOUT=COUNT_THE_ARMED", unforeseen},
 		{pair, "WITHOUT=NEWER_GRANT_VOIDS", unforeseen},
@@ -40,6 +42,8 @@ func armedChecks() []check {
 		{pair, "REACH=LEAVES_ON_CUES", reached},
 		{pair, "REACH=CUED_AFTER_TURNING", reached},
 		{aside, "REACH=ASIDE_COMES_TOO_LATE", reached},
+		{bridge, "REACH=LEAVES_A_BRIDGE_ON_CUE", reached},
+		{chain, "REACH=CUED_PAST_A_BYPASS", reached},
 		{prompt, "REACH=MOVES_ON_ITS_CUE", reached},
 		{prompt, "REACH=MOVES_PLAINLY_AFTER_A_LAPSE", reached},
 	}

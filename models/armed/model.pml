@@ -11,10 +11,17 @@
 #define TERMS 1 /* with 2, a second leader is elected, and the first one's grants may still arrive */
 #endif
 #ifndef GRANTS
-#define GRANTS 6 /* of all leaders together */
+#define GRANTS 5 /* of all leaders together */
 #endif
 #ifndef ASIDE
 #define ASIDE 0 /* 1: the change may be held up */
+#endif
+
+#ifndef BRIDGE
+#define BRIDGE 0 /* 1: the first of two relays waits on a bridge, numbered as a side step is, while the other moves */
+#endif
+#ifndef BYPASS
+#define BYPASS 0 /* 1: the second of three relays may be taken out */
 #endif
 
 /* Rules. */
@@ -35,6 +42,8 @@
 #define LEAVES_ON_CUES 2
 #define CUED_AFTER_TURNING 3
 #define ASIDE_COMES_TOO_LATE 4
+#define LEAVES_A_BRIDGE_ON_CUE 5
+#define CUED_PAST_A_BYPASS 6
 
 /* The relays are in a state that the plan has not proven; one is where its leader rules out; one that has to wait cannot be granted its side step. */
 byte Unproven, Unforeseen, Recloses;
@@ -46,8 +55,8 @@ byte Unproven, Unforeseen, Recloses;
 #define UNSURE 3
 #define LAST (RELAYS - 1)
 
-/* number is 0 in an empty one. cue is the first grant of the neighbour's step, or 0 in a plain grant. */
-typedef Grant { byte term, number, to, from, cue }
+/* number is 0 in an empty one. cue is the first grant of the step that takes the neighbour to shown, or 0 in a plain grant. */
+typedef Grant { byte term, number, to, from, cue, neighbour, shown }
 typedef Word { byte term, number, step }
 typedef Known { byte least, most, sure, going, first, granted, number; bit waits }
 
@@ -59,30 +68,33 @@ byte follows[RELAYS], newest[RELAYS];
 
 Known known[RELAYS];
 byte term = 1, grants;
-bit back, heldUp;
+bit back, heldUp, out;
 
 /* Scratch, zero between steps. */
 byte r, q, i, target;
 
 #define K known[r]
 #define AT(r) dealt[r].step
-#define NEIGHBOUR(towards) ((towards) == MADE -> r - 1 : r + 1)
+#define NEIGHBOUR (BRIDGE -> 1 - r : (back -> r + 1 + out : r - 1 - out))
 #define GOAL (back -> NORMAL : MADE)
-#define LEADS (back && r == LAST || !back && r == 0)
+#define NEXT (BRIDGE && r == 0 && K.sure != SIDE -> SIDE : GOAL)
+#define AWAITED (BRIDGE && r == 1 -> SIDE : GOAL)
+#define LEADS (BRIDGE -> r == 0 && K.sure != SIDE : back && r == LAST || !back && r == 0)
 #define Q known[q]
-#define ITS_TURN (LEADS || (back -> Q.most < MADE : Q.least == MADE))
+#define ITS_TURN (LEADS || (back -> Q.most < MADE : Q.least >= AWAITED))
 #define MAY_SET_OUT (K.sure != UNSURE && K.sure != GOAL && (back -> K.most == K.sure : K.least == K.sure))
 #define OWES_A_SIDE_STEP (heldUp && !back && r == LAST && K.sure == NORMAL && !ITS_TURN)
-#define GOES_ASIDE (!back && K.going == SIDE || OWES_A_SIDE_STEP && (K.most == NORMAL || K.waits && RULE(ASIDE_OVER_ARMED)))
-#define WORD posted[NEIGHBOUR(armed[r].to)]
+#define GOES_ASIDE (ASIDE && !back && K.going == SIDE || OWES_A_SIDE_STEP && (K.most == NORMAL || K.waits && RULE(ASIDE_OVER_ARMED)))
+#define WORD posted[armed[r].neighbour]
 #define CUED ((WORD.term == armed[r].term || !RULE(CUE_NAMES_TERM)) && (WORD.number >= armed[r].cue || !RULE(CUE_NAMES_GRANT)) && \
-	(WORD.step == armed[r].to || !RULE(CUE_NAMES_GROUP)))
+	(WORD.step == armed[r].shown || !RULE(CUE_NAMES_GROUP)))
 
-inline discard(g) { g.term = 0; g.number = 0; g.to = 0; g.from = 0; g.cue = 0 }
+inline discard(g) { g.term = 0; g.number = 0; g.to = 0; g.from = 0; g.cue = 0; g.neighbour = 0; g.shown = 0 }
 
 inline send(step, after) {
 	grants++; K.number++;
-	sent[r].term = term; sent[r].number = K.number; sent[r].to = step; sent[r].from = (step == ASK -> 0 : K.sure); sent[r].cue = after
+	sent[r].term = term; sent[r].number = K.number; sent[r].to = step; sent[r].from = (step == ASK -> 0 : K.sure); sent[r].cue = after;
+	sent[r].neighbour = (after -> q : 0); sent[r].shown = (after -> AWAITED : 0)
 }
 
 inline grant(step, after) {
@@ -93,12 +105,12 @@ inline grant(step, after) {
 }
 
 inline lead() {
-	q = (LEADS -> r : NEIGHBOUR(GOAL));
-	target = (GOES_ASIDE -> SIDE : GOAL);
+	q = (LEADS -> r : NEIGHBOUR);
+	target = (GOES_ASIDE -> SIDE : NEXT);
 	if
 	:: send(ASK, 0)
-	:: MAY_SET_OUT && (target == SIDE || ITS_TURN) -> grant(target, 0)
-	:: MAY_SET_OUT && target != SIDE && !ITS_TURN && K.first == 0 && Q.first != 0 && (Q.going == GOAL || !RULE(CUE_IS_ON_ITS_WAY)) -> grant(target, Q.first)
+	:: MAY_SET_OUT && (GOES_ASIDE || ITS_TURN) -> grant(target, 0)
+	:: MAY_SET_OUT && !GOES_ASIDE && !ITS_TURN && K.first == 0 && Q.first != 0 && (Q.going == AWAITED || !RULE(CUE_IS_ON_ITS_WAY)) -> grant(target, Q.first)
 	fi
 }
 
@@ -127,6 +139,7 @@ inline take() {
 		:: sent[r].cue == 0 || !RULE(STEP_AWAITS_CUE) || !RULE(ARM_ONLY_WHO_ASKS) && r == LAST -> deal(sent[r])
 		:: else ->
 			armed[r].term = sent[r].term; armed[r].number = sent[r].number; armed[r].to = sent[r].to; armed[r].from = sent[r].from; armed[r].cue = sent[r].cue;
+			armed[r].neighbour = sent[r].neighbour; armed[r].shown = sent[r].shown;
 			discard(sent[r])
 		fi
 	fi
@@ -151,7 +164,11 @@ inline elect() {
 }
 
 inline check() {
-	for (r : 1 .. LAST) { require(AT(r) != MADE || AT(r - 1) == MADE, Unproven) };
+	if
+	:: BRIDGE -> require(AT(0) != NORMAL || AT(1) == NORMAL, Unproven); require(AT(0) != MADE || AT(1) == MADE, Unproven)
+	:: out -> require(AT(LAST) != MADE || AT(0) == MADE, Unproven)
+	:: else -> for (r : 1 .. LAST) { require(AT(r) != MADE || AT(r - 1) == MADE, Unproven) }
+	fi;
 	for (r : 0 .. LAST) { require(AT(r) >= K.least && AT(r) <= K.most || !RULE(ARM_NO_LEASE), Unforeseen) };
 	r = LAST; q = LAST - 1;
 	i = OWES_A_SIDE_STEP && !GOES_ASIDE && K.waits;
@@ -164,18 +181,21 @@ active proctype world() {
 	:: atomic {
 		choose(r, 0, LAST);
 		if
-		:: grants < GRANTS -> lead()
+		:: grants < GRANTS && !(out && r == 1) -> lead()
 		:: sent[r].number != 0 -> take()
 		:: armed[r].number != 0 && CUED ->
 			reach(ENTERS_ON_CUES, r == LAST && armed[r].to == MADE && known[0].least == NORMAL && term == 1);
 			reach(LEAVES_ON_CUES, armed[r].to == NORMAL);
 			reach(CUED_AFTER_TURNING, armed[r].to == MADE && back);
+			reach(LEAVES_A_BRIDGE_ON_CUE, r == 0 && armed[r].from == SIDE);
+			reach(CUED_PAST_A_BYPASS, r == 2 && armed[r].neighbour == 0);
 			deal(armed[r])
 		:: armed[r].number != 0 -> armed[r].to = ASK; deal(armed[r]) /* it lapses */
 		:: dealt[r].number != 0 && told[r].number == 0 -> told[r].term = dealt[r].term; told[r].number = dealt[r].number; told[r].step = AT(r)
 		:: told[r].number != 0 -> hear()
 		:: r == 0 -> back = !back
 		:: r == 0 && ASIDE -> heldUp = 1
+		:: r == 0 && BYPASS -> out = 1
 		:: r == 0 && term < TERMS -> elect()
 		/* A leased group ends by itself, after the word that shows it. */
 		:: r == 0 && !RULE(ARM_NO_LEASE) && armed[1].number != 0 -> AT(0) = NORMAL
