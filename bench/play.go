@@ -54,6 +54,8 @@ func (b *bench) play(l line, s *system, run int, r *result) error {
 		flags = append(flags, "--devices="+l.devices)
 	}
 	switch {
+	case b.sim && l.served && s.name == ours:
+		err = command(s.program, "sim", file, "--out", out, "--compare=false", "--serve")
 	case b.sim:
 		err = command(s.program, "sim", file, "--out", out, "--compare=false")
 	case l.crowded:

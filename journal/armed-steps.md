@@ -1,7 +1,5 @@
 # Armed steps
 
-**This is not merged.** The code, its models and its tests are [a patch](armed-steps.patch) on 8f9b04dd. [What is left](#what-is-left) is at the end.
-
 ## Problem
 
 A change of mode has about three waves, and each went back to the leader. On `feeder` the later waves took 25 of 40 ms, and on `feeder-lte` 249 of 367.
@@ -97,16 +95,13 @@ The leader could rule the move out once the grant has expired and the cue is kno
 
 ## Evidence
 
-- `models/armed` and `models/expiry` hold in seven configurations, of up to 7.8 million states. Each of their 21 rules fails when it is taken out, there and in a Go test.
+- `models/armed` and `models/expiry` hold in eight configurations, with a bridge and a bypass among them. The usual run has four or five grants, under a million states each, and about a minute of one core in all.
+  With seven grants for two relays, six for two leaders, or five for three relays or a side step, they held once, at up to 7.8 million states. Each of their 21 rules fails when it is taken out, there and in a Go test.
 - The simulator's scenario key `links.served` is the share of relays in their substation's process. The search draws 1, 0.7 and 0, and found each of three planted bugs in about ten seeds each, starting on a grid with modes.
 - No seed has failed: 1,575 on grids with modes with the last version, and 2,050 with earlier ones, of which 1,500 were on any grid.
 - With all relays on one board, the tests of `internal/protocol` passed on the first version, but for four stories whose moves come sooner.
 
 ## What is left
 
-1. Rebase the patch, and run `go run ./manual`. Describe arming in `docs/design.md`, the glossary and the changelog, and renew `docs/performance.md`.
-2. Run 50,000 fresh seeds, those with `--operation`, the audit, and all of `planted` with `-plant -search`. The new draw may have moved other bugs' seeds. Of the whole-system tests only `switches` has run with the patch, and the search's own tests have not.
-3. Have the simulator kill and pause a whole process, and have the checker bound how late an armed step is made. Only tests hold that bound now.
-4. Time it on real processes beside the rival, with `feeder-kill` and the nodes' cores. Each posting is offered to every neighbour, and an open change looks at each relay once more in each step.
-5. Add bridges and bypasses to `models/armed`. Only the tests and the search cover them.
-6. `models/armed` takes about five minutes on a crowded machine, so CI may need smaller bounds.
+- Time it on real processes beside the rival, with `feeder-kill` and the nodes' cores. Each posting is offered to every neighbour, and an open change looks at each relay once more in each step.
+- Run 50,000 fresh seeds, and the audit.

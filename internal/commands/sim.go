@@ -45,6 +45,9 @@ func newSim() *cobra.Command {
 				return err
 			}
 			s.Grid.Compare = compare
+			if serve {
+				s.Links.Served = 1
+			}
 			g, p, err := s.BuildToPlay()
 			if err != nil {
 				return err
@@ -80,7 +83,7 @@ func newSim() *cobra.Command {
 	compareFlag(cmd, &compare)
 	cmd.Flags().Uint64Var(&seeds, "seeds", 1, "play this many seeds, counting up")
 	controlFlag(cmd, &options.Control)
-	cmd.Flags().BoolVar(&serve, "serve", false, "as for run; the layout decides only who leads, since nodes share no core or disk in virtual time")
+	cmd.Flags().BoolVar(&serve, "serve", false, "as for run; the layout decides who leads and which steps are armed, but nodes share no core or disk in virtual time")
 	layOut = serversFlag(cmd, &serve)
 	return cmd
 }
