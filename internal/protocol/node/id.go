@@ -1,6 +1,7 @@
 package node
 
 import (
+	"bytes"
 	"fmt"
 	"strconv"
 
@@ -24,9 +25,13 @@ const MaxMembers = 1 << memberBits
 const (
 	memberBits = 10
 	roleShift  = 24
+	// standbyLetter stands in the role's place in a standby's ID.
+	standbyLetter Role = 't'
+	// standbySuffix ends a standby's name.
+	standbySuffix = 'b'
 )
 
-// ID names a node: "a12.0" is zone 12's first agent, "r12.7" its eighth relay, "s88" the
+// ID names a node: "a12.0" is zone 12's first agent, "r12.7" its eighth relay, "r12.7b" that relay's standby, "s88" the
 // plan's site 88, and "o0" an operator's gateway. The zero ID is no node.
 type ID uint32
 
@@ -78,6 +83,23 @@ func members(name func(zone, index int) ID, zone, count int) []ID {
 // Relay is the ID of one of a zone's relays.
 func Relay(zone, index int) ID { return id(RoleRelay, zone<<memberBits|index) }
 
+// Standby is the ID of a relay's second node. It has the role, the zone and the index of the first.
+func Standby(zone, index int) ID { return id(standbyLetter, zone<<memberBits|index) }
+
+// IsStandby reports whether the node is a relay's second.
+func (i ID) IsStandby() bool { return Role(i>>roleShift) == standbyLetter }
+
+// Principal is a relay's first node, whose name is the relay's own. Any other node is its own.
+func (i ID) Principal() ID { return id(i.Role(), i.number()) }
+
+// Twin is the other of a relay's two nodes.
+func (i ID) Twin() ID {
+	if i.IsStandby() {
+		return i.Principal()
+	}
+	return Standby(i.Zone(), i.Index())
+}
+
 // Site is the ID of a site or transfer, by its index in the plan.
 func Site(index int) ID { return id(RoleSite, index) }
 
@@ -85,7 +107,12 @@ func Site(index int) ID { return id(RoleSite, index) }
 func Operator(index int) ID { return id(RoleOperator, index) }
 
 // Role returns the node's role.
-func (i ID) Role() Role { return Role(i >> roleShift) }
+func (i ID) Role() Role {
+	if i.IsStandby() {
+		return RoleRelay
+	}
+	return Role(i >> roleShift)
+}
 
 func (i ID) number() int { return int(i & (1<<roleShift - 1)) }
 
@@ -108,7 +135,11 @@ func (i ID) AppendText(b []byte) ([]byte, error) {
 	if i.zoned() {
 		b = append(strconv.AppendInt(b, int64(i.Zone()), 10), '.')
 	}
-	return strconv.AppendInt(b, int64(i.Index()), 10), nil
+	b = strconv.AppendInt(b, int64(i.Index()), 10)
+	if i.IsStandby() {
+		b = append(b, standbySuffix)
+	}
+	return b, nil
 }
 
 // MarshalText returns the node's name.
@@ -122,7 +153,8 @@ func (i ID) String() string {
 // UnmarshalText reads a node's name.
 func (i *ID) UnmarshalText(text []byte) error {
 	var zone, index int
-	for _, c := range text[min(1, len(text)):] {
+	digits, standby := bytes.CutSuffix(text[min(1, len(text)):], []byte{standbySuffix})
+	for _, c := range digits {
 		if c == '.' {
 			zone, index = index, 0
 		} else {
@@ -132,6 +164,9 @@ func (i *ID) UnmarshalText(text []byte) error {
 	if len(text) > 0 {
 		switch role := Role(text[0]); role {
 		case RoleAgent, RoleRelay, RoleSite, RoleOperator:
+			if standby {
+				role = standbyLetter
+			}
 			// Anything out of range or misspelt reads back as another name.
 			if *i = id(role, zone<<memberBits|index); i.String() == string(text) {
 				return nil

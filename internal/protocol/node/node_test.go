@@ -21,3 +21,15 @@ func TestBoundsCoverOneFastAndOneSlowClock(t *testing.T) {
 func TestAssertionsAreOnInEveryBuild(t *testing.T) {
 	require.PanicsWithValue(t, "broken invariant: epochs rise", func() { node.Assert(false, "epochs rise") })
 }
+
+func TestAStandbyHasItsRelaysPlaceAndANameOfItsOwn(t *testing.T) {
+	relay, standby := node.Relay(12, 7), node.Standby(12, 7)
+	require.Equal(t, []any{node.RoleRelay, 12, 7, "r12.7b"}, []any{standby.Role(), standby.Zone(), standby.Index(), standby.String()})
+	require.Equal(t, []node.ID{relay, relay, relay, standby}, []node.ID{relay.Principal(), standby.Principal(), standby.Twin(), relay.Twin()})
+	var read node.ID
+	require.NoError(t, read.UnmarshalText([]byte("r12.7b")))
+	require.Equal(t, standby, read)
+	for _, name := range []string{"a12.0b", "s88b", "t12.7", "r12.7bb", "rb", "b"} {
+		require.Error(t, read.UnmarshalText([]byte(name)), name)
+	}
+}
