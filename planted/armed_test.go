@@ -33,7 +33,7 @@ var armedRules = []rule{
 		"\nif relay.process != 0 && o.lease > 0 && r < 2 { grant.After = []wire.Cue{{Relay: r + 1, Group: o.group}} }"}),
 	without("ASIDE_OVER_ARMED", "switching/AnArmedRelayStepsAsideWithNoAnswerFirst", neverAsideIfArmed),
 	without("ASIDE_NAMES_ITS_START", "ASideStepThatComesAfterTheArmedOneIsRefused", change{"relay", " || n.spec.fallback(g.From) != n.spec.fallback(s.Group)", ""}),
-	without("ARMED_IS_POLLED", "ArmingHidesNoSilenceBehindASlowRelay", change{"zone", " || a.pollIsDue(now, relay, step.polled)", ""}),
+	without("ARMED_IS_POLLED", "ArmingHidesNoSilenceBehindASlowRelay", change{"zone", " || (renewals{a.leases}).pollIsDue(now, relay, step.polled)", ""}),
 	without("GRANT_EXPIRES", "AnArmedStepLapsesAndIsGrantedAgainPlainly", change{"wire", "cmp.Or(m.Until, node.Never)", "cmp.Or(node.Never, m.Until)"}),
 	without("EXPIRY_FROM_STAMP", "AnArmedStepThatArrivesLateHasLapsed",
 		change{"relay", "\tcase *wire.Grant:\n", "\tcase *wire.Grant:\nif body.Armed() { body.Until = now + time.Second }\n"}),
@@ -43,6 +43,6 @@ var armedRules = []rule{
 	without("WAY_BACK_VOIDS", "TheWayBackWaitsForNoArmedStepToLapse", change{"zone", unwantedStep, "if (halt{a.modes}).stands() {"}),
 	without("PERSON_VOIDS", "AnArmedStepIsVoidedByAPersonInAnotherProcess", change{"zone", unwantedStep, "if !a.wants(r, step.group, step.phase) && !(halt{a.modes}).stands() {"}),
 	without("NEIGHBOURS_PERSON_VOIDS", "AnArmedStepIsVoidedByANeighboursPersonWithNoLeader", change{"relay", " || n.meetsPerson(g)", ""}),
-	without("HOLD_VOIDS_FOR_A_SWITCH", "TheWayBackWaitsForNoArmedStepToLapse", change{"zone", unwantedStep, "if !a.wants(r, step.group, step.phase) && !a.desk.anyRelayHeld() {"}),
-	without("HOLD_SPARES_THE_REST", "AHoldVoidsOnlyTheArmedStepsThatServeASwitch", change{"zone", unwantedStep, "if !a.wants(r, step.group, step.phase) || a.desk.anyRelayHeld() {"}),
+	without("HOLD_VOIDS_FOR_A_SWITCH", "TheWayBackWaitsForNoArmedStepToLapse", change{"zone", unwantedStep, "if !a.wants(r, step.group, step.phase) && !a.modes.desk.anyRelayHeld() {"}),
+	without("HOLD_SPARES_THE_REST", "AHoldVoidsOnlyTheArmedStepsThatServeASwitch", change{"zone", unwantedStep, "if !a.wants(r, step.group, step.phase) || a.modes.desk.anyRelayHeld() {"}),
 }

@@ -9,7 +9,7 @@ import (
 )
 
 // AddStandby tells a node of a relay's standby. It concerns the relay's two nodes and its zone's agents, and no other.
-func (c *Config) AddStandby(standby Peer) {
+func AddStandby(c *Config, standby Peer) {
 	switch {
 	case c.Node.Principal() == standby.ID.Principal():
 		c.Paired = true
@@ -39,7 +39,7 @@ func (c *Config) Unpairable() string {
 
 func (c *Config) validateStandbys() error {
 	if c.Node.IsStandby() && !c.Paired {
-		return fmt.Errorf("%s is a standby, so it needs paired", c.Node)
+		return fmt.Errorf("%s is the standby of %s, so it needs paired", c.Node, c.Node.Principal())
 	}
 	if why := c.Unpairable(); c.Paired && why != "" {
 		return fmt.Errorf("%s cannot be paired: %s", c.Node, why)

@@ -27,7 +27,7 @@ func (le *leases) grantAhead(now node.Time) {
 	}
 	if !onLadders {
 		ahead := func(r int) bool { return le.mayGoAhead(r, c) }
-		armer{le}.armAll(now, c, le.log.flight.Modes.Phase, ahead, func(r int, step offer) { le.sendAhead(now, r, step, c) })
+		le.armer.armAll(now, c, le.log.flight.Modes.Phase, ahead, func(r int, step offer) { le.sendAhead(now, r, step, c) })
 	}
 }
 
@@ -42,13 +42,13 @@ func (le *leases) sendAhead(now node.Time, r int, move offer, c *node.Certificat
 	if move.group == plan.Inactive {
 		return
 	}
-	relay, grant := &le.relays[r], le.number(now, r, move)
-	grant.Certificate, relay.ahead = c, true
+	relay := &le.relays[r]
+	relay.ahead = true
+	grant := le.number(now, r, move)
+	grant.Certificate = c
 	grant.Ordered = len(le.log.flight.Notes) > 0 || relay.told < le.log.ordered
 	le.link.Send(now, relay.ID, grant)
-	if grant.Armed() {
-		relay.armed.ahead = true
-	} else if move.step {
+	if move.step && !grant.Armed() {
 		le.asked(now, &relay.Contact) // no lease is renewed in a change, so nothing else would settle it soon
 	}
 }

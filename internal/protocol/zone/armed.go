@@ -5,6 +5,7 @@ import (
 
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
+	"github.com/epochrelay/epochrelay/internal/protocol/wire"
 )
 
 // Relays whose nodes share a process hand a change's waves to each other. The leader arms each step at once, with the moves
@@ -18,7 +19,7 @@ const (
 	slowestArmed = 100 * time.Millisecond
 )
 
-// armedStep is a relay's newest grant, while that is armed and has been neither made nor answered. Its group is otherwise Inactive.
+// armedStep is a grant that waits at its node.
 type armedStep struct {
 	offer
 	phase node.Phase
@@ -31,25 +32,45 @@ type armedStep struct {
 	owed bool
 }
 
-// owedGrant is the number of the newest grant that a relay should have answered by now.
-func (relay *relayState) owedGrant() uint64 {
-	if relay.armed.group != plan.Inactive && !relay.armed.owed {
-		return relay.armed.first - 1
-	}
-	return relay.number
+// armer arms steps, and follows them.
+type armer struct {
+	*tenure
+	log    *log
+	modes  *modes
+	leases *leases
+
+	// steps are those that stand, by relay.
+	steps map[int]*armedStep
 }
 
-// armer arms steps, and follows them. It has no state of its own.
-type armer struct{ *leases }
+// stands reports whether a relay's newest grant is armed, and has been neither made nor answered.
+func (a *armer) stands(r int) bool { return a.steps[r] != nil }
+
+func (a *armer) forget(r int) { delete(a.steps, r) }
+
+// hear takes in a relay's report.
+func (a *armer) hear(r int, report *wire.RelayReport) {
+	if a.stands(r) && (report.Answered == a.leases.relays[r].number || report.Group == a.steps[r].group) {
+		a.forget(r)
+	}
+}
+
+// owedGrant is the number of the newest grant that a relay should have answered by now.
+func (a *armer) owedGrant(r int) uint64 {
+	if a.stands(r) && !a.steps[r].owed {
+		return a.steps[r].first - 1
+	}
+	return a.leases.relays[r].number
+}
 
 // armAll has send arm each step that an epoch in some phase names, and that waits only for moves on their way in its own process.
-func (a armer) armAll(now node.Time, c *node.Certificate, phase node.Phase, among func(r int) bool, send func(r int, step offer)) {
+func (a *armer) armAll(now node.Time, c *node.Certificate, phase node.Phase, among func(r int) bool, send func(r int, step offer)) {
 	if a.modes.change == nil || phase == node.Closed {
 		return
 	}
 	for more := true; more; { // each step may be the cue of another
 		more = false
-		for r := range a.relays {
+		for r := range a.leases.relays {
 			if step := a.offer(now, r, c, phase); step.group != plan.Inactive && among(r) {
 				send(r, step)
 				more = true
@@ -59,16 +80,18 @@ func (a armer) armAll(now node.Time, c *node.Certificate, phase node.Phase, amon
 }
 
 // armCertified is armAll for the last certified epoch.
-func (a armer) armCertified(now node.Time) {
+func (a *armer) armCertified(now node.Time) {
 	all := func(int) bool { return true }
-	a.armAll(now, a.log.certificate, a.log.saved.Modes.Phase, all, func(r int, step offer) { a.send(now, r, step) })
+	a.armAll(now, a.log.certificate, a.log.saved.Modes.Phase, all, func(r int, step offer) { a.leases.send(now, r, step) })
 }
 
-func (a armer) together(r, other int) bool { return a.relays[r].process == a.relays[other].process }
+func (a *armer) together(r, other int) bool {
+	return a.leases.relays[r].process == a.leases.relays[other].process
+}
 
 // offer returns the armed grant of a relay's next step, if it may have one.
-func (a armer) offer(now node.Time, r int, c *node.Certificate, phase node.Phase) offer {
-	mo, relay := a.modes, &a.relays[r]
+func (a *armer) offer(now node.Time, r int, c *node.Certificate, phase node.Phase) offer {
+	mo, relay := a.modes, &a.leases.relays[r]
 	able := relay.process != 0 && relay.Usable.Set && relay.report.Epoch != 0 && relay.Reading() <= slowestArmed
 	if !able || relay.ahead || relay.proving || relay.report.Busy || relay.Ailing() {
 		return offer{}
@@ -85,43 +108,43 @@ func (a armer) offer(now node.Time, r int, c *node.Certificate, phase node.Phase
 
 // wants reports whether nothing but its turn keeps the leader from granting a step. A person, a side step and the way back all
 // end that. A hold does so only by turning the change round, as it does for a switch that has not closed.
-func (a armer) wants(r int, group plan.Group, phase node.Phase) bool {
+func (a *armer) wants(r int, group plan.Group, phase node.Phase) bool {
 	mo := a.modes
-	return mo.change != nil && !mo.isOut(r) && !(halt{mo}).stands() && !a.people.releasing(r) && mo.isNextStep(r, group, phase)
+	return mo.change != nil && !mo.isOut(r) && !(halt{mo}).stands() && !mo.people.releasing(r) && isNextStep(mo, r, group, phase)
 }
 
 // note comes before any grant is sent.
-func (a armer) note(now node.Time, r int, o offer) {
-	relay := &a.relays[r]
+func (a *armer) note(now node.Time, r int, o offer) {
+	relay := &a.leases.relays[r]
 	switch {
 	case o.after == nil:
-		relay.armed = armedStep{}
-	case relay.armed.group == plan.Inactive:
-		relay.armed = armedStep{offer: o, phase: a.modes.phase, first: relay.number, lapsed: now + armedFor + a.link.Patience(relay.ID), polled: relay.sent}
-		a.alarm.Reached(now, relay.armed.lapsed)
+		a.forget(r)
+	case !a.stands(r):
+		lapsed := now + armedFor + a.link.Patience(relay.ID)
+		a.steps[r] = &armedStep{offer: o, phase: a.modes.phase, first: relay.number, ahead: relay.ahead, lapsed: lapsed, polled: relay.sent}
+		a.alarm.Reached(now, lapsed)
 	}
 }
 
 // follow voids a relay's armed step if it is no longer wanted. It reports whether the step stands, and the relay is to be sent nothing.
-func (a armer) follow(now node.Time, r int) (stands bool) {
-	relay := &a.relays[r]
-	step := &relay.armed
-	if step.group == plan.Inactive {
+func (a *armer) follow(now node.Time, r int) bool {
+	relay, step := &a.leases.relays[r], a.steps[r]
+	if step == nil {
 		return false
 	}
 	if !a.wants(r, step.group, step.phase) {
-		a.readNow(now, r)
+		a.leases.readNow(now, r)
 		return false
 	}
 	if step.ahead && !relay.ahead {
 		step.ahead = false
-		a.send(now, r, step.offer)
+		a.leases.send(now, r, step.offer)
 	}
-	if !step.owed && (a.modes.change.MayMove(r, a.modes.direction()) || a.pollIsDue(now, relay, step.polled)) {
+	if !step.owed && (a.modes.change.MayMove(r, a.modes.direction()) || (renewals{a.leases}).pollIsDue(now, relay, step.polled)) {
 		step.owed = true
-		a.asked(now, &relay.Contact)
+		a.leases.await(now, r)
 	}
 	// An earlier grant may be overdue already. Asking again would void this one before it has had its chance.
-	lost := relay.Overdue(now, a.queued(), a.alarm) && a.reached(now, relay.sent+a.link.Patience(relay.ID))
+	lost := relay.Overdue(now, a.leases.queued(), a.alarm) && a.reached(now, relay.sent+a.link.Patience(relay.ID))
 	return !lost && !a.reached(now, step.lapsed)
 }

@@ -46,7 +46,7 @@ func TestRelaysGoBackOnlyAsFarAsTheShorterFastTrip(t *testing.T) {
 	l.leases.relays[1].lost = true
 	require.Equal(t, leaving, l.next(long))
 	require.EqualValues(t, 3, l.modes.named(0))
-	l.modes.noteStep(1, 1)
+	l.modes.noteStep(1, 1, false)
 	l.modes.change.Answered(1, 1, 3)
 	require.Equal(t, node.Modes{Ordered: fastTrip, In: fastTrip, Phase: node.Entering}, l.next(long))
 }

@@ -339,14 +339,14 @@ func (mo *modes) shift(now node.Time, r int) offer {
 // stepUnder returns the grant of a relay's next step, if its turn has come, and an epoch in that phase names it.
 func (mo *modes) stepUnder(r int, c *node.Certificate, phase node.Phase) offer {
 	relay, target := &mo.leases.relays[r], c.Groups[r]
-	if !relay.report.Busy && mo.isNextStep(r, target, phase) && mo.change.MayMove(r, mo.direction()) {
+	if !relay.report.Busy && isNextStep(mo, r, target, phase) && mo.change.MayMove(r, mo.direction()) {
 		return offer{group: target, from: relay.report.Group, step: true, epoch: c.Epoch}
 	}
 	return offer{}
 }
 
 // isNextStep reports whether a group that an epoch in some phase names is the one to grant a relay when its turn comes.
-func (mo *modes) isNextStep(r int, target plan.Group, phase node.Phase) bool {
+func isNextStep(mo *modes, r int, target plan.Group, phase node.Phase) bool {
 	switch {
 	case mo.leases.relays[r].lost: // a move that is never answered would keep the others from going back, and a section from closing again
 	case mo.phase == node.Closed || mo.phase != phase:
@@ -365,7 +365,12 @@ func (mo *modes) awaitReadings() {
 }
 
 // noteStep comes before the grant of a relay's next step is sent.
-func (mo *modes) noteStep(r int, number uint64) { mo.change.Granted(r, number, mo.direction()) }
+func (mo *modes) noteStep(r int, number uint64, armed bool) {
+	mo.change.Granted(r, number, mo.direction())
+	if armed {
+		mo.change.Armed(r)
+	}
+}
 
 // hearStep takes in a relay's group, and reports whether the change can have put it there.
 func (mo *modes) hearStep(r int, answered uint64, group plan.Group) bool {
