@@ -32,6 +32,9 @@ type armedStep struct {
 	owed bool
 }
 
+func (s *armedStep) goesInFull() { s.ahead = false }
+func (s *armedStep) fallsDue()   { s.owed = true }
+
 // armer arms steps, and follows them.
 type armer struct {
 	*tenure
@@ -137,11 +140,11 @@ func (a *armer) follow(now node.Time, r int) bool {
 		return false
 	}
 	if step.ahead && !relay.ahead {
-		step.ahead = false
+		step.goesInFull()
 		a.leases.send(now, r, step.offer)
 	}
 	if !step.owed && (a.modes.change.MayMove(r, a.modes.direction()) || (renewals{a.leases}).pollIsDue(now, relay, step.polled)) {
-		step.owed = true
+		step.fallsDue()
 		a.leases.await(now, r)
 	}
 	// An earlier grant may be overdue already. Asking again would void this one before it has had its chance.
