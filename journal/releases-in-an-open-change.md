@@ -41,3 +41,7 @@ The checker had not seen the release take effect, since that needed no write and
 A visit before that restart, or any change of group, needs a release as before (`idle-visits-to-a-new-node.toml` keeps the seed).
 The history cannot tell that grant from a notice of the same epoch. So a release that was still waiting is excused too, if a notice named its group before the restart.
 Asking for a release after every visit to a new node would have satisfied the checker too, but would hold up fast trips.
+
+## A person who chose what the zone was granting
+
+The checker took such a choice for a release. The nodes have needed one there since a person's choice of any other default is logged, so `Undone` could not see them lose that rule. The excuse is gone, and a story holds the checker to that.

@@ -83,6 +83,11 @@ func TestAZoneStandsOnlyWhereThePlanHasProven(t *testing.T) {
 		{name: "the head clears for a tail that does not trip", play: func(s *story) { s.fastTrip().fault(head, 50*ms) }},
 
 		{name: "a person's default is written over", breaks: "Invariants", says: "Undone", play: func(s *story) { byHand(s).grant(tail, 2) }},
+		{name: "they chose what the zone was about to grant", breaks: "Invariants", says: "Undone", play: func(s *story) {
+			s.order().commit(3, 3).add(history.Record{Kind: history.Adopted, Node: tail, Epoch: s.epoch})
+			s.do(history.Local, tail).active(tail, 3, node.CauseOutside).wait(second).do(history.Remote, tail).wait(second)
+			s.reorder().commit(2, 2).grant(tail, 2)
+		}},
 		{name: "an operator has released it", play: func(s *story) { byHand(s).do(history.Released, tail).grant(tail, 2) }},
 		{name: "the next person has been since", breaks: "Invariants", says: "Undone", play: func(s *story) {
 			byHand(s).do(history.Released, tail).wait(second).do(history.Local, tail).wait(second).do(history.Remote, tail).grant(tail, 2)

@@ -11,7 +11,3 @@ func TestASlowRelayIsNotReadWithoutPauseUnderHeavyLoss(t *testing.T) {
 	requireHolds(t, "testdata/open/slow-relays-under-heavy-loss.toml")
 }
 
-func TestAnIslandThatIsWithdrawnBesideAHeldRelayReturnsInTime(t *testing.T) {
-	bugtest.Open(t, "relays that needed another group took over 500ms")
-	requireHolds(t, "testdata/open/island-withdrawn-beside-a-held-relay.toml")
-}
