@@ -18,8 +18,12 @@
 |---|---|
 | The API signs with Ed25519 | APIs have no signing keys, so every deployment would need new ones copied to its agents |
 | The name goes into the zone's log, as a hold's does | That changes a stored format, and a switch's move would wait for a longer entry. The record is where the name is read |
-| Drop the API's own file | The node keeps remarks only in memory, and an order that it never answered has none |
+| Drop the API's own file | An order that the node never took has none there |
 
-**Left.** The name is lost only if the API's disk is lost and the node restarts, both before a leader is reached. A stolen node's key can withhold a remark, or repeat a true one to a later leader. A repeat has the time of the first order. No move depends on a remark, so the models are unchanged.
+**Third fix.** The name was still lost if the API's disk was lost and the node restarted, both before a leader was reached. The node now stores each remark in its memory, until the zone has it. It answers the order only then, or after 100 ms if its disk is failing.
+A memory holds only numbers, so the text is in a fact's name, and the stored format is the same. Such facts leave a memory blank, since a switch takes any other for a sign that it has met its zones.
+To hold the order back until a leader had the remark was the other way. But a switch that isolates nothing returns with no agent, and no move should wait for the record.
 
-**Tests.** `TestTheRecordNamesWhoWorkedASwitchThoughItsAPIStops`, `TestTheRecordNamesWhoWorkedASwitchThoughItsAPINeverReturns`, `TestASwitchsNodeCanPassARemarkOnButMakeNone`.
+**Left.** Both disks would have to be lost. A stolen node's key can withhold a remark, or repeat a true one to a later leader. A repeat has the time of the first order. No move depends on a remark, so the models are unchanged.
+
+**Tests.** `TestTheRecordNamesWhoWorkedASwitchThoughItsAPIStops`, `TestTheRecordNamesWhoWorkedASwitchThoughItsAPINeverReturns`, `TestTheRecordNamesWhoWorkedASwitchThoughItsNodeRestartsToo`, `TestASwitchsNodeCanPassARemarkOnButMakeNone`.

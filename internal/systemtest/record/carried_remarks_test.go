@@ -41,3 +41,26 @@ func TestTheRecordNamesWhoWorkedASwitchThoughItsAPINeverReturns(t *testing.T) {
 		}
 	})
 }
+
+func TestTheRecordNamesWhoWorkedASwitchThoughItsNodeRestartsToo(t *testing.T) {
+	rig.InBubble(t, func(t *testing.T, w host.World) {
+		network := rig.NewNetwork(w)
+		c := rig.RunningModes(t, network)
+		name := c.SwitchOf(plan.Restoration)
+		tie, beside, agents := "/v1/transfers/"+name, c.NodeOfSwitch(name), append(c.Agents(), node.Agents(c.Plan.Zones[1])...)
+		c.Must("DELETE", tie+rig.LongWait+"&by=Ada", "")
+		time.Sleep(5 * time.Second)
+		c.Sever(network, rig.Operator, agents...)
+		heal := c.Sever(network, beside, agents...)
+		c.Call("DELETE", tie+"?wait=1s&by=Sam&reason="+strings.Repeat("%3C", 200), "")
+		c.Stops[rig.Operator]()
+		start := c.Without(beside)
+		heal()
+		start()
+		time.Sleep(10 * time.Second)
+		for zone := range c.Plan.Zones {
+			require.Equal(t, 1, timesNamed(c, zone, "Sam"), "only the disk of the switch's node had this")
+			require.Equal(t, 1, timesNamed(c, zone, "Ada"))
+		}
+	})
+}
