@@ -71,7 +71,7 @@ func TestARepeatAfterAHoldOpensNoSectionThatIsHome(t *testing.T) {
 		require.Equal(t, reply.TransferDeclined, withdraw(), "its client may have had no answer, and would close the section now")
 		require.Equal(t, "home", rig.Decoded[sites.Standing](c, "GET", tie, "").Position)
 		c.Without(c.NodeOfSwitch(c.SwitchOf(plan.Restoration)))()
-		require.Equal(t, reply.Superseded, withdraw(), "its node has forgotten the key")
+		require.Equal(t, reply.TransferDeclined, withdraw(), "its node has forgotten the key")
 	})
 }
 
@@ -88,10 +88,13 @@ func TestAnOldWithdrawalClosesNoSectionThatHasBeenOpenedSince(t *testing.T) {
 				c.Must("PUT", rig.Back+rig.LongWait, "")
 				require.Equal(t, reply.TransferConflict, c.Call("PUT", rig.There+rig.LongWait, "").Code)
 				c.Must("DELETE", rig.Back+rig.LongWait, "")
-				if time.Sleep(time.Second); restarts {
+				time.Sleep(time.Second)
+				refusal := reply.Superseded
+				if restarts {
 					c.Without(c.NodeOfSwitch(name))()
+					refusal = reply.TransferDeclined // nothing is left to show the opening
 				}
-				require.Equal(t, reply.Superseded, old())
+				require.Equal(t, refusal, old())
 			})
 		})
 	}

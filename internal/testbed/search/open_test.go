@@ -10,4 +10,3 @@ func TestASlowRelayIsNotReadWithoutPauseUnderHeavyLoss(t *testing.T) {
 	bugtest.Open(t, "was read for 10s with no pause")
 	requireHolds(t, "testdata/open/slow-relays-under-heavy-loss.toml")
 }
-

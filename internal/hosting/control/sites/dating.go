@@ -54,16 +54,22 @@ func (d *Client) untilInTurn(ctx context.Context, site int, try func(context.Con
 }
 
 // dateRequest gives a request its attempt's date. What follows from a refusal is not the client's order, and is never too old.
-func (d *Client) dateRequest(ctx context.Context, site *plan.Site, tell *wire.Tell) {
+// It reports whether the request is a repeated withdrawal that no log shows to have been replaced, though it may have been.
+func (d *Client) dateRequest(ctx context.Context, site *plan.Site, tell *wire.Tell) (inDoubt bool) {
 	a, _ := ctx.Value(attemptKey{}).(attempt)
 	tell.Wanted = a.wanted
 	if tell.Status == nil {
-		return
+		return false
 	}
 	d.watcher.Lock()
 	defer d.watcher.Unlock()
 	tell.Key, tell.Undated = a.key, a.undated
-	if a.crossed != nil && !tell.Opened {
-		tell.Stale, tell.Replaced = max(0, a.wanted-*a.crossed), d.replaced(site, *tell.Status, *a.crossed)
+	if a.crossed == nil || tell.Opened {
+		return false
 	}
+	logged, differs := d.loggedSince(site, *tell.Status, *a.crossed)
+	// A switch may have been opened or held since with no other status, so a withdrawal must be given anew.
+	inDoubt = logged && !differs && site.Control == plan.Switched && !tell.Status.Connected
+	tell.Stale, tell.Replaced = max(0, a.wanted-*a.crossed), differs || inDoubt
+	return inDoubt
 }

@@ -160,7 +160,7 @@ func (d *Client) tell(ctx context.Context, index int, message wire.Tell, enough 
 		}
 		message.Number = d.watcher.Next()
 	}
-	d.dateRequest(ctx, site, &message)
+	inDoubt := d.dateRequest(ctx, site, &message)
 	picture.Ask(ctx, d.watcher, d.newest.begin(index, &message), func(told *wire.Told) bool {
 		if told.Number != message.Number || len(told.Epochs) != len(site.Zones) {
 			return false
@@ -172,6 +172,9 @@ func (d *Client) tell(ctx context.Context, index int, message wire.Tell, enough 
 		standing, err = d.standing(site, told), nil
 		standing.expire(site, &message, d.node.Now())
 		switch {
+		case told.Overtaken && inDoubt && told.Seq == 0:
+			err = reply.Refuse(reply.TransferDeclined, "the node of %s has restarted since this withdrawal was first given, and cannot tell "+
+				"whether its section has been opened since. Find that out, before you withdraw it again", site.Name)
 		case told.Overtaken:
 			err = overtakenError{d.node.Now() - node.AtLeast(told.OvertakenFor)}
 		case status != nil && !told.Remote:

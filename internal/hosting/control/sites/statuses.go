@@ -1,8 +1,6 @@
 package sites
 
 import (
-	"slices"
-
 	"github.com/epochrelay/epochrelay/internal/hosting/control/picture"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
@@ -41,13 +39,14 @@ func (d *Client) NoteStatuses(z *picture.Zone) {
 	d.feeders[z.Plan.Index].statuses.note(d.node.Now(), z.View)
 }
 
-// replaced reports whether a site may have had a request since an instant, which a status would undo. It needs the lock.
-func (d *Client) replaced(site *plan.Site, status plan.Status, since node.Time) bool {
-	return slices.ContainsFunc(d.watcher.ZonesOf(site), func(z *picture.Zone) bool {
-		return slices.ContainsFunc(d.feeders[z.Plan.Index].statuses, func(s seenStatus) bool {
-			// A switch may have been opened or held since with no other status, so a withdrawal must be given anew.
-			withdraws := site.Control == plan.Switched && !status.Connected
-			return s.Site == site.Index && s.by > max(0, since) && (s.Status != status || withdraws)
-		})
-	})
+// loggedSince reports whether a site's zones have saved a status since an instant, and whether any differs from a request's. It needs the lock.
+func (d *Client) loggedSince(site *plan.Site, status plan.Status, since node.Time) (logged, differs bool) {
+	for _, z := range d.watcher.ZonesOf(site) {
+		for _, s := range d.feeders[z.Plan.Index].statuses {
+			if s.Site == site.Index && s.by > max(0, since) {
+				logged, differs = true, differs || s.Status != status
+			}
+		}
+	}
+	return logged, differs
 }

@@ -6,27 +6,26 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/epochrelay/epochrelay/internal/files/bugtest"
 	"github.com/epochrelay/epochrelay/internal/hosting/control/reply"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/systemtest/rig"
 )
 
-func TestAWithdrawalByHandCanBeRepeatedAcrossARestartOfItsNode(t *testing.T) {
-	const symptom = "its own first try has superseded it"
-	bugtest.Open(t, symptom)
+func TestAWithdrawalByHandThatIsRepeatedAcrossARestartOfItsNodeIsNotCalledSuperseded(t *testing.T) {
 	rig.InBubble(t, func(t *testing.T, w host.World) {
 		c := rig.RunningModes(t, w)
 		c.SwitchesAreHome()
 		name := c.SwitchOf(plan.Restoration)
-		c.Must("PUT", "/v1/transfers/"+name+rig.LongWait, "")
+		tie := "/v1/transfers/" + name + rig.LongWait
+		c.Must("PUT", tie, "")
 		time.Sleep(3 * time.Second)
-		withdraw := c.Repeatable("DELETE", "/v1/transfers/"+name+rig.LongWait)
+		withdraw := c.Repeatable("DELETE", tie)
 		require.Empty(t, withdraw())
 		time.Sleep(3 * time.Second)
 		c.Without(c.NodeOfSwitch(name))()
 		time.Sleep(time.Second)
-		require.NotEqual(t, reply.Superseded, withdraw(), symptom)
+		require.Equal(t, reply.TransferDeclined, withdraw(), "nothing has replaced it, but its node cannot know that")
+		c.Must("DELETE", tie, "")
 	})
 }
