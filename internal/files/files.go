@@ -4,6 +4,7 @@ package files
 
 import (
 	"bufio"
+	"bytes"
 	"errors"
 	"io"
 	"io/fs"
@@ -27,6 +28,18 @@ func Replace(path string, content []byte, mode fs.FileMode) error {
 		_, err := w.Write(content)
 		return err
 	})
+}
+
+// Refresh is Replace, but leaves a file that is right already. Comparing costs far less than writing and syncing.
+func Refresh(path string, content []byte, mode fs.FileMode) error {
+	info, err := os.Lstat(path)
+	mayStay := err == nil && info.Mode().IsRegular() && info.Size() == int64(len(content)) && (mode == Public || info.Mode().Perm() == mode)
+	if mayStay {
+		if held, err := os.ReadFile(path); err == nil && bytes.Equal(held, content) {
+			return nil
+		}
+	}
+	return Replace(path, content, mode)
 }
 
 // Stream is Replace for content that is written bit by bit. The writer is buffered, and its first

@@ -1,14 +1,17 @@
 package files
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
 	"maps"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strings"
+	"sync"
 	"syscall"
 
 	"golang.org/x/sync/errgroup"
@@ -102,10 +105,8 @@ func (s swap) replace(members []string, write func(stage string) error, start fu
 	if err := os.MkdirAll(s.in(after), 0o755); err != nil {
 		return err
 	}
-	for _, name := range old {
-		if err := start(s, name); err != nil {
-			return err
-		}
+	if err := SideBySide(len(old), func(i int) error { return start(s, old[i]) }); err != nil {
+		return err
 	}
 	if err := write(s.in(after)); err != nil {
 		return err
@@ -114,11 +115,7 @@ func (s swap) replace(members []string, write func(stage string) error, start fu
 	if err != nil {
 		return err
 	}
-	changed := slices.DeleteFunc(union(old, fresh), func(name string) bool {
-		was, _ := os.Stat(s.at(name))
-		is, _ := os.Stat(s.in(after, name))
-		return os.SameFile(was, is)
-	})
+	changed := s.changed(union(old, fresh))
 	for _, name := range changed {
 		if err := s.prepare(name); err != nil {
 			return err
@@ -127,22 +124,46 @@ func (s swap) replace(members []string, write func(stage string) error, start fu
 	return s.commit(changed)
 }
 
+// changed leaves out the names that the stage has as they were.
+func (s swap) changed(names []string) []string {
+	_ = SideBySide(len(names), func(i int) error {
+		was, _ := os.Stat(s.at(names[i]))
+		if is, _ := os.Stat(s.in(after, names[i])); os.SameFile(was, is) {
+			names[i] = ""
+		}
+		return nil
+	})
+	return slices.DeleteFunc(names, func(name string) bool { return name == "" })
+}
+
+// SideBySide works on each of many files, by its index, and returns the first one's error.
+// Each processor takes a run of them, so that they seldom wait for the same folder.
+func SideBySide(count int, work func(i int) error) error {
+	var workers sync.WaitGroup
+	failures := make([]error, min(count, runtime.GOMAXPROCS(0)))
+	for run := range failures {
+		workers.Go(func() {
+			for i := run * count / len(failures); i < (run+1)*count/len(failures) && failures[run] == nil; i++ {
+				failures[run] = work(i)
+			}
+		})
+	}
+	workers.Wait()
+	return cmp.Or(failures...)
+}
+
 // existing lists the files that the members match.
 func (s swap) existing(members []string) (names []string, err error) {
-	for _, member := range members {
-		matches, err := fs.Glob(os.DirFS(string(s)), member)
-		if err != nil {
-			return nil, err
-		}
+	found := make([][]string, len(members))
+	err = SideBySide(len(members), func(i int) error {
+		matches, err := fs.Glob(os.DirFS(string(s)), members[i])
 		for _, match := range matches {
-			found, err := list(string(s), match)
-			if err != nil {
-				return nil, err
-			}
-			names = append(names, found...)
+			under, unlisted := list(string(s), match)
+			found[i], err = append(found[i], under...), cmp.Or(err, unlisted)
 		}
-	}
-	return union(names, nil), nil
+		return err
+	})
+	return union(slices.Concat(found...), nil), err
 }
 
 // borrow gives a member a second name in the stage.

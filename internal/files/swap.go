@@ -103,7 +103,7 @@ func copyFolder(from, to, name string) error {
 	if err != nil {
 		return err
 	}
-	return os.Mkdir(path, info.Mode().Perm())
+	return os.MkdirAll(path, info.Mode().Perm()) // another of its files may have made it meanwhile
 }
 
 // point makes path a symbolic link, in one step.

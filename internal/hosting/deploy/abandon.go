@@ -75,9 +75,10 @@ func (d *Deployment) setAside(nodes []node.ID) error {
 }
 
 func (d *Deployment) eachOf(nodes []node.ID, do func(machine string, id node.ID) error) error {
+	sorted := slices.Sorted(slices.Values(nodes))
 	for machine, own := range d.Machines {
 		for _, id := range own {
-			if !slices.Contains(nodes, id) {
+			if _, listed := slices.BinarySearch(sorted, id); !listed {
 				continue
 			}
 			if err := do(machine, id); err != nil {

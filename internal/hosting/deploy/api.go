@@ -1,6 +1,7 @@
 package deploy
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -67,6 +68,8 @@ func (l *Layout) addAPI(p *plan.Plan, placed inventory.PlacedAPI, m *inventory.M
 type apiLayout struct {
 	plan *plan.Plan
 	grid *grid.Grid
+	// furniture has the files of the two.
+	furniture api.Furniture
 	// generated says that the grid was made from a [grid] table, and superseded that the deployment's own has been kept for that reason.
 	generated, superseded bool
 }
@@ -79,11 +82,14 @@ func (l *Layout) Draw(g *grid.Grid) error {
 	if l.api == nil {
 		return nil
 	}
-	if err := l.api.plan.MadeFor(g); err != nil {
+	unfit := make(chan error, 1)
+	go func() { unfit <- l.api.plan.MadeFor(g) }() // this writes the grid out too
+	furniture, err := api.FurnitureOf(g, l.api.plan)
+	if err := <-unfit; err != nil {
 		return fmt.Errorf("the plan is not this grid's: %w", err)
 	}
-	l.api.grid = g
-	return nil
+	l.api.grid, l.api.furniture = g, furniture
+	return err
 }
 
 // Generated says that the grid comes of a [grid] table, from which an earlier release may have made another.
@@ -98,7 +104,7 @@ func (a *apiLayout) furnish(d *Deployment) (err error) {
 		return nil
 	}
 	for _, folder := range d.apiFolders() {
-		err = errors.Join(err, api.Furnish(folder, a.grid, a.plan))
+		err = errors.Join(err, a.furniture.Furnish(folder))
 	}
 	return err
 }
@@ -114,6 +120,10 @@ func (a *apiLayout) suits(d *Deployment) error {
 		return nil
 	}
 	file := filepath.Join(folders[0], api.GridFile)
+	text, _ := os.ReadFile(file) // reading it as a grid meets the same failure
+	if bytes.Equal(text, a.furniture.Grid) {
+		return nil
+	}
 	held, err := grid.ReadFile(file)
 	if files.Release(file); err != nil || held.Digest() == a.grid.Digest() {
 		return nil //nolint:nilerr // there is nothing to compare it with
@@ -129,6 +139,8 @@ func (a *apiLayout) suits(d *Deployment) error {
 	switch flaw := planner.Suits(a.grid, a.plan); {
 	case a.generated && !rolledOut && a.plan.Fits(held) == nil:
 		a.grid, a.superseded = held, true
+		a.furniture, err = api.FurnitureOf(held, a.plan)
+		return err
 	case flaw != nil && (heldSuits || !rolledOut):
 		return fmt.Errorf("the grid has changed, or an earlier release's proof was false, for %w: %w. If this is that grid, give a copy of %s for now, and then roll out a new plan for this one",
 			flaw, ErrUnplanned, file)

@@ -24,8 +24,13 @@ func (d *Deployment) installed() (map[node.ID]*service.Config, Numbering, error)
 	maps.Copy(n.RecordDays, d.RecordDays)
 	configs, pins, hosts := map[node.ID]*service.Config{}, inventory.Pins{}, map[node.ID]string{}
 	for machine, nodes := range d.Machines {
-		for _, id := range nodes {
-			c, err := d.readConfig(machine, d.ConfigFile(machine, id))
+		read, failures := make([]*service.Config, len(nodes)), make([]error, len(nodes))
+		_ = files.SideBySide(len(nodes), func(i int) error {
+			read[i], failures[i] = d.readConfig(machine, d.ConfigFile(machine, nodes[i]))
+			return nil // each failure is judged below
+		})
+		for i, id := range nodes {
+			c, err := read[i], failures[i]
 			if errors.Is(err, fs.ErrNotExist) {
 				pins[id] = inventory.Pin{Machine: machine, Port: d.Pins[id].Port, Moves: d.Pins[id].Moves}
 				continue

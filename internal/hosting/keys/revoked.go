@@ -111,5 +111,5 @@ func (r Revoked) Save(path string) error {
 			text = fmt.Appendf(text, "%s %x\n", id, p)
 		}
 	}
-	return files.Replace(path, text, files.Public)
+	return files.Refresh(path, text, files.Public)
 }

@@ -200,16 +200,21 @@ func parse(path, text string, asWritten bool) (*Grid, error) {
 // Text returns the file of a valid grid.
 func (g *Grid) Text() ([]byte, error) { return toml.Marshal(g.file()) }
 
-// WriteFile stores a valid grid. An imported one leaves out each blind time that is only its type's,
+// Stored is the file of a valid grid. An imported one leaves out each blind time that is only its type's,
 // which would otherwise outrank a type that is given or corrected later.
-func (g *Grid) WriteFile(path string) error {
+func (g *Grid) Stored() ([]byte, error) {
 	f := g.file()
 	for i, r := range g.Relays {
 		if g.Marks != "" && r.SwitchTime == g.TypeOf(&r).Blind {
 			f.Relays[i].SwitchTimeText = ""
 		}
 	}
-	text, err := toml.Marshal(f)
+	return toml.Marshal(f)
+}
+
+// WriteFile stores a valid grid.
+func (g *Grid) WriteFile(path string) error {
+	text, err := g.Stored()
 	if err != nil {
 		return fmt.Errorf("%s: %w", path, err)
 	}

@@ -14,6 +14,7 @@ import (
 	"os"
 	"runtime"
 	"slices"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 
@@ -93,23 +94,40 @@ func (p *Plan) Seal() error {
 	return err
 }
 
+// compressors are kept, since making one costs more than compressing a zone.
+var compressors = sync.Pool{New: func() any {
+	w, _ := gzip.NewWriterLevel(nil, gzip.BestSpeed) // the level is valid
+	return w
+}}
+
 func compress(line []byte) []byte {
 	var member bytes.Buffer
-	w, _ := gzip.NewWriterLevel(&member, gzip.BestSpeed) // neither the level nor a buffer can fail
-	_, _ = w.Write(line)
+	w, _ := compressors.Get().(*gzip.Writer)
+	defer compressors.Put(w)
+	w.Reset(&member)
+	_, _ = w.Write(line) // a buffer cannot fail
 	_ = w.Close()
 	return member.Bytes()
 }
 
 // Save writes a sealed plan. An older file stays whole until the new one replaces it.
 func (p *Plan) Save(path string) error {
-	members := make([][]byte, 1+len(p.Zones))
-	h, err := p.encode(func(zone int, line []byte) { members[1+zone] = compress(line) })
+	stored, err := p.Stored()
 	if err != nil {
 		return err
 	}
+	return files.Replace(path, stored, files.Public)
+}
+
+// Stored is the file of a sealed plan.
+func (p *Plan) Stored() ([]byte, error) {
+	members := make([][]byte, 1+len(p.Zones))
+	h, err := p.encode(func(zone int, line []byte) { members[1+zone] = compress(line) })
+	if err != nil {
+		return nil, err
+	}
 	if h.Digest != p.Digest {
-		return errors.New("the plan has changed since it was sealed")
+		return nil, errors.New("the plan has changed since it was sealed")
 	}
 	for z, zone := range p.Zones {
 		if zone.Outdated {
@@ -126,7 +144,7 @@ func (p *Plan) Save(path string) error {
 	}
 	line, _ := json.Marshal(h) // strings and integers cannot fail
 	members[0] = compress(append(line, '\n'))
-	return files.Replace(path, bytes.Join(members, nil), files.Public)
+	return bytes.Join(members, nil), nil
 }
 
 // Load reads a whole plan, and checks its version, digest and indices.
