@@ -42,9 +42,10 @@ func (d *Deployment) Readdress(inv *inventory.Inventory) (restart []node.ID, err
 
 func (d *Deployment) mend(inv *inventory.Inventory, mustReaddress bool) (restart []node.ID, err error) {
 	to, planErr := plan.Load(d.staged(plan.FileName))
+	g, gridErr := d.NextGrid()
 	staged, stagedErr := d.stagedConfigs()
 	configs, now, err := d.installed()
-	if err = cmp.Or(planErr, stagedErr, err); err != nil {
+	if err = cmp.Or(planErr, gridErr, stagedErr, err); err != nil {
 		return nil, err
 	}
 	r := *d.Rollout
@@ -53,7 +54,7 @@ func (d *Deployment) mend(inv *inventory.Inventory, mustReaddress bool) (restart
 		now.Pins[id] = pin
 	}
 	r.Pins = now.Pins
-	l, err := lay(to, inv, nil, r.Numbering)
+	l, err := lay(to, inv, g, r.Numbering)
 	if err != nil {
 		return nil, &InventoryError{err}
 	}
