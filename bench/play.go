@@ -8,11 +8,13 @@ import (
 	"os/exec"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/epochrelay/epochrelay/bench/where"
 	"github.com/epochrelay/epochrelay/internal/commands/cli"
 	"github.com/epochrelay/epochrelay/internal/files"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
@@ -61,13 +63,20 @@ func (b *bench) play(l line, s *system, run int, r *result) error {
 	case l.crowded:
 		err = crowd(s.program, t, file, out, flags)
 	default:
-		err = command(s.program, append([]string{"run", file, "--out", out}, flags...)...)
+		run := append([]string{s.program, "run", file, "--out", out}, flags...)
+		if b.where {
+			run = slices.Concat(where.Record, []string{where.ProfileFile(dir, "local")}, run)
+		}
+		err = command(run[0], run[1:]...)
 	}
 	if err == nil {
 		err = r.read(out, s.rival)
 	}
 	if err == nil && !b.sim && !s.first {
 		err = r.readUsage(out)
+	}
+	if err == nil && !l.crowded {
+		err = b.explain(l, s.name, r, out, dir)
 	}
 	if err != nil {
 		return err

@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/epochrelay/epochrelay/bench/pool"
+	"github.com/epochrelay/epochrelay/bench/where"
 	"github.com/epochrelay/epochrelay/internal/files"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/testbed/check"
@@ -36,6 +37,8 @@ type result struct {
 	// Usage is by kind of process.
 	Usage            launch.Usage
 	RelayBytesPerDay float64
+
+	bursts where.Run
 }
 
 // read checks a run's folder with this checkout's checker, whichever program played it.
@@ -45,7 +48,10 @@ func (r *result) read(dir string, rival bool) error {
 		return err
 	}
 	tally := pool.NewTally(outages)
-	verdict, err := check.Dir(dir, check.Options{Samples: tally.Add})
+	verdict, err := check.Dir(dir, check.Options{Samples: func(s check.Sample) {
+		tally.Add(s)
+		r.bursts.Add(s)
+	}})
 	if err != nil {
 		return err
 	}

@@ -3,37 +3,15 @@ package main
 import (
 	"fmt"
 	"io"
-	"math"
 	"slices"
 	"strings"
 
+	"github.com/epochrelay/epochrelay/bench/markdown"
 	"github.com/epochrelay/epochrelay/bench/pool"
 	"github.com/epochrelay/epochrelay/internal/testbed/check"
 )
 
-// short keeps two or three digits.
-func short(value float64) string {
-	switch {
-	case math.IsNaN(value):
-		return ""
-	case math.IsInf(value, 1):
-		return "never"
-	case value >= 20 || value == math.Trunc(value):
-		return fmt.Sprintf("%.0f", value)
-	case value >= 2:
-		return fmt.Sprintf("%.1f", value)
-	}
-	return fmt.Sprintf("%.2f", value)
-}
-
-func row(w io.Writer, cells ...string) { fmt.Fprintf(w, "| %s |\n", strings.Join(cells, " | ")) }
-
-// table begins one in Markdown.
-func table(w io.Writer, title string, headings ...string) {
-	fmt.Fprintf(w, "\n%s\n\n", title)
-	row(w, headings...)
-	fmt.Fprintln(w, strings.Repeat("|---", len(headings))+"|")
-}
+var short, row, table = markdown.Short, markdown.Row, markdown.Table
 
 // measureOf is the checker's measure of which a series is all or part.
 func measureOf(name pool.Name) check.Measure {

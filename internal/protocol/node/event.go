@@ -1,6 +1,10 @@
 package node
 
-import "github.com/epochrelay/epochrelay/internal/planning/plan"
+import (
+	"time"
+
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
+)
 
 // Event is something that a machine tells its driver about. The driver adds who and when,
 // and may keep the event: nothing in it changes afterwards.
@@ -65,6 +69,8 @@ type Change struct {
 type Stored struct {
 	Epoch, Term uint64
 	Entry       Digest
+	// Took is how long the agent waited for the write.
+	Took time.Duration
 }
 
 // Certified says that the leader holds an epoch's certificate.

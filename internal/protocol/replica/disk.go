@@ -116,6 +116,7 @@ func (r *Replica) Written(now node.Time, err error) {
 	}
 	for _, e := range w.arriving {
 		if !slices.Contains(w.onDisk, e) {
+			e.Took = w.took
 			r.cfg.Outside.Emit(e)
 		}
 	}

@@ -81,7 +81,7 @@ func FromEvent(at time.Duration, who node.ID, event node.Event) (Record, bool) {
 	case node.Limited:
 		r.Kind, r.Level = Limited, e.Level
 	case node.Stored:
-		r.Kind, r.Epoch, r.Term, r.Entry = Stored, e.Epoch, e.Term, Hash(e.Entry)
+		r.Kind, r.Epoch, r.Term, r.Entry, r.Took = Stored, e.Epoch, e.Term, Hash(e.Entry), e.Took
 	case node.Certified:
 		r.Kind, r.Certificate = Certified, certificateOf(&e)
 		r.Epoch, r.Term, r.Entry = e.Certificate.Epoch, e.Certificate.Term, Hash(e.Certificate.Entry)

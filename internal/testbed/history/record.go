@@ -23,7 +23,7 @@ const (
 	Reported Kind = "reported"
 	// Saved says that a `zone` has acknowledged a site's reports up to `boot` and `seq`, in an `epoch`.
 	Saved Kind = "saved"
-	// Stored says that the log up to this `epoch`, `term` and `entry` is on an agent's disk.
+	// Stored says that the log up to this `epoch`, `term` and `entry` is on an agent's disk, after a wait of `took_ns`.
 	Stored Kind = "stored"
 	// Certified says that the leader holds a majority's signatures. It has `epoch`, `term`, `entry` and `certificate`.
 	Certified Kind = "certified"
@@ -169,11 +169,12 @@ type Record struct {
 	Level plan.Level `json:"level,omitzero"`
 	// Position is where a switch is: 0 is home, 1 open and 2 away.
 	Position plan.Position `json:"position,omitzero"`
-	// StartsIn, EndsIn, Until and Late are times, as the kind says.
+	// StartsIn, EndsIn, Until, Late and Took are times, as the kind says.
 	StartsIn time.Duration `json:"starts_in_ns,omitzero"`
 	EndsIn   time.Duration `json:"ends_in_ns,omitzero"`
 	Until    time.Duration `json:"until_ns,omitzero"`
 	Late     time.Duration `json:"late_ns,omitzero"`
+	Took     time.Duration `json:"took_ns,omitzero"`
 
 	// ID numbers a failure, a fault or an order within its stream.
 	ID int `json:"id,omitzero"`

@@ -101,33 +101,42 @@ func Load(dir string) (*Run, error) {
 	return r, r.validate(path)
 }
 
-// place puts nodes where a deployment of that layout would. Each still gets a port of its own: a process
-// uses its first node's, and an emulated device that of its node.
+// place puts nodes where a deployment of that layout would. The agents of a server's process share a port. Every other node
+// gets one of its own: a process uses its first node's, and an emulated device that of its node.
 //
 // A zone's agents always go to different machines. Each node takes one UDP port, and each machine its first for itself. With
 // `--devices`, the emulators take the same numbers in TCP, on loopback.
 //
 //reference:testbed Across machines
-func place(inv inventory.Inventory, stations [][]node.ID, serve bool) (inventory.Placement, error) {
+func place(inv inventory.Inventory, stations [][]node.ID, serve bool) (placement inventory.Placement, servers launch.Servers, err error) {
 	if serve {
 		inv.Processes = inventory.PerMachine
 	}
-	placement, err := inv.Place(stations)
+	placement, err = inv.Place(stations)
 	if err != nil || inv.Processes != inventory.PerMachine {
-		return placement, err
+		return placement, servers, err
 	}
-	taken := make([]int, len(inv.Machines))
+	if serve {
+		servers = placement.AgentProcesses(inventory.StationsOf(stations))
+	}
+	taken, ports := make([]int, len(inv.Machines)), map[inventory.Process]int{}
 	for _, id := range slices.Concat(stations...) {
 		at := placement[id]
 		m := &inv.Machines[at.Machine]
-		taken[at.Machine]++
-		at.Port = m.FirstPort + taken[at.Machine]
+		process, shares := servers[id]
+		if at.Port = ports[process]; !shares || at.Port == 0 {
+			taken[at.Machine]++
+			at.Port = m.FirstPort + taken[at.Machine]
+		}
+		if shares {
+			ports[process] = at.Port
+		}
 		if at.Port > m.LastPort {
-			return nil, fmt.Errorf("machine %s has more nodes than its ports, %d to %d, can serve", m.Name, m.FirstPort, m.LastPort)
+			return nil, servers, fmt.Errorf("machine %s has more nodes than its ports, %d to %d, can serve", m.Name, m.FirstPort, m.LastPort)
 		}
 		placement[id] = at
 	}
-	return placement, nil
+	return placement, servers, nil
 }
 
 // deal places the nodes, and gives each machine its share.
@@ -136,7 +145,7 @@ func deal(t *timeline.Timeline, inv *inventory.Inventory, common terms) ([]*Shar
 	for _, station := range t.Stations {
 		stations = append(stations, world.Nodes(station))
 	}
-	placement, err := place(*inv, stations, common.Options.Serve)
+	placement, servers, err := place(*inv, stations, common.Options.Serve)
 	if err != nil {
 		return nil, err
 	}
@@ -162,6 +171,9 @@ func deal(t *timeline.Timeline, inv *inventory.Inventory, common terms) ([]*Shar
 			for _, id := range nodes {
 				place := placement[id]
 				share.Placement[id], share.Machines[place.Machine] = place, &inv.Machines[place.Machine]
+				if process, onServer := servers[id]; onServer && place.Machine == host {
+					share.Servers[id] = process
+				}
 			}
 		}
 	}

@@ -10,8 +10,8 @@ import (
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
 
-// `prepare --serve` puts a substation's zones on the same agents' machines. On each machine, a substation then has one process
-// for its agents and one for its field. `play` takes `--serve` too, and keeps the prepared places. Give it to every machine or
+// `prepare --serve` puts a substation's zones on the same agents' machines. Those run their agents in the processes that
+// `--servers` would give them, and each substation's field has one. `play` takes `--serve` too, and keeps the prepared places. Give it to every machine or
 // to none.
 //
 //reference:testbed Across machines
@@ -26,12 +26,13 @@ func TestServedZonesOfASubstationShareThreeMachines(t *testing.T) {
 	for i := range 9 {
 		agents = append(agents, node.Agent(i/3, i%3))
 	}
-	placement, err := place(inv, [][]node.ID{agents}, true)
+	placement, servers, err := place(inv, [][]node.ID{agents}, true)
 	require.NoError(t, err)
 	places := map[inventory.Place]bool{}
 	for id, at := range placement {
 		require.Equal(t, placement[node.Agent(0, id.Index())].Machine, at.Machine)
 		places[at] = true
 	}
-	require.Len(t, places, len(agents))
+	require.Len(t, places, 3, "each process has one port")
+	require.Len(t, servers, len(agents))
 }
