@@ -16,9 +16,6 @@ import (
 	"github.com/epochrelay/epochrelay/internal/testbed/history"
 )
 
-// leastBurst is how many feeders a burst has at least.
-const leastBurst = 3
-
 // The phases of a job, in the order in which they end. Its epoch is the first that names other groups.
 const (
 	writeBegun = iota
@@ -73,7 +70,8 @@ func (run *Run) read(dir string) (err error) {
 	if run.header, err = history.ReadHeader(dir); err != nil {
 		return err
 	}
-	feeders := map[time.Duration]int{}
+	// A burst has a tenth of the feeders at least.
+	feeders, leastBurst := map[time.Duration]int{}, max(2, len(slices.Concat(run.header.Parts...))/10)
 	for _, zone := range run.moves {
 		for at := range zone {
 			feeders[at]++

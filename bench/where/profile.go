@@ -12,7 +12,8 @@ import (
 )
 
 // Record is the command that profiles a machine while it runs another. The profile's file comes next, and then the other command.
-var Record = []string{"perf", "record", "--all-cpus", "-g", "--clockid=boottime", "--event=cpu-clock", "--count=1000000", "--quiet", "--output"}
+// Its clock is the history's, on a machine that has never been suspended.
+var Record = []string{"perf", "record", "--all-cpus", "-g", "--clockid=monotonic_raw", "--event=cpu-clock", "--count=1000000", "--quiet", "--output"}
 
 // period is the time for which a sample of Record stands.
 const period = time.Millisecond
@@ -32,7 +33,7 @@ var (
 	// owners say whose a process is, if any of its stacks matches.
 	owners = []class{
 		{"test bed's grid and devices", regexp.MustCompile(`testbed/launch\.`)},
-		{agents, regexp.MustCompile(`protocol/agent\.|go\.etcd\.io/raft`)},
+		{agents, regexp.MustCompile(`protocol/agent\.|go\.etcd\.io/`)},
 		{field, regexp.MustCompile(`protocol/(relay|site)\.|bench/rival\.`)},
 		{others, regexp.MustCompile(``)},
 	}
