@@ -14,9 +14,9 @@ const mostServers = 1000
 
 // Servers says which process of which server has each agent.
 type Servers struct {
-	Processes map[node.ID]inventory.Process
+	Processes map[node.ID]inventory.Process `json:"processes"`
 	// Successions go by zone.
-	Successions map[int]node.Succession
+	Successions map[int]node.Succession `json:"successions"`
 }
 
 // OnServers lays a timeline's agents out on so many servers.
@@ -45,9 +45,14 @@ func OnServers(t *timeline.Timeline, count int) (Servers, error) {
 	if err != nil {
 		return Servers{}, err
 	}
-	stations := inventory.StationsOf(agents)
+	return ServersOf(placement, agents), nil
+}
+
+// ServersOf lays out the agents of some substations, which have their machines.
+func ServersOf(placement inventory.Placement, substations [][]node.ID) Servers {
+	stations := inventory.StationsOf(substations)
 	processes := placement.AgentProcesses(stations)
-	return Servers{processes, inventory.Successions(processes, stations)}, nil
+	return Servers{processes, inventory.Successions(processes, stations)}
 }
 
 // String sums the layout up.

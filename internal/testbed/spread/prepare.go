@@ -117,13 +117,13 @@ func place(inv inventory.Inventory, stations [][]node.ID, serve bool) (placement
 		return placement, servers, err
 	}
 	if serve {
-		servers = placement.AgentProcesses(inventory.StationsOf(stations))
+		servers = launch.ServersOf(placement, stations)
 	}
 	taken, ports := make([]int, len(inv.Machines)), map[inventory.Process]int{}
 	for _, id := range slices.Concat(stations...) {
 		at := placement[id]
 		m := &inv.Machines[at.Machine]
-		process, shares := servers[id]
+		process, shares := servers.Processes[id]
 		if at.Port = ports[process]; !shares || at.Port == 0 {
 			taken[at.Machine]++
 			at.Port = m.FirstPort + taken[at.Machine]
@@ -171,8 +171,8 @@ func deal(t *timeline.Timeline, inv *inventory.Inventory, common terms) ([]*Shar
 			for _, id := range nodes {
 				place := placement[id]
 				share.Placement[id], share.Machines[place.Machine] = place, &inv.Machines[place.Machine]
-				if process, onServer := servers[id]; onServer && place.Machine == host {
-					share.Servers[id] = process
+				if process, onServer := servers.Processes[id]; onServer && place.Machine == host {
+					share.Servers.Processes[id], share.Servers.Successions[id.Zone()] = process, servers.Successions[id.Zone()]
 				}
 			}
 		}

@@ -34,5 +34,5 @@ func TestServedZonesOfASubstationShareThreeMachines(t *testing.T) {
 		places[at] = true
 	}
 	require.Len(t, places, 3, "each process has one port")
-	require.Len(t, servers, len(agents))
+	require.Len(t, servers.Processes, len(agents))
 }
