@@ -156,6 +156,10 @@ func flood(rate int) line {
 	return line{name: fmt.Sprint("flood-", rate), utility: plain, network: fibre, rate: rate, served: true, length: 5 * second, shows: storms, rivalled: true}
 }
 
+// tenTimes is too large for most machines, and has no frozen plan. So it is played only when it is named.
+var tenTimes = line{name: "ten-times", utility: utility{name: "mixed", feeders: 1200, keys: mixed.keys}, network: fibre,
+	rate: 5000, more: orders(orderGap), served: true, length: 12 * second, shows: append(feeders, storms[1:]...)}
+
 // choose returns the lines with these names, or all. Any flood can be named.
 func choose(names []string, short bool) (chosen []line, err error) {
 	if len(names) == 0 {
@@ -164,10 +168,12 @@ func choose(names []string, short bool) (chosen []line, err error) {
 	for _, name := range names {
 		if i := slices.IndexFunc(lines, func(l line) bool { return l.name == name }); i >= 0 {
 			chosen = append(chosen, lines[i])
+		} else if name == tenTimes.name {
+			chosen = append(chosen, tenTimes)
 		} else if rate, _ := strconv.Atoi(strings.TrimPrefix(name, "flood-")); rate > 0 {
 			chosen = append(chosen, flood(rate))
 		} else {
-			return nil, fmt.Errorf("-only: %q is neither flood-N nor one of %v", name, lines)
+			return nil, fmt.Errorf("-only: %q is neither flood-N, %v nor one of %v", name, tenTimes, lines)
 		}
 	}
 	for i := 0; short && i < len(chosen); i++ {
