@@ -121,7 +121,7 @@ func (s *Store) writeOwn(blob []byte) error {
 }
 
 // enrol gets no ticket unless it is known which one the slots name, or failed writes would pile accounts up.
-func (s *Store) enrol(blob []byte) (*account, ticket) {
+func (s *Store) enrol(blob []byte) (*Account, ticket) {
 	if s.writer == nil || s.closed || s.folder == nil || s.unsure {
 		return nil, ticket{}
 	}

@@ -14,8 +14,6 @@ const (
 	TendEvery = 5 * time.Second
 	// writerReserve has room for the states of a large process, and for some hundred flushes after them.
 	writerReserve = 1 << 20
-	// A blob that is larger than largestShared goes to its own slots, so that it delays no other.
-	largestShared = 32 << 10
 	// So many owners may work on their own stores at once. One that takes longer than longestTurn holds up no other.
 	turns, longestTurn = 4, time.Second
 	// A burst of writes is over once none has come for lull, which is longer than a wave of moves takes.
@@ -32,35 +30,14 @@ type Writer struct {
 	wake, done, turns chan struct{}
 	// The goroutine owns these.
 	store *Store
-	batch entries
 	room  []byte
 
-	mu sync.Mutex
-	// accounts go by their tickets' numbers.
-	accounts map[uint64]*account
-	queue    []request
+	mu      sync.Mutex
+	batcher Batcher
 	// answered is signalled after each flush, and flushed is when the last began.
 	answered sync.Cond
 	flushed  time.Time
-	// failure is that of the last flush. While it stands no account is opened, and stores write their own slots.
-	failure error
-	closed  bool
-}
-
-// account is a store's place in a Writer, whose lock guards it.
-type account struct {
-	// entry is the last that was synced. Its serial is 0 until one has been.
-	entry
-	// open is set while it takes writes, and queued counts those that have had no answer.
-	open   bool
-	queued int
-}
-
-// request is a write that waits for a flush. One with no account only asks for the flush.
-type request struct {
-	account *account
-	blob    []byte
-	done    func(error)
+	closed   bool
 }
 
 // OpenWriter locks a folder, and takes up the blobs in it. It fails if the folder cannot be written.
@@ -69,7 +46,8 @@ func OpenWriter(dir string) (*Writer, error) {
 	if err != nil {
 		return nil, err
 	}
-	w := &Writer{store: store, wake: make(chan struct{}, 1), done: make(chan struct{}), turns: make(chan struct{}, turns), accounts: map[uint64]*account{}}
+	w := &Writer{store: store, wake: make(chan struct{}, 1), done: make(chan struct{}), turns: make(chan struct{}, turns)}
+	w.batcher.accounts = map[uint64]*Account{}
 	w.answered.L = &w.mu
 	if err := w.resume(); err != nil {
 		return nil, errors.Join(fmt.Errorf("%s: %w", dir, err), store.Close())
@@ -85,12 +63,12 @@ func (w *Writer) resume() error {
 		return err
 	}
 	for number, e := range last {
-		w.accounts[number] = &account{entry: e}
+		w.batcher.accounts[number] = &Account{entry: e}
 	}
 	if trust != trustWhole { // both slots are overwritten whole, so that no write of another history is left in a tail
 		w.store.doubt, w.store.sound = "it is new, damaged or a copy", [2]bool{}
 	}
-	return w.writeAll()
+	return w.writeAll(nil)
 }
 
 // Dir is the folder that it was opened on.
@@ -100,17 +78,16 @@ func (w *Writer) Dir() string { return w.store.dir }
 func (w *Writer) find(number uint64) (e entry, found bool) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if a := w.accounts[number]; a != nil {
+	if a := w.batcher.accounts[number]; a != nil {
 		return a.entry, true
 	}
 	return entry{}, false
 }
 
 // enrol returns a new account once a blob is on disk in it, or nil.
-func (w *Writer) enrol(name string, number uint64, blob []byte) *account {
-	a := &account{entry: entry{ticket: number, name: []byte(name)}}
+func (w *Writer) enrol(name string, number uint64, blob []byte) *Account {
 	w.mu.Lock()
-	a.open = w.failure == nil
+	a := w.batcher.NewAccount(name, number)
 	w.mu.Unlock()
 	taken, err := await(func(done func(error)) bool { return w.put(a, blob, done) })
 	if !taken || err != nil {
@@ -130,19 +107,12 @@ func await(begin func(done func(error)) bool) (taken bool, err error) {
 
 // put does not wait. If it takes the blob, the writer's goroutine calls done, which must not block, after the sync.
 // A failed flush fails every write in it. The blob may then be on disk or not.
-func (w *Writer) put(a *account, blob []byte, done func(error)) (taken bool) {
+func (w *Writer) put(a *Account, blob []byte, done func(error)) (taken bool) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if w.closed || len(blob) > largestShared {
+	if w.closed || !w.batcher.Put(a, blob, done) {
 		return false
 	}
-	if a != nil {
-		if !a.open {
-			return false
-		}
-		a.queued++
-	}
-	w.queue = append(w.queue, request{a, blob, done})
 	select {
 	case w.wake <- struct{}{}:
 	default:
@@ -160,14 +130,14 @@ func (w *Writer) try() error {
 }
 
 // latest returns an account's last entry, and whether it takes more.
-func (w *Writer) latest(a *account) (last entry, open bool) {
+func (w *Writer) latest(a *Account) (last entry, open bool) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	return a.entry, a.open && w.failure == nil
+	return a.entry, a.open && !w.batcher.Failing()
 }
 
 // shut has an account take no more writes, waits for those that it has taken, and returns its last entry.
-func (w *Writer) shut(a *account) entry {
+func (w *Writer) shut(a *Account) entry {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	a.open = false
@@ -181,7 +151,7 @@ func (w *Writer) shut(a *account) entry {
 func (w *Writer) forget(name string, named uint64) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	maps.DeleteFunc(w.accounts, func(number uint64, a *account) bool {
+	maps.DeleteFunc(w.batcher.accounts, func(number uint64, a *Account) bool {
 		return !a.open && number != named && string(a.name) == name
 	})
 }

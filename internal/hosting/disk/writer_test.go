@@ -178,8 +178,8 @@ func TestALargeBlobGoesToItsOwnSlots(t *testing.T) {
 		p.onWritersSync(func() error { return syscall.EIO })
 		p.write(0, large)
 		p.has(0, large)
-		require.NoError(p, p.w.failure)
-		require.Empty(p, p.w.accounts)
+		require.NoError(p, p.w.batcher.failure)
+		require.Empty(p, p.w.batcher.accounts)
 	})
 }
 
@@ -201,7 +201,7 @@ func TestAWriterKeepsOneAccountForAFolderThatFailsOrIsEmptied(t *testing.T) {
 			p.boot()
 			p.write(0, "1")
 		}
-		require.Len(p, p.w.accounts, 1)
+		require.Len(p, p.w.batcher.accounts, 1)
 		p.syncing.Store(new(func(file *os.File) error {
 			if filepath.Dir(file.Name()) == p.folder(0) {
 				return syscall.EIO
@@ -215,7 +215,7 @@ func TestAWriterKeepsOneAccountForAFolderThatFailsOrIsEmptied(t *testing.T) {
 				require.Error(p, p.stores[0].Write([]byte("2")))
 			}
 		}
-		require.LessOrEqual(p, len(p.w.accounts), 2, "the one that the slots had, and the one that they may have")
+		require.LessOrEqual(p, len(p.w.batcher.accounts), 2, "the one that the slots had, and the one that they may have")
 	})
 }
 
