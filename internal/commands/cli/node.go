@@ -38,7 +38,7 @@ func Node(name, short string, role node.Role, build func(*service.Node, *slog.Lo
 			"It logs JSON lines to standard error. SIGHUP reloads its keys and its peers' addresses.",
 		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			return p.run(cmd, func(runner *service.Runner) (program, error) {
+			return p.run(cmd, 1, func(runner *service.Runner) (program, error) {
 				c, err := service.Load(args[0])
 				if err != nil {
 					return program{}, err

@@ -32,8 +32,8 @@ func (p *process) addLevel(cmd *cobra.Command) {
 	cmd.Flags().TextVar(&p.level, "log-level", slog.LevelInfo, "least `level` logged: debug, info, warn or error")
 }
 
-// run works until a signal ends it.
-func (p *process) run(cmd *cobra.Command, open func(*service.Runner) (program, error)) error {
+// run works on so many loops until a signal ends it.
+func (p *process) run(cmd *cobra.Command, count int, open func(*service.Runner) (program, error)) error {
 	hangups := make(chan os.Signal, 1)
 	signal.Notify(hangups, syscall.SIGHUP)
 	defer signal.Stop(hangups)
@@ -42,17 +42,17 @@ func (p *process) run(cmd *cobra.Command, open func(*service.Runner) (program, e
 	defer log.Flush()
 	slog.SetDefault(slog.New(slog.NewJSONHandler(log, &slog.HandlerOptions{Level: p.level})))
 
-	loop, err := service.NewProcess()
+	loops, err := service.NewLoops(count)
 	if err != nil {
 		return Failed(err)
 	}
-	runner := service.NewRunner(loop)
+	runner := service.NewRunner(loops...)
 	program, err := open(runner)
 	if err != nil {
 		return err
 	}
 	if program.writer != "" {
-		defer loop.ShareWrites(program.writer)()
+		defer loops.ShareWrites(program.writer)()
 	}
 	if p.socket != "" {
 		listener, err := takeOrders(p.socket, program.obey)

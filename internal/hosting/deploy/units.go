@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 
 	"github.com/epochrelay/epochrelay/internal/files"
@@ -25,18 +24,6 @@ func program(role node.Role) string {
 		return "epochrelay"
 	}
 	return "epochrelay-node"
-}
-
-// agentsPerProcessor is how many agents may share one core with their writes, their records and the collection of their garbage.
-const agentsPerProcessor = 100
-
-// servedProcessors is how many cores a machine's process may use. Its loop takes one, and a second keeps the rest of the work off that.
-func servedProcessors(nodes []node.ID) int {
-	agents := slices.DeleteFunc(slices.Clone(nodes), func(id node.ID) bool { return id.Role() != node.RoleAgent })
-	if len(agents) > agentsPerProcessor {
-		return 2
-	}
-	return 1
 }
 
 // processors is how many cores a node's own process may use. Only the API has work for more than one.
@@ -111,7 +98,7 @@ func writeUnits(folder string, nodes []node.ID, served bool) error {
 			units[templateUnit(role)] = fmt.Sprintf(serviceUnit, command+" %i", runs, processors(role))
 			fmt.Fprintf(&wants, "Wants=epochrelay-%s@%s.service\n", command, id)
 		case units[serveUnit] == "":
-			units[serveUnit] = fmt.Sprintf(serviceUnit, "agents and gateways", runsMachine, servedProcessors(nodes))
+			units[serveUnit] = fmt.Sprintf(serviceUnit, "agents and gateways", runsMachine, service.LoopsFor(nodes))
 			fmt.Fprintf(&wants, "Wants=%s\n", serveUnit)
 		}
 	}

@@ -10,10 +10,11 @@ import (
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
 
-// The unit gives `serve` a `GOMAXPROCS` of 1, or of 2 on a machine with over 100 agents.
+// The unit gives `serve` a `GOMAXPROCS` of 1 for each 16 zones that the machine has agents or relays of, up to 32. It runs that many
+// event loops, or as many as it has cores. They share its port and its log. A reload does not change their number.
 //
 //reference:deployment Deploying
-func TestOnlyAMachineWithManyAgentsGetsASecondProcessor(t *testing.T) {
+func TestAMachineGetsProcessorsByItsZones(t *testing.T) {
 	unit := func(count int, id func(zone, index int) node.ID) string {
 		folder, nodes := t.TempDir(), make([]node.ID, count)
 		for zone := range nodes {
@@ -24,9 +25,9 @@ func TestOnlyAMachineWithManyAgentsGetsASecondProcessor(t *testing.T) {
 		require.NoError(t, err)
 		return string(text)
 	}
-	require.Contains(t, unit(100, node.Agent), "GOMAXPROCS=1\n")
-	require.Contains(t, unit(101, node.Agent), "GOMAXPROCS=2\n")
-	require.Contains(t, unit(300, node.Relay), "GOMAXPROCS=1\n")
+	require.Contains(t, unit(31, node.Agent), "GOMAXPROCS=1\n")
+	require.Contains(t, unit(32, node.Agent), "GOMAXPROCS=2\n")
+	require.Contains(t, unit(600, node.Relay), "GOMAXPROCS=32\n")
 }
 
 // A unit's only capability is `CAP_NET_BIND_SERVICE`, so an API may listen on port 443, and nodes on any UDP port.

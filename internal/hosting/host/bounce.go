@@ -3,6 +3,7 @@ package host
 import (
 	"errors"
 	"net/netip"
+	"slices"
 
 	"golang.org/x/sys/unix"
 
@@ -59,20 +60,33 @@ func (p *port) bounce(gone node.ID, datagram []byte) {
 
 // takeErrors empties a socket's queue of errors, and reports whether it had any.
 func (p *port) takeErrors(s Socket) (had bool) {
+	type refusal struct {
+		at  netip.AddrPort
+		why Obstacle
+	}
+	var refusals []refusal
 	for range batch * batchesPerTurn {
 		at, why, more := s.nextError()
 		if !more {
 			break
 		}
 		had = true
-		if why == PortClosed && p.agents != nil {
-			p.loop.At(0, func() { p.refusedAt(at) }) // not at once, since a machine may be at work
-		}
-		if why != 0 {
-			p.noteObstacle(at, why)
+		if why != 0 && !slices.Contains(refusals, refusal{at, why}) {
+			refusals = append(refusals, refusal{at, why})
 		}
 	}
+	for _, r := range refusals {
+		p.takeObstacle(r.at, r.why)
+		p.tellOthers(^uint64(0), func(other *port) { other.takeObstacle(r.at, r.why) }) // the kernel tells any one of a team's sockets
+	}
 	return had
+}
+
+func (p *port) takeObstacle(at netip.AddrPort, why Obstacle) {
+	if why == PortClosed && p.agents != nil {
+		p.loop.At(0, func() { p.refusedAt(at) }) // not at once, since a machine may be at work
+	}
+	p.noteObstacle(at, why)
 }
 
 // refusedAt gives each agent a bounce for its fellow at an address. Kernels ration their refusals, so one serves all.

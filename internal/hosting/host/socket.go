@@ -46,7 +46,7 @@ func NewAddress(to, local netip.AddrPort) (Address, error) {
 }
 
 // Bind opens a UDP socket.
-func Bind(address Address) (Socket, error) { return bind(address, 0) }
+func Bind(address Address) (Socket, error) { return bind(address, func(Socket) {}) }
 
 // twin opens a second socket at the same address. No other can come between, since only a twin asks to share one.
 func (s Socket) twin() (Socket, error) {
@@ -57,14 +57,18 @@ func (s Socket) twin() (Socket, error) {
 	}
 	s.shareAddress(1)
 	defer s.shareAddress(0)
-	return bind(address[:size], 1)
+	twin, err := bind(address[:size], func(twin Socket) { twin.shareAddress(1) })
+	if err == nil {
+		twin.shareAddress(0)
+	}
+	return twin, err
 }
 
 func (s Socket) shareAddress(shared int) {
 	_ = unix.SetsockoptInt(int(s), unix.SOL_SOCKET, unix.SO_REUSEADDR, shared)
 }
 
-func bind(address Address, shared int) (Socket, error) {
+func bind(address Address, prepare func(Socket)) (Socket, error) {
 	family := int(binary.NativeEndian.Uint16(address))
 	fd, err := unix.Socket(family, unix.SOCK_DGRAM|unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, 0)
 	if err != nil {
@@ -76,12 +80,11 @@ func bind(address Address, shared int) (Socket, error) {
 	}
 	_ = unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_RCVBUF, socketBuffer)
 	_ = unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_SNDBUF, socketBuffer)
-	Socket(fd).shareAddress(shared)
+	prepare(Socket(fd))
 	if _, _, errno := unix.RawSyscall(unix.SYS_BIND, uintptr(fd), uintptr(unsafe.Pointer(&address[0])), uintptr(len(address))); errno != 0 {
 		_ = unix.Close(fd)
 		return -1, errno
 	}
-	Socket(fd).shareAddress(0)
 	return Socket(fd), nil
 }
 

@@ -53,13 +53,13 @@ func OpenFolder(r *Runner, dir, marks string, member func(node.ID) Member) (*Fol
 		f.parked[id] = true
 	}
 	var err error
-	f.listed, err = f.list()
+	f.listed, err = NodesIn(f.dir)
 	return f, err
 }
 
-// list returns the nodes that have configurations. The API's is left to its own process.
-func (f *Folder) list() (map[node.ID]bool, error) {
-	entries, err := os.ReadDir(f.dir)
+// NodesIn returns the nodes that have configurations in a machine's folder. The API's is left to its own process.
+func NodesIn(dir string) (map[node.ID]bool, error) {
+	entries, err := os.ReadDir(dir)
 	found := map[node.ID]bool{}
 	for _, entry := range entries {
 		var id node.ID
@@ -75,7 +75,7 @@ func (f *Folder) list() (map[node.ID]bool, error) {
 func (f *Folder) Reload() error {
 	f.ordering.Lock()
 	defer f.ordering.Unlock()
-	found, err := f.list()
+	found, err := NodesIn(f.dir)
 	if err != nil {
 		slog.Error("not reloaded", "error", err)
 		return err
@@ -139,7 +139,7 @@ func (f *Folder) restart(id node.ID) error {
 func (f *Folder) order(patterns []string, park bool, act func(node.ID) error) error {
 	f.ordering.Lock()
 	defer f.ordering.Unlock()
-	found, err := f.list()
+	found, err := NodesIn(f.dir)
 	known := union(found)
 	if park { // a node can be stopped without its file
 		known, err = union(found, f.listed, f.parked), nil

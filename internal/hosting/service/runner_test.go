@@ -359,7 +359,7 @@ func TestThePulseEndsWhileTheLoopHangs(t *testing.T) {
 		var beats atomic.Int64
 		go y.runner.Pulse(t.Context(), time.Second, func() { beats.Add(1) })
 		time.Sleep(3500 * time.Millisecond)
-		y.runner.process.Post(func() { time.Sleep(time.Minute) })
+		y.runner.loops[0].Post(func() { time.Sleep(time.Minute) })
 		time.Sleep(time.Minute - time.Second)
 		require.EqualValues(t, 3, beats.Load())
 		time.Sleep(2 * time.Second)

@@ -20,17 +20,21 @@ func WriterFolder(dir, data string) (string, error) {
 
 // ShareWrites gives the process's nodes one writer, in a folder that is its alone. Call it before any node starts,
 // and what it returns once all have stopped.
-func (p *Process) ShareWrites(folder string) (stop func()) {
+func (loops Loops) ShareWrites(folder string) (stop func()) {
+	var writer *disk.Writer
 	folder, err := filepath.Abs(folder)
 	if err == nil {
-		p.writer, err = disk.OpenWriter(folder)
+		writer, err = disk.OpenWriter(folder)
 	}
 	if err != nil {
 		// Relays are kept safe with no disk at all, so this must not stop them.
 		slog.Error("the writer's folder cannot be used, so each node flushes for itself", "error", err)
 		return func() {}
 	}
-	return func() { _ = p.writer.Close() } // every write that counts has been synced
+	for _, p := range loops {
+		p.writer = writer
+	}
+	return func() { _ = writer.Close() } // every write that counts has been synced
 }
 
 // writerBeside returns the process's writer if an agent's folder is beside that one's, or nil. A backup must find both in one copy.

@@ -34,7 +34,7 @@ func (c *Cluster) serverOf(dir string) *server {
 	require.NoError(c.T, err)
 	writer, err := service.WriterFolder(dir, c.Data)
 	require.NoError(c.T, err)
-	c.T.Cleanup(process.ShareWrites(writer))
+	c.T.Cleanup(service.Loops{process}.ShareWrites(writer))
 	s := &server{Runner: service.NewRunner(process)}
 	s.Folder, err = service.OpenFolder(s.Runner, dir, "", func(id node.ID) service.Member {
 		m := c.Member(id)

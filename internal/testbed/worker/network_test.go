@@ -34,7 +34,7 @@ func testProcess(t *testing.T) *process {
 	base, err := service.NewProcess()
 	require.NoError(t, err)
 	t.Cleanup(base.Close)
-	return newProcess(base)
+	return newChild(service.Loops{base}).loops[0]
 }
 
 func testMember(t *testing.T, p *process, id node.ID, at netip.AddrPort, network scenario.Network) *member {
@@ -98,7 +98,7 @@ func TestEveryDatagramArrivesAndNoneEarly(t *testing.T) {
 			addresses[id] = netip.MustParseAddrPort(fmt.Sprintf("%s%d:6000", hosts, i+1))
 		}
 		for _, id := range ids {
-			m := testMember(t, newProcess(p.Process), id, addresses[id], scenario.Network{Delay: delay, Jitter: time.Millisecond, Duplicate: 1})
+			m := testMember(t, newChild(service.Loops{p.Process}).loops[0], id, addresses[id], scenario.Network{Delay: delay, Jitter: time.Millisecond, Duplicate: 1})
 			for peer, at := range addresses {
 				require.NoError(t, m.SetPeer(peer, at))
 			}

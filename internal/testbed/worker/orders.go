@@ -36,9 +36,6 @@ func (p *process) meanwhile(id node.ID, wait func() error) {
 }
 
 func (p *process) obey(o *Order) error {
-	if p.brief == nil {
-		return p.begin(o)
-	}
 	if p.brief.Packed {
 		p.log.Note(o.Verb, o.Node)
 	} else if o.Verb == world.Start && !p.brief.Served {

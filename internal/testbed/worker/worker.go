@@ -7,7 +7,9 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"runtime"
 
+	"github.com/epochrelay/epochrelay/internal/hosting/host"
 	"github.com/epochrelay/epochrelay/internal/hosting/service"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/testbed/history"
@@ -20,28 +22,39 @@ const (
 	talliesFD  = 3
 )
 
-// process holds agents, or the relays and sites of one substation.
+// process is one loop of a process that holds agents, or the relays and sites of one substation.
 type process struct {
 	*service.Process
-	launcher *pipe.Pipe
-	brief    *Brief
-	rival    Rival
-	log      *Log
-	tallies  *Tallies
-	runner   *service.Runner
-	inbox    *inbox
-	transit  transit
-	members  map[node.ID]*member
+	*child
+	log     *Log
+	inbox   *inbox
+	transit transit
+	members map[node.ID]*member
 	// queued has an entry for each node that is starting, stopping or reloading, with the orders that wait for that.
 	queued map[node.ID][]*Order
 	// record is kept here so that an event costs no allocation.
 	record history.Record
 }
 
-func newProcess(base *service.Process) *process {
-	p := &process{Process: base, inbox: inboxOf(base.Loop), runner: service.NewRunner(base), members: map[node.ID]*member{}, queued: map[node.ID][]*Order{}}
-	p.transit.open(p)
-	return p
+// child is what a process's loops share. It does not change once it has been briefed.
+type child struct {
+	loops []*process
+	// launcher belongs to the first loop.
+	launcher *pipe.Pipe
+	brief    *Brief
+	rival    Rival
+	tallies  *Tallies
+	runner   *service.Runner
+}
+
+func newChild(loops service.Loops) *child {
+	c := &child{runner: service.NewRunner(loops...)}
+	for _, base := range loops {
+		p := &process{Process: base, child: c, inbox: inboxOf(base.Loop), members: map[node.ID]*member{}, queued: map[node.ID][]*Order{}}
+		p.transit.open(p)
+		c.loops = append(c.loops, p)
+	}
+	return c
 }
 
 // Main is the whole life of a process. It ends when the launcher does.
@@ -49,30 +62,60 @@ func Main() error { return MainOf(nil) }
 
 // MainOf is Main with a rival's nodes, if there is one.
 func MainOf(rival Rival) error {
-	base, err := service.NewProcess()
+	loops, err := service.NewLoops(min(runtime.GOMAXPROCS(0), host.MostLoops))
 	if err != nil {
 		return err
 	}
-	p := newProcess(base)
-	p.rival = rival
-	if p.launcher, err = pipe.Attach(p.Loop, launcherFD, p.take, func() { p.Stop(nil) }); err != nil {
+	c, first := newChild(loops), loops[0]
+	c.rival = rival
+	if c.launcher, err = pipe.Attach(first.Loop, launcherFD, c.deal, func() { first.Stop(nil) }); err != nil {
 		return fmt.Errorf("only a run starts this command: %w", err)
 	}
-	if err := p.Run(); err != nil || p.brief == nil {
+	if err := loops.Run(); err != nil || c.brief == nil {
 		return cmp.Or(err, errors.New("only a run starts this command"))
 	}
 	return nil
 }
 
-func (p *process) begin(o *Order) (err error) {
-	if p.brief = o.Brief; p.brief == nil {
-		return errors.New("the first order has no brief")
+// deal gives an order to its node's loop.
+func (c *child) deal(o *Order) {
+	first, p := c.loops[0], c.loops[host.LoopOf(o.Node, len(c.loops))]
+	switch {
+	case c.brief == nil:
+		if err := c.begin(o.Brief); err != nil {
+			first.Stop(err)
+		}
+	case p == first:
+		p.take(o)
+	default:
+		p.Post(func() { p.take(o) })
 	}
-	if p.brief.Writes != "" {
-		p.ShareWrites(p.brief.Writes) // until the process is killed
+}
+
+// tell sends the launcher news, which must not change afterwards.
+func (p *process) tell(news *News) {
+	if first := p.loops[0]; p == first {
+		p.launcher.Send(news)
+	} else {
+		first.Post(func() { p.launcher.Send(news) })
 	}
-	if p.log, err = CreateLog(p.Loop, p.brief.Log); err == nil {
-		p.tallies, err = mapTallies(talliesFD)
+}
+
+func (c *child) begin(brief *Brief) (err error) {
+	if brief == nil || len(brief.Logs) != len(c.loops) {
+		return errors.New("the first order has no brief for each loop")
 	}
+	var loops service.Loops
+	for i, p := range c.loops {
+		loops = append(loops, p.Process)
+		if p.log, err = CreateLog(p.Loop, brief.Logs[i]); err != nil {
+			return err
+		}
+	}
+	if brief.Writes != "" {
+		loops.ShareWrites(brief.Writes) // until the process is killed
+	}
+	c.brief = brief
+	c.tallies, err = mapTallies(talliesFD)
 	return err
 }

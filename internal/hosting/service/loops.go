@@ -1,0 +1,84 @@
+package service
+
+import (
+	"cmp"
+	"runtime"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/epochrelay/epochrelay/internal/hosting/host"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+)
+
+const (
+	// zonesPerLoop weighs the time that an order for all of a loop's zones takes against the wake-ups that they share.
+	// See journal/several-loops.md.
+	zonesPerLoop = 16
+	mostLoops    = 32
+)
+
+// LoopsFor is how many loops a machine's nodes have work for, if it has the cores.
+func LoopsFor(nodes []node.ID) int {
+	zones := map[int]bool{}
+	for _, id := range nodes {
+		if id.Role() == node.RoleAgent || id.Role() == node.RoleRelay {
+			zones[id.Zone()] = true
+		}
+	}
+	return min(max(1, len(zones)/zonesPerLoop), mostLoops)
+}
+
+// TakeCores returns how many loops the process should give some nodes. GOMAXPROCS and its cores both limit that.
+func TakeCores(nodes []node.ID) (loops int) {
+	loops = min(runtime.GOMAXPROCS(0), LoopsFor(nodes))
+	if loops > 1 {
+		runtime.SetDefaultGOMAXPROCS() // which goes by the process's affinity and its cgroup's quota
+		loops = min(loops, runtime.GOMAXPROCS(0))
+		runtime.GOMAXPROCS(loops)
+	}
+	return loops
+}
+
+// Loops are those of one process of the operating system. They share its addresses and its writer, and nothing else.
+type Loops []*Process
+
+// NewLoops returns so many, with no nodes.
+func NewLoops(count int) (loops Loops, err error) {
+	team := make([]*host.Loop, count)
+	for i := range team {
+		p, err := NewProcess()
+		if err != nil {
+			loops.close()
+			return nil, err
+		}
+		loops, team[i] = append(loops, p), p.Loop
+	}
+	host.Team(team...)
+	return loops, nil
+}
+
+// Of returns the loop that a node runs on.
+func (loops Loops) Of(id node.ID) *Process { return loops[host.LoopOf(id, len(loops))] }
+
+// Run runs all until one stops, and returns why.
+func (loops Loops) Run() error {
+	var others errgroup.Group
+	run := func(p *Process) error {
+		defer func() {
+			for _, other := range loops {
+				other.Post(func() { other.Stop(nil) })
+			}
+		}()
+		return p.Run()
+	}
+	for _, p := range loops[1:] {
+		others.Go(func() error { return run(p) })
+	}
+	return cmp.Or(run(loops[0]), others.Wait())
+}
+
+func (loops Loops) close() {
+	for _, p := range loops {
+		p.Close()
+	}
+}
