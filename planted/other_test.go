@@ -36,7 +36,7 @@ var otherRules = []rule{
 	without("FOLLOW_THE_NEWEST", "link/NoCopyMovesARoute", change{"link", "\t\tl.follow(now, p, h)\n\t}", "\t}\n\tl.follow(now, p, h)"}),
 	without("FOLLOW_THE_FRESH", "link/NoCopyMovesARoute", followAtAnyAge),
 	without("REPLY_TO_THE_SOURCE", "link/AKnockFromANewAddressBringsTheRouteThere", probeTheRoute),
-	without("FENCED_STOPS_PERMITS", "NoSwitchClosesOnAMeteredGatewaysOldWord", change{"zone", "return relay.metered && now-relay.heardAt > idlePeriod", "return false"}),
+	without("FENCED_STOPS_PERMITS", "NoSwitchClosesOnAMeteredGatewaysOldWord", change{"zone", "return relay.ageing() && now-relay.freshAt > idlePeriod", "return false"}),
 	without("RELAY_FOLLOWS_TERM", "ARelayObeysOnlyItsNewestLeader", followAnyTerm),
 	without("SITE_FOLLOWS_TERM", "ASiteObeysOnlyItsNewestLeader", followAnyTerm),
 	without("DRIFT_ALLOWANCE", "node/BoundsCoverOneFastAndOneSlowClock", noDrift),

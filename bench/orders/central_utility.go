@@ -66,7 +66,7 @@ func (c *central) drawRegions() {
 	}
 }
 
-const cellularKeys = `timeout_ms = 3000
+const cellularKeys = `integrity_s = 50
 ca = %q
 certificate = %[2]q
 key = %[2]q

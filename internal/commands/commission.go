@@ -71,6 +71,9 @@ Exit status 1 means that the relay failed.`,
 // commissionModes tests no lease.
 func commissionModes(cmd *cobra.Command, c *service.Config, bench *service.Bench) error {
 	fmt.Fprintf(cmd.OutOrStdout(), "Only the modes of %s are tested.\n", c.Name)
+	if err := bench.CheckLink(c.Relay.WriteBound); err != nil {
+		return broken(fmt.Errorf("%s failed: %w", c.Name, err))
+	}
 	if err := watchRelay(cmd, c, bench, relay.CommissionModes); err != nil {
 		return err
 	}

@@ -2,6 +2,7 @@ package deploy
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/epochrelay/epochrelay/internal/hosting/inventory"
@@ -42,6 +43,25 @@ func (l *Layout) link(p *plan.Plan, inv *inventory.Inventory) error {
 
 func giveLink(c *service.Config, m *inventory.Machine, maySave bool) {
 	c.DialsFrom, c.Metered = m.DialsFrom(), m.Metered && maySave
+}
+
+// cellularNotes names the quiet relays for which a cellular link would be too slow.
+func (l *Layout) cellularNotes() (notes []string) {
+	relays := map[string][]node.ID{}
+	for _, configs := range l.machines {
+		for _, c := range configs {
+			if c.Relay == nil || c.Device == nil {
+				continue
+			}
+			for _, why := range c.Device.Misgivings(c.Relay.WriteBound) {
+				relays[why] = append(relays[why], c.Node)
+			}
+		}
+	}
+	for _, why := range slices.Sorted(maps.Keys(relays)) {
+		notes = append(notes, fmt.Sprintf("for %s and the relays like it, %d in all, %s", slices.Min(relays[why]), len(relays[why]), why))
+	}
+	return notes
 }
 
 // meteredNotes names the nodes that can use a metered link as much as any other.

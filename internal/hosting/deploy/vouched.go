@@ -27,7 +27,7 @@ func (l *Layout) checkNewDevices(zones []*plan.Zone, installed map[node.ID]*serv
 	var unvouched []*service.Config
 	for _, machine := range slices.Sorted(maps.Keys(l.machines)) {
 		for _, c := range l.machines[machine] {
-			if c.Relay != nil && !c.Device.Vouched() && !names[c.Name] && !places[c.Device.Place()] {
+			if c.Relay != nil && !c.Device.Vouched() && c.Device.FreshWithinS == 0 && !names[c.Name] && !places[c.Device.Place()] {
 				unvouched = append(unvouched, c)
 			}
 		}
@@ -41,6 +41,7 @@ func (l *Layout) checkNewDevices(zones []*plan.Zone, installed map[node.ID]*serv
 	}
 	return fmt.Errorf("relay %s (%s): its profile has neither alive nor direct%s, so nothing would show that its answers are new. "+
 		"Give alive a point that keeps changing, such as a counter or a bit that the relay's logic turns on and off. "+
-		"Give direct = true only if no converter or concentrator stands before it: otherwise a relay that recloses could be shown in fast trip",
+		"Give direct = true only if no converter or concentrator stands before it: otherwise a relay that recloses could be shown in fast trip. "+
+		"Behind a SCADA front end that flags a point as offline within some time, give that as fresh_within_s",
 		unvouched[0].Name, unvouched[0].Node, others)
 }

@@ -24,7 +24,8 @@ type Bench struct {
 
 	driver  *gateway.RelayDriver
 	answers chan device.Answer
-	direct  bool
+	// profile is the relay's, whose timeout the driver may exceed.
+	profile gateway.Device
 	note
 	// Close ends the connection, and lets the relay's node start.
 	Close func()
@@ -42,10 +43,14 @@ func OpenBench(c *Config, modesAlone bool, log *slog.Logger) (*Bench, error) {
 	case (modesAlone || !c.Relay.Leased()) && c.Relay.Others == 0:
 		return nil, relay.ErrNothingToTest
 	}
-	b := &Bench{answers: make(chan device.Answer, 1), direct: c.Device.Direct, note: noteOf(c, log)}
+	b := &Bench{answers: make(chan device.Answer, 1), profile: *c.Device, note: noteOf(c, log)}
+	profile := *c.Device
+	if !c.Relay.Leased() {
+		profile = profile.Patient()
+	}
 	driver, err := gateway.NewRelayDriver(gateway.Host{
 		Now: host.Now, Post: func(input func(node.Time)) { input(host.Now()) }, Log: log, Path: c.Path, Commissioning: true,
-	}, *c.Device)
+	}, profile)
 	if err != nil {
 		return nil, err
 	}
@@ -78,6 +83,11 @@ func claimHere(c *Config) (io.Closer, error) {
 	return claimRelay(c)
 }
 
+// CheckLink times some readings of a relay that is never leased, and names a timeout or a write bound that its link cannot meet.
+func (b *Bench) CheckLink(writeBound time.Duration) error {
+	return b.profile.CheckLink(writeBound, b.SleepUntil, b.Now, func() bool { return b.Do(device.Command{Op: device.Read}).Reading != nil })
+}
+
 // Now implements relay.Bench.
 func (*Bench) Now() node.Time { return host.Now() }
 
@@ -95,7 +105,7 @@ func (b *Bench) Do(command device.Command) device.Answer {
 }
 
 // Direct implements relay.Bench.
-func (b *Bench) Direct() bool { return b.direct }
+func (b *Bench) Direct() bool { return b.profile.Direct }
 
 // CyclePower implements relay.Bench.
 func (b *Bench) CyclePower() { b.Ask() }

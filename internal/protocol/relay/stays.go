@@ -11,7 +11,7 @@ import (
 
 const (
 	// longestUnwatched is the longest time between two readings of one group for which the node
-	// vouches. watchInterval keeps a device that nothing else asks about within that.
+	// vouches, unless a quiet relay's events do. watchInterval keeps a device that nothing else asks about within that.
 	longestUnwatched = 5 * time.Second
 	watchInterval    = 4 * time.Second
 	// A switch that is seen over promptReading after it could have been is dated to the middle of that time.
@@ -34,26 +34,28 @@ type stay struct {
 
 // watch takes in an answer, before the state does. The reading was taken between the command and now,
 // which are far apart if the node was frozen.
-func (w *stays) watch(now node.Time, s *state, reading *device.Reading, unseen time.Duration, epoch uint64) {
+func (w *stays) watch(now node.Time, s *state, a device.Answer, epoch uint64) {
+	reading, unseen, asOf := a.Reading, max(a.Unseen, s.spec.Lag), s.sent-s.spec.Lag
 	// An answer that may be a stored one shows nothing new unless it shows a change.
-	if reading == nil || s.unvouched && w.present.number > 0 && reading.Group == w.present.group {
+	if reading == nil || (s.blind() && w.present.number > 0 && reading.Group == w.present.group) {
 		return
 	}
 	last := &w.present
-	watched := s.readable && !s.unvouched && now-s.asked <= longestUnwatched && !mayHaveStrayed(now, s, reading)
-	next := stay{number: last.number + 1, epoch: epoch, group: reading.Group, since: now, from: now, until: s.sent, mover: moverOf(now, s, reading)}
+	recent := s.readable && now-s.asked <= longestUnwatched
+	watched := (recent || s.followed(now, a)) && !s.blind() && !mayHaveStrayed(now, s, reading)
+	next := stay{number: last.number + 1, epoch: epoch, group: reading.Group, since: now, from: now, until: asOf, mover: moverOf(now, s, reading)}
 	leased, earliest := s.spec.leases(last.group), s.pulsed+node.AtLeast(s.spec.Timeout)
 	switch {
 	case last.number == 0:
 	case reading.Group == last.group && watched:
-		last.until = s.sent
+		last.until = max(last.until, asOf)
 		return
 	case reading.Group == last.group:
 		next.epoch, next.since, next.mover = last.epoch, last.since, last.mover
 	case reading.Local || s.local():
 	case s.selecting() && reading.Group == s.write.Group && s.write.cause != node.CauseFallback:
 		next.since = max(last.until, likeliest(max(last.until, s.write.sent)+s.spec.SwitchTime, min(now, s.write.sent+s.spec.WriteBound)))
-		if watched && (!leased || s.write.sent < earliest) {
+		if watched && s.spec.Lag == 0 && (!leased || s.write.sent < earliest) {
 			last.until = max(last.until, s.write.sent)
 		}
 	case leased && reading.Group == s.spec.Default && s.pulsed != longAgo && now >= earliest:

@@ -25,7 +25,7 @@ func newWatcher() *watcher {
 }
 
 func (w *watcher) shows(group plan.Group) {
-	w.watch(w.now+ms, &w.state, &device.Reading{Group: group}, 0, 1)
+	w.watch(w.now+ms, &w.state, device.Answer{Reading: &device.Reading{Group: group}}, 1)
 	w.answer(device.Done, device.Reading{Group: group})
 }
 
@@ -141,7 +141,7 @@ func TestAMoveThatNoReadingSawIsNotPutDownToAPerson(t *testing.T) {
 					w.now += 20 * time.Second
 				}
 				w.read(w.now)
-				w.watch(w.now+ms, &w.state, &reading, 0, 1)
+				w.watch(w.now+ms, &w.state, device.Answer{Reading: &reading}, 1)
 				w.answer(device.Done, reading)
 			}
 			require.Equal(t, want, w.present.mover, visit)
@@ -162,7 +162,7 @@ func TestAFallbackIsDatedByTheTimerThoughItsNodeFrozeInAPickup(t *testing.T) {
 		w.PickedUp = true
 		w.now += frozen
 		w.read(w.now)
-		w.watch(w.now+ms, &w.state, &device.Reading{Group: 3}, unseen, 1)
+		w.watch(w.now+ms, &w.state, device.Answer{Reading: &device.Reading{Group: 3}, Unseen: unseen}, 1)
 		require.Equal(t, fell, w.present.since)
 	}
 }

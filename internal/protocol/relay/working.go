@@ -15,9 +15,6 @@ import (
 // quickReading leaves time for a move's two commands within the patience of a leader on the fastest link.
 const quickReading = 10 * time.Millisecond
 
-// longestReading outlasts a modem's waking, and leaves time to show a dead link in about 3 s, whatever the gateway's timeout.
-const longestReading = 2 * time.Second
-
 // reassurance is what the leader has been told of a grant that is not yet answered.
 type reassurance struct {
 	// askedAgain is set by a grant that comes while another is unanswered, until the next step.
@@ -41,15 +38,15 @@ func (s *state) slowestAnswer(now node.Time) time.Duration {
 // overdueAt is when the command that is under way has been unanswered for too long.
 func (s *state) overdueAt() node.Time {
 	if s.command.Op == device.Read {
-		return s.sent + longestReading
+		return s.sent + s.spec.longestReading()
 	}
-	return s.sent + longestReading + s.spec.WriteBound
+	return s.sent + s.spec.longestReading() + s.spec.WriteBound
 }
 
 // reassure lets the leader tell a slow device from a dead link. It returns when that is next due.
 //
 // A node whose relay takes over 10 ms to answer says so on each grant, and again until it has the answer. Its leader repeats
-// nothing meanwhile, and waits for four readings and three times W. But the relay is silent once one reading has taken 2 s, or a write W more.
+// nothing meanwhile, and waits for four readings and three times W. But the relay is silent once one reading has taken 2 s, or 6 s if it is quiet, or a write W more.
 //
 //reference:devices Moving a relay
 func (n *Node) reassure(now node.Time) node.Time {

@@ -37,6 +37,7 @@ func (m *Grant) BriefFields(c *codec.Codec, base link.Base) {
 	}
 	codec.Whole(c, &m.Stay)
 	codec.Whole(c, &m.From)
+	codec.Flags(c, &m.Routine)
 }
 
 // BriefFields implements link.Abridger, for a report with no pass, stays, choices or doubt.

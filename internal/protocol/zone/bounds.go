@@ -11,7 +11,7 @@ type Bounds struct {
 	Term             uint64
 	Low, High        plan.Group
 	Earliest, Latest node.Time
-	// Read is the group in the relay's last answer, to a grant sent no earlier than Asked. It is Inactive if there is none.
+	// Read is the group in the relay's last answer, which the leader takes to be no older than Asked. It is Inactive if there is none.
 	Read  plan.Group
 	Asked node.Time
 }
@@ -23,8 +23,11 @@ func BoundsOf(l *Leader, relay int) (b Bounds) {
 	b.Earliest, b.Latest = l.leases.known.Deadline(relay)
 	if r := &l.leases.relays[relay]; r.Answered && !r.report.Unsure {
 		b.Read, b.Asked = r.report.Group, l.elected
-		if r.report.Answered == r.number {
-			b.Asked = r.sent
+		if r.report.Answered >= r.wanted {
+			b.Asked = r.wantedAt
+		}
+		if stay := &l.stays.present[relay]; r.ages && stay.Boot == r.Boot && stay.Group == b.Read {
+			b.Asked = max(b.Asked, stay.until)
 		}
 	}
 	return b

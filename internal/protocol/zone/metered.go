@@ -25,9 +25,12 @@ func (le *leases) mayBeLeft(r int) bool {
 	return needsNoLease && upToDate && zoneAtRest && !relay.lost
 }
 
-// longUnasked reports whether a relay's last word is older than it could be on a link that is not metered.
+// ageing reports whether a relay's last reading may be a minute old, because its link is metered or it is quiet.
+func (relay *relayState) ageing() bool { return relay.metered || relay.ages }
+
+// longUnasked reports whether its last reading is older than any other relay's could be.
 func (relay *relayState) longUnasked(now node.Time) bool {
-	return relay.metered && now-relay.heardAt > idlePeriod
+	return relay.ageing() && now-relay.freshAt > idlePeriod
 }
 
 // readMetered asks each such relay for a report.

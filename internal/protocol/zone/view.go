@@ -46,8 +46,8 @@ func (l *Leader) describeRelay(now node.Time, r int) wire.RelayView {
 		Pinned: l.log.saved.Floors[r] == l.zone.Relays[r].Default(), Slow: relay.slow,
 		Pass: l.desk.certifiedPasses[r].Digest, Revoked: l.desk.certifiedPasses[r].Revoked, HadPass: l.log.saved.HadPass(r),
 	}
-	view.Metered = relay.metered
-	if age := l.stays.present[r].heard(now); relay.metered && age != node.Never {
+	view.Metered = relay.ageing()
+	if age := l.stays.present[r].heard(now); view.Metered && age != node.Never {
 		view.AgeMS = age.Milliseconds() + 1
 	}
 	view.Astray = l.people.at[r].holder == astray || relay.report.Inferred

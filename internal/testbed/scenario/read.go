@@ -95,7 +95,7 @@ func (s *Scenario) read(t *table) error {
 	}
 	s.readGrid(grid)
 	s.Network = readNetwork(network)
-	s.Links = Links{NAT: links.share("nat"), Metered: links.share("metered"), Served: links.share("served")}
+	s.Links = Links{NAT: links.share("nat"), Metered: links.share("metered"), Served: links.share("served"), Quiet: links.share("quiet")}
 	s.readOperation(operation)
 	if err := cmp.Or(t.close(), grid.close(), network.close(), links.close(), operation.close()); err != nil {
 		return err

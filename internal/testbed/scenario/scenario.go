@@ -133,6 +133,8 @@ type Links struct {
 	NAT float64 `key:"nat"`
 	// Metered is the share whose links are metered.
 	Metered float64 `key:"metered"`
+	// Quiet is the share of the relays that are never leased which have `integrity_s`.
+	Quiet float64 `json:",omitzero" key:"quiet"`
 	// Served is the share of relays' nodes that run in their substation's one process, as `serve` has them. Each other has its own.
 	// They are still killed and paused one by one.
 	Served float64 `json:",omitzero" key:"served"`
@@ -352,6 +354,8 @@ type Event struct {
 	Doubted bool `key:"doubted"`
 	// Uneven has each slow answer wait for the next multiple of `delay`, as one does that waits for `alive` to step.
 	Uneven bool `key:"uneven"`
+	// Sleeps slows only a command that comes after 10 s with none, as a modem does that must wake.
+	Sleeps bool `json:",omitzero"`
 	// Restarts has an inverter that cannot be reached come back with no limit.
 	Restarts bool `key:"restarts"`
 	// Fenced lets every relay refuse a stranded write, as a leased one always does. If any such event lacks it, the other relays

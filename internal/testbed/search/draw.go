@@ -118,6 +118,10 @@ func Scenario(seed uint64, planned *plan.Plan) string {
 		return s.text.String()
 	}
 	s.workload()
+	if quietGrid(seed) && s.calm == 0 && seed%3 == 0 {
+		s.visitsToQuietRelays()
+		return s.text.String()
+	}
 	if s.calm > 0 {
 		s.longAbsence()
 		return s.text.String()
@@ -206,6 +210,9 @@ func (s *script) grid(seed uint64) {
 		remote = 1
 	}
 	s.line("remote = %v\nobey = %q\nsole_writer = %t\nkept_off = %t", remote, oneOf(s.Rand, "0s", "0s", "10ms", "100ms"), s.chance(0.9), keptOff(seed))
+	if quietGrid(seed) {
+		s.line(`gateway = "plain"`)
+	}
 	s.line("every_group = %t", random.IntN(4) > 0)
 	if extra := oneOf(random, "", "", "", "", "", "", "ties = false", "ties = false", `dwell = "2s"`, "daily_switches = 12", `control = "nameplate"`); extra != "" {
 		s.line("%s", extra)

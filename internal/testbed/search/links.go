@@ -78,6 +78,9 @@ const cellularEvery = 13
 func (s *script) cellular(seed uint64) {
 	share := []float64{0.3, 1}[seed/cellularEvery%2]
 	s.line("\n[links]\nserved = %v", [...]float64{1, 0, 0.7, 1, 0, 1, 0.7}[seed%7])
+	if quietGrid(seed) || seed%cellularEvery == 2 {
+		s.line("quiet = 1")
+	}
 	switch seed % cellularEvery {
 	case 5:
 		s.line("nat = %v", share)

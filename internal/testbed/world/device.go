@@ -111,6 +111,8 @@ type deviceState struct {
 	off, mixed, disconnected, broken bool
 	local                            *timeline.Failure
 	forgotten, restarting            bool
+	// wakes is how long a relay's modem takes to wake, if it sleeps.
+	wakes time.Duration
 }
 
 func stateOf(id node.ID, failures []timeline.Failure) (s deviceState) {
@@ -129,7 +131,11 @@ func stateOf(id node.ID, failures []timeline.Failure) (s deviceState) {
 		case scenario.LostReports:
 			wrong.LosesReports = true
 		case scenario.SlowAnswers:
-			wrong.Distance, wrong.Uneven = e.Delay, e.Uneven
+			if e.Sleeps {
+				s.wakes = e.Delay
+			} else {
+				wrong.Distance, wrong.Uneven = e.Delay, e.Uneven
+			}
 		case scenario.WrongSettings:
 			wrong.OtherStamp = true
 		case scenario.StuckPickup:

@@ -10,6 +10,7 @@ import (
 	"io"
 	"os"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/epochrelay/epochrelay/internal/hosting/task"
@@ -28,6 +29,10 @@ type Options struct {
 	Timeout time.Duration
 	// Unsolicited asks the outstation to send its events as they happen.
 	Unsolicited bool
+	// Watched, if it is set, has the only points whose events are notified. Those of Traced are also kept for Stirred.
+	Watched, Traced []Point
+	// MustSelect keeps a control that cannot be selected from being operated directly.
+	MustSelect bool
 	// Unflagged accepts a value with no flags, from an outstation that will give none.
 	Unflagged bool
 	// Flagged has the kinds that have come with flags, and so never count without. The master keeps it up to date for the next connection.
@@ -50,6 +55,8 @@ type Master struct {
 	responses chan []byte
 	lost      error
 	sequence  byte
+	// stirred is set by the goroutine that listens.
+	stirred atomic.Bool
 	// indications are those of the last response.
 	indications uint16
 	// An outstation that still shows a restart is asked to clear it at clearAt, and clearPause later again.
@@ -78,10 +85,10 @@ var (
 
 // Open starts a master on a connection.
 func Open(conn io.ReadWriter, options Options) (*Master, error) {
-	const mostFragments = 16
+	const mostFragments, longestFrame = 16, 292
 	options.Flagged = cmp.Or(options.Flagged, new(Kinds))
 	m := &Master{
-		link:    link{in: bufio.NewReader(conn), out: conn, aside: options.Aside, direction: fromMaster, addressed: true, own: options.Master, peer: options.Outstation},
+		link:    link{in: bufio.NewReaderSize(conn, longestFrame), out: conn, aside: options.Aside, direction: fromMaster, addressed: true, own: options.Master, peer: options.Outstation},
 		options: options, responses: make(chan []byte, mostFragments), direct: map[string]bool{},
 	}
 	options.Tasks.Go(func() {
@@ -112,8 +119,11 @@ func (m *Master) listen() error {
 				return err
 			}
 		}
+		matters := m.follow(binary.BigEndian.Uint16(fragment[requestHeader:]), fragment[responseHeader:])
 		if fragment[1] == unsolicitedResponse {
-			m.options.Notify(nil)
+			if matters {
+				m.options.Notify(nil)
+			}
 			continue
 		}
 		select {
@@ -220,10 +230,10 @@ const (
 )
 
 func (m *Master) fetch(points []Point, form readForm) ([]byte, error) {
+	request := m.waitingEvents()
 	if form == classZero {
-		return m.call(read, []byte{groupClass, classStatic, allPoints})
+		return m.call(read, append(request, groupClass, classStatic, allPoints))
 	}
-	var request []byte
 	for len(points) > 0 {
 		first, run, variation := points[0], 1, byte(0)
 		for run < len(points) && points[run].Kind == first.Kind && int(points[run].Index) == int(first.Index)+run {
@@ -306,7 +316,7 @@ func (m *Master) fetchAfterRefusal(points []Point) ([]byte, error) {
 }
 
 func (m *Master) pick(points []Point, body []byte) ([]int64, error) {
-	found, unread := parsePoints(body)
+	found, unread := parsePoints(body, func(Point) {})
 	values, flagged, unflagged := make([]int64, len(points)), Kinds(0), Kinds(0)
 	for i, point := range points {
 		o, present := found[point]
@@ -363,7 +373,7 @@ func Pulse(index uint16) Control {
 // timeout has passed. A control that it cannot select is operated directly, for as long as that works.
 func (m *Master) Select(c Control) (send func() error, selected bool, _ error) {
 	if !m.direct[string(c)] {
-		if err := m.control(selectControl, c); !errors.Is(err, NotSupported) {
+		if err := m.control(selectControl, c); m.options.MustSelect || !errors.Is(err, NotSupported) {
 			return func() error { return m.control(operate, c) }, true, err
 		}
 	}

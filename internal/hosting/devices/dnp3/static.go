@@ -5,7 +5,7 @@ import (
 	"errors"
 )
 
-// otherBytes has the size of each variation, from 1, of the groups that class 0 may bring and no profile can name.
+// otherBytes has the size of each variation, from 1, of the groups that a poll may bring and no profile can name.
 // A variation of size 0 is not among them.
 var otherBytes = map[byte][]int{
 	groupDoubleBit: {0, 1},
@@ -15,12 +15,24 @@ var otherBytes = map[byte][]int{
 	40:             {0, 0, 5, 9},                    // analog outputs in floating point
 	50:             {6, 10, 6, 11},                  // times
 	102:            {1},                             // bytes
+
+	// Events: of binary and double-bit inputs, of binary outputs and of their controls; of counters; of analogs; and their common time.
+	2: bitEvents, 4: bitEvents, 11: bitEvents, 13: bitEvents,
+	22: counterEvents, 23: counterEvents,
+	32: analogEvents, 33: analogEvents, 42: analogEvents, 43: analogEvents,
+	51: {6, 6},
 }
+
+var (
+	bitEvents     = []int{1, 7, 3}
+	counterEvents = []int{5, 3, 5, 3, 11, 9, 11, 9}
+	analogEvents  = []int{5, 3, 11, 9, 5, 9, 11, 15}
+)
 
 const (
 	groupDoubleBit = 3
-	// The variation of groupString is its length.
-	groupString = 110
+	// The variation of these is their length.
+	groupString, groupStringEvent = 110, 111
 )
 
 // otherBits is the size of each of a header's objects, if they are to be passed over, and otherwise 0.
@@ -29,7 +41,7 @@ func (h header) otherBits() int {
 	switch {
 	case h.group == groupDoubleBit && variation == 1:
 		return 2
-	case h.group == groupString:
+	case h.group == groupString, h.group == groupStringEvent:
 		return 8 * variation
 	case variation >= 1 && variation <= len(sizes):
 		return 8 * sizes[variation-1]
@@ -37,18 +49,18 @@ func (h header) otherBits() int {
 	return 0
 }
 
-// parsePoints finds the points in the response to a read. With errUnknown, it gives those that came first.
+// parsePoints finds the points in a response, and passes on each that has an event. With errUnknown, it gives those that came first.
 //
 // Class 0 may have double-bit inputs, frozen values, strings and other kinds of point that no profile uses. The gateway passes them
 // over. It reads nothing that comes after an object whose size it does not know, such as a maker's own.
 //
 //reference:devices Readings
-func parsePoints(body []byte) (map[Point]object, error) {
+func parsePoints(body []byte, event func(Point)) (map[Point]object, error) {
 	found := map[Point]object{}
 	for c := (cursor{rest: body}); len(c.rest) > 0; {
 		h, err := c.header()
 		if bits := h.otherBits(); err == nil && bits > 0 {
-			c.take((h.count*(bits+8*h.indexWidth()) + 7) / 8)
+			h.findEvents(c.take((h.count*(bits+8*h.indexWidth())+7)/8), event)
 		} else if err == nil {
 			err = c.objects(&h)
 		}

@@ -30,7 +30,7 @@ func newCaller(timeout time.Duration) *caller {
 }
 
 func (c *caller) dial(ctx context.Context, network, address string) (net.Conn, error) {
-	dialer := net.Dialer{Timeout: c.timeout}
+	dialer := net.Dialer{Timeout: c.timeout, KeepAlive: -1} // polls show a dead link, and keep-alives would double a quiet relay's bill
 	name, port, err := net.SplitHostPort(address)
 	if _, notIP := netip.ParseAddr(name); err != nil || notIP == nil {
 		return dialer.DialContext(ctx, network, address)

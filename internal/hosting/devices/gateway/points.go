@@ -16,6 +16,7 @@ const mostGroups = 64
 
 // relayPort is one connection to a relay. Its errors are refusals, doubts, or the end of the connection.
 type relayPort interface {
+	follower
 	read() (sample, error)
 	// prepare arms a selection or a pulse, as far as the relay can be armed, and changes nothing.
 	prepare(device.Command) (armed, error)
@@ -23,6 +24,12 @@ type relayPort interface {
 	silent() error
 	// chore is a request that is due and that nothing waits for, or nil.
 	chore() func() error
+}
+
+// follower is a session that keeps track of a quiet relay's events.
+type follower interface {
+	// missed reports whether the relay has told of a change of group or of control since the last call, or may have lost events.
+	missed() bool
 }
 
 // sample is what one read showed. How old it is, only later ones can tell.
@@ -165,6 +172,11 @@ func opener[P any](d Device, parse func(string, use) (P, error), open func(conne
 		s, err := open(conn, w, notify)
 		return &points[P]{s, w, d, d.early()}, err
 	}, errors.Join(problems...)
+}
+
+func (p *points[P]) missed() bool {
+	events, follows := p.session.(follower)
+	return follows && events.missed()
 }
 
 func (p *points[P]) firstGroup() int64 {

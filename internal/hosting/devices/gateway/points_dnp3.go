@@ -3,6 +3,7 @@ package gateway
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/epochrelay/epochrelay/internal/hosting/devices/dnp3"
 	"github.com/epochrelay/epochrelay/internal/protocol/device"
@@ -15,10 +16,15 @@ type dnp3Session struct {
 
 func dnp3Opener(d Device) (relayOpener, error) {
 	return opener(d, parseDNP3, func(conn connection, w *wiring[dnp3.Point], notify func(error)) (session[dnp3.Point], error) {
-		master, err := dnp3.Open(conn, dnp3.Options{
+		options := dnp3.Options{
 			Master: uint16(valueOr(d.Master, 0)), Outstation: uint16(d.unit()), Timeout: d.timeout(),
 			Unsolicited: d.reports(), Unflagged: d.Vouched(), Flagged: conn.flagged, Notify: notify, Aside: aside{conn}, Tasks: conn.tasks,
-		})
+			MustSelect: conn.mustSelect,
+		}
+		if d.quiet() {
+			options.Watched, options.Traced = w.inputs, slices.Concat(within(w.inputs, w.active), within(w.inputs, w.local))
+		}
+		master, err := dnp3.Open(conn, options)
 		return dnp3Session{master, w.inputs}, err
 	})
 }
@@ -61,6 +67,8 @@ func (s dnp3Session) read() ([]int64, error) {
 	values, err := s.Read(s.inputs...)
 	return values, dnp3Doubt(err)
 }
+
+func (s dnp3Session) missed() bool { return s.Stirred() }
 
 func (s dnp3Session) set(point dnp3.Point, value int64) (armed, error) {
 	return s.arm(dnp3.Set(point.Index, int16(value)))

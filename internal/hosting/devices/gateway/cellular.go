@@ -1,0 +1,149 @@
+package gateway
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/epochrelay/epochrelay/internal/protocol/device"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+)
+
+const (
+	// longestWatch, with the wait for an answer, leaves a few seconds of the minute in which silence must be shown.
+	longestWatch = 50 * time.Second
+	// longestQuietTimeout leaves some of that time between two polls.
+	longestQuietTimeout = 30 * time.Second
+
+	// These are of a usual cellular link and recloser.
+	cellularTrip, modemWakes, recloserSwitches = 120 * time.Millisecond, 1300 * time.Millisecond, time.Second
+	// modemRests is longer than such a modem stays awake.
+	modemRests = 15 * time.Second
+	// resendTakes is how long TCP needs to make up for a packet that such a link has lost.
+	resendTakes = 500 * time.Millisecond
+)
+
+// quiet says whether a relay is left alone between its events.
+func (d Device) quiet() bool { return d.IntegrityS != 0 }
+
+// eventGap is the least time between reads for events that change nothing.
+func (d Device) eventGap() time.Duration {
+	if d.quiet() {
+		return time.Second
+	}
+	return usualPoll
+}
+
+// trail is what one connection's events show of a quiet relay's past.
+type trail struct {
+	// missed is as in the next device.Answer. mute is set from a move that came with no event, until there is one.
+	missed, mute bool
+	// told is set if the last read came with one. That may have been just after the read, and so be about the next.
+	told bool
+}
+
+var errMute = errors.New("its group changed with no event, so a person at it is seen only at the next poll: give its points for active and local an event class")
+
+// follow comes after each read of a quiet relay.
+func (v *visit) follow(moved bool) {
+	told := v.port.missed()
+	v.trail.missed = v.trail.missed || told || moved
+	v.trail.mute = !told && (v.trail.mute || (moved && v.tells() && !v.trail.told))
+	v.trail.told = told
+	if v.trail.mute {
+		v.warn("the record cannot vouch for the device between polls", errMute, time.Hour)
+	}
+}
+
+func (t *trail) take() (missed bool) {
+	missed, t.missed = t.missed || t.mute, false
+	return missed
+}
+
+// Ageing says how old the profile lets a relay's reading be.
+func (d Device) Ageing() device.Ageing {
+	latest := longestWatch - max(0, d.timeout()-device.QuietAnswer)
+	return device.Ageing{Watch: min(time.Duration(d.IntegrityS)*time.Second, latest), Lag: time.Duration(d.FreshWithinS) * time.Second}
+}
+
+func (d Device) checkAges() error {
+	switch {
+	case d.Switch != nil && d.quiet():
+		return errors.New("integrity_s: it is for a relay, and switchgear must be watched all the time")
+	case d.Switch != nil && d.FreshWithinS != 0:
+		return errors.New("fresh_within_s: it is for a relay, and no switch may close on an old reading")
+	case d.FreshWithinS != 0 && d.Vouched():
+		return errors.New("fresh_within_s: it is for a relay with neither direct nor alive, so remove one of them")
+	case !d.quiet():
+	case !d.Direct:
+		return errors.New("integrity_s: it needs direct = true, since a converter can lose events with no sign")
+	case d.Alive != "":
+		return errors.New("integrity_s: alive keeps changing, so the relay would never be quiet; with direct it is not needed")
+	case d.PollMS != 0:
+		return errors.New("integrity_s: poll_ms turns events off, so remove one of them")
+	case d.timeout() > longestQuietTimeout:
+		return fmt.Errorf("timeout_ms: with integrity_s it is at most %d, so that silence is shown within a minute", longestQuietTimeout.Milliseconds())
+	}
+	return nil
+}
+
+// Patient returns the device with a timeout long enough for CheckLink to show that its own is too short.
+func (d Device) Patient() Device {
+	d.TimeoutMS = int(max(d.timeout(), device.QuietAnswer).Milliseconds())
+	return d
+}
+
+// CheckLink names a timeout or a write bound that a relay's link cannot meet. It goes by the quickest of some readings, since a
+// busy machine may hold up any one. A quiet relay's is also timed after a rest. A relay that cannot be read is left to other tests.
+func (d Device) CheckLink(writeBound time.Duration, sleepUntil func(node.Time), now func() node.Time, read func() bool) error {
+	if !d.Direct || d.Alive != "" || d.Protocol != DNP3 {
+		return nil // a reading is not one round trip
+	}
+	timed := func() time.Duration {
+		began := now()
+		if !read() {
+			return node.Never
+		}
+		return now() - began
+	}
+	trip := min(timed(), timed(), timed(), timed())
+	if trip == node.Never {
+		return nil
+	}
+	slowest := trip
+	if d.quiet() {
+		sleepUntil(now() + modemRests)
+		if woke := timed(); woke != node.Never {
+			slowest = woke
+		}
+	}
+	// Three round trips make up for a lost packet.
+	if needs := slowest + 3*trip; d.timeout() < needs {
+		return fmt.Errorf("timeout_ms: it is %d, but an answer can take %d ms on this link, or %d if a packet is lost: raise it, or leave it out",
+			d.timeout().Milliseconds(), slowest.Milliseconds(), needs.Milliseconds())
+	}
+	if writeBound < trip {
+		return fmt.Errorf("its write bound is %v, and a round trip on this link takes %v, so no select would last until its operate: "+
+			"plan again with a longer write_bound in its type", writeBound, trip.Round(time.Millisecond))
+	}
+	return nil
+}
+
+// Misgivings names what a quiet relay's profile or plan asks for, and a cellular link cannot give. Another link may, so none is an error.
+func (d Device) Misgivings(writeBound time.Duration) (each []string) {
+	if !d.quiet() {
+		return nil
+	}
+	if watch := d.Ageing().Watch; watch < time.Duration(d.IntegrityS)*time.Second {
+		each = append(each, fmt.Sprintf("integrity_s is %d, but they are polled every %.0f s, so that silence is shown within a minute", d.IntegrityS, watch.Seconds()))
+	}
+	if needs := modemWakes + cellularTrip + resendTakes; d.timeout() < needs {
+		each = append(each, fmt.Sprintf("timeout_ms is %d, and a cellular modem that sleeps can take %d ms to answer: leave it out", d.TimeoutMS, needs.Milliseconds()))
+	}
+	switches := milliseconds(d.SwitchMS, int(recloserSwitches.Milliseconds()))
+	if needs := switches + cellularTrip + resendTakes; writeBound < needs {
+		each = append(each, fmt.Sprintf("their write bound is %v, and a relay that switches in %v needs %v on a cellular link: plan again with a longer write_bound in their type",
+			writeBound, switches, needs))
+	}
+	return each
+}

@@ -1,0 +1,71 @@
+package gateway
+
+import (
+	"context"
+	"sync"
+)
+
+// line says whether a relay is to be connected. One with a standby may take only one connection, so the node that does not serve it hangs up.
+type line struct {
+	mutex sync.Mutex
+	down  bool
+	// raised is signalled as it comes up, and end ends the call that is under way.
+	raised chan struct{}
+	end    context.CancelFunc
+}
+
+func (l *line) raise() {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.down {
+		l.down = false
+		signal(l.raised, struct{}{})
+	}
+}
+
+// call returns a context that lasts until the next hang-up, or nil if the line is down.
+func (l *line) call(ctx context.Context) context.Context {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.down {
+		return nil
+	}
+	ctx, l.end = context.WithCancel(ctx)
+	return ctx
+}
+
+func (l *line) isDown() bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.down
+}
+
+// HangUp resets the connection, and nothing is dialled until the next Do. It does not block. A command that is under way still gets its answer.
+func (r *RelayDriver) HangUp() {
+	r.line.mutex.Lock()
+	defer r.line.mutex.Unlock()
+	r.line.down = true
+	if r.line.end != nil {
+		r.line.end()
+	}
+	signal(r.line.raised, struct{}{}) // a command may be waiting for a call that will not be made
+}
+
+// keepLine makes one call after another, until the context ends.
+func (r *RelayDriver) keepLine(ctx context.Context) {
+	for ctx.Err() == nil {
+		if call := r.line.call(ctx); call != nil {
+			r.repeat(call, func(conn connection) error { return r.serve(call, conn) }, r.lost)
+			r.seen, r.working = standing{}, false
+			continue
+		}
+		// Do raises the line first, so a command that is there while it is down came before the hang-up.
+		if len(r.commands) > 0 && r.line.isDown() {
+			r.lost()
+		}
+		select {
+		case <-ctx.Done():
+		case <-r.line.raised:
+		}
+	}
+}

@@ -1,0 +1,175 @@
+package protocol_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
+	"github.com/epochrelay/epochrelay/internal/protocol/device"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+	"github.com/epochrelay/epochrelay/internal/protocol/relay"
+	"github.com/epochrelay/epochrelay/internal/protocol/wire"
+	"github.com/epochrelay/epochrelay/internal/testbed/model"
+)
+
+const quietWatch = 50 * time.Second
+
+// quietWorld has only quiet relays, whose polls have become rare.
+func quietWorld(p *plan.Plan) *world {
+	zone := p.Zones[0]
+	for r := range zone.Relays {
+		zone.Relays[r].Timeout = 0
+	}
+	w := worldOf(p)
+	for r := range zone.Relays {
+		m, spec := w.members[node.Relay(0, r)], relay.SpecOf(zone, r)
+		spec.Watch = quietWatch
+		m.machine, m.due = relay.Start(w.now, m.config(), spec, relay.NoPass, m), 0
+	}
+	w.rest()
+	return w
+}
+
+// rest ends some seconds after a poll of the head.
+func (w *world) rest() {
+	w.run(70 * time.Second)
+	head := w.members[headRelay]
+	for before, end := head.commands, w.now+time.Minute; head.commands == before && w.now < end; {
+		w.run(100 * tick)
+	}
+	w.run(6 * time.Second)
+}
+
+// commandsIn plays a story, and counts each relay's commands meanwhile.
+func (w *world) commandsIn(t *testing.T, story string) (each []int) {
+	for r := range 3 {
+		w.members[node.Relay(0, r)].commands = 0
+	}
+	w.play(t, story)
+	for r := range 3 {
+		each = append(each, w.members[node.Relay(0, r)].commands)
+	}
+	return each
+}
+
+// A quiet relay costs no more in a change that has stalled, in local control or while it cannot be read. After any change it is
+// read again in 4 s at most, and then at twice the last gap, until that is its `integrity_s`.
+//
+//reference:protocol Leases and sites
+func TestAQuietRelayIsReadOnlyAtItsPolls(t *testing.T) {
+	for _, story := range []string{"order fast-trip", "cut r0.2; order fast-trip", "order fast-trip; run 3s; panel-3 r0.0"} {
+		w := quietWorld(withASideStep())
+		w.play(t, story)
+		w.rest()
+		require.Equal(t, []int{2, 2, 2}, w.commandsIn(t, "run 40s; output 900; run 60s"), story)
+	}
+	w := quietWorld(withASideStep())
+	w.members[headRelay].device.Fail(model.Failures{Doubt: device.BadPoint})
+	w.rest()
+	require.Equal(t, 2, w.commandsIn(t, "run 100s")[0])
+}
+
+func TestAQuietRelaysAgeIsTrueAndItsSilenceIsNoticedInAMinute(t *testing.T) {
+	w := quietWorld(withASideStep())
+	w.members[headRelay].device.PowerOff()
+	w.run(34 * time.Second)
+	heard := w.view(t).Relays[0]
+	require.True(t, heard.Metered && !heard.Silent)
+	require.InDelta(t, 40_400, heard.AgeMS, 500)
+	w.run(11 * time.Second)
+	require.True(t, w.view(t).Relays[0].Silent)
+}
+
+func TestTheDeathOfAQuietRelaysNodeIsNoticedAsSoonAsAnothers(t *testing.T) {
+	w := quietWorld(withASideStep())
+	w.play(t, "cut r0.1; run 3600ms")
+	require.True(t, w.view(t).Relays[1].Silent)
+}
+
+func TestAnOrderOrAHoldWakesEveryQuietRelayAtOnce(t *testing.T) {
+	for _, order := range []string{"fast-trip", "hold"} {
+		w := quietWorld(withASideStep())
+		for r := range 3 {
+			w.members[node.Relay(0, r)].device.Fail(model.Failures{Distance: time.Second})
+		}
+		require.Equal(t, []int{1, 1, 1}, w.commandsIn(t, "order "+order+"; run 20ms"), order)
+	}
+}
+
+func TestALostGrantLeavesNoQuietRelayUnread(t *testing.T) {
+	w := quietWorld(withASideStep())
+	head := w.members[headRelay]
+	head.device.Fail(model.Failures{LosesReports: true})
+	head.device.TakeControl(3)
+	head.deaf = true
+	w.play(t, "order hold; run 100ms")
+	head.deaf = false
+	w.run(time.Second)
+	require.True(t, w.view(t).Relays[0].Local)
+}
+
+func TestAPersonWhoseEventIsLostIsFoundByTheNextPollOrLeader(t *testing.T) {
+	for _, wait := range []func(*world){
+		func(w *world) { w.run(quietWatch) },
+		func(w *world) { w.replaceLeader(t); w.run(time.Second) },
+	} {
+		w := quietWorld(withASideStep())
+		head := w.members[headRelay].device
+		head.Fail(model.Failures{LosesReports: true})
+		head.TakeControl(3)
+		w.run(5 * time.Second)
+		require.False(t, w.view(t).Relays[0].Local)
+		wait(w)
+		require.True(t, w.view(t).Relays[0].Local)
+	}
+}
+
+func TestAPersonAtAQuietRelayIsSeenAtOnce(t *testing.T) {
+	w := quietWorld(withASideStep())
+	w.play(t, "panel-3 r0.0; run 20ms")
+	require.True(t, w.view(t).Relays[0].Local)
+}
+
+func TestAQuietRelayIsReleasedLongAfterItsPersonHasLeft(t *testing.T) {
+	w := quietWorld(withASideStep())
+	w.play(t, "order fast-trip; run 3s; panel-3 r0.0; run 1s; hand-back r0.0")
+	w.rest()
+	w.play(t, "order r0.0; run 200ms")
+	require.Equal(t, []plan.Group{4, 4, 4}, w.groups())
+}
+
+func TestAReleaseWaitsUntilEveryQuietRelayHasBeenRead(t *testing.T) {
+	w := quietWorld(withASideStep())
+	w.play(t, "order fast-trip; run 3s; panel-3 r0.0; run 1s; hand-back r0.0")
+	w.members[node.Relay(0, 1)].device.Fail(model.Failures{Distance: 3 * time.Second})
+	w.rest()
+	w.play(t, "order r0.0; run 2800ms")
+	require.Equal(t, []plan.Group{3, 4, 4}, w.groups())
+	require.False(t, w.view(t).Relays[1].Silent, "its modem may be waking")
+	w.run(500 * tick)
+	require.Equal(t, []plan.Group{4, 4, 4}, w.groups())
+}
+
+func TestNoSwitchClosesOnAQuietRelaysOldReading(t *testing.T) {
+	for _, visited := range []bool{false, true} {
+		p := planWithTie()
+		w := quietWorld(p)
+		if spare := w.members[node.Relay(0, 2)].device; visited {
+			spare.Fail(model.Failures{LosesReports: true, Distance: time.Second})
+			spare.TakeControl(3)
+		}
+		w.members[tie].request("asks")
+		w.run(4 * time.Second)
+		require.Equal(t, !visited, w.position(tie) == plan.Away)
+	}
+}
+
+func TestAnOperatorIsToldOnlyWhatAQuietRelayHasLatelyShown(t *testing.T) {
+	w := quietWorld(withASideStep())
+	ask(t, w, &wire.Recover{}, func(known *wire.Recovery) bool {
+		require.EqualValues(t, 3, known.Shown.Group)
+		return true
+	}, headRelay)
+}

@@ -1,0 +1,81 @@
+package zone
+
+import (
+	"slices"
+
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+	"github.com/epochrelay/epochrelay/internal/protocol/wire"
+)
+
+// A quiet relay's modem is paid for by the byte, and its node's link is not. So the node is asked as often as any other, but
+// answers a routine grant from its last reading. A grant is routine only once every one that wanted a reading has been answered.
+// An answer to such a grant, or to any later one, so still shows the relay as it was after that grant.
+
+// readings is what a leader has wanted of a relay's device.
+type readings struct {
+	// ages says that its reading may be a minute old, as in the last full report.
+	ages bool
+	// wanted is the number of the newest grant that is not routine, which was sent at wantedAt. It may be the next one's.
+	wanted   uint64
+	wantedAt node.Time
+	// roused is the number of the first grant since the last occasion.
+	roused uint64
+	// freshAt is when an answer last came that a grant had had the relay read for.
+	freshAt node.Time
+}
+
+// occasion changes with each order, hold or release, as soon as the leader knows of it.
+type occasion struct {
+	goal  int
+	notes uint64
+}
+
+// rouse has every quiet relay read afresh on each occasion. That also wakes all of the modems at once, and not wave by wave.
+func (le *leases) rouse() {
+	present := occasion{le.modes.goal(), le.desk.book.Count()}
+	if present == le.occasion {
+		return
+	}
+	le.occasion = present
+	for r := range le.relays {
+		if relay := &le.relays[r]; relay.ages {
+			relay.roused = le.wantReading(r)
+		}
+	}
+}
+
+// wantReading keeps a relay's next grant from being routine, and returns its number.
+func (le *leases) wantReading(r int) uint64 {
+	relay := &le.relays[r]
+	relay.wanted = relay.number + 1
+	return relay.wanted
+}
+
+// awaitsRousing reports whether it has yet to be sent the grant that an occasion calls for.
+func (relay *relayState) awaitsRousing() bool { return relay.number < relay.roused }
+
+// allRoused reports whether each quiet relay has been read since the last occasion, or is silent.
+func (le *leases) allRoused() bool {
+	return !slices.ContainsFunc(le.relays, func(relay relayState) bool { return relay.report.Answered < relay.roused && !relay.lost })
+}
+
+// numberReading reports whether the grant that has just been numbered is routine, and notes it if it is not.
+func (le *leases) numberReading(now node.Time, r int, o offer) (routine bool) {
+	relay := &le.relays[r]
+	owes := !relay.Answered || relay.report.Answered < max(relay.wanted, le.modes.words[r].sinceOrder)
+	moves := o.putBack || (o.group != plan.Inactive && o.group != relay.report.Group)
+	// A release is void if the person comes back, and the event for that may be lost.
+	if relay.ages && !owes && !moves && !le.people.releasing(r) {
+		return true
+	}
+	relay.wanted, relay.wantedAt = relay.number, now
+	return false
+}
+
+// hearReading takes in a report, before it replaces the last.
+func (relay *relayState) hearReading(arrived node.Time, report *wire.RelayReport) {
+	if !relay.ages || (relay.report.Answered < relay.wanted && report.Answered >= relay.wanted) {
+		relay.freshAt = arrived
+	}
+}

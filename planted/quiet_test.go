@@ -1,0 +1,29 @@
+package planted_test
+
+var (
+	routineTooSoon  = change{"zone", "owes := !relay.Answered || relay.report.Answered < max(", "owes := !relay.Answered || relay.number <= max("}
+	neverReadAfresh = change{"relay", "return s.spec.Quiet() && g.Routine", "return s.spec.Quiet()"}
+	newLeaderSpares = change{"zone", "if relay.ages && !owes &&", "if (!relay.Answered || relay.ages && !owes) &&"}
+	deafToEvents    = change{"relay", "Changed(node.Time) { n.state.stale = true }", "Changed(node.Time) { n.state.stale = n.state.stale || !n.spec.Quiet() }"}
+	ageOfTheAnswer  = change{"relay", "n.stayKnown = g.Stay", "n.stayKnown, n.stays.present.until = g.Stay, now"}
+)
+
+var quietBugs = []bug{
+	planting("never-read-a-quiet-relay-afresh", "Invariants", neverReadAfresh),
+	planting("date-a-quiet-reading-by-its-answer", "Invariants", ageOfTheAnswer),
+}
+
+var quietRules = []rule{
+	without("ROUTINE_ONLY_ONCE_ANSWERED", "ALostGrantLeavesNoQuietRelayUnread", routineTooSoon),
+	without("OTHER_GRANTS_READ", "NoSwitchClosesOnAQuietRelaysOldReading", neverReadAfresh),
+	without("NEW_LEADER_WANTS_A_READING", "APersonWhoseEventIsLostIsFoundByTheNextPollOrLeader", newLeaderSpares),
+	without("ROUTINE_SPARES_THE_RELAY", "AQuietRelayIsReadOnlyAtItsPolls", change{"relay", "return s.spec.Quiet() && g.Routine", "return false"}),
+	without("NODE_POLLS", "AQuietRelaysAgeIsTrueAndItsSilenceIsNoticedInAMinute", change{"relay", "longest := s.spec.Watch", "longest := time.Hour"}),
+	without("EVENT_BRINGS_A_READING", "APersonAtAQuietRelayIsSeenAtOnce", deafToEvents),
+	without("AGE_IS_THE_READINGS", "AQuietRelaysAgeIsTrueAndItsSilenceIsNoticedInAMinute", ageOfTheAnswer),
+	without("MISSED_ENDS_THE_STAY", "relay/AQuietRelaysStayLastsOnlyWhileNothingIsMissed", change{"relay", " && !a.Missed", ""}),
+	without("AN_OCCASION_ROUSES", "AnOrderOrAHoldWakesEveryQuietRelayAtOnce", change{"zone", "if present == le.occasion {", "if true {"}),
+	without("RELEASE_AWAITS_READINGS", "AReleaseWaitsUntilEveryQuietRelayHasBeenRead", change{"zone", "if mo.leases.allRoused() {", "if true {"}),
+	without("PERMIT_AWAITS_READINGS", "NoSwitchClosesOnAQuietRelaysOldReading", change{"zone", "relay.ageing() && now-relay.freshAt", "relay.metered && now-relay.freshAt"}),
+	without("EVENTS_WATCH_A_PERSON", "AQuietRelayIsReleasedLongAfterItsPersonHasLeft", change{"relay", "s.distance())) || s.followed(now, a)", "s.distance()))"}),
+}
