@@ -18,6 +18,11 @@ var (
 )
 
 var standingBugs = []bug{
+	planting("abnormal-feeder-is-leased", "Invariants", change{"zone", " || d.held(wire.Abnormal, 0)", ""}),
+	planting("abnormal-feeder-begins-a-transfer", "Invariants", change{"zone", "s.rested = declared && (", "s.rested = declared && false && ("}),
+	planting("abnormal-feeder-stops-an-open-transfer", "Invariants",
+		change{"zone", "\tcase s.yieldsToFire(sw):\n", "case sw.desk.held(wire.Abnormal, 0) && s.standing.Position != plan.Away:\nreturn node.Abnormal\ncase s.yieldsToFire(sw):\n"}),
+	planting("abnormal-feeder-keeps-its-fast-trip", "Invariants", change{"zone", "return h.Subject.IsCrews() })", "return h.Subject != wire.OneSite })"}),
 	planting("normal-ends-a-standing-order", "Invariants", plainIsTaken, plainWins),
 	planting("standing-order-ends-a-switch", "P1", orderEndsASwitch, leaveUnderASwitch),
 	planting("standing-order-lost-on-a-tie", "Invariants", refuseOnATie),

@@ -63,7 +63,7 @@ func Check(p *spec.Plan, entries []Entry) *verdict.Sheet {
 	j := &judge{
 		plan: p, sheet: new(verdict.Sheet), values: map[string][]Entry{}, picked: map[string]bool{}, denied: map[string][]Entry{},
 		outages: map[string]spec.Outage{}, judged: map[string]time.Duration{}, clients: newClients(), lives: newLives(), centres: newCentres(),
-		modes:      modes{positions: map[int]Entry{}, ordered: map[int]*spec.Mode{}, asked: map[int]int{}, out: map[int]Entry{}},
+		modes:      modes{positions: map[int]Entry{}, ordered: map[int]*spec.Mode{}, asked: map[int]int{}, out: map[int]Entry{}, declared: map[string]*declaration{}},
 		switchgear: switchgear{requests: map[string]Entry{}, moves: map[string][]Entry{}},
 		restraint:  restraint{barred: map[string][]string{}, unstated: map[int]bool{}},
 		operations: operations{lapses: map[string][]lapse{}, sun: map[string]int{}, dimmest: map[string]int{}},
@@ -87,6 +87,7 @@ func Check(p *spec.Plan, entries []Entry) *verdict.Sheet {
 		j.judgeModes(e)
 		j.judgeSwitchgear(e)
 		j.judgeBypasses(e)
+		j.judgeAbnormal(e)
 	}
 	j.finish()
 	return j.sheet

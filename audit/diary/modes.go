@@ -23,6 +23,7 @@ const (
 var ModeChecks = []string{
 	"mode order", "mode finished", "mode kept", "mode shown", "mode recorded", "shortfalls", "mode resumes", "stall named", "stall stops reclosing", "busy refused", "island followed", "bypass", "preview", "holds apart", "begins above", "P8 refuses",
 	"bypass kept", "bypass shown", "bypass remembered", "datagrams private", "begin keeps mode", "release order", "begins held",
+	"abnormal shown", "abnormal unleased", "abnormal is no hold", "actions listed",
 }
 
 // machineChecks are those that a run on other machines must have made.
@@ -37,6 +38,8 @@ type modes struct {
 	firstBypass time.Duration
 	// out has, by zone, the call that declared a relay out, until another asks for it back.
 	out map[int]Entry
+	// declared is by the zone, as a request names it.
+	declared map[string]*declaration
 }
 
 func (j *judge) position(site int) int {

@@ -42,13 +42,16 @@ func (j *judge) wasPartlyIn(z *spec.Zone, shortfalls []Shortfall, at time.Durati
 
 // judgeStanding is for an answer about some instant of a span. It returns the mode whose groups that speaks of, if it does.
 func (j *judge) judgeStanding(z *spec.Zone, s standing, from, to time.Duration) *spec.Mode {
-	m := z.ForOrder(s.ordered)
+	m, abnormal := z.ForOrder(s.ordered), s.names("", "abnormal")
+	if abnormal {
+		j.check("abnormal shown", j.mayBeAbnormal(z.Index, from, to), "%s is said to be abnormal, and was not declared so", z.Name)
+	}
 	if m == nil || !spec.ForFire(s.ordered) || s.mode != "partial" && !spec.ForFire(s.mode) {
 		j.check("shortfalls", s.mode != "partial" || len(s.shortfalls) > 0, "%s is partly in %s, and nothing is named", z.Name, s.ordered)
 		return nil
 	}
 	ofRelays := slices.ContainsFunc(s.shortfalls, func(f Shortfall) bool { return f.Relay != "" })
-	j.check("shortfalls", (s.mode == "partial") == ofRelays, "%s is in %s, with the shortfalls %v", z.Name, s.mode, s.shortfalls)
+	j.check("shortfalls", (s.mode == "partial") == (ofRelays || abnormal), "%s is in %s, with the shortfalls %v", z.Name, s.mode, s.shortfalls)
 	j.check("shortfalls", m.Name == s.ordered || s.names("", "no_fast_trip"), "%s has only %s, and does not say so", z.Name, m.Name)
 	for i, due := range z.Defaults(m) {
 		r := &z.Relays[i]

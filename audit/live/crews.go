@@ -2,6 +2,7 @@ package live
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
 	"slices"
 	"time"
@@ -59,6 +60,39 @@ func (o *operator) holdTogether(ctx context.Context) {
 	o.outcome("holds apart", bit(order(diary.Lift, "DELETE", ada)), 1, "holds on %s after one of two is released", z.Name)
 	sleep(ctx, o.scale(time.Second))
 	o.outcome("holds apart", bit(order("release", "DELETE", "Bo")), 0, "holds on %s after both are released", z.Name)
+}
+
+// switchAbnormally declares a feeder abnormal while it supplies a tie. That tie must return, and no other begin. A fast trip must come and go
+// as on any day, and the record must say who did it all, though every agent and the API have been killed meanwhile.
+func (o *operator) switchAbnormally(ctx context.Context) {
+	const noHold = "abnormal is no hold"
+	tie, z, since := o.switches()[0], o.plan.Zones[1], time.Now().Add(-time.Second).Format(time.RFC3339)
+	say := func(op string, args ...string) {
+		call := diary.Entry{Op: op, Node: fmt.Sprint("z", z.Index)}
+		o.try(await(ctx, "ctl "+args[0], func() bool {
+			answer := o.byCommand(ctx, call, o.ctl(append(args, z.Name, "--id", "SO-12", "--by", "Di", "--wait", "15s")...)...)
+			return o.err != nil || answer != nil
+		}))
+	}
+	o.supply(ctx, tie)
+	say(diary.Declare, "abnormal")
+	o.restore(ctx, tie)
+	o.try(o.inflict(ctx, failure{"kill", "agents", 0}))
+	o.throw(tie, spec.Open, false)
+	o.outcome("busy refused", bit(o.ask(tie, spec.Away, "?wait=1s")), 0, "permits for %s while %s is abnormal", tie.Name, z.Name)
+	o.work(ctx, tie, spec.Home)
+	for _, mode := range []string{fastTrip, spec.Normal} {
+		o.orderMode(z, mode, "15s")
+		o.expectMode(ctx, noHold, z, z.Mode(mode))
+		o.obtain(ctx, diary.Entry{Op: "zone", Path: "GET /zones/" + z.Name})
+	}
+	say(diary.Undeclare, "release", "zone")
+	o.try(o.inflict(ctx, failure{"kill", "api", 0}))
+	o.expect(ctx, "actions listed", func() bool {
+		var listed struct{ Actions []struct{ Did, ID string } }
+		_, output := o.run(ctx, o.ctl("actions", "--from", since, "--by", "Di")...)
+		return json.Unmarshal(output, &listed) == nil && fmt.Sprint(listed.Actions) == "[{abnormal SO-12} {release SO-12}]"
+	}, "the record has that Di declared %s abnormal, and released that", z.Name)
 }
 
 // declare gives bypass or reinstate until it succeeds.

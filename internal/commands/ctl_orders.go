@@ -132,6 +132,16 @@ func (o *ctlOptions) ordersCommand() *cobra.Command {
 	return cmd
 }
 
+func (o *ctlOptions) unprotectedCommand() *cobra.Command {
+	var csv bool
+	cmd := o.command("unprotected [--id ID] [--csv]", "List the lines that are ordered into fast trip and are still slow or reclosing, with their lengths", 0, func([]string) (ctlCall, error) {
+		return reading("unprotected", csv), nil
+	})
+	cmd.Flags().String("id", "", "only the feeders of the standing order of this `name`")
+	cmd.Flags().BoolVar(&csv, "csv", false, "print a table, and not JSON")
+	return cmd
+}
+
 // notingUnheard has a command say if the list that it prints may lack some orders, since an empty one would pass for good news.
 func notingUnheard(printList func(*cobra.Command, []string) error) func(*cobra.Command, []string) error {
 	return func(cmd *cobra.Command, args []string) error {

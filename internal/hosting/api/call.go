@@ -125,6 +125,7 @@ func (s *Server) guard(rt route) http.HandlerFunc {
 		answered := func() {}
 		if err == nil && rt.access == Operate {
 			order := s.gate.open(r, c.author.By, s.protects(rt, c), s.modesSetBy(rt, c)...)
+			order.releasedLike(c.query.Get("id"), declaredIn(rt, c))
 			answered = order.close
 			var given node.Time
 			given, err = order.pass()

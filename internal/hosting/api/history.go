@@ -26,11 +26,11 @@ type report struct {
 
 func (s *Server) history(contentType string, write func(report, io.Writer) error) answerer {
 	return func(c *call) (any, error) {
-		zones := s.Client.Watcher.EveryZone()
 		from, to, err := c.pastSpan()
-		if err == nil && c.query.Has("zone") {
-			zones, err = s.Client.Watcher.FindEveryZone(c.query.Get("zone"))
+		if err != nil {
+			return nil, err
 		}
+		zones, err := s.recordedZones(c)
 		return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			w.Header().Set("Content-Type", contentType)
 			feeders := s.paced(s.Client.Archive.Histories(r.Context(), zones, from, to), http.NewResponseController(w))
@@ -39,6 +39,34 @@ func (s *Server) history(contentType string, write func(report, io.Writer) error
 			}
 		}), err
 	}
+}
+
+// recordedZones has those of the feeders that a request names in its query or its body, or else all. Some may have been removed.
+func (s *Server) recordedZones(c *call) (zones []int, err error) {
+	body := Feeders{Zones: c.query["zone"]}
+	if len(c.body) > 0 {
+		err = c.decode(&body)
+	}
+	switch {
+	case err != nil:
+		return nil, err
+	case len(c.body) > 0 && len(body.Zones) == 0:
+		return nil, reply.Refuse(badRequest, "zones is empty; send no body for every feeder")
+	case body.Zones == nil:
+		return s.Client.Watcher.EveryZone(), nil
+	}
+	listed := map[string]bool{}
+	for _, name := range body.Zones {
+		if listed[name] {
+			continue
+		}
+		named, err := s.Client.Watcher.FindEveryZone(name)
+		if err != nil {
+			return nil, err
+		}
+		zones, listed[name] = append(zones, named...), true
+	}
+	return zones, nil
 }
 
 // pastSpan ends no later than now.

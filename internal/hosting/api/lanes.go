@@ -67,9 +67,11 @@ func newLanes() lanes {
 func (l lanes) enter(rt route, c *call) (leave func(), err error) {
 	limit, _ := strconv.Atoi(c.query.Get("limit")) // a bad one is refused later
 	switch kind := path.Base(rt.path); {
-	case kind == "hold":
+	case kind == "hold", kind == "abnormal":
 		return l.enterHolds(c)
 	case kind == "events.csv", kind == "history", kind == "history.csv", kind == "events" && limit > batch:
+		return l.exports.enter()
+	case kind == "totals.csv", kind == "actions", kind == "actions.csv":
 		return l.exports.enter()
 	case kind == "events":
 		return l.glances.enter()

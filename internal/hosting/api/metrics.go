@@ -37,6 +37,7 @@ func zoneMetrics() []zoneMetric {
 		{"zone_unbegun", "1 if the zone has no log or an old one, and waits to be begun.", false, func(s z) int { return one(s.State == picture.Unbegun) }},
 		{"zone_epoch", "The newest certified epoch.", true, func(s z) int { return int(*s.Epoch) }},
 		{"zone_holds", "Operators' holds in force.", true, func(s z) int { return s.Holds }},
+		{"zone_abnormal", "1 if the feeder is declared abnormal.", true, func(s z) int { return one(len(s.Abnormal) > 0) }},
 		{"zone_change_stalled", "1 if a change of mode is stalled.", true, func(s z) int { return one(s.Change != nil && s.Change.Stalled) }},
 		{"zone_orders", "Standing orders that list the feeder.", false, func(s z) int { return len(s.Orders) }},
 		{"zone_orders_unmet", "Standing orders that have started, and that the feeder is not known to meet.", false, func(s z) int { return s.OrdersIn(describe.OrderUnmet) }},

@@ -120,6 +120,37 @@ paths:
       responses:
         "200": {description: The zones, content: {application/json: {schema: {$ref: "#/components/schemas/Begun"}}}}
         default: {$ref: "#/components/responses/Failure"}
+  /v1/abnormal:
+    put:
+      operationId: declareAbnormal
+      summary: Declare that some feeders are switched as the plan does not foresee
+      description: >-
+        Each then leases nothing, declines new transfers and islands, and has the mode `partial`. It still takes, keeps and ends a fast trip as
+        ordered. The answer comes once the declaration is certified, and the relays are on their defaults. To end it on a feeder, release its
+        `id` at `/v1/zones/{name}/hold`. A hold on the same feeder cannot have that id.
+      security: [{token: [operate]}]
+      parameters: [$ref: "#/components/parameters/wait", $ref: "#/components/parameters/reason", $ref: "#/components/parameters/by",
+                   {name: id, in: query, required: true, schema: {type: string}, description: "Such as the number of the switching order"}]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {type: object, additionalProperties: false, required: [zones], properties: {zones: {type: array, items: {type: string}, minItems: 1}}}
+      responses:
+        "200":
+          description: The declaration is certified
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [id, already, epochs, unconfirmed, message]
+                properties:
+                  id: {type: string}
+                  already: {type: boolean, description: It stood already}
+                  epochs: {$ref: "#/components/schemas/Epochs"}
+                  unconfirmed: {type: array, items: {type: string}, description: The relays that have not said that they are on their defaults}
+                  message: {type: string, description: For people}
+        default: {$ref: "#/components/responses/Failure"}
   /v1/mode:
     get:
       operationId: previewMode
@@ -283,6 +314,102 @@ paths:
       responses:
         "200": {description: A table, content: {text/csv: {}}}
         default: {$ref: "#/components/responses/Failure"}
+  /v1/totals.csv:
+    post:
+      operationId: exportTotals
+      summary: The periods and the totals in fast trip of a list of feeders, as one table. Nothing changes
+      description: >-
+        Each feeder has a row `period` for each time in which it had a fast trip, was ordered one, or is not vouched for. Its row `total` then has
+        `fast_trip_s` with no exception, `short_s` in which it was known to have less than that order, and `unknown_s`. The last row is the
+        `grand total`. With no body, the table has every feeder.
+      parameters:
+        - {name: from, in: query, required: true, schema: {type: string, format: date-time}}
+        - {name: to, in: query, schema: {type: string, format: date-time}}
+      requestBody:
+        content:
+          application/json:
+            schema: {type: object, additionalProperties: false, required: [zones], properties: {zones: {type: array, items: {type: string}, minItems: 1}}}
+      responses:
+        "200": {description: A table, content: {text/csv: {}}}
+        default: {$ref: "#/components/responses/Failure"}
+  /v1/actions:
+    get:
+      operationId: readActions
+      summary: Who ordered, cancelled, held, declared, released, bypassed or switched what, from the agents' signed records
+      description: >-
+        It has the orders that a feeder took, and every request or withdrawal that reached a switch's node, even if it was then declined. It has
+        no `begin`, pass or site's status. Times are by the clock of the API that took the order, and only those of switches have parts of a second.
+        A span that ends now is read 1.5 s later, once the leaders have written it. A long reading sends `100 Continue` every 10 s.
+      parameters: &actions
+        - $ref: "#/components/parameters/zone"
+        - {name: from, in: query, required: true, schema: {type: string, format: date-time}}
+        - {name: to, in: query, schema: {type: string, format: date-time}, description: "Now, if it is left out or has yet to come"}
+        - {name: person, in: query, schema: {type: string}, description: "Only what was done in this name, in any case. `user:ada` leaves out a shared token's `ada`"}
+      responses:
+        "200": {description: "The actions, oldest first", content: {application/json: {schema: {$ref: "#/components/schemas/Actions"}}}}
+        default: {$ref: "#/components/responses/Failure"}
+  /v1/actions.csv:
+    get:
+      operationId: exportActions
+      summary: The same, with a row for each feeder of an action or of a doubt
+      parameters: *actions
+      responses:
+        "200": {description: A table, content: {text/csv: {}}}
+        default: {$ref: "#/components/responses/Failure"}
+  /v1/unprotected:
+    get:
+      operationId: readUnprotected
+      summary: The lines that are under an order for a day of fire risk, and are not known to be in fast trip
+      parameters: &unprotected
+        - {name: id, in: query, schema: {type: string}, description: "Only the feeders of this standing order. It is `not_found` unless that has started"}
+        - $ref: "#/components/parameters/wait"
+      responses:
+        "200":
+          description: The feeders, with the most such line first
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [ordered, unknown, km, zones]
+                properties:
+                  ordered: {type: integer, description: How many feeders are under such an order}
+                  unknown: {type: array, items: {type: string}, description: "Other feeders that are not heard, and so may be under one"}
+                  km: {type: number}
+                  zones: {type: array, items: {$ref: "#/components/schemas/Unprotected"}}
+        default: {$ref: "#/components/responses/Failure"}
+  /v1/unprotected.csv:
+    get:
+      operationId: exportUnprotected
+      summary: The same, with a row for each section
+      parameters: *unprotected
+      responses:
+        "200": {description: A table, content: {text/csv: {}}}
+        default: {$ref: "#/components/responses/Failure"}
+  /v1/ties:
+    get:
+      operationId: readTies
+      summary: The hand-operated ties whose nodes wait to be told their positions
+      parameters: [$ref: "#/components/parameters/wait"]
+      responses:
+        "200":
+          description: The ties
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [awaited, unheard]
+                properties:
+                  awaited:
+                    type: array
+                    items:
+                      type: object
+                      required: [name, feeders]
+                      properties:
+                        name: {type: string, description: That of its transfer}
+                        feeders: {type: array, items: {type: string}}
+                        last: {type: string, enum: [home, open, away], description: "The position that its feeders' logs have, if any"}
+                  unheard: {type: array, items: {type: string}, description: The transfers whose nodes do not answer}
+        default: {$ref: "#/components/responses/Failure"}
   /v1/events.csv:
     get:
       operationId: exportEvents
@@ -371,7 +498,7 @@ paths:
         default: {$ref: "#/components/responses/Failure"}
     delete:
       operationId: releaseZone
-      summary: Release one hold on the feeder. Holds on its relays and sites stay
+      summary: Release one hold on the feeder, or by its id a declaration that it is abnormal. Holds on its relays and sites stay
       description: >-
         Prefer to give the `id`. Without it, a late repeat could lift a newer hold.
       security: [{token: [operate]}]
@@ -607,6 +734,28 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Standing"}
         default: {$ref: "#/components/responses/Failure"}
+  /v1/transfers/{name}/position:
+    parameters: [$ref: "#/components/parameters/name"]
+    put:
+      operationId: reportPosition
+      summary: Tell a node that has restarted where its hand-operated tie stands
+      description: >-
+        It is meant for lists, which may be out of date. So it is refused if the transfer has switchgear, or if its node knows another position.
+        `home` is also refused if the feeders' logs have the tie closed, or its section open. The answer is no leave to operate any switch.
+      security: [{token: [operate]}]
+      parameters: [$ref: "#/components/parameters/wait", $ref: "#/components/parameters/reason", $ref: "#/components/parameters/by"]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [position]
+              properties: {position: {type: string, enum: [home, away], description: "Its switches are in their normal position, or its tie is closed"}}
+      responses:
+        "200": {$ref: "#/components/responses/Standing"}
+        default: {$ref: "#/components/responses/Failure"}
 
   /v1/islands/{name}:
     parameters: [$ref: "#/components/parameters/name"]
@@ -807,6 +956,7 @@ components:
       properties:
         held: {type: boolean, description: It stays true after a release if another hold stands}
         hold: {$ref: "#/components/schemas/Hold"}
+        abnormal: {$ref: "#/components/schemas/Holds"}
         already: {type: boolean, description: "That hold stood already, or there was none to release"}
         message: {type: string, description: For people}
         hold_list: {$ref: "#/components/schemas/Holds"}
@@ -825,6 +975,7 @@ components:
         by: {type: string}
         reason: {type: string}
         at: {type: string, format: date-time, description: When it was asked for}
+        abnormal: {type: boolean, description: "It is no hold, but a declaration that the feeder is abnormal"}
     Holds: {type: array, items: {$ref: "#/components/schemas/Hold"}}
     Moves:
       type: array
@@ -868,7 +1019,7 @@ components:
         properties:
           code:
             type: string
-            enum: [no_fast_trip, head_recloses, recloses, bypassed, other_group, unheard, wrong_settings, switch, unrecorded]
+            enum: [no_fast_trip, head_recloses, recloses, bypassed, other_group, unheard, wrong_settings, switch, abnormal, unrecorded]
             x-enumDescriptions:
               no_fast_trip: The plan has none. If it can stop reclosing, the feeder goes to `no-reclose` and the order `falls_short`. Otherwise it stays in normal, and is `left_out`
               head_recloses: The head cannot change group, and goes on reclosing. The mode is `partial`, and the order `falls_short`
@@ -878,6 +1029,7 @@ components:
               unheard: A relay is silent. The mode is `partial`, and the order waits for it
               wrong_settings: A relay's stamp is not its plan's. The mode is `partial`, and the order waits for it
               switch: A transfer or an island comes first, and the mode is that switch's. The order is refused, or waits if it is a standing one
+              abnormal: The feeder is declared abnormal. The mode is `partial`, and the order succeeds
               unrecorded: The record does not show what the feeder had
           relay: {type: string, description: Left out if it is about the whole feeder}
           text: {type: string}
@@ -1137,6 +1289,7 @@ components:
             zones: {type: array, items: {type: string}, description: The feeders in which they may give orders}
         drills: {type: array, items: {type: string}, description: Empty but on a training cluster}
         zones: {type: array, items: {$ref: "#/components/schemas/Summary"}, description: "With `fold`, their `attention` leaves out the silences that a machine's notice stands for"}
+        stopped_machines: {type: array, items: {type: string}, description: Those whose programs are known not to run}
         machine_count: {type: integer}
         attention: {$ref: "#/components/schemas/MachineNotices"}
         holds: {type: integer, description: "As last heard. One on a site counts once here, and once in each of its zones"}
@@ -1151,7 +1304,7 @@ components:
         age_s: {type: number, description: Time since the leader's last answer}
         epoch: {type: [integer, "null"], description: "Null until a leader has answered. The counts that only a leader knows are then left out"}
         term: {type: [integer, "null"]}
-        mode: {type: [string, "null"], description: "The one that the feeder has. `partial` if a relay is an exception to an operator's mode, `changing` while a change is open, and null if it is not known"}
+        mode: {type: [string, "null"], description: "The one that the feeder has. `partial` if a relay is an exception or the feeder is abnormal, `changing` while a change is open, and null if it is not known"}
         ordered_mode: {type: [string, "null"], description: "The mode that the orders in its log come to, or null if that is not known"}
         plain_order: {type: string, description: "Its last order with no id. Left out for normal"}
         shortfalls: {$ref: "#/components/schemas/Shortfalls"}
@@ -1182,6 +1335,7 @@ components:
           type: array
           items: {type: object, allOf: [$ref: "#/components/schemas/OrderTerms", $ref: "#/components/schemas/OrderPart"], properties: {unsaved: {type: boolean, description: "No zone's log has it yet"}}}
         bypassed: {type: string, description: "The relay that is declared out, if any"}
+        abnormal: {type: array, items: {$ref: "#/components/schemas/Hold"}, description: "The declarations that it is switched as its plan does not foresee"}
         exposures: {type: integer, description: "Relays in local control, and switches in force without their settings"}
         relays_astray: {type: integer}
         relay_count: {type: integer}
@@ -1220,6 +1374,7 @@ components:
       properties:
         held: {type: [boolean, "null"]}
         hold_list: {$ref: "#/components/schemas/Holds"}
+        unprotected: {$ref: "#/components/schemas/Unprotected"}
         mode_order: {$ref: "#/components/schemas/Hold"}
         mode_orders:
           description: Each name and reason with which the present mode has been ordered since it was another, oldest first
@@ -1309,13 +1464,14 @@ components:
             names: {type: array, items: {type: string}}
             code:
               type: string
-              enum: [sites, neighbour, mode, bypassed, held, unreadable, silent, local, zone_local, old_plan, old_profile, slow_device, wrong_settings, zone_wrong_settings, unwritable, pass_revoked, not_commissioned, pass_changed, pass_void, slow_link, resting]
+              enum: [sites, neighbour, mode, bypassed, held, abnormal, unreadable, silent, local, zone_local, old_plan, old_profile, slow_device, wrong_settings, zone_wrong_settings, unwritable, pass_revoked, not_commissioned, pass_changed, pass_void, slow_link, resting]
               x-enumDescriptions:
                 sites: It must allow for those sites or ties. One that is held, or has no status, counts at nameplate and is marked so
                 neighbour: It must trail those relays, which are kept on their defaults. Ask them why
                 mode: The feeder is in that mode, or is changing to it
                 bypassed: It, or another relay of the feeder, is declared out
                 held: An operator holds it, or its feeder
+                abnormal: Its feeder is declared abnormal
                 unreadable: Its node cannot read it, or does not believe it
                 silent: Its node is not heard
                 local: A person has taken control of it
@@ -1368,8 +1524,57 @@ components:
         ordered: {type: string, description: "In the record only, and left out for normal"}
         mode: {type: string, description: "In the record only, and left out for normal. It is the log's, whatever the feeder had of it"}
         phase: {type: string, enum: [entering, leaving, unknown], description: In the record only}
+        abnormal: {type: array, items: {type: string}, description: "In the record only: the ids under which the feeder was declared so"}
         zone_held: {type: boolean, description: In the record only}
         from_relay: {type: boolean, description: "Its leader never recorded it, so the other keys of the record are not known"}
+    Unprotected:
+      type: object
+      description: A feeder's lines that are not known to be in the fast trip that is ordered
+      required: [zone, km, sections, why]
+      properties:
+        zone: {type: string}
+        km: {type: number}
+        why: {type: string, description: "What holds it up. Every section is listed while it is not heard, is abnormal, or has a transfer or an island in force"}
+        sections:
+          type: array
+          description: Each is the lines from one relay to the next ones, fuses apart, and comes after the one that feeds it
+          items:
+            type: object
+            required: [relay, km, beyond_km, slow, recloses]
+            properties:
+              relay: {type: string}
+              km: {type: number}
+              beyond_km: {type: number, description: All that opening the relay would cut off}
+              slow: {type: boolean, description: The relay that clears its faults in a fast trip is not known to be on its group for that}
+              recloses: {type: boolean, description: The relay that clears its faults now may reclose}
+              trouble: {type: string, description: What is known to be wrong with its relay}
+    Actions:
+      type: object
+      required: [from, to, actions, doubts]
+      properties:
+        from: {type: string, format: date-time}
+        to: {type: string, format: date-time}
+        actions:
+          type: array
+          items:
+            type: object
+            required: [at, by, reason, did, feeders]
+            properties:
+              at: {type: string, format: date-time}
+              by: {type: string}
+              reason: {type: string}
+              did: {type: string, enum: [order, cancel, override, hold, abnormal, release, bypass, reinstate, transfer, withdraw], description: "`override` is despite_holds. `transfer` and `withdraw` are also for islands, and for the positions of ties"}
+              to: {type: string, description: "The relay, site, transfer or island. Left out for a whole feeder"}
+              id: {type: string}
+              mode: {type: string}
+              starts: {type: string, format: date-time}
+              ends: {type: string, format: date-time}
+              unsigned: {type: boolean, description: Only a record with no signature has it}
+              feeders: {type: array, items: {type: string}}
+        doubts:
+          type: array
+          description: Why some actions may be missing
+          items: {type: object, required: [text, feeders], properties: {text: {type: string}, feeders: {type: array, items: {type: string}}}}
     History:
       type: object
       required: [from, to, feeders]
@@ -1479,7 +1684,7 @@ components:
         at: {type: string, format: date-time}
         kind:
           type: string
-          enum: [switched, busy, status, silent, heard, unbound, transfer, held, released, lost, begun, local, unwritable, pass, missed, ordered, started, ended, cancelled, mode, stalled, astray,
+          enum: [switched, busy, status, silent, heard, unbound, transfer, held, abnormal, released, lost, begun, local, unwritable, pass, missed, ordered, started, ended, cancelled, mode, stalled, astray,
                  elected, stale, live, agent, refused, drill]
         notable: {type: boolean}
         zone: {type: string}

@@ -109,6 +109,8 @@ func (s *Server) reachOf(rt route, c *call) (reach, error) {
 		return ofSite(d.Names.FindTransfer(c.name))
 	case "islands":
 		return ofSite(d.Names.FindIsland(c.name))
+	case "abnormal":
+		return s.listedIn(c), nil
 	case "begin":
 		return reach{s.listedIn(c).feeders, "begin a zone"}, nil
 	case "mode", "orders":

@@ -36,7 +36,7 @@ type route struct {
 
 // keepsReason reports whether an order's reason goes into a zone's log.
 func (rt route) keepsReason() bool {
-	return slices.Contains([]string{"hold", "mode", "bypass"}, path.Base(rt.path)) || rt.path == orderPath
+	return slices.Contains([]string{"hold", "abnormal", "mode", "bypass"}, path.Base(rt.path)) || rt.path == orderPath
 }
 
 // **The API** has its version in the path, `/v1`.
@@ -81,6 +81,7 @@ func (s *Server) routes() []route {
 		read("/v1/rollout", s.rollout),
 		read("/v1/rollout/next", s.nextStep),
 		listing("/v1/begin", s.begin),
+		listing(abnormalPath, s.declareAbnormal, "id"),
 		read("/v1/mode", s.preview, "mode", "zone", "wait"),
 		listing("/v1/mode", s.orderMode, despiteHolds),
 		{http.MethodPost, "/v1/preview", Read, []string{"wait"}, longestList, s.previewProposal},
@@ -89,7 +90,13 @@ func (s *Server) routes() []route {
 		listing(orderPath, s.giveOrder, despiteHolds),
 		order(http.MethodDelete, orderPath, s.cancelOrder, "anyones", "given_at", despiteHolds),
 		read("/v1/history", s.history("application/json", report.asJSON), "zone", "from", "to"),
-		read("/v1/history.csv", s.history("text/csv; charset=utf-8", report.asCSV), "zone", "from", "to"),
+		read("/v1/history.csv", s.history(csvType, report.asCSV), "zone", "from", "to"),
+		{http.MethodPost, "/v1/totals.csv", Read, []string{"from", "to"}, longestList, s.history(csvType, report.asTotals)},
+		read("/v1/actions", s.actions("application/json", actionsAsJSON), "zone", "from", "to", "person"),
+		read("/v1/actions.csv", s.actions(csvType, actionsAsCSV), "zone", "from", "to", "person"),
+		read("/v1/unprotected", s.unprotected, "id", "wait"),
+		read("/v1/unprotected.csv", s.exportUnprotected, "id", "wait"),
+		read("/v1/ties", s.ties, "wait"),
 		read("/v1/events.csv", s.export, "zone", "around", "span"),
 		read("/v1/events", s.events, "zone", "notable", "after", "limit"),
 		read("/v1/events/stream", s.stream, "zone", "notable", "after"),
@@ -122,6 +129,7 @@ func (s *Server) routes() []route {
 		read("/v1/transfers/{name}", asking(d.Names.FindTransfer, d.Sites.ShowSwitch), "wait"),
 		order(http.MethodPut, "/v1/transfers/{name}", named(d.Names.FindTransfer, s.unlessSimulated(s.transfer)), "already"),
 		order(http.MethodDelete, "/v1/transfers/{name}", named(d.Names.FindTransfer, s.unlessSimulated(s.withdraw))),
+		put("/v1/transfers/{name}/position", named(d.Names.FindTransfer, s.unlessSimulated(s.position))),
 
 		read("/v1/islands/{name}", asking(d.Names.FindIsland, d.Sites.ShowSwitch), "wait"),
 		order(http.MethodPut, "/v1/islands/{name}", named(d.Names.FindIsland, s.unlessSimulated(s.transfer)), "already"),

@@ -7,6 +7,6 @@ interface Machine {
 
 interface Machines { machines: Machine[] }
 
-interface Utility { machine_count: number; attention: Notice[] }
+interface Utility { machine_count: number; stopped_machines?: string[]; attention: Notice[] }
 
 interface LiveSite { node: string }

@@ -59,11 +59,12 @@ const standing = relay => relay.group !== null && relay.stale && relay.group < r
 const relayMarks = (watch, index, planned) => (x, y) => {
   const relay = watch.zone.relays[index], turn = performance.now() - watch.movedAt < markedMs ? watch.moves.findIndex(m => m.relay === index) : -1;
   const trouble = relay.silent ? 'silent' : relay.local ? 'local' : relay.unwritable ? 'unwritable' : relay.group === 0 ? 'inactive' : relay.busy && 'busy';
-  const word = trouble || (relay.held || watch.zone.held) && 'held' || relay.assigned !== relay.group && `→ ${relay.assigned}`;
+  const awaited = watch.zone.change?.stalled && watch.zone.change.waits_for.some(w => w.name === relay.name && w.why);
+  const word = awaited && `${trouble ? `${trouble}: ` : ''}waited for` || trouble || (relay.held || watch.zone.held) && 'held' || relay.assigned !== relay.group && `→ ${relay.assigned}`;
   return svg('g', { class: 'marks' },
     svg('rect', { x: x - 9, y: y + 12, height: 3, width: leased(relay) ? 18 * leaseShare(relay, planned) : 0, fill: colours.good }),
     (relay.group ?? 0) > relay.default && svg('rect', { x: x - 9, y: y + 12, height: 3, width: 18, fill: '#7b3fb0' }),
-    label(x + 16, y - 3, word || (relay.fuse ? 'fuse' : relay.epoch === null ? '' : `e${brief(relay.epoch)}`), { class: trouble ? 'trouble' : word ? 'word' : 'note' }),
+    label(x + 16, y - 3, word || (relay.fuse ? 'fuse' : relay.epoch === null ? '' : `e${brief(relay.epoch)}`), { class: trouble || awaited ? 'trouble' : word ? 'word' : 'note' }),
     turn >= 0 && svg('g', { class: 'moved', 'data-key': watch.movedAt, style: `animation-delay:${Math.min(turn, 10) * replayStepMs}ms` },
       svg('rect', { x: x - 12.5, y: y - 12.5, width: 25, height: 29, rx: 5 }), label(x + 16, y + 15, `+${watch.moves[turn].afterMs} ms`, { class: 'halo' })));
 };
@@ -79,11 +80,12 @@ function liveDiagram(watch, pair, choose) {
     const index = zone.relays.findIndex(live => live.name === r.name), live = zone.relays[index];
     /** @param {(site: LiveSite | undefined) => number} share */
     const mva = share => (r.sites.reduce((sum, site) => sum + site.kva * share(sources.get(site.name)), 0) / 1000).toFixed(1);
+    const lack = zone.unprotected?.sections.find(s => s.relay === r.name);
     const unknown = r.sites.some(site => sources.get(site.name)?.unbound ?? true);
     return {
       ...r, group: standing(live), groups: (live.group ?? 0) > live.default ? live.groups : live.default, normal: live.default, unsure: live.stale || live.group === null, colour: pairColour(pair, i), marks: relayMarks(watch, index, r),
       caption: `${unknown ? '?' : mva(s => Math.min(Math.abs(s?.output ?? 0), s?.cap ?? 0))} ≤ ${mva(s => s?.cap ?? 1)} MVA`,
-      ...supplyOf(routes, i), ties: r.ties.map(tie => ({ ...tie, state: tieState(routes, tie.transfers) })),
+      supply: lack && { colour: colours.bad, text: `${km(lack.km)}, ${lacking(lack)}` }, ...supplyOf(routes, i), ties: r.ties.map(tie => ({ ...tie, state: tieState(routes, tie.transfers) })),
     };
   }), choose);
 }
@@ -202,7 +204,7 @@ function feederView(watch, { drills, lastDrill, events, redraw }) {
   };
   const heading = html('div', { class: 'heading' }, html('h1', {}, zone.name), html('span', { id: 'epoch' }, zone.epoch === null ? 'epoch not known' : `epoch ${zone.epoch}`),
     zone.agents.map(a => chip(a.leads ? 'good' : a.health === 'ready' ? '' : 'warning', `${a.node} ${a.leads ? 'leads' : a.health.replace('_', ' ')}${a.out ? ', out' : ''}${a.health === 'ready' ? '' : onMachine(a)}`)),
-    html('span', { class: 'actions' }, drills, holdButton(zone.name)));
+    html('span', { class: 'actions' }, drills, abnormalButton(zone), holdButton(zone.name)));
   const troubled = zone.relays.filter(r => r.silent || r.group === 0).map(r => r.name);
   const notices = html('div', { class: 'notices' }, zone.attention.map(n => chip(n.severity, inLocalTime(n.text))),
     live && troubled.length > 0 && chip('warning', shorten(troubled.join(', '), 80)),
@@ -212,10 +214,10 @@ function feederView(watch, { drills, lastDrill, events, redraw }) {
   if (zone.relays.length === 0) return [heading, notices, standingPanel([zone], false), leaderlessPanels(watch), events];
   /** @param {Child[]} children */
   const heard = (...children) => html('div', { class: !live && 'stale' }, children);
-  return [heading, notices, heard(modePanel(zone)), html('div', {}, standingPanel([zone], false)),
-    heard(panel(['One-line diagram', html('span', { class: 'note' }, 'each square has its group, in grey if that is the default; e is its epoch, green its lease, and purple a group of another mode; sites show offer ≤ cap')],
+  return [heading, notices, heard(modePanel(zone), abnormalPanel(zone)), html('div', {}, standingPanel([zone], false)),
+    heard(panel(['One-line diagram', html('span', { class: 'note' }, 'each square has its group, in grey if that is the default; e is its epoch, green its lease, and purple a group of another mode; sites show offer ≤ cap; a red line lacks its fast trip')],
       html('div', { class: 'scroll', id: 'diagram' }, liveDiagram(watch, shown && feeder.pairs[shown.pair], choose)), routeNotes(watch), lastSwitch(watch))),
     html('div', { class: 'columns' },
-      html('div', {}, heard(livePair(watch, shown), panel('Relays', html('div', { class: 'scroll', id: 'relays' }, relayTable(watch)))), historyPanel(zone.name)),
+      html('div', {}, heard(unprotectedPanel(zone)), heard(livePair(watch, shown), panel('Relays', html('div', { class: 'scroll', id: 'relays' }, relayTable(watch)))), historyPanel(zone.name)),
       html('div', {}, heard(holdPanel(zone)), events, pastPanel(zone), heard(panel('Sites and transfers', fireDayNotes(zone), html('div', { class: 'scroll', id: 'sites' }, siteTable(watch))))))];
 }

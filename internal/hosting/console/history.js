@@ -6,7 +6,7 @@
 /** @type {{zone: string, answer: Child} | undefined} */
 let shownHistory;
 
-const mostPeriods = 500, historyPatienceMs = 60000;
+const mostPeriods = 500, historyPatienceMs = 60000, recordLagMs = 10000;
 
 /**
  * A date alone stands for the start of that day.
@@ -59,8 +59,13 @@ async function periodTable(query) {
 }
 
 /** @type {(feeder: {periods: Period[], unread?: string[]}, to: string) => Child} */
-function feederPeriods({ periods, unread }, to) {
-  return [html('p', { class: 'note' }, `Until ${clock(to)}, newest first.`,
+function feederPeriods({ periods: all, unread }, to) {
+  /** @param {(period: Period) => boolean} fits */
+  const total = fits => lengthText(all.filter(fits).reduce((ms, p) => ms + Date.parse(p.to) - Date.parse(p.from), 0) / 1000);
+  // The record is always a moment behind, which is no news.
+  const periods = all.slice(0, all.findLastIndex(p => p.achieved !== 'unknown' || Date.parse(p.from) < Date.now() - recordLagMs) + 1);
+  return [html('p', {}, `In fast trip for ${total(p => ['fast-trip', 'fast-trip-head'].includes(p.achieved))}, and not known for ${total(p => p.achieved === 'unknown')}.`),
+  html('p', { class: 'note' }, `Until ${clock(periods.at(-1)?.to ?? to)}, newest first.`,
     periods.length > mostPeriods && ` These are the last ${mostPeriods} of ${number(periods.length)} periods. The CSV has them all.`,
     unread && ` The records of ${unread.join(' and ')} could not be read.`),
   html('div', { class: 'events' }, table(['From', 'For', 'Ordered', 'Achieved'], periods.slice(-mostPeriods).reverse().map(periodRow)))];

@@ -7,6 +7,7 @@ const now = {
   /** @type {Utility | undefined} */ utility: undefined,
   /** @type {Watch | undefined} */ watch: undefined,
   /** @type {Machines | undefined} */ machines: undefined,
+  /** @type {UnprotectedLines | undefined} */ lines: undefined,
   /** @type {Error | undefined} */ failure: undefined,
   // When the API last answered, as far as a late answer shows.
   heardAt: performance.now(),
@@ -18,16 +19,20 @@ const now = {
   seeking: false,
 };
 
+/** Names the page on show, unless that is a feeder's, the machines' or the first. */
+const pageName = () => choices.get('feeder') === null ? ['orders', 'unprotected', 'record', 'ties'].find(name => choices.get(name) !== null) : undefined;
+
 async function poll() {
   const started = performance.now(), turn = ++now.polls, feeder = choices.get('feeder');
   try {
-    const [utility, watch, machines, takeEvents, { rollout }] = await Promise.all([
-      feeder !== null && now.utility || request(['utility'], { ...look, fold: 'true' }), feeder === null ? undefined : watchZone(feeder, now.watch),
+    const [utility, watch, machines, lines, takeEvents, { rollout }] = await Promise.all([
+      feeder !== null && !isCutOff() && now.utility || request(['utility'], { ...look, fold: 'true' }), feeder === null ? undefined : watchZone(feeder, now.watch),
       feeder === null && choices.get('machines') !== null ? request(['machines']) : undefined,
+      pageName() === 'unprotected' ? request(['unprotected'], { ...look, ...unprotectedChoice() }) : undefined,
       readEvents(feeder),
       request(['rollout']).catch(failure => failure instanceof Refusal ? { rollout: failure } : Promise.reject(failure))]);
     if (turn === now.polls) takeEvents();
-    if (turn === now.polls) Object.assign(now, { utility, watch, machines, rollout, failure: undefined, heardAt: Math.max(started, performance.now() - lookMs / 2) });
+    if (turn === now.polls) Object.assign(now, { utility, watch, machines, lines, rollout, failure: undefined, heardAt: Math.max(started, performance.now() - lookMs / 2) });
   } catch (failure) {
     if (turn !== now.polls) return; // it may have had an older token
     now.failure = /** @type {Error} */(failure);
@@ -52,7 +57,7 @@ function signIn() {
     event.preventDefault();
     sessionStorage.setItem('token', String(new FormData(/** @type {HTMLFormElement} */(event.target)).get('token')).trim());
     now.utility = undefined;
-    poll();
+    follow();
   };
   return html('form', { onsubmit }, html('p', {}, 'Paste your own token. Of the shared ones, read.token watches, and operate.token gives orders too.'),
     html('input', { name: 'token', type: 'password', required: '', pattern: '[ -~]+', 'aria-label': 'Token', autocomplete: 'off' }), html('button', {}, 'Sign in'),
@@ -64,7 +69,13 @@ function content() {
   if (!utility) return undefined;
   if (now.machines) return machinesView(now.machines, now.search);
   if (!watch && now.failure && choices.get('feeder') !== null) return undefined;
-  if (!watch) return choices.get('orders') === null ? overview(utility, now.search, now.found, eventPanel(null)) : ordersView(utility);
+  switch (!watch && pageName()) {
+    case 'orders': return ordersView(utility);
+    case 'unprotected': return now.lines && unprotectedView(now.lines);
+    case 'record': return auditView();
+    case 'ties': return tiesView();
+  }
+  if (!watch) return overview(utility, now.search, now.found, eventPanel(null));
   const events = eventPanel(watch.zone.name), drill = eventLog(watch.zone.name).events.findLast(e => e.kind === 'drill');
   const drills = utility.access === 'operate' && utility.drills.map(name => html('button',
     { class: 'drill', onclick: () => order(name, () => ['done', 'started'], undefined, ['zones', watch.zone.name, 'drills', name], {}, 'POST') }, name.replaceAll('-', ' ')));
@@ -91,13 +102,14 @@ function draw() {
   const onkeydown = event => {
     if (event.key === 'Enter' && now.search && !now.machines) goToFound(now.search);
   };
-  const onOrders = choices.get('orders') !== null;
+  const page = pageName();
   document.title = [stale && signedIn && 'STALE', watch?.zone.name, utility?.name, 'epochrelay'].filter(part => part).join(' · ');
   patch(root, html('div', {},
     html('header', {}, html('a', { href: '#' }, html('b', {}, 'epochrelay'), utility && ` ${utility.name}`),
-      signedIn && utility && !onOrders && html('a', { href: ordersLink }, 'Standing orders'),
-      watch || now.machines || onOrders ? html('a', { href: '#' }, '← all feeders') : Boolean(utility?.machine_count) && html('a', { href: machinesLink }, 'Machines'),
-      signedIn && utility && [!watch && !onOrders && html('input', { type: 'search', 'data-key': location.hash, placeholder: 'Find a feeder, relay or site', 'aria-label': 'Find a feeder, relay or site', value: now.search, oninput, onkeydown }),
+      signedIn && utility && page !== 'orders' && html('a', { href: ordersLink }, 'Standing orders'),
+      watch || now.machines || page ? html('a', { href: '#' }, '← all feeders') : signedIn && utility &&
+        [utility.machine_count > 0 && html('a', { href: machinesLink }, 'Machines'), html('a', { href: tiesLink }, 'Ties'), html('a', { href: auditLink }, 'Record')],
+      signedIn && utility && [!watch && !page && html('input', { type: 'search', 'data-key': location.hash, placeholder: 'Find a feeder, relay or site', 'aria-label': 'Find a feeder, relay or site', value: now.search, oninput, onkeydown }),
         html('span', { class: 'actions' }, utility.drills.length > 0 && chip('drill', 'training: simulated grid'), chip(stale ? 'alarm' : 'good', stale ? 'stale' : 'live'),
           utility.user && html('span', { id: 'user' }, `${utility.user.name}, ${utility.user.role}`),
           html('button', { onclick: signOut }, utility.access === 'read' ? 'Sign out (reading only)' : 'Sign out'))]),
@@ -106,7 +118,7 @@ function draw() {
         : `The API has not answered for ${age((performance.now() - now.heardAt) / 1000)}, so all of this is old. Switching does not depend on it.`),
       html('div', {}, signedIn && (stale || isCutOff()) && otherConsoles()),
       outcomeList()),
-    html('main', { class: signedIn && stale && 'stale', 'data-key': signedIn ? watch?.zone.name ?? (onOrders ? ordersLink : '') : 'sign in' }, signedIn ? [html('div', { class: 'above' }, rolloutPanel(now.rollout, watch?.zone.name)), content()] : signIn())));
+    html('main', { class: signedIn && stale && 'stale', 'data-key': signedIn ? watch?.zone.name ?? (page ? `#${page}` : '') : 'sign in' }, signedIn ? [html('div', { class: 'above' }, rolloutPanel(now.rollout, watch?.zone.name)), content()] : signIn())));
 }
 
 // A token in the address is taken out of it at once, so that it stays out of bookmarks.
@@ -119,9 +131,11 @@ function follow() {
     choices.set(Object.fromEntries(address));
   }
   // A search or a dialog belongs to the page that is left.
-  Object.assign(now, { seeking: true, search: '', found: undefined });
+  Object.assign(now, { seeking: true, search: '', found: undefined, lines: undefined });
+  reboots.under = '';
   document.querySelector('dialog')?.close();
   eventLog(choices.get('feeder')).deep = eventFilter !== '';
+  if (sessionStorage.getItem('token') && pageName() === 'ties') readTies();
   if (sessionStorage.getItem('token')) poll();
   else draw();
 }

@@ -127,7 +127,10 @@ function modeButtons(zones) {
 }
 
 /** @param {Summary} zone */
-function modeText({ mode, ordered_mode: ordered, change, pending }) {
+const modeText = zone => plannedModeText(zone) + (zone.abnormal ? ' (abnormal)' : '');
+
+/** @param {Summary} zone */
+function plannedModeText({ mode, ordered_mode: ordered, change, pending }) {
   // A switch's mode has its name, and only says that this feeder's relays are ready for it.
   const awaited = !change && pending?.find(p => !p.withdrawn && [p.name, `${p.name}+fast-trip`].includes(mode ?? ''));
   if (awaited) return `ready for ${mode}, NOT in force yet`;
@@ -168,7 +171,7 @@ function modeSummary(zones) {
   return panel(['Modes', html('span', { class: 'note' }, 'an order is for the feeders on show, after a preview')],
     html('div', { id: 'modes', class: 'bar' }, html('span', {}, [...modeCounts(zones)].sort().map(([key, count]) =>
       chip(key.startsWith('stalled') || key.includes(', NOT ') ? 'alarm' : key === 'not known' ? 'warning' : key === 'in normal' ? '' : 'note', `${number(count)} ${key}`))),
-    html('span', { class: 'actions' }, modeButtons(zones), now.utility?.access === 'operate' && html('a', { href: ordersLink }, 'Give a standing order'))),
+    html('span', { class: 'actions' }, zones.some(z => isForFire(z.ordered_mode)) && html('a', { href: unprotectedLink }, 'Lines not in fast trip'), modeButtons(zones), now.utility?.access === 'operate' && html('a', { href: ordersLink }, 'Give a standing order'))),
     html('div', { id: 'held-up' }, zones.filter(z => z.state === 'live' && z.change?.reclosing).map(z =>
       html('p', { 'data-key': z.name }, html('a', { href: linkTo(z.name) }, z.name), ` is ${heldUpText(z.change)}`))));
 }

@@ -96,7 +96,7 @@ const sinceText = hold => hold.certified_at ? clock(hold.certified_at).slice(0, 
 /** @type {(answer: Holding) => [Outcome['state'], string]} */
 const placed = answer => [answer.unconfirmed.length > 0 ? 'failed' : answer.closed ? 'partly' : 'done', answer.message];
 /** @type {(answer: Holding) => [Outcome['state'], string]} */
-const released = answer => [answer.put_back === 'refused' ? 'failed' : answer.put_back === 'waiting' || answer.held || answer.already && answer.hold ? 'partly' : 'done', answer.message];
+const released = answer => [answer.put_back === 'refused' ? 'failed' : answer.put_back === 'waiting' || answer.held || answer.abnormal || answer.already && answer.hold ? 'partly' : 'done', answer.message];
 
 /** @type {(feeder: string, on: {relay?: string, site?: string}) => [string, string, 'hold']} */
 const holdPath = (feeder, on) => [on.relay ? 'relays' : on.site ? 'sites' : 'zones', on.relay ?? on.site ?? feeder, 'hold'];
@@ -117,16 +117,27 @@ const putBackButton = (feeder, relay) => orderButton('Put back', `Put back ${rel
   if (form) order(`Put back ${relay}`, released, holdFacts(feeder, { relay }), holdPath(feeder, { relay }), { ...signed(form), wait: '7s' }, 'DELETE');
 });
 
+/**
+ * Only a supervisor may end what is another person's. A shared token may end anyone's.
+ * @param {string} owner
+ */
+function mayEnd(owner) {
+  const user = now.utility?.user;
+  return !user || user.role === 'supervisor' || user.by === owner;
+}
+
+/** @type {(feeder: string, hold: Hold, what: string, before?: string) => Child} */
+const releaseButton = (feeder, hold, what, before = '') => mayEnd(hold.by) && orderButton('Release', what, async () => {
+  const form = await confirmOrder(what, [before, hold.reason && ` Its reason: ${hold.reason}`], anothers(before ? 'declaration' : 'hold', hold.by));
+  if (form) order(what, released, holdFacts(feeder, hold), holdPath(feeder, hold), { ...signed(form), id: hold.id, anyones: String(form.has('warned')) }, 'DELETE');
+});
+
 /** @param {Zone} zone */
 function holdPanel(zone) {
   return zone.hold_list.length > 0 && panel('Holds', html('div', { id: 'holds' }, table(['On', 'By', 'Reason', 'Since', ''], zone.hold_list.map(hold => {
-    const path = holdPath(zone.name, hold), what = `Release the hold of ${holder(hold)} on ${path[1]}`;
+    const [, thing] = holdPath(zone.name, hold), release = releaseButton(zone.name, hold, `Release the hold of ${holder(hold)} on ${thing}`);
     const date = zone.hold_dates?.find(d => d.id === hold.id && d.relay === hold.relay && d.site === hold.site);
-    const release = async () => {
-      const form = await confirmOrder(what, hold.reason && `Its reason: ${hold.reason}`, anothers('hold', hold.by));
-      if (form) order(what, released, holdFacts(zone.name, hold), path, { ...signed(form), id: hold.id, anyones: String(form.has('warned')) }, 'DELETE');
-    };
-    return html('tr', { 'data-key': `${path[1]} ${hold.id}` }, [path[1], holder(hold), hold.reason, sinceText({ ...hold, ...date }), orderButton('Release', what, release)].map(c => html('td', {}, c)));
+    return html('tr', { 'data-key': `${thing} ${hold.id}` }, [thing, holder(hold), hold.reason, sinceText({ ...hold, ...date }), release].map(c => html('td', {}, c)));
   }))));
 }
 
@@ -134,13 +145,13 @@ function holdPanel(zone) {
 const switchPath = site => [site.island ? 'islands' : 'transfers', site.name];
 
 /**
- * Warns that the feeder on show is in a mode for fire, in which it declines a transfer.
+ * Warns that the feeder on show will decline a transfer, since it is abnormal or in a mode for fire.
  * @param {string} name
  */
 function fireDayWarning(name) {
   const zone = now.watch?.zone, cause = zone?.transfers.find(s => s.name === name)?.declined_in_fire;
-  const inFire = ['fast-trip', 'fast-trip-head', 'no-reclose'].includes(zone?.ordered_mode ?? '');
-  return cause && inFire && html('p', { class: 'verdict' }, `${zone?.name} will decline it while ${zone?.ordered_mode} is ordered: ${cause}.`);
+  if (zone?.abnormal) return html('p', { class: 'verdict' }, `${zone.name} is declared abnormal, and will decline it unless it has begun.`);
+  return cause && isForFire(zone?.ordered_mode) && html('p', { class: 'verdict' }, `${zone?.name} will decline it while ${zone?.ordered_mode} is ordered: ${cause}.`);
 }
 
 /**

@@ -2,7 +2,7 @@
 
 /** The links keep the view, and leave the token behind, since a loopback address may be another program's on this machine. */
 function otherConsoles() {
-  const others = now.utility?.other_apis ?? [];
+  const others = now.utility?.other_apis?.filter(api => !now.utility?.stopped_machines?.includes(api.machine)) ?? [];
   return others.length > 0 && html('p', { class: 'verdict', id: 'others' }, 'Go on at another API, and sign in there with the same token: ', others.map(({ machine, centre, url }, i) => [
     i > 0 && ' or ', html('a', { href: new URL(location.hash || '#', url).href }, `${machine}${centre ? ` in ${centre}` : ''}, ${url}`),
     /^(127\.|\[::1\])/.test(new URL(url).host) && ' (from that machine only)']));

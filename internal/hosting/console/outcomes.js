@@ -49,7 +49,7 @@ async function order(what, describe, facts, ...call) {
     outcomes = outcomes.filter(o => o !== outcome);
     order(what, describe, facts, ...call);
   };
-  Object.assign(outcome, { at: new Date().toISOString(), check: facts && (() => facts(answer)), repeat, holds: gives && path[2] === 'hold', afterPoll: now.polls });
+  Object.assign(outcome, { at: new Date().toISOString(), check: facts && (() => facts(answer)), repeat, holds: gives && (path[2] === 'hold' || path[0] === 'abnormal'), afterPoll: now.polls });
   setOutcomes(outcomes);
 }
 
@@ -147,7 +147,7 @@ const holdFacts = (feeder, on, placed) => async (/** @type {Holding | undefined}
   const madeGood = present?.met && (!answer || answer.unconfirmed.length > 0);
   return {
     contradict: changed || madeGood,
-    detail: [ids, zone.relays.filter(r => answer?.unconfirmed.includes(r.name)).map(r => [r.group, r.stale, r.local, r.astray])],
+    detail: [ids, zone.abnormal?.map(d => d.id), zone.relays.filter(r => answer?.unconfirmed.includes(r.name)).map(r => [r.group, r.stale, r.local, r.astray])],
     present,
   };
 };

@@ -66,4 +66,6 @@ function routeText(route, feeder) {
 }
 
 /** @param {Watch} watch */
-const routeNotes = watch => html('div', { id: 'routes' }, routesOf(watch).flatMap(route => routeText(route, watch.feeder) ?? []).map(text => html('p', {}, text)));
+const routeNotes = watch => html('div', { id: 'routes' },
+  watch.zone.abnormal && html('p', { class: 'verdict' }, 'The feeder is declared abnormal. This shows its lines as the plan has them, and not as they are switched.'),
+  routesOf(watch).flatMap(route => routeText(route, watch.feeder) ?? []).map(text => html('p', {}, text)));

@@ -33,7 +33,7 @@ func (d *Client) awaitDefaults(ctx context.Context, z *picture.Zone, hold wire.H
 // of them can be expected to say otherwise.
 func offDefault(z *picture.Zone, hold wire.Hold, current bool) (names []string, moving bool) {
 	names = []string{}
-	wholeFeeder := hold.Subject == wire.WholeZone || mayYetReclose(z)
+	wholeFeeder := hold.Subject != wire.OneRelay || mayYetReclose(z)
 	for r := range z.Plan.Relays {
 		planned := &z.Plan.Relays[r]
 		if planned.IsFuse() || (!wholeFeeder && hold.Index != r) {

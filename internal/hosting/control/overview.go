@@ -19,6 +19,8 @@ type Overview struct {
 	Zones     []describe.Summary `json:"zones"`
 	Machines  int                `json:"machine_count"`
 	Attention []reply.Notice     `json:"attention"`
+	// Stopped names the machines whose programs are known not to run.
+	Stopped []string `json:"stopped_machines,omitempty"`
 	// Holds counts a site's hold once, where the zones each count it.
 	Holds int `json:"holds"`
 }
@@ -39,7 +41,12 @@ func (d *Client) Overview(ctx context.Context, fold bool) Overview {
 		concerned := t.Nodes == nil || slices.Contains(t.Nodes, id)
 		return troubled && (concerned || id.Role() != node.RoleSite) // a site that is heard can have no status too
 	}
-	o := Overview{make([]describe.Summary, len(d.Watcher.InService)), len(machines), fleet.MachineNotices(machines), holds}
+	o := Overview{Zones: make([]describe.Summary, len(d.Watcher.InService)), Machines: len(machines), Attention: fleet.MachineNotices(machines), Holds: holds}
+	for _, m := range machines {
+		if t := unheard[m.Name]; t.Nodes == nil && t.Cause == census.Stopped {
+			o.Stopped = append(o.Stopped, m.Name)
+		}
+	}
 	var spareless, silent []string
 	for i, z := range d.Watcher.InService {
 		now := d.Watcher.GiveWay(i)
@@ -80,11 +87,16 @@ func (d *Client) Zone(ctx context.Context, index int) describe.Zone {
 }
 
 func (d *Client) picture(z *picture.Zone, read uint64) (describe.Zone, *wire.View) {
+	sections := d.Names.Sections(z.Plan.Index)
 	d.Watcher.Lock()
 	defer d.Watcher.Unlock()
 	now := time.Now()
 	digest := func() string { return d.roster.Digest(d.Plan, z.Plan.Index) }
-	return describe.ZoneOf(z, now, read, d.summary(now, z, read), d.Fleet.MachineOf, digest), z.View
+	described := describe.ZoneOf(z, now, read, d.summary(now, z, read), d.Fleet.MachineOf, digest)
+	if describe.WantsFireMode(z, described.Orders, "") {
+		described.Unprotected = describe.UnprotectedIn(z, now, read, sections)
+	}
+	return described, z.View
 }
 
 // Relay asks a relay's leader how it stands.

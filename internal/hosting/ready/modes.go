@@ -75,6 +75,9 @@ func (s *survey) atRest(z *describe.Summary) {
 	committed := s.committed()
 	switch {
 	case z.Change != nil && committed:
+	case len(z.Abnormal) > 0 && committed:
+	case len(z.Abnormal) > 0:
+		s.object("%s is declared abnormal (%s), and no change of plan is proven for that", z.Name, z.Abnormal[0].ID)
 	case z.Change != nil:
 		s.object("%s has not finished changing to %s", z.Name, z.Change.To)
 	case keptByHolds:

@@ -28,7 +28,7 @@ func (o *Outstation) selectable(ctx context.Context, latches []dnp3.Latch) []dnp
 	var stale []string
 	for _, latch := range latches {
 		if p.refusal(int(latch.Index)) == dnp3.DownstreamFail {
-			stale = append(stale, p.feeders[latch.Index].Name)
+			stale = append(stale, p.feeder(int(latch.Index)).Name)
 		}
 	}
 	refusal := p.refusal
@@ -50,10 +50,16 @@ func (o *Outstation) operate(ctx context.Context, master string, latches []dnp3.
 	ctx, cancel := context.WithTimeout(ctx, answerWithin)
 	defer cancel()
 	p, statuses, lists := o.current(), make([]dnp3.Status, len(latches)), map[bool][]string{}
+	var declaring sync.WaitGroup
 	for i, latch := range latches {
-		statuses[i] = p.bar(int(latch.Index))
-		if statuses[i] == 0 {
-			lists[latch.On] = append(lists[latch.On], p.feeders[latch.Index].Name)
+		output := int(latch.Index)
+		statuses[i] = p.bar(output)
+		switch {
+		case statuses[i] != 0:
+		case declares(output):
+			declaring.Go(func() { statuses[i] = o.declare(ctx, master, p, p.feeder(output).Name, latch.On) })
+		default:
+			lists[latch.On] = append(lists[latch.On], p.feeder(output).Name)
 		}
 	}
 	var first sync.WaitGroup
@@ -64,9 +70,10 @@ func (o *Outstation) operate(ctx context.Context, master string, latches []dnp3.
 	}
 	off := o.order(ctx, master, plan.Normal, lists[false])
 	first.Wait()
+	declaring.Wait()
 	outcomes := map[bool]map[string]dnp3.Status{true: on, false: off}
 	for i, latch := range latches {
-		if statuses[i] == 0 {
+		if statuses[i] == 0 && !declares(int(latch.Index)) {
 			statuses[i] = outcomes[latch.On][p.feeders[latch.Index].Name]
 		}
 	}

@@ -33,6 +33,11 @@ const (
 // mostFeeders is how many have room among DNP3's indices.
 const mostFeeders = 1 << 16 / perFeeder
 
+// firstAbnormal is the index of the output that declares feeder 0 abnormal. Those below it order the mode.
+const firstAbnormal = mostFeeders
+
+func declares(output int) bool { return output >= firstAbnormal }
+
 func (in Input) String() string {
 	return [perFeeder]string{"ordered", "achieved", "stalled", "stale", "short", "changing", "normal", "standing"}[in]
 }
@@ -44,11 +49,13 @@ func (in Input) Of(feeder int) int { return feeder*perFeeder + int(in) }
 type snapshot struct {
 	mode    string
 	feeders []*describe.Summary
-	own     []string
+	// own are the feeders of the token, which the record knows as by.
+	own []string
+	by  string
 }
 
 func snapshotOf(u *api.Utility, mode string) *snapshot {
-	p := &snapshot{mode: mode, own: u.User.Zones}
+	p := &snapshot{mode: mode, own: u.User.Zones, by: u.User.By}
 	for i := range u.Zones {
 		zone := &u.Zones[i]
 		p.feeders = append(p.feeders, make([]*describe.Summary, max(0, zone.Number+1-len(p.feeders)))...)
@@ -59,16 +66,21 @@ func snapshotOf(u *api.Utility, mode string) *snapshot {
 
 // unheard is the snapshot of the same feeders, with nothing known of them.
 func (p *snapshot) unheard() *snapshot {
-	lost := &snapshot{mode: p.mode, own: p.own, feeders: slices.Clone(p.feeders)}
+	lost := &snapshot{mode: p.mode, own: p.own, by: p.by, feeders: slices.Clone(p.feeders)}
 	for i, zone := range p.feeders {
 		if zone != nil {
-			lost.feeders[i] = &describe.Summary{Name: zone.Name, Modes: zone.Modes, State: picture.Unheard}
+			lost.feeders[i] = &describe.Summary{Name: zone.Name, Modes: zone.Modes, Abnormal: zone.Abnormal, State: picture.Unheard}
 		}
 	}
 	return lost
 }
 
-func (p *snapshot) feeder(number int) *describe.Summary {
+// feeder is the one that an output is for, or nil.
+func (p *snapshot) feeder(output int) *describe.Summary {
+	number := output
+	if declares(output) {
+		number -= firstAbnormal
+	}
 	if number >= len(p.feeders) {
 		return nil
 	}
@@ -98,9 +110,14 @@ func (p *snapshot) known(zone *describe.Summary) map[Input]bool {
 func (p *snapshot) points(before []dnp3.Bit) (inputs, outputs []dnp3.Bit) {
 	outputs = make([]dnp3.Bit, max(len(p.feeders), len(before)/perFeeder))
 	inputs = make([]dnp3.Bit, len(outputs)*perFeeder)
+	abnormal := make([]dnp3.Bit, len(outputs))
 	for number, zone := range p.feeders {
 		if zone == nil {
 			continue
+		}
+		abnormal[number] = dnp3.Bit{On: len(zone.Abnormal) > 0, Quality: dnp3.Lost}
+		if zone.State == picture.Live {
+			abnormal[number].Quality = dnp3.Good
 		}
 		known := p.known(zone)
 		for in := range Input(perFeeder) {
@@ -112,13 +129,14 @@ func (p *snapshot) points(before []dnp3.Bit) (inputs, outputs []dnp3.Bit) {
 		}
 		outputs[number] = inputs[Ordered.Of(number)]
 	}
-	return inputs, outputs
+	gap := slices.Repeat([]dnp3.Bit{{Quality: dnp3.Absent}}, firstAbnormal-len(outputs))
+	return inputs, slices.Concat(outputs, gap, abnormal)
 }
 
-// bar says why a feeder has no control, or is 0.
-func (p *snapshot) bar(number int) dnp3.Status {
-	switch zone := p.feeder(number); {
-	case zone == nil || !slices.Contains(zone.Modes, p.mode):
+// bar says why an output has no control, or is 0.
+func (p *snapshot) bar(output int) dnp3.Status {
+	switch zone := p.feeder(output); {
+	case zone == nil, !declares(output) && !slices.Contains(zone.Modes, p.mode):
 		return dnp3.NotSupported
 	case !slices.Contains(p.own, zone.Name):
 		return dnp3.NotAuthorized
@@ -126,12 +144,12 @@ func (p *snapshot) bar(number int) dnp3.Status {
 	return 0
 }
 
-// refusal says why a feeder's control cannot be selected now, or is 0.
-func (p *snapshot) refusal(number int) dnp3.Status {
-	if zone := p.feeder(number); zone != nil && zone.State != picture.Live {
-		return cmp.Or(p.bar(number), dnp3.DownstreamFail)
+// refusal says why an output cannot be selected now, or is 0.
+func (p *snapshot) refusal(output int) dnp3.Status {
+	if zone := p.feeder(output); zone != nil && zone.State != picture.Live {
+		return cmp.Or(p.bar(output), dnp3.DownstreamFail)
 	}
-	return p.bar(number)
+	return p.bar(output)
 }
 
 func (p *snapshot) list(out io.Writer) error {
@@ -144,6 +162,11 @@ func (p *snapshot) list(out io.Writer) error {
 		table.Row("binary-output", number, zone.Name, zone.Substation, p.mode, notes[p.bar(number)])
 		for in := range Input(perFeeder) {
 			table.Row("binary-input", in.Of(number), zone.Name, zone.Substation, in.String(), "")
+		}
+	}
+	for number, zone := range p.feeders {
+		if zone != nil {
+			table.Row("binary-output", firstAbnormal+number, zone.Name, zone.Substation, "abnormal", notes[p.bar(firstAbnormal+number)])
 		}
 	}
 	return table.Flush()

@@ -29,6 +29,8 @@ const (
 	WrongSettings Code = "wrong_settings"
 	// Switch is a transfer or an island whose mode comes first.
 	Switch Code = "switch"
+	// Abnormal is switching that the plan does not foresee.
+	Abnormal Code = "abnormal"
 	// Unrecorded is a time of which the record does not say what the mode's groups did.
 	Unrecorded Code = "unrecorded"
 )
@@ -132,9 +134,22 @@ func (s Standing) With(more Shortfall) Standing {
 	return s
 }
 
+// Declared returns the standing of a feeder that is declared abnormal under some IDs, if there are any.
+func (s Standing) Declared(ids []string) Standing {
+	if len(ids) == 0 {
+		return s
+	}
+	text := "it is declared abnormal (" + strings.Join(ids, ", ") + "), so its margins and clearing times are not proven"
+	if plan.ForFire(s.Gives) {
+		text += ", and added load may trip it"
+	}
+	return s.With(Shortfall{Code: Abnormal, Text: text, Remedy: "switch it back, and release that id"})
+}
+
 // Mode is the one word that is true of the whole feeder. A feeder that gets nothing of its order is simply in normal.
 func (s Standing) Mode() string {
-	if (s.Gives != plan.Normal || s.Ordered == plan.Normal) && slices.ContainsFunc(s.Shortfalls, func(f Shortfall) bool { return f.Relay != "" }) {
+	excepts := func(f Shortfall) bool { return f.Relay != "" || f.Code == Abnormal }
+	if (s.Gives != plan.Normal || s.Ordered == plan.Normal) && slices.ContainsFunc(s.Shortfalls, excepts) {
 		return Partial
 	}
 	return s.Gives

@@ -57,6 +57,17 @@ func (b Book) On(hold wire.Hold) Book {
 	return b.where(func(n wire.Note) bool { return n.Stands() && n.Hold == hold })
 }
 
+// Abnormal returns the declarations in force.
+func (b Book) Abnormal() Book { return b.On(wire.Hold{Subject: wire.Abnormal}) }
+
+// IDs lists those of its notes.
+func (b Book) IDs() (ids []string) {
+	for i := range b {
+		ids = append(ids, b[i].ID)
+	}
+	return ids
+}
+
 // Holds returns the things that are held.
 func (b Book) Holds() (holds []wire.Hold) {
 	for _, n := range b {
@@ -130,10 +141,12 @@ func (b Book) With(changed ...wire.Note) Book {
 // Place says what would come of a hold, and returns the note that stands for it. Only one with its ID is taken to be the same.
 func (b Book) Place(hold wire.Note) (wire.Note, wire.Outcome) {
 	switch old, found := b.withID(hold.Hold, hold.ID); {
+	case hold.Subject == wire.Abnormal && hold.ID == Relearned.ID:
+		return wire.Note{}, wire.Impossible
 	case !old.Stands() && IsRelearned(hold): // a log can go back more than once
 	case found && !old.Stands():
 		return old, wire.Spent
-	case found && old.By == hold.By && old.Reason == hold.Reason:
+	case found && old.Hold == hold.Hold && old.By == hold.By && old.Reason == hold.Reason:
 		return old, wire.Needless
 	case found:
 		return old, wire.Another
@@ -153,7 +166,12 @@ func (b *Book) Fields(c *codec.Codec) { wire.Notes(c, (*[]wire.Note)(b)) }
 func (b Book) size() int { return len(codec.Append(nil, &b)) }
 
 func (b Book) withID(hold wire.Hold, id string) (wire.Note, bool) {
-	return b.Find(func(n wire.Note) bool { return n.Hold == hold && n.ID == id })
+	named := func(n wire.Note) bool { return n.Thing() == hold.Thing() && n.ID == id }
+	// A new log may have carried over both a hold and a declaration with that ID.
+	if note, found := b.Standing().Find(named); found {
+		return note, true
+	}
+	return b.Find(named)
 }
 
 // MayEnd reports whether someone may end a hold or a standing order. What has no name is the shared token's,

@@ -39,7 +39,7 @@ func TopicOf(ask *wire.Ask) Topic {
 		if len(on) > 1 {
 			return Topic{matter: m}
 		}
-		byAuthor, byID := name(on[0], ask.Author.By), name(on[0], ask.ID)
+		byAuthor, byID := name(on[0].Thing(), ask.Author.By), name(on[0].Thing(), ask.ID)
 		if m == releasing && ask.ID != "" {
 			byAuthor = byID
 		}

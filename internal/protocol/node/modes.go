@@ -94,6 +94,7 @@ const (
 	// PositionLost turns nothing down. It marks a switch that only counts as open.
 	PositionLost
 	MayBeHeld
+	Abnormal
 )
 
 func (r Reason) String() string {
@@ -107,7 +108,7 @@ func (r Reason) String() string {
 		"the feeder is not in fast trip, and would reclose onto one that is; order fast trip for both",
 		"fast trip was ordered for the feeder before the switchgear had moved",
 		"it only counts as open, since its position was lost with the feeder's log",
-		"its request changed while a converter may have been holding an older order"}
+		"its request changed while a converter may have been holding an older order", "the feeder is declared abnormal"}
 	if int(r) >= len(texts) {
 		return "a reason that this release does not know"
 	}

@@ -18,7 +18,7 @@ const (
 	OneRelay
 	// OneSite counts a site, by its index in the plan, at nameplate whatever it reports.
 	OneSite
-	// ModeOrder is no hold, and nor is any that follows. It notes an order for the mode of that number.
+	// ModeOrder is no hold, and nor is any up to OverrideOrder. It notes an order for the mode of that number.
 	ModeOrder
 	// OutOrder, BackOrder and InServiceOrder note the three kinds of Bypass of a relay.
 	OutOrder
@@ -30,12 +30,29 @@ const (
 	StandingOrder
 	// OverrideOrder notes a supervisor's word to restore reclosing despite holds.
 	OverrideOrder
+	// Abnormal declares that the feeder is switched as its plan does not foresee. It is placed and released as a hold is, and ends
+	// leases as one does. But it stands for no crew, so it keeps no mode, and stops no switch that is under way.
+	Abnormal
 )
+
+// IsHold reports whether a note on it stands until it is released.
+func (s Subject) IsHold() bool { return s < ModeOrder || s == Abnormal }
+
+// IsCrews reports whether it is a hold on the feeder or one of its relays.
+func (s Subject) IsCrews() bool { return s == WholeZone || s == OneRelay }
 
 // Hold takes something out of adaptive service.
 type Hold struct {
 	Subject Subject
 	Index   int
+}
+
+// Thing is what it is on. A declaration is on the feeder, and shares its IDs with the holds there, so a release names only one.
+func (h Hold) Thing() Hold {
+	if h.Subject == Abnormal {
+		return Hold{Subject: WholeZone}
+	}
+	return h
 }
 
 func hold(c *codec.Codec, h *Hold) {
@@ -93,10 +110,10 @@ type Note struct {
 }
 
 // Stands reports whether a note is a hold that is in force.
-func (n Note) Stands() bool { return n.Subject < ModeOrder && n.Lifted == 0 }
+func (n Note) Stands() bool { return n.Subject.IsHold() && n.Lifted == 0 }
 
 // HoldsRelays reports whether a note is a hold on the feeder or one of its relays, in force or not.
-func (n Note) HoldsRelays() bool { return n.Subject == WholeZone || n.Subject == OneRelay }
+func (n Note) HoldsRelays() bool { return n.Subject.IsCrews() }
 
 // Lasts reports whether a note is a hold or a standing order that has not ended, and so may not be forgotten.
 func (n Note) Lasts() bool { return n.Stands() || n.Orders() }

@@ -9,6 +9,7 @@ import (
 var verbs = map[wire.Subject]string{
 	wire.WholeZone: "hold", wire.OneRelay: "hold", wire.OneSite: "hold", wire.RestoreOrder: "release",
 	wire.OutOrder: "bypass", wire.BackOrder: "reinstate", wire.InServiceOrder: "reinstate", wire.OverrideOrder: "override",
+	wire.Abnormal: "abnormal",
 }
 
 // actsIn says who has done what in some of a zone's notes, besides ordering modes.
@@ -20,11 +21,11 @@ func actsIn(zone int, notes ledger.Book) (acts []node.Act) {
 			continue
 		case n.Subject == wire.OneSite:
 			act.To = node.Site(n.Index)
-		case n.Subject != wire.WholeZone && n.Subject != wire.OverrideOrder:
+		case n.Thing().Subject != wire.WholeZone && n.Subject != wire.OverrideOrder:
 			act.To = node.Relay(zone, n.Index)
 		}
 		acts = append(acts, act)
-		if n.Subject < wire.ModeOrder && n.Lifted != 0 {
+		if n.Subject.IsHold() && n.Lifted != 0 {
 			act.Did, act.Deed = "release", n.Lifter.Deed()
 			acts = append(acts, act)
 		}

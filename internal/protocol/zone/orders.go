@@ -16,7 +16,10 @@ func (d *desk) held(subject wire.Subject, index int) bool {
 	return slices.Contains(d.holds, wire.Hold{Subject: subject, Index: index})
 }
 
-func (d *desk) relayHeld(r int) bool { return d.held(wire.WholeZone, 0) || d.held(wire.OneRelay, r) }
+// relayHeld reports whether a relay is to stay on its default.
+func (d *desk) relayHeld(r int) bool {
+	return d.held(wire.WholeZone, 0) || d.held(wire.OneRelay, r) || d.held(wire.Abnormal, 0)
+}
 
 // listHolds puts the certified holds into an event.
 func (d *desk) listHolds(event *node.Certified) {
@@ -28,6 +31,8 @@ func (d *desk) listHolds(event *node.Certified) {
 			event.Held = append(event.Held, node.Relay(d.zone.Index, h.Index))
 		case wire.OneSite:
 			event.Held = append(event.Held, node.Site(h.Index))
+		case wire.Abnormal:
+			event.Abnormal = d.log.saved.Notes.Abnormal().IDs()
 		}
 	}
 }
@@ -121,7 +126,7 @@ func subjectOf(b *wire.Bypass) wire.Subject {
 // Holdable reports whether a hold is on something that the zone has.
 func Holdable(zone *plan.Zone, h wire.Hold) bool {
 	switch h.Subject {
-	case wire.WholeZone:
+	case wire.WholeZone, wire.Abnormal:
 		return h.Index == 0
 	case wire.OneRelay:
 		return h.Index < len(zone.Relays)
@@ -160,7 +165,7 @@ func (d *desk) hearOfLogs(first uint64) {
 }
 
 func (d *desk) anyRelayHeld() bool {
-	return slices.ContainsFunc(d.holds, func(h wire.Hold) bool { return h.Subject != wire.OneSite })
+	return slices.ContainsFunc(d.holds, func(h wire.Hold) bool { return h.Subject.IsCrews() })
 }
 
 // newPasses lists those that the next epoch logs.

@@ -73,6 +73,8 @@ func (sw *switches) keeps(now node.Time, s *switchState) bool {
 func (sw *switches) declinesPlain(s *switchState) node.Reason {
 	switch {
 	case !s.plan.Transfer || s.plan.Control == plan.Switched:
+	case sw.wouldBegin(s):
+		return node.Abnormal
 	case sw.people.anyLocal():
 		return node.InLocalControl // nothing is known of how a person's group takes the load
 	case sw.leases.replanned():

@@ -49,6 +49,8 @@ type switchState struct {
 	heldAt uint64
 	// mistaken is set while its node presumes it to be open, and the zone has it Away.
 	mistaken bool
+	// rested is set once it has been in its normal position while the feeder is abnormal.
+	rested bool
 
 	rollCall
 }
@@ -72,6 +74,7 @@ func (sw *switches) serving() bool {
 // watch takes up a request, and brings the permits that the next epoch logs up to date.
 func (sw *switches) watch(now node.Time) {
 	sw.noteCourses()
+	sw.noteRests()
 	sw.callRolls(now)
 	if sw.modes.unknown() {
 		return
@@ -129,6 +132,8 @@ func (sw *switches) declines(s *switchState) node.Reason {
 	case s.plan.Refused != "":
 		return node.NotProven
 	case s.standing.Position == plan.Away:
+	case sw.wouldBegin(s):
+		return node.Abnormal
 	case sw.serving():
 		return node.ServingAnother
 	case sw.modes.ordered != 0 && !atItsBase:

@@ -63,7 +63,7 @@ func TestRefusedRequestsChangeNothing(t *testing.T) {
 				refused("cross_origin", method, path, body, "Origin", origin)
 			}
 			refused("cross_origin", method, path, body, "Sec-Fetch-Site", "cross-site")
-			refused("too_large", method, path, body+strings.Repeat(" ", map[bool]int{false: 5000, true: 1<<18 + 1}[body != "" && slices.Contains([]string{"/v1/begin", "/v1/mode", "/v1/preview", "/v1/list", "/v1/orders/any"}, path)]))
+			refused("too_large", method, path, body+strings.Repeat(" ", map[bool]int{false: 5000, true: 1<<18 + 1}[body != "" && slices.Contains([]string{"/v1/begin", "/v1/mode", "/v1/preview", "/v1/list", "/v1/orders/any", "/v1/abnormal", "/v1/totals.csv"}, path)]))
 			refused("too_large", method, path+"?reason="+strings.Repeat("x", 3000), body)
 			refused("bad_request", method, path+"?wiat=1s", body)
 			refused("bad_request", method, path+"?wait=1h", body)

@@ -60,6 +60,11 @@ const LatchOn, LatchOff = 3, 4
 
 // FirstLatch starts an outstation and its master. The result selects and operates the first feeder's output.
 func FirstLatch(t *testing.T, w host.World, client scada.API) func(code byte) error {
+	return LatchOf(t, w, client, 0)
+}
+
+// LatchOf is FirstLatch for any output.
+func LatchOf(t *testing.T, w host.World, client scada.API, output uint16) func(code byte) error {
 	outstation, err := scada.Open(t.Context(), client, plan.FastTrip, slog.New(slog.DiscardHandler))
 	require.NoError(t, err)
 	listener, err := w.Listen("tcp", "127.0.0.1:0")
@@ -71,7 +76,7 @@ func FirstLatch(t *testing.T, w host.World, client scada.API) func(code byte) er
 	master, err := dnp3.Open(conn, dnp3.Options{Outstation: 10, Timeout: 5 * time.Second, Notify: func(error) {}})
 	require.NoError(t, err)
 	return func(code byte) error {
-		operate, _, err := master.Select(dnp3.Control{12, 1, 0x17, 1, 0, code, 1, 15: 0})
+		operate, _, err := master.Select(dnp3.Control{12, 1, 0x28, 1, 0, byte(output), byte(output >> 8), code, 1, 17: 0})
 		require.NoError(t, err)
 		return operate()
 	}

@@ -15,7 +15,7 @@ import (
 // This file judges operators' holds: each order acts once, a hold stands from its answer until it is
 // lifted, and meanwhile no lease lasts and no switch closes.
 
-// holdName is one crew's hold on a relay or a site, or with no subject on the zone.
+// holdName is one crew's hold on a relay or a site, or with no subject on the zone. With an agent's, it declares the zone abnormal.
 type holdName struct {
 	subject node.ID
 	by      string
@@ -62,6 +62,11 @@ func newHolds() holds {
 	}
 }
 
+// ofCrew reports whether it keeps a mode for fire, and stops switches.
+func (n holdName) ofCrew() bool { return n.subject == 0 || n.subject.Role() == node.RoleRelay }
+
+func declares(subject node.ID) bool { return subject != 0 && subject.Role() == node.RoleAgent }
+
 func (n holdName) String() string {
 	return fmt.Sprintf("the hold of %s on %s", n.by, subjectName(n.subject))
 }
@@ -69,6 +74,9 @@ func (n holdName) String() string {
 func subjectName(subject node.ID) string {
 	if subject == 0 {
 		return "the feeder"
+	}
+	if declares(subject) {
+		return "the feeder as abnormal"
 	}
 	return subject.String()
 }
@@ -107,7 +115,7 @@ func (z *zone) answerHold(r *history.Record) {
 		h.stands[order.holdName], h.given[order.holdName] = z.part.now, order.given
 	}
 	for _, l := range z.links {
-		if s := l.site; r.Position == plan.Away && s.attended() {
+		if s := l.site; r.Position == plan.Away && s.attended() && !declares(order.subject) {
 			h.closing = append(h.closing, s)
 		}
 	}
@@ -131,6 +139,10 @@ func (z *zone) logHolds(c *history.Certificate) {
 	if c.ZoneHeld {
 		after = append(after, 0)
 	}
+	anyHeld := len(after) > 0
+	if c.Abnormal {
+		after = append(after, node.Agent(z.Index, 0))
+	}
 	if slices.Equal(before, after) {
 		return
 	}
@@ -138,7 +150,7 @@ func (z *zone) logHolds(c *history.Certificate) {
 		z.relays[i].reviewRest()
 	}
 	h.logged = after
-	h.anyLogged.set(len(after) > 0, z.part.now)
+	h.anyLogged.set(anyHeld, z.part.now)
 	for _, subject := range slices.Concat(before, h.logged) {
 		if was := slices.Contains(before, subject); was != slices.Contains(h.logged, subject) {
 			h.loggedAt[subject] = z.part.now
@@ -151,7 +163,7 @@ func (z *zone) logHolds(c *history.Certificate) {
 // keepsUp reports whether the log has a hold that may keep a relay off its faster groups: any but another relay's.
 func (h *holds) keepsUp(r *relay) bool {
 	return slices.ContainsFunc(h.logged, func(subject node.ID) bool {
-		return subject == 0 || subject.Role() == node.RoleSite || subject.Index() == r.index
+		return subject == 0 || subject.Role() != node.RoleRelay || subject.Index() == r.index
 	})
 }
 
@@ -203,10 +215,29 @@ func (z *zone) judgeClosing(s *site) {
 		return
 	}
 	for _, name := range z.holds.standing() {
-		if name.subject.Role() != node.RoleSite {
+		if name.ofCrew() {
 			z.violate(invariants, z.part.now, "Held: %s closed %v after %s had been answered", s, (z.part.now - z.holds.stands[name]).Round(time.Millisecond), name)
 			return
 		}
+	}
+}
+
+// judgeBeginning requires that no switch closes on a permit for a request that began at rest after its zone was declared abnormal.
+func (z *zone) judgeBeginning(s *site) {
+	rested := s.began.at - restAfter
+	for _, name := range z.holds.standing() {
+		if declares(name.subject) && max(z.holds.stands[name], s.began.restedFrom) < rested && z.calm(rested-followWithin) {
+			z.violate(invariants, z.part.now, "Abnormal: %s closed on a request that began %v after the declaration", s, (s.began.at - z.holds.stands[name]).Round(time.Millisecond))
+		}
+	}
+}
+
+// judgeDeclined requires that a declaration stops no switch that its zones had open, with its request, before that was given.
+func (z *zone) judgeDeclined(s *site, why string) {
+	declaredAt := z.holds.loggedAt[node.Agent(z.Index, 0)]
+	underWay := s.position != plan.Home && s.status.Connected && s.stirred < declaredAt-restAfter
+	if why == node.Abnormal.String() && underWay && z.calm(s.stirred-followWithin) {
+		z.violate(invariants, z.part.now, "Abnormal: %s was declined, though its section had been open since before the declaration", s)
 	}
 }
 
@@ -215,7 +246,8 @@ func (r *relay) judgeHeld() {
 	z, p := r.zone, r.zone.part
 	for _, name := range z.holds.standing() {
 		since := z.holds.stands[name]
-		if name.subject != 0 && name.subject != node.Relay(z.Index, r.index) || p.now-since <= fallbackWithin+r.Stagger || !z.calm(since) {
+		covers := name.subject == 0 || declares(name.subject) || name.subject == node.Relay(z.Index, r.index)
+		if !covers || p.now-since <= fallbackWithin+r.Stagger || !z.calm(since) {
 			continue
 		}
 		p.verdicts[invariants].Checked++

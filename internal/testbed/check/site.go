@@ -64,6 +64,8 @@ type site struct {
 	refusalSaved            bool
 	// asked is when its request last changed, and stirred when that or its position did.
 	asked, stirred time.Duration
+	// began is when its request did, and since when it had been at rest before that. It is zero unless it was at home.
+	began struct{ at, restedFrom time.Duration }
 	// withdrawnAgain is when its operator last repeated a withdrawal that had halted.
 	withdrawnAgain time.Duration
 	// exposed holds while a site that is believed gives more than its zones must yet allow for.
@@ -220,6 +222,10 @@ func (s *site) schedule(status plan.Status) {
 	if status == s.status {
 		return
 	}
+	s.began.at, s.began.restedFrom = 0, s.stirred
+	if status.Connected && s.position == plan.Home {
+		s.began.at = p.now
+	}
 	s.status, s.asked, s.stirred = status, p.now, p.now
 	s.declined.set(false, p.now)
 	s.refusedIn, s.refusalSaved = 0, false
@@ -341,6 +347,7 @@ func (s *site) move(r *history.Record) {
 	if position == plan.Away && !r.ByHand && s.Control == plan.Switched {
 		for _, z := range s.zones() {
 			z.judgeClosing(s)
+			z.judgeBeginning(s)
 		}
 		s.judgeSupplier()
 		if s.refusalSaved && !s.attended() { // an operator who asks again gives a new order

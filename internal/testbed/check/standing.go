@@ -200,7 +200,7 @@ func (z *zone) judgeTurn(o *standingOrder, state node.OrderState) {
 	p := z.part
 	p.verdicts[invariants].Checked++
 	forFire := plan.ForFire(z.routes[o.mode].Name)
-	held := slices.ContainsFunc(z.holds.standing(), func(h holdName) bool { return h.subject.Role() != node.RoleSite })
+	held := slices.ContainsFunc(z.holds.standing(), holdName.ofCrew)
 	// Real agents hear no API's clock here, so wrong ones can outvote the rest.
 	mayAllBeWrong := !p.header.Virtual && p.misdated.since(p.now-Patience) && z.fewRightClocks.since(p.now-Patience)
 	switch {

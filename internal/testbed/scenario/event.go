@@ -71,6 +71,9 @@ func (s *Scenario) readEvent(t *table) (Event, error) {
 	return e, t.close()
 }
 
+// Abnormal is the `mode` of a hold that declares its zone so.
+const Abnormal = "abnormal"
+
 // What ends a standing order. One that is overtaken is held up on its way, until after its cancelling.
 const (
 	// UntilCancelled has the order cancelled after `for`.
@@ -225,6 +228,9 @@ func (e *Event) readFailure(t *table) {
 		// To lift a relay's hold by name is to release the relay from a person's choice too.
 		if e.Target == Zone || e.Target == Site {
 			e.By = choice(t, "by", "crew-1", "crew-2")
+		}
+		if e.Target == Zone && e.By == "" {
+			e.Mode = choice(t, "mode", Abnormal)
 		}
 		if e.Target == Site {
 			e.Wavers = t.flag("wavers")

@@ -25,6 +25,7 @@ var modePlots = []func(s *script, at time.Duration){
 	(*script).ordersPileUp,
 	(*script).orderAmidFailures,
 	(*script).orderMeetsAWaitingSwitch,
+	(*script).abnormalMeetsOrders,
 }
 
 // request asks for a mode of any kind, and for normal again after a while.

@@ -69,6 +69,23 @@ func (s *script) holdMeetsASwitch(at time.Duration) {
 	s.hold(placed, s.span(time.Second, 8*time.Second), oneOf(s.Rand, "zone", "zone", "relay"))
 }
 
+// abnormalMeetsOrders declares feeders abnormal before or amid requests for switches, and over the end of a fast trip.
+func (s *script) abnormalMeetsOrders(at time.Duration) {
+	if s.operating {
+		return
+	}
+	declared := at + oneOf(s.Rand, 0, s.span(time.Millisecond, 6*time.Second))
+	s.event(declared, s.span(2*time.Second, 12*time.Second), "hold", "target = \"zone\"\ncount = %d\nmode = \"abnormal\"", oneOf(s.Rand, 1, 100))
+	switch asked := at + s.span(time.Second, 5*time.Second); s.IntN(4) {
+	case 0:
+		s.standingOrder(at, s.span(2*time.Second, 6*time.Second))
+	case 1:
+		s.event(asked, s.span(2*time.Second, 6*time.Second), "island", "planned = true")
+	default:
+		s.askTies(asked)
+	}
+}
+
 // islandMeetsATie has an island form by itself while its feeder is being prepared for a tie.
 func (s *script) islandMeetsATie(at time.Duration) {
 	delay := s.span(100*time.Millisecond, time.Second)

@@ -104,7 +104,7 @@ func (n *narrator) words(r *history.Record) string {
 	case history.Cancel:
 		return fmt.Sprintf("the operator cancels the standing order %d", r.ID)
 	case history.Hold, history.Lift:
-		subject := pick(r.Node == 0, zone, r.Node.String())
+		subject := pick(r.Node == 0, zone, pick(r.Node.Role() == node.RoleAgent, "the abnormal "+zone, r.Node.String()))
 		return fmt.Sprintf("order %d %s the hold of %s on %s", r.ID, pick(r.Kind == history.Hold, "places", "lifts"), r.Text, subject)
 	case history.Answered:
 		return fmt.Sprintf("order %d is answered%s", r.ID, pick(r.Position == plan.Away, ": a switch had closed", ""))

@@ -136,6 +136,13 @@ func (d *desk) send(now node.Time, o holdOrder) {
 	if ask.Place = hold; o.End {
 		ask.Place, ask.Release, record.Kind = nil, hold, history.Lift
 	}
+	declares := o.Event.Mode == scenario.Abnormal
+	if declares {
+		record.Node = node.Agent(o.zone.Index, 0)
+	}
+	if declares && !o.End { // it is released as a hold on the feeder is
+		hold[0].Subject = wire.Abnormal
+	}
 	w.Add(new(record))
 	d.busy[o.zone], d.deafUntil = true, max(d.deafUntil, now+w.within(o.Event.Delay))
 	request := d.Order(node.Agents(o.zone), ask, func(view *wire.View) {
@@ -159,7 +166,7 @@ func (d *desk) send(now node.Time, o holdOrder) {
 	certified := request.Reply
 	request.Reply = func(now node.Time, from node.ID, body codec.Value) bool {
 		view, ok := body.(*wire.View)
-		waits := ok && !o.End && hold[0].Subject != wire.OneSite && view.MayClose() && slices.Contains(view.Holds, hold[0])
+		waits := ok && !o.End && hold[0].Subject.IsCrews() && view.MayClose() && slices.Contains(view.Holds, hold[0])
 		return !waits && certified(now, from, body)
 	}
 	d.Start(request)

@@ -29,9 +29,17 @@ type FeederHistory struct {
 	Periods []query.Period `json:"periods"`
 }
 
-// Histories gives that of each of some zones in turn, from the agents' records. It reads a few ahead, and stops if the context ends.
+// Histories gives that of each of some zones in turn, from the agents' records.
 func (d *Client) Histories(ctx context.Context, zones []int, from, to time.Time) iter.Seq[FeederHistory] {
-	return func(yield func(FeederHistory) bool) {
+	blank := func() *query.History { return query.NewHistory(from, to) }
+	return readEach(ctx, d, zones, blank, func(z *picture.Zone, h *query.History) FeederHistory {
+		return FeederHistory{z.Plan.Name, h.Unread, h.Periods()}
+	})
+}
+
+// readEach fills a blank history for each of some zones, and gives in turn what is made of it. It reads a few ahead, and stops if the context ends.
+func readEach[T any](ctx context.Context, d *Client, zones []int, blank func() *query.History, sumUp func(*picture.Zone, *query.History) T) iter.Seq[T] {
+	return func(yield func(T) bool) {
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
 		var earlier earlierRecords
@@ -41,12 +49,16 @@ func (d *Client) Histories(ctx context.Context, zones []int, from, to time.Time)
 			finding.Wait()
 			return earlier
 		}
-		var ahead []chan FeederHistory
+		var ahead []chan T
 		for zones := zones; len(zones)+len(ahead) > 0; ahead = ahead[1:] {
 			for ; len(zones) > 0 && len(ahead) < historiesAtOnce; zones = zones[1:] {
-				z, done := d.watcher.Zones[zones[0]], make(chan FeederHistory, 1)
+				z, done := d.watcher.Zones[zones[0]], make(chan T, 1)
 				ahead = append(ahead, done)
-				go func() { done <- d.history(ctx, z, from, to, kept) }()
+				go func() {
+					d.histories <- struct{}{}
+					defer func() { <-d.histories }()
+					done <- sumUp(z, d.fill(ctx, z, blank(), kept))
+				}()
 			}
 			if next := <-ahead[0]; ctx.Err() != nil || !yield(next) {
 				return
@@ -55,10 +67,7 @@ func (d *Client) Histories(ctx context.Context, zones []int, from, to time.Time)
 	}
 }
 
-func (d *Client) history(ctx context.Context, z *picture.Zone, from, to time.Time, kept func() earlierRecords) FeederHistory {
-	d.histories <- struct{}{}
-	defer func() { <-d.histories }()
-	h := query.NewHistory(from, to)
+func (d *Client) fill(ctx context.Context, z *picture.Zone, h *query.History, kept func() earlierRecords) *query.History {
 	for i := range z.IDs {
 		agent := z.IDs[(i+z.Plan.Index)%len(z.IDs)] // the first does most of the work
 		h.Hear(agent, d.asking(ctx, agent))
@@ -71,7 +80,7 @@ func (d *Client) history(ctx context.Context, z *picture.Zone, from, to time.Tim
 		h.Prepend(earlier)
 	}
 	slices.Sort(h.Unread)
-	return FeederHistory{z.Plan.Name, h.Unread, h.Periods()}
+	return h
 }
 
 // earlierRecords says which agents have set each feeder's record aside, by its name, and which could not say.

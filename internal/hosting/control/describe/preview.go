@@ -78,7 +78,7 @@ type ZonePreview struct {
 // PreviewOf says what an order for a mode would do in a zone.
 func PreviewOf(z *picture.Zone, name string, live bool) ZonePreview {
 	number, _ := z.Plan.Takes(name)
-	best := z.Planned(number)
+	best := z.Planned(number).Declared(z.Book.Abnormal().IDs())
 	if z.View != nil && z.Out() >= 0 && number > 0 {
 		bypassed, _ := z.Shortfall(z.Out(), plan.Inactive)
 		best = best.With(bypassed)

@@ -47,6 +47,8 @@ type Summary struct {
 	Orders []ZoneOrder `json:"orders,omitempty"`
 	// Bypassed names the relay that is declared out, if any.
 	Bypassed string `json:"bypassed,omitempty"`
+	// Abnormal has the declarations that it is switched as its plan does not foresee.
+	Abnormal []reply.Hold `json:"abnormal,omitempty"`
 	Counts
 	*Tallies
 	// Attention is what an operator should know, the gravest first.
@@ -109,7 +111,7 @@ func SummaryOf(z *picture.Zone, now time.Time, read uint64, around Surroundings)
 	s.Attention = orderNotices(s.Orders)
 	if z.View != nil {
 		s.Epoch, s.Term, s.Tallies = &z.View.Certificate.Epoch, &z.View.Term, TalliesOf(z)
-		s.MeteredAgeS = z.MeteredAgeS(now)
+		s.MeteredAgeS, s.Abnormal = z.MeteredAgeS(now), z.Abnormal()
 		s.Mode, s.OrderedMode, s.Shortfalls, s.Change = z.Mode(), z.OrderedMode(), z.Shortfalls(), z.Change(now)
 		if plain := z.View.Modes.LastPlain(); plain != 0 {
 			s.PlainOrder = z.Plan.OrderOf(plain)
@@ -214,7 +216,7 @@ func countsOf(z *picture.Zone, now time.Time, read uint64) Counts {
 
 // TalliesOf counts a zone's relays, sites and holds by how they stand. The zone must have a view.
 func TalliesOf(z *picture.Zone) *Tallies {
-	c := &Tallies{Holds: len(z.Book.Standing())}
+	c := &Tallies{Holds: len(z.Holds())}
 	for r := range z.Plan.Relays {
 		heard, word := &z.View.Relays[r], &z.Words[r]
 		switch {
@@ -280,8 +282,12 @@ func modeNotices(z *picture.Zone) (notices []reply.Notice) {
 	}
 	if len(shortfalls) > 0 {
 		// Nothing but a new plan can stop a device beyond the head from reclosing, and an alarm would stand all season.
-		severity := "warning"
-		if slices.ContainsFunc(shortfalls, func(s achieved.Shortfall) bool { return s.Code != achieved.Recloses }) {
+		// Nor is an ordinary day's switching an alarm.
+		severity, ordinaryDay := "warning", !plan.ForFire(z.Plan.OrderOf(z.View.Modes.Ordered))
+		expected := func(s achieved.Shortfall) bool {
+			return s.Code == achieved.Recloses || (s.Code == achieved.Abnormal && ordinaryDay)
+		}
+		if slices.ContainsFunc(shortfalls, func(s achieved.Shortfall) bool { return !expected(s) }) {
 			severity = "alarm"
 		}
 		notices = append(notices, reply.Notice{Severity: severity, Text: "it is " + z.Standing().String()})

@@ -46,6 +46,8 @@ func whyPinned(z *picture.Zone, r int) *Reason {
 		return nil
 	case z.Held(wire.WholeZone, 0) || z.Held(wire.OneRelay, r):
 		return whyHeld(z, r)
+	case z.Held(wire.Abnormal, 0):
+		return because("abnormal", "nothing is leased while the feeder is declared abnormal")
 	case z.Out() >= 0:
 		return because("bypassed", "nothing is leased while a relay is declared out: ", z.Plan.Relays[z.Out()].Name)
 	case whyDoubted(z, r) != nil:

@@ -29,6 +29,8 @@ type Zone struct {
 	Agents     []Agent     `json:"agents"`
 	Relays     []Relay     `json:"relays"`
 	Sites      []Site      `json:"sites"`
+	// Unprotected is set while some of its lines lack the fast trip that is ordered.
+	Unprotected *Unprotected `json:"unprotected,omitempty"`
 	// Transfers are the plan's, so they are there before a leader has answered. Their own nodes say how they stand.
 	Transfers []Switch `json:"transfers"`
 }
@@ -129,7 +131,7 @@ func ZoneOf(z *picture.Zone, now time.Time, read uint64, summary Summary, machin
 		}
 	}
 	for _, note := range z.Book.Standing() {
-		if at, dated := z.Certified[note.Placed]; dated {
+		if at, dated := z.Certified[note.Placed]; dated && note.Subject != wire.Abnormal {
 			h := z.HoldOf(note)
 			described.HoldDates = append(described.HoldDates, HoldDate{h.ID, h.Relay, h.Site, at})
 		}

@@ -25,7 +25,7 @@ func (z *Zone) AtRest() bool {
 // Standing is what a zone at rest has of its mode, by what its relays last said.
 func (z *Zone) Standing() achieved.Standing {
 	m := z.View.Modes
-	s := z.Planned(m.In)
+	s := z.Planned(m.In).Declared(z.Book.Abnormal().IDs())
 	inOrderedMode := m.In != 0 && z.Plan.Modes[m.In-1].Kind == plan.Ordered
 	putOff := m.Ordered != 0 && !m.Kept && z.Goal() != m.Ordered
 	if !inOrderedMode && putOff {

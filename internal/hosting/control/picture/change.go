@@ -290,11 +290,9 @@ func (z *Zone) Change(now time.Time) *Change {
 func (z *Zone) reclosing() []string {
 	names := []string{}
 	for r := range z.View.Relays {
-		heard, planned := &z.View.Relays[r], &z.Plan.Relays[r]
-		unknown := heard.Unheard || z.Words[r].Silent || heard.Unreadable || heard.Unvouched
-		unplanned := heard.Settings == device.OtherSettings || heard.Group == plan.Inactive || heard.Group > planned.Groups()
-		group := heard.Group
-		if unknown || unplanned {
+		planned := &z.Plan.Relays[r]
+		group, known := z.KnownGroup(r)
+		if !known {
 			group = planned.Default()
 		}
 		if r != z.Out() && !planned.OnTie && planned.Settings(group).Recloses() {
@@ -302,6 +300,14 @@ func (z *Zone) reclosing() []string {
 		}
 	}
 	return names
+}
+
+// KnownGroup is the one of its plan's that a relay is known to be on, if any.
+func (z *Zone) KnownGroup(r int) (_ plan.Group, known bool) {
+	heard := &z.View.Relays[r]
+	unknown := heard.Unheard || z.Words[r].Silent || heard.Unreadable || heard.Unvouched
+	unplanned := heard.Settings == device.OtherSettings || heard.Group == plan.Inactive || heard.Group > z.Plan.Relays[r].Groups()
+	return heard.Group, !unknown && !unplanned
 }
 
 // Untold lists the switches without whose word a new log cannot learn its mode. One that needs moves

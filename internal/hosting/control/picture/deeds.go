@@ -136,7 +136,7 @@ func (z *Zone) announceLost(now time.Time, was ledger.Book) {
 	for _, note := range was.Standing() {
 		if _, kept := z.Book.Find(func(n wire.Note) bool { return n.Hold == note.Hold && n.ID == note.ID }); !kept {
 			e, subject := z.about(note, "lost", note.Author)
-			e.At, e.Epoch, e.Text = now, z.View.Certificate.Epoch, "the hold on "+subject+" is not in the new log; place it again if it still stands"
+			e.At, e.Epoch, e.Text = now, z.View.Certificate.Epoch, "the "+nounOf(note)+" on "+subject+" is not in the new log; place it again if it still stands"
 			z.Notable(e)
 		}
 	}
@@ -161,7 +161,12 @@ func (z *Zone) about(note wire.Note, kind string, who wire.Author) (e Event, sub
 }
 
 func (z *Zone) placing(note wire.Note) Event {
-	if note.Subject < wire.ModeOrder {
+	if note.Subject == wire.Abnormal {
+		e, _ := z.about(note, "abnormal", note.Author)
+		e.Text = "the feeder is declared abnormal (" + note.ID + ")"
+		return e
+	}
+	if note.Subject.IsHold() {
 		e, subject := z.about(note, "held", note.Author)
 		e.Text = subject + " is held"
 		return e
@@ -201,9 +206,16 @@ func (z *Zone) lifting(note wire.Note) Event {
 
 func whose(note wire.Note) string {
 	if note.By == "" {
-		return "a hold with no name"
+		return "a " + nounOf(note) + " with no name"
 	}
-	return "the hold of " + note.By
+	return "the " + nounOf(note) + " of " + note.By
+}
+
+func nounOf(note wire.Note) string {
+	if note.Subject == wire.Abnormal {
+		return "declaration of abnormal switching"
+	}
+	return "hold"
 }
 
 // span is the time between two views of a zone.

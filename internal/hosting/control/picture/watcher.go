@@ -264,7 +264,9 @@ func (w *Watcher) Holds() int {
 			if note.Subject == wire.OneSite {
 				k.zone = 0
 			}
-			holds[k] = true
+			if note.Subject != wire.Abnormal {
+				holds[k] = true
+			}
 		}
 	}
 	return len(holds)

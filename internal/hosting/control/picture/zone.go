@@ -330,7 +330,7 @@ func (z *Zone) Unread() bool { return z.View == nil && !z.Stale && !z.Unbegun(ti
 
 // HoldOf gives a note of a hold with the names of the zone's plan.
 func (z *Zone) HoldOf(note wire.Note) reply.Hold {
-	h := reply.Hold{ID: note.ID, By: note.By, Reason: note.Reason}
+	h := reply.Hold{ID: note.ID, By: note.By, Reason: note.Reason, Abnormal: note.Subject == wire.Abnormal}
 	if note.At > 0 {
 		h.At = time.Unix(note.At, 0).UTC()
 	}
@@ -347,9 +347,19 @@ func (z *Zone) HoldOf(note wire.Note) reply.Hold {
 func (z *Zone) Holds() []reply.Hold {
 	holds := []reply.Hold{}
 	for _, note := range z.Book.Standing() {
-		holds = append(holds, z.HoldOf(note))
+		if note.Subject != wire.Abnormal {
+			holds = append(holds, z.HoldOf(note))
+		}
 	}
 	return holds
+}
+
+// Abnormal lists the declarations that the feeder is.
+func (z *Zone) Abnormal() (declared []reply.Hold) {
+	for _, note := range z.Book.Abnormal() {
+		declared = append(declared, z.HoldOf(note))
+	}
+	return declared
 }
 
 // fits reports whether a log's modes are those of the zone's plan.

@@ -51,6 +51,8 @@ type Hold struct {
 	Reason string `json:"reason"`
 	// At is when it was asked for.
 	At time.Time `json:"at,omitzero"`
+	// Abnormal says that it is no hold, but a declaration that its feeder is abnormal.
+	Abnormal bool `json:"abnormal,omitempty"`
 }
 
 func (h Hold) String() string {

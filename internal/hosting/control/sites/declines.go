@@ -26,8 +26,22 @@ func declineCode(reason node.Reason) reply.Code {
 	return reply.TransferDeclined
 }
 
-func (d *Client) words(declined node.Declined) string {
-	return d.plan.Zones[declined.Zone].Name + ": " + declined.Reason.String()
+// words says who has declined a switch, and why. It takes the lock.
+func (d *Client) words(site *plan.Site, declined node.Declined) string {
+	zone := d.plan.Zones[declined.Zone]
+	text := zone.Name + ": " + declined.Reason.String()
+	if declined.Reason != node.InAnotherMode {
+		return text
+	}
+	ordered := d.watcher.OrderedMode(declined.Zone)
+	names, causes := zone.DeclinedInFire()
+	if i := slices.Index(names, site.Name); i >= 0 && ordered == plan.FastTrip {
+		return text + " (" + ordered + ": " + causes[i] + ")"
+	}
+	if ordered != plan.Normal {
+		return text + " (" + ordered + ")"
+	}
+	return text
 }
 
 // declines returns the first of a site's zones that would turn it down, of those that have answered a read.
@@ -56,7 +70,7 @@ func (d *Client) foreseeDecline(ctx context.Context, site *plan.Site) (idle bool
 	defer cancel()
 	switch s, _ := d.Standing(ctx, site.Index); { // a node that does not answer is not known to be idle
 	case declined.Reason != 0 && s.inForce && attended(site, s):
-		return false, mayBeOpen(site, d.words(declined))
+		return false, mayBeOpen(site, d.words(site, declined))
 	case attended(site, s):
 		return false, nil // its node must learn that it is open
 	case declined.Reason == 0:
@@ -64,9 +78,9 @@ func (d *Client) foreseeDecline(ctx context.Context, site *plan.Site) (idle bool
 	case s.inForce:
 		return false, nil // a repeat
 	case s.Connected:
-		return false, reply.Refuse(declineCode(declined.Reason), "%s is declined by %s. An earlier request for it stands until it is withdrawn", site.Name, d.words(declined))
+		return false, reply.Refuse(declineCode(declined.Reason), "%s is declined by %s. An earlier request for it stands until it is withdrawn", site.Name, d.words(site, declined))
 	}
-	return false, reply.Refuse(declineCode(declined.Reason), "%s is declined by %s", site.Name, d.words(declined))
+	return false, reply.Refuse(declineCode(declined.Reason), "%s is declined by %s", site.Name, d.words(site, declined))
 }
 
 // leaveOpen tells the node of an attended switch that it is open, though its request goes no further. It returns that refusal.

@@ -28,7 +28,7 @@ var passing = map[node.Reason]string{
 	node.Held: "the feeder or one of its relays was held", node.InAnotherMode: "the feeder was in another mode",
 	node.ServingAnother: "the feeder was serving another switch", node.InLocalControl: "a relay of the feeder was in local control",
 	node.Bypassed: "a relay was bypassed", node.WouldReclose: "the feeder was not in fast trip", node.Islanded: "the feeder had an island",
-	node.CutOff: "the feeder's section was open",
+	node.CutOff: "the feeder's section was open", node.Abnormal: "the feeder was declared abnormal",
 }
 
 func (d *Client) noLongerDeclines(ctx context.Context, site *plan.Site, declined node.Declined) bool {

@@ -110,7 +110,7 @@ func (d *Client) standing(site *plan.Site, told *wire.Told) Standing {
 	declined := told.Declined
 	s.reason = declined.Reason
 	if s.reason != 0 && declined.Zone < len(d.watcher.Zones) {
-		s.Declined, s.declined = d.words(declined), declined
+		s.Declined, s.declined = d.words(site, declined), declined
 	}
 	if site.Island {
 		zone := d.plan.Zones[d.names.Feeders(site)[0]]

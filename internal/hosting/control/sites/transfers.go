@@ -144,22 +144,18 @@ func (d *Client) orderSwitch(ctx context.Context, site *plan.Site, who wire.Auth
 		e.Text, act.Did = "an operator asks for "+site.Name, "transfer"
 	}
 	act.At = d.watcher.Wall().UTC() // whole seconds would not tell a second order from a repeated remark
-	if who.By+who.Reason != "" {
-		tell.Remark = d.remarks.Seal(ctx, d.watcher.ZonesOf(site), act)
-	}
+	tell.Remark = d.remarks.Seal(ctx, d.watcher.ZonesOf(site), act)
 	var stored chan struct{}
 	note := sync.OnceFunc(func() {
 		for i := 0; i < len(site.Zones) && who.By+who.Reason != ""; i++ {
 			e.At, e.Echo = time.Now(), i > 0
 			d.watcher.Zones[site.Zones[i]].Notable(e)
 		}
-		if who.By+who.Reason != "" {
-			stored = make(chan struct{})
-			go func() {
-				defer close(stored)
-				d.remarks.Add(d.watcher.ZonesOf(site), act)
-			}()
-		}
+		stored = make(chan struct{})
+		go func() {
+			defer close(stored)
+			d.remarks.Add(d.watcher.ZonesOf(site), act)
+		}()
 	})
 	s, err := d.tell(ctx, site.Index, tell, func(s Standing) bool {
 		note()

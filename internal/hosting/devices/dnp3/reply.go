@@ -76,13 +76,23 @@ func (r *reply) addBits(kind Kind, bits []Bit, h header) {
 		if end > len(bits) {
 			r.rejected, end = r.rejected|badParameter, len(bits)
 		}
-		for ; first < end; first += bitsPerFragment {
+		for first < end {
 			some := bits[first:min(end, first+bitsPerFragment)]
+			if gap := slices.IndexFunc(some, func(b Bit) bool { return b.Quality == Absent }); gap >= 0 {
+				some = some[:gap]
+			}
+			if len(some) == 0 {
+				first++
+				if h.qualifier != allPoints {
+					r.rejected |= badParameter
+				}
+				continue
+			}
 			body := appendRange(nil, byte(kind), usualVariation[kind], uint16(first), uint16(first+len(some)-1))
 			for _, bit := range some {
 				body = append(body, bit.encoded())
 			}
-			r.points = append(r.points, part{body: body})
+			r.points, first = append(r.points, part{body: body}), first+len(some)
 		}
 	}
 }

@@ -12,6 +12,9 @@ const KeptEvents = 1 << 16
 // Good is the quality of a point that can be believed.
 const Good Flags = online
 
+// Absent stands for the quality at an index that has no point, in a gap between others. DNP3 reserves that flag, and it is never sent.
+const Absent Flags = 0x40
+
 // Bit is a binary point. The zero one is offline.
 type Bit struct {
 	On      bool

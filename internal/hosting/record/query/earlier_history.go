@@ -55,7 +55,7 @@ func (h *History) Earlier(feeder string) *History {
 	if before.empty() {
 		return nil
 	}
-	return &History{span: before, evidence: newEvidence(), earlier: &feeder}
+	return &History{span: before, evidence: newEvidence(), earlier: &feeder, actions: h.actions}
 }
 
 // Prepend takes in a history that Earlier has returned.

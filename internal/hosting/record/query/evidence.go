@@ -60,6 +60,8 @@ const (
 	tampered
 	// strayed: the relay named in Text was on a Group that would be an exception to normal.
 	strayed
+	// acted has an Action in JSON for its text.
+	acted
 )
 
 const changedWithin = "an order or the mode changed within this time"
@@ -78,6 +80,7 @@ type logState struct {
 	Terms, Aim           *record.Terms  `json:",omitzero"`
 	Under                []record.Order `json:",omitempty"`
 	Retired              bool           `json:",omitzero"`
+	Abnormal             []string       `json:",omitempty"`
 }
 
 func (s logState) claim() claim {
@@ -110,6 +113,8 @@ func (v evidence) cancel(edition uint64, deed node.Deed) {
 // reading turns the lines of one passage into evidence, by the rules of a search for one instant.
 type reading struct {
 	evidence
+	// actions is as in an inquiry.
+	actions bool
 	// normal has the times at which the relays' groups do not bear on the mode.
 	normal intervals
 	// era is the first entry of the present one, and last its latest. The other fields are of that era too.
@@ -134,7 +139,9 @@ type change struct {
 	slack time.Duration
 }
 
-func newReading() *reading { return &reading{evidence: newEvidence(), words: map[int]lastWord{}} }
+func newReading(actions bool) *reading {
+	return &reading{evidence: newEvidence(), actions: actions, words: map[int]lastWord{}}
+}
 
 func (r *reading) take(e *record.Entry) {
 	if r.era == nil || !e.SameEra(r.era) {
@@ -142,13 +149,16 @@ func (r *reading) take(e *record.Entry) {
 		r.era = e
 	}
 	r.last = e
+	if r.actions {
+		r.takeActions(e)
+	}
 	for _, order := range e.Orders {
 		r.cancel(order.Edition, order.Cancelled)
 	}
 	if e.LostSince != nil {
 		r.add(claim{Kind: unrecorded, Text: "the leader could not write its record"}, within(*e.LostSince, e.At))
 	}
-	if e.Unsure {
+	if e.Unsure || r.actions {
 		return
 	}
 	r.led = later(r.led, e.Led())
@@ -171,7 +181,7 @@ func (r *reading) take(e *record.Entry) {
 func (r *reading) certified(e *record.Entry) {
 	c := e.Certified
 	r.epoch = c.Epoch
-	state := logState{c.Ordered, c.Mode, c.Phase, e.Terms, e.Aim, e.Under, e.Retired}
+	state := logState{c.Ordered, c.Mode, c.Phase, e.Terms, e.Aim, e.Under, e.Retired, c.Abnormal}
 	next := change{state, state.claim(), e.At, e.Slack}
 	if n := len(r.epochs); n == 0 || r.epochs[n-1].claim != next.claim {
 		r.epochs = append(r.epochs, next)
@@ -216,7 +226,7 @@ func (r *reading) endEra() {
 			r.normal = append(r.normal, during)
 		}
 	}
-	if r.era != nil && r.era.Unsure {
+	if r.era != nil && r.era.Unsure && !r.actions {
 		r.add(claim{Kind: unrecorded, Text: "the zone's clocks did not agree"}, within(r.era.At, r.last.At))
 	}
 	r.era, r.epochs, r.epoch, r.led = nil, nil, 0, time.Time{}

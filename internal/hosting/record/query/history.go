@@ -49,8 +49,9 @@ type History struct {
 	// Unread lists the agents that did not give all that they have, out of asked.
 	Unread []node.ID
 	asked  int
-	// earlier is as in an inquiry.
+	// earlier and actions are as in an inquiry.
 	earlier *string
+	actions bool
 }
 
 // NewHistory returns one that has heard no agent.
@@ -63,7 +64,7 @@ func (h *History) Hear(agent node.ID, ask Ask) {
 	h.asked++
 	slices.SortFunc(h.read, func(a, b filePrint) int { return cmp.Compare(a.Day, b.Day) })
 	seen := slices.Clone(h.read)
-	q := inquiry{First: instant(h.span[0]).Format(record.FileLayout), Last: instant(h.span[1]).Add(record.DayLength).Format(record.FileLayout), Earlier: h.earlier}
+	q := inquiry{First: instant(h.span[0]).Format(record.FileLayout), Last: instant(h.span[1]).Add(record.DayLength).Format(record.FileLayout), Earlier: h.earlier, Actions: h.actions}
 	for q.First != "" {
 		q.Seen = nil
 		for _, file := range seen {
@@ -113,14 +114,7 @@ type edge struct {
 func (h *History) edges() []edge {
 	wider := interval{h.span[0] - standstill.Milliseconds(), h.span[1] + standstill.Milliseconds()}
 	edges := []edge{{at: wider[0]}, {at: wider[1]}}
-	if h.earliest != "" {
-		const gone = "no agent has a record of that day: it came before the feeder was deployed, or record_days has removed it"
-		h.add(claim{Kind: unrecorded, Text: gone}, interval{wider[0], record.DayOf(h.earliest).UnixMilli()})
-	}
-	// Each agent has copies of the others' records, so a few that are lost change nothing.
-	if len(h.Unread) >= node.Majority(h.asked) {
-		h.add(claim{Kind: unrecorded, Text: fmt.Sprintf("the records of %v could not be read", h.Unread)}, wider)
-	}
+	h.addGaps(wider)
 	for c, all := range h.claims {
 		f := &fact{claim: c}
 		if c.Kind == inState && json.Unmarshal([]byte(c.Text), &f.state) != nil {
@@ -136,6 +130,18 @@ func (h *History) edges() []edge {
 	}
 	slices.SortFunc(edges, func(a, b edge) int { return cmp.Compare(a.at, b.at) })
 	return edges
+}
+
+// addGaps adds the times of which no record was read.
+func (h *History) addGaps(span interval) {
+	if h.earliest != "" {
+		const gone = "no agent has a record of that day: it came before the feeder was deployed, or record_days has removed it"
+		h.add(claim{Kind: unrecorded, Text: gone}, interval{span[0], record.DayOf(h.earliest).UnixMilli()})
+	}
+	// Each agent has copies of the others' records, so a few that are lost change nothing.
+	if len(h.Unread) >= node.Majority(h.asked) {
+		h.add(claim{Kind: unrecorded, Text: fmt.Sprintf("the records of %v could not be read", h.Unread)}, span)
+	}
 }
 
 // Periods cover the whole span, in order. Any time that nothing vouches for is unknown.
@@ -227,7 +233,8 @@ func judgeSigned(facts []*fact) (p Period, known bool) {
 	}
 	glimpses := state.addGlimpses(vouched, facts)
 	p = state.period(vouched)
-	if strays := straysIn(facts); p.Achieved == plan.Normal && state.Terms == nil && len(strays) > 0 {
+	inNormal := state.Mode == "" && state.Phase == "" && !state.Retired
+	if strays := straysIn(facts); inNormal && len(strays) > 0 {
 		p.Achieved, p.Exceptions = achieved.Partial, append(p.Exceptions, strays...)
 	}
 	if glimpses {
@@ -269,7 +276,7 @@ func (s *logState) period(vouched map[int]int) Period {
 		return Period{Ordered: record.ModeUnknown, Achieved: record.ModeUnknown, Doubt: "the feeder had been removed from the plan"}
 	}
 	var stay Stay
-	q := query{InForce: &record.Certificate{Ordered: s.Ordered, Mode: s.Mode, Phase: s.Phase}, Terms: s.Terms, Vouched: vouched}
+	q := query{InForce: &record.Certificate{Ordered: s.Ordered, Mode: s.Mode, Phase: s.Phase, Abnormal: s.Abnormal}, Terms: s.Terms, Vouched: vouched}
 	q.judgeMode(&stay)
 	p := Period{Ordered: cmp.Or(s.Ordered, plan.Normal), Achieved: cmp.Or(stay.Mode, plan.Normal), Orders: s.Under, Exceptions: stay.Shortfalls}
 	overruled := s.Aim != nil && s.Phase == "" && s.Mode != ""
@@ -280,7 +287,7 @@ func (s *logState) period(vouched map[int]int) Period {
 	case s.Aim != nil && p.Achieved == record.ModeChanging:
 		q.Terms = s.Aim
 		_, p.Exceptions = q.achieved()
-	case p.Achieved == achieved.Partial && stay.OrderedMode != p.Ordered:
+	case p.Achieved == achieved.Partial && s.Terms != nil && stay.OrderedMode != p.Ordered:
 		p.Exceptions = append(p.Exceptions, achieved.Shortfall{Code: achieved.OtherGroup, Text: "the other relays were still on their groups for " + s.Mode})
 	case s.Phase == record.ModeUnknown:
 		p.Ordered, p.Doubt = stay.OrderedMode, "the zone had lost its log, or was new, and had yet to find its mode"

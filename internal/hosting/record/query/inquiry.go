@@ -40,6 +40,8 @@ type inquiry struct {
 	Seen []uint64
 	// Earlier has it read the records that were set aside, of the feeder of that name. With no days, it only lists their feeders.
 	Earlier *string `json:",omitempty"`
+	// Actions asks for what people have done, and not for modes and groups.
+	Actions bool `json:",omitzero"`
 }
 
 // testimony answers an inquiry, up to the day Next if that is set.
@@ -164,7 +166,7 @@ func (w *witnessing) readFile(f *record.DayFile, name string) error {
 	}
 	w.bytes += f.Size
 	var forged error
-	r := newReading()
+	r := newReading(w.Actions)
 	err := f.ReadPassages(w.tick, func(l *record.Line) { r.take(l.Entry) }, func(p *record.Passage) {
 		switch unsigned := p.Head.Header.Signer == nil; {
 		case unsigned || (p.Signature != nil && w.admits(p.Head, w.zone) && p.Fits(w.zone, name)):
@@ -174,7 +176,7 @@ func (w *witnessing) readFile(f *record.DayFile, name string) error {
 		case p.Signature != nil:
 			forged = record.AlteredAt(f.Name() + record.Misfit)
 		}
-		r = newReading()
+		r = newReading(w.Actions)
 	})
 	if f.Altered != "" {
 		forged = record.AlteredAt(f.Altered)
@@ -193,7 +195,10 @@ func (w *witnessing) accept(found evidence, name string, unsigned bool) {
 	for c, all := range found.claims {
 		c.Unsigned = unsigned
 		for _, during := range all {
-			w.add(c, during.clip(days))
+			if c.Kind != acted { // which may be written days later, if its zone had no leader
+				during = during.clip(days)
+			}
+			w.add(c, during)
 		}
 		w.intervals += len(all)
 	}

@@ -72,11 +72,13 @@ func (q *query) judgeMode(stay *Stay) {
 		stay.Shortfalls = []achieved.Shortfall{{
 			Code: achieved.Unrecorded, Text: "an earlier release recorded that the log was in " + c.Mode + ", and did not say which groups that needs",
 		}}
+	case len(c.Abnormal) > 0:
+		stay.Mode, stay.Shortfalls = achieved.Partial, achieved.Standing{}.Declared(c.Abnormal).Shortfalls
 	}
 }
 
 func (q *query) achieved() (mode string, shortfalls []achieved.Shortfall) {
-	known := q.Terms.Standing
+	known := q.Terms.Declared(q.InForce.Abnormal)
 	var unheard []achieved.Shortfall
 	for r, name := range q.Terms.Relays {
 		switch group, vouched := q.Vouched[r]; {

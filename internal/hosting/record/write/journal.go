@@ -157,7 +157,8 @@ func differ(a, b *node.Certified) bool {
 }
 
 func standsOtherwise(a, b *node.Certified) bool {
-	return !slices.Equal(a.Held, b.Held) || a.ZoneHeld != b.ZoneHeld || a.Modes != b.Modes || len(b.Orders) > 0
+	sameHolds := slices.Equal(a.Held, b.Held) && a.ZoneHeld == b.ZoneHeld && slices.Equal(a.Abnormal, b.Abnormal)
+	return !sameHolds || a.Modes != b.Modes || len(b.Orders) > 0
 }
 
 // keep adds an epoch. If it changes a hold, an order or the mode, its time matters.

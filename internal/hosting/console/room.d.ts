@@ -1,0 +1,19 @@
+// What the API says of abnormal feeders, unprotected lines, people's actions and ties.
+
+interface Summary { abnormal?: Hold[] }
+
+interface Holding { abnormal?: Hold[] }
+
+interface LineSection { relay: string; km: number; beyond_km: number; slow: boolean; recloses: boolean; trouble?: string }
+
+interface Unprotected { zone: string; km: number; sections: LineSection[]; why: string }
+
+interface UnprotectedLines { ordered: number; unknown: string[]; km: number; zones: Unprotected[] }
+
+interface Zone { unprotected?: Unprotected }
+
+interface Action { at: string; by: string; reason: string; did: string; to?: string; id?: string; mode?: string; starts?: string; ends?: string; unsigned?: boolean; feeders: string[] }
+
+interface Actions { actions: Action[]; doubts: { text: string; feeders: string[] }[] }
+
+interface Ties { awaited: { name: string; feeders: string[]; last?: string }[]; unheard: string[] }

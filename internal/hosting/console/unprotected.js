@@ -1,0 +1,47 @@
+// The lines that are ordered into fast trip, and do not have it.
+
+const unprotectedLink = '#unprotected', listedSections = 400;
+
+/** @param {string | null | undefined} mode */
+const isForFire = mode => ['fast-trip', 'fast-trip-head', 'no-reclose'].includes(mode ?? '');
+/** @param {number} length */
+const km = length => `${length.toLocaleString('en', { minimumFractionDigits: 1, maximumFractionDigits: 1 })} km`;
+/** @param {LineSection} section */
+const lacking = section => [section.slow && 'slow', section.recloses && 'may reclose'].filter(word => word).join(', and ');
+
+const sectionHeadings = ['From relay', 'Length', 'Its faults', 'Opening it cuts off', 'The relay'];
+
+/** @type {(feeder: string, section: LineSection) => Child[]} */
+const sectionCells = (feeder, section) => [html('a', { href: linkTo(feeder, { relay: section.relay }) }, section.relay), km(section.km),
+  chip(section.recloses ? 'alarm' : 'warning', lacking(section)), km(section.beyond_km), section.trouble ?? ''];
+
+/** @param {Zone} zone */
+const unprotectedPanel = ({ unprotected: lines }) => lines && panel(`${km(lines.km)} not in fast trip`, html('p', {}, `Because ${lines.why}.`),
+  html('div', { class: 'scroll', id: 'unprotected' }, table(sectionHeadings, lines.sections.map(section => sectionCells(lines.zone, section)))));
+
+/** @returns {Record<string, string>} */
+const unprotectedChoice = () => choices.get('unprotected') ? { id: choices.get('unprotected') ?? '' } : {};
+
+/** @type {{answer: Child}} */
+const linesExport = { answer: undefined };
+
+/** @param {UnprotectedLines} all */
+function unprotectedView({ ordered, unknown, km: length, zones }) {
+  const { id } = unprotectedChoice();
+  const download = () => showAnswer(linesExport, async () => {
+    downloadTable('unprotected', new Date().toISOString(), await (await send(['unprotected.csv'], { ...look, ...unprotectedChoice() })).text());
+    return undefined;
+  });
+  const count = zones.reduce((sum, z) => sum + z.sections.length, 0);
+  let room = listedSections;
+  const rows = zones.filter(z => (room -= z.sections.length) + z.sections.length > 0).map(z => [
+    html('tr', { class: 'feeder', 'data-key': z.zone }, html('td', { colspan: sectionHeadings.length }, html('a', { href: linkTo(z.zone) }, z.zone), `: ${km(z.km)}, because ${z.why}.`)),
+    z.sections.map(section => row(sectionCells(z.zone, section), false))]);
+  return html('div', { class: 'spaced' }, panel([`Lines not in fast trip${id ? `, of the order ${id}` : ''}`, html('span', { class: 'actions' }, html('button', { onclick: download }, 'Lines as CSV'))],
+    html('div', {}, linesExport.answer),
+    html('div', {}, unknown.length > 0 && html('p', { class: 'verdict' }, `No leader answers in ${feeders(unknown.length)} that may be under an order too: ${shorten(unknown.join(', '), 200)}`)),
+    html('p', { id: 'lines', class: `verdict ${zones.length === 0}` }, ordered === 0 ? 'No feeder that is heard is ordered into fast trip.'
+      : zones.length === 0 ? `Every line of the ${feeders(ordered)} ordered is in fast trip.` : `${km(length)} on ${number(zones.length)} of the ${feeders(ordered)} ordered.`),
+    zones.length > 0 && html('table', { id: 'unprotected' }, html('tr', {}, sectionHeadings.map(text => html('th', {}, text))), rows),
+    room < 0 && html('p', { class: 'note' }, `These are the feeders with the most such line. The CSV has all ${number(count)} sections.`)));
+}

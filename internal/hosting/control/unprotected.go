@@ -1,0 +1,46 @@
+package control
+
+import (
+	"cmp"
+	"context"
+	"math"
+	"slices"
+
+	"github.com/epochrelay/epochrelay/internal/hosting/control/describe"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/picture"
+)
+
+// Unprotected lists the lines that are under an order for a day of fire risk, and are not known to be in fast trip.
+type Unprotected struct {
+	// Ordered counts the feeders under such an order. Unknown names those others that are not heard, and so may be under one too.
+	Ordered int      `json:"ordered"`
+	Unknown []string `json:"unknown"`
+	Km      float64  `json:"km"`
+	// Zones have the longest first.
+	Zones []*describe.Unprotected `json:"zones"`
+}
+
+// Unprotected asks every zone. With an ID, it lists only the feeders of that standing order.
+func (d *Client) Unprotected(ctx context.Context, id string) Unprotected {
+	d.Names.Sections(0) // the first call is slow, so it is made without the lock
+	read := d.Watcher.Survey(ctx)
+	d.Watcher.Lock()
+	defer d.Watcher.Unlock()
+	all := Unprotected{Unknown: []string{}, Zones: []*describe.Unprotected{}}
+	for i, z := range d.Watcher.InService {
+		now := d.Watcher.GiveWay(i)
+		if !describe.WantsFireMode(z, d.Standing.OrdersOf(z, read), id) {
+			if z.State(now, read) != picture.Live {
+				all.Unknown = append(all.Unknown, z.Plan.Name)
+			}
+			continue
+		}
+		all.Ordered++
+		if lines := describe.UnprotectedIn(z, now, read, d.Names.Sections(z.Plan.Index)); lines != nil {
+			all.Km, all.Zones = all.Km+lines.Km, append(all.Zones, lines)
+		}
+	}
+	all.Km = math.Round(1000*all.Km) / 1000
+	slices.SortStableFunc(all.Zones, func(a, b *describe.Unprotected) int { return cmp.Compare(b.Km, a.Km) })
+	return all
+}
