@@ -354,6 +354,10 @@ func (s *site) move(r *history.Record) {
 			s.links[0].zone.violate(invariants, p.now, "Unordered: %s closed on a request whose refusal had been saved", s)
 		}
 	}
+	// A controller may open along with its request, and its section is then open already. The test bed puts that off during a fault.
+	if !s.attended() && s.position == plan.Home && (p.now == s.asked || p.burning.since(s.asked)) {
+		s.began.at = 0
+	}
 	if r.ByHand {
 		s.movedByHand = p.now
 	} else if s.Control == plan.Switched && !s.attended() {
