@@ -54,3 +54,5 @@ round trips lay between the vote and the first move: the first certificate, the 
 epoch together with the confirmation of their stamps. Now the alert carries the status into the first epoch,
 that certificate serves as its notice, and a move needs no stamp if it gives no longer lease. On seeds 21 to
 23, with direct signatures, the p99 went from 26/32, 26/30 and 21/36 to 20/25, 22/22 and 20/29.
+
+Since [the beat](the-beat.md), probes and lateness are those of a pair of processes, and no longer of each zone.

@@ -34,3 +34,5 @@ One zone with a reader had none at 128, 256 or 512 kbit/s, in 25 phases of 10 s 
 The aim is one a minute for 100 zones. These runs are too short to show that on real processes: the first stall of over 15 ms that meets work still costs a calm zone its leader.
 
 Tests: `TestOneSpellOfLatenessIsAllowedForOnlyWhileItLasts`, `TestLatenessThatComesBackIsAllowedForBetweenSpellsAndThenFades`, `TestTheLatenessOfANewTermMakesNoHabit`, `TestALeaderWithManySitesToAnswerIsGivenLongerForAMoment`.
+
+Since [the beat](the-beat.md), probes and lateness are those of a pair of processes, and no longer of each zone.

@@ -371,7 +371,7 @@ func raceBeginnings(t *testing.T, random *rand.Rand) {
 			require.False(t, firstHeld != 0 && c.Epoch > firstHeld && len(e.Held) == 0, "the hold of epoch %d is not in %d", firstHeld, c.Epoch)
 			w.latest = c
 		}}
-		a, err := agent.Open(w.now, cfg, w.plan.Zones[0], m, stored)
+		a, err := agent.Open(w.now, cfg, m.join(), w.plan.Zones[0], m, stored)
 		require.NoError(t, err)
 		a.Remember(1)
 		m.machine, m.stored, m.writing, m.due = a, stored, nil, 0

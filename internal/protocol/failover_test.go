@@ -32,9 +32,9 @@ func (w *world) runFar(d time.Duration, far node.ID, delay time.Duration, lost f
 // A deaf agent campaigns for ever, and faster than the other two can answer each other. Deaf or
 // dead, it leaves them a round trip on record that is much shorter than their own.
 //
-// The leader's heartbeats are 150 ms apart, or 8 ms on fibre while relays move. A follower that misses one sends four probes,
-// half a round trip or 3 ms apart, and asks for votes with the last. The next agent along goes first, and the others agree once
-// their own probes have gone unanswered.
+// Two agents' processes beat every 150 ms, every 50 ms if they share three zones, and every 8 ms on fibre while relays move.
+// One that has no answer asks seven more times, and its followers then ask for votes. The first in the succession goes first,
+// and the others agree once their own questions have gone unanswered.
 //
 //reference:protocol Replacing a leader
 func TestADistantMajorityReplacesANearLeader(t *testing.T) {

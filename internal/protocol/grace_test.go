@@ -45,7 +45,7 @@ func TestRareStallsCostNoElection(t *testing.T) {
 	}
 }
 
-// Where leaders keep stalling for over 240 ms, the followers give a silent one no grace for the next 10 s.
+// Where leaders keep stalling for over 240 ms, the followers give a silent one no grace for the next 10 s, unless it shares its process.
 //
 //reference:protocol Replacing a leader
 func TestLeadersThatKeepPausingAreNotWaitedFor(t *testing.T) {

@@ -26,7 +26,7 @@ type thief struct {
 func (w *world) steal(id node.ID) *thief {
 	m := w.members[id]
 	t := &thief{w: w, link: link.New(m.config()), stamps: map[node.ID]node.Time{}}
-	m.machine, m.writing = t, nil
+	m.machine, m.process, m.writing = t, nil, nil
 	return t
 }
 

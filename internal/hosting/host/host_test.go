@@ -137,6 +137,8 @@ func TestSuspendedNodeTakesItsInputsOnResume(t *testing.T) {
 // fastAndDeaf is a clock at double speed, and a network that delivers only "kept".
 type fastAndDeaf struct{}
 
+func (fastAndDeaf) Apart() bool { return false }
+
 func (fastAndDeaf) Local(host time.Duration) node.Time { return 2 * host }
 func (fastAndDeaf) Host(local node.Time) time.Duration { return (local + 1) / 2 }
 

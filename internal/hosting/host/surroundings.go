@@ -18,6 +18,8 @@ type Surroundings interface {
 	// Receiving returns what arrives at once of a datagram that was read at a time of the machine's clock.
 	// It may return nil, and keep a copy to Deliver later.
 	Receiving(datagram []byte, read time.Duration) []byte
+	// Apart reports whether the node is cut off where the rest of its process is not.
+	Apart() bool
 }
 
 // Intake reads the sockets of a loop's ports. Inbox describes the methods.

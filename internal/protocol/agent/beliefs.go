@@ -32,6 +32,7 @@ func (a *Agent) Heard(now node.Time) []node.Time {
 
 // Led returns how long ago the agent is known to have been the only leader, or Never unless it leads.
 func (a *Agent) Led(now node.Time) node.Time {
+	a.replica.HearBeats(now)
 	if a.leader == nil || a.replica.Confirmed() == 0 {
 		return node.Never
 	}

@@ -27,7 +27,7 @@ type peer struct {
 	stamp, stampArrived node.Time
 	seen                window
 	parts               [sizes]assembly
-	trips               roundTrips
+	trips               RoundTrips
 	// echoed is the latest of this node's stamps that it has sent back.
 	echoed, nextRefusal node.Time
 }
@@ -61,16 +61,16 @@ func (w *window) admit(counter uint64) bool {
 // gaps counts the runs of counters that are missing between two of the last 32.
 func (w *window) gaps() int { return bits.OnesCount32(uint32(^w.below & (w.below >> 1))) }
 
-// roundTrips keeps a median, which a peer's pause does not move as it would a mean.
-type roundTrips struct {
+// RoundTrips keeps a median, which a peer's pause does not move as it would a mean.
+type RoundTrips struct {
 	last     [5]time.Duration
 	count    int
 	median   time.Duration
 	shortest Shortest
 }
 
-// sample returns how long the trip spent in queues, or Untimed.
-func (r *roundTrips) sample(sinceEcho, held time.Duration) time.Duration {
+// Sample takes in a trip, and returns how long the trip spent in queues, or Untimed.
+func (r *RoundTrips) Sample(sinceEcho, held time.Duration) time.Duration {
 	if held > 250*time.Millisecond {
 		return Untimed // drift over the wait would swamp the trip
 	}
@@ -80,4 +80,18 @@ func (r *roundTrips) sample(sinceEcho, held time.Duration) time.Duration {
 	slices.Sort(sorted[:n])
 	r.median = sorted[(n-1)/2]
 	return r.shortest.Excess(max(0, sinceEcho-held))
+}
+
+// Measured reports whether there has been any.
+func (r *RoundTrips) Measured() bool { return r.count > 0 }
+
+// Median is the typical one lately, or 0 before any.
+func (r *RoundTrips) Median() time.Duration { return r.median }
+
+// Least is the least of the last few, or 0 before any.
+func (r *RoundTrips) Least() time.Duration {
+	if r.count == 0 {
+		return 0
+	}
+	return slices.Min(r.last[:min(r.count, len(r.last))])
 }

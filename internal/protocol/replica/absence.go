@@ -72,7 +72,7 @@ func (r *Replica) apply(entries []*pb.Entry) {
 	r.log.apply(entries)
 	if r.log.state.Absent != before {
 		r.writer.dirty = true
-		r.Reconfirm(node.Never)
+		r.leaderState.hurried = true
 	}
 }
 

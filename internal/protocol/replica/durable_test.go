@@ -94,7 +94,7 @@ func TestAStateThatCannotBeReadIsNeverAnEmptyDisk(t *testing.T) {
 	} {
 		blob, err := hex.DecodeString(text)
 		require.NoError(t, err)
-		_, err = Open(0, node.Config{}, nil, 3, nil, blob)
+		_, err = Open(0, node.Config{}, nil, nil, 3, nil, blob)
 		require.ErrorContains(t, err, cause, text)
 	}
 }

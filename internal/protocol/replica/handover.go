@@ -7,6 +7,7 @@ import (
 
 	"go.etcd.io/raft/v3"
 
+	"github.com/epochrelay/epochrelay/internal/protocol/beat"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
 
@@ -25,11 +26,12 @@ type handover struct {
 // ResignIfUnfit ends the term of a leader that is only in the way: it cannot hear a majority,
 // or it cannot write. Any agent whose log has turned out to be old leaves it.
 func (r *Replica) ResignIfUnfit(now node.Time) {
+	r.HearBeats(now)
 	r.heedWitnesses(now)
 	w := &r.writer
 	w.stuck = w.writing && now-w.started > w.patience(now)
 	switch {
-	case r.role == handingOver && now >= r.leaderState.handover.until, r.Leads() && r.leaderState.hasLostMajority(now, r.RoundTrip()):
+	case r.role == handingOver && now >= r.leaderState.handover.until, r.Leads() && r.leaderState.hasLostMajority(now, r.RoundTrip(), r.member):
 		r.startRaft(now) // Raft has no call to step down without an heir, but it starts as a follower
 	case r.Leads() && w.isUnfit(now, r.flight) && len(r.others) > 0:
 		r.cfg.Outside.Emit(node.Resigned{Reason: "its disk fails, or lags the others'"})
@@ -37,8 +39,9 @@ func (r *Replica) ResignIfUnfit(now node.Time) {
 	}
 }
 
-func (g *leaderState) hasLostMajority(now node.Time, trip time.Duration) bool {
-	return now-max(g.elected, g.confirmed) > 3*heartbeat+9*trip/2
+func (g *leaderState) hasLostMajority(now node.Time, trip time.Duration, member *beat.Member) bool {
+	overdue := now - max(g.elected, g.confirmed) - 3*heartbeat - 9*trip/2
+	return overdue > 0 && overdue > g.stretch(member)
 }
 
 // isUnfit leaves out a disk that hangs with all the others': nobody would do better.
@@ -50,10 +53,10 @@ func (w *writer) isUnfit(now node.Time, f *flight) bool {
 
 // furthestFollower is the one that has most of the log and, of those, the last that was heard.
 func (g *leaderState) furthestFollower(status raft.Status, others []node.ID) node.ID {
-	progress, heard := status.Progress, g.inTerm
+	progress := status.Progress
 	return slices.MaxFunc(others, func(a, b node.ID) int {
 		i, j := a.Index(), b.Index()
-		return cmp.Or(cmp.Compare(progress[raftID(i)].Match, progress[raftID(j)].Match), cmp.Compare(heard[i], heard[j]))
+		return cmp.Or(cmp.Compare(progress[raftID(i)].Match, progress[raftID(j)].Match), cmp.Compare(g.followers[i].inTerm, g.followers[j].inTerm))
 	})
 }
 
@@ -62,13 +65,13 @@ func (r *Replica) MakeWay(now, until node.Time, heirs []node.ID) {
 	r.Favour(now, heirs, r.cfg.ID)
 	r.election.shyUntil = until
 	r.handOver(now, heirs[0])
-	r.leaderState.handover.until += lossyTries * briskGap(r.RoundTrip())
+	r.leaderState.handover.until += lossyTries * beat.BriskGap(r.RoundTrip())
 }
 
 // handOver allows the time to mend one loss, on the way to the heir's log or to its campaign.
 func (r *Replica) handOver(now node.Time, heir node.ID) {
 	r.become(handingOver)
-	r.leaderState.handover, r.flight = handover{heir, now + repairAfter(r.RoundTrip()) + 2*r.RoundTrip()}, nil
+	r.leaderState.handover, r.flight = handover{heir, now + beat.RepairAfter(r.RoundTrip()) + 2*r.RoundTrip()}, nil
 	r.leaderState.beaten = now
 	r.urgeHeir(now)
 }
@@ -83,10 +86,10 @@ func (r *Replica) urgeHeir(now node.Time) {
 // keepHandingOver makes up for a lost message if it is time, and returns when it is next due.
 func (r *Replica) keepHandingOver(now node.Time) node.Time {
 	g := &r.leaderState
-	if now >= g.beaten+briskGap(r.RoundTrip()) {
+	if now >= g.beaten+beat.BriskGap(r.RoundTrip()) {
 		g.beaten = now
 		r.raft.Tick()
 		r.urgeHeir(now)
 	}
-	return min(g.beaten+briskGap(r.RoundTrip()), g.handover.until)
+	return min(g.beaten+beat.BriskGap(r.RoundTrip()), g.handover.until)
 }

@@ -16,11 +16,11 @@ type predecessor struct {
 	busy        bool
 }
 
-func (p *predecessor) hear(now node.Time, term uint64, busy bool) {
+func (p *predecessor) hear(now node.Time, term uint64) {
 	if term != p.term {
 		p.term, p.first = term, now
 	}
-	p.last, p.busy = now, busy
+	p.last = now
 }
 
 func (p *predecessor) settled() bool { return p.last-p.first >= settledAfter }

@@ -26,6 +26,12 @@ func (r *Replica) become(next role) {
 	node.Assert(r.role != asking || next == rejoining, "an agent takes no part before it has recovered")
 	node.Assert(next != leading || r.role == electing, "only a candidate becomes leader")
 	node.Assert((r.raft != nil) == (next >= electing), "Raft runs exactly while an agent takes part")
+	if r.role == leading {
+		r.leaderState.end()
+	}
+	if next != following {
+		r.detector.End()
+	}
 	r.role = next
 }
 
@@ -40,14 +46,13 @@ func (r *Replica) changeRole(now node.Time, state *raft.SoftState) {
 	switch {
 	case state.RaftState == raft.StateLeader:
 		r.become(leading)
-		r.leaderState = leaderState{elected: now, beaten: now, inTerm: make([]node.Time, r.agents), offers: make([]offer, r.agents)}
+		r.leaderState = leaderState{elected: now, beaten: now, asked: now, followers: make([]follower, r.agents), offers: make([]offer, r.agents)}
 		r.election.end()
 	case state.RaftState == raft.StateCandidate:
 		r.election.stand(now, r.agents)
 		r.standBy(now)
 	case r.role >= leading:
 		r.standBy(now)
-		r.greet(now) // so that those who gave it up learn how slow a live leader can be
 	case r.role == following && state.Lead == raft.None:
 		r.standBy(now)
 	}

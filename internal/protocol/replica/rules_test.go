@@ -81,7 +81,7 @@ func newStage(agents int) *stage {
 	cfg := s.config(0)
 	s.own = link.New(cfg)
 	var err error
-	s.Replica, err = Open(s.now, cfg, s.own, agents, s, state(2, 1))
+	s.Replica, err = Open(s.now, cfg, s.own, nil, agents, s, state(2, 1))
 	must(err)
 	for i := 1; i < agents; i++ {
 		s.restart(i)

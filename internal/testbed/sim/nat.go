@@ -98,7 +98,7 @@ func (p *process) mayCopy(original *packet, soonest time.Duration) {
 	}
 	again := s.newPacket()
 	*again = packet{from: original.from, source: copier, bytes: append(again.bytes[:0], original.bytes...)}
-	s.agenda.Add(s.now+soonest+s.within(longestCopyDelay>>s.random.IntN(8)), task{p, again})
+	s.agenda.Add(s.now+soonest+s.within(longestCopyDelay>>s.random.IntN(8)), task{process: p, packet: again})
 }
 
 // Elsewhere implements node.Routes.

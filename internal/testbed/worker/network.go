@@ -93,3 +93,17 @@ func (m *member) countBytes(datagram []byte) {
 		m.tally.RelayBytes.Add(int64(len(datagram)))
 	}
 }
+
+// Apart keeps the process's beat from getting round a partition of one of its nodes.
+func (m *member) Apart() bool {
+	own := m.conditions.Load()
+	if !own.Parts(&world.Conditions{}) {
+		return false
+	}
+	for _, other := range m.process.members {
+		if own.Parts(other.conditions.Load()) {
+			return true
+		}
+	}
+	return false
+}

@@ -90,3 +90,8 @@ func (m *Conditions) Transit(to node.ID, random *rand.Rand) (delays [2]time.Dura
 	}
 	return delays, n
 }
+
+// Parts reports whether a node is cut off in a way that another is not.
+func (m *Conditions) Parts(other *Conditions) bool {
+	return m.In&^other.In|m.Out&^other.Out|m.LossyIn&^other.LossyIn|m.LossyOut&^other.LossyOut != Uncut
+}

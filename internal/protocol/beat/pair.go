@@ -1,0 +1,279 @@
+package beat
+
+import (
+	"slices"
+	"time"
+
+	"github.com/epochrelay/epochrelay/internal/protocol/link"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+)
+
+const (
+	// Watches that share a beat are given it up to mostShared times as often as each asks.
+	mostShared = 3
+	// Hurried beats are leastGap apart, or perNode for each pledge and watch if that is more, since each beat looks at them all.
+	leastGap, perNode = time.Millisecond, 2 * time.Microsecond
+	// A pair with no watch is tidied every tidyEvery, and forgotten once it has had no use for forgetAfter.
+	tidyEvery, forgetAfter = time.Second, 10 * time.Second
+)
+
+// pair is what a process keeps for one other.
+type pair struct {
+	process        *Process
+	key            Key
+	seal           *link.BeatSeal
+	name, peerName link.BeatName
+	// first says that this end asks first, so that the other need only answer.
+	first bool
+	due   node.Time
+
+	pledges []*pledge
+	ends    ends
+	// A beat goes by each node's route in turn, so no one node is needed. last is the route that was added last, for when all have ended.
+	turn int
+	last route
+	sent node.Time
+	// owes is set while the peer's question has no answer.
+	owes bool
+
+	watches []*Watch
+	// awaiting are those that wait for an answer. One was last in a hurry at hurried, and wanted is set until a question has gone since.
+	awaiting []*Watch
+	hurried  node.Time
+	wanted   bool
+	// every is the least that any watch asks for, and brisk is set if any is.
+	every time.Duration
+	brisk bool
+
+	// These are from the peer's newest beat. Each pledge that is open stood at or after stood, and its list has been read as far as read.
+	count          uint64
+	stamp, arrived node.Time
+	stood          node.Time
+	read           uint64
+	load           float64
+	detector       detector
+}
+
+func (p *pair) add(given *pledge) {
+	p.pledges, p.last = append(p.pledges, given), given.route
+	if len(p.pledges) == 1 {
+		p.reconsider()
+	}
+}
+
+func (p *pair) watch(w *Watch, trip time.Duration) {
+	p.detector.guess(trip)
+	if len(p.watches) == 0 || w.every < p.every {
+		p.every = w.every
+	}
+	p.watches, p.last = append(p.watches, w), w.route
+	if len(p.watches) <= mostShared {
+		p.reconsider()
+	}
+}
+
+func (p *pair) hurry(now node.Time) {
+	p.hurried = now
+	if !p.wanted && !p.detector.silent {
+		p.wanted = true
+		p.stepBy(max(now, p.sent+p.gap()))
+	}
+}
+
+func (p *pair) reconsider() { p.stepBy(0) }
+
+func (p *pair) stepBy(at node.Time) {
+	p.due = min(p.due, at)
+	p.process.driver.StepBy(at)
+}
+
+func (p *pair) gap() time.Duration {
+	return max(leastGap, time.Duration(len(p.pledges)+len(p.watches))*perNode)
+}
+
+// period is the time between beats while all are answered. There must be a watch.
+func (p *pair) period() time.Duration {
+	period := p.every / time.Duration(min(len(p.watches), mostShared))
+	if p.brisk && !p.detector.silent {
+		period = min(period, max(p.gap(), BriskGap(p.detector.trip())))
+	}
+	return period
+}
+
+// step asks or answers if it is time.
+func (p *pair) step(now node.Time) {
+	if len(p.watches) == 0 {
+		p.stepUnwatched(now)
+		return
+	}
+	d := &p.detector
+	d.stalls = nil
+	if len(p.watches) == 1 {
+		d.stalls = &p.process.stalls
+	}
+	probes := now >= p.probeAt(now)
+	if probes && d.probe(now, now-p.probeAt(now)) {
+		p.alarm()
+	}
+	if asks := probes || now >= p.askAt(); asks || p.owes {
+		p.send(now, asks)
+	}
+	p.due = now
+	if len(p.watches) > 0 {
+		p.due = min(p.askAt(), p.probeAt(now))
+	}
+}
+
+// stepUnwatched only answers.
+func (p *pair) stepUnwatched(now node.Time) {
+	if !p.detector.silent {
+		p.detector.excuse()
+	}
+	if p.owes {
+		p.send(now, false)
+	} else {
+		p.review()
+	}
+	p.due = now + tidyEvery
+	if len(p.pledges) == 0 && now > max(p.arrived, p.detector.met)+forgetAfter {
+		p.due = node.Never
+	}
+}
+
+// askAt is when the next question is due, if it is not a probe.
+func (p *pair) askAt() node.Time {
+	period := p.period()
+	switch {
+	case p.wanted:
+		return p.sent + p.gap()
+	case p.hurried > p.stood && !p.detector.silent && !p.detector.warned: // or else repeats would only lengthen the queue
+		return p.sent + min(period, RepairAfter(p.detector.trip()))
+	case p.first:
+		return p.sent + period
+	}
+	return p.sent + period + period/8
+}
+
+// probeAt is when a question that has had no answer is to be repeated. One that nothing waits for has some slack.
+func (p *pair) probeAt(now node.Time) node.Time {
+	var slack time.Duration
+	if p.detector.warned {
+		slack = usualGrace
+	} else if !p.brisk && p.hurried <= p.stood {
+		slack = p.every / 4
+	}
+	return p.detector.probeAt(now, slack)
+}
+
+// alarm tells every watching node that the peer has fallen silent, or is heard again.
+func (p *pair) alarm() {
+	for _, w := range p.watches {
+		if w.Open() {
+			p.process.alarms.add(w)
+		}
+	}
+}
+
+// review ends each pledge that is no longer true, and the pledges and watches of each node that is not running.
+func (p *pair) review() {
+	p.pledges = slices.DeleteFunc(p.pledges, func(given *pledge) bool {
+		if given.stands() {
+			return false
+		}
+		if given.holds != nil {
+			given.member.Wake()
+		}
+		given.withdraw()
+		p.ends.add(p.process.next(), given.serial, given.member.State() == Gone)
+		return true
+	})
+	p.every, p.brisk, p.detector.warned = node.Never, false, false
+	p.watches = slices.DeleteFunc(p.watches, func(w *Watch) bool {
+		if w.Open() && !w.isOpen() {
+			w.end(false)
+		}
+		if w.Open() {
+			p.every, p.brisk, p.detector.warned = min(p.every, w.every), p.brisk || w.brisk, p.detector.warned || w.warned
+		}
+		return !w.Open()
+	})
+}
+
+// nextRoute follows a review, and returns false if no node could carry a beat.
+func (p *pair) nextRoute() (route, bool) {
+	p.turn++
+	switch {
+	case len(p.pledges) > 0:
+		p.last = p.pledges[p.turn%len(p.pledges)].route
+	case len(p.watches) > 0:
+		p.last = p.watches[p.turn%len(p.watches)].route
+	}
+	return p.last, p.last.member != nil && p.last.member.State() == Running
+}
+
+// send sends a beat. Its times are read before the pledges are, so it claims no later moment than it knows of.
+func (p *pair) send(now node.Time, asks bool) {
+	p.review()
+	p.sent, p.owes = now, false
+	if asks {
+		p.wanted = false
+		p.detector.ask(now)
+	}
+	by, found := p.nextRoute()
+	if !found {
+		return
+	}
+	own := p.process
+	own.out = message{
+		count: own.next(), stamp: now, asks: asks, load: uint8(100 * own.driver.Load()),
+		read: p.read, from: p.ends.from, upto: p.ends.upto, ended: p.ends.ended,
+	}
+	if p.count != 0 {
+		own.out.echo, own.out.held = p.stamp, now-p.arrived
+	}
+	own.body = own.scratch.Append(own.body[:0], &own.out)
+	own.datagram = p.seal.Seal(own.datagram[:0], by.member.Config.ID, p.name, own.body)
+	by.member.Config.Outside.Send(by.to, own.datagram)
+}
+
+// hear takes in an authentic beat, unless a later one has come.
+func (p *pair) hear(now node.Time, m *message) {
+	if m.count <= p.count {
+		return
+	}
+	p.count, p.stamp, p.arrived, p.load = m.count, m.stamp, now, float64(m.load)/100
+	p.ends.forget(m.read)
+	p.owes = p.owes || m.asks
+	p.reconsider()
+	if m.upto < p.read || m.echo == 0 {
+		return
+	}
+	p.readEnds(m) // first, so that those which have ended keep the earlier time
+	p.stood = max(p.stood, min(now, m.echo+node.AtLeast(m.held)))
+	p.awaiting = slices.DeleteFunc(p.awaiting, func(w *Watch) bool {
+		if w.Open() {
+			w.answer(p.stood)
+		}
+		return !w.Open() || len(w.marks) == 0
+	})
+	if wasSilent := p.detector.hear(now, now-m.echo-m.held, m.held); wasSilent {
+		p.alarm()
+	}
+}
+
+// readEnds ends the watches whose pledges are listed, or may be in a part of the list that was never read.
+func (p *pair) readEnds(m *message) {
+	if m.upto == p.read {
+		return
+	}
+	slices.Sort(m.ended)
+	for _, w := range p.watches {
+		i, _ := slices.BinarySearch(m.ended, ending(2*w.serial))
+		if listed := i < len(m.ended) && uint64(m.ended[i]/2) == w.serial; listed {
+			w.end(m.ended[i]%2 == 1)
+		} else if max(p.read, w.since) < m.from {
+			w.end(false)
+		}
+	}
+	p.read = m.upto
+}

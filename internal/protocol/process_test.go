@@ -1,0 +1,44 @@
+package protocol_test
+
+import (
+	"crypto/sha256"
+	"fmt"
+
+	"github.com/epochrelay/epochrelay/internal/protocol/beat"
+	"github.com/epochrelay/epochrelay/internal/protocol/link"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+)
+
+// process is one life of the process that a member has to itself.
+type process struct {
+	*beat.Process
+	w   *world
+	due node.Time
+}
+
+func (p *process) Now() node.Time      { return max(1, p.w.now) }
+func (p *process) Load() float64       { return p.w.load }
+func (p *process) StepBy(at node.Time) { p.due = min(p.due, at) }
+
+// join starts a member's process.
+func (m *member) join() *beat.Member {
+	m.process = &process{w: m.w}
+	m.process.Process = beat.New(m.process, sha256.Sum256(fmt.Append(nil, m.id, m.w.boots)))
+	return &beat.Member{Process: m.process.Process, Config: &node.Config{ID: m.id, Outside: m}, State: func() beat.State { return beat.Running }, Wake: func() { m.due = 0 }}
+}
+
+// takes reports whether a datagram is for the process.
+func (p *process) takes(datagram []byte) bool {
+	if p == nil || !link.IsBeat(datagram) {
+		return false
+	}
+	p.Receive(datagram)
+	return true
+}
+
+func (p *process) step() {
+	if p != nil && p.w.now >= p.due {
+		p.due = node.Never
+		p.StepBy(p.Step())
+	}
+}

@@ -1,0 +1,112 @@
+package sim
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/epochrelay/epochrelay/internal/protocol/beat"
+	"github.com/epochrelay/epochrelay/internal/protocol/link"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+	"github.com/epochrelay/epochrelay/internal/testbed/world"
+)
+
+// pulse drives the beats of the nodes that share an operating-system process. That lives while any of them does, and is paused
+// while none runs. Its clock is the true one, from which each node's drifts.
+type pulse struct {
+	station *station
+	members []*process
+	// beats is nil while it is dead.
+	beats *beat.Process
+	alarm time.Duration
+}
+
+// share puts a node in a process. If any relays are served, they share one, and so do the agents that have the same place in their zones.
+func (s *station) share(p *process) {
+	name := p.id
+	switch {
+	case p.served:
+		name = node.Relay(0, 0) - 1
+	case p.id.Role() == node.RoleAgent && s.run.timeline.Scenario.Links.Served > 0:
+		name = node.Agent(0, p.id.Index())
+	}
+	if s.pulses[name] == nil {
+		s.pulses[name] = &pulse{station: s, alarm: node.Never}
+	}
+	p.pulse = s.pulses[name]
+	p.pulse.members = append(p.pulse.members, p)
+}
+
+// join makes the life that a node is beginning a member of its process, which it starts if need be.
+func (p *process) join(cfg *node.Config) *beat.Member {
+	u, boot := p.pulse, cfg.Boot
+	if u.beats == nil {
+		u.beats = beat.New(u, sha256.Sum256(fmt.Append(nil, boot)))
+	}
+	p.boot = boot
+	return &beat.Member{
+		Process: u.beats, Config: cfg,
+		State: func() beat.State { return p.standing(boot) },
+		Wake:  func() { p.wakeBy(p.station.now) },
+	}
+}
+
+func (p *process) standing(boot uint64) beat.State {
+	parted := func(other *process) bool { return other.machine != nil && p.conditions.Parts(&other.conditions) }
+	switch {
+	case p.machine == nil || p.boot != boot:
+		return beat.Gone
+	case p.paused, p.conditions.Parts(&world.Conditions{}) && slices.ContainsFunc(p.pulse.members, parted):
+		return beat.Away
+	}
+	return beat.Running
+}
+
+// leave follows the death of a member.
+func (u *pulse) leave() {
+	if !slices.ContainsFunc(u.members, func(p *process) bool { return p.machine != nil }) {
+		u.beats = nil
+	}
+}
+
+func (u *pulse) runs() bool {
+	return u.beats != nil && slices.ContainsFunc(u.members, func(p *process) bool { return p.machine != nil && !p.paused })
+}
+
+// takes reports whether a datagram is a beat, which the process has then had.
+func (u *pulse) takes(datagram []byte) bool {
+	if !link.IsBeat(datagram) || !u.runs() {
+		return false
+	}
+	u.beats.Receive(datagram)
+	return true
+}
+
+// Now implements beat.Driver.
+func (u *pulse) Now() node.Time { return u.station.now + time.Hour }
+
+// Load implements beat.Driver.
+func (u *pulse) Load() float64 { return u.station.run.timeline.Scenario.Load }
+
+// StepBy implements beat.Driver.
+func (u *pulse) StepBy(at node.Time) {
+	if at == node.Never {
+		return
+	}
+	if at = max(at-time.Hour, u.station.now); at < u.alarm {
+		u.alarm = at
+		u.station.agenda.Add(at, task{pulse: u})
+	}
+}
+
+// ring handles an alarm, which may have been superseded.
+func (u *pulse) ring() {
+	if u.alarm != u.station.now {
+		return
+	}
+	u.alarm = node.Never
+	if u.runs() {
+		u.StepBy(u.beats.Step())
+	}
+}

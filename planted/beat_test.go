@@ -1,0 +1,30 @@
+package planted_test
+
+// Changes to how a process speaks for its nodes.
+var (
+	askNoPledge   = change{"beat", "p.isOpen() && p.holds()", "p.isOpen()"}
+	dateByArrival = change{"beat", "min(now, m.echo+node.AtLeast(m.held))", "now"}
+	// A follower ends its pledge as it leaves the term, and its process would find that out anyway.
+	keepThePledge = []change{
+		{"replica/role.go", "if next != following {", "if false {"},
+		{"replica/detector.go", "if term != d.leader.term {", "if false {"},
+		{"replica/pledges.go", "r.Recovered() && r.log.term == term", "term > 0"},
+	}
+)
+
+const noLongerTrue = "beat/APledgeThatIsNoLongerTrueIsNotVouchedFor"
+
+var beatRules = []rule{
+	without("ASK_EACH_PLEDGE", noLongerTrue, askNoPledge),
+	without("ASK_EACH_PLEDGE", "NoBeatConfirmsALeaderThatHasBeenDeposed", keepThePledge...),
+	without("ONLY_WHILE_RUNNING", "beat/NoNeighbourVouchesForANodeThatIsPausedOrGone", change{"beat", "p.isOpen() && p.holds()", "p.holds()"}),
+	without("ONLY_WHILE_RUNNING", "beat/ANodeThatIsCutOffHearsNothingThroughItsNeighbours", change{"beat", "w.Open() && !w.isOpen()", "false"}),
+	without("KEY_OF_THE_PLEDGE", "beat/NoPledgeOutlastsAChangeOfKeysAtEitherEnd", change{"beat", " && r.member.Config.KeyGeneration() == r.keys", ""}),
+	without("ECHO_THE_QUESTION", "beat/ALateBeatShowsNothingOfTheTimeThatItWaited", dateByArrival),
+	without("ENDS_FIRST", noLongerTrue, change{"beat", "	p.readEnds(m) //", "	defer p.readEnds(m) //"}),
+	without("GAP_ENDS_ALL", "beat/AGapInTheListEndsEveryPledgeFromBeforeIt", change{"beat", "max(p.read, w.since) < m.from", "false"}),
+	without("OVERTAKEN_TOKEN", "beat/ATokenThatABeatHasOvertakenIsRefused", change{"beat", " || t.since < with.read", ""}),
+	without("KEEP_UNTIL_READ", "beat/TheEndOfAPledgeIsRepeatedUntilItIsRead", change{"beat", "own.body = own.scratch.Append(own.body[:0], &own.out)", "own.body, p.ends.ended, p.ends.at = own.scratch.Append(own.body[:0], &own.out), nil, nil"}),
+	without("KEY_OF_THE_PLEDGE", "beat/AStolenKeyVouchesForNoOtherNode", change{"beat", "link.NewBeatSeal([32]byte(shared))", "link.NewBeatSeal([32]byte{31: byte(len(shared))})"}),
+	without("NUMBERS_GO_ON", "beat/APairThatIsForgottenAndMetAgainRevivesNoPledge", change{"beat", "newEnds(p.next())", "newEnds(1)"}),
+}
