@@ -1,6 +1,7 @@
 package main
 
 import (
+	"maps"
 	"os"
 	"strconv"
 	"strings"
@@ -79,7 +80,7 @@ func TestRunAndSimRefuseServersThatCannotBeLaidOut(t *testing.T) {
 	for _, command := range []string{"run", "sim"} {
 		for flags, cause := range map[string]string{
 			"--servers=3":            "--servers needs --serve",
-			"--serve --servers=2":    "--servers is 2, but a zone's 3 agents need a server each",
+			"--serve --servers=2":    "servers is 2, but a zone's 3 agents need a server each",
 			"--serve --servers=0":    "from 1 to 1000",
 			"--serve --servers=1001": "from 1 to 1000",
 		} {
@@ -88,5 +89,33 @@ func TestRunAndSimRefuseServersThatCannotBeLaidOut(t *testing.T) {
 		}
 	}
 	said := start(t, "sim", twoSubstations(t, 3), "--out", t.TempDir(), "--serve", "--servers=3").exits(0)
-	require.Contains(t, said, "18 agents are in 3 processes on 3 servers, and the largest has 6")
+	require.Contains(t, said, "18 agents are on 3 servers, and the largest has 6")
+}
+
+func TestAFailureOfAWholeServerOrSubstationIsASignalToItsProcess(t *testing.T) {
+	sweeptest.Long(t)
+	t.Parallel()
+	out := reporttest.Dir(t)
+	scenario := twoSubstations(t, 6,
+		"kind = 'kill'; target = 'agent'; only = 1; at = '200ms'; for = '1s'",
+		"kind = 'kill'; target = 'server'; only = 2; at = '2s'; for = '500ms'",
+		"kind = 'pause'; target = 'server'; only = 3; at = '3500ms'; for = '500ms'",
+		"kind = 'kill'; target = 'substation'; at = '4500ms'; for = '200ms'")
+	run := start(t, "run", scenario, "--out", out, "--serve")
+	run.await("1s of 6s")
+	before := children(out)
+	run.await("5s of 6s")
+	after := children(out)
+	maps.DeleteFunc(before, func(pid, _ string) bool { return after[pid] != "" })
+	run.holds(out)
+	require.Len(t, before, 2, "the processes that were killed")
+	records := bothStreams(t, out)
+	for zone := range 6 {
+		paused := records.in(zone).of(history.Pause, 0)
+		require.Len(t, paused, 1, "zone %d", zone)
+		require.Len(t, records.of(history.Resume, paused[0].Node), 1)
+		for _, down := range records.in(zone).of(history.Down, 0) {
+			require.Len(t, records.of(history.Start, down.Node), len(records.of(history.Down, down.Node))+1, "%v", down.Node)
+		}
+	}
 }

@@ -59,6 +59,10 @@ func timelineFlags(cmd *cobra.Command, options *launch.Options, changes ...func(
 				return nil, err
 			}
 		}
+		options.Serve = options.Serve || s.Servers > 0
+		if options.Serve && options.Pack > 1 {
+			return nil, fmt.Errorf("%s: servers cannot go with --pack", s.Path)
+		}
 		cmd.PrintErrf("%s: building the grid and its plan\n", s.Name)
 		if err := s.InRealTime(); err != nil {
 			return nil, err
@@ -82,7 +86,7 @@ func timelineFlags(cmd *cobra.Command, options *launch.Options, changes ...func(
 func serveFlags(cmd *cobra.Command, options *launch.Options) {
 	cmd.Flags().BoolVar(&options.AgentsApart, "agents-apart", false, "for the benchmark's rival")
 	_ = cmd.Flags().MarkHidden("agents-apart") // it has just been made
-	cmd.Flags().BoolVar(&options.Serve, "serve", false, "run nodes as epochrelay-node serve does: one process and one port for a substation's field, and for each of its agents' machines")
+	cmd.Flags().BoolVar(&options.Serve, "serve", false, "run nodes as epochrelay-node serve does: one process and one port for a substation's field, and for each server's agents")
 }
 
 // launching lets a launcher start this program and print progress. Its context ends at Ctrl-C,

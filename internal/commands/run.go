@@ -20,16 +20,15 @@ func newRun() *cobra.Command {
 			"play the scenario in real time, stop them all, and check the history.",
 		Args: cobra.ExactArgs(1),
 	}
-	draw := timelineFlags(cmd, &options)
-	layOut := serversFlag(cmd, &options.Serve)
+	draw := timelineFlags(cmd, &options, serversFlag(cmd, &options.Serve))
 	cmd.MarkFlagsMutuallyExclusive("servers", "agents-apart")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		t, err := draw(args[0])
 		if err != nil {
 			return err
 		}
-		if options.Servers, err = layOut(t); err != nil {
-			return err
+		if options.Serve && !options.AgentsApart {
+			cmd.PrintErrf("%s: %s\n", t.Scenario.Name, t.Layout())
 		}
 		return runProcesses(cmd, t, out, options)
 	}

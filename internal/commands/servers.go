@@ -6,25 +6,22 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/epochrelay/epochrelay/internal/testbed/launch"
-	"github.com/epochrelay/epochrelay/internal/testbed/timeline"
+	"github.com/epochrelay/epochrelay/internal/testbed/scenario"
 )
 
-// serversFlag adds --servers to a command that has --serve. It returns what lays a timeline out, which gives none without the flag.
-func serversFlag(cmd *cobra.Command, serve *bool) func(*timeline.Timeline) (launch.Servers, error) {
-	count := cmd.Flags().Int("servers", 0, "with --serve, put all agents on `N` servers, chosen as deploy would, in processes of about 60 zones at most")
-	return func(t *timeline.Timeline) (launch.Servers, error) {
-		if !cmd.Flags().Changed("servers") {
-			return launch.Servers{}, nil
+// serversFlag adds --servers to a command that has --serve. It returns what gives a scenario that many.
+func serversFlag(cmd *cobra.Command, serve *bool) func(*scenario.Scenario) error {
+	count := cmd.Flags().Int("servers", 0, "with --serve, put the agents on `N` servers, and not on as few as will do")
+	return func(s *scenario.Scenario) error {
+		switch {
+		case !cmd.Flags().Changed("servers"):
+			return nil
+		case !*serve:
+			return errors.New("--servers needs --serve")
+		case *count < 1 || *count > scenario.MostServers:
+			return fmt.Errorf("--servers is %d, but it must be from 1 to %d", *count, scenario.MostServers)
 		}
-		if !*serve {
-			return launch.Servers{}, errors.New("--servers needs --serve")
-		}
-		servers, err := launch.OnServers(t, *count)
-		if err != nil {
-			return launch.Servers{}, fmt.Errorf("--servers is %d, but %w", *count, err)
-		}
-		cmd.PrintErrf("%s: %v\n", t.Scenario.Name, servers)
-		return servers, nil
+		s.Servers = *count
+		return nil
 	}
 }

@@ -12,7 +12,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/epochrelay/epochrelay/internal/testbed/history"
-	"github.com/epochrelay/epochrelay/internal/testbed/launch"
 	"github.com/epochrelay/epochrelay/internal/testbed/report"
 	"github.com/epochrelay/epochrelay/internal/testbed/scenario"
 	"github.com/epochrelay/epochrelay/internal/testbed/search"
@@ -26,7 +25,7 @@ func newSim() *cobra.Command {
 	var options sim.Options
 	var seed, seeds uint64
 	var compare, serve bool
-	var layOut func(*timeline.Timeline) (launch.Servers, error)
+	var layOut func(*scenario.Scenario) error
 	cmd := &cobra.Command{
 		Use:   "sim SCENARIO --out DIR",
 		Short: "Play a scenario in virtual time, and check it",
@@ -44,21 +43,22 @@ func newSim() *cobra.Command {
 			if err := checkSeeds(s.Seed, seeds); err != nil {
 				return err
 			}
-			s.Grid.Compare = compare
-			if serve {
-				s.Links.Served = 1
+			if err := layOut(s); err != nil {
+				return err
 			}
+			s.Grid.Compare = compare
 			g, p, err := s.BuildToPlay()
 			if err != nil {
 				return err
 			}
-			servers, err := layOut(timeline.New(s, g, p))
-			if err != nil {
-				return err
+			if serve {
+				s.Servers = max(s.Servers, scenario.MostAgents(p))
+				cmd.PrintErrf("%s: %s\n", s.Name, timeline.New(s, g, p).Layout())
 			}
+			s.Links.Served = s.ServedShare()
 			play := func(ctx context.Context, seed uint64, options sim.Options) (*report.Report, error) {
 				seeded := *s
-				seeded.Seed, options.Successions = seed, servers.Successions
+				seeded.Seed = seed
 				return sim.Play(ctx, timeline.New(&seeded, g, p), options)
 			}
 			return intoRun(cmd, options.Dir, func(stage string) (*report.Report, error) {
@@ -83,7 +83,7 @@ func newSim() *cobra.Command {
 	compareFlag(cmd, &compare)
 	cmd.Flags().Uint64Var(&seeds, "seeds", 1, "play this many seeds, counting up")
 	controlFlag(cmd, &options.Control)
-	cmd.Flags().BoolVar(&serve, "serve", false, "as for run; the layout decides who leads and which steps are armed, but nodes share no core or disk in virtual time")
+	cmd.Flags().BoolVar(&serve, "serve", false, "as for run, but nodes that share a process do not wait for each other in virtual time")
 	layOut = serversFlag(cmd, &serve)
 	return cmd
 }

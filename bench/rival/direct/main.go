@@ -18,7 +18,7 @@ import (
 func main() {
 	if len(os.Args) < 4 || os.Args[1] != "worker" {
 		args := os.Args[1:]
-		if plays := len(args) > 1 && (args[0] == "run" || args[1] == "play"); plays {
+		if plays := len(args) > 1 && (args[0] == "run" || args[1] == "prepare" || args[1] == "play"); plays {
 			args = append(args, "--agents-apart")
 		}
 		os.Exit(commands.Main(args, os.Stdout, os.Stderr))

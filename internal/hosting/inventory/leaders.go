@@ -9,14 +9,14 @@ import (
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
 
-// Successions gives each zone the order in which its agents should lead. A substation's zones that share processes get the same.
-// Each process comes first for its share of the zones that it has. The zones that prefer one machine divide their second
+// Successions gives each zone the order in which its agents should lead. A substation's zones that share machines get the same.
+// Each machine comes first for its share of the zones that it has. The zones that prefer one machine divide their second
 // choices likewise, so no single survivor gets all of a dead machine's leaders.
-func Successions(processes map[node.ID]Process, stations Stations) map[int]node.Succession {
+func (p Placement) Successions(stations Stations) map[int]node.Succession {
 	owed, successions := debts{}, map[int]node.Succession{}
-	for _, g := range groupZones(processes, stations) {
+	for _, g := range p.groupZones(stations) {
 		var order node.Succession
-		for len(order) < len(g.processes) {
+		for len(order) < len(g.machines) {
 			order = append(order, owed.next(g, order))
 		}
 		for _, zone := range g.zones {
@@ -26,21 +26,20 @@ func Successions(processes map[node.ID]Process, stations Stations) map[int]node.
 	return successions
 }
 
-// group is those zones of a substation whose agents, by index, are in the same processes.
-type group struct {
-	zones     []int
-	processes []Process
-}
+// group is those zones of a substation whose agents, by index, are on the same machines.
+type group struct{ zones, machines []int }
 
-func groupZones(processes map[node.ID]Process, stations Stations) (groups []*group) {
-	byZone, found := map[int][]Process{}, map[string]*group{}
-	for _, id := range slices.Sorted(maps.Keys(processes)) {
-		byZone[id.Zone()] = append(byZone[id.Zone()], processes[id])
+func (p Placement) groupZones(stations Stations) (groups []*group) {
+	byZone, found := map[int][]int{}, map[string]*group{}
+	for _, id := range slices.Sorted(maps.Keys(p)) {
+		if id.Role() == node.RoleAgent {
+			byZone[id.Zone()] = append(byZone[id.Zone()], p[id].Machine)
+		}
 	}
 	for _, zone := range slices.Sorted(maps.Keys(byZone)) {
 		key := fmt.Sprint(stations[zone], byZone[zone])
 		if found[key] == nil {
-			found[key] = &group{processes: byZone[zone]}
+			found[key] = &group{machines: byZone[zone]}
 			groups = append(groups, found[key])
 		}
 		found[key].zones = append(found[key].zones, zone)
@@ -48,45 +47,27 @@ func groupZones(processes map[node.ID]Process, stations Stations) (groups []*gro
 	return groups
 }
 
-// debts has how many more zones each process, and each machine, should have been given so far.
+// debts has how many more zones each machine should have been given so far.
 type debts map[account]float64
 
 // account is kept apart for each rank and, after the first, for each machine that comes first.
-type account struct {
-	rank, first int
-	Process
-}
-
-// wholeMachine is the number of the account of all of a machine's processes.
-const wholeMachine = -1
+type account struct{ rank, first, machine int }
 
 // next credits each agent that is not yet in the order with an equal part of the group, and chooses the one that is owed most.
 func (d debts) next(g *group, order node.Succession) int {
 	first := 0
 	if len(order) > 0 {
-		first = g.processes[order[0]].Machine
+		first = g.machines[order[0]]
 	}
-	accounts := func(agent int) (own, machine account) {
-		p := g.processes[agent]
-		return account{len(order), first, p}, account{len(order), first, Process{p.Machine, wholeMachine}}
-	}
-	credit := func(agent int, zones float64) {
-		own, machine := accounts(agent)
-		d[own] += zones
-		d[machine] += zones
-	}
-	owed := func(agent int) float64 {
-		own, machine := accounts(agent)
-		return d[own] + d[machine]
-	}
+	accountOf := func(agent int) account { return account{len(order), first, g.machines[agent]} }
 	var candidates []int
-	for agent := range g.processes {
+	for agent := range g.machines {
 		if !slices.Contains(order, agent) {
 			candidates = append(candidates, agent)
-			credit(agent, float64(len(g.zones))/float64(len(g.processes)-len(order)))
+			d[accountOf(agent)] += float64(len(g.zones)) / float64(len(g.machines)-len(order))
 		}
 	}
-	chosen := slices.MaxFunc(candidates, func(a, b int) int { return cmp.Compare(owed(a), owed(b)) })
-	credit(chosen, -float64(len(g.zones)))
+	chosen := slices.MaxFunc(candidates, func(a, b int) int { return cmp.Compare(d[accountOf(a)], d[accountOf(b)]) })
+	d[accountOf(chosen)] -= float64(len(g.zones))
 	return chosen
 }

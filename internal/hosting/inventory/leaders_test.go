@@ -17,24 +17,15 @@ func TestLeadersAreSpreadEvenlyAndSoAreADeadServers(t *testing.T) {
 		nodes := utility(c[0])
 		placement, err := inv.Place(nodes)
 		require.NoError(t, err)
-		processes := placement.AgentProcesses(StationsOf(nodes))
-		successions := Successions(processes, StationsOf(nodes))
-		agents, leaders := map[Process]int{}, map[Process]int{}
-		for _, process := range processes {
-			agents[process]++
-		}
+		successions := placement.Successions(StationsOf(nodes))
 		led, inherited := make([]int, servers), map[[2]int]int{}
 		for zone := range zones {
 			order := successions[zone]
 			require.ElementsMatch(t, []int{0, 1, 2}, order)
 			require.Equal(t, successions[zone/substation*substation], order)
-			first, second := processes[node.Agent(zone, order[0])], processes[node.Agent(zone, order[1])]
-			leaders[first]++
+			first, second := placement[node.Agent(zone, order[0])], placement[node.Agent(zone, order[1])]
 			led[first.Machine]++
 			inherited[[2]int{first.Machine, second.Machine}]++
-		}
-		for process, count := range agents {
-			require.InDelta(t, count/3, leaders[process], 1.5*substation, "%v: %v", c, process)
 		}
 		for server := range servers {
 			require.InDelta(t, zones/servers, led[server], substation, "%v", c)

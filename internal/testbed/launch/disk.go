@@ -79,6 +79,7 @@ func (s *station) replaceDisk(m *member, slots [2][]byte) {
 	replacement := &worker.Disk{Dir: s.launcher.diskOf(m.id), Slots: slots}
 	p := m.process
 	s.on(p.owner, func() {
+		p.passOn(m.id)
 		if p.dying {
 			p.reap()
 		}

@@ -4,31 +4,33 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/epochrelay/epochrelay/internal/hosting/inventory"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/testbed/world"
 )
 
 // findHosts works out which nodes are served together, on every machine.
+//
+// Each node has a process of its own by default. With `--serve`, a substation's relays and sites share one process and one
+// port. So do a server's agents, on as many loops as `serve` would give them.
+//
+//reference:testbed Real processes
 func (s *Share) findHosts() {
 	if !s.Serve {
 		return
 	}
-	type place struct {
-		machine int
-		agents  bool
-	}
+	// A server's process is of no one station, and the field's is on no server.
+	type place struct{ station, machine, server int }
 	s.hosts = map[node.ID]node.ID{}
-	firstOnServer := map[inventory.Process]node.ID{}
+	first := map[place]node.ID{}
 	for _, at := range s.Timeline.Stations {
-		first := map[place]node.ID{}
 		for _, id := range at.Nodes() {
-			if process, onServer := s.Servers.Processes[id]; onServer {
-				firstOnServer[process] = cmp.Or(firstOnServer[process], id)
-				s.hosts[id] = firstOnServer[process]
-				continue
+			where := place{at.Index, s.Machine.Of(id), -1}
+			switch server, isAgent := at.Servers[id]; {
+			case isAgent && s.AgentsApart:
+				where.server = id.Index()
+			case isAgent:
+				where = place{server: server, station: -1}
 			}
-			where := place{s.Machine.Of(id), id.Role() == node.RoleAgent}
 			first[where] = cmp.Or(first[where], id)
 			s.hosts[id] = first[where]
 		}

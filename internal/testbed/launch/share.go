@@ -39,12 +39,10 @@ type Options struct {
 	Devices []gateway.Protocol `json:"devices,omitempty"`
 	// Pack is the most relays and sites that share a process.
 	Pack int `json:"pack"`
-	// Serve gives a substation one process and one port for its field, and one for its agents on each of their machines.
+	// Serve gives a substation one process and one port for its field, and a server one for its agents.
 	Serve bool `json:"serve,omitzero"`
-	// Servers, if set, replaces Serve's processes for agents with ones that have several substations.
-	Servers Servers `json:"-"`
-	// AgentsApart leaves each agent a process under Serve, though they share ports. The benchmark's rival
-	// runs all of a machine's in the first one's, and can be killed only by a signal.
+	// AgentsApart leaves each agent a process under Serve, and has only those of a substation share a port. The benchmark's
+	// rival runs all of a port's in the first one's, and can be killed only by a signal.
 	AgentsApart bool `json:"-"`
 	// Command starts a process that calls worker.Main.
 	Command []string `json:"-"`
@@ -58,7 +56,7 @@ type Options struct {
 type Machine interface {
 	// Hosts reports whether a node runs here.
 	Hosts(node.ID) bool
-	// Of numbers the machine that a node runs on, or stands for.
+	// Of numbers the machine that a node runs on.
 	Of(node.ID) int
 	// Listen is the address that a node with a port of its own binds here, and Address where any node is reached.
 	Listen(node.ID) string

@@ -239,7 +239,7 @@ func (s *station) Obey(o world.Order) {
 	case o.Verb == world.Wipe || o.Verb == world.RollBack:
 		s.replaceDisk(m, m.copies[o.Failure])
 	case m.launched:
-		s.carryOut(m, o.Verb)
+		s.carryOut(m, o)
 	}
 }
 

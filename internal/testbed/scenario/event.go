@@ -125,13 +125,17 @@ func (e *Event) readFailure(t *table) {
 	targets := []Target{Leader, Follower, Agent, Relay, Site}
 	switch e.Kind {
 	case Partition:
-		targets = append(targets, Zone)
+		targets = append(targets, Zone, Server, Substation)
+	case Kill, Pause:
+		targets = append(targets, Server, Substation)
+	case Wipe, StaleDisk, Clock:
+		targets = append(targets, Server)
 	case Hold:
 		targets = []Target{Zone, Relay, Site}
 	case SlowLink:
 		targets = []Target{Site}
 	case SlowDisk, FullDisk:
-		targets = []Target{Leader, Follower, Agent}
+		targets = []Target{Leader, Follower, Agent, Server}
 	default:
 	}
 	switch {
@@ -154,11 +158,14 @@ func (e *Event) readFailure(t *table) {
 		e.Leased, e.Unrelied = t.flag("leased"), t.flag("unrelied")
 	case Agent:
 		e.Only = t.whole("only", 1, mostAgents)
+	case Server:
+		e.Only = t.whole("only", 1, MostServers)
 	case Follower:
 		e.Except = t.whole("except", 1, mostAgents)
 	default:
 	}
-	if e.SameFeeder = t.flag("same_feeder"); e.SameFeeder {
+	e.SameFeeder = !e.Target.Whole() && t.flag("same_feeder")
+	if e.SameFeeder {
 		e.Name = t.text("with_mode")
 	}
 	switch e.Kind {
@@ -172,11 +179,13 @@ func (e *Event) readFailure(t *table) {
 		if t.has("loss") && (e.Network.Loss == 0 || e.Network.Loss == 1) {
 			t.fail("loss", "must be above 0 and below 1; leave it out to lose everything")
 		}
-		if e.AgentsOnly = t.flag("agents_only"); e.AgentsOnly && e.Target != Leader && e.Target != Agent {
-			t.fail("agents_only", "needs the target leader or agent")
+		e.AgentsOnly, e.FieldOnly = t.flag("agents_only"), t.flag("field_only")
+		cutsAgents := e.Target == Leader || e.Target == Agent || e.Target == Server
+		if e.AgentsOnly && !cutsAgents {
+			t.fail("agents_only", "needs the target leader or agent, or server")
 		}
-		if e.FieldOnly = t.flag("field_only"); e.FieldOnly && (e.AgentsOnly || e.Target != Leader && e.Target != Agent) {
-			t.fail("field_only", "needs the target leader or agent, and cannot go with agents_only")
+		if e.FieldOnly && (e.AgentsOnly || !cutsAgents) {
+			t.fail("field_only", "needs the target leader or agent, or server, and cannot go with agents_only")
 		}
 	case Kill, StaleDisk:
 		if e.Target == Site || e.Target == Relay && e.Kind == StaleDisk {

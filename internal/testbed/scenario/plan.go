@@ -20,7 +20,7 @@ func (s *Scenario) Build() (*grid.Grid, *plan.Plan, error) {
 	return g, p, err
 }
 
-// BuildToPlay is Build, but refuses an event that names a mode which no feeder has.
+// BuildToPlay is Build, but refuses an event that names a mode which no feeder has, or a server that there is not.
 func (s *Scenario) BuildToPlay() (*grid.Grid, *plan.Plan, error) {
 	g, p, err := s.Build()
 	if err != nil {
@@ -29,13 +29,28 @@ func (s *Scenario) BuildToPlay() (*grid.Grid, *plan.Plan, error) {
 	if err := node.Numbers(p); err != nil {
 		return nil, nil, fmt.Errorf("%s: [grid]: %w", s.Path, err)
 	}
+	needed := MostAgents(p)
+	if s.Servers != 0 && s.Servers < needed {
+		return nil, nil, fmt.Errorf("%s: servers is %d, but a zone's %d agents need a server each", s.Path, s.Servers, needed)
+	}
 	for i, e := range s.Events {
+		if servers := max(s.Servers, needed); e.Target == Server && e.Only > servers {
+			return nil, nil, fmt.Errorf("%s: [[event]] %d: only is %d, but there are %d servers; set servers", s.Path, i+1, e.Only, servers)
+		}
 		has := func(zone *plan.Zone) bool { return Orderable(zone, e.Name) }
 		if e.Name != "" && !slices.ContainsFunc(p.Zones, has) {
 			return nil, nil, fmt.Errorf("%s: [[event]] %d: no feeder has a mode %q that can be ordered", s.Path, i+1, e.Name)
 		}
 	}
 	return g, p, nil
+}
+
+// MostAgents is the most that any zone has, and so the fewest servers that will do.
+func MostAgents(p *plan.Plan) (most int) {
+	for _, zone := range p.Zones {
+		most = max(most, zone.Agents)
+	}
+	return most
 }
 
 // Orderable reports whether an operator can order a mode in a zone.

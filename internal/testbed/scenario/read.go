@@ -23,6 +23,9 @@ import (
 //reference:scenarios The file
 const Version = 1
 
+// MostServers is far more than any utility has.
+const MostServers = 1000
+
 // Limits of a scenario file.
 const (
 	longestRun   = 31 * 24 * time.Hour
@@ -87,6 +90,7 @@ func (s *Scenario) read(t *table) error {
 	s.Seed = t.seed()
 	s.Duration = t.duration("duration", time.Millisecond, longestRun)
 	s.Load = t.share("load")
+	s.Servers = t.whole("servers", 1, MostServers)
 	grid, network, links, operation := t.child("grid"), t.child("network"), t.child("links"), t.child("operation")
 	events, _ := typed[[]any](t, "event", "a list of tables, each written [[event]]")
 	t.require("duration", "grid")

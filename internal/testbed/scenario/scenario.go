@@ -36,6 +36,9 @@ type Scenario struct {
 	// Load is the share of its time, from 0 (the default) to 1, that each agent takes its process to be at work. That decides how long
 	// it puts off changes that move no relay. Only `sim` and `search` go by it, since real processes measure theirs.
 	Load float64 `json:",omitzero" key:"load"`
+	// Servers, if set, plays the run as `--serve --servers` does. Each server's agents then share a process, and so do each
+	// substation's relays and sites.
+	Servers int `json:",omitzero" key:"servers"`
 	// Events are what happens, each written `[[event]]`. There may be 10,000.
 	Events []Event `key:"event"`
 	// Operation is a procedure that operators carry out during the run.
@@ -125,6 +128,14 @@ func (g *Grid) SiteSpec() device.SiteSpec {
 
 // Network is how every link behaves, one way.
 type Network = history.Network
+
+// ServedShare is the share of a substation's relays and sites that run in its one process. If any do, agents share processes too.
+func (s *Scenario) ServedShare() float64 {
+	if s.Servers > 0 {
+		return 1
+	}
+	return s.Links.Served
+}
 
 // Links says which nodes have cellular links, and which share a process.
 type Links struct {
@@ -271,9 +282,17 @@ const (
 	Site Target = "site"
 	// Zone is a whole zone, for a hold. A partition cuts the zone's agents off together.
 	Zone Target = "zone"
+	// Server is all the agents of one server. A `kill` is then a loss of power to their shared log too. An aimed event takes the
+	// server of the agent that it has waited for.
+	Server Target = "server"
+	// Substation is the nodes of all of a substation's relays and sites. It goes with `kill`, `pause` and `partition`.
+	Substation Target = "substation"
 	// Subject is the node of the record that an aimed event has waited for.
 	Subject Target = "subject"
 )
+
+// Whole reports whether the target is all the nodes of a machine.
+func (t Target) Whole() bool { return t == Server || t == Substation }
 
 // Direction says which datagrams a one-way partition loses, as the cut-off node sees them.
 type Direction string
@@ -344,7 +363,7 @@ type Event struct {
 	Leased bool `key:"leased"`
 	// Unrelied picks only among the relays that are the primary of no ordered pair.
 	Unrelied bool `key:"unrelied"`
-	// Only makes the target `agent` pick the agent at this place in each zone, from 1.
+	// Only makes the target `agent` pick the agent at this place in each zone, and the target `server` pick this one, from 1.
 	Only int `key:"only"`
 	// Except makes the target `follower` pass over the agent at this place.
 	Except int `key:"except"`

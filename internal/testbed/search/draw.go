@@ -169,6 +169,7 @@ func Scenario(seed uint64, planned *plan.Plan) string {
 		}
 	}
 	s.crewsWaver(seed)
+	s.machinesFail(seed)
 	return s.text.String()
 }
 

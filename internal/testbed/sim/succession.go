@@ -22,6 +22,9 @@ func (s *station) succession(zone int) node.Succession {
 	case ByLife:
 		return s.random.Perm(agents)
 	default:
-		return s.run.Successions[zone]
 	}
+	if s.run.timeline.Scenario.Servers == 0 {
+		return nil
+	}
+	return s.Successions[zone]
 }

@@ -67,7 +67,6 @@ func (s *Share) Play(ctx context.Context, folders Folders, options launch.Option
 	defer func() { _ = d.readings.Close() }()
 
 	options.Control, options.Pack, options.Serve, options.Devices = s.Options.Control, s.Options.Pack, s.Options.Serve, s.Options.Devices
-	options.Servers = s.Servers
 	share := &launch.Share{Options: options, Secret: s.Secret, Work: work, Zero: d.Zero}
 	if share.Data, err = filepath.Abs(folders.Data); err != nil {
 		return err

@@ -108,35 +108,33 @@ func Load(dir string) (*Run, error) {
 // `--devices`, the emulators take the same numbers in TCP, on loopback.
 //
 //reference:testbed Across machines
-func place(inv inventory.Inventory, stations [][]node.ID, serve bool) (placement inventory.Placement, servers launch.Servers, err error) {
-	if serve {
+func place(inv inventory.Inventory, stations [][]node.ID, options launch.Options) (inventory.Placement, error) {
+	if options.Serve {
 		inv.Processes = inventory.PerMachine
 	}
-	placement, err = inv.Place(stations)
+	placement, err := inv.Place(stations)
 	if err != nil || inv.Processes != inventory.PerMachine {
-		return placement, servers, err
+		return placement, err
 	}
-	if serve {
-		servers = launch.ServersOf(placement, stations)
-	}
-	taken, ports := make([]int, len(inv.Machines)), map[inventory.Process]int{}
+	taken, ports := make([]int, len(inv.Machines)), map[int]int{}
 	for _, id := range slices.Concat(stations...) {
 		at := placement[id]
 		m := &inv.Machines[at.Machine]
-		process, shares := servers.Processes[id]
-		if at.Port = ports[process]; !shares || at.Port == 0 {
+		shares := options.Serve && !options.AgentsApart && id.Role() == node.RoleAgent
+		at.Port = ports[at.Machine]
+		if !shares || at.Port == 0 {
 			taken[at.Machine]++
 			at.Port = m.FirstPort + taken[at.Machine]
 		}
 		if shares {
-			ports[process] = at.Port
+			ports[at.Machine] = at.Port
 		}
 		if at.Port > m.LastPort {
-			return nil, servers, fmt.Errorf("machine %s has more nodes than its ports, %d to %d, can serve", m.Name, m.FirstPort, m.LastPort)
+			return nil, fmt.Errorf("machine %s has more nodes than its ports, %d to %d, can serve", m.Name, m.FirstPort, m.LastPort)
 		}
 		placement[id] = at
 	}
-	return placement, servers, nil
+	return placement, nil
 }
 
 // deal places the nodes, and gives each machine its share.
@@ -145,10 +143,11 @@ func deal(t *timeline.Timeline, inv *inventory.Inventory, common terms) ([]*Shar
 	for _, station := range t.Stations {
 		stations = append(stations, world.Nodes(station))
 	}
-	placement, servers, err := place(*inv, stations, common.Options.Serve)
+	placement, err := place(*inv, stations, common.Options)
 	if err != nil {
 		return nil, err
 	}
+	t.PlaceAgents(placement)
 	byProtocol := len(common.Options.Devices) > 0
 	if !byProtocol {
 		part(t, inv, placement)
@@ -171,9 +170,6 @@ func deal(t *timeline.Timeline, inv *inventory.Inventory, common terms) ([]*Shar
 			for _, id := range nodes {
 				place := placement[id]
 				share.Placement[id], share.Machines[place.Machine] = place, &inv.Machines[place.Machine]
-				if process, onServer := servers.Processes[id]; onServer && place.Machine == host {
-					share.Servers.Processes[id], share.Servers.Successions[id.Zone()] = process, servers.Successions[id.Zone()]
-				}
 			}
 		}
 	}

@@ -8,10 +8,11 @@ import (
 
 	"github.com/epochrelay/epochrelay/internal/hosting/inventory"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
+	"github.com/epochrelay/epochrelay/internal/testbed/launch"
 )
 
-// `prepare --serve` puts a substation's zones on the same agents' machines. Those run their agents in the processes that
-// `--servers` would give them, and each substation's field has one. `play` takes `--serve` too, and keeps the prepared places. Give it to every machine or
+// `prepare --serve` puts a substation's zones on the same agents' machines. Each of those runs its agents in one process,
+// and each substation's field has one. `play` takes `--serve` too, and keeps the prepared places. Give it to every machine or
 // to none.
 //
 //reference:testbed Across machines
@@ -26,7 +27,7 @@ func TestServedZonesOfASubstationShareThreeMachines(t *testing.T) {
 	for i := range 9 {
 		agents = append(agents, node.Agent(i/3, i%3))
 	}
-	placement, servers, err := place(inv, [][]node.ID{agents}, true)
+	placement, err := place(inv, [][]node.ID{agents}, launch.Options{Serve: true})
 	require.NoError(t, err)
 	places := map[inventory.Place]bool{}
 	for id, at := range placement {
@@ -34,5 +35,4 @@ func TestServedZonesOfASubstationShareThreeMachines(t *testing.T) {
 		places[at] = true
 	}
 	require.Len(t, places, 3, "each process has one port")
-	require.Len(t, servers.Processes, len(agents))
 }

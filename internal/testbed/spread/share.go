@@ -8,8 +8,6 @@ import (
 
 	"github.com/epochrelay/epochrelay/internal/files"
 	"github.com/epochrelay/epochrelay/internal/hosting/inventory"
-	"github.com/epochrelay/epochrelay/internal/protocol/node"
-	"github.com/epochrelay/epochrelay/internal/testbed/launch"
 )
 
 // Share is all that one machine knows of a prepared run. It does not grow with the utility.
@@ -21,8 +19,6 @@ type Share struct {
 	// Stations are those with a node here, and Placement has all their nodes.
 	Stations  []int               `json:"stations"`
 	Placement inventory.Placement `json:"placement"`
-	// Servers has the process and the succession of each agent here, if the run was prepared to be served.
-	Servers launch.Servers `json:"servers"`
 	// Machines has those that this one deals with, by their places.
 	Machines map[int]*inventory.Machine `json:"machines"`
 
@@ -37,7 +33,6 @@ func shareFile(prepared, machine string) string {
 // newShare starts with a machine and its neighbours in the tree of clocks.
 func newShare(common terms, inv *inventory.Inventory, index int) *Share {
 	s := &Share{terms: common, Index: index, Count: len(inv.Machines), Placement: inventory.Placement{}, Machines: map[int]*inventory.Machine{}}
-	s.Servers = launch.Servers{Processes: map[node.ID]inventory.Process{}, Successions: map[int]node.Succession{}}
 	for _, other := range append(s.children(), index, parentOf(index)) {
 		s.Machines[other] = &inv.Machines[other]
 	}

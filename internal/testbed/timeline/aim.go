@@ -66,6 +66,15 @@ func (a *Aims) targets(o *occurrence, subject node.ID) (targets []node.ID) {
 	if o.Kind == scenario.NetworkFault {
 		return []node.ID{0}
 	}
+	station := a.stream.station
+	switch server, isAgent := station.Servers[subject]; {
+	case o.Target == scenario.Server && isAgent:
+		return station.onServers(func(other int) bool { return other == server })
+	case o.Target == scenario.Server:
+		return a.stream.wholeTargets(o)
+	case o.Target == scenario.Substation:
+		return station.field()
+	}
 	for local, zone := range a.stream.station.Zones {
 		if !slices.Contains(slices.Concat(node.Agents(zone), node.Relays(zone), sites(zone.Sites)), subject) {
 			continue

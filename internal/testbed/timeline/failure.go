@@ -42,6 +42,9 @@ func (s *Stream) reckless(o *occurrence, id node.ID) bool {
 // targets returns those of an occurrence's nodes that are at this station: the ones that
 // come first in a shuffle of the whole population.
 func (s *Stream) targets(o *occurrence) (targets []node.ID) {
+	if o.Target.Whole() {
+		return s.wholeTargets(o)
+	}
 	if o.Target == scenario.Site && !o.SameFeeder {
 		for _, site := range sites(s.station.Sites) {
 			if o.dice.rank(site.Index(), s.timeline.utility.sites()) < o.Count {

@@ -19,6 +19,9 @@ type Station struct {
 	// FirstRelay and FirstAgent count, for each zone, those of all the utility's zones before it.
 	FirstRelay []int `json:"first_relay"`
 	FirstAgent []int `json:"first_agent"`
+	// Servers has each agent's, from 0, and Successions the order in which each zone's agents should lead if they are served.
+	Servers     map[node.ID]int         `json:"servers"`
+	Successions map[int]node.Succession `json:"successions"`
 	// Before counts what the stations before this one have, as utility.Having does for all.
 	Before map[string]int `json:"before,omitempty"`
 	// Shaded lists the sites that each cloud front passes over.

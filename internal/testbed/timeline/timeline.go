@@ -41,6 +41,7 @@ type utility struct {
 	Relays     int    `json:"relays"`
 	Sources    int    `json:"sources"`
 	Transfers  int    `json:"transfers"`
+	Servers    int    `json:"servers"`
 	// Switches counts the islands that the plan has a switch for.
 	Switches int `json:"switches,omitempty"`
 	// Having counts the zones with each mode that can be ordered, the islands and the machines.
@@ -63,6 +64,7 @@ func New(s *scenario.Scenario, g *grid.Grid, p *plan.Plan) *Timeline {
 	for _, station := range t.Stations {
 		t.utility.count(station)
 	}
+	t.layOut()
 	for i := range g.Lines {
 		t.utility.LineKm += g.Lines[i].LengthKm
 	}

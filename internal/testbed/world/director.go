@@ -45,6 +45,8 @@ type Order struct {
 	Failure int
 	// ProcessOnly is as in that failure's event.
 	ProcessOnly bool
+	// Whole says that the failure kills or pauses every node of the machine, and leaves their disks.
+	Whole bool
 }
 
 // Record returns what a driver records just before it obeys, if anything.
@@ -183,7 +185,7 @@ func (d *Director) Forgotten(zone int) bool { return !d.soundWithout(zone, 0) }
 func (d *Director) orders(f timeline.Failure, targets []node.ID, before State) (orders []Order) {
 	order := func(due bool, verb Verb) {
 		if due {
-			orders = append(orders, Order{f.Node, verb, f.Number, f.Event.ProcessOnly})
+			orders = append(orders, Order{f.Node, verb, f.Number, f.Event.ProcessOnly, f.Event.Target.Whole() && !f.Event.Kind.LosesDisk()})
 		}
 	}
 	switch kind := f.Event.Kind; kind {
