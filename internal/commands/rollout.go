@@ -265,6 +265,8 @@ func printStep(w io.Writer, d *deploy.Deployment, r *deploy.Rollout) error {
 			fmt.Fprintf(w, "  %s\t%s\n", id, p.Zones[id.Zone()].Name)
 		case deploy.Leaves(p, id):
 			fmt.Fprintf(w, "  %s\t%s\tgoes\n", id, r.Name(p, id))
+		case id.IsStandby():
+			fmt.Fprintf(w, "  %s\t%s\t%s\n", id, r.Name(p, id), r.Task(id))
 		case role == node.RoleRelay && p.Zones[id.Zone()].Relays[id.Index()].IsFuse():
 			fmt.Fprintf(w, "  %s\t%s\ta fuse: it needs work only if it is new or its link changes\n", id, r.Name(p, id))
 		case role == node.RoleRelay:

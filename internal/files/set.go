@@ -115,7 +115,11 @@ func (s swap) replace(members []string, write func(stage string) error, start fu
 	if err != nil {
 		return err
 	}
-	changed := s.changed(union(old, fresh))
+	changed := sift(union(old, fresh), func(name string) bool {
+		was, _ := os.Stat(s.at(name))
+		is, _ := os.Stat(s.in(after, name))
+		return !os.SameFile(was, is)
+	})
 	for _, name := range changed {
 		if err := s.prepare(name); err != nil {
 			return err
@@ -124,11 +128,10 @@ func (s swap) replace(members []string, write func(stage string) error, start fu
 	return s.commit(changed)
 }
 
-// changed leaves out the names that the stage has as they were.
-func (s swap) changed(names []string) []string {
+// sift keeps some of many names, in their order.
+func sift(names []string, keep func(name string) bool) []string {
 	_ = SideBySide(len(names), func(i int) error {
-		was, _ := os.Stat(s.at(names[i]))
-		if is, _ := os.Stat(s.in(after, names[i])); os.SameFile(was, is) {
+		if !keep(names[i]) {
 			names[i] = ""
 		}
 		return nil
@@ -154,16 +157,18 @@ func SideBySide(count int, work func(i int) error) error {
 
 // existing lists the files that the members match.
 func (s swap) existing(members []string) (names []string, err error) {
-	found := make([][]string, len(members))
-	err = SideBySide(len(members), func(i int) error {
-		matches, err := fs.Glob(os.DirFS(string(s)), members[i])
-		for _, match := range matches {
-			under, unlisted := list(string(s), match)
-			found[i], err = append(found[i], under...), cmp.Or(err, unlisted)
-		}
+	matched := make([][]string, len(members))
+	badPattern := SideBySide(len(members), func(i int) (err error) {
+		matched[i], err = fs.Glob(os.DirFS(string(s)), members[i])
 		return err
 	})
-	return union(slices.Concat(found...), nil), err
+	matches := slices.Concat(matched...)
+	found := make([][]string, len(matches))
+	err = SideBySide(len(matches), func(i int) (err error) {
+		found[i], err = list(string(s), matches[i])
+		return err
+	})
+	return union(slices.Concat(found...), nil), cmp.Or(badPattern, err)
 }
 
 // borrow gives a member a second name in the stage.

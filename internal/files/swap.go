@@ -151,7 +151,7 @@ func (s swap) settle() error {
 		return err
 	}
 	var settled []string
-	for _, name := range union(old, fresh) {
+	for _, name := range sift(union(old, fresh), func(name string) bool { return !isRegular(s.at(name)) }) {
 		if target, _ := os.Readlink(s.at(name)); strings.HasSuffix(target, filepath.Join(Staging, current, name)) {
 			if err := s.install(current, name); err != nil {
 				return err
@@ -170,7 +170,13 @@ func (s swap) settle() error {
 			return err
 		}
 	}
+	_ = SideBySide(len(fresh), func(i int) error { return os.Remove(s.in(after, fresh[i])) }) // Remove meets any failure again
 	return Remove(s.in())
+}
+
+func isRegular(path string) bool {
+	info, err := os.Lstat(path)
+	return err == nil && info.Mode().IsRegular()
 }
 
 func absent(path string) bool {

@@ -20,12 +20,14 @@ type Machine struct {
 	Address string `json:"address,omitempty"`
 	Metered bool   `json:"metered,omitempty"`
 	// Build is that of its node which answered last. LastWordS is the most time since this API or a leader heard it. Each is nil until then.
-	Build     *string   `json:"build"`
-	LastWordS *float64  `json:"last_word_s"`
-	Agents    int       `json:"agents"`
-	Gateways  int       `json:"gateways"`
-	API       bool      `json:"api"`
-	Troubles  []Trouble `json:"troubles"`
+	Build     *string  `json:"build"`
+	LastWordS *float64 `json:"last_word_s"`
+	Agents    int      `json:"agents"`
+	Gateways  int      `json:"gateways"`
+	// StandingBy counts those of the gateways whose relay is served by its other node.
+	StandingBy int       `json:"standing_by,omitempty"`
+	API        bool      `json:"api"`
+	Troubles   []Trouble `json:"troubles"`
 }
 
 // findings has each machine's troubles.
@@ -68,6 +70,11 @@ func (c *Census) describe(now time.Time, m *machine) Machine {
 	}
 	d.Agents, d.API = m.count(node.RoleAgent), m.count(node.RoleOperator) > 0
 	d.Gateways = m.count(node.RoleRelay) + m.count(node.RoleSite)
+	for _, id := range m.Nodes {
+		if id.Role() == node.RoleRelay && c.outside.Account(now, id).StandsBy {
+			d.StandingBy++
+		}
+	}
 	return d
 }
 

@@ -159,7 +159,7 @@ func (d *Client) begin(ctx context.Context, z *picture.Zone, mode string, out no
 	unknown := false
 	// It does not queue behind the zone's orders, since they wait for it.
 	d.Watcher.Await(ctx, func(now node.Time) *operator.Request {
-		order := operator.Beginning{Agents: z.IDs, Field: node.Field(z.Plan), Origin: time.Now().Add(-now), Out: out, Mode: stated, Holds: d.Standing.Carried(z)}
+		order := operator.Beginning{Agents: z.IDs, Field: append(node.Field(z.Plan), z.Standbys()...), Origin: time.Now().Add(-now), Out: out, Mode: stated, Holds: d.Standing.Carried(z)}
 		if last := z.View; last != nil {
 			order.Known, order.Plain = max(last.Term, last.Certificate.Epoch), last.Modes.LastPlain()
 			order.Doubted = cmp.Or(last.Modes.Out, last.Modes.Doubted)

@@ -24,7 +24,7 @@ func (l *Layout) losses(p *plan.Plan, inv *inventory.Inventory) (notes []string)
 		apis = append(apis, withRole(nodes[m.Name], node.RoleOperator)...)
 	}
 	for _, centre := range centres {
-		notes = append(notes, fmt.Sprintf("losing centre %s would %s", centre, loss(p, within[centre], len(apis))))
+		notes = append(notes, fmt.Sprintf("losing centre %s would %s", centre, l.loss(p, within[centre], len(apis))))
 	}
 	return notes
 }
@@ -33,7 +33,7 @@ func withRole(nodes []node.ID, roles ...node.Role) []node.ID {
 	return slices.DeleteFunc(slices.Clone(nodes), func(id node.ID) bool { return !slices.Contains(roles, id.Role()) })
 }
 
-func loss(p *plan.Plan, lost []node.ID, apis int) string {
+func (l *Layout) loss(p *plan.Plan, lost []node.ID, apis int) string {
 	agents := map[int][]node.ID{}
 	for _, id := range withRole(lost, node.RoleAgent) {
 		agents[id.Zone()] = append(agents[id.Zone()], id)
@@ -52,7 +52,7 @@ func loss(p *plan.Plan, lost []node.ID, apis int) string {
 	if apis > 0 && len(withRole(lost, node.RoleOperator)) == apis {
 		stops, mends = append(stops, "every API"), append(mends, "To give orders without it, add an API elsewhere")
 	}
-	if field := withRole(lost, node.RoleRelay, node.RoleSite); len(field) > 0 {
+	if field := l.unserved(lost); len(field) > 0 {
 		stops = append(stops, words.Count(len(field), "gateway"))
 	}
 	if len(stops) == 0 {

@@ -41,7 +41,7 @@ func (c *Change) loadings(r *Rollout, running map[node.ID]*service.Config, next 
 		}
 	}
 	for _, config := range slices.Concat(slices.Collect(maps.Values(next))...) {
-		if config.Relay == nil || steps[config.Node] == 0 {
+		if config.Relay == nil || config.Node.IsStandby() || steps[config.Node] == 0 {
 			continue
 		}
 		was, is, before := from[config.Name], to[config.Name], running[config.Node]
@@ -61,7 +61,7 @@ func (c *Change) loadings(r *Rollout, running map[node.ID]*service.Config, next 
 
 // unwatched are those of a step's nodes that must not run after it. A gateway that reads a stamp can tell that its relay has been loaded, and stays up.
 func (r *Rollout) unwatched(step Step) []node.ID {
-	return slices.DeleteFunc(slices.Clone(step.Nodes), func(id node.ID) bool { return r.Loadings[id].Witness == ready.OldGateway })
+	return slices.DeleteFunc(slices.Clone(step.Nodes), func(id node.ID) bool { return r.Loadings[id.Principal()].Witness == ready.OldGateway })
 }
 
 // SelectNext is Select among the nodes that the rollout under way will leave.
@@ -76,7 +76,7 @@ func (d *Deployment) SelectNext(patterns []string) ([]node.ID, error) {
 // unchecked names the relays whose stamp no gateway reads.
 func (l *Layout) unchecked() (nodes []node.ID) {
 	for _, c := range slices.Concat(slices.Collect(maps.Values(l.machines))...) {
-		if c.Relay != nil && c.Spec().Stamp == plan.NoStamp {
+		if c.Relay != nil && !c.Node.IsStandby() && c.Spec().Stamp == plan.NoStamp {
 			nodes = append(nodes, c.Node)
 		}
 	}

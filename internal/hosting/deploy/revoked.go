@@ -10,6 +10,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/epochrelay/epochrelay/internal/files"
 	"github.com/epochrelay/epochrelay/internal/hosting/keys"
 	"github.com/epochrelay/epochrelay/internal/hosting/record"
 	"github.com/epochrelay/epochrelay/internal/hosting/service"
@@ -33,11 +34,15 @@ func (d *Deployment) revoked() (keys.Revoked, error) {
 	all.Join(kept)
 	err = errors.Join(err, keptErr)
 	for machine, nodes := range d.Machines {
-		for _, id := range nodes {
-			own, ownErr := keys.LoadRevoked(d.revokedFileOf(machine, id))
+		lists, failures := make([]keys.Revoked, len(nodes)), make([]error, len(nodes))
+		_ = files.SideBySide(len(nodes), func(i int) error {
+			lists[i], failures[i] = keys.LoadRevoked(d.revokedFileOf(machine, nodes[i]))
+			return nil // a damaged list hides no other
+		})
+		for _, own := range lists {
 			all.Join(own)
-			err = errors.Join(err, ownErr)
 		}
+		err = errors.Join(err, errors.Join(failures...))
 	}
 	return all, err
 }

@@ -122,8 +122,11 @@ func (r *Rollout) Instruction() string {
 
 // Task says what the last step taken asks for a relay that it loads, or is empty.
 func (r *Rollout) Task(id node.ID) string {
-	loading := r.Loadings[id]
-	if loading.Step != r.Taken {
+	loading := r.Loadings[id.Principal()]
+	switch {
+	case id.IsStandby():
+		return "its standby: stop, start or leave it as you do " + id.Principal().String()
+	case loading.Step != r.Taken:
 		return ""
 	}
 	var tasks []string

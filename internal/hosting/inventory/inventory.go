@@ -96,6 +96,8 @@ type Machine struct {
 	Sockets
 	// Centre names what it may be lost with, such as its building. Without one it fails alone.
 	Centre string `toml:"centre,omitempty" json:"centre,omitempty"`
+	// Standby names the machine that takes over its relays if it fails. Each of them gets a second node there, such as `r12.7b`.
+	Standby string `toml:"-" json:"-"`
 	// Metered says that its link is paid for by the byte.
 	Metered bool `toml:"metered,omitempty" json:"-"`
 	// Nodes are names or patterns, such as "a3.0" or "r3.*", of nodes that belong here.
@@ -145,7 +147,7 @@ func (inv *Inventory) complete() error {
 			return fmt.Errorf("machine %d (%s): %w", i+1, m.Name, err)
 		}
 	}
-	return inv.completeAPIs()
+	return cmp.Or(inv.checkStandbys(), inv.completeAPIs())
 }
 
 // DialsOut reports whether the machine has no address at which others can reach it, as behind NAT.

@@ -152,12 +152,7 @@ func (inv *Inventory) givePorts(placement Placement, all []node.ID, held Placeme
 
 // stay leaves the nodes that no machine names where they are, if they can stay. It returns each pin whose machine is listed.
 func (inv *Inventory) stay(placement Placement, all []node.ID, pins Pins) (held Placement) {
-	held = Placement{}
-	for id, pin := range pins {
-		if machine := inv.MachineOf(pin); machine >= 0 {
-			held[id] = Place{machine, pin.Port}
-		}
-	}
+	held = inv.held(pins)
 	// An agent gives way to one of its zone that is named for its machine.
 	taken := map[[2]int]bool{}
 	for id, place := range placement {
@@ -176,6 +171,17 @@ func (inv *Inventory) stay(placement Placement, all []node.ID, pins Pins) (held 
 			continue
 		}
 		placement[id] = Place{Machine: place.Machine}
+	}
+	return held
+}
+
+// held has each pin whose machine is listed.
+func (inv *Inventory) held(pins Pins) Placement {
+	held := Placement{}
+	for id, pin := range pins {
+		if machine := inv.MachineOf(pin); machine >= 0 {
+			held[id] = Place{machine, pin.Port}
+		}
 	}
 	return held
 }

@@ -197,7 +197,7 @@ func (s *survey) stopped(ctx context.Context) (remaining time.Duration, err erro
 			s.miss(g.Node, g.Name)
 		case !g.Answers:
 		case step > 0:
-			s.object("the gateway of %s (%s) still runs, so step %d is not done", g.Name, g.Node, step)
+			s.stillRuns(g, step)
 		case g.Obeys:
 			s.unfenced(g.Name, g.Node)
 		case holdsOtherSettings(g):
@@ -212,15 +212,29 @@ func (s *survey) stopped(ctx context.Context) (remaining time.Duration, err erro
 	return 0, err
 }
 
+func (s *survey) stillRuns(g picture.Gateway, step int) {
+	s.object("the gateway of %s (%s) still runs, so step %d is not done", g.Name, g.Node, step)
+}
+
+// onNewPlan reports whether a gateway runs on the new plan, and objects unless it does or the operator answers for it.
+func (s *survey) onNewPlan(g picture.Gateway) bool {
+	switch {
+	case !g.Answers && slices.Contains(s.Unseen, g.Node):
+	case !g.Answers:
+		s.object("the gateway of %s (%s) does not run on the new plan", g.Name, g.Node)
+	case s.From == s.To && !g.Obeys: // with the same digest, one that has not restarted answers too
+		s.object("the gateway of %s (%s) is still fenced: copy its machine's folder, and restart it", g.Name, g.Node)
+	default:
+		return true
+	}
+	return false
+}
+
 // restarted checks that every node has the new plan, and every relay its new stamp and default.
 func (s *survey) restarted(ctx context.Context) error {
 	err := s.gateways(ctx, func(g picture.Gateway) {
 		switch {
-		case !g.Answers && slices.Contains(s.Unseen, g.Node):
-		case !g.Answers:
-			s.object("the gateway of %s (%s) does not run on the new plan", g.Name, g.Node)
-		case s.From == s.To && !g.Obeys: // with the same digest, one that has not restarted answers too
-			s.object("the gateway of %s (%s) is still fenced: copy its machine's folder, and restart it", g.Name, g.Node)
+		case !s.onNewPlan(g):
 		case g.Group == nil:
 			s.object("the gateway of %s (%s) cannot read it", g.Name, g.Node)
 		case holdsOtherSettings(g):

@@ -243,25 +243,33 @@ func (g *Gate) Check(ctx context.Context, api API) (found Findings, err error) {
 
 func (s *survey) gateways(ctx context.Context, look func(picture.Gateway)) error {
 	return each(s.zones, func(z describe.Summary) error {
-		gateways, err := s.gatewaysOf(ctx, z.Name)
-		for _, gateway := range gateways {
+		zone, err := s.nodesOf(ctx, z.Name)
+		for _, gateway := range zone.Gateways {
 			look(gateway)
+		}
+		for _, gateway := range zone.Standbys {
+			s.standby(gateway)
 		}
 		return err
 	})
 }
 
 func (s *survey) gatewaysOf(ctx context.Context, name string) ([]picture.Gateway, error) {
-	zone, err := get[picture.Gateways](ctx, s, "zones/"+url.PathEscape(name)+"/gateways"+silence)
+	zone, err := s.nodesOf(ctx, name)
+	return zone.Gateways, err
+}
+
+func (s *survey) nodesOf(ctx context.Context, name string) (picture.Gateways, error) {
+	zone, err := s.askGateways(ctx, name)
 	s.expectKept(name, zone.Gateways)
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for _, gateway := range zone.Gateways {
+	for _, gateway := range slices.Concat(zone.Gateways, zone.Standbys) {
 		if s.hasLostFence(gateway) {
 			s.fences[gateway.Node] = gateway.Fences
 		}
 	}
-	return zone.Gateways, err
+	return zone, err
 }
 
 func (g *Gate) hasLostFence(gateway picture.Gateway) bool {

@@ -92,6 +92,14 @@ func (i ID) IsStandby() bool { return Role(i>>roleShift) == standbyLetter }
 // Principal is a relay's first node, whose name is the relay's own. Any other node is its own.
 func (i ID) Principal() ID { return id(i.Role(), i.number()) }
 
+// Twin is the other of a relay's two nodes.
+func (i ID) Twin() ID {
+	if i.IsStandby() {
+		return i.Principal()
+	}
+	return Standby(i.Zone(), i.Index())
+}
+
 // Site is the ID of a site or transfer, by its index in the plan.
 func Site(index int) ID { return id(RoleSite, index) }
 

@@ -100,7 +100,7 @@ func (a *Amender) Load(id node.ID, next *plan.Plan) {
 	a.Relays[id] = emulate.NewBench(emulate.SpecFor(relay.SpecOf(zone, id.Index())), slog.New(slog.NewTextHandler(&a.Acts[zone.Index], nil)))
 	a.T.Cleanup(a.Relays[id].Close)
 	i := slices.IndexFunc(a.Inv.Devices, func(d inventory.Device) bool { return d.Node == id.String() || d.Node == zone.Relays[id.Index()].Name })
-	_, err := a.Relays[id].ServeIn(a.World, "modbus", a.Inv.Devices[i].Address, "")
+	_, err := a.Relays[id].ServeIn(a.World, a.Inv.Profiles[a.Inv.Devices[i].Profile].Protocol, a.Inv.Devices[i].Address, "")
 	require.NoError(a.T, err)
 }
 
@@ -134,7 +134,7 @@ func (a *Amender) Follow(step deploy.Step, next *plan.Plan) {
 		switch {
 		case step.Action == deploy.Withdraw || step.Action == deploy.ChangeSites || step.Action == deploy.StartAgents:
 			a.Start(id)
-		case id.Role() == node.RoleRelay && !deploy.Leaves(next, id):
+		case id.Role() == node.RoleRelay && !id.IsStandby() && !deploy.Leaves(next, id):
 			a.Load(id, next)
 		}
 	}

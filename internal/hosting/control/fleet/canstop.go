@@ -42,9 +42,11 @@ type Stopping struct {
 	Zones []StoppedZone `json:"zones"`
 	// LastAPI says that it stops an API, and leaves none that is known to work.
 	LastAPI bool `json:"last_api"`
-	// Relays and Sites name those whose gateways go.
+	// Relays and Sites name those that would have no gateway that is known to run.
 	Relays []string `json:"relays"`
 	Sites  []string `json:"sites"`
+	// TakenOver names the relays that their other node would take over.
+	TakenOver []string `json:"taken_over,omitempty"`
 }
 
 // StoppedZone is what would become of one zone.
@@ -63,6 +65,8 @@ type outage struct {
 	apis *spareAPIs
 	// probing goes from the agents that stay to the relays, and linking to each other and to their own disks.
 	probing, linking *census.Probing
+	// succeeding goes to the nodes that would take relays over.
+	succeeding *census.Probing
 }
 
 // CanStop counts only agents and APIs that answer after it began, in zones whose leaders a majority then confirms.
@@ -77,6 +81,7 @@ func (d *Client) CanStop(ctx context.Context, machines []string) (Stopping, erro
 	d.watcher.Lock()
 	defer d.watcher.Unlock()
 	for _, z := range o.zones {
+		s.Relays, s.TakenOver = append(s.Relays, o.relaysWith(z, unserved)...), append(s.TakenOver, o.relaysWith(z, takenOver)...)
 		if effect, why := d.effectOn(z, o, read); effect != "" {
 			s.Zones = append(s.Zones, StoppedZone{z.Plan.Name, effect, why})
 		}
@@ -93,7 +98,7 @@ func (d *Client) CanStop(ctx context.Context, machines []string) (Stopping, erro
 	return s, nil
 }
 
-// planOutage lists the gateways that go, and hails the APIs that stay.
+// planOutage lists the sites whose gateways go, and hails the APIs that stay.
 func (d *Client) planOutage(names []string, s *Stopping) (*outage, error) {
 	d.watcher.Lock()
 	defer d.watcher.Unlock()
@@ -116,12 +121,7 @@ func (d *Client) planOutage(names []string, s *Stopping) (*outage, error) {
 		}
 	}
 	for _, z := range d.watcher.InService {
-		for r := range z.Plan.Relays {
-			if o.goes[node.Relay(z.Plan.Index, r)] {
-				s.Relays = append(s.Relays, z.Plan.Relays[r].Name)
-			}
-		}
-		if o.takesGateway(z) || o.takesAny(z.IDs) {
+		if o.takesSite(z) || o.takesAny(z.RelayNodes()) || o.takesAny(z.IDs) {
 			o.zones = append(o.zones, z)
 		}
 	}
@@ -134,6 +134,7 @@ func (d *Client) planOutage(names []string, s *Stopping) (*outage, error) {
 		o.apis = d.askAPIs(o, apis)
 	}
 	o.probing, o.linking = d.census.ProbeAny(o.relaysToReach()), d.census.ProbeEach(o.fellowsToReach())
+	o.succeeding = d.census.ProbeEach(o.successorsToReach())
 	return o, nil
 }
 
@@ -144,7 +145,7 @@ func (o *outage) relaysToReach() map[node.ID][]node.ID {
 		if z.View == nil || !o.takesAny(z.IDs) {
 			continue
 		}
-		heard := slices.DeleteFunc(node.Relays(z.Plan), func(id node.ID) bool { return o.goes[id] || z.Words[id.Index()].Fuse || z.Words[id.Index()].Silent })
+		heard := slices.DeleteFunc(z.RelayNodes(), func(id node.ID) bool { return o.goes[id] || id != z.Serving(id.Index()) || z.Words[id.Index()].Silent })
 		for _, id := range z.IDs {
 			if !o.goes[id] {
 				relays[id] = heard
@@ -187,12 +188,16 @@ func (o *outage) takesAny(ids []node.ID) bool {
 }
 
 func (o *outage) takesGateway(z *picture.Zone) bool {
+	return o.takesSite(z) || o.relaysWith(z, unserved) != nil
+}
+
+func (o *outage) takesSite(z *picture.Zone) bool {
 	for i := range z.Plan.Sites {
 		if o.goes[node.Site(z.Plan.Sites[i].Index)] {
 			return true
 		}
 	}
-	return o.takesAny(node.Relays(z.Plan))
+	return false
 }
 
 // takesRecord reports whether a zone would lose an agent, and all that stay and are heard are still copying.
@@ -212,12 +217,16 @@ func (o *outage) takesRecord(z *picture.Zone) bool {
 
 // awaits reports whether an agent that would stay has yet to show all that is asked of it, and is not silent.
 func (o *outage) awaits(z *picture.Zone) bool {
-	heard := slices.DeleteFunc(o.staying(z.IDs), func(id node.ID) bool { return z.Agents[id.Index()].HealthAt(time.Now()) == picture.AgentSilent })
+	heard := slices.DeleteFunc(o.staying(z.IDs), func(id node.ID) bool { return isSilent(z, id) })
 	unproven := func(id node.ID) bool {
 		a := &z.Agents[id.Index()]
 		return a.Spoke.Before(o.began) || a.MayBeBehind() || o.probing.Awaits(id)
 	}
 	return o.takesAny(z.IDs) && (slices.ContainsFunc(heard, unproven) || len(o.following(heard)) < len(heard))
+}
+
+func isSilent(z *picture.Zone, agent node.ID) bool {
+	return z.Agents[agent.Index()].HealthAt(time.Now()) == picture.AgentSilent
 }
 
 // hearSurvivors waits for a word from each that would stay, unless it is silent already. It leaves half of the wait for the leaders.
@@ -226,7 +235,7 @@ func (d *Client) hearSurvivors(ctx context.Context, o *outage) {
 	if deadline, set := ctx.Deadline(); set {
 		patience = min(patience, time.Until(deadline)/2)
 	}
-	probings := append(o.apis.probings(), o.probing, o.linking)
+	probings := append(o.apis.probings(), o.probing, o.linking, o.succeeding)
 	probe := func(node.Time) {
 		d.watcher.Lock()
 		defer d.watcher.Unlock()
@@ -237,7 +246,7 @@ func (d *Client) hearSurvivors(ctx context.Context, o *outage) {
 	d.watcher.Lock()
 	defer d.watcher.Unlock()
 	d.rollCalls = append(d.rollCalls, probings...)
-	for time.Since(o.began) < patience && ctx.Err() == nil && (o.apis.awaited() || slices.ContainsFunc(o.zones, o.awaits)) {
+	for time.Since(o.began) < patience && ctx.Err() == nil && (o.apis.awaited() || o.succeeding.Open() > 0 || slices.ContainsFunc(o.zones, o.awaits)) {
 		d.watcher.Unlock()
 		d.node.Post(probe)
 		time.Sleep(picture.FirstRetry)
@@ -377,6 +386,9 @@ func (s *Stopping) sumUp() string {
 	}
 	if len(s.Relays)+len(s.Sites) > 0 {
 		text += fmt.Sprintf(". The gateways of %s and %s would go, and follow no order until they are back", words.Count(len(s.Relays), "relay"), words.Count(len(s.Sites), "site"))
+	}
+	if len(s.TakenOver) > 0 {
+		text += fmt.Sprintf(". Within seconds, %s would be taken over by another machine", words.Count(len(s.TakenOver), "relay"))
 	}
 	return text
 }

@@ -84,6 +84,11 @@ func (d *Client) SetMachines(machines []service.Machine) {
 	if d.census == nil || !reflect.DeepEqual(machines, d.machines) {
 		d.machines, d.census = machines, census.New(enquirer{d.node, d}, d.self, machines)
 	}
+	var nodes []node.ID
+	for _, m := range machines {
+		nodes = append(nodes, m.Nodes...)
+	}
+	d.watcher.SetStandbys(nodes)
 }
 
 // Hear takes in the answer to a hail.
@@ -210,7 +215,7 @@ func AbsencesOf(z *picture.Zone, now time.Time, counts func(node.ID) bool) (a de
 		}
 	}
 	for r := range z.Words {
-		if z.Words[r].Silent && relayAccount(z, r).Missed && counts(node.Relay(z.Plan.Index, r)) {
+		if z.Words[r].Silent && relayAccount(z, r).Missed && counts(z.Serving(r)) {
 			a.Relays++
 		}
 	}
@@ -269,6 +274,9 @@ func (e enquirer) Account(now time.Time, id node.ID) census.Account {
 	case id.Role() == node.RoleAgent && id.Index() < len(z.Agents):
 		return agentAccount(z, now, id.Index())
 	case id.Role() == node.RoleRelay && id.Index() < len(z.Words) && z.View != nil && !z.Stale:
+		if id != z.Serving(id.Index()) { // its leader speaks only of the other
+			return census.Account{StandsBy: true}
+		}
 		return relayAccount(z, id.Index())
 	}
 	return census.Account{}

@@ -15,6 +15,8 @@ import (
 // Gateways is what the nodes of a zone's relays say for themselves, with or without a leader.
 type Gateways struct {
 	Gateways []Gateway `json:"gateways"`
+	// Standbys are the second nodes of the relays that have one.
+	Standbys []Gateway `json:"standbys,omitempty"`
 }
 
 // Gateway is one of them.
@@ -34,32 +36,68 @@ type Gateway struct {
 	Stamp    *plan.Stamp `json:"stamp"`
 }
 
-// Gateways asks until all have answered, or the context ends. Fuses have none.
+// MayBeDialling reports whether a relay's first node runs, and may have no reading only because it stands by.
+func (all Gateways) MayBeDialling(g Gateway) bool {
+	paired := slices.ContainsFunc(all.Standbys, func(standby Gateway) bool { return standby.Node.Principal() == g.Node })
+	return paired && g.Answers && g.Group == nil
+}
+
+// Gateways asks until all have answered, and each relay with two nodes has been read, or the context ends. Fuses have none.
 func (w *Watcher) Gateways(ctx context.Context, zone int) (Gateways, error) {
-	all, ids := []Gateway{}, []node.ID{}
-	for r := range w.plan.Zones[zone].Relays {
-		if planned := &w.plan.Zones[zone].Relays[r]; !planned.IsFuse() {
-			ids = append(ids, node.Relay(zone, r))
-			all = append(all, Gateway{Name: planned.Name, Node: node.Relay(zone, r), Default: planned.Default(), Settings: device.Unread.String()})
-		}
+	w.Lock()
+	ids := w.Zones[zone].RelayNodes()
+	w.Unlock()
+	told := make([]Gateway, len(ids))
+	for i, id := range ids {
+		planned := &w.plan.Zones[zone].Relays[id.Index()]
+		told[i] = Gateway{Name: planned.Name, Node: id, Default: planned.Default(), Settings: device.Unread.String()}
 	}
 	if len(ids) == 0 {
-		return Gateways{all}, nil
+		return gather(told), nil
 	}
 	w.Await(ctx, func(node.Time) *operator.Request {
 		request := &operator.Request{To: slices.Clone(ids), Message: &wire.Recover{}, Until: node.Never}
 		request.Reply = func(_ node.Time, from node.ID, body codec.Value) bool {
 			if known, ok := body.(*wire.Recovery); ok {
-				gateway := &all[slices.Index(ids, from)]
-				if shown := known.Shown; shown.Group != plan.Inactive {
-					gateway.Group, gateway.Stamp = &shown.Group, &shown.Stamp
-				}
-				gateway.Obeys, gateway.Fences, gateway.Settings = known.Obeys, known.Fences, known.Shown.Settings.String()
-				gateway.Answers, request.To = true, slices.DeleteFunc(request.To, func(id node.ID) bool { return id == from })
+				told[slices.Index(ids, from)].take(known)
+				request.To = gather(told).awaited()
 			}
 			return len(request.To) == 0
 		}
 		return request
 	})
-	return Gateways{all}, nil
+	return gather(told), nil
+}
+
+func (g *Gateway) take(known *wire.Recovery) {
+	g.Answers, g.Obeys, g.Fences, g.Settings, g.Group, g.Stamp = true, known.Obeys, known.Fences, known.Shown.Settings.String(), nil, nil
+	if shown := known.Shown; shown.Group != plan.Inactive {
+		g.Group, g.Stamp = &shown.Group, &shown.Stamp
+	}
+}
+
+// gather takes what the nodes have told, with the standbys last. A first node that runs, and has no reading, gets its standby's.
+func gather(told []Gateway) Gateways {
+	all := Gateways{Gateways: []Gateway{}}
+	for _, g := range told {
+		if !g.Node.IsStandby() {
+			all.Gateways = append(all.Gateways, g)
+			continue
+		}
+		all.Standbys = append(all.Standbys, g)
+		first := &all.Gateways[slices.IndexFunc(all.Gateways, func(first Gateway) bool { return first.Node == g.Node.Principal() })]
+		if all.MayBeDialling(*first) && g.Group != nil {
+			first.Group, first.Stamp, first.Settings = g.Group, g.Stamp, g.Settings
+		}
+	}
+	return all
+}
+
+func (all Gateways) awaited() (ids []node.ID) {
+	for _, g := range slices.Concat(all.Gateways, all.Standbys) {
+		if !g.Answers || all.MayBeDialling(g) {
+			ids = append(ids, g.Node)
+		}
+	}
+	return ids
 }

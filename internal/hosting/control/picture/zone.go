@@ -31,7 +31,9 @@ const (
 type Zone struct {
 	Plan *plan.Zone
 	IDs  []node.ID
-	log  *Log
+	// standbys are the second nodes of its relays.
+	standbys []node.ID
+	log      *Log
 	// View is the leader's last. heard is when it came, or the client's start, and delay the most that it took.
 	View  *wire.View
 	Heard time.Time

@@ -41,7 +41,7 @@ func (d *Client) askGateways(ctx context.Context, z *picture.Zone) error {
 		look, cancel := context.WithTimeout(ctx, wait)
 		all, _ := d.watcher.Gateways(look, z.Plan.Index) // it does not fail
 		cancel()
-		heard := slices.DeleteFunc(slices.Clone(all.Gateways), func(g picture.Gateway) bool { return !g.Answers })
+		heard := slices.DeleteFunc(slices.Concat(all.Gateways, all.Standbys), func(g picture.Gateway) bool { return !g.Answers })
 		for _, g := range heard {
 			out := func() bool { return z.Out() == g.Node.Index() }
 			switch {
@@ -51,7 +51,10 @@ func (d *Client) askGateways(ctx context.Context, z *picture.Zone) error {
 				return reply.Refuse(reply.TransferRefused, "%s does not show its plan's stamp, so it holds other settings", g.Name)
 			}
 		}
-		switch silent := slices.IndexFunc(all.Gateways, func(g picture.Gateway) bool { return !g.Answers }); {
+		unheard := func(g picture.Gateway) bool {
+			return !slices.ContainsFunc(heard, func(other picture.Gateway) bool { return other.Node.Principal() == g.Node })
+		}
+		switch silent := slices.IndexFunc(all.Gateways, unheard); {
 		case silent < 0 || (len(heard) > 0 && ctx.Err() == nil):
 			return nil
 		case ctx.Err() == nil:

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/epochrelay/epochrelay/internal/hosting/control/picture"
-	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/protocol/operator"
 	"github.com/epochrelay/epochrelay/internal/protocol/wire"
@@ -46,7 +45,7 @@ func (d *Client) Warn(now node.Time, z *picture.Zone) {
 	w := d.errandsOf(z).currentWarning(now)
 	d.dropWarnings(now, z)
 	if now-w.renewedAt >= renewWarnings {
-		w.renew(now, z.Plan)
+		w.renew(now, z)
 	}
 	if now-w.since < eagerWarnings || now-w.sentAt >= slowWarnings {
 		w.sentAt = now
@@ -73,8 +72,8 @@ func (d *Client) dropWarnings(now node.Time, z *picture.Zone) {
 	})
 	if live || e.warning.since == now {
 		for some := range slices.Chunk(spent, wire.MostMissed) {
-			for r := range z.Plan.Relays {
-				d.watcher.Operator.Send(now, node.Relay(z.Plan.Index, r), &wire.Missed{Orders: some})
+			for _, id := range z.RelayNodes() {
+				d.watcher.Operator.Send(now, id, &wire.Missed{Orders: some})
 			}
 		}
 	}
@@ -83,12 +82,11 @@ func (d *Client) dropWarnings(now node.Time, z *picture.Zone) {
 	}
 }
 
-func (w *warning) renew(now node.Time, zone *plan.Zone) {
+// renew warns a relay's standby too, which would otherwise vouch after a takeover that no order was missed.
+func (w *warning) renew(now node.Time, z *picture.Zone) {
 	w.renewedAt, w.unwarned = now, nil
-	for r := 0; r < len(zone.Relays) && len(w.of) > 0; r++ {
-		if !zone.Relays[r].IsFuse() {
-			w.unwarned = append(w.unwarned, node.Relay(zone.Index, r))
-		}
+	if len(w.of) > 0 {
+		w.unwarned = z.RelayNodes()
 	}
 }
 
@@ -107,7 +105,7 @@ func (e *errands) currentWarning(now node.Time) *warning {
 	}
 	if !slices.Equal(owed, e.warning.of) {
 		e.warning = warning{of: owed, word: word, since: now}
-		e.warning.renew(now, e.zone.Plan)
+		e.warning.renew(now, e.zone)
 	}
 	return &e.warning
 }
