@@ -1,9 +1,9 @@
 package planted_test
 
 var (
-	routineTooSoon  = change{"zone", "owes := !relay.Answered || relay.report.Answered < max(", "owes := !relay.Answered || relay.number <= max("}
+	routineTooSoon  = change{"zone", "return relay.report.Answered >= relay.wanted\n", "return relay.number > relay.wanted\n"}
 	neverReadAfresh = change{"relay", "return s.spec.Quiet() && g.Routine", "return s.spec.Quiet()"}
-	newLeaderSpares = change{"zone", "if relay.ages && !owes &&", "if (!relay.Answered || relay.ages && !owes) &&"}
+	newLeaderSpares = change{"zone", "needsReading || !relay.ages || !relay.Answered {", "needsReading || !relay.ages && relay.Answered {"}
 	deafToEvents    = change{"relay", "Changed(node.Time) { n.state.stale = true }", "Changed(node.Time) { n.state.stale = n.state.stale || !n.spec.Quiet() }"}
 	ageOfTheAnswer  = change{"relay", "n.stayKnown = g.Stay", "n.stayKnown, n.stays.present.until = g.Stay, now"}
 )

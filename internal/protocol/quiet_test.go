@@ -152,6 +152,25 @@ func TestAReleaseWaitsUntilEveryQuietRelayHasBeenRead(t *testing.T) {
 	require.Equal(t, []plan.Group{4, 4, 4}, w.groups())
 }
 
+func TestRepeatsOfAReleaseDoNotPutItOff(t *testing.T) {
+	w := quietWorld(withASideStep())
+	w.play(t, "order fast-trip; run 3s; panel-3 r0.0; run 1s; hand-back r0.0")
+	w.members[node.Relay(0, 1)].device.Fail(model.Failures{Distance: time.Second})
+	w.rest()
+	for range 4 {
+		w.play(t, "order r0.0; run 500ms")
+	}
+	require.Equal(t, []plan.Group{4, 4, 4}, w.groups())
+}
+
+// A dial that fails takes longer than any leader waits for an answer.
+func TestADeadModemThatAnOrderWaitsForIsLeftAlone(t *testing.T) {
+	w := quietWorld(withASideStep())
+	w.members[headRelay].device.Fail(model.Failures{Distance: device.QuietAnswer + time.Second, Doubt: device.BadPoint})
+	w.play(t, "order fast-trip; run 150s")
+	require.Equal(t, 2, w.commandsIn(t, "run 100s")[0])
+}
+
 func TestNoSwitchClosesOnAQuietRelaysOldReading(t *testing.T) {
 	for _, visited := range []bool{false, true} {
 		p := planWithTie()

@@ -16,7 +16,7 @@ import (
 type readings struct {
 	// ages says that its reading may be a minute old, as in the last full report.
 	ages bool
-	// wanted is the number of the newest grant that is not routine, which was sent at wantedAt. It may be the next one's.
+	// wanted is the number of the newest grant that has wanted a reading, which was sent at wantedAt. It may be the next one's.
 	wanted   uint64
 	wantedAt node.Time
 	// roused is the number of the first grant since the last occasion.
@@ -32,6 +32,7 @@ type occasion struct {
 }
 
 // rouse has every quiet relay read afresh on each occasion. That also wakes all of the modems at once, and not wave by wave.
+// One whose reading stays as new as any other relay's until the next sweep, or is on its way, is left out, or a stream of occasions would starve a release.
 func (le *leases) rouse() {
 	present := occasion{le.modes.goal(), le.desk.book.Count()}
 	if present == le.occasion {
@@ -39,7 +40,7 @@ func (le *leases) rouse() {
 	}
 	le.occasion = present
 	for r := range le.relays {
-		if relay := &le.relays[r]; relay.ages {
+		if relay := &le.relays[r]; relay.ages && relay.longUnasked(le.sweepAt) && relay.report.Answered >= relay.roused {
 			relay.roused = le.wantReading(r)
 		}
 	}
@@ -60,17 +61,20 @@ func (le *leases) allRoused() bool {
 	return !slices.ContainsFunc(le.relays, func(relay relayState) bool { return relay.report.Answered < relay.roused && !relay.lost })
 }
 
-// numberReading reports whether the grant that has just been numbered is routine, and notes it if it is not.
+// numberReading notes whether the grant that has just been numbered wants a reading, and reports whether it is routine.
 func (le *leases) numberReading(now node.Time, r int, o offer) (routine bool) {
 	relay := &le.relays[r]
-	owes := !relay.Answered || relay.report.Answered < max(relay.wanted, le.modes.words[r].sinceOrder)
 	moves := o.putBack || (o.group != plan.Inactive && o.group != relay.report.Group)
 	// A release is void if the person comes back, and the event for that may be lost.
-	if relay.ages && !owes && !moves && !le.people.releasing(r) {
-		return true
+	needsReading := moves || le.people.releasing(r) || relay.number == le.modes.words[r].sinceOrder
+	if needsReading || !relay.ages || !relay.Answered {
+		relay.wanted = relay.number
 	}
-	relay.wanted, relay.wantedAt = relay.number, now
-	return false
+	if relay.wanted == relay.number {
+		relay.wantedAt = now
+	}
+	// A repeat wants no newer reading, or a relay that is slower than the leader's patience would be read without end.
+	return relay.report.Answered >= relay.wanted
 }
 
 // hearReading takes in a report, before it replaces the last.
