@@ -25,6 +25,9 @@ What is left of the earlier writer only reads, for a process that was killed bef
 | A node moves to another process | It reads the old writer's files, and takes a new ticket at its first write |
 | An agent's slots are removed while it runs | Each write still checks them before it is confirmed. I missed this at first: the hold was in the log, and nothing led to it |
 
+The simulator runs the same `disk.Batcher`, which decides what shares a flush and what a failed one does. It does not run the log's files or its tickets: each node's state stays in its own slots there.
+So a loss of power can tear each write of a flush in another way, which is harsher than the real log. The files are tested by themselves, below.
+
 ## Options
 
 | Option | Why not |

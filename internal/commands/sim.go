@@ -55,7 +55,6 @@ func newSim() *cobra.Command {
 				s.Servers = max(s.Servers, scenario.MostAgents(p))
 				cmd.PrintErrf("%s: %s\n", s.Name, timeline.New(s, g, p).Layout())
 			}
-			s.Links.Served = s.ServedShare()
 			play := func(ctx context.Context, seed uint64, options sim.Options) (*report.Report, error) {
 				seeded := *s
 				seeded.Seed = seed

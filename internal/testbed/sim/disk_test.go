@@ -18,3 +18,21 @@ func TestASlowWriteEndsWhenItsDiskIsHealedAndNoSooner(t *testing.T) {
 	require.Greater(t, r.SaveMs.P50, 1800.0, "the end of another failure does not heal the disk")
 	require.Less(t, r.SaveMs.Max, 2500.0)
 }
+
+func TestTheZonesOfAServerShareItsFlushes(t *testing.T) {
+	const sync = 100.0
+	saves := func(servers int) (p50, most float64) {
+		timeline := prepare(t, "5s", substation, `kind = "churn"; at = "1100ms"; for = "3s"; rate = 4`,
+			`kind = "slow_disk"; at = "1s"; target = "server"; count = 100; delay = "100ms"`,
+			`kind = "mass_trip"; at = "2s"; for = "2s"; fraction = 1`)
+		timeline.Scenario.Servers = servers
+		r := play(t, timeline, sim.Options{})
+		require.NoError(t, r.Broken())
+		require.Zero(t, r.SaveMs.Unfinished)
+		return r.SaveMs.P50, r.SaveMs.Max
+	}
+	alone, _ := saves(0)
+	shared, longest := saves(3)
+	require.Greater(t, shared, alone, "a write that just misses a neighbour's flush waits for it")
+	require.Less(t, longest, 4.5*sync, "an epoch in flight and its own, with two flushes each")
+}

@@ -14,7 +14,7 @@ const memoryRetry = time.Second
 
 const memoryCopies = 4
 
-// memory is the file of a relay's or a site's node. A write is whole or absent, and draws nothing.
+// memory is the file of a relay's or a site's node. A write is whole or absent.
 type memory struct {
 	facts map[node.Fact]uint64
 	// copies are the last that were stored, of which any may be put back.
@@ -32,12 +32,19 @@ type memory struct {
 func (m *memory) open(p *process) *node.Memory {
 	m.unsynced, m.saves = nil, nil
 	m.live = node.NewMemory(m.facts, false, func(facts map[node.Fact]uint64) {
-		m.unsynced, m.full, m.syncAt = facts, p.conditions.DiskFull, p.station.now+p.conditions.SyncDelay+slowestSync
-		if m.full {
-			m.syncAt += memoryRetry
+		m.unsynced, m.syncAt = facts, node.Never
+		if !p.shareWrite(nil, func(full bool) { m.endAt(p.station.now, full) }) {
+			m.endAt(p.station.now+p.conditions.SyncDelay+slowestSync, p.conditions.DiskFull)
 		}
 	})
 	return m.live
+}
+
+func (m *memory) endAt(at time.Duration, full bool) {
+	m.syncAt, m.full = at, full
+	if full {
+		m.syncAt += memoryRetry
+	}
 }
 
 // rollBack puts an earlier write back. A restored file shows that it is a copy, and a disk that has dropped writes shows nothing.

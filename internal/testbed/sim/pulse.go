@@ -20,16 +20,18 @@ type pulse struct {
 	// beats is nil while it is dead.
 	beats *beat.Process
 	alarm time.Duration
+	// log is nil until a life of the process writes.
+	log *sharedLog
 }
 
-// share puts a node in a process. If any relays are served, they share one, and so do the agents that have the same place in their zones.
+// share puts a node in a process. If any relays are served, they share one, and so do each server's agents.
 func (s *station) share(p *process) {
 	name := p.id
 	switch {
 	case p.served:
 		name = node.Relay(0, 0) - 1
-	case p.id.Role() == node.RoleAgent && s.run.timeline.Scenario.Links.Served > 0:
-		name = node.Agent(0, p.id.Index())
+	case p.id.Role() == node.RoleAgent && s.run.timeline.Scenario.ServedShare() > 0:
+		name = node.Agent(0, s.Servers[p.id])
 	}
 	if s.pulses[name] == nil {
 		s.pulses[name] = &pulse{station: s, alarm: node.Never}
@@ -66,17 +68,17 @@ func (p *process) standing(boot uint64) beat.State {
 // leave follows the death of a member.
 func (u *pulse) leave() {
 	if !slices.ContainsFunc(u.members, func(p *process) bool { return p.machine != nil }) {
-		u.beats = nil
+		u.beats, u.log = nil, nil
 	}
 }
 
 func (u *pulse) runs() bool {
-	return u.beats != nil && slices.ContainsFunc(u.members, func(p *process) bool { return p.machine != nil && !p.paused })
+	return slices.ContainsFunc(u.members, func(p *process) bool { return p.machine != nil && !p.paused })
 }
 
 // takes reports whether a datagram is a beat, which the process has then had.
 func (u *pulse) takes(datagram []byte) bool {
-	if !link.IsBeat(datagram) || !u.runs() {
+	if !link.IsBeat(datagram) || u.beats == nil || !u.runs() {
 		return false
 	}
 	u.beats.Receive(datagram)
@@ -106,7 +108,7 @@ func (u *pulse) ring() {
 		return
 	}
 	u.alarm = node.Never
-	if u.runs() {
+	if u.beats != nil && u.runs() {
 		u.StepBy(u.beats.Step())
 	}
 }
