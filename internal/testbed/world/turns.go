@@ -16,6 +16,8 @@ type turns struct {
 	queued map[*plan.Zone][]queuedOrder
 	// open marks the jobs that have been taken up.
 	open map[any]bool
+	// answers has each zone's last. An order says how many moves that had, as an API's does, or they would all be told again.
+	answers map[*plan.Zone]*wire.View
 }
 
 type queuedOrder struct {
@@ -24,7 +26,7 @@ type queuedOrder struct {
 }
 
 func newTurns() turns {
-	return turns{queued: map[*plan.Zone][]queuedOrder{}, open: map[any]bool{}}
+	return turns{queued: map[*plan.Zone][]queuedOrder{}, open: map[any]bool{}, answers: map[*plan.Zone]*wire.View{}}
 }
 
 // takeUp starts a job, unless that is under way. The job calls end when it is over.
@@ -45,8 +47,11 @@ func (s *starter) give(zone *plan.Zone, order wire.Ask, done func(*wire.View)) {
 
 func (s *starter) sendFirst(zone *plan.Zone) {
 	first := s.queued[zone][0]
+	if last := s.answers[zone]; last != nil {
+		first.Term, first.Moved = last.Term, last.Moved
+	}
 	s.Start(s.Order(node.Agents(zone), first.Ask, func(view *wire.View) {
-		s.queued[zone] = s.queued[zone][1:]
+		s.queued[zone], s.answers[zone] = s.queued[zone][1:], view
 		if len(s.queued[zone]) > 0 {
 			s.sendFirst(zone)
 		}
