@@ -1,6 +1,7 @@
 package service
 
 import (
+	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -8,6 +9,8 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"strconv"
+	"strings"
 	"syscall"
 	"time"
 
@@ -81,8 +84,29 @@ func (m *storedMemory) encode() []byte {
 	return blob
 }
 
+// encode writes a storedMemory without reflection, since each move waits for it. There is one write at a time.
 func (s *memoryStore) encode(key keys.Point, facts map[node.Fact]uint64) []byte {
-	return (&storedMemory{Version: memoryVersion, Key: key, Owner: s.owner, Facts: facts}).encode()
+	if s.head == nil || key != s.headKey {
+		empty := storedMemory{Version: memoryVersion, Key: key, Owner: s.owner, Facts: map[node.Fact]uint64{}}
+		s.head, s.headKey = bytes.TrimSuffix(empty.encode(), []byte("}}")), key
+	}
+	const usualFact = 48
+	blob := append(make([]byte, 0, len(s.head)+usualFact*len(facts)), s.head...)
+	for fact, value := range facts {
+		if len(blob) > len(s.head) {
+			blob = append(blob, ',')
+		}
+		blob = strconv.AppendUint(append(appendName(blob, fact), ':'), value, 10)
+	}
+	return append(blob, "}}"...)
+}
+
+func appendName(blob []byte, fact node.Fact) []byte {
+	if needsEscape := func(r rune) bool { return r < ' ' || r > '~' || r == '"' || r == '\\' }; strings.ContainsFunc(string(fact), needsEscape) {
+		quoted, _ := json.Marshal(fact) //nolint:errchkjson // a string cannot fail
+		return append(blob, quoted...)
+	}
+	return append(append(append(blob, '"'), fact...), '"')
 }
 
 func readFirstVersion(folder string) (stored storedMemory, copied bool, err error) {
