@@ -29,7 +29,13 @@ type Log struct {
 	line         []byte
 }
 
-func windowSize() int { return max(16<<10, os.Getpagesize()) }
+// A window grows with its file up to mostPages, since unmapping one interrupts all of the process's loops.
+const leastPages, mostPages = 4, 64
+
+func windowSize(file int64) int {
+	page := os.Getpagesize()
+	return page * int(min(max(leastPages, file/int64(4*page)), mostPages))
+}
 
 // CreateLog starts a new file. A failed write stops the loop, since the run could not be judged.
 // With no path, the log keeps nothing.
@@ -66,8 +72,9 @@ func (l *Log) Add(r *history.Record) {
 // extend maps the next window. Writing its zeros first makes a full disk an error, not a SIGBUS.
 func (l *Log) extend() (err error) {
 	_ = unix.Munmap(l.window)
-	if _, err = l.file.WriteAt(make([]byte, windowSize()), l.size); err == nil {
-		l.window, err = unix.Mmap(int(l.file.Fd()), l.size, windowSize(), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	size := windowSize(l.size)
+	if _, err = l.file.WriteAt(make([]byte, size), l.size); err == nil {
+		l.window, err = unix.Mmap(int(l.file.Fd()), l.size, size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
 	}
 	if err != nil {
 		l.window = nil
@@ -87,7 +94,7 @@ func TrimLog(path string) (err error) {
 	if err != nil {
 		return err
 	}
-	tail := make([]byte, min(size, int64(windowSize())))
+	tail := make([]byte, min(size, int64(windowSize(size))))
 	from := size - int64(len(tail))
 	if _, err := file.ReadAt(tail, from); err != nil {
 		return err

@@ -25,7 +25,7 @@ func TestLogIsWholeWithoutACloseAndDropsATornRecord(t *testing.T) {
 	defer log.Close()
 
 	var wrote, read []string
-	for size := 1; size < 3*windowSize(); size *= 2 {
+	for size := 1; size < 3*windowSize(1<<30); size *= 2 {
 		wrote = append(wrote, strings.Repeat("x", size))
 		log.Add(&history.Record{Kind: history.Refused, Text: wrote[len(wrote)-1]})
 	}
