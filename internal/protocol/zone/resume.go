@@ -25,6 +25,7 @@ func (l *Leader) KeepEarlyOrder(m *link.Message, ask *wire.Ask) {
 }
 
 func (l *Leader) dropEarlyOrder(from node.ID) {
+	l.forgetAnswer(from)
 	l.early = slices.DeleteFunc(l.early, func(o earlyOrder) bool { return o.message.From == from })
 }
 
