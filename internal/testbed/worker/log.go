@@ -34,7 +34,7 @@ const leastPages, mostPages = 4, 64
 
 func windowSize(file int64) int {
 	page := os.Getpagesize()
-	return page * int(min(max(leastPages, file/int64(4*page)), mostPages))
+	return page * int(min(max(leastPages, file/int64(page)), mostPages))
 }
 
 // CreateLog starts a new file. A failed write stops the loop, since the run could not be judged.
