@@ -67,7 +67,7 @@ func (r *Replica) takeReceipt(m *link.Message, receipt *wire.Piece) {
 		o.heard, o.againAt = true, m.Arrived
 		wide := o.advance(m.Arrived, receipt.Offset)
 		if !wide {
-			o.rest(m)
+			o.rest(m, r.link)
 		}
 	}
 }
