@@ -23,6 +23,7 @@ func asideChecks() []check {
 		{countdown, "WITHOUT=COUNTDOWN_ENDS_LEASES", unproven},
 		{countdown, "WITHOUT=PROPOSAL_ENDS_LEASES", unproven},
 		{pinned, "WITHOUT=PIN_THE_PRIMARY", "Recloses"},
+		{pinned, "WITHOUT=PIN_A_SLOW_LEASE", "Recloses"},
 		{pinned, "WITHOUT=RENEW_THE_PINNED", unproven},
 		{pinned, "WITHOUT=PIN_IN_LOG", unproven},
 		{pinned, "WITHOUT=PIN_LAPSES", "Halted"},

@@ -11,6 +11,7 @@ func reachChecks() []check {
 
 		{slow, "", holds},
 		{slow, "WITHOUT=LEADER_WAITS_FOR_A_READING", "Overread"},
+		{slow, "WITHOUT=REST_AFTER_A_RUN", "Overread"},
 		{slow, "REACH=ANSWERED_AFTER_A_LOSS", reached},
 
 		{knock, "", holds},

@@ -2,12 +2,14 @@ package planted_test
 
 // Changes to side steps.
 var (
-	neverHeldUp       = change{"zone", "mo.change.SetHeldUp(true)", "mo.change.SetHeldUp(false)"}
-	noneBesideAPerson = change{"zone", "to == oneShot", "false"}
-	sideStepWaits     = change{"switching", "!c.waits(p, c.target(p, d))", "!c.waits(p, c.target(p, d)) && !(p.aside && c.waits(p, 2))"}
-	passOutOfTurn     = change{"switching", "!c.waits(p, c.target(p, d))", "!c.waits(p, p.sure+1)"}
-	countOneStep      = change{"switching", "\tstep := c.target(p, d)\n", "\tstep := p.sure + int(d)\n"}
-	stayAside         = change{"switching", "return p.most == p.sure && ", "return p.most == p.sure && !(p.aside && p.sure == sideStep) && "}
+	neverHeldUp         = change{"zone", "mo.change.SetHeldUp(true)", "mo.change.SetHeldUp(false)"}
+	countFromTheOpening = change{"zone", "(c.wantedAt != 0 && ", "(false && "}
+	neverRecall         = change{"zone", "return leasing && le.modes", "return false && leasing && le.modes"}
+	noneBesideAPerson   = change{"zone", "to == oneShot", "false"}
+	sideStepWaits       = change{"switching", "!c.waits(p, c.target(p, d))", "!c.waits(p, c.target(p, d)) && !(p.aside && c.waits(p, 2))"}
+	passOutOfTurn       = change{"switching", "!c.waits(p, c.target(p, d))", "!c.waits(p, p.sure+1)"}
+	countOneStep        = change{"switching", "\tstep := c.target(p, d)\n", "\tstep := p.sure + int(d)\n"}
+	stayAside           = change{"switching", "return p.most == p.sure && ", "return p.most == p.sure && !(p.aside && p.sure == sideStep) && "}
 )
 
 var asideBugs = []bug{
@@ -15,13 +17,21 @@ var asideBugs = []bug{
 	planting("wait-out-slow-writes-before-a-side-step", "Invariants",
 		change{"peer", "min(c.write, QuickWrite)", "c.write"}, change{"zone", "mo.phased+heldAnyway", "mo.phased+heldAnyway+mo.zone.Slowest(mo.moves(mo.in))"}),
 	planting("wait-afresh-after-each-election", "Invariants", change{"zone", "\tmo.countdowns.meet()\n", ""}),
+	planting("lease-a-slow-relay-after-the-order", "Invariants", neverRecall),
+	planting("count-the-hold-up-from-the-opening", "Invariants", countFromTheOpening),
+	planting("change-a-curve-beside-a-slow-lease", "P1", change{"zone", "c.wantedAt+heldAnyway", "c.wantedAt"}, change{"zone", " || h.anyLingers()", ""}),
 	planting("reclose-beside-a-person", "Invariants", noneBesideAPerson),
 	planting("pass-a-side-step-out-of-turn", "P1", passOutOfTurn),
 }
 
 var asideRules = []rule{
 	without("ASIDE_WHEN_HELD", "zone/AChangeIsHeldUpBySilenceOrByLastingTooLong", neverHeldUp),
-	without("ASIDE_AT_ONCE_IF_EPOCHS_ARE_SLOW", "ReclosingStopsInFiveSecondsAndFourHops", change{"zone", "mo.replica.RoundTrip() >= slowEpoch", "false"}),
+	without("ASIDE_AT_ONCE_IF_EPOCHS_ARE_SLOW", "ReclosingStopsInFiveSecondsOrFourHops", change{"zone", "mo.replica.RoundTrip() >= slowEpoch", "false"}),
+	without("HOLD_UP_COUNTS_FROM_THE_ORDER", "ReclosingStopsInFiveSecondsOrFourHops", countFromTheOpening),
+	without("PIN_A_SLOW_LEASE", "SideStepsDoNotWaitForSlowLeasesToEndInOrder", change{"zone", " || p.outlastsTheWait(now)", ""}),
+	without("RECALL_A_SLOW_LEASE", "AnOrderCallsOffALeaseThatASlowRelayHasYetToTake", neverRecall),
+	without("LEAVE_IT_TO_THE_TIMER", "ReclosingStopsInTimeBesideLeasedRelaysThatAnswerSlowly", change{"relay", " && s.fallsBackSoon(now)", " && false"}),
+	without("A_LATER_READING_ANSWERS", "ReclosingStopsInTimeBesideLeasedRelaysThatAnswerSlowly", change{"relay", "s.spared(g) || n.readSinceGrant()", "s.spared(g)"}),
 	without("ASIDE_WAITS_FOR_NOBODY", "switching/ARelayThatIsHeldUpStepsAsideAndGoesEitherWayFromThere", sideStepWaits),
 	without("PASSING_WAITS", "switching/AHealthyChangePassesTheSideStepByBothWays", passOutOfTurn),
 	without("COUNT_THE_PASSING", "switching/AHealthyChangePassesTheSideStepByBothWays", countOneStep),
@@ -31,7 +41,7 @@ var asideRules = []rule{
 	without("ASIDE_BESIDE_A_LEASE", "ReclosingStopsBesideALeaseThatDoesNotEnd", change{"zone", "h.endless(r) || mo.countdowns", "mo.countdowns"}),
 	without("ONLY_ASIDE_BESIDE_A_LEASE", "ReclosingStopsBesideALeaseThatDoesNotEnd", change{"zone", " || h.anyLingers()", ""}),
 	without("BACK_BESIDE_A_LEASE", "ReclosingReturnsBesideALeaseThatDoesNotEnd", change{"zone", "mo.leases.relays[r].report.Group == oneShot", "false"}),
-	without("PIN_THE_PRIMARY", "ReclosingStopsBesideALeaseThatAStuckBackupNeeds", change{"zone", "(pins{le}).due(r)", "false"}),
+	without("PIN_THE_PRIMARY", "ReclosingStopsBesideALeaseThatAStuckBackupNeeds", change{"zone", "(pins{le}).due(now, r)", "false"}),
 	without("RENEW_THE_PINNED", "ReclosingStopsBesideALeaseThatAStuckBackupNeeds", change{"zone", " || p.readOnLease(r) && halt{le.modes}.lingers(r)", ""}),
 	without("PIN_IN_LOG", "ReclosingStopsBesideALeaseThatAStuckBackupNeeds", change{"zone", "if (halt{le.modes}).endless(r) {", "if (halt{le.modes}).endless(r) && !le.leasable(r) {"}),
 	without("PIN_LAPSES", "APinEndsWithTheLeaseOfASilentRelay", change{"zone", "le.known.SetPinned(r, false)", ""}),

@@ -2,13 +2,17 @@ package planted_test
 
 var neverBusy = change{"relay", "awaitsAnswer := word.Reading > 0 &&", "awaitsAnswer := false &&"}
 
+var neverRest = change{"relay", "p.inARow >= mostInARow", "false"}
+
 var reachBugs = []bug{
 	planting("ask-a-slow-relay-without-end", "Invariants", neverBusy),
+	planting("give-a-slow-relay-no-rest", "Invariants", neverRest),
 }
 
 var reachRules = []rule{
 	without("SILENCE_IS_THE_LINKS", "ASlowRelaysSilenceIsNoticedAsSoonAsAnother", change{"peer", "min(c.write, QuickWrite)", "c.write"}),
 	without("LEADER_WAITS_FOR_A_READING", "ASlowRelayIsReadNoMoreOftenThanAQuickOne", neverBusy),
+	without("REST_AFTER_A_RUN", "ASlowRelayIsNotReadWithoutPauseWhileItsAnswersAreLost", neverRest),
 	without("AN_OVERDUE_READING_IS_SILENCE", "ASlowRelayThatStopsAnsweringIsSoonSilent", change{"peer", "if word.Overdue {", "if false {"}),
 	without("TWO_WRITES_FIT_A_LEASE", "ASlowRelayWhoseWritesTakeThreeTripsIsNotWornOut", change{"relay", " && 2*took <= s.leaseRoom()", ""}),
 	without("SLOW_NODE_SAYS_SO", "ANodeThatWaitsForItsDeviceIsNotSilentUntilItsLinkIs", change{"relay", ":= n.reassured.askedAgain && ", ":= false && "}),

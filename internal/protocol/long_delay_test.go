@@ -12,8 +12,8 @@ import (
 // If the agents are a round trip of 1 s or more apart, the epoch that opens a change names the side steps too.
 //
 //reference:protocol Changes of mode
-func TestReclosingStopsInFiveSecondsAndFourHops(t *testing.T) {
-	for hop, within := range map[time.Duration]time.Duration{150 * tick: 5 * time.Second, 450 * tick: 6800 * tick, 2 * time.Second: 8100 * tick} {
+func TestReclosingStopsInFiveSecondsOrFourHops(t *testing.T) {
+	for hop, within := range map[time.Duration]time.Duration{150 * tick: 5 * time.Second, 490 * tick: 5 * time.Second, 1200 * tick: 5 * time.Second, 2 * time.Second: 8100 * tick} {
 		for _, failure := range [][2]string{{"cut r0.2", "run 0s"}, {"run 0s", "cut r0.2"}, {"panel-3 r0.2", "run 0s"}} {
 			w := worldOf(withASideStep())
 			w.play(t, "order normal; run 1s; "+failure[0]) // an API is in touch with its zones before an order

@@ -124,3 +124,17 @@ func TestASlowRelayThatStopsAnsweringIsSoonSilent(t *testing.T) {
 	w.run(3100 * tick)
 	require.True(t, w.view(t).Relays[0].Silent)
 }
+
+// Its leader asks again and again, since it hears neither the answers nor the word that they are coming.
+func TestASlowRelayIsNotReadWithoutPauseWhileItsAnswersAreLost(t *testing.T) {
+	const watched = 20 * time.Second
+	w := distantWorld(withASideStep(), time.Second)
+	w.play(t, "order fast-trip; run 12s")
+	head := w.members[headRelay]
+	head.mute = true
+	w.run(4 * time.Second)
+	head.commands = 0
+	w.run(watched)
+	require.Positive(t, head.commands)
+	require.Less(t, time.Duration(head.commands)*time.Second, watched*2/3)
+}

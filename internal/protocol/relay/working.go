@@ -55,7 +55,7 @@ func (n *Node) reassure(now node.Time) node.Time {
 		word.Reading = slowest
 	}
 	awaitsWrite := n.reassured.askedAgain && n.spec.WriteBound > peer.QuickWrite
-	awaitsAnswer := word.Reading > 0 && n.state.pending
+	awaitsAnswer := word.Reading > 0 && (n.state.pending || now < n.pace.until)
 	n.reassured.askedAgain = false
 	if !n.owes() || (!awaitsWrite && !awaitsAnswer) {
 		return node.Never
@@ -63,7 +63,7 @@ func (n *Node) reassure(now node.Time) node.Time {
 	if now >= n.reassured.due {
 		n.link.Send(now, n.leader.Leader, new(word))
 		n.reassured.due = now + word.Within()
-		if awaitsAnswer && !word.Overdue {
+		if awaitsAnswer && n.state.pending && !word.Overdue {
 			n.reassured.due = min(n.reassured.due, n.state.overdueAt())
 		}
 	}

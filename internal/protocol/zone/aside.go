@@ -12,7 +12,8 @@ import (
 const (
 	// heldBySilence outlasts a healthy change, so that a busy machine's late answers make no more work for it.
 	heldBySilence = 500 * time.Millisecond
-	// heldAnyway is for a relay that answers and has not moved, however slow it may be. It is half of what is promised.
+	// heldAnyway is for a relay that answers and has not moved, however slow it may be. It is half of what is promised,
+	// and counts from the order, since leases and slow links can take all of it before the change opens.
 	heldAnyway = 2500 * time.Millisecond
 	// With a round trip of slowEpoch among the agents, a change will outlast that. Its first epoch names the side steps, which saves two hops.
 	slowEpoch = time.Second
@@ -20,15 +21,16 @@ const (
 
 // watchHoldUp tells an open change whether it is held up.
 func (mo *modes) watchHoldUp(now node.Time) {
+	mo.countdowns.watch(now)
 	if mo.in == 0 || len(mo.zone.Modes[mo.in-1].SideSteps) == 0 {
 		return
 	}
-	foreseen := mo.replica.RoundTrip() >= slowEpoch
-	if mo.phase != node.Entering || (mo.log.saved.Modes.Phase != node.Entering && !foreseen) {
+	overdue := mo.countdowns.overdue(now)
+	if mo.phase != node.Entering || (mo.log.saved.Modes.Phase != node.Entering && !overdue) {
 		mo.change.SetHeldUp(false)
 		return
 	}
-	outlasted := foreseen || mo.reached(now, mo.countdowns.end(mo.countdowns.inherited.HoldUp))
+	outlasted := overdue || mo.reached(now, mo.countdowns.end(mo.countdowns.inherited.HoldUp))
 	if !outlasted && !mo.reached(now, mo.phased+heldBySilence) {
 		return
 	}

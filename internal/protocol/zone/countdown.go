@@ -1,6 +1,7 @@
 package zone
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -23,6 +24,24 @@ type countdowns struct {
 	// inherited counts from the election.
 	inherited ledger.Countdowns
 	loggedAt  node.Time
+	// wantedAt is since when this leader has been making for a mode for fire from normal, or 0.
+	wantedAt node.Time
+}
+
+// watch follows that.
+func (c *countdowns) watch(now node.Time) {
+	switch {
+	case c.awaitsLeases():
+		c.wantedAt = cmp.Or(c.wantedAt, now)
+	case c.modes.phase != node.Entering:
+		c.wantedAt = 0
+	}
+}
+
+// overdue reports whether the order has waited for as long as it may before side steps are taken, or is bound to.
+func (c *countdowns) overdue(now node.Time) bool {
+	mo := c.modes
+	return mo.replica.RoundTrip() >= slowEpoch || (c.wantedAt != 0 && mo.reached(now, c.wantedAt+heldAnyway))
 }
 
 func (c *countdowns) meet() {

@@ -49,3 +49,24 @@ func TestOnlyARelaysOwnFailureExcusesItsReclosing(t *testing.T) {
 		assert.Equal(t, c.late, strings.Contains(fmt.Sprint(s.end().Invariants.Examples), "Reclosing:"), name)
 	}
 }
+
+func TestASideStepBesideALeaseCountsAsItsDefault(t *testing.T) {
+	const aside = 4
+	withSideSteps := func(p *plan.Plan) {
+		withModes(p)
+		z := p.Zones[0]
+		z.Modes = z.Modes[:1]
+		for r := range z.Relays {
+			z.Relays[r].Others = append(z.Relays[r].Others, z.Relays[r].Ladder[1])
+			z.Modes[0].SideSteps = append(z.Modes[0].SideSteps, plan.SideStep{Relay: r, To: aside})
+		}
+	}
+	ordered := func() *story {
+		s := begin(t, withSideSteps).emit(agents[0], node.Elected{Term: 1}).commit(1, 1)
+		return s.add(history.Record{Kind: history.Ordered, Text: plan.FastTrip})
+	}
+	broken := func(s *story) string { return fmt.Sprint(s.wait(ms).end().Promises.P1.Examples) }
+	assert.Equal(t, "[]", broken(ordered().fallBack(head).commit(aside, 2).grant(head, aside)), "the backup goes first")
+	assert.Contains(t, broken(ordered().commit(2, aside).grant(tail, aside)), "was not coordinated with its primary")
+	assert.Contains(t, broken(ordered().commit(2, 3).grant(tail, 3)), "was still leased")
+}

@@ -50,6 +50,10 @@ func (z *zone) allow(site int, level plan.Level) {
 // conditions returns what the groups of the moment need. The table says nothing of a relay that trips nothing, or of another mode.
 func (r *rule) conditions() (plan.Conditions, bool) {
 	switch {
+	case r.primary != nil && r.primary.isAsideBeside(r.backup):
+		return r.pair.Compatible[r.primary.top-1][r.backup.group-1], true
+	case r.primary != nil && r.backup.isAsideBeside(r.primary):
+		return r.pair.Compatible[r.primary.group-1][r.backup.top-1], true
 	case !r.backup.onLadder():
 		return nil, false
 	case r.primary == nil:
@@ -58,6 +62,11 @@ func (r *rule) conditions() (plan.Conditions, bool) {
 		return nil, false
 	}
 	return r.pair.Compatible[r.primary.group-1][r.backup.group-1], true
+}
+
+// isAsideBeside reports whether a relay is on a one-shot copy of its default, which has the same curves, while another is still leased.
+func (r *relay) isAsideBeside(other *relay) bool {
+	return other.onLadder() && other.group < other.top && r.group > r.top && r.stepsAside(r.top, r.group)
 }
 
 // holds reports whether the groups of the moment suit what the sites may give.
