@@ -68,7 +68,7 @@ func TestARunsSamplesAreTheReportsAndNoFasterThanTheFloor(t *testing.T) {
 	l, drawn, file := oneFeeder(t, "feeder-kill")
 	out, r := filepath.Join(t.TempDir(), "out"), new(result)
 	require.Zero(t, commands.Main([]string{"sim", file, "--out", out}, io.Discard, io.Discard))
-	require.NoError(t, r.read(out, false))
+	require.NoError(t, r.read(l, out, false))
 	report, err := check.Dir(out, check.Options{})
 	require.NoError(t, err)
 

@@ -24,8 +24,12 @@ type line struct {
 	rate int
 	more string
 	// kills gives the instants, in a run of some length, at which every leader is killed.
-	kills  func(random *rand.Rand, length time.Duration) []time.Duration
-	length time.Duration
+	kills func(random *rand.Rand, length time.Duration) []time.Duration
+	// servers gives the events that strike whole servers.
+	servers func(*rand.Rand) []string
+	// calmFrom, if set, is when a surge should have left no trace.
+	calmFrom time.Duration
+	length   time.Duration
 	// write is how long relays take to switch, if they are slow.
 	write time.Duration
 	// devices names the protocols by which they are reached, if any.
@@ -121,7 +125,7 @@ var (
 
 const second = time.Second
 
-var lines = []line{
+var lines = append([]line{
 	{name: "storm", utility: every, network: fibre, rate: 50, more: manyFaults, length: 55 * second, shows: storms, rivalled: true},
 	{name: "roomy-storm", utility: plain, network: fibre, rate: 200, more: fewFaults, length: 45 * second, shows: storms, rivalled: true, short: true},
 	{name: "feeder", utility: mixed, network: fibre, rate: 50, more: orders(orderGap), length: 10 * second, shows: feeders, rivalled: true, short: true},
@@ -147,7 +151,7 @@ var lines = []line{
 	{name: costPolled, utility: small, devices: "modbus", length: 6 * second},
 	{name: costEpochs, utility: small, devices: "dnp3", rate: 50, length: 6 * second},
 	{name: costMoves, utility: small, devices: "dnp3", more: orders(second), length: 6 * second},
-}
+}, serverLines...)
 
 const costIdle, costPolled, costEpochs, costMoves = "cost-idle", "cost-polled", "cost-epochs", "cost-moves"
 
@@ -209,7 +213,7 @@ func (l line) String() string { return l.name }
 
 // tuning is the rival's.
 func (l line) tuning() rival.Tuning {
-	if l.kills != nil || l.more == slowLeaders {
+	if l.kills != nil || l.servers != nil || l.more == slowLeaders {
 		return rival.Quick
 	}
 	calm := rival.Calm
@@ -231,6 +235,9 @@ func (l line) scenario(seed uint64, grid int, plan string) string {
 		for _, at := range l.kills(random, l.length) {
 			events = append(events, fmt.Sprintf(`{kind = "kill", target = "leader", count = %d, at = "%v", for = "500ms"}`, l.utility.feeders, at))
 		}
+	}
+	if l.servers != nil {
+		events = append(events, l.servers(random)...)
 	}
 	if plan == "" {
 		keys += ", " + l.utility.planning()

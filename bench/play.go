@@ -70,7 +70,7 @@ func (b *bench) play(l line, s *system, run int, r *result) error {
 		err = command(run[0], run[1:]...)
 	}
 	if err == nil {
-		err = r.read(out, s.rival)
+		err = r.read(l, out, s.rival)
 	}
 	if err == nil && !b.sim && !s.first {
 		err = r.readUsage(out)

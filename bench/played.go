@@ -23,7 +23,7 @@ func (b *bench) take(l line, r *result) error {
 	if err != nil {
 		return err
 	}
-	if err := r.read(b.played, false); err != nil {
+	if err := r.read(l, b.played, false); err != nil {
 		return err
 	}
 	r.Floors = l.floors(t, &b.machine)

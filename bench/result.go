@@ -42,12 +42,13 @@ type result struct {
 }
 
 // read checks a run's folder with this checkout's checker, whichever program played it.
-func (r *result) read(dir string, rival bool) error {
+func (r *result) read(l line, dir string, rival bool) error {
 	outages, saved, err := skim(dir)
 	if err != nil {
 		return err
 	}
 	tally := pool.NewTally(outages)
+	tally.CalmFrom = l.calmFrom
 	verdict, err := check.Dir(dir, check.Options{Samples: func(s check.Sample) {
 		tally.Add(s)
 		r.bursts.Add(s)

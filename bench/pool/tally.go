@@ -23,6 +23,9 @@ func WithBlocked(of check.Measure) Name { return Name(of) + " with blocked" }
 // Met names those that were open at some time between a leader's death and the next election.
 func Met(of check.Measure) Name { return Name(of) + " met" }
 
+// Afterwards names all that began once a surge should have passed.
+func Afterwards(of check.Measure) Name { return Name(of) + " afterwards" }
+
 // Outage is a time for which a zone had no leader.
 type Outage struct{ From, To time.Duration }
 
@@ -31,6 +34,8 @@ type Tally struct {
 	// Outages are by zone.
 	Outages map[int][]Outage
 	Series  map[Name]Series
+	// CalmFrom, if set, is when Afterwards begins.
+	CalmFrom time.Duration
 
 	mutex sync.Mutex
 	// first has the earliest move of each change that is under way.
@@ -57,6 +62,9 @@ func (t *Tally) Add(s check.Sample) {
 		t.Series[name] = series
 	}
 	add(WithBlocked(s.Of), s.Took)
+	if t.CalmFrom > 0 && s.At >= t.CalmFrom {
+		add(Afterwards(s.Of), s.Took)
+	}
 	first, begun := t.first[change{s.Zone, s.At}]
 	switch {
 	case s.Of == check.Switching && (!begun || s.Took < first):
