@@ -13,8 +13,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/epochrelay/epochrelay/internal/hosting/inventory"
+	"github.com/epochrelay/epochrelay/internal/hosting/nodelog"
 	"github.com/epochrelay/epochrelay/internal/hosting/scada"
-	"github.com/epochrelay/epochrelay/internal/hosting/service"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 )
 
@@ -78,7 +78,7 @@ func (o *scadaOptions) serve(cmd *cobra.Command, _ []string) error {
 	}
 	ctx, stop := signal.NotifyContext(cmd.Context(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
-	queue := service.NewLogQueue(cmd.ErrOrStderr())
+	queue := nodelog.NewQueue(cmd.ErrOrStderr())
 	defer queue.Flush()
 	log := slog.New(slog.NewJSONHandler(queue, nil))
 	outstation, err := o.awaitAPI(ctx, log)

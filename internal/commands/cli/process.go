@@ -10,6 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/epochrelay/epochrelay/internal/hosting/nodelog"
 	"github.com/epochrelay/epochrelay/internal/hosting/service"
 )
 
@@ -38,7 +39,7 @@ func (p *process) run(cmd *cobra.Command, count int, open func(*service.Runner) 
 	signal.Notify(hangups, syscall.SIGHUP)
 	defer signal.Stop(hangups)
 	signal.Ignore(syscall.SIGPIPE) // or a log's reader would take the nodes with it
-	log := service.NewLogQueue(cmd.ErrOrStderr())
+	log := nodelog.NewQueue(cmd.ErrOrStderr())
 	defer log.Flush()
 	slog.SetDefault(slog.New(slog.NewJSONHandler(log, &slog.HandlerOptions{Level: p.level})))
 

@@ -14,6 +14,7 @@ import (
 	"sync"
 
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
+	"github.com/epochrelay/epochrelay/internal/hosting/nodelog"
 	"github.com/epochrelay/epochrelay/internal/hosting/task"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
@@ -100,8 +101,7 @@ func (l *life) open(m Member) error {
 		return err
 	}
 	l.node, n.life = n, l
-	n.Observe(func(event node.Event) { logEvent(l.log, event) })
-	n.Observe((&unsent{log: l.log}).observe)
+	n.Observe(nodelog.Observer(l.log))
 	if err := l.process.Call(func() error { return l.listen(m) }); err != nil {
 		return err
 	}

@@ -1,4 +1,5 @@
-package service
+// Package nodelog writes what nodes do to their process's log, and never makes them wait for it.
+package nodelog
 
 import (
 	"log/slog"
@@ -6,6 +7,15 @@ import (
 
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
+
+// Observer returns what logs one node's events.
+func Observer(log *slog.Logger) func(node.Event) {
+	refusals := &unsent{log: log}
+	return func(event node.Event) {
+		logEvent(log, event)
+		refusals.observe(event)
+	}
+}
 
 // logEvent keeps to the debug level whatever happens at every change of a site.
 //

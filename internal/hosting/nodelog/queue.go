@@ -1,4 +1,4 @@
-package service
+package nodelog
 
 import (
 	"bytes"
@@ -14,23 +14,23 @@ const (
 	lastWait = time.Second
 )
 
-// LogQueue is a log's destination that never waits and never fails. Lines that the true one does not
+// Queue is a log's destination that never waits and never fails. Lines that the true one does not
 // take are dropped, and their count is logged once it takes any.
-type LogQueue struct {
+type Queue struct {
 	// lines has nil for Flush, which flushed answers.
 	lines   chan []byte
 	flushed chan struct{}
 	dropped atomic.Int64
 }
 
-// NewLogQueue returns a queue of JSON lines for a destination.
-func NewLogQueue(to io.Writer) *LogQueue {
-	q := &LogQueue{lines: make(chan []byte, queuedLines), flushed: make(chan struct{})}
+// NewQueue returns a queue of JSON lines for a destination.
+func NewQueue(to io.Writer) *Queue {
+	q := &Queue{lines: make(chan []byte, queuedLines), flushed: make(chan struct{})}
 	go q.drain(to)
 	return q
 }
 
-func (q *LogQueue) Write(line []byte) (int, error) {
+func (q *Queue) Write(line []byte) (int, error) {
 	select {
 	case q.lines <- bytes.Clone(line):
 	default:
@@ -39,7 +39,7 @@ func (q *LogQueue) Write(line []byte) (int, error) {
 	return len(line), nil
 }
 
-func (q *LogQueue) drain(to io.Writer) {
+func (q *Queue) drain(to io.Writer) {
 	defer close(q.flushed)
 	direct := slog.New(slog.NewJSONHandler(to, nil))
 	for line := range q.lines {
@@ -55,7 +55,7 @@ func (q *LogQueue) drain(to io.Writer) {
 }
 
 // Flush waits a moment for the lines so far. No later one is written.
-func (q *LogQueue) Flush() {
+func (q *Queue) Flush() {
 	late := time.After(lastWait)
 	select {
 	case q.lines <- nil:

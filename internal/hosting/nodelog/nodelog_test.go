@@ -1,4 +1,4 @@
-package service
+package nodelog
 
 import (
 	"bytes"
@@ -22,7 +22,7 @@ import (
 func TestALogThatNobodyReadsDropsLinesAndCountsThem(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		reader, writer := io.Pipe()
-		q := NewLogQueue(writer)
+		q := NewQueue(writer)
 		for i := range 1 + queuedLines + 7 {
 			_, _ = fmt.Fprintln(q, "line")
 			if i == 0 {
