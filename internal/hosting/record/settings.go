@@ -18,6 +18,8 @@ type Settings struct {
 	Days func() int
 	// Signer gives any goroutine the agent's present key. Without it, the record is not signed.
 	Signer func() *keys.Signer
+	// Grown, if set, is called after each write, on any goroutine.
+	Grown func()
 	// Tasks starts the writes.
 	Tasks task.Starter
 }

@@ -50,9 +50,15 @@ func (a *Agent) reach() (now time.Time, heard []node.Time) {
 
 func (a *Agent) flush() {
 	if a.flushing = a.recorder.Flush(a.reach()); a.flushing {
-		a.flusher.Set(a.node.Loop().Now() + write.FlushEvery)
+		a.flusher.Set(together(a.node.Loop().Now() + write.FlushEvery))
 	}
 }
+
+// choresApart is short enough that the agents whose turn it is delay no move.
+const choresApart = 50 * time.Millisecond
+
+// together brings a time forward a little, so that agents whose chores are due at about the same time share a wake-up and its packets.
+func together(at time.Duration) time.Duration { return at.Truncate(choresApart) }
 
 func (a *Agent) tellClock(reply bool) {
 	for _, id := range node.Agents(a.node.Config.Zone) {
@@ -64,7 +70,7 @@ func (a *Agent) tellClock(reply bool) {
 
 // lookAround compares clocks with the other agents, and has the agent's views say what is wrong.
 func (a *Agent) lookAround() {
-	a.looker.Set(a.node.Loop().Now() + record.CompareEvery)
+	a.looker.Set(together(a.node.Loop().Now() + record.CompareEvery))
 	if a.looking {
 		return // the node is suspended
 	}

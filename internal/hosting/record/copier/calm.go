@@ -8,6 +8,7 @@ import (
 
 // Only a leader adds to its record, and it does so every markEvery. So while a term lasts, a stream
 // that has had nothing for some time will have nothing later, unless a file is lost. It is asked seldom.
+// So is one whose agent says when it has grown.
 const calmAfter, calmEvery = 2 * record.MarkEvery, time.Minute
 
 // Follow takes in the agent's term. Call it before each Step.
@@ -34,7 +35,8 @@ func (s *stream) every() time.Duration {
 func (c *Copier) finish(now time.Time, s *stream) {
 	s.rest(now)
 	s.behind, s.compared = time.Time{}, true
-	if calm := c.term != 0 && now.Sub(c.termSeen) > calmAfter && now.Sub(s.fetched) > calmAfter; calm {
+	calm := c.term != 0 && now.Sub(c.termSeen) > calmAfter && now.Sub(s.fetched) > calmAfter
+	if announces := now.Sub(s.urged) < calmAfter; calm || announces {
 		s.due = now.Add(calmEvery - time.Duration(c.drift.Int64N(int64(calmEvery/2))))
 	}
 }

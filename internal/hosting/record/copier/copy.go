@@ -75,6 +75,12 @@ type stream struct {
 	// ended is set once the last reply to the question under way has come, which was about the offset lastAt.
 	ended  bool
 	lastAt int64
+	// reachesEnd is set if the last reply says that its text is the end of the record.
+	reachesEnd bool
+	// untold is set from when this agent's record has grown until the peer asks for it, which it is next urged to at tellAt.
+	// urged is when the peer last urged this one.
+	untold        bool
+	tellAt, urged time.Time
 	// compared is set once a round has ended.
 	compared bool
 	// It has had text to fetch from behind until fetched, and last could not write that at failed.
@@ -126,12 +132,16 @@ func (c *Copier) Due(now time.Time) time.Time {
 		if s.due.Before(due) {
 			due = s.due
 		}
+		if s.untold && s.tellAt.Before(due) {
+			due = s.tellAt
+		}
 	}
 	return due
 }
 
 // Step returns the questions that are due.
 func (c *Copier) Step(now time.Time) (notes []Note, err error) {
+	notes = c.announce(now)
 	for _, s := range c.streams {
 		if now.Before(s.due) {
 			continue
@@ -200,7 +210,7 @@ func (c *Copier) ask(now time.Time, s *stream) (_ []Note, err error) {
 		}
 	}
 	s.had, s.ended = n.extent, false
-	n.Compared = c.Compared()
+	n.Compared, n.Ends = c.Compared(), s.compared && !s.urged.IsZero()
 	c.numbered++
 	s.patience, n.Pieces = min(cmp.Or(s.patience, firstPatience), CopyEvery), s.pace.pieces()
 	n.Number, s.number, s.asked, s.due = c.numbered, c.numbered, now, now.Add(s.patience)
@@ -230,6 +240,10 @@ func (c *Copier) Hear(now time.Time, from node.ID, text []byte) (notes []Note, e
 		return nil, err
 	}
 	if !n.Reply {
+		if s := c.stream(from, false); s != nil && !n.List && n.Of == 0 {
+			s.untold = false // it goes on until it has all
+		}
+		n.Ends = n.Ends && !c.leaving // only another question shows that the text has been stored
 		replies, err := serve(c.settings, n)
 		for i := 0; err == nil && i < len(replies); i++ {
 			notes = append(notes, replies[i].to(from))
@@ -265,7 +279,7 @@ func (c *Copier) Hear(now time.Time, from node.ID, text []byte) (notes []Note, e
 		}
 	}
 	if current && !n.More {
-		s.ended, s.lastAt = true, n.Size
+		s.ended, s.lastAt, s.reachesEnd = true, n.Size, n.Ends
 	}
 	// Only one answer to a question leads to the next, or repeats would multiply.
 	if !s.ended || !current {
@@ -280,7 +294,7 @@ func (c *Copier) Hear(now time.Time, from node.ID, text []byte) (notes []Note, e
 	if n.Number == s.number {
 		s.patience = max(leastPatience, 2*now.Sub(s.asked))
 	}
-	if s.inheritance == nil && fits && n.saysWhole() {
+	if whole := (fits && n.saysWhole()) || s.reachesEnd; whole && s.inheritance == nil {
 		c.finish(now, s)
 		return nil, nil
 	}

@@ -31,6 +31,7 @@ func (c *Copier) noteServed(reply note) {
 
 // urge begins a round at the next Step, unless one is under way.
 func (s *stream) urge(now time.Time) {
+	s.urged = now
 	if s.number == 0 {
 		s.due = now
 	}

@@ -36,8 +36,10 @@ type note struct {
 	Differs bool
 	// More replies to the same question are on their way.
 	More bool
-	// Urge is set in a reply to no question, from an agent that is about to stop.
+	// Urge is set in a reply to no question, from an agent whose record has grown, or that is about to stop.
 	Urge bool
+	// Ends, in a question, asks to be told if the last Text is the end of the record. In the last reply, it says so.
+	Ends bool
 	// Compared says that the asker has been through all of its peers' records once.
 	Compared bool
 	// List asks which copies the server has of the first day from File on, and Held says.
@@ -50,7 +52,7 @@ func (n *note) saysWhole() bool { return len(n.Text) == 0 && n.Next == "" && !n.
 
 func (n *note) Fields(c *codec.Codec) {
 	codec.Whole(c, &n.Version)
-	codec.Flags(c, &n.Reply, &n.Differs, &n.More, &n.List, &n.Urge, &n.Compared)
+	codec.Flags(c, &n.Reply, &n.Differs, &n.More, &n.List, &n.Urge, &n.Compared, &n.Ends)
 	codec.Whole(c, &n.Number)
 	codec.Whole(c, &n.Pieces)
 	codec.Whole(c, &n.Of)

@@ -15,7 +15,8 @@ const pieceBytes = 1000
 
 // serve answers a question about the agent's own record, or about its copies.
 func serve(s record.Settings, n note) ([]note, error) {
-	n.Reply = true
+	asksEnd := n.Ends
+	n.Reply, n.Ends = true, false
 	switch {
 	case n.List:
 		return list(s, n)
@@ -24,8 +25,15 @@ func serve(s record.Settings, n note) ([]note, error) {
 	}
 	if n.File != "" {
 		replies, err := pieces(filepath.Join(s.Dir, n.File), n)
-		if err != nil || replies[0].Differs || len(replies[0].Text) > 0 {
+		if err != nil || replies[0].Differs {
 			return replies, err
+		}
+		if len(replies[0].Text) > 0 {
+			if last := &replies[len(replies)-1]; asksEnd && len(last.Text) < pieceBytes {
+				next, failure := firstDay(dayAfter(n.File), s.Dir)
+				last.Ends = next == "" && failure == nil
+			}
+			return replies, nil
 		}
 	}
 	var err error
