@@ -10,6 +10,9 @@ var (
 
 var quietBugs = []bug{
 	planting("never-read-a-quiet-relay-afresh", "Invariants", neverReadAfresh),
+	planting("routine-before-a-reading-is-answered", "Invariants", routineTooSoon),
+	planting("new-leader-spares-a-quiet-relay", "Invariants", newLeaderSpares),
+	planting("ignore-a-quiet-relays-events", "Invariants", deafToEvents),
 	planting("date-a-quiet-reading-by-its-answer", "Invariants", ageOfTheAnswer),
 }
 

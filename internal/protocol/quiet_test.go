@@ -54,8 +54,8 @@ func (w *world) commandsIn(t *testing.T, story string) (each []int) {
 	return each
 }
 
-// A quiet relay costs no more in a change that has stalled, in local control or while it cannot be read. After any change it is
-// read again in 4 s at most, and then at twice the last gap, until that is its `integrity_s`.
+// A quiet relay costs no more in a change that has stalled, in local control or while it cannot be read. In those last two, and while
+// it is picked up, the gap between its readings doubles until that is its `integrity_s`.
 //
 //reference:protocol Leases and sites
 func TestAQuietRelayIsReadOnlyAtItsPolls(t *testing.T) {

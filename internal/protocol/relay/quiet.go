@@ -11,13 +11,16 @@ import (
 // A quiet relay reports its own changes over a link that is paid for by the byte. Its node reads it after each report, for each
 // grant that is not routine, and otherwise seldom. zone/quiet.go is the other half.
 
-// restsUntil puts off a reading that only the clock calls for. A quiet relay is left for as long as it has stood as it does, so
-// one that is picked up, a person's or out of reach for days costs no more than an idle one. A rollout needs readings at once.
+// restsUntil puts off a reading that only the clock calls for. A quiet relay that is picked up, a person's or out of reach
+// is left for as long as it has been so, and soon costs no more than an idle one. A rollout needs readings at once.
 func (s *state) restsUntil(due node.Time) node.Time {
 	if !s.spec.Quiet() || s.fenced || due <= s.sent {
 		return due
 	}
 	longest := s.spec.Watch
+	if s.readable && s.Group == s.base && !s.Local && !s.PickedUp && !s.unwritable() {
+		return s.sent + longest // nothing waits for its next change
+	}
 	if s.doubt == device.WrongStamp {
 		longest = min(longest, watchInterval) // somebody is about to load it, and settings may change with no event
 	}

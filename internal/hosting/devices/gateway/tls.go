@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"bytes"
 	"context"
 	"crypto/tls"
 	"crypto/x509"
@@ -8,6 +9,8 @@ import (
 	"fmt"
 	"net"
 	"os"
+	"slices"
+	"sync"
 	"time"
 )
 
@@ -34,24 +37,54 @@ func (d Device) tlsConfig() (config *tls.Config, _ error) {
 	if d.CA == "" {
 		return config, nil
 	}
-	authorities, err := os.ReadFile(d.CA)
+	var texts [3][]byte
+	for i, file := range d.tlsFiles() {
+		if file == "" {
+			continue
+		}
+		text, err := os.ReadFile(file)
+		if err != nil {
+			return nil, fmt.Errorf("%s: %w", [...]string{"ca", "certificate", "key"}[i], err)
+		}
+		texts[i] = text
+	}
+	own, err := d.parseTLS(texts)
 	if err != nil {
-		return nil, fmt.Errorf("ca: %w", err)
+		return nil, err
 	}
 	name, _, _ := net.SplitHostPort(d.Address) // it has been checked
-	config = &tls.Config{ServerName: name, RootCAs: x509.NewCertPool()}
-	if !config.RootCAs.AppendCertsFromPEM(authorities) {
+	return &tls.Config{ServerName: name, RootCAs: own.authorities, Certificates: own.certificates}, nil
+}
+
+func (d Device) tlsFiles() [3]string { return [...]string{d.CA, d.Certificate, d.Key} }
+
+// credentials is what some texts of a profile's files come to.
+type credentials struct {
+	texts        [3][]byte
+	authorities  *x509.CertPool
+	certificates []tls.Certificate
+}
+
+// parsedCredentials has the last for each set of files, since thousands of connections share one, and each keeps what it is given.
+var parsedCredentials sync.Map
+
+func (d Device) parseTLS(texts [3][]byte) (*credentials, error) {
+	if last, known := parsedCredentials.Load(d.tlsFiles()); known && slices.EqualFunc(last.(*credentials).texts[:], texts[:], bytes.Equal) {
+		return last.(*credentials), nil
+	}
+	parsed := &credentials{texts: texts, authorities: x509.NewCertPool()}
+	if !parsed.authorities.AppendCertsFromPEM(texts[0]) {
 		return nil, fmt.Errorf("ca: %s has no certificate in PEM", d.CA)
 	}
-	if d.Certificate == "" {
-		return config, nil
+	if d.Certificate != "" {
+		own, err := tls.X509KeyPair(texts[1], texts[2])
+		if err != nil {
+			return nil, fmt.Errorf("certificate %s and key %s: %w", d.Certificate, d.Key, err)
+		}
+		parsed.certificates = []tls.Certificate{own}
 	}
-	own, err := tls.LoadX509KeyPair(d.Certificate, d.Key)
-	if err != nil {
-		return nil, fmt.Errorf("certificate %s and key %s: %w", d.Certificate, d.Key, err)
-	}
-	config.Certificates = []tls.Certificate{own}
-	return config, nil
+	parsedCredentials.Store(d.tlsFiles(), parsed)
+	return parsed, nil
 }
 
 func handshake(ctx context.Context, conn net.Conn, config *tls.Config, timeout time.Duration) (net.Conn, error) {
