@@ -84,6 +84,21 @@ func TestTLSNeedsTheRightCertificateAtEachEnd(t *testing.T) {
 	}
 }
 
+func TestConnectionsShareTheirCredentialsUntilThoseAreRenewed(t *testing.T) {
+	d := Device{Address: "relay:1"}
+	d.CA, _ = certified(t)
+	config := func() *tls.Config {
+		c, err := d.tlsConfig()
+		require.NoError(t, err)
+		return c
+	}
+	first := config()
+	require.Same(t, first.RootCAs, config().RootCAs)
+	renewed, _ := certified(t)
+	require.NoError(t, os.Rename(renewed, d.CA))
+	require.False(t, first.RootCAs.Equal(config().RootCAs))
+}
+
 func TestAProfileWithHalfOfTLSIsRefused(t *testing.T) {
 	require.ErrorContains(t, Device{Address: "relay:1", CA: "ca", Key: "key"}.checkConnection(), "it and key go together")
 	require.ErrorContains(t, Device{Address: "relay:1", Certificate: "crt", Key: "key"}.checkConnection(), "ca: none is given")
