@@ -26,6 +26,7 @@ type Bench struct {
 	answers chan device.Answer
 	// profile is the relay's, whose timeout the driver may exceed.
 	profile gateway.Device
+	paired  bool
 	note
 	// Close ends the connection, and lets the relay's node start.
 	Close func()
@@ -43,13 +44,13 @@ func OpenBench(c *Config, modesAlone bool, log *slog.Logger) (*Bench, error) {
 	case (modesAlone || !c.Relay.Leased()) && c.Relay.Others == 0:
 		return nil, relay.ErrNothingToTest
 	}
-	b := &Bench{answers: make(chan device.Answer, 1), profile: *c.Device, note: noteOf(c, log)}
+	b := &Bench{answers: make(chan device.Answer, 1), profile: *c.Device, paired: c.Paired, note: noteOf(c, log)}
 	profile := *c.Device
 	if !c.Relay.Leased() {
 		profile = profile.Patient()
 	}
 	driver, err := gateway.NewRelayDriver(gateway.Host{
-		Now: host.Now, Post: func(input func(node.Time)) { input(host.Now()) }, Log: log, Path: c.Path, Commissioning: true,
+		Now: host.Now, Post: func(input func(node.Time)) { input(host.Now()) }, Log: log, Path: c.Path, Commissioning: true, MustSelect: c.Paired,
 	}, profile)
 	if err != nil {
 		return nil, err
@@ -104,8 +105,8 @@ func (b *Bench) Do(command device.Command) device.Answer {
 	return <-b.answers
 }
 
-// Direct implements relay.Bench.
-func (b *Bench) Direct() bool { return b.profile.Direct }
+// Direct implements relay.Bench. A relay with two nodes needs its fence as one behind a converter does.
+func (b *Bench) Direct() bool { return b.profile.Direct && !b.paired }
 
 // CyclePower implements relay.Bench.
 func (b *Bench) CyclePower() { b.Ask() }

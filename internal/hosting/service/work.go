@@ -42,8 +42,6 @@ func (n *Node) NewWork(log *slog.Logger) (Work, error) {
 			return Work{}, &DataError{err}
 		}
 		return work, nil
-	case c.Paired:
-		return Work{}, errors.New("this build cannot run a relay that has a standby")
 	case role == node.RoleRelay && c.Device != nil:
 		return n.relayWork(log)
 	case role == node.RoleSite && c.Device != nil && c.Site.Site.Control == plan.Switched:

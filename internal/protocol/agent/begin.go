@@ -66,7 +66,7 @@ func (a *Agent) hearBegin(now node.Time, order *wire.Begin) {
 	if stale || impossible || !a.replica.Unbegun() {
 		return
 	}
-	b.order, b.base, b.started, b.askAt, b.unheard = order, order.Base, now, now, fieldNodes(a.zone)
+	b.order, b.base, b.started, b.askAt, b.unheard = order, order.Base, now, now, fieldNodes(a.zone, a.cfg.Standbys)
 }
 
 func (b *beginning) hear(m *link.Message, body codec.Value) {

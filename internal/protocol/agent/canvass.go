@@ -67,7 +67,7 @@ func (c *canvass) start(now node.Time, stage canvassStage, call *wire.Canvass, f
 
 func (a *Agent) callCanvass(now node.Time, spared []node.ID) {
 	call := &wire.Canvass{Term: a.leader.Term(), Number: a.canvass.Number + 1, Trip: a.leader.FieldTrip(), Spared: spared}
-	a.canvass.start(now, counting, call, fieldNodes(a.zone))
+	a.canvass.start(now, counting, call, fieldNodes(a.zone, a.cfg.Standbys))
 }
 
 func (a *Agent) hearCanvass(now node.Time, m *link.Message, body codec.Value) {
@@ -100,7 +100,7 @@ func (a *Agent) hearFellow(now node.Time, m *link.Message, body *wire.Canvass) {
 		c.results[m.From] = *body
 	case body.Done || !a.replica.Recovered() || a.replica.DiskFailing():
 	case !same && m.Newest:
-		c.start(now, helping, body, fieldNodes(a.zone))
+		c.start(now, helping, body, fieldNodes(a.zone, a.cfg.Standbys))
 		c.asker, c.Operators = m.From, a.operatorsSince(now-operatedWithin)
 	case same && c.Done:
 		a.link.Send(now, m.From, &c.Canvass)

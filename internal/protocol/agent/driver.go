@@ -14,12 +14,15 @@ import (
 // The driver knows things of the agent's machine that the agent does not. It decides nothing by
 // them, but for the disk's trust.
 
-// fieldNodes lists a zone's relays and sites that have a node.
-func fieldNodes(zone *plan.Zone) (ids []node.ID) {
+// fieldNodes lists a zone's relays and sites that have a node, and the standbys of some relays.
+func fieldNodes(zone *plan.Zone, standbys []int) (ids []node.ID) {
 	for i := range zone.Relays {
 		if !zone.Relays[i].IsFuse() {
 			ids = append(ids, node.Relay(zone.Index, i))
 		}
+	}
+	for _, i := range standbys {
+		ids = append(ids, node.Standby(zone.Index, i))
 	}
 	for i := range zone.Sites {
 		ids = append(ids, node.Site(zone.Sites[i].Index))

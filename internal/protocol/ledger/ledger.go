@@ -59,6 +59,8 @@ type Entry struct {
 	// Lineage has the reigns that are new. Witnessed ends it, since every witness has borne it out.
 	Lineage   Lineage
 	Witnessed bool
+	// Stints says which node serves each relay that has two. A new log has none.
+	Stints Stints
 
 	// allNotes is set in an entry of version 2 that has an order, since its notes replace all others.
 	allNotes bool
@@ -127,9 +129,9 @@ func (e *Entry) Fields(c *codec.Codec) {
 	chosen, origin, preceded := len(e.Chosen) > 0, e.Origin.Epoch != 0, len(e.Precedents) > 0
 	later, resumed := len(e.Origin.Later) > 0, e.Resumed.Term != 0
 	hazards, counting := len(e.Hazards) > 0, e.Countdowns != Countdowns{}
-	reigns := len(e.Lineage) > 0
+	reigns, stints := len(e.Lineage) > 0, len(e.Stints) > 0
 	diverted, stops, left := false, e.Stops != Stops{}, e.Left != 0
-	codec.Flags(c, &old.declined, &chosen, &origin, &preceded, &hazards, &e.Unbriefed, &counting, &later, &resumed, &reigns, &e.Witnessed, &diverted, &e.Alone, &stops, &left)
+	codec.Flags(c, &old.declined, &chosen, &origin, &preceded, &hazards, &e.Unbriefed, &counting, &later, &resumed, &reigns, &e.Witnessed, &diverted, &e.Alone, &stops, &left, &stints)
 	wire.Modes(c, &e.Modes)
 	if v == 2 {
 		codec.List(c, &old.notes, wire.NoteHead)
@@ -190,6 +192,9 @@ func (e *Entry) Fields(c *codec.Codec) {
 	}
 	if left {
 		codec.Whole(c, &e.Left)
+	}
+	if stints {
+		codec.Plain(c, (*[]Stint)(&e.Stints), codec.Whole)
 	}
 }
 
@@ -315,7 +320,7 @@ func (e *Entry) Fold(later *Entry) {
 	e.Released, e.Switches, e.Origin = later.Released, later.Switches, later.Origin
 	e.Unbriefed, e.Resumed, e.Left = later.Unbriefed, later.Resumed, later.Left
 	e.Alone, e.Stops = later.Alone, cmp.Or(later.Stops, e.Stops)
-	e.Absent = later.Absent
+	e.Absent, e.Stints = later.Absent, later.Stints
 	e.Hazards, e.Countdowns = later.Hazards, later.Countdowns
 	e.Lineage = e.Lineage.With(later.Lineage...)
 	if later.Witnessed {

@@ -39,7 +39,7 @@ func (le *leases) mayGoAhead(r int, c *node.Certificate) bool {
 }
 
 func (le *leases) sendAhead(now node.Time, r int, move offer, c *node.Certificate) {
-	if move.group == plan.Inactive {
+	if move.group == plan.Inactive || le.stints.holdsBack(now, r, move) {
 		return
 	}
 	relay := &le.relays[r]

@@ -100,7 +100,7 @@ func (a *armer) offer(now node.Time, r int, c *node.Certificate, phase node.Phas
 		return offer{}
 	}
 	after := mo.change.MayArm(r, mo.direction(), a.together)
-	if after == nil || !a.wants(r, c.Groups[r], phase) || !mo.mayShift(now, r) {
+	if after == nil || !a.wants(r, c.Groups[r], phase) || !mo.mayShift(now, r) || !a.leases.stints.mayMove(now, r) {
 		return offer{}
 	}
 	// The stamp is as old as the relay's last report, which on a metered link may be long ago.

@@ -77,7 +77,7 @@ func (b *briefing) end(now node.Time) {
 	due := slices.DeleteFunc(b.warnings, func(o wire.MissedOrder) bool { return o.From > latest })
 	for some := range slices.Chunk(due, wire.MostMissed) {
 		for r := range b.zone.Relays {
-			b.link.Send(now, node.Relay(b.zone.Index, r), &wire.Missed{Orders: some})
+			b.tellNodes(now, r, &wire.Missed{Orders: some})
 		}
 	}
 	b.unbriefed, b.resumed, b.warnings = false, wire.Point{}, nil

@@ -16,7 +16,7 @@ import (
 
 // isOut reports whether the zone does without a relay.
 func (mo *modes) isOut(r int) bool {
-	return mo.out == mo.leases.relays[r].ID && mo.log.saved.Modes.Out == mo.out
+	return mo.out == mo.leases.relays[r].ID.Principal() && mo.log.saved.Modes.Out == mo.out
 }
 
 // spares reports whether a mode is proven without the relay that is out, if any is.
@@ -34,7 +34,7 @@ func (mo *modes) orderBypass(now node.Time, b *wire.Bypass) bool {
 	if b.Relay >= len(mo.leases.relays) {
 		return false
 	}
-	switch id := mo.leases.relays[b.Relay].ID; {
+	switch id := mo.leases.relays[b.Relay].ID.Principal(); {
 	case b.InService:
 		if mo.unknown() && mo.out == id {
 			mo.out, mo.outAskedBack = 0, false // it was named by mistake, and nothing has moved without it
@@ -123,7 +123,7 @@ func (mo *modes) readInPlace(now node.Time, r int) bool {
 	switch {
 	case unread || report.Unsure || report.Local:
 		return false
-	case mo.out != relay.ID:
+	case mo.out != relay.ID.Principal():
 		atRest := !mo.unknown() && mo.phase == node.Closed
 		return atRest && !mo.people.have(r) && !mo.people.releasing(r) && mo.zone.Relays[r].Fallback(report.Group) == mo.place(r)
 	case !mo.returning() || mo.in == 0 && !mo.leases.ended(now):

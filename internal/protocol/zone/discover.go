@@ -14,7 +14,7 @@ import (
 
 // doubt returns the relay that an operator must speak for before the mode is found, if any.
 func (mo *modes) doubt() node.ID {
-	remembered := []node.ID{mo.doubted}
+	remembered := append([]node.ID{mo.doubted}, mo.leases.stints.bypasses()...)
 	for r := range mo.leases.relays {
 		remembered = append(remembered, mo.leases.relays[r].report.Out, mo.leases.relays[r].report.OutBefore)
 	}
@@ -39,7 +39,7 @@ func (mo *modes) read(now node.Time, out node.ID) (g switching.Reading, complete
 		relay, planned := &mo.leases.relays[r], &mo.zone.Relays[r]
 		g.Groups = append(g.Groups, planned.Default())
 		switch {
-		case relay.ID == out:
+		case relay.ID.Principal() == out:
 			g.Out = r
 		case len(planned.Others) == 0:
 		case !relay.Answered || relay.report.Unsure:

@@ -62,7 +62,7 @@ func (b *briefing) hear(m *link.Message, body codec.Value) {
 	if !ok || q == nil || m.SentAfter < q.begins {
 		return
 	}
-	q.hear(m.From, word)
+	q.hear(m.From.Principal(), word)
 	for _, order := range word.Orders {
 		if !slices.Contains(b.warnings, order) {
 			b.warnings = append(b.warnings, order)
@@ -117,7 +117,7 @@ func (q *inquiry) ask(now node.Time, t *tenure, every time.Duration) (silent []i
 	if len(silent) > 0 && t.reached(now, q.askAt) {
 		q.askAt = now + every
 		for _, r := range silent {
-			t.link.Send(now, node.Relay(t.zone.Index, r), new(wire.Missed))
+			t.tellNodes(now, r, new(wire.Missed))
 		}
 	}
 	return silent

@@ -195,7 +195,7 @@ func (d *desk) takeBypass(m *link.Message, ask *wire.Ask) {
 	d.record(subjectOf(b), b.Relay, ask.Author, done)
 	switch {
 	case !done || b.Out || b.InService:
-	case d.modes.out == d.leases.relays[b.Relay].ID:
+	case d.modes.out == d.leases.relays[b.Relay].ID.Principal():
 		d.modes.overrule(b.Relay, givenAfter(m, ask))
 	case b.Prepare:
 		d.people.restoreRelay(m, ask, b.Relay) // a crew may have bypassed it, and never had it declared out

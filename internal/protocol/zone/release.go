@@ -82,7 +82,7 @@ func (pe *people) watch() {
 // detour lists the relays that must go back by another mode's order before the zone's own change may go on. Modes
 // share groups, so released relays can leave some of the zone's own on an order that they never set out on.
 func (pe *people) detour() (relays []int) {
-	if pe.modes.phase == node.Closed || pe.modes.change.InOrder() || slices.ContainsFunc(pe.leases.relays, func(relay relayState) bool { return pe.have(relay.ID.Index()) && relay.ID != pe.modes.out }) {
+	if pe.modes.phase == node.Closed || pe.modes.change.InOrder() || slices.ContainsFunc(pe.leases.relays, func(relay relayState) bool { return pe.have(relay.ID.Index()) && relay.ID.Principal() != pe.modes.out }) {
 		return nil
 	}
 	order, off := pe.standing().Detour()
@@ -237,6 +237,6 @@ func (pe *people) describeRelease(r int, view *wire.RelayView) {
 		ahead = pe.movingBeside(r)
 	}
 	if ahead != switching.Nobody {
-		view.WaitsFor = pe.leases.relays[ahead].ID
+		view.WaitsFor = pe.leases.relays[ahead].ID.Principal()
 	}
 }

@@ -50,6 +50,7 @@ func (l *Leader) describeRelay(now node.Time, r int) wire.RelayView {
 	if age := l.stays.present[r].heard(now); view.Metered && age != node.Never {
 		view.AgeMS = age.Milliseconds() + 1
 	}
+	view.Standby, view.Covered = relay.ID.IsStandby(), l.leases.stints.covered(now, r)
 	view.Astray = l.people.at[r].holder == astray || relay.report.Inferred
 	if l.modes.change != nil && l.modes.phase != node.Closed {
 		d := l.modes.direction()
@@ -59,7 +60,7 @@ func (l *Leader) describeRelay(now node.Time, r int) wire.RelayView {
 	view.Awaited = view.Awaited || l.switches.serving() && l.switches.atBaseOf(l.modes.goal()) && l.switches.obstructs(r, l.modes.goal())
 	view.Awaited = view.Awaited || crossing{l.modes}.barredBy(r) || halt{l.modes}.keepsClosed(r)
 	l.people.describeRelease(r, &view)
-	view.Spared = l.modes.unknown() && l.modes.declarable(now, relay.ID)
+	view.Spared = l.modes.unknown() && l.modes.declarable(now, relay.ID.Principal())
 	view.InPlace, view.Unasked = l.modes.readInPlace(now, r), relay.report.Answered < l.modes.words[r].sinceOrder
 	if relay.pass != view.Pass {
 		view.Digest = relay.pass

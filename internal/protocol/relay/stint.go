@@ -1,0 +1,128 @@
+package relay
+
+import (
+	"time"
+
+	"github.com/epochrelay/epochrelay/internal/protocol/device"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+	"github.com/epochrelay/epochrelay/internal/protocol/wire"
+)
+
+// One of a relay's two nodes serves it only in a stint of its own. It starts each as if it had no memory of the device, since
+// its twin may have moved that, and writes only under a right that a grant has given it. zone/stints.go is the other half.
+
+// hangUpAfter is how long a node keeps its line with no word from a leader. A relay may have only one connection, and a node
+// that is cut off cannot be told that its twin needs it. It outlasts the wait between a leader's questions, and an election.
+const hangUpAfter = 7 * time.Second
+
+// stint is a paired node's standing.
+type stint struct {
+	// number is 0 while it stands by.
+	number uint64
+	// looksUntil is set by an operator who needs a reading while no leader can have one made.
+	looksUntil node.Time
+	onLine     bool
+	// right is the last moment at which a write may leave, or 0.
+	right node.Time
+	// orphaned is set while a command from before this stint has yet to be answered.
+	orphaned bool
+}
+
+// sharedRelay is a paired node's device. Every write goes through it, even a probe that no grant has asked for.
+type sharedRelay struct {
+	device.Line
+	stint *stint
+}
+
+// Do implements device.Relay.
+func (r sharedRelay) Do(command device.Command) {
+	command.By = min(command.By, r.stint.right)
+	r.Line.Do(command)
+}
+
+// followStint takes in the leader's newest grant, and reports whether the node serves. Only one in full names the stint.
+func (n *Node) followStint(g *wire.Grant, newTerm bool) bool {
+	if !n.cfg.Paired {
+		return true
+	}
+	if named := g.Stint != 0 || newTerm; named && g.Stint != n.stint.number {
+		n.beginStint(n.state.grantedAt, g.Stint)
+	}
+	n.newest, n.stint.right = g.Number, max(n.stint.right, g.Until)
+	return n.stint.number != 0
+}
+
+// standBy takes in a leader's word that the node does not serve. That has the number of the relay's last grant, which it follows.
+func (n *Node) standBy(now node.Time, from node.ID, boot uint64, g *wire.Grant) {
+	term := n.leader.Term
+	if !n.leader.Admit(&n.cfg, from, boot, g.Term, g.Certificate) || (g.Term == term && g.Number < n.newest) {
+		return
+	}
+	n.newest = g.Number
+	if n.stint.number != 0 {
+		n.beginStint(now, 0)
+	}
+	n.hearOut(g, n.cfg.Memory)
+	n.link.Send(now, from, &wire.RelayReport{Term: g.Term, Answered: g.Number, Unsure: true, Out: n.out, OutBefore: n.outBefore})
+}
+
+// beginStint keeps only what the node knows of its peers and its disk.
+func (n *Node) beginStint(now node.Time, number uint64) {
+	if n.epoch != 0 {
+		n.leader.Store(&n.cfg, n.epoch) // it is still a witness of that
+	}
+	last := n.state
+	*n = Node{
+		cfg: n.cfg, spec: n.spec, pass: n.pass, link: n.link, leader: n.leader, ahead: n.ahead, missed: n.missed, bypasses: n.bypasses,
+		fence: n.fence, keeping: n.keeping, newest: n.newest, board: n.board, greeted: n.greeted, wear: n.wear, evidence: n.evidence,
+		keptAt: n.keptAt, lastKept: n.lastKept, stint: stint{number: number, onLine: n.stint.onLine, orphaned: last.pending},
+	}
+	n.state = newState(now, &n.spec, last.relay) // which waits W for the twin's last write
+	n.state.fenced, n.state.stale, n.state.grantedAt = last.fenced, true, now
+	if last.pending {
+		n.state.pending, n.state.sent = true, now
+	}
+	n.post(new(wire.RelayReport))
+}
+
+// discards reports whether the device's next answer is to a command from before this stint.
+func (n *Node) discards() bool {
+	orphaned := n.stint.orphaned
+	if orphaned {
+		n.stint.orphaned, n.state.pending = false, false
+	}
+	return orphaned
+}
+
+// lookFor has the first node read its relay for an operator, as in a rollout, unless a leader may have its twin at the line.
+func (n *Node) lookFor(now node.Time, asker node.ID) {
+	leaderless := n.state.fenced || n.leader.Term == 0 || n.stint.number != 0
+	if n.cfg.Paired && !n.cfg.ID.IsStandby() && asker.Role() == node.RoleOperator && leaderless {
+		n.stint.looksUntil = now + hangUpAfter
+	}
+}
+
+// lastWord is when the leader last showed that it counts on the node.
+func (n *Node) lastWord() node.Time { return n.state.grantedAt }
+
+// keepLine hangs up once the node has no use for its device, and returns until when it has one. The next command dials again.
+func (n *Node) keepLine(now node.Time) (until node.Time) {
+	if !n.cfg.Paired {
+		return node.Never
+	}
+	until = n.stint.looksUntil
+	if n.stint.number != 0 {
+		until = max(until, n.lastWord()+hangUpAfter)
+	}
+	switch wanted := now < until; {
+	case wanted && !n.stint.onLine:
+		n.state.stale, n.state.looked = true, false
+	case !wanted && n.stint.onLine:
+		n.state.relay.(sharedRelay).HangUp()
+	}
+	n.stint.onLine = now < until
+	return until
+}
+
+// Right is the last moment at which a paired node may write, or 0. A simulation compares it with the log.
+func Right(n *Node) node.Time { return n.stint.right }

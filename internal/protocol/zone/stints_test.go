@@ -1,0 +1,71 @@
+package zone
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/epochrelay/epochrelay/internal/protocol/ledger"
+	"github.com/epochrelay/epochrelay/internal/protocol/link"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+	"github.com/epochrelay/epochrelay/internal/protocol/wire"
+)
+
+// inStint leads a zone whose relay has a standby.
+func inStint(count ledger.Stint) (*Leader, *stints) {
+	l := electedOn(node.Modes{}, withdrawn)
+	l.leases.stints.standbys, l.log.saved.Stints = []int{0}, ledger.Stints{count}
+	l.leases.relays[0].ID = theRelay
+	l.leases.stints.meet()
+	return l, l.leases.stints
+}
+
+func (l *Leader) hearFirstNode(report wire.RelayReport) (admitted bool) {
+	m := &link.Message{From: theRelay, Boot: 1, Newest: true, Stamp: time.Hour, SentAfter: long, Arrived: long}
+	if admitted = l.leases.stints.admit(m, &report); admitted {
+		l.leases.hear(m, &report)
+	}
+	return admitted
+}
+
+func TestARightNeedsAUsableStampAndNoEndInFlight(t *testing.T) {
+	l, st := inStint(1)
+	right := func() node.Time {
+		g := &wire.Grant{Group: 3}
+		st.note(0, g)
+		return g.Until
+	}
+	l.leases.relays[0].number = 1
+	require.True(t, l.hearFirstNode(wire.RelayReport{Answered: 1, Group: 2}))
+	require.Zero(t, right(), "a successor may have been elected before that stamp came")
+	l.leases.relays[0].Confirm(long)
+	require.Equal(t, time.Hour+rightLasts, right())
+	l.log.proposed(&ledger.Entry{Stints: ledger.Stints{2}})
+	require.Zero(t, right())
+}
+
+// servesAgain has had a relay released, and then gone to its standby and back with no word from that.
+func servesAgain(t *testing.T) *Leader {
+	l, st := inStint(1)
+	l.leases.relays[0].number = 1
+	require.True(t, l.hearFirstNode(wire.RelayReport{Answered: 1, Group: 3, Local: true, Choices: 1}))
+	l.releaseAt(long, 0)
+	require.True(t, l.people.releasing(0))
+	for _, count := range []ledger.Stint{2, 3} {
+		l.log.saved.Stints = ledger.Stints{count}
+		st.begin(long, 0)
+	}
+	l.leases.relays[0].number = 2
+	return l
+}
+
+func TestAReportOfAnEarlierStintIsNotHeard(t *testing.T) {
+	require.False(t, servesAgain(t).hearFirstNode(wire.RelayReport{Answered: 1, Group: 2, Local: true}))
+}
+
+func TestAReleaseEndsWithItsStint(t *testing.T) {
+	l := servesAgain(t)
+	require.True(t, l.hearFirstNode(wire.RelayReport{Answered: 2, Group: 3, Found: true}))
+	require.False(t, l.people.releasing(0), "another person may have chosen that group since")
+}
