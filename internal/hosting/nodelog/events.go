@@ -19,7 +19,7 @@ func Observer(log *slog.Logger) func(node.Event) {
 
 // logEvent keeps to the debug level whatever happens at every change of a site.
 //
-// At `INFO`, a node logs `switched`, `elected`, `deposed` and `recovered`. `WARN` has `resigned`,
+// At `INFO`, a node logs `switched`, `elected`, `deposed`, `recovered` and `stint begun`. `WARN` has `resigned`,
 // `recovery waits for an answer`, and `switched` by a fallback or from outside. `--log-level debug` adds `reported`, `saved`,
 // `limited` and `certified`.
 //
@@ -41,6 +41,10 @@ func logEvent(log *slog.Logger, event node.Event) {
 		log.Info("deposed", "term", e.Term)
 	case node.Recovered:
 		log.Info("recovered", "term", e.Term, "epoch", e.LastIndex)
+	case node.Serving:
+		if e.New && e.Stint != 0 {
+			log.Info("stint begun", "by", e.Node.String(), "epoch", e.Epoch)
+		}
 	case node.Resigned:
 		log.Warn("resigned", "reason", e.Reason)
 	case node.Awaiting:
