@@ -37,3 +37,18 @@ func (r *Replica) Predecessor() (lastWord node.Time, busy bool) {
 	}
 	return p.last, p.busy
 }
+
+// LastLed tells a new leader when the zone is last known to have had one, or gives 0.
+// One that had not settled counts if this log has an epoch of its making, since that says whether a gap came before it.
+func (r *Replica) LastLed() node.Time {
+	p := &r.detector.leader
+	made := func(index uint64) bool {
+		term, err := r.log.Term(index)
+		return err == nil && term == p.term
+	}
+	// The last entry is this term's first. Each term's first is empty, so the predecessor needs two.
+	if last := r.log.last(); p.settled() || (made(last-1) && made(last-2)) {
+		return p.last
+	}
+	return 0
+}

@@ -86,7 +86,7 @@ func (b *briefing) end(now node.Time) {
 // noteGap notes a time before an epoch in which the zone could take no order, if it has one that a clock could end.
 func (b *briefing) noteGap(now node.Time, epoch uint64) {
 	if b.led == 0 {
-		b.led, _ = b.replica.Predecessor()
+		b.led = b.replica.LastLed()
 	}
 	gap := b.led == 0 || now-b.led > longestGap+2*min(b.replica.RoundTrip(), longestGap)
 	if gap && slices.ContainsFunc(b.desk.book, b.timetable.mayLetReclose) {

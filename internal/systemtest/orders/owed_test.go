@@ -102,3 +102,18 @@ func TestAnOrderThatWaitsForRoomIsPassedOnThoughManyEndAtOnce(t *testing.T) {
 		require.Equal(t, describe.OrderMet, c.StandingOrders()[0].State)
 	})
 }
+
+func TestTwoQuickElectionsDoNotPutATimedEndOff(t *testing.T) {
+	rig.OnFireDay(t, func(t *testing.T, c *rig.Cluster) {
+		c.Must("PUT", rig.RedFlag, rig.Between(0, 20*time.Second))
+		time.Sleep(2 * time.Second)
+		first := c.Leader()
+		c.Without(first)()
+		c.Await("another leader", func() bool { return c.Leader() != first })
+		time.Sleep(200 * time.Millisecond)
+		second := c.Leader()
+		c.Without(rig.Operator)
+		c.Without(second)()
+		c.Await("the order's end, with no API", c.OnLadders)
+	})
+}
