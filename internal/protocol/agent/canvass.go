@@ -144,6 +144,9 @@ func (a *Agent) stepCanvass(now node.Time) node.Time {
 		case trouble || a.lastingTrouble(now):
 			c.home = 0
 		case a.homing.due(now, a.leader.Term()) && a.leader.Calm():
+			if !a.member.MayCompare(false) {
+				return min(next, look)
+			}
 			c.home = a.homing.heir
 			a.homing.try(now)
 		default:
@@ -227,6 +230,7 @@ func (a *Agent) makeWay(now node.Time) {
 		a.followRole(now)
 		return
 	}
+	a.member.FoundBetter()
 	c.stage, c.quietUntil, c.tried = over, now+retryPause, append(c.tried, c.Fit...)
 	if len(a.fitFollowers(now)) == 0 {
 		c.quietUntil, c.tried = now+yieldPause, nil

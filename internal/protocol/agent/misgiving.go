@@ -67,9 +67,12 @@ func (a *Agent) newTrouble(now node.Time) (bool, node.Time) {
 	if !g.unheard && (!g.holding || g.heldUp < leastHoldUp+holdUpTrips*a.leader.FieldTrip()) {
 		return false, next
 	}
-	g.unheard = false
 	if now < g.prompt.Ready(canvassRest) {
+		g.unheard = false
 		return false, node.Never
+	}
+	if !a.member.MayCompare(g.unheard || !a.leader.Calm()) {
+		return false, now + ailingLook
 	}
 	g.prompt.Spend(now, canvassRest)
 	return true, now
@@ -93,7 +96,7 @@ func (a *Agent) lastingTrouble(now node.Time) bool {
 		return false
 	}
 	unexplained := ailing > g.ailed || c.Term != l.Term() || now >= c.started+canvassRest
-	due := now < g.ailingUntil && unexplained
+	due := now < g.ailingUntil && unexplained && a.member.MayCompare(false)
 	g.ailingUntil = now + ailingWithin
 	if due {
 		g.ailed = ailing

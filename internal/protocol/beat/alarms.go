@@ -21,7 +21,7 @@ type alarms struct {
 
 func (a *alarms) add(w *Watch) {
 	if w.urgent() {
-		w.member.Wake()
+		w.ring()
 		return
 	}
 	a.waiting, a.unsorted = append(a.waiting, w), true
@@ -36,7 +36,7 @@ func (a *alarms) ring(now node.Time) node.Time {
 		}
 		batch := a.waiting[:min(len(a.waiting), alarmsAtOnce)]
 		for _, w := range batch {
-			w.member.Wake()
+			w.ring()
 		}
 		clear(batch)
 		a.waiting, a.nextAt = a.waiting[len(batch):], now+alarmGap

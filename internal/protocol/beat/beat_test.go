@@ -348,3 +348,43 @@ func TestWaitsStretchWithTheLoadOfEitherProcess(t *testing.T) {
 	require.Equal(t, longestStretch, r.there[0].member.Stretch())
 	require.Zero(t, r.here[0].member.Stretch())
 }
+
+// A process lets its zones begin ten comparisons of links in a second, and as many again for zones that somebody waits for.
+// Each that finds a better leader lets four more begin.
+//
+//reference:protocol Replacing a leader
+func TestComparisonsAreRationedUntilTheyFindBetterLeaders(t *testing.T) {
+	r := newRig(1)
+	m := r.here[0].member
+	begun := func(d time.Duration, awaited bool) (count int) {
+		for range d / tick {
+			r.run(tick)
+			for m.MayCompare(awaited) {
+				count++
+			}
+		}
+		return count
+	}
+	require.InDelta(t, node.Burst+50, begun(5*time.Second, false), 1)
+	require.Equal(t, node.Burst, begun(tick, true))
+	for range 10 {
+		m.FoundBetter()
+	}
+	require.InDelta(t, 10*rewarded, begun(tick, false), 1)
+	r.near.load = 1
+	require.InDelta(t, 5, begun(5*time.Second, false), 1)
+}
+
+func TestZonesThatHearOfADeathTogetherActOnItInTurn(t *testing.T) {
+	r := newRig(800)
+	died := r.now
+	for _, e := range slices.Backward(r.here) {
+		e.Watch.Suspect()
+	}
+	require.True(t, r.here[799].Watch.Gone(), "one that gets work need not wait")
+	r.run(100 * tick)
+	require.False(t, r.here[0].Watch.Open())
+	require.True(t, r.here[799].Watch.Open())
+	r.run(time.Second)
+	require.InDelta(t, 200*tick, r.here[799].woken[0]-died, float64(5*tick))
+}

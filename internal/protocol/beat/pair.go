@@ -41,6 +41,10 @@ type pair struct {
 	awaiting []*Watch
 	hurried  node.Time
 	wanted   bool
+	// wantedBy is that one's route, which the question takes. If its peer is gone, that node is the one to get the bounce.
+	wantedBy route
+	// bounced is set from a hint that one of the peer's nodes is gone, until the next step.
+	bounced bool
 	// every is the least that any watch asks for, and brisk is set if any is.
 	every time.Duration
 	brisk bool
@@ -72,8 +76,8 @@ func (p *pair) watch(w *Watch, trip time.Duration) {
 	}
 }
 
-func (p *pair) hurry(now node.Time) {
-	p.hurried = now
+func (p *pair) hurry(now node.Time, by route) {
+	p.hurried, p.wantedBy = now, by
 	if !p.wanted && !p.detector.silent {
 		p.wanted = true
 		p.stepBy(max(now, p.sent+p.gap()))
@@ -106,6 +110,9 @@ func (p *pair) step(now node.Time) {
 		p.stepUnwatched(now)
 		return
 	}
+	if p.bounced {
+		p.leaveUrgentToAsk()
+	}
 	d := &p.detector
 	d.stalls = nil
 	if len(p.watches) == 1 {
@@ -121,6 +128,16 @@ func (p *pair) step(now node.Time) {
 	p.due = now
 	if len(p.watches) > 0 {
 		p.due = min(p.askAt(), p.probeAt(now))
+	}
+}
+
+// leaveUrgentToAsk follows a bounce. Others of the peer's nodes may be gone too, with none left to say so. So those who have work ask for themselves.
+func (p *pair) leaveUrgentToAsk() {
+	p.bounced = false
+	for _, w := range p.watches {
+		if w.urgent() && !w.suspected {
+			w.end(false)
+		}
 	}
 }
 
@@ -203,6 +220,8 @@ func (p *pair) review() {
 func (p *pair) nextRoute() (route, bool) {
 	p.turn++
 	switch {
+	case p.wanted && p.wantedBy.isOpen():
+		p.last = p.wantedBy
 	case len(p.pledges) > 0:
 		p.last = p.pledges[p.turn%len(p.pledges)].route
 	case len(p.watches) > 0:
@@ -215,11 +234,11 @@ func (p *pair) nextRoute() (route, bool) {
 func (p *pair) send(now node.Time, asks bool) {
 	p.review()
 	p.sent, p.owes = now, false
+	by, found := p.nextRoute()
 	if asks {
 		p.wanted = false
 		p.detector.ask(now)
 	}
-	by, found := p.nextRoute()
 	if !found {
 		return
 	}

@@ -45,6 +45,7 @@ type Process struct {
 	byName map[link.BeatName]*pair
 	alarms alarms
 	stalls stalls
+	ration ration
 
 	scratch        codec.Scratch
 	in, out        message

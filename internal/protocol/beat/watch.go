@@ -20,7 +20,9 @@ type Watch struct {
 
 	// Once it has ended, stood is the pair's time from before that. gone says that the peer is not running.
 	ended, gone bool
-	stood       node.Time
+	// suspected is set from a hint that the peer is gone, until the node has its turn to act on that.
+	suspected bool
+	stood     node.Time
 	// marks are the times that the node awaits, and answered is the last that has come. It was last in a hurry at hurried.
 	marks             []mark
 	answered, hurried node.Time
@@ -38,8 +40,26 @@ func (w *Watch) Vouched() bool { return w.Open() && !w.pair.detector.silent }
 // Silent reports whether it is open, and the peer's process is not heard.
 func (w *Watch) Silent() bool { return w.Open() && w.pair.detector.silent }
 
-// Gone reports whether it has ended because the peer has.
-func (w *Watch) Gone() bool { return w != nil && w.gone }
+// Gone reports whether the peer is taken not to be running.
+func (w *Watch) Gone() bool { return w != nil && (w.gone || w.suspected) }
+
+// Suspect takes in a hint that the peer is gone. Every zone of a dead process gets that at once, so the watch ends only in its turn.
+func (w *Watch) Suspect() {
+	if w.Open() && !w.suspected {
+		w.suspected = true
+		w.member.Process.alarms.add(w)
+		w.pair.bounced = true
+		w.pair.reconsider()
+	}
+}
+
+// ring tells the node to look at its watch.
+func (w *Watch) ring() {
+	if w.suspected {
+		w.Drop()
+	}
+	w.member.Wake()
+}
 
 // Stood returns a time on the node's clock, at or after which the pledge still stood. It is 0 if none is known.
 func (w *Watch) Stood(now node.Time) node.Time {
@@ -68,7 +88,7 @@ func (w *Watch) Await(now node.Time, hurry bool) {
 	w.marks = append(w.marks[:min(len(w.marks), mostMarks-1)], mark{now, at})
 	if hurry {
 		w.hurried = at
-		w.pair.hurry(at)
+		w.pair.hurry(at, w.route)
 	}
 }
 

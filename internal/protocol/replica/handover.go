@@ -33,7 +33,7 @@ func (r *Replica) ResignIfUnfit(now node.Time) {
 	switch {
 	case r.role == handingOver && now >= r.leaderState.handover.until, r.Leads() && r.leaderState.hasLostMajority(now, r.RoundTrip(), r.member):
 		r.startRaft(now) // Raft has no call to step down without an heir, but it starts as a follower
-	case r.Leads() && w.isUnfit(now, r.flight) && len(r.others) > 0:
+	case r.Leads() && w.isUnfit(now, r.flight, r.member.Stretch()) && len(r.others) > 0:
 		r.cfg.Outside.Emit(node.Resigned{Reason: "its disk fails, or lags the others'"})
 		r.handOver(now, r.leaderState.furthestFollower(r.raft.Status(), r.others))
 	}
@@ -45,8 +45,9 @@ func (g *leaderState) hasLostMajority(now node.Time, trip time.Duration, member 
 }
 
 // isUnfit leaves out a disk that hangs with all the others': nobody would do better.
-func (w *writer) isUnfit(now node.Time, f *flight) bool {
-	lags := w.writing && now-w.outvoted > slowDisk
+// A process that is behind hears of its writes late, which stretch allows for.
+func (w *writer) isUnfit(now node.Time, f *flight, stretch time.Duration) bool {
+	lags := w.writing && now-w.outvoted > slowDisk+stretch
 	holdsUp := w.writing && f != nil && now-f.outrun > w.patience(now)
 	return w.failing || lags || holdsUp
 }
