@@ -63,7 +63,8 @@ func (c *central) acts() []step {
 		firstRegion = append(firstRegion, r.Name)
 	}
 	plain, storm := c.draft("plain"), c.draft("half a region dark")
-	steps := []step{
+	dead, cutOff, frozen := c.draft("east dead"), c.draft("west cut off"), c.draft("east frozen")
+	return []step{
 		inTurn("rest", c.darken(usual), c.letSleep),
 		inTurn("order", c.order(plain)),
 		inTurn("idle", c.letSleep, c.countIdle),
@@ -73,19 +74,15 @@ func (c *central) acts() []step {
 		inTurn("storm", c.darken(usual, c.someOf(firstRegion, 2)), c.letSleep, c.order(storm)),
 		inTurn("return", c.timeReturn(storm, usual)),
 		inTurn("cancel", c.end(storm)),
-	}
-	if !c.losses {
-		return steps
-	}
-	dead, cutOff, frozen := c.draft("east dead"), c.draft("west cut off"), c.draft("east frozen")
-	return append(steps,
+
 		inTurn("east dead", c.letSleep, c.workFrom(west), c.order(dead, c.destroy(east))),
 		inTurn("east back", c.end(dead), c.rebuild(east), c.rejoin),
 		inTurn("west cut off", c.letSleep, c.workFrom(east), c.order(cutOff, midChange, c.cutOff(west))),
 		inTurn("west back", c.end(cutOff), c.rejoin),
 		// Its nodes wake with grants of an order that has ended.
 		inTurn("east frozen", c.letSleep, c.workFrom(west), c.order(frozen, midChange, c.cutOff(east), c.signal(east, syscall.SIGSTOP))),
-		inTurn("east back", c.end(frozen), c.signal(east, syscall.SIGCONT), c.letSleep, c.rejoin))
+		inTurn("east back", c.end(frozen), c.signal(east, syscall.SIGCONT), c.letSleep, c.rejoin),
+	}
 }
 
 // someOf draws one in so many, rounded up.
@@ -193,6 +190,8 @@ func (c *central) timeReturn(r *round, still []string) action {
 
 // countIdle measures what a fast trip costs while nothing happens.
 func (c *central) countIdle(ctx context.Context) error {
+	c.calm.Store(true)
+	defer c.calm.Store(false)
 	before, err := c.meet(false)
 	began, spent, carried := time.Now(), c.cpu(), c.network.carried.Load()
 	err = errors.Join(err, sleep(ctx, c.idle))

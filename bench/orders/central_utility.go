@@ -17,8 +17,8 @@ const (
 	// Every size has the reclosers for each feeder that the full one has.
 	fullFeeders, fullReclosers = 3600, 20000
 	regions                    = 5
-	// Each centre has a server of relays' nodes for so many feeders. It has half of them, and stands by for the rest.
-	feedersPerPair = 900
+	// Each centre has a server of relays' nodes for so many feeders. It has half of them, and stands by for the rest. Serving all takes 14,000 open files.
+	feedersPerPair = 450
 	// A recloser takes a second to switch, and the link may add as much.
 	writeBound = 2 * time.Second
 )
@@ -36,7 +36,7 @@ func (c *central) writeGrid(file string) (name string, err error) {
 	return fmt.Sprint("central-", c.feeders, "-", c.seed), c.grid.WriteFile(file)
 }
 
-// centreOf has the servers of relays' nodes in the east and the west by turns.
+// centreOf has the servers of relays' nodes in the east and the west by turns. Each pair stand by for each other.
 func centreOf(m int) int {
 	if m < centres {
 		return m
@@ -47,6 +47,9 @@ func centreOf(m int) int {
 func (c *central) machines() (each []string, _ error) {
 	for m := range centres + c.yards {
 		keys := fmt.Sprintf("host = %q\nlisten = %q\ncentre = %q\nruns = [%q]\n", c.front(m), c.host(m), centreNames[centreOf(m)], kindNames[kindOf(m)])
+		if m >= centres {
+			keys += fmt.Sprintf("standby = %q\n", machine(centres+((m-centres)^1)))
+		}
 		each = append(each, keys)
 	}
 	return each, c.network.open(c.deployment, len(each))

@@ -26,7 +26,7 @@ type options struct {
 	floods                 bool
 	rest, unthinned        time.Duration
 	plainOnly, fire, leave bool
-	central, losses        bool
+	central                bool
 	idle                   time.Duration
 }
 
@@ -50,7 +50,6 @@ func main() {
 	flag.BoolVar(&o.fire, "fire", false, "play a fire season in place of all that, as examples/fire-season does")
 	flag.IntVar(&o.amendments, "amendments", 2, "how many of that season's two amendments are made")
 	flag.BoolVar(&o.central, "central", false, "play cellular reclosers on central servers in place of all that, as examples/central does")
-	flag.BoolVar(&o.losses, "losses", false, "have that example lose a control centre as it gives an order")
 	flag.DurationVar(&o.idle, "idle", 2*time.Minute, "for how long that example counts the bytes and cores of an idle fast trip")
 	flag.BoolVar(&o.leave, "leave", false, "leave the run's folder, with every log, in TMPDIR")
 	flag.Parse()

@@ -9,6 +9,7 @@ import (
 	"runtime"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -28,6 +29,8 @@ type story struct {
 	dark map[string]bool
 	// tied gives each feeder whose tie is in use the name of that tie.
 	tied map[string]string
+	// calm has the APIs read seldom.
+	calm atomic.Bool
 
 	// The rest is kept for the verdict.
 	began, ended time.Time

@@ -16,7 +16,8 @@ import (
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 )
 
-const watchEvery = 500 * time.Millisecond
+// Each API is read so often. Reading a large utility costs more than an idle one does, so that is done less while its cost is counted.
+const watchEvery, calmlyEvery = 500 * time.Millisecond, 5 * time.Second
 
 // planFrom is a plan, and when the relays came to hold it.
 type planFrom struct {
@@ -49,7 +50,7 @@ func (s *story) watching(ctx context.Context, days func() error) error {
 		if err != nil {
 			return err
 		}
-		watchers.Go(func() { claims[m] = watch(ctx, client) })
+		watchers.Go(func() { claims[m] = s.watch(ctx, client) })
 	}
 	s.began, s.plans = time.Now().Truncate(time.Millisecond), []planFrom{{Plan: s.plan}}
 	err := days()
@@ -59,9 +60,13 @@ func (s *story) watching(ctx context.Context, days func() error) error {
 	return err
 }
 
-func watch(ctx context.Context, client *api.Client) (claims []claim) {
+func (s *story) watch(ctx context.Context, client *api.Client) (claims []claim) {
+	var asked time.Time
 	for sleep(ctx, watchEvery) == nil {
-		asked := time.Now()
+		if s.calm.Load() && time.Since(asked) < calmlyEvery {
+			continue
+		}
+		asked = time.Now()
 		zones, _ := zonesOf(ctx, client) // a lost API shows nothing
 		answered := time.Now()
 		for i := range zones {

@@ -97,7 +97,7 @@ type Machine struct {
 	// Centre names what it may be lost with, such as its building. Without one it fails alone.
 	Centre string `toml:"centre,omitempty" json:"centre,omitempty"`
 	// Standby names the machine that takes over its relays if it fails. Each of them gets a second node there, such as `r12.7b`.
-	Standby string `toml:"-" json:"-"`
+	Standby string `toml:"standby,omitempty" json:"-"`
 	// Metered says that its link is paid for by the byte.
 	Metered bool `toml:"metered,omitempty" json:"-"`
 	// Nodes are names or patterns, such as "a3.0" or "r3.*", of nodes that belong here.

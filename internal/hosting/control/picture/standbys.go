@@ -32,6 +32,9 @@ func (z *Zone) RelayNodes() []node.ID {
 
 // Serving is the node through which the leader last said that it reaches a relay.
 func (z *Zone) Serving(relay int) node.ID {
+	if z.View != nil && z.View.Relays[relay].Standby {
+		return node.Standby(z.Plan.Index, relay)
+	}
 	return node.Relay(z.Plan.Index, relay)
 }
 
