@@ -89,7 +89,7 @@ func forgedModes(p *spec.Plan, end time.Duration) map[string][]diary.Entry {
 		body := fmt.Sprintf(`"mode":%q,"achieved":%[1]q,"ordered_mode":"fast-trip","shortfalls":[%s]`, mode, shortfalls)
 		return exchange(call, `{"name":"F1","state":"live",`+body+`,"zones":[{"zone":"F1",`+body+`}]}`)
 	}, end)
-	return withOutcomes(endings, "mode resumes", "stall named", "stall stops reclosing", "busy refused", "island followed", "bypass", "bypass remembered", "preview", "holds apart", "datagrams private", "abnormal is no hold", "actions listed")
+	return withOutcomes(endings, "mode resumes", "stall named", "stall stops reclosing", "busy refused", "island followed", "bypass", "bypass remembered", "preview", "holds apart", "datagrams private", "abnormal is no hold", "actions listed", "tag keeps fast trip")
 }
 
 // forgeShortfalls adds answers that hide an exception to a fast trip, or make one up. fast are its moves.

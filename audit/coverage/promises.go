@@ -59,6 +59,7 @@ var Topics = []Topic{
 			by("holds stand", "holds lifted", "holds apart", "hold kept", "hold shown", "hold assigned"), nil},
 		{"A feeder that is declared abnormal is shown as partial, leases nothing and begins no transfer. Its orders and withdrawals go on.",
 			by("abnormal shown", "abnormal unleased", "abnormal is no hold", "busy refused"), nil},
+		{"No end of a fast trip restores reclosing while a relay shows a hot-line tag.", by("tag keeps fast trip"), nil},
 		{"`ctl actions` names who did what, whatever has restarted since.", by("actions listed"), nil},
 		{"A bad request, or a refused order about a hold, changes nothing.", by("4xx changes nothing", "bad requests refused"), nil},
 		{"A bypass needs a plan that spares the relay, and outlasts the loss of every disk.", by("bypass", "bypass kept", "bypass shown", "bypass remembered"), by("mode order", "P1 margin")},

@@ -23,7 +23,7 @@ const (
 var ModeChecks = []string{
 	"mode order", "mode finished", "mode kept", "mode shown", "mode recorded", "shortfalls", "mode resumes", "stall named", "stall stops reclosing", "busy refused", "island followed", "bypass", "preview", "holds apart", "begins above", "P8 refuses",
 	"bypass kept", "bypass shown", "bypass remembered", "datagrams private", "begin keeps mode", "release order", "begins held",
-	"abnormal shown", "abnormal unleased", "abnormal is no hold", "actions listed",
+	"abnormal shown", "abnormal unleased", "abnormal is no hold", "actions listed", "tag keeps fast trip",
 }
 
 // machineChecks are those that a run on other machines must have made.

@@ -28,6 +28,7 @@ local = "discrete:1"
 pulse = "coil:0"
 arm = "coil:1"
 was_leased = "discrete:2"
+tag = "discrete:3"
 [profile.mms]
 active = '{ied}PROT/GGIO1$ST$IntIn1$stVal'
 ` + mmsPoints + `[profile.mms-actsg]
@@ -61,6 +62,7 @@ pulse = "binary-output:0"
 arm = "binary-output:1"
 direct = true
 was_leased = "binary:2"
+tag = "binary:3"
 `
 
 // attach makes a device for every relay, and for every third solar site. Clients speak for the rest.

@@ -95,6 +95,46 @@ func (o *operator) switchAbnormally(ctx context.Context) {
 	}, "the record has that Di declared %s abnormal, and released that", z.Name)
 }
 
+// tag puts hot-line tags on a feeder. They must let a fast trip in, and keep it through an order for normal and the loss of every agent.
+// The feeder must go back by itself once they are off.
+func (o *operator) tag(ctx context.Context) {
+	const check = "tag keeps fast trip"
+	z := o.plan.Zones[0]
+	set := func(on bool) {
+		o.do(func() {
+			for _, r := range o.relaysOf(z) {
+				r.tagged = on
+			}
+		})
+	}
+	set(true)
+	o.expect(ctx, check, func() bool {
+		return len(o.obtain(ctx, diary.Entry{Op: "zone", Path: "GET /zones/" + z.Name}).Tagged) > 0
+	}, "%s shows its tags", z.Name)
+	o.insist(ctx, fastTrip)
+	o.outcome(check, bit(o.orderMode(z, spec.Normal, "2s")), 0, "orders for normal that finish while %s is tagged", z.Name)
+	o.try(o.inflict(ctx, failure{"kill", "agents", 0}))
+	sleep(ctx, o.scale(2*time.Second))
+	o.expectMode(ctx, check, z, z.Mode(fastTrip))
+	set(false)
+	o.expectMode(ctx, check, z, z.Mode(spec.Normal))
+	o.insist(ctx, spec.Normal)
+}
+
+// bypassAtRest bypasses a relay of a feeder that rests in fast trip, and has it back. The head must be refused.
+func (o *operator) bypassAtRest(ctx context.Context) {
+	z := o.plan.Zones[0]
+	r := o.relaysOf(z)[z.Mode(fastTrip).Spares[0]]
+	o.insist(ctx, fastTrip)
+	o.ran(ctx, outcome{"bypass", 2, z.Relays[0].Name}, o.ctl("bypass", z.Relays[0].Name, "--wait", "15s")...)
+	o.note(diary.Entry{Kind: diary.Bypass, Node: r.name, Value: 1})
+	o.declare(ctx, "bypass", r)
+	o.insist(ctx, spec.Normal)
+	o.declare(ctx, "reinstate", r)
+	o.note(diary.Entry{Kind: diary.Bypass, Node: r.name})
+	o.insist(ctx, spec.Normal)
+}
+
 // declare gives bypass or reinstate until it succeeds.
 func (o *operator) declare(ctx context.Context, verb string, r *relay, flags ...string) {
 	o.try(await(ctx, "ctl "+verb, func() bool {

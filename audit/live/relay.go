@@ -13,10 +13,10 @@ import (
 
 type relay struct {
 	device
-	planned       *spec.Relay
-	group         int
-	picked, local bool
-	pickedAt      time.Duration
+	planned               *spec.Relay
+	group                 int
+	picked, local, tagged bool
+	pickedAt              time.Duration
 	// seen has, for each of those two, since when its gateway's reads have shown it, or 0.
 	seen [2]time.Duration
 	// raced is set once a selection has followed that read. Only the one that was already on its way may.
@@ -95,10 +95,10 @@ func (r *relay) active() (group int) {
 	return group
 }
 
-// latchPoint follows the pickup, which is point 0, and local control. armBit follows the heartbeat's.
-const latchPoint, armBit = 2, 1
+// latchPoint follows the pickup, which is point 0, and local control. The hot-line tag comes last. armBit follows the heartbeat's.
+const latchPoint, tagPoint, armBit = 2, 3, 1
 
-func (*relay) inputs() int { return latchPoint + 1 }
+func (*relay) inputs() int { return tagPoint + 1 }
 
 func (r *relay) signals(numbers ...int) (on []bool) {
 	r.do(func() {
@@ -111,7 +111,7 @@ func (r *relay) signals(numbers ...int) (on []bool) {
 
 func (r *relay) peek() (signals []bool, group int, confirmed func()) {
 	var at time.Duration
-	r.do(func() { signals, group, at = []bool{r.picked, r.local, r.wasLeased}, r.group, r.now })
+	r.do(func() { signals, group, at = []bool{r.picked, r.local, r.wasLeased, r.tagged}, r.group, r.now })
 	return signals, group, func() {
 		r.do(func() {
 			// To confirm the event of a pickup is to have read it.
@@ -125,6 +125,9 @@ func (r *relay) peek() (signals []bool, group int, confirmed func()) {
 func (r *relay) show(point int) (on bool) {
 	if point == latchPoint {
 		return r.wasLeased
+	}
+	if point == tagPoint {
+		return r.tagged
 	}
 	if on = []bool{r.picked, r.local}[point]; !on {
 		r.seen[point] = 0

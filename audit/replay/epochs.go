@@ -22,6 +22,7 @@ type certificate struct {
 	Orders   map[int]string
 	Held     []string
 	ZoneHeld bool `json:"zone_held"`
+	Tagged   []string
 	Changes  []struct {
 		Site   int
 		Boot   string

@@ -106,13 +106,13 @@ func (p *part) mayHaveCome(at time.Duration) bool {
 
 // judgeTurns wants a cause for each new state that an epoch gives an order.
 func (p *part) judgeTurns(z *zone, c *certificate) {
-	if c.ZoneHeld || len(c.Held) > 0 {
+	if c.ZoneHeld || len(c.Held)+len(c.Tagged) > 0 {
 		z.heldAt = spec.Never
 	} else {
 		z.heldAt = min(z.heldAt, p.now)
 	}
 	isRelay := func(node string) bool { return strings.HasPrefix(node, "r") }
-	if crewed := c.ZoneHeld || slices.ContainsFunc(c.Held, isRelay); crewed != z.crewed {
+	if crewed := c.ZoneHeld || len(c.Tagged) > 0 || slices.ContainsFunc(c.Held, isRelay); crewed != z.crewed {
 		z.crewed, z.crewedAt = crewed, p.now
 	}
 	for id, state := range c.Orders {

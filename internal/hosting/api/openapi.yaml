@@ -1336,6 +1336,7 @@ components:
           items: {type: object, allOf: [$ref: "#/components/schemas/OrderTerms", $ref: "#/components/schemas/OrderPart"], properties: {unsaved: {type: boolean, description: "No zone's log has it yet"}}}
         bypassed: {type: string, description: "The relay that is declared out, if any"}
         abnormal: {type: array, items: {$ref: "#/components/schemas/Hold"}, description: "The declarations that it is switched as its plan does not foresee"}
+        tagged: {type: array, items: {type: string}, description: "The relays that last showed a hot-line tag"}
         exposures: {type: integer, description: "Relays in local control, and switches in force without their settings"}
         relays_astray: {type: integer}
         relay_count: {type: integer}
@@ -1442,6 +1443,8 @@ components:
         busy: {type: boolean, description: Picked up or changing group}
         pinned: {type: boolean, description: "Assigned its default whatever the sites do; see `why`"}
         held: {type: boolean}
+        tagged: {type: boolean, description: "It showed a hot-line tag when it was last read"}
+        may_bypass: {type: boolean, description: "Its feeder is at rest, and is proven without it"}
         fuse: {type: boolean}
         local: {type: boolean, description: "A person has control of it, or has left it on a group of their choice"}
         unwritable: {type: boolean, description: "It can be read, but its last writes failed"}
@@ -1525,6 +1528,7 @@ components:
         mode: {type: string, description: "In the record only, and left out for normal. It is the log's, whatever the feeder had of it"}
         phase: {type: string, enum: [entering, leaving, unknown], description: In the record only}
         abnormal: {type: array, items: {type: string}, description: "In the record only: the ids under which the feeder was declared so"}
+        tagged: {type: array, items: {type: string}, description: In the record only}
         zone_held: {type: boolean, description: In the record only}
         from_relay: {type: boolean, description: "Its leader never recorded it, so the other keys of the record are not known"}
     Unprotected:
@@ -1651,6 +1655,7 @@ components:
             The signed epoch that it moved under. Failing that, the latest of the same plan that named the group around `since`, or by the time
             asked for. There is none after `fallback`, `person` or `outside`
         held: {type: boolean, description: An operator held the relay or its zone at that time}
+        tagged: {type: boolean, description: It had last shown a hot-line tag}
         mode: {type: string, description: "The one that the feeder had at that time, or `partial`, `changing` or `unknown`. Left out for normal"}
         ordered_mode: {type: string, description: "The last order by then, or `unknown`. Left out for normal"}
         shortfalls: {$ref: "#/components/schemas/Shortfalls"}
@@ -1684,7 +1689,7 @@ components:
         at: {type: string, format: date-time}
         kind:
           type: string
-          enum: [switched, busy, status, silent, heard, unbound, transfer, held, abnormal, released, lost, begun, local, unwritable, pass, missed, ordered, started, ended, cancelled, mode, stalled, astray,
+          enum: [switched, busy, status, silent, heard, unbound, transfer, held, abnormal, tag, released, lost, begun, local, unwritable, pass, missed, ordered, started, ended, cancelled, mode, stalled, astray,
                  elected, stale, live, agent, refused, drill]
         notable: {type: boolean}
         zone: {type: string}

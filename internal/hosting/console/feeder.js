@@ -60,7 +60,7 @@ const relayMarks = (watch, index, planned) => (x, y) => {
   const relay = watch.zone.relays[index], turn = performance.now() - watch.movedAt < markedMs ? watch.moves.findIndex(m => m.relay === index) : -1;
   const trouble = relay.silent ? 'silent' : relay.local ? 'local' : relay.unwritable ? 'unwritable' : relay.group === 0 ? 'inactive' : relay.busy && 'busy';
   const awaited = watch.zone.change?.stalled && watch.zone.change.waits_for.some(w => w.name === relay.name && w.why);
-  const word = awaited && `${trouble ? `${trouble}: ` : ''}waited for` || trouble || (relay.held || watch.zone.held) && 'held' || relay.assigned !== relay.group && `→ ${relay.assigned}`;
+  const word = awaited && `${trouble ? `${trouble}: ` : ''}waited for` || trouble || relay.tagged && 'tagged' || (relay.held || watch.zone.held) && 'held' || relay.assigned !== relay.group && `→ ${relay.assigned}`;
   return svg('g', { class: 'marks' },
     svg('rect', { x: x - 9, y: y + 12, height: 3, width: leased(relay) ? 18 * leaseShare(relay, planned) : 0, fill: colours.good }),
     (relay.group ?? 0) > relay.default && svg('rect', { x: x - 9, y: y + 12, height: 3, width: 18, fill: '#7b3fb0' }),
@@ -130,13 +130,14 @@ function relayTable({ zone, feeder }) {
         : `${group || 'none'}${r.stale && !r.fuse ? '?' : ''}${group === r.default ? ' (default)' : group > r.default ? ' (not for normal)' : ` of ${r.default}`}`,
       html('td', { title: r.epoch ?? false }, r.fuse ? '' : brief(r.epoch)),
       planned && leased(r) ? meter(leaseShare(r, planned), `${r.lease_s.toFixed(1)} s`) : '', r.round_trip_s === null ? '' : `${(1000 * r.round_trip_s).toFixed(1)} ms`,
-      [r.silent ? chip('warning', `silent${onMachine(r)}`) : r.group === 0 && chip('alarm', 'inactive'), r.held && chip('note', 'held'), r.name === zone.bypassed && chip('alarm', 'declared out'),
+      [r.silent ? chip('warning', `silent${onMachine(r)}`) : r.group === 0 && chip('alarm', 'inactive'), r.held && chip('note', 'held'), r.tagged && chip('warning', 'hot-line tag'), r.name === zone.bypassed && chip('alarm', 'declared out'),
         r.astray ? chip('alarm', 'on an unexpected group') : r.local && chip('alarm', 'local control'), r.unwritable && chip('alarm', 'cannot be written'),
         r.settings === 'wrong' ? chip('alarm', 'wrong settings') : r.settings === 'unchecked' && chip('warning', 'settings unchecked'),
         r.commissioning === 'revoked' ? chip('alarm', 'lost its pass') : r.commissioning && r.commissioning !== 'passed' && chip('warning', 'not commissioned'),
         r.age_s !== undefined && chip('note', `metered: read ${age(r.age_s)} ago`),
         why && html('div', { class: 'note why' }, `Because ${why.text}`)],
-      [!r.fuse && holdButton(zone.name, { relay: r.name }), (r.local || r.astray) && putBackButton(zone.name, r.name), r.name === zone.bypassed && reinstateButton(zone.name, r.name)]];
+      [!r.fuse && holdButton(zone.name, { relay: r.name }), (r.local || r.astray) && putBackButton(zone.name, r.name), r.name === zone.bypassed && reinstateButton(zone.name, r.name),
+        r.may_bypass && r.name === choices.get('relay') && declareOutButton(zone.name, r.name)]];
   }).map((cells, i) => row(cells, zone.relays[i].name === choices.get('relay'))));
 }
 

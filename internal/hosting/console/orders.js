@@ -105,7 +105,7 @@ const holdPath = (feeder, on) => [on.relay ? 'relays' : on.site ? 'sites' : 'zon
 function holdButton(feeder, on = {}) {
   const path = holdPath(feeder, on), what = `Hold ${path[1]}`;
   return orderButton(path[0] === 'zones' ? 'Hold feeder' : 'Hold', what, async () => {
-    const form = await confirmOrder(what, 'This is a hold of its own, beside any others. It stands until it is released.');
+    const form = await confirmOrder(what, 'This is a hold of its own, beside any others. It stands until it is released. It is no hot-line tag, and epochrelay enforces none.');
     const id = [...crypto.getRandomValues(new Uint8Array(6))].map(byte => byte.toString(16).padStart(2, '0')).join('');
     if (form) order(what, placed, holdFacts(feeder, on, id), path, { ...signed(form), id }, 'PUT');
   });
@@ -199,5 +199,5 @@ const bypassOrder = (text, method, before, after) => (feeder, relay) => orderBut
   if (form) order(`${text} ${relay}`, () => ['done', after], bypassFacts(feeder, relay), ['relays', relay, 'bypass'], { ...signed(form), wait: orderWait }, method);
 });
 const declareOutButton = bypassOrder('Declare out', 'PUT',
-  'It must be bypassed already, so that it trips nothing. Whatever the answer, keep it so until it is reinstated.', 'the change goes on without it');
+  'It must be bypassed already, so that it trips nothing. Whatever the answer, keep it so until it is reinstated.', 'the feeder goes on without it');
 const reinstateButton = bypassOrder('Reinstate', 'DELETE', 'Keep it bypassed until this has succeeded.', 'it is set, and its bypass may come off');

@@ -65,7 +65,7 @@ const stayText = (relay, at, stay) => [
   html('p', {}, `At ${clock(at)}, ${relay} was ${stay.doubt ? 'PERHAPS ' : ''}on group ${stay.group}, since ${clock(stay.since)}.`,
     (stay.mode || stay.ordered_mode) && ` Its feeder's mode was ${stay.mode ?? 'normal'}.`,
     stay.ordered_mode && stay.ordered_mode !== stay.mode && ` The order was ${stay.ordered_mode}.`, stay.shortfalls && ` Short of it: ${stay.shortfalls.map(s => s.text).join('; ')}.`,
-    stay.held_unknown ? ' Whether it was held is not known.' : stay.held && ' It was held.'),
+    stay.held_unknown ? ' Whether it was held is not known.' : stay.held && ' It was held.', !stay.held_unknown && stay.tagged && ' It showed a hot-line tag.'),
   stay.doubt && html('p', { class: 'verdict' }, `In doubt: ${stay.doubt}.`),
   stay.unsigned && html('p', { class: 'verdict' }, 'This part of the record is not signed, so an edit may not show.'),
   html('p', { class: 'note' }, moverText(stay))];

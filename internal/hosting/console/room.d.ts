@@ -17,3 +17,7 @@ interface Action { at: string; by: string; reason: string; did: string; to?: str
 interface Actions { actions: Action[]; doubts: { text: string; feeders: string[] }[] }
 
 interface Ties { awaited: { name: string; feeders: string[]; last?: string }[]; unheard: string[] }
+
+interface LiveRelay { tagged?: boolean; may_bypass?: boolean }
+
+interface Stay { tagged?: boolean }

@@ -38,7 +38,7 @@ func (d *Client) outOf(zones []*picture.Zone, bypassed []node.ID) (map[*picture.
 	return out, nil
 }
 
-// Bypass declares out a relay that has been bypassed, so that a change of mode goes on without it.
+// Bypass declares out a relay that has been bypassed, so that its zone goes on without it.
 func (d *Client) Bypass(ctx context.Context, relay node.ID, who wire.Author) (Bypassing, error) {
 	z, r := d.Watcher.Zones[relay.Zone()], relay.Index()
 	name := z.Plan.Relays[r].Name
@@ -59,8 +59,10 @@ func (d *Client) Bypass(ctx context.Context, relay node.ID, who wire.Author) (By
 		return Bypassing{}, reply.Refuse(reply.BypassRefused, "%s is out already, and no change is proven without two relays", z.Plan.Relays[m.Out.Index()].Name)
 	case m.Unknown:
 		return Bypassing{}, reply.Refuse(reply.BypassRefused, "%s has yet to find its mode, and may need %s: it is declared out only once waits_for gives it may_bypass", z.Plan.Name, name)
+	case m.Serves != 0 && (z.View == nil || z.Change(time.Now()) == nil):
+		return Bypassing{}, reply.Refuse(reply.BypassRefused, "%s serves a transfer or an island: return that, before %s is bypassed", z.Plan.Name, name)
 	case z.View == nil || z.Change(time.Now()) == nil:
-		return Bypassing{}, reply.Refuse(reply.BypassRefused, "%s is not changing mode, so nothing waits for %s", z.Plan.Name, name)
+		return Bypassing{}, reply.Refuse(reply.BypassRefused, "the plan does not prove %s in %s without %s: keep it in service", z.Plan.Name, z.Plan.ModeName(m.In), name)
 	}
 	return Bypassing{}, reply.Refuse(reply.BypassRefused, "the plan does not prove this change without %s: mend it, or order the mode that %s came from", name, z.Plan.Name)
 }

@@ -178,6 +178,8 @@ type Certificate struct {
 	// Held lists the relays and sites that an operator held; ZoneHeld is a hold on the whole zone.
 	Held     []node.ID `json:"held,omitempty"`
 	ZoneHeld bool      `json:"zone_held,omitempty"`
+	// Tagged lists the relays that had last shown a hot-line tag.
+	Tagged []node.ID `json:"tagged,omitempty"`
 	// Abnormal has the ids under which the feeder was declared so.
 	Abnormal []string `json:"abnormal,omitempty"`
 	// Ordered is the operators' last order, and Mode the one that the log is in, whatever the feeder has of it.
@@ -197,7 +199,7 @@ func CertificateOf(e *node.Certified, planDigest string) *Certificate {
 	c := &Certificate{
 		Plan: planDigest, Epoch: from.Epoch, Term: from.Term, Leader: from.Leader, Entry: hex.EncodeToString(from.Entry[:]),
 		Groups: make([]int, len(from.Groups)), Signatures: map[int]string{}, Pinned: e.Pinned,
-		Held: e.Held, ZoneHeld: e.ZoneHeld, Abnormal: e.Abnormal, Kept: e.Modes.Kept,
+		Held: e.Held, ZoneHeld: e.ZoneHeld, Tagged: e.Tagged, Abnormal: e.Abnormal, Kept: e.Modes.Kept,
 	}
 	for i, group := range from.Groups {
 		c.Groups[i] = int(group)

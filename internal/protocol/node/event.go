@@ -85,6 +85,8 @@ type Certified struct {
 	// Held lists the relays and sites that an operator holds; ZoneHeld is a hold on the whole zone.
 	Held     []ID
 	ZoneHeld bool
+	// Tagged lists the relays with a hot-line tag.
+	Tagged []ID
 	// Abnormal has the IDs under which the feeder is declared so.
 	Abnormal []string
 	Modes    Modes

@@ -33,13 +33,21 @@ const (
 	// Abnormal declares that the feeder is switched as its plan does not foresee. It is placed and released as a hold is, and ends
 	// leases as one does. But it stands for no crew, so it keeps no mode, and stops no switch that is under way.
 	Abnormal
+	// Tag is a hot-line tag that a relay has shown. Only the leader places and lifts it. It keeps a mode as a crew's hold does, and does nothing else.
+	Tag
 )
 
-// IsHold reports whether a note on it stands until it is released.
-func (s Subject) IsHold() bool { return s < ModeOrder || s == Abnormal }
+// IsOperators reports whether it is what an operator knows as a hold.
+func (s Subject) IsOperators() bool { return s < ModeOrder }
+
+// IsHold reports whether a note on it stands until it is lifted.
+func (s Subject) IsHold() bool { return s.IsOperators() || s == Abnormal || s == Tag }
 
 // IsCrews reports whether it is a hold on the feeder or one of its relays.
 func (s Subject) IsCrews() bool { return s == WholeZone || s == OneRelay }
+
+// KeepsMode reports whether it keeps a feeder from restoring reclosing.
+func (s Subject) KeepsMode() bool { return s.IsCrews() || s == Tag }
 
 // Hold takes something out of adaptive service.
 type Hold struct {

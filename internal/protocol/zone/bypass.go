@@ -52,7 +52,7 @@ func (mo *modes) orderBypass(now node.Time, b *wire.Bypass) bool {
 	case !b.Out:
 		mo.askBack(b.Relay)
 		return mo.phase == node.Closed // after a lost log, it may have yet to be set
-	case mo.out != 0 || mo.log.saved.Modes.Out != 0 || !mo.zone.MayBypass(b.Relay, mo.changing()...) && !mo.switches.returnsWithout(b.Relay):
+	case mo.out != 0 || mo.log.saved.Modes.Out != 0 || !mo.doesWithout(b.Relay):
 		return false
 	case mo.unknown() && !mo.declarable(now, id):
 		return false
@@ -63,6 +63,23 @@ func (mo *modes) orderBypass(now node.Time, b *wire.Bypass) bool {
 		mo.out = id
 		return true
 	}
+}
+
+// doesWithout reports whether all that the zone is doing is proven without a relay.
+func (mo *modes) doesWithout(r int) bool {
+	if mo.zone.MayBypass(r, mo.changing()...) || mo.switches.returnsWithout(r) {
+		return true
+	}
+	atRest := !mo.unknown() && mo.phase == node.Closed && mo.in == mo.goal() && mo.switches.serves == 0
+	return atRest && SparesAtRest(mo.zone, mo.in, r)
+}
+
+// SparesAtRest reports whether a zone that rests in a mode can do without a relay. Any mode that spares one proves normal's defaults without it too.
+func SparesAtRest(zone *plan.Zone, mode, r int) bool {
+	if mode == 0 {
+		return zone.Sparable(r)
+	}
+	return zone.MayBypass(r, mode)
 }
 
 // letsIn reports whether an order is the last word on a relay that has been asked back already.

@@ -37,7 +37,8 @@ func RestoresReclosing(zone *plan.Zone, from, to int) bool {
 
 // guard reports whether the zone's holds keep it from leaving the mode of an order.
 func (c *crews) guard(order string) bool {
-	return c.modes.desk.anyRelayHeld() && c.modes.zone.LimitsReclosing(order)
+	crewed := slices.ContainsFunc(c.modes.desk.holds, func(h wire.Hold) bool { return h.Subject.KeepsMode() })
+	return crewed && c.modes.zone.LimitsReclosing(order)
 }
 
 // hearOrders takes in the mode that they come to.
@@ -92,7 +93,7 @@ func (c *crews) meetHold() {
 func (c *crews) meetCarriedHolds(byBegin bool) {
 	binds := func(n wire.Note) bool {
 		passed := byBegin && ledger.IsRelearned(n)
-		return n.HoldsRelays() && !passed
+		return n.Subject.KeepsMode() && !passed
 	}
 	if slices.ContainsFunc(c.modes.desk.book.Standing(), binds) {
 		c.meetHold()
@@ -114,13 +115,33 @@ func (c *crews) override() {
 
 // takeOverride carries out a supervisor's override, unless a hold is newer than all that they can have known of.
 func (d *desk) takeOverride(ask *wire.Ask) {
+	tag, _ := d.book.Standing().Find(func(n wire.Note) bool { return n.Subject == wire.Tag })
 	switch {
 	case !d.modes.crews.keep():
 		d.decide(wire.Note{}, wire.Needless)
-	case numberOf(d.log.saved, d.stops.Hold) > ask.Despite:
+	case numberOf(d.log.saved, max(d.stops.Hold, tag.Placed)) > ask.Despite:
 		d.decide(wire.Note{}, wire.Outdated)
 	default:
 		d.decide(d.deed(wire.OverrideOrder, 0, ask.Author), wire.Taken)
 		d.modes.crews.override()
 	}
+}
+
+// hearTag logs a relay's hot-line tag, or its end. So the last value stands while the relay cannot be read, whatever restarts.
+func (d *desk) hearTag(r int, report *wire.RelayReport) {
+	if report.Unsure || report.Tagged == d.held(wire.Tag, r) {
+		return
+	}
+	tag := wire.Hold{Subject: wire.Tag, Index: r}
+	if report.Tagged {
+		d.write(wire.Note{Hold: tag, ID: "tag", Placed: d.book.Count() + 1})
+		d.holds = d.book.Holds()
+		d.modes.crews.meetHold()
+		return
+	}
+	for _, note := range d.book.On(tag) {
+		note.Lifted = d.book.Count() + 1
+		d.write(note)
+	}
+	d.reviewHolds(d.stops.Hold)
 }

@@ -60,7 +60,8 @@ func (d *desk) meet() {
 // liftGone ends the holds on equipment that a change of plan has taken out of the zone, since nobody could release them.
 func (d *desk) liftGone(zone *plan.Zone) (lifted bool) {
 	for _, note := range d.book.Standing() {
-		if !Holdable(zone, note.Hold) || note.Subject == wire.OneRelay && gone(zone, note.Index) {
+		onRelay := note.Subject == wire.OneRelay || note.Subject == wire.Tag
+		if !Holdable(zone, note.Hold) || (onRelay && gone(zone, note.Index)) {
 			note.Lifted, note.Lifter = d.book.Count()+1, wire.Author{Reason: "its equipment has left the feeder"}
 			d.write(note)
 			lifted = true

@@ -31,6 +31,8 @@ func (d *desk) listHolds(event *node.Certified) {
 			event.Held = append(event.Held, node.Relay(d.zone.Index, h.Index))
 		case wire.OneSite:
 			event.Held = append(event.Held, node.Site(h.Index))
+		case wire.Tag:
+			event.Tagged = append(event.Tagged, node.Relay(d.zone.Index, h.Index))
 		case wire.Abnormal:
 			event.Abnormal = d.log.saved.Notes.Abnormal().IDs()
 		}
@@ -128,7 +130,7 @@ func Holdable(zone *plan.Zone, h wire.Hold) bool {
 	switch h.Subject {
 	case wire.WholeZone, wire.Abnormal:
 		return h.Index == 0
-	case wire.OneRelay:
+	case wire.OneRelay, wire.Tag:
 		return h.Index < len(zone.Relays)
 	case wire.OneSite:
 		return slices.ContainsFunc(zone.Sites, func(s plan.Site) bool { return s.Index == h.Index })

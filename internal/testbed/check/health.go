@@ -168,7 +168,7 @@ var inverterFailures = []string{"drop_connection", "local_control", "bad_writes"
 // harms reports whether a failure troubles the zones that it touches. Neither a wrong clock nor a good
 // network excuses anything. These of a device excuse only what they touch.
 func (f *failure) harms() bool {
-	return !slices.Contains([]string{"clock", "device_clock", "lost_reports", "local_control", "dead_watchdog"}, f.Kind) && (f.Kind != "network" || !healthy(f.Network))
+	return !slices.Contains([]string{"clock", "device_clock", "lost_reports", "local_control", "dead_watchdog", tagKind}, f.Kind) && (f.Kind != "network" || !healthy(f.Network))
 }
 
 // spares reports whether a failure cannot befall the site.

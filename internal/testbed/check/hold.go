@@ -236,7 +236,8 @@ func (z *zone) judgeBeginning(s *site) {
 func (z *zone) judgeDeclined(s *site, why string) {
 	declaredAt := z.holds.loggedAt[node.Agent(z.Index, 0)]
 	underWay := s.position != plan.Home && s.status.Connected && s.stirred < declaredAt-restAfter
-	if why == node.Abnormal.String() && underWay && z.calm(s.stirred-followWithin) {
+	heard := z.onlyRelaysFail(s.stirred-followWithin) && !s.away.since(s.stirred-followWithin)
+	if why == node.Abnormal.String() && underWay && heard {
 		z.violate(invariants, z.part.now, "Abnormal: %s was declined, though its section had been open since before the declaration", s)
 	}
 }

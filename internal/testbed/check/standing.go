@@ -174,7 +174,7 @@ func (z *zone) logOrders(c *history.Certificate) {
 // judgeKeeping requires that holds, and only they, keep a feeder in a mode for fire that no order asks for. No simulated operator overrides them.
 func (z *zone) judgeKeeping(c *history.Certificate) {
 	m, last, wasHeld := c.Modes, z.lastModes, z.lastHeld
-	relayHeld := slices.ContainsFunc(c.Held, func(id node.ID) bool { return id.Role() == node.RoleRelay })
+	relayHeld := len(c.Tagged) > 0 || slices.ContainsFunc(c.Held, func(id node.ID) bool { return id.Role() == node.RoleRelay })
 	held := c.ZoneHeld || relayHeld
 	z.lastModes, z.lastHeld, z.keptIn = m, held, 0
 	// Only a mode that was named in beginning the zone passes the hold of its lost log.
@@ -200,7 +200,7 @@ func (z *zone) judgeTurn(o *standingOrder, state node.OrderState) {
 	p := z.part
 	p.verdicts[invariants].Checked++
 	forFire := plan.ForFire(z.routes[o.mode].Name)
-	held := slices.ContainsFunc(z.holds.standing(), holdName.ofCrew)
+	held := slices.ContainsFunc(z.holds.standing(), holdName.ofCrew) || z.isLongTagged()
 	// Real agents hear no API's clock here, so wrong ones can outvote the rest.
 	mayAllBeWrong := !p.header.Virtual && p.misdated.since(p.now-Patience) && z.fewRightClocks.since(p.now-Patience)
 	switch {
@@ -231,7 +231,7 @@ func (z *zone) judgeOrders() {
 	if len(z.standingOrders) == 0 || !z.calm(p.now-Patience) || !z.calm(since) {
 		return
 	}
-	mayLinger := p.misdated.since(since) || z.holds.anyLogged.since(since)
+	mayLinger := p.misdated.since(since) || z.holds.anyLogged.since(since) || z.wasTagged(since)
 	for _, o := range z.standingOrders {
 		p.verdicts[invariants].Checked++
 		mayWait := p.misdated.since(since) && !plan.ForFire(z.routes[o.mode].Name)

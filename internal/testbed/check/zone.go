@@ -172,6 +172,7 @@ func (z *zone) sweep() {
 	z.judgeReclosing()
 	z.judgeProgress()
 	z.judgeOrders()
+	z.judgeTags()
 	z.noteRest()
 	if z.manned.on && z.hearsItsPeople() {
 		z.knewPeople = p.now

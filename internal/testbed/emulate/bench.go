@@ -195,6 +195,8 @@ func (b *Bench) Knobs() Knobs {
 				b.Access((*model.Relay).ReturnControl)
 			}
 		}),
+		// Puts a hot-line tag `on`, or takes it `off`.
+		"tag": toggle(func(on bool) { b.Access(func(r *model.Relay) { r.SetTag(on) }) }),
 		// Turns its start signal `on` or `off`.
 		"pickup": toggle(func(on bool) { b.Access(func(r *model.Relay) { r.SetPickup(on) }) }),
 		// Turns its power `off` or `on`, after which it boots.

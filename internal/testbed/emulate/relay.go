@@ -286,17 +286,18 @@ func (c *client) pulse(output int64) error {
 	return c.choose(output)
 }
 
-// Input bits: pickup, local control, and then one for each group. The latch is the last, beyond any group's.
+// Input bits: pickup, local control, and then one for each group. The latch and the tag are the last, beyond any group's.
 const (
 	pickupBit = iota
 	localBit
 	firstGroupBit
 	latchBit = 34
+	tagBit   = 35
 )
 
 func (c *client) inputs() []int64 {
-	bits := make([]int64, max(latchBit+1, firstGroupBit+c.groups))
-	bits[latchBit] = int64(bit(c.wasLeased))
+	bits := make([]int64, max(tagBit+1, firstGroupBit+c.groups))
+	bits[latchBit], bits[tagBit] = int64(bit(c.wasLeased)), int64(bit(c.shown.Tagged))
 	bits[pickupBit], bits[localBit] = int64(bit(c.shown.PickedUp)), int64(bit(c.shown.Local))
 	for i := range c.groups {
 		bits[firstGroupBit+i] = int64(bit(int(c.shown.Group) == i+1))

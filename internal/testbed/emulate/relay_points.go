@@ -26,7 +26,7 @@ func translate[T any](err error, outOfRange, blocked, hedged T) (none T) {
 
 // DNP3: `select` is `analog-output:0`, and `active` is `counter:0` or `analog:0`. `stamp` is `analog:2`, `pickup` is `binary:0`,
 // `local` is `binary:1`, `pulse` is `binary-output:0`, and `was_leased` is `binary:34`. Group N is selected by `binary-output:N`,
-// and shown by binary N+1. For `alive`, `analog-output:1` counts.
+// and shown by binary N+1. For `alive`, `analog-output:1` counts. `tag` is `binary:35`.
 //
 //reference:emulators Points of the relay
 func dnp3Profile() gateway.Device {
@@ -211,7 +211,8 @@ func (c *client) addStatus(server *mms.Server) {
 
 // Modbus: `select` is `holding:0`, `active` is `input:0`, and `stamp` is `input:1`. `pickup` is `discrete:0`, `local` is
 // `discrete:1`, `was_leased` is `discrete:34`, `pulse` is `coil:0`, and `arm` is `coil:100`. For `alive`, `input:2` counts and
-// `input:4` alternates. `healthy` is `input:3`. Group N is selected by `coil:N`, and shown by discrete N+1.
+// `input:4` alternates. `healthy` is `input:3`, and `tag` is `discrete:35`.
+// Group N is selected by `coil:N`, and shown by discrete N+1.
 //
 //reference:emulators Points of the relay
 func modbusProfile() gateway.Device {

@@ -29,6 +29,8 @@ type Certificate struct {
 	// Held lists the relays and sites that are held, and ZoneHeld is a hold on the whole zone.
 	Held     []node.ID `json:"held,omitempty"`
 	ZoneHeld bool      `json:"zone_held,omitzero"`
+	// Tagged lists the relays with a hot-line tag.
+	Tagged []node.ID `json:"tagged,omitempty"`
 	// Abnormal says that the feeder is declared so.
 	Abnormal bool `json:"abnormal,omitzero"`
 	// Unbriefed says that the zone has been without a leader, and waits to be told of any standing orders that it has missed.
@@ -119,6 +121,7 @@ func certificateOf(e *node.Certified) *Certificate {
 		Modes:      e.Modes,
 		Held:       e.Held,
 		ZoneHeld:   e.ZoneHeld,
+		Tagged:     e.Tagged,
 		Abnormal:   len(e.Abnormal) > 0,
 		Unbriefed:  e.Unbriefed,
 	}

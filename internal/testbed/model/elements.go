@@ -110,3 +110,11 @@ func (r *Relay) dropOut() {
 	r.timer.Reset()
 	r.pickedUp, r.tripped, r.tripAt, r.lingerTo = false, false, node.Never, node.Never
 }
+
+// SetTag puts a hot-line tag on, or takes it off. It changes nothing but what the relay shows.
+func (r *Relay) SetTag(on bool) {
+	if r.tagged != on {
+		r.tagged = on
+		r.report()
+	}
+}

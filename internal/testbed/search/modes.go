@@ -26,6 +26,7 @@ var modePlots = []func(s *script, at time.Duration){
 	(*script).orderAmidFailures,
 	(*script).orderMeetsAWaitingSwitch,
 	(*script).abnormalMeetsOrders,
+	(*script).tagMeetsAnEnd,
 }
 
 // request asks for a mode of any kind, and for normal again after a while.

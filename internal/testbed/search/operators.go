@@ -74,15 +74,40 @@ func (s *script) abnormalMeetsOrders(at time.Duration) {
 	if s.operating {
 		return
 	}
-	declared := at + oneOf(s.Rand, 0, s.span(time.Millisecond, 6*time.Second))
+	declared := at + oneOf(s.Rand, 0, s.span(3*time.Second, 8*time.Second))
 	s.event(declared, s.span(2*time.Second, 12*time.Second), "hold", "target = \"zone\"\ncount = %d\nmode = \"abnormal\"", oneOf(s.Rand, 1, 100))
-	switch asked := at + s.span(time.Second, 5*time.Second); s.IntN(4) {
+	asked := at + s.span(time.Second, 5*time.Second)
+	if declared > asked { // silent relays keep the switch waiting until then
+		s.event(asked-s.blink(), declared-asked+time.Second, "partition", "target = \"relay\"\ncount = 100")
+	}
+	switch s.IntN(4) {
 	case 0:
 		s.standingOrder(at, s.span(2*time.Second, 6*time.Second))
 	case 1:
 		s.event(asked, s.span(2*time.Second, 6*time.Second), "island", "planned = true")
 	default:
 		s.askTies(asked)
+	}
+}
+
+// tagMeetsAnEnd has relays show hot-line tags as a fast trip ends, while they may be out of reach and leaders may fall.
+func (s *script) tagMeetsAnEnd(at time.Duration) {
+	length, lasts := s.span(2*time.Second, 6*time.Second), s.span(3*time.Second, 14*time.Second)
+	if s.chance(0.6) {
+		s.standingOrder(at, length)
+	} else {
+		s.plainOrder(at, length)
+	}
+	tagged := at + length + oneOf(s.Rand, -s.span(time.Millisecond, length), -s.span(time.Millisecond, length), s.blink())
+	s.event(tagged, lasts, "tag", "count = %d", oneOf(s.Rand, 1, 3, 100))
+	switch amid := tagged + s.span(time.Second, lasts); s.IntN(4) {
+	case 0:
+		s.event(amid, s.length(), "drop_connection", "count = 100")
+		s.event(amid+s.blink(), s.blink(), "kill", "target = \"relay\"\ncount = 100")
+	case 1:
+		s.leaderAfterLeader(amid)
+	case 2:
+		s.askTies(amid)
 	}
 }
 

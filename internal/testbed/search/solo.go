@@ -26,7 +26,8 @@ func (s *script) solo(turn uint64, planned *plan.Plan) {
 		solos = []func(){s.lostAtThePermit, s.lostUnderAnIsland, s.lostUnderATransfer, s.foundAndLost, s.lostWithABypass, s.lostAmongPeople, s.often(s.reversals, 3*time.Second), s.personStays, s.watchdogsDie, s.peopleAreOverlooked, s.afterTheStorm(s.restoreIsLate), s.lostWithABypass,
 			s.often(s.holdMeetsASwitch, 8*time.Second), s.afterTheStorm(s.lostInFastTrip), s.often(s.peopleChangeMode, 11*time.Second),
 			s.often(s.lostByHand, 9*time.Second), s.often(s.brokenInALostLog, 6*time.Second), s.afterTheStorm(s.oldMemories),
-			s.often(s.ordersPileUp, 9*time.Second), s.orderInDoubt, s.often(s.abnormalMeetsOrders, 14*time.Second)}
+			s.often(s.ordersPileUp, 9*time.Second), s.orderInDoubt, s.often(s.abnormalMeetsOrders, 14*time.Second),
+			s.often(s.tagMeetsAnEnd, 20*time.Second)}
 	}
 	// Few plans have these, so each such grid tries them.
 	switch {

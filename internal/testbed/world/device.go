@@ -110,7 +110,7 @@ type deviceState struct {
 	failures                         model.Failures
 	off, mixed, disconnected, broken bool
 	local                            *timeline.Failure
-	forgotten, restarting            bool
+	forgotten, restarting, tagged    bool
 	// wakes is how long a relay's modem takes to wake, if it sleeps.
 	wakes time.Duration
 }
@@ -138,6 +138,8 @@ func stateOf(id node.ID, failures []timeline.Failure) (s deviceState) {
 			}
 		case scenario.WrongSettings:
 			wrong.OtherStamp = true
+		case scenario.Tag:
+			s.tagged = true
 		case scenario.StuckPickup:
 			wrong.Lingers = e.Delay
 		case scenario.DeadWatchdog:

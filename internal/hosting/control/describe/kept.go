@@ -6,14 +6,20 @@ import (
 
 	"github.com/epochrelay/epochrelay/internal/hosting/control/picture"
 	"github.com/epochrelay/epochrelay/internal/hosting/control/reply"
+	"github.com/epochrelay/epochrelay/internal/protocol/wire"
 	leader "github.com/epochrelay/epochrelay/internal/protocol/zone"
 )
 
 // keptByCrews says what a feeder in a mode waits for before it restores reclosing.
 func keptByCrews(z *picture.Zone, mode int) string {
 	var each []string
-	for _, h := range z.Crews() {
-		each = append(each, strings.TrimSuffix(h.String()+" at "+h.Relay, " at "))
+	for _, note := range z.Crews() {
+		h := z.HoldOf(note)
+		who := h.String()
+		if note.Subject == wire.Tag {
+			who = "a hot-line tag"
+		}
+		each = append(each, strings.TrimSuffix(who+" at "+h.Relay, " at "))
 	}
 	return fmt.Sprintf("the feeder is held by %s, so it keeps %s until it is released, or a supervisor overrides that with despite_holds",
 		reply.Listed(each, " and "), z.Plan.OrderOf(mode))

@@ -51,6 +51,9 @@ type Relay struct {
 	Astray bool `json:"astray"`
 	// Why is nil if it is assigned the fastest group that it can have.
 	Why *Reason `json:"why,omitempty"`
+	// Tagged says that it last showed a hot-line tag, and Spared that its feeder, which is at rest, could do without it.
+	Tagged bool `json:"tagged,omitempty"`
+	Spared bool `json:"may_bypass,omitempty"`
 }
 
 // How a relay's commissioning stands.
@@ -74,6 +77,7 @@ func relayOf(z *picture.Zone, now time.Time, r int, live bool) Relay {
 		relay.Group = new(relay.Default)
 		return relay
 	}
+	relay.Tagged, relay.Spared = z.Held(wire.Tag, r), z.SparesNow(r)
 	if word.Stay != 0 {
 		relay.Group, relay.Since, relay.SinceDoubt = new(word.Group), word.Since.UTC(), picture.DoubtOf(&word.Move)
 		if word.Mover != node.ByGrant && word.Mover != node.ByFallback { // as in the record, a reading stands for a guess

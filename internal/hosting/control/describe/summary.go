@@ -49,6 +49,8 @@ type Summary struct {
 	Bypassed string `json:"bypassed,omitempty"`
 	// Abnormal has the declarations that it is switched as its plan does not foresee.
 	Abnormal []reply.Hold `json:"abnormal,omitempty"`
+	// Tagged names the relays that last showed a hot-line tag.
+	Tagged []string `json:"tagged,omitempty"`
 	Counts
 	*Tallies
 	// Attention is what an operator should know, the gravest first.
@@ -111,7 +113,7 @@ func SummaryOf(z *picture.Zone, now time.Time, read uint64, around Surroundings)
 	s.Attention = orderNotices(s.Orders)
 	if z.View != nil {
 		s.Epoch, s.Term, s.Tallies = &z.View.Certificate.Epoch, &z.View.Term, TalliesOf(z)
-		s.MeteredAgeS, s.Abnormal = z.MeteredAgeS(now), z.Abnormal()
+		s.MeteredAgeS, s.Abnormal, s.Tagged = z.MeteredAgeS(now), z.Abnormal(), z.Tagged()
 		s.Mode, s.OrderedMode, s.Shortfalls, s.Change = z.Mode(), z.OrderedMode(), z.Shortfalls(), z.Change(now)
 		if plain := z.View.Modes.LastPlain(); plain != 0 {
 			s.PlainOrder = z.Plan.OrderOf(plain)
@@ -186,6 +188,9 @@ func SummaryOf(z *picture.Zone, now time.Time, read uint64, around Surroundings)
 	}
 	if s.State == picture.Live {
 		say("warning", s.Unbound-told.Sites, "1 site or tie has no known status", "sites or ties have no known status")
+		if s.Tagged != nil {
+			say("note", 1, "a hot-line tag was last read at "+reply.Listed(s.Tagged, ", ")+"; epochrelay enforces no tag", "")
+		}
 		say("note", s.Holds, "1 operator's hold", "operators' holds")
 	}
 	gravity := func(n reply.Notice) int { return slices.Index([]string{"alarm", "warning", "note"}, n.Severity) }

@@ -131,7 +131,7 @@ func ZoneOf(z *picture.Zone, now time.Time, read uint64, summary Summary, machin
 		}
 	}
 	for _, note := range z.Book.Standing() {
-		if at, dated := z.Certified[note.Placed]; dated && note.Subject != wire.Abnormal {
+		if at, dated := z.Certified[note.Placed]; dated && note.Subject.IsOperators() {
 			h := z.HoldOf(note)
 			described.HoldDates = append(described.HoldDates, HoldDate{h.ID, h.Relay, h.Site, at})
 		}

@@ -95,7 +95,7 @@ func (o Override) lastHoldHeard(z *picture.Zone) (heard node.Time) {
 	d.watcher.Lock()
 	defer d.watcher.Unlock()
 	for _, note := range z.Book.Standing() {
-		if number := z.View.Began + note.Placed; note.HoldsRelays() && number <= o.known[z] {
+		if number := z.View.Began + note.Placed; note.Subject.KeepsMode() && number <= o.known[z] {
 			heard = max(heard, d.lineOf(z).deeds.firstOf(number))
 		}
 	}

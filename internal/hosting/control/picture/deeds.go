@@ -166,6 +166,9 @@ func (z *Zone) placing(note wire.Note) Event {
 		e.Text = "the feeder is declared abnormal (" + note.ID + ")"
 		return e
 	}
+	if note.Subject == wire.Tag {
+		return z.tagging(note, " shows a hot-line tag")
+	}
 	if note.Subject.IsHold() {
 		e, subject := z.about(note, "held", note.Author)
 		e.Text = subject + " is held"
@@ -193,7 +196,15 @@ func (z *Zone) placing(note wire.Note) Event {
 	return e
 }
 
+func (z *Zone) tagging(note wire.Note, what string) Event {
+	relay := z.HoldOf(note).Relay
+	return Event{Kind: "tag", Relay: relay, Text: relay + what}
+}
+
 func (z *Zone) lifting(note wire.Note) Event {
+	if note.Subject == wire.Tag {
+		return z.tagging(note, " no longer shows a hot-line tag")
+	}
 	e, subject := z.about(note, "released", note.Lifter)
 	e.Text = whose(note) + " on " + subject + " is released"
 	if _, more := z.Book.Find(func(n wire.Note) bool {
@@ -212,10 +223,7 @@ func whose(note wire.Note) string {
 }
 
 func nounOf(note wire.Note) string {
-	if note.Subject == wire.Abnormal {
-		return "declaration of abnormal switching"
-	}
-	return "hold"
+	return cmp.Or(map[wire.Subject]string{wire.Abnormal: "declaration of abnormal switching", wire.Tag: "hot-line tag"}[note.Subject], "hold")
 }
 
 // span is the time between two views of a zone.

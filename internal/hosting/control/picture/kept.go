@@ -3,7 +3,7 @@ package picture
 import (
 	"slices"
 
-	"github.com/epochrelay/epochrelay/internal/hosting/control/reply"
+	"github.com/epochrelay/epochrelay/internal/protocol/ledger"
 	"github.com/epochrelay/epochrelay/internal/protocol/operator"
 	"github.com/epochrelay/epochrelay/internal/protocol/wire"
 	leader "github.com/epochrelay/epochrelay/internal/protocol/zone"
@@ -23,9 +23,25 @@ func (z *Zone) AskedMode() int {
 	return leader.Asked(z.Plan, z.Book, m.Ordered, m.Plain)
 }
 
-// Crews returns the holds on the feeder and its relays.
-func (z *Zone) Crews() []reply.Hold {
-	return slices.DeleteFunc(z.Holds(), func(h reply.Hold) bool { return h.Site != "" })
+// Crews returns the holds on the feeder and its relays, and their tags.
+func (z *Zone) Crews() ledger.Book {
+	return slices.DeleteFunc(z.Book.Standing(), func(n wire.Note) bool { return !n.Subject.KeepsMode() })
+}
+
+// Tagged names the relays that last showed a hot-line tag.
+func (z *Zone) Tagged() (names []string) {
+	for _, note := range z.Crews() {
+		if note.Subject == wire.Tag {
+			names = append(names, z.HoldOf(note).Relay)
+		}
+	}
+	return names
+}
+
+// SparesNow reports whether the zone is at rest, and would let a relay be declared out.
+func (z *Zone) SparesNow(r int) bool {
+	m := z.View.Modes
+	return z.AtRest() && m.In == z.Goal() && m.Serves == 0 && m.Out == 0 && leader.SparesAtRest(z.Plan, m.In, r)
 }
 
 // LastEnded returns the standing order whose end a kept zone has yet to follow, unless an order with no ID has come since.

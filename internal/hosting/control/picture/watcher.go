@@ -264,7 +264,7 @@ func (w *Watcher) Holds() int {
 			if note.Subject == wire.OneSite {
 				k.zone = 0
 			}
-			if note.Subject != wire.Abnormal {
+			if note.Subject.IsOperators() {
 				holds[k] = true
 			}
 		}

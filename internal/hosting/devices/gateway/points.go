@@ -103,9 +103,9 @@ type wiring[P any] struct {
 	selectors, heartbeat, arm []P
 	// inputs has them in the order of the spans below. That keeps a reading from being older than the
 	// point that shows it to be new, and from showing a person's choice and not the person.
-	inputs                                        []P
-	alive, active, stamp, pickups, local, healthy span
-	inverted                                      []bool
+	inputs                                             []P
+	alive, active, stamp, pickups, local, tag, healthy span
+	inverted                                           []bool
 	// These come first, so that no data set needs them. wasHealthy is healthy again: a relay may finish booting in mid-reading.
 	latch, wasHealthy span
 }
@@ -167,6 +167,7 @@ func opener[P any](d Device, parse func(string, use) (P, error), open func(conne
 	w.stamp = input(list("stamp", readStamp, d.Stamp), list("stamp_bits", readBit, "", d.StampBits...))
 	w.pickups = input(list("pickup", readBit, "", d.Pickup...))
 	w.local = input(list("local", readBit, d.Local))
+	w.tag = input(list("tag", readBit, d.Tag))
 	w.healthy, w.inverted = input(within(w.inputs, w.wasHealthy)), append(w.inverted, within(w.inverted, w.wasHealthy)...)
 	return func(conn connection, notify func(error)) (relayPort, error) {
 		s, err := open(conn, w, notify)
@@ -220,7 +221,7 @@ func (p *points[P]) read() (sample, error) {
 		return s, err
 	}
 	s.Group, s.Early, s.PickedUp = plan.Group(number), p.early, slices.Contains(within(on, p.pickups), true)
-	s.WasLeased = slices.Contains(within(on, p.latch), true)
+	s.WasLeased, s.Tagged = slices.Contains(within(on, p.latch), true), slices.Contains(within(on, p.tag), true)
 	if p.device.Alive != "" {
 		s.alive = values[p.alive.from]
 	}

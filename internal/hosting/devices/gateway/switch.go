@@ -88,7 +88,7 @@ func (d Device) checkSwitchPoints() error {
 	switch {
 	case d.Switch == nil:
 		return errors.New("switch: a transfer or an island needs a profile that has this table")
-	case d.ReadsStamp() || d.Select+d.Active+d.Pulse+d.WasLeased+d.Watchdog != "" || len(d.SelectBits)+len(d.ActiveBits)+len(d.Pickup) > 0 || d.ZeroBased || d.ActiveEarly:
+	case d.ReadsStamp() || d.Select+d.Active+d.Pulse+d.WasLeased+d.Watchdog+d.Tag != "" || len(d.SelectBits)+len(d.ActiveBits)+len(d.Pickup) > 0 || d.ZeroBased || d.ActiveEarly:
 		return errors.New("switch: of a relay's points, switchgear has only local, arm, healthy and alive")
 	case d.Local == "":
 		return errors.New("local: none is given, so a switch that a person or its protection has opened would be closed again")

@@ -38,7 +38,9 @@ type Stay struct {
 	Certificate *record.Certificate `json:"certificate,omitempty"`
 	// Held says that an operator held the relay, or its whole zone, at that time.
 	Held bool `json:"held,omitempty"`
-	// HeldUnknown says that no leader's record reaches that time, so Held is only as last recorded.
+	// Tagged says that it had last shown a hot-line tag.
+	Tagged bool `json:"tagged,omitempty"`
+	// HeldUnknown says that no leader's record reaches that time, so Held and Tagged are only as last recorded.
 	HeldUnknown bool `json:"held_unknown,omitempty"`
 	// Mode is the one that the feeder had at that time, or partial, changing or unknown. Like OrderedMode, it is empty for normal.
 	Mode        string `json:"mode,omitempty"`
@@ -145,6 +147,7 @@ func (q *query) answer() Stay {
 	}
 	if q.InForce != nil {
 		stay.Held = q.InForce.ZoneHeld || slices.Contains(q.InForce.Held, relay)
+		stay.Tagged = slices.Contains(q.InForce.Tagged, relay)
 		q.judgeMode(&stay)
 	}
 	// A leader that dies takes its last second with it, and with that perhaps a hold or a change of mode.

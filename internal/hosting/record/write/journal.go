@@ -157,7 +157,7 @@ func differ(a, b *node.Certified) bool {
 }
 
 func standsOtherwise(a, b *node.Certified) bool {
-	sameHolds := slices.Equal(a.Held, b.Held) && a.ZoneHeld == b.ZoneHeld && slices.Equal(a.Abnormal, b.Abnormal)
+	sameHolds := slices.Equal(a.Held, b.Held) && a.ZoneHeld == b.ZoneHeld && slices.Equal(a.Tagged, b.Tagged) && slices.Equal(a.Abnormal, b.Abnormal)
 	return !sameHolds || a.Modes != b.Modes || len(b.Orders) > 0
 }
 

@@ -1,0 +1,86 @@
+package room_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/epochrelay/epochrelay/internal/hosting/devices/gateway"
+	"github.com/epochrelay/epochrelay/internal/hosting/host"
+	"github.com/epochrelay/epochrelay/internal/hosting/inventory"
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
+	"github.com/epochrelay/epochrelay/internal/protocol/achieved"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+	"github.com/epochrelay/epochrelay/internal/systemtest/rig"
+)
+
+// tagging is a fire day whose relays have a point for a hot-line tag.
+func tagging(t *testing.T, w host.World) *rig.Cluster {
+	return rig.DeployedOn(t, w, rig.WithModes, func(_ *plan.Plan, inv *inventory.Inventory) {
+		profile := inv.Profiles[inv.Devices[0].Profile]
+		profile.Tag = map[gateway.Protocol]string{gateway.Modbus: "discrete:35", gateway.DNP3: "binary:35"}[profile.Protocol]
+		inv.Profiles[inv.Devices[0].Profile] = profile
+	}).Run()
+}
+
+func TestATagOnlyKeepsAFeederFromRestoringReclosing(t *testing.T) {
+	rig.InBubble(t, func(t *testing.T, w host.World) {
+		c := tagging(t, w)
+		id, name := c.FirstMover()
+		tie := "/v1/transfers/" + c.SwitchOf(plan.Restoration) + rig.LongWait
+		c.Turn(id, "tag on")
+		c.Await("the tag", func() bool { return slices.Equal(shown(c).Tagged, []string{name}) })
+		require.Contains(t, c.Notices(), "enforces no tag")
+		require.Empty(t, shown(c).HoldList)
+		c.Must("PUT", tie, "")
+		c.Must("DELETE", tie, "")
+		ctl(c, 0, "mode", "fast-trip", first(c), "--id", "fire")
+		require.Equal(t, plan.FastTrip, *shown(c).Mode)
+		require.True(t, c.Recorded(rig.Amid()).Tagged)
+
+		_, said := ctl(c, 3, "cancel", "fire")
+		require.Contains(t, said, "a hot-line tag at "+name)
+		ctl(c, 0, "release", "relay", name, "--id", "tag")
+		c.Turn(id, "drop 30s")
+		c.Restart(append(c.Agents(), id)...)
+		c.Turn(id, "tag off")
+		c.Throughout(20*time.Second, "the fast trip, while the relay cannot be read", c.TripsFast)
+		c.Await("normal", c.OnLadders)
+		require.False(t, c.Recorded(rig.Amid()).Tagged)
+		require.Len(t, c.Events("tag"), 2)
+	})
+}
+
+func TestATagOutlastsATimedEndUntilASupervisorOverridesIt(t *testing.T) {
+	rig.InBubble(t, func(t *testing.T, w host.World) {
+		c := tagging(t, w)
+		c.Must("PUT", "/v1/orders/timed?wait=30s", rig.Between(0, 10*time.Second))
+		c.Turn(node.Relay(0, 0), "tag on")
+		c.Throughout(30*time.Second, "the fast trip", c.TripsFast)
+		ctl(c, 0, "cancel", "timed", "--despite-holds")
+		require.True(t, c.OnLadders())
+		require.Len(t, shown(c).Tagged, 1)
+	})
+}
+
+func TestASparedRelayCanBeBypassedAtRest(t *testing.T) {
+	rig.OnFireDay(t, func(t *testing.T, c *rig.Cluster) {
+		zone := c.Plan.Zones[0]
+		r := zone.Modes[zone.ForFastTrip()-1].Spares[0]
+		for _, mode := range []string{plan.FastTrip, plan.Normal} {
+			ctl(c, 0, "mode", mode, first(c))
+			require.Equal(t, []bool{false, true}, []bool{shown(c).Relays[0].Spared, shown(c).Relays[r].Spared})
+			_, said := ctl(c, 2, "bypass", zone.Relays[0].Name)
+			require.Contains(t, said, "keep it in service")
+			ctl(c, 0, "bypass", zone.Relays[r].Name)
+			require.Equal(t, zone.Relays[r].Name, shown(c).Bypassed)
+			if mode == plan.FastTrip {
+				require.Equal(t, achieved.Partial, *shown(c).Mode)
+			}
+			ctl(c, 0, "reinstate", zone.Relays[r].Name)
+			require.Equal(t, mode, *shown(c).Mode)
+		}
+	})
+}
