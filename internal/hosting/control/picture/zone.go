@@ -336,7 +336,7 @@ func (z *Zone) HoldOf(note wire.Note) reply.Hold {
 	if note.At > 0 {
 		h.At = time.Unix(note.At, 0).UTC()
 	}
-	if note.Subject == wire.OneRelay && note.Index < len(z.Plan.Relays) {
+	if onRelay := note.Subject == wire.OneRelay || note.Subject == wire.Tag; onRelay && note.Index < len(z.Plan.Relays) {
 		h.Relay = z.Plan.Relays[note.Index].Name
 	}
 	if i := slices.IndexFunc(z.Plan.Sites, func(s plan.Site) bool { return s.Index == note.Index }); note.Subject == wire.OneSite && i >= 0 {
@@ -349,7 +349,7 @@ func (z *Zone) HoldOf(note wire.Note) reply.Hold {
 func (z *Zone) Holds() []reply.Hold {
 	holds := []reply.Hold{}
 	for _, note := range z.Book.Standing() {
-		if note.Subject != wire.Abnormal {
+		if note.Subject.IsOperators() {
 			holds = append(holds, z.HoldOf(note))
 		}
 	}
