@@ -72,7 +72,7 @@ var standingRules = []rule{
 	without("LOST_LOG_OUTDATES", "../systemtest/orders/ARepeatFromBeforeALostLogLiftsNoHold", change{"zone", "return lostSince ||", "return lostSince && false ||"}),
 	without("HOLD_KEEPS_THE_MODE", "NoEndRestoresReclosingUntilTheLastHoldIsReleased", recloseUnderAHold),
 	without("HOLD_CALLS_THE_END_BACK", "AnOverrideIsAboutNoLaterHold", change{"zone", "c.left = cmp.Or(c.limitInForce(), c.left)", ""}),
-	without("OVERRIDE_KNOWS_ITS_HOLDS", "AnOverrideIsAboutNoLaterHold", change{"zone", "d.stops.Hold) > ask.Despite:", "d.stops.Hold) < 0:"}),
+	without("OVERRIDE_KNOWS_ITS_HOLDS", "AnOverrideIsAboutNoLaterHold", change{"zone", "tag.Placed)) > ask.Despite:", "tag.Placed)) < 0:"}),
 	without("ONLY_BEGIN_PASSES_LOST_LOG", "../systemtest/orders/OnlyBeginPassesLostLogWhileTheModeIsUnknown", change{"zone", "passed := byBegin && ", "passed := "}),
 	without("RELEASE_FOLLOWS_THE_ORDERS", "NoEndRestoresReclosingUntilTheLastHoldIsReleased", change{"zone", "d.modes.follow(d.modes.standing)", ""}),
 	without("ISLAND_KEEPS_ITS_ENDS", "../systemtest/orders/AHoldCallsBackOnlyAnOrderThatRanOutDuringTheIsland", change{"zone", "c.limitPutOff(), ", ""}),

@@ -12,7 +12,7 @@ const abnormalButton = zone => orderButton('Declare abnormal…', `Declare ${zon
     html('p', {}, 'Say this after switching that the plan does not have. The feeder then leases nothing, declines new transfers, and is shown as partial. It is no hold: a fast trip starts and ends as ordered.'),
     isForFire(zone.ordered_mode) && html('p', { class: 'verdict' }, `It keeps ${zone.ordered_mode}, and added load may trip it.`),
     html('label', { class: 'field' }, 'Id', html('input', { name: 'id', required: '', pattern: '[A-Za-z0-9][A-Za-z0-9._\\-]{0,39}', title: 'Up to 40 letters, digits, dots, dashes or underscores', placeholder: 'the number of the switching order' })),
-    html('label', { class: 'field' }, 'Other feeders', html('input', { name: 'others', placeholder: 'any others that were switched, with commas between' }))]);
+    html('label', { class: 'field' }, 'Other feeders', html('input', { name: 'others', placeholder: 'F2, F3' }))]);
   if (!form) return;
   const id = String(form.get('id')), typed = String(form.get('others')).trim();
   // A list that cannot be read goes as it is, and the API's refusal then names it.

@@ -7,7 +7,7 @@ const isForFire = mode => ['fast-trip', 'fast-trip-head', 'no-reclose'].includes
 /** @param {number} length */
 const km = length => `${length.toLocaleString('en', { minimumFractionDigits: 1, maximumFractionDigits: 1 })} km`;
 /** @param {LineSection} section */
-const lacking = section => [section.slow && 'slow', section.recloses && 'may reclose'].filter(word => word).join(', and ');
+const lacking = section => [section.slow && 'may be slow', section.recloses && 'may reclose'].filter(word => word).join(', and ');
 
 const sectionHeadings = ['From relay', 'Length', 'Its faults', 'Opening it cuts off', 'The relay'];
 

@@ -46,7 +46,11 @@ func (l *Leader) letIn(now node.Time) node.Modes {
 func TestOnlyARelayThatAChangeSparesIsDeclaredOutOfIt(t *testing.T) {
 	require.True(t, sparing(stalled).modes.orderBypass(long, out))
 	require.False(t, sparing(entering).modes.orderBypass(long, out))
-	require.False(t, sparing(backInService).modes.orderBypass(long, out), "no change is open")
+}
+
+func TestAtRestARelayIsDeclaredOutOnlyIfTheModeSparesIt(t *testing.T) {
+	require.True(t, sparing(backInService).modes.orderBypass(long, out))
+	require.False(t, electedOn(backInService, wire.SwitchReport{Answered: 1}).modes.orderBypass(long, out))
 }
 
 func TestOnlyOneRelayIsOut(t *testing.T) {

@@ -49,7 +49,7 @@ func TestADayOfSwitchingInTheConsole(t *testing.T) {
 		rig.Press(tab, "Lines as CSV")
 		require.NotEmpty(t, rowsOf(t, downloaded(tab, dir, "unprotected")))
 		rig.Press(tab, first(c))
-		tab.Await(rig.Says("#diagram", "waited for") + " && " + rig.Says("#diagram", " km, slow") + " && " + rig.Says("#unprotected", "may reclose"))
+		tab.Await(rig.Says("#diagram", "waited for") + " && " + rig.Says("#diagram", " km, may be slow") + " && " + rig.Says("#unprotected", "may reclose"))
 		restore()
 		tab.Await(`!document.querySelector('#unprotected')`)
 

@@ -29,6 +29,7 @@ func TestATagOnlyKeepsAFeederFromRestoringReclosing(t *testing.T) {
 	rig.InBubble(t, func(t *testing.T, w host.World) {
 		c := tagging(t, w)
 		id, name := c.FirstMover()
+		c.Relay = "/v1/relays/" + name
 		tie := "/v1/transfers/" + c.SwitchOf(plan.Restoration) + rig.LongWait
 		c.Turn(id, "tag on")
 		c.Await("the tag", func() bool { return slices.Equal(shown(c).Tagged, []string{name}) })
