@@ -37,7 +37,7 @@ func TestAStalledChangeGoesOnWithoutABypassedRelayWhichIsSetBeforeItReturns(t *t
 		id, name := c.FirstMover()
 		path := "/v1/relays/" + url.PathEscape(name) + "/bypass"
 		zone := func() describe.Zone { return rig.Decoded[describe.Zone](c, "GET", c.Zone+rig.LongWait, "") }
-		require.Contains(t, refusal(c, "PUT", path), "is not changing mode")
+		require.Contains(t, refusal(c, "PUT", c.Relay+"/bypass"), "keep it in service", "the head, at rest")
 
 		c.Stops[id]()
 		require.Equal(t, reply.NotFinished, c.Call("PUT", c.Zone+"/mode?wait=1s", rig.FastTrip).Code)

@@ -251,9 +251,11 @@ const (
 	// WrongSettings has a relay show another plan's stamp. Its groups stay as they are, so margins are still judged. It must be
 	// given no group, and its zone must end every lease.
 	WrongSettings Kind = "wrong_settings"
+	// Tag has a relay show a hot-line tag. Its feeder must restore no reclosing once the log has that, and it excuses nothing else.
+	Tag Kind = "tag"
 )
 
-var deviceKinds = []Kind{RestartDevice, LocalControl, BadWrites, LostReports, SlowAnswers, StuckPickup, DeadWatchdog, DeviceClock, DropConnection, Bypass, WrongSettings}
+var deviceKinds = []Kind{RestartDevice, LocalControl, BadWrites, LostReports, SlowAnswers, StuckPickup, DeadWatchdog, DeviceClock, DropConnection, Bypass, WrongSettings, Tag}
 
 // OfDevice says whether the event befalls a device.
 func (k Kind) OfDevice() bool { return slices.Contains(deviceKinds, k) }
@@ -406,7 +408,7 @@ type Event struct {
 	// relay.
 	By string `key:"by"`
 	// Mode is the way in which writes or a watchdog fail. For a person at the panel it is `normal` or `fast-trip`, whose default
-	// they choose.
+	// they choose. For a hold on a zone with no `by`, `abnormal` declares the zone so, in place of holding it.
 	Mode string `key:"mode"`
 	// Group is a person's choice at a relay's panel. It is drawn from the seed if it is left out.
 	Group int `key:"group"`
