@@ -220,6 +220,7 @@ func (p *part) apply(f failure, count int) {
 		target.dropOuts.suffer(f.Kind, count, p.now)
 		if id.Role() == node.RoleRelay && zones != nil {
 			p.relay(id).suffer(f, count)
+			p.relay(id).tag.suffer(f.Kind, count, p.now)
 			zones[0].relayHarms += harm
 		}
 		for _, z := range zones {

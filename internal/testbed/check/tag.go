@@ -20,6 +20,13 @@ type tag struct {
 	lost int
 }
 
+func (t *tag) suffer(kind string, count int, now time.Duration) {
+	if kind == tagKind {
+		t.count += count
+		t.on.set(t.count > 0, now)
+	}
+}
+
 // logTags takes in those of the newest epoch. A tag that the log has must stay there for as long as it is on.
 func (z *zone) logTags(c *history.Certificate) {
 	for i := range z.relays {

@@ -245,7 +245,7 @@ func (e *Event) readFailure(t *table) {
 			e.Wavers = t.flag("wavers")
 		}
 	case Bypass:
-		e.Forgotten = t.flag("forgotten")
+		e.Forgotten, e.Planned = t.flag("forgotten"), t.flag("planned")
 	case DeviceClock:
 		t.require("drift")
 		e.Drift = t.number("drift", -mostDrift, mostDrift)

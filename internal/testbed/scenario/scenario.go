@@ -246,7 +246,7 @@ const (
 	// second.
 	DropConnection Kind = "drop_connection"
 	// Bypass keeps a node from reaching its relay. The operator has the relay bypassed and declared out, if a change allows that,
-	// and reinstates it after `for`. It takes `forgotten`.
+	// and reinstates it after `for`. It takes `forgotten` and `planned`.
 	Bypass Kind = "bypass"
 	// WrongSettings has a relay show another plan's stamp. Its groups stay as they are, so margins are still judged. It must be
 	// given no group, and its zone must end every lease.
@@ -345,6 +345,7 @@ type Event struct {
 	// Notice is how long after it is given a standing order starts.
 	Notice time.Duration `key:"notice"`
 	// Planned has an island wait for its relays. Otherwise it forms at once, which counts as exposure.
+	// It has a bypass asked for at rest too, as for maintenance.
 	Planned bool `key:"planned"`
 	// ProcessOnly lets the node's clock run on in `sim`, as it always does in `run`. It goes with `kill` for sites, and with
 	// `stale_disk` for relays and sites, which then get one of their last four writes back with no sign of that.

@@ -83,7 +83,7 @@ func (s *script) bypasses(at time.Duration) {
 	length, broken := s.span(time.Second, 6*time.Second), s.span(time.Second, 14*time.Second)
 	s.request(at+s.blink(), length)
 	at += oneOf(s.Rand, 0, 0, length)
-	s.event(at, broken, "bypass", "count = %d", oneOf(s.Rand, 1, 2, 3))
+	s.event(at, broken, "bypass", "count = %d\nplanned = %t", oneOf(s.Rand, 1, 2, 3), s.chance(0.3))
 	for range s.IntN(4) {
 		s.request(at+oneOf(s.Rand, s.span(time.Millisecond, broken), broken+s.span(time.Millisecond, 300*time.Millisecond)), oneOf(s.Rand, 5*s.blink(), s.length()))
 	}

@@ -111,6 +111,8 @@ type deviceState struct {
 	off, mixed, disconnected, broken bool
 	local                            *timeline.Failure
 	forgotten, restarting, tagged    bool
+	// maintained is set if a broken relay is to be declared out though no change waits for it.
+	maintained bool
 	// wakes is how long a relay's modem takes to wake, if it sleeps.
 	wakes time.Duration
 }
@@ -152,7 +154,7 @@ func stateOf(id node.ID, failures []timeline.Failure) (s deviceState) {
 				wrong.Doubt = device.BadPoint
 			}
 		case scenario.Bypass:
-			s.disconnected, s.broken, s.forgotten = true, true, e.Forgotten
+			s.disconnected, s.broken, s.forgotten, s.maintained = true, true, e.Forgotten, e.Planned
 		default:
 		}
 	}
