@@ -234,7 +234,10 @@ func (z *zone) judgeBeginning(s *site) {
 
 // judgeDeclined requires that a declaration stops no switch that its zones had open, with its request, before that was given.
 func (z *zone) judgeDeclined(s *site, why string) {
-	declaredAt := z.holds.loggedAt[node.Agent(z.Index, 0)]
+	declaredAt := z.part.now // a leader declines before its epoch is certified
+	if declaration := node.Agent(z.Index, 0); slices.Contains(z.holds.logged, declaration) {
+		declaredAt = z.holds.loggedAt[declaration]
+	}
 	underWay := s.position != plan.Home && s.status.Connected && s.stirred < declaredAt-restAfter
 	heard := z.onlyRelaysFail(s.stirred-followWithin) && !s.away.since(s.stirred-followWithin)
 	if why == node.Abnormal.String() && underWay && heard {

@@ -74,17 +74,17 @@ func (s *script) abnormalMeetsOrders(at time.Duration) {
 	if s.operating {
 		return
 	}
-	declared := at + oneOf(s.Rand, 0, s.span(3*time.Second, 8*time.Second))
-	s.event(declared, s.span(2*time.Second, 12*time.Second), "hold", "target = \"zone\"\ncount = %d\nmode = \"abnormal\"", oneOf(s.Rand, 1, 100))
 	asked := at + s.span(time.Second, 5*time.Second)
+	declared := oneOf(s.Rand, at, asked+s.span(time.Second, 3*time.Second))
+	s.event(declared, s.span(2*time.Second, 8*time.Second), "hold", "target = \"zone\"\ncount = %d\nmode = \"abnormal\"", oneOf(s.Rand, 1, 100))
 	if declared > asked { // silent relays keep the switch waiting until then
 		s.event(asked-s.blink(), declared-asked+time.Second, "partition", "target = \"relay\"\ncount = 100")
 	}
 	switch s.IntN(4) {
 	case 0:
 		s.standingOrder(at, s.span(2*time.Second, 6*time.Second))
-	case 1:
-		s.event(asked, s.span(2*time.Second, 6*time.Second), "island", "planned = true")
+	case 1, 2:
+		s.event(asked, s.span(3*time.Second, 7*time.Second), "island", "planned = true")
 	default:
 		s.askTies(asked)
 	}
