@@ -24,7 +24,7 @@ func (j *judge) judgeAbnormal(e Entry) {
 	call := j.calls[e.ID]
 	d, confirms := j.declared[call.Node], e.Kind == Reply && e.Code == http.StatusOK
 	switch {
-	case e.Kind == Call && e.Op == Declare && (j.declared[e.Node] == nil || j.declared[e.Node].ended != spec.Never):
+	case e.Kind == Call && e.Op == Declare && (j.declared[e.Node] == nil || j.declared[e.Node].ending != spec.Never):
 		j.declared[e.Node] = &declaration{e.T, spec.Never, spec.Never, spec.Never}
 	case e.Kind == Call && e.Op == Undeclare:
 		j.declared[e.Node].ending = min(j.declared[e.Node].ending, e.T)

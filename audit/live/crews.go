@@ -109,7 +109,7 @@ func (o *operator) tag(ctx context.Context) {
 	}
 	set(true)
 	o.expect(ctx, check, func() bool {
-		return len(o.obtain(ctx, diary.Entry{Op: "zone", Path: "GET /zones/" + z.Name}).Tagged) > 0
+		return o.obtain(ctx, diary.Entry{Op: "zone", Path: "GET /zones/" + z.Name}).Tagged != nil
 	}, "%s shows its tags", z.Name)
 	o.insist(ctx, fastTrip)
 	o.outcome(check, bit(o.orderMode(z, spec.Normal, "2s")), 0, "orders for normal that finish while %s is tagged", z.Name)

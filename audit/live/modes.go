@@ -25,7 +25,7 @@ const fastTrip = "fast-trip"
 func (c *cluster) dispatch(ctx context.Context) error {
 	o := &operator{cluster: c}
 	return o.perform(ctx, o.restoreAll, o.spoilProof, o.preview, o.holdTogether, o.orderAll, o.reverse, o.interruptOrders, o.stall,
-		o.interruptSwitches, o.decline, o.switchAbnormally, o.tag, o.bypassAtRest, o.islandUnasked, o.overrule, o.bypass, o.loseBypass, o.loseLogs,
+		o.interruptSwitches, o.decline, o.switchAbnormally, o.tag, o.islandUnasked, o.overrule, o.bypassAtRest, o.bypass, o.loseBypass, o.loseLogs,
 		o.ifWhole(o.restoreDisks, o.loseMidChange, o.releaseBackwards))
 }
 
