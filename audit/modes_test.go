@@ -82,7 +82,7 @@ func forgedModes(p *spec.Plan, end time.Duration) map[string][]diary.Entry {
 	endings["bypass kept: not proven"] = slices.Concat(out, entries{{Kind: diary.Group, Node: fmt.Sprint("r1.", supplying.Relay), Value: supplying.To}})
 	endings["bypass shown"] = slices.Concat(out, exchange(diary.Entry{Op: "zone"}, `{"name":"F2","state":"live","mode":"normal"}`))
 	declared := exchange(diary.Entry{Op: diary.Declare, Node: "z1"}, "{}")
-	endings["abnormal unleased"] = slices.Concat(declared, entries{{Kind: diary.Group, Node: "r1.4", Value: 1}})
+	endings["abnormal unleased"] = slices.Concat(declared, entries{{T: time.Second, Kind: diary.Group, Node: "r1.4", Value: 1}})
 	endings["abnormal shown: hidden"] = slices.Concat(declared, exchange(diary.Entry{Op: "zone"}, `{"name":"F2","state":"live","mode":"normal"}`))
 	endings["abnormal shown: made up"] = exchange(diary.Entry{Op: "zone"}, `{"name":"F1","state":"live","mode":"partial","shortfalls":[{"code":"abnormal"}]}`)
 	forgeShortfalls(endings, z, fast, func(call diary.Entry, mode, shortfalls string) entries {
