@@ -57,6 +57,10 @@ func (c *cluster) targets(whom string) []string {
 				leader, _ := c.leaders.Load(z.Index)
 				return leader == node
 			})
+		case "server": // the one that leads the first zone
+			leader, _ := c.leaders.Load(0)
+			name, _ := leader.(string)
+			return !slices.Contains(c.processes[node].served, name)
 		case "majorities":
 			return node[0] != 'a' || third(node) == 0
 		case "minorities":

@@ -22,10 +22,10 @@ const scenario = `name = "audit"
 seed = 1
 duration = "1s"
 [grid]
-feeders = 2
+feeders = %d
 agents = 5
-relays = 16
-sites = 12
+relays = %d
+sites = %d
 seed = 7
 groups = %d
 `
@@ -59,10 +59,14 @@ func (*cluster) commandOf(program string, args ...string) error {
 // groups is how many each relay has. Commissioning takes seconds for each.
 func (c *cluster) groups() int { return 6 - 3*bit(c.Short) }
 
-// makePlan takes a generated grid, and makes two relays plain and gives two a limit on wear. Only the second
-// feeder keeps five agents.
+// makePlan takes a generated grid, and makes two relays plain and gives two a limit on wear. The first
+// feeder has three agents, and the others five.
 func (c *cluster) makePlan() error {
-	text := fmt.Sprintf(scenario, c.groups())
+	feeders := 2
+	if c.Serve && c.Part == Failures && !c.Short {
+		feeders = 6 // two substations, so that a process has many zones, and leads some and follows others
+	}
+	text := fmt.Sprintf(scenario, feeders, 8*feeders, 6*feeders, c.groups())
 	switch c.Part {
 	case Modes, Switchgear:
 		text = fmt.Sprintf(modesScenario, c.Short)

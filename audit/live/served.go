@@ -32,10 +32,11 @@ func (c *cluster) field() []string {
 }
 
 // servedFailures are those that make sense for a shared process. A kill, a pause or a failing disk befalls all of its nodes.
+// A kill is silent too, since the wires pass no ICMP on.
 func servedFailures(brief bool) []failure {
 	const s = time.Second
 	if brief {
-		return []failure{{"kill", "leaders", s}, {"stop", "leaders", s}, {"kill", "relays", s}, {"rough", "", 2 * s}, {"kill", "plants", s}}
+		return []failure{{"kill", "leaders", s}, {"stop", "leaders", s}, {"kill", "relays", s}, {"rough", "", 2 * s}, {"kill", "plants", s}, {"cut", "server", s}}
 	}
 	return []failure{
 		{"kill", "leaders", 2 * s}, {"cut", "relays", 6 * s}, {"stop", "leaders", s}, {"pause", "leaders", 6 * s},
@@ -43,6 +44,7 @@ func servedFailures(brief bool) []failure {
 		{"kill", "plants", s}, {"pause", "relays", 6 * s}, {"wipe", "leaders", s}, {"stop", "relays", 6 * s},
 		{"kill", "everything", s}, {"mute", "relays", 6 * s}, {"cut", "sites", spec.Release + s}, {"garble", "minorities", s},
 		{"fail disk", "majorities", 6 * s}, {"kill", "majorities", 6 * s}, {"pause", "sites", 3 * s}, {"stop", "sites", s},
+		{"cut", "server", 6 * s}, {"mute", "server", 4 * s}, {"deafen", "server", 4 * s}, {"cut", "leaders", 6 * s}, {"cut", "yard", 6 * s},
 	}
 }
 
