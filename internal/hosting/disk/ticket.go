@@ -145,7 +145,8 @@ func (s *Store) commit(t ticket, blob []byte) error {
 		return os.ErrClosed
 	}
 	s.ticket = t
-	err := s.replace(blob)
+	var err error
+	s.gate.Pass(func() { err = s.replace(blob) })
 	s.unsure = err != nil
 	switch {
 	case err != nil:

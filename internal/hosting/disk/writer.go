@@ -28,6 +28,8 @@ const (
 // One goroutine does all of its writing. A disk that hangs holds that one, and one write of each store. See journal/one-log.md.
 type Writer struct {
 	wake, done, turns chan struct{}
+	// atWork has the owners that have a turn, or have outlasted it.
+	atWork Gate
 	// The goroutine owns these.
 	store *Store
 	room  []byte
@@ -42,11 +44,11 @@ type Writer struct {
 
 // OpenWriter locks a folder, and takes up the blobs in it. It fails if the folder cannot be written.
 func OpenWriter(dir string) (*Writer, error) {
-	store, _, err := open(&Store{dir: dir, reserve: writerReserve})
+	store, _, err := open(&Store{dir: dir, reserve: writerReserve, gate: NewGate()}) // so that it waits behind no node
 	if err != nil {
 		return nil, err
 	}
-	w := &Writer{store: store, wake: make(chan struct{}, 1), done: make(chan struct{}), turns: make(chan struct{}, turns)}
+	w := &Writer{store: store, wake: make(chan struct{}, 1), done: make(chan struct{}), turns: make(chan struct{}, turns), atWork: NewGate()}
 	w.batcher.accounts = map[uint64]*Account{}
 	w.answered.L = &w.mu
 	if err := w.resume(); err != nil {
@@ -166,12 +168,14 @@ func (w *Writer) Busy() bool {
 // Turn waits for an owner's turn at its own store, and returns what ends it. Owners start and stop together, and
 // hundreds of them in system calls would each take a thread, and keep the process's loop from its processor.
 func (w *Writer) Turn() (end func()) {
+	w.atWork <- struct{}{}
 	w.turns <- struct{}{}
 	free := sync.OnceFunc(func() { <-w.turns })
 	hung := time.AfterFunc(longestTurn, free)
 	return func() {
 		hung.Stop()
 		free()
+		<-w.atWork
 	}
 }
 

@@ -97,7 +97,7 @@ func (a *Agent) search(s *search) {
 	}
 	l.idle.Set(a.node.Loop().Now() + keptLines)
 	searcher := l.searcher
-	a.node.Go(func() {
+	a.node.behind(searches)(func() {
 		answer, err := a.consult(searcher, s.asked.Question)
 		if err != nil {
 			slog.Error("the retained record cannot be searched", "node", a.node.Config.Node, "error", err)

@@ -105,7 +105,7 @@ func (n *Node) storeRoutesSoon() { n.NewTimer(n.storeRoutes).Set(n.Loop().Now() 
 func (n *Node) storeRoutes() {
 	r, c := &n.routes, n.Config
 	changes, content := r.changes, storedRoutes{Version, maps.Clone(r.found)}
-	n.Go(func() {
+	n.behind(chores)(func() {
 		if err := errors.Join(os.MkdirAll(c.Data, 0o700), files.ReplaceJSON(routesFile(c), content, files.Public)); err != nil {
 			slog.Warn("the addresses of gateways that dial out cannot be kept", "node", c.Node, "error", err)
 		}
