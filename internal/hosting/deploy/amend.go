@@ -24,6 +24,8 @@ type Numbering struct {
 	Loads map[node.ID]int `json:"loads,omitempty"`
 	// RecordDays has those agents' that are not the default.
 	RecordDays map[node.ID]int `json:"record_days,omitempty"`
+	// Successions go by zone.
+	Successions map[int]node.Succession `json:"successions,omitempty"`
 	// Served says that a machine's nodes share one process and one port.
 	Served bool `json:"served,omitempty"`
 	// RestartsChecked says that no profile of it can date from when sole_writer allowed an inverter a shorter restart.
@@ -71,7 +73,7 @@ func (d *Deployment) machineOf(id node.ID) string {
 
 func keyless(c *service.Config) []byte {
 	bare := *c
-	bare.Machine = ""
+	bare.Machine, bare.Succession = "", nil // an earlier release wrote neither
 	bare.Peers, bare.Identity, bare.Also, bare.Losses, bare.Endings = slices.Clone(c.Peers), service.Identity{}, nil, nil, nil
 	for i := range bare.Peers {
 		bare.Peers[i].Public, bare.Peers[i].Also = keys.Public{ID: bare.Peers[i].ID}, nil

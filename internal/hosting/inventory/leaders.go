@@ -12,22 +12,38 @@ import (
 // Successions gives each zone the order in which its agents should lead. A substation's zones that share machines get the same.
 // Each machine comes first for its share of the zones that it has. The zones that prefer one machine divide their second
 // choices likewise, so no single survivor gets all of a dead machine's leaders.
-func (p Placement) Successions(stations Stations) map[int]node.Succession {
-	owed, successions := debts{}, map[int]node.Succession{}
-	for _, g := range p.groupZones(stations) {
+//
+// A zone keeps the succession that it has, so that a new feeder changes no other's files. New zones make up for what that leaves uneven.
+func (p Placement) Successions(stations Stations, kept map[int]node.Succession) map[int]node.Succession {
+	owed, successions, groups := debts{}, map[int]node.Succession{}, p.groupZones(stations)
+	for _, g := range groups {
+		for _, zone := range g.zones {
+			if order := kept[zone]; len(order) > 0 && order.Fits(len(g.machines)) {
+				successions[zone], g.kept = order, order
+			}
+		}
+	}
+	slices.SortStableFunc(groups, func(a, b *group) int { return cmp.Compare(len(b.kept), len(a.kept)) }) // the new ones last
+	for _, g := range groups {
 		var order node.Succession
 		for len(order) < len(g.machines) {
 			order = append(order, owed.next(g, order))
 		}
 		for _, zone := range g.zones {
-			successions[zone] = order
+			if successions[zone] == nil {
+				successions[zone] = order
+			}
 		}
 	}
 	return successions
 }
 
 // group is those zones of a substation whose agents, by index, are on the same machines.
-type group struct{ zones, machines []int }
+type group struct {
+	zones, machines []int
+	// kept is the succession that one of them has already.
+	kept node.Succession
+}
 
 func (p Placement) groupZones(stations Stations) (groups []*group) {
 	byZone, found := map[int][]int{}, map[string]*group{}
@@ -68,6 +84,9 @@ func (d debts) next(g *group, order node.Succession) int {
 		}
 	}
 	chosen := slices.MaxFunc(candidates, func(a, b int) int { return cmp.Compare(d[accountOf(a)], d[accountOf(b)]) })
+	if g.kept != nil {
+		chosen = g.kept[len(order)]
+	}
 	d[accountOf(chosen)] -= float64(len(g.zones))
 	return chosen
 }

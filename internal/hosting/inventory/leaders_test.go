@@ -17,7 +17,7 @@ func TestLeadersAreSpreadEvenlyAndSoAreADeadServers(t *testing.T) {
 		nodes := utility(c[0])
 		placement, err := inv.Place(nodes)
 		require.NoError(t, err)
-		successions := placement.Successions(StationsOf(nodes))
+		successions := placement.Successions(StationsOf(nodes), nil)
 		led, inherited := make([]int, servers), map[[2]int]int{}
 		for zone := range zones {
 			order := successions[zone]
@@ -34,4 +34,25 @@ func TestLeadersAreSpreadEvenlyAndSoAreADeadServers(t *testing.T) {
 			require.LessOrEqual(t, count, led[pair[0]]/2+substation, "%v: %v", c, pair)
 		}
 	}
+}
+
+func TestZonesKeepTheirSuccessionsAndNewOnesEvenThemOut(t *testing.T) {
+	inv, err := parse(t, "version = 1; processes = 'machine'; "+machines(3))
+	require.NoError(t, err)
+	nodes := utility(30)
+	placement, err := inv.Place(nodes)
+	require.NoError(t, err)
+	// One server leads all of a third of the zones, and one of those substations has gained a zone.
+	kept := map[int]node.Succession{}
+	for zone := 81; zone < 120; zone++ {
+		kept[zone] = node.Succession{2, 0, 1}
+	}
+	successions, led := placement.Successions(StationsOf(nodes), kept), make([]int, 3)
+	for zone, order := range successions {
+		if zone >= 80 {
+			require.Equal(t, node.Succession{2, 0, 1}, order, zone)
+		}
+		led[placement[node.Agent(zone, order[0])].Machine]++
+	}
+	require.InDeltaSlice(t, []int{40, 40, 40}, led, 4)
 }

@@ -41,7 +41,7 @@ func (t *Timeline) PlaceAgents(placement inventory.Placement) {
 			used[placement[id].Machine], stations[id.Zone()] = true, station.Index
 		}
 	}
-	machines, successions := slices.Sorted(maps.Keys(used)), placement.Successions(stations)
+	machines, successions := slices.Sorted(maps.Keys(used)), placement.Successions(stations, nil)
 	t.utility.Servers = len(machines)
 	for _, station := range t.Stations {
 		station.Servers, station.Successions = map[node.ID]int{}, map[int]node.Succession{}
