@@ -74,11 +74,14 @@ func (w *Watcher) BeginSlot(wall time.Time) {
 
 // Poll asks a zone whose slot has come: its leader, or all its agents if everyone is set or something seems wrong. It needs the lock.
 func (w *Watcher) Poll(now node.Time, wall time.Time, z *Zone, everyone bool) {
-	quiet := wall.Sub(z.Heard)
-	everyone = everyone || quiet > 2*Slots*SlotTime || z.mayLoseAnAgent(wall)
+	quiet, rest := wall.Sub(z.Heard), w.restOf(z, wall)
+	everyone = everyone || quiet > rest+Slots*SlotTime*3/2 || z.mayLoseAnAgent(wall)
 	awaited := z.Read < w.surveyed
-	if everyone || awaited || quiet > Slots*SlotTime/2 { // or else a reader has just asked
+	switch {
+	case quiet > rest || awaited:
 		w.look(now, z, everyone, awaited)
+	case everyone: // a reader has just asked its leader, or that may rest
+		w.lookAtFollowers(now, z)
 	}
 }
 

@@ -1,0 +1,46 @@
+package picture
+
+import (
+	"time"
+
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+	"github.com/epochrelay/epochrelay/internal/protocol/wire"
+)
+
+// Views are most of what an idle zone costs its agents. So a large utility's API leaves a zone out of some rounds while nothing
+// is going on there. A reader still has it asked at once.
+
+const (
+	// Up to zonesPerRound zones are each asked in every round. Twice as many are asked in every second, and more in every mostRounds.
+	// That leaves two more questions before a zone is stale.
+	zonesPerRound, mostRounds = 100, 3
+	// stirredFor is how long a zone is asked in every round after an election.
+	stirredFor = 3 * time.Second
+)
+
+// restOf is how long after its leader's last view a zone need not be asked.
+func (w *Watcher) restOf(z *Zone, wall time.Time) time.Duration {
+	rounds := min(mostRounds, 1+(len(w.Zones)-1)/zonesPerRound)
+	if z.View == nil || z.Stale || z.isStirred(wall) {
+		rounds = 1
+	}
+	const round = Slots * SlotTime
+	return max(round/2, time.Duration(rounds)*round-round/2-z.Delay)
+}
+
+func (z *Zone) isStirred(wall time.Time) bool {
+	v := z.View
+	changing := v.Modes.Phase != node.Closed || v.Ordering || len(v.Moves) > 0
+	return changing || wall.Sub(z.TermHeard) < stirredFor
+}
+
+// lookAtFollowers asks a zone's other agents for a view.
+func (w *Watcher) lookAtFollowers(now node.Time, z *Zone) {
+	ask := new(wire.Ask)
+	w.AsReading(z, ask, false)
+	for _, id := range z.IDs {
+		if id != z.LastLeader() {
+			w.Operator.Send(now, id, ask)
+		}
+	}
+}

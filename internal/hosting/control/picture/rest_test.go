@@ -1,0 +1,35 @@
+package picture
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/epochrelay/epochrelay/internal/protocol/wire"
+)
+
+// An API asks each leader every 300 ms. With over 100 zones it asks an idle one every 600 ms, and with over 200 every 900 ms.
+// So its events and SCADA's points may be that late. A request always has its zones asked afresh.
+//
+//reference:protocol Backpressure
+func TestALargeUtilitysIdleZonesAreAskedLessOftenButInTimeNotToGoStale(t *testing.T) {
+	const round = Slots * SlotTime
+	now := time.Now()
+	roundsBetween := func(zones int, z *Zone) int {
+		w := &Watcher{Zones: make([]*Zone, zones)}
+		return int(w.restOf(z, now)/round) + 1
+	}
+	idle := &Zone{View: new(wire.View)}
+	for zones, rounds := range map[int]int{1: 1, 100: 1, 101: 2, 201: 3, 10_000: 3} {
+		require.Equal(t, rounds, roundsBetween(zones, idle), zones)
+		require.LessOrEqual(t, time.Duration(rounds+2)*round, StaleAfter, "a lost question is repeated")
+	}
+	for why, z := range map[string]*Zone{
+		"it has no view": {}, "it is stale": {View: idle.View, Stale: true}, "its leader is new": {View: idle.View, TermHeard: now},
+		"it has an order": {View: &wire.View{Ordering: true}}, "a relay has moved": {View: &wire.View{Moves: make([]wire.Move, 1)}},
+		"its link is slow": {View: idle.View, Delay: 2 * round},
+	} {
+		require.Equal(t, 1, roundsBetween(10_000, z), why)
+	}
+}
