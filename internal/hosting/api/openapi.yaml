@@ -1097,21 +1097,21 @@ components:
       type: object
       required: [gateways]
       properties:
-        gateways:
-          type: array
-          items:
-            type: object
-            required: [name, node, answers, group, default, obeys, settings, stamp]
-            properties:
-              name: {type: string}
-              node: {type: string}
-              answers: {type: boolean, description: "It runs, on the API's plan"}
-              group: {type: [integer, "null"], description: Null unless it has read its relay in the last 5 s}
-              default: {type: integer}
-              obeys: {type: boolean, description: "An agent could still move its relay: no change of plan has fenced it, or it has heard one in the last 13 s"}
-              fences: {type: array, items: {type: integer}, description: The numbers of the changes of plan that have it ignore its agents}
-              settings: {type: string, enum: [checked, unchecked, wrong, unknown], description: As for a relay}
-              stamp: {type: [integer, "null"], description: "What its relay shows, or 0 if its profile has no point for that. Null if `group` is"}
+        gateways: {type: array, items: {$ref: "#/components/schemas/Gateway"}}
+        standbys: {type: array, items: {$ref: "#/components/schemas/Gateway"}, description: The second nodes of the relays that have one}
+    Gateway:
+      type: object
+      required: [name, node, answers, group, default, obeys, settings, stamp]
+      properties:
+        name: {type: string}
+        node: {type: string}
+        answers: {type: boolean, description: "It runs, on the API's plan"}
+        group: {type: [integer, "null"], description: Null unless it has read its relay in the last 5 s}
+        default: {type: integer}
+        obeys: {type: boolean, description: "An agent could still move its relay: no change of plan has fenced it, or it has heard one in the last 13 s"}
+        fences: {type: array, items: {type: integer}, description: The numbers of the changes of plan that have it ignore its agents}
+        settings: {type: string, enum: [checked, unchecked, wrong, unknown], description: As for a relay}
+        stamp: {type: [integer, "null"], description: "What its relay shows, or 0 if its profile has no point for that. Null if `group` is"}
     Found:
       type: object
       required: [found, more]
@@ -1210,6 +1210,7 @@ components:
               last_word_s: {type: [number, "null"], description: "The most time since this API or a leader heard it, or null if neither is known to have"}
               agents: {type: integer}
               gateways: {type: integer}
+              standing_by: {type: integer, description: Those of its gateways whose relay is served by its other node}
               api: {type: boolean}
               troubles:
                 type: array
@@ -1262,8 +1263,9 @@ components:
                   unknown: The zone has no leader that answers, or an agent that it needs did not reply or reach a relay in time
               why: {type: string}
         last_api: {type: boolean, description: "It stops an API, and leaves none that is known to work"}
-        relays: {type: array, items: {type: string}, description: Those whose gateways go}
+        relays: {type: array, items: {type: string}, description: Those that would have no gateway that is known to run}
         sites: {type: array, items: {type: string}, description: The same for sites and switches}
+        taken_over: {type: array, items: {type: string}, description: The relays that their other node would take over}
     Utility:
       type: object
       required: [name, plan, access, drills, zones]
