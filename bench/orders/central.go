@@ -22,6 +22,8 @@ type central struct {
 	specs     [regions]regionSpec
 	regions   [regions]*region
 	reclosers []string
+	// brisk, for a test, waits for no modem to fall asleep, and has silence shown sooner.
+	brisk bool
 	// rounds has what each order met, for the figures.
 	rounds []*round
 	// still has the times in which no relay of some feeders had cause to move.
@@ -81,7 +83,7 @@ func (c *central) acts() []step {
 		inTurn("west back", c.end(cutOff), c.rejoin),
 		// Its nodes wake with grants of an order that has ended.
 		inTurn("east frozen", c.letSleep, c.workFrom(west), c.order(frozen, midChange, c.cutOff(east), c.signal(east, syscall.SIGSTOP))),
-		inTurn("east back", c.end(frozen), c.signal(east, syscall.SIGCONT), c.letSleep, c.rejoin),
+		inTurn("east back", c.end(frozen), c.signal(east, syscall.SIGCONT), letWrite, c.rejoin),
 	}
 }
 
@@ -103,7 +105,15 @@ func (c *central) darken(lists ...[]string) action {
 }
 
 // letSleep gives the modems time to fall asleep.
-func (c *central) letSleep(ctx context.Context) error { return sleep(ctx, sleepsAfter+c.rest) }
+func (c *central) letSleep(ctx context.Context) error {
+	if c.brisk {
+		return c.pause(ctx)
+	}
+	return sleep(ctx, sleepsAfter+c.rest)
+}
+
+// letWrite is long enough for a node that has woken to dial its recloser and move it.
+func letWrite(ctx context.Context) error { return sleep(ctx, 10*time.Second) }
 
 // midChange lets an order's first grants reach the nodes.
 func midChange(ctx context.Context) error { return sleep(ctx, time.Second) }

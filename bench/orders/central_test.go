@@ -36,7 +36,7 @@ func TestCentralServersAgreeWithTheReclosersLogs(t *testing.T) {
 		require.NoError(t, again.Wait())
 		return
 	}
-	c := &central{}
+	c := &central{brisk: true}
 	c.deployment = &deployment{options: options{programs: os.Getenv(programsVariable), feeders: 12, seed: 7, rest: time.Second, idle: time.Second}}
 	defer c.close()
 	require.NoError(t, c.play(t.Context(), t.Output()))

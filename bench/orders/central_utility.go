@@ -69,10 +69,10 @@ func (c *central) drawRegions() {
 	}
 }
 
-const cellularKeys = `integrity_s = 50
+const cellularKeys = `integrity_s = %d
 ca = %q
-certificate = %[2]q
-key = %[2]q
+certificate = %[3]q
+key = %[3]q
 [[register]]
 file = "reclosers.csv"
 columns = { node = "Device ID", address = "IP address" }
@@ -83,7 +83,11 @@ func (c *central) registerFile() string { return filepath.Join(c.dir, "reclosers
 
 func (c *central) field() ([]byte, error) {
 	c.drawRegions()
-	text := fmt.Appendf([]byte(stampKey), cellularKeys, filepath.Join(c.dir, authorityFile), filepath.Join(c.dir, serverFile))
+	integrity := 50
+	if c.brisk {
+		integrity = 5
+	}
+	text := fmt.Appendf([]byte(stampKey), cellularKeys, integrity, filepath.Join(c.dir, authorityFile), filepath.Join(c.dir, serverFile))
 	register := []byte("Device ID,Region,IP address,Port\n")
 	var addresses []net.IP
 	for number, spec := range c.specs {
