@@ -26,7 +26,7 @@ var quietRules = []rule{
 	without("AGE_IS_THE_READINGS", "AQuietRelaysAgeIsTrueAndItsSilenceIsNoticedInAMinute", ageOfTheAnswer),
 	without("MISSED_ENDS_THE_STAY", "relay/AQuietRelaysStayLastsOnlyWhileNothingIsMissed", change{"relay", " && !a.Missed", ""}),
 	without("AN_OCCASION_ROUSES", "AnOrderOrAHoldWakesEveryQuietRelayAtOnce", change{"zone", "if present == le.occasion {", "if true {"}),
-	without("RELEASE_AWAITS_READINGS", "AReleaseWaitsUntilEveryQuietRelayHasBeenRead", change{"zone", "if mo.leases.allRoused() {", "if true {"}),
+	without("RELEASE_AWAITS_READINGS", "AReleaseWaitsUntilEveryQuietRelayHasBeenRead", change{"zone", "if allRoused(mo.leases.relays) {", "if true {"}),
 	without("PERMIT_AWAITS_READINGS", "NoSwitchClosesOnAQuietRelaysOldReading", change{"zone", "relay.ageing() && now-relay.freshAt", "relay.metered && now-relay.freshAt"}),
 	without("EVENTS_WATCH_A_PERSON", "AQuietRelayIsReleasedLongAfterItsPersonHasLeft", change{"relay", "s.distance())) || s.followed(now, a)", "s.distance()))"}),
 }

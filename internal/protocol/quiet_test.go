@@ -171,6 +171,22 @@ func TestADeadModemThatAnOrderWaitsForIsLeftAlone(t *testing.T) {
 	require.Equal(t, 2, w.commandsIn(t, "run 100s")[0])
 }
 
+// Such news is sent in full, though the node has asked for it to be brief.
+func TestNewsAfterALongSilenceLeavesARelayQuietOrMetered(t *testing.T) {
+	quiet := quietWorld(withASideStep())
+	metered, pole := meteredInFastTrip(t, 3, 1)
+	for w, m := range map[*world]*member{quiet: quiet.members[node.Relay(0, 2)], metered: pole} {
+		m.deaf = true
+		w.run(9 * time.Second)
+		m.device.PowerOff()
+		m.machine.(*relay.Node).Changed(w.now)
+		m.due = 0
+		w.run(200 * tick)
+		require.True(t, w.view(t).Relays[2].Unreadable)
+		require.True(t, w.view(t).Relays[2].Metered)
+	}
+}
+
 func TestNoSwitchClosesOnAQuietRelaysOldReading(t *testing.T) {
 	for _, visited := range []bool{false, true} {
 		p := planWithTie()

@@ -325,7 +325,7 @@ func (mo *modes) shift(now node.Time, r int) offer {
 	switch {
 	case !mo.mayShift(now, r):
 	case mo.people.have(r) || mo.people.releasing(r):
-		if mo.leases.allRoused() { // its turn depends on the groups that the others are really on
+		if allRoused(mo.leases.relays) { // its turn depends on the groups that the others are really on
 			return mo.people.putBack(now, r)
 		}
 	case report.Group == target:

@@ -41,14 +41,13 @@ func (le *leases) rouse() {
 	le.occasion = present
 	for r := range le.relays {
 		if relay := &le.relays[r]; relay.ages && relay.longUnasked(le.sweepAt) && relay.report.Answered >= relay.roused {
-			relay.roused = le.wantReading(r)
+			relay.roused = relay.wantReading()
 		}
 	}
 }
 
 // wantReading keeps a relay's next grant from being routine, and returns its number.
-func (le *leases) wantReading(r int) uint64 {
-	relay := &le.relays[r]
+func (relay *relayState) wantReading() uint64 {
 	relay.wanted = relay.number + 1
 	return relay.wanted
 }
@@ -57,8 +56,8 @@ func (le *leases) wantReading(r int) uint64 {
 func (relay *relayState) awaitsRousing() bool { return relay.number < relay.roused }
 
 // allRoused reports whether each quiet relay has been read since the last occasion, or is silent.
-func (le *leases) allRoused() bool {
-	return !slices.ContainsFunc(le.relays, func(relay relayState) bool { return relay.report.Answered < relay.roused && !relay.lost })
+func allRoused(relays []relayState) bool {
+	return !slices.ContainsFunc(relays, func(relay relayState) bool { return relay.report.Answered < relay.roused && !relay.lost })
 }
 
 // numberReading notes whether the grant that has just been numbered wants a reading, and reports whether it is routine.
