@@ -16,9 +16,20 @@ The leader needs no change. To it, a trial is a run of lost pulses, which the mo
 
 **Cost.** Two more changes of group after a node's restart, for its relay and for a backup that must fall back first.
 
-**Left.** The trial tests the timer, and the first pulse after it tests the pulses. A doubt of the fence is found again only by another late write.
+That trial tested the timer, and the first pulse after it the pulses. But a doubt of the fence came back, and was found again only by another late write.
 
-**Tests.** `TestADiskThatMendsOverARestartBringsNoPassBack`, `TestARestartDoesNotEndATrial`, `TestNoLeaseIsTakenBeforeTheDiskHasTheTrial` and `TestASoundRelayKeepsItsLeaseAfterOneTrial`. The model is `pass`.
+| Option | Result |
+|---|---|
+| Store a mark before each selection, and void the pass if a life finds one | A sync before every move, and any crash in mid-move would need a crew |
+| Hold the life's first leased selection, as commissioning does | Not built. It delays a move by over W, which breaks P4's 500 ms from a W of 0.45 s |
+| **Hold one pulse in the trial's lease** | Chosen. The lease allows that pulse, so a relay that takes it harms nothing. It is then late to fall back, and the rule for a failed timer revokes its pass |
+
+It costs one refused write for each trial, and no further change of group: 200 seeds had 322 fallbacks with it and without.
+
+**Left.** A trial finds a fault that lasts, and not one that comes and goes. It tries the pulse's fence, which a relay may have apart from a selection's.
+A lease has room for it only if W is under about 0.7 s, and a node that is back before a lease has ended has no trial.
+
+**Tests.** `TestADiskThatMendsOverARestartBringsNoPassBack`, `TestADiskThatMendsOverARestartHidesNoBrokenFence`, `TestANodeThatRestartsFindsOutWhetherItsRelaysFenceStillWorks`, `TestARestartDoesNotEndATrial`, `TestNoLeaseIsTakenBeforeTheDiskHasTheTrial` and `TestASoundRelayKeepsItsLeaseAfterOneTrial`. The model is `pass`.
 
 ## A lease outlasted an inverter's restart of 7 s
 

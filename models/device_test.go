@@ -67,6 +67,7 @@ func deviceChecks() []check {
 		{pass, "WITHOUT=LOG_FORGETS_PASS", overstayed},
 		{pass, "WITHOUT=COPY_HAS_NO_PASS", overstayed},
 		{pass, "WITHOUT=USED_PASS_IS_TRIED", overstayed},
+		{pass, "WITHOUT=TRIAL_TRIES_THE_FENCE", overstayed},
 		{pass, "WITHOUT=USE_IS_STORED_FIRST", overstayed},
 		{pass, "WITHOUT=TRIAL_OUTLASTS_A_RESTART", overstayed},
 		{pass, "REACH=LEASED_AFTER_A_DOUBT", reached},

@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
+	"github.com/epochrelay/epochrelay/internal/testbed/model"
 )
 
 func TestADiskThatMendsOverARestartBringsNoPassBack(t *testing.T) {
@@ -67,4 +68,19 @@ func TestAnUnstoredRevocationLeavesAllAsAPlainCrashDoes(t *testing.T) {
 	}
 	require.Equal(t, sound.groups(), failed.groups())
 	require.Equal(t, sound.view(t).Relays[0], failed.view(t).Relays[0])
+}
+
+func TestADiskThatMendsOverARestartHidesNoBrokenFence(t *testing.T) {
+	for r := range 3 {
+		w := newWorld(3)
+		id := node.Relay(0, r)
+		w.play(t, "run 5s")
+		mend := mishaps["its disk mends over a restart"](w.members[id])
+		w.members[id].device.Fail(model.Failures{SlackFence: true})
+		w.play(t, "kill "+id.String()+"; run 10s") // whatever it had seen is lost
+		mend()
+		w.play(t, "start "+id.String()+"; run 20s")
+		require.EqualValues(t, 3, w.groups()[r], "%s is leased with no fence", id)
+		require.True(t, w.view(t).Relays[r].Revoked, id)
+	}
 }

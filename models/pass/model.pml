@@ -1,6 +1,6 @@
 /* A pass is kept in the log and in the gateway's folder, and a lease needs both. A relay whose logic was doubted is
  * not leased until it has been commissioned again, whatever is restarted or lost. If the doubt was never stored, it gets
- * one lease with no pulse, which shows a fault of its logic again. */
+ * one lease with no pulse, which shows a fault of its logic again. A late pulse in that lease does the same for its fence. */
 
 #include "../common.pml"
 
@@ -12,6 +12,7 @@
 #define USED_PASS_IS_TRIED 5
 #define USE_IS_STORED_FIRST 6
 #define TRIAL_OUTLASTS_A_RESTART 7
+#define TRIAL_TRIES_THE_FENCE 8
 
 /* Situations. */
 #define LEASED_AFTER_A_DOUBT 1
@@ -40,6 +41,8 @@ bit older, imaged;
 bit stored;
 /* The relay is on a leased group. A node that doubts it takes it off that. */
 bit leased;
+/* The doubt that stands is of the fence. The relay then falls back in time, unless it is sent a late pulse. */
+bit ofFence;
 
 inline start() {
 	trust = (folder == EMPTY && !RULE(TRUST_IS_STORED) -> PASSED : folder);
@@ -56,7 +59,7 @@ active proctype world() {
 		if
 		:: printf("it is commissioned\n");
 			folder = PASSED; nextTrial = NO_TRIAL; stands = 0; heard = 0; older = 0; imaged = 0; stored = 0; leased = 0; logged = 1; start()
-		:: trust == PASSED && leased -> printf("the node doubts\n"); doubt()
+		:: trust == PASSED && leased -> printf("the node doubts\n"); when(!stands, choose(ofFence, 0, 1)); doubt()
 		:: trust == PASSED -> written = 1; nextTrial = (trial == ON_TRIAL && RULE(TRIAL_OUTLASTS_A_RESTART) -> ON_TRIAL : UNLESS_LEASED)
 		:: trust == STRUCK -> stored = 1; when(RULE(DOUBT_STRIKES_OUT), folder = STRUCK)
 		:: trust == STRUCK -> heard = stands; when(RULE(LOG_FORGETS_PASS), logged = 0)
@@ -67,7 +70,7 @@ active proctype world() {
 		:: printf("an image is put back\n"); folder = backup; nextTrial = backupTrial; imaged = 1; stored = 0; start()
 		:: printf("the folder is lost\n"); folder = EMPTY; nextTrial = NO_TRIAL; start()
 		:: printf("the node restarts\n"); start()
-		:: leased && !stands -> printf("it falls back by itself\n"); leased = 0; trial = NO_TRIAL
+		:: leased && (!stands || ofFence && trial == ON_TRIAL && !RULE(TRIAL_TRIES_THE_FENCE)) -> printf("it falls back by itself\n"); leased = 0; trial = NO_TRIAL
 		:: leased -> printf("it is granted its default\n"); leased = 0
 		:: logged && trust == PASSED && (leased || written || !RULE(USE_IS_STORED_FIRST)) ->
 			/* With both an older folder and a log that lacks the doubt, nothing is left to know of it. */

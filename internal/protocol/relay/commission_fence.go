@@ -18,7 +18,7 @@ var (
 
 // hold arms a write, waits for longer than the write bound, and then sends it.
 func (c commissioning) hold(op device.Op, group plan.Group) device.Answer {
-	return c.Do(device.Command{Op: op, Group: group, By: node.Never, Stall: node.AtMost(c.WriteBound) + c.WriteBound/10})
+	return c.Do(device.Command{Op: op, Group: group, By: node.Never, Stall: tooLate(c.WriteBound)})
 }
 
 // fencesLeases holds each write that a lease uses, since each may be a point of its own.

@@ -22,6 +22,8 @@ type health struct {
 	failures [device.Pulse + 1]failures
 	trust    trust
 	trial    trial
+	// fenceTried is set once the device has been sent a late pulse on its present group.
+	fenceTried bool
 	// fenceless says that the doubt is of its fence, and not of its heartbeat logic.
 	fenceless bool
 	// givenUp has, for each group, when a selection of it last failed to show.

@@ -1,9 +1,15 @@
 package relay
 
-import "github.com/epochrelay/epochrelay/internal/protocol/node"
+import (
+	"time"
+
+	"github.com/epochrelay/epochrelay/internal/protocol/device"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+)
 
 // A disk may fail to store a doubt, and mend as its node restarts. All then looks just as it does after a plain crash.
 // So a life that inherits a used pass puts the heartbeat logic on trial: it sends no pulse until the device has fallen back by itself.
+// The doubt may have been of the fence, so it does send one that it has held for too long. A device that takes that is late to fall back.
 
 // trialFact has the trial that the next life begins with. No lease is taken before the disk has it.
 const trialFact node.Fact = "next_trial"
@@ -32,12 +38,12 @@ func (t trial) next() trial {
 // The last life's selection may land after the first reading, so a lease is looked for only once the node has started.
 //
 // A gateway that restarts, and finds its relay on a default, lets the next lease run out once. So it sees whether the logic
-// still works, even if its disk has lost a revocation.
+// and the fence still work, by sending one pulse late, even if its disk has lost a revocation.
 //
 //reference:devices Commissioning and the pass
 func (s *state) watchTrial(cause node.Cause, unaided bool) {
 	switch {
-	case cause == node.CauseFallback && unaided:
+	case cause == node.CauseFallback && unaided && (s.fenceTried || !s.canTryFence()):
 		s.trial = noTrial
 	case !s.started || s.trial != trialUnlessLeased:
 	case s.onLease():
@@ -45,6 +51,36 @@ func (s *state) watchTrial(cause node.Cause, unaided bool) {
 	default:
 		s.trial = onTrial
 	}
+	s.fenceTried = s.fenceTried && cause == ""
+}
+
+// tooLate is for how long a write is held after its arming, to see it refused.
+func tooLate(writeBound time.Duration) time.Duration { return node.AtMost(writeBound) + writeBound/10 }
+
+// canTryFence reports whether a lease has the room to hold a pulse for that long.
+func (s *state) canTryFence() bool { return 2*tooLate(s.spec.WriteBound) <= s.leaseRoom() }
+
+// tryFenceAt is when to begin that. The pulse must come late enough to show, and before the timer can run out. It is within the lease, should it be taken.
+func (s *state) tryFenceAt(now node.Time) node.Time {
+	if s.trial != onTrial || s.fenceTried || !s.onLease() || !s.canTryFence() {
+		return node.Never
+	}
+	at := max(now, s.restarted+s.spec.Timeout/10)
+	if leaves := at + tooLate(s.spec.WriteBound); !s.mayLease(leaves, s.deadline) || leaves >= s.pulsed+node.AtLeast(s.spec.Timeout) {
+		return node.Never
+	}
+	return at
+}
+
+func (s *state) tryFence(now node.Time) {
+	s.do(now, device.Command{Op: device.Pulse, Group: s.Group, By: s.lastChance(s.deadline), Stall: tooLate(s.spec.WriteBound)})
+}
+
+// triedFence takes in the answer. The pulse counts as never made, and the reading as asked for after it.
+func (s *state) triedFence(now node.Time, a device.Answer) {
+	held := s.sent + node.AtLeast(s.command.Stall)
+	s.fenceTried, s.sent = held <= now && now <= s.command.By && a.Reading != nil, min(now, held)
+	s.distrustFenceIf(a.Unfenced)
 }
 
 func (s *state) mayPulse(now, deadline node.Time) bool {

@@ -20,15 +20,10 @@ func (Bench) Add(*history.Record) {}
 // SleepUntil implements relay.Bench.
 func (b Bench) SleepUntil(at time.Duration) { b.Advance(at) }
 
-// Do implements relay.Bench. A fence counts W from before the stall.
+// Do implements relay.Bench.
 func (b Bench) Do(command device.Command) device.Answer {
-	sent := b.now
-	b.Advance(sent + command.Stall)
-	if b.spec.Unfenced {
-		sent = b.now
-	}
 	var answer *device.Answer
-	for b.DoSince(sent, command, func(a device.Answer) { answer = &a }); answer == nil; {
+	for b.Serve(b.now, command, func(a device.Answer) { answer = &a }); answer == nil; {
 		b.Advance(b.Due())
 	}
 	if answer.Reading != nil {
