@@ -476,6 +476,12 @@ func (w *word) rank(at time.Time) rank {
 	return unvouched
 }
 
+// retells reports whether two leaders vouch for one stay at a time, but from different times. The later has had to allow for more drift.
+func (w *word) retells(other word, at time.Time) bool {
+	sameStay := min(w.rank(at), other.rank(at)) == sure && w.Confirmed.Group == other.Confirmed.Group
+	return sameStay && w.Term != other.Term && !w.Confirmed.From.Equal(other.Confirmed.From)
+}
+
 // findWord follows the relay's words through a file. last is the one that stands.
 func (q *query) findWord(e *record.Entry, at place, last *word) {
 	relay, c := q.Relay.Index(), e.Confirmed
@@ -508,6 +514,10 @@ func (q *query) extend(w *word, until time.Time) {
 	case best.Entry == nil:
 	case w.rank(q.At) != best.rank(q.At):
 		if w.rank(q.At) < best.rank(q.At) {
+			return
+		}
+	case w.retells(best, q.At):
+		if w.Confirmed.From.After(best.Confirmed.From) {
 			return
 		}
 	case cmp.Or(cmp.Compare(w.Term, best.Term), w.place.compare(best.place), w.until.Compare(best.until)) <= 0:
