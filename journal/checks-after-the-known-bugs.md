@@ -33,3 +33,7 @@ Three restored reclosing under a hold. So a row is not closed until someone else
 Twice a commit overwrote earlier work unseen, by a squash onto a newer main and by a new file with an old file's name. Comparing the names of tests before and after finds both.
 
 `planted` falls back on a search when a kept case no longer shows its bug, which once took 15 minutes. Its short test does not compile the plants. So run `-plant` after any change of timing.
+
+## Since then
+
+The island was [no bug of the nodes'](bug-a-stopped-withdrawal-is-timed.md), and nor was the untraced failure, seed 730010290. `Overread` [is fixed](reclosing-beside-slow-leases.md#a-slow-relay-was-read-with-no-pause).

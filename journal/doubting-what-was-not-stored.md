@@ -27,7 +27,7 @@ That trial tested the timer, and the first pulse after it the pulses. But a doub
 It costs one refused write for each trial, and no further change of group: 200 seeds had 322 fallbacks with it and without.
 
 **Left.** A trial finds a fault that lasts, and not one that comes and goes. It tries the pulse's fence, which a relay may have apart from a selection's.
-A lease has room for it only if W is under about 0.7 s, and a node that is back before a lease has ended has no trial.
+A lease has room for it only if W is under about 0.7 s, or less with ordered leases, and a node that is back before a lease has ended has no trial.
 
 **Tests.** `TestADiskThatMendsOverARestartBringsNoPassBack`, `TestADiskThatMendsOverARestartHidesNoBrokenFence`, `TestANodeThatRestartsFindsOutWhetherItsRelaysFenceStillWorks`, `TestARestartDoesNotEndATrial`, `TestNoLeaseIsTakenBeforeTheDiskHasTheTrial` and `TestASoundRelayKeepsItsLeaseAfterOneTrial`. The model is `pass`.
 

@@ -68,3 +68,8 @@ Another reader went through the narrowed excuses above, `check/retaking.go`, the
 `retaking` cannot tell a grant from a notice, so it also excuses a release that was still waiting. An operator had released that relay on that very group, and the later visit changed nothing.
 
 The promise on reclosing has its old wording again, and the slow leased relay is a known issue. The checker still allows it 10 s.
+
+## What became of these
+
+The four stated limits were taken up: [switchgear and flags](what-a-reading-can-deny.md), [the pass](doubting-what-was-not-stored.md) and [the record's names](bug-remark-lost-with-its-api.md).
+[The four hops](bug-reclosing-under-long-delay.md) now count only over 1.2 s a hop, and [the checker's 10 s](reclosing-beside-slow-leases.md) are gone.
