@@ -76,7 +76,7 @@ var agentBugs = []bug{
 	planting("empty-log-is-normal", "P1", emptyIsNormal),
 	planting("forget-an-open-change", "P1|Convergence", forgetOpenChange),
 	planting("close-before-the-last-move", "P1", closeEarly),
-	planting("lease-on-after-an-order", "P1|Convergence", change{"zone", " && le.modes.goal() == 0 && ", " && "}),
+	planting("lease-on-after-an-order", "P1|Convergence", change{"zone", " && le.modes.goal() == 0 && ", " && "}, neverPinASlowLease),
 	planting("permit-before-it-is-logged", "P1|Invariants", permitUnlogged, leaveUnheard),
 	planting("permit-against-the-epoch-in-flight", "P1|Invariants", flightUnseen),
 	planting("home-before-the-relays", "P1", homeWhileLocked),

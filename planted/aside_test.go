@@ -4,6 +4,7 @@ package planted_test
 var (
 	neverHeldUp         = change{"zone", "mo.change.SetHeldUp(true)", "mo.change.SetHeldUp(false)"}
 	countFromTheOpening = change{"zone", "(c.wantedAt != 0 && ", "(false && "}
+	neverPinASlowLease  = change{"zone", " || p.outlastsTheWait(now)", ""}
 	neverRecall         = change{"zone", "return leasing && le.modes", "return false && leasing && le.modes"}
 	noneBesideAPerson   = change{"zone", "to == oneShot", "false"}
 	sideStepWaits       = change{"switching", "!c.waits(p, c.target(p, d))", "!c.waits(p, c.target(p, d)) && !(p.aside && c.waits(p, 2))"}
@@ -15,7 +16,7 @@ var (
 var asideBugs = []bug{
 	planting("reclose-beside-a-silent-relay", "Invariants", neverHeldUp),
 	planting("wait-out-slow-writes-before-a-side-step", "Invariants",
-		change{"peer", "min(c.write, QuickWrite)", "c.write"}, change{"zone", "mo.phased+heldAnyway", "mo.phased+heldAnyway+mo.zone.Slowest(mo.moves(mo.in))"}),
+		countFromTheOpening, change{"peer", "min(c.write, QuickWrite)", "c.write"}, change{"zone", "mo.phased+heldAnyway", "mo.phased+heldAnyway+mo.zone.Slowest(mo.moves(mo.in))"}),
 	planting("wait-afresh-after-each-election", "Invariants", change{"zone", "\tmo.countdowns.meet()\n", ""}),
 	planting("lease-a-slow-relay-after-the-order", "Invariants", neverRecall),
 	planting("count-the-hold-up-from-the-opening", "Invariants", countFromTheOpening),
@@ -28,7 +29,7 @@ var asideRules = []rule{
 	without("ASIDE_WHEN_HELD", "zone/AChangeIsHeldUpBySilenceOrByLastingTooLong", neverHeldUp),
 	without("ASIDE_AT_ONCE_IF_EPOCHS_ARE_SLOW", "ReclosingStopsInFiveSecondsOrFourHops", change{"zone", "mo.replica.RoundTrip() >= slowEpoch", "false"}),
 	without("HOLD_UP_COUNTS_FROM_THE_ORDER", "ReclosingStopsInFiveSecondsOrFourHops", countFromTheOpening),
-	without("PIN_A_SLOW_LEASE", "SideStepsDoNotWaitForSlowLeasesToEndInOrder", change{"zone", " || p.outlastsTheWait(now)", ""}),
+	without("PIN_A_SLOW_LEASE", "SideStepsDoNotWaitForSlowLeasesToEndInOrder", neverPinASlowLease),
 	without("RECALL_A_SLOW_LEASE", "AnOrderCallsOffALeaseThatASlowRelayHasYetToTake", neverRecall),
 	without("LEAVE_IT_TO_THE_TIMER", "ReclosingStopsInTimeBesideLeasedRelaysThatAnswerSlowly", change{"relay", " && s.fallsBackSoon(now)", " && false"}),
 	without("A_LATER_READING_ANSWERS", "ReclosingStopsInTimeBesideLeasedRelaysThatAnswerSlowly", change{"relay", "s.spared(g) || n.readSinceGrant()", "s.spared(g)"}),

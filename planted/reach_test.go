@@ -5,7 +5,7 @@ var neverBusy = change{"relay", "awaitsAnswer := word.Reading > 0 &&", "awaitsAn
 var neverRest = change{"relay", "p.inARow >= mostInARow", "false"}
 
 var reachBugs = []bug{
-	planting("ask-a-slow-relay-without-end", "Invariants", neverBusy),
+	planting("ask-a-slow-relay-without-end", "Invariants", neverBusy, neverRest),
 	planting("give-a-slow-relay-no-rest", "Invariants", neverRest),
 }
 
