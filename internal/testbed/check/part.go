@@ -30,6 +30,7 @@ type part struct {
 	mixtures  []mixture
 	passages  map[couple][]keptPassage
 
+	standbys
 	// transit is the longest that a datagram can have taken so far.
 	transit  time.Duration
 	failures []failure
@@ -78,6 +79,9 @@ func (p *part) Add(r *history.Record) {
 			p.nextSweep = (p.now + sweepEvery) | 1 // Never 0 again.
 			p.sweep()
 		}
+	}
+	if p.passByStandbys(r) {
+		return
 	}
 	switch r.Kind {
 	case history.Declined:
@@ -167,6 +171,9 @@ func (p *part) sweepUntil(at time.Duration) {
 func (p *part) sweep() {
 	for _, z := range p.ownZones {
 		z.sweep()
+	}
+	for _, pr := range p.pairList {
+		pr.sweep()
 	}
 	for _, s := range p.ownSites {
 		s.sweep()

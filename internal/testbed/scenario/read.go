@@ -99,8 +99,11 @@ func (s *Scenario) read(t *table) error {
 	}
 	s.readGrid(grid)
 	s.Network = readNetwork(network)
-	s.Links = Links{NAT: links.share("nat"), Metered: links.share("metered"), Served: links.share("served"), Quiet: links.share("quiet")}
+	s.Links = Links{NAT: links.share("nat"), Metered: links.share("metered"), Served: links.share("served"), Standby: links.share("standby"), Quiet: links.share("quiet")}
 	s.readOperation(operation)
+	if s.Links.Standby > 0 && s.Operation.Kind != "" {
+		links.fail("standby", "cannot go with an [operation]")
+	}
 	if err := cmp.Or(t.close(), grid.close(), network.close(), links.close(), operation.close()); err != nil {
 		return err
 	}

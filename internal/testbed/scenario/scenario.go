@@ -146,6 +146,8 @@ type Links struct {
 	Metered float64 `key:"metered"`
 	// Quiet is the share of the relays that are never leased which have `integrity_s`.
 	Quiet float64 `json:",omitzero" key:"quiet"`
+	// Standby is the share of the unleased relays that have a second node. It cannot go with an operation.
+	Standby float64 `json:",omitzero" key:"standby"`
 	// Served is the share of relays' nodes that run in their substation's one process, as `serve` has them. Each other has its own.
 	// They are still killed and paused one by one.
 	Served float64 `json:",omitzero" key:"served"`

@@ -102,6 +102,9 @@ func Scenario(seed uint64, planned *plan.Plan) string {
 	if seed%absenceEvery == absenceTurn {
 		s.calm = absenceCalm
 	}
+	if s.hasStandbys(seed) {
+		duration += stintWait
+	}
 	s.slowWrites = slowWrites(seed)
 	duration += s.calm + writesToHeal*s.slowWrites
 	s.line("name = \"search-%d\"\nseed = %d\nduration = %q", seed, seed, duration)
@@ -109,6 +112,10 @@ func Scenario(seed uint64, planned *plan.Plan) string {
 	s.grid(seed)
 	s.line("\n[network]\ndelay = %q\njitter = %q", s.span(10*time.Microsecond, 5*time.Millisecond), s.span(10*time.Microsecond, 3*time.Millisecond))
 	s.cellular(seed)
+	if s.hasStandbys(seed) && s.calm == 0 && seed%2 == 0 {
+		s.takeovers()
+		return s.text.String()
+	}
 	if s.modal && seed%lateEvery == crossingTurn {
 		s.crossesAmidBadRelays()
 		return s.text.String()

@@ -81,6 +81,9 @@ func (s *script) cellular(seed uint64) {
 	if quietGrid(seed) || seed%cellularEvery == 2 {
 		s.line("quiet = 1")
 	}
+	if s.hasStandbys(seed) {
+		s.line("standby = %v", [...]float64{1, 1, 0.5, 1}[seed/standbyEvery%4])
+	}
 	switch seed % cellularEvery {
 	case 5:
 		s.line("nat = %v", share)

@@ -18,6 +18,7 @@ type belief struct {
 // noteBeliefs records what a node takes to be safe, where that has changed.
 func (p *process) noteBeliefs() {
 	p.noteWitness()
+	p.noteRight()
 	switch {
 	case !p.station.run.Leases:
 	case p.agent != nil:

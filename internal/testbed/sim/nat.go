@@ -49,7 +49,7 @@ func (p *process) connect() {
 		zones = s.Plan.Sites[p.id.Index()].Zones
 	}
 	random := s.run.dice.For(-1).For(int(p.id)).Rand()
-	p.metered = random.Float64() < links.Metered && !node.MustStayInReach(s.Plan, p.id)
+	p.metered = random.Float64() < links.Metered && !node.MustStayInReach(s.Plan, p.id) && !s.Paired(p.id)
 	p.served = s.run.dice.For(-31).For(int(p.id)).Rand().Float64() < s.run.timeline.Scenario.ServedShare()
 	if random.Float64() >= links.NAT {
 		return

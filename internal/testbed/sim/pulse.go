@@ -28,6 +28,8 @@ type pulse struct {
 func (s *station) share(p *process) {
 	name := p.id
 	switch {
+	case p.served && p.id.IsStandby():
+		name = node.Standby(0, 0) - 1
 	case p.served:
 		name = node.Relay(0, 0) - 1
 	case p.id.Role() == node.RoleAgent && s.run.timeline.Scenario.ServedShare() > 0:

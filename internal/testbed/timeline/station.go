@@ -24,6 +24,8 @@ type Station struct {
 	Successions map[int]node.Succession `json:"successions"`
 	// Before counts what the stations before this one have, as utility.Having does for all.
 	Before map[string]int `json:"before,omitempty"`
+	// Standbys are the second nodes of some of its relays. Only a simulation has any.
+	Standbys []node.ID `json:"-"`
 	// Shaded lists the sites that each cloud front passes over.
 	Shaded map[Dice][]Shaded `json:"shaded"`
 

@@ -63,6 +63,7 @@ func New(s *scenario.Scenario, g *grid.Grid, p *plan.Plan) *Timeline {
 	}
 	for _, station := range t.Stations {
 		t.utility.count(station)
+		t.drawStandbys(station)
 	}
 	t.layOut()
 	for i := range g.Lines {

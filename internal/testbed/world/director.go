@@ -64,6 +64,7 @@ type Director struct {
 	// inForce has each failure's Node resolved, oldest first.
 	inForce []timeline.Failure
 	leaders map[int]leadership
+	stints  map[node.ID]stint
 	// amnesic holds the agents whose disk was lost or rolled back, until they recover.
 	amnesic map[node.ID]bool
 }
@@ -75,11 +76,12 @@ type leadership struct {
 
 // NewDirector starts with every node running on the scenario's network.
 func NewDirector(station *timeline.Station, network scenario.Network) *Director {
-	return &Director{station: station, network: network, leaders: map[int]leadership{}, amnesic: map[node.ID]bool{}}
+	return &Director{station: station, network: network, leaders: map[int]leadership{}, stints: map[node.ID]stint{}, amnesic: map[node.ID]bool{}}
 }
 
-// Observe takes in what agents record. Only Elected and Recovered matter.
+// Observe takes in what agents record. Only Elected, Serves and Recovered matter.
 func (d *Director) Observe(r *history.Record) {
+	d.observeStint(r)
 	switch id := r.Node; {
 	case r.Kind == history.Elected && r.Term >= d.leaders[id.Zone()].term:
 		d.leaders[id.Zone()] = leadership{id, r.Term}
@@ -129,6 +131,9 @@ func (d *Director) record(f timeline.Failure) history.Record {
 }
 
 func (d *Director) resolve(f timeline.Failure) timeline.Failure {
+	if f.Node.Role() == node.RoleRelay {
+		f.Node = d.victim(&f)
+	}
 	if f.Node.Role() != node.RoleAgent {
 		return f
 	}

@@ -137,7 +137,9 @@ func (w *World) build() (err error) {
 }
 
 // Nodes lists those that a driver runs for a station: its own, and then the starter.
-func Nodes(station *timeline.Station) []node.ID { return append(station.Nodes(), Starter(station)) }
+func Nodes(station *timeline.Station) []node.ID {
+	return append(append(station.Nodes(), station.Standbys...), Starter(station))
+}
 
 // Setup returns what a node has been given by now.
 func (w *World) Setup(id node.ID) Setup { return w.setups[id] }
@@ -287,7 +289,7 @@ func (w *World) Died(id node.ID) {
 func (w *World) Observe(r *history.Record) {
 	switch r.Kind {
 	case history.Adopted:
-		delete(w.waiting, r.Node)
+		delete(w.waiting, r.Node.Principal())
 	case history.Certified:
 		if want := w.standing[r.Node.Zone()]; r.Epoch > want.epoch {
 			want.epoch, want.groups = r.Epoch, r.Certificate.Groups

@@ -1,0 +1,288 @@
+package check
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+	"github.com/epochrelay/epochrelay/internal/testbed/history"
+)
+
+// A relay with a standby is judged like any other, by the node that serves it. A change of stint counts as a restart, and
+// what befalls the other node excuses nothing. This file makes that one node of the two, and judges the changes themselves.
+
+const (
+	// takeoverWithin covers the wait for a right, or for a question and then its silence.
+	takeoverWithin = 8 * time.Second
+	// driftOverARight allows for a clock whose rate changes after a right has been recorded.
+	driftOverARight = 110 * time.Millisecond
+	// hangUpWithin is how long a node may keep a line that it is not told to give up.
+	hangUpWithin = 7200 * time.Millisecond
+)
+
+// ofNodes are the failures that befall one of the two, and not their relay.
+var ofNodes = []string{"kill", "pause", "wipe", "stale_disk", "partition", "clock", "slow_disk", "full_disk"}
+
+// standbys has a part's pairs, by their relays and in order. standIns is the number of the last failure that stood in for another.
+type standbys struct {
+	pairs    map[node.ID]*pair
+	pairList []*pair
+	standIns int
+}
+
+// pair is a relay's two nodes.
+type pair struct {
+	relay *relay
+	sides [2]side
+	// serving is the side that was last given a stint. The log has had that, or none, since a time, an epoch and a term.
+	serving            int
+	stint, epoch, term uint64
+	since              time.Duration
+	// standIns numbers the failures that the relay is made to suffer for its nodes' sake, by their own numbers.
+	standIns map[int]int
+}
+
+// A relay cannot be reached while it has no stint, or while its spare has its one connection. That stands in under this number.
+const unconnected = -1
+
+// side is one of the two.
+type side struct {
+	id node.ID
+	process
+	failures []failure
+	// lost holds while it is dead, frozen or cut off, and hindered during any failure.
+	lost, hindered spell
+	holdsLine      bool
+	// rightEnds is until when it may write.
+	rightEnds time.Duration
+}
+
+func sideOf(id node.ID) int {
+	if id.IsStandby() {
+		return 1
+	}
+	return 0
+}
+
+// passByStandbys takes a record that is about a paired node, and reports whether nothing else need see it.
+func (p *part) passByStandbys(r *history.Record) bool {
+	if r.Node.IsStandby() && p.pairs[r.Node.Principal()] == nil {
+		p.addPair(r.Node)
+	}
+	switch pr := p.pairs[r.Node.Principal()]; {
+	case len(p.pairs) == 0:
+		return false
+	case r.Kind == history.Inject && r.Failure != nil && slices.Contains(ofNodes, r.Failure.Kind):
+		return p.injectInPairs(r)
+	case r.Kind == history.Heal:
+		for _, pr := range p.pairList {
+			pr.heal(r.ID)
+		}
+		return false
+	default:
+		return pr != nil && pr.take(r)
+	}
+}
+
+func (p *part) addPair(standby node.ID) {
+	r := p.relay(standby)
+	if r == nil {
+		return
+	}
+	if p.pairs == nil {
+		p.pairs = map[node.ID]*pair{}
+	}
+	pr := &pair{relay: r, sides: [2]side{{id: standby.Principal()}, {id: standby}}, since: p.now, standIns: map[int]int{}}
+	p.pairs[standby.Principal()], p.pairList = pr, append(p.pairList, pr)
+}
+
+// injectInPairs takes the paired nodes out of a failure's targets.
+func (p *part) injectInPairs(r *history.Record) bool {
+	rest := *r.Failure
+	rest.Nodes = nil
+	for _, id := range r.Failure.Nodes {
+		pr := p.pairs[id.Principal()]
+		if pr == nil {
+			rest.Nodes = append(rest.Nodes, id)
+			continue
+		}
+		s := &pr.sides[sideOf(id)]
+		s.failures = append(s.failures, failure{Failure: r.Failure, id: r.ID})
+		pr.review()
+	}
+	if len(rest.Nodes) == len(r.Failure.Nodes) {
+		return false
+	}
+	if len(rest.Nodes) > 0 {
+		p.take(&history.Record{At: r.At, Kind: r.Kind, ID: r.ID, Failure: &rest})
+	}
+	return true
+}
+
+func (pr *pair) heal(id int) {
+	for i := range pr.sides {
+		s := &pr.sides[i]
+		s.failures = slices.DeleteFunc(s.failures, func(f failure) bool { return f.id == id })
+	}
+	pr.review()
+}
+
+// take reports whether a record about either node is kept from the relay.
+func (pr *pair) take(r *history.Record) bool {
+	s, serves := &pr.sides[sideOf(r.Node)], sideOf(r.Node) == pr.serving
+	switch r.Kind {
+	case history.Serves:
+		pr.follow(r)
+	case history.Entitled:
+		s.rightEnds = r.Until
+		pr.judgeRights()
+	case history.Wrote:
+		pr.judgeWrite(r.Node, serves)
+	case history.Dialled, history.HungUp:
+		s.holdsLine = r.Kind == history.Dialled
+		pr.review()
+	case history.Believed:
+		pr.judgeFirstReading(r)
+		return false
+	case history.Adopted:
+		return !serves
+	default:
+		if !s.follow(r) {
+			return false
+		}
+		pr.review()
+		return !serves
+	}
+	return true
+}
+
+// follow takes in the stint that an epoch has.
+func (pr *pair) follow(r *history.Record) {
+	p := pr.relay.zone.part
+	if r.Epoch < pr.epoch || r.Seq == pr.stint {
+		return
+	}
+	pr.stint, pr.epoch, pr.term, pr.since = r.Seq, r.Epoch, r.Term, p.now
+	if r.Seq != 0 {
+		pr.serving = sideOf(r.Node)
+		pr.restart()
+		pr.judgeRights()
+	}
+	pr.review()
+}
+
+// restart ends the relay's node, and starts it again as the one that now serves is.
+func (pr *pair) restart() {
+	p, s := pr.relay.zone.part, &pr.sides[pr.serving]
+	tell := func(due bool, kind history.Kind) {
+		if due {
+			pr.relay.take(&history.Record{At: p.now, Kind: kind, Node: pr.sides[0].id})
+		}
+	}
+	wipe := pr.suffer(history.Failure{Kind: "wipe"})
+	tell(!pr.relay.down, history.Down)
+	tell(!s.down, history.Start)
+	tell(!s.down && s.paused, history.Pause)
+	p.heal(wipe)
+}
+
+// suffer has a failure befall the relay, and returns its number.
+func (pr *pair) suffer(f history.Failure) int {
+	p := pr.relay.zone.part
+	p.standIns--
+	f.Nodes = []node.ID{pr.sides[0].id}
+	p.inject(&history.Record{ID: p.standIns, Failure: &f})
+	return p.standIns
+}
+
+// review has the relay suffer just what the node that serves it does.
+func (pr *pair) review() {
+	p := pr.relay.zone.part
+	for i := range pr.sides {
+		s := &pr.sides[i]
+		cut := slices.ContainsFunc(s.failures, func(f failure) bool { return f.Kind == "partition" && f.Loss == 0 && !f.FieldOnly })
+		s.lost.set(cut || !s.running(), p.now)
+		s.hindered.set(len(s.failures) > 0 || !s.running(), p.now)
+	}
+	due := slices.Clone(pr.sides[pr.serving].failures)
+	if pr.stint == 0 || pr.sides[1-pr.serving].holdsLine {
+		due = append(due, failure{Failure: &history.Failure{Kind: "partition"}, id: unconnected})
+	}
+	for _, f := range due {
+		if _, suffers := pr.standIns[f.id]; !suffers {
+			pr.standIns[f.id] = pr.suffer(*f.Failure)
+		}
+	}
+	for _, id := range slices.Sorted(maps.Keys(pr.standIns)) {
+		if !slices.ContainsFunc(due, func(f failure) bool { return f.id == id }) {
+			p.heal(pr.standIns[id])
+			delete(pr.standIns, id)
+		}
+	}
+}
+
+// judgeWrite requires that only the node that serves writes.
+//
+// `Stale write`: a write leaves one of a relay's two nodes after an epoch has given the other the stint, or after its own right has ended.
+//
+//reference:report Invariants
+func (pr *pair) judgeWrite(by node.ID, serves bool) {
+	z, p := pr.relay.zone, pr.relay.zone.part
+	p.verdicts[invariants].Checked++
+	if !serves {
+		z.violate(invariants, p.now, "Stale write: %s wrote to %s, which was %s's", by, pr.relay, pr.sides[pr.serving].id)
+	} else if late := p.now - pr.sides[pr.serving].rightEnds; late > driftOverARight {
+		z.violate(invariants, p.now, "Stale write: %s wrote to %s %v after its right had ended", by, pr.relay, late.Round(time.Microsecond))
+	}
+}
+
+// judgeRights requires that the other could not even try.
+//
+// `Two rights`: a running or frozen node has a right to write that outlasts its stint.
+//
+//reference:report Invariants
+func (pr *pair) judgeRights() {
+	z, p, spare := pr.relay.zone, pr.relay.zone.part, &pr.sides[1-pr.serving]
+	p.verdicts[invariants].Checked++
+	if left := spare.rightEnds - p.now; left > 0 && !spare.down {
+		z.violate(invariants, p.now, "Two rights: %s could write to %s for %v of its twin's stint", spare.id, pr.relay, left.Round(time.Microsecond))
+	}
+}
+
+// judgeFirstReading requires that a new stint waits for the last one's write.
+//
+// `Hasty` (search): a leader takes a reading from a stint that has not lasted W.
+//
+//reference:report Invariants
+func (pr *pair) judgeFirstReading(r *history.Record) {
+	z, p := pr.relay.zone, pr.relay.zone.part
+	if waited := p.now - pr.since; r.Term >= pr.term && waited < node.AtLeast(pr.relay.WriteBound) {
+		z.violate(invariants, p.now, "Hasty: a leader believed a reading of %s %v into a stint", pr.relay, waited.Round(time.Microsecond))
+	}
+}
+
+// sweep requires that a takeover comes in time, and can reach the relay.
+//
+// `Unrelieved`: for 8 s a relay has had no stint, or a node that is dead, frozen or cut off, though its other node and one leader
+// were sound. `Engaged`: a running node keeps the relay's only connection for over 7 s of its twin's stint.
+//
+//reference:report Invariants
+func (pr *pair) sweep() {
+	z, p := pr.relay.zone, pr.relay.zone.part
+	server, spare := &pr.sides[pr.serving], &pr.sides[1-pr.serving]
+	since := p.now - takeoverWithin
+	led := healthy(p.header.Network) && z.elected < since && !z.stalled.since(since) && !z.subtlyHarmed.since(since) && z.wiped < since
+	unserved := pr.stint == 0 || (server.lost.on && server.lost.edge < since && !spare.hindered.since(since))
+	if p.began && led && pr.since < since {
+		p.verdicts[invariants].Checked++
+		if unserved {
+			z.violate(invariants, p.now, "Unrelieved: %s had no node to serve it for %v", pr.relay, takeoverWithin)
+			pr.since = p.now
+		}
+	}
+	if late := p.now - max(pr.since, spare.awoke) - hangUpWithin - p.transit; spare.holdsLine && spare.running() && pr.stint != 0 && late > 0 && z.elected < pr.since {
+		z.violate(invariants, p.now, "Engaged: %s kept the line to %s, which was %s's", spare.id, pr.relay, server.id)
+		spare.holdsLine = false
+	}
+}

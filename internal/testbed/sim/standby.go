@@ -1,0 +1,172 @@
+package sim
+
+import (
+	"time"
+
+	"github.com/epochrelay/epochrelay/internal/protocol/device"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+	"github.com/epochrelay/epochrelay/internal/protocol/relay"
+	"github.com/epochrelay/epochrelay/internal/testbed/history"
+	"github.com/epochrelay/epochrelay/internal/testbed/world"
+)
+
+const (
+	// redial is how soon a node finds that it has lost its connection, or cannot have one.
+	redial = 100 * time.Millisecond
+	// keepAlive is how long a relay keeps the connection of a frozen node.
+	keepAlive = 7 * time.Second
+)
+
+// line is the one connection of a relay that has two nodes.
+//
+// A relay with a standby has one connection. Half of them drop it for a newer one. The others refuse the newer, until the
+// older's node hangs up, dies or has been frozen for 7 s.
+//
+//reference:testbed The grid and its devices
+type line struct {
+	holder *process
+	// jealous is set if it refuses a second connection.
+	jealous bool
+}
+
+// sharing is what a paired node has besides. Any other has no line.
+type sharing struct {
+	line     *line
+	pausedAt time.Duration
+	// right is as last recorded.
+	right node.Time
+}
+
+// pairUp gives a relay's two nodes their line, once both exist.
+func (s *station) pairUp(standby node.ID) {
+	if !standby.IsStandby() {
+		return
+	}
+	l := &line{jealous: s.run.dice.For(-34).For(int(standby))%2 == 0}
+	s.processes[standby].line, s.processes[standby.Principal()].line = l, l
+}
+
+// standbys is node.Config.Standbys.
+func (s *station) standbys(agent node.ID) (relays []int) {
+	for _, id := range s.Standbys {
+		if agent.Role() == node.RoleAgent && id.Zone() == agent.Zone() {
+			relays = append(relays, id.Index())
+		}
+	}
+	return relays
+}
+
+// boardOf is that of a relay's node. The standbys are in another process.
+func (s *station) boardOf(id node.ID) *node.Board {
+	if id.IsStandby() {
+		return s.standbysBoard
+	}
+	return s.board
+}
+
+func (p *process) startRelay(now node.Time, config node.Config, spec relay.Spec) world.Field {
+	pass := p.station.world.Pass(p.id, &spec)
+	if config.Paired {
+		return world.RelayField(relay.Start(now, config, spec, pass, sharedRelay{p}))
+	}
+	return world.StartRelay(now, config, spec, pass, p.command)
+}
+
+// connected is the node that hears from this one's device, or nil.
+func (p *process) connected() *process {
+	if p.line == nil {
+		return p
+	}
+	return p.line.holder
+}
+
+// dial reports whether a paired node has its relay's connection, or gets it.
+func (p *process) dial() bool {
+	s, l := p.station, p.line
+	if other := l.holder; other != nil && other != p {
+		dropped := other.paused && s.now-other.pausedAt >= keepAlive
+		if l.jealous && !dropped {
+			return false
+		}
+		other.hangUp()
+		other.giveLater(world.Reply{Report: true})
+	}
+	if l.holder != p {
+		l.holder = p
+		p.station.world.Redial(p.id.Principal())
+		p.noteLine(history.Dialled)
+	}
+	return true
+}
+
+func (p *process) hangUp() {
+	if p.line != nil && p.line.holder == p {
+		p.line.holder = nil
+		p.noteLine(history.HungUp)
+	}
+}
+
+func (p *process) noteLine(kind history.Kind) {
+	if p.line.jealous {
+		p.station.Add(&history.Record{At: p.station.now, Kind: kind, Node: p.id})
+	}
+}
+
+// giveLater has this life of the node take a reply once it has tried to dial.
+func (p *process) giveLater(r world.Reply) {
+	life := p.machine
+	p.station.world.After(redial, func() {
+		if p.machine == life {
+			p.give(r)
+		}
+	})
+}
+
+// sharedRelay is the device of a paired node.
+type sharedRelay struct{ *process }
+
+// Do implements device.Relay.
+func (p sharedRelay) Do(command device.Command) {
+	s, c := p.station, world.Command{Relay: command}
+	writes := command.Op != device.Read
+	if writes && !c.Late(p.clock.Read(s.now)) {
+		s.world.Add(&history.Record{At: s.now, Kind: history.Wrote, Node: p.id, Group: command.Group})
+	}
+	switch {
+	case p.dial():
+		p.command(c)
+	case writes:
+		p.giveLater(world.Reply{Outcome: device.Refused})
+	default:
+		p.giveLater(world.Reply{})
+	}
+}
+
+// HangUp implements device.Line.
+func (p sharedRelay) HangUp() { p.hangUp() }
+
+// noteRight records how long a paired node may write, if that has changed.
+func (p *process) noteRight() {
+	if p.line == nil {
+		return
+	}
+	s, right := p.station, relay.Right(p.machine.(*relay.Node))
+	if right == p.right {
+		return
+	}
+	record := history.Record{At: s.now, Kind: history.Entitled, Node: p.id}
+	if right >= p.clock.Read(s.now) {
+		record.Until = p.clock.When(right)
+	}
+	p.right = right
+	s.Add(&record)
+}
+
+// noteStint records which node serves.
+func (s *station) noteStint(event node.Event) {
+	if e, is := event.(node.Serving); is {
+		r := &history.Record{At: s.now, Kind: history.Serves, Node: e.Node, Seq: e.Stint, Epoch: e.Epoch, Term: e.Term}
+		s.world.Observe(r)
+		s.world.Add(r)
+	}
+}

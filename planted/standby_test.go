@@ -1,0 +1,76 @@
+package planted_test
+
+// Changes to a standby's takeover.
+var (
+	rightForEver     = change{"zone", "relay.Usable.Value+rightLasts)", "relay.Usable.Value+time.Hour)"}
+	rightFromArrival = change{"relay", "\tif named := g.Stint != 0", "if g.Until != 0 { g.Until = n.state.grantedAt + 5*time.Second }\nif named := g.Stint != 0"}
+	probeUnasked     = change{"relay", "command.By = min(command.By, r.stint.right)", ""}
+	noWaitForRight   = change{"zone", "p.rightsEnd = max(p.rightsEnd, relay.Usable.Arrived+node.AtMost(rightLasts))", "_ = p"}
+	noWaitAsElected  = change{"zone", "st.elected + node.AtMost(rightLasts)", "st.elected"}
+	rightMeanwhile   = change{"zone", ".Usable.Set && !ending", ".Usable.Set && (!ending || ending)"}
+	stintUnlogged    = change{"zone", "\tst.pairs = make([]pair, len(st.zone.Relays))\n", "\tst.pairs = make([]pair, len(st.zone.Relays))\n" +
+		"for r, stint := range st.log.saved.Stints { st.log.saved.Stints = st.log.saved.Stints.With(r, min(stint, 1)) }\n"}
+	newLogHasAStint = change{"replica", "Hazards: left.Hazards}", "Hazards: left.Hazards, Stints: make(ledger.Stints, 0, 1)}\n" +
+		"for _, r := range r.cfg.Standbys { state.Stints = state.Stints.With(r, 1) }"}
+	keepTheBase = []change{
+		{"relay", "\tn.state.fenced, n.state.stale", "n.state.recalled = place{base: max(last.base, last.recalled.base)}\nn.state.fenced, n.state.stale"},
+		zonesWordIgnored,
+	}
+	placeOnDisk = []change{
+		{"relay", "n.spec.Others > 0 && !n.cfg.Paired }", "n.spec.Others > 0 }"},
+		{"relay", "memory.Set(placeFact, 0)", "_ = 0"},
+		{"relay", "\tn.state.fenced, n.state.stale", "n.recall(now)\nn.state.fenced, n.state.stale"},
+		zonesWordIgnored,
+	}
+	// zonesWordIgnored takes out a second guard, which helps a node with an old memory only while no move is open.
+	zonesWordIgnored = change{"relay", "if s.elsewhere && s.spec.has(s.Group) &&", "if _, paired := s.relay.(sharedRelay); !paired && s.elsewhere && s.spec.has(s.Group) &&"}
+	noWaitForW       = change{"relay", "\tn.state.fenced, n.state.stale", "n.state.quietUntil = now\nn.state.fenced, n.state.stale"}
+	forgetTheMove    = change{"zone", "\tst.leases.forgetLife(r, ",
+		"if mo, relay := st.leases.modes, &st.leases.relays[r]; mo.change != nil && relay.Answered { mo.hearStep(r, relay.number, relay.report.Group) }\nst.leases.forgetLife(r, "}
+	forgetTheChoice = change{"zone", "\tst.leases.forgetLife(r, ", "st.leases.people.at[r] = person{}\nst.leases.forgetLife(r, "}
+	silenceIgnored  = change{"zone", "return dead || st.reached(", "return dead && false || st.reached("}
+	neverHangUp     = change{"relay", "const hangUpAfter = 7 * time.Second", "const hangUpAfter = time.Hour"}
+)
+
+var standbyBugs = []bug{
+	planting("right-never-ends", "Invariants|P1", rightForEver),
+	planting("right-from-the-grants-arrival", "Invariants|P1", rightFromArrival),
+	planting("probe-without-a-right", "Invariants", probeUnasked),
+	planting("stint-before-the-right-ends", "Invariants", noWaitForRight),
+	planting("stint-before-an-old-leaders-right-ends", "Invariants", noWaitAsElected),
+	planting("right-while-a-stint-is-logged", "Invariants", rightMeanwhile),
+	planting("new-leader-forgets-who-serves", "Invariants", stintUnlogged),
+	planting("new-log-starts-with-a-stint", "Invariants", newLogHasAStint),
+	planting("node-remembers-its-last-stint", "Convergence|P4", keepTheBase...),
+	planting("paired-node-stores-its-place", "Convergence|P4", placeOnDisk...),
+	planting("stint-does-not-wait-for-a-write", "Invariants", noWaitForW),
+	planting("takeover-forgets-a-move", "Convergence|P1|P4", forgetTheMove),
+	planting("takeover-forgets-a-choice", "Invariants", forgetTheChoice),
+	planting("silence-ends-no-stint", "Invariants", silenceIgnored),
+	planting("cut-off-node-keeps-its-line", "Invariants", neverHangUp),
+}
+
+var standbyRules = []rule{
+	without("RIGHT_ENDS", "AFrozenNodeMovesNothingOnceItsTwinServes", rightForEver),
+	without("RIGHT_FROM_STAMP", "AFrozenNodeMovesNothingOnceItsTwinServes", rightFromArrival),
+	without("RIGHT_NEEDS_USABLE_STAMP", "zone/ARightNeedsAUsableStampAndNoEndInFlight", change{"zone", "st.leases.relays[r].Usable.Set && !ending", "!ending"}),
+	without("PROBE_NEEDS_RIGHT", "relay/EveryWriteOfAPairedNodeNeedsARight", probeUnasked),
+	without("WAIT_OUT_RIGHT", "AFrozenNodeMovesNothingOnceItsTwinServes", noWaitForRight),
+	without("WAIT_FROM_ELECTION", "AFrozenNodeMovesNothingOnceItsTwinServes", noWaitAsElected),
+	without("NO_RIGHT_MEANWHILE", "zone/ARightNeedsAUsableStampAndNoEndInFlight", rightMeanwhile),
+	without("STINT_IN_LOG", "ANewLeaderFindsWhoServesInTheLog", stintUnlogged),
+	without("NEW_LOG_HAS_NO_STINT", "ALostLogWaitsOutTheRightsThatItMayHaveGiven", newLogHasAStint),
+	without("STINT_STARTS_AFRESH", "ANodeThatServesAgainInventsNoPerson", keepTheBase...),
+	without("STINT_WAITS_W", "ANewStintWaitsForTheLastOnesWrite", noWaitForW),
+	without("NO_PLACE_ON_DISK", "ANodeThatServesAgainInventsNoPerson", placeOnDisk...),
+	without("REPORT_OF_THIS_STINT", "zone/AReportOfAnEarlierStintIsNotHeard", change{"zone", " || (reports && report.Answered < p.first)", " || reports && false"}),
+	without("ALWAYS_SELECT", "../testbed/emulate/ARelayThatMustBeSelectedIsNeverOperatedDirectly", change{"../hosting/devices/gateway", ", mustSelect: host.MustSelect", ""}),
+	without("MOVE_OUTLASTS_STINT", "ANewStintWaitsForTheLastOnesWrite", forgetTheMove),
+	without("CHOICE_OUTLASTS_STINT", "APersonsChoiceOutlastsATakeover", forgetTheChoice),
+	without("RELEASE_ENDS_WITH_STINT", "zone/AReleaseEndsWithItsStint", change{"zone", "m.Boot ^= st.number(r) << 32", ""}),
+	without("SILENCE_ENDS_STINT", "AStandbyTakesOverInMidChange", silenceIgnored),
+	without("NO_REACH_ENDS_STINT", "ARelayThatNeitherNodeReachesChangesHandsEverMoreSeldom", change{"zone", " || st.reached(now, p.lostAt+p.patience)", ""}),
+	without("AGE_ENDS_NO_STINT", "NoStintEndsWhileAllIsWell", change{"zone", "\tif !relay.lost || relay.fenced {", "if now-relay.freshAt > leastPatience { return true }\nif !relay.lost || relay.fenced {"}),
+	without("HANG_UP_UNHEARD", "ANodeThatIsCutOffHangsUp", neverHangUp),
+	without("HANG_UP_DISMISSED", "ARelayThatNeitherNodeReachesChangesHandsEverMoreSeldom", change{"relay", "\t\tn.beginStint(now, 0)", ""}),
+}
