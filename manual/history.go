@@ -19,6 +19,7 @@ func init() {
 			page.Section("What happens on the true grid", kinds("Load")),
 			page.Section("What the test bed does", kinds("Begin")),
 			page.Section("What operators do", kinds("Hold"), kinds("Stands")),
+			page.Section("What a relay's two nodes do", kinds("Serves")),
 			page.Section("What only a search records", kinds("Lower"))),
 		page.Section("Certificates", page.Keys(in+"Certificate", "json"), page.Text("`modes` has these keys:"), page.Keys("protocol/node.Modes", "json")),
 		page.Section("Failures", page.Keys(in+"Failure", "json")),
