@@ -33,11 +33,10 @@ The node knows nothing more, and each use differs only in how the leader picks t
 |---|---|---|
 | Plain | None | It must still land after 2 s of delay |
 | Armed | The usable stamp, plus its age, a round trip and 1 s | Only how late an unwanted step can be made |
-| To a relay with a standby (not built) | The usable stamp plus 5 s | Safety: a successor waits that out |
+| To a relay with [a standby](standbys.md) | The usable stamp plus 5 s | Safety: a successor waits that out |
 | Both | The earlier | |
 
 A standby must not add the stamp's age, since a deposed leader could then go on granting. Arming must add it, since a metered relay's stamp may be nearly a minute old.
-A standby also needs `Until` on probes and in the brief layout. The repeats of a selection that a converter may hold ignore it, which is one more reason to refuse a standby there.
 
 ## Gain
 
