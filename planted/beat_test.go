@@ -2,8 +2,9 @@ package planted_test
 
 // Changes to how a process speaks for its nodes.
 var (
-	askNoPledge   = change{"beat", "p.isOpen() && p.holds()", "p.isOpen()"}
-	dateByArrival = change{"beat", "min(now, m.echo+node.AtLeast(m.held))", "now"}
+	askNoPledge    = change{"beat", "p.isOpen() && p.holds()", "p.isOpen()"}
+	dateByArrival  = change{"beat", "min(now, m.echo+node.AtLeast(m.held))", "now"}
+	vouchForAnyAge = change{"relay/rest.go", "unchanged && idle && r.isPossible(s) && r.member.Now()-n.stays.present.until <= within", "unchanged || idle || within >= 0"}
 	// A follower ends its pledge as it leaves the term, and its process would find that out anyway.
 	keepThePledge = []change{
 		{"replica/role.go", "if next != following {", "if false {"},
@@ -17,6 +18,8 @@ const noLongerTrue = "beat/APledgeThatIsNoLongerTrueIsNotVouchedFor"
 var beatRules = []rule{
 	without("ASK_EACH_PLEDGE", noLongerTrue, askNoPledge),
 	without("ASK_EACH_PLEDGE", "NoBeatConfirmsALeaderThatHasBeenDeposed", keepThePledge...),
+	without("ASK_EACH_PLEDGE", "NoBeatVouchesForADeviceThatHasStoppedAnswering", change{"relay/rest.go", "r.member.Now()-n.stays.present.until <= within", "within > 0"}),
+	without("ASK_EACH_PLEDGE", "ALostReportOfARestingRelayIsAskedFor", vouchForAnyAge),
 	without("ONLY_WHILE_RUNNING", "beat/NoNeighbourVouchesForANodeThatIsPausedOrGone", change{"beat", "p.isOpen() && p.holds()", "p.holds()"}),
 	without("ONLY_WHILE_RUNNING", "beat/ANodeThatIsCutOffHearsNothingThroughItsNeighbours", change{"beat", "w.Open() && !w.isOpen()", "false"}),
 	without("KEY_OF_THE_PLEDGE", "beat/NoPledgeOutlastsAChangeOfKeysAtEitherEnd", change{"beat", " && r.member.Config.KeyGeneration() == r.keys", ""}),

@@ -24,7 +24,10 @@ func (p *process) StepBy(at node.Time) { p.due = min(p.due, at) }
 func (m *member) join() *beat.Member {
 	m.process = &process{w: m.w}
 	m.process.Process = beat.New(m.process, sha256.Sum256(fmt.Append(nil, m.id, m.w.boots)))
-	return &beat.Member{Process: m.process.Process, Config: &node.Config{ID: m.id, Outside: m}, State: func() beat.State { return beat.Running }, Wake: func() { m.due = 0 }}
+	return &beat.Member{
+		Process: m.process.Process, Config: &node.Config{ID: m.id, Outside: m}, State: func() beat.State { return beat.Running }, Wake: func() { m.due = 0 },
+		Now: m.process.Now, Shared: func() bool { return true },
+	}
 }
 
 // takes reports whether a datagram is for the process.

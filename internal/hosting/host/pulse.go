@@ -62,8 +62,16 @@ func (p *pulse) speakIfBehind() {
 
 // Member makes the node one for which its process may speak. Any goroutine may call it.
 func (n *Node) Member(cfg *node.Config) *beat.Member {
-	return &beat.Member{Process: n.loop.pulse.process, Config: cfg, State: n.standing, Wake: n.Wake}
+	m := &beat.Member{
+		Process: n.loop.pulse.process, Config: cfg, State: n.standing, Now: n.recent, Wake: n.Wake,
+		Shared: func() bool { return len(n.port.nodes) > 1 },
+	}
+	n.member.Store(m)
+	return m
 }
+
+// HearsBeats reports whether its process hears a peer for the node.
+func (n *Node) HearsBeats() bool { return n.member.Load().Hears() }
 
 func (n *Node) standing() beat.State {
 	switch {

@@ -27,6 +27,7 @@ func (a *Agent) Heard(now node.Time) []node.Time {
 	if a.leader == nil {
 		return nil
 	}
+	a.leader.Rests().HearBeats(now)
 	return a.leader.Heard(now)
 }
 

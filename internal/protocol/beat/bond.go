@@ -69,6 +69,9 @@ func (b *Bond) Hear(m *Member, from *link.Message, w Word, every time.Duration) 
 	}
 }
 
+// HasPledged reports whether this node's last pledge stands.
+func (b *Bond) HasPledged() bool { return b.pledge.stands() }
+
 // IsReliedOn reports whether this node's pledge stands, and the other has said that it relies on it.
 func (b *Bond) IsReliedOn() bool { return b.pledge.stands() && b.relied == b.pledge.serial }
 

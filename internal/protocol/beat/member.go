@@ -25,9 +25,22 @@ type Member struct {
 	// Config is the node's. Its Outside carries some of the process's beats, to the node's own peers.
 	Config *node.Config
 	State  func() State
+	// Now reads the node's own clock.
+	Now func() node.Time
+	// Shared reports whether the process has other nodes.
+	Shared func() bool
 	// Wake has the node stepped soon, but not from within this call.
 	Wake func()
+
+	// newest is the last watch that it took up.
+	newest *Watch
 }
+
+// Shares reports whether a beat could speak for more than this node.
+func (m *Member) Shares() bool { return m != nil && m.Shared() }
+
+// Hears reports whether a beat stands for some peer's words to this node.
+func (m *Member) Hears() bool { return m != nil && m.newest.Vouched() }
 
 // route is a node's way to a peer.
 type route struct {
@@ -99,6 +112,7 @@ func (m *Member) watch(last *Watch, from node.ID, t *token, every, trip time.Dur
 	}
 	w := &Watch{route: m.routeTo(from), pair: with, serial: t.serial, since: t.since, every: every}
 	with.watch(w, trip)
+	m.newest = w
 	return w
 }
 

@@ -72,10 +72,11 @@ func (n *Node) beginStint(now node.Time, number uint64) {
 		n.leader.Store(&n.cfg, n.epoch) // it is still a witness of that
 	}
 	last := n.state
+	n.rest.bond.End()
 	*n = Node{
 		cfg: n.cfg, spec: n.spec, pass: n.pass, link: n.link, leader: n.leader, ahead: n.ahead, missed: n.missed, bypasses: n.bypasses,
 		fence: n.fence, keeping: n.keeping, newest: n.newest, board: n.board, greeted: n.greeted, wear: n.wear, evidence: n.evidence,
-		keptAt: n.keptAt, lastKept: n.lastKept, stint: stint{number: number, onLine: n.stint.onLine, orphaned: last.pending},
+		keptAt: n.keptAt, lastKept: n.lastKept, rest: rest{member: n.rest.member}, stint: stint{number: number, onLine: n.stint.onLine, orphaned: last.pending},
 	}
 	n.state = newState(now, &n.spec, last.relay) // which waits W for the twin's last write
 	n.state.fenced, n.state.stale, n.state.grantedAt = last.fenced, true, now
@@ -103,7 +104,9 @@ func (n *Node) lookFor(now node.Time, asker node.ID) {
 }
 
 // lastWord is when the leader last showed that it counts on the node.
-func (n *Node) lastWord() node.Time { return n.state.grantedAt }
+func (n *Node) lastWord(now node.Time) node.Time {
+	return max(n.state.grantedAt, n.rest.bond.Watch.Stood(now))
+}
 
 // keepLine hangs up once the node has no use for its device, and returns until when it has one. The next command dials again.
 func (n *Node) keepLine(now node.Time) (until node.Time) {
@@ -112,7 +115,7 @@ func (n *Node) keepLine(now node.Time) (until node.Time) {
 	}
 	until = n.stint.looksUntil
 	if n.stint.number != 0 {
-		until = max(until, n.lastWord()+hangUpAfter)
+		until = max(until, n.lastWord(now)+hangUpAfter)
 	}
 	switch wanted := now < until; {
 	case wanted && !n.stint.onLine:

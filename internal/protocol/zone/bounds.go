@@ -26,7 +26,7 @@ func BoundsOf(l *Leader, relay int) (b Bounds) {
 		if r.report.Answered >= r.wanted {
 			b.Asked = r.wantedAt
 		}
-		if stay := &l.stays.present[relay]; r.ages && stay.Boot == r.Boot && stay.Group == b.Read {
+		if stay := &l.stays.present[relay]; (r.ages || l.rests.at[relay].spared) && stay.Boot == r.Boot && stay.Group == b.Read {
 			b.Asked = max(b.Asked, stay.until)
 		}
 	}

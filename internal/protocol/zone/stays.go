@@ -76,6 +76,13 @@ func (w *stays) hear(m *link.Message, body codec.Value) {
 	}
 }
 
+// extend takes in that a stay has lasted until a time, if it is the relay's present one.
+func (w *stays) extend(r int, boot, number uint64, until node.Time) {
+	if known := &w.present[r]; known.Boot == boot && known.Stay == number {
+		known.until = max(known.until, until)
+	}
+}
+
 // dated is the number of a relay's present stay if all but its end is known, and otherwise 0.
 func (w *stays) dated(r int, boot uint64) uint64 {
 	if known := &w.present[r]; known.dated && known.Boot == boot {

@@ -30,7 +30,7 @@ func (le *leases) sweep(now node.Time) {
 		relay, planned := &le.relays[r], &le.zone.Relays[r]
 		relay.period = longestPeriod
 		trips = append(trips, min(le.link.RoundTrip(relay.ID), le.link.LastTrip(relay.ID)))
-		if !planned.Leased() || !(pins{le}).onLadder(r) {
+		if !planned.Leased() || !(pins{le}).onLadder(r) || le.rests.suits(r) {
 			if relay.told >= le.notices.epoch && relay.misses == 0 && !relay.lost {
 				relay.period = idlePeriod
 			}
@@ -42,6 +42,10 @@ func (le *leases) sweep(now node.Time) {
 	for r := range le.relays {
 		// A relay outside every ordered pair is renewed only as often as its own lease needs.
 		relay := &le.relays[r]
+		if suits, due := le.rests.sweep(now, r); suits {
+			relay.renewDue = relay.renewDue || due
+			continue
+		}
 		if le.mayBeLeft(r) {
 			relay.renewDue = relay.renewDue || now >= relay.sent+meteredPeriod
 			continue
