@@ -37,3 +37,6 @@ Twice a commit overwrote earlier work unseen, by a squash onto a newer main and 
 ## Since then
 
 The island was [no bug of the nodes'](bug-a-stopped-withdrawal-is-timed.md), and nor was the untraced failure, seed 730010290. `Overread` [is fixed](reclosing-beside-slow-leases.md#a-slow-relay-was-read-with-no-pause).
+
+Of 4,700 fresh seeds on the commits of those fixes, some of them aimed at slow answers, restarts and people, two failed. Both are about releases, both fail at a74d78d6 too, and neither is traced.
+In 748000586, a head goes straight to a tie's group while the others are still on normal's. In 749001928, a relay that nobody had touched is sent back to normal's default as its neighbours are released. Both are known issues.
