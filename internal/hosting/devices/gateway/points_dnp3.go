@@ -18,7 +18,7 @@ func dnp3Opener(d Device) (relayOpener, error) {
 	return opener(d, parseDNP3, func(conn connection, w *wiring[dnp3.Point], notify func(error)) (session[dnp3.Point], error) {
 		options := dnp3.Options{
 			Master: uint16(valueOr(d.Master, 0)), Outstation: uint16(d.unit()), Timeout: d.timeout(),
-			Unsolicited: d.reports(), Unflagged: d.Vouched(), Flagged: conn.flagged, Notify: notify, Aside: aside{conn}, Tasks: conn.tasks,
+			Unsolicited: d.Reports(), Unflagged: d.Vouched(), Flagged: conn.flagged, Notify: notify, Aside: aside{conn}, Tasks: conn.tasks,
 			MustSelect: conn.mustSelect,
 		}
 		if d.quiet() {

@@ -44,7 +44,7 @@ func mmsOpener(d Device) (relayOpener, error) {
 		return nil, err
 	}
 	block, _ := mms.ParseName(d.Report)
-	if d.reports() && !block.IsReportBlock() {
+	if d.Reports() && !block.IsReportBlock() {
 		return nil, fmt.Errorf("report: %q is not an unbuffered report control block, such as PROT/LLN0$RP$Status01", d.Report)
 	}
 	found := new(groupBlocks)
@@ -54,7 +54,7 @@ func mmsOpener(d Device) (relayOpener, error) {
 		if d.Switch != nil {
 			s.closings = []mms.Name{w.selectors[plan.Home], w.selectors[plan.Away]}
 		}
-		if err == nil && d.reports() {
+		if err == nil && d.Reports() {
 			// The stamp is read with every reading, and may be a setting, which no data set has.
 			if err = client.Subscribe(block, slices.Concat(w.inputs[w.alive.to:w.stamp.from], w.inputs[w.stamp.to:])); mms.Answered(err) {
 				s.unreported, err = err, nil
