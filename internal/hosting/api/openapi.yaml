@@ -1344,7 +1344,7 @@ components:
         relay_count: {type: integer}
         relays_adapted: {type: integer, description: On a group faster than their default}
         relays_silent: {type: integer}
-        relays_metered: {type: integer, description: "On metered links, where a silence takes up to 60 s to notice"}
+        relays_metered: {type: integer, description: "Relays that are metered, so that a silence takes up to 60 s to notice"}
         metered_age_s: {type: number, description: "The greatest age_s of those relays. The mode and the counts rest on readings as old as that"}
         relays_inactive: {type: integer}
         relays_local: {type: integer}
@@ -1440,7 +1440,7 @@ components:
         lease_s: {type: number, description: The least time for which it keeps a group other than its default}
         round_trip_s: {type: [number, "null"]}
         age_s: {type: number, description: "If it is metered, the time since it was last known to be on that group"}
-        metered: {type: boolean, description: "Its link is metered, so age_s may reach 60 before it is stale or silent"}
+        metered: {type: boolean, description: "Its link is metered, or its profile has integrity_s or fresh_within_s, so age_s may reach 60 before it is stale or silent"}
         silent: {type: boolean}
         busy: {type: boolean, description: Picked up or changing group}
         pinned: {type: boolean, description: "Assigned its default whatever the sites do; see `why`"}
