@@ -199,6 +199,7 @@ func (e *Event) readFailure(t *table) {
 	case SlowAnswers:
 		t.require("delay")
 		e.Delay, e.Uneven = t.duration("delay", time.Microsecond, time.Hour), t.flag("uneven")
+		e.Sleeps = t.flag("sleeps")
 	case SlowDisk, SlowLink:
 		t.require("delay")
 		fallthrough

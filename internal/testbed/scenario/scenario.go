@@ -235,7 +235,7 @@ const (
 	BadWrites Kind = "bad_writes"
 	// LostReports keeps a relay from telling of a change until it is read.
 	LostReports Kind = "lost_reports"
-	// SlowAnswers has each of a relay's answers take `delay` longer, as over a cellular link. It takes `uneven` too.
+	// SlowAnswers has each of a relay's answers take `delay` longer, as over a cellular link. It takes `uneven` and `sleeps` too.
 	SlowAnswers Kind = "slow_answers"
 	// StuckPickup keeps a relay picked up for `delay` (by default 200 ms) after it shows a dropout.
 	StuckPickup Kind = "stuck_pickup"
@@ -379,7 +379,7 @@ type Event struct {
 	// Uneven has each slow answer wait for the next multiple of `delay`, as one does that waits for `alive` to step.
 	Uneven bool `key:"uneven"`
 	// Sleeps slows only a command that comes after 10 s with none, as a modem does that must wake.
-	Sleeps bool `json:",omitzero"`
+	Sleeps bool `json:",omitzero" key:"sleeps"`
 	// Restarts has an inverter that cannot be reached come back with no limit.
 	Restarts bool `key:"restarts"`
 	// Fenced lets every relay refuse a stranded write, as a leased one always does. If any such event lacks it, the other relays

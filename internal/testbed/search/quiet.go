@@ -11,7 +11,7 @@ func quietGrid(seed uint64) bool { return gridOf(seed)%30 == 14 }
 // visitsToQuietRelays has orders, holds and releases come while the zone's readings are old.
 func (s *script) visitsToQuietRelays() {
 	if s.chance(0.5) {
-		s.event(0, s.rough, "slow_answers", "count = 100\ndelay = %q", s.span(100*time.Millisecond, 1300*time.Millisecond))
+		s.event(0, s.rough, "slow_answers", "count = 100\ndelay = %q\nsleeps = true", s.span(100*time.Millisecond, 1300*time.Millisecond))
 	}
 	s.plainOrder(s.moment()/2, oneOf(s.Rand, s.rough, s.length()))
 	for range 1 + s.IntN(3) {
