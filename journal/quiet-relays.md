@@ -30,7 +30,12 @@ These are single runs of `examples/central/play.sh 150 -idle 150s`, on four shar
 |---|---|---|
 | Routine grants, no keep-alives, and polls that slow down from 4 s after each change | 31.2 | 3,600 |
 | An idle relay goes straight to its 50 s, and a repeated grant wants no newer reading | 22.7 | 3,254 |
-| LASTROW
+| The last rule below, a pause of twice a failed dial, and standbys, which came meanwhile | 22.6 | 2,390 |
+
+In that last run, 99% of the reachable feeders were shown in fast trip in 9.7 s and all in 10.8 s, and 79 modems that returned together were right in 10.7 s. Silence was shown in 38 to 52 s over the three runs.
+
+The dead modem's figure is of its first three minutes, and is still high. A dial that times out sends six SYNs. The driver alone settles at about 170 dials an hour (`TestADeadModemIsDialledSeldomButAtOnceForACommand`).
+Each takeover by a standby starts the back-off afresh, which probably explains the rest, but I did not trace that. A shorter timeout for most redials would halve the SYNs, and was not built.
 
 Go turns TCP keep-alives on by default, which would have been 18 MB by itself. That is a sum, and was not run.
 
