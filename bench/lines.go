@@ -162,7 +162,7 @@ func flood(rate int) line {
 
 // tenTimes is too large for most machines, and has no frozen plan. So it is played only when it is named.
 var tenTimes = line{name: "ten-times", utility: utility{name: "mixed", feeders: 1200, keys: mixed.keys}, network: fibre,
-	rate: 5000, more: orders(orderGap), served: true, length: 12 * second, shows: append(feeders, storms[1:]...)}
+	rate: 5000, more: orders(orderGap), served: true, length: 12 * second, shows: slices.Concat(feeders, storms[1:], []pool.Name{pool.Met(check.Feeder)})}
 
 // choose returns the lines with these names, or all. Any flood can be named.
 func choose(names []string, short bool) (chosen []line, err error) {
