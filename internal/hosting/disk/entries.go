@@ -1,12 +1,14 @@
 package disk
 
 import (
+	"encoding/binary"
 	"fmt"
 
 	"github.com/epochrelay/epochrelay/internal/protocol/codec"
 )
 
-const entriesVersion = 1
+// A slot in a file of more than writerReserve starts with sizedVersion and that file's size, so that a cut in its tail shows.
+const entriesVersion, sizedVersion = 1, 2
 
 // trust is what a Writer's folder had been through when an entry was read from it.
 type trust uint8
@@ -44,6 +46,22 @@ func (list *entries) encode(room []byte) []byte {
 	return codec.Append(append(room[:0], entriesVersion), list)
 }
 
+func withSize(blob []byte, size int) []byte {
+	if size <= writerReserve {
+		return blob
+	}
+	return append(binary.BigEndian.AppendUint64([]byte{sizedVersion}, uint64(size)), blob...)
+}
+
+// cutSize undoes withSize.
+func cutSize(sized []byte) (blob []byte, size uint64) {
+	const head = 1 + 8
+	if len(sized) < head || sized[0] != sizedVersion {
+		return sized, writerReserve
+	}
+	return sized[head:], binary.BigEndian.Uint64(sized[1:])
+}
+
 func decodeEntries(blob []byte) (list entries, err error) {
 	if len(blob) == 0 {
 		return nil, nil
@@ -72,7 +90,8 @@ func replay(dir string) (last map[uint64]entry, least trust, err error) {
 		return nil, trustWhole, err
 	}
 	tail, whole := found.readTail()
-	cutShort := len(found.slots[SlotOf(found.number)].content) < writerReserve
+	states, size := cutSize(found.Blob)
+	cutShort := uint64(len(found.slots[SlotOf(found.number)].content)) < size
 	switch {
 	case found.Damaged() || !whole || cutShort:
 		least = trustDamaged
@@ -80,7 +99,7 @@ func replay(dir string) (last map[uint64]entry, least trust, err error) {
 		least = trustCopied
 	}
 	last = map[uint64]entry{}
-	for _, blob := range append([][]byte{found.Blob}, tail...) {
+	for _, blob := range append([][]byte{states}, tail...) {
 		list, err := decodeEntries(blob)
 		if err != nil {
 			return nil, least, err

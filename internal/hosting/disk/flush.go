@@ -3,6 +3,7 @@ package disk
 import (
 	"errors"
 	"log/slog"
+	"math/bits"
 	"time"
 )
 
@@ -69,7 +70,21 @@ func (w *Writer) writeAll(batch entries) error {
 	w.mu.Unlock()
 	all = append(all, batch...)
 	w.room = all.encode(w.room)
-	return w.store.Write(w.room)
+	w.store.widen(roomFor(len(w.room)))
+	for range 3 {
+		size := w.store.sizes[SlotOf(w.store.number+1)]
+		// The write lands in a file of another size only if it has had to open the slots anew.
+		if err := w.store.Write(withSize(w.room, size)); err != nil || w.store.sizes[SlotOf(w.store.number)] == size {
+			return err
+		}
+	}
+	return errTailBroken
+}
+
+// roomFor is the size of a file in which so many bytes of states leave a long tail. With a short one, most flushes would write them all.
+func roomFor(states int) int {
+	const timesOver = 6
+	return max(writerReserve, 1<<bits.Len(uint(timesOver*states)))
 }
 
 func (w *Writer) answer(f Flush, err error) {

@@ -219,7 +219,8 @@ func TestAWriterKeepsOneAccountForAFolderThatFailsOrIsEmptied(t *testing.T) {
 	})
 }
 
-// **The states in a process's `writes-*`** are in slots too, with their version in the first byte. A slot that points there has version 3.
+// **The states in a process's `writes-*`** are in slots too, with their version in the first byte. In a file of over 1 MiB that is 2,
+// and the size of the file follows it. A slot that points there has version 3.
 //
 //reference:formats Stored
 func TestSharedWritesAreStoredAsTheirSample(t *testing.T) {
