@@ -46,7 +46,8 @@ func (r *Replica) changeRole(now node.Time, state *raft.SoftState) {
 	switch {
 	case state.RaftState == raft.StateLeader:
 		r.become(leading)
-		r.leaderState = leaderState{elected: now, beaten: now, asked: now, followers: make([]follower, r.agents), offers: make([]offer, r.agents)}
+		r.leaderState = leaderState{elected: now, beaten: now, asked: now, followers: make([]follower, r.agents)}
+		r.leaderState.snapshots = snapshots{raft: r.raft, link: r.link, pieces: &r.pieces, sendPiece: r.sendPiece, offers: make([]offer, r.agents)}
 		r.election.end()
 	case state.RaftState == raft.StateCandidate:
 		r.election.stand(now, r.agents)

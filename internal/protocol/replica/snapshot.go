@@ -19,55 +19,66 @@ type offer struct {
 	fetch
 }
 
-// sendSnapshot sends the message that has a snapshot, or keeps it for offerPieces.
-func (r *Replica) sendSnapshot(now node.Time, to node.ID, message *wire.Raft) {
-	o := &r.leaderState.offers[to.Index()]
+// snapshots sends a leader's to the followers that are too far behind for entries.
+type snapshots struct {
+	raft   *raft.RawNode
+	link   *link.Link
+	pieces *pieces
+	// sendPiece also warns the followers of it.
+	sendPiece func(now node.Time, to node.ID, piece *wire.Piece)
+	// offers are by agent.
+	offers []offer
+}
+
+// heard takes in that a follower has spoken in the term.
+func (s *snapshots) heard(agent int) { s.offers[agent].heard = true }
+
+// send sends the message that has a snapshot, or keeps it for offerPieces.
+func (s *snapshots) send(now node.Time, to node.ID, message *wire.Raft) {
+	o := &s.offers[to.Index()]
 	if len(message.Message) <= link.LeastPortion {
-		r.link.Send(now, to, message)
-		r.endOffer(to)
+		s.link.Send(now, to, message)
+		s.endOffer(to)
 		return
 	}
-	o.fetch = fetch{number: r.pieces.number(), bytes: codec.AppendMessage(nil, message)}
+	o.fetch = fetch{number: s.pieces.number(), bytes: codec.AppendMessage(nil, message)}
 }
 
 // endOffer has Raft go on as if the snapshot had arrived. If it has not, the follower's next refusal brings another.
-func (r *Replica) endOffer(to node.ID) {
-	r.leaderState.offers[to.Index()].fetch = fetch{}
-	r.raft.ReportSnapshot(raftID(to.Index()), raft.SnapshotFinish)
+func (s *snapshots) endOffer(to node.ID) {
+	s.offers[to.Index()].fetch = fetch{}
+	s.raft.ReportSnapshot(raftID(to.Index()), raft.SnapshotFinish)
 }
 
 // offerPieces sends the pieces that are due, and returns when more are.
-func (r *Replica) offerPieces(now node.Time) node.Time {
+func (s *snapshots) offerPieces(now node.Time, followers []node.ID) node.Time {
 	next := node.Never
-	for _, id := range r.others {
-		switch o := &r.leaderState.offers[id.Index()]; {
+	for _, id := range followers {
+		switch o := &s.offers[id.Index()]; {
 		case o.number == 0 || !o.heard:
 		case now < o.againAt:
 			next = min(next, o.againAt)
 		default:
-			o.heard, o.againAt = false, now+max(r.link.Patience(id), longestRecoveryRetry)
-			piece := r.pieces.next(now, &o.fetch, id)
+			o.heard, o.againAt = false, now+max(s.link.Patience(id), longestRecoveryRetry)
+			piece := s.pieces.next(now, &o.fetch, id)
 			piece.Snapshot = true
-			r.sendPiece(now, id, piece)
+			s.sendPiece(now, id, piece)
 		}
 	}
 	return next
 }
 
 // takeReceipt takes in how much of a snapshot a follower has.
-func (r *Replica) takeReceipt(m *link.Message, receipt *wire.Piece) {
-	if !r.Leads() {
-		return
-	}
-	switch o := &r.leaderState.offers[m.From.Index()]; {
+func (s *snapshots) takeReceipt(m *link.Message, receipt *wire.Piece) {
+	switch o := &s.offers[m.From.Index()]; {
 	case receipt.Fetch != o.number || receipt.Offset <= o.offset:
 	case receipt.Offset >= len(o.bytes):
-		r.endOffer(m.From)
+		s.endOffer(m.From)
 	default:
 		o.heard, o.againAt = true, m.Arrived
 		wide := o.advance(m.Arrived, receipt.Offset)
 		if !wide {
-			o.rest(m, r.link)
+			o.rest(m, s.link)
 		}
 	}
 }
