@@ -49,7 +49,7 @@ These are from `go run ./bench -sim -serve -only feeder,feeder-lte -seed 9000 -m
 | `feeder-lte` | Before | 295 | 367 | 384 | 28 |
 | | Armed | 142 | 220 | 230 | 31 |
 
-The floors with one process are 20 and 122 ms. **The goal of 180 ms for `feeder-lte` is missed.** Its first wave alone has a p99 of 171 ms, so most of what is left is in getting the order and its certificate out.
+The floors with one process are 20 and 122 ms. The first wave of `feeder-lte` alone had a p99 of 171 ms, so [more was done](#one-signature-for-a-process).
 The gain is for a substation behind a slow link. A modem on each pole gains nothing.
 
 On real processes, two feeders with 50 ms of delay moved in 183 ms under `--serve`, and in 410 with a process for each node. That was one run of each, on a crowded machine.
@@ -71,7 +71,7 @@ Three relays in three waves took, in a test's virtual time:
 |---|---|---|---|---|
 | An armed grant goes ahead of its certificate twice, and never in full | 278 | 384 | 27 | In the one run that was traced, three had to be granted plainly, each after the leader's whole patience |
 | The same, and the first wave's go ahead twice too | 221 | 252 | | The three runs are too few to credit that change with it |
-| **It goes ahead once, and again in full, like any step** (six runs) | 218 | 230 | 31 | Chosen |
+| It goes ahead once, and again in full, like any step (six runs) | 218 | 230 | 31 | Chosen at first |
 | The same, and every step goes ahead twice (six runs) | 207 | 213 | 35 | 5% sooner for 13% more bytes. It is `Insist` for `Send` in `sendAhead` |
 
 The first guess at that tail was that an overdue poll voided the armed grant. The guard against that stayed, but it changed no figure.
@@ -86,6 +86,23 @@ These were considered and not built:
 - **The node acknowledges an armed grant.** That is one more datagram for each move, and the leader needs it only if something else has gone wrong.
 - **The leader voids the armed step before it grants a side step.** That delays the side step by a round trip, which may be 4 s.
 - **The node stores and reads while it waits.** It would save most of the 3 ms by which the later waves exceed their floor. But a stored move that is never made lets a restarted node take a person's choice for the zone's.
+
+## One signature for a process
+
+A step that goes ahead of its certificate waits for a follower's signature. Each of a feeder's 40 relays waited for its own copy, so the feeder waited for the slowest of 40, and one feeder in three lost a grant.
+Nodes now pass each signature to their neighbours, so the feeder waits for the quickest. No rule changes, since a signature is verified wherever it came from.
+
+| `feeder-lte` in virtual time | Seeds | Median | p99 | Worst run | MB |
+|---|---|---|---|---|---|
+| Armed steps | 9000, three runs | 142 | 217 | 237 | 31 |
+| Signatures are shared | | 119 | 199 | 209 | 31 |
+| And each step goes ahead twice | | 109 | 178 | 191 | 35 |
+| Armed steps | 31000, six runs | 143 | 226 | 251 | 31 |
+| Both changes | | 109 | 183 | 194 | 35 |
+| **Both, and an armed step then goes in full only once** | | 109 | 178 | 192 | 32 |
+
+The last two rows differ by less than their intervals, which are about 12 ms each way. **The goal of 180 ms in the worst run is still missed.**
+The likeliest cause of the rest is an order that arrives while an epoch is in flight, and so waits a round trip. That befalls about 3% of them by arithmetic, but it was not traced.
 
 ## The price
 

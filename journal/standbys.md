@@ -45,6 +45,7 @@ The order was then cancelled and the first server woken, and no relay moved, in 
 - **Restarting the node for each stint.** Thousands of restarts at once would each read keys and meet three agents. The node instead rebuilds itself from a short list of what it may keep, so a field that is added later is forgotten by default.
 - **Watching only for stale writes.** Six planted bugs escaped 1,500 seeds, since a node has to wake within the very seconds that a bug opens. The checker now compares each node's right with the log, and five plots aim at those seconds.
   One of the six, a takeover that forgets a person's choice, needed an operator who does not release a relay while its node is dead.
+- **Counting the 7 s from a grant's arrival.** On real processes, a server that woke from a freeze read the old grants in its socket, dialled, and took the connections from its standbys for a while. The time now counts from when the grant was sent.
 - **The search found one bug** in its first 200 seeds with standbys. A node that was asked for a reading before any stint took up the new term, but kept the old term's grant number, and so ignored its next 8 s of grants.
 
 These were considered and not built:

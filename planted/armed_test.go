@@ -17,6 +17,7 @@ var (
 var armedBugs = []bug{
 	planting("cue-of-any-group", "P1", cueOfAnyGroup),
 	planting("one-cue-is-enough", "P1", oneCueIsEnough),
+	planting("armed-step-never-lapses", "Invariants", change{"zone", "longestArmedTrip) + armedFor", "longestArmedTrip) + time.Hour"}),
 	planting("armed-step-outlasts-a-newer-grant", "P1|Invariants", outlastNewer),
 }
 

@@ -71,6 +71,9 @@ var standbyRules = []rule{
 	without("SILENCE_ENDS_STINT", "AStandbyTakesOverInMidChange", silenceIgnored),
 	without("NO_REACH_ENDS_STINT", "ARelayThatNeitherNodeReachesChangesHandsEverMoreSeldom", change{"zone", " || st.reached(now, p.lostAt+p.patience)", ""}),
 	without("AGE_ENDS_NO_STINT", "NoStintEndsWhileAllIsWell", change{"zone", "\tif !relay.lost || relay.fenced {", "if now-relay.freshAt > leastPatience { return true }\nif !relay.lost || relay.fenced {"}),
+	without("BEAT_KEEPS_THE_LINE", "TheBeatKeepsAnIdleNodeOnItsLine", change{"relay", "n.rest.bond.Watch.Stood(now))", "0)"}),
+	without("BEAT_IS_THE_SERVERS", "AnIdleRelayIsTakenOverOnceItsOwnProcessFallsSilent",
+		change{"zone", "at.spared && !at.bond.Watch.Vouched()", "false"}, change{"zone", "suits && at.isVouchedFor()", "suits && (at.spared || at.isVouchedFor())"}),
 	without("HANG_UP_UNHEARD", "ANodeThatIsCutOffHangsUp", neverHangUp),
 	without("HANG_UP_DISMISSED", "ARelayThatNeitherNodeReachesChangesHandsEverMoreSeldom", change{"relay", "\t\tn.beginStint(now, 0)", ""}),
 }

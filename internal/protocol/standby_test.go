@@ -58,7 +58,9 @@ func (w pairs) boot(t *testing.T, ids ...node.ID) {
 		}
 		spec := relay.SpecOf(zone, id.Index())
 		config.Paired, spec.Watch = true, quietWatch
-		m.machine = relay.Start(w.now, config, spec, relay.NoPass, line{m, w.onLine})
+		n := relay.Start(w.now, config, spec, relay.NoPass, line{m, w.onLine})
+		n.Join(m.join())
+		m.machine = n
 	}
 }
 
@@ -86,8 +88,8 @@ func withStandbys(t *testing.T, bound time.Duration) pairs {
 		w.boot(t, first.id, second.id)
 	}
 	w.boot(t, w.agents()...)
-	w.play(t, "run 7s; order normal; run 2s")
-	w.run(bound)
+	w.run(8*time.Second + bound)
+	w.play(t, "order normal; run 700ms") // the stamps are then fresh, so a move is granted at once
 	require.Equal(t, inNormal, w.groups())
 	require.True(t, w.onLine[firstWave])
 	require.Zero(t, w.members[tailsStandby].commands, "a standby leaves the relay's one connection alone")
@@ -171,6 +173,23 @@ func TestAFrozenNodeMovesNothingOnceItsTwinServes(t *testing.T) {
 	}
 }
 
+func TestANodeThatWakesToOldGrantsLeavesTheLineToItsTwin(t *testing.T) {
+	w := withStandbys(t, 50*tick)
+	since := len(w.tape)
+	w.play(t, "cut r0.2; order fast-trip; run 1s")
+	until := len(w.tape)
+	w.run(10 * time.Second)
+	w.deliverLate(firstWave, since, until)
+	w.run(20 * tick)
+	require.False(t, w.onLine[firstWave])
+}
+
+func TestANodeThatHasLongHeardNoLeaderServesAgain(t *testing.T) {
+	w := withStandbys(t, 50*tick)
+	w.play(t, "kill r0.2b; cut r0.2; run 400s; heal r0.2; order fast-trip")
+	w.untilOn(t, 2*time.Second, inFastTrip)
+}
+
 func TestAMoveThatIsOnlyLateIsStillMade(t *testing.T) {
 	w := withStandbys(t, 50*tick)
 	w.cueAfter(t, firstWave, "order fast-trip", "run 1900ms")
@@ -236,6 +255,22 @@ func TestNoStintEndsWhileAllIsWell(t *testing.T) {
 	w := withStandbys(t, 50*tick)
 	w.play(t, "run 40s; cut a0.0 a0.1 a0.2; run 4s; heal a0.0 a0.1 a0.2; run 8s")
 	require.Zero(t, w.members[tailsStandby].commands)
+}
+
+func TestTheBeatKeepsAnIdleNodeOnItsLine(t *testing.T) {
+	w := withStandbys(t, 50*tick)
+	for range 400 {
+		w.run(100 * tick)
+		require.True(t, w.onLine[firstWave])
+	}
+}
+
+func TestAnIdleRelayIsTakenOverOnceItsOwnProcessFallsSilent(t *testing.T) {
+	for _, idle := range []string{"10s", "15s", "20s"} {
+		w := withStandbys(t, 50*tick)
+		w.play(t, "run "+idle+"; cut r0.2")
+		t.Log(w.timeTo(t, 6*time.Second, func() bool { return w.onLine[tailsStandby] }))
+	}
 }
 
 // A node hangs up when it is told that it does not serve, or has heard no leader for 7 s.

@@ -18,7 +18,20 @@ type boardKey struct {
 type ZoneBoard struct {
 	// Each has a place for each relay, up to the last that has joined.
 	postings  []Posting
-	listeners []func(relay int, p Posting)
+	listeners []Listener
+}
+
+// Listener is a node on a board. Neither call may step it.
+type Listener interface {
+	HearPosting(relay int, p Posting)
+	// HearSignature passes on one that an agent has sent to a neighbour. Nothing rests on it until it has been verified.
+	HearSignature(agent int, s EpochSignature)
+}
+
+// EpochSignature is an agent's signature on an epoch.
+type EpochSignature struct {
+	Term, Epoch uint64
+	Signature   Signature
 }
 
 // Posting is what neighbours need of a relay's last report.
@@ -43,8 +56,8 @@ func (b *Board) Process() uint64 {
 	return b.process
 }
 
-// Join has a relay's node hear each posting in its zone, in place of its last life. hear must not step the node.
-func (b *Board) Join(digest Digest, id ID, hear func(relay int, p Posting)) *ZoneBoard {
+// Join has a relay's node hear all that is posted in its zone, in place of its last life.
+func (b *Board) Join(digest Digest, id ID, listener Listener) *ZoneBoard {
 	key := boardKey{digest, id.Zone()}
 	if b.zones[key] == nil {
 		b.zones[key] = new(ZoneBoard)
@@ -53,16 +66,25 @@ func (b *Board) Join(digest Digest, id ID, hear func(relay int, p Posting)) *Zon
 	for len(z.postings) <= id.Index() {
 		z.postings, z.listeners = append(z.postings, Posting{}), append(z.listeners, nil)
 	}
-	z.listeners[id.Index()] = hear
+	z.listeners[id.Index()] = listener
 	return z
 }
 
 // Post replaces the posting of a relay that has joined.
 func (z *ZoneBoard) Post(relay int, p Posting) {
 	z.postings[relay] = p
-	for _, hear := range z.listeners {
-		if hear != nil {
-			hear(relay, p)
+	for _, l := range z.listeners {
+		if l != nil {
+			l.HearPosting(relay, p)
+		}
+	}
+}
+
+// Share passes a signature to every node.
+func (z *ZoneBoard) Share(agent int, s EpochSignature) {
+	for _, l := range z.listeners {
+		if l != nil {
+			l.HearSignature(agent, s)
 		}
 	}
 }

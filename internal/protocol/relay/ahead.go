@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
@@ -11,8 +12,35 @@ import (
 // no different from a grant that is slow to arrive.
 type ahead struct {
 	grant *wire.Grant
-	// signed has the last that each agent sent.
-	signed map[int]*wire.Signed
+	// signed has the newest that each agent has sent to any node of the process.
+	signed map[int]node.EpochSignature
+}
+
+// take reports whether a signature is news.
+func (a *ahead) take(agent int, s node.EpochSignature) bool {
+	last := a.signed[agent]
+	if s == last || cmp.Or(cmp.Compare(s.Term, last.Term), cmp.Compare(s.Epoch, last.Epoch)) < 0 {
+		return false
+	}
+	a.signed[agent] = s
+	return true
+}
+
+// receiveSignature shares it with the neighbours. Each is sent its own, so the first copy to arrive then serves them all.
+func (n *Node) receiveSignature(agent int, m *wire.Signed) {
+	s := node.EpochSignature{Term: m.Term, Epoch: m.Epoch, Signature: m.Signature}
+	news := n.ahead.take(agent, s)
+	if news && n.board != nil {
+		n.board.Share(agent, s)
+	}
+}
+
+// HearSignature implements node.Listener.
+func (n *Node) HearSignature(agent int, s node.EpochSignature) {
+	news := n.ahead.take(agent, s)
+	if news && n.ahead.grant != nil {
+		n.cfg.Wake()
+	}
 }
 
 // complete returns the grant, once, when a majority has signed its epoch.
@@ -24,7 +52,7 @@ func (a *ahead) complete(agents int) *wire.Grant {
 	c := g.Certificate
 	all := slices.Clone(c.Signatures)
 	for agent := range agents {
-		if s := a.signed[agent]; s != nil && agent != c.Leader && s.Epoch == c.Epoch && s.Term == c.Term && len(all) < node.Majority(agents) {
+		if s := a.signed[agent]; agent != c.Leader && s.Epoch == c.Epoch && s.Term == c.Term && len(all) < node.Majority(agents) {
 			all = append(all, node.AgentSignature{Agent: agent, Signature: s.Signature})
 		}
 	}

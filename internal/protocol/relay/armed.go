@@ -14,12 +14,12 @@ import (
 // join takes the node's place on its process's board, if there is one.
 func (n *Node) join() {
 	if n.cfg.Board != nil {
-		n.board = n.cfg.Board.Join(n.cfg.Plan, n.cfg.ID, n.hearPosting)
+		n.board = n.cfg.Board.Join(n.cfg.Plan, n.cfg.ID, n)
 	}
 }
 
-// hearPosting wakes a node whose armed grant may now be cued, or void.
-func (n *Node) hearPosting(relay int, p node.Posting) {
+// HearPosting implements node.Listener. It wakes a node whose armed grant may now be cued, or void.
+func (n *Node) HearPosting(relay int, p node.Posting) {
 	if n.armed == nil {
 		return
 	}
@@ -81,3 +81,6 @@ func (n *Node) watchGrants(now node.Time) node.Time {
 	}
 	return next
 }
+
+// Armed is the grant that waits for its cues, or nil. A simulation times that wait.
+func Armed(n *Node) *wire.Grant { return n.armed }

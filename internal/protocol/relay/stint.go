@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/epochrelay/epochrelay/internal/protocol/device"
+	"github.com/epochrelay/epochrelay/internal/protocol/link"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/protocol/wire"
 )
@@ -19,6 +20,8 @@ const hangUpAfter = 7 * time.Second
 type stint struct {
 	// number is 0 while it stands by.
 	number uint64
+	// heardAt is the earliest that the leader can have sent its last grant.
+	heardAt node.Time
 	// looksUntil is set by an operator who needs a reading while no leader can have one made.
 	looksUntil node.Time
 	onLine     bool
@@ -103,9 +106,21 @@ func (n *Node) lookFor(now node.Time, asker node.ID) {
 	}
 }
 
+// dateWord follows a grant. One that has waited out a freeze must not make the node dial, or it would take the line from its twin.
+// A grant can also seem that old after a long silence. A greeting lets the leader date its next.
+func (n *Node) dateWord(now node.Time, m *link.Message) {
+	if n.stint.number == 0 || m.From != n.leader.Leader {
+		return
+	}
+	n.stint.heardAt = max(n.stint.heardAt, m.SentAfter)
+	if now >= n.lastWord(now)+hangUpAfter {
+		n.link.Send(now, m.From, nil)
+	}
+}
+
 // lastWord is when the leader last showed that it counts on the node.
 func (n *Node) lastWord(now node.Time) node.Time {
-	return max(n.state.grantedAt, n.rest.bond.Watch.Stood(now))
+	return max(n.stint.heardAt, n.rest.bond.Watch.Stood(now))
 }
 
 // keepLine hangs up once the node has no use for its device, and returns until when it has one. The next command dials again.

@@ -47,7 +47,11 @@ func (le *leases) sendAhead(now node.Time, r int, move offer, c *node.Certificat
 	grant := le.number(now, r, move)
 	grant.Certificate = c
 	grant.Ordered = len(le.log.flight.Notes) > 0 || relay.told < le.log.ordered
-	le.link.Send(now, relay.ID, grant)
+	if move.step {
+		le.link.Insist(now, relay.ID, grant) // of a feeder's dozens, one is often lost
+	} else {
+		le.link.Send(now, relay.ID, grant)
+	}
 	if move.step && !grant.Armed() {
 		le.asked(now, &relay.Contact) // no lease is renewed in a change, so nothing else would settle it soon
 	}

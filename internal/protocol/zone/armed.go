@@ -15,6 +15,8 @@ import (
 const (
 	// armedFor is how long an armed grant may wait at its node.
 	armedFor = time.Second
+	// It also gets its round trip, up to longestArmedTrip. A longer one has been measured across a pause.
+	longestArmedTrip = 5 * time.Second
 	// A relay that takes longer than slowestArmed to answer is not armed. It would gain little, and a lapse costs it a reading.
 	slowestArmed = 100 * time.Millisecond
 )
@@ -105,7 +107,7 @@ func (a *armer) offer(now node.Time, r int, c *node.Certificate, phase node.Phas
 	}
 	// The stamp is as old as the relay's last report, which on a metered link may be long ago.
 	age := now - relay.Usable.Arrived
-	until := relay.Usable.Value + age + a.link.RoundTrip(relay.ID) + armedFor
+	until := relay.Usable.Value + age + min(a.link.RoundTrip(relay.ID), longestArmedTrip) + armedFor
 	return offer{group: c.Groups[r], from: relay.report.Group, step: true, epoch: c.Epoch, after: after, until: until}
 }
 
@@ -124,6 +126,7 @@ func (a *armer) note(now node.Time, r int, o offer) {
 		a.forget(r)
 	case !a.stands(r):
 		lapsed := now + armedFor + a.link.Patience(relay.ID)
+		o.wentAhead = relay.ahead
 		a.steps[r] = &armedStep{offer: o, phase: a.modes.phase, first: relay.number, ahead: relay.ahead, lapsed: lapsed, polled: relay.sent}
 		a.alarm.Reached(now, lapsed)
 	}

@@ -201,3 +201,19 @@ func (r *relay) judgeBlind(rec *history.Record) {
 		r.zone.violate(invariants, now, "Blind: %s was moved again %v before it would have measured", r, (r.blindUntil - now).Round(time.Microsecond))
 	}
 }
+
+// longestArmed is a second, the longest round trip that a leader allows for, and drift.
+const longestArmed = 6200 * time.Millisecond
+
+// judgeArmed requires that a step cannot be made long after its leader has stopped wanting it.
+//
+// `Late cue` (search): a node still holds an armed step 6.2 s after it came.
+//
+//reference:report Invariants
+func (r *relay) judgeArmed(rec *history.Record) {
+	z, p := r.zone, r.zone.part
+	p.verdicts[invariants].Checked++
+	if waited := p.now - rec.Until; waited > longestArmed {
+		z.violate(invariants, p.now, "Late cue: %s could still go to group %d on a cue, %v after that was granted", r, rec.Group, waited.Round(time.Millisecond))
+	}
+}

@@ -12,6 +12,8 @@ const (
 	// Idle is a selection, not refused, of the group that a relay was on already. It may also be a lost one, of a group that the
 	// relay reached by itself before its node could give up.
 	Idle Kind = "idle"
+	// Armed says that a relay's node still holds a move that has waited for its cues since the true time `until_ns`, which is over a second ago.
+	Armed Kind = "armed"
 	// Counted is the `level` up to which the leader of a `term`, in a `zone`, allows for a site.
 	Counted Kind = "counted"
 	// Holds says that a switch's node has a `zone`'s permit to close to a `position`, or none if that is open.

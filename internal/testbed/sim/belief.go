@@ -1,10 +1,14 @@
 package sim
 
 import (
+	"time"
+
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/agent"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
+	"github.com/epochrelay/epochrelay/internal/protocol/relay"
 	"github.com/epochrelay/epochrelay/internal/protocol/site"
+	"github.com/epochrelay/epochrelay/internal/protocol/wire"
 	"github.com/epochrelay/epochrelay/internal/protocol/zone"
 	"github.com/epochrelay/epochrelay/internal/testbed/history"
 )
@@ -25,6 +29,27 @@ func (p *process) noteBeliefs() {
 		p.noteBounds()
 	case p.field.Gear != nil:
 		p.notePermits()
+	case p.served:
+		p.noteArmed()
+	}
+}
+
+// armed is the grant that a relay's node last held for its cues, and since when.
+type armed struct {
+	grant *wire.Grant
+	since time.Duration
+}
+
+func (p *process) noteArmed() {
+	n, is := p.machine.(*relay.Node)
+	if !is {
+		return
+	}
+	switch s, g := p.station, relay.Armed(n); {
+	case g != p.armed.grant:
+		p.armed = armed{g, s.now}
+	case g != nil && s.now-p.armed.since > time.Second:
+		s.Add(&history.Record{At: s.now, Kind: history.Armed, Node: p.id, Group: g.Group, Until: p.armed.since})
 	}
 }
 
