@@ -28,7 +28,8 @@ The rest is only timing.
 
 ## What it takes
 
-In virtual time, with W of 2 s, quiet relays and an order at the moment of the loss, three relays were in fast trip after 6.8 s. It was 7.3 s if the leader was lost too, whether the nodes were killed or cut off.
+In virtual time, with W of 2 s, quiet relays and an order at the moment of the loss, three relays were in fast trip after 6.5 s. It was 7.3 s if the leader was lost too, whether the nodes were killed or cut off.
+An idle relay whose process stopped beating had a new stint after 3.2 s.
 
 On real processes, the nodes' server was frozen as a fast trip was ordered, and cut off 0.3 s later. With two DNP3 emulators behind a 10 ms link, the standbys had finished 5.9 s after the cut.
 The order was then cancelled and the first server woken, and no relay moved, in three runs of three.

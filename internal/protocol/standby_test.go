@@ -286,7 +286,8 @@ func TestANodeThatIsCutOffHangsUp(t *testing.T) {
 
 func TestANewLeaderFindsWhoServesInTheLog(t *testing.T) {
 	w := withStandbys(t, 50*tick)
-	w.play(t, "kill r0.2; run 4s")
+	w.play(t, "kill r0.2")
+	w.untilTakenOver(t)
 	w.replaceLeader(t)
 	w.play(t, "order fast-trip")
 	w.untilOn(t, 100*tick, inFastTrip)
@@ -304,7 +305,9 @@ func TestALostLogWaitsOutTheRightsThatItMayHaveGiven(t *testing.T) {
 
 func TestAStandbyThatIsRemovedHandsBack(t *testing.T) {
 	w := withStandbys(t, 50*tick)
-	w.play(t, "cut r0.2; run 4s; heal r0.2; kill r0.0b r0.1b r0.2b")
+	w.play(t, "cut r0.2")
+	w.untilTakenOver(t)
+	w.play(t, "heal r0.2; kill r0.0b r0.1b r0.2b")
 	w.play(t, "start r0.0 r0.1 r0.2 a0.0 a0.1 a0.2; run 8s")
 	w.cueAfter(t, firstWave, "order fast-trip", "run 10s")
 	require.Equal(t, 1, w.members[firstWave].selections, "its grants no longer expire")
