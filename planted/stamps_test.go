@@ -4,7 +4,7 @@ package planted_test
 var (
 	believeAnyStamp = change{"relay", "answer.Reading.Stamp != want:", "false:"}
 	forgetHazards   = change{"zone", "\tle.meetHazards()\n", ""}
-	leaseBesideAny  = change{"zone", " && !le.anyMisset()\n", "\n"}
+	leaseBesideAny  = change{"zone", " && !le.stamps.anyMisset()\n", "\n"}
 )
 
 var stampBugs = []bug{

@@ -1,8 +1,6 @@
 package zone
 
 import (
-	"slices"
-
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/protocol/peer"
@@ -17,16 +15,6 @@ import (
 // isOut reports whether the zone does without a relay.
 func (mo *modes) isOut(r int) bool {
 	return mo.out == mo.leases.relays[r].ID.Principal() && mo.log.saved.Modes.Out == mo.out
-}
-
-// spares reports whether a mode is proven without the relay that is out, if any is.
-func (mo *modes) spares(mode int) bool {
-	return mo.out == 0 || mode > 0 && slices.Contains(mo.zone.Modes[mode-1].Spares, mo.out.Index())
-}
-
-// mayEnter is spares, but for a switch that is Away already and must be followed.
-func (mo *modes) mayEnter(mode int) bool {
-	return mo.spares(mode) || mo.switches.serves != 0 && mo.switches.served().standing.Position == plan.Away
 }
 
 // orderBypass carries out an operator's order, and reports whether it could.
@@ -52,9 +40,9 @@ func (mo *modes) orderBypass(now node.Time, b *wire.Bypass) bool {
 	case !b.Out:
 		mo.askBack(b.Relay)
 		return mo.phase == node.Closed // after a lost log, it may have yet to be set
-	case mo.out != 0 || mo.log.saved.Modes.Out != 0 || !mo.doesWithout(b.Relay):
+	case mo.out != 0 || mo.log.saved.Modes.Out != 0 || !mo.bypasses.doesWithout(b.Relay):
 		return false
-	case mo.unknown() && !mo.declarable(now, id):
+	case mo.unknown() && !mo.bypasses.declarable(now, id):
 		return false
 	default:
 		if mo.doubted == id {
@@ -63,23 +51,6 @@ func (mo *modes) orderBypass(now node.Time, b *wire.Bypass) bool {
 		mo.out = id
 		return true
 	}
-}
-
-// doesWithout reports whether all that the zone is doing is proven without a relay.
-func (mo *modes) doesWithout(r int) bool {
-	if mo.zone.MayBypass(r, mo.changing()...) || mo.switches.returnsWithout(r) {
-		return true
-	}
-	atRest := !mo.unknown() && mo.phase == node.Closed && mo.in == mo.goal() && mo.switches.serves == 0
-	return atRest && SparesAtRest(mo.zone, mo.in, r)
-}
-
-// SparesAtRest reports whether a zone that rests in a mode can do without a relay. Any mode that spares one proves normal's defaults without it too.
-func SparesAtRest(zone *plan.Zone, mode, r int) bool {
-	if mode == 0 {
-		return zone.Sparable(r)
-	}
-	return zone.MayBypass(r, mode)
 }
 
 // letsIn reports whether an order is the last word on a relay that has been asked back already.
@@ -94,11 +65,6 @@ func (mo *modes) askBack(r int) { mo.words[r].askedBack = mo.leases.readAgain(r)
 // overrule takes an operator's word, given no earlier than a time, to set the relay that is out.
 func (mo *modes) overrule(r int, at node.Time) {
 	mo.words[r].overruledAt = max(mo.words[r].overruledAt, at)
-}
-
-// declarable reports whether a relay may be declared out while the mode is unknown.
-func (mo *modes) declarable(now node.Time, id node.ID) bool {
-	return mo.doubt() == id || mo.findable(now, id)
 }
 
 // place is the group that the relay which is out should have, once no change is open.

@@ -40,7 +40,7 @@ func (c crossing) stays() bool {
 // haltedOn is the group on which a relay has ended its way back in a direct crossing, or Inactive.
 func (c crossing) haltedOn(r int) plan.Group {
 	mo, shorter := c.modes, c.modes.goal()
-	if mo.phase != node.Leaving || !mo.spares(mo.in) {
+	if mo.phase != node.Leaving || !mo.bypasses.spares(mo.in) {
 		return plan.Inactive
 	}
 	if shorter == mo.in { // it is ordered back, and has yet to turn round
@@ -73,7 +73,7 @@ func (c crossing) barredBy(r int) bool {
 	case !mo.zone.Crosses(mo.in, goal):
 		return false
 	case mo.isOut(r):
-		return !mo.spares(goal)
+		return !mo.bypasses.spares(goal)
 	case mo.phase != node.Closed && mo.zone.Direct(mo.in, goal):
 		return false
 	}

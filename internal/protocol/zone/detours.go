@@ -8,22 +8,28 @@ import (
 
 // Two kinds of grant are safe, but cost every relay behind them a whole wave. They are left out.
 
+type detours struct {
+	*tenure
+	sites  *sites
+	leases *leases
+}
+
 // leaving reports whether a relay is on its way to another group. If its old group were renewed now, it would count
 // as possibly on that one until it had answered the renewal too.
-func (le *leases) leaving(now node.Time, relay *relayState, move offer) bool {
+func (de *detours) leaving(now node.Time, relay *relayState, move offer) bool {
 	if relay.ahead { // the epoch may never be certified, so the lease cannot wait long
 		return relay.granted != plan.Inactive && relay.granted != relay.report.Group &&
-			!le.reached(now, relay.sent+min(le.link.Patience(relay.ID), relay.period/2))
+			!de.reached(now, relay.sent+min(de.link.Patience(relay.ID), relay.period/2))
 	}
 	return move.group != plan.Inactive && move.group != relay.report.Group
 }
 
 // goesLower reports whether the statuses that are not yet saved will take a relay below a group.
-func (le *leases) goesLower(r int, group plan.Group) bool {
-	if le.sites.unsaved() == 0 {
+func (de *detours) goesLower(r int, group plan.Group) bool {
+	if de.sites.unsaved() == 0 {
 		return false
 	}
 	var next ledger.Entry
-	le.draft(&next)
+	de.leases.draft(&next)
 	return next.Groups[r] < group
 }

@@ -21,7 +21,7 @@ func TestWhatANodeHasSaidAgainstAStepOutlastsItsLeaderButNotItsPlan(t *testing.T
 		return l
 	}
 	from := &link.Message{From: node.Relay(0, 0), Newest: true}
-	forbids := func(l *Leader) bool { return l.leases.replanned() || !l.leases.ended(time.Hour) }
+	forbids := func(l *Leader) bool { return l.leases.stamps.replanned() || !l.leases.ended(time.Hour) }
 	for name, word := range map[string]codec.Value{
 		"a wrong stamp":    &wire.RelayReport{Unsure: true, Settings: device.OtherSettings},
 		"a fence":          new(wire.Fenced),

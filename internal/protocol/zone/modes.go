@@ -13,6 +13,7 @@ import (
 // modes takes the zone from one mode to another, with or without a bypassed relay, and finds the mode of a new log.
 type modes struct {
 	*tenure
+	bypasses *bypasses
 	log      *log
 	people   *people
 	switches *switches
@@ -194,7 +195,7 @@ func (mo *modes) orderMode(now node.Time, mode int, as certainty) bool {
 	if statement && mo.outOfReach(now, mode) {
 		return false
 	}
-	if statement && (mode == 0 || mo.zone.Modes[mode-1].Kind != plan.Ordered || mo.spares(mode)) {
+	if statement && (mode == 0 || mo.zone.Modes[mode-1].Kind != plan.Ordered || mo.bypasses.spares(mode)) {
 		mo.ordered, mo.certainty = mode, as
 		return true
 	}
@@ -202,7 +203,7 @@ func (mo *modes) orderMode(now node.Time, mode int, as certainty) bool {
 		return false
 	}
 	taken := mo.switches.serves != 0 && (!mo.switches.served().unmoved() || mo.zone.Guard(mode) == plan.Unguarded)
-	if mode > 0 && (mo.zone.Modes[mode-1].Kind != plan.Ordered || taken || !mo.spares(mode)) {
+	if mode > 0 && (mo.zone.Modes[mode-1].Kind != plan.Ordered || taken || !mo.bypasses.spares(mode)) {
 		return false
 	}
 	mo.plain = mode
@@ -244,7 +245,7 @@ func (mo *modes) steer(now node.Time) {
 	switch {
 	case mo.in == 0 || onward:
 		// No relay leaves normal's defaults while another has a lease, or a switch could close where the mode does not cover it.
-		bound := goal != 0 && mo.mayEnter(goal) && (!mo.switches.away || mo.switches.serving())
+		bound := goal != 0 && mo.bypasses.mayEnter(goal) && (!mo.switches.away || mo.switches.serving())
 		ready := bound && halt{mo}.allowsEntering(now, goal)
 		if ready && (mo.switches.locked || !mo.zone.Modes[goal-1].Isolated) {
 			mo.in, mo.phase = goal, node.Entering
@@ -255,7 +256,7 @@ func (mo *modes) steer(now node.Time) {
 		if !mo.switches.away {
 			mo.phase = node.Leaving
 		}
-	case turnsRound && mo.mayEnter(goal) && (!mo.zone.Modes[mo.in-1].Isolated || mo.switches.locked):
+	case turnsRound && mo.bypasses.mayEnter(goal) && (!mo.zone.Modes[mo.in-1].Isolated || mo.switches.locked):
 		for _, r := range way.obstacles() {
 			mo.words[r].balks++
 		}

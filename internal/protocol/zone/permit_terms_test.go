@@ -19,7 +19,7 @@ func TestATieFromFastTripNeedsTheRelaysOfThatTooToBeHeard(t *testing.T) {
 	for _, heard := range []bool{false, true} {
 		l.leases.relays[1].Answered = heard
 		require.Equal(t, heard, l.switches.permits(long, s).Away)
-		require.Equal(t, heard, l.switches.wayIsClear(long, s), "or its load would be cut off for nothing")
+		require.Equal(t, heard, l.switches.ways.wayIsClear(long, s), "or its load would be cut off for nothing")
 	}
 }
 

@@ -136,7 +136,7 @@ func (pe *people) standing() switching.Standing {
 func (pe *people) mayGoBy(mode int) bool {
 	// Nothing goes back by a switch's other order, since it may be closed.
 	twin := pe.modes.in != 0 && pe.zone.IsFor(pe.modes.in, pe.switches.serves.Index()) && pe.zone.IsFor(mode, pe.switches.serves.Index())
-	return !twin && pe.modes.spares(mode) && switching.ClosedAgainst(pe.zone, mode, pe.switches.positions()) == switching.Nobody
+	return !twin && pe.modes.bypasses.spares(mode) && switching.ClosedAgainst(pe.zone, mode, pe.switches.positions()) == switching.Nobody
 }
 
 // onTheWay reports whether a mode is the base of one whose order is in use. Nothing else joins that order to normal, so

@@ -77,7 +77,7 @@ func (sw *switches) declinesPlain(s *switchState) node.Reason {
 		return node.Abnormal
 	case sw.people.anyLocal():
 		return node.InLocalControl // nothing is known of how a person's group takes the load
-	case sw.leases.replanned():
+	case sw.leases.stamps.replanned():
 		return node.OtherPlan
 	case sw.serves != 0 || sw.log.saved.Modes.Serves != 0:
 		return node.ServingAnother
@@ -129,62 +129,4 @@ func (r *relayState) unheard() bool { return !r.Answered || r.lost }
 // underlies reports whether a relay must have moved for a mode, or for the one that it starts from.
 func (r *relayState) underlies(mo *modes, mode int) bool {
 	return mo.mustMove(r.ID.Index(), mode) || mo.mustMove(r.ID.Index(), mo.zone.Base(mode))
-}
-
-// doubts reports whether a relay that underlies a mode is not known to be there still.
-func (sw *switches) doubts(mode int) bool {
-	for r := range sw.leases.relays {
-		if relay := &sw.leases.relays[r]; relay.unheard() && relay.underlies(sw.modes, mode) {
-			return true
-		}
-	}
-	return false
-}
-
-// obstructs reports whether a relay is not known to be able to make a mode's moves.
-func (sw *switches) obstructs(r, mode int) bool {
-	relay := &sw.leases.relays[r]
-	return (relay.unheard() || relay.report.Unsure || relay.report.Unwritable) && sw.modes.mustMove(r, mode)
-}
-
-// wayHomeIsBlocked reports whether a switch that is Away would leave its load dead if it opened, since the relays could not go back.
-func (sw *switches) wayHomeIsBlocked(s *switchState) bool {
-	if !sw.isolates(s) || !s.inForce() || sw.serves != s.ID {
-		return false
-	}
-	if changing := sw.modes.in != sw.modes.goal() || sw.modes.phase != node.Closed; changing {
-		return false
-	}
-	for r := range sw.leases.relays {
-		if sw.obstructs(r, sw.modes.in) {
-			return true
-		}
-	}
-	return sw.people.anyLocal()
-}
-
-// returnsWithout reports whether a withdrawn switch waits closed for the relays, whose way back is proven without one of them.
-func (sw *switches) returnsWithout(r int) bool {
-	return sw.serves != 0 && sw.served().course.State.Homing() && sw.wayHomeIsBlocked(sw.served()) && sw.zone.MayBypass(r, sw.modes.in)
-}
-
-// atBaseOf reports whether the zone is at rest where the moves of a switch's mode start.
-func (sw *switches) atBaseOf(mode int) bool {
-	return sw.modes.in == sw.zone.Base(mode) && sw.modes.phase == node.Closed
-}
-
-// wayIsClear reports whether nothing is known that would keep the zone from a switch's mode, once its load has been cut off for that.
-func (sw *switches) wayIsClear(now node.Time, s *switchState) bool {
-	mode := s.modeIn(sw.modes)
-	for r := range sw.leases.relays {
-		if sw.obstructs(r, mode) {
-			return false
-		}
-	}
-	if sw.doubts(mode) {
-		return false
-	}
-	served := sw.serves == s.ID && sw.serving()
-	ready := served && (sw.modes.in == mode || sw.atBaseOf(mode) && sw.leases.ended(now))
-	return ready && sw.modes.spares(mode) && !sw.people.anyLocal()
 }

@@ -7,11 +7,18 @@ import (
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
 
+// stamps says whether the relays hold this plan.
+type stamps struct {
+	*tenure
+	modes  *modes
+	leases *leases
+}
+
 // anyMisset reports whether a relay in service was last known to hold another plan's settings. No table says what
 // the others may be on beside it, so the zone ends its leases, and permits no switch to close Away.
-func (le *leases) anyMisset() bool {
-	for r := range le.relays {
-		if le.relays[r].settings == device.OtherSettings && !le.modes.isOut(r) {
+func (st *stamps) anyMisset() bool {
+	for r := range st.leases.relays {
+		if st.leases.relays[r].settings == device.OtherSettings && !st.modes.isOut(r) {
 			return true
 		}
 	}
@@ -19,17 +26,17 @@ func (le *leases) anyMisset() bool {
 }
 
 // replanned reports whether the zone's relays have shown that this leader's plan may not be theirs any more.
-func (le *leases) replanned() bool {
-	return le.anyMisset() || slices.ContainsFunc(le.relays, func(relay relayState) bool { return relay.fenced })
+func (st *stamps) replanned() bool {
+	return st.anyMisset() || slices.ContainsFunc(st.leases.relays, func(relay relayState) bool { return relay.fenced })
 }
 
 // onOwnPlan reports whether the gateways bear the plan out. Those of a later plan are not heard, so one must answer, and each have had its time to.
-func (le *leases) onOwnPlan(now node.Time) bool {
+func (st *stamps) onOwnPlan(now node.Time) bool {
 	asked, answers := false, false
-	for r := range le.relays {
-		switch relay := &le.relays[r]; {
-		case le.zone.Relays[r].IsFuse() || le.modes.isOut(r):
-		case relay.Silent(now, le.alarm):
+	for r := range st.leases.relays {
+		switch relay := &st.leases.relays[r]; {
+		case st.zone.Relays[r].IsFuse() || st.modes.isOut(r):
+		case relay.Silent(now, st.alarm):
 			asked = true
 		case relay.Answered && !relay.longUnasked(now):
 			answers = true
@@ -37,5 +44,5 @@ func (le *leases) onOwnPlan(now node.Time) bool {
 			return false
 		}
 	}
-	return (answers || !asked) && !le.replanned()
+	return (answers || !asked) && !st.replanned()
 }

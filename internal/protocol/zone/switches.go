@@ -16,6 +16,7 @@ import (
 // switches decides which transfer or island the zone serves, and what each may do.
 type switches struct {
 	*tenure
+	ways   *ways
 	log    *log
 	modes  *modes
 	people *people
@@ -104,9 +105,9 @@ func (sw *switches) watch(now node.Time) {
 	}
 	due := !sw.away && sw.modes.in == mode && sw.modes.phase == node.Closed && s.wants()
 	unopposed := due && !sw.people.anyLocal() && sw.stops(s) == 0
-	if unopposed && sw.modes.mayEnter(mode) && !sw.doubts(mode) {
+	if unopposed && sw.modes.bypasses.mayEnter(mode) && !sw.ways.doubts(mode) {
 		sw.leases.readMetered(now)
-		sw.away = sw.leases.onOwnPlan(now) && sw.sites.raise(now, sw.sites.places[s.plan.Index], 1)
+		sw.away = sw.leases.stamps.onOwnPlan(now) && sw.sites.raise(now, sw.sites.places[s.plan.Index], 1)
 	}
 }
 
@@ -138,11 +139,11 @@ func (sw *switches) declines(s *switchState) node.Reason {
 		return node.ServingAnother
 	case sw.modes.ordered != 0 && !atItsBase:
 		return node.InAnotherMode
-	case !sw.modes.spares(mode):
+	case !sw.modes.bypasses.spares(mode):
 		return node.Bypassed
 	case sw.people.anyLocal():
 		return node.InLocalControl
-	case sw.leases.anyMisset(): // a fence only puts the permit off, since those of an abandoned change lift one by one
+	case sw.leases.stamps.anyMisset(): // a fence only puts the permit off, since those of an abandoned change lift one by one
 		return node.OtherPlan
 	default:
 		return sw.stops(s)
@@ -213,11 +214,11 @@ func (sw *switches) permits(now node.Time, s *switchState) wire.Permits {
 	p.Home = s.Usable.Set && unlocked && !sw.people.anyLocal() && lineIsFree
 	awayLogged := has(saved) && has(flying) && has(next)
 	unopposed := awayLogged && s.wants() && sw.stops(s) == 0
-	p.Away = s.Usable.Set && unopposed && !sw.people.anyLocal() && !sw.doubts(sw.modes.goal())
-	p.Away = p.Away && !sw.leases.replanned()
-	p.Away = p.Away && sw.modes.spares(sw.modes.goal()) // one that was closed by hand is followed all the same
-	wayOutIsBlocked := ours && sw.isolates(s) && s.standing.Position == plan.Home && !sw.wayIsClear(now, s)
-	p.Obstructed, p.Declined = wayOutIsBlocked || sw.wayHomeIsBlocked(s), sw.declines(s)
+	p.Away = s.Usable.Set && unopposed && !sw.people.anyLocal() && !sw.ways.doubts(sw.modes.goal())
+	p.Away = p.Away && !sw.leases.stamps.replanned()
+	p.Away = p.Away && sw.modes.bypasses.spares(sw.modes.goal()) // one that was closed by hand is followed all the same
+	wayOutIsBlocked := ours && sw.isolates(s) && s.standing.Position == plan.Home && !sw.ways.wayIsClear(now, s)
+	p.Obstructed, p.Declined = wayOutIsBlocked || sw.ways.wayHomeIsBlocked(s), sw.declines(s)
 	return p
 }
 

@@ -57,10 +57,10 @@ func (l *Leader) describeRelay(now node.Time, r int) wire.RelayView {
 		view.Due = halt{l.modes}.keepsOpen(r) || !l.modes.change.Arrived(r, d) && crossing{l.modes}.haltedOn(r) == plan.Inactive
 		view.Awaited = view.Due && (relay.lost || l.people.have(r) || halt{l.modes}.keepsOpen(r) || l.modes.change.MayMove(r, d) && !halt{l.modes}.anyLingers())
 	}
-	view.Awaited = view.Awaited || l.switches.serving() && l.switches.atBaseOf(l.modes.goal()) && l.switches.obstructs(r, l.modes.goal())
+	view.Awaited = view.Awaited || l.switches.serving() && l.switches.ways.atBaseOf(l.modes.goal()) && l.switches.ways.obstructs(r, l.modes.goal())
 	view.Awaited = view.Awaited || crossing{l.modes}.barredBy(r) || halt{l.modes}.keepsClosed(r)
 	l.people.describeRelease(r, &view)
-	view.Spared = l.modes.unknown() && l.modes.declarable(now, relay.ID.Principal())
+	view.Spared = l.modes.unknown() && l.modes.bypasses.declarable(now, relay.ID.Principal())
 	view.InPlace, view.Unasked = l.modes.readInPlace(now, r), relay.report.Answered < l.modes.words[r].sinceOrder
 	if relay.pass != view.Pass {
 		view.Digest = relay.pass

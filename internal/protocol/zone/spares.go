@@ -1,0 +1,47 @@
+package zone
+
+import (
+	"slices"
+
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+)
+
+// bypasses says what the zone can do without a bypassed relay.
+type bypasses struct {
+	*tenure
+	modes    *modes
+	switches *switches
+}
+
+// spares reports whether a mode is proven without the relay that is out, if any is.
+func (by *bypasses) spares(mode int) bool {
+	return by.modes.out == 0 || mode > 0 && slices.Contains(by.zone.Modes[mode-1].Spares, by.modes.out.Index())
+}
+
+// mayEnter is spares, but for a switch that is Away already and must be followed.
+func (by *bypasses) mayEnter(mode int) bool {
+	return by.spares(mode) || by.switches.serves != 0 && by.switches.served().standing.Position == plan.Away
+}
+
+// doesWithout reports whether all that the zone is doing is proven without a relay.
+func (by *bypasses) doesWithout(r int) bool {
+	if by.zone.MayBypass(r, by.modes.changing()...) || by.switches.ways.returnsWithout(r) {
+		return true
+	}
+	atRest := !by.modes.unknown() && by.modes.phase == node.Closed && by.modes.in == by.modes.goal() && by.switches.serves == 0
+	return atRest && SparesAtRest(by.zone, by.modes.in, r)
+}
+
+// declarable reports whether a relay may be declared out while the mode is unknown.
+func (by *bypasses) declarable(now node.Time, id node.ID) bool {
+	return by.modes.doubt() == id || by.modes.findable(now, id)
+}
+
+// SparesAtRest reports whether a zone that rests in a mode can do without a relay. Any mode that spares one proves normal's defaults without it too.
+func SparesAtRest(zone *plan.Zone, mode, r int) bool {
+	if mode == 0 {
+		return zone.Sparable(r)
+	}
+	return zone.MayBypass(r, mode)
+}
