@@ -130,6 +130,7 @@ func (p sharedRelay) Do(command device.Command) {
 	s, c := p.station, world.Command{Relay: command}
 	writes := command.Op != device.Read
 	if writes && !c.Late(p.clock.Read(s.now)) {
+		p.noteRight() // a grant in this very step may have brought it
 		s.world.Add(&history.Record{At: s.now, Kind: history.Wrote, Node: p.id, Group: command.Group})
 	}
 	switch {
