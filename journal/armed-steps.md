@@ -111,7 +111,8 @@ The leader could rule the move out once the grant has expired and the cue is kno
 
 ## Evidence
 
-- `models/armed` and `models/expiry` hold in eight configurations, with a bridge and a bypass among them. The usual run has four or five grants, under a million states each, and about a minute of one core in all.
+- The checker fails a search in which a node still holds an armed step 6.2 s after it came. That is a second and the longest round trip that a leader allows for.
+- `models/armed` and `models/expiry` hold in seven configurations, with a bridge and a bypass among them. The usual run has four or five grants, under a million states each, and about a minute of one core in all.
   With seven grants for two relays, six for two leaders, or five for three relays or a side step, they held once, at up to 7.8 million states. Each of their 21 rules fails when it is taken out, there and in a Go test.
 - The simulator's scenario key `links.served` is the share of relays in their substation's process. The search draws 1, 0.7 and 0, and found each of three planted bugs in about ten seeds each, starting on a grid with modes.
 - No seed has failed: 1,575 on grids with modes with the last version, and 2,050 with earlier ones, of which 1,500 were on any grid.

@@ -14,7 +14,7 @@ A relay with a standby has two nodes, and the log counts their **stints**. The f
 3. The leader waits until every right is over, and 5 s after its own election, and only then logs the next stint. It gives no right while that entry is in flight.
 4. A node starts each stint knowing nothing of its relay, and waits W. It stores no place.
 5. To the rest of the leader, a new stint is a restart: it adds the stint's number to the node's boot. So a move on its way and a person's choice outlast it, and a release does not.
-6. The relay refuses an operate that comes later than W after its select, and the driver never operates it directly.
+6. The relay refuses an operate that would take effect later than W after its select, and the driver never operates it directly.
 
 The rest is only timing.
 

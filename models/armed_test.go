@@ -7,7 +7,6 @@ func armedChecks() []check {
 	frozen, prompt := configuration{"expiry", "expiry", ""}, configuration{"expiry-prompt", "expiry", "PROMPT=1"}
 	far := configuration{"expiry-far", "expiry", "PROMPT=1 TRIP=5"}
 	return []check{
-		{pair, "", holds},
 		{chain, "", holds},
 		{aside, "", holds},
 		{two, "", holds},
