@@ -69,8 +69,9 @@ func (c *central) acts() []step {
 	return []step{
 		inTurn("rest", c.darken(usual), c.letSleep),
 		inTurn("order", c.order(plain)),
-		inTurn("idle", c.letSleep, c.countIdle),
+		// The order has just had them read, so their silence takes the longest that it can to show.
 		inTurn("silence", c.timeSilence(c.someOf(c.reclosers, oneIn)), c.darken(usual), c.awaitShown),
+		inTurn("idle", c.letSleep, c.countIdle),
 		inTurn("cancel", c.end(plain)),
 
 		inTurn("storm", c.darken(usual, c.someOf(firstRegion, 2)), c.letSleep, c.order(storm)),

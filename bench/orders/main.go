@@ -50,7 +50,7 @@ func main() {
 	flag.BoolVar(&o.fire, "fire", false, "play a fire season in place of all that, as examples/fire-season does")
 	flag.IntVar(&o.amendments, "amendments", 2, "how many of that season's two amendments are made")
 	flag.BoolVar(&o.central, "central", false, "play cellular reclosers on central servers in place of all that, as examples/central does")
-	flag.DurationVar(&o.idle, "idle", 2*time.Minute, "for how long that example counts the bytes and cores of an idle fast trip")
+	flag.DurationVar(&o.idle, "idle", 100*time.Second, "for how long that example counts the bytes and cores of an idle fast trip; its polls are 50 s apart")
 	flag.BoolVar(&o.leave, "leave", false, "leave the run's folder, with every log, in TMPDIR")
 	flag.Parse()
 	if o.central && !isolated() {
