@@ -230,8 +230,11 @@ func (c *central) countIdle(ctx context.Context) error {
 	return nil
 }
 
-// timeDeploy gives one recloser another port.
+// timeDeploy gives one recloser another port. It stops the servers first, since deploy runs on a computer of its own.
 func (c *central) timeDeploy(ctx context.Context) error {
+	for p := range c.processes {
+		c.kill(p)
+	}
 	text, err := os.ReadFile(c.registerFile())
 	address := fmt.Append(nil, farAddress(regions-1), ",", firstRecloserPort)
 	text = bytes.Replace(text, address, fmt.Append(nil, farAddress(regions-1), ",", firstRecloserPort-1), 1)
