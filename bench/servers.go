@@ -12,7 +12,7 @@ import (
 // serverLines time a server's failure and an overload. No older checkout can play the first two.
 var serverLines = []line{
 	{name: "server-death", utility: mixed, served: true, network: fibre, rate: 50, more: orders(orderGap), length: 14 * second, rivalled: true,
-		servers: deaths, shows: []pool.Name{pool.Met(check.Feeder)}},
+		servers: deaths, shows: []pool.Name{pool.Met(check.Feeder), pool.WithBlocked(check.Feeder)}},
 	// The run outlasts its leaders' way home.
 	{name: "server-return", utility: mixed, served: true, network: fibre, rate: 50, more: orders(orderGap), length: 24 * second, rivalled: true,
 		servers: returns, shows: feeders},
