@@ -268,7 +268,7 @@ func TestDeclaringARelayOutInTheConsole(t *testing.T) {
 		rig.Sign(tab, "Ada", "wind")
 		rig.Press(tab, "Declare out "+name)
 		rig.Sign(tab, "Ada", "its bypass is closed")
-		tab.Await(rig.Outcome("done", "the change goes on without it") + " && " + rig.Shows("the feeder is only partly in fast-trip: "+name+" is bypassed"))
+		tab.Await(rig.Outcome("done", "the feeder goes on without it") + " && " + rig.Shows("the feeder is only partly in fast-trip: "+name+" is bypassed"))
 		rig.Press(tab, "Reinstate "+name)
 		rig.Sign(tab, "Ada", "mended")
 		tab.Await(rig.Outcome("waiting", "Reinstate"))

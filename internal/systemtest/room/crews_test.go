@@ -1,6 +1,7 @@
 package room_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"github.com/epochrelay/epochrelay/internal/hosting/devices/gateway"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
 	"github.com/epochrelay/epochrelay/internal/hosting/inventory"
+	"github.com/epochrelay/epochrelay/internal/planning/page/pagetest"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/achieved"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
@@ -83,5 +85,21 @@ func TestASparedRelayCanBeBypassedAtRest(t *testing.T) {
 			ctl(c, 0, "reinstate", zone.Relays[r].Name)
 			require.Equal(t, mode, *shown(c).Mode)
 		}
+	})
+}
+
+func TestATagAndABypassAtRestInTheConsole(t *testing.T) {
+	rig.InBubble(t, func(t *testing.T, w host.World) {
+		tab, c := pagetest.NewTab(t), tagging(t, w)
+		id, name := c.FirstMover()
+		c.Turn(id, "tag on")
+		c.Operate(tab)
+		c.OpenFeeder(tab)
+		tab.Await(rig.Says("#diagram", "tagged") + " && " + rig.Shows("epochrelay enforces no tag"))
+		tab.Eval(fmt.Sprintf(`location.hash = linkTo(%q, {relay: %q})`, first(c), name))
+		rig.Press(tab, "Declare out "+name)
+		rig.Sign(tab, "Ada", "maintenance")
+		tab.Await(rig.Outcome("done", "the feeder goes on without it"))
+		require.Equal(t, name, shown(c).Bypassed)
 	})
 }
