@@ -101,7 +101,7 @@ Nodes now pass each signature to their neighbours, so the feeder waits for the q
 | Both changes | | 109 | 183 | 194 | 35 |
 | **Both, and an armed step then goes in full only once** | | 109 | 178 | 192 | 32 |
 
-The last two rows differ by less than their intervals, which are about 12 ms each way. **The goal of 180 ms in the worst run is still missed.**
+The last two rows differ by less than their intervals, which are about 12 ms each way. Three more runs, from seed 52000, gave 174, 175 and 177. **So the goal of 180 ms in the worst run is met on some seeds and missed on others,** before any real machine's delays.
 The likeliest cause of the rest is an order that arrives while an epoch is in flight, and so waits a round trip. That befalls about 3% of them by arithmetic, but it was not traced.
 
 ## The price

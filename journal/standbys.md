@@ -31,8 +31,9 @@ The rest is only timing.
 In virtual time, with W of 2 s, quiet relays and an order at the moment of the loss, three relays were in fast trip after 6.5 s. It was 7.3 s if the leader was lost too, whether the nodes were killed or cut off.
 An idle relay whose process stopped beating had a new stint after 3.2 s.
 
-On real processes, the nodes' server was frozen as a fast trip was ordered, and cut off 0.3 s later. With two DNP3 emulators behind a 10 ms link, the standbys had finished 5.9 s after the cut.
-The order was then cancelled and the first server woken, and no relay moved, in three runs of three.
+On real processes, the nodes' server was frozen as a fast trip was ordered, and cut off 0.3 s later. With two DNP3 emulators behind a 10 ms link, the standbys had finished 6.2 s after the cut.
+It was 4.3 s if the relays had been resting on the beat, since a node with no fresh stamp is given no right to wait out.
+The order was then cancelled and the first server woken, and no relay moved, in three runs of each kind.
 
 ## Evidence
 
@@ -46,7 +47,7 @@ The order was then cancelled and the first server woken, and no relay moved, in 
 - **Restarting the node for each stint.** Thousands of restarts at once would each read keys and meet three agents. The node instead rebuilds itself from a short list of what it may keep, so a field that is added later is forgotten by default.
 - **Watching only for stale writes.** Six planted bugs escaped 1,500 seeds, since a node has to wake within the very seconds that a bug opens. The checker now compares each node's right with the log, and five plots aim at those seconds.
   One of the six, a takeover that forgets a person's choice, needed an operator who does not release a relay while its node is dead.
-- **Counting the 7 s from a grant's arrival.** On real processes, a server that woke from a freeze read the old grants in its socket, dialled, and took the connections from its standbys for a while. The time now counts from when the grant was sent.
+- **Counting the 7 s from a grant's arrival.** On real processes, a server that woke from a freeze read the old grants in its socket, and was still connected to its relays 6 s later. A relay with one connection would have lost its standby's. The time now counts from when the grant was sent.
 - **The search found one bug** in its first 200 seeds with standbys. A node that was asked for a reading before any stint took up the new term, but kept the old term's grant number, and so ignored its next 8 s of grants.
 
 These were considered and not built:
