@@ -105,8 +105,11 @@ func (b *Bench) Do(command device.Command) device.Answer {
 	return <-b.answers
 }
 
-// Direct implements relay.Bench. A relay with two nodes needs its fence as one behind a converter does.
-func (b *Bench) Direct() bool { return b.profile.Direct && !b.paired }
+// Direct implements relay.Bench.
+func (b *Bench) Direct() bool { return b.profile.Direct }
+
+// Paired implements relay.Bench.
+func (b *Bench) Paired() bool { return b.paired }
 
 // CyclePower implements relay.Bench.
 func (b *Bench) CyclePower() { b.Ask() }

@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 
@@ -14,6 +15,7 @@ import (
 var (
 	errNoFence   = errors.New("a write went with no select, so a converter could hold one: set the relay's controls to need a select, or give arm and direct = true")
 	errTakenLate = errors.New("it took a write that was held for longer than the write bound: set its select timeout, or the timer for arm, to the write bound at most")
+	errLandsLate = errors.New("it took a held write, and changed group after the write bound: shorten its select timeout by the time that it takes to switch")
 )
 
 // hold arms a write, waits for longer than the write bound, and then sends it.
@@ -92,7 +94,7 @@ func (c commissioning) refusesPulse() error {
 // fencesMode holds the selection of a default, from another. A relay that is never leased needs no fence: its node waits
 // for a write that a converter may hold. But the relay is taken to keep to its write bound, so a select that it has must work.
 func (c commissioning) fencesMode(group plan.Group) error {
-	if !c.forLeases && c.Direct() {
+	if !c.forLeases && c.Direct() && !c.Paired() {
 		return nil
 	}
 	from, err := c.look()
@@ -108,6 +110,23 @@ func (c commissioning) fencesMode(group plan.Group) error {
 		return errNoFence
 	case !unfenced && found != from:
 		return errTakenLate
+	}
+	return nil
+}
+
+// landsInTime holds a selection for less and less of the write bound, until the relay takes it. A node that takes over waits only
+// that bound, so it must cover the select's timeout and the change of group together.
+func (c commissioning) landsInTime(group plan.Group) error {
+	for stall := c.WriteBound * 9 / 10; stall > 0; stall -= c.WriteBound / 5 {
+		c.Do(device.Command{Op: device.Select, Group: group, By: node.Never, Stall: stall})
+		c.SleepUntil(c.Now() - stall + node.AtMost(c.WriteBound))
+		if found, err := c.look(); err != nil || found == group {
+			return err
+		}
+		c.SleepUntil(c.Now() + node.AtMost(c.WriteBound))
+		if found, err := c.look(); err != nil || found == group {
+			return cmp.Or(err, errLandsLate)
+		}
 	}
 	return nil
 }

@@ -35,6 +35,9 @@ func (b Bench) Do(command device.Command) device.Answer {
 // Direct implements relay.Bench.
 func (Bench) Direct() bool { return false }
 
+// Paired implements relay.Bench.
+func (Bench) Paired() bool { return false }
+
 // CyclePower implements relay.Bench.
 func (b Bench) CyclePower() {
 	b.PowerOff()
