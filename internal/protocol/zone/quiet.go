@@ -40,7 +40,7 @@ func (le *leases) rouse() {
 	}
 	le.occasion = present
 	for r := range le.relays {
-		if relay := &le.relays[r]; relay.ages && relay.longUnasked(le.sweepAt) && relay.report.Answered >= relay.roused {
+		if relay := &le.relays[r]; relay.ages && relay.longUnasked(le.sweepAt) && relay.isRoused() {
 			relay.roused = relay.wantReading()
 		}
 	}
@@ -55,9 +55,12 @@ func (relay *relayState) wantReading() uint64 {
 // awaitsRousing reports whether it has yet to be sent the grant that an occasion calls for.
 func (relay *relayState) awaitsRousing() bool { return relay.number < relay.roused }
 
+// isRoused reports whether it has answered that grant.
+func (relay *relayState) isRoused() bool { return relay.report.Answered >= relay.roused }
+
 // allRoused reports whether each quiet relay has been read since the last occasion, or is silent.
 func allRoused(relays []relayState) bool {
-	return !slices.ContainsFunc(relays, func(relay relayState) bool { return relay.report.Answered < relay.roused && !relay.lost })
+	return !slices.ContainsFunc(relays, func(relay relayState) bool { return !relay.isRoused() && !relay.lost })
 }
 
 // numberReading notes whether the grant that has just been numbered wants a reading, and reports whether it is routine.

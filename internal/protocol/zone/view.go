@@ -39,7 +39,7 @@ func (l *Leader) describeRelay(now node.Time, r int) wire.RelayView {
 	earliest, _ := l.leases.known.Deadline(r)
 	view := wire.RelayView{
 		Group: relay.report.Group, Epoch: relay.report.Epoch, Lease: max(0, earliest-now), RoundTrip: l.link.RoundTrip(relay.ID),
-		Silent: l.leases.showsSilent(r), Unheard: !relay.Answered, Settled: l.leases.only(r, relay.report.Group),
+		Silent: l.leases.showsSilent(r), Unheard: !relay.Answered, Settled: l.leases.only(r, relay.report.Group) && relay.isRoused(),
 		Busy: relay.report.Busy, Unreadable: relay.report.Unsure, Local: l.people.have(r) || l.people.at[r].chosen != plan.Inactive,
 		Unwritable: relay.report.Unwritable, WatchdogFailed: relay.report.WatchdogFailed, Doubt: relay.report.Doubt, Settings: relay.settings,
 		Untested: relay.report.Untested, Unvouched: relay.report.Unvouched,

@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/epochrelay/epochrelay/internal/hosting/control"
 	"github.com/epochrelay/epochrelay/internal/hosting/control/describe"
 	"github.com/epochrelay/epochrelay/internal/hosting/devices/gateway"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
@@ -93,6 +94,21 @@ func TestTheRecordDoesNotVouchForAQuietRelayThatWasAwayBetweenTwoPolls(t *testin
 		time.Sleep(2 * time.Minute)
 		require.NotEmpty(t, recordedAt(c, away).Doubt)
 	})
+}
+
+func TestAHoldConfirmsAQuietRelayOnlyByANewReading(t *testing.T) {
+	for knobs, unconfirmed := range map[string]int{"lag 1s": 0, "lag 100ms, reports off, panel 1, local off": 1, "lag 1h": 1} {
+		t.Run(knobs, func(t *testing.T) {
+			rig.InBubble(t, func(t *testing.T, w host.World) {
+				c := plainInFastTrip(t, w, func(d *gateway.Device) { d.IntegrityS = 50 })
+				for knob := range strings.SplitSeq(knobs, ", ") {
+					c.Turn(node.Relay(0, 0), knob)
+				}
+				held := rig.Decoded[control.Holding](c, "PUT", c.Relay+"/hold?wait=30s", "")
+				require.Len(t, held.Unconfirmed, unconfirmed)
+			})
+		})
+	}
 }
 
 func TestAFrontEndsOwnerVouchesForReadingsOfSomeAge(t *testing.T) {
