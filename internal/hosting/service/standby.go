@@ -5,18 +5,7 @@ import (
 	"slices"
 
 	"github.com/epochrelay/epochrelay/internal/hosting/devices/gateway"
-	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
-
-// AddStandby tells a node of a relay's standby. It concerns the relay's two nodes and its zone's agents, and no other.
-func AddStandby(c *Config, standby Peer) {
-	switch {
-	case c.Node.Principal() == standby.ID.Principal():
-		c.Paired = true
-	case c.Node.Role() == node.RoleAgent && c.Node.Zone() == standby.ID.Zone():
-		c.Peers, c.Standbys = append(c.Peers, standby), append(c.Standbys, standby.ID.Index())
-	}
-}
 
 // Unpairable says why a node can have no standby, or is empty.
 func (c *Config) Unpairable() string {
