@@ -15,6 +15,8 @@ var (
 
 const noLongerTrue = "beat/APledgeThatIsNoLongerTrueIsNotVouchedFor"
 
+var beatBugs = []bug{planting("vouch-for-an-old-reading", "Invariants", vouchForAnyAge)}
+
 var beatRules = []rule{
 	without("ASK_EACH_PLEDGE", noLongerTrue, askNoPledge),
 	without("ASK_EACH_PLEDGE", "NoBeatConfirmsALeaderThatHasBeenDeposed", keepThePledge...),

@@ -52,8 +52,10 @@ func (p *process) join(cfg *node.Config) *beat.Member {
 	p.boot, cfg.Rush = boot, u.rush
 	return &beat.Member{
 		Process: u.beats, Config: cfg,
-		State: func() beat.State { return p.standing(boot) },
-		Wake:  func() { p.wakeBy(p.station.now) },
+		State:  func() beat.State { return p.standing(boot) },
+		Now:    func() node.Time { return p.clock.Read(p.station.now) },
+		Shared: func() bool { return len(u.members) > 1 },
+		Wake:   func() { p.wakeBy(p.station.now) },
 	}
 }
 
