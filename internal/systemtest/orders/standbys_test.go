@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/epochrelay/epochrelay/internal/hosting/control/describe"
 	"github.com/epochrelay/epochrelay/internal/hosting/control/reply"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
@@ -26,5 +27,15 @@ func TestAStandbyIsWarnedOfAnOrderThatItsZoneHasMissed(t *testing.T) {
 		c.Without(rig.Operator)() // and so forgets the order
 		mend()
 		time.Sleep(40 * time.Second)
+	})
+}
+
+func TestARelayIsShownOnTheMachineThatServesIt(t *testing.T) {
+	rig.InBubble(t, func(t *testing.T, w host.World) {
+		c := rig.WithStandbys(t, w)
+		machine := func() string { return rig.Decoded[describe.Zone](c.Cluster, "GET", c.Zone, "").Relays[0].Machine }
+		first := machine()
+		c.HandOver()
+		require.NotContains(t, []string{first, ""}, machine())
 	})
 }

@@ -140,7 +140,7 @@ func ZoneOf(z *picture.Zone, now time.Time, read uint64, summary Summary, machin
 	described.Certificate = record.CertificateOf(&node.Certified{Certificate: *z.View.Certificate}, planDigest())
 	for r := range z.View.Relays {
 		described.Relays = append(described.Relays, relayOf(z, now, r, described.State == picture.Live))
-		described.Relays[r].Machine = machineOf(described.Relays[r].Node)
+		described.Relays[r].Machine = machineOf(z.Serving(r))
 	}
 	for i := range z.View.Sites {
 		described.Sites = append(described.Sites, siteOf(z, now, i))
