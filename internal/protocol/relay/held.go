@@ -16,10 +16,10 @@ type held struct {
 	recalled bool
 }
 
-// sent takes in a selection that was not refused.
-func (h *held) sent(now node.Time, group plan.Group) {
-	h.Sent(now)
-	h.group = group
+// mayBeHeld takes in a selection that was not refused. A front end whose readings lag may show it that much later still.
+func (s *state) mayBeHeld(now node.Time, group plan.Group) {
+	s.held.Sent(now + s.spec.Lag)
+	s.held.group = group
 }
 
 // mayBeMoved reports whether a held selection could change what the device last showed. A device in local control refuses it.
@@ -30,7 +30,7 @@ func (s *state) mayBeMoved() bool {
 // waitOut watches a device that a held selection may move. It returns when to look again.
 //
 // If a selection does not show on a relay with neither `direct` nor a pass, its gateway neither writes nor answers its agents for 30
-// s. The relay shows as silent meanwhile. A gateway that restarts in mid-move waits too.
+// s. The relay shows as silent meanwhile. A gateway that restarts in mid-move waits too. Any `fresh_within_s` is added to each such wait.
 //
 //reference:devices Moving a relay
 func (s *state) waitOut(now node.Time) node.Time {

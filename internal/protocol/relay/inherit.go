@@ -41,7 +41,7 @@ func Vouch(memory *node.Memory) { memory.Set(completeFact, 1) }
 //reference:devices Moving a relay
 func (n *Node) inherit(now node.Time) {
 	h, s, memory := &n.inheritance, &n.state, n.cfg.Memory
-	if h.spared != 0 && now >= h.began+node.AtMost(device.LongestHold) {
+	if h.spared != 0 && now >= h.began+node.AtMost(device.LongestHold)+s.spec.Lag {
 		h.spared = 0
 	} else if h.spared != 0 && h.spared != n.leader.Term {
 		h.spared, h.told, h.judged = 0, false, false
@@ -80,7 +80,7 @@ func (n *Node) awaitUnknownMove(now node.Time) {
 	case h.unsettled && n.successor.moved:
 		since = now + repeatFor + leaveWithin // on another machine, its forerunner may still be sending
 	}
-	n.state.held.sent(since, plan.Inactive)
+	n.state.mayBeHeld(since, plan.Inactive)
 }
 
 // rememberHeld comes with the place, so that both are in one write.

@@ -37,8 +37,11 @@ func plainInFastTrip(t *testing.T, w host.World, adapt func(*gateway.Device)) *r
 		inv.Profiles["head"], inv.Devices[0] = d, inventory.Device{Node: id.String(), Profile: "head", Address: d.Address}
 	})
 	c.Relays[id] = bench
-	c.Run()
-	time.Sleep(40 * time.Second) // behind a front end, a new node waits for held writes
+	for id := range c.Files {
+		c.Start(id)
+	}
+	c.Must("PUT", "/v1/begin?wait=30s", `{"all": true}`)
+	time.Sleep(time.Minute) // behind a front end, a new node waits for held writes to land and to show
 	c.Must("PUT", rig.RedFlag, c.FirstOnly())
 	time.Sleep(10 * time.Second)
 	require.Equal(t, c.InMode(plan.FastTrip), c.Groups())
@@ -135,5 +138,20 @@ func TestAFrontEndsOwnerShortensNoWaitForAWrite(t *testing.T) {
 		c.Call("DELETE", strings.Replace(rig.RedFlag, "wait=30s", "wait=1s", 1), "")
 		time.Sleep(25 * time.Second)
 		require.True(t, headOf(c).Stale, "its move may yet land")
+	})
+}
+
+// A front end may hold a write for 30 s, and then show the move as late as its owner has said.
+func TestANewNodeWaitsUntilAFrontEndHasShownAnyMove(t *testing.T) {
+	rig.InBubble(t, func(t *testing.T, w host.World) {
+		c, head := plainInFastTrip(t, w, func(d *gateway.Device) { d.Direct, d.FreshWithinS = false, 20 }), node.Relay(0, 0)
+		c.Turn(head, "overrun 48s")
+		c.Call("DELETE", strings.Replace(rig.RedFlag, "wait=30s", "wait=1s", 1), "")
+		c.StopAndForget([]node.ID{head})
+		c.Start(head)
+		c.Turn(head, "slow 0s")
+		c.Call("PUT", "/v1/orders/again?wait=1s", c.FirstOnly())
+		time.Sleep(43 * time.Second)
+		require.NotEqual(t, plan.FastTrip, *rig.Decoded[describe.Zone](c, "GET", c.Zone, "").Mode, "its head's move may yet show")
 	})
 }
