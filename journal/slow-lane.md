@@ -88,4 +88,4 @@ Its digests are the same. A whole `sim` run makes 8% fewer allocations when idle
 - Heartbeats and renewals do not fall on the ticks, and an answer that only confirms what is known still steps the leader.
 - Each entry is decoded three or four times by each agent, which is 2.4% of that profile.
 - In a mode, each relay is polled every second, since `renewDue` clears only on a lease. That is 29 more messages a second for each such zone, on top of 82.
-  Polling every 3 s would save them, but a silent relay would be noticed 2 s later on a day of fire risk.
+  Polling every 3 s would save them, but a silent relay would be noticed 2 s later on a day of fire risk. Under `serve`, [the beat](the-beat.md) now stands for those polls.
