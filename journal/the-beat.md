@@ -70,5 +70,6 @@ Three agents' machines then shared two cores.
 - A follower answered its leader before it had taken the leader's word in, so each pledge and each warning took a second heartbeat.
 - A new pair counts as silent until it is heard. A new leader left such a follower out of its round trip, and with 400 ms each way stepped down for ever.
 - Each follower's process finds a silence at its own beat, so the heir was often not the first. The others now wait one heartbeat longer, unless there is work.
+- That wait also applied while a leader made way, and an heir that had campaigned too soon forgot that it did. On a link that lost half, a move was then 1.1 s late. Both now keep to the hand-over's pace.
 - A node that read a slow relay unasked kept it busy, and its fast trip took over 5 s (search seed 1188). A relay that takes over 250 ms is now left to its leader.
 - With several agents killed in one process, only the carrier's zone got the bounce, and the others waited out the grace: 90 ms against 61. A bounce now has every zone with work ask for itself.

@@ -57,7 +57,8 @@ func (r *Replica) changeRole(now node.Time, state *raft.SoftState) {
 	case r.role == following && state.Lead == raft.None:
 		r.standBy(now)
 	}
-	if state.Lead != raft.None {
+	// An heir that has campaigned too soon hears its old leader again, which is still making way.
+	if state.Lead != raft.None && r.raft.BasicStatus().GetTerm() != r.detector.leader.term {
 		r.election.favourUntil = 0
 	}
 	r.lead, r.flight = state.Lead, nil
