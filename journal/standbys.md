@@ -24,7 +24,7 @@ The rest is only timing.
 | And if the node lives? | Its relay has been given up for 10 s. That doubles, up to 10 minutes | The server may have lost its path, but most likely the modem is dead |
 | Who takes over? | The other node, if it has answered since the failure was found | A leader that was itself cut off or paused then changes nothing |
 | Who has the connection? | Only the node that serves. It hangs up when told, or after 7 s with no leader | Many outstations take only one |
-| How fresh a stamp? | At most 2 s old, less a slow device's reading. The leader asks first if need be | The right must outlast a modem's waking |
+| How fresh a stamp? | At most 2 s old, less a slow device's reading. Time on its way counts, beyond two round trips. The leader asks first if need be | The right must outlast a modem's waking. Age was first counted from arrival. In seed 360019360, a report came 3.1 s after its node was cut off, earned that node a new right, and made its takeover last 8.2 s |
 
 ## What it takes
 

@@ -69,6 +69,7 @@ var standbyRules = []rule{
 	without("CHOICE_OUTLASTS_STINT", "APersonsChoiceOutlastsATakeover", forgetTheChoice),
 	without("RELEASE_ENDS_WITH_STINT", "zone/AReleaseEndsWithItsStint", change{"zone", "m.Boot ^= st.number(r) << 32", ""}),
 	without("SILENCE_ENDS_STINT", "AStandbyTakesOverInMidChange", silenceIgnored),
+	without("STAMP_AGES_ON_ITS_WAY", "zone/AStampThatWasLongOnItsWayIsTooOldForAMove", change{"zone", "relay.Usable.SentAfter+2*st.link.RoundTrip(relay.ID)", "node.Never"}),
 	without("NO_REACH_ENDS_STINT", "ARelayThatNeitherNodeReachesChangesHandsEverMoreSeldom", change{"zone", " || st.reached(now, p.lostAt+p.patience)", ""}),
 	without("AGE_ENDS_NO_STINT", "NoStintEndsWhileAllIsWell", change{"zone", "\tif !relay.lost || relay.fenced {", "if now-relay.freshAt > leastPatience { return true }\nif !relay.lost || relay.fenced {"}),
 	without("BEAT_KEEPS_THE_LINE", "TheBeatKeepsAnIdleNodeOnItsLine", change{"relay", "n.rest.bond.Watch.Stood(now))", "0)"}),

@@ -247,7 +247,9 @@ func (st *stints) mayMove(now node.Time, r int) bool {
 	}
 	relay := &st.leases.relays[r]
 	freshest := 2*st.replica.RoundTrip() + oldestStamp/8
-	return st.mayGiveRight(r) && now-relay.Usable.Arrived <= max(oldestStamp-relay.Reading(), freshest)
+	// A stamp that was long on its way is as old. A right from it would be of no use, and would put off a takeover.
+	stamped := min(relay.Usable.Arrived, relay.Usable.SentAfter+2*st.link.RoundTrip(relay.ID))
+	return st.mayGiveRight(r) && now-stamped <= max(oldestStamp-relay.Reading(), freshest)
 }
 
 // holdsBack reports whether a grant has to wait for a fresher stamp. One that has come is confirmed at once.

@@ -45,6 +45,16 @@ func TestARightNeedsAUsableStampAndNoEndInFlight(t *testing.T) {
 	require.Zero(t, right())
 }
 
+func TestAStampThatWasLongOnItsWayIsTooOldForAMove(t *testing.T) {
+	l, st := inStint(1)
+	l.leases.relays[0].number = 1
+	require.True(t, l.hearFirstNode(wire.RelayReport{Answered: 1, Group: 2}))
+	l.leases.relays[0].Confirm(long)
+	require.True(t, st.mayMove(long, 0))
+	l.leases.relays[0].Usable.SentAfter -= 2 * oldestStamp
+	require.False(t, st.mayMove(long, 0))
+}
+
 // servesAgain has had a relay released, and then gone to its standby and back with no word from that.
 func servesAgain(t *testing.T) *Leader {
 	l, st := inStint(1)
