@@ -45,3 +45,26 @@ Asking for a release after every visit to a new node would have satisfied the ch
 ## A person who chose what the zone was granting
 
 The checker took such a choice for a release. The nodes have needed one there since a person's choice of any other default is logged, so `Undone` could not see them lose that rule. The excuse is gone, and a story holds the checker to that.
+
+## Through normal without reclosing
+
+In seed 749001928, people put five relays of a feeder in `fast-trip-head` on normal's groups. The two that they left alone were on groups that the island shares, so the state lay on the island's order.
+The rule took those two back to normal's default, and one of them reclosed until its turn came. Quick relays hid that, since the whole way took them milliseconds.
+
+| Option | Result |
+|---|---|
+| Go straight while the zone is in fast trip | Not built. It gives up the margin in a state that has it |
+| Go back to the one-shot copy of the default | Built, and mends the seed. The copy has the same curves, so it lies on the same orders |
+| Also leave a relay on a copy that the other order shares | Built. The planner often gives an island that very group, and the first rule alone would draw the relay off it |
+
+A relay still passes through normal's default if the plan has no copy for it, or if the other order has its copy after another relay's move. The planner has not been seen to make the second.
+`models/release` has one group for a default and its copy, so it is unchanged.
+
+## A tie that its operator had yet to close
+
+Seed 748000586 broke `Misplaced`, and the checker was at fault. A tie with no switchgear had been given leave to close, in fast trip. People then put every relay on normal's groups, and were released before its operator closed it.
+The checker saw an open tie, and so a state on fast trip's order. The zone cannot see that: the operator may close on any answer that has reached them, and the node's report said `Away`. With the tie closed, fast trip's order is not proven.
+So the zone went straight, as [was decided](bug-released-below-a-ties-base.md).
+
+The checker now asks for no turn while the log permits a hand-operated switch to close, and the groups are off that mode's order. A tie with switchgear, or one that has only asked, excuses nothing.
+The margin can still be short in that state, and is reported as exposure to local control. Asking the operator whether the tie is open would close the gap, but a release would then wait for a person.

@@ -37,6 +37,8 @@ var asideRules = []rule{
 	without("PASSING_WAITS", "switching/AHealthyChangePassesTheSideStepByBothWays", passOutOfTurn),
 	without("COUNT_THE_PASSING", "switching/AHealthyChangePassesTheSideStepByBothWays", countOneStep),
 	without("BACK_FROM_ASIDE", "switching/ARelayThatIsHeldUpStepsAsideAndGoesEitherWayFromThere", stayAside),
+	without("THROUGH_NORMAL_ASIDE", "switching/ARelayPassesThroughNormalToFastTripWithoutReclosing", change{"switching", "\t\tnext = oneShot\n", ""}),
+	without("STAY_ON_A_SHARED_COPY", "switching/ARelayOnAOneShotCopyThatModesShareIsNotDrawnOffIt", change{"switching", "at == oneShot && s.isBack(order, r)", "false"}),
 	without("ASIDE_BESIDE_A_PERSON", "ReclosingStopsBesideAPerson", noneBesideAPerson),
 	without("ONLY_ASIDE_BESIDE_A_PERSON", "ReclosingStopsBesideAPerson", change{"zone", "to == oneShot", "true"}),
 	without("ASIDE_BESIDE_A_LEASE", "ReclosingStopsBesideALeaseThatDoesNotEnd", change{"zone", "h.endless(r) || mo.countdowns", "mo.countdowns"}),

@@ -1,0 +1,13 @@
+package search
+
+import "testing"
+
+// Under the file's own seed, which TestRegressions plays, the tie's operator has leave to close it and has yet to do so.
+func TestAReleasedRelayKeepsItsTurnBesideATieInFastTrip(t *testing.T) {
+	requireHoldsOnManySeeds(t, "testdata/release-beside-a-tie-in-fast-trip.toml")
+}
+
+// The relays that people have not touched lie on an island's order, and must go back by it.
+func TestReleasingSlowRelaysMakesNoOtherReclose(t *testing.T) {
+	requireHoldsOnManySeeds(t, "testdata/slow-relays-are-released-in-fast-trip-head.toml")
+}
