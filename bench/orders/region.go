@@ -13,6 +13,7 @@ import (
 	"os"
 	"os/exec"
 	"syscall"
+	"time"
 
 	"github.com/epochrelay/epochrelay/internal/hosting/devices/gateway"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
@@ -26,7 +27,7 @@ const (
 	regionVerb = "region"
 	// A region's reclosers take one port each. They must stay below the ports that the kernel gives to clients.
 	firstRecloserPort, mostInRegion = 10000, 8000
-	switchTime                      = "1s"
+	switchTime                      = time.Second
 )
 
 type regionSpec struct {
@@ -103,8 +104,9 @@ func serveRegion(asked *json.Decoder, answer *json.Encoder, logFile io.Writer) e
 		modems[i].deliver = tunnel
 		bench := emulate.NewBench(emulate.SpecFor(r.Spec), log.With("relay", r.Name))
 		_, err := bench.ServeIn(pole{secured: secured}, gateway.DNP3, fmt.Sprint(nearAddress(spec.Number), ":", firstRecloserPort+i), "")
-		// It takes an operate only within W of its select.
-		if err := errors.Join(err, bench.Knobs()["slow"](switchTime), bench.Knobs()["arming"](r.Spec.WriteBound.String())); err != nil {
+		// Its select timeout leaves it time to switch within W.
+		selectTimeout := r.Spec.WriteBound - switchTime
+		if err := errors.Join(err, bench.Knobs()["slow"](switchTime.String()), bench.Knobs()["arming"](selectTimeout.String())); err != nil {
 			return err
 		}
 	}
