@@ -18,7 +18,34 @@ A user namespace may not lengthen a TUN device's queue, so each keeps 500 packet
 A relay's node holds five open files while it serves, and an agent three. So the example gives a pair of servers 450 feeders. An agent's folder takes 1.5 MB, which makes 17 GB at full size.
 Planning 3,600 feeders takes 13 minutes of one core, and uses every core.
 
+## Figures
+
+Each column is one run on four cores of a shared machine, which also ran the emulators. Full size has not been run here. Every answer was right in all of them.
+
+| | 300 feeders, b8375791: polled, no standbys | 300, ed83490d | 900, 90df20c8: cores overloaded | Goal |
+|---|---|---|---|---|
+| 99% and all shown in fast trip, s | 7.6, 11.0 | 9.1, 11.3 | 12.4, 14.2 | 10, 30 |
+| The same with half a region dark | 7.4, 11.1 | 8.5, 12.8 | 12.8, 13.7 | 10, 30 |
+| Reclosing stopped beside dead modems, s | 2.9 | 6.4 | 7.2 | 15 |
+| Added by a centre that is dead, cut off or frozen, s | | 2.4, 8.7, 6.8 | 3.6, 11.8, 11.2 | 15 |
+| Modems that return together, s | 10.0 | 11.3 | 12.6 | 60 |
+| Silence shown, s | 3.3 | 50.8 | 51.6 | 60 |
+| A recloser's month, MB | 774 | 21.7 | 22.3 | 25 |
+| A dead modem's month, from its first minutes, MB | 156 | **79** | **102** | 25 |
+| Idle cores and Mbit/s, scaled to 3,600 feeders | 18, 377 | **7.9, 143** | **6.5, 141** | 6, 50 |
+
+Over its second to seventh minutes a dead modem still cost 69 MB a month, with 1,600 SYNs an hour. The likely cause, not confirmed, is that its two nodes keep taking over from each other, and each begins its back-off afresh.
+
 ## What takes the time
 
-Most feeders have three waves, and a few have six. A wave takes 1.4 s: a second in the recloser, and three round trips to select, operate and read.
-The head's move comes too late to stop reclosing in 5 s, so it takes a side step first, which puts its own move off by about 0.9 s.
+At full size, 3,530 feeders have two or three waves, 42 have five and 28 have six. So the 99th percentile is a feeder of five waves, and lies close to 10 s however many cores there are.
+A wave takes 1.4 s: a second in the recloser, and three round trips to select, operate and read. Waking the modems takes up to 1.3 s, and the watchers add up to 0.5 s.
+
+The head's move comes too late to stop reclosing in 5 s, so it takes a side step first. A second selection must wait W after the first, which puts the head's own move off by about a second.
+That rule guards against a person who chose the same group unseen, and was left alone.
+
+## Wrong guesses
+
+- Silence seemed to show in 37 s. The order had had every recloser read at once, so their polls were in step, and the modems died late in a period. They now die just after a reading.
+- The reclosers' select timeout was W. With a second to switch, a late operate could then land after W. It is now W less that second.
+- `deploy` seemed to take 11 s at 900 feeders. It was sharing its cores with the servers, which are now stopped first.
