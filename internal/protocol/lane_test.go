@@ -136,22 +136,3 @@ func TestAnOrderAHoldAndASwitchWaitForNoTick(t *testing.T) {
 		require.InDelta(t, takes(0), takes(1), float64(10*tick), outcome)
 	}
 }
-
-func TestASiteWhoseChangeGivesWayToOtherZonesOrdersWaitsQuietly(t *testing.T) {
-	w := justTicked(t, chain(3), 0.5)
-	w.tape, w.events = nil, nil
-	w.setOutput(200)
-	w.run(5 * tick)
-	for range 15 {
-		w.rush.Add()
-	}
-	require.InDelta(t, 150*tick, w.until(t, w.toldSaved), float64(10*tick))
-	require.Len(t, w.sentBySite(), 1)
-}
-
-func TestAChangeOfModeStartsARush(t *testing.T) {
-	w := withTie()
-	require.Zero(t, w.rush.Left())
-	w.order(t, "fast-trip")
-	w.until(t, func() bool { return w.rush.Left() > 0 })
-}

@@ -68,16 +68,3 @@ func TestOnlyTheNoticesOfSitesMovesWaitForATick(t *testing.T) {
 		require.LessOrEqual(t, z.NoticesAt(), now+longestTick)
 	}
 }
-
-func TestOnlyTheSlowLaneWaitsForARushAndNotForEver(t *testing.T) {
-	wait := func(load float64, rush time.Duration) time.Duration {
-		z, now := New(0, 0), 1000*longestTick
-		z.Loaded(now, load, ms)
-		z.Changed(now)
-		return max(0, z.IdleEpochAt(now+rush)-now)
-	}
-	require.Zero(t, wait(0, 90*ms))
-	require.Zero(t, wait(1, 0))
-	require.Equal(t, 90*ms, wait(1, 90*ms))
-	require.Equal(t, longestHold, wait(1, time.Hour))
-}

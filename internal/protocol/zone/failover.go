@@ -20,7 +20,6 @@ func (l *Leader) watchChange(now node.Time) {
 	changing := l.modes.changesMode()
 	switch news := l.pace.Changing(changing); {
 	case news && changing:
-		l.cfg.Rush.Add()
 		l.replica.BeBrisk(now + longestBrisk)
 	case !changing && (news || !l.leases.moving()):
 		l.replica.BeBrisk(0)

@@ -19,7 +19,6 @@ type pulse struct {
 	members []*process
 	// beats is nil while it is dead.
 	beats *beat.Process
-	rush  *node.Rush
 	alarm time.Duration
 	// log is nil until a life of the process writes.
 	log *sharedLog
@@ -47,9 +46,9 @@ func (s *station) share(p *process) {
 func (p *process) join(cfg *node.Config) *beat.Member {
 	u, boot := p.pulse, cfg.Boot
 	if u.beats == nil {
-		u.beats, u.rush = beat.New(u, sha256.Sum256(fmt.Append(nil, boot))), node.NewRush(u.Now)
+		u.beats = beat.New(u, sha256.Sum256(fmt.Append(nil, boot)))
 	}
-	p.boot, cfg.Rush = boot, u.rush
+	p.boot = boot
 	return &beat.Member{
 		Process: u.beats, Config: cfg,
 		State:  func() beat.State { return p.standing(boot) },
