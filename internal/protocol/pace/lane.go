@@ -12,7 +12,7 @@ const (
 	// so zones whose ticks differ still meet.
 	longestTick = 16 * leastGap
 	// A process that is at work for calmLoad of its time has the shortest tick, and each loadStep more doubles it.
-	calmLoad, loadStep = 0.25, 0.1
+	calmLoad, loadStep = 0.15, 0.05
 	// stagger is the golden section of the longest tick, so its multiples are spread evenly.
 	stagger = longestTick * 618 / 1000
 )

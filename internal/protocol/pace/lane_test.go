@@ -10,12 +10,12 @@ import (
 )
 
 // Work that moves no relay takes the **slow lane**: a zone starts such an epoch only if it has started no epoch in the present **tick**.
-// There is no tick while the leader's process is at work for under 25% of its time. From there it is 10 ms, and doubles with each
-// further 10%, up to 160 ms.
+// There is no tick while the leader's process is at work for under 15% of its time. From there it is 10 ms, and doubles with each
+// further 5%, up to 160 ms.
 //
 //reference:protocol Backpressure
 func TestTheTickGrowsWithTheLoad(t *testing.T) {
-	for load, tick := range map[float64]time.Duration{0: 0, 0.24: 0, 0.4: 20 * ms, 0.5: 40 * ms, 0.6: 80 * ms, 0.7: 160 * ms, 1: 160 * ms} {
+	for load, tick := range map[float64]time.Duration{0: 0, 0.14: 0, 0.22: 20 * ms, 0.27: 40 * ms, 0.32: 80 * ms, 0.37: 160 * ms, 1: 160 * ms} {
 		l := newLeader()
 		l.load = load
 		rounds, longest := l.play(8*time.Second, 10*ms, ms, always(0))
@@ -50,7 +50,7 @@ func TestTheZonesOfASubstationTickTogetherAndOthersApart(t *testing.T) {
 	}
 	tick := next(43, 1, time.Hour)
 	require.Equal(t, tick, next(43, 1, tick-longestTick))
-	require.Equal(t, tick, next(43, 0.3, tick-ms), "a shorter tick ends with the longer")
+	require.Equal(t, tick, next(43, 0.17, tick-ms), "a shorter tick ends with the longer")
 	require.Greater(t, (tick - next(86, 1, time.Hour)).Abs(), leastGap)
 }
 
