@@ -82,9 +82,7 @@ Its digests are the same. A whole `sim` run makes 8% fewer allocations when idle
 
 ## What is left
 
-- The figures above had the ticks start at a load of 15%. They now start at 25%. That halves the tick at Larkspur.
-  The table above has not been measured again since.
-- No flood or mass trip has been timed at full size. So it is not shown that the p99 of moves in a flood is no worse.
+- The figures above had the ticks start at a load of 15%. They then started at 25%, and [now](where-the-time-goes.md#what-each-change-gains) start at 15% again and double twice as fast, since a loop has fewer zones.
 - Heartbeats and renewals do not fall on the ticks, and an answer that only confirms what is known still steps the leader.
 - Each entry is decoded three or four times by each agent, which is 2.4% of that profile.
 - In a mode, each relay is polled every second, since `renewDue` clears only on a lease. That is 29 more messages a second for each such zone, on top of 82.

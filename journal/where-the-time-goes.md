@@ -57,3 +57,92 @@ That is 0.3 ms for each of 360 feeders over 40 cores: three signatures, one chec
   With 2,000 changes a second the p99 was 237, and with 500 it was 296: the burst alone is too dear, and a slow server makes the tail.
 - **Larkspur's cores are idle, and its loops are full.** Six processes do all the agents' work on 32 cores. With three processes for each substation, `feeder` took 55 and 79, and `mass-trip` 28 and 76.
 - **The field is dear.** A move costs it four times what it costs the rival's, and it waits for a sync in each wave.
+
+## The second table
+
+It is of a28b5b12, with armed steps, the beat, one process of several loops for each server, and all the changes below but the longer tick. The question for the machines was the same, with a server's death and a slow disk besides.
+The five servers were those of 21 machines whose hosts kept least back in a short trial. Each of Larkspur's three servers has seven loops.
+
+| | Target A | `feeder` | Its rival | `mass-trip` | Its rival |
+|---|---|---|---|---|---|
+| **The typical request, and the slowest 1%** | 89, **269** | 48, **69** | 42, 46 | 30, **71** | 25, 52 |
+| The slowest 1% in two more runs, with no profiler | 249, 234 | 95, 74 | 45, 45 | 67, 65 | 60, 49 |
+| **The limit**, and the goal | 25, 100 | 20, 39 | | 20, 44 | |
+| A change is saved | 67, 290 | | | | |
+| An idle relay has the epoch | 60, 265 | | | 32, 91 | 19, 35 |
+| **Phases: 50%, 90% and the last of the feeders** | | | | | |
+| The leader begins to write | 10, 29, 196 | 4, 5, 10 | | 8, 19, 27 | |
+| A first disk has it | 16, 59, 249 | 6, 7, 13 | | 16, 25, 35 | |
+| It is certified | 43, 98, 330 | 12, 15, 20 | | 26, 37, 44 | |
+| The first relay has moved | 67, 143, 342 | 27, 44, 50 | 19, 20, 21 | 34, 46, 56 | 27, 35, 39 |
+| The last relay has moved | 89, 168, 477 | 48, 65, 69 | 42, 44, 46 | 46, 63, 84 | 37, 49, 62 |
+| **Cores until the 90%** | Of the servers' 40 | Of 32 | | | |
+| Agents: computing, sending, disk | 19.0, 1.7, 1.5 | 4.1, 0.4, 0.3 | 3.5, 0.6, 0.2 | 8.5, 0.9, 0.8 | 11.3, 1.5, 0.7 |
+| The field: the same | 17.1, 2.0, 7.5 of its 128 | 2.6, 0.2, 1.0 | 1.3, 0.2, 0 | 6.2, 0.5, 0.1 | 4.3, 0.5, 0 |
+| Tunnels and the kernel; the test bed | 5.5; 1.8 | 0.1; 2.0 | 0.1; 1.4 | 0.1; 2.8 | 0.3; 2.6 |
+| Idle | 7.8 | 16 | 23 | 11 | 11 |
+| **Waiting: the mean of the first 90%, and of the last 10%** | | | | | |
+| For a link and the leader's loop | 12, 51 | 4, 4 | | 11, 10 | |
+| For a disk, and then its agent's loop | 9, 56 | 2, 2 | | 6, 6 | |
+| For a follower | 24, 44 | 7, 8 | | 9, 11 | |
+| For the first relay | 25, 39 | 18, 32 | 19, 20 in all | 8, 15 | 28, 31 in all |
+| For the later waves | 21, 27 | 19, 21 | 23, 25 | 10, 28 | 8, 24 |
+| **Why the last were last** | They waited for servers. One burst had 50% of them | They waited for the field. One burst had 78% | | Longer chains | |
+
+These are single runs of the same commit. Pairs are the median and p99.
+
+| Line | epochrelay | The rival | Goal |
+|---|---|---|---|
+| Target A, for feeders that meet a server's silent death. It returned 4 s later | 100, 533 | | 300 |
+| Target A, with one server's syncs taking 100 ms | 87, 222 | | |
+| `feeder-kill` | 69, 132 | 105, 183 | 80 |
+| `feeder-lte` | 156, 251 | 310, 382 | 180 |
+| `server-death` | 102, 126 | | |
+| `feeder`, with a process for each node | 276, 290 | | 200 |
+
+The death was the scenario's: the process is killed and its datagrams are dropped. No machine really lost power. All nine runs of target A on these machines kept every promise that they tested, with 24 to 48 needless elections in those with no death.
+The nodes' cores were 2.0 to 2.2 in `feeder` against the rival's 2.1 to 2.3, and 4.8 to 5.4 in `mass-trip` against 4.7 to 5.7. **Every one of these goals is missed.**
+
+A flood is no slower than at 4cca65ba. In turn with it, on three seeds, `flood-32000` moved relays in 24 / 79, 25 / 118 and 92 / 322, against 115 / 384, 90 / 193 and 103 / 221. In our third run the cores waited 571 s for their host, and in the others 2 to 49.
+
+## What each change gains
+
+| Change | Measured by itself |
+|---|---|
+| **A hurried order is answered once**, when it is certified. Each of its repeats used to get a whole view, so a slow leader was asked for more | In `sim`, with the next row: an order's views fell from 13.6 kB to 4.2. One story's answer comes 5 ms sooner. At target A views fell from 4.8% of the agents' time to under 2% |
+| **The test bed's operator says which moves it has seen**, as the API always did. This mends the benchmark, and not the product | Not measured apart from the row above |
+| **A node's memory is encoded without reflection** | From 7.1% of the field's time in a burst to 1.8% |
+| **The slow lane starts at a load of 15%, and doubles with each 5%**, in place of 25% and 10% | Target A: 76 / 213 and 80 / 144, against 84 / 249 and 86 / 234. Agents took 17.5 cores in place of 19.7, for 82,000 epochs in place of 110,000. A typical save takes 96 ms in place of 57. `roomy-storm`'s p99 of saving went from 22 to 24 to 24 to 28, and its moves did not change |
+| **A large process's log grows.** Its files had 1 MiB, which 720 agents nearly fill, so flushes often wrote every state. With more, every flush would | No gain shows at target A: one run without it took 77 / 188. It is kept for larger servers, which were not timed |
+| The test bed maps its history in larger windows | Not measured |
+| A snapshot rests less where a route has grown longer. An earlier answer had shifted a test that passed with no time to spare | 105 kB over 256 kbit/s now arrives within that test's 20 s, where it took 21.5 |
+
+## What lost
+
+| Try | Result |
+|---|---|
+| Idle epochs wait while their loop's zones change mode, 10 ms for each. [The patch](where-the-time-goes.patch) applies to the commit that took it out | It seemed the obvious use of the first table. Target A had 84 / 249 and 86 / 234 with it, and 79 / 238 without. Noisier sittings showed nothing either |
+| A loop for each 8 zones, in place of 16 | `feeder`'s p99 was 69, 49 and 73, against 69, 60 and 57, for 15% more of the agents' time |
+| The same, and a loop for each two zones of the field | 160, 51 and 55 |
+| A spare processor for the field's writer; three for a server | 51, 56 and 62. On the servers, the wait for a disk did not fall |
+| `GOGC=400` | 57, 53 and 50, so probably a gain. Its memory was not measured, and `deploy`'s sizes rest on the default, so it was not taken |
+| An HMAC from the bare key, with no state to fetch | 0.51 µs in place of 0.93 from a cold cache. That is 3% of the agents' time, for a MAC of our own making |
+| Storing a move during the earlier waves | Not built. [The model rules it out](reading-on-a-hint.md), and so does [a promise](a-lone-move.md#what-lost) for putting off the second store |
+
+## Past the limit
+
+In two sittings the hosts kept back much of the servers' time. In the worse one, three of the five lost 17 to 67%. Target A then **broke P4's 500 ms in five of eleven runs**, with p99s of up to 1.9 s and up to 516 elections.
+In the other it did so in one of eight. No other promise broke. The three runs with the longer tick, spare processors and `GOGC=300` kept P4, with 26 to 57% kept back from two servers. So five servers have no room to lose two-fifths of their speed.
+
+## What stands in the way
+
+- **Target A: the work between bursts.** Agents take half of the servers' cores in the mean, where following the sites needs 1.3. That is about 2.2 ms for each epoch, all told, and a change reaches 3.7 zones. The profile is flat:
+  signatures are 10%, the leader's step 23%, and no function over 4%. Tuning will not remove that. One log and one report for a substation would divide the epochs by up to six, and was not built.
+- **Target A's tail** is in the wait for servers: 151 of the last tenth's 217 ms. Half of those feeders are in one burst of six. Collection is a suspect, since it takes a quarter of a process's processors from its loops. That was not shown.
+- **`feeder`: the field's first wave.** The certificate is there at 12 ms, and the first relay moves 15 ms later, against 7 in `sim`. A substation's one loop takes in all its armed grants, stores, reads and selects, a stage at a time.
+  After a pause its first flush also writes every node's memory.
+- **`mass-trip`: the protocol.** `sim`, where work is free, takes 42. A lease's waves each go by the leader, and the crowd's epoch waits behind one for the first report.
+- **A permit's** 41 ms was not worked on. At target A its median is 13 and its p99 41 with the longer tick.
+- **A process each** is [bound by two syncs for each move](a-lone-move.md#at-full-size-the-one-disk-is-most-of-it) on one disk.
+
+Tests: `TestABurstIsFollowedThroughTheFirstEpochThatNamesOtherGroups`, `TestAnOrderIsAnsweredOnceHoweverOftenItIsRepeated`, `TestALargeProcessSeldomWritesAllItsStates` and `TestACutInTheTailOfAWiderFileShows`.
