@@ -37,6 +37,7 @@ The checker of this rule at first could not fail. It dated a declaration by its 
 
 If the tag were only in a relay's reports, a node that restarted beside an unreadable relay would drop it, and reclosing would return under a crew.
 In the log it outlasts that and any election, and goes through the rule that keeps a held feeder in its mode. It stops no switch, since the relay itself enforces the tag.
+That was too simple. A hand-operated tie that was asked for on the way back from fast trip took a tagged feeder through normal, and it reclosed. So a tag now stops a switch whose mode lies beyond normal, while the relays are still in the mode that the tag keeps.
 
 ## A bypass at rest
 

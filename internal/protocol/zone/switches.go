@@ -165,6 +165,9 @@ func (sw *switches) stops(s *switchState) (why node.Reason) {
 	if why == 0 && sw.zone.ModeOf(s.plan.Index) != 0 && sw.desk.anyRelayHeld() {
 		return node.Held
 	}
+	if why == 0 && s.reclosesOnCrew(sw.modes) {
+		return node.InAnotherMode
+	}
 	if why == 0 && sw.leftOpen(s) {
 		return node.CutOff
 	}

@@ -103,3 +103,19 @@ func TestATagAndABypassAtRestInTheConsole(t *testing.T) {
 		require.Equal(t, name, shown(c).Bypassed)
 	})
 }
+
+func TestATagTurnsAFeederRoundThoughATransferWaitsForItsReturn(t *testing.T) {
+	rig.InBubble(t, func(t *testing.T, w host.World) {
+		c := tagging(t, w)
+		id, _ := c.FirstMover()
+		ctl(c, 0, "mode", "fast-trip", first(c))
+		restore := c.Without(node.Relay(0, 0)) // the head is the first to go back
+		ctl(c, 3, "mode", "normal", first(c))
+		c.Call("PUT", "/v1/transfers/"+c.SwitchOf(plan.Restoration)+"?wait=2s", "")
+		c.Turn(id, "tag on")
+		c.Await("the tag", func() bool { return len(shown(c).Tagged) == 1 })
+		restore()
+		c.Await("the fast trip", func() bool { return *shown(c).Mode == plan.FastTrip })
+		c.Throughout(20*time.Second, "the fast trip", c.TripsFast)
+	})
+}
