@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/epochrelay/epochrelay/internal/files/bugtest"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/device"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
@@ -207,4 +208,20 @@ func TestAnOperatorIsToldOnlyWhatAQuietRelayHasLatelyShown(t *testing.T) {
 		require.EqualValues(t, 3, known.Shown.Group)
 		return true
 	}, headRelay)
+}
+
+func TestNoRelayReclosesBeforeAQuietRelaysTagHasBeenRead(t *testing.T) {
+	bugtest.Open(t, "a relay has left fast trip under a tag")
+	for r := range 3 {
+		w := quietWorld(withASideStep())
+		normal, tagged := w.groups(), w.members[node.Relay(0, r)].device
+		w.play(t, "order fast-trip; run 3s")
+		w.rest()
+		tagged.Fail(model.Failures{LosesReports: true, Distance: 100 * time.Millisecond})
+		tagged.SetTag(true)
+		w.play(t, "run 5s; order normal")
+		for end := w.now + 3*time.Second; w.now < end; w.run(tick) {
+			require.NotContains(t, w.groups(), normal[0], "a relay has left fast trip under a tag")
+		}
+	}
 }
