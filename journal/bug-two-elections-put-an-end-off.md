@@ -9,7 +9,10 @@ Otherwise it assumed a long gap, and waited for an API.
 A short-lived leader may itself have followed a long gap, so its last word is not enough. But its first epoch says so, as `Unbriefed`. So its last word now counts once the new leader's log has that epoch.
 Remembering the last leader that had led for a second would not do: the second election is often won by the agent that has just restarted, and remembers nothing.
 
-Test: `TestTwoQuickElectionsDoNotPutATimedEndOff`.
+That alone hid a real gap, as a second reader found. Leaders that each send their first epoch and die can follow one another for any time, and none takes an order.
+So the short-lived leader counts only if the last entry known to be committed is its own, or of the term before its own. Asking for its own would be simpler, but a follower can hear of a commit 450 ms late.
+
+Tests: `TestTwoQuickElectionsDoNotPutATimedEndOff`, `TestALeaderWhoseEpochsAreLostHidesNoTimeWithoutOne` and `TestARunOfLeadersThatCertifyNothingIsATimeWithoutOne`.
 
 The same audit's `rights` found that someone who may not cancel an order could be told `late`, and so to repeat it. The right is now judged first: `TestALateCancellingWithNoRightIsToldOfTheRight`.
 `others run on` did not fail again with the same seed on cores that had room.

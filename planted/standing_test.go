@@ -80,6 +80,8 @@ var standingRules = []rule{
 	without("OWED_GOES_TOGETHER", "ACancellingAndWhatReplacesItAreTakenTogether", change{"zone", "tt.takeOwed(ask.Owed)", "tt.takeOwed(nil)"}),
 	without("GAP_PUTS_OFF_THE_END", "AZoneThatHadNoMajorityEndsNoOrderUntilItIsBriefed", change{"zone", "b.unbriefed = true", "b.unbriefed = false"}),
 	without("GAP_IS_LOGGED", "AZoneThatHadNoMajorityEndsNoOrderUntilItIsBriefed", change{"zone", "b.unbriefed = saved.Unbriefed", ""}),
+	without("BRIEF_LEADER_HIDES_NO_GAP", "ALeaderWhoseEpochsAreLostHidesNoTimeWithoutOne", change{"replica", "(madeAnEpoch && ", "(madeAnEpoch || "}),
+	without("BRIEF_LEADER_HIDES_NO_GAP", "ARunOfLeadersThatCertifyNothingIsATimeWithoutOne", change{"replica", "&& followedACommit)", "&& (followedACommit || true))"}),
 	without("NODES_ARE_WARNED", "../systemtest/orders/AZoneThatHadNoLeaderEndsNoFastTripUntilItKnowsWhatItMissed", change{"relay", "if !word.Warned {", "if true {"}),
 	without("WITNESS_PREDATES_THE_GAP", "../systemtest/orders/NodesThatHaveForgottenAWarningLetNoOrderEnd", change{"zone", "case word.Since.Before(resumed):", "case !word.Warned:"}),
 	without("OUTAGE_WAITS_FOR_AN_API", "../systemtest/orders/AnOutageThatNoWarningGotThroughLetsNoOrderEnd", change{"zone", "return harmless && ", "return "}),

@@ -40,14 +40,21 @@ func (r *Replica) Predecessor() (lastWord node.Time, busy bool) {
 
 // LastLed tells a new leader when the zone is last known to have had one, or gives 0.
 // One that had not settled counts if this log has an epoch of its making, since that says whether a gap came before it.
+// But it or the one before must have committed something, or a run of leaders that took no order would hide a gap.
 func (r *Replica) LastLed() node.Time {
-	p := &r.detector.leader
-	made := func(index uint64) bool {
-		term, err := r.log.Term(index)
-		return err == nil && term == p.term
+	p, committed := &r.detector.leader, r.log.committed
+	termAt := func(index uint64) uint64 {
+		term, _ := r.log.Term(index) // 0 if the entry has been folded in
+		return term
 	}
 	// The last entry is this term's first. Each term's first is empty, so the predecessor needs two.
-	if last := r.log.last(); p.settled() || (made(last-1) && made(last-2)) {
+	before := r.log.last() - 1
+	madeAnEpoch := termAt(before) == p.term && termAt(before-1) == p.term
+	for before > committed && termAt(before) == p.term {
+		before--
+	}
+	followedACommit := termAt(before) == termAt(committed)
+	if p.settled() || (madeAnEpoch && followedACommit) {
 		return p.last
 	}
 	return 0
