@@ -42,9 +42,10 @@ type holds struct {
 	// stands has when each hold was answered that nobody has since asked to lift, and given when it was ordered.
 	stands, given map[holdName]time.Duration
 	// logged has the subjects that the newest epoch holds.
-	logged    []node.ID
-	loggedAt  map[node.ID]time.Duration
-	anyLogged spell
+	logged   []node.ID
+	loggedAt map[node.ID]time.Duration
+	// crewLogged leaves out holds on sites, which stop no switch.
+	anyLogged, crewLogged spell
 	// spent counts the open orders that have acted, as far as the log shows.
 	spent map[act]int
 	// lost counts the zone's lost logs, and excused the acts put down to them: a lost log takes its holds
@@ -151,6 +152,7 @@ func (z *zone) logHolds(c *history.Certificate) {
 	}
 	h.logged = after
 	h.anyLogged.set(anyHeld, z.part.now)
+	h.crewLogged.set(slices.ContainsFunc(after, func(subject node.ID) bool { return holdName{subject: subject}.ofCrew() }), z.part.now)
 	for _, subject := range slices.Concat(before, h.logged) {
 		if was := slices.Contains(before, subject); was != slices.Contains(h.logged, subject) {
 			h.loggedAt[subject] = z.part.now
