@@ -910,7 +910,7 @@ components:
                 not_certified: The wait ran out before a majority had signed for the order
                 not_begun: The wait ran out before the zone had a log and a leader
                 clock_behind: A node knows an epoch so high that `begin` has no number left
-                transfer_declined: A feeder is held, is in another mode, or has a relay in local control. The request is taken back, unless the message says to withdraw it
+                transfer_declined: A feeder is held, abnormal or in another mode, or has a relay in local control. The request is taken back, unless the message says to withdraw it. A withdrawal gets this if a hold, a person, a lockout or a restart of the switch's node has stopped it, or may have
                 no_such_mode: The feeder has no such mode to order. If the error has `zones`, the rest of the list was ordered
                 mode_refused: The feeder serves a transfer or an island, or follows a standing order for another mode. Or the mode is not proven without a bypassed relay
                 falls_short: Every feeder has done what its plan can, but one with fire risk has no fast trip, or its head recloses. `zones` says which
