@@ -54,3 +54,13 @@ Each bug was found by a seed of that range that passes without it, so the draws 
 
 A scenario that the search had found would not shrink. The hunt had replaced every `seed` on a line of its own, and so the grid's too.
 `-search` without `-rewrite` had therefore checked another grid for failing without the bug. `TestAnotherSeedLeavesTheGridAsItIs` holds the fix.
+
+## Listing the stale cases
+
+`go test ./planted -plant -seeds 1 -run TheSearchFinds` gives the search one seed, so a stale case fails at once. It costs about 2,700 s of processor time.
+
+After armed steps, standbys, quiet relays and the beat (7738b9e3), 1 of 234 cases was stale, and each of 468 rules was still missed by its test.
+The stale one was `step-ahead-out-of-turn`, whose one island was turned back after 200 ms. The search still finds it, at seed 878, after 200 s.
+Its new case is written by hand: eight islands, each turned back 10 ms later than the last. It shows the bug on 5 of 8 seeds, and passes on 40 without it.
+
+The rarest cases are `failed-selection-renews`, `honour-a-void-permit` and `relays-need-the-leaders-signature`, which took 56, 52 and 46 of their 200 seeds.
