@@ -33,6 +33,8 @@ My first test of the brief leader passed without the rule. A leader sends its fi
 | Lateness | Four tests moved to `beat` with their figures, and the two others have successors. The tests of elections changed only in their comments |
 | The model `slow` | Its bound on waiting is doubled for the rests, and it has twice the losses and one more assertion |
 | The model `armed` | Its usual bounds are smaller, and the larger held once by hand. `CUE_NAMES_TERM` matters only at six grants, so the usual run of two leaders does not show that rule to be enough |
+| Tests of a server's several processes | Their assertions went with those processes. Those on each server's share of leaders stand |
+| An API asks idle zones less often | With over 200 zones, events and SCADA's points can come 0.6 s later than before. P7 stands, since a request has its zones asked afresh, and a view goes stale no later |
 | `bench/` | No delay or share of an old line changed. The rival keeps its process for each substation, while ours now has one for each server |
 | Promises | None is weaker for a setup of 4cca65ba's that still runs. The longer waits come only with new keys |
 
