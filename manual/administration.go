@@ -14,7 +14,7 @@ func init() {
 		page.Text("This adds to [deploying](../deploy.md) and [upkeep](../upkeep.md)."),
 		page.Section("Deploying"), page.Section("Processes and reloads"),
 		page.Section("Without systemd", prose("systemd")), page.Section("A process for each node", prose("layouts")),
-		page.Section("Logs"), page.Section("Cellular links"),
+		page.Section("Logs"), page.Section("Cellular links", prose("metered")),
 		page.Section("Finding a machine's trouble", prose("troubles")), page.Section("Data folders"), page.Section("Backups"),
 		page.Section("Restoring across a rollout", prose("restoring"), page.Text("Relays' nodes remember that a rollout had begun, and ignore the old plan's agents. If no relay was loaded and no equipment changed, give `epochrelay rollout abandon site`, and copy and reload. Otherwise finish that rollout:\n"+
 			"\n"+

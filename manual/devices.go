@@ -10,7 +10,7 @@ func init() {
 		page.Section("Any device", keys("protocol", "unit", "master", "switch_ms", "poll_ms", "timeout_ms", "ca", "certificate", "key")),
 		page.Section("Relays and switchgear", keys("local", "arm", "healthy", "alive", "alive_ms", "direct")),
 		page.Section("Relays", keys("select", "select_bits", "active", "active_bits", "active_early", "zero_based", "stamp", "stamp_bits",
-			"pickup", "pulse", "was_leased", "watchdog")),
+			"pickup", "tag", "pulse", "was_leased", "watchdog", "integrity_s", "fresh_within_s")),
 		page.Section("Switchgear", page.Text("`[profile.NAME.switch]` needs all of these."), page.Keys("hosting/devices/gateway.SwitchPoints", "toml")),
 		page.Section("MMS", keys("report", "t_selector", "s_selector", "p_selector", "ap_title", "ae_qualifier", "password")),
 		page.Section("Inverters", keys("deadband", "requests_per_s", "sole_writer", "restart_s", "reads_restart", "timers_tested", "follows_changes")),
@@ -20,7 +20,7 @@ func init() {
 		page.Text("These are the finer rules for [relays](../devices.md), [switchgear](../switchgear.md) and [inverters](../inverters.md). "+
 			"T and W are those of [the heartbeat](../devices.md#the-heartbeat). "+
 			"[The journal](../../journal/device-drivers.md#checks-against-other-programs) has the checks against other protocol stacks."),
-		page.Section("Readings"),
+		page.Section("Readings", prose("readings"), page.Text("### Finer rules for readings")),
 		page.Section("Writes"),
 		page.Section("Connections"),
 		page.Section("Moving a relay"),

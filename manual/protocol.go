@@ -7,7 +7,7 @@ func init() {
 		page.Text("[The design](../design.md) has the rules, and why they are safe. These are their timings, shortcuts and edge cases."),
 		page.Section("Changes of mode"),
 		page.Section("Switches"),
-		page.Section("Leases and sites"),
+		page.Section("Leases and sites", prose("ordered-leases"), page.Text("### Finer rules for leases and sites")),
 		page.Section("People at relays"),
 		page.Section("Standbys"),
 		page.Section("Certificates and notices", page.Text("To save a hop, followers may send their signatures straight to the relays that move first. A node keeps such a grant aside until it has a majority's,\n"+
