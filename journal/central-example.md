@@ -34,6 +34,8 @@ Each column is one run on four cores of a shared machine, which also ran the emu
 | A dead modem's month, from its first minutes, MB | 156 | **79** | **102** | 25 |
 | Idle cores and Mbit/s, scaled to 3,600 feeders | 18, 377 | **7.9, 143** | **6.5, 141** | 6, 50 |
 
+A later run of 300 feeders, at 9c012c9d, had 99% in 10.0 s and all in 11.2. The three losses added 2.8, 9.1 and 5.7 s. Idle, it scaled to 7.3 cores and 143 Mbit/s.
+
 Over its second to seventh minutes a dead modem still cost 69 MB a month, with 1,600 SYNs an hour. The likely cause, not confirmed, is that its two nodes keep taking over from each other, and each begins its back-off afresh.
 
 ## What takes the time
