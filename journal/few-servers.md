@@ -73,3 +73,8 @@ Three deployed servers with 60 zones were killed in turn. They led 19, 22 and 19
 
 Tests: `TestLeadersAreSpreadEvenlyAndSoAreADeadServers`, `TestLeadersFollowTheSuccessionAndGoHomeUnnoticed`, `TestFailuresReachTheAgentsOfEverySubstationOnAServer`,
 `TestAFailureOfAWholeServerOrSubstationIsASignalToItsProcess`, `TestAServersProcessThatIsKilledFromOutsideComesBackWhole` and `TestAFeedersFloorIsTwoHopsAndASyncAndThenItsWaves`.
+
+## A hand-over left a hole in the record
+
+A leader marks how far it can vouch every 5 s, so each return home left up to 5 s of history unknown, in a zone where nothing had failed just then. It now marks just before it makes way:
+4.2 s became under 0.5 in `TestALeaderThatMakesWayVouchesUntilThen`. Some milliseconds stay unknown, as at any election. So the test that midnight ends no period now begins its period after the return.

@@ -36,6 +36,8 @@ func (a *Agent) record(event node.Event) {
 		if a.node.Post(func(node.Time) { a.tellClock(true) }); !a.flushing {
 			a.flush()
 		}
+	case node.Resigned:
+		a.recorder.Mark(a.reach())
 	case node.Deposed, node.Certified, node.Stayed, node.Recalled:
 		a.recorder.Observe(a.date(), event)
 	}

@@ -297,10 +297,13 @@ func TestEveryAgentThinsADayAlikeAndNoAnswerChanges(t *testing.T) {
 		from, _, calm := lapseUnderAnOrder(c)
 		c.Must("PUT", c.Zone+"/mode"+rig.LongWait, rig.FastTrip)
 		time.Sleep(20 * time.Second)
-		leader := c.Leader() // whose record then ends with that day, so that the others go on comparing it
+		leader := c.Leader()
 		c.Stops[leader]()
 		time.Sleep(10 * time.Second)
 		c.Start(leader)
+		// The record of the one that stood in then ends with that day, so that the others go on comparing it.
+		c.Await("the leader's return", func() bool { return c.Leader() == leader })
+		time.Sleep(2 * time.Second)
 		fast := rig.Amid()
 		time.Sleep(2 * time.Minute)
 		to := rig.Amid()
@@ -467,5 +470,27 @@ func TestTheConsoleShowsAFeedersHistoryAndDownloadsIt(t *testing.T) {
 		tab.Type("2026-02-31")
 		rig.Press(tab, "Show history")
 		tab.Await(shown + `.includes('no such date')`)
+	})
+}
+
+func TestALeaderThatMakesWayVouchesUntilThen(t *testing.T) {
+	rig.OnFireDay(t, func(t *testing.T, c *rig.Cluster) {
+		c.Must("PUT", c.Zone+"/mode"+rig.LongWait, rig.FastTrip)
+		leader := c.Leader()
+		restart := c.Without(leader)
+		time.Sleep(10 * time.Second)
+		restart()
+		from := rig.Amid()
+		c.Await("the leader's return", func() bool { return c.Leader() == leader })
+		time.Sleep(5 * time.Second)
+		to := rig.Amid()
+		time.Sleep(15 * time.Second)
+		var unknown time.Duration
+		for _, period := range c.History(from, to)[0] {
+			if period.Achieved != "fast-trip" {
+				unknown += period.To.Sub(period.From)
+			}
+		}
+		require.Less(t, unknown, 500*time.Millisecond)
 	})
 }
