@@ -30,12 +30,25 @@ All five came from reading the manual and the code, or from aimed stories.
 | The same, with `fresh_within_s = 50` and an empty folder | The new node waited 30 s for a held write, and not for the front end to show it | Each such wait is longer by `fresh_within_s` |
 | A hold confirmed a quiet relay that a person had put back to reclosing | The event was lost, or the modem dead. The hold had the relay read, and answered without waiting for that | It waits for that reading, or for the relay to be given up |
 | A relay was shown on its first node's machine while its standby served it | | It is shown on the one that serves |
-| A cancelling restored the head's reclosing for 2.5 s under a hot-line tag | The tag's event was lost, and the first move runs beside the reading that finds it | Open, in [known issues](../docs/known-issues.md) |
+| A cancelling restored the head's reclosing for 2.5 s under a hot-line tag | The tag's event was lost, and the first move runs beside the reading that finds it | No relay leaves before every quiet one has been read, or is silent |
 
 The emulator hid the first, since it cuts `slow` short at W after the select. `overrun` does not.
 
-For the last, [a patch](independent-test-of-central-servers.patch) to 7738b9e3 has the way out of fast trip wait for every quiet relay's reading.
-It passes the marked test, but on real processes the head still moved, 0.4 s later. The step seems to be granted just as the tag is heard, before the change has turned round.
+## The cancelling and the tag
+
+A first try only had the way out of fast trip wait for the readings. It passed the marked test, but on real processes the head still moved, 0.4 s later.
+A leader grants before it steers. So the report that brought the tag also ended the wait, and the step went out under the last epoch, which still said "leaving".
+
+The rule now has four parts, and each has a planted bug:
+
+- No relay is moved on a way that restores reclosing until every quiet relay has been read, or is silent.
+- Nor is one moved once a tag or a hold is about to turn the feeder round.
+- Such an end has every quiet relay read. Other occasions spare one that was read in the last 3 s, which left a gap for a tag.
+- A new leader waits for each relay's first answer too, since it cannot know which are quiet.
+
+It bars the steps, and not the start of the change, since an end may come while the relays are already leaving one mode for fire for another.
+The end of a fast trip now begins one reading later, or as late as it takes to give up a dead modem. The leader does not know which relays have a tag point,
+so it waits for all that are quiet. A flag in the report would spare the others. The rule has no model, and the cost was not measured.
 
 ## Leads that are left
 

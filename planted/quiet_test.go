@@ -27,6 +27,10 @@ var quietRules = []rule{
 	without("MISSED_ENDS_THE_STAY", "relay/AQuietRelaysStayLastsOnlyWhileNothingIsMissed", change{"relay", " && !a.Missed", ""}),
 	without("AN_OCCASION_ROUSES", "AnOrderOrAHoldWakesEveryQuietRelayAtOnce", change{"zone", "if present == le.occasion {", "if true {"}),
 	without("RELEASE_AWAITS_READINGS", "AReleaseWaitsUntilEveryQuietRelayHasBeenRead", change{"zone", "if allRoused(mo.leases.relays) {", "if true {"}),
+	without("LEAVING_AWAITS_TAGS", "EveryEndOfAFastTripWaitsForAQuietRelaysTag", change{"zone", "c.limitEnds() && !allRoused(mo.leases.relays)", "false"}),
+	without("TAG_STOPS_THE_NEXT_STEP", "EveryEndOfAFastTripWaitsForAQuietRelaysTag", change{"zone", "return turnsRound || (c.limitEnds()", "return !turnsRound && (c.limitEnds()"}),
+	without("AN_END_ROUSES_ALL", "EveryEndOfAFastTripWaitsForAQuietRelaysTag", change{"zone", "stale || (restores && mayBeQuiet)", "stale || (restores && mayBeQuiet && !relay.ages)"}),
+	without("NEW_LEADER_AWAITS_TAGS", "EveryEndOfAFastTripWaitsForAQuietRelaysTag", change{"zone", "mayBeQuiet := relay.ages || !relay.Answered", "mayBeQuiet := relay.ages"}),
 	without("PERMIT_AWAITS_READINGS", "NoSwitchClosesOnAQuietRelaysOldReading", change{"zone", "relay.ageing() && now-relay.freshAt", "relay.metered && now-relay.freshAt"}),
 	without("EVENTS_WATCH_A_PERSON", "AQuietRelayIsReleasedLongAfterItsPersonHasLeft", change{"relay", "s.distance())) || s.followed(now, a)", "s.distance()))"}),
 }

@@ -6,7 +6,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/epochrelay/epochrelay/internal/files/bugtest"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/device"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
@@ -211,7 +210,6 @@ func TestAnOperatorIsToldOnlyWhatAQuietRelayHasLatelyShown(t *testing.T) {
 }
 
 func TestNoRelayReclosesBeforeAQuietRelaysTagHasBeenRead(t *testing.T) {
-	bugtest.Open(t, "a relay has left fast trip under a tag")
 	for r := range 3 {
 		w := quietWorld(withASideStep())
 		normal, tagged := w.groups(), w.members[node.Relay(0, r)].device
@@ -224,4 +222,57 @@ func TestNoRelayReclosesBeforeAQuietRelaysTagHasBeenRead(t *testing.T) {
 			require.NotContains(t, w.groups(), normal[0], "a relay has left fast trip under a tag")
 		}
 	}
+}
+
+// The tag comes a moment after a reading, and the tagged relay is the slowest to answer the next.
+func TestEveryEndOfAFastTripWaitsForAQuietRelaysTag(t *testing.T) {
+	waiver := wire.Note{Hold: allSeason.Hold, Terms: wire.Terms{Edition: 9, Mode: plan.Normal, Zones: wire.SetOf(0), Turn: 1}}
+	for name, c := range map[string]struct {
+		before        []wire.Ask
+		end           wire.Ask
+		replaceLeader bool
+	}{
+		"cancelling":   {before: []wire.Ask{{Standing: &allSeason}}, end: wire.Ask{Standing: new(allSeason.Cancelling(wire.Author{}))}},
+		"waiver":       {before: []wire.Ask{{Standing: &allSeason}}, end: wire.Ask{Standing: &waiver}},
+		"timed end":    {before: []wire.Ask{{Standing: &allDay}}},
+		"normal":       {before: []wire.Ask{{Mode: new(1)}}, end: wire.Ask{Mode: new(0)}},
+		"new leader":   {before: []wire.Ask{{Mode: new(1)}}, end: wire.Ask{Mode: new(0)}, replaceLeader: true},
+		"last release": {before: []wire.Ask{{Mode: new(1), Place: []wire.Hold{zoneHold}}, {Mode: new(0)}}, end: wire.Ask{Release: []wire.Hold{zoneHold}}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := quietWorld(withASideStep())
+			normal, tagged := w.groups(), w.members[headRelay].device
+			w.day = node.TimeOfDay{Sure: morning, Latest: morning}
+			for _, order := range c.before {
+				w.give(t, order)
+			}
+			require.Equal(t, fastGroups, w.groups())
+			tagged.Fail(model.Failures{LosesReports: true, Distance: time.Second})
+			tagged.SetTag(true)
+
+			w.day = node.TimeOfDay{Sure: evening, Latest: evening}
+			o := w.desk(0)
+			o.Start(o.Order(w.agents(), c.end, func(*wire.View) {}))
+			w.staysInFastTrip(t, 100*time.Millisecond)
+			if c.replaceLeader {
+				w.members[w.leader].start()
+			}
+			w.staysInFastTrip(t, 6*time.Second)
+
+			tagged.Fail(model.Failures{})
+			tagged.SetTag(false)
+			w.run(3 * time.Second)
+			require.Equal(t, normal, w.groups())
+		})
+	}
+}
+
+func TestTheEndOfAFastTripWaitsForAnUnreadRelayUntilItIsSilent(t *testing.T) {
+	w := quietWorld(withASideStep())
+	w.play(t, "order fast-trip; run 3s")
+	w.members[headRelay].device.Fail(model.Failures{Distance: time.Minute})
+	w.play(t, "order normal")
+	w.staysInFastTrip(t, time.Second)
+	w.run(10 * time.Second)
+	require.NotEqual(t, fastGroups[2], w.groups()[2], "it is the first to leave")
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/ledger"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/protocol/wire"
 )
 
@@ -61,6 +62,22 @@ func (c *crews) allowed() int {
 
 // keep reports whether only holds keep the zone in the mode that it is bound for.
 func (c *crews) keep() bool { return c.left != 0 && c.modes.ordered == c.left }
+
+// limitEnds reports whether the way to the zone's goal restores reclosing.
+func (c *crews) limitEnds() bool {
+	return RestoresReclosing(c.modes.zone, c.limitInForce(), c.modes.goal())
+}
+
+// barsLeaving reports whether no relay may move on the way back. The event of a quiet relay's tag may have been lost, so that
+// waits for their readings. One that shows a tag turns the zone round, but only in the next epoch.
+func (c *crews) barsLeaving() bool {
+	mo := c.modes
+	if mo.phase != node.Leaving {
+		return false
+	}
+	turnsRound := c.keep() && mo.goal() == mo.in && mo.bypasses.mayEnter(mo.in)
+	return turnsRound || (c.limitEnds() && !allRoused(mo.leases.relays))
+}
 
 // limitInForce is the mode on whose order the relays stand, if that limits reclosing. It is otherwise 0.
 func (c *crews) limitInForce() int {

@@ -316,7 +316,7 @@ func (mo *modes) named(r int) plan.Group {
 // mayShift reports whether a relay may be granted a default.
 func (mo *modes) mayShift(now node.Time, r int) bool {
 	relay, unknown := &mo.leases.relays[r], mo.unknown() || mo.log.saved.Modes.Unknown
-	return mo.leases.bootedInTime(r) && !relay.report.Unsure && !unknown && mo.reached(now, relay.moveAfter)
+	return mo.leases.bootedInTime(r) && !relay.report.Unsure && !unknown && mo.reached(now, relay.moveAfter) && !mo.crews.barsLeaving()
 }
 
 // shift returns the grant that takes a relay from one default to another, if it may go now.

@@ -27,20 +27,26 @@ type readings struct {
 
 // occasion changes with each order, hold or release, as soon as the leader knows of it.
 type occasion struct {
-	goal  int
-	notes uint64
+	goal      int
+	notes     uint64
+	limitEnds bool
 }
 
 // rouse has every quiet relay read afresh on each occasion. That also wakes all of the modems at once, and not wave by wave.
 // One whose reading stays as new as any other relay's until the next sweep, or is on its way, is left out, or a stream of occasions would starve a release.
+// None is left out when reclosing is to be restored, nor is a relay that this leader has yet to hear, which may be quiet.
 func (le *leases) rouse() {
-	present := occasion{le.modes.goal(), le.desk.book.Count()}
+	present := occasion{le.modes.goal(), le.desk.book.Count(), le.modes.crews.limitEnds()}
 	if present == le.occasion {
 		return
 	}
+	restores := present.limitEnds && !le.occasion.limitEnds
 	le.occasion = present
 	for r := range le.relays {
-		if relay := &le.relays[r]; relay.ages && relay.longUnasked(le.sweepAt) && relay.isRoused() {
+		relay := &le.relays[r]
+		stale := relay.ages && relay.longUnasked(le.sweepAt) && relay.isRoused()
+		mayBeQuiet := relay.ages || !relay.Answered
+		if stale || (restores && mayBeQuiet) {
 			relay.roused = relay.wantReading()
 		}
 	}
