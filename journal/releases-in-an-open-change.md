@@ -68,3 +68,19 @@ So the zone went straight, as [was decided](bug-released-below-a-ties-base.md).
 
 The checker now asks for no turn while the log permits a hand-operated switch to close, and the groups are off that mode's order. A tie with switchgear, or one that has only asked, excuses nothing.
 The margin can still be short in that state, and is reported as exposure to local control. Asking the operator whether the tie is open would close the gap, but a release would then wait for a person.
+
+## Side steps need no turn
+
+In seed 750578, people visited relays that answer in a second, while a fast trip was being entered and a leader was replaced. The reclosers went on reclosing for up to 1.2 s past the promised 5.
+Each was first taken back where it stood, after any other's move had been answered, and only then took its side step. Each of those grants took 2 s.
+
+| Rule | Seeds that fail, of 30 with the election at 0.2 to 5.1 s |
+|---|---|
+| As it was | 29 |
+| A relay that must wait is taken back on its side step, and such steps go together | 14. A relay whose turn had come still waited for another's move |
+| Every released relay on normal's default takes its side step first, and such steps go together | 0 |
+
+The price is one more write for a recloser that could have moved at once. `models/overtake` has that step. In `models/release` no change is open, so relays still move one at a time.
+
+Those people had changed nothing, and with no election the relays need no release. A new leader cannot tell such a visit from a choice that a restarted node has forgotten, until a grant has moved the relay in that boot (`expects`).
+That errs towards the person, and was left. The node would have to report that its boot had the group as the zone's before the visit.

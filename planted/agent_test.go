@@ -165,7 +165,7 @@ var agentRules = []rule{
 	without("GRANTS_NAME_OUT", "zone/EveryGrantSaysWhichRelayIsOut", grantHidesBypass),
 	without("WAIT_IN_DOUBT", "zone/ABypassThatIsRememberedKeepsTheModeUnknown", ignoreDoubt),
 	without("MEMORY_ONLY_DOUBTS", "zone/OnlyAnOperatorSaysWhetherARememberedRelayIsOut", believeMemory),
-	without("ONE_AT_A_TIME", "zone/ReleasedRelaysMoveOneAtATime", change{"zone", " || pe.movingBeside(r) != switching.Nobody {", " {"}),
+	without("ONE_AT_A_TIME", "zone/ReleasedRelaysMoveOneAtATime", change{"zone", "if pe.movingBeside(r) != switching.Nobody && ", "if false && "}),
 	without("RELEASE_IN_LOG", "zone/AReleaseActsOnlyOnceItIsLogged", change{"zone", " && slices.Contains(pe.log.saved.Released, *pe.at[r].release)", " && !slices.Contains([]int{}, r)"}),
 	without("RELEASE_IN_LOG", "AReleaseWaitsForTheRelayAheadUnderAnyLeader", change{"zone", "range pe.log.saved.Released {", "range pe.log.saved.Released[:0] {"}),
 	without("HOLD_REVOKES", "ATieDoesNotCloseOverARelayInLocalControl", change{"zone", " && !sw.people.anyLocal() && !sw.ways.doubts(sw.modes.goal())", " && !sw.ways.doubts(sw.modes.goal())"}),

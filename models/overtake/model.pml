@@ -129,6 +129,7 @@ init {
 		:: theirs[r] -> released[r] = 1
 		:: silent[r] -> silent[r] = 0
 		:: released[r] -> turnOrDraw(); when(to != WAITS, move())
+		:: released[r] && entering && group[r] == 0 -> to = 0; move() /* its side step, which is the same group here */
 		:: entering = !entering
 		fi;
 		checkProgress();

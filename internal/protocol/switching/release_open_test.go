@@ -22,7 +22,8 @@ func inAChange(d switching.Direction, groups ...plan.Group) switching.Standing {
 	return s
 }
 
-// While a mode is being entered, a relay that has to wait on `normal`'s default is taken back where it stands, so that it can take its side step.
+// While a mode is being entered, a released relay on `normal`'s default takes its side step at once, even while another is moving. If it has
+// none and must wait, it is taken back where it stands.
 //
 //reference:protocol People at relays
 func TestAReleasedRelayThatMustWaitIsTakenBackWhereItStands(t *testing.T) {

@@ -14,7 +14,7 @@ import (
 )
 
 // A release is about one choice of a person who has left. It is void at once, or else it is logged, and stands until the relay
-// is back or that choice is no longer the last. Released relays move one at a time, by the rule in switching/release.go.
+// is back or that choice is no longer the last. Released relays change their curves one at a time, by the rule in switching/release.go.
 
 // restore takes an operator's releases of relays.
 func (pe *people) restore(m *link.Message, ask *wire.Ask) {
@@ -198,14 +198,24 @@ func (pe *people) movingBeside(r int) int {
 	return switching.Nobody
 }
 
+// onlyStopsReclosing reports whether a move is to a one-shot copy of normal's default, in a change that is entering its mode.
+// That is safe at any time, so it neither waits for another released relay nor holds one up.
+func (pe *people) onlyStopsReclosing(r int, from, to plan.Group) bool {
+	fromNormal := pe.modes.phase == node.Entering && from == pe.zone.Relays[r].Default()
+	return fromNormal && to != plan.Inactive && to == pe.zone.OneShotStep(pe.modes.in, r)
+}
+
 // putBack returns the grant for a relay that is a person's, if any may go now.
 func (pe *people) putBack(now node.Time, r int) offer {
 	relay := &pe.leases.relays[r]
 	steady := pe.modes.in == pe.log.saved.Modes.In && pe.modes.phase == pe.log.saved.Modes.Phase
-	if !pe.released(r) || relay.report.Busy || !steady || pe.movingBeside(r) != switching.Nobody {
+	if !pe.released(r) || relay.report.Busy || !steady {
 		return offer{}
 	}
 	at, group := relay.report.Group, pe.turn(r).Group
+	if pe.movingBeside(r) != switching.Nobody && !pe.onlyStopsReclosing(r, at, group) {
+		return offer{}
+	}
 	named := group != plan.Inactive && (group == at || group == pe.log.certificate.Groups[r])
 	// Its default may be slower than a backup's lease allows for.
 	if !named || pe.modes.change == nil && !pe.leases.ended(now) {
@@ -219,8 +229,9 @@ func (pe *people) putBack(now node.Time, r int) offer {
 func (pe *people) notePutBack(r int, o offer) {
 	p, relay := &pe.at[r], &pe.leases.relays[r]
 	node.Assert(pe.released(r), "a person's relay moves only on a logged release")
-	node.Assert(pe.movingBeside(r) == switching.Nobody, "released relays move one at a time")
-	if o.group != o.from {
+	sameCurves := pe.onlyStopsReclosing(r, o.from, o.group)
+	node.Assert(sameCurves || pe.movingBeside(r) == switching.Nobody, "released relays change their curves one at a time")
+	if o.group != o.from && !sameCurves {
 		p.puttingBack = relay.number
 	}
 	pe.modes.allow(r, relay.number, o.group)

@@ -11,3 +11,8 @@ func TestAReleasedRelayKeepsItsTurnBesideATieInFastTrip(t *testing.T) {
 func TestReleasingSlowRelaysMakesNoOtherReclose(t *testing.T) {
 	requireHoldsOnManySeeds(t, "testdata/slow-relays-are-released-in-fast-trip-head.toml")
 }
+
+// Each answer takes a second, so the reclosers cannot take their side steps one after another.
+func TestReleasedSlowRelaysStopReclosingTogether(t *testing.T) {
+	requireHoldsOnManySeeds(t, "testdata/slow-relays-are-released-after-an-election.toml")
+}
