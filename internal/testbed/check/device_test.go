@@ -163,6 +163,20 @@ func TestAWriteThatItsNodeWaitsForIsNoExposure(t *testing.T) {
 	require.ErrorContains(t, s.active(tail, 2, node.CauseGrant).wait(ms).end().Broken(), "was moved to group 2, out of fast-trip")
 }
 
+// Its node has selected the default, and finds the relay there after the boot.
+func TestALossOfPowerInAHiddenPickupMayCostAPassOnceTheTimerIsOverdue(t *testing.T) {
+	excused := func(kind string, left time.Duration) bool {
+		s := begin(t, heartbeats).cut(head).fail(kind, head).strike(900, 900).do(history.Pickup, head)
+		s.add(history.Record{Kind: history.Leased, Node: head, Until: s.now + left}).wait(100 * ms)
+		s.do(history.Dropout, head).do(history.PowerOff, head).clear().wait(second).active(head, 2, node.CauseStart)
+		s.add(history.Record{Kind: history.Heal, ID: 2}).heal().wait(11 * second)
+		return !strings.Contains(fmt.Sprint(s.end().Broken()), "head [r0.0] is on group 2")
+	}
+	require.True(t, excused("stuck_pickup", 50*ms))
+	require.False(t, excused("stuck_pickup", 150*ms), "its timer had not run out")
+	require.False(t, excused("clock", 50*ms), "its node saw the pickup")
+}
+
 // Its node takes the fallback for its own work, and so doubts the relay's logic.
 func TestAPickupThatBeganHiddenMayCostAPassAfterItsFailureHasEnded(t *testing.T) {
 	for kind, excused := range map[string]bool{"stuck_pickup": true, "clock": false} {
