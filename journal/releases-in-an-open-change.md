@@ -84,3 +84,12 @@ The price is one more write for a recloser that could have moved at once. `model
 
 Those people had changed nothing, and with no election the relays need no release. A new leader cannot tell such a visit from a choice that a restarted node has forgotten, until a grant has moved the relay in that boot (`expects`).
 That errs towards the person, and was left. The node would have to report that its boot had the group as the zone's before the visit.
+
+## What about 1,400 aimed scenarios showed
+
+They had slow relays in a fast trip, with people, and in the later ones a kill or a cut. The first seed's fault came twice in about 170 before its fix, and not again.
+
+- Twice, a relay of the zone's own was drawn, went straight to the first step that fitted, and that was normal's default. It now goes to the one-shot copy (`straight-in-fast-trip-head.toml`).
+- Once, a relay that answers in a second was cut off before its zone had heard that the person had left. Releases were refused until it had, and the relay stopped reclosing 5.4 s after the cut had healed.
+  That is a known issue. The checker counts from the healing, since the group is unchanged, whereas the node needs a release, since the person overtook a selection.
+- Once, such a relay's release met an election. That is in the same known issue, and was not traced further. It fails without these fixes too.
