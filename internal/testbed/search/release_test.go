@@ -1,6 +1,10 @@
 package search
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/epochrelay/epochrelay/internal/files/bugtest"
+)
 
 // Under the file's own seed, which TestRegressions plays, the tie's operator has leave to close it and has yet to do so.
 func TestAReleasedRelayKeepsItsTurnBesideATieInFastTrip(t *testing.T) {
@@ -15,4 +19,10 @@ func TestReleasingSlowRelaysMakesNoOtherReclose(t *testing.T) {
 // Each answer takes a second, so the reclosers cannot take their side steps one after another.
 func TestReleasedSlowRelaysStopReclosingTogether(t *testing.T) {
 	requireHoldsOnManySeeds(t, "testdata/slow-relays-are-released-after-an-election.toml")
+}
+
+func TestASlowRelayThatIsReleasedAmidFailuresStopsReclosingInTime(t *testing.T) {
+	bugtest.Open(t, "still reclosed")
+	requireHolds(t, "testdata/open/slow-relay-is-released-after-a-cut.toml")
+	requireHolds(t, "testdata/open/slow-relay-is-released-in-an-election.toml")
 }
