@@ -14,7 +14,7 @@ var (
 	narrowByOldAnswer = change{"switching", "if number >= p.granted ||", "if true ||"}
 	lapseWithoutDrift = change{"switching", "node.AtMost(min(report.Remaining, relay.lease))", "min(report.Remaining, relay.lease)"}
 	putBackAnywhere   = change{"switching", "func (s Standing) Turn(r int) Turn {", "func (s Standing) Turn(r int) Turn {\nif s.Open = false; true {\nreturn s.straight(r)\n}"}
-	waitWithAPerson   = change{"switching", "turn.Group == plan.Inactive && s.waitsInTheChange(r)", "false"}
+	waitWithAPerson   = change{"switching", "return entering && s.Relays[r].Theirs", "return false && entering && s.Relays[r].Theirs"}
 	countOnAPerson    = change{"switching", " && s.Relays[r].May[0] == s.Zone.Relays[r].Default()", ""}
 	overtakeAPerson   = change{"switching", "if !s.Open || group == plan.Inactive {", "if true {"}
 	ignoreStrays      = change{"switching", "return Turn{WaitsFor: stray, Draws: true}", "return goTo(p.path[p.end(s.Direction)])"}
