@@ -22,9 +22,12 @@ A frozen device was shown as fresh for 2.1 s in fast trip, and for up to 3.8 s i
 
 ## What was found
 
-One bug, by reading where the code asks for a hold and not for a tag. A tag did not turn a feeder round once a hand-operated tie had been asked for on its way back from fast trip.
+Two bugs, both by reading the code. A tag did not turn a feeder round once a hand-operated tie had been asked for on its way back from fast trip.
 The feeder reclosed, while the API said that it kept its fast trip. It is [fixed](what-a-control-room-must-know.md), with `TestATagTurnsAFeederRoundThoughATransferWaitsForItsReturn`.
 The search had not found it, and has no planted bug for it yet.
+
+After a lost log, `unprotected` left out a feeder whose fast trip was stalled, with 4.8 km still slow. Its order had no id and was lost, but it had a leader, so it was not among the unknown either.
+A feeder that does not know its order now is: `TestAFeederThatHasLostItsOrderIsNotTakenToNeedNone`. A tag did outlast a lost log, and a `begin` in normal.
 
 ## False alarms
 
@@ -38,7 +41,6 @@ Forged records failed every check but those of `totals` and of panics, for which
 ## Leads that were not followed
 
 - Delayed and reordered beats on real processes, and devices that take 100 ms.
-- Tags beside switchgear, islands, a waiver or a lost log.
+- Tags beside switchgear, islands or a waiver.
 - A relay that is bypassed for maintenance may be one that the fast trip cannot spare. By the code, a later order for fire then stops no recloser.
-- `unprotected` may leave out a feeder whose order with no id was lost with its log, and not name it as unknown.
 - One return of an old disk on five servers cost 44 fallbacks, just as other runs were starting on the same cores. Three repeats cost none.

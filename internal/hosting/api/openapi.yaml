@@ -373,7 +373,7 @@ paths:
                 required: [ordered, unknown, km, zones]
                 properties:
                   ordered: {type: integer, description: How many feeders are under such an order}
-                  unknown: {type: array, items: {type: string}, description: "Other feeders that are not heard, and so may be under one"}
+                  unknown: {type: array, items: {type: string}, description: "Other feeders that are not heard, or have lost their log and not found their mode, and so may be under one"}
                   km: {type: number}
                   zones: {type: array, items: {$ref: "#/components/schemas/Unprotected"}}
         default: {$ref: "#/components/responses/Failure"}

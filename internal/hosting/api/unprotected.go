@@ -40,7 +40,7 @@ func (s *Server) exportUnprotected(c *call) (any, error) {
 		}
 	}
 	for _, name := range all.Unknown {
-		table.Row(name, "", "", "", "", "", "", "no leader answers, so it is not known whether it is under an order")
+		table.Row(name, "", "", "", "", "", "", "no leader answers or its log was lost, so it is not known whether it is under an order")
 	}
 	err = table.Flush()
 	return document(csvType, text.Bytes()), err

@@ -39,7 +39,7 @@ function unprotectedView({ ordered, unknown, km: length, zones }) {
     z.sections.map(section => row(sectionCells(z.zone, section), false))]);
   return html('div', { class: 'spaced' }, panel([`Lines not in fast trip${id ? `, of the order ${id}` : ''}`, html('span', { class: 'actions' }, html('button', { onclick: download }, 'Lines as CSV'))],
     html('div', {}, linesExport.answer),
-    html('div', {}, unknown.length > 0 && html('p', { class: 'verdict' }, `No leader answers in ${feeders(unknown.length)} that may be under an order too: ${shorten(unknown.join(', '), 200)}`)),
+    html('div', {}, unknown.length > 0 && html('p', { class: 'verdict' }, `No leader answers, or the log was lost, in ${feeders(unknown.length)} that may be under an order too: ${shorten(unknown.join(', '), 200)}`)),
     html('p', { id: 'lines', class: `verdict ${zones.length === 0}` }, ordered === 0 ? 'No feeder that is heard is ordered into fast trip.'
       : zones.length === 0 ? `Every line of the ${feeders(ordered)} ordered is in fast trip.` : `${km(length)} on ${number(zones.length)} of the ${feeders(ordered)} ordered.`),
     zones.length > 0 && html('table', { id: 'unprotected' }, html('tr', {}, sectionHeadings.map(text => html('th', {}, text))), rows),

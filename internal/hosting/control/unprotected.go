@@ -12,7 +12,7 @@ import (
 
 // Unprotected lists the lines that are under an order for a day of fire risk, and are not known to be in fast trip.
 type Unprotected struct {
-	// Ordered counts the feeders under such an order. Unknown names those others that are not heard, and so may be under one too.
+	// Ordered counts the feeders under such an order. Unknown names those others that are not heard or have lost their log, and so may be under one too.
 	Ordered int      `json:"ordered"`
 	Unknown []string `json:"unknown"`
 	Km      float64  `json:"km"`
@@ -30,7 +30,7 @@ func (d *Client) Unprotected(ctx context.Context, id string) Unprotected {
 	for i, z := range d.Watcher.InService {
 		now := d.Watcher.GiveWay(i)
 		if !describe.WantsFireMode(z, d.Standing.OrdersOf(z, read), id) {
-			if z.State(now, read) != picture.Live {
+			if z.State(now, read) != picture.Live || z.OrderedMode() == nil {
 				all.Unknown = append(all.Unknown, z.Plan.Name)
 			}
 			continue

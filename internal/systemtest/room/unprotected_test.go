@@ -69,3 +69,16 @@ func TestTheLinesThatAHeldUpFastTripLeavesAreListed(t *testing.T) {
 		require.InDelta(t, whole, lines().Km, 0.02, "nothing is known of a feeder with no leader")
 	})
 }
+
+func TestAFeederThatHasLostItsOrderIsNotTakenToNeedNone(t *testing.T) {
+	rig.InBubble(t, func(t *testing.T, w host.World) {
+		c := rig.RunningSideSteps(t, w)
+		silent, _ := c.LastAwaited()
+		c.Without(node.Relay(0, silent))
+		ctl(c, 3, "mode", "fast-trip", first(c))
+		c.LoseLog(0)
+		c.BeginRestored()
+		require.Nil(t, shown(c).OrderedMode)
+		require.Contains(t, rig.Decoded[control.Unprotected](c, "GET", "/v1/unprotected", "").Unknown, first(c))
+	})
+}
