@@ -47,8 +47,8 @@ func (c *central) shownAfter(r *round) (times []time.Duration) {
 }
 
 func (c *central) noteRounds() {
-	c.note("\n%-19s %7s %7s %7s %7s %7s %8s %8s %7s", "One order, in s", "Feeders", "Median", "99%", "All", "Added", "Held up", "Stopped", "Listed")
-	c.note("%-19s %7s %7s %7d %7d %7d %8s %8d %7d", "Goal", "", "", 10, 30, 15, "", 15, 30)
+	c.note("\n%-19s %7s %7s %7s %7s %7s %7s %8s %8s %7s", "One order, in s", "Feeders", "Median", "90%", "99%", "All", "Added", "Held up", "Stopped", "Listed")
+	c.note("%-19s %7s %7s %7s %7d %7d %7d %8s %8d %7d", "Goal", "", "", "", 10, 30, 15, "", 15, 30)
 	var plain float64
 	for i, r := range c.rounds {
 		times := c.shownAfter(r)
@@ -60,7 +60,7 @@ func (c *central) noteRounds() {
 		if i == 0 {
 			plain = within(100)
 		}
-		c.note("%-19s %7d %7.1f %7.1f %7.1f %7.1f %8d %8.1f %7.1f", r.name, len(times), within(50), within(99), within(100), within(100)-plain,
+		c.note("%-19s %7d %7.1f %7.1f %7.1f %7.1f %7.1f %8d %8.1f %7.1f", r.name, len(times), within(50), within(90), within(99), within(100), within(100)-plain,
 			len(r.list)-len(times), r.stopped.Seconds(), r.settled.Sub(r.given).Seconds())
 	}
 }
