@@ -7,6 +7,8 @@ import (
 	"net/netip"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 // link is what a datagram meets, one way.
@@ -84,9 +86,20 @@ func (c *carrier) carry(front *net.UDPConn, to int, address netip.AddrPort) {
 		}
 		if rand.Float64() >= way.loss {
 			datagram := bytes.Clone(buffer[:size])
-			time.AfterFunc(way.delay+rand.N(way.jitter), func() { _, _ = c.fronts[from][port].WriteToUDPAddrPort(datagram, address) })
+			time.AfterFunc(way.delay+rand.N(way.jitter), func() { send(c.fronts[from][port], datagram, address) })
 		}
 	}
+}
+
+// send loses a datagram rather than wait. A UDPConn's own writes take turns, and would queue without bound behind a busy server.
+func send(front *net.UDPConn, datagram []byte, to netip.AddrPort) {
+	raw, err := front.SyscallConn()
+	if err != nil {
+		return
+	}
+	_ = raw.Control(func(socket uintptr) {
+		_ = unix.Sendto(int(socket), datagram, 0, &unix.SockaddrInet4{Addr: to.Addr().As4(), Port: int(to.Port())})
+	})
 }
 
 func (c *carrier) close() {
