@@ -40,7 +40,9 @@ type deployment struct {
 	processes map[process]*exec.Cmd
 	// spent is the processor time of those that have been killed.
 	spent [kinds]float64
-	apis  int
+	// mostCores is how many a machine of each kind has, if not all of this one's.
+	mostCores [kinds]int
+	apis      int
 	// desk has the addresses of the APIs that the operator uses, with commas between.
 	desk string
 	api  *api.Client
@@ -290,14 +292,27 @@ func (d *deployment) launch(m int, unit, program string, args ...string) error {
 	defer func() { _ = log.Close() }()
 	cmd := exec.Command(filepath.Join(d.programs, program), args...)
 	cmd.Env, cmd.Stderr, cmd.SysProcAttr = os.Environ(), log, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	p := process{m, args[0]}
 	for _, line := range environment.FindAllSubmatch(text, -1) {
-		cmd.Env = append(cmd.Env, strings.Fields(string(line[1]))...)
+		for setting := range strings.FieldsSeq(string(line[1])) {
+			cmd.Env = append(cmd.Env, withinCores(setting, d.mostCores[p.kind()]))
+		}
 	}
 	if err := cmd.Start(); err != nil {
 		return err
 	}
-	d.processes[process{m, args[0]}] = cmd
+	d.processes[p] = cmd
 	return nil
+}
+
+// withinCores lowers a setting of GOMAXPROCS to a limit. Zero is no limit.
+func withinCores(setting string, most int) string {
+	const form = "GOMAXPROCS=%d"
+	var asked int
+	if _, err := fmt.Sscanf(setting, form, &asked); err != nil || most == 0 {
+		return setting
+	}
+	return fmt.Sprintf(form, min(asked, most))
 }
 
 func (d *deployment) kill(p process) {
