@@ -86,13 +86,13 @@ func (c *carrier) carry(front *net.UDPConn, to int, address netip.AddrPort) {
 		}
 		if rand.Float64() >= way.loss {
 			datagram := bytes.Clone(buffer[:size])
-			time.AfterFunc(way.delay+rand.N(way.jitter), func() { send(c.fronts[from][port], datagram, address) })
+			time.AfterFunc(way.delay+rand.N(way.jitter), func() { passOn(c.fronts[from][port], datagram, address) })
 		}
 	}
 }
 
-// send loses a datagram rather than wait. A UDPConn's own writes take turns, and would queue without bound behind a busy server.
-func send(front *net.UDPConn, datagram []byte, to netip.AddrPort) {
+// passOn loses a datagram rather than wait. A UDPConn's own writes take turns, and would queue without bound behind a busy server.
+func passOn(front *net.UDPConn, datagram []byte, to netip.AddrPort) {
 	raw, err := front.SyscallConn()
 	if err != nil {
 		return
