@@ -26,3 +26,12 @@ func TestASlowRelayThatIsReleasedAmidFailuresStopsReclosingInTime(t *testing.T) 
 	requireHolds(t, "testdata/open/slow-relay-is-released-after-a-cut.toml")
 	requireHolds(t, "testdata/open/slow-relay-is-released-in-an-election.toml")
 }
+
+func TestLeasesEndInTimeBesideAQuietRelay(t *testing.T) {
+	for _, name := range []string{"person-at-a-quiet-relay", "wrong-stamp-in-a-quiet-relay"} {
+		t.Run(name, func(t *testing.T) {
+			bugtest.Open(t, "was still leased")
+			requireHolds(t, "testdata/open/"+name+".toml")
+		})
+	}
+}
