@@ -5,7 +5,68 @@
 Does `examples/central/play.sh 3600` meet its goals, also when a centre is lost? If not, is that the work, the tail or the waiting?
 [Smaller runs](central-example.md) had four shared cores, which 900 feeders overloaded. The example runs on one machine, so this needs one with 32 cores and nothing else to do.
 
-## The example's own limits
+## Method
 
-- Its carrier sent each server's datagrams through one lock. At 200,000 a second they queued there, in 6 GB, and the zones could not be begun.
-- Each of the 19 servers took the machine's cores for its own, which made 544 loops. The first order then took 174 s and failed. With 6 cores for agents and 2 for relays' nodes it took 24 s.
+The machine had 32 virtual EPYC cores, 62 GB and one disk. It ran 19 servers, two APIs, 20,000 emulators and the links between them all. Each figure is of one run, with seed 7.
+`perf` sampled each core 29 times a second. Planning took about a minute, and the servers' folders 17 GB.
+
+## Two runs failed
+
+Both were of 7c4fa5c9.
+
+1. **The zones could not be begun** in 2 minutes. The example's carrier sent each server's datagrams through one lock. At 200,000 a second they queued there, in 6 GB. It now sends from several cores.
+2. **The first order collapsed.** Each server took the machine's cores for its own, which made 544 loops. Beats and the ration of canvasses are for each loop, so the servers took 17 cores with nothing to do.
+   In the order the cores were full, and the carrier lost up to half of the datagrams. There were 5,360 elections, and the last move came after 54 s. A server of agents now gets 6 cores, and one of relays' nodes 2.
+
+No write was stale or out of order in the second, and no feeder was wrongly shown as protected. But **it gave two wrong answers, which are the product's and were not mended here**:
+
+- The history had 132 periods as `normal` though relays had moved for the order, up to 8.9 s before the period's end. A relay completes a certificate from the followers' signatures,
+  but the record dates an epoch by when its leader does. That is the likely cause, and was not confirmed. The old state should probably end when the epoch was proposed.
+- For 2 minutes, `ctl orders` said that a feeder "waits for leases to end, or for its relays to be read", and did not name its dead modem. Its leader and that relay's serving node had changed meanwhile. The cause was not found.
+
+## The third run
+
+It is of c7533672 with those two mends. Every answer was right: 203,471 moves, 186,032 periods and 1,145,436 showings of a feeder as protected. Times are in seconds, and misses are bold.
+
+| | Measured | Goal |
+|---|---|---|
+| 99% and all shown in fast trip | **17.9**, 21.9 | 10, 30 |
+| The same with half a region dark | **17.2**, 21.2 | 10, 30 |
+| Reclosing stopped beside dead modems, in those two | 13.0, 13.0 | 15 |
+| The same with a centre dead, cut off or frozen | 13.6, **23.9**, **17.2** | 15 |
+| Added by a centre that is dead, cut off or frozen | -0.2, 8.2, 3.9, with no stale write | 15 |
+| All shown, in those three | 21.8, 30.1, 25.8 | |
+| 1,959 modems that return together | 18.2 | 60 |
+| Silence shown | 49.2 | 60 |
+| A recloser's month, and a dead modem's, MB | 22.0, **76.6** | 25 |
+| Idle cores, and Mbit/s among the servers | **9.3**, **129** | 6, 50 |
+| `deploy` after a change of one device | 8.5 | 10 |
+
+A lost centre adds little partly because the first order is slow. The TUN devices also overflowed: they dropped 3,400 packets in the first order, and 270,000 when the west was cut off, on top of the stated 1%.
+
+## Where the time goes
+
+| The first order, in s | Half | 90% | 99% | The last |
+|---|---|---|---|---|
+| A feeder's first relay has moved | 2.9 | 9.2 | 10.4 | 11.2 |
+| Its last relay has moved | 7.8 | 13.9 | 16.3 | 20.8 |
+| It is shown in fast trip | 10.1 | 14.8 | 17.9 | 21.9 |
+| The limit | 5 | 5 | 8 | 9 |
+
+The moves are of all feeders, and the showings of those with every relay in reach. The limit is [1.4 s for each wave](central-example.md), and 0.9 s to wake the modems and read an API.
+The order took about 145 core-seconds above the idle load, which 32 cores could hide behind those waves.
+
+| Cores: computing, sending, disk | The order's first 15.6 s | Idle, in fast trip |
+|---|---|---|
+| Agents | 10.6, 0.8, 0.9 | 6.1, 0.4, 0.4 |
+| Relays' nodes | 3.9, 0.6, 0.4 | 0.9, 0.1, 0.1 |
+| APIs | 1.3, 0.1, 0 | 0.8, 0.1, 0 |
+| The example: carrier, watchers, modems and emulators | 3.8, 1.8, 0 | 1.4, 0.7, 0 |
+| Unused | 7.5 | 20.7 |
+
+**The last were last because they began late.** The first 90% waited 3.6 s for a first move and took 4.5 s more. The last 10% waited 9.5 s and took 5.5 s more.
+By fifths of the list, the median first move came at 1.8, 2.1, 2.8, 5.3 and 9.2 s. An API gives an order to 60 zones at a time, in the order of the list, and that slows down once the first feeders' moves fill the cores.
+`ctl`'s wait of 5 s ended before every zone had the order. Certifying all zones before the moves compete with that is the first thing to try.
+
+**Idle agents are mostly woken by their own timers**, for 3.3 of their 6.9 cores. Leaders' steps take 1.2 of that, and reviewing the pledges before each beat 0.7.
+Datagrams that arrive take 1.1, the record's copier 0.9, Go's scheduler 0.6 and sending 0.4. The review also takes 1.5 cores during an order.

@@ -20,7 +20,7 @@ Planning 3,600 feeders takes 13 minutes of one core, and uses every core.
 
 ## Figures
 
-Each column is one run on four cores of a shared machine, which also ran the emulators. Full size has not been run here. Every answer was right in all of them.
+Each column is one run on four cores of a shared machine, which also ran the emulators. [Full size](central-at-full-size.md) has its own entry. Every answer was right in all of them.
 
 | | 300 feeders, b8375791: polled, no standbys | 300, ed83490d | 900, 90df20c8: cores overloaded | Goal |
 |---|---|---|---|---|
