@@ -24,27 +24,31 @@ No write was stale or out of order in the second, and no feeder was wrongly show
   but the record dates an epoch by when its leader does. That is the likely cause, and was not confirmed. The old state should probably end when the epoch was proposed.
 - For 2 minutes, `ctl orders` said that a feeder "waits for leases to end, or for its relays to be read", and did not name its dead modem. Its leader and that relay's serving node had changed meanwhile. The cause was not found.
 
-## The third run
+## Four runs with those mends
 
-It is of c7533672 with those two mends. Every answer was right: 203,471 moves, 186,032 periods and 1,145,436 showings of a feeder as protected. Times are in seconds, and misses are bold.
+Every answer was right in all of them. One at full size has 203,000 moves, over 186,000 periods, and 1.1 million showings of a feeder as protected. Times are in seconds, and misses are bold.
+Only the first column was profiled. The last counted idle costs for 50 s, and the others for 100.
 
-| | Measured | Goal |
-|---|---|---|
-| 99% and all shown in fast trip | **17.9**, 21.9 | 10, 30 |
-| The same with half a region dark | **17.2**, 21.2 | 10, 30 |
-| Reclosing stopped beside dead modems, in those two | 13.0, 13.0 | 15 |
-| The same with a centre dead, cut off or frozen | 13.6, **23.9**, **17.2** | 15 |
-| Added by a centre that is dead, cut off or frozen | -0.2, 8.2, 3.9, with no stale write | 15 |
-| All shown, in those three | 21.8, 30.1, 25.8 | |
-| 1,959 modems that return together | 18.2 | 60 |
-| Silence shown | 49.2 | 60 |
-| A recloser's month, and a dead modem's, MB | 22.0, **76.6** | 25 |
-| Idle cores, and Mbit/s among the servers | **9.3**, **129** | 6, 50 |
-| `deploy` after a change of one device | 8.5 | 10 |
+| Feeders, and the product's commit | 3,600, c7533672 | 3,600, 2a8b3b97 | 1,800, c7533672 | 900, 2a8b3b97 | Goal |
+|---|---|---|---|---|---|
+| 99% and all shown in fast trip | **17.9**, 21.9 | **15.0**, 18.7 | **12.0**, 13.8 | **10.7**, 12.5 | 10, 30 |
+| The same with half a region dark | **17.2**, 21.2 | **18.2**, 21.7 | **11.0**, 12.8 | **11.5**, 12.4 | 10, 30 |
+| Reclosing stopped beside dead modems, in those two | 13.0, 13.0 | 10.2, 13.5 | 5.6, 4.5 | 4.8, 8.2 | 15 |
+| The same with a centre dead, cut off or frozen | 13.6, **23.9**, **17.2** | 14.2, **24.7**, **18.3** | 12.2, **18.6**, 11.7 | 10.5, 12.6, 10.0 | 15 |
+| Added by those three, with no stale write | -0.2, 8.2, 3.9 | 2.2, 11.5, 6.4 | 4.2, 10.2, 6.0 | 3.5, 8.2, 5.4 | 15 |
+| All shown, in those three | 21.8, 30.1, 25.8 | 20.9, 30.2, 25.1 | 17.9, 24.0, 19.8 | 16.0, 20.7, 17.9 | |
+| Half a region's modems return together | 18.2 | 17.4 | 14.6 | 11.8 | 60 |
+| Silence shown | 49.2 | 50.7 | 49.0 | 51.7 | 60 |
+| A recloser's month, and a dead modem's, MB | 22.0, **76.6** | 22.2, **75.5** | 22.0, **72.9** | 22.9, **99.7** | 25 |
+| Idle cores, and Mbit/s among the servers | **9.3**, **129** | **8.9**, **126** | 5.6, **68** | 2.8, 35 | 6, 50 at full size |
+| `deploy` after a change of one device | 8.5 | 9.6 | 4.4 | 2.5 | 10 |
 
-A lost centre adds little partly because the first order is slow. The TUN devices also overflowed: they dropped 3,400 packets in the first order, and 270,000 when the west was cut off, on top of the stated 1%.
+Full size holds, but no size met the 10 s. The two runs at full size differ by no more than two orders of one run do, so the second shows no gain.
+A lost centre adds little partly because the first order is slow. In the first column the TUN devices also overflowed: they dropped 3,400 packets in the first order, and 270,000 when the west was cut off, on top of the stated 1%.
 
 ## Where the time goes
+
+This is of the first column.
 
 | The first order, in s | Half | 90% | 99% | The last |
 |---|---|---|---|---|
@@ -65,7 +69,8 @@ The order took about 145 core-seconds above the idle load, which 32 cores could 
 | Unused | 7.5 | 20.7 |
 
 **The last were last because they began late.** The first 90% waited 3.6 s for a first move and took 4.5 s more. The last 10% waited 9.5 s and took 5.5 s more.
-By fifths of the list, the median first move came at 1.8, 2.1, 2.8, 5.3 and 9.2 s. An API gives an order to 60 zones at a time, in the order of the list, and that slows down once the first feeders' moves fill the cores.
+By fifths of the list, the median first move came at 1.8, 2.1, 2.8, 5.3 and 9.2 s. With 1,800 feeders those medians were within 2.2 s.
+An API gives an order to 60 zones at a time, in the order of the list. That probably slows down once the first feeders' moves fill the cores, but certification was not timed.
 `ctl`'s wait of 5 s ended before every zone had the order. Certifying all zones before the moves compete with that is the first thing to try.
 
 **Idle agents are mostly woken by their own timers**, for 3.3 of their 6.9 cores. Leaders' steps take 1.2 of that, and reviewing the pledges before each beat 0.7.
