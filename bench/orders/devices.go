@@ -5,7 +5,7 @@ import (
 	"log/slog"
 	"path/filepath"
 
-	"github.com/epochrelay/epochrelay/internal/hosting/service"
+	"github.com/epochrelay/epochrelay/internal/hosting/nodeconfig"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/achieved"
 	"github.com/epochrelay/epochrelay/internal/testbed/emulate"
@@ -20,7 +20,7 @@ func (d *deployment) emulate() error {
 	log := slog.New(slog.NewJSONHandler(d.deviceLog, nil))
 	d.devices = map[string]*emulate.Bench{}
 	for _, file := range configs {
-		c, err := service.Load(file)
+		c, err := nodeconfig.Load(file)
 		if err != nil {
 			return err
 		}

@@ -18,7 +18,7 @@ import (
 	"github.com/epochrelay/epochrelay/internal/files/sweeptest"
 	"github.com/epochrelay/epochrelay/internal/hosting/api"
 	"github.com/epochrelay/epochrelay/internal/hosting/host/hosttest"
-	"github.com/epochrelay/epochrelay/internal/hosting/service"
+	"github.com/epochrelay/epochrelay/internal/hosting/nodeconfig"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/testbed/emulate"
@@ -67,7 +67,7 @@ func deployTwoAPIs(t *testing.T, served bool, more ...string) *desks {
 	d := deployFrom(t, served, example, hosts, "[asor]")
 	d.desks = &desks{deployment: d, relays: map[node.ID]*emulate.Bench{}}
 	for _, file := range d.configs {
-		c, err := service.Load(file)
+		c, err := nodeconfig.Load(file)
 		require.NoError(t, err)
 		if c.Relay != nil {
 			relay := emulate.NewBench(emulate.SpecFor(*c.Relay), slog.New(slog.DiscardHandler))

@@ -13,7 +13,7 @@ import (
 	"github.com/epochrelay/epochrelay/internal/hosting/deploy"
 	"github.com/epochrelay/epochrelay/internal/hosting/host/hosttest"
 	"github.com/epochrelay/epochrelay/internal/hosting/keys"
-	"github.com/epochrelay/epochrelay/internal/hosting/service"
+	"github.com/epochrelay/epochrelay/internal/hosting/nodeconfig"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
 
@@ -109,13 +109,13 @@ func keysAgree(t *testing.T, dir string) {
 	d, err := deploy.Open(filepath.Join(dir, "site"))
 	require.NoError(t, err)
 	own := map[node.ID]keys.Public{}
-	var configs []*service.Config
+	var configs []*nodeconfig.Config
 	for machine, nodes := range d.Machines {
 		for _, id := range nodes {
 			key, err := keys.Load(filepath.Join(d.Folder(machine), keys.FileName(id)), id)
 			require.NoError(t, err)
 			own[id] = key.Public()
-			if c, err := service.Load(d.ConfigFile(machine, id)); d.Rollout == nil || !os.IsNotExist(err) {
+			if c, err := nodeconfig.Load(d.ConfigFile(machine, id)); d.Rollout == nil || !os.IsNotExist(err) {
 				require.NoError(t, err)
 				configs = append(configs, c)
 			}

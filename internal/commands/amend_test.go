@@ -13,7 +13,7 @@ import (
 
 	"github.com/epochrelay/epochrelay/internal/commands"
 	"github.com/epochrelay/epochrelay/internal/hosting/deploy"
-	"github.com/epochrelay/epochrelay/internal/hosting/service"
+	"github.com/epochrelay/epochrelay/internal/hosting/nodeconfig"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/testbed/scenario"
 )
@@ -37,7 +37,7 @@ func TestNodesKeepTheirNamesAndPortsThroughAnAmendmentAndALaterRollout(t *testin
 		require.NoError(t, err)
 		places := map[string]string{}
 		for _, id := range d.Machines["farm"] {
-			c, err := service.Load(d.ConfigFile("farm", id))
+			c, err := nodeconfig.Load(d.ConfigFile("farm", id))
 			require.NoError(t, err)
 			places[c.Site.Site.Name] = id.String() + " " + c.Listen
 		}

@@ -12,7 +12,7 @@ import (
 
 	"github.com/epochrelay/epochrelay/internal/files"
 	"github.com/epochrelay/epochrelay/internal/hosting/backup"
-	"github.com/epochrelay/epochrelay/internal/hosting/service"
+	"github.com/epochrelay/epochrelay/internal/hosting/nodeconfig"
 )
 
 func init() { subcommands = append(subcommands, newBackup, newRestore) }
@@ -26,7 +26,7 @@ func newBackup() *cobra.Command {
 		Use:   "backup SITE DATA... --inventory INVENTORY.toml --passphrase-file FILE --out FILE",
 		Short: "Put all that cannot be made again into one encrypted file",
 		Long: "Back up the deployment in SITE with its keys and inventory, and each zone's log and record.\n" +
-			"Each DATA is the " + service.StateFolder + " of a machine that has agents, or a fresh copy of it. The nodes may run meanwhile.\n\n" +
+			"Each DATA is the " + nodeconfig.StateFolder + " of a machine that has agents, or a fresh copy of it. The nodes may run meanwhile.\n\n" +
 			"The folders are taken to be as of now, so copy them just before. Until the zones are begun, add --partial.",
 		Args: cobra.MinimumNArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
@@ -78,7 +78,7 @@ func newRestore() *cobra.Command {
 				printNotes(cmd, []string{fmt.Sprintf("the backup lacks these files, or has them damaged, as kept in %s. Give epochrelay deploy again before you install anything:\n  %s",
 					filepath.Join(out, backup.DamagedFolder), strings.Join(restored.Missing, "\n  "))})
 			}
-			fmt.Fprintf(cmd.OutOrStdout(), afterRestore, restored.Taken.Format(time.RFC3339), filepath.Join(out, backup.DataFolder), service.StateFolder, filepath.Join(out, backup.SiteFolder))
+			fmt.Fprintf(cmd.OutOrStdout(), afterRestore, restored.Taken.Format(time.RFC3339), filepath.Join(out, backup.DataFolder), nodeconfig.StateFolder, filepath.Join(out, backup.SiteFolder))
 			return nil
 		},
 	}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/epochrelay/epochrelay/internal/hosting/api"
 	"github.com/epochrelay/epochrelay/internal/hosting/inventory"
+	"github.com/epochrelay/epochrelay/internal/hosting/nodeconfig"
 	"github.com/epochrelay/epochrelay/internal/hosting/service"
 	"github.com/epochrelay/epochrelay/internal/protocol/relay"
 )
@@ -36,7 +37,7 @@ Exit status 1 means that the relay failed.`,
 			if !bypassed {
 				return errors.New("the test puts the relay on every group, whatever its neighbours are on: bypass it, and then give --bypassed")
 			}
-			c, err := service.Load(args[0])
+			c, err := nodeconfig.Load(args[0])
 			if err != nil {
 				return err
 			}
@@ -69,7 +70,7 @@ Exit status 1 means that the relay failed.`,
 }
 
 // commissionModes tests no lease.
-func commissionModes(cmd *cobra.Command, c *service.Config, bench *service.Bench) error {
+func commissionModes(cmd *cobra.Command, c *nodeconfig.Config, bench *service.Bench) error {
 	fmt.Fprintf(cmd.OutOrStdout(), "Only the modes of %s are tested.\n", c.Name)
 	if err := bench.CheckLink(c.Relay.WriteBound); err != nil {
 		return broken(fmt.Errorf("%s failed: %w", c.Name, err))
@@ -81,7 +82,7 @@ func commissionModes(cmd *cobra.Command, c *service.Config, bench *service.Bench
 	return nil
 }
 
-func watchRelay(cmd *cobra.Command, c *service.Config, bench *service.Bench, test func(relay.Spec, relay.Bench, func(string)) error) error {
+func watchRelay(cmd *cobra.Command, c *nodeconfig.Config, bench *service.Bench, test func(relay.Spec, relay.Bench, func(string)) error) error {
 	if err := test(c.Spec(), bench, func(step string) { fmt.Fprintln(cmd.OutOrStdout(), step) }); err != nil {
 		return broken(fmt.Errorf("%s failed: %w", c.Name, err))
 	}
@@ -89,7 +90,7 @@ func watchRelay(cmd *cobra.Command, c *service.Config, bench *service.Bench, tes
 }
 
 // commission logs nothing if client is nil.
-func commission(cmd *cobra.Command, c *service.Config, bench *service.Bench, client *api.Client) error {
+func commission(cmd *cobra.Command, c *nodeconfig.Config, bench *service.Bench, client *api.Client) error {
 	out, digest := cmd.OutOrStdout(), fmt.Sprintf("%016x", c.Pass())
 	order := func(method string, body any) error {
 		answer, err := client.Do(cmd.Context(), method, "/v1/relays/"+url.PathEscape(c.Name)+"/pass?wait=30s", body)

@@ -17,6 +17,7 @@ import (
 	"github.com/epochrelay/epochrelay/internal/hosting/devices/gateway"
 	"github.com/epochrelay/epochrelay/internal/hosting/disk"
 	"github.com/epochrelay/epochrelay/internal/hosting/host/hosttest"
+	"github.com/epochrelay/epochrelay/internal/hosting/nodeconfig"
 	"github.com/epochrelay/epochrelay/internal/hosting/service"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/protocol/relay"
@@ -35,8 +36,8 @@ func onABench(t *testing.T, spec relay.Spec, knob string, adapt func(*gateway.De
 	profile.Direct, profile.TimeoutMS = false, 5000
 	adapt(&profile)
 	config = filepath.Join(dir, "r0.0.json")
-	require.NoError(t, files.ReplaceJSON(config, &service.Config{
-		Version: service.Version, Node: node.Relay(0, 0), Name: "R1", Listen: host, Key: "r0.0.key", Plan: strings.Repeat("a", 64), Relay: &spec, Device: &profile,
+	require.NoError(t, files.ReplaceJSON(config, &nodeconfig.Config{
+		Version: nodeconfig.Version, Node: node.Relay(0, 0), Name: "R1", Listen: host, Key: "r0.0.key", Plan: strings.Repeat("a", 64), Relay: &spec, Device: &profile,
 	}, files.Public))
 	return bench, config, filepath.Join(dir, "data")
 }
@@ -45,7 +46,7 @@ func onABench(t *testing.T, spec relay.Spec, knob string, adapt func(*gateway.De
 func TestARelayThatFailsLosesThePassInItsFolder(t *testing.T) {
 	spec := relay.Spec{Agents: 3, Default: 2, WriteBound: 300 * time.Millisecond, Timeout: time.Second}
 	_, config, data := onABench(t, spec, "writes refused", func(*gateway.Device) {})
-	c, err := service.Load(config)
+	c, err := nodeconfig.Load(config)
 	require.NoError(t, err)
 	c.KeepIn(data)
 	require.NoError(t, service.KeepPass(c, c.Pass()))

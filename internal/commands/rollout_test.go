@@ -13,7 +13,7 @@ import (
 
 	"github.com/epochrelay/epochrelay/internal/commands"
 	"github.com/epochrelay/epochrelay/internal/hosting/deploy"
-	"github.com/epochrelay/epochrelay/internal/hosting/service"
+	"github.com/epochrelay/epochrelay/internal/hosting/nodeconfig"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
@@ -62,7 +62,7 @@ func TestARolloutIsTakenInOrderAndCanBeRepeated(t *testing.T) {
 		for machine, nodes := range d.Machines {
 			for _, id := range nodes {
 				state := "none"
-				if c, err := service.Load(d.ConfigFile(machine, id)); !os.IsNotExist(err) {
+				if c, err := nodeconfig.Load(d.ConfigFile(machine, id)); !os.IsNotExist(err) {
 					require.NoError(t, err)
 					state = map[string]string{d.Plan: "old", d.Rollout.Plan: "new"}[c.Plan]
 				}

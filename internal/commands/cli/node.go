@@ -9,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/epochrelay/epochrelay/internal/hosting/nodeconfig"
 	"github.com/epochrelay/epochrelay/internal/hosting/service"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
@@ -39,7 +40,7 @@ func Node(name, short string, role node.Role, build func(*service.Node, *slog.Lo
 		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			return p.run(cmd, 1, func(runner *service.Runner) (program, error) {
-				c, err := service.Load(args[0])
+				c, err := nodeconfig.Load(args[0])
 				if err != nil {
 					return program{}, err
 				}
@@ -54,7 +55,7 @@ func Node(name, short string, role node.Role, build func(*service.Node, *slog.Lo
 		},
 	}
 	p.addLevel(cmd)
-	cmd.Flags().StringVar(&p.data, "data", "", "keep the node's state in this `folder`, not under "+service.StateFolder)
+	cmd.Flags().StringVar(&p.data, "data", "", "keep the node's state in this `folder`, not under "+nodeconfig.StateFolder)
 	cmd.Flags().StringVar(&p.socket, "reload-socket", "", "also reload when the command reload is given this `path`")
 	return cmd
 }

@@ -5,7 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/epochrelay/epochrelay/internal/hosting/service"
+	"github.com/epochrelay/epochrelay/internal/hosting/nodeconfig"
 )
 
 // The orders that a running process takes.
@@ -51,6 +51,6 @@ func newOrder(use, short string, args cobra.PositionalArgs) *cobra.Command {
 	cmd := &cobra.Command{Use: use, Short: short, Args: args, RunE: func(cmd *cobra.Command, nodes []string) error {
 		return give(socket, order{Verb: cmd.Name(), Nodes: nodes}, cmd.OutOrStdout())
 	}}
-	cmd.Flags().StringVar(&socket, "socket", service.Socket, "the `path` that serve was given with --socket")
+	cmd.Flags().StringVar(&socket, "socket", nodeconfig.Socket, "the `path` that serve was given with --socket")
 	return cmd
 }

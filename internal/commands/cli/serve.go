@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/epochrelay/epochrelay/internal/files/words"
+	"github.com/epochrelay/epochrelay/internal/hosting/nodeconfig"
 	"github.com/epochrelay/epochrelay/internal/hosting/service"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
@@ -33,7 +34,7 @@ func Serve() *cobra.Command {
 		},
 	}
 	p.addLevel(cmd)
-	cmd.Flags().StringVar(&p.data, "data", "", "keep each node's state under this `folder`, not under "+service.StateFolder)
+	cmd.Flags().StringVar(&p.data, "data", "", "keep each node's state under this `folder`, not under "+nodeconfig.StateFolder)
 	cmd.Flags().StringVar(&p.socket, "socket", "", "take the commands reload, stop, start, restart and status at this `path`")
 	return cmd
 }
@@ -56,7 +57,7 @@ func (p *process) serve(runner *service.Runner, dir string) (program, error) {
 		if p.data != "" {
 			data = filepath.Join(p.data, id.String())
 		}
-		return service.FromFile(id, filepath.Join(dir, service.FileName(id)), data)
+		return service.FromFile(id, filepath.Join(dir, nodeconfig.FileName(id)), data)
 	})
 	if err != nil {
 		return program{}, err

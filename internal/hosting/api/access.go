@@ -15,7 +15,7 @@ import (
 
 	"github.com/epochrelay/epochrelay/internal/files"
 	"github.com/epochrelay/epochrelay/internal/hosting/keys"
-	"github.com/epochrelay/epochrelay/internal/hosting/service"
+	"github.com/epochrelay/epochrelay/internal/hosting/nodeconfig"
 	"github.com/epochrelay/epochrelay/internal/hosting/users"
 )
 
@@ -83,7 +83,7 @@ func (s *Server) Revoke() {
 	s.credentials.CompareAndSwap(old, &left) // any newer ones were checked as they were read
 }
 
-func loadCredentials(c *service.Config, revoked []keys.Print) (*credentials, error) {
+func loadCredentials(c *nodeconfig.Config, revoked []keys.Print) (*credentials, error) {
 	people, err := users.Load(filepath.Join(c.Dir, users.FileName))
 	if err = cmp.Or(c.API.Check(), err); err != nil {
 		return nil, err

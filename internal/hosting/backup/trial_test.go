@@ -13,7 +13,7 @@ import (
 	"github.com/epochrelay/epochrelay/internal/files"
 	"github.com/epochrelay/epochrelay/internal/hosting/backup"
 	"github.com/epochrelay/epochrelay/internal/hosting/devices/gateway"
-	"github.com/epochrelay/epochrelay/internal/hosting/service"
+	"github.com/epochrelay/epochrelay/internal/hosting/nodeconfig"
 )
 
 func (r restored) relayFile(t *testing.T) string {
@@ -66,7 +66,7 @@ func TestASiteWithAReadOnlyFileIsRestored(t *testing.T) {
 
 func TestATrialOutsideTheSiteWritesNoPasswordThere(t *testing.T) {
 	r, _ := restoreSample(t)
-	config := new(service.Config)
+	config := new(nodeconfig.Config)
 	require.NoError(t, files.ReadJSON(r.relayFile(t), config))
 	config.Device = &gateway.Device{Protocol: gateway.MMS, Address: "127.0.0.1:102", Password: `a"b\hunter2`}
 	require.NoError(t, config.Save(r.relayFile(t)))

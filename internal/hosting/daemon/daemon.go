@@ -8,6 +8,7 @@ import (
 
 	"github.com/epochrelay/epochrelay/internal/hosting/api"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
+	"github.com/epochrelay/epochrelay/internal/hosting/nodeconfig"
 	"github.com/epochrelay/epochrelay/internal/hosting/service"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
@@ -96,7 +97,7 @@ func workOf(n *service.Node, server *api.Server) service.Work {
 	}}
 }
 
-func filesOfAPI(c *service.Config) (paths []string) {
+func filesOfAPI(c *nodeconfig.Config) (paths []string) {
 	for _, name := range append(api.Files(), c.API.Certificate, c.API.Key) {
 		paths = append(paths, c.Path(name))
 	}

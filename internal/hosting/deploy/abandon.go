@@ -9,8 +9,8 @@ import (
 	"path/filepath"
 	"slices"
 
+	"github.com/epochrelay/epochrelay/internal/hosting/nodeconfig"
 	"github.com/epochrelay/epochrelay/internal/hosting/ready"
-	"github.com/epochrelay/epochrelay/internal/hosting/service"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
 
@@ -18,7 +18,7 @@ import (
 const asideFolder = "before"
 
 func (d *Deployment) aside(id node.ID) string {
-	return filepath.Join(d.staged(asideFolder), service.FileName(id))
+	return filepath.Join(d.staged(asideFolder), nodeconfig.FileName(id))
 }
 
 // reversible reports whether a step leaves the relays and the grid as they were.

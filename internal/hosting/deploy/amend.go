@@ -8,7 +8,7 @@ import (
 	"github.com/epochrelay/epochrelay/internal/hosting/api"
 	"github.com/epochrelay/epochrelay/internal/hosting/inventory"
 	"github.com/epochrelay/epochrelay/internal/hosting/keys"
-	"github.com/epochrelay/epochrelay/internal/hosting/service"
+	"github.com/epochrelay/epochrelay/internal/hosting/nodeconfig"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/planning/planner"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
@@ -71,10 +71,10 @@ func (d *Deployment) machineOf(id node.ID) string {
 	return ""
 }
 
-func keyless(c *service.Config) []byte {
+func keyless(c *nodeconfig.Config) []byte {
 	bare := *c
 	bare.Machine, bare.Succession = "", nil // an earlier release wrote neither
-	bare.Peers, bare.Identity, bare.Also, bare.Losses, bare.Endings = slices.Clone(c.Peers), service.Identity{}, nil, nil, nil
+	bare.Peers, bare.Identity, bare.Also, bare.Losses, bare.Endings = slices.Clone(c.Peers), nodeconfig.Identity{}, nil, nil, nil
 	for i := range bare.Peers {
 		bare.Peers[i].Public, bare.Peers[i].Also = keys.Public{ID: bare.Peers[i].ID}, nil
 	}

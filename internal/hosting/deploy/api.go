@@ -13,7 +13,7 @@ import (
 	"github.com/epochrelay/epochrelay/internal/files"
 	"github.com/epochrelay/epochrelay/internal/hosting/api"
 	"github.com/epochrelay/epochrelay/internal/hosting/inventory"
-	"github.com/epochrelay/epochrelay/internal/hosting/service"
+	"github.com/epochrelay/epochrelay/internal/hosting/nodeconfig"
 	"github.com/epochrelay/epochrelay/internal/physics/grid"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/planning/planner"
@@ -21,9 +21,9 @@ import (
 )
 
 // addAPIs puts each API's node on its machine's first port, so that adding it moves no other node.
-func (l *Layout) addAPIs(planned, p *plan.Plan, inv *inventory.Inventory, pins inventory.Pins, peer func(node.ID) service.Peer) {
+func (l *Layout) addAPIs(planned, p *plan.Plan, inv *inventory.Inventory, pins inventory.Pins, peer func(node.ID) nodeconfig.Peer) {
 	addresses := map[node.ID]string{}
-	peerOrAPI := func(id node.ID) (found service.Peer) {
+	peerOrAPI := func(id node.ID) (found nodeconfig.Peer) {
 		if !isAPI(id) {
 			return peer(id)
 		}
@@ -41,8 +41,8 @@ func (l *Layout) addAPIs(planned, p *plan.Plan, inv *inventory.Inventory, pins i
 	}
 }
 
-func (l *Layout) addAPI(p *plan.Plan, placed inventory.PlacedAPI, m *inventory.Machine, peer func(node.ID) service.Peer) {
-	c := service.Configure(p, placed.Node, m.ListenAddress(m.FirstPort), peer)
+func (l *Layout) addAPI(p *plan.Plan, placed inventory.PlacedAPI, m *inventory.Machine, peer func(node.ID) nodeconfig.Peer) {
+	c := nodeconfig.Configure(p, placed.Node, m.ListenAddress(m.FirstPort), peer)
 	c.API, c.Roster, c.Turn = placed.API, l.Roster, l.turn()
 	operator := peer(c.Node)
 	digests := map[node.ID]string{}
@@ -60,7 +60,7 @@ func (l *Layout) addAPI(p *plan.Plan, placed inventory.PlacedAPI, m *inventory.M
 	for i := range c.Peers {
 		c.Peers[i].Plan = digests[c.Peers[i].ID]
 	}
-	slices.SortFunc(c.Peers, func(a, b service.Peer) int { return cmp.Compare(a.ID, b.ID) })
+	slices.SortFunc(c.Peers, func(a, b nodeconfig.Peer) int { return cmp.Compare(a.ID, b.ID) })
 	l.machines[m.Name] = append(l.machines[m.Name], c)
 }
 
@@ -177,10 +177,10 @@ func (d *Deployment) apiFolders() (folders []string) {
 }
 
 // listAPIs writes the file that a machine's configurations leave their APIs to.
-func (d *Deployment) listAPIs(machine string, configs []*service.Config) error {
+func (d *Deployment) listAPIs(machine string, configs []*nodeconfig.Config) error {
 	for _, c := range configs {
 		if _, apis := c.SplitAPIs(); len(apis) > 0 {
-			return errors.Join(os.MkdirAll(d.Folder(machine), 0o700), service.SaveAPIs(d.Folder(machine), apis))
+			return errors.Join(os.MkdirAll(d.Folder(machine), 0o700), nodeconfig.SaveAPIs(d.Folder(machine), apis))
 		}
 	}
 	return nil

@@ -10,7 +10,7 @@ import (
 
 	"github.com/epochrelay/epochrelay/internal/hosting/deploy"
 	"github.com/epochrelay/epochrelay/internal/hosting/inventory"
-	"github.com/epochrelay/epochrelay/internal/hosting/service"
+	"github.com/epochrelay/epochrelay/internal/hosting/nodeconfig"
 	"github.com/epochrelay/epochrelay/internal/physics/grid"
 	"github.com/epochrelay/epochrelay/internal/planning/planner"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
@@ -46,7 +46,7 @@ func TestTheAPIKeepsItsTokensOnItsOwnMachine(t *testing.T) {
 	require.NoError(t, d.Revoke([]node.ID{node.Operator(0)}))
 	require.NotEqual(t, token, contents(t, d.Folder("control"))["operate.token"])
 	token = contents(t, d.Folder("control"))["operate.token"]
-	c, err := service.Load(d.ConfigFile("control", node.Operator(0)))
+	c, err := nodeconfig.Load(d.ConfigFile("control", node.Operator(0)))
 	require.NoError(t, err)
 	require.Equal(t, inventory.DefaultAPIAddress, c.API.Listen)
 	again()

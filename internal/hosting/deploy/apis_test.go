@@ -12,7 +12,7 @@ import (
 
 	"github.com/epochrelay/epochrelay/internal/hosting/deploy"
 	"github.com/epochrelay/epochrelay/internal/hosting/inventory"
-	"github.com/epochrelay/epochrelay/internal/hosting/service"
+	"github.com/epochrelay/epochrelay/internal/hosting/nodeconfig"
 	"github.com/epochrelay/epochrelay/internal/planning/planner"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/testbed/scenario"
@@ -96,7 +96,7 @@ func TestAddingOrMovingAnAPIChangesOneFileOnEachOtherMachine(t *testing.T) {
 	require.Equal(t, lists, deployOn("depot", "substation"))
 	require.Contains(t, d.Machines["depot"], node.Operator(1))
 	require.Equal(t, []string{"", first, first}, []string{token("control"), token("depot"), token("substation")})
-	c, err := service.Load(d.ConfigFile("farm", node.Site(0)))
+	c, err := nodeconfig.Load(d.ConfigFile("farm", node.Site(0)))
 	require.NoError(t, err)
 	_, apis := c.SplitAPIs()
 	require.Equal(t, []string{"127.0.1.3:7000", "127.0.1.2:7000"}, []string{apis[0].Address, apis[1].Address})
@@ -121,10 +121,10 @@ func TestAddingOrMovingAnAPIChangesOneFileOnEachOtherMachine(t *testing.T) {
 //
 //reference:formats Stored
 func TestVersionOneOfTheListOfAPIsOpens(t *testing.T) {
-	dir, c := t.TempDir(), &service.Config{APIs: service.APIsFile}
+	dir, c := t.TempDir(), &nodeconfig.Config{APIs: nodeconfig.APIsFile}
 	require.NoError(t, c.JoinAPIs(dir), "a node runs without it")
 	sample := `{"version":1,"peers":[{"node":"o1","exchange":"` + strings.Repeat("07", 32) + `","address":"depot:7000"}]}`
-	require.NoError(t, os.WriteFile(filepath.Join(dir, service.APIsFile), []byte(sample), 0o600))
+	require.NoError(t, os.WriteFile(filepath.Join(dir, nodeconfig.APIsFile), []byte(sample), 0o600))
 	require.NoError(t, c.JoinAPIs(dir))
 	require.Equal(t, "o1 depot:7000", fmt.Sprint(c.Peers[0].ID, " ", c.Peers[0].Address))
 }

@@ -17,7 +17,7 @@ import (
 	"github.com/epochrelay/epochrelay/internal/hosting/deploy"
 	"github.com/epochrelay/epochrelay/internal/hosting/inventory"
 	"github.com/epochrelay/epochrelay/internal/hosting/keys"
-	"github.com/epochrelay/epochrelay/internal/hosting/service"
+	"github.com/epochrelay/epochrelay/internal/hosting/nodeconfig"
 	"github.com/epochrelay/epochrelay/internal/physics/protection"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/planning/planner"
@@ -81,7 +81,7 @@ func TestEachMachineGetsOnlyItsOwnKeys(t *testing.T) {
 	require.Equal(t, "[r0.0 r0.1]", fmt.Sprint(d.Machines["yard"]))
 	for owner, nodes := range d.Machines {
 		for _, id := range nodes {
-			c, err := service.Load(d.ConfigFile(owner, id))
+			c, err := nodeconfig.Load(d.ConfigFile(owner, id))
 			require.NoError(t, err)
 			_, err = keys.Load(c.Key, id)
 			require.NoError(t, err)
@@ -91,7 +91,7 @@ func TestEachMachineGetsOnlyItsOwnKeys(t *testing.T) {
 			}
 		}
 	}
-	head, err := service.Load(d.ConfigFile("yard", node.Relay(0, 0)))
+	head, err := nodeconfig.Load(d.ConfigFile("yard", node.Relay(0, 0)))
 	require.NoError(t, err)
 	require.Equal(t, "HEADPROT/LLN0$SP$SGCB$ActSG", head.Device.Select)
 }
@@ -161,11 +161,11 @@ func hold(t *testing.T, d *deploy.Deployment, id, peer node.ID) (h holding) {
 		if !slices.Contains(nodes, id) {
 			continue
 		}
-		c, err := service.Load(d.ConfigFile(machine, id))
+		c, err := nodeconfig.Load(d.ConfigFile(machine, id))
 		require.NoError(t, err)
 		key, err := keys.Load(c.Key, id)
 		require.NoError(t, err)
-		known := c.Peers[slices.IndexFunc(c.Peers, func(p service.Peer) bool { return p.ID == peer })]
+		known := c.Peers[slices.IndexFunc(c.Peers, func(p nodeconfig.Peer) bool { return p.ID == peer })]
 		if h = (holding{key.Public(), []keys.Public{known.Public}}); known.Also != nil {
 			h.accepted = append(h.accepted, *known.Also)
 		}
@@ -259,12 +259,12 @@ func TestARolloutOfTheFirstFormatCanBeFinished(t *testing.T) {
 	dir := t.TempDir()
 	require.NoError(t, os.CopyFS(dir, os.DirFS("testdata/midway")))
 	filestest.KeepsJSON(t, filepath.Join(dir, "deployment.json"), new(deploy.Deployment))
-	filestest.KeepsJSON(t, filepath.Join(dir, "rollout/nodes.json"), new(map[string][]service.Config))
+	filestest.KeepsJSON(t, filepath.Join(dir, "rollout/nodes.json"), new(map[string][]nodeconfig.Config))
 	d, err := deploy.Open(dir)
 	require.NoError(t, err)
 	require.NoError(t, os.MkdirAll(d.Folder("one"), 0o700))
 	require.NoError(t, d.Take(2))
-	c, err := service.Load(d.ConfigFile("one", node.Agent(0, 0)))
+	c, err := nodeconfig.Load(d.ConfigFile("one", node.Agent(0, 0)))
 	require.NoError(t, err)
 	require.Equal(t, d.Plan, c.Plan)
 	require.NoError(t, d.Idle())

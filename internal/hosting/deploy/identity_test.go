@@ -8,16 +8,16 @@ import (
 
 	"github.com/epochrelay/epochrelay/internal/files"
 	"github.com/epochrelay/epochrelay/internal/hosting/deploy"
-	"github.com/epochrelay/epochrelay/internal/hosting/service"
+	"github.com/epochrelay/epochrelay/internal/hosting/nodeconfig"
 	"github.com/epochrelay/epochrelay/internal/planning/planner"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
 
 // identityOf returns the one that every node has.
-func identityOf(t *testing.T, d *deploy.Deployment) service.Identity {
+func identityOf(t *testing.T, d *deploy.Deployment) nodeconfig.Identity {
 	for machine, nodes := range d.Machines {
 		for _, id := range nodes {
-			c, err := service.Load(d.ConfigFile(machine, id))
+			c, err := nodeconfig.Load(d.ConfigFile(machine, id))
 			require.NoError(t, err)
 			require.Equal(t, d.Identity, c.Identity)
 		}
@@ -36,7 +36,7 @@ func TestADeploymentKeepsItsIdentityAndSharesItWithNoOther(t *testing.T) {
 	require.False(t, first.Upgraded)
 	require.NotEqual(t, first, identityOf(t, write(t, t.TempDir())))
 
-	d.Identity = service.Identity{} // as an earlier release wrote it
+	d.Identity = nodeconfig.Identity{} // as an earlier release wrote it
 	require.NoError(t, files.ReplaceJSON(filepath.Join(dir, "deployment.json"), d, files.Public))
 	d, first.Upgraded = write(t, dir), true
 	require.Equal(t, first, identityOf(t, d))
@@ -67,8 +67,8 @@ func TestAFeederWithMoreRelaysThanCanBeNumberedIsRefused(t *testing.T) {
 func TestAnEarlierReleasesFolderIsNamedBeforeItsKeysChange(t *testing.T) {
 	dir := t.TempDir()
 	d := write(t, dir)
-	named := service.Identity{Deployment: d.Deployment, Upgraded: true}
-	d.Identity = service.Identity{}
+	named := nodeconfig.Identity{Deployment: d.Deployment, Upgraded: true}
+	d.Identity = nodeconfig.Identity{}
 	require.NoError(t, files.ReplaceJSON(filepath.Join(dir, "deployment.json"), d, files.Public))
 	require.NoError(t, d.Revoke([]node.ID{node.Relay(0, 0)}))
 	require.Equal(t, named, identityOf(t, d))

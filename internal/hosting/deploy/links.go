@@ -6,7 +6,7 @@ import (
 	"slices"
 
 	"github.com/epochrelay/epochrelay/internal/hosting/inventory"
-	"github.com/epochrelay/epochrelay/internal/hosting/service"
+	"github.com/epochrelay/epochrelay/internal/hosting/nodeconfig"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
@@ -41,7 +41,7 @@ func (l *Layout) link(p *plan.Plan, inv *inventory.Inventory) error {
 	return nil
 }
 
-func giveLink(c *service.Config, m *inventory.Machine, maySave bool) {
+func giveLink(c *nodeconfig.Config, m *inventory.Machine, maySave bool) {
 	c.DialsFrom, c.Metered = m.DialsFrom(), m.Metered && maySave
 }
 

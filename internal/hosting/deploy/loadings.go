@@ -8,8 +8,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/epochrelay/epochrelay/internal/hosting/nodeconfig"
 	"github.com/epochrelay/epochrelay/internal/hosting/ready"
-	"github.com/epochrelay/epochrelay/internal/hosting/service"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/planning/planner"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
@@ -30,7 +30,7 @@ func (c *Change) keepsStampsApart() error {
 }
 
 // loadings says how the steps can tell that each relay has been loaded. running has the nodes' present configurations, and next those under the new plan.
-func (c *Change) loadings(r *Rollout, running map[node.ID]*service.Config, next map[string][]*service.Config) map[node.ID]ready.Loading {
+func (c *Change) loadings(r *Rollout, running map[node.ID]*nodeconfig.Config, next map[string][]*nodeconfig.Config) map[node.ID]ready.Loading {
 	from, to, loadings := c.From.Loadings(), c.To.Loadings(), map[node.ID]ready.Loading{}
 	steps, rewired := map[node.ID]int{}, planner.Rewired(c.From.Grid, c.To.Grid)
 	for i, step := range r.Steps {

@@ -12,7 +12,7 @@ import (
 	"strings"
 
 	"github.com/epochrelay/epochrelay/internal/hosting/api"
-	"github.com/epochrelay/epochrelay/internal/hosting/service"
+	"github.com/epochrelay/epochrelay/internal/hosting/nodeconfig"
 )
 
 // LocalAPI gives each API's address on its own machine, with commas between, and the file of their reading token.
@@ -20,7 +20,7 @@ func (d *Deployment) LocalAPI() (addresses, tokenFile string, err error) {
 	var each []string
 	for _, id := range d.APIs() {
 		machine := d.machineOf(id)
-		c, err := service.Load(d.ConfigFile(machine, id))
+		c, err := nodeconfig.Load(d.ConfigFile(machine, id))
 		if err != nil {
 			return "", "", err
 		}
@@ -32,7 +32,7 @@ func (d *Deployment) LocalAPI() (addresses, tokenFile string, err error) {
 	return strings.Join(slices.Compact(each), ","), filepath.Join(d.apiFolders()[0], api.Read.TokenFile()), nil
 }
 
-func localAddress(c *service.Config) string {
+func localAddress(c *nodeconfig.Config) string {
 	if c.API.Certificate == "" {
 		return "http://" + c.API.Listen
 	}

@@ -10,7 +10,7 @@ import (
 
 	"github.com/epochrelay/epochrelay/internal/files"
 	"github.com/epochrelay/epochrelay/internal/hosting/inventory"
-	"github.com/epochrelay/epochrelay/internal/hosting/service"
+	"github.com/epochrelay/epochrelay/internal/hosting/nodeconfig"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
@@ -65,7 +65,7 @@ func (d *Deployment) mend(inv *inventory.Inventory, mustReaddress bool) (restart
 	if err := d.confine(l, &r, configs, r.Pins); err != nil {
 		return nil, err
 	}
-	if maps.EqualFunc(l.machines, staged, func(a, b []*service.Config) bool { return slices.EqualFunc(a, b, sameConfig) }) {
+	if maps.EqualFunc(l.machines, staged, func(a, b []*nodeconfig.Config) bool { return slices.EqualFunc(a, b, sameConfig) }) {
 		if r.Mended != nil {
 			return r.Mended.Restart, nil
 		}
@@ -91,16 +91,18 @@ func (d *Deployment) mend(inv *inventory.Inventory, mustReaddress bool) (restart
 		if err != nil || len(outdated) == 0 {
 			return err
 		}
-		return draft.handOut(func(c *service.Config) bool { return draft.hasNext(c) && slices.Contains(outdated, c.Node) })
+		return draft.handOut(func(c *nodeconfig.Config) bool { return draft.hasNext(c) && slices.Contains(outdated, c.Node) })
 	})
 }
 
-func sameConfig(a, b *service.Config) bool { return b != nil && slices.Equal(keyless(a), keyless(b)) }
+func sameConfig(a, b *nodeconfig.Config) bool {
+	return b != nil && slices.Equal(keyless(a), keyless(b))
+}
 
 // readdressAll returns, by machine, the configurations that it has changed, and the nodes whose own address is new.
 // The steps to come are checked on the nodes that run now, so those must find a replaced machine.
-func readdressAll(configs map[node.ID]*service.Config, inv *inventory.Inventory, pins inventory.Pins) (changed map[string][]*service.Config, restart []node.ID) {
-	changed = map[string][]*service.Config{}
+func readdressAll(configs map[node.ID]*nodeconfig.Config, inv *inventory.Inventory, pins inventory.Pins) (changed map[string][]*nodeconfig.Config, restart []node.ID) {
+	changed = map[string][]*nodeconfig.Config{}
 	for _, id := range slices.Sorted(maps.Keys(configs)) {
 		c, machine := configs[id], pins[id].Machine
 		was := *c
@@ -115,7 +117,7 @@ func readdressAll(configs map[node.ID]*service.Config, inv *inventory.Inventory,
 }
 
 // readdress gives a configuration of either plan the hosts that an inventory has, and reports whether that changes it.
-func readdress(c *service.Config, inv *inventory.Inventory, pins inventory.Pins) bool {
+func readdress(c *nodeconfig.Config, inv *inventory.Inventory, pins inventory.Pins) bool {
 	before := keyless(c)
 	if m := inv.MachineOf(pins[c.Node]); m >= 0 {
 		c.Listen, c.Moves = inv.Machines[m].ListenAddress(pins[c.Node].Port), movesOn(inv, m, c.Node, pins[c.Node])

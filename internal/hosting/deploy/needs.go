@@ -4,8 +4,8 @@ import (
 	"cmp"
 	"math"
 
+	"github.com/epochrelay/epochrelay/internal/hosting/nodeconfig"
 	"github.com/epochrelay/epochrelay/internal/hosting/record"
-	"github.com/epochrelay/epochrelay/internal/hosting/service"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
 
@@ -98,7 +98,7 @@ func (l *Layout) changes() map[int]float64 {
 	return rates
 }
 
-func costOf(c *service.Config, changes map[int]float64) (total cost) {
+func costOf(c *nodeconfig.Config, changes map[int]float64) (total cost) {
 	switch c.Node.Role() {
 	case node.RoleAgent:
 		return agentsCost(c, changes[c.Node.Zone()])
@@ -128,7 +128,7 @@ func costOf(c *service.Config, changes map[int]float64) (total cost) {
 	return total
 }
 
-func agentsCost(c *service.Config, changes float64) cost {
+func agentsCost(c *nodeconfig.Config, changes float64) cost {
 	members, leased := float64(len(c.Zone.Relays)+len(c.Zone.Sites)), 0.0
 	for i := range c.Zone.Relays {
 		if c.Zone.Relays[i].Leased() {

@@ -11,20 +11,20 @@ import (
 
 	"github.com/epochrelay/epochrelay/internal/files"
 	"github.com/epochrelay/epochrelay/internal/hosting/inventory"
-	"github.com/epochrelay/epochrelay/internal/hosting/service"
+	"github.com/epochrelay/epochrelay/internal/hosting/nodeconfig"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
 
 // installed returns every node's configuration, if its folder has one, and what it keeps. Earlier releases
 // kept no pins, and users may have set record_days, so the configurations come first.
-func (d *Deployment) installed() (map[node.ID]*service.Config, Numbering, error) {
+func (d *Deployment) installed() (map[node.ID]*nodeconfig.Config, Numbering, error) {
 	n := d.Numbering
 	n.RecordDays = map[node.ID]int{}
 	maps.Copy(n.RecordDays, d.RecordDays)
-	configs, pins, hosts := map[node.ID]*service.Config{}, inventory.Pins{}, map[node.ID]string{}
+	configs, pins, hosts := map[node.ID]*nodeconfig.Config{}, inventory.Pins{}, map[node.ID]string{}
 	for machine, nodes := range d.Machines {
-		read, failures := make([]*service.Config, len(nodes)), make([]error, len(nodes))
+		read, failures := make([]*nodeconfig.Config, len(nodes)), make([]error, len(nodes))
 		_ = files.SideBySide(len(nodes), func(i int) error {
 			read[i], failures[i] = d.readConfig(machine, d.ConfigFile(machine, nodes[i]))
 			return nil // each failure is judged below
@@ -60,8 +60,8 @@ func (d *Deployment) installed() (map[node.ID]*service.Config, Numbering, error)
 }
 
 // readConfig reads the configuration of one of a machine's nodes as it was issued.
-func (d *Deployment) readConfig(machine, file string) (*service.Config, error) {
-	c := new(service.Config)
+func (d *Deployment) readConfig(machine, file string) (*nodeconfig.Config, error) {
+	c := new(nodeconfig.Config)
 	defer files.Release(file)
 	if err := files.ReadJSON(file, c); err != nil {
 		return nil, err

@@ -15,7 +15,7 @@ import (
 
 	"github.com/epochrelay/epochrelay/internal/hosting/deploy"
 	"github.com/epochrelay/epochrelay/internal/hosting/inventory"
-	"github.com/epochrelay/epochrelay/internal/hosting/service"
+	"github.com/epochrelay/epochrelay/internal/hosting/nodeconfig"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
@@ -67,7 +67,7 @@ func (e *estate) listening() map[node.ID]string {
 	all := map[node.ID]string{}
 	for machine, nodes := range d.Machines {
 		for _, id := range nodes {
-			c, err := service.Load(d.ConfigFile(machine, id))
+			c, err := nodeconfig.Load(d.ConfigFile(machine, id))
 			require.NoError(e.t, err)
 			all[id] = c.Listen
 		}

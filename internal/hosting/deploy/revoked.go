@@ -12,8 +12,8 @@ import (
 
 	"github.com/epochrelay/epochrelay/internal/files"
 	"github.com/epochrelay/epochrelay/internal/hosting/keys"
+	"github.com/epochrelay/epochrelay/internal/hosting/nodeconfig"
 	"github.com/epochrelay/epochrelay/internal/hosting/record"
-	"github.com/epochrelay/epochrelay/internal/hosting/service"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
 
@@ -124,7 +124,7 @@ func (d *Deployment) revokeIssued(nodes []node.ID) error {
 }
 
 // tellRevoked adds to a node's list its own and its peers' revoked keys, and those of nodes that are gone.
-func (d *Deployment) tellRevoked(machine string, c *service.Config, all, gone keys.Revoked) error {
+func (d *Deployment) tellRevoked(machine string, c *nodeconfig.Config, all, gone keys.Revoked) error {
 	own, err := keys.LoadRevoked(d.revokedFileOf(machine, c.Node))
 	if err != nil {
 		return err

@@ -10,8 +10,8 @@ import (
 
 	"github.com/epochrelay/epochrelay/internal/files"
 	"github.com/epochrelay/epochrelay/internal/hosting/api"
+	"github.com/epochrelay/epochrelay/internal/hosting/nodeconfig"
 	"github.com/epochrelay/epochrelay/internal/hosting/ready"
-	"github.com/epochrelay/epochrelay/internal/hosting/service"
 	"github.com/epochrelay/epochrelay/internal/physics/grid"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
@@ -157,7 +157,7 @@ func (d *Deployment) take(r Rollout, number int) error {
 	case Withdraw:
 		err = d.handOut(d.hasNext)
 	case StartAgents:
-		err = d.handOut(func(c *service.Config) bool { return c.Node.Role() == node.RoleAgent })
+		err = d.handOut(func(c *nodeconfig.Config) bool { return c.Node.Role() == node.RoleAgent })
 	case ChangeSites:
 		if r.Machines != nil {
 			err = d.repopulate(r.Machines)
@@ -175,7 +175,7 @@ func (d *Deployment) take(r Rollout, number int) error {
 
 // hasNext reports whether the steps so far give a node other than an agent its staged configuration. A transfer
 // that has it only because it is withdrawn keeps its turn, so that it would take the old plan back.
-func (d *Deployment) hasNext(c *service.Config) bool {
+func (d *Deployment) hasNext(c *nodeconfig.Config) bool {
 	r := d.Rollout
 	if r.has(ChangeSites) {
 		return c.Node.Role() != node.RoleAgent
@@ -184,20 +184,20 @@ func (d *Deployment) hasNext(c *service.Config) bool {
 	return r.withdraws(c.Node)
 }
 
-func (d *Deployment) stagedConfigs() (machines map[string][]*service.Config, err error) {
+func (d *Deployment) stagedConfigs() (machines map[string][]*nodeconfig.Config, err error) {
 	err = files.ReadJSONUpTo(d.staged(stagedConfigs), &machines, files.MaxJSONBytes)
 	return machines, err
 }
 
 // handOut gives some nodes their configurations under the new plan.
-func (d *Deployment) handOut(wanted func(*service.Config) bool) error {
+func (d *Deployment) handOut(wanted func(*nodeconfig.Config) bool) error {
 	machines, err := d.stagedConfigs()
 	if err != nil {
 		return err
 	}
 	for machine, configs := range machines {
-		machines[machine] = slices.DeleteFunc(configs, func(c *service.Config) bool { return !wanted(c) })
-		if slices.ContainsFunc(machines[machine], func(c *service.Config) bool { return c.API != nil }) {
+		machines[machine] = slices.DeleteFunc(configs, func(c *nodeconfig.Config) bool { return !wanted(c) })
+		if slices.ContainsFunc(machines[machine], func(c *nodeconfig.Config) bool { return c.API != nil }) {
 			g, gridErr := d.NextGrid()
 			p, planErr := plan.Load(d.staged(plan.FileName))
 			if err := errors.Join(gridErr, planErr); err != nil {

@@ -12,8 +12,8 @@ import (
 
 	"github.com/epochrelay/epochrelay/internal/hosting/api"
 	"github.com/epochrelay/epochrelay/internal/hosting/keys"
+	"github.com/epochrelay/epochrelay/internal/hosting/nodeconfig"
 	"github.com/epochrelay/epochrelay/internal/hosting/record"
-	"github.com/epochrelay/epochrelay/internal/hosting/service"
 	"github.com/epochrelay/epochrelay/internal/hosting/users"
 	"github.com/epochrelay/epochrelay/internal/physics/grid"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
@@ -66,8 +66,8 @@ func (d *Deployment) Flaws() Flaws {
 }
 
 // loadWhole also refuses a configuration whose list of APIs is missing, without which a node would start.
-func loadWhole(file string) (*service.Config, error) {
-	c, err := service.Load(file)
+func loadWhole(file string) (*nodeconfig.Config, error) {
+	c, err := nodeconfig.Load(file)
 	if err == nil && c.APIs != "" {
 		err = fmt.Errorf("%s: %s is missing", file, c.APIs)
 	}

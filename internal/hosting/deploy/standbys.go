@@ -8,12 +8,12 @@ import (
 	"github.com/epochrelay/epochrelay/internal/files/words"
 	"github.com/epochrelay/epochrelay/internal/hosting/inventory"
 	"github.com/epochrelay/epochrelay/internal/hosting/keys"
-	"github.com/epochrelay/epochrelay/internal/hosting/service"
+	"github.com/epochrelay/epochrelay/internal/hosting/nodeconfig"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
 
 // pair tells each standby's principal and agents of it.
-func (l *Layout) pair(standbys []node.ID, peer func(node.ID) service.Peer) {
+func (l *Layout) pair(standbys []node.ID, peer func(node.ID) nodeconfig.Peer) {
 	byZone := map[int][]node.ID{}
 	for _, id := range standbys {
 		byZone[id.Zone()] = append(byZone[id.Zone()], id)

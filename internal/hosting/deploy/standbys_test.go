@@ -13,7 +13,7 @@ import (
 
 	"github.com/epochrelay/epochrelay/internal/hosting/deploy"
 	"github.com/epochrelay/epochrelay/internal/hosting/inventory"
-	"github.com/epochrelay/epochrelay/internal/hosting/service"
+	"github.com/epochrelay/epochrelay/internal/hosting/nodeconfig"
 	"github.com/epochrelay/epochrelay/internal/physics/protection"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
@@ -62,15 +62,15 @@ func layPaired(t *testing.T, dir string, p *plan.Plan, replacements ...string) (
 }
 
 // writePaired returns every node's configuration, and the notes.
-func writePaired(t *testing.T, dir string, replacements ...string) (configs map[string]*service.Config, notes string) {
+func writePaired(t *testing.T, dir string, replacements ...string) (configs map[string]*nodeconfig.Config, notes string) {
 	layout, err := layPaired(t, dir, pairedPlan(), replacements...)
 	require.NoError(t, err)
 	d, err := layout.Write(dir)
 	require.NoError(t, err)
-	configs = map[string]*service.Config{}
+	configs = map[string]*nodeconfig.Config{}
 	for machine, nodes := range d.Machines {
 		for _, id := range nodes {
-			configs[id.String()], err = service.Load(d.ConfigFile(machine, id))
+			configs[id.String()], err = nodeconfig.Load(d.ConfigFile(machine, id))
 			require.NoError(t, err)
 		}
 	}
@@ -91,7 +91,7 @@ func TestEachRelayGetsASecondNodeOnItsMachinesStandby(t *testing.T) {
 
 	agent := configs["a0.1"]
 	require.Equal(t, []int{0}, agent.Standbys)
-	require.Equal(t, "10.0.0.5:7001", agent.Peers[slices.IndexFunc(agent.Peers, func(p service.Peer) bool { return p.ID == node.Standby(0, 0) })].Address)
+	require.Equal(t, "10.0.0.5:7001", agent.Peers[slices.IndexFunc(agent.Peers, func(p nodeconfig.Peer) bool { return p.ID == node.Standby(0, 0) })].Address)
 	require.Contains(t, notes, "losing centre W would stop nothing")
 	require.Contains(t, notes, "losing centre E would stop 2 gateways", "those of the sites")
 	_, notes = writePaired(t, dir, `centre = "W"`, `centre = "E"`)
@@ -101,7 +101,7 @@ func TestEachRelayGetsASecondNodeOnItsMachinesStandby(t *testing.T) {
 
 func TestStandbysComeAndGoWithoutMovingAnyNode(t *testing.T) {
 	dir, each := t.TempDir(), []string{"version = 1", "version = 1\nprocesses = 'node'"}
-	addresses := func(configs map[string]*service.Config) map[string]string {
+	addresses := func(configs map[string]*nodeconfig.Config) map[string]string {
 		all := map[string]string{}
 		for name, c := range configs {
 			all[c.Listen] = name

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/epochrelay/epochrelay/internal/files"
+	"github.com/epochrelay/epochrelay/internal/hosting/nodeconfig"
 	"github.com/epochrelay/epochrelay/internal/hosting/service"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
@@ -67,8 +68,8 @@ RuntimeDirectory=epochrelay-%%i`
 
 // runsMachine keeps its runtime folder, which lists the nodes that a person has stopped.
 const runsMachine = `Type=notify
-ExecStart=/usr/local/bin/epochrelay-node serve ` + configFolder + ` --socket ` + service.Socket + `
-ExecReload=/usr/local/bin/epochrelay-node reload ` + service.Socket + `
+ExecStart=/usr/local/bin/epochrelay-node serve ` + configFolder + ` --socket ` + nodeconfig.Socket + `
+ExecReload=/usr/local/bin/epochrelay-node reload ` + nodeconfig.Socket + `
 RuntimeDirectory=epochrelay
 RuntimeDirectoryPreserve=yes
 WatchdogSec=10

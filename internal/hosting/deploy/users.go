@@ -9,7 +9,7 @@ import (
 	"strings"
 
 	"github.com/epochrelay/epochrelay/internal/hosting/keys"
-	"github.com/epochrelay/epochrelay/internal/hosting/service"
+	"github.com/epochrelay/epochrelay/internal/hosting/nodeconfig"
 	"github.com/epochrelay/epochrelay/internal/hosting/users"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
@@ -174,7 +174,7 @@ func (a *Access) revokeAtAPIs(tokens keys.Revoked) error {
 	}
 	all.Join(tokens)
 	for _, id := range a.deployment.APIs() {
-		err = errors.Join(err, a.deployment.tellRevoked(a.deployment.machineOf(id), &service.Config{Node: id}, all, nil))
+		err = errors.Join(err, a.deployment.tellRevoked(a.deployment.machineOf(id), &nodeconfig.Config{Node: id}, all, nil))
 	}
 	return errors.Join(err, all.Save(filepath.Join(a.deployment.dir, revokedFile)))
 }

@@ -5,14 +5,14 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/epochrelay/epochrelay/internal/hosting/service"
+	"github.com/epochrelay/epochrelay/internal/hosting/nodeconfig"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
 
 // checkNewDevices refuses a relay whose answers may be a converter's stored ones, unless its name or its place is deployed already.
 // Such a relay must stay free to be moved, replaced or restored, and to lose a `direct` that has become false.
-func (l *Layout) checkNewDevices(zones []*plan.Zone, installed map[node.ID]*service.Config) error {
+func (l *Layout) checkNewDevices(zones []*plan.Zone, installed map[node.ID]*nodeconfig.Config) error {
 	names, places := map[string]bool{}, map[string]bool{}
 	for _, zone := range zones {
 		for r := range zone.Relays {
@@ -24,7 +24,7 @@ func (l *Layout) checkNewDevices(zones []*plan.Zone, installed map[node.ID]*serv
 			names[c.Name], places[c.Device.Place()] = true, true
 		}
 	}
-	var unvouched []*service.Config
+	var unvouched []*nodeconfig.Config
 	for _, machine := range slices.Sorted(maps.Keys(l.machines)) {
 		for _, c := range l.machines[machine] {
 			if c.Relay != nil && !c.Device.Vouched() && c.Device.FreshWithinS == 0 && !names[c.Name] && !places[c.Device.Place()] {

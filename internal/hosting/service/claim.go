@@ -8,6 +8,7 @@ import (
 	"syscall"
 
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
+	"github.com/epochrelay/epochrelay/internal/hosting/nodeconfig"
 	"github.com/epochrelay/epochrelay/internal/hosting/record"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
@@ -15,7 +16,7 @@ import (
 // claimRelay keeps a relay's gateway and its commissioning from running at once on one machine. A port cannot,
 // since the machine's other nodes may share it. The claim is a name in the kernel, which ends with the process
 // and needs no folder. It returns nil for a node that has no real relay.
-func claimRelay(c *Config) (io.Closer, error) {
+func claimRelay(c *nodeconfig.Config) (io.Closer, error) {
 	if c.Relay == nil || c.Device == nil || host.OrLinux(c.World) != (host.Linux{}) {
 		return nil, nil
 	}
@@ -31,7 +32,7 @@ func claimRelay(c *Config) (io.Closer, error) {
 }
 
 // couldClaim tries for the relay and the numbers that a running node would need on another configuration.
-func (n *Node) couldClaim(c *Config) error {
+func (n *Node) couldClaim(c *nodeconfig.Config) error {
 	if c.Node.Role() == node.RoleAgent {
 		known, _ := record.ReadMembers(c.Data) // a damaged list stops no start
 		if ownerOf(c, c.Deployment).Disowns(known.Label) {

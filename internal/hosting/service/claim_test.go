@@ -7,6 +7,7 @@ import (
 
 	"github.com/epochrelay/epochrelay/internal/hosting/devices/gateway"
 	"github.com/epochrelay/epochrelay/internal/hosting/host/hosttest"
+	"github.com/epochrelay/epochrelay/internal/hosting/nodeconfig"
 	"github.com/epochrelay/epochrelay/internal/hosting/record"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
@@ -19,7 +20,7 @@ func TestAnAgentIsNotStoppedForAnotherPlansNumbers(t *testing.T) {
 		y.write(agent, nil)
 		require.NoError(t, y.Reload())
 		require.NoError(t, record.WriteMembers(y.livesOf(agent)[0].Config.Data, replica.Label{}, map[node.ID]string{victim: "R1"}))
-		y.write(agent, func(c *Config) { c.Zone.Relays = []plan.Relay{{Name: "R2"}} })
+		y.write(agent, func(c *nodeconfig.Config) { c.Zone.Relays = []plan.Relay{{Name: "R2"}} })
 		require.ErrorContains(t, y.Reload(), "numbered by another plan")
 		require.Equal(t, Running, y.Statuses()[agent].State)
 		require.Len(t, y.livesOf(agent), 1)

@@ -12,6 +12,7 @@ import (
 
 	"github.com/epochrelay/epochrelay/internal/hosting/devices/gateway"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
+	"github.com/epochrelay/epochrelay/internal/hosting/nodeconfig"
 	"github.com/epochrelay/epochrelay/internal/protocol/device"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/protocol/relay"
@@ -35,7 +36,7 @@ type Bench struct {
 var _ relay.Bench = (*Bench)(nil)
 
 // OpenBench connects to a node's relay. It holds the node's claim, so that the node cannot run meanwhile.
-func OpenBench(c *Config, modesAlone bool, log *slog.Logger) (*Bench, error) {
+func OpenBench(c *nodeconfig.Config, modesAlone bool, log *slog.Logger) (*Bench, error) {
 	switch why := c.Unleased(); {
 	case c.Relay == nil || c.Device == nil:
 		return nil, errors.New("it is not the configuration of a relay with a device")
@@ -71,7 +72,7 @@ func OpenBench(c *Config, modesAlone bool, log *slog.Logger) (*Bench, error) {
 }
 
 // claimHere is claimRelay, on the machine that has the node's address and no other.
-func claimHere(c *Config) (io.Closer, error) {
+func claimHere(c *nodeconfig.Config) (io.Closer, error) {
 	name, _, err := splitAddress(c.Listen)
 	if err != nil {
 		return nil, err

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/epochrelay/epochrelay/internal/hosting/nodeconfig"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
@@ -17,7 +18,7 @@ import (
 //
 //reference:devices Commissioning and the pass
 func TestANoteOfARelaysDefaultLastsUntilItIsBack(t *testing.T) {
-	n := noteOf(&Config{Node: node.Relay(0, 0), Dir: t.TempDir(), Data: filepath.Join(t.TempDir(), "missing")}, slog.New(slog.DiscardHandler))
+	n := noteOf(&nodeconfig.Config{Node: node.Relay(0, 0), Dir: t.TempDir(), Data: filepath.Join(t.TempDir(), "missing")}, slog.New(slog.DiscardHandler))
 	for _, c := range []struct {
 		back bool
 		want plan.Group
@@ -29,7 +30,7 @@ func TestANoteOfARelaysDefaultLastsUntilItIsBack(t *testing.T) {
 }
 
 func TestANoteOutlastsACopyOfTheMachinesFolderButNotItsPlan(t *testing.T) {
-	c, log := &Config{Node: node.Relay(0, 0), Dir: t.TempDir(), Data: t.TempDir(), Plan: "a"}, slog.New(slog.DiscardHandler)
+	c, log := &nodeconfig.Config{Node: node.Relay(0, 0), Dir: t.TempDir(), Data: t.TempDir(), Plan: "a"}, slog.New(slog.DiscardHandler)
 	noteOf(c, log).Leave(3)(false)
 	c.Dir = t.TempDir()
 	left, _ := noteOf(c, log).Left()

@@ -5,14 +5,15 @@ import (
 	"crypto/hmac"
 	"crypto/sha256"
 
+	"github.com/epochrelay/epochrelay/internal/hosting/nodeconfig"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
 
 // A node that has been moved may still run on its old machine. With fixed addresses nothing is sent there any more,
 // but one that dials out would be followed. So its secrets depend on its machine's name, and the old ones fit no peer.
 
-// diallers names, for each peer, the machine that dials out to the other, if either does.
-func (c *Config) diallers() map[node.ID]string {
+// diallersOf names, for each peer, the machine that dials out to the other, if either does.
+func diallersOf(c *nodeconfig.Config) map[node.ID]string {
 	machines := map[node.ID]string{}
 	for _, peer := range c.Peers {
 		if machine := cmp.Or(c.DialsFrom, peer.DialsFrom); machine != "" {

@@ -13,6 +13,7 @@ import (
 	"sync"
 
 	"github.com/epochrelay/epochrelay/internal/files"
+	"github.com/epochrelay/epochrelay/internal/hosting/nodeconfig"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
 
@@ -41,13 +42,13 @@ type parkedNodes struct {
 // OpenFolder starts no node: the first Reload does. marks may be empty.
 func OpenFolder(r *Runner, dir, marks string, member func(node.ID) Member) (*Folder, error) {
 	f := &Folder{runner: r, dir: dir, member: member, marks: marks, parked: map[node.ID]bool{}}
-	kept := parkedNodes{Version: Version}
-	if err := files.ReadJSON(marks, &kept); err != nil && !errors.Is(err, fs.ErrNotExist) && kept.Version == Version {
+	kept := parkedNodes{Version: nodeconfig.Version}
+	if err := files.ReadJSON(marks, &kept); err != nil && !errors.Is(err, fs.ErrNotExist) && kept.Version == nodeconfig.Version {
 		slog.Error("the list of stopped nodes is damaged, so every node starts, as after a reboot", "error", err)
 		kept.Nodes = nil
 	}
-	if kept.Version != Version {
-		return nil, fmt.Errorf("%s: version is %d, and this build reads %d", marks, kept.Version, Version)
+	if kept.Version != nodeconfig.Version {
+		return nil, fmt.Errorf("%s: version is %d, and this build reads %d", marks, kept.Version, nodeconfig.Version)
 	}
 	for _, id := range kept.Nodes {
 		f.parked[id] = true
@@ -63,7 +64,7 @@ func NodesIn(dir string) (map[node.ID]bool, error) {
 	found := map[node.ID]bool{}
 	for _, entry := range entries {
 		var id node.ID
-		named := id.UnmarshalText([]byte(strings.TrimSuffix(entry.Name(), ".json"))) == nil && entry.Name() == FileName(id)
+		named := id.UnmarshalText([]byte(strings.TrimSuffix(entry.Name(), ".json"))) == nil && entry.Name() == nodeconfig.FileName(id)
 		if named && id.Role() != node.RoleOperator {
 			found[id] = true
 		}
@@ -186,7 +187,7 @@ func (f *Folder) mark(ids []node.ID, park bool) error {
 	if f.marks == "" {
 		return nil
 	}
-	if err := files.ReplaceJSON(f.marks, parkedNodes{Version, union(f.parked)}, files.Public); err != nil {
+	if err := files.ReplaceJSON(f.marks, parkedNodes{nodeconfig.Version, union(f.parked)}, files.Public); err != nil {
 		return fmt.Errorf("a restart of the process would forget this order: %w", err)
 	}
 	return nil

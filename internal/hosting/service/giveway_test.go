@@ -7,14 +7,15 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/epochrelay/epochrelay/internal/hosting/keys"
+	"github.com/epochrelay/epochrelay/internal/hosting/nodeconfig"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
 
 func TestDerivingKeysGivesWayToTheLoopButNotForEver(t *testing.T) {
 	inYard(t, func(t *testing.T, y *yard) {
-		y.write(victim, func(c *Config) {
+		y.write(victim, func(c *nodeconfig.Config) {
 			for i := range 24 {
-				c.Peers = append(c.Peers, Peer{Public: keys.FromSeed(node.Site(i), [32]byte{2, byte(i)}).Public(), Address: "127.0.0.1:7002"})
+				c.Peers = append(c.Peers, nodeconfig.Peer{Public: keys.FromSeed(node.Site(i), [32]byte{2, byte(i)}).Public(), Address: "127.0.0.1:7002"})
 			}
 		})
 		require.NoError(t, y.Reload())

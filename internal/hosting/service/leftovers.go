@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 
 	"github.com/epochrelay/epochrelay/internal/files"
+	"github.com/epochrelay/epochrelay/internal/hosting/nodeconfig"
 	"github.com/epochrelay/epochrelay/internal/hosting/record"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
@@ -31,7 +32,7 @@ func (a *Agent) adoptLeftovers() {
 }
 
 // leftovers lists the data folders beside an agent's own whose agents the machine does not run. Only its first agent is given any.
-func leftovers(c *Config) (folders []string) {
+func leftovers(c *nodeconfig.Config) (folders []string) {
 	parent := filepath.Dir(c.Data)
 	entries, _ := os.ReadDir(parent) // an agent needs no right to read it
 	first := false
@@ -40,7 +41,7 @@ func leftovers(c *Config) (folders []string) {
 		if id.UnmarshalText([]byte(entry.Name())) != nil || id.Role() != node.RoleAgent {
 			continue
 		}
-		switch _, err := os.Stat(c.Path(FileName(id))); {
+		switch _, err := os.Stat(c.Path(nodeconfig.FileName(id))); {
 		case id == c.Node:
 			first = true
 		case errors.Is(err, fs.ErrNotExist):

@@ -14,6 +14,7 @@ import (
 	"sync"
 
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
+	"github.com/epochrelay/epochrelay/internal/hosting/nodeconfig"
 	"github.com/epochrelay/epochrelay/internal/hosting/nodelog"
 	"github.com/epochrelay/epochrelay/internal/hosting/task"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
@@ -193,7 +194,7 @@ func (l *life) end() (err error) {
 }
 
 // reload takes up a configuration, unless loading it has failed. The revocations beside it count all the same.
-func (l *life) reload(c *Config, err error) error {
+func (l *life) reload(c *nodeconfig.Config, err error) error {
 	adopt := func() {}
 	if err == nil && l.work.Prepare != nil {
 		adopt, err = l.work.Prepare(c)
@@ -223,9 +224,9 @@ func (l *life) reload(c *Config, err error) error {
 }
 
 // essence is a digest of all in a configuration that only a restart takes up.
-func essence(c *Config) [sha256.Size]byte {
+func essence(c *nodeconfig.Config) [sha256.Size]byte {
 	fixed := *c
-	fixed.Peers, fixed.Machines, fixed.RecordDays, fixed.Identity = nil, nil, 0, Identity{}
+	fixed.Peers, fixed.Machines, fixed.RecordDays, fixed.Identity = nil, nil, 0, nodeconfig.Identity{}
 	fixed.Also, fixed.Losses, fixed.Endings, fixed.Succession = nil, nil, nil, nil
 	fixed.Machine = "" // only an alarm's text has it
 	if c.Zone != nil {
@@ -236,7 +237,7 @@ func essence(c *Config) [sha256.Size]byte {
 }
 
 // couldRestart makes those checks of a start that change nothing, while the node still runs.
-func (n *Node) couldRestart(c *Config) error {
+func (n *Node) couldRestart(c *nodeconfig.Config) error {
 	if err := n.couldListen(c); err != nil {
 		return fmt.Errorf("%s: %w", c.Node, err)
 	}
@@ -250,7 +251,7 @@ func (n *Node) couldRestart(c *Config) error {
 }
 
 // couldListen binds a new address for a moment.
-func (n *Node) couldListen(c *Config) error {
+func (n *Node) couldListen(c *nodeconfig.Config) error {
 	old := n.addresses.listen
 	next, err := resolveIn(host.OrLinux(c.World), c.Listen)
 	if err != nil || next == old {

@@ -7,12 +7,13 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/epochrelay/epochrelay/internal/hosting/nodeconfig"
 	"github.com/epochrelay/epochrelay/internal/hosting/record"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/protocol/replica"
 )
 
-func namesOf(c *Config) map[node.ID]string {
+func namesOf(c *nodeconfig.Config) map[node.ID]string {
 	names := map[node.ID]string{node.Agent(c.Zone.Index, 0): c.Zone.Name}
 	for i := range c.Zone.Relays {
 		names[node.Relay(c.Zone.Index, i)] = c.Zone.Relays[i].Name
@@ -26,7 +27,7 @@ func namesOf(c *Config) map[node.ID]string {
 
 // checkNumbers refuses a data folder in which numbers stand for other things. Its holds would
 // pass to other equipment.
-func checkNumbers(c *Config, known record.Members) error {
+func checkNumbers(c *nodeconfig.Config, known record.Members) error {
 	names := namesOf(c)
 	for _, id := range slices.Sorted(maps.Keys(known.Names)) {
 		if name, has := names[id]; has && name != known.Names[id] || !has && id.Role() == node.RoleAgent {
@@ -38,7 +39,7 @@ func checkNumbers(c *Config, known record.Members) error {
 }
 
 // claimNumbers is checkNumbers, and then lists any that are new.
-func claimNumbers(c *Config, known record.Members) error {
+func claimNumbers(c *nodeconfig.Config, known record.Members) error {
 	if err := checkNumbers(c, known); err != nil {
 		return err
 	}

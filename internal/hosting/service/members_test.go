@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/epochrelay/epochrelay/internal/hosting/nodeconfig"
 	"github.com/epochrelay/epochrelay/internal/hosting/record"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 )
@@ -20,7 +21,7 @@ func TestAStoredListOfMembersAllowsOnlyVacanciesAndNewcomers(t *testing.T) {
 	claim := func(relays ...plan.Relay) error {
 		known, err := record.ReadMembers(dir)
 		require.NoError(t, err)
-		return claimNumbers(&Config{Data: dir, Zone: &plan.Zone{Name: "F1", Relays: relays}}, known)
+		return claimNumbers(&nodeconfig.Config{Data: dir, Zone: &plan.Zone{Name: "F1", Relays: relays}}, known)
 	}
 	require.NoError(t, claim(plan.Relay{Name: "head"}, plan.Relay{}, plan.Relay{Name: "tail"}))
 	require.ErrorContains(t, claim(plan.Relay{Name: "head"}, plan.Relay{Name: "tail"}), `r0.1 stood for "spur", and here it stands for "tail"`)

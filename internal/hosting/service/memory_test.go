@@ -15,6 +15,7 @@ import (
 
 	"github.com/epochrelay/epochrelay/internal/hosting/disk"
 	"github.com/epochrelay/epochrelay/internal/hosting/keys"
+	"github.com/epochrelay/epochrelay/internal/hosting/nodeconfig"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
 
@@ -51,14 +52,14 @@ func liveAs(t *testing.T, id node.ID, home, data string, key byte, value uint64)
 	return liveOn(t, configured(t, id, home, data, key), value, func(*Node) {})
 }
 
-func configured(t *testing.T, id node.ID, home, data string, key byte) *Config {
-	c := &Config{Node: id, Plan: strings.Repeat("0", 64), Listen: "127.0.0.1:0", Key: filepath.Join(t.TempDir(), "key"), Data: data, Dir: home}
+func configured(t *testing.T, id node.ID, home, data string, key byte) *nodeconfig.Config {
+	c := &nodeconfig.Config{Node: id, Plan: strings.Repeat("0", 64), Listen: "127.0.0.1:0", Key: filepath.Join(t.TempDir(), "key"), Data: data, Dir: home}
 	require.NoError(t, keys.FromSeed(id, [32]byte{key}).Save(c.Key))
 	return c
 }
 
 // liveOn calls meanwhile on the loop, once the value is kept.
-func liveOn(t *testing.T, c *Config, value uint64, meanwhile func(*Node)) (found uint64, lost bool) {
+func liveOn(t *testing.T, c *nodeconfig.Config, value uint64, meanwhile func(*Node)) (found uint64, lost bool) {
 	t.Helper()
 	p, err := NewProcess()
 	require.NoError(t, err)
@@ -230,10 +231,10 @@ func TestCommissioningAsRootLeavesTheMemoryToItsNode(t *testing.T) {
 		t.Skip("it needs root")
 	}
 	const user = 4711
-	for name, prepare := range map[string]func(*Config){
-		"none yet":  func(*Config) {},
-		"version 1": func(c *Config) { leaveFirstVersion(t, c) },
-		"version 2": func(c *Config) { liveOn(t, c, 7, func(*Node) {}) },
+	for name, prepare := range map[string]func(*nodeconfig.Config){
+		"none yet":  func(*nodeconfig.Config) {},
+		"version 1": func(c *nodeconfig.Config) { leaveFirstVersion(t, c) },
+		"version 2": func(c *nodeconfig.Config) { liveOn(t, c, 7, func(*Node) {}) },
 	} {
 		c := configured(t, node.Relay(0, 0), "/etc/a", t.TempDir(), 1)
 		each := func(do func(path string) error) {
@@ -255,7 +256,7 @@ func TestCommissioningAsRootLeavesTheMemoryToItsNode(t *testing.T) {
 func TestAMemoryThatIsRemovedUnderItsNodeIsWrittenAnew(t *testing.T) {
 	data := filepath.Join(t.TempDir(), "r0.0")
 	synctest.Test(t, func(t *testing.T) {
-		s, err := newMemoryStore(&Config{Data: data})
+		s, err := newMemoryStore(&nodeconfig.Config{Data: data})
 		require.NoError(t, err)
 		defer s.finish()
 		require.NoError(t, errors.Join(s.put(keys.Point{}, map[node.Fact]uint64{"fact": 7}), os.RemoveAll(data)))

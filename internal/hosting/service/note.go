@@ -10,6 +10,7 @@ import (
 	"syscall"
 
 	"github.com/epochrelay/epochrelay/internal/files"
+	"github.com/epochrelay/epochrelay/internal/hosting/nodeconfig"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 )
 
@@ -24,7 +25,7 @@ type note struct {
 
 // noteOf prefers the data folder, since a copy of the machine's folder deletes what lies beside the configuration.
 // Another plan numbers the groups otherwise.
-func noteOf(c *Config, log *slog.Logger) note {
+func noteOf(c *nodeconfig.Config, log *slog.Logger) note {
 	n := note{paths: []string{c.Path(c.Node.String() + ".commissioning")}, log: log}
 	if c.Data != "" {
 		name := fmt.Sprintf("%s-%.12s.commissioning", c.Node, c.Plan)

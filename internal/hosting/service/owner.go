@@ -7,18 +7,11 @@ import (
 	"path/filepath"
 
 	"github.com/epochrelay/epochrelay/internal/hosting/keys"
+	"github.com/epochrelay/epochrelay/internal/hosting/nodeconfig"
 	"github.com/epochrelay/epochrelay/internal/hosting/record"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/protocol/replica"
 )
-
-// Identity tells a deployment from every other. It outlasts new keys and new plans.
-type Identity struct {
-	// Deployment is empty in the files of earlier releases, and of the test bed.
-	Deployment string `json:"deployment,omitempty"`
-	// Upgraded says that an earlier release made the deployment, and so left disks that do not name it.
-	Upgraded bool `json:"upgraded,omitempty"`
-}
 
 func (a *Agent) owner() replica.Owner {
 	a.node.keys.Lock()
@@ -40,7 +33,7 @@ func (a *Agent) ownerByKeys() replica.Owner {
 	return owner
 }
 
-func ownerOf(c *Config, deployment string) replica.Owner {
+func ownerOf(c *nodeconfig.Config, deployment string) replica.Owner {
 	return replica.Owner{Label: replica.Label{Deployment: deployment, Feeder: c.Zone.Name}, Upgraded: c.Upgraded}
 }
 

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/epochrelay/epochrelay/internal/hosting/nodeconfig"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
 
@@ -20,8 +21,8 @@ func TestANodeIsNotStoppedForAnAddressThatIsInUse(t *testing.T) {
 		_, err = other.Listen(node.Site(9), netip.MustParseAddrPort(taken), nil)
 		require.NoError(t, err)
 
-		y.write(neighbour, func(c *Config) { c.Listen = taken })
-		y.write(victim, func(c *Config) { c.Listen = "127.0.0.1:9002" })
+		y.write(neighbour, func(c *nodeconfig.Config) { c.Listen = taken })
+		y.write(victim, func(c *nodeconfig.Config) { c.Listen = "127.0.0.1:9002" })
 		require.ErrorContains(t, y.Reload(), taken)
 		y.requireUndisturbed()
 		require.Equal(t, Running, y.Statuses()[neighbour].State)

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/epochrelay/epochrelay/internal/files"
+	"github.com/epochrelay/epochrelay/internal/hosting/nodeconfig"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
 
@@ -20,7 +21,9 @@ const storeRoutesAfter = time.Second
 
 // routesFile, in a node's data folder, says where it last found the peers that dial out. After a restart it
 // can then reach them at once, and need not wait for a knock. Nothing but that time is lost with the file.
-func routesFile(c *Config) string { return filepath.Join(c.Data, "routes-"+c.Node.String()+".json") }
+func routesFile(c *nodeconfig.Config) string {
+	return filepath.Join(c.Data, "routes-"+c.Node.String()+".json")
+}
 
 type storedRoutes struct {
 	Version int               `json:"version"`
@@ -42,7 +45,7 @@ type routes struct {
 }
 
 // readRoutes returns none if the file cannot be used.
-func readRoutes(c *Config) map[node.ID]route {
+func readRoutes(c *nodeconfig.Config) map[node.ID]route {
 	found := map[node.ID]route{}
 	if c.Data == "" {
 		return found
@@ -50,8 +53,8 @@ func readRoutes(c *Config) map[node.ID]route {
 	var stored storedRoutes
 	err := files.ReadJSON(routesFile(c), &stored)
 	files.Release(routesFile(c))
-	if err == nil && stored.Version != Version {
-		err = fmt.Errorf("%s: version is %d, and this build reads %d", routesFile(c), stored.Version, Version)
+	if err == nil && stored.Version != nodeconfig.Version {
+		err = fmt.Errorf("%s: version is %d, and this build reads %d", routesFile(c), stored.Version, nodeconfig.Version)
 	}
 	if err == nil {
 		maps.Copy(found, stored.Peers)
@@ -62,7 +65,7 @@ func readRoutes(c *Config) map[node.ID]route {
 }
 
 // route takes in which peers dial out, or are to be dialled.
-func (n *Node) route(peers []Peer) {
+func (n *Node) route(peers []nodeconfig.Peer) {
 	r, before := &n.routes, n.routes.found
 	r.found, r.dials = map[node.ID]route{}, nil
 	for _, peer := range peers {
@@ -104,7 +107,7 @@ func (n *Node) storeRoutesSoon() { n.NewTimer(n.storeRoutes).Set(n.Loop().Now() 
 
 func (n *Node) storeRoutes() {
 	r, c := &n.routes, n.Config
-	changes, content := r.changes, storedRoutes{Version, maps.Clone(r.found)}
+	changes, content := r.changes, storedRoutes{nodeconfig.Version, maps.Clone(r.found)}
 	n.behind(chores)(func() {
 		if err := errors.Join(os.MkdirAll(c.Data, 0o700), files.ReplaceJSON(routesFile(c), content, files.Public)); err != nil {
 			slog.Warn("the addresses of gateways that dial out cannot be kept", "node", c.Node, "error", err)

@@ -8,15 +8,16 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/epochrelay/epochrelay/internal/hosting/keys"
+	"github.com/epochrelay/epochrelay/internal/hosting/nodeconfig"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
 
 // openEnd opens an agent or its relay, which it takes to dial out from a machine.
 func openEnd(t *testing.T, id node.ID, machine, stored string) *Node {
 	c := configured(t, id, "", t.TempDir(), byte(id.Role()))
-	c.Peers = []Peer{{Public: keys.FromSeed(node.Relay(0, 0), [32]byte{'r'}).Public(), DialsFrom: machine}}
+	c.Peers = []nodeconfig.Peer{{Public: keys.FromSeed(node.Relay(0, 0), [32]byte{'r'}).Public(), DialsFrom: machine}}
 	if id.Role() == node.RoleRelay {
-		c.DialsFrom, c.Peers = machine, []Peer{{Public: keys.FromSeed(node.Agent(0, 0), [32]byte{'a'}).Public(), Address: "127.0.0.1:1"}}
+		c.DialsFrom, c.Peers = machine, []nodeconfig.Peer{{Public: keys.FromSeed(node.Agent(0, 0), [32]byte{'a'}).Public(), Address: "127.0.0.1:1"}}
 	}
 	require.NoError(t, os.WriteFile(routesFile(c), []byte(stored), 0o600))
 	p, err := NewProcess()

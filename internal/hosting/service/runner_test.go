@@ -18,6 +18,7 @@ import (
 	"github.com/epochrelay/epochrelay/internal/hosting/host/bubble"
 	"github.com/epochrelay/epochrelay/internal/hosting/inventory"
 	"github.com/epochrelay/epochrelay/internal/hosting/keys"
+	"github.com/epochrelay/epochrelay/internal/hosting/nodeconfig"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/protocol/relay"
@@ -86,11 +87,11 @@ func (y *yard) boot() {
 	}
 }
 
-func (y *yard) file(id node.ID) string { return filepath.Join(y.dir, FileName(id)) }
+func (y *yard) file(id node.ID) string { return filepath.Join(y.dir, nodeconfig.FileName(id)) }
 
-func (y *yard) write(id node.ID, change func(*Config)) {
-	c := &Config{
-		Version: Version, Node: id, Plan: strings.Repeat("0", 64), Listen: "127.0.0.1:7001", Key: keys.FileName(id), Data: "data",
+func (y *yard) write(id node.ID, change func(*nodeconfig.Config)) {
+	c := &nodeconfig.Config{
+		Version: nodeconfig.Version, Node: id, Plan: strings.Repeat("0", 64), Listen: "127.0.0.1:7001", Key: keys.FileName(id), Data: "data",
 		Relay: &relay.Spec{Agents: 3, Default: 1}, Zone: &plan.Zone{Index: id.Zone(), Agents: 3}, API: &inventory.API{},
 	}
 	if change != nil {
@@ -104,7 +105,7 @@ func (y *yard) member(id node.ID) Member {
 	m := FromFile(id, y.file(id), filepath.Join(y.data, id.String()))
 	load := m.Load
 	m.Log, m.Build = slog.New(slog.DiscardHandler), y.build
-	m.Load = func() (*Config, error) {
+	m.Load = func() (*nodeconfig.Config, error) {
 		c, err := load()
 		if err == nil {
 			c.World = y.world
@@ -286,24 +287,24 @@ func TestWhoMayNotShareAProcess(t *testing.T) {
 func TestAReloadRestartsOnlyTheNodesThatNeedIt(t *testing.T) {
 	inYard(t, func(t *testing.T, y *yard) {
 		require.NoError(t, y.Reload())
-		nextPlan := func(c *Config) { c.Plan, c.Turn = strings.Repeat("1", 64), 1 }
+		nextPlan := func(c *nodeconfig.Config) { c.Plan, c.Turn = strings.Repeat("1", 64), 1 }
 		for _, step := range []struct {
 			what, refusal string
 			lives         int
-			change        func(*Config)
+			change        func(*nodeconfig.Config)
 		}{
 			{"nothing", "", 1, nil},
-			{"peers", "", 1, func(c *Config) {
-				c.Peers = []Peer{{Public: keys.Generate(node.Agent(0, 0)).Public(), Address: "127.0.0.2:7001"}}
+			{"peers", "", 1, func(c *nodeconfig.Config) {
+				c.Peers = []nodeconfig.Peer{{Public: keys.Generate(node.Agent(0, 0)).Public(), Address: "127.0.0.2:7001"}}
 			}},
-			{"identity and days", "", 1, func(c *Config) { c.Deployment, c.RecordDays = "ours", 9 }},
-			{"address", "", 2, func(c *Config) { c.Listen = "127.0.0.1:7002" }},
-			{"settings", "", 3, func(c *Config) { c.Relay.Default = 2 }},
+			{"identity and days", "", 1, func(c *nodeconfig.Config) { c.Deployment, c.RecordDays = "ours", 9 }},
+			{"address", "", 2, func(c *nodeconfig.Config) { c.Listen = "127.0.0.1:7002" }},
+			{"settings", "", 3, func(c *nodeconfig.Config) { c.Relay.Default = 2 }},
 			{"plan", "", 4, nextPlan},
 			{"an older folder", "its folder is an older one", 4, nil},
-			{"no key", "missing.key", 4, func(c *Config) { nextPlan(c); c.Key = "missing.key" }},
-			{"another node's file", "and not of r0.0", 4, func(c *Config) { c.Node = neighbour }},
-			{"a later version", "version is 9", 4, func(c *Config) { c.Version = 9 }},
+			{"no key", "missing.key", 4, func(c *nodeconfig.Config) { nextPlan(c); c.Key = "missing.key" }},
+			{"another node's file", "and not of r0.0", 4, func(c *nodeconfig.Config) { c.Node = neighbour }},
+			{"a later version", "version is 9", 4, func(c *nodeconfig.Config) { c.Version = 9 }},
 		} {
 			y.write(victim, step.change)
 			if step.refusal == "" {

@@ -16,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/epochrelay/epochrelay/internal/hosting/keys"
+	"github.com/epochrelay/epochrelay/internal/hosting/nodeconfig"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
 
@@ -25,7 +26,7 @@ var (
 	memoryOfVersion2 = `{"version":2,"key":"` + strings.Repeat("0", 64) + `","owner":"ours/r0.0","facts":{"fact":7}}`
 )
 
-func leaveFirstVersion(t *testing.T, c *Config) (folder string) {
+func leaveFirstVersion(t *testing.T, c *nodeconfig.Config) (folder string) {
 	s, err := newMemoryStore(c)
 	require.NoError(t, err)
 	require.NoError(t, os.MkdirAll(s.folder, 0o700))
@@ -170,7 +171,7 @@ func TestAMemoryOutlastsAKillOrAFailureAtAnyStep(t *testing.T) {
 	for _, upgrading := range []bool{true, false} {
 		for _, fault := range []string{"openat:signal=KILL", "pwrite64:signal=KILL", "fsync:signal=KILL", "fdatasync:signal=KILL", "unlinkat:signal=KILL", "pwrite64:error=ENOSPC", "fdatasync:error=EIO"} {
 			for step := 1; ; step++ {
-				c := &Config{Node: node.Relay(0, 0), Data: t.TempDir()}
+				c := &nodeconfig.Config{Node: node.Relay(0, 0), Data: t.TempDir()}
 				s, err := newMemoryStore(c)
 				require.NoError(t, err)
 				confirmed := uint64(0)

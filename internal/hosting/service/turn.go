@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/epochrelay/epochrelay/internal/files"
+	"github.com/epochrelay/epochrelay/internal/hosting/nodeconfig"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
 
@@ -35,9 +36,9 @@ type turn struct {
 	Restored time.Time `json:"restored,omitzero"`
 }
 
-// restored is when an API's deployment was last restored, and zero for any other node. An API chooses no group, so it
+// restoredAt is when an API's deployment was last restored, and zero for any other node. An API chooses no group, so it
 // goes back with a restore. Nothing else could check the steps of a change that has to be taken again.
-func (c *Config) restored() time.Time {
+func restoredAt(c *nodeconfig.Config) time.Time {
 	if c.Node.Role() != node.RoleOperator || len(c.Losses) == 0 {
 		return time.Time{}
 	}
@@ -45,7 +46,7 @@ func (c *Config) restored() time.Time {
 }
 
 // readTurns returns what it can read of a node's list, and the file that it is in.
-func readTurns(c *Config) (known turns, path string, err error) {
+func readTurns(c *nodeconfig.Config) (known turns, path string, err error) {
 	if c.Data == "" {
 		return known, "", nil
 	}
@@ -61,11 +62,11 @@ func readTurns(c *Config) (known turns, path string, err error) {
 }
 
 // admit refuses a plan that the node has been taken from. Its relays hold the newer one's groups, under the same numbers.
-func (t turns) admit(c *Config, path string) error {
+func (t turns) admit(c *nodeconfig.Config, path string) error {
 	for deployment, newest := range t.Newest {
 		ours := deployment == c.Deployment || (c.Deployment == "" || c.Upgraded) && c.Plan == newest.Inherited
 		older := c.Turn < newest.Turn && c.Plan != newest.Plan
-		if ours && older && !c.restored().After(newest.Restored) {
+		if ours && older && !restoredAt(c).After(newest.Restored) {
 			return fmt.Errorf("%s has since been given plan %s, as %s says, so its folder is an older one: copy the newest, or install afresh", c.Node, newest.Plan, path)
 		}
 	}
@@ -73,7 +74,7 @@ func (t turns) admit(c *Config, path string) error {
 }
 
 // claimTurn notes a node's plan, if that is admitted. A file that cannot be read or written stops no start.
-func claimTurn(c *Config) error {
+func claimTurn(c *nodeconfig.Config) error {
 	if c.Data == "" {
 		return nil
 	}
@@ -81,11 +82,11 @@ func claimTurn(c *Config) error {
 	if err := known.admit(c, path); err != nil {
 		return err
 	}
-	if newest, has := known.Newest[c.Deployment]; c.Turn > newest.Turn || c.Upgraded && !has || c.restored().After(newest.Restored) {
-		if known.Version = Version; known.Newest == nil {
+	if newest, has := known.Newest[c.Deployment]; c.Turn > newest.Turn || c.Upgraded && !has || restoredAt(c).After(newest.Restored) {
+		if known.Version = nodeconfig.Version; known.Newest == nil {
 			known.Newest = map[string]turn{}
 		}
-		if newest.Turn, newest.Plan, newest.Restored = c.Turn, c.Plan, c.restored(); c.Turn == 0 {
+		if newest.Turn, newest.Plan, newest.Restored = c.Turn, c.Plan, restoredAt(c); c.Turn == 0 {
 			newest.Inherited = c.Plan
 		}
 		known.Newest[c.Deployment] = newest

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/epochrelay/epochrelay/internal/hosting/nodeconfig"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
 
@@ -17,7 +18,7 @@ func TestTheFirstVersionOfANodesPlansIsRead(t *testing.T) {
 	data := t.TempDir()
 	require.NoError(t, os.WriteFile(filepath.Join(data, "plans.json"), []byte(`{"version": 1, "newest": {"ours": {"turn": 2, "plan": "b"}}}`), 0o600))
 	claim := func(deployment string, turn int, plan string) error {
-		return claimTurn(&Config{Node: node.Relay(0, 0), Data: data, Identity: Identity{Deployment: deployment}, Turn: turn, Plan: plan})
+		return claimTurn(&nodeconfig.Config{Node: node.Relay(0, 0), Data: data, Identity: nodeconfig.Identity{Deployment: deployment}, Turn: turn, Plan: plan})
 	}
 	require.ErrorContains(t, claim("ours", 1, "a"), "has since been given plan b")
 	require.NoError(t, claim("theirs", 1, "a"))
@@ -28,7 +29,7 @@ func TestTheFirstVersionOfANodesPlansIsRead(t *testing.T) {
 func TestABackupFromAnEarlierReleaseBringsNoPlanBack(t *testing.T) {
 	data := t.TempDir()
 	claim := func(deployment string, turn int, plan string) error {
-		return claimTurn(&Config{Node: node.Relay(0, 0), Data: data, Identity: Identity{Deployment: deployment, Upgraded: deployment != ""}, Turn: turn, Plan: plan})
+		return claimTurn(&nodeconfig.Config{Node: node.Relay(0, 0), Data: data, Identity: nodeconfig.Identity{Deployment: deployment, Upgraded: deployment != ""}, Turn: turn, Plan: plan})
 	}
 	require.NoError(t, claim("", 0, "a"))
 	require.NoError(t, claim("ours", 0, "a"))
@@ -42,7 +43,7 @@ func TestABackupFromAnEarlierReleaseBringsNoPlanBack(t *testing.T) {
 func TestNodesThatShareADataFolderChangePlanOneByOne(t *testing.T) {
 	data := t.TempDir()
 	claim := func(relay, turn int, plan string) error {
-		return claimTurn(&Config{Node: node.Relay(0, relay), Data: data, Identity: Identity{Deployment: "ours"}, Turn: turn, Plan: plan})
+		return claimTurn(&nodeconfig.Config{Node: node.Relay(0, relay), Data: data, Identity: nodeconfig.Identity{Deployment: "ours"}, Turn: turn, Plan: plan})
 	}
 	require.NoError(t, claim(0, 1, "b"))
 	require.NoError(t, claim(1, 0, "a"))

@@ -5,6 +5,7 @@ import (
 	"path/filepath"
 
 	"github.com/epochrelay/epochrelay/internal/hosting/keys"
+	"github.com/epochrelay/epochrelay/internal/hosting/nodeconfig"
 )
 
 // namedKeysFile is in the data folder of a node whose deployment is older than its list of revoked keys. It has that
@@ -13,14 +14,14 @@ const namedKeysFile = "named-keys"
 
 // learnUnlisted finds the revocations that are in no list. A folder that names no deployment is older than any that does,
 // so a key that only such a one has was replaced.
-func (s *keyStore) learnUnlisted(c *Config, own keys.Private) {
+func (s *keyStore) learnUnlisted(c *nodeconfig.Config, own keys.Private) {
 	isNamed := c.Deployment != ""
 	if c.Data == "" || isNamed && !c.Upgraded {
 		return
 	}
 	named := keys.Revoked{}
 	if isNamed {
-		for _, key := range c.keysWith(own) {
+		for _, key := range keysOf(c, own) {
 			named.Add(key)
 		}
 	}
@@ -31,15 +32,15 @@ func (s *keyStore) learnUnlisted(c *Config, own keys.Private) {
 	if isNamed || len(named) == 0 {
 		return
 	}
-	for _, key := range c.keysWith(own) {
+	for _, key := range keysOf(c, own) {
 		if !named.Has(key) {
 			s.revoked.Add(key)
 		}
 	}
 }
 
-// keysWith lists a node's own key and those of its peers.
-func (c *Config) keysWith(own keys.Private) []keys.Public {
+// keysOf lists a node's own key and those of its peers.
+func keysOf(c *nodeconfig.Config, own keys.Private) []keys.Public {
 	all := []keys.Public{own.Public()}
 	for _, peer := range c.Peers {
 		all = append(all, peer.Public)

@@ -7,6 +7,7 @@ import (
 
 	"github.com/epochrelay/epochrelay/internal/hosting/devices/gateway"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
+	"github.com/epochrelay/epochrelay/internal/hosting/nodeconfig"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/protocol/site"
@@ -22,11 +23,11 @@ type Work struct {
 	// Talk, if set, runs on a goroutine of its own for as long as the machine does.
 	Talk func(context.Context)
 	// Prepare, if set, checks a reloaded configuration off the loop, and returns what takes it up.
-	Prepare func(*Config) (adopt func(), err error)
+	Prepare func(*nodeconfig.Config) (adopt func(), err error)
 	// Revoke, if set, gives up whatever has been revoked. It is called off the loop at each reload, even a refused one.
 	Revoke func()
 	// Files, if set, lists those that it needs to start, besides every node's.
-	Files func(*Config) []string
+	Files func(*nodeconfig.Config) []string
 }
 
 // DataError is a failure to start that lies in an agent's data folder, and not in its configuration.

@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 
 	"github.com/epochrelay/epochrelay/internal/hosting/disk"
+	"github.com/epochrelay/epochrelay/internal/hosting/nodeconfig"
 )
 
 // WriterFolder is that of the process which serves a machine's folder. It is named for that, since two processes
@@ -15,7 +16,7 @@ import (
 func WriterFolder(dir, data string) (string, error) {
 	home, err := filepath.Abs(dir)
 	digest := sha256.Sum256([]byte(home))
-	return filepath.Join(cmp.Or(data, StateFolder), fmt.Sprintf("writes-%x", digest[:6])), err
+	return filepath.Join(cmp.Or(data, nodeconfig.StateFolder), fmt.Sprintf("writes-%x", digest[:6])), err
 }
 
 // ShareWrites gives the process's nodes one writer, in a folder that is its alone. Call it before any node starts,

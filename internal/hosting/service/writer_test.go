@@ -15,6 +15,7 @@ import (
 
 	"github.com/epochrelay/epochrelay/internal/hosting/disk"
 	"github.com/epochrelay/epochrelay/internal/hosting/keys"
+	"github.com/epochrelay/epochrelay/internal/hosting/nodeconfig"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
 
@@ -41,7 +42,7 @@ func (m *machineDisk) boot() {
 // open starts a life of a relay's memory, with the given writer or none.
 func (m *machineDisk) open(relay int, writer *disk.Writer) (*memoryStore, uint64, error) {
 	id := node.Relay(0, relay)
-	s, err := newMemoryStore(&Config{Node: id, Dir: "/etc/a", Data: filepath.Join(m.dir, id.String())})
+	s, err := newMemoryStore(&nodeconfig.Config{Node: id, Dir: "/etc/a", Data: filepath.Join(m.dir, id.String())})
 	require.NoError(m, err)
 	s.writer = writer
 	m.Cleanup(func() { die(s) })

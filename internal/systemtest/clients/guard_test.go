@@ -25,7 +25,7 @@ import (
 	"github.com/epochrelay/epochrelay/internal/hosting/host/hosttest"
 	"github.com/epochrelay/epochrelay/internal/hosting/inventory"
 	"github.com/epochrelay/epochrelay/internal/hosting/keys"
-	"github.com/epochrelay/epochrelay/internal/hosting/service"
+	"github.com/epochrelay/epochrelay/internal/hosting/nodeconfig"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/systemtest/rig"
@@ -146,7 +146,7 @@ func TestTLSAndNewTokens(t *testing.T) {
 func TestAReloadWithABadTokenChangesNoKey(t *testing.T) {
 	rig.InBubble(t, func(t *testing.T, w host.World) {
 		c := rig.Running(t, w)
-		config, err := service.Load(c.Files[rig.Operator])
+		config, err := nodeconfig.Load(c.Files[rig.Operator])
 		require.NoError(t, err)
 		// No peer knows this key, so the API is cut off as soon as it takes it.
 		require.NoError(t, os.Remove(config.Key))

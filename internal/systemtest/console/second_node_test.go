@@ -14,17 +14,17 @@ import (
 	"github.com/epochrelay/epochrelay/internal/hosting/control/reply"
 	"github.com/epochrelay/epochrelay/internal/hosting/daemon"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
-	"github.com/epochrelay/epochrelay/internal/hosting/service"
+	"github.com/epochrelay/epochrelay/internal/hosting/nodeconfig"
 	"github.com/epochrelay/epochrelay/internal/planning/page/pagetest"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/systemtest/rig"
 )
 
 // runTwice starts a second r0.0 from a folder that was made for another machine, and then lets 30 s pass.
-func runTwice(t *testing.T, c *rig.Cluster, w host.World, edit func(*service.Config)) (stop func()) {
+func runTwice(t *testing.T, c *rig.Cluster, w host.World, edit func(*nodeconfig.Config)) (stop func()) {
 	m, data := c.Member(node.Relay(0, 0)), t.TempDir()
 	load := m.Load
-	m.Load = func() (*service.Config, error) {
+	m.Load = func() (*nodeconfig.Config, error) {
 		config, err := load()
 		require.NoError(t, err)
 		config.Listen = netip.AddrPortFrom(netip.MustParseAddrPort(config.Listen).Addr(), 6999).String()
@@ -48,11 +48,11 @@ func TestASecondNodeIsAnAlarmUntilItStops(t *testing.T) {
 	rig.InBubble(t, func(t *testing.T, w host.World) {
 		c := rig.Running(t, w)
 		notices := func() []reply.Notice { return rig.Decoded[fleet.Machines](c, "GET", "/v1/machines", "").Attention }
-		stop := runTwice(t, c, w, func(stranger *service.Config) { stranger.Deployment = "another" })
+		stop := runTwice(t, c, w, func(stranger *nodeconfig.Config) { stranger.Deployment = "another" })
 		require.Empty(t, notices(), "only a folder of this deployment is believed")
 		stop()
 
-		stop = runTwice(t, c, w, func(*service.Config) {})
+		stop = runTwice(t, c, w, func(*nodeconfig.Config) {})
 		require.Len(t, notices(), 1)
 		require.Equal(t, "alarm", notices()[0].Severity)
 		require.Contains(t, notices()[0].Text, "r0.0 runs on retired and on yard")
@@ -67,7 +67,7 @@ func TestTheConsoleNamesBothMachinesOfASecondNode(t *testing.T) {
 	rig.InBubble(t, func(t *testing.T, w host.World) {
 		tab := pagetest.NewTab(t)
 		c := rig.Running(t, w)
-		defer runTwice(t, c, w, func(*service.Config) {})()
+		defer runTwice(t, c, w, func(*nodeconfig.Config) {})()
 		c.Open(tab, "#"+url.Values{"token": {c.Tokens[api.Read]}}.Encode())
 		tab.Await(rig.Shows("r0.0 runs on retired and on yard"))
 	})

@@ -17,6 +17,7 @@ import (
 	"github.com/epochrelay/epochrelay/internal/hosting/host/hosttest"
 	"github.com/epochrelay/epochrelay/internal/hosting/inventory"
 	"github.com/epochrelay/epochrelay/internal/hosting/keys"
+	"github.com/epochrelay/epochrelay/internal/hosting/nodeconfig"
 	"github.com/epochrelay/epochrelay/internal/hosting/service"
 	"github.com/epochrelay/epochrelay/internal/planning/page/pagetest"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
@@ -130,11 +131,11 @@ func standingIn(b *testing.B, name string) *rig.Cluster {
 	c := rig.Deployed(b, host.Linux{}, nil)
 	c.Plan, c.Zone = p, "/v1/zones/"+url.PathEscape(p.Zones[0].Name)
 	dir, ip := b.TempDir(), hosttest.Subnet(b)+"1"
-	ids := slices.DeleteFunc(append(service.Nodes(p), rig.Operator), func(id node.ID) bool { return id.Role() == node.RoleRelay })
+	ids := slices.DeleteFunc(append(nodeconfig.Nodes(p), rig.Operator), func(id node.ID) bool { return id.Role() == node.RoleRelay })
 	public, err := keys.Make(dir, ids)
 	require.NoError(b, err)
-	peer := func(id node.ID) service.Peer {
-		return service.Peer{Public: public[id], Address: fmt.Sprint(ip, ":", 7000+max(0, slices.Index(ids, id)))}
+	peer := func(id node.ID) nodeconfig.Peer {
+		return nodeconfig.Peer{Public: public[id], Address: fmt.Sprint(ip, ":", 7000+max(0, slices.Index(ids, id)))}
 	}
 	// Agents have machines of their own, so one loop for them all must not be what is timed.
 	var processes [4]*service.Process
@@ -145,8 +146,8 @@ func standingIn(b *testing.B, name string) *rig.Cluster {
 	for _, zone := range p.Zones {
 		for a := range zone.Agents {
 			id := node.Agent(zone.Index, a)
-			n, err := service.Open(processes[zone.Index%len(processes)], &service.Config{
-				Node: id, Plan: p.Digest, Listen: peer(id).Address, Key: filepath.Join(dir, keys.FileName(id)), Peers: []service.Peer{peer(rig.Operator)},
+			n, err := service.Open(processes[zone.Index%len(processes)], &nodeconfig.Config{
+				Node: id, Plan: p.Digest, Listen: peer(id).Address, Key: filepath.Join(dir, keys.FileName(id)), Peers: []nodeconfig.Peer{peer(rig.Operator)},
 			}, nil)
 			require.NoError(b, err)
 			agent := &standIn{link: link.New(n.Setup), zone: zone, view: wire.View{Term: 1, Recovered: true}}
@@ -163,7 +164,7 @@ func standingIn(b *testing.B, name string) *rig.Cluster {
 		b.Cleanup(func() { process.Post(func() { process.Stop(nil) }) })
 	}
 
-	config := service.Configure(p, rig.Operator, peer(rig.Operator).Address, peer)
+	config := nodeconfig.Configure(p, rig.Operator, peer(rig.Operator).Address, peer)
 	config.API, config.Key = &inventory.API{Listen: "127.0.0.1:0"}, filepath.Join(dir, config.Key)
 	require.NoError(b, api.Furnish(c.Folder, g, p))
 	require.NoError(b, config.Save(c.Files[rig.Operator]))

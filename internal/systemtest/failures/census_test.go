@@ -17,6 +17,7 @@ import (
 	"github.com/epochrelay/epochrelay/internal/hosting/control/reply"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
 	"github.com/epochrelay/epochrelay/internal/hosting/inventory"
+	"github.com/epochrelay/epochrelay/internal/hosting/nodeconfig"
 	"github.com/epochrelay/epochrelay/internal/hosting/service"
 	"github.com/epochrelay/epochrelay/internal/planning/page/pagetest"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
@@ -168,7 +169,7 @@ func TestAnAPILearnsItsMachinesFromAReload(t *testing.T) {
 	rig.InBubble(t, func(t *testing.T, w host.World) {
 		c := rig.Deployed(t, w, nil)
 		deployAgain := c.BackUp(c.Folder)
-		config, err := service.Load(c.Files[rig.Operator])
+		config, err := nodeconfig.Load(c.Files[rig.Operator])
 		require.NoError(t, err)
 		config.Machines = nil
 		require.NoError(t, config.Save(c.Files[rig.Operator]))

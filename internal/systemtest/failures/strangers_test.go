@@ -12,17 +12,17 @@ import (
 	"github.com/epochrelay/epochrelay/internal/hosting/control/picture"
 	"github.com/epochrelay/epochrelay/internal/hosting/disk"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
+	"github.com/epochrelay/epochrelay/internal/hosting/nodeconfig"
 	"github.com/epochrelay/epochrelay/internal/hosting/record"
-	"github.com/epochrelay/epochrelay/internal/hosting/service"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/protocol/replica"
 	"github.com/epochrelay/epochrelay/internal/systemtest/rig"
 )
 
 // identify rewrites the identity in the agents' files.
-func identify(c *rig.Cluster, change func(*service.Identity)) {
+func identify(c *rig.Cluster, change func(*nodeconfig.Identity)) {
 	for _, id := range c.Agents() {
-		config, err := service.Load(c.Files[id])
+		config, err := nodeconfig.Load(c.Files[id])
 		require.NoError(c.T, err)
 		change(&config.Identity)
 		require.NoError(c.T, config.Save(c.Files[id]))
@@ -30,10 +30,10 @@ func identify(c *rig.Cluster, change func(*service.Identity)) {
 }
 
 func TestASpareMachinesDiskFromARehearsalIsSetAside(t *testing.T) {
-	for name, own := range map[string]func(*service.Identity){
+	for name, own := range map[string]func(*nodeconfig.Identity){
 		"labelled":                 nil,
-		"of an earlier release":    func(i *service.Identity) { i.Upgraded = true },
-		"and never deployed again": func(i *service.Identity) { *i = service.Identity{} },
+		"of an earlier release":    func(i *nodeconfig.Identity) { i.Upgraded = true },
+		"and never deployed again": func(i *nodeconfig.Identity) { *i = nodeconfig.Identity{} },
 	} {
 		t.Run(name, func(t *testing.T) {
 			rig.InBubble(t, func(t *testing.T, w host.World) {
@@ -46,7 +46,7 @@ func TestASpareMachinesDiskFromARehearsalIsSetAside(t *testing.T) {
 
 				rehearsal := rig.Deployed(t, w, nil)
 				if own != nil {
-					identify(rehearsal, func(i *service.Identity) { *i = service.Identity{} })
+					identify(rehearsal, func(i *nodeconfig.Identity) { *i = nodeconfig.Identity{} })
 				}
 				for _, stop := range rehearsal.Run().Stops {
 					stop()
@@ -110,8 +110,8 @@ func TestADeploymentThatIsInstalledOnAnothersDisksBeginsHeld(t *testing.T) {
 func TestAnIdentityThatComesWithAReloadGoesOnTheDisk(t *testing.T) {
 	rig.InBubble(t, func(t *testing.T, w host.World) {
 		c := rig.Deployed(t, w, nil)
-		identify(c, func(i *service.Identity) { *i = service.Identity{} })
-		identify(c.Run(), func(i *service.Identity) { *i = service.Identity{Deployment: "ours", Upgraded: true} })
+		identify(c, func(i *nodeconfig.Identity) { *i = nodeconfig.Identity{} })
+		identify(c.Run(), func(i *nodeconfig.Identity) { *i = nodeconfig.Identity{Deployment: "ours", Upgraded: true} })
 		c.Reload(c.Agents()...)
 		time.Sleep(5 * time.Second)
 		for _, id := range c.Agents() {

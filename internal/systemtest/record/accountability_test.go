@@ -16,7 +16,7 @@ import (
 	"github.com/epochrelay/epochrelay/internal/hosting/control/picture"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
 	"github.com/epochrelay/epochrelay/internal/hosting/keys"
-	"github.com/epochrelay/epochrelay/internal/hosting/service"
+	"github.com/epochrelay/epochrelay/internal/hosting/nodeconfig"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/systemtest/rig"
@@ -47,22 +47,22 @@ func TestTheRecordNamesWhoBypassedARelay(t *testing.T) {
 func TestAnOlderFolderBringsBackNoKeyThatWasRevokedWithoutAList(t *testing.T) {
 	rig.InBubble(t, func(t *testing.T, w host.World) {
 		c := rig.Deployed(t, w, nil)
-		identify := func(as service.Identity) {
+		identify := func(as nodeconfig.Identity) {
 			for _, file := range c.Files {
-				config := new(service.Config)
+				config := new(nodeconfig.Config)
 				require.NoError(t, files.ReadJSON(file, config))
 				config.Identity = as
 				require.NoError(t, files.ReplaceJSON(file, config, files.Secret))
 			}
 		}
-		identify(service.Identity{})
+		identify(nodeconfig.Identity{})
 		older := c.BackUp(filepath.Dir(filepath.Dir(c.Folder)))
 		head := node.Relay(0, 0)
 		require.NoError(t, c.Deployment.Revoke([]node.ID{head}))
 		for id, file := range c.Files {
 			require.NoError(t, os.RemoveAll(filepath.Join(filepath.Dir(file), keys.RevokedFileName(id))))
 		}
-		identify(service.Identity{Deployment: c.Deployment.Deployment, Upgraded: true})
+		identify(nodeconfig.Identity{Deployment: c.Deployment.Deployment, Upgraded: true})
 		c.Run()
 		c.Stops[head]()
 		c.AwaitHead(false)

@@ -8,7 +8,7 @@ import (
 
 	"github.com/epochrelay/epochrelay/internal/files"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
-	"github.com/epochrelay/epochrelay/internal/hosting/service"
+	"github.com/epochrelay/epochrelay/internal/hosting/nodeconfig"
 	"github.com/epochrelay/epochrelay/internal/systemtest/rig"
 )
 
@@ -23,7 +23,7 @@ func TestAgentsAreToldWhenTheirZonesKeysEnded(t *testing.T) {
 		require.False(t, c.Recorded(at).Unsigned)
 
 		for _, id := range c.Agents() { // as if the revocation had come days before those lines
-			config := new(service.Config)
+			config := new(nodeconfig.Config)
 			require.NoError(t, files.ReadJSON(c.Files[id], config))
 			for i := range config.Endings {
 				config.Endings[i].At = config.Endings[i].At.AddDate(0, 0, -3)

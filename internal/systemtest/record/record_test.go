@@ -21,11 +21,11 @@ import (
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
 	"github.com/epochrelay/epochrelay/internal/hosting/host/hosttest"
 	"github.com/epochrelay/epochrelay/internal/hosting/keys"
+	"github.com/epochrelay/epochrelay/internal/hosting/nodeconfig"
 	"github.com/epochrelay/epochrelay/internal/hosting/record"
 	"github.com/epochrelay/epochrelay/internal/hosting/record/copier"
 	"github.com/epochrelay/epochrelay/internal/hosting/record/query"
 	"github.com/epochrelay/epochrelay/internal/hosting/record/write"
-	"github.com/epochrelay/epochrelay/internal/hosting/service"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/systemtest/rig"
@@ -51,7 +51,7 @@ func queryNinetyDays(t *testing.T, w host.World) {
 	}
 	var signers []*keys.Ring
 	for _, id := range c.Agents() {
-		config, err := service.Load(c.Files[id])
+		config, err := nodeconfig.Load(c.Files[id])
 		require.NoError(t, err)
 		key, err := keys.Load(config.Key, id)
 		require.NoError(t, err)

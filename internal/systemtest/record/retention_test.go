@@ -9,8 +9,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
+	"github.com/epochrelay/epochrelay/internal/hosting/nodeconfig"
 	"github.com/epochrelay/epochrelay/internal/hosting/record"
-	"github.com/epochrelay/epochrelay/internal/hosting/service"
 	"github.com/epochrelay/epochrelay/internal/systemtest/rig"
 )
 
@@ -19,7 +19,7 @@ func TestAReloadTakesANewNumberOfDaysToKeep(t *testing.T) {
 		c := rig.Deployed(t, w, nil)
 		keep := func(days int) {
 			for _, id := range c.Agents() {
-				config, err := service.Load(c.Files[id])
+				config, err := nodeconfig.Load(c.Files[id])
 				require.NoError(t, err)
 				config.RecordDays = days
 				require.NoError(t, config.Save(c.Files[id]))

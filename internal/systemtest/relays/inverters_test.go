@@ -16,7 +16,7 @@ import (
 	"github.com/epochrelay/epochrelay/internal/hosting/devices/gateway"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
 	"github.com/epochrelay/epochrelay/internal/hosting/inventory"
-	"github.com/epochrelay/epochrelay/internal/hosting/service"
+	"github.com/epochrelay/epochrelay/internal/hosting/nodeconfig"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/device"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
@@ -108,7 +108,7 @@ func TestAReplacedGatewayThatBootsLiftsNoLimitOfItsSuccessors(t *testing.T) {
 		_, limit := inverter.State()
 		require.Less(t, limit, plan.FullOutput)
 
-		old, err := service.Load(c.Files[id])
+		old, err := nodeconfig.Load(c.Files[id])
 		require.NoError(t, err)
 		at := netip.MustParseAddrPort(old.Listen)
 		old.Listen = netip.AddrPortFrom(at.Addr(), at.Port()+500).String()

@@ -21,6 +21,7 @@ import (
 	"github.com/epochrelay/epochrelay/internal/hosting/daemon"
 	"github.com/epochrelay/epochrelay/internal/hosting/deploy"
 	"github.com/epochrelay/epochrelay/internal/hosting/disk"
+	"github.com/epochrelay/epochrelay/internal/hosting/nodeconfig"
 	"github.com/epochrelay/epochrelay/internal/hosting/service"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
@@ -83,7 +84,7 @@ func (c *Cluster) startUnlessOlder(id node.ID) {
 		config, err := m.Load()
 		require.NoError(c.T, err)
 		config.Listen = "127.0.0.1:0" // its machine's process may have the port
-		m.Load = func() (*service.Config, error) { return config, nil }
+		m.Load = func() (*nodeconfig.Config, error) { return config, nil }
 		m.Build = func(*service.Node, *slog.Logger) (service.Work, error) { return service.Work{}, errors.ErrUnsupported }
 		if _, err := daemon.Open(c.worldOf(id), m); !errors.Is(err, errors.ErrUnsupported) {
 			require.ErrorContains(c.T, err, "its folder is an older one")

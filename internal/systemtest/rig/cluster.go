@@ -29,6 +29,7 @@ import (
 	"github.com/epochrelay/epochrelay/internal/hosting/host/bubble"
 	"github.com/epochrelay/epochrelay/internal/hosting/host/hosttest"
 	"github.com/epochrelay/epochrelay/internal/hosting/inventory"
+	"github.com/epochrelay/epochrelay/internal/hosting/nodeconfig"
 	"github.com/epochrelay/epochrelay/internal/hosting/service"
 	"github.com/epochrelay/epochrelay/internal/physics/grid"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
@@ -241,7 +242,7 @@ func (c *Cluster) Freeze(id node.ID) (thaw func()) {
 }
 
 // keepPass does the gateway's half of commissioning, once for each relay and its settings. The log's half is commission.
-func (c *Cluster) keepPass(config *service.Config) {
+func (c *Cluster) keepPass(config *nodeconfig.Config) {
 	if config.Relay == nil || config.Device == nil || !config.Relay.Leased() || config.Unleased() != "" {
 		return
 	}
@@ -253,8 +254,8 @@ func (c *Cluster) keepPass(config *service.Config) {
 // Member says how a node runs, on a disk of its own.
 func (c *Cluster) Member(id node.ID) service.Member {
 	file, data, world := c.Files[id], c.Data, c.worldOf(id)
-	return service.Member{ID: id, Log: slog.New(cmp.Or(c.Logs[id], slog.DiscardHandler)), Load: func() (*service.Config, error) {
-		config, err := service.Load(file)
+	return service.Member{ID: id, Log: slog.New(cmp.Or(c.Logs[id], slog.DiscardHandler)), Load: func() (*nodeconfig.Config, error) {
+		config, err := nodeconfig.Load(file)
 		if err != nil {
 			return nil, err
 		}

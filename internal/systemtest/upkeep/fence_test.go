@@ -12,7 +12,7 @@ import (
 	"github.com/epochrelay/epochrelay/internal/hosting/control/sites"
 	"github.com/epochrelay/epochrelay/internal/hosting/devices/gateway"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
-	"github.com/epochrelay/epochrelay/internal/hosting/service"
+	"github.com/epochrelay/epochrelay/internal/hosting/nodeconfig"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/systemtest/rig"
@@ -48,7 +48,7 @@ func TestSwitchgearThatMustStayAtHomeHearsNoAgentThatWasNotStopped(t *testing.T)
 func TestNoRelayIsLoadedUntilSwitchgearIsFenced(t *testing.T) {
 	rig.InBubble(t, func(t *testing.T, w host.World) {
 		a, tie, agents := tieKeptHome(t, w)
-		require.NoError(t, os.Remove(filepath.Join(filepath.Dir(a.Files[tie.ID]), service.FenceFileName(tie.ID))))
+		require.NoError(t, os.Remove(filepath.Join(filepath.Dir(a.Files[tie.ID]), nodeconfig.FenceFileName(tie.ID))))
 		a.Stop(agents...)
 		time.Sleep(20 * time.Second)
 		require.False(t, rig.Decoded[api.NextStep](a.Cluster, "GET", "/v1/rollout/next", "").Ready, "the step may be taken")

@@ -19,7 +19,7 @@ import (
 	"github.com/epochrelay/epochrelay/internal/hosting/control/picture"
 	"github.com/epochrelay/epochrelay/internal/hosting/daemon"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
-	"github.com/epochrelay/epochrelay/internal/hosting/service"
+	"github.com/epochrelay/epochrelay/internal/hosting/nodeconfig"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/systemtest/rig"
 )
@@ -66,7 +66,7 @@ func TestNodesKeepTheirGoodKeysWhenGivenAnOlderFolder(t *testing.T) {
 		require.Equal(t, c.Fastest(), c.Groups())
 
 		c.Stops[agent]()
-		require.ErrorContains(t, refusedStart(c, agent, func(*service.Config) {}), "a0.0.key: this key has been revoked")
+		require.ErrorContains(t, refusedStart(c, agent, func(*nodeconfig.Config) {}), "a0.0.key: this key has been revoked")
 	})
 }
 
@@ -104,9 +104,9 @@ func (r *resolver) LookUp(ctx context.Context, name string) ([]netip.Addr, error
 // rename gives a peer another host in the agents' files, and returns the one that it had.
 func rename(c *rig.Cluster, peer node.ID, name string) (was netip.Addr) {
 	for _, id := range c.Agents() {
-		config, err := service.Load(c.Files[id])
+		config, err := nodeconfig.Load(c.Files[id])
 		require.NoError(c.T, err)
-		p := &config.Peers[slices.IndexFunc(config.Peers, func(p service.Peer) bool { return p.ID == peer })]
+		p := &config.Peers[slices.IndexFunc(config.Peers, func(p nodeconfig.Peer) bool { return p.ID == peer })]
 		at := netip.MustParseAddrPort(p.Address)
 		was, p.Address = at.Addr(), fmt.Sprint(name, ":", at.Port())
 		require.NoError(c.T, config.Save(c.Files[id]))
@@ -159,12 +159,12 @@ func TestAPeerThatCannotBeFoundIsTheOnlyOneLost(t *testing.T) {
 }
 
 // refusedStart is the error with which a node that is stopped would refuse to start.
-func refusedStart(c *rig.Cluster, id node.ID, change func(*service.Config)) error {
+func refusedStart(c *rig.Cluster, id node.ID, change func(*nodeconfig.Config)) error {
 	m := c.Member(id)
 	config, err := m.Load()
 	require.NoError(c.T, err)
 	change(config)
-	m.Load = func() (*service.Config, error) { return config, nil }
+	m.Load = func() (*nodeconfig.Config, error) { return config, nil }
 	d, err := daemon.Open(config.World, m)
 	if err != nil {
 		return err
@@ -185,7 +185,7 @@ func TestARevokedTokenIsRefusedBesideAnyKey(t *testing.T) {
 		time.Sleep(time.Second)
 		require.EqualValues(t, "unauthenticated", c.Call("GET", c.Zone, "").Code)
 		c.Stops[rig.Operator]()
-		require.ErrorContains(t, refusedStart(c, rig.Operator, func(*service.Config) {}), "operate.token has been revoked")
+		require.ErrorContains(t, refusedStart(c, rig.Operator, func(*nodeconfig.Config) {}), "operate.token has been revoked")
 	})
 }
 
@@ -198,9 +198,9 @@ func TestAnAgentRefusesADiskOfItsFeederThatIsNumberedOtherwise(t *testing.T) {
 		c, agent := rig.Deployed(t, w, nil), node.Agent(0, 0)
 		c.Start(agent)
 		c.Stops[agent]()
-		for _, change := range []func(*service.Config){
-			func(c *service.Config) { c.Zone.Relays = c.Zone.Relays[1:] },
-			func(c *service.Config) { c.Zone.Sites[0].Name = "another" },
+		for _, change := range []func(*nodeconfig.Config){
+			func(c *nodeconfig.Config) { c.Zone.Relays = c.Zone.Relays[1:] },
+			func(c *nodeconfig.Config) { c.Zone.Sites[0].Name = "another" },
 		} {
 			require.ErrorContains(t, refusedStart(c, agent, change), "is numbered by another plan")
 		}

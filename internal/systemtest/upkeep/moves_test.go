@@ -16,6 +16,7 @@ import (
 	"github.com/epochrelay/epochrelay/internal/hosting/disk"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
 	"github.com/epochrelay/epochrelay/internal/hosting/inventory"
+	"github.com/epochrelay/epochrelay/internal/hosting/nodeconfig"
 	"github.com/epochrelay/epochrelay/internal/hosting/service"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
@@ -71,7 +72,7 @@ func (m *mover) moveTo(after int) {
 
 // readdress gives the gateway another address, with no word to deploy.
 func (m *mover) readdress() {
-	config, err := service.Load(m.Files[m.id])
+	config, err := nodeconfig.Load(m.Files[m.id])
 	require.NoError(m.T, err)
 	was := netip.MustParseAddrPort(config.Listen)
 	moved := netip.AddrPortFrom(was.Addr().Next().Next(), was.Port())

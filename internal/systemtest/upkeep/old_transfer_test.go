@@ -15,7 +15,7 @@ import (
 	"github.com/epochrelay/epochrelay/internal/hosting/devices/gateway"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
 	"github.com/epochrelay/epochrelay/internal/hosting/inventory"
-	"github.com/epochrelay/epochrelay/internal/hosting/service"
+	"github.com/epochrelay/epochrelay/internal/hosting/nodeconfig"
 	"github.com/epochrelay/epochrelay/internal/physics/grid"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
@@ -47,7 +47,7 @@ func TestAWithdrawnTransferRemembersThatFromItsRestart(t *testing.T) {
 		a.Restart(tie)
 		a.Stop(tie) // and so it misses every later step
 		older()
-		require.ErrorContains(t, refusedStart(a.Cluster, tie, func(*service.Config) {}), "was withdrawn")
+		require.ErrorContains(t, refusedStart(a.Cluster, tie, func(*nodeconfig.Config) {}), "was withdrawn")
 	})
 }
 

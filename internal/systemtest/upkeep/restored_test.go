@@ -15,7 +15,7 @@ import (
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
 	"github.com/epochrelay/epochrelay/internal/hosting/host/hosttest"
 	"github.com/epochrelay/epochrelay/internal/hosting/inventory"
-	"github.com/epochrelay/epochrelay/internal/hosting/service"
+	"github.com/epochrelay/epochrelay/internal/hosting/nodeconfig"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/systemtest/rig"
@@ -152,7 +152,7 @@ func TestABackupGivesAWithdrawnTransferNoOldPlanBack(t *testing.T) {
 
 		withdraw()
 		older()
-		require.ErrorContains(t, refusedStart(a.Cluster, tie, func(*service.Config) {}), "was withdrawn")
+		require.ErrorContains(t, refusedStart(a.Cluster, tie, func(*nodeconfig.Config) {}), "was withdrawn")
 		withdraw() // the same change, begun again
 	})
 }
@@ -161,7 +161,7 @@ func TestABackupLiftsNoFenceOfSwitchgear(t *testing.T) {
 	rig.InBubble(t, func(t *testing.T, w host.World) {
 		a, tie, _ := tieKeptHome(t, w)
 		time.Sleep(3 * time.Second)
-		require.NoError(t, os.Remove(filepath.Join(filepath.Dir(a.Files[tie.ID]), service.FenceFileName(tie.ID))))
+		require.NoError(t, os.Remove(filepath.Join(filepath.Dir(a.Files[tie.ID]), nodeconfig.FenceFileName(tie.ID))))
 		a.Restart(tie.ID)
 		time.Sleep(20 * time.Second)
 		require.True(t, rig.Decoded[sites.Standing](a.Cluster, "GET", tie.Path, "").Fenced, "it hears the old plan's agents")

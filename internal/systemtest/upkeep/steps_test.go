@@ -20,7 +20,7 @@ import (
 	"github.com/epochrelay/epochrelay/internal/hosting/devices/gateway"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
 	"github.com/epochrelay/epochrelay/internal/hosting/inventory"
-	"github.com/epochrelay/epochrelay/internal/hosting/service"
+	"github.com/epochrelay/epochrelay/internal/hosting/nodeconfig"
 	"github.com/epochrelay/epochrelay/internal/physics/grid"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/planning/planner"
@@ -191,7 +191,7 @@ func TestANodeRefusesAPlanThatItHasBeenTakenFrom(t *testing.T) {
 		older()
 		for _, id := range []node.ID{node.Agent(0, 0), node.Relay(0, 0), node.Site(1)} {
 			a.Stop(id)
-			require.ErrorContains(t, refusedStart(a.Cluster, id, func(*service.Config) {}), fmt.Sprint(id, " has since been given plan"))
+			require.ErrorContains(t, refusedStart(a.Cluster, id, func(*nodeconfig.Config) {}), fmt.Sprint(id, " has since been given plan"))
 		}
 	})
 }
@@ -387,7 +387,7 @@ func TestNoRelayIsLoadedUntilEveryGatewayIsFenced(t *testing.T) {
 		g, _ := rig.Utility()
 		steps := a.BeginByHand(g, func(*plan.Plan) {})
 		a.Next(0)
-		require.NoError(t, os.Remove(filepath.Join(filepath.Dir(a.Files[head]), service.FenceFileName(head))))
+		require.NoError(t, os.Remove(filepath.Join(filepath.Dir(a.Files[head]), nodeconfig.FenceFileName(head))))
 		a.Stop(steps[0].Nodes...)
 		require.Contains(t, a.Next(2, "--wait", "30s"), "(r0.0) could still obey")
 		a.Command(0, "step", "1")

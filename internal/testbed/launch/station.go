@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
+	"github.com/epochrelay/epochrelay/internal/hosting/nodeconfig"
 	"github.com/epochrelay/epochrelay/internal/hosting/service"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/testbed/history"
@@ -257,7 +258,7 @@ func (s *station) runStarter(verb world.Verb) error {
 		m.node.Close()
 		m.node = nil
 	}
-	config, err := service.Load(s.configFile(m.id))
+	config, err := nodeconfig.Load(s.configFile(m.id))
 	switch {
 	case err != nil || verb == world.Kill:
 		return err

@@ -3,6 +3,7 @@ package worker
 import (
 	"context"
 
+	"github.com/epochrelay/epochrelay/internal/hosting/nodeconfig"
 	"github.com/epochrelay/epochrelay/internal/hosting/service"
 	"github.com/epochrelay/epochrelay/internal/protocol/device"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
@@ -37,7 +38,7 @@ func (m *member) seat() (Seat, error) {
 }
 
 // Configuration returns any node's, from within a process.
-func Configuration(id node.ID) (*service.Config, error) { return loadConfig(id) }
+func Configuration(id node.ID) (*nodeconfig.Config, error) { return loadConfig(id) }
 
 // Command goes to the node's modelled device.
 func (s Seat) Command(c world.Command) { s.command(c) }

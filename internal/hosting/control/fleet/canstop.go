@@ -12,7 +12,7 @@ import (
 	"github.com/epochrelay/epochrelay/internal/hosting/control/describe"
 	"github.com/epochrelay/epochrelay/internal/hosting/control/picture"
 	"github.com/epochrelay/epochrelay/internal/hosting/control/reply"
-	"github.com/epochrelay/epochrelay/internal/hosting/service"
+	"github.com/epochrelay/epochrelay/internal/hosting/nodeconfig"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
 
@@ -106,7 +106,7 @@ func (d *Client) planOutage(names []string, s *Stopping) (*outage, error) {
 		return nil, errNoMachines()
 	}
 	for _, name := range names {
-		if !slices.ContainsFunc(d.machines, func(m service.Machine) bool { return m.Name == name }) {
+		if !slices.ContainsFunc(d.machines, func(m nodeconfig.Machine) bool { return m.Name == name }) {
 			return nil, reply.Refuse(reply.NotFound, "no machine %q runs any node", name)
 		}
 	}

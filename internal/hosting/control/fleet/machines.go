@@ -18,7 +18,7 @@ import (
 	"github.com/epochrelay/epochrelay/internal/hosting/control/reply"
 	"github.com/epochrelay/epochrelay/internal/hosting/control/standing"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
-	"github.com/epochrelay/epochrelay/internal/hosting/service"
+	"github.com/epochrelay/epochrelay/internal/hosting/nodeconfig"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/hail"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
@@ -50,14 +50,14 @@ type Client struct {
 	world    host.World
 	plan     *plan.Plan
 
-	machines []service.Machine
+	machines []nodeconfig.Machine
 	census   *census.Census
 	// rollCalls are those of the readers that want a word from every agent, and not only from leaders.
 	rollCalls []*census.Probing
 }
 
 // New returns one that has heard none of some machines yet.
-func New(w *picture.Watcher, orders *standing.Client, n Node, setup node.Config, world host.World, machines []service.Machine) *Client {
+func New(w *picture.Watcher, orders *standing.Client, n Node, setup node.Config, world host.World, machines []nodeconfig.Machine) *Client {
 	d := &Client{watcher: w, standing: orders, node: n, setup: setup, self: setup.ID, world: world, plan: w.Names.Plan}
 	d.SetMachines(machines)
 	return d
@@ -78,7 +78,7 @@ func (d *Client) MachineOf(id node.ID) string { return d.census.MachineOf(id) }
 func (d *Client) Report(now time.Time) []census.Machine { return d.census.Report(now) }
 
 // SetMachines takes in which nodes each machine runs.
-func (d *Client) SetMachines(machines []service.Machine) {
+func (d *Client) SetMachines(machines []nodeconfig.Machine) {
 	d.watcher.Lock()
 	defer d.watcher.Unlock()
 	if d.census == nil || !reflect.DeepEqual(machines, d.machines) {

@@ -1,6 +1,5 @@
-// Package service turns a node's configuration into a running agent, relay or site. Deployed
-// nodes and those of the test bed start through the same code.
-package service
+// Package nodeconfig is the format of a machine's folder: each node's configuration, the list of APIs, and fences.
+package nodeconfig
 
 import (
 	"cmp"
@@ -89,6 +88,24 @@ type Config struct {
 	Dir string `json:"-"`
 	// World is where the node runs. Only a test sets it.
 	World host.World `json:"-"`
+}
+
+// Identity tells a deployment from every other. It outlasts new keys and new plans.
+type Identity struct {
+	// Deployment is empty in the files of earlier releases, and of the test bed.
+	Deployment string `json:"deployment,omitempty"`
+	// Upgraded says that an earlier release made the deployment, and so left disks that do not name it.
+	Upgraded bool `json:"upgraded,omitempty"`
+}
+
+// Machine is one of the inventory's, as an API knows it.
+type Machine struct {
+	Name    string    `json:"name"`
+	Centre  string    `json:"centre,omitempty"`
+	Metered bool      `json:"metered,omitempty"`
+	Nodes   []node.ID `json:"nodes"`
+	// API is the address at which people reach the machine's API, if it has one.
+	API string `json:"api,omitempty"`
 }
 
 // Peer is a node that this one talks to.
