@@ -51,6 +51,20 @@ a busy spell took 374, 370, 355, 338 and 320 bytes. The price is a slower recove
 | A test, written for the dead modem | A failing dial outlasts the leader's patience, and each repeat wanted a reading of its own | A repeat is not routine, but wants no newer reading |
 | The example's dead modems, still | After 8 s with no word a node sends a brief report in full, without the flags that only a full one has. The leader took that for a relay that is not quiet, and had it read for ever. Metered links had the same bug | The flags count only in a report that was meant to be full |
 
+## No quiet relay beside a lease
+
+Four of 10,000 seeds had a quiet relay on a feeder that leased others. A person took it while its events were lost, or it was loaded with another plan's stamp, which has no event.
+Either must end the feeder's leases within 10 s, and the zone learnt of it only at the next poll. A relay with `fresh_within_s` had the same hole, which no seed plays.
+
+| Option | Result |
+|---|---|
+| Date the invariants from the poll | Not built. It weakens a promise |
+| Poll such a relay as any other | Not built. The profile would say 20 MB a month, and the bill 644 |
+| The leader leases nothing once a report says that a reading ages | Not built. It needs a new reason for a relay to stay on its default, in the checker and the console, and a new leader does not know until that node has answered |
+| **`deploy` refuses the profile on a feeder that leases** | Chosen. It widens the refusal that a leased relay already had, and the protocol gains no rule. Such a feeder gives up about 0.1% in clearing time |
+
+The test bed draws only what can be deployed, so the two shrunk seeds now pass because their leasing feeders have no quiet relay. The refusal has its own test, `TestNoRelayOfAFeederThatLeasesMayHaveOldReadings`.
+
 ## Against opendnp3
 
 opendnp3 3.1.2 was the outstation, with its own TLS and certificates on both sides, behind the same kind of link. It served the 150 links above. One more was changed by hand:

@@ -99,5 +99,6 @@ func checkDevice(p *plan.Plan, id node.ID, device gateway.Device) error {
 		}
 		return device.CheckSite(site.Control)
 	}
-	return device.CheckRelay(&p.Zones[id.Zone()].Relays[id.Index()])
+	zone := p.Zones[id.Zone()]
+	return cmp.Or(device.CheckZone(zone), device.CheckRelay(&zone.Relays[id.Index()]))
 }

@@ -147,6 +147,11 @@ func (r *Relay) Settings(g Group) *protection.Settings {
 // from a plan made for a countdown, which no relay has.
 func (r *Relay) Leased() bool { return r.Timeout > 0 }
 
+// Leases reports whether any of the zone's relays is Leased.
+func (z *Zone) Leases() bool {
+	return slices.ContainsFunc(z.Relays, func(r Relay) bool { return r.Leased() })
+}
+
 // IsFuse reports whether the device is a fuse. Settings.Fuse alone only says that it has no direction,
 // but in a plan with no write bounds that always meant a fuse.
 func (r *Relay) IsFuse() bool {

@@ -44,7 +44,7 @@ func (l *Leader) watchDeferral(now node.Time) {
 	if l.deferral.Over() {
 		return
 	}
-	ladders := slices.ContainsFunc(l.zone.Relays, func(r plan.Relay) bool { return r.Leased() })
+	ladders := l.zone.Leases()
 	regrouped := !slices.Equal(l.log.certificate.Groups, l.deferral.groups) || l.log.regroups()
 	if regrouped || l.modes.changesMode() || l.siteNeedsRelays(ladders) {
 		l.deferral.NeedRelays()

@@ -144,7 +144,7 @@ type Links struct {
 	NAT float64 `key:"nat"`
 	// Metered is the share whose links are metered.
 	Metered float64 `key:"metered"`
-	// Quiet is the share of the relays that are never leased which have `integrity_s`.
+	// Quiet is the share of relays that have `integrity_s`, in the zones that lease nothing.
 	Quiet float64 `json:",omitzero" key:"quiet"`
 	// Standby is the share of the unleased relays that have a second node. It cannot go with an operation.
 	Standby float64 `json:",omitzero" key:"standby"`

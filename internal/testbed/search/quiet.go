@@ -3,7 +3,7 @@ package search
 import "time"
 
 // One grid in 30 has modes and no leases, and all of its relays are quiet. In a third of its seeds people visit them in fast trip,
-// while events are lost, modems sleep or die, and leaders change. In one seed in 13 of other grids, any relay that is never leased is quiet.
+// while events are lost, modems sleep or die, and leaders change. In one seed in 13 of other grids, the relays of any zone with no leases are quiet.
 //
 //reference:testbed What a seed draws
 func quietGrid(seed uint64) bool { return gridOf(seed)%30 == 14 }

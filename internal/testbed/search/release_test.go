@@ -30,8 +30,7 @@ func TestASlowRelayThatIsReleasedAmidFailuresStopsReclosingInTime(t *testing.T) 
 func TestLeasesEndInTimeBesideAQuietRelay(t *testing.T) {
 	for _, name := range []string{"person-at-a-quiet-relay", "wrong-stamp-in-a-quiet-relay"} {
 		t.Run(name, func(t *testing.T) {
-			bugtest.Open(t, "was still leased")
-			requireHolds(t, "testdata/open/"+name+".toml")
+			requireHolds(t, "testdata/"+name+".toml")
 		})
 	}
 }

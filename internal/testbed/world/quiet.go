@@ -29,7 +29,7 @@ type modem struct {
 func (w *World) Ageing(id node.ID) device.Ageing {
 	drawn := w.config.Timeline.Scenario
 	random := timeline.Dice(drawn.Seed).For(-32).For(int(id)).Rand()
-	if random.Float64() >= drawn.Links.Quiet || w.Zone(id.Zone(), id).Relays[id.Index()].Leased() {
+	if random.Float64() >= drawn.Links.Quiet || w.Zone(id.Zone(), id).Leases() { // deploy refuses that
 		return device.Ageing{}
 	}
 	return device.Ageing{Watch: [...]time.Duration{12 * time.Second, 50 * time.Second}[random.IntN(2)]}

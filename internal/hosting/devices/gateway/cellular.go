@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/device"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
@@ -85,6 +86,20 @@ func (d Device) checkAges() error {
 		return fmt.Errorf("timeout_ms: with integrity_s it is at most %d, so that silence is shown within a minute", longestQuietTimeout.Milliseconds())
 	}
 	return nil
+}
+
+// CheckZone says why the device cannot be a relay of a zone. Every lease must end once a person takes any of the zone's
+// relays, or one shows another plan's stamp. A reading that may be a minute old would show that too late.
+func (d Device) CheckZone(zone *plan.Zone) error {
+	if !d.Ageing().Ages() || !zone.Leases() {
+		return nil
+	}
+	key := "fresh_within_s"
+	if d.quiet() {
+		key = "integrity_s"
+	}
+	return fmt.Errorf(`%s: the plan leases relays of this feeder, and no lease may rest on an old reading of any of them; `+
+		`plan with --scheme modes, or with gateway = "plain" for all of the feeder's relays, or give this one another profile`, key)
 }
 
 // Patient returns the device with a timeout long enough for CheckLink to show that its own is too short.

@@ -20,33 +20,27 @@ func quietRecloser() Device {
 
 func TestAProfileWhoseReadingsAgeIsRefusedWhereThatIsUnsafe(t *testing.T) {
 	plain := &plan.Relay{Ladder: make([]protection.Settings, 1)}
-	leased := &plan.Relay{Ladder: make([]protection.Settings, 2), Timeout: time.Second}
 	behind := func(d *Device) { d.Direct, d.IntegrityS, d.FreshWithinS = false, 0, 10 }
 	require.NoError(t, quietRecloser().CheckRelay(plain))
-	for want, c := range map[string]struct {
-		relay  *plan.Relay
-		change func(*Device)
-	}{
-		"integrity_s: the plan leases":    {leased, func(*Device) {}},
-		"fresh_within_s: the plan leases": {leased, behind},
-		"integrity_s: it needs direct":    {plain, func(d *Device) { d.Direct = false }},
-		"integrity_s: alive":              {plain, func(d *Device) { d.Alive = "counter:1" }},
-		"integrity_s: poll_ms":            {plain, func(d *Device) { d.PollMS = 100 }},
-		"integrity_s: -1 is not between":  {plain, func(d *Device) { d.IntegrityS = -1 }},
-		"timeout_ms: with integrity_s":    {plain, func(d *Device) { d.TimeoutMS = 31_000 }},
-		"neither direct nor alive":        {plain, func(d *Device) { d.FreshWithinS = 10 }},
-		"fresh_within_s: 51 is not":       {plain, func(d *Device) { behind(d); d.FreshWithinS = 51 }},
-		"no switch may close":             {plain, nil},
+	for want, change := range map[string]func(*Device){
+		"integrity_s: it needs direct":   func(d *Device) { d.Direct = false },
+		"integrity_s: alive":             func(d *Device) { d.Alive = "counter:1" },
+		"integrity_s: poll_ms":           func(d *Device) { d.PollMS = 100 },
+		"integrity_s: -1 is not between": func(d *Device) { d.IntegrityS = -1 },
+		"timeout_ms: with integrity_s":   func(d *Device) { d.TimeoutMS = 31_000 },
+		"neither direct nor alive":       func(d *Device) { d.FreshWithinS = 10 },
+		"fresh_within_s: 51 is not":      func(d *Device) { behind(d); d.FreshWithinS = 51 },
+		"no switch may close":            nil,
 	} {
 		d := quietRecloser()
-		if c.change == nil {
+		if change == nil {
 			behind(&d)
 			d.Switch = new(SwitchPoints)
 			require.ErrorContains(t, d.checkConnection(), want)
 			continue
 		}
-		c.change(&d)
-		require.ErrorContains(t, d.CheckRelay(c.relay), want)
+		change(&d)
+		require.ErrorContains(t, d.CheckRelay(plain), want)
 	}
 }
 
