@@ -21,7 +21,7 @@ Both were of 7c4fa5c9.
 No write was stale or out of order in the second, and no feeder was wrongly shown as protected. But **it gave two wrong answers, which are the product's and were not mended here**:
 
 - The history had 132 periods as `normal` though relays had moved for the order, up to 8.9 s before the period's end. A relay completes a certificate from the followers' signatures,
-  but the record dates an epoch by when its leader does. That is the likely cause, and was not confirmed. The old state should probably end when the epoch was proposed.
+  but the record dates an epoch by when its leader does. That was the cause, and [it is mended](bug-history-behind-the-relays.md).
 - For 2 minutes, `ctl orders` said that a feeder "waits for leases to end, or for its relays to be read", and did not name its dead modem. Its leader and that relay's serving node had changed meanwhile. The cause was not found.
 
 ## Four runs with those mends

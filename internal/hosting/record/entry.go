@@ -47,6 +47,9 @@ type Entry struct {
 	Unsure  bool `json:"unsure,omitzero"`
 	// Slack is how far from At a hold or a mode may have changed, in nanoseconds.
 	Slack time.Duration `json:"slack,omitzero"`
+	// Pending is how long before At, in nanoseconds, that change was proposed. Relays may have moved for it since then.
+	// Earlier releases leave it out.
+	Pending time.Duration `json:"pending,omitzero"`
 
 	Header    *Header      `json:"header,omitzero"`
 	Certified *Certificate `json:"certified,omitzero"`
@@ -72,6 +75,9 @@ type Entry struct {
 	// Seal is only read, since it is added to the line's text.
 	Seal string `json:"seal,omitzero"`
 }
+
+// Earliest is the first moment at which the entry's change of a hold or a mode may have taken effect.
+func (e *Entry) Earliest() time.Time { return e.At.Add(-e.Slack - e.Pending) }
 
 // Led is a time until which the entry shows that its agent led. One that was frozen writes on for a moment.
 func (e *Entry) Led() time.Time {
@@ -151,7 +157,7 @@ type Heard struct {
 	Until  time.Time `json:"until,omitzero"`
 	Only   *int      `json:"only,omitempty"`
 	Except []int     `json:"except,omitempty"`
-	// Led is until when no other leader had been elected. Earlier releases leave it out.
+	// Led is until when no other leader had been elected, and no later epoch proposed. Earlier releases leave it out.
 	Led *time.Time `json:"led,omitempty"`
 }
 

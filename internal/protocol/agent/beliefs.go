@@ -31,11 +31,11 @@ func (a *Agent) Heard(now node.Time) []node.Time {
 	return a.leader.Heard(now)
 }
 
-// Led returns how long ago the agent is known to have been the only leader, or Never unless it leads.
+// Led returns how long ago the certified epoch is known to have been the latest, or Never unless it leads.
 func (a *Agent) Led(now node.Time) node.Time {
 	a.replica.HearBeats(now)
 	if a.leader == nil || a.replica.Confirmed() == 0 {
 		return node.Never
 	}
-	return now - a.replica.Confirmed()
+	return now - a.leader.LatestUntil()
 }

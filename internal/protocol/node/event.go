@@ -76,6 +76,8 @@ type Stored struct {
 // Certified says that the leader holds an epoch's certificate.
 type Certified struct {
 	Certificate Certificate
+	// Proposed is the leader's clock when it proposed the epoch. A relay may have moved under it at any time since.
+	Proposed Time
 	// Changes are what differs from the epoch before. In a leader's first epoch they are
 	// the whole state, which shows what survived.
 	Changes []Change

@@ -13,6 +13,8 @@ type log struct {
 	// saved is the state as certified; flight is the entry on its way, if any.
 	saved, flight *ledger.Entry
 	certificate   *node.Certificate
+	// flown is when the entry in flight was proposed.
+	flown node.Time
 	// proof has the certificate, and the vouchers for its notices.
 	proof *wire.Proof
 	// ordered is the last epoch of this term with an operator's deed.
@@ -21,7 +23,7 @@ type log struct {
 	regrouped []uint64
 }
 
-func (g *log) proposed(entry *ledger.Entry) { g.flight = entry }
+func (g *log) proposed(now node.Time, entry *ledger.Entry) { g.flight, g.flown = entry, now }
 
 // fold saves the entry in flight, once it is certified.
 func (g *log) fold() { g.saved.Fold(g.flight) }

@@ -27,12 +27,14 @@ type Network struct {
 type Hop struct {
 	From node.ID
 	to   string
+	// least is the size from which a severed hop loses datagrams.
+	least int
 }
 
-func (n *Network) isSevered(h Hop) bool {
+func (n *Network) isSevered(from node.ID, to host.Address, size int) bool {
 	n.Counting.Lock()
 	defer n.Counting.Unlock()
-	return slices.Contains(n.Severed, h)
+	return slices.ContainsFunc(n.Severed, func(h Hop) bool { return h.From == from && h.to == string(to) && size >= h.least })
 }
 
 func NewNetwork(w host.World) *Network {
@@ -100,7 +102,7 @@ type cuttable struct {
 }
 
 func (p cuttable) Send(to host.Address, datagram []byte) error {
-	if !p.from.passes(0) || p.from.isSevered(Hop{p.from.id, string(to)}) {
+	if !p.from.passes(0) || p.from.isSevered(p.from.id, to, len(datagram)) {
 		return nil
 	}
 	return p.Port.Send(to, datagram)

@@ -25,17 +25,33 @@ func (c *Cluster) RecordOf(agent node.ID) string {
 
 // Sever cuts the links between one agent and the others, until the result is called.
 func (c *Cluster) Sever(n *Network, one node.ID, others ...node.ID) (heal func()) {
-	address := func(id node.ID) string {
-		at := netip.MustParseAddrPort(c.Nodes[id].Node.Config.Listen)
-		raw, err := host.NewAddress(at, at)
-		require.NoError(c.T, err)
-		return string(raw)
+	var hops []Hop
+	for _, other := range others {
+		hops = append(hops, c.hop(one, other, 0), c.hop(other, one, 0))
 	}
+	return n.sever(hops)
+}
+
+// LoseSignatures drops what some agents send to one, if it is long enough to have a signature. Heartbeats are still answered.
+func (c *Cluster) LoseSignatures(n *Network, to node.ID, from ...node.ID) (heal func()) {
+	var hops []Hop
+	for _, id := range from {
+		hops = append(hops, c.hop(id, to, 220))
+	}
+	return n.sever(hops)
+}
+
+func (c *Cluster) hop(from, to node.ID, least int) Hop {
+	at := netip.MustParseAddrPort(c.Nodes[to].Node.Config.Listen)
+	raw, err := host.NewAddress(at, at)
+	require.NoError(c.T, err)
+	return Hop{from, string(raw), least}
+}
+
+func (n *Network) sever(hops []Hop) (heal func()) {
 	n.Counting.Lock()
 	defer n.Counting.Unlock()
-	for _, other := range others {
-		n.Severed = append(n.Severed, Hop{one, address(other)}, Hop{other, address(one)})
-	}
+	n.Severed = append(n.Severed, hops...)
 	return func() {
 		n.Counting.Lock()
 		defer n.Counting.Unlock()

@@ -131,12 +131,11 @@ type lastWord struct {
 	prompt bool
 }
 
-// change is an epoch that leaves the log in another state, to within slack of at.
+// change is an epoch that leaves the log in another state. It took effect at some time between earliest and latest.
 type change struct {
-	state logState
-	claim claim
-	at    time.Time
-	slack time.Duration
+	state            logState
+	claim            claim
+	earliest, latest time.Time
 }
 
 func newReading(actions bool) *reading {
@@ -182,7 +181,7 @@ func (r *reading) certified(e *record.Entry) {
 	c := e.Certified
 	r.epoch = c.Epoch
 	state := logState{c.Ordered, c.Mode, c.Phase, e.Terms, e.Aim, e.Under, e.Retired, c.Abnormal}
-	next := change{state, state.claim(), e.At, e.Slack}
+	next := change{state, state.claim(), e.Earliest(), e.At.Add(e.Slack)}
 	if n := len(r.epochs); n == 0 || r.epochs[n-1].claim != next.claim {
 		r.epochs = append(r.epochs, next)
 	}
@@ -238,7 +237,7 @@ func (r *reading) held() intervals {
 	held := make(intervals, len(r.epochs))
 	for i, c := range r.epochs {
 		if i == 0 {
-			held[i] = within(c.at.Add(c.slack), r.led)
+			held[i] = within(c.latest, r.led)
 			continue
 		}
 		until, from := r.epochs[i-1].meets(c)
@@ -253,7 +252,7 @@ func (r *reading) held() intervals {
 
 // bounds are the whole milliseconds between which it came.
 func (c change) bounds() (earliest, latest time.Time) {
-	return c.at.Add(-c.slack).Truncate(time.Millisecond), c.at.Add(c.slack + time.Millisecond).Truncate(time.Millisecond)
+	return c.earliest.Truncate(time.Millisecond), c.latest.Add(time.Millisecond).Truncate(time.Millisecond)
 }
 
 // meets returns when one state surely still held, and when the next did. Under the same orders,

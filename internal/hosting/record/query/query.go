@@ -542,7 +542,7 @@ func (q *query) findState(e *record.Entry, read map[string]bool) {
 	if led := e.Led(); !led.Before(q.At) && follows && read[e.Era()] {
 		q.Led[e.Era()] = led
 	}
-	q.Changing = q.Changing || e.At.Sub(q.At).Abs() < e.Slack
+	q.Changing = q.Changing || (q.At.After(e.Earliest()) && q.At.Before(e.At.Add(e.Slack)))
 	switch {
 	case e.Certified != nil && !e.At.After(q.At):
 		if q.InForce == nil || cmp.Or(cmp.Compare(e.Certified.Epoch, q.InForce.Epoch), e.Stretch-q.Stretch) > 0 {

@@ -49,9 +49,11 @@ type journal struct {
 
 type epoch struct {
 	node.Certified
-	at    time.Time
-	under []record.Order
-	kept  bool
+	// It was certified at a time, when it had been pending for a while.
+	at      time.Time
+	pending time.Duration
+	under   []record.Order
+	kept    bool
 }
 
 func (j *journal) add(e record.Entry) record.Entry {
@@ -123,6 +125,9 @@ func (j *journal) certified(now time.Time, e node.Certified) {
 		j.inForce = j.under(new(asOrdered(&e)))
 	}
 	next, n := &epoch{Certified: e, at: now, under: j.inForce}, len(j.recent)
+	if e.Proposed != 0 {
+		next.pending = node.AtMost(j.dating.Steady - e.Proposed)
+	}
 	if n == 0 || differ(&j.recent[n-1].Certified, &e) {
 		j.assignment = new(j.keep(next, n == 0 || standsOtherwise(&j.recent[n-1].Certified, &e)))
 	}
@@ -185,7 +190,7 @@ func (j *journal) keep(e *epoch, timed bool) record.Entry {
 	if timed {
 		dating := j.dating
 		dating.Unheard = dating.Unheard && j.assignment != nil // a term's first epoch brings no order of its own
-		kept.Slack = dating.Margin()
+		kept.Slack, kept.Pending = dating.Margin(), e.pending
 	}
 	return j.add(kept)
 }

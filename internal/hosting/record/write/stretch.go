@@ -60,7 +60,7 @@ func (j *journal) beginStretch(now time.Time) {
 	// An epoch that was left out has its time from the last stretch.
 	j.recent = slices.Delete(j.recent, 0, max(0, len(j.recent)-1))
 	for _, last := range j.recent {
-		last.at = now
+		last.at, last.pending = now, 0
 		j.assignment = new(j.keep(last, true))
 	}
 }
