@@ -19,7 +19,7 @@ import (
 var (
 	inTestBed = regexp.MustCompile(`^testbed/`)
 	// deployed is the code that acts in a node. It leaves out the devices' packages, whose profiles come from files.
-	deployed = regexp.MustCompile(`^(protocol/|hosting/(api|daemon|disk|host|keys|nodeconfig|nodelog|record(/\w+)?|scada|service)\.)`)
+	deployed = regexp.MustCompile(`^(protocol/|hosting/(api|daemon|disk|host|keys|memory|nodeconfig|nodelog|record(/\w+)?|scada|service)\.)`)
 	// seams are the fields there that only the test bed sets. What they do is the test bed's own code.
 	seams = []string{"hosting/api.Drills", "hosting/service.Log", "hosting/service.Started", "hosting/service.Surroundings", "protocol/node.Tables"}
 )

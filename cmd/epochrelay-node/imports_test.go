@@ -14,7 +14,7 @@ const internal = "github.com/epochrelay/epochrelay/internal/"
 // allowed lists all that the program may link. A name that ends in a slash takes in every package below it.
 var allowed = []string{
 	"commands/cli", "files", "files/", "physics/grid", "physics/protection", "physics/sheet", "planning/plan", "protocol/",
-	"hosting/devices/", "hosting/disk", "hosting/host", "hosting/inventory", "hosting/keys", "hosting/nodeconfig", "hosting/nodelog",
+	"hosting/devices/", "hosting/disk", "hosting/host", "hosting/inventory", "hosting/keys", "hosting/memory", "hosting/nodeconfig", "hosting/nodelog",
 	"hosting/record", "hosting/record/", "hosting/service", "hosting/task",
 }
 

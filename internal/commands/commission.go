@@ -11,6 +11,7 @@ import (
 
 	"github.com/epochrelay/epochrelay/internal/hosting/api"
 	"github.com/epochrelay/epochrelay/internal/hosting/inventory"
+	"github.com/epochrelay/epochrelay/internal/hosting/memory"
 	"github.com/epochrelay/epochrelay/internal/hosting/nodeconfig"
 	"github.com/epochrelay/epochrelay/internal/hosting/service"
 	"github.com/epochrelay/epochrelay/internal/protocol/relay"
@@ -104,7 +105,7 @@ func commission(cmd *cobra.Command, c *nodeconfig.Config, bench *service.Bench, 
 			return failed(fmt.Errorf("removing the last pass of %s: %w", c.Name, err))
 		}
 	}
-	if err := service.KeepPass(c, relay.NoPass); err != nil {
+	if err := memory.KeepPass(c, relay.NoPass); err != nil {
 		return failed(fmt.Errorf("the pass of %s is kept in its gateway's data folder, which cannot be written; give that gateway's --data: %w", c.Name, err))
 	}
 	fmt.Fprintf(out, "%s must fall back to group %d, %v after its last pulse.\n", c.Name, c.Relay.Default, c.Relay.Timeout)
@@ -112,7 +113,7 @@ func commission(cmd *cobra.Command, c *nodeconfig.Config, bench *service.Bench, 
 	if err := watchRelay(cmd, c, bench, relay.Commission); err != nil {
 		return err
 	}
-	if err := service.KeepPass(c, c.Pass()); err != nil {
+	if err := memory.KeepPass(c, c.Pass()); err != nil {
 		return failed(fmt.Errorf("%s passed, but its gateway's data folder cannot be written, so it has no pass: %w", c.Name, err))
 	}
 	fmt.Fprintf(out, "Its gateway must run with the data folder %s, which now has the pass.\n", c.Data)

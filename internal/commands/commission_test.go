@@ -17,8 +17,8 @@ import (
 	"github.com/epochrelay/epochrelay/internal/hosting/devices/gateway"
 	"github.com/epochrelay/epochrelay/internal/hosting/disk"
 	"github.com/epochrelay/epochrelay/internal/hosting/host/hosttest"
+	"github.com/epochrelay/epochrelay/internal/hosting/memory"
 	"github.com/epochrelay/epochrelay/internal/hosting/nodeconfig"
-	"github.com/epochrelay/epochrelay/internal/hosting/service"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/protocol/relay"
 	"github.com/epochrelay/epochrelay/internal/testbed/emulate"
@@ -49,7 +49,7 @@ func TestARelayThatFailsLosesThePassInItsFolder(t *testing.T) {
 	c, err := nodeconfig.Load(config)
 	require.NoError(t, err)
 	c.KeepIn(data)
-	require.NoError(t, service.KeepPass(c, c.Pass()))
+	require.NoError(t, memory.KeepPass(c, c.Pass()))
 	hasPass := func() bool {
 		folders, err := filepath.Glob(filepath.Join(data, "memory-*"))
 		require.NoError(t, err)

@@ -170,7 +170,7 @@ func (l *life) end() (err error) {
 	if n == nil {
 		return nil
 	}
-	defer n.memory.finish()
+	defer n.memory.Finish()
 	if n.Node == nil {
 		return nil
 	}

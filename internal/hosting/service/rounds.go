@@ -1,7 +1,6 @@
 package service
 
 import (
-	"math/rand/v2"
 	"sync"
 	"time"
 
@@ -31,15 +30,4 @@ func newRounds(loop *host.Loop) (all [shifts]rounds) {
 		all[i] = rounds{calm: loop.NewBeat(gateway.CalmPoll, offset), fence: loop.NewBeat(fencePoll, offset), folders: folders}
 	}
 	return all
-}
-
-const tendingsApart = 250 * time.Millisecond
-
-// tendingOffset keeps processes that share a disk from coming to it together.
-var tendingOffset = rand.N(tendingsApart)
-
-// toTending shortens a wait of seconds a little, so that memories which are due at about the same time share a wake-up.
-func toTending(wait time.Duration) time.Duration {
-	now := time.Now().Add(tendingOffset)
-	return now.Add(wait).Truncate(tendingsApart).Sub(now)
 }

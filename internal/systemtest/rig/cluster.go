@@ -29,6 +29,7 @@ import (
 	"github.com/epochrelay/epochrelay/internal/hosting/host/bubble"
 	"github.com/epochrelay/epochrelay/internal/hosting/host/hosttest"
 	"github.com/epochrelay/epochrelay/internal/hosting/inventory"
+	"github.com/epochrelay/epochrelay/internal/hosting/memory"
 	"github.com/epochrelay/epochrelay/internal/hosting/nodeconfig"
 	"github.com/epochrelay/epochrelay/internal/hosting/service"
 	"github.com/epochrelay/epochrelay/internal/physics/grid"
@@ -247,7 +248,7 @@ func (c *Cluster) keepPass(config *nodeconfig.Config) {
 		return
 	}
 	if _, kept := c.passes.LoadOrStore([2]any{config.Data, config.Pass()}, true); !kept {
-		require.NoError(c.T, service.KeepPass(config, config.Pass()))
+		require.NoError(c.T, memory.KeepPass(config, config.Pass()))
 	}
 }
 

@@ -1,4 +1,4 @@
-package service
+package task
 
 import (
 	"testing"
@@ -8,9 +8,9 @@ import (
 )
 
 func TestAChoreGivesWayToEachBurstButNotToALoadThatLasts(t *testing.T) {
-	var c chore
+	var c Chore
 	at := func(share float64, strained bool) bool {
-		return c.givesWay(time.Unix(1, 0).Add(time.Duration(share*float64(longestPutOff))), strained)
+		return c.GivesWay(time.Unix(1, 0).Add(time.Duration(share*float64(LongestPutOff))), strained)
 	}
 	require.Equal(t, []bool{false, true, true, false, false, false, true},
 		[]bool{at(0, false), at(1, true), at(1.9, true), at(2, true), at(9, true), at(10, false), at(11, true)})

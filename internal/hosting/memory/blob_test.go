@@ -1,4 +1,4 @@
-package service
+package memory
 
 import (
 	"math"
@@ -11,7 +11,7 @@ import (
 )
 
 func TestAMemorysBlobHasItsKeyAndAnyFacts(t *testing.T) {
-	s := &memoryStore{owner: `a "name" }}/r0.0`}
+	s := &Store{owner: `a "name" }}/r0.0`}
 	for i, facts := range []map[node.Fact]uint64{{}, {"place": 1}, {"place": math.MaxUint64, "\"\\\n": 2, "é": 3, "text.q.+/=": 4}} {
 		key := keys.Point{byte(i)}
 		stored, err := decodeMemory(s.encode(key, facts))

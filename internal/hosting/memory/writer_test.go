@@ -1,4 +1,4 @@
-package service
+package memory
 
 import (
 	"encoding/hex"
@@ -16,6 +16,7 @@ import (
 	"github.com/epochrelay/epochrelay/internal/hosting/disk"
 	"github.com/epochrelay/epochrelay/internal/hosting/keys"
 	"github.com/epochrelay/epochrelay/internal/hosting/nodeconfig"
+	"github.com/epochrelay/epochrelay/internal/hosting/task"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
 
@@ -40,13 +41,12 @@ func (m *machineDisk) boot() {
 }
 
 // open starts a life of a relay's memory, with the given writer or none.
-func (m *machineDisk) open(relay int, writer *disk.Writer) (*memoryStore, uint64, error) {
+func (m *machineDisk) open(relay int, writer *disk.Writer) (*Store, uint64, error) {
 	id := node.Relay(0, relay)
-	s, err := newMemoryStore(&nodeconfig.Config{Node: id, Dir: "/etc/a", Data: filepath.Join(m.dir, id.String())})
+	s, err := New(&nodeconfig.Config{Node: id, Dir: "/etc/a", Data: filepath.Join(m.dir, id.String())}, writer)
 	require.NoError(m, err)
-	s.writer = writer
 	m.Cleanup(func() { die(s) })
-	facts, err := s.load(keys.Point{})
+	facts, err := s.Load(keys.Point{})
 	return s, facts["fact"], err
 }
 
@@ -64,21 +64,21 @@ func (m *machineDisk) has(want uint64) {
 }
 
 // die ends a life with no last write.
-func die(s *memoryStore) {
+func die(s *Store) {
 	s.close()
 	if slots := s.slots.Swap(nil); slots != nil {
 		_ = slots.Close()
 	}
 }
 
-func settle(s *memoryStore) {
+func settle(s *Store) {
 	if slots := s.slots.Load(); slots != nil {
 		_ = slots.Settle() // the next write reports it
 	}
 }
 
 // own is the fact in a copy of the memory's folder alone.
-func (m *machineDisk) own(s *memoryStore) uint64 {
+func (m *machineDisk) own(s *Store) uint64 {
 	alone := m.TempDir()
 	require.NoError(m, os.CopyFS(alone, os.DirFS(s.folder)))
 	stored, _, err := s.readSlots(alone)
@@ -86,14 +86,14 @@ func (m *machineDisk) own(s *memoryStore) uint64 {
 	return stored.Facts["fact"]
 }
 
-func store(s *memoryStore, value uint64) bool {
+func store(s *Store, value uint64) bool {
 	worked := make(chan bool, 1)
-	s.write(node.Relay(0, 0), keys.Point{}, map[node.Fact]uint64{"fact": value}, func(ok bool) { worked <- ok })
+	s.Write(node.Relay(0, 0), keys.Point{}, map[node.Fact]uint64{"fact": value}, func(ok bool) { worked <- ok })
 	return <-worked
 }
 
 // leaveWaiting returns a memory that has 1 in its slots, and 2 in the writer.
-func (m *machineDisk) leaveWaiting() *memoryStore {
+func (m *machineDisk) leaveWaiting() *Store {
 	s, _, _ := m.open(0, m.writer)
 	s.close() // nothing settles unasked, and a failure takes no rest
 	require.True(m, store(s, 1))
@@ -109,7 +109,7 @@ func TestConfirmedFactsAreFoundWhateverHappensToTheirProcess(t *testing.T) {
 	const relays = 3
 	m, random := newMachineDisk(t), rand.New(rand.NewPCG(1, 2))
 	var (
-		memories  [relays]*memoryStore
+		memories  [relays]*Store
 		confirmed [relays]uint64
 	)
 	start := func(r int, writer *disk.Writer) {
@@ -128,7 +128,7 @@ func TestConfirmedFactsAreFoundWhateverHappensToTheirProcess(t *testing.T) {
 		case 0:
 			settle(memories[r])
 		case 1:
-			memories[r].finish()
+			memories[r].Finish()
 			start(r, m.writer)
 		case 2: // it goes on in a process of its own
 			die(memories[r])
@@ -174,7 +174,7 @@ func TestFactsThatWaitInAnEarlierReleasesWriterAreFound(t *testing.T) {
 	leave(filepath.Join(m.dir, "writer-old"), waiting)
 	for ticket, want := range map[string]map[node.Fact]uint64{`"series":9,"number":7`: {"a": 1, "b": 300}, `"series":9,"number":8`: {"own": 1}, `"series":5,"number":7`: nil} {
 		leave(s.folder, []byte(`{"version":2,"facts":{"own":1},"ticket":{"writer":"../../writer-old","name":"m",`+ticket+`}}`))
-		found, err := s.load(keys.Point{9})
+		found, err := s.Load(keys.Point{9})
 		require.Equal(t, want, found)
 		require.Equal(t, want == nil, err != nil)
 	}
@@ -196,7 +196,7 @@ func TestSettlingWaitsForALullButNotForEver(t *testing.T) {
 			return m.own(s)
 		}
 		require.EqualValues(t, 1, ownAfter(disk.TendEvery))
-		require.Greater(t, ownAfter(longestPutOff+2*time.Second), uint64(1))
+		require.Greater(t, ownAfter(task.LongestPutOff+2*time.Second), uint64(1))
 	})
 }
 
@@ -206,7 +206,7 @@ func TestAMemoryIsLostWithItsWriterOnlyIfItsNodeWasKilled(t *testing.T) {
 		if s := m.leaveWaiting(); killed {
 			die(s)
 		} else {
-			s.finish()
+			s.Finish()
 		}
 		require.NoError(t, m.writer.Close())
 		require.NoError(t, os.RemoveAll(m.writer.Dir()))

@@ -1,4 +1,4 @@
-package service
+package memory
 
 import (
 	"path/filepath"
@@ -11,13 +11,13 @@ import (
 )
 
 func TestAMachineForgetsTheTermsOfAnotherDeployment(t *testing.T) {
-	s := &memoryStore{folder: filepath.Join(t.TempDir(), memoryPrefix), owner: "ours/r0.0"}
+	s := &Store{folder: filepath.Join(t.TempDir(), memoryPrefix), owner: "ours/r0.0"}
 	for owner, want := range map[string]int{s.owner: 2, "theirs/r0.0": 1} {
 		facts := map[node.Fact]uint64{"last_term_in_zone_0": 9, "first_term_in_zone_0": 8}
-		writer := &memoryStore{folder: s.folder, owner: owner}
+		writer := &Store{folder: s.folder, owner: owner}
 		require.NoError(t, writer.put(keys.Point{}, facts))
 		writer.closeSlots()
-		facts, err := s.load(keys.Point{1})
+		facts, err := s.Load(keys.Point{1})
 		require.NoError(t, err)
 		require.Len(t, facts, want)
 	}

@@ -1,4 +1,4 @@
-package service
+package memory_test
 
 import (
 	"errors"
@@ -8,22 +8,21 @@ import (
 	"strings"
 	"syscall"
 	"testing"
-	"testing/synctest"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/epochrelay/epochrelay/internal/hosting/disk"
 	"github.com/epochrelay/epochrelay/internal/hosting/keys"
+	"github.com/epochrelay/epochrelay/internal/hosting/memory"
 	"github.com/epochrelay/epochrelay/internal/hosting/nodeconfig"
+	"github.com/epochrelay/epochrelay/internal/hosting/service"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
 
 // setter sets a fact, does one more thing once that is kept, and stops its loop once all is kept.
 type setter struct {
-	*Node
+	*service.Node
 	value     uint64
-	meanwhile func(*Node)
+	meanwhile func(*service.Node)
 }
 
 func (*setter) Receive(node.Time, []byte) {}
@@ -49,7 +48,7 @@ func live(t *testing.T, home, data string, key byte, value uint64) (found uint64
 
 func liveAs(t *testing.T, id node.ID, home, data string, key byte, value uint64) (found uint64, lost bool) {
 	t.Helper()
-	return liveOn(t, configured(t, id, home, data, key), value, func(*Node) {})
+	return liveOn(t, configured(t, id, home, data, key), value, func(*service.Node) {})
 }
 
 func configured(t *testing.T, id node.ID, home, data string, key byte) *nodeconfig.Config {
@@ -59,12 +58,12 @@ func configured(t *testing.T, id node.ID, home, data string, key byte) *nodeconf
 }
 
 // liveOn calls meanwhile on the loop, once the value is kept.
-func liveOn(t *testing.T, c *nodeconfig.Config, value uint64, meanwhile func(*Node)) (found uint64, lost bool) {
+func liveOn(t *testing.T, c *nodeconfig.Config, value uint64, meanwhile func(*service.Node)) (found uint64, lost bool) {
 	t.Helper()
-	p, err := NewProcess()
+	p, err := service.NewProcess()
 	require.NoError(t, err)
 	defer p.Close()
-	n, err := Open(p, c, nil)
+	n, err := service.Open(p, c, nil)
 	require.NoError(t, err)
 	defer n.Close()
 	found, lost = n.Setup.Memory.Get("fact"), n.Setup.Memory.Lost()
@@ -89,7 +88,7 @@ func TestANodeRemembersAcrossANewKeyOrAMoveAndTakesNoOtherDeploymentsFacts(t *te
 func TestOnlyAMemoryThatWasMadeCanBeLost(t *testing.T) {
 	holding := func(blob string) func(string) error {
 		return func(folder string) error {
-			slots, err := (&memoryStore{folder: folder}).reopen([]byte(blob))
+			slots, err := memory.Reopen(folder, []byte(blob))
 			require.NoError(t, err)
 			return slots.Close()
 		}
@@ -97,17 +96,17 @@ func TestOnlyAMemoryThatWasMadeCanBeLost(t *testing.T) {
 	damages := map[string]func(folder string) error{
 		"an empty blob": holding(""), "no version": holding("{}"), "cut short": holding(`{"version":2,"facts":{"fa`), "a later version": holding(`{"version":3,"facts":{"fact":7}}`),
 		"both slots removed": func(folder string) error {
-			return errors.Join(os.Remove(slotIn(folder, 0)), os.Remove(slotIn(folder, 1)))
+			return errors.Join(os.Remove(memory.SlotIn(folder, 0)), os.Remove(memory.SlotIn(folder, 1)))
 		},
 	}
 	for slot := range 2 {
-		damages[fmt.Sprint("removed ", slot)] = func(folder string) error { return os.Remove(slotIn(folder, slot)) }
-		damages[fmt.Sprint("emptied ", slot)] = func(folder string) error { return os.Truncate(slotIn(folder, slot), 0) }
-		damages[fmt.Sprint("zeroed ", slot)] = func(folder string) error { return os.WriteFile(slotIn(folder, slot), make([]byte, 4096), 0o600) }
+		damages[fmt.Sprint("removed ", slot)] = func(folder string) error { return os.Remove(memory.SlotIn(folder, slot)) }
+		damages[fmt.Sprint("emptied ", slot)] = func(folder string) error { return os.Truncate(memory.SlotIn(folder, slot), 0) }
+		damages[fmt.Sprint("zeroed ", slot)] = func(folder string) error { return os.WriteFile(memory.SlotIn(folder, slot), make([]byte, 4096), 0o600) }
 	}
 	for _, text := range []string{"", "{}", `{"version":1,"facts":{"fa`, `{"version":2,"facts":{"fact":7}}`} {
 		damages["version 1 as "+text] = func(folder string) error {
-			return os.WriteFile(filepath.Join(folder, firstMemoryFile), []byte(text), 0o600)
+			return os.WriteFile(filepath.Join(folder, memory.FirstMemoryFile), []byte(text), 0o600)
 		}
 	}
 	data := t.TempDir()
@@ -125,13 +124,11 @@ func TestOnlyAMemoryThatWasMadeCanBeLost(t *testing.T) {
 
 func memoryIn(t *testing.T, data string) string {
 	t.Helper()
-	folders, err := filepath.Glob(filepath.Join(data, memoryPrefix+"*"))
+	folders, err := filepath.Glob(filepath.Join(data, memory.MemoryPrefix+"*"))
 	require.NoError(t, err)
 	require.Len(t, folders, 1)
 	return folders[0]
 }
-
-func slotIn(folder string, slot int) string { return filepath.Join(folder, disk.SlotFile(slot)) }
 
 func TestNodesThatShareADataFolderKeepTheirOwnFacts(t *testing.T) {
 	data := t.TempDir()
@@ -147,7 +144,7 @@ func TestAMemoryFollowsAMoveAfterANewKeyThoughNoFactHasChanged(t *testing.T) {
 	for name, rotate := range map[string]func(data string){
 		"at a start": func(data string) { live(t, "/etc/a", data, 2, 7) },
 		"by a reload": func(data string) {
-			liveOn(t, configured(t, id, "/etc/a", data, 1), 7, func(n *Node) { require.NoError(t, Reload(n, configured(t, id, "/etc/a", data, 2))) })
+			liveOn(t, configured(t, id, "/etc/a", data, 1), 7, func(n *service.Node) { require.NoError(t, service.Reload(n, configured(t, id, "/etc/a", data, 2))) })
 		},
 	} {
 		data := t.TempDir()
@@ -175,8 +172,8 @@ func TestAMemoryThatCannotBeRenamedIsNotLost(t *testing.T) {
 	data := t.TempDir()
 	live(t, "/etc/a", data, 1, 7)
 	// No disk takes a name so long, and root cannot be kept from writing.
-	s := &memoryStore{folder: filepath.Join(data, strings.Repeat("m", 300))}
-	facts, err := s.load(keys.FromSeed(node.Relay(0, 0), [32]byte{1}).Public().Exchange)
+	s := memory.StoreIn(filepath.Join(data, strings.Repeat("m", 300)))
+	facts, err := s.Load(keys.FromSeed(node.Relay(0, 0), [32]byte{1}).Public().Exchange)
 	require.NoError(t, err)
 	require.EqualValues(t, 7, facts["fact"])
 }
@@ -184,46 +181,20 @@ func TestAMemoryThatCannotBeRenamedIsNotLost(t *testing.T) {
 func TestCommissioningChangesThePassAndNothingElseOrSaysThatItCannot(t *testing.T) {
 	data := filepath.Join(t.TempDir(), "never-run")
 	c := configured(t, node.Relay(0, 0), "/etc/a", data, 1)
-	require.NoError(t, KeepPass(c, 5))
-	liveOn(t, c, 7, func(n *Node) { require.EqualValues(t, 5, n.Setup.Memory.Get("pass")) })
+	require.NoError(t, memory.KeepPass(c, 5))
+	liveOn(t, c, 7, func(n *service.Node) { require.EqualValues(t, 5, n.Setup.Memory.Get("pass")) })
 
-	require.NoError(t, KeepPass(c, 0))
-	found, _ := liveOn(t, c, 7, func(n *Node) { require.Zero(t, n.Setup.Memory.Get("pass")) })
+	require.NoError(t, memory.KeepPass(c, 0))
+	found, _ := liveOn(t, c, 7, func(n *service.Node) { require.Zero(t, n.Setup.Memory.Get("pass")) })
 	require.EqualValues(t, 7, found)
 
-	require.NoError(t, os.WriteFile(slotIn(memoryIn(t, data), 0), nil, 0o600))
-	require.NoError(t, KeepPass(c, 5))
+	require.NoError(t, os.WriteFile(memory.SlotIn(memoryIn(t, data), 0), nil, 0o600))
+	require.NoError(t, memory.KeepPass(c, 5))
 	_, lost := liveOn(t, c, 7, nil)
 	require.False(t, lost)
 
-	require.NoError(t, os.MkdirAll(filepath.Join(memoryIn(t, data), firstMemoryFile, "in the way"), 0o700))
-	require.Error(t, KeepPass(c, 5))
-}
-
-func TestADataFolderThatCannotBeListedIsNotTakenForEmpty(t *testing.T) {
-	data := filepath.Join(t.TempDir(), "data")
-	require.NoError(t, os.Symlink(data, data))
-	_, err := (&memoryStore{folder: filepath.Join(data, memoryPrefix)}).load(keys.Point{})
-	require.Error(t, err)
-}
-
-func TestADiskThatHangsHoldsUpNoRevocation(t *testing.T) {
-	c := configured(t, node.Relay(0, 0), "/etc/a", t.TempDir(), 1)
-	s, stolen := &keyStore{started: c, revoked: keys.Revoked{}, generation: 1}, keys.FromSeed(node.Agent(0, 0), [32]byte{2}).Public()
-	told, hung := keys.Revoked{}, filepath.Join(c.Data, rememberedFile)
-	told.Add(stolen)
-	require.NoError(t, told.Save(filepath.Join(filepath.Dir(c.Key), keys.RevokedFileName(c.Node))))
-	require.NoError(t, syscall.Mkfifo(hung, 0o600))
-	s.learn()
-	require.True(t, s.grown && s.revoked.Has(stolen))
-
-	pipe, err := os.OpenFile(hung, os.O_WRONLY, 0)
-	require.NoError(t, errors.Join(err, os.Remove(hung), pipe.Close()))
-	s.generation = 0
-	s.learn()
-	remembered, err := keys.LoadRevoked(hung)
-	require.NoError(t, err)
-	require.True(t, remembered.Has(stolen), "it is stored once the disk answers")
+	require.NoError(t, os.MkdirAll(filepath.Join(memoryIn(t, data), memory.FirstMemoryFile, "in the way"), 0o700))
+	require.Error(t, memory.KeepPass(c, 5))
 }
 
 func TestCommissioningAsRootLeavesTheMemoryToItsNode(t *testing.T) {
@@ -233,8 +204,8 @@ func TestCommissioningAsRootLeavesTheMemoryToItsNode(t *testing.T) {
 	const user = 4711
 	for name, prepare := range map[string]func(*nodeconfig.Config){
 		"none yet":  func(*nodeconfig.Config) {},
-		"version 1": func(c *nodeconfig.Config) { leaveFirstVersion(t, c) },
-		"version 2": func(c *nodeconfig.Config) { liveOn(t, c, 7, func(*Node) {}) },
+		"version 1": func(c *nodeconfig.Config) { memory.LeaveFirstVersion(t, c) },
+		"version 2": func(c *nodeconfig.Config) { liveOn(t, c, 7, func(*service.Node) {}) },
 	} {
 		c := configured(t, node.Relay(0, 0), "/etc/a", t.TempDir(), 1)
 		each := func(do func(path string) error) {
@@ -242,28 +213,24 @@ func TestCommissioningAsRootLeavesTheMemoryToItsNode(t *testing.T) {
 		}
 		prepare(c)
 		each(func(path string) error { return os.Chown(path, user, user) })
-		require.NoError(t, KeepPass(c, 5))
+		require.NoError(t, memory.KeepPass(c, 5))
 		each(func(path string) error {
 			var file syscall.Stat_t
 			err := syscall.Stat(path, &file)
 			require.EqualValues(t, user, file.Uid, "%s: %s", name, path)
 			return err
 		})
-		liveOn(t, c, 8, func(n *Node) { require.EqualValues(t, 5, n.Setup.Memory.Get("pass"), name) })
+		liveOn(t, c, 8, func(n *service.Node) { require.EqualValues(t, 5, n.Setup.Memory.Get("pass"), name) })
 	}
 }
 
-func TestAMemoryThatIsRemovedUnderItsNodeIsWrittenAnew(t *testing.T) {
-	data := filepath.Join(t.TempDir(), "r0.0")
-	synctest.Test(t, func(t *testing.T) {
-		s, err := newMemoryStore(&nodeconfig.Config{Data: data})
-		require.NoError(t, err)
-		defer s.finish()
-		require.NoError(t, errors.Join(s.put(keys.Point{}, map[node.Fact]uint64{"fact": 7}), os.RemoveAll(data)))
-		time.Sleep(disk.TendEvery)
-		synctest.Wait()
-		facts, err := s.load(keys.Point{})
-		require.NoError(t, err)
-		require.EqualValues(t, 7, facts["fact"])
-	})
+func TestAMemoryOfVersion1IsUpgradedAtItsNodesStart(t *testing.T) {
+	c := configured(t, node.Relay(0, 0), "/etc/a", t.TempDir(), 1)
+	folder := memory.LeaveFirstVersion(t, c)
+	for range 2 {
+		found, lost := liveOn(t, c, 7, func(*service.Node) {})
+		require.False(t, lost)
+		require.EqualValues(t, 7, found)
+		require.NoFileExists(t, filepath.Join(folder, memory.FirstMemoryFile))
+	}
 }

@@ -1,4 +1,4 @@
-package service
+package memory
 
 import (
 	"bytes"
@@ -17,6 +17,7 @@ import (
 	"github.com/epochrelay/epochrelay/internal/files"
 	"github.com/epochrelay/epochrelay/internal/hosting/disk"
 	"github.com/epochrelay/epochrelay/internal/hosting/keys"
+	"github.com/epochrelay/epochrelay/internal/hosting/task"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/protocol/relay"
 )
@@ -42,7 +43,7 @@ type storedMemory struct {
 }
 
 // readMemory changes nothing, since the folder may be another node's.
-func (s *memoryStore) readMemory(folder string) (storedMemory, error) {
+func (s *Store) readMemory(folder string) (storedMemory, error) {
 	stored, copied, err := readFirstVersion(folder)
 	if errors.Is(err, fs.ErrNotExist) {
 		stored, copied, err = s.readSlots(folder)
@@ -59,7 +60,7 @@ func (s *memoryStore) readMemory(folder string) (storedMemory, error) {
 	return stored, nil
 }
 
-func (s *memoryStore) readSlots(folder string) (stored storedMemory, copied bool, err error) {
+func (s *Store) readSlots(folder string) (stored storedMemory, copied bool, err error) {
 	found, err := disk.ReadIn(s.writer, folder)
 	if err != nil {
 		return stored, false, err
@@ -85,7 +86,7 @@ func (m *storedMemory) encode() []byte {
 }
 
 // encode writes a storedMemory without reflection, since each move waits for it. There is one write at a time.
-func (s *memoryStore) encode(key keys.Point, facts map[node.Fact]uint64) []byte {
+func (s *Store) encode(key keys.Point, facts map[node.Fact]uint64) []byte {
 	if s.head == nil || key != s.headKey {
 		empty := storedMemory{Version: memoryVersion, Key: key, Owner: s.owner, Facts: map[node.Fact]uint64{}}
 		s.head, s.headKey = bytes.TrimSuffix(empty.encode(), []byte("}}")), key
@@ -130,7 +131,7 @@ func (m *storedMemory) check(version int, decoding error) error {
 }
 
 // put returns once the facts are on disk.
-func (s *memoryStore) put(key keys.Point, facts map[node.Fact]uint64) error {
+func (s *Store) put(key keys.Point, facts map[node.Fact]uint64) error {
 	defer s.turn()()
 	if slots := s.slots.Load(); slots != nil {
 		return slots.Write(s.encode(key, facts))
@@ -139,7 +140,7 @@ func (s *memoryStore) put(key keys.Point, facts map[node.Fact]uint64) error {
 }
 
 // turn waits for the memory's turn at its own slots, and returns what ends it.
-func (s *memoryStore) turn() (end func()) {
+func (s *Store) turn() (end func()) {
 	if s.writer == nil {
 		return func() {}
 	}
@@ -147,7 +148,7 @@ func (s *memoryStore) turn() (end func()) {
 }
 
 // openWith opens the slots and writes a blob. It makes the folder, or upgrades it, if need be.
-func (s *memoryStore) openWith(blob []byte) error {
+func (s *Store) openWith(blob []byte) error {
 	open := s.reopen
 	if _, err := os.Stat(s.folder); errors.Is(err, fs.ErrNotExist) {
 		open = s.create
@@ -161,7 +162,7 @@ func (s *memoryStore) openWith(blob []byte) error {
 	return nil
 }
 
-func (s *memoryStore) reopen(blob []byte) (*disk.Store, error) {
+func (s *Store) reopen(blob []byte) (*disk.Store, error) {
 	folder := s.folder
 	return s.startSlots(folder, blob, func(*disk.Store) error {
 		if err := os.Remove(filepath.Join(folder, firstMemoryFile)); err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -172,15 +173,15 @@ func (s *memoryStore) reopen(blob []byte) (*disk.Store, error) {
 }
 
 // tend settles what waits in the writer. It also keeps a backup program, or a removal, from costing the node its memory at the next start.
-func (s *memoryStore) tend(slots *disk.Store) {
+func (s *Store) tend(slots *disk.Store) {
 	// Nodes start together, and must not all come to the disk together.
 	look := time.NewTimer(toTending(time.Second + rand.N(disk.TendEvery-time.Second)))
 	defer look.Stop()
-	var tending chore
+	var tending task.Chore
 	for {
 		select {
 		case <-look.C:
-			putOff := tending.givesWay(time.Now(), s.writer != nil && s.writer.Busy())
+			putOff := tending.GivesWay(time.Now(), s.writer != nil && s.writer.Busy())
 			if putOff {
 				look.Reset(toTending(tendingsApart + rand.N(time.Second)))
 				continue
@@ -194,7 +195,7 @@ func (s *memoryStore) tend(slots *disk.Store) {
 }
 
 // closeSlots leaves a stopped node's memory whole in its own folder.
-func (s *memoryStore) closeSlots() {
+func (s *Store) closeSlots() {
 	if slots := s.slots.Swap(nil); slots != nil {
 		defer s.turn()()
 		_ = errors.Join(slots.Leave(), slots.Tend(), slots.Close()) // every write that counts has been synced
@@ -202,7 +203,7 @@ func (s *memoryStore) closeSlots() {
 }
 
 // create has the folder appear with a blob in it.
-func (s *memoryStore) create(blob []byte) (*disk.Store, error) {
+func (s *Store) create(blob []byte) (*disk.Store, error) {
 	folder := s.folder
 	data := filepath.Dir(folder)
 	draft := filepath.Join(data, "."+filepath.Base(folder))
@@ -226,7 +227,7 @@ func (s *memoryStore) create(blob []byte) (*disk.Store, error) {
 }
 
 // startSlots returns slots that have a blob, once a last step has worked too.
-func (s *memoryStore) startSlots(folder string, blob []byte, finish func(*disk.Store) error) (*disk.Store, error) {
+func (s *Store) startSlots(folder string, blob []byte, finish func(*disk.Store) error) (*disk.Store, error) {
 	slots, _, err := disk.OpenSmall(s.writer, filepath.Base(s.folder), folder)
 	if err != nil {
 		return nil, err
@@ -259,4 +260,15 @@ func handOver(folder string, paths ...string) error {
 		}
 	}
 	return nil
+}
+
+const tendingsApart = 250 * time.Millisecond
+
+// tendingOffset keeps processes that share a disk from coming to it together.
+var tendingOffset = rand.N(tendingsApart)
+
+// toTending shortens a wait of seconds a little, so that memories which are due at about the same time share a wake-up.
+func toTending(wait time.Duration) time.Duration {
+	now := time.Now().Add(tendingOffset)
+	return now.Add(wait).Truncate(tendingsApart).Sub(now)
 }

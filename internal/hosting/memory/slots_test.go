@@ -1,7 +1,8 @@
-package service
+package memory
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -11,10 +12,12 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/epochrelay/epochrelay/internal/hosting/disk"
 	"github.com/epochrelay/epochrelay/internal/hosting/keys"
 	"github.com/epochrelay/epochrelay/internal/hosting/nodeconfig"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
@@ -27,22 +30,11 @@ var (
 )
 
 func leaveFirstVersion(t *testing.T, c *nodeconfig.Config) (folder string) {
-	s, err := newMemoryStore(c)
+	s, err := New(c, nil)
 	require.NoError(t, err)
 	require.NoError(t, os.MkdirAll(s.folder, 0o700))
 	require.NoError(t, os.WriteFile(filepath.Join(s.folder, firstMemoryFile), []byte(memoryOfVersion1), 0o600))
 	return s.folder
-}
-
-func TestAMemoryOfVersion1IsUpgradedAtItsNodesStart(t *testing.T) {
-	c := configured(t, node.Relay(0, 0), "/etc/a", t.TempDir(), 1)
-	folder := leaveFirstVersion(t, c)
-	for range 2 {
-		found, lost := liveOn(t, c, 7, func(*Node) {})
-		require.False(t, lost)
-		require.EqualValues(t, 7, found)
-		require.NoFileExists(t, filepath.Join(folder, firstMemoryFile))
-	}
 }
 
 func TestAMemoryOfVersion1IsACopyInAnotherFolderThanItNames(t *testing.T) {
@@ -52,7 +44,7 @@ func TestAMemoryOfVersion1IsACopyInAnotherFolderThanItNames(t *testing.T) {
 	for inode, place := range map[uint64]uint64{own.Ino: 3, own.Ino + 1: 0} {
 		text := strings.Replace(memoryOfVersion1, `13,"facts":{"fact":7}`, fmt.Sprint(inode, `,"facts":{"place":3}`), 1)
 		require.NoError(t, os.WriteFile(filepath.Join(folder, firstMemoryFile), []byte(text), 0o600))
-		stored, err := new(memoryStore).readMemory(folder)
+		stored, err := new(Store).readMemory(folder)
 		require.NoError(t, err)
 		require.Equal(t, place, stored.Facts["place"])
 	}
@@ -63,7 +55,7 @@ func TestAMemoryOfVersion1IsACopyInAnotherFolderThanItNames(t *testing.T) {
 //
 //reference:formats Stored
 func TestAMemoryOfVersion2IsStoredAsItsSample(t *testing.T) {
-	s := &memoryStore{folder: filepath.Join(t.TempDir(), memoryPrefix), owner: "ours/r0.0"}
+	s := &Store{folder: filepath.Join(t.TempDir(), memoryPrefix), owner: "ours/r0.0"}
 	defer s.closeSlots()
 	require.NoError(t, s.put(keys.Point{}, map[node.Fact]uint64{"fact": 7}))
 	slot, err := os.ReadFile(slotIn(s.folder, 1))
@@ -81,7 +73,7 @@ func TestATornWriteLeavesTheMemoryAsItWas(t *testing.T) {
 		}
 		return facts
 	}
-	s := &memoryStore{folder: filepath.Join(t.TempDir(), memoryPrefix)}
+	s := &Store{folder: filepath.Join(t.TempDir(), memoryPrefix)}
 	var before, after []byte
 	for value := range uint64(4) { // the fourth goes to slot 0
 		require.NoError(t, s.put(keys.Point{}, factsOf(value)))
@@ -102,17 +94,17 @@ func TestATornWriteLeavesTheMemoryAsItWas(t *testing.T) {
 		if reached == 1<<sectors-1 {
 			want = factsOf(3)
 		}
-		facts, err := s.load(keys.Point{})
+		facts, err := s.Load(keys.Point{})
 		require.NoError(t, err, "sectors %03b", reached)
 		require.Equal(t, want, facts, "sectors %03b", reached)
 	}
 }
 
 func TestACopyThatKeepsItsInodeNumbersIsNoRestart(t *testing.T) {
-	s := &memoryStore{folder: filepath.Join(t.TempDir(), memoryPrefix)}
+	s := &Store{folder: filepath.Join(t.TempDir(), memoryPrefix)}
 	require.NoError(t, s.put(keys.Point{}, map[node.Fact]uint64{"post": 1, "pass": 5, "fact": 7}))
 	s.closeSlots()
-	facts, err := s.load(keys.Point{})
+	facts, err := s.Load(keys.Point{})
 	require.NoError(t, err)
 	require.Len(t, facts, 3)
 
@@ -122,7 +114,7 @@ func TestACopyThatKeepsItsInodeNumbersIsNoRestart(t *testing.T) {
 		require.NoError(t, err)
 		require.NoError(t, os.WriteFile(slotIn(s.folder, slot), content, 0o600))
 	}
-	facts, err = s.load(keys.Point{})
+	facts, err = s.Load(keys.Point{})
 	require.NoError(t, err)
 	require.Equal(t, map[node.Fact]uint64{"fact": 7}, facts)
 }
@@ -131,7 +123,7 @@ const tracedFolder = "EPOCHRELAY_TEST_MEMORY"
 
 // TestMain lets the tests below run this program under strace. It then stores 8, 9 and 10, and says so after each.
 func TestMain(m *testing.M) {
-	s := &memoryStore{folder: os.Getenv(tracedFolder)}
+	s := &Store{folder: os.Getenv(tracedFolder)}
 	if s.folder == "" {
 		os.Exit(m.Run())
 	}
@@ -172,7 +164,7 @@ func TestAMemoryOutlastsAKillOrAFailureAtAnyStep(t *testing.T) {
 		for _, fault := range []string{"openat:signal=KILL", "pwrite64:signal=KILL", "fsync:signal=KILL", "fdatasync:signal=KILL", "unlinkat:signal=KILL", "pwrite64:error=ENOSPC", "fdatasync:error=EIO"} {
 			for step := 1; ; step++ {
 				c := &nodeconfig.Config{Node: node.Relay(0, 0), Data: t.TempDir()}
-				s, err := newMemoryStore(c)
+				s, err := New(c, nil)
 				require.NoError(t, err)
 				confirmed := uint64(0)
 				if upgrading {
@@ -184,13 +176,13 @@ func TestAMemoryOutlastsAKillOrAFailureAtAnyStep(t *testing.T) {
 				if stores > 0 {
 					confirmed = 7 + stores
 				}
-				facts, err := s.load(keys.Point{})
+				facts, err := s.Load(keys.Point{})
 				require.NoError(t, err, "%s at %d", fault, step)
 				require.Contains(t, []uint64{confirmed, 8 + stores}, facts["fact"], "%s at %d", fault, step)
 
 				require.NoError(t, s.put(keys.Point{}, map[node.Fact]uint64{"fact": 11}))
-				s.finish()
-				facts, err = s.load(keys.Point{})
+				s.Finish()
+				facts, err = s.Load(keys.Point{})
 				require.NoError(t, err)
 				require.EqualValues(t, 11, facts["fact"], "%s at %d", fault, step)
 				if cutShort == nil && !strings.Contains(output, "(INJECTED)") {
@@ -202,3 +194,27 @@ func TestAMemoryOutlastsAKillOrAFailureAtAnyStep(t *testing.T) {
 		}
 	}
 }
+
+func TestADataFolderThatCannotBeListedIsNotTakenForEmpty(t *testing.T) {
+	data := filepath.Join(t.TempDir(), "data")
+	require.NoError(t, os.Symlink(data, data))
+	_, err := (&Store{folder: filepath.Join(data, memoryPrefix)}).Load(keys.Point{})
+	require.Error(t, err)
+}
+
+func TestAMemoryThatIsRemovedUnderItsNodeIsWrittenAnew(t *testing.T) {
+	data := filepath.Join(t.TempDir(), "r0.0")
+	synctest.Test(t, func(t *testing.T) {
+		s, err := New(&nodeconfig.Config{Data: data}, nil)
+		require.NoError(t, err)
+		defer s.Finish()
+		require.NoError(t, errors.Join(s.put(keys.Point{}, map[node.Fact]uint64{"fact": 7}), os.RemoveAll(data)))
+		time.Sleep(disk.TendEvery)
+		synctest.Wait()
+		facts, err := s.Load(keys.Point{})
+		require.NoError(t, err)
+		require.EqualValues(t, 7, facts["fact"])
+	})
+}
+
+func slotIn(folder string, slot int) string { return filepath.Join(folder, disk.SlotFile(slot)) }
