@@ -61,7 +61,7 @@ func TestTheProtocolDoesNoIO(t *testing.T) {
 func TestTheJudgesShareNoCoordinationLogic(t *testing.T) {
 	eachImport(t, func(file, imported string) {
 		judge := strings.HasPrefix(file, "testbed/check/") || strings.HasPrefix(file, "testbed/truegrid/")
-		for _, judged := range []string{"planning/planner", "protocol/agent", "protocol/zone", "protocol/peer", "protocol/switching", "protocol/replica"} {
+		for _, judged := range []string{"planning/planner", "protocol/agent", "protocol/zone", "protocol/peer", "protocol/switching", "protocol/replica", "protocol/durable"} {
 			if judge && strings.HasPrefix(imported, prefix+judged) {
 				t.Errorf("%s imports %s", file, judged)
 			}

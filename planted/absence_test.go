@@ -4,7 +4,7 @@ package planted_test
 var (
 	countTheAbsent   = change{"replica", "l.absent != 0 && raftID(", "false && raftID("}
 	backWhenAppended = change{"replica", "absent != 0 || e.GetIndex() <= l.committed {", "true {"}
-	overlookAReturn  = change{"replica", "if slices.ContainsFunc(d.entries, returns) {", "if slices.ContainsFunc(d.entries, returns) && false {"}
+	overlookAReturn  = change{"durable", "if slices.ContainsFunc(d.Entries, returns) {", "if slices.ContainsFunc(d.Entries, returns) && false {"}
 )
 
 var absenceBugs = []bug{
@@ -31,8 +31,8 @@ var absenceRules = []rule{
 	without("ABSENT_DOES_NOT_STAND", noStanding, change{"replica", " && !r.log.isOut(r.id)", ""}),
 	without("ABSENT_DOES_NOT_STAND", noStanding, change{"replica", "return l.isOut(m.GetTo())\n", "return false\n"}),
 	without("ABSENT_SIGNS_NOTHING", "replica/AnAgentSignsNothingUntilItKnowsThatItIsBack", change{"replica", " || r.log.isOut(r.id)", ""}),
-	without("PARTNER_SHOWS_IT", "replica/AnAgentsOwnDiskDoesNotShowThatAnotherIsOut", change{"replica", ":= a.state.surelyAbsent()", ":= max(a.state.surelyAbsent(), own.surelyAbsent())"}),
-	without("OUT_IS_COMMITTED", outForSure, change{"replica", ":= a.state.surelyAbsent()", ":= a.state.head().Absent"}),
+	without("PARTNER_SHOWS_IT", "replica/AnAgentsOwnDiskDoesNotShowThatAnotherIsOut", change{"replica", ":= a.state.SurelyAbsent()", ":= max(a.state.SurelyAbsent(), own.SurelyAbsent())"}),
+	without("OUT_IS_COMMITTED", outForSure, change{"replica", ":= a.state.SurelyAbsent()", ":= a.state.Head().Absent"}),
 	without("NO_RETURN_IN_LOG", outForSure, overlookAReturn),
 	without("RECOVERED_OR_AGREED", "replica/APartnerThatHasNotRecoveredMustAgreeWithTheAskersDisk", change{"replica", "(a.recovered || agreed)", "(true || agreed)"}),
 	without("PARTNER_ASKS_WITNESSES", "TwoSurvivorsThatArePutBackTogetherWait", change{"replica", "t.running || r.witnessed(", "t.running || t.withPartner || r.witnessed("}, logNoLineage),

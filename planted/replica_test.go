@@ -5,7 +5,7 @@ var (
 	noLeaderAnswers = change{"replica", " && leaderTerm == countedTerm,", ","}
 	noWindow        = change{"replica", " && m.SentAfter > rec.started+node.AtMost(campaignWindow),", ","}
 	ackBeforeSync   = change{"replica", "if w.idle() {\n\t\tr.deliver", "if w.idle() || !r.Leads() && r.lead != 0 {\n\t\tr.deliver"}
-	keepOwnLog      = change{"replica", "if a.state.moreUpToDate(best) {", "if false {"}
+	keepOwnLog      = change{"replica", "if a.state.MoreUpToDate(best) {", "if false {"}
 	// askNoWitness takes away another, which has a zone wait when a relay's node knows more than the disks.
 	askNoWitness = change{"replica", "t.running || r.witnessed(now, t.best)", "true"}
 	// logNoLineage takes away its second chance.
@@ -18,9 +18,9 @@ var replicaBugs = []bug{
 	planting("relays-need-the-leaders-signature", "Convergence", change{"node", "return len(c.Signatures) >= Majority(agents)", "return len(c.Signatures) >= Majority(agents) && c.SignedBy(c.Leader)"}),
 	planting("ignore-a-failed-sync", "P2", change{"replica", "if w.failing {", "if w.failing = false; w.failing {"}, askNoWitness, logNoLineage),
 	planting("elect-only-unanimously", "Convergence", change{"replica", "switch majority := node.Majority(r.agents); {", "switch majority := r.agents; {"}),
-	planting("vote-after-a-wipe", "P[23]", change{"replica", "case t.everyone && !t.unbegun ||", "case !t.best.isBlank() ||"}, askNoWitness, logNoLineage),
-	planting("keep-any-log-on-recovery", "P[23]", change{"replica", "if a.state.moreUpToDate(best) {", "if best.isBlank() {"}, askNoWitness, logNoLineage),
-	planting("keep-own-log-on-recovery", "P2", change{"replica", "if a.state.moreUpToDate(best) {", "if a.state.moreUpToDate(best) && r.promise.awaits(a.state) {"}, askNoWitness, logNoLineage),
+	planting("vote-after-a-wipe", "P[23]", change{"replica", "case t.everyone && !t.unbegun ||", "case !t.best.IsBlank() ||"}, askNoWitness, logNoLineage),
+	planting("keep-any-log-on-recovery", "P[23]", change{"replica", "if a.state.MoreUpToDate(best) {", "if best.IsBlank() {"}, askNoWitness, logNoLineage),
+	planting("keep-own-log-on-recovery", "P2", change{"replica", "if a.state.MoreUpToDate(best) {", "if a.state.MoreUpToDate(best) && r.promise.awaits(a.state) {"}, askNoWitness, logNoLineage),
 	planting("take-a-strangers-disk", "P[23]", change{"replica", " && owner.Disowns(r.label) {", " && false {"}),
 }
 
@@ -38,15 +38,15 @@ var replicaRules = []rule{
 	without("ASK_AGAIN", "replica/AVoteThatHasGrownOldIsAskedForAgain", change{"replica", "r.deliver(now, repeats)", ""}),
 	without("LEADER_AND_WINDOW", "replica/AMajorityMustHaveTheLeaderOfItsHighestTerm", noLeaderAnswers, noWindow),
 	without("ADOPT_LOG", "replica/RecoveryAdoptsTheLongestLog", keepOwnLog),
-	without("ADOPT_TERM", "replica/RecoveryAdoptsTheHighestTerm", change{"replica", "term = max(term, a.state.term)", ""}),
-	without("NO_VOTE_IN_TERM", "replica/AnAgentDoesNotVoteInTheTermThatItRecovers", change{"replica", "d.vote = term, r.id", "d.vote = term, 0"}),
+	without("ADOPT_TERM", "replica/RecoveryAdoptsTheHighestTerm", change{"replica", "term = max(term, a.state.Term)", ""}),
+	without("NO_VOTE_IN_TERM", "replica/AnAgentDoesNotVoteInTheTermThatItRecovers", change{"replica", "d.Vote = term, r.id", "d.Vote = term, 0"}),
 	without("FRESH_VOTES", "replica/AVoteFromBeforeTheCampaignDoesNotCount", change{"replica", "from.SentAfter < r.election.campaigned", "false"}),
 	without("SYNC_FIRST", "replica/AnEntryIsSignedOnlyOnceItIsOnDisk", ackBeforeSync),
 	without("SIGN_IN_TERM", "replica/AnEntryIsSignedOnlyInItsOwnTerm",
 		change{"replica", "if term != r.log.term ||", "if"}, change{"replica", " || entries[0].GetTerm() != l.term", ""}),
 	without("MAJORITY_SIGNS", "replica/ALeaderIsNoPartOfTheMajorityUntilItsDiskHasTheEntry", change{"replica", "return len(f.Certificate.Signatures) >=", "return 1+len(f.Followers) >="}),
 	without("ANSWER_FROM_MEMORY", "replica/ASignerThatHasLostItsDiskIsGivenTheEntryInFlight",
-		change{"replica", "codec.Append(nil, r.log.durable().compact())}", "codec.Append(nil, &durable{term: r.log.term, index: r.log.applied, logTerm: r.log.termAt(r.log.applied)})}"}),
+		change{"replica", "codec.Append(nil, r.log.durable().Compact())}", "codec.Append(nil, &durable.Log{Term: r.log.term, Index: r.log.applied, LogTerm: r.log.termAt(r.log.applied)})}"}),
 	without("LEADER_SIGNS_OR_GATHERS", "ARelayCompletesOnlyWhatItsLeaderHasSigned", change{"relay", " && c.SignedBy(c.Leader)", ""}),
 	without("LEADER_GATHERS_FIRST", "ARelayDoesNotCompleteATermsFirstCertificate", change{"relay/complete.go", " && c.Term == n.leader.Term", ""}),
 	without("LEADER_ACKNOWLEDGES", "ACertificateThatOnlyRelaysHoldSavesNothing", change{"zone", "entry.Put(s.status)", "entry.Put(s.status)\n\t\t\ts.saved, s.replyDue = s.status, true"}),

@@ -14,10 +14,10 @@ import (
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/agent"
 	"github.com/epochrelay/epochrelay/internal/protocol/codec"
+	"github.com/epochrelay/epochrelay/internal/protocol/durable"
 	"github.com/epochrelay/epochrelay/internal/protocol/ledger"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/protocol/operator"
-	"github.com/epochrelay/epochrelay/internal/protocol/replica"
 	"github.com/epochrelay/epochrelay/internal/protocol/wire"
 )
 
@@ -200,7 +200,7 @@ func TestALogThatWasBegunTooLowWithoutTheFieldIsBegunAgain(t *testing.T) {
 		used := w.latest
 		w.wipe(w.agents()...)
 		for _, id := range w.agents() {
-			w.members[id].machine.(*agent.Agent).Own(replica.Owner{Label: replica.Label{Deployment: "ours"}})
+			w.members[id].machine.(*agent.Agent).Own(durable.Owner{Label: durable.Label{Deployment: "ours"}})
 		}
 		for _, cut := range []bool{true, false} {
 			for _, id := range w.field() {

@@ -23,8 +23,8 @@ import (
 	"github.com/epochrelay/epochrelay/internal/hosting/record"
 	"github.com/epochrelay/epochrelay/internal/hosting/record/query"
 	"github.com/epochrelay/epochrelay/internal/hosting/service"
+	"github.com/epochrelay/epochrelay/internal/protocol/durable"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
-	"github.com/epochrelay/epochrelay/internal/protocol/replica"
 )
 
 // sample is a backup of version 1, of one feeder with agents on cc1, cc2 and witness. Every later release must open it.
@@ -69,7 +69,7 @@ func (r restored) run(t *testing.T, machines ...string) {
 	for _, machine := range machines {
 		store, blob, err := disk.Open(r.agent(t, machine))
 		require.NoError(t, err)
-		label, err := replica.LabelOf(blob)
+		label, err := durable.LabelOf(blob)
 		require.NoError(t, err)
 		var id node.ID
 		require.NoError(t, id.UnmarshalText([]byte(filepath.Base(r.agent(t, machine)))))

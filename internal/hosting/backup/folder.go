@@ -9,14 +9,14 @@ import (
 	"github.com/epochrelay/epochrelay/internal/hosting/deploy"
 	"github.com/epochrelay/epochrelay/internal/hosting/disk"
 	"github.com/epochrelay/epochrelay/internal/hosting/record"
-	"github.com/epochrelay/epochrelay/internal/protocol/replica"
+	"github.com/epochrelay/epochrelay/internal/protocol/durable"
 )
 
 // folder is a data folder that has an agent's name. path is empty if it has neither a log nor a record.
 type folder struct {
 	path string
 	blob []byte
-	log  replica.Copy
+	log  durable.Copy
 	// counts says that it has all that the agent has confirmed.
 	counts bool
 	// recorded is when its record last grew.
@@ -43,7 +43,7 @@ func readFolder(path string, a *deploy.Agent, d *deploy.Deployment) (folder, err
 		}
 		return f, nil
 	}
-	if f.log, err = replica.ReadCopy(f.blob); err != nil {
+	if f.log, err = durable.ReadCopy(f.blob); err != nil {
 		return folder{}, fmt.Errorf("%s: %w", path, err)
 	}
 	if isStrangers(f.log.Label, d) {
@@ -54,8 +54,8 @@ func readFolder(path string, a *deploy.Agent, d *deploy.Deployment) (folder, err
 	return f, nil
 }
 
-func isStrangers(label replica.Label, d *deploy.Deployment) bool {
-	return replica.Owner{Label: replica.Label{Deployment: d.Deployment, Feeder: label.Feeder}, Upgraded: d.Upgraded}.Disowns(label)
+func isStrangers(label durable.Label, d *deploy.Deployment) bool {
+	return durable.Owner{Label: durable.Label{Deployment: d.Deployment, Feeder: label.Feeder}, Upgraded: d.Upgraded}.Disowns(label)
 }
 
 func lastChange(dir string) (last time.Time) {

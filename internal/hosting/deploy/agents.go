@@ -4,8 +4,8 @@ import (
 	"slices"
 
 	"github.com/epochrelay/epochrelay/internal/hosting/service"
+	"github.com/epochrelay/epochrelay/internal/protocol/durable"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
-	"github.com/epochrelay/epochrelay/internal/protocol/replica"
 )
 
 // Agent is one of a deployment's, as it is placed now.
@@ -44,6 +44,6 @@ func (d *Deployment) Agents() (agents []Agent, err error) {
 
 // HasLeft reports whether the agent has had another machine or key since it stored a state. Earlier releases
 // counted no moves, and the first named no key either.
-func (a *Agent) HasLeft(stored replica.Label) bool {
+func (a *Agent) HasLeft(stored durable.Label) bool {
 	return stored.Moves < a.moves || stored.Key != "" && a.keys != nil && !slices.Contains(a.keys, stored.Key)
 }

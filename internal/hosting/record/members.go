@@ -8,8 +8,8 @@ import (
 	"path/filepath"
 
 	"github.com/epochrelay/epochrelay/internal/files"
+	"github.com/epochrelay/epochrelay/internal/protocol/durable"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
-	"github.com/epochrelay/epochrelay/internal/protocol/replica"
 )
 
 const (
@@ -21,7 +21,7 @@ const (
 // Members has the names of a zone, under its first agent's, and of its relays and sites.
 type Members struct {
 	Version int `json:"version"`
-	replica.Label
+	durable.Label
 	Names map[node.ID]string `json:"names"`
 	// Sum tells damage from another plan's names. Earlier releases wrote none.
 	Sum uint32 `json:"sum,omitempty"`
@@ -48,7 +48,7 @@ func ReadMembers(data string) (known Members, err error) {
 }
 
 // WriteMembers replaces a data folder's list.
-func WriteMembers(data string, label replica.Label, names map[node.ID]string) error {
+func WriteMembers(data string, label durable.Label, names map[node.ID]string) error {
 	known := Members{Version: membersVersion, Label: label, Names: names}
 	known.Sum = known.sum()
 	return files.ReplaceJSON(filepath.Join(data, MembersFile), known, files.Public)

@@ -10,8 +10,8 @@ import (
 	"github.com/epochrelay/epochrelay/internal/hosting/nodeconfig"
 	"github.com/epochrelay/epochrelay/internal/hosting/record"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
+	"github.com/epochrelay/epochrelay/internal/protocol/durable"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
-	"github.com/epochrelay/epochrelay/internal/protocol/replica"
 )
 
 func TestAnAgentIsNotStoppedForAnotherPlansNumbers(t *testing.T) {
@@ -19,7 +19,7 @@ func TestAnAgentIsNotStoppedForAnotherPlansNumbers(t *testing.T) {
 		agent := node.Agent(0, 0)
 		y.write(agent, nil)
 		require.NoError(t, y.Reload())
-		require.NoError(t, record.WriteMembers(y.livesOf(agent)[0].Config.Data, replica.Label{}, map[node.ID]string{victim: "R1"}))
+		require.NoError(t, record.WriteMembers(y.livesOf(agent)[0].Config.Data, durable.Label{}, map[node.ID]string{victim: "R1"}))
 		y.write(agent, func(c *nodeconfig.Config) { c.Zone.Relays = []plan.Relay{{Name: "R2"}} })
 		require.ErrorContains(t, y.Reload(), "numbered by another plan")
 		require.Equal(t, Running, y.Statuses()[agent].State)

@@ -9,8 +9,8 @@ import (
 
 	"github.com/epochrelay/epochrelay/internal/hosting/nodeconfig"
 	"github.com/epochrelay/epochrelay/internal/hosting/record"
+	"github.com/epochrelay/epochrelay/internal/protocol/durable"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
-	"github.com/epochrelay/epochrelay/internal/protocol/replica"
 )
 
 func namesOf(c *nodeconfig.Config) map[node.ID]string {
@@ -44,7 +44,7 @@ func claimNumbers(c *nodeconfig.Config, known record.Members) error {
 		return err
 	}
 	names := namesOf(c)
-	label := replica.Label{Deployment: cmp.Or(c.Deployment, known.Deployment), Feeder: c.Zone.Name}
+	label := durable.Label{Deployment: cmp.Or(c.Deployment, known.Deployment), Feeder: c.Zone.Name}
 	if maps.Copy(names, known.Names); len(names) == len(known.Names) && label == known.Label && known.Sum != 0 {
 		return nil
 	}

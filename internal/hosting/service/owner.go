@@ -9,11 +9,11 @@ import (
 	"github.com/epochrelay/epochrelay/internal/hosting/keys"
 	"github.com/epochrelay/epochrelay/internal/hosting/nodeconfig"
 	"github.com/epochrelay/epochrelay/internal/hosting/record"
+	"github.com/epochrelay/epochrelay/internal/protocol/durable"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
-	"github.com/epochrelay/epochrelay/internal/protocol/replica"
 )
 
-func (a *Agent) owner() replica.Owner {
+func (a *Agent) owner() durable.Owner {
 	a.node.keys.Lock()
 	defer a.node.keys.Unlock()
 	return a.ownerByKeys()
@@ -27,14 +27,14 @@ func (a *Agent) relabel() {
 	}
 }
 
-func (a *Agent) ownerByKeys() replica.Owner {
+func (a *Agent) ownerByKeys() durable.Owner {
 	owner := ownerOf(a.node.Config, a.node.keys.deployment)
 	owner.Key, owner.Moves = KeyLabel(a.node.keys.public), a.node.keys.moves
 	return owner
 }
 
-func ownerOf(c *nodeconfig.Config, deployment string) replica.Owner {
-	return replica.Owner{Label: replica.Label{Deployment: deployment, Feeder: c.Zone.Name}, Upgraded: c.Upgraded}
+func ownerOf(c *nodeconfig.Config, deployment string) durable.Owner {
+	return durable.Owner{Label: durable.Label{Deployment: deployment, Feeder: c.Zone.Name}, Upgraded: c.Upgraded}
 }
 
 // KeyLabel is how an agent's stored state names its key.
@@ -50,11 +50,11 @@ func (a *Agent) claim(stored []byte) ([]byte, error) {
 		used = true
 	}
 	if len(stored) > 0 {
-		own, err := replica.LabelOf(stored)
+		own, err := durable.LabelOf(stored)
 		if err != nil {
 			return nil, fmt.Errorf("%s: %w", c.Data, err)
 		}
-		if used = true; own != (replica.Label{}) || !a.owner().Disowns(label) {
+		if used = true; own != (durable.Label{}) || !a.owner().Disowns(label) {
 			label = own
 		}
 	}
@@ -103,7 +103,7 @@ func (a *Agent) settle() (err error) {
 	return err
 }
 
-func (a *Agent) setAside(stored []byte, whose replica.Label, names ...string) error {
+func (a *Agent) setAside(stored []byte, whose durable.Label, names ...string) error {
 	c := a.node.Config
 	if err := a.store.SetAside(stored, names...); err != nil {
 		return fmt.Errorf("%s is another deployment's or feeder's, and cannot be set aside: %w", c.Data, err)
@@ -137,7 +137,7 @@ func (a *Agent) watchOwner(stored []byte) {
 			a.node.Go(a.adoptLeftovers)
 		case node.Disowned:
 			// The list of members is this agent's own by now, and says nothing of that record.
-			a.beforeWriting("the stored state cannot be set aside", func() error { return a.setAside(stored, replica.Label{}, record.Folder) })
+			a.beforeWriting("the stored state cannot be set aside", func() error { return a.setAside(stored, durable.Label{}, record.Folder) })
 		}
 	})
 }

@@ -5,9 +5,9 @@ import (
 
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/codec"
+	"github.com/epochrelay/epochrelay/internal/protocol/durable"
 	"github.com/epochrelay/epochrelay/internal/protocol/link"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
-	"github.com/epochrelay/epochrelay/internal/protocol/replica"
 	"github.com/epochrelay/epochrelay/internal/protocol/wire"
 )
 
@@ -38,10 +38,10 @@ func (a *Agent) AddWitness(operator node.ID) {
 }
 
 // Own says whom the agent works for. A stranger's stored blob counts as none. Call it first.
-func (a *Agent) Own(owner replica.Owner) { a.replica.Own(owner) }
+func (a *Agent) Own(owner durable.Owner) { a.replica.Own(owner) }
 
 // Relabel says whose the state is from now on.
-func (a *Agent) Relabel(label replica.Label) { a.replica.Relabel(label) }
+func (a *Agent) Relabel(label durable.Label) { a.replica.Relabel(label) }
 
 // Distrust says that the stored blob may not be the last that was written. Call it first.
 func (a *Agent) Distrust() { a.replica.Distrust() }

@@ -34,15 +34,6 @@ func (l *log) findAbsent() {
 	}
 }
 
-// surelyAbsent is the agent whose absence is committed, with no return after it, or 0.
-func (d *durable) surelyAbsent() node.ID {
-	returns := func(e storedEntry) bool { return len(e.data) > 0 && ledger.AbsentIn(e.data) != d.state.Absent }
-	if slices.ContainsFunc(d.entries, returns) {
-		return 0
-	}
-	return d.state.Absent
-}
-
 // isOut reports whether the log leaves out the agent with a number of Raft's.
 func (l *log) isOut(id uint64) bool {
 	return l.absent != 0 && raftID(l.absent.Index()) == id
@@ -159,12 +150,12 @@ func (r *Replica) Absent(now node.Time, last node.ID) node.ID {
 // vouchedAbsent returns the agent that an answer shows to have been in no majority without the answerer, or 0.
 // One that has not recovered may be on an old disk, so this agent's own must then show the same.
 func (r *Replica) vouchedAbsent(from int, a *answer) node.ID {
-	own := r.log.durable().compact()
-	absent := a.state.surelyAbsent()
-	agreed := own.surelyAbsent() == absent && r.trusts(own, r.recovery.distrusted)
+	own := r.log.durable().Compact()
+	absent := a.state.SurelyAbsent()
+	agreed := own.SurelyAbsent() == absent && r.trusts(own, r.recovery.distrusted)
 	sound := r.trusts(a.state, a.distrusted) && (a.recovered || agreed)
 	// A term so far ahead is a promised base. The absent agent may have begun a log on it.
-	promised := max(own.term, a.state.term) > a.state.lastTerm()+mostTerms
+	promised := max(own.Term, a.state.Term) > a.state.LastTerm()+mostTerms
 	if !sound || promised || absent.Index() == from {
 		return 0
 	}

@@ -8,6 +8,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/epochrelay/epochrelay/internal/protocol/codec"
+	"github.com/epochrelay/epochrelay/internal/protocol/durable"
 	"github.com/epochrelay/epochrelay/internal/protocol/ledger"
 	"github.com/epochrelay/epochrelay/internal/protocol/link"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
@@ -18,16 +19,16 @@ import (
 var self, partner, third = node.Agent(0, 0), node.Agent(0, 1), node.Agent(0, 2)
 
 func leaving(absent node.ID) *ledger.Entry {
-	e := decodeEntry(entry())
+	e := durable.DecodeEntry(entry())
 	e.Absent = absent
 	return e
 }
 
 // absences is a disk of term 3 whose committed state leaves one agent out, and whose next entry, if any, another.
 func absences(committed node.ID, next ...node.ID) []byte {
-	d := &durable{term: 3, index: 3, logTerm: 2, state: *leaving(committed)}
+	d := &durable.Log{Term: 3, Index: 3, LogTerm: 2, State: *leaving(committed)}
 	for _, absent := range next {
-		d.entries = append(d.entries, storedEntry{2, codec.Append(nil, leaving(absent))})
+		d.Entries = append(d.Entries, durable.Entry{Term: 2, Data: codec.Append(nil, leaving(absent))})
 	}
 	return codec.Append(nil, d)
 }
@@ -55,7 +56,7 @@ func TestOneAnswerIsEnoughOnlyIfItShowsTheThirdOutForSure(t *testing.T) {
 // recoversOn reports whether an agent on some disk recovers from its partner's answer.
 func recoversOn(disk []byte, answer wire.Recovery) bool {
 	s := newStage(3)
-	d, err := decodeDurable(disk)
+	d, err := durable.Decode(disk)
 	must(err)
 	s.log = newLog(d, 3)
 	s.answer(answer, 1)
@@ -73,7 +74,7 @@ func TestAnAgentsOwnDiskDoesNotShowThatAnotherIsOut(t *testing.T) {
 }
 
 func TestAPartnerThatHasPromisedABaseIsNotEnough(t *testing.T) {
-	promised := &durable{term: 1 << 40, index: 3, logTerm: 2, state: *leaving(third)}
+	promised := &durable.Log{Term: 1 << 40, Index: 3, LogTerm: 2, State: *leaving(third)}
 	require.False(t, answered(running(codec.Append(nil, promised)), 1).Recovered())
 }
 
@@ -82,7 +83,7 @@ func TestAZoneWithASurvivorIsNotBegunAgain(t *testing.T) {
 		s := newStage(3)
 		s.Distrust()
 		s.answer(running(absences(absent)), 1)
-		s.answer(wire.Recovery{State: codec.Append(nil, blank())}, 2)
+		s.answer(wire.Recovery{State: codec.Append(nil, durable.Blank())}, 2)
 		require.False(t, s.Recovered())
 		require.Equal(t, unbegun, s.Unbegun())
 	}

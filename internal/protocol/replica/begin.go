@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/epochrelay/epochrelay/internal/protocol/durable"
 	"github.com/epochrelay/epochrelay/internal/protocol/ledger"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/protocol/wire"
@@ -27,7 +28,7 @@ type promise struct {
 
 // awaits reports whether a log is the one that was promised. A boot that has made the promise, and
 // has yet to recover, has lost nothing of that log.
-func (p promise) awaits(d *durable) bool { return p.base != 0 && d.state.Began == p.base }
+func (p promise) awaits(d *durable.Log) bool { return p.base != 0 && d.State.Began == p.base }
 
 type founding struct {
 	at    uint64
@@ -44,7 +45,7 @@ func (f *founding) base() uint64 {
 
 // spoiledBy reports whether an agent can no longer promise the base, since it has restarted or been asked for a higher one.
 func (f *founding) spoiledBy(a *answer) bool {
-	return a != nil && (a.state.term > f.at || a.state.term == f.at && a.promised != f.at)
+	return a != nil && (a.state.Term > f.at || a.state.Term == f.at && a.promised != f.at)
 }
 
 func (f *founding) unpromisedBy(a *answer) bool { return a != nil && a.promised != f.at }
@@ -69,8 +70,8 @@ func (rec *recovery) watchFounder(p promise, agent node.ID, base uint64) {
 func (r *Replica) Highest() (by node.ID, highest uint64) {
 	by, highest = r.cfg.ID, max(r.log.term, r.log.last())
 	for i, a := range r.recovery.answers {
-		if a != nil && max(a.state.term, a.state.lastIndex()) > highest {
-			by, highest = node.Agent(r.cfg.ID.Zone(), i), max(a.state.term, a.state.lastIndex())
+		if a != nil && max(a.state.Term, a.state.LastIndex()) > highest {
+			by, highest = node.Agent(r.cfg.ID.Zone(), i), max(a.state.Term, a.state.LastIndex())
 		}
 	}
 	return by, highest
@@ -115,8 +116,8 @@ func (r *Replica) found(now node.Time, t *tally) {
 		return
 	}
 	// Statuses, holds and hazards carry over from a log that is left, and a bypass as a doubt. Passes do not: a revocation may be lost.
-	left, holds := t.best.head(), f.holds
-	if !t.best.isBlank() && t.best.lastIndex() > left.Began {
+	left, holds := t.best.Head(), f.holds
+	if !t.best.IsBlank() && t.best.LastIndex() > left.Began {
 		holds = append(holds, ledger.Relearned)
 	}
 	state := ledger.Entry{Changes: left.Changes, Began: f.at, Modes: f.modes, Hazards: left.Hazards}
@@ -125,7 +126,7 @@ func (r *Replica) found(now node.Time, t *tally) {
 	state.Notes = ledger.Carried(left, holds, state.Modes.Plain)
 	state.Holds = state.Notes.Holds()
 	state.Modes.Standing = len(state.Notes.Followed()) > 0 || state.Modes.Plain != 0
-	r.adopt(&durable{index: f.at, logTerm: f.at, state: state}, f.at)
+	r.adopt(&durable.Log{Index: f.at, LogTerm: f.at, State: state}, f.at)
 	for _, id := range r.others {
 		r.serve(now, id, new(wire.Recover))
 	}

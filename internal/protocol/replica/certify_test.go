@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"github.com/epochrelay/epochrelay/internal/protocol/durable"
 	"github.com/epochrelay/epochrelay/internal/protocol/link"
 	"github.com/epochrelay/epochrelay/internal/protocol/wire"
 )
@@ -16,7 +17,7 @@ func proposing(t *testing.T) *stage {
 	s.campaign(t)
 	s.say(1, raftFrom(1, pb.MsgVoteResp, 4, new(pb.Message)))
 	s.stalled = true
-	s.Propose(s.now, decodeEntry(entry()))
+	s.Propose(s.now, durable.DecodeEntry(entry()))
 	s.signs(1)
 	return s
 }
@@ -44,16 +45,16 @@ func TestALeaderIsNoPartOfTheMajorityUntilItsDiskHasTheEntry(t *testing.T) {
 // The signature of the follower's last life still counts, and no disk may have the entry now.
 func TestASignerThatHasLostItsDiskIsGivenTheEntryInFlight(t *testing.T) {
 	s := proposing(t)
-	shown, err := decodeDurable(s.recoveryAnswer(s.others[0]).State)
+	shown, err := durable.Decode(s.recoveryAnswer(s.others[0]).State)
 	require.NoError(t, err)
-	require.Equal(t, s.flight.Certificate.Epoch, shown.lastIndex())
+	require.Equal(t, s.flight.Certificate.Epoch, shown.LastIndex())
 }
 
 func TestATermsFirstEpochGoesWithItsEmptyEntry(t *testing.T) {
 	s := recovered(t)
 	s.campaign(t)
 	s.say(1, raftFrom(1, pb.MsgVoteResp, 4, new(pb.Message)))
-	s.Propose(s.now, decodeEntry(entry()))
+	s.Propose(s.now, durable.DecodeEntry(entry()))
 	s.deliver()
 	sent := s.accepted(pb.MsgApp)
 	require.Len(t, sent, 2)

@@ -9,6 +9,7 @@ import (
 
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/codec"
+	"github.com/epochrelay/epochrelay/internal/protocol/durable"
 	"github.com/epochrelay/epochrelay/internal/protocol/ledger"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/protocol/wire"
@@ -25,17 +26,17 @@ const versionOne = "01" + "0502" + "0904" + // version; term and vote; snapshot 
 func TestOpensVersionOne(t *testing.T) {
 	blob, err := hex.DecodeString(versionOne)
 	require.NoError(t, err)
-	d, err := decodeDurable(blob)
+	d, err := durable.Decode(blob)
 	require.NoError(t, err)
 	require.Equal(t, node.Change{
 		Site: 7, Incarnation: 2, Boot: 77, Seq: 3, Status: plan.Status{Connected: true, Output: 400}, Wish: 2,
-	}, d.state.Site(7))
-	require.Equal(t, []wire.Hold{{Subject: wire.OneRelay, Index: 3}}, d.state.Holds)
+	}, d.State.Site(7))
+	require.Equal(t, []wire.Hold{{Subject: wire.OneRelay, Index: 3}}, d.State.Holds)
 
 	r := Replica{log: newLog(d, 3)}
 	require.Equal(t, uint64(11), r.log.last())
 	require.Equal(t, []plan.Group{1, 2}, r.Head().Groups)
-	require.False(t, d.isBlank())
+	require.False(t, d.IsBlank())
 	require.Equal(t, fourthEntries, hex.EncodeToString(codec.Append(nil, r.log.durable())))
 }
 
@@ -59,10 +60,10 @@ func TestOpensEntriesOfTheThirdEncoding(t *testing.T) {
 	for _, text := range []string{thirdEntries, fourthEntries} {
 		blob, err := hex.DecodeString(text)
 		require.NoError(t, err)
-		d, err := decodeDurable(blob)
+		d, err := durable.Decode(blob)
 		require.NoError(t, err)
 		require.Zero(t, newLog(d, 3).absent)
-		heads = append(heads, d.head())
+		heads = append(heads, d.Head())
 	}
 	require.Equal(t, heads[1], heads[0])
 }
@@ -72,14 +73,14 @@ const inNormal = "00" + "0000000000"
 func TestOpensVersionTwo(t *testing.T) {
 	blob, err := hex.DecodeString(strings.Replace(versionTwo, "020106"+"00"+"0000"+"00", "020106"+"01016300"+"0809"+"07", 1))
 	require.NoError(t, err)
-	d, err := decodeDurable(blob)
+	d, err := durable.Decode(blob)
 	require.NoError(t, err)
-	head := d.head()
+	head := d.Head()
 	require.Equal(t, []any{wire.Pass{Relay: 1, Digest: 99}, ledger.Order{Boot: 8, Number: 9}, uint64(7)}, []any{head.Pass(1), ledger.LastOrder(head.Orders, 8), head.Began})
-	again, err := decodeDurable(codec.Append(nil, d))
+	again, err := durable.Decode(codec.Append(nil, d))
 	require.NoError(t, err)
-	require.Equal(t, []any{d.term, d.vote, d.index, d.logTerm, d.entries}, []any{again.term, again.vote, again.index, again.logTerm, again.entries})
-	require.Equal(t, codec.Append(nil, head), codec.Append(nil, again.head()))
+	require.Equal(t, []any{d.Term, d.Vote, d.Index, d.LogTerm, d.Entries}, []any{again.Term, again.Vote, again.Index, again.LogTerm, again.Entries})
+	require.Equal(t, codec.Append(nil, head), codec.Append(nil, again.Head()))
 }
 
 func TestAStateThatCannotBeReadIsNeverAnEmptyDisk(t *testing.T) {
@@ -103,8 +104,8 @@ func FuzzStoredState(f *testing.F) {
 	blob, _ := hex.DecodeString(versionOne)
 	f.Add(blob)
 	f.Fuzz(func(t *testing.T, blob []byte) {
-		if d, err := decodeDurable(blob); err == nil {
-			require.Equal(t, d.lastIndex(), newLog(d, 3).durable().lastIndex())
+		if d, err := durable.Decode(blob); err == nil {
+			require.Equal(t, d.LastIndex(), newLog(d, 3).durable().LastIndex())
 		}
 	})
 }

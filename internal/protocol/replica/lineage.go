@@ -25,15 +25,15 @@ func (r *Replica) trace(entry *ledger.Entry) {
 
 func (s *survey) beginReign(entry *ledger.Entry, l *log, boot uint64) {
 	before := l.durable()
-	for n := len(before.entries); n > 0 && len(before.entries[n-1].data) == 0; n-- {
-		before.entries = before.entries[:n-1]
+	for n := len(before.Entries); n > 0 && len(before.Entries[n-1].Data) == 0; n-- {
+		before.Entries = before.Entries[:n-1]
 	}
-	reign := ledger.Reign{Term: l.term, Boot: boot, Follows: before.lastTerm()}
+	reign := ledger.Reign{Term: l.term, Boot: boot, Follows: before.LastTerm()}
 	borneOut := s.begun && len(s.unheard) == 0 && !s.outruns(before)
 	if s.asFound && !borneOut {
-		reign.FoundAt = before.lastIndex()
+		reign.FoundAt = before.LastIndex()
 	}
-	if s.lineage = before.head().Lineage; len(s.lineage) > 0 || reign.FoundAt != 0 {
+	if s.lineage = before.Head().Lineage; len(s.lineage) > 0 || reign.FoundAt != 0 {
 		entry.Lineage, s.lineage = ledger.Lineage{reign}, s.lineage.With(reign)
 		s.await(s.witnesses...)
 	}

@@ -7,6 +7,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/epochrelay/epochrelay/internal/protocol/codec"
+	"github.com/epochrelay/epochrelay/internal/protocol/durable"
 	"github.com/epochrelay/epochrelay/internal/protocol/ledger"
 	"github.com/epochrelay/epochrelay/internal/protocol/link"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
@@ -42,16 +43,16 @@ type log struct {
 	encoded []byte
 }
 
-func newLog(d *durable, agents int) *log {
+func newLog(d *durable.Log, agents int) *log {
 	l := &log{MemoryStorage: raft.NewMemoryStorage()}
 	for i := range agents {
 		l.voters = append(l.voters, raftID(i))
 	}
-	l.restore(l.snapshotOf(d.index, d.logTerm, &d.state))
-	for i, e := range d.entries {
-		must(l.Append([]*pb.Entry{{Index: new(d.index + 1 + uint64(i)), Term: new(e.term), Data: e.data}}))
+	l.restore(l.snapshotOf(d.Index, d.LogTerm, &d.State))
+	for i, e := range d.Entries {
+		must(l.Append([]*pb.Entry{{Index: new(d.Index + 1 + uint64(i)), Term: new(e.Term), Data: e.Data}}))
 	}
-	l.setHardState(d.term, d.vote, d.index)
+	l.setHardState(d.Term, d.Vote, d.Index)
 	l.findAbsent()
 	return l
 }
@@ -88,14 +89,14 @@ func (l *log) restore(s *pb.Snapshot) {
 	node.Assert(s.GetMetadata().GetIndex() >= l.applied, "a snapshot undoes nothing that is applied")
 	must(l.ApplySnapshot(s))
 	l.offered = nil
-	l.state, l.applied = *decodeEntry(s.GetData()), s.GetMetadata().GetIndex()
+	l.state, l.applied = *durable.DecodeEntry(s.GetData()), s.GetMetadata().GetIndex()
 }
 
 func (l *log) apply(entries []*pb.Entry) {
 	for _, e := range entries {
 		if e.GetIndex() > l.applied {
 			node.Assert(e.GetIndex() == l.applied+1 && e.GetTerm() >= l.termAt(l.applied), "entries are applied in order, and none is left out")
-			fold(&l.state, e.GetData())
+			durable.Fold(&l.state, e.GetData())
 			l.applied = e.GetIndex()
 			if len(e.GetData()) > longEntry {
 				l.long = append(l.long[max(0, len(l.long)-keptLong):], l.applied)
@@ -135,29 +136,13 @@ func (l *log) unapplied() []*pb.Entry {
 }
 
 // durable returns the log as it goes to disk. It shares the log's memory.
-func (l *log) durable() *durable {
-	d := &durable{term: l.term, vote: l.vote, index: l.applied, logTerm: l.termAt(l.applied), state: l.state}
+func (l *log) durable() *durable.Log {
+	d := &durable.Log{Term: l.term, Vote: l.vote, Index: l.applied, LogTerm: l.termAt(l.applied), State: l.state}
 	for _, e := range l.unapplied() {
-		d.entries = append(d.entries, storedEntry{e.GetTerm(), e.GetData()})
+		d.Entries = append(d.Entries, durable.Entry{Term: e.GetTerm(), Data: e.GetData()})
 	}
 	return d
 }
-
-// fold applies an entry, unless it is the empty one that starts a term.
-func fold(state *ledger.Entry, data []byte) {
-	if len(data) > 0 {
-		state.Fold(decodeEntry(data))
-	}
-}
-
-// decodeEntry decodes what was checked when it came in.
-func decodeEntry(data []byte) *ledger.Entry {
-	var e ledger.Entry
-	must(codec.Decode(data, &e))
-	return &e
-}
-
-func wellFormed(data []byte) bool { return codec.Decode(data, new(ledger.Entry)) == nil }
 
 func digest(data []byte) [sha256.Size]byte { return sha256.Sum256(data) }
 

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/epochrelay/epochrelay/internal/protocol/codec"
+	"github.com/epochrelay/epochrelay/internal/protocol/durable"
 	"github.com/epochrelay/epochrelay/internal/protocol/link"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/protocol/wire"
@@ -49,7 +50,7 @@ type recovery struct {
 }
 
 type answer struct {
-	state *durable
+	state *durable.Log
 	// counts is set if it may be part of a majority.
 	counts, leads         bool
 	recovered, distrusted bool
@@ -102,7 +103,7 @@ func (rec *recovery) startOver(now node.Time) {
 }
 
 func (r *Replica) recoveryAnswer(to node.ID) *wire.Recovery {
-	reply := &wire.Recovery{Recovered: r.Recovered(), Leads: r.Leads(), State: codec.Append(nil, r.log.durable().compact())}
+	reply := &wire.Recovery{Recovered: r.Recovered(), Leads: r.Leads(), State: codec.Append(nil, r.log.durable().Compact())}
 	reply.Distrusted, reply.OldestBase, reply.Labelled = r.recovery.distrusted, r.oldestBase, r.logIsLabelled()
 	reply.AsFound = r.survey.asFound
 	if r.promise.to == to {
@@ -113,7 +114,7 @@ func (r *Replica) recoveryAnswer(to node.ID) *wire.Recovery {
 
 func (r *Replica) takeRecovery(now node.Time, m *link.Message, body *wire.Recovery) {
 	rec := &r.recovery
-	state, err := decodeDurable(body.State)
+	state, err := durable.Decode(body.State)
 	if r.role != asking || err != nil || m.SentAfter < rec.met {
 		return
 	}
@@ -141,7 +142,7 @@ func (r *Replica) conclude(now node.Time) {
 
 // tally is what the answers so far come to, with this agent's own log.
 type tally struct {
-	best *durable
+	best *durable.Log
 	term uint64
 	// everyone, withLeader and withPartner are the three sets of answers that are enough.
 	everyone, withLeader, withPartner bool
@@ -157,7 +158,7 @@ type tally struct {
 
 func (r *Replica) tally() tally {
 	best := r.log.durable()
-	term, answered, counted, logs := best.term, 0, 0, 0
+	term, answered, counted, logs := best.Term, 0, 0, 0
 	recovered := 0
 	if r.trusts(best, r.recovery.distrusted) {
 		logs++
@@ -178,15 +179,15 @@ func (r *Replica) tally() tally {
 		if a.recovered {
 			recovered++
 		}
-		term = max(term, a.state.term)
-		if a.state.moreUpToDate(best) {
+		term = max(term, a.state.Term)
+		if a.state.MoreUpToDate(best) {
 			best = a.state
 		}
 		if a.counts && r.trusts(a.state, false) {
 			counted++
-			countedTerm = max(countedTerm, a.state.term)
+			countedTerm = max(countedTerm, a.state.Term)
 			if a.leads {
-				leaderTerm = max(leaderTerm, a.state.term)
+				leaderTerm = max(leaderTerm, a.state.Term)
 			}
 		}
 	}
@@ -195,16 +196,16 @@ func (r *Replica) tally() tally {
 		withLeader: counted >= node.Majority(r.agents) && leaderTerm == countedTerm,
 		unbegun:    logs < node.Majority(r.agents) && !r.promise.awaits(best),
 		running:    recovered >= node.Majority(r.agents) || r.promise.awaits(best),
-		asFound:    slices.ContainsFunc(r.recovery.answers, func(a *answer) bool { return a != nil && a.asFound && !best.moreUpToDate(a.state) }),
+		asFound:    slices.ContainsFunc(r.recovery.answers, func(a *answer) bool { return a != nil && a.asFound && !best.MoreUpToDate(a.state) }),
 	}
 }
 
 // adopt makes a log this agent's own. It takes part once that is on disk.
-func (r *Replica) adopt(d *durable, term uint64) {
+func (r *Replica) adopt(d *durable.Log, term uint64) {
 	node.Assert(r.role == asking && term >= r.log.term, "an agent recovers once, and to no earlier term")
-	node.Assert(!r.log.durable().moreUpToDate(d), "recovery loses nothing that the disk had")
+	node.Assert(!r.log.durable().MoreUpToDate(d), "recovery loses nothing that the disk had")
 	// A vote for itself stands for whichever it may have cast in that term.
-	d.term, d.vote = term, r.id
+	d.Term, d.Vote = term, r.id
 	r.log, r.recovery.distrusted = newLog(d, r.agents), false
 	r.recovery.answers, r.recovery.founding, r.writer.dirty = nil, nil, true
 	r.become(rejoining)

@@ -8,21 +8,22 @@ import (
 
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/codec"
+	"github.com/epochrelay/epochrelay/internal/protocol/durable"
 	"github.com/epochrelay/epochrelay/internal/protocol/ledger"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/protocol/wire"
 )
 
 func TestOnlyEntriesThatTheirLeaderHasFollowedAreFolded(t *testing.T) {
-	for want, entries := range map[int][]storedEntry{
-		0: {{2, nil}, {2, entry()}, {3, nil}, {3, entry()}},
-		2: {{2, nil}, {2, entry()}, {2, entry()}, {3, nil}, {3, entry()}},
-		3: {{2, entry()}, {3, nil}, {3, entry()}, {3, entry()}},
+	for want, entries := range map[int][]durable.Entry{
+		0: {{Term: 2}, {Term: 2, Data: entry()}, {Term: 3}, {Term: 3, Data: entry()}},
+		2: {{Term: 2}, {Term: 2, Data: entry()}, {Term: 2, Data: entry()}, {Term: 3}, {Term: 3, Data: entry()}},
+		3: {{Term: 2, Data: entry()}, {Term: 3}, {Term: 3, Data: entry()}, {Term: 3, Data: entry()}},
 	} {
-		d := &durable{term: 3, index: 1, logTerm: 1, entries: entries}
-		small := d.compact()
-		require.Equal(t, []any{uint64(1 + want), entries[want:]}, []any{small.index, small.entries})
-		require.Equal(t, []any{d.lastIndex(), d.lastTerm(), d.head()}, []any{small.lastIndex(), small.lastTerm(), small.head()})
+		d := &durable.Log{Term: 3, Index: 1, LogTerm: 1, Entries: entries}
+		small := d.Compact()
+		require.Equal(t, []any{uint64(1 + want), entries[want:]}, []any{small.Index, small.Entries})
+		require.Equal(t, []any{d.LastIndex(), d.LastTerm(), d.Head()}, []any{small.LastIndex(), small.LastTerm(), small.Head()})
 	}
 }
 
@@ -41,9 +42,9 @@ func TestRecoveryAsksAgainSoonAfterAnswersThatWaitedOutAPause(t *testing.T) {
 
 // A failing disk of 253d071 could gather such a log, since each order's entry had every note.
 func TestALogOfManyLargeEntriesIsSentInAFewDatagrams(t *testing.T) {
-	s, d := newStage(3), &durable{term: 2, index: 1, logTerm: 1}
+	s, d := newStage(3), &durable.Log{Term: 2, Index: 1, LogTerm: 1}
 	for range maxHeld {
-		d.entries = append(d.entries, storedEntry{2, codec.Append(nil, &ledger.Entry{Floors: make([]plan.Group, 40<<10)})})
+		d.Entries = append(d.Entries, durable.Entry{Term: 2, Data: codec.Append(nil, &ledger.Entry{Floors: make([]plan.Group, 40<<10)})})
 	}
 	s.log = newLog(d, 3)
 	s.serve(s.now, s.others[0], new(wire.Recover))

@@ -11,6 +11,7 @@ import (
 
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/codec"
+	"github.com/epochrelay/epochrelay/internal/protocol/durable"
 	"github.com/epochrelay/epochrelay/internal/protocol/ledger"
 	"github.com/epochrelay/epochrelay/internal/protocol/link"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
@@ -64,9 +65,9 @@ func (s *stage) config(agent int) node.Config {
 
 // state is a disk in some term, whose log has so many entries of term 2.
 func state(term uint64, entries int) []byte {
-	d := &durable{term: term, index: 1, logTerm: 1}
+	d := &durable.Log{Term: term, Index: 1, LogTerm: 1}
 	for range entries {
-		d.entries = append(d.entries, storedEntry{2, entry()})
+		d.Entries = append(d.Entries, durable.Entry{Term: 2, Data: entry()})
 	}
 	return codec.Append(nil, d)
 }
@@ -357,7 +358,7 @@ func TestAnAcknowledgementUnderARetiredKeyDoesNotCount(t *testing.T) {
 	s.cfg.Keys = keys
 	s.campaign(t)
 	s.say(1, raftFrom(1, pb.MsgVoteResp, 4, new(pb.Message)))
-	s.Propose(s.now, decodeEntry(entry()))
+	s.Propose(s.now, durable.DecodeEntry(entry()))
 	for _, key := range []byte{0, 1} {
 		ack := raftFrom(1, pb.MsgAppResp, 4, &pb.Message{Index: new(s.log.last())})
 		ack.Signatures = &wire.Signatures{Signature: node.Signature{key}, Vouchers: make([]link.Voucher, 1)}

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/epochrelay/epochrelay/internal/protocol/durable"
 	"github.com/epochrelay/epochrelay/internal/protocol/ledger"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/protocol/wire"
@@ -46,7 +47,9 @@ type survey struct {
 }
 
 // outruns reports whether the witnesses know a certificate that a log lacks.
-func (s *survey) outruns(d *durable) bool { return s.term > d.lastTerm() || s.epoch > d.lastIndex() }
+func (s *survey) outruns(d *durable.Log) bool {
+	return s.term > d.LastTerm() || s.epoch > d.LastIndex()
+}
 
 // AddWitnesses names nodes that remember the zone's certificates. Call it before the first step.
 func (r *Replica) AddWitnesses(ids ...node.ID) {
@@ -68,8 +71,8 @@ func (s *survey) await(ids ...node.ID) {
 func (r *Replica) Distrust() { r.recovery.distrusted = true }
 
 // trusts reports whether a log counts as one.
-func (r *Replica) trusts(d *durable, distrusted bool) bool {
-	return !d.isBlank() && !distrusted && d.state.Began >= r.oldestBase
+func (r *Replica) trusts(d *durable.Log, distrusted bool) bool {
+	return !d.IsBlank() && !distrusted && d.State.Began >= r.oldestBase
 }
 
 // outdate gives up every log whose base is below one.
@@ -85,7 +88,7 @@ func (r *Replica) outdate(base uint64, by node.ID) {
 }
 
 // witnessed reports whether the witnesses have had their say, and know nothing that a log lacks.
-func (r *Replica) witnessed(now node.Time, best *durable) bool {
+func (r *Replica) witnessed(now node.Time, best *durable.Log) bool {
 	s := &r.survey
 	if !s.begun {
 		s.begun, s.started, s.askAt, s.unheard = true, now, now, slices.Clone(s.witnesses)
@@ -96,7 +99,7 @@ func (r *Replica) witnessed(now node.Time, best *durable) bool {
 	case r.recovery.met < s.heard:
 		r.recovery.startOver(now) // that certificate may be newer than the agents' answers
 	default:
-		r.outdate(best.state.Began+1, s.by)
+		r.outdate(best.State.Began+1, s.by)
 	}
 	return false
 }

@@ -14,8 +14,8 @@ import (
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
 	"github.com/epochrelay/epochrelay/internal/hosting/nodeconfig"
 	"github.com/epochrelay/epochrelay/internal/hosting/record"
+	"github.com/epochrelay/epochrelay/internal/protocol/durable"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
-	"github.com/epochrelay/epochrelay/internal/protocol/replica"
 	"github.com/epochrelay/epochrelay/internal/systemtest/rig"
 )
 
@@ -119,7 +119,7 @@ func TestAnIdentityThatComesWithAReloadGoesOnTheDisk(t *testing.T) {
 			store, stored, err := disk.Open(filepath.Join(c.Data, id.String()))
 			require.NoError(t, err)
 			require.NoError(t, store.Close())
-			label, err := replica.LabelOf(stored)
+			label, err := durable.LabelOf(stored)
 			require.NoError(t, err)
 			require.Equal(t, "ours", label.Deployment)
 		}
