@@ -13,6 +13,14 @@ A change that waited for a dead relay stayed open until the relay was mended, wh
 First laterals are tried only on feeders with a fire risk, whose currents are bounded for that already. One relay is out at a time. Two zones of a restoration may each have one, so a supplier spares none
 that lies on the way to the tie.
 
+## At rest
+
+A relay could at first be bypassed for maintenance if any mode spared it. A later order for fire was then refused if its mode did not, and every recloser went on reclosing until the relay was back.
+In a mixed utility of 40 feeders, that was 3 of the 360 relays that some mode spares. So at rest, each mode for fire must spare the relay too, and those three stay in service.
+
+A relay that is bypassed to finish a stalled change of another mode can still have a later order for fire refused, with an alarm. Refusing that bypass would leave a section dark for certain, against a risk.
+Entering the mode halted, on side steps alone, was not built: the relay returns only while no change is open, so the feeder would have to reclose again to let it in.
+
 ## Coming back
 
 Setting the relay as soon as it answers would undo a technician's tests. So it is set on the operator's word, and only with no change open. Taking it back in mid-change needs its place in the order, and the model

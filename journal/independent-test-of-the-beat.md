@@ -42,5 +42,5 @@ Forged records failed every check but those of `totals` and of panics, for which
 
 - Delayed and reordered beats on real processes, and devices that take 100 ms.
 - Tags beside switchgear, islands or a waiver.
-- A relay that is bypassed for maintenance may be one that the fast trip cannot spare. By the code, a later order for fire then stops no recloser.
+- A relay that is bypassed for maintenance may be one that the fast trip cannot spare. By the code, a later order for fire then stops no recloser. That was so, and [is mended](bypass.md#at-rest).
 - One return of an old disk on five servers cost 44 fallbacks, just as other runs were starting on the same cores. Three repeats cost none.

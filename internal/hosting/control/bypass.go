@@ -62,7 +62,7 @@ func (d *Client) Bypass(ctx context.Context, relay node.ID, who wire.Author) (By
 	case m.Serves != 0 && (z.View == nil || z.Change(time.Now()) == nil):
 		return Bypassing{}, reply.Refuse(reply.BypassRefused, "%s serves a transfer or an island: return that, before %s is bypassed", z.Plan.Name, name)
 	case z.View == nil || z.Change(time.Now()) == nil:
-		return Bypassing{}, reply.Refuse(reply.BypassRefused, "the plan does not prove %s in %s without %s: keep it in service", z.Plan.Name, z.Plan.ModeName(m.In), name)
+		return Bypassing{}, reply.Refuse(reply.BypassRefused, "the plan does not prove %s in %s, and in each mode for fire, without %s: keep it in service", z.Plan.Name, z.Plan.ModeName(m.In), name)
 	}
 	return Bypassing{}, reply.Refuse(reply.BypassRefused, "the plan does not prove this change without %s: mend it, or order the mode that %s came from", name, z.Plan.Name)
 }

@@ -53,6 +53,18 @@ func TestAtRestARelayIsDeclaredOutOnlyIfTheModeSparesIt(t *testing.T) {
 	require.False(t, electedOn(backInService, wire.SwitchReport{Answered: 1}).modes.orderBypass(long, out))
 }
 
+func TestMaintenanceCannotKeepAFeederFromAModeForFire(t *testing.T) {
+	for _, name := range []string{plan.FastTrip, plan.HeadAlone, plan.NoReclose} {
+		for _, spares := range [][]int{nil, {0}} {
+			l := electedOn(node.Modes{}, wire.SwitchReport{Answered: 1}, func(z *plan.Zone) {
+				z.Modes[fastTrip-1].Name, z.Modes[fastTrip-1].Spares, z.Modes[island-1].Spares = name, spares, []int{0}
+			})
+			require.Equal(t, spares != nil, l.modes.orderBypass(long, out), name)
+			require.True(t, l.modes.orderMode(long, fastTrip, stated), name)
+		}
+	}
+}
+
 func TestOnlyOneRelayIsOut(t *testing.T) {
 	another := stalled
 	another.Out = node.Relay(0, 1)
