@@ -26,7 +26,15 @@ P7 allows a quiet relay that long, but the invariants were left as they are, and
 
 Separate clusters failed at the same moments, which points to the machine. That is not shown for the last two, where the audit noticed no stall. It must be played again on idle cores.
 
-## Changes of tests that nobody else has read
+## A second reading of the last changes to tests
 
-[The second reading](second-reading-of-the-servers.md) ends at e4522968. Since then `Untagged`, `Misplaced` (220f8ed9) and `Convergence` (4969a746) have each gained an allowance.
-The test of thinning begins its period after the leader's return, the story `stalled-change` is 47 ms later, and the test of a release beside a tie plays 20 seeds in place of 600.
+[The second reading](second-reading-of-the-servers.md) ends at e4522968. A reader who wrote none of the later changes judged these six. Two allowances were wider than their reasons.
+
+| Change | Verdict |
+|---|---|
+| `Untagged` (0c0d42a5) | **Tightened.** Its reason is a node that restarts, but it gave W more after any time out of reach, a cut too. Now only a start or a waking counts. `TestOnlyANodeThatRestartsMayTakeWLongerToReportATag` failed before |
+| `Convergence` (4969a746) | **Tightened.** Its three conditions are narrow, and the reference states the lost pass. But it set a flag that also lets a relay's primaries go on reclosing, for the rest of the run. That relay boots on its default, so it pins none. The allowance now has a flag of its own |
+| `Misplaced` (220f8ed9) | It stands. It needs a hand-operated tie, a permit in the log, and groups that are off that tie's sequence. The relay must still land on some mode's sequence, and [Limits](../docs/limits.md#where-it-waits) says so |
+| The test of thinning | As strict. It asserts the same, on a period that no longer has a handover in it. A new test holds a handover's unknown time under 0.5 s |
+| The story `stalled-change` | As strict. The same moves come in the same order, after one more reading. No promised time is near |
+| The release beside a tie | The 600 seeds were a search for a bug that one in 60 showed, so 20 would miss it more often than not. But the file's own seed has that case, and `TestRegressions` plays it. All 600 hold when played by hand |

@@ -53,8 +53,8 @@ func (z *zone) judgeTags() {
 		if r.tag.on.on == r.tag.logged.on || r.tag.on.edge > since {
 			continue
 		}
-		restarted := r.away.since(since - r.waitsOut()) // a node that starts reports nothing for W
-		if z.calm(since) && !r.impaired.since(since) && !restarted && workable(p.header.Network) {
+		restarted := r.awoke > since-r.waitsOut() // a node that starts reports nothing for W
+		if z.calm(since) && !r.impaired.since(since) && !r.away.since(since) && !restarted && workable(p.header.Network) {
 			z.violate(invariants, p.now, "Untagged: the log had not followed the tag of %s for %v", r, Patience)
 		}
 	}
