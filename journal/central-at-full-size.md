@@ -22,7 +22,7 @@ No write was stale or out of order in the second, and no feeder was wrongly show
 
 - The history had 132 periods as `normal` though relays had moved for the order, up to 8.9 s before the period's end. A relay completes a certificate from the followers' signatures,
   but the record dates an epoch by when its leader does. That was the cause, and [it is mended](bug-history-behind-the-relays.md).
-- For 2 minutes, `ctl orders` said that a feeder "waits for leases to end, or for its relays to be read", and did not name its dead modem. Its leader and that relay's serving node had changed meanwhile. The cause was not found.
+- For 2 minutes, `ctl orders` said that a feeder "waits for leases to end, or for its relays to be read", and did not name its dead modem. Its leader and that relay's serving node had changed meanwhile. [That is mended since](bug-stalled-change-names-nobody.md#the-same-kind-at-full-size).
 
 ## Four runs with those mends
 

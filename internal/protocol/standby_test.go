@@ -132,7 +132,7 @@ func TestAStandbyTakesOverInMidChange(t *testing.T) {
 			before := w.members[firstWave].commands
 			w.run(10 * time.Second)
 			view := w.view(t)
-			require.True(t, view.Relays[2].Standby && view.Relays[2].Covered)
+			require.True(t, view.Relays[2].Standby)
 			require.Equal(t, before, w.members[firstWave].commands)
 		}
 	}

@@ -201,11 +201,6 @@ func (st *stints) relievable(now node.Time, r int) bool {
 	return p.spare.answered && p.spare.answeredAt > p.failedAt && now-p.spare.answeredAt < deadAfter
 }
 
-// covered reports whether a relay's spare has answered its last call but one.
-func (st *stints) covered(now node.Time, r int) bool {
-	return st.paired(r) && st.pairs[r].spare.answered && now-st.pairs[r].spare.answeredAt < callEvery+2*callAgain
-}
-
 // next is what an entry that is proposed now says.
 func (st *stints) next(now node.Time) ledger.Stints {
 	next := st.log.saved.Stints

@@ -50,15 +50,10 @@ func (l *Leader) describeRelay(now node.Time, r int) wire.RelayView {
 	if age := l.stays.present[r].heard(now); view.Metered && age != node.Never {
 		view.AgeMS = age.Milliseconds() + 1
 	}
-	view.Standby, view.Covered = relay.ID.IsStandby(), l.leases.stints.covered(now, r)
+	view.Standby = relay.ID.IsStandby()
 	view.Astray = l.people.at[r].holder == astray || relay.report.Inferred
-	if l.modes.change != nil && l.modes.phase != node.Closed {
-		d := l.modes.direction()
-		view.Due = halt{l.modes}.keepsOpen(r) || !l.modes.change.Arrived(r, d) && crossing{l.modes}.haltedOn(r) == plan.Inactive
-		view.Awaited = view.Due && (relay.lost || l.people.have(r) || halt{l.modes}.keepsOpen(r) || l.modes.change.MayMove(r, d) && !halt{l.modes}.anyLingers())
-	}
-	view.Awaited = view.Awaited || l.switches.serving() && l.switches.ways.atBaseOf(l.modes.goal()) && l.switches.ways.obstructs(r, l.modes.goal())
-	view.Awaited = view.Awaited || crossing{l.modes}.barredBy(r) || halt{l.modes}.keepsClosed(r)
+	view.Due, view.Awaited = holdUps{l.modes}.due(r), holdUps{l.modes}.awaited(now, r)
+	view.Balked = l.modes.words[r].balks >= mostBalks
 	l.people.describeRelease(r, &view)
 	view.Spared = l.modes.unknown() && l.modes.bypasses.declarable(now, relay.ID.Principal())
 	view.InPlace, view.Unasked = l.modes.readInPlace(now, r), relay.report.Answered < l.modes.words[r].sinceOrder

@@ -204,7 +204,7 @@ func (z *Zone) Trouble(r int) Wait {
 		wait.Why, wait.Remedy = "cannot be written", "check its password and its remote control"
 	case heard.Busy:
 		wait.Why, wait.Remedy = "is picked up", "it moves once it drops out"
-	case heard.Awaited && !heard.Unheard && !heard.Unasked && z.yetToCross():
+	case heard.Balked && z.yetToCross():
 		wait.Why, wait.Remedy = "has twice failed to move", "check its remote control, and repeat the order"
 	}
 	return wait
@@ -261,7 +261,7 @@ func (z *Zone) Change(now time.Time) *Change {
 		} else if m.Doubted != 0 && r == m.Doubted.Index() {
 			wait.Why, wait.Remedy = WasBypassed, "declare it out again if it still is; if it is in service, reinstate it with already"
 			c.WaitsFor, c.Stalled = append(c.WaitsFor, wait), true
-		} else if hidesMode := m.Unknown && wait.Why != "" && len(z.Plan.Relays[r].Others) > 0; heard.Awaited || heard.Local || heard.Astray || hidesMode {
+		} else if heard.Awaited || heard.Local || heard.Astray {
 			wait.MayBypass = wait.Why != "" && z.mayBypass(r)
 			if wait.MayBypass {
 				wait.Remedy += "; or bypass it, and declare that"
@@ -275,8 +275,9 @@ func (z *Zone) Change(now time.Time) *Change {
 	if untold := z.Untold(); len(untold) > 0 {
 		c.WaitsFor, c.Stalled = append(c.WaitsFor, untold...), c.Stalled || lasted > troubledFor
 	}
-	awaitsOpening := goal != 0 && z.Plan.Modes[goal-1].Isolated && !m.Locked && len(c.WaitsFor) == 0
-	if i := z.Served(); i >= 0 && c.Step == "preparing" && (!atBase || awaitsOpening) {
+	mustOpen := m.Away || (goal != 0 && z.Plan.Modes[goal-1].Isolated && !m.Locked)
+	onlyTheSwitch := mustOpen && len(c.WaitsFor) == 0
+	if i := z.Served(); i >= 0 && c.Step == "preparing" && (!atBase || onlyTheSwitch) {
 		c.WaitsFor = append(c.WaitsFor, Wait{Name: z.Plan.Sites[i].Name, Why: "has not said that it is open", Remedy: "check its node, and give its order again"})
 	}
 	c.Stalled = c.Stalled || lasted > longestChange
@@ -338,7 +339,7 @@ func (c *Change) Waiting() string {
 			each[len(each)-1] += ", which " + wait.Why
 		}
 	}
-	text := "it waits for " + cmp.Or(reply.Listed(each, "; "), "leases to end, or for its relays to be read")
+	text := "it waits for " + cmp.Or(reply.Listed(each, "; "), "its agents to log the next step")
 	switch {
 	case c.Reclosing == nil:
 		return text
