@@ -25,8 +25,6 @@ import (
 // The whole audit judges them; here the history's checks do, in virtual time.
 //
 // `go test ./audit` leaves unjudged the checks that a busy machine can break, unless `EPOCHRELAY_REAL_CLOCK` is set. `audit all` judges every check.
-//
-//reference:audit What a check allows
 var timed = []string{
 	"P1 table", "P4 fallback", "P6 release", "record true", "readings true", "events true", "metrics true", "sound relay passes",
 	"P5 pickup" + diary.InTime, "P6 permits" + diary.InTime, "person wins" + diary.InTime, "commissioned" + diary.InTime,

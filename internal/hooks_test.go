@@ -26,8 +26,6 @@ var (
 
 // No failure, control or probe of the test bed is in `epochrelay-node`. None can be reached from `epochrelay api`, `scada`,
 // `serve`, `agent`, `relay` or `site`.
-//
-//reference:testbed Failures on real processes
 func TestNoHookIsDeployed(t *testing.T) {
 	t.Parallel()
 	c, packages := load(t, "./commands", func(string) bool { return true })

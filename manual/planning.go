@@ -84,8 +84,7 @@ func init() {
 			"\n"+
 			"These figures may flatter the plan. The rivals come from a local search, and a [second search](../../journal/fixed-setting.md#a-second-search) improved `selective` by up to 1%.\n"+
 			"The plan's groups are also taken to follow the sites instantly.")),
-		page.Sorted("Families of small grids", page.Text("Bounds fail on unusual equipment sooner than on many faults, so many small grids are tried too.")),
-		page.Section("Directed sweeps and spoiled plans"))
+		page.Sorted("Families of small grids", page.Text("Bounds fail on unusual equipment sooner than on many faults, so many small grids are tried too.")))
 
 	declare("generated", "Generated utilities",
 		page.Text("A scenario's `[grid]` gives the totals of feeders, relays and sites, and a seed. "+

@@ -9,7 +9,7 @@ import (
 
 func init() {
 	declare("README", "Reference",
-		page.Text("These pages are for looking things up. They are generated from the code, and each rule links to the file in which it is a comment."),
+		page.Text("These pages are for looking things up. Most of their text is generated from the code. A rule in a table links to the file in which it is a comment."),
 		func(w *page.Writer) {
 			var lines []string
 			for _, p := range pages {

@@ -30,5 +30,6 @@ func init() {
 			page.Section("`fallbacks`", page.Constants("The first cause that the history shows during the lease", in+"FallbackCause")),
 			page.Section("`activity`", keys("Activity")),
 			page.Section("`cost`", keys("Cost"))),
-		page.Section("report.html"))
+		page.Section("report.html", page.Text("The page starts with the worst violation, if there is one. It has the figures, the distribution of settle times, "+
+			"and any feeder's groups over time, with its faults and failures. Drag the timeline to zoom.")))
 }

@@ -30,8 +30,6 @@ var bugs = slices.Concat(apiBugs, agentBugs, quietBugs, reachBugs, relayBugs, si
 // The allowances that a real process gets must not hide a late fallback.
 //
 // A bug in a timer must also be found by `run`, on real processes.
-//
-//reference:testbed Planted bugs
 func TestTimerBugsAreFoundInRealTime(t *testing.T) {
 	slow(t)
 	dir := t.TempDir()

@@ -134,8 +134,6 @@ func TestEachConditionBecomesAMutant(t *testing.T) {
 
 // `go test ./planted -mutate -run Mutants -v -timeout 3h` takes out each condition of the safety rules in turn.
 // `journal/mutants.md` gives a reason for each that no test misses.
-//
-//reference:testbed Planted bugs
 func TestMutants(t *testing.T) {
 	mutants, overlay := allMutants(t)
 	if !*mutate {

@@ -30,8 +30,6 @@ func takingOut(names ...string) (changes []change) {
 }
 
 // With `-plant -search`, random days of orders must also find each way in which an earlier release ended a fast trip wrongly.
-//
-//reference:testbed Planted bugs
 func TestDaysOfOrdersFindEachBug(t *testing.T) {
 	for name, changes := range orderDayBugs {
 		t.Run(name, func(t *testing.T) {

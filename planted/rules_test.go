@@ -24,8 +24,6 @@ var assumptions = []string{"MINORITY_LOST"}
 var rules = slices.Concat(apiRules, agentRules, quietRules, reachRules, relayRules, siteRules, replicaRules, absenceRules, beatRules, asideRules, armedRules, standbyRules, crossingRules, fireDayRules, waitingRules, switchingRules, stampRules, standingRules, waiverRules, waveRules, otherRules)
 
 // Without `-plant`, the tests check only that each change still fits the source, and that no rule lacks a test.
-//
-//reference:testbed Planted bugs
 func TestEveryRuleOfTheModelsHasATest(t *testing.T) {
 	text, err := os.ReadFile("../models/README.md")
 	require.NoError(t, err)
@@ -43,8 +41,6 @@ func TestEveryRuleOfTheModelsHasATest(t *testing.T) {
 
 // With `-plant`, each rule of the models is taken out of the code in turn, and the Go test that is listed beside it must fail.
 // Changes are made with `go build -overlay`, and the code's own assertions are off.
-//
-//reference:testbed Planted bugs
 func TestEachRuleIsMissedByItsTest(t *testing.T) {
 	for _, r := range rules {
 		t.Run(r.name, func(t *testing.T) {

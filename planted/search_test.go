@@ -62,8 +62,6 @@ func (b bug) find(t *testing.T, program string) []byte {
 
 // With `-plant -search`, the search must find each bug, from seed 0 or from `-seed`. Most break a promise, and a few keep a
 // zone from converging. The hardest break only an invariant, by a bound that is wrong by less than a lease's slack.
-//
-//reference:testbed Planted bugs
 func TestTheSearchFindsEachBug(t *testing.T) {
 	var sound string
 	if *plant {
@@ -81,8 +79,6 @@ func TestTheSearchFindsEachBug(t *testing.T) {
 
 // Each bug must break the verdict that is listed beside it, in a scenario that passes without the bug. Its shrunk case, in
 // `planted/testdata`, gets 200 seeds. If that no longer shows the bug, the search must find it, and `-rewrite` shrinks it anew.
-//
-//reference:testbed Planted bugs
 func TestEachShrunkCaseHasItsBug(t *testing.T) {
 	cases, err := filepath.Glob("testdata/*.toml")
 	require.NoError(t, err)

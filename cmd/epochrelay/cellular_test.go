@@ -74,8 +74,6 @@ func TestOrdersFinishBehindNAT(t *testing.T) {
 
 // In 30 days, an idle metered relay uses about 6 MB with a `host`, counting both ways and IPv4 headers. Behind NAT, with up to
 // six agents and APIs in all, it uses about 27 MB. Each further one adds about 4 MB.
-//
-//reference:deployment Cellular links
 func TestAnIdleRelayOnAMeteredLinkKeepsToItsBudget(t *testing.T) {
 	sweeptest.Long(t)
 	inBothLayouts(t, "alone", func(t *testing.T, layout string) {

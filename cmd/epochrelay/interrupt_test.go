@@ -32,8 +32,6 @@ import (
 
 var (
 	// For kills and full disks at length, run `go test ./cmd/epochrelay -run 'AKilled|AFull' -interruptions 100 -timeout 1h`.
-	//
-	//reference:testbed Longer runs
 	interruptions = flag.Int("interruptions", 0, "how often each command that writes is killed, and given a full disk (3, or 1 if it plays in real time)")
 	ownMounts     = flag.Bool("own-mounts", false, "set by the test that starts itself again in a mount namespace")
 )
@@ -262,8 +260,6 @@ func awaitChanges(changes *os.File, count int) (seen int) {
 // Files that belong together, such as a plan and its `groups.csv` or a whole deployment, change in one step. After a kill, a
 // power cut or a full disk, the folder reads as it did before or as it should after. Give the command again, and it clears what
 // the last one left.
-//
-//reference:files Outputs
 func TestAKilledCommandLeavesTheOldFilesOrTheNew(t *testing.T) {
 	sweeptest.Long(t)
 	eachWriter(t, func(r *trial) {

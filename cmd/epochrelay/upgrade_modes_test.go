@@ -72,8 +72,6 @@ func (u *upgrade) awaitMode(zone, mode string, want []int) shownZone {
 // leased relay commissioned. It was stopped with F1 on lease and F2 in fast trip. Of its three holds, one was given an id.
 //
 // **Whole deployments** are kept as earlier versions left them, with their disks. Tests upgrade them as the changelog says.
-//
-//reference:formats Stored
 func TestADeploymentOfF9ef0a8IsUpgraded(t *testing.T) {
 	t.Parallel()
 	u := unpack(t, "f9ef0a8", claimSampleHosts(t, sampleHosts))

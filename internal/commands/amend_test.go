@@ -21,8 +21,6 @@ import (
 // From the first amendment, each node keeps its name and its port for good, so that holds, passes and the record go on meaning
 // the same equipment. New equipment gets the next number, even under an old name. A certificate's `groups` has a 1 for an
 // unused number.
-//
-//reference:rollout Amendments
 func TestNodesKeepTheirNamesAndPortsThroughAnAmendmentAndALaterRollout(t *testing.T) {
 	const example = "../../examples/five-machines/"
 	dir := t.TempDir()

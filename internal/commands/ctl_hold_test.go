@@ -12,8 +12,6 @@ import (
 )
 
 // Without `--id`, each `ctl hold` places a new hold. Its answer or its error gives the id with which to repeat or release it.
-//
-//reference:operations Holds and people
 func TestCtlNamesTheIDOfAHoldWhoseAnswerIsLost(t *testing.T) {
 	for name, lose := range map[string]func(http.ResponseWriter){
 		"the connection closes": func(http.ResponseWriter) { panic(http.ErrAbortHandler) },

@@ -9,8 +9,6 @@ import (
 
 // A time with no offset needs `--time-zone` or `TZ`, since the machine's own zone is never assumed. It is refused if summer
 // time skips or repeats it. A time with no date is refused once it has passed.
-//
-//reference:operations Standing orders
 func TestATimeIsNeverGuessed(t *testing.T) {
 	now := time.Date(2030, 5, 2, 1, 0, 0, 0, time.UTC) // 18:00 on the day before in California
 	const west = "America/Los_Angeles"

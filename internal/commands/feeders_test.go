@@ -29,8 +29,6 @@ event = [
 `
 
 // For the public feeders on real processes, run `go test ./internal/commands -run PublicFeeders -processes`.
-//
-//reference:testbed Longer runs
 var onProcesses = flag.Bool("processes", false, "take the public feeders through their storm on real processes, in real time")
 
 func TestPublicFeedersHoldEveryPromiseInAStorm(t *testing.T) {

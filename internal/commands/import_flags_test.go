@@ -80,8 +80,6 @@ func TestNoFlagOfImportIsIgnoredInSilence(t *testing.T) {
 }
 
 // A flag that is given twice, or as 0 where that means nothing, is an error.
-//
-//reference:import Errors and notes
 func TestAFlagsValueThatWouldBeLostIsRefused(t *testing.T) {
 	for flags, want := range map[string]string{
 		"--line-z0z1=0": "above zero", "--max-depth=0": "above zero", "--sites=": "needs a value", "--source-mva=30 --source-mva=90": "only once",
@@ -94,8 +92,6 @@ func TestAFlagsValueThatWouldBeLostIsRefused(t *testing.T) {
 
 // `plan`, `verify` and the study repeat what was assumed and left out, and give each source's fault level. `summary.json` has them
 // under `coverage`, as `assumed`, `left_out` and `fault_levels`.
-//
-//reference:import Errors and notes
 func TestWhatAnImportAssumedGoesWithEveryProof(t *testing.T) {
 	for model, wanted := range map[string][]string{
 		"ideal-source":          {"the source is almost ideal", "509086 kA at bus sub"},

@@ -53,8 +53,6 @@ func TestNoCommandReplacesItsInput(t *testing.T) {
 }
 
 // Output that cannot be written gives exit status 3. That goes for standard output too.
-//
-//reference:files Outputs
 func TestOutputThatIsLostIsAFailure(t *testing.T) {
 	inExample(t)
 	full, err := os.OpenFile("/dev/full", os.O_WRONLY, 0)

@@ -19,8 +19,6 @@ import (
 )
 
 // A step can be given again. A node that must not run has no file in its folder, so a reboot cannot bring it back.
-//
-//reference:rollout During a change
 func TestARolloutIsTakenInOrderAndCanBeRepeated(t *testing.T) {
 	const example = "../../examples/five-machines/"
 	dir := t.TempDir()

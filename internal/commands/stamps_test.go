@@ -70,8 +70,6 @@ func TestNoPlanIsSavedBesideATableWithOtherStamps(t *testing.T) {
 //
 // A relay's stamp must change with its settings, and `plan --after` and `amend` see to that. In any other plan, one relay in
 // 65,535 keeps its stamp by chance. `begin` then refuses, and says what to do.
-//
-//reference:rollout The proof
 func TestNewSettingsNeverKeepTheirStamp(t *testing.T) {
 	o := newOffice(t)
 	const name = "F1.R1"

@@ -9,8 +9,6 @@ import (
 
 // `keys revoke` of a machine also replaces the keys of nodes that have left it, and the shared tokens if an API has, unless
 // those have been revoked since.
-//
-//reference:security Revoked keys
 func TestRevokingAMachineEndsTheTokensOfAnAPIThatHasLeftIt(t *testing.T) {
 	o := newOffice(t)
 	token, key := o.read("site/machines/control/operate.token"), o.read("site/machines/control/o0.key")
@@ -27,8 +25,6 @@ func TestRevokingAMachineEndsTheTokensOfAnAPIThatHasLeftIt(t *testing.T) {
 }
 
 // `users add` and `users renew` replace a token's file only if an interruption of theirs has left it unlisted.
-//
-//reference:security Tokens
 func TestAnInterruptedUsersAddCanBeGivenAgain(t *testing.T) {
 	o := newOffice(t)
 	require.NoError(t, os.CopyFS(o.at("before"), os.DirFS(o.at("site"))))

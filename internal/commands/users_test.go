@@ -13,8 +13,6 @@ import (
 
 // `site/users.json` keeps only the hash of each person's token. `keys revoke` leaves those tokens alone, since no machine holds
 // them.
-//
-//reference:security Tokens
 func TestPeopleOutlastEveryChangeToADeployment(t *testing.T) {
 	o := newOffice(t)
 	site := o.at("site")

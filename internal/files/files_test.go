@@ -52,8 +52,6 @@ func requireTidy(t *testing.T, dir string) {
 
 // An output gets its name only once it is whole and on disk, so old and new files need room side by side. Work in progress has
 // a name that ends in `.epochrelay-partial`.
-//
-//reference:files Outputs
 func TestAFailedWriteLeavesTheOldFile(t *testing.T) {
 	dir := t.TempDir()
 	require.NoError(t, fill(dir, tree{"a": "old"}))
@@ -95,8 +93,6 @@ func TestLinksAndDevicesAreWrittenThrough(t *testing.T) {
 }
 
 // No command replaces a file that it has read, by any name, link or include. It stops with exit status 2.
-//
-//reference:files Outputs
 func TestNoSpellingOfAnInputIsReplaced(t *testing.T) {
 	dir := t.TempDir()
 	t.Chdir(dir)
@@ -117,8 +113,6 @@ func TestNoSpellingOfAnInputIsReplaced(t *testing.T) {
 // At the moment of a change, a folder's files are symbolic links into `.epochrelay-partial`. After a kill they stay so until
 // the next command writes there, so do not delete that folder. On a file system without links, such as FAT, a kill can leave
 // some files old and some new.
-//
-//reference:files Outputs
 func TestASetIsAllOldOrAllNewWhereverItStops(t *testing.T) {
 	old := tree{"plan": "1", "groups": "1", "history/0": "1", "history/1": "1", "gone/deep/x": "1", "notes": "mine"}
 	written := tree{"plan": "2", "page": "2", "history/0": "2", "fresh/deep/x": "2"}
@@ -156,8 +150,6 @@ func TestASetIsAllOldOrAllNewWhereverItStops(t *testing.T) {
 }
 
 // A second command that would write the same folder at the same time is refused.
-//
-//reference:files Outputs
 func TestASetHasOneWriterAndAFailureLeavesNothing(t *testing.T) {
 	dir := filepath.Join(t.TempDir(), "out")
 	require.ErrorIs(t, ReplaceSet(dir, nil, func(stage string) error {
@@ -183,8 +175,6 @@ func TestAnEditTouchesOnlyWhatItChanges(t *testing.T) {
 }
 
 // No command replaces a file that you have made read-only.
-//
-//reference:files Outputs
 func TestAReadOnlyFileIsNotReplaced(t *testing.T) {
 	dir := t.TempDir()
 	require.NoError(t, os.WriteFile(filepath.Join(dir, "plan"), []byte("approved"), 0o444))

@@ -33,8 +33,6 @@ func refusedCheaply(t *testing.T, want string, read func() error) {
 
 // TOML may have 5,000 different keys, 500,000 values under one key, 20 million lines, and brackets 64 deep. Its tables may take
 // 64 MiB of memory, plus twice the file's size.
-//
-//reference:files Limits on inputs
 func TestTOMLPastALimitIsRefusedCheaply(t *testing.T) {
 	type typed struct {
 		Bus []struct {
@@ -70,8 +68,6 @@ func TestStringsAndCommentsHaveNoShape(t *testing.T) {
 }
 
 // JSON may have brackets 64 deep, and an object for every 16 bytes. An unknown key is refused, as it is in TOML.
-//
-//reference:files Limits on inputs
 func TestJSONIsReadStrictly(t *testing.T) {
 	for want, text := range map[string]string{
 		`unknown key "later"`: `{"later": 1, "version": 2}`, "more follows": `{} {}`, "cut short": `{"version"`, "line 2: not JSON": "{\n?}",
@@ -87,8 +83,6 @@ func TestJSONIsReadStrictly(t *testing.T) {
 }
 
 // A plan, or any other gzip file, may unpack to 100 times its packed size.
-//
-//reference:files Limits on inputs
 func TestUnpackingStopsAtABombAndAtTheMembersEnd(t *testing.T) {
 	var packed bytes.Buffer
 	for _, size := range []int{10, 3 << 20, 64 << 20} {

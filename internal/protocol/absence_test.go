@@ -77,8 +77,6 @@ func TestBothSurvivorsGoOnAfterAPowerCut(t *testing.T) {
 
 // With three agents, one that restarts waits for a dead one that is not yet logged out. An agent that still asks the other
 // follower for votes counts as heard, since only a link has failed.
-//
-//reference:protocol Restarts
 func TestAnAgentIsOutOnlyAfterALongSilence(t *testing.T) {
 	w := newWorld(3)
 	w.run(time.Minute) // in which the followers do not talk

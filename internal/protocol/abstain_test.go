@@ -39,8 +39,6 @@ func (r *remoteSite) boot(age int, clock uint64, output int16) {
 // A restarted site with no device counts at nameplate until it is given its status. It agrees to no new limit until 3 s after a
 // leader first speaks. For up to a minute it saves, each second, when its wait ends, so a second restart does not begin that
 // again. The saved time is ignored after the machine reboots.
-//
-//reference:protocol Restarts
 func TestASiteWhoseNodeKeepsRestartingIsFreedWithoutACoordinator(t *testing.T) {
 	r := newRemoteSite()
 	r.w.cutAgents()

@@ -89,8 +89,6 @@ func TestARelayThatIsAheadOfItsLeaderIsRenewed(t *testing.T) {
 // In `normal`, the first moves take three hops and a sync: site, leader, follower, relay. Once its own certificate is complete,
 // the leader repeats any unanswered grant in full. Until then it names no older epoch to that relay, which may have moved and
 // restarted.
-//
-//reference:protocol Certificates and notices
 func TestARelayThatIsAheadGetsNoOlderEpochAfterARestart(t *testing.T) {
 	// The older epoch would move it off its default in one case, and renew that in the other.
 	for _, output := range []int{0, 900} {

@@ -58,8 +58,6 @@ func (w *world) cueAfter(t *testing.T, first node.ID, order, story string) {
 }
 
 // Relays whose nodes share a process get all the steps of a change at once, and each moves once those before it have reported.
-//
-//reference:protocol Changes of mode
 func TestRelaysOfOneProcessHandTheWavesToEachOther(t *testing.T) {
 	w := onDefaults(t, node.NewBoard(1), threeWaves())
 	w.cueAfter(t, firstWave, "order fast-trip", "cut r0.0 r0.1")
@@ -102,8 +100,6 @@ func TestARelayOfAnotherProcessGoesByTheLeaderAtOnce(t *testing.T) {
 
 // An armed step is void once the change turns round, or a person is at any relay. It lapses after a second, and is then granted plainly.
 // A hold voids only the steps of a change that it turns round.
-//
-//reference:protocol Changes of mode
 func TestAnArmedStepIsVoidedByTheWayBack(t *testing.T) {
 	w := onDefaults(t, node.NewBoard(1), threeWaves())
 	w.cueAfter(t, firstWave, "order fast-trip", "order normal; run 20ms")

@@ -17,8 +17,6 @@ func (d datagram) isBetweenAgents() bool {
 }
 
 // An idle zone's agents exchange a heartbeat every 3 s. Between those, their processes' beat speaks for them.
-//
-//reference:protocol Replacing a leader
 func TestAnIdleZoneRestsOnTheBeatAndKeepsItsLeases(t *testing.T) {
 	for _, agents := range []int{3, 5} {
 		w := newWorld(agents)

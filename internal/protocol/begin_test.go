@@ -118,8 +118,6 @@ func TestAZoneThatNobodyRemembersBeginsFree(t *testing.T) {
 
 // Each relay's and site's node stores its last term and epoch, and tells each new leader the first term that it followed. One
 // from another log holds the zone, however late it is heard.
-//
-//reference:protocol Restarts
 func TestANodesMarkHoldsAZoneThatIsBegunAgainEvenIfItIsHeardLate(t *testing.T) {
 	for _, marked := range []node.ID{node.Relay(0, 1), node.Site(0)} {
 		for _, late := range []bool{false, true} {
@@ -164,8 +162,6 @@ func TestBeginWaitsForAFieldThatIsFarAway(t *testing.T) {
 }
 
 // If a node knows a term or an epoch that is ahead of the clock, a new log starts a day or two above that.
-//
-//reference:protocol Restarts
 func TestAZoneBeginsAboveEveryNumberThatANodeKnowsWhateverTheClock(t *testing.T) {
 	for _, knows := range []node.ID{node.Relay(0, 1), node.Site(0), node.Agent(0, 2)} {
 		for _, restarts := range []bool{false, true} {

@@ -13,8 +13,6 @@ import (
 // When a person gives up local control, a leased group ends by its own timer. Any other group stays until the relay is taken
 // back, even the default if they took it off a leased group. So does a leased group whose timer is dead, if the node never saw
 // local control.
-//
-//reference:operations Holds and people
 func TestAPersonsChoiceOfTheDefaultStaysUntilItIsReleased(t *testing.T) {
 	for _, p := range []*plan.Plan{chain(3), chainWithModes(3)} {
 		w, head := worldOf(p), node.Relay(0, 0)

@@ -35,8 +35,6 @@ func generating(w *world) *world {
 // When a machine dies, many zones have a new leader at once, and few have work. So a new leader first asks only the nodes that
 // something waits for. It asks the rest within 400 ms of its predecessor's last word, or 250 ms if a site has news, or sooner
 // if a lease needs that.
-//
-//reference:protocol Replacing a leader
 func TestANewLeaderAsksIdleRelaysLaterButTheyLearnItsEpochInTime(t *testing.T) {
 	w := generating(newWorld(3))
 	died := w.now
@@ -53,8 +51,6 @@ func TestANewLeaderAsksIdleRelaysLaterButTheyLearnItsEpochInTime(t *testing.T) {
 
 // For a change of mode, a new leader asks the relays and the switches at once. It asks every node for a lease or a permit, and
 // in a zone with a person's relay, a bypass or a lost log.
-//
-//reference:protocol Replacing a leader
 func TestADeferralEndsWhenASiteWantsAPermit(t *testing.T) {
 	w := generating(newWorld(3))
 	w.quietChange()
@@ -80,8 +76,6 @@ func TestALeaderThatFollowsAShortTermDefersNothing(t *testing.T) {
 //
 // Renewals are as frequent as the tightest lease and the measured round trip need. A relay whose lease could not be kept is
 // assigned its default, so slow links cost gain and cause no fallbacks.
-//
-//reference:protocol Leases and sites
 func TestTheTightestLeaseOutlastsAnElection(t *testing.T) {
 	for _, far := range []time.Duration{0, 20 * tick} {
 		for phase := time.Duration(0); phase < 200*tick; phase += 25 * tick {

@@ -23,8 +23,6 @@ func withAnEndlessLease(t *testing.T) *world {
 }
 
 // A relay that has failed to leave a leased group holds a fast trip up as a person does.
-//
-//reference:operations Modes
 func TestReclosingStopsBesideALeaseThatDoesNotEnd(t *testing.T) {
 	for _, before := range []string{"run 1s", "cut r0.2", "cut r0.2; kill leader; run 1s"} {
 		w := withAnEndlessLease(t)
@@ -77,8 +75,6 @@ func withAnEndlessBackup(t *testing.T) *world {
 }
 
 // If such a relay trails a primary only while that has a lease, the lease is renewed. The other reclosers still stop reclosing.
-//
-//reference:operations Modes
 func TestReclosingStopsBesideALeaseThatAStuckBackupNeeds(t *testing.T) {
 	for _, failure := range []string{"run 1s", "cut r0.1", "kill leader", "cut r0.1; kill leader"} {
 		for _, script := range []string{"F; order fast-trip; run 5s", "order fast-trip; run 5s; F"} {

@@ -11,8 +11,6 @@ import (
 
 // A new leader may move a relay that holds an epoch before it has a usable stamp, but only within the lease that the relay
 // already has, or between defaults.
-//
-//reference:protocol Replacing a leader
 func TestARelayGivesTheNextLeaderTheCertificateOfItsMove(t *testing.T) {
 	w := newWorld(3)
 	w.run(15 * time.Second)

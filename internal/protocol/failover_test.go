@@ -35,8 +35,6 @@ func (w *world) runFar(d time.Duration, far node.ID, delay time.Duration, lost f
 // Two agents' processes beat every 150 ms, every 50 ms if they share three zones, and every 8 ms on fibre while relays move.
 // One that has no answer asks seven more times, and its followers then ask for votes. The first in the succession goes first,
 // and the others agree once their own questions have gone unanswered.
-//
-//reference:protocol Replacing a leader
 func TestADistantMajorityReplacesANearLeader(t *testing.T) {
 	for _, delay := range []time.Duration{20 * tick, 100 * tick, 400 * tick} {
 		for _, dead := range []bool{false, true} {

@@ -12,8 +12,6 @@ import (
 
 // With five agents, one may restart while another is dead. It waits if two are dead, and two that restart together wait for a
 // dead one.
-//
-//reference:protocol Restarts
 func TestFiveAgentsOutlastOneRestartBesideADeadOneAndWaitAfterTwo(t *testing.T) {
 	for restarts, goesOn := range map[int]bool{1: true, 2: false} {
 		w := newWorld(5)

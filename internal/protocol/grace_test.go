@@ -46,8 +46,6 @@ func TestRareStallsCostNoElection(t *testing.T) {
 }
 
 // Where leaders keep stalling for over 240 ms, the followers give a silent one no grace for the next 10 s, unless it shares its process.
-//
-//reference:protocol Replacing a leader
 func TestLeadersThatKeepPausingAreNotWaitedFor(t *testing.T) {
 	w := newWorld(3)
 	for pause := range 10 {
@@ -66,8 +64,6 @@ func TestLeadersThatKeepPausingAreNotWaitedFor(t *testing.T) {
 // bounces: its kernel refuses it by ICMP, or its `serve` process says that it has stopped. So on 2 ms links, with work waiting,
 // a dead process is replaced in about 25 ms, and a lost machine in about 130 ms. If a firewall drops ICMP between agents, both
 // take the longer time.
-//
-//reference:protocol Replacing a leader
 func TestALeaderWhoseDatagramsBounceGetsNoGrace(t *testing.T) {
 	w := newWorld(3)
 	old := w.leader
@@ -78,8 +74,6 @@ func TestALeaderWhoseDatagramsBounceGetsNoGrace(t *testing.T) {
 }
 
 // A bounce is only a hint, and a leader that answers stays.
-//
-//reference:protocol Replacing a leader
 func TestFalseBouncesDeposeNoLeaderThatAnswers(t *testing.T) {
 	w := newWorld(3)
 	term := w.latest.Term

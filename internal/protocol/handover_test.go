@@ -24,8 +24,6 @@ func resigning(t *testing.T, agents int) *world {
 
 // A leader that cannot hear a majority steps down. One whose write fails, or lags a majority's by 300 ms, brings a follower up
 // to date and tells it to campaign at once.
-//
-//reference:protocol Replacing a leader
 func TestALeaderThatCannotWriteHasAnHeirWithinAFewHops(t *testing.T) {
 	for _, agents := range []int{3, 5} {
 		w := resigning(t, agents)

@@ -203,8 +203,6 @@ func TestAReaderThatMissedAReleaseStillDropsItsHold(t *testing.T) {
 // The file has the three disks of a zone, as that release wrote them after five orders and the release of Cy's hold.
 //
 // **An entry of a zone's log** has the version of the state that holds it.
-//
-//reference:formats Stored
 func TestHoldsThat253d071StoredCarryOver(t *testing.T) {
 	text, err := os.ReadFile("testdata/holds-253d071.hex")
 	require.NoError(t, err)

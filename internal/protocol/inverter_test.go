@@ -363,8 +363,6 @@ func TestAnInverterThatIsOnlyReadCountsAtNameplate(t *testing.T) {
 }
 
 // Nothing is written until a leader has spoken to the gateway. Its machine may have been replaced, and the limit be its successor's.
-//
-//reference:devices Inverters
 func TestANodeThatNoLeaderHasSpokenToWritesNothing(t *testing.T) {
 	p, _ := limitedSlowly()
 	p.cut = true

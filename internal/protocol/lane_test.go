@@ -60,8 +60,6 @@ func justTicked(t *testing.T, p *plan.Plan, load float64) *world {
 
 // A leader that puts a change off says at once that it has heard it, and for how long. Until then the site neither repeats it
 // nor alerts the followers. Only the epoch's certificate makes it saved.
-//
-//reference:protocol Backpressure
 func TestASiteWhoseChangeIsPutOffWaitsQuietly(t *testing.T) {
 	w := justTicked(t, chain(3), 1)
 	w.tape = nil
@@ -103,8 +101,6 @@ func TestAMoveWaitsForNoTick(t *testing.T) {
 }
 
 // A relay whose move is called off is told at once.
-//
-//reference:protocol Backpressure
 func TestTheEndOfAMoveThatIsCalledOffWaitsForNoTick(t *testing.T) {
 	w := justTicked(t, chain(3), 1)
 	before, tail := w.latest.Epoch, w.members[node.Relay(0, 2)]
@@ -116,8 +112,6 @@ func TestTheEndOfAMoveThatIsCalledOffWaitsForNoTick(t *testing.T) {
 }
 
 // An order, a hold and a switch wait for no tick.
-//
-//reference:protocol Backpressure
 func TestAnOrderAHoldAndASwitchWaitForNoTick(t *testing.T) {
 	for outcome, deed := range map[string]func(*world){
 		"on group 5":          func(w *world) { w.order(t, plan.FastTrip) },

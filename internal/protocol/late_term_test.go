@@ -50,8 +50,6 @@ func TestAQuietTermIsStoredLateButShowsOldDisksAfterABlackout(t *testing.T) {
 }
 
 // A node stores a new term as soon as it acts on that leader's word, and otherwise within half a second.
-//
-//reference:protocol Replacing a leader
 func TestATermIsStoredAsSoonAsANodeActsOnIt(t *testing.T) {
 	w := newWorld(3)
 	w.members[w.leader].cut = true

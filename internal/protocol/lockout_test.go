@@ -39,8 +39,6 @@ func (w *world) stays(t *testing.T, id node.ID, at plan.Position, why ...any) {
 }
 
 // A switch that is withdrawn closes at home, unless it is barred because another switch may need its section open.
-//
-//reference:protocol Switches
 func TestALockoutBarsOthersWhateverIsAskedOfItsSwitch(t *testing.T) {
 	for _, story := range []string{"pickup r0.0; ask s2; run 1s", "order hold; run 500ms; ask s2; run 1s"} {
 		w := sharingALine(false)
@@ -131,8 +129,6 @@ func TestNoSwitchWaitsForANodeThatHasNoSwitchgear(t *testing.T) {
 
 // For a roll call, other switchgear that may share the line is read again, and then every 20 ms for as long as the answer is
 // good. Any two switches that may cut load off in one zone are taken to share a line.
-//
-//reference:protocol Switches
 func TestAClosingWaitsForAFreshReadingOfTheOtherSwitch(t *testing.T) {
 	w := sharingALine(true)
 	w.play(t, "ask s1; run 1300ms")
@@ -143,8 +139,6 @@ func TestAClosingWaitsForAFreshReadingOfTheOtherSwitch(t *testing.T) {
 
 // If a live island's feeder has other switchgear, which may have locked the line out, the island's gateway closes only once the
 // agents have heard from that.
-//
-//reference:devices Switchgear
 func TestALiveIslandDoesNotCloseALineThatMayBeLockedOut(t *testing.T) {
 	for _, gone := range []string{"kill s2", "kill leader follower1", "kill leader follower1; start s1; run 1s"} {
 		w := sharingALine(true)
@@ -156,8 +150,6 @@ func TestALiveIslandDoesNotCloseALineThatMayBeLockedOut(t *testing.T) {
 }
 
 // Only a switch that isolates nothing, and shares its line with no switchgear, moves with no roll call.
-//
-//reference:protocol Switches
 func TestALiveIslandWithNoOtherSwitchgearReturnsWithNoAgent(t *testing.T) {
 	for _, gone := range []string{"kill leader follower1", "start s1; run 1s; kill leader follower1"} {
 		p := planWithTie()
@@ -169,8 +161,6 @@ func TestALiveIslandWithNoOtherSwitchgearReturnsWithNoAgent(t *testing.T) {
 }
 
 // A live island whose gateway restarts with no agent running returns only on `ctl rejoin`.
-//
-//reference:devices Switchgear
 func TestALiveIslandWhoseNodeStartsWithNoAgentReturnsOnAnOperatorsOrder(t *testing.T) {
 	p := planWithTie()
 	p.Zones[0].Modes[1].Isolated = false
@@ -218,9 +208,6 @@ func TestAnOpeningThatWasRefusedIsNotTakenForTheGatewaysOwn(t *testing.T) {
 
 // A switch closes neither way, until a new order, if its request was declined, its node restarted, another hand opened it, or
 // it stood open and unread. The travel of its own opening does not count as unread. Open switchgear that has an order is read every 250 ms.
-//
-//reference:protocol Switches
-//reference:devices Switchgear
 func TestAnOrderLapsesIfItsSwitchStandsOpenUnreadForLong(t *testing.T) {
 	for before, order := range map[string]string{"output 900; run 2s; pickup r0.0; ask s1": "withdraw s1", "ask s1; run 1s; pickup r0.0; withdraw s1": "ask s1"} {
 		for _, fault := range []string{"pause", "restart", "restart with the leader"} {
@@ -360,8 +347,6 @@ func TestAWithdrawnTieStaysClosedWhileItsRelaysCannotGoBack(t *testing.T) {
 
 // A closing that the controller fails to drop is noticed only if the gateway saw `local`. If that came and went between two
 // readings, nothing shows it.
-//
-//reference:devices Switchgear
 func TestAClosingThatOutlastsALockoutRaisesAnAlarm(t *testing.T) {
 	for order, to := range map[string]plan.Position{"ask s1": plan.Away, "ask s1; run 1s; withdraw s1": plan.Home} {
 		w := withTie()

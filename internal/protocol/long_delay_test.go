@@ -10,8 +10,6 @@ import (
 )
 
 // If the agents are a round trip of 1 s or more apart, the epoch that opens a change names the side steps too.
-//
-//reference:protocol Changes of mode
 func TestReclosingStopsInFiveSecondsOrFourHops(t *testing.T) {
 	for hop, within := range map[time.Duration]time.Duration{150 * tick: 5 * time.Second, 490 * tick: 5 * time.Second, 1200 * tick: 5 * time.Second, 2 * time.Second: 8100 * tick} {
 		for _, failure := range [][2]string{{"cut r0.2", "run 0s"}, {"run 0s", "cut r0.2"}, {"panel-3 r0.2", "run 0s"}} {

@@ -14,8 +14,6 @@ import (
 
 // Any majority's signatures make a certificate, so a leader with a slow disk holds nothing up. A signer that has lost its disk
 // meanwhile gets the entry back from the leader's memory when it recovers.
-//
-//reference:protocol Certificates and notices
 func TestAChangeIsSavedAndFollowedBeforeTheLeadersDiskHasIt(t *testing.T) {
 	for _, agents := range []int{3, 5} {
 		w := newWorld(agents)

@@ -57,8 +57,6 @@ func (w *world) monthly(id node.ID, over time.Duration) float64 {
 }
 
 // A relay with no lease is asked whether it lives only every 3 s, or once a minute on a metered link.
-//
-//reference:protocol Leases and sites
 func TestAnIdleRelayCostsLittleOnAMeteredLink(t *testing.T) {
 	for _, size := range [][2]int{{3, 1}, {3, 2}, {5, 1}} {
 		t.Run(fmt.Sprint(size[0], " agents and ", size[1], " APIs"), func(t *testing.T) {
@@ -93,8 +91,6 @@ func TestALeaderMakesWayOnlyForOneThatReachesItsMeteredRelaysToo(t *testing.T) {
 
 // A metered relay's silence is noticed within a minute. It is then asked twice a second, which a carrier may bill if the modem
 // is still on.
-//
-//reference:deployment Cellular links
 func TestAMeteredRelaysAgeIsTrueAndItsSilenceIsNoticedInAMinute(t *testing.T) {
 	w, pole := meteredInFastTrip(t, 3, 1)
 	for w.view(t).Relays[2].AgeMS > 200 {
@@ -110,8 +106,6 @@ func TestAMeteredRelaysAgeIsTrueAndItsSilenceIsNoticedInAMinute(t *testing.T) {
 }
 
 // A metered relay reports a person, or any change of group, at once. It repeats that until the leader has heard it.
-//
-//reference:deployment Cellular links
 func TestLostNewsFromAMeteredRelayIsRepeated(t *testing.T) {
 	for _, restarts := range []bool{false, true} {
 		w, pole := meteredInFastTrip(t, 3, 1)
@@ -143,8 +137,6 @@ func TestAnOrderReachesAMeteredRelayAsFastAsAnother(t *testing.T) {
 }
 
 // A transfer asks a metered relay afresh before it is permitted, as an order for a mode does before it finishes.
-//
-//reference:deployment Cellular links
 func TestNoSwitchClosesOnAMeteredGatewaysOldWord(t *testing.T) {
 	for _, fenced := range []bool{false, true} {
 		p := planWithTie()

@@ -89,8 +89,6 @@ func (l *thinLinks) run(d time.Duration) {
 }
 
 // A long snapshot, or a long answer for recovery, travels a few datagrams at a time, and takes at most half of a narrow link.
-//
-//reference:protocol Certificates and notices
 func TestAnAgentCatchesUpOnThinLinksAndDisturbsNobody(t *testing.T) {
 	away := func(w *world, id node.ID, do func()) {
 		w.members[id].cut = true

@@ -52,8 +52,6 @@ func TestRelaysThatStayHoldAnEpochOneHopAfterItIsCertified(t *testing.T) {
 // A relay that need not move gets a **notice** of the epoch, which needs no answer. In place of signatures it has a majority's
 // **vouchers**, which are far cheaper to check. Each is a short MAC on the epoch and the relay's group, under the secret that
 // one agent shares with that relay.
-//
-//reference:protocol Certificates and notices
 func TestANoticeNeedsAMajoritysVouchers(t *testing.T) {
 	w := newWorld(5)
 	head, leader, first, second := node.Relay(0, 0), w.leader, w.aliases["follower1"], w.aliases["follower2"]

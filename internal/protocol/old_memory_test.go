@@ -34,8 +34,6 @@ func (w *world) requireNoPerson(t *testing.T, want []plan.Group, story string) {
 
 // The leader tells a starting node where its relay was, and until which epoch. The log has that for a change that is open. A
 // memory that is older and says otherwise is set aside, and so is one that is a copy.
-//
-//reference:protocol People at relays
 func TestAnOldMemoryInventsNoPersonInAChangeThatWaitsForItsNode(t *testing.T) {
 	ends := map[string][]plan.Group{"normal": {1, 1, 1}, "fast-trip": {4, 4, 4}}
 	for _, meanwhile := range []string{"run 1s", "kill leader; start leader; run 8s", "kill a0.0 a0.1 a0.2; start a0.0 a0.1 a0.2; run 8s"} {

@@ -73,8 +73,6 @@ func permittedAndStuck(t *testing.T) *world {
 }
 
 // A hold also declines the request of a switch that has not closed, so the change of mode is reversed.
-//
-//reference:protocol Switches
 func TestAHoldRevokesAPermitAndReversesItsChange(t *testing.T) {
 	w := permittedAndStuck(t)
 	w.play(t, "order hold; run 500ms")
@@ -231,8 +229,6 @@ func TestForgottenChoicesUnderAClosedTieAreNotGuessedAt(t *testing.T) {
 //
 // A relay that a person has left on a leased group counts as taken back once that ends. One that is left on the group where the
 // zone had put it needs no order.
-//
-//reference:protocol People at relays
 func TestRelaysWhosePeoplesLeasesHaveEndedMoveInTheProvenOrder(t *testing.T) {
 	w := worldOf(chainWithModes(3))
 	w.play(t, "order fast-trip; run 200ms; panel-1 r0.0 r0.1 r0.2; run 100ms; hand-back r0.0 r0.1 r0.2")

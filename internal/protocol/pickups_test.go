@@ -24,8 +24,6 @@ func TestPickupsCostNoLease(t *testing.T) {
 
 // A pickup that holds up a move can outlast the old group's lease, even on a healthy network. The relay then falls back at
 // dropout. If it must slow down, and no lease fits the move, it goes by way of its default.
-//
-//reference:protocol Leases and sites
 func TestARelayIsNotSilentThroughAPickupThatMeetsItsMove(t *testing.T) {
 	for after := range time.Duration(12) {
 		w := newWorld(3)

@@ -56,8 +56,6 @@ func (w *world) commandsIn(t *testing.T, story string) (each []int) {
 
 // A quiet relay costs no more in a change that has stalled, in local control or while it cannot be read. In those last two, and while
 // it is picked up, the gap between its readings doubles until that is its `integrity_s`.
-//
-//reference:protocol Leases and sites
 func TestAQuietRelayIsReadOnlyAtItsPolls(t *testing.T) {
 	for _, story := range []string{"order fast-trip", "cut r0.2; order fast-trip", "order fast-trip; run 3s; panel-3 r0.0"} {
 		w := quietWorld(withASideStep())

@@ -25,8 +25,6 @@ func between(d datagram, agent node.ID, roles ...node.Role) bool {
 // A leader may reach its followers but not the field. The agents compare their links if answers have held its work up for about
 // 150 ms, or if a follower hears a site or an order that the leader does not. Each puts 48 questions to the relays and 48 to
 // the sites. That is repeated every 20 s while a fifth of either stay silent.
-//
-//reference:protocol Replacing a leader
 func TestALeaderMakesWayForAFollowerThatReachesTheField(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
 	for name, lost := range map[string]func(d datagram, leader node.ID) bool{
@@ -75,8 +73,6 @@ func TestALeaderMakesWayOnlyForTheFollowerThatDoesBetter(t *testing.T) {
 //
 // After about 5 s, a leader also makes way for a follower that more of the APIs reach, as when the link between two centres is
 // cut.
-//
-//reference:protocol Replacing a leader
 func TestALeaderStaysForAnAPIThatGivesOneOrderAndFallsSilent(t *testing.T) {
 	for _, silent := range []time.Duration{1900 * tick, 4 * time.Second, 7 * time.Second} {
 		// An earlier word of the leader may be lost, or cross the last repeat.
@@ -126,8 +122,6 @@ func TestAnHeirThatHasJustMadeWayItselfIsElected(t *testing.T) {
 
 // The leader makes way only if a follower gets more answers than chance explains. A majority is first told which followers
 // would do, and elects no other. The old leader leaves elections to them for 20 s.
-//
-//reference:protocol Replacing a leader
 func TestALeaderStaysWhereNoFollowerDoesBetter(t *testing.T) {
 	for name, lost := range map[string]func(d datagram) bool{
 		"the field is down": func(d datagram) bool { return d.to.Role() != node.RoleAgent },

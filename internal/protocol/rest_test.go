@@ -50,8 +50,6 @@ func (w *world) heardOf(m *driver) time.Duration {
 
 // A relay that needs no lease, and whose node shares a process, is polled only every 15 s. Its node reads it every second in a
 // mode and every 2 s in `normal`, and its process vouches for those readings.
-//
-//reference:protocol Replacing a leader
 func TestAnIdleRelayRestsOnItsProcessesBeat(t *testing.T) {
 	w, tail := resting(t)
 	before := tail.commands

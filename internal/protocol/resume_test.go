@@ -13,8 +13,6 @@ import (
 // Followers expect a word from the leader at once when they hear of work: an order, a site that wants to rise, or one that has
 // waited for two round trips and 10 ms. A site's alert carries its status, so a new leader's first epoch includes it. An
 // operator whose order is open is asked to repeat it at once.
-//
-//reference:protocol Replacing a leader
 func TestAnOrderThatMeetsADeathGoesOnAtTheElection(t *testing.T) {
 	inFastTrip := func(w *world) func() bool {
 		return func() bool { return slices.Equal(w.groups(), []plan.Group{4, 4, 4}) }

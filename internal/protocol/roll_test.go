@@ -149,8 +149,6 @@ func TestASwitchFollowsAnotherThoughItsZoneHearsOfThatLate(t *testing.T) {
 
 // At a switch with no device, telling an operator to close counts as a move. So every answer to an order needs the present
 // permits and a fresh roll call. So does a reading, until an order has been answered.
-//
-//reference:protocol Switches
 func TestALateRepeatOfAnOrderGetsNoLeaveToCloseOntoALockout(t *testing.T) {
 	for to, status := range map[plan.Position]plan.Status{plan.Home: {}, plan.Away: {Connected: true, Output: plan.FullOutput}} {
 		w := sharingALine(false)

@@ -125,8 +125,6 @@ func TestRecordedAndDamagedDatagramsChangeNothing(t *testing.T) {
 }
 
 // An order never waits. Neither does an epoch that moves a relay, unless one site starts over 100 of those in a second.
-//
-//reference:protocol Backpressure
 func TestAFloodingSiteStartsFewEpochs(t *testing.T) {
 	w := newWorld(3)
 	before := w.latest.Epoch

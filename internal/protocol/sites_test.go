@@ -83,8 +83,6 @@ func TestAHeldSiteCountsAtNameplateForPermits(t *testing.T) {
 
 // A site that is kept waiting for 2 s stops renewing its limit lease. Once that has lapsed, it counts at nameplate for as long
 // as its round trip is over 500 ms.
-//
-//reference:protocol Leases and sites
 func TestASlowSiteCostsGainOnce(t *testing.T) {
 	for _, each := range []time.Duration{700, 1200, 1600, 2000, 2500} {
 		w := newWorld(3)
@@ -109,8 +107,6 @@ func TestASiteWithAnyDelayAndJitterStopsMovingRelays(t *testing.T) {
 // A relay or a site that drops out for the third time in 20 s must be steady for 4 s before its zone counts on it again. After
 // five times, over two minutes or more, that is a minute, and then twice as long each time, up to an hour. Five minutes in use,
 // a new leader or a restart of the node starts the count afresh. So a bad link wears no relay out.
-//
-//reference:protocol Leases and sites
 func TestALinkThatKeepsDroppingOutStopsMovingRelays(t *testing.T) {
 	for id, gone := range map[node.ID]time.Duration{node.Relay(0, 2): 2 * time.Second, node.Site(0): 9 * time.Second} {
 		w := newWorld(3)
@@ -129,8 +125,6 @@ func TestALinkThatKeepsDroppingOutStopsMovingRelays(t *testing.T) {
 // The other relays' renewals set the pace, so it has never answered the newest grant.
 //
 // A relay whose next report shows that it missed a notice gets it again, and then the certificate.
-//
-//reference:protocol Certificates and notices
 func TestARelayOnARadioLinkIsToldAgainOfAnEpochThatItMissed(t *testing.T) {
 	for each := 300 * tick; each < 900*tick; each += 100 * tick {
 		w, far := newWorld(3), node.Relay(0, 0)

@@ -66,8 +66,6 @@ func TestASlowRelayIsSilentOnlyOnceItsNodeIsCutOff(t *testing.T) {
 
 // A relay keeps its lease while three readings or two writes fit in its timer T, and in what the lease has left after T and W. A slower one
 // stays on its default, and is leased again once it is quick.
-//
-//reference:devices Moving a relay
 func TestASlowRelayKeepsItsLeaseOrStaysOnItsDefault(t *testing.T) {
 	for distance, group := range map[time.Duration]plan.Group{40 * tick: 1, 120 * tick: 1, 200 * tick: 3, time.Second: 3} {
 		w := distantWorld(chain(3), distance)

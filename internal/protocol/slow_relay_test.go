@@ -40,8 +40,6 @@ func TestASlowRelaysSilenceIsNoticedAsSoonAsAnother(t *testing.T) {
 }
 
 // A node whose relay keeps it from answering says so, and is not taken for silent until three times W have passed.
-//
-//reference:devices Moving a relay
 func TestANodeThatWaitsForItsDeviceIsNotSilentUntilItsLinkIs(t *testing.T) {
 	w := slowWorld(t, 5*time.Second)
 	w.play(t, "writes-lost r0.2; order fast-trip; run 100ms")

@@ -34,8 +34,6 @@ func TestALeaderIsElectedThoughItsOnlyVoterTakesSixSecondsToStore(t *testing.T) 
 }
 
 // A campaign waits for disks however slow they are, and asks again for the votes that have grown old meanwhile.
-//
-//reference:protocol Replacing a leader
 func TestALeaderIsElectedOnAnyMixOfSlowDisks(t *testing.T) {
 	const quick, slow, slower = tick, 6 * time.Second, 13 * time.Second
 	for _, syncs := range [][]time.Duration{

@@ -115,8 +115,6 @@ func (w pairs) untilTakenOver(t *testing.T) {
 
 // A standby takes over once the node that serves has been silent for 2 s, and 5 s after the last right or the last election. It then waits for W.
 // Nothing fails back.
-//
-//reference:protocol Standbys
 func TestAStandbyTakesOverInMidChange(t *testing.T) {
 	const bound = 2 * time.Second
 	for _, loss := range []string{"kill r0.0 r0.1 r0.2", "cut r0.0 r0.1 r0.2", "kill r0.2"} {
@@ -215,8 +213,6 @@ func TestAPairedRelayThatHasMendedIsFoundOut(t *testing.T) {
 
 // After a takeover, a group that the zone had granted counts as the zone's. Any other is a person's, and so is one that the log has as theirs.
 // A release must be given again.
-//
-//reference:protocol Standbys
 func TestAPersonsChoiceOutlastsATakeover(t *testing.T) {
 	for name, story := range map[string]string{
 		"logged":            "panel-4 r0.2; run 100ms; hand-back r0.2; run 100ms; order fast-trip; run 100ms; kill r0.2",
@@ -235,8 +231,6 @@ func TestAPersonsChoiceOutlastsATakeover(t *testing.T) {
 }
 
 // A stint also ends once its relay has been out of reach for 10 s. If neither node can reach it, that wait doubles, up to 10 minutes.
-//
-//reference:protocol Standbys
 func TestARelayThatNeitherNodeReachesChangesHandsEverMoreSeldom(t *testing.T) {
 	w := withStandbys(t, 50*tick)
 	w.play(t, "run 4s; power-off r0.2; order hold") // a hold has it read
@@ -274,8 +268,6 @@ func TestAnIdleRelayIsTakenOverOnceItsOwnProcessFallsSilent(t *testing.T) {
 }
 
 // A node hangs up when it is told that it does not serve, or has heard no leader for 7 s.
-//
-//reference:protocol Standbys
 func TestANodeThatIsCutOffHangsUp(t *testing.T) {
 	w := withStandbys(t, 50*tick)
 	w.play(t, "cut r0.2 r0.2b; run 7s")

@@ -30,16 +30,12 @@ var (
 // The seeded search has no lockouts, so two switches of one feeder have a search of their own. No switch may close without an
 // order since its lockout, nor onto another's. At a quiet instant, no restart, pause or election may close a switch, clear an
 // alarm or lift a refusal. Run it with `go test ./internal/protocol -run SwitchesIn -switch.seed 1000 -switch.seeds 10000`.
-//
-//reference:testbed Switches
 func TestSwitchesInAnyOrder(t *testing.T) {
 	playYards(t, sweeptest.Size(*switchSeeds, 30), (*yard).act)
 }
 
 // A third as many seeds add people who come and go unseen, and the loss of a relay or of the agents' majority. No switch may
 // cut off load whose relays cannot move.
-//
-//reference:testbed Switches
 func TestSwitchesInRoughWeather(t *testing.T) {
 	playYards(t, sweeptest.Size(*switchSeeds/3, 10), (*yard).actRoughly)
 }

@@ -38,8 +38,6 @@ func TestALongAnswerThatIsOverDoesNotSlowTheNextElection(t *testing.T) {
 }
 
 // A leader that is sending a long answer warns its followers, who then wait the longest for it.
-//
-//reference:protocol Replacing a leader
 func TestALeaderThatIsSendingALongAnswerIsNotGivenUp(t *testing.T) {
 	w := newWorld(5) // of three, the one that is up to date could elect nobody
 	w.clerk(t, 0).fill()

@@ -24,8 +24,6 @@ func readyToClose(t *testing.T) *world {
 }
 
 // Switchgear that is open already has its order logged as used, and calls its roll, while the relays move.
-//
-//reference:protocol Switches
 func TestAClosingAsksNothingMoreOnceItsRelaysHaveMoved(t *testing.T) {
 	w := readyToClose(t)
 	w.play(t, "cut s1; dropout r0.1; run 100ms")
@@ -108,8 +106,6 @@ func (d distant) runUntil(most time.Duration, done func() bool) {
 
 // The first wave of a change of mode goes ahead of the leader's certificate only in a zone of three agents, and only if they
 // are over 30 ms apart, there and back.
-//
-//reference:protocol Changes of mode
 func TestAStepGoesAheadOnlyAmongThreeDistantAgents(t *testing.T) {
 	for _, c := range []struct {
 		agents int
@@ -132,8 +128,6 @@ func TestAStepGoesAheadOnlyAmongThreeDistantAgents(t *testing.T) {
 
 // Where agents are over 30 ms apart, an order for a mode, the full grant of a step, and all that a switch waits for are sent
 // twice.
-//
-//reference:protocol Changes of mode
 func TestOnSlowLinksAllThatASwitchWaitsForGoesTwice(t *testing.T) {
 	d := agentsApart(3, 20*tick)
 	d.lossy = boundary

@@ -21,6 +21,9 @@ func (s *source) marks() (map[place][][]string, error) {
 	rows := map[place][][]string{}
 	var problems []error
 	for _, name := range s.goFiles {
+		if strings.HasSuffix(name, "_test.go") {
+			continue
+		}
 		text, err := os.ReadFile(filepath.Join(s.root, name))
 		if bytes.Contains(text, []byte(directive)) {
 			err = addMarks(rows, name, text)

@@ -28,6 +28,7 @@ type Writer struct {
 	text     strings.Builder
 	depth    int
 	marks    map[place][][]string
+	notes    map[place]string
 	problems []error
 }
 
@@ -39,9 +40,10 @@ func Render(root string, pages []Page) (map[string]string, error) {
 		return nil, err
 	}
 	marks, err := source.marks()
-	problems, texts := []error{err}, map[string]string{}
+	notes, unread := source.notes()
+	problems, texts := []error{err, unread}, map[string]string{}
 	for _, p := range pages {
-		w := &Writer{source: source, page: p.Name, marks: marks}
+		w := &Writer{source: source, page: p.Name, marks: marks, notes: notes}
 		if _, taken := texts[p.Name]; taken {
 			w.Failf("is declared twice")
 		}
@@ -51,6 +53,9 @@ func Render(root string, pages []Page) (map[string]string, error) {
 	}
 	for _, left := range slices.SortedFunc(maps.Keys(marks), func(a, b place) int { return strings.Compare(a.page+a.section, b.page+b.section) }) {
 		problems = append(problems, fmt.Errorf("%s: there is no page %q with a section %q", marks[left][0][1], left.page, left.section))
+	}
+	for left := range notes {
+		problems = append(problems, fmt.Errorf("%s: there is no page %q with a section %q", left.notesFile(), left.page, left.section))
 	}
 	return texts, errors.Join(problems...)
 }
@@ -72,7 +77,7 @@ func Text(text string) Block {
 	}
 }
 
-// Section is a heading, its blocks, and then a table of the comments that are marked for it. Sections nest.
+// Section is a heading, its blocks, a table of the comments that are marked for it, and then its notes. Sections nest.
 func Section(heading string, blocks ...Block) Block {
 	return func(w *Writer) {
 		w.depth++
@@ -83,7 +88,9 @@ func Section(heading string, blocks ...Block) Block {
 		}
 		here := place{w.page, heading}
 		Table([]string{"Rule", "Source"}, w.marks[here])(w)
+		Text(w.notes[here])(w)
 		delete(w.marks, here)
+		delete(w.notes, here)
 		if w.text.Len() == start {
 			w.Failf("the section %q is empty", heading)
 		}

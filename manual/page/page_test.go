@@ -43,7 +43,7 @@ func render(t *testing.T, source string, blocks ...page.Block) (string, error) {
 
 func TestAPageShowsDeclarationsInAUsersWords(t *testing.T) {
 	text, err := render(t, "// Read is not shown.\n//\n// A file may\n// be empty.\n//\n//reference:files Edge cases\nfunc Read() {}\n"+
-		"// TestIt checks that a key may be left out.\n//reference:files Edge cases\nfunc TestIt() {}",
+		"// A key may be left out.\n//reference:files Edge cases\nfunc Omit() {}",
 		page.Keys("p.File", "toml", "-kinds"), page.Constants("Kind", "p.Kind"), page.Section("Edge cases"))
 	require.NoError(t, err)
 	require.Equal(t, `# Files
@@ -100,4 +100,15 @@ func TestASortedSectionIgnoresTheOrderOfDeclarations(t *testing.T) {
 	text, err := render(t, "// Step 2.\n//reference:files Steps\nfunc a() {}\n// Step 1.\n//reference:files Steps\nfunc b() {}", page.Sorted("Steps"))
 	require.NoError(t, err)
 	require.Regexp(t, `(?s)Step 1.*Step 2`, text)
+}
+
+func TestNotesEndTheirSectionAndATestsCommentIsNotTaken(t *testing.T) {
+	root := t.TempDir()
+	require.NoError(t, os.CopyFS(root, fstest.MapFS{
+		"internal/p/p_test.go":   {Data: []byte("package p\n// A test's rule.\n//reference:files Limits\nfunc TestIt() {}")},
+		"manual/notes/files.txt": {Data: []byte("## Limits\n\n- A line may have 64 KiB.\n\n## Gone\n\n- A fact.\n")},
+	}))
+	texts, err := page.Render(root, []page.Page{{Name: "files", Title: "Files", Blocks: []page.Block{page.Section("Limits")}}})
+	require.Equal(t, page.Notice+"# Files\n\n## Limits\n\n- A line may have 64 KiB.\n", texts["files"])
+	require.EqualError(t, err, `manual/notes/files.txt: there is no page "files" with a section "Gone"`)
 }

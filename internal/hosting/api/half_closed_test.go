@@ -38,8 +38,6 @@ func afterItsEnd(t *testing.T) (dial func() *net.TCPConn, passed <-chan bool) {
 }
 
 // A client may close its sending half and wait for the answer. Its order gets `late` if another about the same thing has come since its ticket.
-//
-//reference:requests Tickets
 func TestAClientThatHasStoppedSendingIsServedButOvertakesNoOrder(t *testing.T) {
 	dial, passed := afterItsEnd(t)
 	for _, isFirst := range []bool{true, false} {

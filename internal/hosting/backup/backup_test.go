@@ -92,8 +92,6 @@ func (r restored) backUp(t *testing.T) (string, *age.X25519Identity) {
 }
 
 // **A backup** has a key `version` in the archive's first file. So does `context/lost.json` in a restored record.
-//
-//reference:formats Stored
 func TestTheSampleOpensWithItsLogAndItsRecord(t *testing.T) {
 	r, taken := restoreSample(t)
 	var records []string
@@ -142,8 +140,6 @@ func TestARestoreReplacesEverySecret(t *testing.T) {
 }
 
 // A backup that is damaged or cut off is refused with status 2, and nothing is written.
-//
-//reference:deployment Backups
 func TestADamagedBackupIsRefusedAndLeavesNothing(t *testing.T) {
 	r, _ := restoreSample(t)
 	noise := make([]byte, 200<<10) // so that the file has several blocks, and some are unpacked before the damage shows
@@ -189,8 +185,6 @@ func TestAnArchiveThatNoBackupWroteIsRefused(t *testing.T) {
 }
 
 // An earlier backup of the same name stays until the new one is whole.
-//
-//reference:deployment Backups
 func TestABackupThatFailsLeavesTheLastOne(t *testing.T) {
 	r, _ := restoreSample(t)
 	file, key := r.backUp(t)

@@ -16,8 +16,6 @@ import (
 
 // `backup` refuses a `site` with a file missing or damaged that a restore would need. From such a backup of an earlier
 // version, `restore` gives out all the rest, names those files, and moves the damaged ones to `damaged`.
-//
-//reference:deployment Backups
 func TestNoFlawOfTheSiteCostsARestoreItsLog(t *testing.T) {
 	r, _ := restoreSample(t)
 	key, err := age.GenerateX25519Identity()

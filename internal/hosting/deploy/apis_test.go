@@ -59,8 +59,6 @@ func TestAnInventoryNamesAnyNumberOfAPIs(t *testing.T) {
 
 // To add or move an API, run `deploy` again, copy and reload everywhere, and then start it. On the other machines only
 // `api.peers` changes, and any API's own file. The firewall must let the APIs reach each other.
-//
-//reference:deployment Deploying
 func TestAddingOrMovingAnAPIChangesOneFileOnEachOtherMachine(t *testing.T) {
 	g, err := scenario.ReadGrid(example + "grid.toml")
 	require.NoError(t, err)
@@ -118,8 +116,6 @@ func TestAddingOrMovingAnAPIChangesOneFileOnEachOtherMachine(t *testing.T) {
 }
 
 // **A machine's `api.peers`** has a key `version`.
-//
-//reference:formats Stored
 func TestVersionOneOfTheListOfAPIsOpens(t *testing.T) {
 	dir, c := t.TempDir(), &nodeconfig.Config{APIs: nodeconfig.APIsFile}
 	require.NoError(t, c.JoinAPIs(dir), "a node runs without it")

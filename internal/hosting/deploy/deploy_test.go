@@ -73,8 +73,6 @@ func contents(t *testing.T, dir string) map[string]string {
 
 // Each machine gets only its own nodes' keys. A configuration has no secret except any password of its device, and then has
 // mode 0600 too.
-//
-//reference:security Keys
 func TestEachMachineGetsOnlyItsOwnKeys(t *testing.T) {
 	dir := t.TempDir()
 	d := write(t, dir)
@@ -175,8 +173,6 @@ func hold(t *testing.T, d *deploy.Deployment, id, peer node.ID) (h holding) {
 
 // Machines that are one step apart in a rotation still agree. Until the last step, each datagram to a node with two keys is
 // sent twice.
-//
-//reference:security Keys
 func TestMachinesOneStepApartAlwaysAgree(t *testing.T) {
 	dir := t.TempDir()
 	d, agent, relay := write(t, dir), node.Agent(0, 0), node.Relay(0, 0)
@@ -209,8 +205,6 @@ func TestMachinesOneStepApartAlwaysAgree(t *testing.T) {
 }
 
 // **An inventory, and `deployment.json`,** have a key `version`.
-//
-//reference:formats Stored
 func TestTheFirstFormatStillOpens(t *testing.T) {
 	d, err := deploy.Open("testdata")
 	require.NoError(t, err)
@@ -244,8 +238,6 @@ func requireAccepted(t *testing.T, d *deploy.Deployment, unit string) {
 // A transfer is withdrawn if the new plan refuses it or needs a mode for it, if its feeders get their first mode or lose their
 // last, or if it leaves no safe order. It must not be in force, and its node must then restart. One with switchgear is not
 // listed, since each step reads its position.
-//
-//reference:rollout What each step checks
 func TestAWithheldTransferIsWithdrawnFirst(t *testing.T) {
 	p := smallPlan()
 	require.Equal(t, deploy.StopAgents, deploy.Steps(p, p, planner.Route{}, nil)[0].Action)
@@ -253,8 +245,6 @@ func TestAWithheldTransferIsWithdrawnFirst(t *testing.T) {
 }
 
 // **A rollout's staged configurations** have a key `version`.
-//
-//reference:formats Stored
 func TestARolloutOfTheFirstFormatCanBeFinished(t *testing.T) {
 	dir := t.TempDir()
 	require.NoError(t, os.CopyFS(dir, os.DirFS("testdata/midway")))

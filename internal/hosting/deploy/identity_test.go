@@ -27,8 +27,6 @@ func identityOf(t *testing.T, d *deploy.Deployment) nodeconfig.Identity {
 
 // A deployment gets its identity from its first `deploy`, and keeps it through changes of plan and keys. Two installations of
 // one folder are the same deployment, so rehearse with a folder of its own.
-//
-//reference:deployment Data folders
 func TestADeploymentKeepsItsIdentityAndSharesItWithNoOther(t *testing.T) {
 	dir := t.TempDir()
 	d := write(t, dir)

@@ -12,8 +12,6 @@ import (
 const yardsHost, farmsHost = `host = "127.0.1.4"`, `host = "127.0.1.5"`
 
 // `deploy --firewall` gives `*` for the host and the port of a machine that dials out, since NAT may choose any.
-//
-//reference:deployment Cellular links
 func TestAMachineWithNoHostComesFromAnywhere(t *testing.T) {
 	cellular := []string{yardsHost, "metered = true", farmsHost, ""}
 	layout, err := lay(t, smallPlan(), cellular...)

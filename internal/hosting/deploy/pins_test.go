@@ -129,8 +129,6 @@ func (e *estate) unpin() {
 }
 
 // A node moves only if its machine is no longer listed or no longer runs its kind, or if `nodes` names it elsewhere.
-//
-//reference:deployment Deploying
 func TestOnlyTheNodesOfAMachineThatGoesEverMove(t *testing.T) {
 	for _, processes := range []inventory.Processes{inventory.PerMachine, inventory.PerNode} {
 		t.Run(string(processes), func(t *testing.T) { addAndRemoveMachines(t, processes) })
@@ -192,8 +190,6 @@ func TestMostOfAZonesAgentsNeverMoveAtOnce(t *testing.T) {
 }
 
 // An API stays on its machine, and keeps its name, unless the inventory names another machine for it.
-//
-//reference:deployment Deploying
 func TestTheAPIStaysUnlessItIsNamedElsewhere(t *testing.T) {
 	e, pin := &estate{t: t}, inventory.Pin{Machine: "m1", Port: 7000}
 	require.Equal(t, 1, e.inventory(append(machines(2, 1), "[api]\n")).PlaceAPIs(inventory.Pins{node.Operator(0): pin})[0].On)

@@ -15,8 +15,6 @@ import (
 )
 
 // **A list of revoked keys** has its version in its first line.
-//
-//reference:formats Stored
 func TestOlderKeysThatArePutBackAreNotIssued(t *testing.T) {
 	agent, relay := node.Agent(0, 0), node.Relay(0, 0)
 	for name, giveUp := range map[string]func(*deploy.Deployment) error{

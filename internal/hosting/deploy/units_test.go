@@ -12,8 +12,6 @@ import (
 
 // The unit gives `serve` a `GOMAXPROCS` of 1 for each 16 zones that the machine has agents or relays of, up to 32. It runs that many
 // event loops, or as many as it has cores. They share its port and its log. A reload does not change their number.
-//
-//reference:deployment Deploying
 func TestAMachineGetsProcessorsByItsZones(t *testing.T) {
 	unit := func(count int, id func(zone, index int) node.ID) string {
 		folder, nodes := t.TempDir(), make([]node.ID, count)
@@ -31,8 +29,6 @@ func TestAMachineGetsProcessorsByItsZones(t *testing.T) {
 }
 
 // A unit's only capability is `CAP_NET_BIND_SERVICE`, so an API may listen on port 443, and nodes on any UDP port.
-//
-//reference:deployment Deploying
 func TestEveryUnitMayBindALowPortAndNothingMore(t *testing.T) {
 	folder := t.TempDir()
 	require.NoError(t, writeUnits(folder, []node.ID{node.Operator(0), node.Agent(0, 0)}, true))

@@ -15,8 +15,6 @@ import (
 
 // **An agent's slot, and each of its sectors,** have a version in their headers. `state.outdated` has none, since the agent's
 // next write removes it. It is empty, or has a backup's time in RFC 3339.
-//
-//reference:formats Stored
 func TestStoredSample(t *testing.T) {
 	slot, err := hex.DecodeString("4552534c0d70dd17000000050000000100000000000000077374617465")
 	require.NoError(t, err)
@@ -28,8 +26,6 @@ func TestStoredSample(t *testing.T) {
 }
 
 // An agent locks its folder until it closes, so a second agent cannot start there.
-//
-//reference:deployment Data folders
 func TestCloseUnlocksThoughAChildSharesTheDescriptor(t *testing.T) {
 	dir := t.TempDir()
 	store, _, err := Open(dir)
@@ -61,8 +57,6 @@ func TestTornOrCorruptSlotGivesTheOther(t *testing.T) {
 }
 
 // An intact slot or log of a newer version stops an agent's start.
-//
-//reference:deployment Data folders
 func TestOtherVersionIsRefused(t *testing.T) {
 	slot := Encode(1, []byte("state"))
 	binary.BigEndian.PutUint32(slot[versionAt:], 2)
@@ -74,8 +68,6 @@ func TestOtherVersionIsRefused(t *testing.T) {
 // An agent's `state.0` and `state.1` are slots of 64 KiB, which it writes in turn and syncs. Each has a version, the write's
 // number, a CRC-32C and the whole state. At a start the agent takes the later intact one. With none, it catches up from the
 // others.
-//
-//reference:deployment Data folders
 func TestStoreAcrossRestarts(t *testing.T) {
 	dir := filepath.Join(t.TempDir(), "a0.0")
 	reopen := func(want []byte) *Store {

@@ -118,8 +118,6 @@ func TestALossOfPowerKeepsEveryConfirmedWrite(t *testing.T) {
 // Under `serve`, new states and facts go to `writes-*`, beside the nodes' folders, and reach a node's own slots within about
 // 10 s. A node that is stopped leaves its folder whole. After a kill it needs `writes-*` too. If that is missing, damaged or
 // old, an agent recovers from the others and raises `StateDamaged`.
-//
-//reference:deployment Data folders
 func TestAStoreKnowsWhenItsWriterHasLostAWrite(t *testing.T) {
 	// The file in use has a slot and a tail of three blocks, of which the second has the store's last blob.
 	change := func(edit func(file []byte) []byte) func(*process, map[string][]byte) error {

@@ -44,8 +44,6 @@ func fullBook() (book ledger.Book) {
 }
 
 // A slot cannot grow on a full disk. So an agent sets 1.5 MiB aside at its first write, unless the disk is nearly full by then.
-//
-//reference:deployment Data folders
 func TestEveryStateThatAZoneAdmitsFitsItsSlots(t *testing.T) {
 	book, dir := fullBook(), t.TempDir()
 	require.Greater(t, len(book), ledger.MostHolds+ledger.KeptPast+ledger.MostOrders)

@@ -43,8 +43,6 @@ func judged(t *testing.T, dir string, write bool) (doubted, damaged bool) {
 
 // A slot records its inode and the time of its write. If it is a copy, or was changed over 1 s later, it may be old and counts
 // as lost. `chown`, `chmod` and `tar --atime-preserve` do that too, if the agent is stopped.
-//
-//reference:deployment Data folders
 func TestASlotThatIsNotAsItWasWrittenIsDoubtedUntilTheNextWrite(t *testing.T) {
 	edit := func(change func([]byte) []byte) func(string) error {
 		return func(path string) error {
@@ -97,8 +95,6 @@ func TestAStoreThatWasNeverWrittenIsSound(t *testing.T) {
 // Each mix of the sectors of two writes is what a power cut may leave.
 //
 // Each sector of 512 bytes has a CRC too. So a write that a power cut tore is told from damage, and needs nobody's attention.
-//
-//reference:deployment Data folders
 func TestATornWriteIsNoDamageButAFlippedBitInItIs(t *testing.T) {
 	const sectors = 5
 	blob := func(fill byte) []byte { return bytes.Repeat([]byte{fill}, (sectors-1)*sectorData) }
@@ -183,8 +179,6 @@ func reopened(t *testing.T, dir string) (blob, doubt string) {
 
 // After each write, and every 2 s, an agent checks that no other program has removed or changed its slots. If one has, it
 // writes them anew.
-//
-//reference:deployment Data folders
 func TestARunningStoreWritesAnewWhatAnotherProgramHasTouched(t *testing.T) {
 	slot := func(dir string, i int) string { return filepath.Join(dir, SlotFile(i)) }
 	touches := map[string]func(dir string) error{

@@ -148,8 +148,6 @@ func TestAllWhoWaitShareOneFlush(t *testing.T) {
 }
 
 // If `writes-*` cannot be written, each node writes its own slots until it can. So does an agent whose state is over 32 KiB.
-//
-//reference:deployment Data folders
 func TestAFailedFlushFailsEveryWriteInIt(t *testing.T) {
 	inProcess(t, 3, func(p *process) {
 		p.onWritersSync(func() error { return syscall.ENOSPC })
@@ -221,8 +219,6 @@ func TestAWriterKeepsOneAccountForAFolderThatFailsOrIsEmptied(t *testing.T) {
 
 // **The states in a process's `writes-*`** are in slots too, with their version in the first byte. In a file of over 1 MiB that is 2,
 // and the size of the file follows it. A slot that points there has version 3.
-//
-//reference:formats Stored
 func TestSharedWritesAreStoredAsTheirSample(t *testing.T) {
 	const sample = "01010702010161026869"
 	want := entries{{ticket: 7, serial: 2, trust: trustCopied, name: []byte("a"), blob: []byte("hi")}}

@@ -79,8 +79,6 @@ func TestPlacementKeepsAgentsApartAndSharesSmall(t *testing.T) {
 // Unless `nodes` names them, the agents of a substation's zones go to the same machines, where they can share datagrams.
 // `deploy` learns the substations from `--grid`. With a process for each node, it spreads them instead, since those zones are
 // busy together.
-//
-//reference:deployment Deploying
 func TestASubstationsZonesShareTheirAgentsProcesses(t *testing.T) {
 	for _, count := range []int{3, 7, 120, 1000} {
 		inv, err := parse(t, "version = 1; processes = 'machine'; "+machines(count))

@@ -30,8 +30,6 @@ func rings(verifier *Verifier) map[node.ID]*Ring {
 // Each node has one secret of 32 random bytes, and knows only its peers' public keys. HKDF-SHA256 derives an X25519 key from
 // it, which gives each pair of nodes a secret that is bound to both names. An agent also derives an Ed25519 key, to sign
 // epochs.
-//
-//reference:security Keys
 func TestEachPairHasItsOwnSecret(t *testing.T) {
 	all := rings(NewVerifier(4))
 	there, ok := all[agent0].Shared(relay0)
@@ -50,8 +48,6 @@ func TestEachPairHasItsOwnSecret(t *testing.T) {
 
 // A process checks each signature once, and remembers it with its key and its text. A node accepts a remembered signature only
 // under a key that it trusts itself.
-//
-//reference:security Keys
 func TestRememberedSignatureVouchesForNothingElse(t *testing.T) {
 	verifier := NewVerifier(2)
 	all := rings(verifier)
@@ -86,8 +82,6 @@ func write(t *testing.T, text string, mode os.FileMode) string {
 }
 
 // **A key file** has its version in its first word.
-//
-//reference:formats Stored
 func TestStoredKeyKeepsItsMeaningAndNeverPrints(t *testing.T) {
 	key, err := Load(write(t, sampleFile, 0o600), agent0)
 	require.NoError(t, err)
@@ -107,8 +101,6 @@ func TestStoredKeyKeepsItsMeaningAndNeverPrints(t *testing.T) {
 
 // A key file has mode 0600, in a folder of mode 0700. A node refuses one that other users can read, or that belongs to another
 // node.
-//
-//reference:security Keys
 func TestLoadRefuses(t *testing.T) {
 	for cause, path := range map[string]string{
 		"mode 0644":      write(t, sampleFile, 0o644),

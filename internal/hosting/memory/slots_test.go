@@ -52,8 +52,6 @@ func TestAMemoryOfVersion1IsACopyInAnotherFolderThanItNames(t *testing.T) {
 
 // **The memory of a relay's or a site's node** is in slots like an agent's, and has a key `version`. Version 1 was
 // `facts.json`.
-//
-//reference:formats Stored
 func TestAMemoryOfVersion2IsStoredAsItsSample(t *testing.T) {
 	s := &Store{folder: filepath.Join(t.TempDir(), memoryPrefix), owner: "ours/r0.0"}
 	defer s.closeSlots()

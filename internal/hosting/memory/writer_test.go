@@ -103,8 +103,6 @@ func (m *machineDisk) leaveWaiting() *Store {
 }
 
 // A relay's or a site's node keeps a few facts in `memory-*`, and assumes the worst if they are lost.
-//
-//reference:deployment Data folders
 func TestConfirmedFactsAreFoundWhateverHappensToTheirProcess(t *testing.T) {
 	const relays = 3
 	m, random := newMachineDisk(t), rand.New(rand.NewPCG(1, 2))
@@ -160,8 +158,6 @@ func TestConfirmedFactsAreFoundWhateverHappensToTheirProcess(t *testing.T) {
 }
 
 // **The facts that a killed process of an earlier version left in `writer-*`** are read from there, until their node next writes.
-//
-//reference:formats Stored
 func TestFactsThatWaitInAnEarlierReleasesWriterAreFound(t *testing.T) {
 	const facts = "02016101620201ac0207" + "0900000000000000000000000000000000000000000000000000000000000000"
 	waiting, _ := hex.DecodeString("020901016d002a" + facts) // series 9 has these for "m", under ticket 7

@@ -40,8 +40,6 @@ const sampleConfig = `{"version":1,"node":"r0.1","plan":"ab","listen":"127.0.0.1
 "relay":{"agents":3,"default":6,"hold_ns":4900000000,"stagger_ns":0}}`
 
 // **A node's configuration** has a key `version`.
-//
-//reference:formats Stored
 func TestStoredConfiguration(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "r0.1.json")
 	load := func(old, replacement string) (*Config, error) {

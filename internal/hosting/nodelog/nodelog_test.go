@@ -17,8 +17,6 @@ import (
 
 // A process never waits for the reader of its log, and outlives it. Past 4,096 unread lines it drops them, and later logs how
 // many.
-//
-//reference:deployment Logs
 func TestALogThatNobodyReadsDropsLinesAndCountsThem(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		reader, writer := io.Pipe()
@@ -42,8 +40,6 @@ func TestALogThatNobodyReadsDropsLinesAndCountsThem(t *testing.T) {
 
 // Trouble with a peer is at `ERROR`. `a datagram cannot be sent` comes every 10 s, with a count. The others are `peer refused`,
 // `peer not found` and `revoked key refused`.
-//
-//reference:deployment Logs
 func TestDatagramsThatNeverLeaveAreLoggedAndCounted(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var text bytes.Buffer

@@ -20,8 +20,6 @@ const contextSample = `{"version":1,"signers":{"agents":3,"keys":[{"node":"a4.0"
 `
 
 // **A record's `context/known.json`** has a key `version`.
-//
-//reference:formats Stored
 func TestAStoredContextOpensAndADamagedOneIsWrittenAnew(t *testing.T) {
 	key := keys.FromSeed(node.Agent(4, 0), [32]byte{1}).Public()
 	s := Settings{Dir: t.TempDir(), Plan: "ab", Planned: &plan.Zone{

@@ -90,8 +90,6 @@ func TestOnlyAWholeFastTripIsAchieved(t *testing.T) {
 
 // A point is online while the zone's leader has just vouched for it. It is marked as communication lost, with its last value or
 // 0, if the feeder is stale or has yet to find its mode. `stale` itself stays online.
-//
-//reference:scada Quality and events
 func TestAnOldReadingIsNotServedAsGood(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		o, _ := opened(t, feeder("A", 0, plan.FastTrip, plan.FastTrip))
@@ -103,8 +101,6 @@ func TestAnOldReadingIsNotServedAsGood(t *testing.T) {
 }
 
 // A new feeder gets the next points, with no restart. Those of a removed feeder have no flags, and are never used again.
-//
-//reference:scada Quality and events
 func TestNoPointShiftsAsFeedersGoAndCome(t *testing.T) {
 	b := feeder("B", 1, plan.FastTrip, plan.FastTrip)
 	o, s := opened(t, feeder("A", 0, plan.Normal, plan.Normal), b)
@@ -123,8 +119,6 @@ func TestNoPointShiftsAsFeedersGoAndCome(t *testing.T) {
 
 // Status 0 means that the zone's log has the order. Status 18, downstream fail, to a select means that the feeder is stale. To
 // an operate, it means that the zone has not confirmed the order in 4 s. It may yet follow it, so watch `ordered`.
-//
-//reference:scada Controls
 func TestAControlSucceedsOnlyOnceItsZoneHasLoggedIt(t *testing.T) {
 	zones := func(outcomes ...reply.Ordered) error {
 		return &reply.Refusal{Code: reply.NotFinished, Zones: outcomes}
@@ -151,8 +145,6 @@ func TestAControlSucceedsOnlyOnceItsZoneHasLoggedIt(t *testing.T) {
 }
 
 // The outstation refuses the shared tokens. It does not start without TLS or `--allow`, even on loopback, and you can give both.
-//
-//reference:scada Device profile
 func TestASharedTokenOrAnOpenDoorIsRefused(t *testing.T) {
 	_, err := Open(t.Context(), new(scripted), plan.FastTrip, nil)
 	require.ErrorContains(t, err, "shared")
@@ -198,8 +190,6 @@ func call(t *testing.T, from, address string) net.Conn {
 
 // Any number of masters may connect, over TCP or TLS, each with its own events and selection. They are told apart by IP
 // address, and a new connection ends the last from the same one.
-//
-//reference:scada Device profile
 func TestOnlyAllowedMastersAreAnsweredEachOnItsLastConnection(t *testing.T) {
 	hosts := hosttest.Subnet(t)
 	address := serving(t, Options{Allow: []string{hosts + "2", hosts + "3"}})

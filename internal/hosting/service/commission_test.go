@@ -15,8 +15,6 @@ import (
 // While the relay is on other modes' groups, Ctrl-C is ignored, and its own default is noted in a `.commissioning` file in the data
 // folder. If that cannot be written, the note lies beside the folder, or else beside the configuration. The next test refuses to
 // take another mode's group for the relay's own.
-//
-//reference:devices Commissioning and the pass
 func TestANoteOfARelaysDefaultLastsUntilItIsBack(t *testing.T) {
 	n := noteOf(&nodeconfig.Config{Node: node.Relay(0, 0), Dir: t.TempDir(), Data: filepath.Join(t.TempDir(), "missing")}, slog.New(slog.DiscardHandler))
 	for _, c := range []struct {

@@ -13,8 +13,6 @@ import (
 )
 
 // **An agent's `members.json`** has a key `version`.
-//
-//reference:formats Stored
 func TestAStoredListOfMembersAllowsOnlyVacanciesAndNewcomers(t *testing.T) {
 	dir := t.TempDir()
 	require.NoError(t, os.WriteFile(filepath.Join(dir, record.MembersFile), []byte(`{"version":1,"names":{"a0.0":"F1","r0.0":"head","r0.1":"spur"}}`), 0o600))

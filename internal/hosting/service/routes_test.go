@@ -30,14 +30,10 @@ func openEnd(t *testing.T, id node.ID, machine, stored string) *Node {
 }
 
 // **An agent's or an API's `routes-NODE.json`** has a key `version`.
-//
-//reference:formats Stored
 const firstRoutes = `{"version": 1, "peers": {"r0.0": {"dials_from": "pole", "address": "127.0.0.9:4000"}}}`
 
 // Agents and APIs keep the addresses of nodes that dial out in `routes-NODE.json`, so that they need not wait for a knock after
 // a restart. The file can be removed.
-//
-//reference:deployment Cellular links
 func TestAStoredRouteCountsOnlyForTheMachineThatWasFoundThere(t *testing.T) {
 	agent := node.Agent(0, 0)
 	found := map[node.ID]route{node.Relay(0, 0): {"pole", netip.MustParseAddrPort("127.0.0.9:4000")}}
@@ -50,8 +46,6 @@ func TestAStoredRouteCountsOnlyForTheMachineThatWasFoundThere(t *testing.T) {
 
 // A node's secrets depend on the name of the machine that it dials from, so one that is left running on its old machine is cut
 // off. If a new computer keeps the name, stop the old one or revoke its keys. Otherwise its peers follow each in turn.
-//
-//reference:deployment Cellular links
 func TestANodeThatIsLeftOnItsOldMachineSharesNoSecret(t *testing.T) {
 	agent, relay := node.Agent(0, 0), node.Relay(0, 0)
 	want, known := openEnd(t, agent, "new", firstRoutes).Setup.Keys.Shared(relay)

@@ -193,8 +193,6 @@ func TestAnAgentThatPanicsGivesUpItsFolder(t *testing.T) {
 
 // A node that fails, or cannot start, logs why and starts again. It first waits 0.25 s, and twice as long after each further
 // failure, up to 10 s.
-//
-//reference:deployment Processes and reloads
 func TestANodeThatCannotStartIsTriedEverMoreSlowly(t *testing.T) {
 	inYard(t, func(t *testing.T, y *yard) {
 		var mended atomic.Bool
@@ -220,8 +218,6 @@ func TestANodeThatCannotStartIsTriedEverMoreSlowly(t *testing.T) {
 }
 
 // A node's neighbours run on while its device or its files hang.
-//
-//reference:deployment Processes and reloads
 func TestNodesWhoseDisksHangDelayNoNeighbour(t *testing.T) {
 	inYard(t, func(t *testing.T, y *yard) {
 		answers := make(chan struct{})
@@ -262,8 +258,6 @@ func TestAHungGoroutineDelaysTheNextLifeButNoStop(t *testing.T) {
 
 // `serve` refuses to start a second agent of one zone, since one failure would then stop both. It never loads an API's key or
 // tokens.
-//
-//reference:deployment Processes and reloads
 func TestWhoMayNotShareAProcess(t *testing.T) {
 	inYard(t, func(t *testing.T, y *yard) {
 		for _, id := range []node.ID{node.Agent(0, 0), node.Agent(1, 1), node.Operator(0)} {
@@ -282,8 +276,6 @@ func TestWhoMayNotShareAProcess(t *testing.T) {
 
 // A reload restarts only the nodes whose plan, address or device has changed. The others keep their leases. Without systemd,
 // give `epochrelay-node reload SOCKET`, or send SIGHUP.
-//
-//reference:deployment Processes and reloads
 func TestAReloadRestartsOnlyTheNodesThatNeedIt(t *testing.T) {
 	inYard(t, func(t *testing.T, y *yard) {
 		require.NoError(t, y.Reload())
@@ -330,8 +322,6 @@ func TestAReloadRestartsOnlyTheNodesThatNeedIt(t *testing.T) {
 }
 
 // **`SOCKET.stopped`,** which lists the nodes that are stopped, has a key `version`.
-//
-//reference:formats Stored
 func TestAStoppedNodeStaysStoppedThroughReloadsAndRestartsOfItsProcess(t *testing.T) {
 	inYard(t, func(t *testing.T, y *yard) {
 		require.NoError(t, y.Reload())
@@ -353,8 +343,6 @@ func TestAStoppedNodeStaysStoppedThroughReloadsAndRestartsOfItsProcess(t *testin
 }
 
 // If the whole process hangs for 10 s, systemd's watchdog restarts it.
-//
-//reference:deployment Processes and reloads
 func TestThePulseEndsWhileTheLoopHangs(t *testing.T) {
 	inYard(t, func(t *testing.T, y *yard) {
 		var beats atomic.Int64

@@ -12,8 +12,6 @@ import (
 )
 
 // **A node's `plans-NODE.json`** has a key `version`.
-//
-//reference:formats Stored
 func TestTheFirstVersionOfANodesPlansIsRead(t *testing.T) {
 	data := t.TempDir()
 	require.NoError(t, os.WriteFile(filepath.Join(data, "plans.json"), []byte(`{"version": 1, "newest": {"ours": {"turn": 2, "plan": "b"}}}`), 0o600))

@@ -14,8 +14,6 @@ import (
 const sample = "testdata/version1.json"
 
 // **`users.json`** has a key `version`.
-//
-//reference:formats Stored
 func TestTheKeptListOpensAndASpoiledOneIsRefused(t *testing.T) {
 	people, err := users.Load(sample)
 	require.NoError(t, err)
@@ -32,8 +30,6 @@ func TestTheKeptListOpensAndASpoiledOneIsRefused(t *testing.T) {
 }
 
 // A pattern in `--zones` takes in feeders that are added later. One that fits no feeder now is refused.
-//
-//reference:security Tokens
 func TestOnlyAStarIsSpecialInAPattern(t *testing.T) {
 	for _, pattern := range []string{"*", "N*", "*]", "N*/*]", "N1/[a]"} {
 		require.True(t, users.Matches(pattern, "N1/[a]"), pattern)
@@ -45,8 +41,6 @@ func TestOnlyAStarIsSpecialInAPattern(t *testing.T) {
 
 // A name that comes with the shared token is recorded like `shared token: Ada` if it could pass for a person's. So once Ada is
 // added, she ends what she gave earlier as `Ada` with its id and `--anyones`.
-//
-//reference:security Tokens
 func TestNoUncheckedNamePassesForAPersons(t *testing.T) {
 	people := users.List{{Name: "ada"}}
 	for _, by := range []string{"ada", "Ada", "a\u200bda", "user:ada", "user:bob", "User : ada", "\u200buser:ada", "us\u0435r:ada", "user：ada", "\u202eada:resu", "Bob, user:ada"} {

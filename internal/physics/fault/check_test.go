@@ -92,8 +92,6 @@ func TestWhatWouldGiveWrongCurrentsIsRefused(t *testing.T) {
 }
 
 // A network may have at most 1,000 loops, and a bus 5,000 neighbours. More would take minutes to solve.
-//
-//reference:grid What is refused
 func TestANetworkTooTangledToSolveIsRefusedAtOnce(t *testing.T) {
 	g := edited(t, plainPath)
 	for bus := range 60 {

@@ -89,8 +89,6 @@ func TestAnOutageWeakensTheSource(t *testing.T) {
 
 // A machine or a type-3 wind farm is a voltage behind its subtransient impedance, in the negative sequence too. That voltage is the
 // one at its bus with no sites running, plus the drop that its output causes in the machine.
-//
-//reference:faults Method
 func TestAMachineFeedsInParallelAndBackwards(t *testing.T) {
 	const machineZ, gridZ = 0.2i * 12.47 * 12.47 / 5, sourceZ1 + 3*perKmZ1
 	s := solverFor(radial(machine()), running(0))
@@ -131,8 +129,6 @@ func TestInfeedCountsInTheLeastFaultsToo(t *testing.T) {
 }
 
 // An inverter gives nothing without a source or a machine to follow. A three-phase one gives positive-sequence current only.
-//
-//reference:faults Inverters
 func TestASiteThatIsOffOrIslandedGivesNothing(t *testing.T) {
 	for _, site := range []grid.Site{inverter(), machine()} {
 		s := solverFor(radial(site), running(1))
@@ -169,8 +165,6 @@ func behind(windings ...grid.Winding) *fault.Solver {
 
 // The network is solved phase by phase, so unbalanced lines and any transformer connection are exact. Results are the symmetrical
 // currents at inception, with no DC offset and no decay.
-//
-//reference:faults Method
 func TestTransformerConnections(t *testing.T) {
 	const (
 		ratio    = 12.47 / 0.48

@@ -77,8 +77,6 @@ func (n *netlist) addSites(state fault.State, r *fault.Result, idle map[string]c
 
 // All ten types of fault are compared with ngspice, with and without sites and in a transfer. Run `go test ./internal/physics/fault
 // -run Ngspice -v`, which skips if ngspice is absent.
-//
-//reference:faults Accuracy
 func TestAgreesWithNgspice(t *testing.T) {
 	g, err := grid.ReadFile("../grid/testdata/v1.toml")
 	require.NoError(t, err)

@@ -151,8 +151,6 @@ func TestLinearPiecesAddUpToTheSolution(t *testing.T) {
 
 // An inverter that follows its output gives `min(limit_pu, output / voltage)` times its rated current, at the voltage during the
 // fault. The angle is that of its voltage before the fault, or the opposite when it is charging.
-//
-//reference:faults Inverters
 func TestInvertersHoldTheirPowerUpToTheirLimit(t *testing.T) {
 	eachCase(t, 3000, func(g *grid.Grid, s *fault.Solver, state fault.State, f fault.Fault) {
 		r := s.Solve(f)

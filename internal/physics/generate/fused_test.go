@@ -12,8 +12,6 @@ import (
 
 // Each lateral leaves the trunk through a fuse, which counts among `relays`, and has no spur. Two in three are single-phase. Sites
 // are on the trunk only.
-//
-//reference:generated The fused utility
 func TestEachLateralOfTheFusedUtilityHasALink(t *testing.T) {
 	for _, relays := range []int{3, 4, 40, 60} {
 		const feeders = 12

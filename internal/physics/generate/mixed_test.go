@@ -49,8 +49,6 @@ func TestEveryMixedShapeIsValidAndAtMostFourDeep(t *testing.T) {
 
 // 30% of feeders have fire risk. 5% can run whole as an island, on a battery of twice their peak load at the head or the tail. That
 // is limited to 1.2 pu, has a grounding bank of 0.6 pu, and stands by while the feeder is on the grid.
-//
-//reference:generated The mixed utility
 func TestTheMixedUtilityHasItsShares(t *testing.T) {
 	g := larkspur(t, mixed)
 	require.Equal(t, 30, count(g.Feeders, func(f grid.Feeder) bool { return f.Rural }))
@@ -70,8 +68,6 @@ func TestTheMixedUtilityHasItsShares(t *testing.T) {
 }
 
 // A quarter of the feeders are rural: a 20 km trunk, 3.5 kA at the head, and 2 MW. They come last, on substations of their own.
-//
-//reference:generated The mixed utility
 func TestARuralFeederIsLongWeakAndLight(t *testing.T) {
 	g := larkspur(t, mixed)
 	for _, part := range g.Parts() {
@@ -105,8 +101,6 @@ func TestARuralFeederIsLongWeakAndLight(t *testing.T) {
 
 // Each share is met to the nearest whole feeder, so a small grid may have no island. A scenario's `fire_risk`, `islands` and
 // `machines` each replace a share, and change nothing else.
-//
-//reference:generated The mixed utility
 func TestReplacingAShareChangesNothingElse(t *testing.T) {
 	usual := larkspur(t, mixed)
 	g := larkspur(t, func(s *generate.Shape) { s.Mixed, s.FireRisk, s.Islands = true, new(1.0), new(0.0) })

@@ -21,8 +21,6 @@ func sample(t *testing.T) *grid.Grid {
 }
 
 // **A grid, and a file of relay types,** have a key `version`.
-//
-//reference:formats Stored
 func TestVersion1IsStillRead(t *testing.T) {
 	g := sample(t)
 	require.Equal(t, grid.Relay{

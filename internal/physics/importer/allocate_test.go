@@ -13,8 +13,6 @@ import (
 // `AllocateLoads` scales each load that is given by `xfkVA` or `kWh` until its `EnergyMeter` reads its `PeakCurrent`, in
 // `NumAllocIterations` rounds, on the circuit as it then stands. Regulators settle and sites give their stated power, but no
 // `CapControl` acts. It counts as one `Solve`. On two small circuits, each load is within 1% of the engine's.
-//
-//reference:opendss Loads
 func TestLoadsAreAllocatedAsTheEngineDoes(t *testing.T) {
 	for name, want := range map[string][]float64{"allocate-loads": {2216, 739}, "nested-meters": {300, 641.38, 680.72, 515.94, 367.55, 817.03, 176}} {
 		g, _ := read(t, "testdata/ordinary/"+name+".dss", Options{})
@@ -28,8 +26,6 @@ func TestLoadsAreAllocatedAsTheEngineDoes(t *testing.T) {
 
 // `AllocateLoads` with a `Sensor` or a `ZoneList` is refused, as are commands that rework the circuit, such as `Reduce`. Run them in
 // OpenDSS, and import what `Save Circuit` writes.
-//
-//reference:opendss What is refused
 func TestAnAllocationThatCannotBeRepeatedIsRefused(t *testing.T) {
 	for script, want := range map[string]string{"": "no energy meter", "new energymeter.m line.head\nnew sensor.s element=line.tail": "sensor.s"} {
 		_, _, err := Read(save(t, "m.dss", hamlet+"new load.l bus1=b xfkva=100\n"+script+"\nallocateloads"), Options{})
@@ -40,8 +36,6 @@ func TestAnAllocationThatCannotBeRepeatedIsRefused(t *testing.T) {
 // A single-phase unit whose series winding leads from its shunt winding to a spare node of the same bus is read as a regulator, in
 // wye or in open delta. Its tap may be zero or negative. Whatever is on the spare nodes moves to the bus `NAME.boosted`.
 // Boosters in closed delta or in cascade on one bus are refused.
-//
-//reference:opendss The network
 func TestBoostersAreRegulators(t *testing.T) {
 	requireAmps(t, "testdata/ordinary/booster-regulator.dss", "f", fault.AG, 849)
 	g, _ := read(t, "testdata/ordinary/boosters-in-wye.dss", Options{FixedTaps: true})

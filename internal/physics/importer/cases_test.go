@@ -21,8 +21,6 @@ var keepSettings = Options{Supplied: draft.Supplied{KeepSettings: true}}
 //
 // As in OpenDSS, order matters, and each command ends by working out the values that depend on others. After `New Circuit.c
 // mvasc3=200`, an `Edit Vsource.source r0=0.5 x0=2` keeps the 200 MVA.
-//
-//reference:opendss The language
 func TestCurrentsThatDependOnOrderAndState(t *testing.T) {
 	for _, c := range []struct {
 		file, bus, note       string
@@ -62,8 +60,6 @@ func TestGroundSettingsDoNotVanish(t *testing.T) {
 
 // A line that is open at one end is still live. It keeps its name, and the open point is a switch, `NAME.switch`. A disabled line is
 // open at both ends. An open winding leaves its bank's others in service.
-//
-//reference:opendss The network
 func TestLineOpenAtOneEndIsLive(t *testing.T) {
 	g, _ := read(t, cases+"half-open.dss", Options{})
 	ring := slices.IndexFunc(g.Lines, func(l grid.Line) bool { return l.Name == "ring" })
@@ -86,8 +82,6 @@ func TestLinesBehindAStepDownGetRelays(t *testing.T) {
 }
 
 // A relay's `Delay` replaces its curves, while a recloser's or a fuse's adds to them. `Breakertime` is the breaker's time.
-//
-//reference:opendss Protective devices
 func TestDelayReplacesARelaysCurve(t *testing.T) {
 	g, _ := read(t, cases+"definite-delay.dss", keepSettings)
 	fixed := relaysByName(g)["r"].Fixed
@@ -100,8 +94,6 @@ func TestDelayReplacesARelaysCurve(t *testing.T) {
 
 // Kept settings have no sense of direction. Every shot is kept, with an instantaneous stage on the first alone. Fast shots must wait
 // for fuses, unless `--fuses save` says that they are meant to open first.
-//
-//reference:opendss Protective devices
 func TestRecloserKeepsItsFastShots(t *testing.T) {
 	g, _ := read(t, cases+"recloser-curves.dss", keepSettings)
 	r2 := relaysByName(g)["r2"]
@@ -137,8 +129,6 @@ func TestListsGiveDirectionTypesAndTies(t *testing.T) {
 }
 
 // A `WindGen` becomes type-3 wind, behind `Xthev` or else `--machine-reactance`.
-//
-//reference:opendss Sites
 func TestTypeThreeWindAndGridFormingBatteries(t *testing.T) {
 	g, _ := read(t, cases+"type-3.dss", Options{})
 	require.Equal(t, []any{grid.Wind, 6000.0, 0.2}, []any{g.Sites[0].Kind, g.Sites[0].KVA, g.Sites[0].XPU})

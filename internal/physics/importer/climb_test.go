@@ -45,10 +45,6 @@ func savedChain(t *testing.T) string {
 	return path
 }
 
-// Step 4. Relays move to where faults fall out of reach, with 3 to 5 in series. Failing that, single moves are tried round the worst
-// gap. This is skipped with `--relays`, `--max-depth` or `--max-relays`.
-//
-//reference:import Fitting
 func TestRelaysAreMovedUntilThePlannerSucceeds(t *testing.T) {
 	g, _, err := importer.Read(savedChain(t), importer.Options{Planner: narrowPlanner{191, 196}})
 	require.NoError(t, err)
@@ -76,8 +72,6 @@ func (p *costlyPlanner) Try(g *grid.Grid, _ bool) (bool, []importer.Gap) {
 // The search is limited by counted work, so its result is the same on any machine. If that runs out, or the grid is too large, it
 // gives up speed, reach and backups together, with a note. It tries eight sets of limits, takes the highest that has a plan, and
 // wins back what backups and wires it can. Such a grid may give up more than it must.
-//
-//reference:import Fitting
 func TestASearchThatWouldTakeTooLongConcedesWhatItMustButNoLimitOfTheUsers(t *testing.T) {
 	planner := new(costlyPlanner)
 	g, notes, err := importer.Read(savedChain(t), importer.Options{Planner: planner})

@@ -25,8 +25,6 @@ func savedExport(t *testing.T, pairs ...string) string {
 }
 
 // A small feeder with each kind of equipment must give the currents of its OpenDSS twin, to 0.01%.
-//
-//reference:cyme Validation
 func TestACYMEExportHasTheCurrentsOfItsTwin(t *testing.T) {
 	g, _ := read(t, savedExport(t), Options{})
 	twin, _ := read(t, "testdata/cyme/twin.dss", Options{})
@@ -59,8 +57,6 @@ func TestACYMEExportIsTheSameHoweverItIsSaved(t *testing.T) {
 
 // These are refused: imperial units, a source's impedance per unit, a line by phase whose spacing gives only mean distances, a load
 // in amps, a negative load, and a source that is not a grounded wye.
-//
-//reference:cyme What is refused
 func TestWhatACYMEExportCannotMeanIsRefusedWithItsPlace(t *testing.T) {
 	for want, pairs := range map[string][]string{
 		`network.txt: .*SI units`:                                                                {"[SI]", "[IMPERIAL]"},

@@ -10,8 +10,6 @@ import (
 
 // `--source-mva` replaces the model's three-phase short-circuit power. It keeps what the model's Z0 has above its Z1, such as an
 // earthing resistor. With neither, an OpenDSS source has 2,000 MVA.
-//
-//reference:import Missing data
 func TestAnotherStrengthLeavesAnExternalGridsEarthing(t *testing.T) {
 	net := smallNet()
 	net["ext_grid"][0] = cells{"bus": 0, "s_sc_max_mva": 1000, "s_sc_min_mva": 500, "x0x_max": 1, "r0x0_max": 40, "r0x0_min": 30}

@@ -36,8 +36,6 @@ func stored(t *testing.T, g *grid.Grid) *grid.Grid {
 
 // Of the network, these keys are kept: `unprotected`, `withstand_ka`, `outage_r_factor`, `switched`, a transformer's `link` and
 // `service`, and a load's `start_kva`, `start_s`, `customers` and `profile`.
-//
-//reference:import Edits that are kept
 func TestEachEditOutlastsNewImports(t *testing.T) {
 	model := save(t, "m.dss", editable)
 	const head, tail, spur, stub, tie = 0, 1, 2, 3, 5
@@ -112,8 +110,6 @@ func TestWhatWasNotEditedFollowsTheModel(t *testing.T) {
 
 // A value that you have not touched follows the model. One that you have set, changed or taken out stays so, until the model, a list
 // or a flag states another value than it did.
-//
-//reference:import Edits that are kept
 func TestAValueThatIsStatedAnewReplacesAnEdit(t *testing.T) {
 	model := save(t, "m.dss", editable)
 	earlier, _ := read(t, model, Options{})
@@ -126,8 +122,6 @@ func TestAValueThatIsStatedAnewReplacesAnEdit(t *testing.T) {
 
 // A grid with no `[imported]` keeps only what no import could have chosen. That excludes fault resistances, time limits, links,
 // ratios and relays' places.
-//
-//reference:import Edits that are kept
 func TestAGridWithNoMarksKeepsWhatNoImportWouldChoose(t *testing.T) {
 	model := save(t, "m.dss", editable)
 	earlier, _ := read(t, model, Options{})

@@ -56,8 +56,6 @@ func engineAnswers(t *testing.T, paths []string) string {
 // Small circuits have their properties set, edited and reordered at random. Two faults at every bus must match the engine's to 0.01%
 // and 0.1 A, with loads as impedances, and sites and controls off. The answers for 630 scripts are recorded. They leave out cables,
 // which `everything.dss` has, and sites' currents, settled taps and devices' operate times.
-//
-//reference:opendss Validation
 func TestGeneratedScriptsAgreeWithTheEngine(t *testing.T) {
 	folder, answers := t.TempDir(), recordedAnswers
 	var paths []string

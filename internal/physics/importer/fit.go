@@ -199,6 +199,11 @@ func (f *fitter) allowance() int {
 }
 
 // search looks for relays that have a plan within the present limits.
+//
+// Step 4. Relays move to where faults fall out of reach, with 3 to 5 in series. Failing that, single moves are tried round the worst
+// gap. This is skipped with `--relays`, `--max-depth` or `--max-relays`.
+//
+//reference:import Fitting
 func (f *fitter) search(first []grid.Relay, thorough bool) bool {
 	if f.isSpent() {
 		return false

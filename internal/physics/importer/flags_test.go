@@ -11,8 +11,6 @@ import (
 
 // `--line-z0z1` gives an OpenDSS line of two or more phases the `r0` or `x0` that it lacks. Without the flag it has OpenDSS's
 // defaults, whatever its `r1` and `x1`, and the note says if R0 is then below R1.
-//
-//reference:import Missing data
 func TestTheFlagGivesALineOnlyTheZeroSequenceThatItLacks(t *testing.T) {
 	const ends = " bus1=f bus2=e length=5 "
 	for lacking, stated := range map[string]string{

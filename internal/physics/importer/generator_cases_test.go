@@ -33,8 +33,6 @@ func TestAGeneratorCountsAsEachSolutionHadIt(t *testing.T) {
 }
 
 // A site counts at its largest rating in any `Solve`, with its least ohms and its highest current limit.
-//
-//reference:opendss Sites
 func TestASiteFeedsAFaultAsInItsStrongestSolution(t *testing.T) {
 	const machine = "new generator.g bus1=f kw=100 kva=500 "
 	for script, want := range map[string]struct{ kva, xPU, limitPU float64 }{
@@ -55,8 +53,6 @@ func TestASiteFeedsAFaultAsInItsStrongestSolution(t *testing.T) {
 
 // A load or a site counts if any `Solve` had it connected. It has the bus and the connection that the script ends with, and an
 // earlier one is named in `left_out`. All other equipment is as the script leaves it.
-//
-//reference:opendss Loads
 func TestWhatOnlyAnEarlierSolutionHadIsNamed(t *testing.T) {
 	for script, want := range map[string]string{
 		"new generator.g bus1=f kw=400;solve;edit generator.g model=7": "the model that an earlier Solve gave generator.g",

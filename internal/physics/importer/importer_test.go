@@ -153,8 +153,6 @@ func TestProposalsKeepTheirBounds(t *testing.T) {
 }
 
 // A tree of more than 60 relays is cut into several feeders. For that, 16 fuses count as one relay.
-//
-//reference:import The list of relays
 func TestLargeFeedersAreCutIntoZones(t *testing.T) {
 	g, _ := read(t, save(t, "comb.dss", comb(150, true)), Options{})
 	require.Greater(t, len(g.Relays), 150)

@@ -60,8 +60,6 @@ func TestAnyGeneratorWithNegativePowerIsALoad(t *testing.T) {
 }
 
 // A site's rating is `sn_mva`, or its scaled output at its peak if that is more.
-//
-//reference:pandapower What is read
 func TestASiteIsAsLargeAsItsScaledOutput(t *testing.T) {
 	g, _ := read(t, models+"scaled-up-sgen.json", Options{})
 	require.InDelta(t, 6000, g.Sites[0].KVA, 0)
@@ -102,8 +100,6 @@ func TestAnAutotransformersTapChangesOneCoil(t *testing.T) {
 
 // A `Generator` of any model but 7 becomes a machine behind `Xdpp`, or `Xdp` if only that is given. One in wye is grounded solidly
 // on node 0, and otherwise through what lies between its star point and ground.
-//
-//reference:opendss Sites
 func TestAMachineIsGroundedThroughItsNeutralImpedance(t *testing.T) {
 	const file = "machine-neutral-reactor.dss"
 	groundAmps := func(path string) float64 {
@@ -126,8 +122,6 @@ func TestAMachineIsGroundedThroughItsNeutralImpedance(t *testing.T) {
 
 // Unless `--relays` replaces it, a device is refused if it measures one current and opens another, as across a bank, a load or a
 // source.
-//
-//reference:opendss What is refused
 func TestARelayThatMeasuresAcrossABankIsRefused(t *testing.T) {
 	for _, options := range []Options{keepSettings, {}} {
 		_, _, err := Read(models+"relay-across-bank.dss", options)
@@ -159,8 +153,6 @@ func TestAListsRowReplacesEveryLegOfASite(t *testing.T) {
 
 // A row replaces the model's site of the same name, with all of its phases. The name may have OpenDSS's class, as in
 // `PVSystem.barn`.
-//
-//reference:import The list of sites
 func TestAListedSiteMayHaveItsClass(t *testing.T) {
 	g, _ := read(t, models+"two-leg-site.dss", Options{SiteList: edited(t, "two-leg-site.csv", "barn", "PVSystem.barn")})
 	require.Len(t, g.Sites, 1)
@@ -277,8 +269,6 @@ func TestALoadThatMayBeDispatchedBelowZeroIsASiteToo(t *testing.T) {
 }
 
 // A generator or PV system with a negative `kvar` or `pf` is a load as well, for what it absorbs.
-//
-//reference:opendss Sites
 func TestWhatASiteIsSetToAbsorbIsALoad(t *testing.T) {
 	for site, kvar := range map[string]float64{
 		"generator.g kw=1000 kva=4000 kvar=-3000": 3000, "pvsystem.g kva=1000 pmpp=1000 pf=-0.8": 600, "pvsystem.g kva=1000 pmpp=1000 pf=0.8": 0,

@@ -23,8 +23,6 @@ const stiff = "new circuit.c basekv=12.47 bus1=s z1=[0 1] z0=[0 1]\n"
 // Scripts are read in any letter case, with abbreviations, values by position, `~` and `more`, both kinds of comment, `like`,
 // `edit`, `batchedit`, `enable`, `disable`, `open`, `close`, `reset`, `var` and inline arithmetic. Redirects resolve in any case,
 // and with either slash.
-//
-//reference:opendss The language
 func TestSpellingsOfOneLineGiveOneCurrent(t *testing.T) {
 	volts := 12470 / math.Sqrt(3)
 	for _, text := range []string{
@@ -74,8 +72,6 @@ func TestLoadsGrowWithTheYears(t *testing.T) {
 }
 
 // A model's own sites count at `nameplate`, and its inverters give reactive support, since nothing says otherwise.
-//
-//reference:import The list of sites
 func TestGeneratorsBecomeSites(t *testing.T) {
 	g, _ := read(t, save(t, "m.dss", stiff+`new generator.hydro bus1=s kw=1000 xdpp=0.15
 		new generator.inverter bus1=s kva=300 model=7 conn=delta
@@ -115,8 +111,6 @@ func TestRelaySettings(t *testing.T) {
 
 // Unless `--relays` replaces it, a fuse with no `RatedCurrent` is refused. With `--keep-settings`, so are a device that is left with
 // OpenDSS's pickup of 1 A, an element with no curve for some shot, and any relay type but `current`.
-//
-//reference:opendss What is refused
 func TestDevicesThatCannotBeKeptAreErrorsUnlessReplaced(t *testing.T) {
 	for text, want := range map[string]string{
 		"relay.r line.a phasecurve=very_inv":                          "it has no phasetrip",
@@ -141,8 +135,6 @@ func TestDevicesThatCannotBeKeptAreErrorsUnlessReplaced(t *testing.T) {
 
 // A device at the far end of its line protects only what lies beyond. It gets a switch of its own, as does one on a transformer. One
 // that measures beyond its breaker is placed where it measures.
-//
-//reference:opendss Protective devices
 func TestDevicesSitWhereTheModelPutsThem(t *testing.T) {
 	g, _ := read(t, save(t, "m.dss", stiff+`new line.a s a
 		new line.b a b
@@ -163,8 +155,6 @@ func TestDevicesSitWhereTheModelPutsThem(t *testing.T) {
 
 // For OpenDSS, `--inverter-limit` is 1.2 and `--machine-reactance` 0.2 unless given. Wherever a default sets an impedance or a
 // rating, a note says so.
-//
-//reference:import Missing data
 func TestDefaultsThatBearOnCurrentsAreNoted(t *testing.T) {
 	for text, want := range map[string]string{
 		"new line.l s e r1=0.3 x1=0.4":                                      "no r0 and x0, so OpenDSS's defaults give their zero sequence (supply --line-z0z1): line.l",
@@ -205,8 +195,6 @@ func TestRegulatorControls(t *testing.T) {
 
 // These are errors: a source that is not three-phase or has its own Z2, user-written models, positive-sequence models, and one open
 // conductor of several. So is a source or a solution at another frequency than the circuit's.
-//
-//reference:opendss What is refused
 func TestWhatIsNotUnderstoodIsAnErrorWithItsLine(t *testing.T) {
 	for text, want := range map[string]string{
 		"frobnicate":                                    "is not an OpenDSS command",
@@ -255,8 +243,6 @@ func TestWhatIsNotUnderstoodIsAnErrorWithItsLine(t *testing.T) {
 }
 
 // A model may hold 64 MiB, 10,000 files and 2 million assignments in all. A file counts each time that it is read.
-//
-//reference:opendss The language
 func TestInputThatMultipliesItselfIsRefused(t *testing.T) {
 	folder := t.TempDir()
 	for i := range 40 {

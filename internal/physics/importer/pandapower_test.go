@@ -90,8 +90,6 @@ func TestVectorGroupsAndTaps(t *testing.T) {
 
 // In a pandapower file, a missing source strength, zero sequence, vector group, inverter limit or machine reactance is an error that
 // names the flag to give.
-//
-//reference:import Missing data
 func TestMissingDataIsNamedWithItsFlag(t *testing.T) {
 	net := smallNet()
 	delete(net["ext_grid"][0], "s_sc_max_mva")
@@ -135,8 +133,6 @@ func TestSwitches(t *testing.T) {
 // These are errors: extended wards, DC and FACTS elements, phase shifts that are no multiple of 30 degrees, and taps that follow a
 // spline. So are values that contradict each other, such as a rated voltage 30% off its bus's, a clock number that is not
 // `shift_degree`, or an open switch at no end of its line.
-//
-//reference:pandapower What is refused
 func TestPandapowerErrors(t *testing.T) {
 	for want, change := range map[string]func(tables){
 		"table xward, index 0: this kind of element changes fault currents": func(n tables) { n["xward"] = []cells{{"bus": 1}} },

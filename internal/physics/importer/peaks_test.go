@@ -34,8 +34,6 @@ func withSeries(t *testing.T, script string) string {
 // A load's peak is the most that it draws, as given or at any point of its `daily`, `yearly` or `duty` shape. A shape may be in
 // multipliers or in kW, normalised, and in any of OpenDSS's files. All loads are taken to peak together, so a feeder of single
 // houses is proven for several times what it carries.
-//
-//reference:opendss Loads
 func TestALoadIsTakenAtItsPeak(t *testing.T) {
 	const load = ";new load.f bus1=f kw=100 kvar=10 "
 	for script, want := range map[string]complex128{
@@ -73,8 +71,6 @@ func TestALoadIsTakenAtItsPeak(t *testing.T) {
 
 // A shape that is not defined is refused, and so is a growth shape if any solution or the end has a `Year`. So are a site's power
 // above five times its rating, and a negative load whose shape makes it draw too.
-//
-//reference:opendss What is refused
 func TestAPeakThatCannotBeKnownIsRefused(t *testing.T) {
 	for script, want := range map[string]string{
 		"new load.f bus1=f kw=1 daily=typo":                                                    "m.dss:3: load.f: daily=typo: no loadshape",
@@ -143,8 +139,6 @@ func TestPandapowerPeaks(t *testing.T) {
 // Where a model says what its wires are, each conductor gets a `withstand_ka`. Models do not name the metal, so it follows from the
 // resistance, and is the lower of copper's and aluminium's. ACSR stands about a third more, so put the maker's figure in the grid
 // where you have it.
-//
-//reference:import Fault resistance and damage
 func TestConductorsThatAreNamedHaveAWithstand(t *testing.T) {
 	// Data sheets give 17.4 kA for 185 mm2 of aluminium in XLPE, and 70 mm2 of bare aluminium stands about 9.
 	for want, line := range map[float64]cells{
@@ -174,8 +168,6 @@ func TestARegulatorInReverseFlow(t *testing.T) {
 
 // SimBench's `profiles` are read. One that goes above 1 multiplies its element, and one that goes below zero reverses it. A
 // single-phase load with one gets a `profile` of its own.
-//
-//reference:pandapower What is read
 func TestAProfileCountsWithItsSignAndItsHours(t *testing.T) {
 	frame := saved(t, "DataFrame", cells{"columns": []string{"both", "low_pload", "lead_qload"}, "index": []int{0, 1}, "data": [][]float64{{1, 1, 1}, {-0.5, 0.3, -1}}})
 	profiles, err := json.Marshal(cells{"load": frame})

@@ -53,8 +53,6 @@ func totals(g *grid.Grid) (kw, kvar, kva float64) {
 
 // A `ConstControl` with a `DFData` takes a load's or a site's power, its `scaling` or a limit of its dispatch to both extremes of
 // the series. `profile_name` and `scale_factor` may each have one value, or one for each element.
-//
-//reference:pandapower What is read
 func TestATimeSeriesCountsInEveryFormThatPandapowerWrites(t *testing.T) {
 	array := func(values ...any) cells { return cells{"_class": "array", "_object": values} }
 	both, free := []int{0, 1}, cells{"controllable": true}
@@ -85,8 +83,6 @@ func TestATimeSeriesCountsInEveryFormThatPandapowerWrites(t *testing.T) {
 
 // Any other series, and one with a point that is no number, is named in `left_out`. Other controllers get a note: as in pandapower's
 // own fault study, taps stay as the file has them.
-//
-//reference:pandapower What is read
 func TestATimeSeriesThatIsNotWhollyFollowedIsNamed(t *testing.T) {
 	for name, c := range map[string]struct{ element, control cells }{
 		"a limit with no dispatch":   {nil, cells{"variable": "max_p_mw"}},
@@ -117,8 +113,6 @@ func pathWith(t *testing.T, net tables, entries cells) string {
 
 // The heaviest of SimBench's `loadcases` is `max_load`. A profile that the net lacks, and a case's factor on anything but load and
 // output, are named in `left_out`.
-//
-//reference:pandapower What is read
 func TestProfilesAndLoadCasesThatAreNotFollowedAreNamed(t *testing.T) {
 	net := smallNet()
 	net["load"] = []cells{{"bus": 2, "p_mw": 1, "profile": "H0"}, {"bus": 2, "q_mvar": 0.1}}
@@ -139,8 +133,6 @@ func TestProfilesAndLoadCasesThatAreNotFollowedAreNamed(t *testing.T) {
 }
 
 // If a series, a profile, a dispatch or a load case takes any load below 0.3 of its peak, the least such share is `min_load`.
-//
-//reference:pandapower What is read
 func TestTheLeastLoadOfAModelLowersMinLoad(t *testing.T) {
 	const load = "new load.f bus1=f kw=100 kvar=10 "
 	for script, want := range map[string]float64{

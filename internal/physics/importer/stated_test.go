@@ -19,8 +19,6 @@ func scripted(t *testing.T, script string, supplied draft.Supplied) *grid.Grid {
 }
 
 // Only the flags for the source replace what a model states.
-//
-//reference:import Missing data
 func TestAFlagForMissingDataReplacesNothingThatIsStated(t *testing.T) {
 	sites := scripted(t, "new pvsystem.a bus1=f kva=100 limitcurrent=yes vminpu=0.5;new pvsystem.b bus1=f kva=100", draft.Supplied{InverterLimitPU: 1.1}).Sites
 	require.Equal(t, []float64{2, 1.1}, []float64{sites[0].LimitPU, sites[1].LimitPU}, "its own limit")
@@ -55,8 +53,6 @@ func TestAShapesFileIsFoundInTheScriptsFolderOfThatMoment(t *testing.T) {
 }
 
 // Each `Solve` counts, with the loads and shapes as they then stood, and so does the script's end.
-//
-//reference:opendss Loads
 func TestALoadCountsAtTheMostThatAnySolutionHad(t *testing.T) {
 	for script, want := range map[string]complex128{
 		"solve;edit load.f kw=100 kvar=10;solve":                               400 + 40i,
@@ -139,8 +135,6 @@ func TestAnExemptLoadWithAShapeLeavesTheOthersAtAnyLoadMultButOne(t *testing.T) 
 }
 
 // If a load goes below zero, by its shape or in an earlier `Solve`, its export is named in `left_out`.
-//
-//reference:opendss Loads
 func TestALoadThatWasASourceInAnEarlierSolutionIsNamed(t *testing.T) {
 	for script, loads := range map[string]int{"edit load.f kw=100": 1, "disable load.f": 0} {
 		g := scripted(t, "new load.f bus1=f kw=-400;solve;"+script, draft.Supplied{})
@@ -150,8 +144,6 @@ func TestALoadThatWasASourceInAnEarlierSolutionIsNamed(t *testing.T) {
 }
 
 // A load whose kvar changes sign gets another load, for its peak the other way.
-//
-//reference:opendss Loads
 func TestKvarThatChangesSignHasAPeakEachWay(t *testing.T) {
 	for _, script := range []string{
 		"new loadshape.s npts=3 mult=(1 1 1) qmult=(1 0 -0.9);new load.f bus1=f kw=10 kvar=-1200 daily=s",
@@ -164,8 +156,6 @@ func TestKvarThatChangesSignHasAPeakEachWay(t *testing.T) {
 }
 
 // `faults` on a model takes loads as OpenDSS's fault study does: as the script leaves them, without shapes.
-//
-//reference:opendss Loads
 func TestAFaultStudyHasTheLoadsThatTheScriptEndsWith(t *testing.T) {
 	path := withSeries(t, "new load.a bus1=f kw=400;new load.b bus1=f kw=400;solve;disable load.a;edit load.b kw=100;solve")
 	g, _ := read(t, path, Options{CurrentsOnly: true})
@@ -233,8 +223,6 @@ func TestWhatDoesNotFollowLoadMultPartsFromTheLoadsThatDo(t *testing.T) {
 }
 
 // `max_load` covers a `Solve` at a higher `LoadMult` or `Year` than the script ends with, and any `LDCurve`.
-//
-//reference:opendss Loads
 func TestEveryLevelThatAModeOfSolutionSetsIsCovered(t *testing.T) {
 	const first = "new loadshape.high npts=2 mult=(1 3);new loadshape.low npts=2 mult=(1 0.5);new load.f bus1=f kw=400;"
 	for script, want := range map[string]float64{
@@ -254,8 +242,6 @@ func TestEveryLevelThatAModeOfSolutionSetsIsCovered(t *testing.T) {
 }
 
 // The first `daily` shape stays the yearly one until `yearly` is given.
-//
-//reference:opendss Loads
 func TestALoadsFirstDailyShapeStaysItsYearlyOne(t *testing.T) {
 	const first = "new loadshape.high npts=2 mult=(1 3);new loadshape.low npts=2 mult=(1 0.5);new load.f bus1=f kw=400 daily=high;edit load.f "
 	for script, want := range map[string]float64{"daily=low": 1200, "daily=none": 1200, "daily=low yearly=low": 400, "yearly=none daily=low": 400} {
@@ -265,8 +251,6 @@ func TestALoadsFirstDailyShapeStaysItsYearlyOne(t *testing.T) {
 
 // `--source-mva` replaces both strengths of an `ext_grid`, but keeps a weaker `s_sc_min_mva` that stands alone. With that flag,
 // `x0x` may be the network's or a neutral reactor's, so the outage case takes the larger Z0 of the two.
-//
-//reference:pandapower What is read
 func TestASuppliedStrengthKeepsAWeakerOutageCase(t *testing.T) {
 	net := smallNet()
 	delete(net["ext_grid"][0], "s_sc_max_mva")

@@ -11,8 +11,6 @@ import (
 
 // A `CapControl` makes its capacitor `switched`, with the steps that are out as a second shunt that is `open`. One on a capacitor in
 // series is named as left out.
-//
-//reference:opendss The network
 func TestAControlMakesEveryStepOfItsCapacitorSwitched(t *testing.T) {
 	with := func(more string) *grid.Grid {
 		g, _ := read(t, save(t, "steps.dss", comb(2, false)+"new capacitor.c bus1=t2 kvar=900 numsteps=3 states=(1 0 0)\n"+more), Options{})

@@ -34,8 +34,6 @@ new load.shop bus1=b kw=many`)
 
 // When several models are joined, each keeps its own source, and lists use the names with their prefixes. The grid has one set of
 // limits, which suits them all.
-//
-//reference:import Errors and notes
 func TestJoinedModelsKeepTheirCurrentsAndTakeOneList(t *testing.T) {
 	small := save(t, "hamlet.dss", hamlet)
 	g, _, err := ReadAll([]string{small, "east=" + village, "west=" + village}, Options{RelayList: save(t, "r.csv", "relay,line\nCB,Hamlet.Head\n")})
@@ -64,8 +62,6 @@ func TestANewImportKeepsTheUsersKeysOrNamesThem(t *testing.T) {
 
 // Some models give each service transformer as a line at the feeder's voltage. `--services` lists those, in a column `line`. They
 // and all that they feed become `unprotected`, and no relay is graded against their links.
-//
-//reference:import Services and transfers
 func TestAListedServiceAndWhatItFeedsNeedNoRelay(t *testing.T) {
 	model := save(t, "m.dss", hamlet+"new line.drop bus1=b bus2=c linecode=oh length=9 units=km\nnew load.l bus1=a kw=900")
 	g, notes := read(t, model, Options{ServiceList: save(t, "s.csv", "Line\nTail\n")})
@@ -77,8 +73,6 @@ func TestAListedServiceAndWhatItFeedsNeedNoRelay(t *testing.T) {
 
 // A `Load` with negative power, or an `Isource`, becomes an inverter rated at the most that it gives, with a note. An `Isource`'s
 // angle is not read, so any power that it draws is named as left out.
-//
-//reference:opendss Sites
 func TestNegativeLoadsAndCurrentSourcesAreInverters(t *testing.T) {
 	g, notes := read(t, save(t, "m.dss", hamlet+`new loadshape.sun npts=2 mult=(0 2)
 new load.roof bus1=a kw=-40 kvar=30 daily=sun
@@ -90,8 +84,6 @@ new isource.barn bus1=b.2 phases=1 amps=10 angle=-120 daily=sun`), Options{})
 
 // A shape with no points, or whose file is missing, is named in `left_out`, and its loads keep their stated power. If that shape is
 // in kW, a missing file is an error.
-//
-//reference:opendss Loads
 func TestAMissingShapeFileIsNamedUnlessItHoldsThePower(t *testing.T) {
 	const model = hamlet + "new loadshape.s npts=24 useactual=no mult=(file=D:/gone.csv)\nnew load.l bus1=b kw=70 daily=s"
 	g, notes := read(t, save(t, "m.dss", model), Options{})

@@ -169,8 +169,6 @@ func (w *wiring) groundFault(t *testing.T, phases ...int) (amps [3]float64) {
 
 // Regulators that are given by their coils are wired at random, and solved coil by coil in ngspice. Each is refused, or gives the
 // same fault currents to 0.1%. None in wye or open delta is refused for leaving by separate jumpers or lines.
-//
-//reference:opendss Validation
 func TestEveryWiringOfARegulatorIsReadRightlyOrRefused(t *testing.T) {
 	if _, err := exec.LookPath("ngspice"); err != nil {
 		t.Skip("ngspice is not installed")

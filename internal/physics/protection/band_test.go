@@ -48,8 +48,6 @@ func TestATableIsStraightOnLogLogPaper(t *testing.T) {
 
 // Where it is not known from which multiple a curve is flat, a proof takes the slowest case for a primary and the fastest for a
 // backup. At 50 times pickup, `iec-ei` with a `tms` of 1 takes 0.20 s if it is flat from 20, and 0.03 s if from 50.
-//
-//reference:grid Settings
 func TestAnUnknownFlatPointIsABand(t *testing.T) {
 	e := protection.Element{Curve: protection.IECExtreme, PickupA: 100, TMS: 1, FlatAt: 20, FlatUpTo: 50}
 	fastest, middle, slowest := e.Fastest(), e.Within(2.0/3), e.Slowest()
@@ -59,8 +57,6 @@ func TestAnUnknownFlatPointIsABand(t *testing.T) {
 
 // A fuse operates somewhere between minimum melt and total clearing. A 25K link melts from 50 A, and in 0.1 s at 350 A. Between
 // those it follows constant I²t. It has cleared by 20% more current, plus 0.8 of a 60 Hz cycle (13.3 ms) of arcing.
-//
-//reference:grid Fuses
 func TestALinkIsABand(t *testing.T) {
 	for name, meltA := range map[protection.Link]float64{"25K": 350, "65t": 1650, "100K": 1520, "200T": 6250} {
 		e := link(t, name)
@@ -120,8 +116,6 @@ func TestARecloserUsesItsFastShotsFirst(t *testing.T) {
 }
 
 // A disk runs back over seconds, and a fuse cools slowly, so a recloser's shots add up in them.
-//
-//reference:grid Settings
 func TestADiskAndAFuseRememberAnEarlierShot(t *testing.T) {
 	left := func(e protection.Element, openS float64) float64 {
 		var timer protection.Timer

@@ -18,8 +18,6 @@ func listIn(t *testing.T, text string) ([]string, error) {
 
 // In a list of feeders, a heading such as `Feeder ID` will do. Titles above the heading, other columns, empty rows and repeats
 // are passed over.
-//
-//reference:operations Standing orders
 func TestAListIsReadAsPeopleSaveIt(t *testing.T) {
 	for _, text := range []string{
 		"F1\nOak Hill 2",

@@ -32,8 +32,6 @@ func currents(path string) (map[string]float64, error) {
 
 // Columns may be in any order, case or spacing, so `CT Ratio` is `ct_ratio`. Fields may be parted by commas, semicolons, tabs or
 // bars. Title rows, empty rows, any line ends, a byte-order mark and decimal commas are accepted.
-//
-//reference:import CSV files
 func TestSpellingsGiveTheSameTable(t *testing.T) {
 	for name, text := range map[string]string{
 		"plain":         "relay,fault_a\na,1.125\nb,20.5\n",
@@ -81,8 +79,6 @@ func TestErrorsNameThePlaceAndCause(t *testing.T) {
 }
 
 // CSV may have 2 million rows, 10 million cells, and 64 KiB in a line.
-//
-//reference:files Limits on inputs
 func TestOversizedFileIsRefusedUnread(t *testing.T) {
 	path := saved(t, "")
 	require.NoError(t, os.Truncate(path, files.MaxBytes+1))
@@ -119,8 +115,6 @@ func TestWholeKilowattsBesideTimesAreNoDecimals(t *testing.T) {
 
 // In CSV that epochrelay writes, a name that a spreadsheet would run as a formula has an apostrophe before it. So has such a name
 // after a semicolon, a tab or a line break.
-//
-//reference:import CSV files
 func TestNamesStayTextAndComeBack(t *testing.T) {
 	var out strings.Builder
 	writer := NewWriter(&out, "relay", "fault_a")

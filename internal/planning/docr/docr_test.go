@@ -129,8 +129,6 @@ func bruteForce(p *Problem, plugs []float64) float64 {
 }
 
 // Small meshes are checked against a simplex solution of every choice of plugs.
-//
-//reference:optimise Method
 func TestAgreesWithSimplexOverEveryChoiceOfPlugs(t *testing.T) {
 	branched, infeasible := 0, 0
 	for seed := range sweeptest.Size[uint64](60, 14) {

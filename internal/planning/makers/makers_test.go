@@ -67,8 +67,6 @@ func (m maker) differences(r plan.Relay, name, text string) []makers.Difference 
 
 // A value that the relay needs, and that the template does not name, is listed under the plan's name, and must be found like any
 // other. What the plan does not use is listed as off only if the template names it.
-//
-//reference:settings What is exported
 func TestValuesAreInTheMakersUnitsAndNoneIsDropped(t *testing.T) {
 	text := using(t, "sel-351r").export(leased())
 	for _, row := range []string{
@@ -81,8 +79,6 @@ func TestValuesAreInTheMakersUnitsAndNoneIsDropped(t *testing.T) {
 
 // A value differs if its first nine digits do, or if it is empty or missing. One that is found twice must be right twice. A relay
 // that is missing, or that the plan lacks, is a difference too.
-//
-//reference:settings What is compared
 func TestAnyOneValueThatIsChangedOrMissingIsTheOneDifference(t *testing.T) {
 	for _, m := range []maker{using(t), using(t, "sel-351r"), using(t, "sel-651r")} {
 		rows := strings.SplitAfter(m.export(leased()), "\n")
@@ -128,8 +124,6 @@ func TestWhateverTheStampDigestsIsComparedBothWays(t *testing.T) {
 
 // A relay's own listing is saved as `RELAY.txt`. It has `NAME = VALUE` or `NAME := VALUE`, several to a line, or `NAME,"VALUE"`. A
 // line such as `Group 2`, `[2]` or `[S2]` starts a group.
-//
-//reference:settings What is compared
 func TestARelaysOwnListingIsRead(t *testing.T) {
 	const listing = "=>SHO 1\r\n\x02Group 1\r\nRID =MILL ROAD   CTR = 1000.0\r\n51P1P = OFF  51G1P = off  51P2P = OFF\r\n51G2P := 0.120  51G2C = C2  51G2TD= 0.20\r\n" +
 		"51G2RS= N 51G2CT= 0.00 51G2MR= 0.00\r\n50P2P = OFF 50G2P = OFF\r\n[1]\r\n79OI1,\"0.00\"\x1c\r\n79OI2=0 79OI3=0 79OI4=0\r\n"
@@ -142,8 +136,6 @@ func TestARelaysOwnListingIsRead(t *testing.T) {
 }
 
 // **A template of settings** has a key `version`. The samples are the templates that ship.
-//
-//reference:formats Stored
 func TestATemplateIsRefusedForWhatItCannotMean(t *testing.T) {
 	for keys, cause := range map[string]string{
 		`value = "phase.pickup"`:                          "has no value",
@@ -165,8 +157,6 @@ func TestATemplateIsRefusedForWhatItCannotMean(t *testing.T) {
 }
 
 // A group's value must be found under its group.
-//
-//reference:settings What is compared
 func TestAGroupsValueThatIsFoundInNoGroupIsADifference(t *testing.T) {
 	m := using(t, "sel-351r")
 	differences := m.differences(leased(), "a.csv", m.export(leased())+"F,R1,,51P2TD,9,,\n")

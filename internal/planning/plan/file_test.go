@@ -23,8 +23,6 @@ func load(t *testing.T) *plan.Plan {
 }
 
 // **A plan** has its version in its header.
-//
-//reference:formats Stored
 func TestAStoredPlanKeepsItsDigest(t *testing.T) {
 	p, path := load(t), filepath.Join(t.TempDir(), plan.FileName)
 	require.NoError(t, p.Seal())

@@ -238,8 +238,6 @@ func TestThereIsAPlanWhereverVerifyCanProveOne(t *testing.T) {
 // On feeders of 3 to 5 relays whose type has few settings, an exhaustive search finds the tightest time limits that any settings
 // meet. `plan` must then find a plan at 1, 1.1 and 1.5 times those limits. That is a test, and no theorem: `go test
 // ./internal/planning/planner -run '^$' -bench Completeness -benchtime 1x -timeout 0`.
-//
-//reference:planning How groups are chosen
 func BenchmarkCompleteness(b *testing.B) {
 	for name, seeds := range map[string]uint64{"curves": 150, "stages": 40} {
 		b.Run(name, func(b *testing.B) {

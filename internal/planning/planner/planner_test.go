@@ -114,8 +114,6 @@ func differs(lower, upper *protection.Settings) (share float64) {
 // A group is kept only if it improves the mean time, a pickup, the backstop or a stage's reach against the group above: by 10% for
 // `solar-65`, 7.5% for `solar-30`, and 5% for the others. Those two are taken to cost 4 and 3 changes a day, `night` 2, `nameplate`
 // 0.5 and `off` 0.2.
-//
-//reference:planning How groups are chosen
 func TestEveryGroupIsWorthItsChanges(t *testing.T) {
 	g := utility(t, substation())
 	count := func(options planner.Options) (steps, slight int) {
@@ -140,8 +138,6 @@ func TestEveryGroupIsWorthItsChanges(t *testing.T) {
 }
 
 // `trust` is as `leases`, but every site is believed and none waits for a permit.
-//
-//reference:planning Schemes and kept settings
 func TestSchemes(t *testing.T) {
 	g := utility(t, substation())
 	leases, fixed := planned(t, g, planner.Leases), planned(t, g, planner.Fixed)
@@ -159,8 +155,6 @@ func TestSchemes(t *testing.T) {
 
 // A relay has only its default if its type lacks a heartbeat or a backstop, or does not power up on its default. So has one on a
 // tie, and one whose blind time the defaults have no room for. They leave room for up to 20 ms wherever they can.
-//
-//reference:planning How groups are chosen
 func TestRelaysThatMustNotSwitchHaveOnlyTheirDefault(t *testing.T) {
 	sweeptest.Long(t)
 	for _, change := range []func(*grid.Relay){
@@ -176,8 +170,6 @@ func TestRelaysThatMustNotSwitchHaveOnlyTheirDefault(t *testing.T) {
 
 // A transfer that no settings can cover, on its own feeders or on others, is refused. The plan lists the reason, and the transfer is
 // never made.
-//
-//reference:planning How groups are chosen
 func TestATransferThatBreaksTheLimitIsRefusedAlone(t *testing.T) {
 	sweeptest.Long(t)
 	g := utility(t, substation())

@@ -160,8 +160,6 @@ func TestARefusalGivesTheResistanceThatEachLineIsProtectedTo(t *testing.T) {
 }
 
 // Service transformers. Every relay trails the link, up to 1.2 times the largest fault on a secondary.
-//
-//reference:planning The checks
 func TestAServiceTransformersFaultsAreLeftToItsLink(t *testing.T) {
 	g := chain(t)
 	before := defaults(t, g)
@@ -173,8 +171,6 @@ func TestAServiceTransformersFaultsAreLeftToItsLink(t *testing.T) {
 // Inrush. No element trips within `inrush_s` on `inrush` times the rating of the transformers ahead of it. A load without a
 // transformer stands for one of its own size. The ground element counts the imbalance with any one lateral open, and half of the
 // rest.
-//
-//reference:planning The checks
 func TestSettingsRideThroughColdLoadAndInrush(t *testing.T) {
 	g := chain(t)
 	before := defaults(t, g)
@@ -253,8 +249,6 @@ func TestFusesAreGradedByTheirOwnRules(t *testing.T) {
 
 // Shots. Each shot of the backup trails each shot of the primary. Only a fast shot that saves fuses need not wait for those. A fuse,
 // or a curve that may reset like a disk, trails all of a recloser's shots added up, however many relays lie between.
-//
-//reference:planning The checks
 func TestEveryShotIsGraded(t *testing.T) {
 	g := chain(t)
 	settings := defaults(t, g)

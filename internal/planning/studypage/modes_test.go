@@ -20,8 +20,6 @@ import (
 // In a mode, a section's primary and backup are the first two relays that trip, on the way from the fault to the head, the tie or
 // the battery. A relay is drawn with its bridge, its normal default and its backup. Where the mode gives up line fuses, a fuse's
 // pair says so in place of a margin.
-//
-//reference:planning The study
 func TestTheStudyDrawsEachModesGroups(t *testing.T) {
 	g, err := generate.Utility(generate.Shape{Mixed: true, Feeders: 1, Relays: 12, Seed: 1, FireRisk: new(1.0), Islands: new(1.0)})
 	require.NoError(t, err)
@@ -70,8 +68,6 @@ const everyChoice = `window.seenInBold = new Set(); window.everyPair = (function
 
 // Either relay of a pair can be put on any of its groups. Those are tried on the same currents, so two groups that never meet may
 // show less than the margin.
-//
-//reference:planning The study
 func TestAnyGroupAndModeOfAPairCanBeChosen(t *testing.T) {
 	g, err := generate.Utility(generate.Shape{Mixed: true, Feeders: 1, Relays: 12, Sites: 4, Seed: 1, FireRisk: new(1.0), Islands: new(1.0)})
 	require.NoError(t, err)

@@ -24,8 +24,6 @@ import (
 const hostile = `</script><img src=x onerror=alert(1)>&"`
 
 // The page's address keeps the chosen feeder, mode, state and pair. "Print this pair" leaves out all other pairs.
-//
-//reference:planning The study
 func TestTheStudyInABrowser(t *testing.T) {
 	g, err := generate.Utility(generate.Shape{Feeders: 2, Relays: 16, Sites: 6, Seed: 3})
 	require.NoError(t, err)
@@ -71,8 +69,6 @@ func TestTheStudyInABrowser(t *testing.T) {
 
 // The plots have the phase and ground elements of both relays. Active groups are bold, others faint, and fast shots dotted. Where a
 // curve has two edges, the bold one is graded. Point at a curve for its name.
-//
-//reference:planning The study
 func TestTheStudyDrawsFusesBandsAndFastShots(t *testing.T) {
 	g, err := generate.Utility(generate.Shape{Mixed: true, Feeders: 1, Relays: 4, Seed: 1})
 	require.NoError(t, err)

@@ -100,8 +100,6 @@ func everyDevice(t *testing.T) *grid.Grid {
 
 // The settings are all that is entered for each group of every mode, unrounded, and say when the group is valid. A fuse has its
 // link's rating.
-//
-//reference:planning The study
 func TestEverySettingAndCurveOfTheStudyIsThePlans(t *testing.T) {
 	for name, c := range map[string]struct {
 		grid func(*testing.T) *grid.Grid

@@ -252,8 +252,6 @@ func TestAPairThatIsForgottenAndMetAgainRevivesNoPledge(t *testing.T) {
 
 // A beat is sealed under a secret that two processes work out from X25519 keys, which they draw as they start and never store.
 // Each node names its own process's key over its own link. So a thief with a node's key can speak for that node alone.
-//
-//reference:security Datagrams
 func TestAStolenKeyVouchesForNoOtherNode(t *testing.T) {
 	r := newRig(3)
 	victim, dead := r.here[0].Watch, r.now
@@ -312,8 +310,6 @@ func TestHurriedQuestionsOfManyNodesShareABeat(t *testing.T) {
 }
 
 // When a process falls silent, the zones that have work are told at once. The others are told in order, 4,000 in a second.
-//
-//reference:protocol Replacing a leader
 func TestZonesWithWorkAreToldFirstOfASilentProcess(t *testing.T) {
 	r := newRig(800)
 	died, busy := r.now, r.here[700]
@@ -351,8 +347,6 @@ func TestWaitsStretchWithTheLoadOfEitherProcess(t *testing.T) {
 
 // A process lets its zones begin ten comparisons of links in a second, and as many again for zones that somebody waits for.
 // Each that finds a better leader lets four more begin.
-//
-//reference:protocol Replacing a leader
 func TestComparisonsAreRationedUntilTheyFindBetterLeaders(t *testing.T) {
 	r := newRig(1)
 	m := r.here[0].member

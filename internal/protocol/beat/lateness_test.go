@@ -21,8 +21,6 @@ func TestOneSpellOfLatenessIsAllowedForOnlyWhileItLasts(t *testing.T) {
 // A follower waits longer, up to 250 ms, for a process that has been late and yet alive. One spell of lateness counts only while
 // it lasts, as does any in the first second after two processes meet. Lateness that comes back, or that has cost an election, is remembered, and
 // halves every 30 s.
-//
-//reference:protocol Replacing a leader
 func TestLatenessThatComesBackIsAllowedForBetweenSpellsAndThenFades(t *testing.T) {
 	const worse, less = 80 * time.Millisecond, 40 * time.Millisecond
 	for _, spells := range [][2]time.Duration{{worse, less}, {less, worse}} {

@@ -21,8 +21,6 @@ func (secrets) Generation() uint64                    { return 0 }
 
 // **An API's hails, and their answers,** have no version, since every version of the software must read them. A field may be
 // added at the end.
-//
-//reference:formats Sent
 func TestAWordIsAuthenticOnlyWholeAndUnderASharedSecret(t *testing.T) {
 	sent := &Word{Kind: Answer, From: node.Site(3), Nonce: 7, Build: []byte("v1.2.3")}
 	datagram := Seal(secrets{first: 1, second: 2}, node.Operator(0), sent)

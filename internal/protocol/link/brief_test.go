@@ -46,8 +46,6 @@ func TestBriefDatagramsBoundTheirSendingAsCountersAndClocksWrap(t *testing.T) {
 // Renewals, their reports and notices take 31 to 40 bytes, by leaving out what the receiver can work out. Their tag has 96 bits
 // in place of 128, and still covers what is left out. A restarted node cannot read them, so an unanswered grant is repeated in
 // full.
-//
-//reference:security Datagrams
 func TestABriefDatagramIsReadOnceInOneTermByOneBoot(t *testing.T) {
 	a, b := pair()
 	now := time.Second

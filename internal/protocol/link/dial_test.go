@@ -67,8 +67,6 @@ func (p *path) say(now node.Time) [][]byte {
 
 // A node that dials out sends a small datagram, a knock, to each agent and API that it has not talked to for 2 s, or up to 28 s if it
 // is metered. If its address has changed, they find it by that, and log `peer followed`.
-//
-//reference:deployment Cellular links
 func TestAKnockFromANewAddressBringsTheRouteThere(t *testing.T) {
 	for name, meanwhile := range map[string]func(*path){
 		"after a quiet day":    func(*path) {},
@@ -95,8 +93,6 @@ func TestNewsFromANewAddressNeedsNoKnock(t *testing.T) {
 // A peer with a configured address is only ever sent to there. One that dials out is followed to the source of its newest
 // authentic datagram, if that is under 3 s old. Someone who gets a copy in before the original can divert its traffic until its
 // next datagram, but cannot read it.
-//
-//reference:security Datagrams
 func TestNoCopyMovesARoute(t *testing.T) {
 	const now = 10 * time.Second
 	for name, old := range map[string]func(*path) [][]byte{
@@ -139,8 +135,6 @@ func TestNoCopyMovesARoute(t *testing.T) {
 
 // A knock has a fixed tag of 32 bits, and moves no route. A copy of one brings a single datagram, of under 100 bytes, to the
 // address that it claims.
-//
-//reference:security Datagrams
 func TestOnlyASoundKnockFromANewAddressIsAnswered(t *testing.T) {
 	p := newPath(t)
 	p.gateway.Dial(time.Minute)
@@ -154,8 +148,6 @@ func TestOnlyASoundKnockFromANewAddressIsAnswered(t *testing.T) {
 
 // An idle metered node knocks every 4.6 s, at each peer in turn. A knock that is lost, or that goes to a dead peer, costs another
 // turn. An agent or an API that has lost its data folder may wait up to 28 s for its own.
-//
-//reference:deployment Cellular links
 func TestAMeteredNodeKnocksSoonOnlyWhenABusyPeerFallsQuiet(t *testing.T) {
 	p := &path{address: "home", metered: true}
 	p.gateway, p.agent = p.start(node.Relay(0, 0), 1), p.start(node.Agent(0, 0), 2)

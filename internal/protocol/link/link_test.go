@@ -98,8 +98,6 @@ func TestBoundsTheSendTimeAndMeasuresTheTrip(t *testing.T) {
 
 // Each datagram names its sender's and its receiver's boot, and carries a counter. So it is accepted once, by one life of one
 // node.
-//
-//reference:security Datagrams
 func TestAPreviousLifeIsNeverHeardAgain(t *testing.T) {
 	a, b := pair()
 	a.Send(time.Second, b.id, text("old"))
@@ -131,8 +129,6 @@ func TestAChallengeIsNeverAnswered(t *testing.T) {
 }
 
 // A long message is sent in parts, so that no datagram is over 1,200 bytes. The parts of its repeats fill each other's gaps.
-//
-//reference:security Datagrams
 func TestLargeMessagesTravelInPartsThatFit(t *testing.T) {
 	a, b := pair()
 	large := bytes.Repeat([]byte("0123456"), 2000)

@@ -9,8 +9,6 @@ import (
 
 // A datagram's body is encrypted with ChaCha20. Its tag, an HMAC-SHA256 over the header and the plain body, is the nonce. The
 // header is in the clear. A forgery costs one decryption and one HMAC, and gets no answer.
-//
-//reference:security Datagrams
 func TestABodyCannotBeReadOnTheWay(t *testing.T) {
 	const reason, tag = "Ada: work at pole 12", 16
 	a, b := pair()

@@ -22,8 +22,6 @@ func (l *listener) Emit(event node.Event) { l.events = append(l.events, event) }
 
 // **A datagram between nodes** has its version in its first byte, which the tag of a brief one covers too. A field that is
 // added at the end of any record needs no new version.
-//
-//reference:formats Sent
 func TestAPeerOfAnotherVersionIsRefusedByNameAndAForgeryIsNot(t *testing.T) {
 	genuine, err := hex.DecodeString(greetingOfF9ef0a8)
 	require.NoError(t, err)

@@ -20,8 +20,6 @@ func (s secrets) AlsoShared(node.ID) ([32]byte, bool) { return [32]byte{s.second
 func (secrets) Generation() uint64                    { return 1 }
 
 // While keys rotate, a voucher has one MAC under each secret.
-//
-//reference:security Vouchers
 func TestAVoucherHoldsWhileTheEndsShareAnySecret(t *testing.T) {
 	agent, relay, claim := node.Agent(0, 1), node.Relay(0, 7), link.Claim{Epoch: 5, Term: 2, Group: 3}
 	at := func(id node.ID, first, second byte) *link.Link {

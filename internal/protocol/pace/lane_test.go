@@ -12,8 +12,6 @@ import (
 // Work that moves no relay takes the **slow lane**: a zone starts such an epoch only if it has started no epoch in the present **tick**.
 // There is no tick while the leader's process is at work for under 15% of its time. From there it is 10 ms, and doubles with each
 // further 5%, up to 160 ms.
-//
-//reference:protocol Backpressure
 func TestTheTickGrowsWithTheLoad(t *testing.T) {
 	for load, tick := range map[float64]time.Duration{0: 0, 0.14: 0, 0.22: 20 * ms, 0.27: 40 * ms, 0.32: 80 * ms, 0.37: 160 * ms, 1: 160 * ms} {
 		l := newLeader()
@@ -32,8 +30,6 @@ func TestAQuietZoneDoesNotWaitInABusyProcess(t *testing.T) {
 }
 
 // On a slow link, the tick that a load asks for is at most 200 ms less two round trips.
-//
-//reference:protocol Backpressure
 func TestSlowLinksShortenTheTick(t *testing.T) {
 	for trip, tick := range map[time.Duration]time.Duration{5 * ms: 160 * ms, 80 * ms: 40 * ms, 600 * ms: 0} {
 		var l lane
@@ -55,8 +51,6 @@ func TestTheZonesOfASubstationTickTogetherAndOthersApart(t *testing.T) {
 }
 
 // The notices of an epoch that moves some relays wait for the next tick, if others have gone in this one.
-//
-//reference:protocol Backpressure
 func TestOnlyTheNoticesOfSitesMovesWaitForATick(t *testing.T) {
 	for _, prompt := range []bool{false, true} {
 		z, now := New(0, 0), 1000*longestTick

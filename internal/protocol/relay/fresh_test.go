@@ -30,8 +30,6 @@ func TestAnUnansweredSelectionIsWaitedOutHoweverSoonItShows(t *testing.T) {
 }
 
 // A selection follows a reading at once. The node reads while it stores the move, or afterwards if its disk is the slower.
-//
-//reference:protocol Leases and sites
 func TestAMoveIsReadWhileItIsStoredUnlessTheDiskWasTheSlower(t *testing.T) {
 	const reading = 4 * ms
 	spec, p := Spec{Default: 1, Others: 1}, &puppet{now: time.Hour}

@@ -77,8 +77,6 @@ func TestAReportNeedsNoReadIfTheRelaysOwnReadingFollowsIt(t *testing.T) {
 
 // If two writes in a row take over 250 ms, and over three times W, to be answered, the relay is not leased again until a pulse is
 // answered in time.
-//
-//reference:devices Moving a relay
 func TestASluggishRelayIsTriedUntilItMends(t *testing.T) {
 	p := leasedPuppet(0)
 	for _, sluggish := range []bool{false, true} {

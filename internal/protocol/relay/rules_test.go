@@ -103,8 +103,6 @@ func TestAFallbackDoesNotPassForTheSelectionOfTheDefault(t *testing.T) {
 //
 // When a person takes local control, the feeder ends its other leases, and raises an alarm. A visit between two polls shows only by
 // its group, so one that ends a lease looks like an early fallback, and revokes the pass.
-//
-//reference:devices Moving a relay
 func TestARelayInLocalControlIsOnlyRead(t *testing.T) {
 	for _, theirs := range []device.Reading{{Group: 2, Local: true}, {Group: 2}} {
 		p := leasedPuppet(0)

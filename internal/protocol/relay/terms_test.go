@@ -75,8 +75,6 @@ func TestOnlyADwellTimeLimitsAMoveBetweenLeases(t *testing.T) {
 
 // If a lease ends too near 5 s to wait for the relay's timer, the gateway selects the default itself, T after the last pulse. That
 // shows nothing of the relay's logic, so the pass stays.
-//
-//reference:devices Moving a relay
 func TestAFallbackWithNoTimeToSpareIsMadeOnceAndJudgesNothing(t *testing.T) {
 	for lands, doubted := range map[bool]bool{true: false, false: true} {
 		p, spec := leasedPuppet(0), threeGroups

@@ -21,8 +21,6 @@ const versionOne = "01" + "0502" + "0904" + // version; term and vote; snapshot 
 	"02" + "0500" + "0508" + "00000200000201" + "02" // the entry that starts term 5, and one epoch
 
 // **An agent's state** has its version in its header.
-//
-//reference:formats Stored
 func TestOpensVersionOne(t *testing.T) {
 	blob, err := hex.DecodeString(versionOne)
 	require.NoError(t, err)

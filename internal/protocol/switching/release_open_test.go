@@ -24,8 +24,6 @@ func inAChange(d switching.Direction, groups ...plan.Group) switching.Standing {
 
 // While a mode is being entered, a released relay on `normal`'s default takes its side step at once, even while another is moving. If it has
 // none and must wait, it is taken back where it stands.
-//
-//reference:protocol People at relays
 func TestAReleasedRelayThatMustWaitIsTakenBackWhereItStands(t *testing.T) {
 	s := inAChange(switching.Forward, 1, 1, 1)
 	s.Relays[0].May, s.Relays[2].May = []plan.Group{1, 2}, []plan.Group{1, 2}
@@ -44,8 +42,6 @@ func TestARelayThatAPersonHasMovedOnWaitsForOneThatIsSilent(t *testing.T) {
 }
 
 // In an open change, a relay that goes straight waits for a person's relay that it would overtake.
-//
-//reference:protocol People at relays
 func TestAReleasedRelayOvertakesNoRelayOfAPersons(t *testing.T) {
 	s := inAChange(switching.Back, 1, 1, 2)
 	s.Relays[0].Theirs = true
@@ -54,8 +50,6 @@ func TestAReleasedRelayOvertakesNoRelayOfAPersons(t *testing.T) {
 }
 
 // If the zone's own relays are out of order and leave a released one no place, they move first.
-//
-//reference:protocol People at relays
 func TestTheZonesOwnRelaysGetInOrderBeforeOneIsPutAmongThem(t *testing.T) {
 	s := inAChange(switching.Back, 1, 2, 2)
 	require.Equal(t, switching.Turn{WaitsFor: 2, Draws: true}, s.Turn(1))

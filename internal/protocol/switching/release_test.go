@@ -54,8 +54,6 @@ func TestAReleasedRelayLeavesAnotherModeByThatModesOrder(t *testing.T) {
 
 // A relay that is taken back waits for one that is ahead of it and still a person's. If a person's relay cannot be read, a move
 // also waits if it would leave every order with that relay where it was last read.
-//
-//reference:protocol People at relays
 func TestAReleasedRelayKeepsToTheOrderOnWhichAnUnreadOneWasLastRead(t *testing.T) {
 	zone := series()
 	zone.Modes = []plan.Mode{{Moves: []plan.Move{{To: 2}, {Relay: 1, To: 2}}}, {Moves: []plan.Move{{Relay: 1, To: 3}}}}
@@ -70,8 +68,6 @@ func TestAReleasedRelayKeepsToTheOrderOnWhichAnUnreadOneWasLastRead(t *testing.T
 
 // An open change goes on only from its own order. If people's choices leave the zone's own relays on another, those go back by
 // it too, as does any whose group the two modes share.
-//
-//reference:protocol People at relays
 func TestRelaysOnAnotherModesOrderAreOnADetour(t *testing.T) {
 	_, off := leftOn(series(), 4, 1, 1).Detour()
 	require.True(t, off)
@@ -81,8 +77,6 @@ func TestRelaysOnAnotherModesOrderAreOnADetour(t *testing.T) {
 
 // Relays that the zone has taken part of the way back by another mode's order finish that before any goes straight to its
 // default.
-//
-//reference:protocol People at relays
 func TestRelaysThatANewChoiceStrandsGoBackBeforeAnyGoesStraight(t *testing.T) {
 	s := leftOn(series(), 4, 4, 3)
 	s.Relays[0].Moved, s.Relays[1].Moved = true, true

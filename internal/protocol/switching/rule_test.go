@@ -155,8 +155,6 @@ func TestANewLeaderWaitsOutTheLeasesOfTheLast(t *testing.T) {
 
 // A move to a faster group is tested against every waiting wish too, so other sites' changes cannot starve a rise. A feeder's
 // branches move in parallel.
-//
-//reference:protocol Leases and sites
 func TestAPermitWaitsForValidGroups(t *testing.T) {
 	p := elect().on(backup, 3, 0).on(primary, 1, 4*second)
 	require.False(t, p.MayPermit(p.now, p.table(2)))

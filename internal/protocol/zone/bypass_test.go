@@ -148,8 +148,6 @@ func TestARelayReturnsOnlyOnAReadingFromAfterItWasAskedBack(t *testing.T) {
 
 // Letting a bypassed relay back in takes a second order, which the API gives once the relay is in place. So a request that has
 // failed lets nothing in later.
-//
-//reference:protocol Changes of mode
 func TestARelayReturnsOnlyOnAWordThatFindsItInPlace(t *testing.T) {
 	l := sparing(askedBack)
 	l.leases.relays[0].report.Group = 2

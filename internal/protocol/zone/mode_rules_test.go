@@ -200,8 +200,6 @@ func TestAZoneFoundInNormalWaitsForASwitchThatNeedsNoMove(t *testing.T) {
 
 // After a lost log, a switch may stay silent only if its mode needs moves, the zone is found in `normal`, and no relay is a
 // person's.
-//
-//reference:protocol Restarts
 func TestAZoneThatAPersonMayHavePutInNormalWaitsForEverySwitch(t *testing.T) {
 	l := foundOn(2)
 	l.people.at[0].holder = aPerson

@@ -97,8 +97,6 @@ func TestReleasedRelaysMoveOneAtATime(t *testing.T) {
 
 // An order to take a relay back stands until the relay is back, a person makes another choice, or the node restarts or loses
 // sight of the relay.
-//
-//reference:protocol People at relays
 func TestARestartOfItsNodeEndsARelease(t *testing.T) {
 	l := releasedTogether()
 	l.leases.hear(&link.Message{From: theRelay, Newest: true, Boot: 2}, &wire.RelayReport{Group: 3, Found: true})

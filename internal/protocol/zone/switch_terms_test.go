@@ -46,8 +46,6 @@ type standings = map[int]wire.SwitchReport
 
 // A zone declines a request while it is held, or is in a mode from which no mode for that switch starts. A switch asks its next
 // zone as soon as the last one's leader has taken the request up.
-//
-//reference:protocol Switches
 func TestARequestIsDeclinedForItsOwnReason(t *testing.T) {
 	held, manned := func(l *Leader) { l.desk.holds = zoneHold }, func(l *Leader) { l.people.at[0].holder = aPerson }
 	serving := node.Modes{In: supplying, Serves: tie, Away: true}

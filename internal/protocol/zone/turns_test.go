@@ -12,8 +12,6 @@ import (
 
 // Sites that keep rising again could keep a relay from ever speeding up. So once one has waited 120 ms, each site gives up any
 // cap above its wish, and gets no permit until the relay has moved or has waited 480 ms.
-//
-//reference:protocol Leases and sites
 func TestPermitsWaitOnlyAWhileAndOnlyForAFall(t *testing.T) {
 	for wish, falling := range map[plan.Level]bool{0: true, 1: false} {
 		l := electedOn(node.Modes{}, wire.SwitchReport{})

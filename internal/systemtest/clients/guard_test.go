@@ -103,8 +103,6 @@ func TestTokensNeverCrossANetworkInTheClear(t *testing.T) {
 
 // To replace a shared token that has not leaked, delete it from `site`, run `deploy` again, and copy and reload. A reload takes
 // new tokens and a new certificate.
-//
-//reference:security Tokens
 func TestTLSAndNewTokens(t *testing.T) {
 	t.Parallel()
 	c := rig.Deployed(t, host.Linux{}, func(_ *plan.Plan, inv *inventory.Inventory) {

@@ -13,8 +13,6 @@ import (
 
 // While a feeder is stale, the outstation looks every 3 s for an API that hears more feeders, and goes over to it.
 // A select for a stale feeder looks for one that hears that feeder.
-//
-//reference:scada Quality and events
 func TestSCADAGoesToTheAPIThatHearsItsFeeder(t *testing.T) {
 	rig.WithTwoAPIs(t, func(t *testing.T, c *rig.TwoAPIs) {
 		latch := rig.FirstLatch(t, c.World, c.ScadaClient(c.Urls[:]...))

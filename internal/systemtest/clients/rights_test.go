@@ -59,8 +59,6 @@ func everyOrder(c *rig.Cluster) (orders [][3]string) {
 // An order for a list, or its cancelling, needs every feeder on the list, and `--all` needs every feeder of the plan. One about
 // a site or a switch needs every zone that this is on or reports to. Otherwise nothing is done, and `forbidden` names the
 // feeders.
-//
-//reference:security Tokens
 func TestNobodyActsUnderAnothersNameOrOutsideTheirZones(t *testing.T) {
 	rig.OnFireDay(t, func(t *testing.T, c *rig.Cluster) {
 		first, second := c.Plan.Zones[0].Name, c.Plan.Zones[1].Name
@@ -102,8 +100,6 @@ func TestNobodyActsUnderAnothersNameOrOutsideTheirZones(t *testing.T) {
 
 // Whatever the person `ada` orders is by `user:ada`. A zone's log keeps no name for a beginning, a pass, a site's status or a
 // switch's request. Those have it in an event, and in the API's log.
-//
-//reference:security Tokens
 func TestTheRecordTakesTheNameFromTheToken(t *testing.T) {
 	rig.OnFireDay(t, func(t *testing.T, c *rig.Cluster) {
 		ada := c.Hire("ada", users.Supervisor, "*")
@@ -127,8 +123,6 @@ func TestTheRecordTakesTheNameFromTheToken(t *testing.T) {
 
 // Each API refuses a removed person's token from its reload on, even if an older folder is put back. An open stream gets no
 // further event, and is closed within 5 s. An order that the API had already taken runs to its end.
-//
-//reference:security Tokens
 func TestARemovalTakesEffectAtEveryAPIAndEndsStreams(t *testing.T) {
 	rig.InBubble(t, func(t *testing.T, w host.World) {
 		c := rig.RunningTwo(t, w, rig.Utility)

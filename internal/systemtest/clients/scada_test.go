@@ -72,8 +72,6 @@ func (l losing) Do(ctx context.Context, method, path string, body any) (io.ReadC
 
 // A control is an order with no id, by the token's user, with the master's address as its reason. It takes effect once, even if
 // the outstation has to repeat it at another API.
-//
-//reference:scada Controls
 func TestAControlWhoseAnswerIsLostUndoesNoLaterOrder(t *testing.T) {
 	rig.InBubble(t, func(t *testing.T, w host.World) {
 		c := rig.RunningTwo(t, w, rig.WithModes)

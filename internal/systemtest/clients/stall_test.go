@@ -19,8 +19,6 @@ import (
 )
 
 // A client has 10 s to send a request, and an idle connection is closed after as long.
-//
-//reference:requests Load
 func TestARequestThatStallsIsClosed(t *testing.T) {
 	t.Parallel()
 	c := rig.Deployed(t, host.Linux{}, nil)

@@ -18,8 +18,6 @@ import (
 // A relay's square has the end of its epoch, and a green bar for what is left of its lease. Orange frames replay the last moves
 // slowly, each with its true delay. A red tie is closed, asked for or unknown. Each section shows what its sites offer, beside the cap
 // that the zone is prepared for.
-//
-//reference:operations The console
 func TestTheConsole(t *testing.T) {
 	rig.InBubble(t, func(t *testing.T, w host.World) {
 		tab := pagetest.NewTab(t)
@@ -87,8 +85,6 @@ func TestALateRefusalOfAnOldTokenLeavesTheNewOneSignedIn(t *testing.T) {
 
 // A feeder is hatched after 1.5 s without its leader, and the whole page after 1.5 s without the API. An unheard relay has a
 // dashed square, with a question mark that stands alone once its lease is out. The totals say how many feeders they leave out.
-//
-//reference:operations The console
 func TestTheConsoleSaysWhatItDoesNotKnow(t *testing.T) {
 	rig.InBubble(t, func(t *testing.T, w host.World) {
 		tab := pagetest.NewTab(t)

@@ -15,8 +15,6 @@ import (
 
 // "Modes", on the first page, orders a mode for the feeders on show. In its preview you can untick any of them, or paste a list
 // to tick only those.
-//
-//reference:operations The console
 func TestAPreviewTakesAPastedListOrNone(t *testing.T) {
 	rig.OnFourFeeders(t, func(t *testing.T, c *rig.Cluster, tab *pagetest.Tab) {
 		const ticked = `[...document.querySelectorAll('dialog [name=zone]:checked')].map(box => box.value)`
@@ -45,8 +43,6 @@ func TestAPreviewTakesAPastedListOrNone(t *testing.T) {
 
 // The first page's search field finds a feeder, a relay, a site or a transfer. Enter goes to the one of that name, or else to
 // the first.
-//
-//reference:operations The console
 func TestEnterGoesToWhatIsFoundAndBringsItIntoSight(t *testing.T) {
 	rig.OnFourFeeders(t, func(_ *testing.T, c *rig.Cluster, tab *pagetest.Tab) {
 		relays := c.Plan.Zones[3].Relays
@@ -84,8 +80,6 @@ func TestAModeHasOneColourOnEveryFeeder(t *testing.T) {
 
 // "Events" shows the newest 100, and can go back through 5,000. Those that the tab has seen outlast a restart of the API, until
 // the page is reloaded. A grey row marks where some may be missing.
-//
-//reference:operations The console
 func TestEventsGoBackFurtherCanBeFilteredAndOutlastTheAPI(t *testing.T) {
 	onAFixedPort := func(t testing.TB, w host.World) *rig.Cluster { return rig.Running(t, rig.WithSecondAPI(w)) }
 	inConsole(t, onAFixedPort, func(t *testing.T, c *rig.Cluster, tab *pagetest.Tab) {

@@ -21,8 +21,6 @@ import (
 
 // "Mode", on a feeder's page, orders a mode and ticks off the moves wave by wave. An arrow in a relay's square points to the
 // group that it has yet to reach.
-//
-//reference:operations The console
 func TestOrderingAModeInTheConsole(t *testing.T) {
 	rig.InBubble(t, func(t *testing.T, w host.World) {
 		tab := pagetest.NewTab(t)
@@ -79,8 +77,6 @@ func TestARestorationInTheConsole(t *testing.T) {
 }
 
 // "Holds" lists each hold. Releasing another person's takes a tick after a warning.
-//
-//reference:operations The console
 func TestTwoPeoplesHoldsInTheConsole(t *testing.T) {
 	rig.InBubble(t, func(t *testing.T, w host.World) {
 		tab := pagetest.NewTab(t)
@@ -254,8 +250,6 @@ func TestPuttingBackARelayInTheConsole(t *testing.T) {
 }
 
 // "Declare out", beside a stalled change, goes on without a bypassed relay. "Reinstate" is under "Relays".
-//
-//reference:operations The console
 func TestDeclaringARelayOutInTheConsole(t *testing.T) {
 	rig.InBubble(t, func(t *testing.T, w host.World) {
 		tab := pagetest.NewTab(t)

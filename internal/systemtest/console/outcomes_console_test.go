@@ -120,8 +120,6 @@ func TestAPermitIsNotShownOnceItIsReturned(t *testing.T) {
 }
 
 // An order that was still waiting when the page was reloaded is shown as `NOT KNOWN`.
-//
-//reference:operations The console
 func TestAReloadDoesNotHideAnOrderThatWaits(t *testing.T) {
 	inConsole(t, rig.Running, func(t *testing.T, c *rig.Cluster, tab *pagetest.Tab) {
 		for _, id := range c.Agents() {

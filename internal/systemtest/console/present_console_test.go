@@ -28,8 +28,6 @@ func runningOnANetwork(t testing.TB, w host.World) *rig.Cluster {
 
 // An order's outcome stays at the top of the page until it is dismissed. The page keeps checking it, and replaces its words
 // with the present fact, such as "your hold stands". It marks them while it cannot check.
-//
-//reference:operations The console
 func TestAHoldsOutcomeSaysThatItStands(t *testing.T) {
 	inConsole(t, rig.Running, func(t *testing.T, c *rig.Cluster, tab *pagetest.Tab) {
 		feeder, leased := c.Plan.Zones[0].Name, node.Relay(0, 1)
@@ -53,8 +51,6 @@ func TestAHoldsOutcomeSaysThatItStands(t *testing.T) {
 }
 
 // A hold that was not confirmed, and does not stand, has a button to repeat it.
-//
-//reference:operations The console
 func TestAHoldThatAPartitionLostSaysSoAndCanBeRepeated(t *testing.T) {
 	inConsole(t, runningOnANetwork, func(t *testing.T, c *rig.Cluster, tab *pagetest.Tab) {
 		feeder := c.Plan.Zones[0].Name
@@ -121,8 +117,6 @@ func TestRepeatingAModeKeepsWhoOrderedItFirst(t *testing.T) {
 }
 
 // A hold's "Since" is when it was certified. If that is not known, it is when the hold was asked for, "or later".
-//
-//reference:operations The console
 func TestTheConsoleDatesAHoldAndAFallbackByWhenTheyHappened(t *testing.T) {
 	inConsole(t, runningOnANetwork, func(t *testing.T, c *rig.Cluster, tab *pagetest.Tab) {
 		n, leased := c.World.(*rig.Network), node.Relay(0, 1)

@@ -63,8 +63,6 @@ func TestGivingAndCancellingAStandingOrderInTheConsole(t *testing.T) {
 }
 
 // A standing order's times are in the browser's time zone, which the preview names.
-//
-//reference:operations The console
 func TestAnOrdersTimesAreInTheBrowsersZone(t *testing.T) {
 	rig.OnFourFeeders(t, func(t *testing.T, c *rig.Cluster, tab *pagetest.Tab) {
 		tab.InZone("America/Los_Angeles")
@@ -148,8 +146,6 @@ func TestAFeederThatHasOnlyStoppedReclosingIsNotInFastTrip(t *testing.T) {
 
 // If its API is lost, or hears no leader of any feeder on show, an open page links to the same view at the other APIs. Sign in
 // there with the same token. Events and outcomes stay behind.
-//
-//reference:operations The console
 func TestTheConsoleSaysWhereToGoWhenItsAPIIsLost(t *testing.T) {
 	rig.InBubble(t, func(t *testing.T, w host.World) {
 		tab := pagetest.NewTab(t)
@@ -174,8 +170,6 @@ func TestTheConsoleSaysWhereToGoWhenItsAPIIsLost(t *testing.T) {
 
 // "Sites and transfers" asks for a transfer or an island, and returns it. It says which transfers the feeder can serve in fast
 // trip, and why it declines the others.
-//
-//reference:operations The console
 func TestARestorationOnAFireDayInTheConsole(t *testing.T) {
 	inConsole(t, rig.RunningModes, func(_ *testing.T, c *rig.Cluster, tab *pagetest.Tab) {
 		c.SwitchesAreHome()

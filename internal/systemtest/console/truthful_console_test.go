@@ -25,8 +25,6 @@ func gaps(count int) string {
 
 // The diagram breaks a line that a transfer or an island has opened. Sections beyond it are orange if another feeder supplies
 // them, green in an island, and dashed if they are cut off or their source is not known. A sentence below it says the same.
-//
-//reference:operations The console
 func TestTheDiagramShowsWhereASectionIsFedFrom(t *testing.T) {
 	inConsole(t, rig.RunningModes, func(_ *testing.T, c *rig.Cluster, tab *pagetest.Tab) {
 		tie, island := c.SwitchOf(plan.Restoration), c.SwitchOf(plan.Island)

@@ -13,8 +13,6 @@ import (
 
 // A hold's answer waits until a relay's node has stored its epoch, so old disks are noticed.
 // It waits for 2 s at most, and not at all if every relay is silent.
-//
-//reference:protocol Restarts
 func TestOldDisksAreSeenAfterABlackoutAtTheInstantOfAHoldsAnswer(t *testing.T) {
 	rig.InBubble(t, func(t *testing.T, w host.World) {
 		c := rig.Running(t, w)

@@ -55,8 +55,6 @@ func causes(c *rig.Cluster) map[string]census.Cause {
 // In the console and with `ctl utility --fold`, a machine's notice stands for every zone's warning about its silent nodes. Two
 // more notices name the zones that one more restart would stop, and those with silent relays or sites. A zone's own view keeps
 // its warnings.
-//
-//reference:deployment Finding a machine's trouble
 func TestOneDeadMachineGivesOneNoticeThatNamesIt(t *testing.T) {
 	rig.InBubble(t, func(t *testing.T, w host.World) {
 		c := rig.Running(t, kernelless{w})
@@ -163,8 +161,6 @@ func TestAMachineThatMissedAnothersRevocationHasTheStaleKey(t *testing.T) {
 }
 
 // The API of an earlier version's deployment knows no machines. Run `deploy` again, copy its folder, and reload it.
-//
-//reference:deployment Finding a machine's trouble
 func TestAnAPILearnsItsMachinesFromAReload(t *testing.T) {
 	rig.InBubble(t, func(t *testing.T, w host.World) {
 		c := rig.Deployed(t, w, nil)

@@ -36,8 +36,6 @@ func held(c *rig.Cluster) describe.Zone {
 
 // No damage to its folder stops an agent's start, nor does a folder that cannot be opened or written. A damaged `members.json`
 // is kept as `state.damaged`, and written anew. While writes fail, the agent acknowledges nothing, and keeps trying.
-//
-//reference:deployment Data folders
 func TestNoDamageToOneDataFolderKeepsAZoneDown(t *testing.T) {
 	emptied := func(path string) error { return errors.Join(os.RemoveAll(path), os.WriteFile(path, nil, 0o600)) }
 	madeAFolder := func(path string) error {

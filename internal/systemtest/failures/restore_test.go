@@ -37,8 +37,6 @@ func waitsAndResumesHeld(c *rig.Cluster, used uint64) {
 
 // If most of a zone's states may be old, it waits to be begun. Leave the folders as they are. It resumes held, above every
 // epoch, with the holds that the folders and the API have.
-//
-//reference:deployment Data folders
 func TestOlderCopiesOfEveryDiskMakeAZoneWait(t *testing.T) {
 	for _, left := range []string{"the files' seals", "the API", "the relays"} {
 		t.Run("told by "+left, func(t *testing.T) {
@@ -67,8 +65,6 @@ func TestOlderCopiesOfEveryDiskMakeAZoneWait(t *testing.T) {
 }
 
 // An API removes any commissioning pass that an old log has brought back.
-//
-//reference:deployment Data folders
 func TestAnAPIThatWasOutOfReachRemovesAPassThatCameBack(t *testing.T) {
 	rig.InBubble(t, func(t *testing.T, w host.World) {
 		n := rig.NewNetwork(w)
@@ -88,8 +84,6 @@ func TestAnAPIThatWasOutOfReachRemovesAPassThatCameBack(t *testing.T) {
 // Agents that start with no running majority ask the relays, sites and APIs for newer certificates. They wait for the first
 // answer, and 1 s more. A late answer still stops the zone, through up to 32 more such starts. An API that then finds orders
 // missing holds the zone, and names the lost holds.
-//
-//reference:deployment Data folders
 func TestAnAPIThatWasOutOfReachHoldsAZoneThatWentBack(t *testing.T) {
 	rig.InBubble(t, func(t *testing.T, w host.World) {
 		n := rig.NewNetwork(w)
@@ -115,8 +109,6 @@ func corrupt(c *rig.Cluster, id node.ID, slot int) {
 
 // If a slot is corrupt, unreadable or missing, the state counts as lost. The slots are kept as `state.damaged`, and an alarm
 // stands until you remove that. `state.outdated` keeps the finding through a restart.
-//
-//reference:deployment Data folders
 func TestACorruptStateRaisesAnAlarmUntilAPersonHasSeenIt(t *testing.T) {
 	rig.InBubble(t, func(t *testing.T, w host.World) {
 		c, id := rig.Running(t, w).Alone(), node.Agent(0, 1)

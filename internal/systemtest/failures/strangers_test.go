@@ -78,8 +78,6 @@ func TestASpareMachinesDiskFromARehearsalIsSetAside(t *testing.T) {
 // An agent's state names its deployment and its feeder. `members.json` does that for the record, so keep it with any copy. An
 // agent sets another's state and record aside, makes `foreign`, and recovers as an empty one. A zone that is begun meanwhile
 // begins held.
-//
-//reference:deployment Data folders
 func TestADeploymentThatIsInstalledOnAnothersDisksBeginsHeld(t *testing.T) {
 	rig.InBubble(t, func(t *testing.T, w host.World) {
 		old := rig.Running(t, w)
@@ -105,8 +103,6 @@ func TestADeploymentThatIsInstalledOnAnothersDisksBeginsHeld(t *testing.T) {
 
 // A state of 253d071 or af57824 names no deployment. Only a deployment made by those versions takes it, and not once another
 // agent's log shows it to be a stranger's. Until `deploy` is run again, each agent knows its own state by its key.
-//
-//reference:deployment Data folders
 func TestAnIdentityThatComesWithAReloadGoesOnTheDisk(t *testing.T) {
 	rig.InBubble(t, func(t *testing.T, w host.World) {
 		c := rig.Deployed(t, w, nil)

@@ -49,8 +49,6 @@ func TestWhatIsNotKnownIsNull(t *testing.T) {
 }
 
 // A zone that has lost its log begins held, with the holds that the API or a surviving disk remembers.
-//
-//reference:operations Beginning a zone
 func TestAHoldIsNotLostWithTheDisks(t *testing.T) {
 	rig.InBubble(t, func(t *testing.T, w host.World) {
 		c := rig.Running(t, w)
@@ -80,8 +78,6 @@ func TestAHoldIsNotLostWithTheDisks(t *testing.T) {
 
 // A record shows that a zone has run before, as does the mark that each relay's and site's node keeps. If only unreachable
 // nodes have that mark, the hold `lost-log` comes when the first is heard.
-//
-//reference:operations Beginning a zone
 func TestARecordAloneShowsThatAZoneHasRun(t *testing.T) {
 	rig.InBubble(t, func(t *testing.T, w host.World) {
 		c := rig.Running(t, w)
@@ -108,8 +104,6 @@ func TestARecordAloneShowsThatAZoneHasRun(t *testing.T) {
 //
 // If a relay fell back while its node was frozen, `since` is when its timer ran out. The time until the next reading is in
 // doubt.
-//
-//reference:record Answers
 func TestTheRecordIsRightOrInDoubtAfterAGatewayFreezes(t *testing.T) {
 	rig.InBubble(t, func(t *testing.T, w host.World) {
 		c := rig.Running(t, w)
@@ -170,8 +164,6 @@ func TestTheRecordIsRightOrInDoubtAfterAGatewayFreezes(t *testing.T) {
 }
 
 // Each change of group has an event, dated to within the links' delay. So has a fallback that is learned of later.
-//
-//reference:requests Events
 func TestAFallbackWithNoLeaderStillHasItsEvent(t *testing.T) {
 	rig.InBubble(t, func(t *testing.T, w host.World) {
 		c := rig.Running(t, w)

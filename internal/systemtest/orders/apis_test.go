@@ -53,8 +53,6 @@ func TestAClientMayGoFromOneAPIToTheOtherAtOnce(t *testing.T) {
 // An order that was given up at one API never undoes one that was given since at another, whatever their clocks say. Two that
 // are given within 2 s, while both clients wait, may take effect in either order. One that has waited longer gets `superseded`
 // if another API's may have come meanwhile.
-//
-//reference:requests The sequence of orders
 func TestAnOrderThatWaitsAtOneAPIUndoesNoLaterOneAtAnother(t *testing.T) {
 	rig.InBubble(t, func(t *testing.T, w host.World) {
 		c := rig.RunningTwo(t, w, rig.WithModes)
@@ -98,8 +96,6 @@ func requireTheLaterOnes(c *rig.TwoAPIs) {
 
 // An order that is repeated with the same `Epochrelay-Order` takes effect once. A zone knows its last 32 orders of each kind by
 // that text, and a site's node its last 256 until it restarts.
-//
-//reference:requests The sequence of orders
 func TestAnOrderThatIsRepeatedAtAnotherAPITakesEffectOnce(t *testing.T) {
 	rig.InBubble(t, func(t *testing.T, w host.World) {
 		c := rig.RunningTwo(t, w, rig.WithModes)
@@ -163,8 +159,6 @@ func TestAPassThatAnotherAPIHasLoggedIsNoSignOfAnOldLog(t *testing.T) {
 
 // `ctl` uses the first of its APIs. It goes to another at once if the connection is refused, within a second if the API is
 // silent, and within 2 s if that hears no zone. `ctl events` ends then, and must be started again.
-//
-//reference:requests The sequence of orders
 func TestAClientGoesOnWithinTwoSecondsOfLosingItsAPI(t *testing.T) {
 	for name, lose := range map[string]func(*rig.TwoAPIs){
 		"stopped":                func(c *rig.TwoAPIs) { c.Stops[node.Operator(0)]() },
@@ -191,8 +185,6 @@ func TestAClientGoesOnWithinTwoSecondsOfLosingItsAPI(t *testing.T) {
 
 // Each step is checked at every API, and from step 2 each must have had its folder. If one is down, name it with `--unheard`,
 // and keep it stopped until it has the newest folder.
-//
-//reference:rollout What each step checks
 func TestARolloutBindsEveryAPIAndIsCheckedAtEach(t *testing.T) {
 	rig.InBubble(t, func(t *testing.T, w host.World) {
 		a := &rig.Amender{Scratch: t.TempDir()}
@@ -231,8 +223,6 @@ func TestARolloutBindsEveryAPIAndIsCheckedAtEach(t *testing.T) {
 // A zone's log remembers the topic and the epoch of each API's orders. An order says which of those epochs its API had seen at
 // an instant when the client still wanted it. If the zone refuses it, the API may prove that its client still waits, and send
 // it again.
-//
-//reference:protocol Orders from several APIs
 func TestAnOrderThatTheNetworkHeldUndoesNoLaterOneAtAnotherAPI(t *testing.T) {
 	rig.InBubble(t, func(t *testing.T, w host.World) {
 		c := rig.RunningTwo(t, w, rig.WithModes)
@@ -251,16 +241,12 @@ func TestAnOrderThatTheNetworkHeldUndoesNoLaterOneAtAnotherAPI(t *testing.T) {
 
 // With several APIs, a request that has waited over 2 s for a site's node to restart must be given again. At switchgear,
 // it may still call off a move that has not begun, whichever API ordered that.
-//
-//reference:requests The sequence of orders
 func TestWithTwoAPIsAWithdrawalFromBeforeARestartStillCallsOffALoggedOrder(t *testing.T) {
 	rig.InBubble(t, func(t *testing.T, w host.World) { rig.HoldUpWithdrawal(t, rig.WithSecondAPI(w)) })
 }
 
 // A site's node has no log. It compares the instant at which the client still wanted a request with the time of the other API's
 // last request, or of its own start.
-//
-//reference:protocol Orders from several APIs
 func TestWithTwoAPIsAnOrderFromBeforeARestartMovesNoSwitchgear(t *testing.T) {
 	rig.InBubble(t, func(t *testing.T, w host.World) {
 		g := rig.RunningGeared(t, rig.WithSecondAPI(w), plan.Restoration, gateway.Modbus)

@@ -18,8 +18,6 @@ import (
 
 // An order that is still waiting in the API gets `superseded` once a later one that says otherwise has been sent. A hold never
 // does.
-//
-//reference:requests The sequence of orders
 func TestAnOrderThatWaitsIsNotSentAfterALaterOneThatSaysOtherwise(t *testing.T) {
 	const undone = "the earlier order has undone the later"
 	for name, test := range map[string]func(*testing.T, host.World){

@@ -17,8 +17,6 @@ import (
 )
 
 // If a feeder has only just fallen silent, the answer to a fast trip with an id can take 2.5 s, however short its `wait`.
-//
-//reference:operations Standing orders
 func TestACutOfUnderASecondLetsNoEndOvertakeTheNextOrder(t *testing.T) {
 	try := func(t *testing.T, c *rig.TwoAPIs) {
 		c.Must("PUT", rig.RedFlag, rig.Between(0, 10*time.Second))
@@ -35,8 +33,6 @@ func TestACutOfUnderASecondLetsNoEndOvertakeTheNextOrder(t *testing.T) {
 
 // Before an end time restores reclosing, the leader asks the relays' nodes for warnings of an order that should be in force.
 // It waits 1 s for one that has just fallen silent, and 5 s if most are silent.
-//
-//reference:operations Standing orders
 func TestAWarningPutsOffTheEndInAZoneThatKeptItsLeader(t *testing.T) {
 	for name, times := range map[string][2]time.Duration{"follows on": {10 * time.Second, time.Hour}, "is for later": {time.Hour, 2 * time.Hour}, "is over too": {0, 9 * time.Second}} {
 		t.Run(name, func(t *testing.T) {

@@ -65,8 +65,6 @@ func TestAnEndWaitsOnlyOnTheHeldFeederAndNamesTheHold(t *testing.T) {
 
 // An order with `despite_holds` overrides the holds that stand as it comes, in the zones that then log it. It is not passed on
 // to a zone that has no leader, so give it again there.
-//
-//reference:operations Standing orders
 func TestOnlyASupervisorOverridesAHoldAndIsNamed(t *testing.T) {
 	everyEnding(t, func(t *testing.T, c *rig.Cluster, e ending) {
 		ada, sue := c.Hire("ada", users.Operator, "*"), c.Hire("sue", users.Supervisor, "*")

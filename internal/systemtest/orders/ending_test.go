@@ -32,8 +32,6 @@ func TestAnOperatorCannotCancelAnothersOrderThatHasRunOut(t *testing.T) {
 
 // What was given with no name belongs to the shared token, so a person needs `--anyones` to end it. A supervisor releases
 // `lost-log` without that.
-//
-//reference:security Tokens
 func TestAnOperatorEndsNothingThatHasNoName(t *testing.T) {
 	rig.OnFireDay(t, func(t *testing.T, c *rig.Cluster) {
 		bob, sue := c.Hire("bob", users.Operator, "*"), c.Hire("sue", users.Supervisor, "*")
@@ -51,8 +49,6 @@ func TestAnOperatorEndsNothingThatHasNoName(t *testing.T) {
 
 // An id can be given again while its last order is overdue somewhere. A cancelling then ends only the new order, and names what
 // still stands. To cancel the old one, pass its `given_at` to `ctl cancel --given-at`.
-//
-//reference:operations Standing orders
 func TestCancellingAReusedIDLeavesTheOrderThatGuardsACrew(t *testing.T) {
 	rig.OnFireDay(t, func(t *testing.T, c *rig.Cluster) {
 		c.Must("PUT", rig.DailyOrder, c.FirstFor(10*time.Second))

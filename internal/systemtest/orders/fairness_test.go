@@ -13,8 +13,6 @@ import (
 )
 
 // If an order times out at an API that does not hear some zone, `ctl` repeats it at another that does.
-//
-//reference:requests The sequence of orders
 func TestAClientGoesToTheAPIThatHearsItsZone(t *testing.T) {
 	rig.WithTwoAPIs(t, func(t *testing.T, c *rig.TwoAPIs) {
 		c.Sever(c.Network, rig.Operator, c.Agents()...)
@@ -25,8 +23,6 @@ func TestAClientGoesToTheAPIThatHearsItsZone(t *testing.T) {
 }
 
 // Each person, and each machine that uses the shared token, has a queue of its own for holds. So a flood from one gets no other refused.
-//
-//reference:requests Load
 func TestOneClientsFloodGetsNoCrewsHoldRefused(t *testing.T) {
 	rig.InBubble(t, func(t *testing.T, w host.World) {
 		n := rig.NewNetwork(w)

@@ -12,8 +12,6 @@ import (
 )
 
 // A time that lies after the year 9999 in UTC stands for that year's last second.
-//
-//reference:operations Standing orders
 func TestAnOrderForEverIsShownAndRecorded(t *testing.T) {
 	rig.InBubble(t, func(t *testing.T, w host.World) {
 		c := rig.RunningModes(t, w)

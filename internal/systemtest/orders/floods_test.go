@@ -15,8 +15,6 @@ import (
 
 // An order for a mode goes ahead of every hold, pass and bypass that waits for its zone, and is never refused as `busy`. The
 // API serves 32 holds and releases at a time. The rest queue, and get `busy` after half a second.
-//
-//reference:requests Load
 func TestAnOrderForAModeGoesAheadOfAFloodOfHolds(t *testing.T) {
 	rig.InBubble(t, func(t *testing.T, w host.World) {
 		n := rig.NewNetwork(w)
@@ -39,8 +37,6 @@ func TestAnOrderForAModeGoesAheadOfAFloodOfHolds(t *testing.T) {
 
 // The API serves 8 exports, histories or lists of over 250 events at a time. All streams and exports together get at most
 // 50,000 events or periods a second, so that orders never wait for them.
-//
-//reference:requests Load
 func TestAFloodOfExportsIsPacedAndLeavesRoomForAShortList(t *testing.T) {
 	rig.InBubble(t, func(t *testing.T, w host.World) {
 		c := rig.Running(t, w)

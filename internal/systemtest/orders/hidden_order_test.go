@@ -13,8 +13,6 @@ import (
 )
 
 // A feeder that is found in an island's or a tie's mode keeps a fast trip that was ordered with no id, if the API or a surviving disk has that.
-//
-//reference:operations Beginning a zone
 func TestAFastTripOutlastsALogThatIsLostInAnIsland(t *testing.T) {
 	rig.OnFireDay(t, func(t *testing.T, c *rig.Cluster) {
 		c.SwitchesAreHome()

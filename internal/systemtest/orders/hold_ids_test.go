@@ -30,8 +30,6 @@ func TestOneCrewsReleaseEndsNoHoldOfAnother(t *testing.T) {
 
 // A hold that times out gives the id to repeat it with. A repeat does not place it again, even after its release, until the
 // zone has had 32 further orders.
-//
-//reference:requests The sequence of orders
 func TestAHoldThatTimesOutGivesTheIDToRepeatItWith(t *testing.T) {
 	rig.InBubble(t, func(t *testing.T, w host.World) {
 		c := rig.Running(t, w)

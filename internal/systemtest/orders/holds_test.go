@@ -56,8 +56,6 @@ func TestOnePersonsTwoHoldsAreReleasedOneAtATime(t *testing.T) {
 }
 
 // The event of a release has the name and reason of whoever gave it, and says whose hold it was.
-//
-//reference:operations Holds and people
 func TestAReleaseIsCreditedToWhoeverGaveIt(t *testing.T) {
 	rig.InBubble(t, func(t *testing.T, w host.World) {
 		c := rig.Running(t, w)
@@ -131,8 +129,6 @@ func TestAHoldOnASiteIsRefusedByAllOfItsZonesOrNamesThem(t *testing.T) {
 
 // An event about a hold, a mode or a bypass has its author and the time of its certificate, even if the request had timed out.
 // If another leader certified it, it is dated to when the API learned of it, with `doubt` if that may be over 1.5 s late.
-//
-//reference:requests Events
 func TestEventsAreDatedToWhenTheyWereCertified(t *testing.T) {
 	rig.InBubble(t, func(t *testing.T, w host.World) {
 		n := rig.NewNetwork(w)

@@ -59,8 +59,6 @@ func TestARepeatThatTheZoneHasForgottenBringsNoHoldBack(t *testing.T) {
 // A repeat that its zone never had, or has forgotten, gets `superseded` if it is over 2 s old, and an order about the same thing
 // has come since its first try. That is dated by `Epochrelay-Given`, or by its arrival at the same API. If the API cannot tell which
 // came first, it lets only a hold or a mode for fire pass.
-//
-//reference:requests The sequence of orders
 func TestARepeatAtAnotherAPIFollowsNoLaterOrderOfThatAPI(t *testing.T) {
 	rig.WithTwoAPIs(t, func(t *testing.T, c *rig.TwoAPIs) {
 		c.Network.Cut(rig.Operator)

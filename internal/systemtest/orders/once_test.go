@@ -31,8 +31,6 @@ func TestACancellingThatFailedEndsNoRepeatThatItNeverSaw(t *testing.T) {
 
 // A cancelling that is repeated with its `Epochrelay-Order` only finishes its work. It gets `superseded` if the id has been given
 // since. So does the repeat of an order that has been cancelled, and of a bypass or a reinstatement that has been reversed.
-//
-//reference:requests The sequence of orders
 func TestARepeatedCancellingEndsNoLaterOrder(t *testing.T) {
 	rig.WithTwoAPIs(t, func(t *testing.T, c *rig.TwoAPIs) {
 		c.Must("PUT", rig.RedFlag, c.FirstOnly())

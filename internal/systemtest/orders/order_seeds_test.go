@@ -306,8 +306,6 @@ func (d *orderDay) play() {
 
 // `go test ./internal/systemtest/orders -run ADayOfOrders -orders.seeds 1000` has clients give, cancel and repeat orders at two APIs,
 // amid holds, ties, waivers and restores, while links, leaders, clocks and APIs fail.
-//
-//reference:testbed Longer runs
 func TestADayOfOrders(t *testing.T) {
 	t.Parallel()
 	for i := range sweeptest.Size(*orderSeeds, 1) {

@@ -50,8 +50,6 @@ func TestNoEndOvertakesTheOrderThatReplacesIt(t *testing.T) {
 
 // If a zone may have missed orders in a second or more with no leader, an end time restores no reclosing until an API has passed
 // them on. That API must hear most zones, and waits 10 s for any others. The order is overdue until then, and can be cancelled.
-//
-//reference:operations Standing orders
 func TestAZoneThatHadNoLeaderEndsNoFastTripUntilItKnowsWhatItMissed(t *testing.T) {
 	rig.OnFireDay(t, func(t *testing.T, c *rig.Cluster) {
 		c.Must("PUT", rig.RedFlag, rig.Between(0, 10*time.Second))

@@ -26,8 +26,6 @@ func holdInAProxy(t *testing.T, api int) {
 
 // However new its ticket, an order for another mode gets `late` if any API has had one for fire since. So does a
 // cancelling after its order, and a release or an override after its hold.
-//
-//reference:requests Tickets
 func TestAnOrderThatAProxyHeldFollowsNoConfirmedOne(t *testing.T) { holdInAProxy(t, 1) }
 
 func TestAnEndThatAProxyHeldFollowsNoConfirmedOrderOrHold(t *testing.T) {

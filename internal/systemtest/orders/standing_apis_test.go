@@ -36,8 +36,6 @@ func TestAnotherAPIPassesOnTheOrderOfOneThatIsLost(t *testing.T) {
 }
 
 // An order can be repeated with the same times. It then outlasts any earlier cancelling that is still on its way.
-//
-//reference:operations Standing orders
 func TestACancellingThatWasGivenUpEndsNoOrderThatAnotherAPIHasConfirmedSince(t *testing.T) {
 	rig.InBubble(t, func(t *testing.T, w host.World) {
 		c := rig.RunningTwo(t, w, rig.WithModes)
@@ -55,8 +53,6 @@ func TestACancellingThatWasGivenUpEndsNoOrderThatAnotherAPIHasConfirmedSince(t *
 }
 
 // An API gives up an unsaved order if you repeat that at another API and cancel it there.
-//
-//reference:operations Standing orders
 func TestAnOrderThatWaitsAtOneAPIDoesNotComeBackAfterItsRepeatIsCancelled(t *testing.T) {
 	rig.InBubble(t, func(t *testing.T, w host.World) {
 		c := rig.RunningTwo(t, w, rig.WithModes)
@@ -72,8 +68,6 @@ func TestAnOrderThatWaitsAtOneAPIDoesNotComeBackAfterItsRepeatIsCancelled(t *tes
 }
 
 // An API that hears none of the zones that had an order says that it is "NOT known" whether that still stands.
-//
-//reference:operations Standing orders
 func TestAnAPIThatIsCutOffDoesNotAnswerFromWhatItRemembers(t *testing.T) {
 	rig.InBubble(t, func(t *testing.T, w host.World) {
 		c := rig.RunningTwo(t, w, rig.WithModes)

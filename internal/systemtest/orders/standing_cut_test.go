@@ -109,8 +109,6 @@ func (r *retreat) sweep(before, atTheSecond func()) {
 }
 
 // A cancelling also ends whatever its order's owner had given under that id before, and another API has yet to deliver.
-//
-//reference:operations Standing orders
 func TestNoTimingOfACutUndoesAConfirmedCancelling(t *testing.T) {
 	t.Parallel()
 	nothing := func() {}
@@ -184,8 +182,6 @@ func TestAnOrderOutlastsAnEarlierCancellingThatItsAPIHadNotHeardOf(t *testing.T)
 
 // If two parted centres are each given one order, a cancelling at one of them fails, and names the other's feeders. Repeat it
 // once they are joined. Until then the order returns to its whole list, unless it is a waiver, which ends everywhere.
-//
-//reference:operations Standing orders
 func TestACancellingThatHalfOfTheListMissedErrsTowardsProtection(t *testing.T) {
 	retreats(t, func(r *retreat) {
 		r.cancelInVainWhileParted()

@@ -17,8 +17,6 @@ import (
 
 // Each API keeps on its disk the last 1,000 cancellings that the logs have forgotten. It repeats one to a feeder that comes
 // back with the order, after a long outage or from a backup.
-//
-//reference:operations Standing orders
 func TestACancellingOutlastsTheLogsMemoryAndARestartOfItsAPI(t *testing.T) {
 	rig.OnFireDay(t, func(t *testing.T, c *rig.Cluster) {
 		c.Must("PUT", rig.RedFlag, c.FirstOnly())
@@ -36,8 +34,6 @@ func TestACancellingOutlastsTheLogsMemoryAndARestartOfItsAPI(t *testing.T) {
 }
 
 // After a restore, an API repeats such a cancelling only once `lost-log` is released, since a later order may have been lost.
-//
-//reference:operations Standing orders
 func TestARestoredOrderThatWasCancelledEndsOnceLostLogIsReleased(t *testing.T) {
 	rig.OnFireDay(t, func(t *testing.T, c *rig.Cluster) {
 		c.Must("PUT", rig.RedFlag, rig.FastTrip)
@@ -57,8 +53,6 @@ func TestARestoredOrderThatWasCancelledEndsOnceLostLogIsReleased(t *testing.T) {
 
 // **An API's `cancellings.json`** has a key `version`. One that cannot be read is kept as `cancellings.json.damaged`, and the
 // API starts without it.
-//
-//reference:formats Stored
 func TestAnAPIStartsThoughItsCancellingsAreDamaged(t *testing.T) {
 	rig.OnFireDay(t, func(t *testing.T, c *rig.Cluster) {
 		path := filepath.Join(c.Data, rig.Operator.String(), "cancellings.json")

@@ -84,8 +84,6 @@ func TestBadNamesAreAllListedAndStopNoOther(t *testing.T) {
 
 // A standing order waits for a tie or an island, and acts once that is withdrawn. In its mode the feeder declines new requests,
 // except for a restoration that does not reclose. The order is unmet during that.
-//
-//reference:operations Standing orders
 func TestAStandingOrderWaitsForASwitchAndThenActsWithNoAPI(t *testing.T) {
 	for kind, path := range map[plan.Kind]string{plan.Restoration: "/v1/transfers/", plan.Island: "/v1/islands/"} {
 		t.Run(string(kind), func(t *testing.T) {
@@ -113,8 +111,6 @@ func TestAStandingOrderWaitsForASwitchAndThenActsWithNoAPI(t *testing.T) {
 
 // An order, with its whole list, is saved in at least three zones that have leaders, if there are so many. Those that are not
 // on the list only keep it. So the API that took an order or a cancelling may be lost.
-//
-//reference:operations Standing orders
 func TestAZoneWithNoLeaderFollowsLaterThoughTheAPIHasRestarted(t *testing.T) {
 	rig.OnFireDay(t, func(t *testing.T, c *rig.Cluster) {
 		mend := c.Without(c.Agents()[:2]...)
@@ -142,8 +138,6 @@ func TestAZoneWithNoLeaderFollowsLaterThoughTheAPIHasRestarted(t *testing.T) {
 
 // While no zone's log has an order, `ctl orders` shows `"saved": false`. The API keeps trying to deliver it, but only until it
 // stops.
-//
-//reference:operations Standing orders
 func TestAnOrderThatNoLogHasSaysSoAndIsStillDelivered(t *testing.T) {
 	rig.OnFireDay(t, func(t *testing.T, c *rig.Cluster) {
 		mend := c.Without(node.Agent(0, 0), node.Agent(0, 1), node.Agent(1, 0), node.Agent(1, 1))
@@ -178,8 +172,6 @@ func TestAnOrderStartsAndEndsOnTimeWithNoAPI(t *testing.T) {
 }
 
 // An end time restores no reclosing on a held feeder. That goes for a mode of your own with `one-shot` groups too.
-//
-//reference:operations Standing orders
 func TestATimedEndRestoresNoReclosingOnAHeldFeeder(t *testing.T) {
 	rig.OnFireDay(t, func(t *testing.T, c *rig.Cluster) {
 		c.Must("PUT", rig.RedFlag, rig.Between(0, 10*time.Second))
@@ -195,8 +187,6 @@ func TestATimedEndRestoresNoReclosingOnAHeldFeeder(t *testing.T) {
 
 // A leader goes by the clocks of its agents and the API, and ignores one that is outvoted. While they are in doubt, any of them
 // can start a fast trip, and none can end one. Any other mode waits for them to agree.
-//
-//reference:operations Standing orders
 func TestADoubtfulClockStartsAFastTripAndNeverEndsOne(t *testing.T) {
 	rig.OnFireDay(t, func(t *testing.T, c *rig.Cluster) {
 		boxes := c.Boxes(nil)
@@ -230,8 +220,6 @@ func TestADoubtfulClockStartsAFastTripAndNeverEndsOne(t *testing.T) {
 
 // A zone that is begun takes back the standing orders that the API, a surviving disk or another zone has. It begins held, so no
 // end time takes it out of fast trip.
-//
-//reference:operations Beginning a zone
 func TestAStandingOrderOutlastsALostLog(t *testing.T) {
 	for name, others := range map[string][]node.ID{"the API remembers": nil, "only another zone does": {rig.Operator}} {
 		t.Run(name, func(t *testing.T) {
@@ -268,8 +256,6 @@ func TestABeginningUndoesNeitherAStandingOrderNorOneBeneathIt(t *testing.T) {
 // A log has room for 32 standing orders, and one more waits for room. It remembers the last 16 that ended. A zone that is
 // leaderless through more than that, and through the loss of every API's disk, can come back with a cancelled order. That
 // moves no other feeder, and is listed as unmet in any other on its list. Cancel it again.
-//
-//reference:operations Standing orders
 func TestStandingOrdersAreBoundedAndAForgottenOneDoesNotSpread(t *testing.T) {
 	rig.OnFireDay(t, func(t *testing.T, c *rig.Cluster) {
 		c.Must("PUT", rig.RedFlag, rig.FastTrip)
@@ -314,8 +300,6 @@ func recordedOrders(c *rig.Cluster) (orders []node.Order) {
 
 // The line of an epoch that gives, starts or ends an order for a mode has `orders`. A leader's first epoch repeats all that its
 // log remembers, so a crash loses none. Each day's file repeats those in force.
-//
-//reference:record Files
 func TestTheRecordKeepsWhoOrderedAndWhoCancelled(t *testing.T) {
 	rig.OnFireDay(t, func(t *testing.T, c *rig.Cluster) {
 		began := time.Now()
@@ -338,8 +322,6 @@ func TestTheRecordKeepsWhoOrderedAndWhoCancelled(t *testing.T) {
 }
 
 // An agent that has just started doubts its clock until it has heard an API, or has listened for one for 5 s.
-//
-//reference:operations Standing orders
 func TestClocksStayInDoubtThroughElectionsAndRestarts(t *testing.T) {
 	rig.OnFireDay(t, func(_ *testing.T, c *rig.Cluster) {
 		boxes := c.Boxes(nil)

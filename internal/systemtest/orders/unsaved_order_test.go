@@ -13,8 +13,6 @@ import (
 )
 
 // The cancelling of an id that no zone has gets 404, but is logged. An order of the same person's that waits at a cut-off API is then given up.
-//
-//reference:operations Standing orders
 func TestACancellingEndsAnOrderThatOnlyACutOffAPIHas(t *testing.T) {
 	rig.WithTwoAPIs(t, func(t *testing.T, c *rig.TwoAPIs) {
 		heal := c.Network.Cut(rig.Operator)

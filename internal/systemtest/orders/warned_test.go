@@ -21,8 +21,6 @@ func firstRelays(c *rig.Cluster) (ids []node.ID) {
 // An API that cannot give a feeder a fast trip warns its relays' nodes. So 10 s after a time with no leader, an order needs
 // no API to end if half of those nodes ran throughout, and none was warned. If the APIs were
 // lost during that time, the order is overdue until one is back.
-//
-//reference:operations Standing orders
 func TestAZoneThatWasCutOffAlreadyEndsItsOrderAfterALongGap(t *testing.T) {
 	rig.OnFireDay(t, func(t *testing.T, c *rig.Cluster) {
 		c.Must("PUT", rig.RedFlag, rig.Between(0, 30*time.Second))

@@ -44,8 +44,6 @@ func TestALostDiskCostsTheRecordTenSecondsOnABadLink(t *testing.T) {
 
 // Agents also fetch each other's copies of what no original has any more. So the record outlives all of its disks, if they go
 // one at a time.
-//
-//reference:record Copies
 func TestTheRecordOutlivesEveryMachineIfTheyGoInTurn(t *testing.T) {
 	rig.InBubble(t, func(t *testing.T, w host.World) {
 		c := rig.Running(t, w).Alone()
@@ -63,8 +61,6 @@ func TestTheRecordOutlivesEveryMachineIfTheyGoInTurn(t *testing.T) {
 }
 
 // An agent that has lost its disk has `RecordBehind` from the moment that it recovers until it has the record. A sound restart raises nothing.
-//
-//reference:record Copies
 func TestAnAgentOnANewDiskIsNeverShownAsSoundWithoutTheRecord(t *testing.T) {
 	rig.InBubble(t, func(t *testing.T, w host.World) {
 		network := rig.NewNetwork(w)
@@ -95,8 +91,6 @@ func TestAnAgentOnANewDiskIsNeverShownAsSoundWithoutTheRecord(t *testing.T) {
 }
 
 // Any agent has `RecordBehind` if it has not compared its record with the others' within 5 s of its start. Its disk may be an old one.
-//
-//reference:record Copies
 func TestAnAgentThatHasYetToCompareItsRecordSaysSoWithinFiveSeconds(t *testing.T) {
 	rig.InBubble(t, func(t *testing.T, w host.World) {
 		network := rig.NewNetwork(w)

@@ -99,8 +99,6 @@ func TestAnAgentThatItsLeaderDoesNotHearIsNoSpare(t *testing.T) {
 
 // An API logs `order` when one arrives, since it may take effect with no answer. It logs `request` with the address, name,
 // reason, body and answer. That is at `INFO` for an order, `WARN` for a wrong token or origin, and `DEBUG` for a reading.
-//
-//reference:deployment Logs
 func TestAnOrderIsLoggedBeforeItsAnswer(t *testing.T) {
 	rig.InBubble(t, func(t *testing.T, w host.World) {
 		c := rig.Deployed(t, w, nil)

@@ -287,8 +287,6 @@ func TestTheHistoryIsTheSameFromEachAPIThroughRestartsLossesAndNewKeys(t *testin
 
 // Between 00:10 and 01:10 UTC, each agent takes the needless marks out of past days and its copies of them. That changes no
 // answer. A file that an earlier version began stays as it is.
-//
-//reference:record Files
 func TestEveryAgentThinsADayAlikeAndNoAnswerChanges(t *testing.T) {
 	sweeptest.Long(t)
 	rig.InBubble(t, func(t *testing.T, w host.World) {
@@ -354,8 +352,6 @@ func TestARestoredHistoryIsWholeUpToItsBackup(t *testing.T) {
 }
 
 // If a file, its end or its signatures are removed, a history goes by the other copies. It is `unknown` where none is signed.
-//
-//reference:record Edits
 func TestAnEditedOrUnsignedRecordLeavesTheHistoryInDoubt(t *testing.T) {
 	rig.OnFireDay(t, func(t *testing.T, c *rig.Cluster) {
 		c.Must("PUT", rig.RedFlag, c.FirstOnly())
@@ -395,8 +391,6 @@ func TestTheHistorySaysWhatAnOrderWaitedFor(t *testing.T) {
 
 // A removed feeder's record is still searched by name, and its history is listed after the others. Times after its removal are
 // in doubt. A new feeder under its name gets new nodes, and earlier times are answered from the old record.
-//
-//reference:rollout Amendments
 func TestTheHistoryOutlastsAFeederThatGoesAndComesAgain(t *testing.T) {
 	sweeptest.Long(t)
 	rig.DuringRedFlag(t, func(t *testing.T, a *rig.Amender, g *grid.Grid) {

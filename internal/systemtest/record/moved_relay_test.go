@@ -16,8 +16,6 @@ import (
 )
 
 // The record of a relay that was removed or moved is still found by its name.
-//
-//reference:rollout Amendments
 func TestARelaysPastFollowsItsName(t *testing.T) {
 	rig.InBubble(t, func(t *testing.T, w host.World) {
 		const name = "F1.R3"

@@ -21,8 +21,6 @@ import (
 
 // `ClockSkewed` names an agent that is outvoted, or every agent if the time is not sure. The record then has `doubt` for that
 // time, and no earlier answer changes.
-//
-//reference:record Clocks
 func TestWrongClocksChangeNoAnswerOfTheRecord(t *testing.T) {
 	for _, wrong := range []int{1, 3} {
 		t.Run(fmt.Sprint(wrong, " a minute slow"), func(t *testing.T) {
@@ -101,8 +99,6 @@ func TestAFullDiskRaisesAnAlarmAndItsGapIsKnown(t *testing.T) {
 
 // The event `missed` says that over 256 changes of group or 32 orders went by while the API was cut off. For one relay, it says
 // that a report was lost or that its node has restarted.
-//
-//reference:requests Events
 func TestSwitchesThatNeverArriveLeaveAnEvent(t *testing.T) {
 	rig.InBubble(t, func(t *testing.T, w host.World) {
 		network := rig.NewLossy(w, 1)

@@ -59,8 +59,6 @@ type trial struct {
 }
 
 // For the record at length, run `go test ./internal/systemtest/record -run EveryAnswerOf -record.seeds 1000 -timeout 2h`.
-//
-//reference:testbed Longer runs
 func TestEveryAnswerOfTheRecordIsTrueOrInDoubt(t *testing.T) {
 	for seed := range uint64(sweeptest.Size(*recordSeeds, 1)) {
 		seed += uint64(*recordFirst)

@@ -15,8 +15,6 @@ import (
 )
 
 // **An API's `remarks.json`** has a key `version`. It keeps who has worked a switch, until each of its zones has recorded that.
-//
-//reference:formats Stored
 func TestTheRecordNamesWhoWorkedASwitchThoughItsAPIStops(t *testing.T) {
 	rig.InBubble(t, func(t *testing.T, w host.World) {
 		network := rig.NewNetwork(w)

@@ -73,8 +73,6 @@ type reading struct {
 }
 
 // For operators at length, run `go test ./internal/systemtest/record -run AShift -shift.seeds 100 -timeout 2h`.
-//
-//reference:testbed Longer runs
 func TestAShiftOfOperators(t *testing.T) {
 	t.Parallel()
 	for seed := *shiftFirst; seed < *shiftFirst+sweeptest.Size(*shiftSeeds, 1); seed++ {

@@ -82,8 +82,6 @@ func requireSignaturesChecked(c *rig.Cluster, t *testing.T, at time.Time) {
 // A search verifies the certificate in force, and the one that the relay moved under. So it finds an edit of their signatures,
 // plan, epoch, term or groups, even under a new seal. `record/context/known.json` keeps every public key that the zone's agents
 // have had.
-//
-//reference:record Edits
 func TestTheRecordsSignaturesAreCheckedThroughChangesOfKeys(t *testing.T) {
 	rig.InBubble(t, func(t *testing.T, w host.World) {
 		c := rig.Running(t, w).Alone()
@@ -145,8 +143,6 @@ func reloadAll(c *rig.Cluster) {
 // f9ef0a8 recorded only a mode's name, with no bypasses, seals or signatures. An upgraded agent therefore stores in `context`
 // what its plan's modes do, and those times are judged by that, with a `doubt`. An earlier fast trip is `unknown` under an older
 // plan, or if no folder has that context.
-//
-//reference:record Earlier versions and deployments
 func TestAnEarlierReleasesRecordOfFastTripOutlastsItsPlan(t *testing.T) {
 	for mode, change := range map[string]func(*plan.Zone, *plan.Mode){plan.FastTrip: func(*plan.Zone, *plan.Mode) {}, achieved.Partial: rig.Reclosing(0)} {
 		t.Run(mode, func(t *testing.T) {

@@ -100,8 +100,6 @@ func TestAFeederWithFireRiskAndNoFastTripFailsEveryOrderThatLeavesItOut(t *testi
 
 // An order for `fast-trip-head` leaves out a feeder with fire risk that has only `fast-trip`. It fails for that feeder, unless
 // that is in fast trip already.
-//
-//reference:operations Modes
 func TestAnOrderForEveryHeadFailsUntilAFeederWithoutThatModeIsInFastTrip(t *testing.T) {
 	rig.InBubble(t, func(t *testing.T, w host.World) {
 		c := rig.Weakened(t, w, rig.WithOnlyTheOtherFastTrip)
@@ -126,8 +124,6 @@ func TestAnOrderForEveryHeadFailsUntilAFeederWithoutThatModeIsInFastTrip(t *test
 // An earlier release took that order, so its log may be in the mode at the upgrade. A beginning can put it there too.
 //
 // A mode in an earlier version's plan is judged by what its groups do, and not by its name.
-//
-//reference:operations Modes
 func TestALogInAFastTripThatMovesNothingIsShownAsNormal(t *testing.T) {
 	rig.InBubble(t, func(t *testing.T, w host.World) {
 		c := rig.Weakened(t, w, func(_ *plan.Zone, m *plan.Mode) { m.Moves, m.SideSteps = nil, nil })

@@ -34,8 +34,6 @@ func stopsWithin(c *rig.Cluster, silent int) time.Duration {
 
 // In a stalled fast trip, the reclosers that can be reached stop reclosing within 5 s, or within 10 s if a silent relay's lease
 // must run out first. Each election adds its time without a leader, and up to a second.
-//
-//reference:operations Modes
 func TestWhicheverRelayIsSilentTheOthersStopReclosing(t *testing.T) {
 	_, p := rig.WithSideSteps()
 	for silent, relay := range p.Zones[0].Relays {
@@ -104,8 +102,6 @@ func TestANewLeaderTakesSideStepsKeepsThemAndUndoesThem(t *testing.T) {
 
 // A silent relay keeps a feeder from changing to its other fast trip. It is then `partial`, and `shortfalls` also names
 // each relay that is still on its group for the first.
-//
-//reference:operations Modes
 func TestASilentRelayKeepsAFeederInTheFastTripThatItHas(t *testing.T) {
 	onLTE(t, func(t *testing.T, c *rig.Cluster, links *rig.Network) {
 		c.Must("PUT", c.Zone+"/mode"+rig.LongWait, rig.FastTrip)

@@ -163,8 +163,6 @@ func TestABypassThatIsRememberedIsAskedAboutThoughAnotherRelayIsNamed(t *testing
 
 // `ctl reinstate --already` says that a relay is in service, though a lost log had it bypassed. It also takes back a name that
 // was given to `--bypassed` by mistake.
-//
-//reference:operations Beginning a zone
 func TestTheWordThatARelayIsInServiceOutlastsItsLeader(t *testing.T) {
 	rig.InBubble(t, func(t *testing.T, w host.World) {
 		c := rig.RunningModes(t, w)

@@ -99,8 +99,6 @@ func TestAnInverterWithNoSoleWriterIsNeverLimited(t *testing.T) {
 //
 // If a machine boots after its keys were revoked, no other machine hears it. Its nodes select no group, limit no inverter and
 // move no switch.
-//
-//reference:security Revoked keys
 func TestAReplacedGatewayThatBootsLiftsNoLimitOfItsSuccessors(t *testing.T) {
 	rig.InBubble(t, func(t *testing.T, w host.World) {
 		id := inverterSite

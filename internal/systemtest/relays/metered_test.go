@@ -33,8 +33,6 @@ func meteredInFastTrip(t *testing.T, w host.World) *rig.Cluster {
 
 // Every answer gives the age of a metered relay's last reading. The record vouches only up to that, so a question about the
 // last minute may have `doubt`. Ask again a minute later.
-//
-//reference:deployment Cellular links
 func TestEveryAnswerGivesAMeteredRelaysTrueAge(t *testing.T) {
 	rig.InBubble(t, func(t *testing.T, w host.World) {
 		c := meteredInFastTrip(t, w)

@@ -64,8 +64,6 @@ func TestAnOrderForAModeSucceedsOnlyOnceEveryRelayHasMoved(t *testing.T) {
 
 // A stalled change names its relay. If it is ordered back while a silent relay may have moved, the relays that moved before
 // that one stay until it is heard or bypassed. For a new leader, any relay may have moved.
-//
-//reference:operations Modes
 func TestAStalledChangeNamesItsRelay(t *testing.T) {
 	rig.InBubble(t, func(t *testing.T, w host.World) {
 		c := rig.RunningModes(t, w)
@@ -131,8 +129,6 @@ func TestASwitchIsPermittedOnlyOnItsOwnGroups(t *testing.T) {
 
 // With `begin --mode`, each zone that has the mode goes there, if its groups lie on a proven order and no switch is closed
 // against it. A mode that is refused does not stand, and `ctl show zone` goes on saying what was read.
-//
-//reference:operations Beginning a zone
 func TestBeginConfirmsAMode(t *testing.T) {
 	rig.InBubble(t, func(t *testing.T, w host.World) {
 		c := rig.RunningModes(t, w)
@@ -222,8 +218,6 @@ func TestARelayNamesWhatKeepsItOnItsGroup(t *testing.T) {
 
 // A new zone names any switch that it has not heard. Start that node, or withdraw the switch if it is in its normal position.
 // The zone then goes on by itself.
-//
-//reference:operations Beginning a zone
 func TestANewZoneNamesTheSwitchThatItWaitsFor(t *testing.T) {
 	rig.InBubble(t, func(t *testing.T, w host.World) {
 		c := rig.DeployedOn(t, w, rig.Planned("../testdata/substations.toml"), nil)

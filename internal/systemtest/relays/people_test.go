@@ -18,8 +18,6 @@ import (
 )
 
 // If nothing remembers an order, the feeder stays in the mode that it is found in, as if that had been ordered with no id.
-//
-//reference:operations Beginning a zone
 func TestBeginWithNoModeKeepsFastTrip(t *testing.T) {
 	rig.InBubble(t, func(t *testing.T, w host.World) {
 		c := rig.RunningModes(t, w)
@@ -34,8 +32,6 @@ func TestBeginWithNoModeKeepsFastTrip(t *testing.T) {
 
 // A feeder that is found half-way to a mode waits until you name that mode, to `begin` or in an order with no id. Its standing
 // orders are unmet meanwhile.
-//
-//reference:operations Beginning a zone
 func TestBeginInMidChangeAsksForAModeAndMayBeGivenAgain(t *testing.T) {
 	rig.InBubble(t, func(t *testing.T, w host.World) {
 		c := rig.RunningModes(t, w)
@@ -98,8 +94,6 @@ func TestBeginUnderAClosedTieOverwritesNoChoice(t *testing.T) {
 // Relays can be taken back in any order, and each moves in its turn in the proven order. They go straight to their defaults
 // only if the feeder's groups lie on no such order. In an open change, one may stay on the person's group until the change
 // moves it.
-//
-//reference:operations Holds and people
 func TestAReleasedBackupWaitsForItsPrimaryAndSaysSo(t *testing.T) {
 	rig.InBubble(t, func(t *testing.T, w host.World) {
 		c := rig.RunningModes(t, w)
@@ -149,8 +143,6 @@ func TestAReleaseThatIsAnsweredAsRefusedNeverActs(t *testing.T) {
 
 // A hold waits for any switch that has been asked for. It lists the switch in `closed` if that had closed, or its operator had
 // been told that it may. It lists it in `unconfirmed` if it did not answer, and may still close.
-//
-//reference:operations Holds and people
 func TestAHoldSaysWhatBecameOfItsFeedersSwitch(t *testing.T) {
 	rig.InBubble(t, func(t *testing.T, w host.World) {
 		c := rig.RunningModes(t, w)

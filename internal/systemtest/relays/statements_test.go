@@ -34,8 +34,6 @@ func TestARelayThatIsAstrayIsCountedAsOne(t *testing.T) {
 
 // The time-current curves show a relay and its backup on their present groups, and only in normal. The marked faults are solved
 // with sites at their caps, peak load and ties open.
-//
-//reference:operations The console
 func TestFaultsAreSolvedOnlyForGroupsThatTheRelaysHave(t *testing.T) {
 	rig.InBubble(t, func(t *testing.T, w host.World) {
 		c := rig.RunningModes(t, w)
@@ -50,8 +48,6 @@ func TestFaultsAreSolvedOnlyForGroupsThatTheRelaysHave(t *testing.T) {
 }
 
 // If a relay's node did not see a move happen, its time is reckoned, and the event has `doubt`.
-//
-//reference:requests Events
 func TestWhatARelayDidUnheardIsDatedWithDoubt(t *testing.T) {
 	for _, cut := range []node.ID{rig.Operator, node.Relay(0, 3)} {
 		t.Run(cut.String(), func(t *testing.T) {

@@ -40,8 +40,6 @@ func TestAPersonWhoTakesARelayStopsATransferThatHasAsked(t *testing.T) {
 
 // A declined request that stays asked for blocks the feeder's other transfers. It gets no permit until you ask again or, if it
 // may be in force, until the feeder accepts it.
-//
-//reference:operations Ties and islands
 func TestASwitchThatIsDeclinedAfterAskingStaysOpenUntilItIsAskedAgain(t *testing.T) {
 	rig.InBubble(t, func(t *testing.T, w host.World) {
 		c := rig.RunningModes(t, w)
@@ -77,8 +75,6 @@ func TestATransferThatMayBeInForceIsNotTakenBack(t *testing.T) {
 //
 // A refusal may say that the switch counts as in force. Do not close it, since an island, a hold, a person or a lockout has
 // come after its permit.
-//
-//reference:operations Ties and islands
 func TestARepeatGivesNoLeaveToCloseThatAFirstRequestWouldNotGet(t *testing.T) {
 	for name, meanwhile := range map[string]func(*rig.Cluster){
 		"nothing": nil,
@@ -111,8 +107,6 @@ func TestARepeatGivesNoLeaveToCloseThatAFirstRequestWouldNotGet(t *testing.T) {
 }
 
 // A withdrawal waits while another switch has cut off load of the same feeder, since the two may open one line.
-//
-//reference:operations Ties and islands
 func TestADeclinedRestorationSaysWhileItsSectionMustStayOpen(t *testing.T) {
 	rig.InBubble(t, func(t *testing.T, w host.World) {
 		c := rig.RunningModes(t, w)

@@ -53,8 +53,6 @@ func TestATieWorksUnderAStandingOrderAndNoDeviceRecloses(t *testing.T) {
 }
 
 // If a fast trip has ended but the feeder has yet to get back to normal, a new hold turns it round, even after a supervisor's override.
-//
-//reference:operations Standing orders
 func TestAHoldCallsBackAnOrderThatEndedOnATie(t *testing.T) {
 	rig.OnFireDay(t, func(t *testing.T, c *rig.Cluster) {
 		c.SwitchesAreHome()

@@ -70,8 +70,6 @@ func TestARelayThatKeepsSwitchgearAtHomeOnAFireDayIsNamed(t *testing.T) {
 }
 
 // `begin --mode` may name a tie or an island. A feeder that serves a tie from fast trip still returns to fast trip afterwards.
-//
-//reference:operations Beginning a zone
 func TestBeginningAZoneWithItsTiesNameEndsNoFastTrip(t *testing.T) {
 	for _, order := range []string{"/v1/mode" + rig.LongWait, rig.RedFlag} {
 		t.Run(order, func(t *testing.T) {

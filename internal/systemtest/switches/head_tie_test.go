@@ -12,8 +12,6 @@ import (
 )
 
 // A feeder in `fast-trip-head` follows a tie that is closed by hand by way of `fast-trip`, if the plan has those changes. Nothing recloses.
-//
-//reference:operations Standing orders
 func TestATieThatIsClosedByHandMakesNoFeederInFastTripHeadReclose(t *testing.T) {
 	rig.OnFireDay(t, func(t *testing.T, c *rig.Cluster) {
 		c.SwitchesAreHome()

@@ -17,8 +17,6 @@ import (
 
 // An island that can form by itself must trip the generators that it sheds, together with its boundary. One that reports itself
 // connected there raises an alarm.
-//
-//reference:operations Ties and islands
 func TestAMachineThatAnIslandMustShedIsNamedAndWatched(t *testing.T) {
 	rig.InBubble(t, func(t *testing.T, w host.World) {
 		c := rig.DeployedOn(t, w, rig.WithAMachine, nil).Run()
@@ -48,8 +46,6 @@ func TestAMachineHasNoPermitWhileAnIslandShedsIt(t *testing.T) {
 }
 
 // After `--already`, an alarm stands until the feeder's relays have moved.
-//
-//reference:operations Ties and islands
 func TestAnIslandThatReturnsByItselfIsExposedUntilItsRelaysAreBack(t *testing.T) {
 	rig.InBubble(t, func(t *testing.T, w host.World) {
 		c := rig.RunningModes(t, w)

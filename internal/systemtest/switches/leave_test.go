@@ -44,8 +44,6 @@ func TestALeaveThatNobodyHeardLapsesWithNoSwitchgearAbout(t *testing.T) {
 // Once a hand-operated switch's permit has lapsed, `ctl show` gives `doubt` and no `position`. Close nothing, and leave closed
 // what is closed. `connected` says whether it counts as in force, and `ctl show zone` has its logged position. The permit comes
 // back by itself.
-//
-//reference:operations Ties and islands
 func TestAReadingShowsALeaveForAsLongAsItStands(t *testing.T) {
 	for name, tc := range map[string]struct {
 		start    func(*testing.T, host.World) (*rig.Cluster, string)

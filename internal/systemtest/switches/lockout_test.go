@@ -225,8 +225,6 @@ func TestAnOrderThatMayHaveWaitedForTheAPIThroughALockoutIsDropped(t *testing.T)
 
 // Switchgear stays on the tie while a relay could not go back, so that its load is not cut off. Mend, take back or bypass the
 // relay that the answer names.
-//
-//reference:operations Ties and islands
 func TestAWithdrawnTieWaitsClosedForARelayToBeBypassed(t *testing.T) {
 	rig.InBubble(t, func(t *testing.T, w host.World) {
 		g := rig.RunningGeared(t, w, plan.Restoration, gateway.Modbus)
@@ -284,8 +282,6 @@ func (w slowWorld) Dial(ctx context.Context, network, address string) (net.Conn,
 
 // An order counts as given when its ticket was issued. So switchgear drops one from before the end of its last lockout, and one
 // from before a person's visit takes no relay back.
-//
-//reference:requests Tickets
 func TestAnOrderThatTheNetworkHoldsThroughALockoutIsDropped(t *testing.T) {
 	rig.InBubble(t, func(t *testing.T, w host.World) {
 		g := rig.RunningGeared(t, w, plan.Restoration, gateway.Modbus)
@@ -311,8 +307,6 @@ func TestAnOrderThatTheNetworkHoldsThroughALockoutIsDropped(t *testing.T) {
 
 // The header `Epochrelay-Given` dates an order more closely. It says how many milliseconds after the ticket's arrival the order
 // was first given, and is negative if that was before.
-//
-//reference:requests Tickets
 func TestAnOrderIsNotAgedByTheWaitForTheLastAnswer(t *testing.T) {
 	rig.InBubble(t, func(t *testing.T, w host.World) {
 		g := rig.RunningGeared(t, w, plan.Restoration, gateway.Modbus)
@@ -381,8 +375,6 @@ func TestSwitchgearThatRefusesToCloseRaisesAnAlarm(t *testing.T) {
 // A hand-operated switch counts as open from any refused request, even one that the plan refuses, until you withdraw it.
 // Meanwhile no other tie closes onto its line, though an island may still form. Recording the opening can add 3 s to the
 // answer.
-//
-//reference:operations Ties and islands
 func TestASectionThatThePlanRefusesBarsOthers(t *testing.T) {
 	rig.InBubble(t, func(t *testing.T, w host.World) {
 		var tie string

@@ -15,8 +15,6 @@ import (
 )
 
 // A request may be a repeat, so it does not tell a new log where a hand-operated switch stands. A withdrawal or `--already` does.
-//
-//reference:operations Beginning a zone
 func TestARepeatedRequestTellsANewLogNothingOfAClosedSwitch(t *testing.T) {
 	for kind, path := range map[plan.Kind]string{plan.Restoration: "/v1/transfers/", plan.Island: "/v1/islands/"} {
 		t.Run(string(kind), func(t *testing.T) {

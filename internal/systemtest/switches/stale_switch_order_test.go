@@ -29,8 +29,6 @@ func eachScript(t *testing.T, test func(t *testing.T, w host.World, give func(c 
 
 // Switchgear that a lockout, a person, a hold, a fast trip or a restart has stopped takes only an order with `Epochrelay-Given`.
 // Any other may be a script's repeat of an order from before, and gets `not_taken`.
-//
-//reference:requests Tickets
 func TestAScriptsRepeatClosesNothingAfterALockout(t *testing.T) {
 	eachScript(t, func(t *testing.T, w host.World, give func(*rig.Cluster, string, string) reply.Code) {
 		g := rig.RunningGeared(t, w, plan.Restoration, gateway.Modbus)

@@ -17,8 +17,6 @@ import (
 )
 
 // The mode of a tie or an island is judged by its relays, as an operator's mode is.
-//
-//reference:operations Modes
 func TestATiesModeIsOnlyPartialWhileARelayIsOffItsGroup(t *testing.T) {
 	rig.OnFireDay(t, func(t *testing.T, c *rig.Cluster) {
 		c.SwitchesAreHome()
@@ -42,8 +40,6 @@ func TestATiesModeIsOnlyPartialWhileARelayIsOffItsGroup(t *testing.T) {
 }
 
 // In normal, only a relay that a person has put on another mode's group makes the mode `partial`.
-//
-//reference:operations Modes
 func TestNormalIsOnlyPartialWhileARelayIsOnAnotherModesGroup(t *testing.T) {
 	rig.InBubble(t, func(t *testing.T, w host.World) {
 		c, head := rig.RunningSideSteps(t, w), node.Relay(0, 0)

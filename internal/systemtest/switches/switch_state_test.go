@@ -28,8 +28,6 @@ func nodeAt(c *rig.Cluster, path string) node.ID {
 }
 
 // Switchgear that protection or a person has opened stays open until an operator asks for its transfer, or withdraws it.
-//
-//reference:operations Ties and islands
 func TestAfterALockoutAnOperatorsOrderClosesEitherWay(t *testing.T) {
 	for method, end := range map[string]string{"PUT": "away", "DELETE": "home"} {
 		t.Run(method, func(t *testing.T) {

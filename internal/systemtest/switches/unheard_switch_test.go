@@ -34,8 +34,6 @@ func TestAHoldThatCameAndWentUnheardStopsAWaitingRequest(t *testing.T) {
 }
 
 // After a lost log, a switch whose position has not been heard counts as open. It bars the others until it is heard, or withdrawn.
-//
-//reference:operations Ties and islands
 func TestASwitchWhosePositionWasLostBarsOthers(t *testing.T) {
 	rig.InBubble(t, func(t *testing.T, w host.World) {
 		g := rig.RunningGeared(t, w, plan.Island, gateway.Modbus)

@@ -18,8 +18,6 @@ import (
 )
 
 // The repeat of an order that a switch has carried out only reports how that stands. It moves nothing again, whatever has undone the order.
-//
-//reference:requests The sequence of orders
 func TestARepeatUndoesNoLaterRequestOfTheController(t *testing.T) {
 	for _, arrived := range []bool{true, false} {
 		t.Run(fmt.Sprint("arrived=", arrived), func(t *testing.T) {

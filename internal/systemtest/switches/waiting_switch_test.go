@@ -16,8 +16,6 @@ import (
 
 // A fast trip stops a request whose switchgear is still at home. You may ask for the switch again from fast trip.
 // A hand-operated switch counts as moved once it is asked for.
-//
-//reference:operations Ties and islands
 func TestAFastTripStopsARequestThatHasMovedNothing(t *testing.T) {
 	for _, kind := range []plan.Kind{plan.Restoration, plan.Island} {
 		for name, order := range map[string]string{"plain": "/v1/mode", "standing": "/v1/orders/fire"} {
@@ -61,8 +59,6 @@ func TestAFastTripLeavesNoSectionDark(t *testing.T) {
 }
 
 // A hold stops a withdrawal that has yet to close the feeder's section. The switch stays where it is until you withdraw it again.
-//
-//reference:operations Holds and people
 func TestAHoldStopsAWithdrawalThatWaits(t *testing.T) {
 	for _, at := range []string{"away", "open"} {
 		t.Run(at, func(t *testing.T) {
@@ -112,8 +108,6 @@ func TestAHoldEndsTheWaitOfAHandOperatedWithdrawal(t *testing.T) {
 }
 
 // While a log has a hand-operated switch closed, only a withdrawal says that it is open. That holds after its node restarts, too.
-//
-//reference:operations Ties and islands
 func TestARepeatedRequestLeavesTheRelaysOnAClosedSwitchsGroups(t *testing.T) {
 	for kind, path := range map[plan.Kind]string{plan.Restoration: "/v1/transfers/", plan.Island: "/v1/islands/"} {
 		for _, how := range []string{"restarted", "reported"} {

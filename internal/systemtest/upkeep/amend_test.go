@@ -64,8 +64,6 @@ func showsRelays(a *rig.Amender, zone string) (names []string) {
 //
 // A zone signs under the digest of the plan with which it was last rolled out. So its `certificate.plan` can differ from the
 // utility's `plan`, until a rollout concerns all zones.
-//
-//reference:rollout Amendments
 func TestAmendingLeavesTheOtherSubstationRunning(t *testing.T) {
 	sweeptest.Long(t)
 	rig.InBubble(t, func(t *testing.T, w host.World) {

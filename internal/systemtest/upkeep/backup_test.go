@@ -29,8 +29,6 @@ func reasons(c *rig.Cluster) map[string]string {
 
 // A restored zone begins above every epoch that it has used. No relay is taken for a person's because it has changed mode since
 // the backup. The hold `lost-log` gives the backup's time.
-//
-//reference:deployment Backups
 func TestARestoreOnAFireDayMovesNoRelayAndSaysWhatIsLost(t *testing.T) {
 	sweeptest.Long(t)
 	for lost, survives := range map[string]func(node.ID) bool{"everything": rig.Nobody, "all but the gateways": func(id node.ID) bool { return id.Role() == node.RoleRelay }} {

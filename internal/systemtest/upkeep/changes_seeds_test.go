@@ -298,8 +298,6 @@ func (c *changer) operateAtRandom() {
 }
 
 // For rollouts and amendments at length, run `go test ./internal/systemtest/upkeep -run RandomChanges -change.seeds 300 -timeout 1h`.
-//
-//reference:testbed Longer runs
 func TestRandomChangesOfPlanKeepEveryMeaning(t *testing.T) {
 	sweeptest.Long(t)
 	changeAtRandom(t, func(w host.World) host.World { return w }, (*changer).carryOut)

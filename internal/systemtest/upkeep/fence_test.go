@@ -43,8 +43,6 @@ func TestSwitchgearThatMustStayAtHomeHearsNoAgentThatWasNotStopped(t *testing.T)
 
 // Switchgear that must stay at home must be fenced too. The position of a withdrawn transfer that has no switchgear rests on
 // you.
-//
-//reference:rollout What each step checks
 func TestNoRelayIsLoadedUntilSwitchgearIsFenced(t *testing.T) {
 	rig.InBubble(t, func(t *testing.T, w host.World) {
 		a, tie, agents := tieKeptHome(t, w)

@@ -17,8 +17,6 @@ import (
 // Any difference between `--found` and the new plan refuses the step. The file must say that it was read after the last step,
 // in a column `read_at` or a first line such as `read_at = 2030-06-01T14:30:00-07:00`. The result is not kept, and shows no
 // later change in the relay.
-//
-//reference:rollout Giving your word
 func TestAFreshComparisonStandsForAStampThatNoGatewayReads(t *testing.T) {
 	rig.InBubble(t, func(t *testing.T, w host.World) {
 		a := rig.Amending(t, w, rig.Utility)

@@ -13,8 +13,6 @@ import (
 )
 
 // The log keeps a wrong stamp, a fence and a lease that may never end. Only the relay's own node, or a bypass, ends their effect.
-//
-//reference:devices Readings
 func TestAWrongStampOutlastsItsNodeAndItsLeader(t *testing.T) {
 	rig.InBubble(t, func(t *testing.T, w host.World) {
 		c, wrong := rig.Running(t, w), node.Relay(0, 1)

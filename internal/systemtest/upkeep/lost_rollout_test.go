@@ -104,8 +104,6 @@ func TestARolloutThatARestoreHasLostCanBeAbandoned(t *testing.T) {
 
 // `abandon` works until the step after the first wave, if every relay shows its old stamp. A relay whose node is silent or
 // stopped needs your word again, with `--unheard`.
-//
-//reference:rollout Going back
 func TestAWaveOfWhichNoRelayIsLoadedCanBeAbandoned(t *testing.T) {
 	for name, stamped := range map[string]bool{"with stamps": true, "without": false} {
 		t.Run(name, func(t *testing.T) {
@@ -156,8 +154,6 @@ func TestNoAbandonmentAfterARestoreTakesSilenceForConsent(t *testing.T) {
 
 // An abandonment that has found every relay on the old plan also frees each transfer that a lost rollout had withdrawn. It goes
 // by the clock of the machine that has `site`. If that was behind, mend it and give `abandon` again.
-//
-//reference:rollout Going back
 func TestARolloutThatWasLostAfterWithdrawCanBeAbandoned(t *testing.T) {
 	rig.InBubble(t, func(t *testing.T, w host.World) {
 		a, tie, begin, _ := withdrawing(t, w)

@@ -26,8 +26,6 @@ import (
 
 // Each node's folder has the revocations that concern it, as in `a0.0.revoked`. At each start and reload, the node adds them to
 // `revoked` in its data folder. It accepts nothing in either list.
-//
-//reference:security Revoked keys
 func TestAnOlderFolderNeverBringsARevokedKeyBack(t *testing.T) {
 	rig.InBubble(t, func(t *testing.T, w host.World) {
 		c, head := rig.Running(t, w), node.Relay(0, 0)
@@ -50,8 +48,6 @@ func TestAnOlderFolderNeverBringsARevokedKeyBack(t *testing.T) {
 
 // Given an older folder, a node refuses a peer's revoked key, and keeps the good one until it restarts. With a revoked key or
 // token of its own, it neither reloads nor starts. Put the newest folder back, or revoke the nodes that the logs name.
-//
-//reference:security Revoked keys
 func TestNodesKeepTheirGoodKeysWhenGivenAnOlderFolder(t *testing.T) {
 	rig.InBubble(t, func(t *testing.T, w host.World) {
 		c := rig.Running(t, w)
@@ -71,8 +67,6 @@ func TestNodesKeepTheirGoodKeysWhenGivenAnOlderFolder(t *testing.T) {
 }
 
 // A reload that fails still takes up the revocations beside the configuration.
-//
-//reference:security Revoked keys
 func TestARevocationCountsThoughItsConfigurationIsRefused(t *testing.T) {
 	rig.InBubble(t, func(t *testing.T, w host.World) {
 		c := rig.Running(t, w)
@@ -116,8 +110,6 @@ func rename(c *rig.Cluster, peer node.ID, name string) (was netip.Addr) {
 
 // Host names are looked up at each start and reload. If one is slow, unknown or of another address family, only that peer is
 // lost. It keeps any address that it had, and is looked up again within 30 s.
-//
-//reference:deployment Deploying
 func TestAPeerThatCannotBeFoundIsTheOnlyOneLost(t *testing.T) {
 	six := netip.MustParseAddr("2001:db8::1")
 	for _, name := range []string{"missing", "slow", "six", "[2001:db8::1]"} {
@@ -191,8 +183,6 @@ func TestARevokedTokenIsRefusedBesideAnyKey(t *testing.T) {
 
 // An agent does not start on a folder of its feeder whose `members.json` gives a number to another relay or site than its plan
 // does.
-//
-//reference:deployment Data folders
 func TestAnAgentRefusesADiskOfItsFeederThatIsNumberedOtherwise(t *testing.T) {
 	rig.InBubble(t, func(t *testing.T, w host.World) {
 		c, agent := rig.Deployed(t, w, nil), node.Agent(0, 0)

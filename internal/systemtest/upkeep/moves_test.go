@@ -107,8 +107,6 @@ func (m *mover) takeOver(data string, leaderAfter time.Duration) {
 
 // An empty data folder shows a relay's node that it may have moved. Until an upgraded deployment's first change of plan, it
 // counts as that of an earlier version, which kept none, and the lease goes on.
-//
-//reference:deployment Processes and reloads
 func TestAGatewayThatIsLeftRunningOnItsOldMachineEndsNoLeaseOfTheNew(t *testing.T) {
 	for name, move := range map[string]func(*mover){
 		"to a new machine": func(m *mover) {
@@ -185,8 +183,6 @@ func TestAGatewayThatMovesWithAnImageOfItsDiskEndsNoLeaseOfTheNew(t *testing.T) 
 //
 // A node that restarts adopts the group or the limit that it finds. But after a reboot, at a new address, or with an empty or
 // copied data folder, another node may still work its device. It then lets any lease run out, and takes no order for 5 s.
-//
-//reference:deployment Processes and reloads
 func TestAGatewayKeepsALeaseOnlyWithinOneBootOfItsMachine(t *testing.T) {
 	rig.InBubble(t, func(t *testing.T, w host.World) {
 		m := moving(t, w)

@@ -35,8 +35,6 @@ func firstTransfer(p *plan.Plan) node.ID {
 
 // A withdrawn transfer's node is cut off from its zones, which may then allow for it as if it were in force. It does not start
 // on the old plan again.
-//
-//reference:rollout During a change
 func TestAWithdrawnTransferRemembersThatFromItsRestart(t *testing.T) {
 	rig.InBubble(t, func(t *testing.T, w host.World) {
 		a := rig.Amending(t, w, rig.Utility)
@@ -93,8 +91,6 @@ func TestATransferOnAnOldPlanGivesNoLeaveToClose(t *testing.T) {
 }
 
 // No transfer is permitted on a feeder that has a fenced node, a wrong stamp, or no relay's node that answers.
-//
-//reference:rollout During a change
 func TestNoTransferIsGivenBesideARelayWithOtherSettings(t *testing.T) {
 	rig.InBubble(t, func(t *testing.T, w host.World) {
 		c := rig.Running(t, w)
@@ -145,8 +141,6 @@ func TestASwitchThatIsRefusedDuringAChangeOfPlanCountsAsOpen(t *testing.T) {
 // A dead gateway is given time to say that it is fenced, but once for all the feeders.
 //
 // Checking for fences adds 1.5 s to a request for a transfer, while a relay's node on one of its feeders is silent.
-//
-//reference:rollout During a change
 func TestATransferBesideDeadGatewaysWaitsForThemOnce(t *testing.T) {
 	rig.InBubble(t, func(t *testing.T, w host.World) {
 		c := rig.Running(t, w)

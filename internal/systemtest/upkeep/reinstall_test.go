@@ -42,8 +42,6 @@ func reinstalled(c *rig.Cluster, heir func(node.ID) node.ID) *rig.Cluster {
 // A fresh install moves the old record into a folder under `earlier`, where it is neither pruned nor copied, so back it up. A
 // search goes on there by the relay's name, and its answer has `set_aside`. A history goes by the feeder's name, and has a
 // `doubt`, since only that record names the old keys. A rehearsal's record is read too, so move that off the machine.
-//
-//reference:record Earlier versions and deployments
 func TestAFreshInstallKeepsTheRecord(t *testing.T) {
 	for name, heir := range map[string]func(node.ID) node.ID{
 		"on the same agents": func(id node.ID) node.ID { return id },

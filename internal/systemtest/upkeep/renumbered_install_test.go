@@ -13,8 +13,6 @@ import (
 
 // A fresh install may give a machine other agents than it had. Once the first of them has recovered, it moves the old ones'
 // folders into its own `earlier`.
-//
-//reference:record Earlier versions and deployments
 func TestAFreshInstallFindsTheRecordUnderOtherNumbers(t *testing.T) {
 	rig.InBubble(t, func(t *testing.T, w host.World) {
 		c := rig.Running(t, w)

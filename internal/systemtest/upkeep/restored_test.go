@@ -22,8 +22,6 @@ import (
 )
 
 // **A node's `NODE.fence` and `fence-NODE.json`** have a key `version`.
-//
-//reference:formats Stored
 func TestABackupThatIsPutBackInMidRolloutLiftsNoFence(t *testing.T) {
 	rig.InBubble(t, func(t *testing.T, w host.World) {
 		a := rig.Amending(t, w, rig.Utility)
@@ -105,8 +103,6 @@ func TestAnAbandonmentFollowsAGatewayToAnotherMachine(t *testing.T) {
 
 // Before `start-agents`, the API and all other nodes must run the new plan, none may still be fenced, and each relay must show
 // its new stamp and default.
-//
-//reference:rollout What each step checks
 func TestTheLastStepWaitsForAGatewayThatIsStillFenced(t *testing.T) {
 	rig.InBubble(t, func(t *testing.T, w host.World) {
 		a, late := rig.Amending(t, w, rig.Utility), node.Relay(0, 1)

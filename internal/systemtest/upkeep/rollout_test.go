@@ -119,8 +119,6 @@ func TestEachStepOfARolloutIsRefusedUntilTheLastIsDone(t *testing.T) {
 }
 
 // **`rollout.progress` and `rollout.next`** have a key `version`.
-//
-//reference:formats Stored
 func TestTheFirstVersionOfARolloutsProgressIsRead(t *testing.T) {
 	t.Parallel()
 	c := rig.Deployed(t, host.Linux{}, nil)

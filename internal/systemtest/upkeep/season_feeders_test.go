@@ -34,8 +34,6 @@ func recordPath(relay string, at time.Time) string {
 
 // A feeder comes or goes with its relays, sites, ties and islands. Its neighbours may need new settings, above all for a tie,
 // and the others stay in fast trip. A new substation that is tied to no other stops no agent.
-//
-//reference:rollout Amendments
 func TestFeedersGoAndComeWhileTheOthersStayInFastTrip(t *testing.T) {
 	sweeptest.Long(t)
 	for feeder, c := range map[string]struct {
@@ -85,8 +83,6 @@ func TestFeedersGoAndComeWhileTheOthersStayInFastTrip(t *testing.T) {
 
 // `fast-trip` always has the same number. `fast-trip-head` gets another when a tie comes or goes, so a feeder in that mode then
 // needs a waiver.
-//
-//reference:rollout Modes and waivers
 func TestNoOrderIsLostWithItsModesNumber(t *testing.T) {
 	rig.InBubble(t, func(t *testing.T, w host.World) {
 		a := rig.Amending(t, w, rig.InSeason)
@@ -109,8 +105,6 @@ func TestNoOrderIsLostWithItsModesNumber(t *testing.T) {
 
 // A feeder that goes may stay in its mode to the end. Its name is then unknown to orders and holds, and standing orders go on
 // without it.
-//
-//reference:rollout Amendments
 func TestAnOrderCanBeRepeatedOnceOneOfItsFeedersHasGone(t *testing.T) {
 	rig.InBubble(t, func(t *testing.T, w host.World) {
 		a := rig.Amending(t, w, rig.InSeason)

@@ -37,8 +37,6 @@ func awaitRedFlagAlone(c *rig.Cluster) {
 // A feeder with no relay to load keeps any mode that an operator has ordered. That mode must be proven beside every mixture of
 // the other feeders' old and new relays. The new plan must have it too, with the same number and groups. A waiver for such a
 // feeder is refused.
-//
-//reference:rollout Modes and waivers
 func TestOnlyTheFeederThatIsLoadedLeavesFastTrip(t *testing.T) {
 	rig.DuringRedFlag(t, func(t *testing.T, a *rig.Amender, g *grid.Grid) {
 		stillInFastTrip := a.Stillness(g.Feeders[0].Name, "F3", "F4", "F5", "F6")
@@ -77,8 +75,6 @@ func TestOnlyTheFeederThatIsLoadedLeavesFastTrip(t *testing.T) {
 
 // A waiver ends as soon as its feeder has a leader on the new plan. After an abandoned change, it ends within seconds of the
 // feeder having a leader and an API having had its folder.
-//
-//reference:rollout Modes and waivers
 func TestAnAbandonedChangeGivesAFeederItsOrdersBack(t *testing.T) {
 	rig.DuringRedFlag(t, func(t *testing.T, a *rig.Amender, g *grid.Grid) {
 		stillInFastTrip := a.Stillness("F3", "F6")
@@ -99,8 +95,6 @@ func TestAnAbandonedChangeGivesAFeederItsOrdersBack(t *testing.T) {
 }
 
 // `ctl cancel` ends a waiver at once, if its agents still run. The next step is then refused.
-//
-//reference:rollout Modes and waivers
 func TestNoRelayIsLoadedOnceAWaiverIsCancelled(t *testing.T) {
 	rig.DuringRedFlag(t, func(t *testing.T, a *rig.Amender, g *grid.Grid) {
 		a.Write(rig.WithNewCTs(g, "F2.R2"))
@@ -120,8 +114,6 @@ func TestNoRelayIsLoadedOnceAWaiverIsCancelled(t *testing.T) {
 
 // Until the first relay is loaded, a step is refused while a feeder has yet to follow a standing order that was given, started
 // or ended during the change. A waiver lifts that.
-//
-//reference:rollout Modes and waivers
 func TestOrdersAreTakenDuringAChange(t *testing.T) {
 	sweeptest.Long(t)
 	rig.InBubble(t, func(t *testing.T, w host.World) {
@@ -160,8 +152,6 @@ func TestARolloutAlsoConcernsASubstationWhoseInventoryDiffers(t *testing.T) {
 }
 
 // Any API whose folder has no change of plan, or another one, cancels a waiver.
-//
-//reference:rollout Modes and waivers
 func TestAWaiverDoesNotPassToTheNextChange(t *testing.T) {
 	sweeptest.Long(t)
 	rig.InBubble(t, func(t *testing.T, w host.World) {
@@ -183,8 +173,6 @@ func TestAWaiverDoesNotPassToTheNextChange(t *testing.T) {
 
 // Once an API has restarted, it shows only the orders that a running zone has too. It names the stopped zones as `unheard`, and
 // `ctl orders` says that it does not know the rest.
-//
-//reference:rollout Modes and waivers
 func TestCtlSaysThatItDoesNotKnowTheOrdersOfAStoppedZone(t *testing.T) {
 	rig.InBubble(t, func(t *testing.T, w host.World) {
 		a := rig.Amending(t, w, rig.WithModes)

@@ -65,8 +65,6 @@ func (c *changer) carryOutByReloads(next *grid.Grid, planFile string) bool {
 
 // Under `serve`, reloads carry out every step, though a node that you stopped yourself needs `start`. If a machine is reloaded
 // for `change-sites` while its inverters are limited, they stay so for about 14 s more.
-//
-//reference:rollout During a change
 func TestReloadsAloneCarryOutChangesOfPlanUnderServe(t *testing.T) {
 	sweeptest.Long(t)
 	changeAtRandom(t, func(w host.World) host.World { return rig.Served{World: w} }, (*changer).carryOutByReloads)

@@ -64,8 +64,6 @@ func withoutStamps(inv *inventory.Inventory) {
 
 // Each relay of an earlier wave must show its new stamp and default. Or else its node must be stopped, and you must have given
 // your word.
-//
-//reference:rollout What each step checks
 func TestAWaveThatWasNeverLoadedStopsTheNextStep(t *testing.T) {
 	rig.InBubble(t, func(t *testing.T, w host.World) {
 		a := rig.Amending(t, w, rig.Utility)
@@ -120,8 +118,6 @@ func TestARelayThatIsLoadedBeforeItsWaveStopsTheRollout(t *testing.T) {
 
 // A node that starts on the old plan writes nothing to a relay that shows a new stamp. If it reads no stamp, it writes only if
 // most of its zone's agents have missed the rollout too.
-//
-//reference:rollout During a change
 func TestAGatewayThatMissesARolloutWithItsAgentsSelectsNoGroup(t *testing.T) {
 	rig.InBubble(t, func(t *testing.T, w host.World) {
 		a, head := rig.Amending(t, w, rig.Utility), node.Relay(0, 0)
@@ -150,8 +146,6 @@ func TestAGatewayThatMissesARolloutWithItsAgentsSelectsNoGroup(t *testing.T) {
 //
 // Once the agents have been stopped, `abandon` checks that every relay still shows its old stamp, since the folders may be from
 // a backup. It cannot tell that for a relay whose stamp no node reads.
-//
-//reference:rollout Going back
 func TestABackupFromBeforeTheFirstWaveIsNotAbandonedAfterIt(t *testing.T) {
 	rig.InBubble(t, func(t *testing.T, w host.World) {
 		a := rig.Amending(t, w, rig.Utility)
@@ -250,8 +244,6 @@ func unstamped(t *testing.T, p *plan.Plan) *plan.Plan {
 }
 
 // `--loaded` counts for one wave, and never outweighs a stamp that is read.
-//
-//reference:rollout Giving your word
 func TestARelayWithNoStampNeedsAWordForEachLoading(t *testing.T) {
 	rig.InBubble(t, func(t *testing.T, w host.World) {
 		a := &rig.Amender{Scratch: t.TempDir()}
@@ -286,8 +278,6 @@ func TestARelayWithNoStampNeedsAWordForEachLoading(t *testing.T) {
 //
 // If a relay's node is down, or its profile names the wrong point for the stamp, leave it stopped and give both `--unheard` and
 // `--loaded`.
-//
-//reference:rollout Giving your word
 func TestANewRelayWhoseProfileLosesItsStampNeedsAWord(t *testing.T) {
 	rig.InBubble(t, func(t *testing.T, w host.World) {
 		whole, _ := rig.Utility()

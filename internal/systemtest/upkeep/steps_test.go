@@ -36,8 +36,6 @@ func abandon(a *rig.Amender, status int, more ...string) string {
 
 // A step names each node that does not answer, and is refused without `--unheard`. In a deployment of the first version, every
 // relay's node is unheard until `deploy` has been run again.
-//
-//reference:rollout Giving your word
 func TestNoStepTakesSilenceForConsent(t *testing.T) {
 	rig.InBubble(t, func(t *testing.T, w host.World) {
 		a := rig.Amending(t, w, rig.Utility)
@@ -125,8 +123,6 @@ func heldAfterStepOne(t *testing.T, w host.World) (a *rig.Amender, copyFolder fu
 }
 
 // Step 1 checks that a site or a relay that goes has no hold, and the API then takes no new one on it.
-//
-//reference:rollout Amendments
 func TestNoHoldIsLeftOnWhatHasGone(t *testing.T) {
 	rig.InBubble(t, func(t *testing.T, w host.World) {
 		a, putBack := heldAfterStepOne(t, w)
@@ -145,8 +141,6 @@ func TestNoHoldIsLeftOnWhatHasGone(t *testing.T) {
 }
 
 // A site that gets other zones must have no hold either.
-//
-//reference:rollout Amendments
 func TestAHeldSiteDoesNotChangeZones(t *testing.T) {
 	rig.InBubble(t, func(t *testing.T, w host.World) {
 		far := rig.Planned("../testdata/substations.toml")
@@ -240,8 +234,6 @@ func TestATransferIsWithdrawnBeforeItsFeedersLoseTheirLastMode(t *testing.T) {
 
 // An API that has restarted since the agents stopped knows nothing of their holds and modes. Before the first `load-relays`,
 // their zones then count as unheard.
-//
-//reference:rollout Giving your word
 func TestAnAPIThatHasRestartedVouchesForNoStoppedZone(t *testing.T) {
 	rig.InBubble(t, func(t *testing.T, w host.World) {
 		a, putBack := heldAfterStepOne(t, w)
@@ -312,8 +304,6 @@ func TestAStepIsNotCheckedOnAnotherDeployment(t *testing.T) {
 
 // To remove a dead relay, stop its node and name that with `--unheard`. Its bypass or its local control then stops no step, and
 // ends with it. The order is proven with it in service.
-//
-//reference:rollout Amendments
 func TestARelayThatHasDiedCanBeRemoved(t *testing.T) {
 	for name, die := range map[string]func(*rig.Amender, node.ID, string){
 		"bypassed": func(a *rig.Amender, id node.ID, name string) {
@@ -379,8 +369,6 @@ func TestAgentsThatWereOnlyPausedMoveNoRelayInARollout(t *testing.T) {
 
 // Before a relay is loaded, every relay's node must be fenced, which it is within a second of its folder's copy. Each relay
 // that is not yet loaded must show its old stamp, and the default of its feeder's mode.
-//
-//reference:rollout What each step checks
 func TestNoRelayIsLoadedUntilEveryGatewayIsFenced(t *testing.T) {
 	rig.InBubble(t, func(t *testing.T, w host.World) {
 		a, head := rig.Amending(t, w, rig.Utility), node.Relay(0, 0)
@@ -416,8 +404,6 @@ func islandAfterAWave(t *testing.T, w host.World, begin func(*rig.Amender, *grid
 
 // An island can form by itself during a rollout. `--after` and `amend` choose an order that keeps the margins there too, so
 // finish the rollout. A feeder may keep another mode only if that has its margins in the island as well.
-//
-//reference:rollout During a change
 func TestAnIslandThatFormsBetweenWavesStopsNoStep(t *testing.T) {
 	rig.InBubble(t, func(t *testing.T, w host.World) {
 		a, _ := islandAfterAWave(t, w, func(a *rig.Amender, g *grid.Grid) {
@@ -436,8 +422,6 @@ func TestAnIslandThatFormsBetweenWavesStopsNoStep(t *testing.T) {
 
 // If no order is proven in an island that has formed, the next wave waits for it to return. If its feeder has other switchgear,
 // that takes a person, since its node waits for the agents.
-//
-//reference:rollout During a change
 func TestAnIslandStopsAWaveThatIsNotProvenInIt(t *testing.T) {
 	rig.InBubble(t, func(t *testing.T, w host.World) {
 		a, geared := islandAfterAWave(t, w, func(a *rig.Amender, g *grid.Grid) {

@@ -147,8 +147,6 @@ func (w *walker) walk() {
 }
 
 // For the manual's upkeep at length, run `go test ./internal/systemtest/upkeep -run RandomUpkeep -upkeep.seeds 300 -timeout 1h`.
-//
-//reference:testbed Longer runs
 func TestRandomUpkeepKeepsHoldsFastTripAndTheRecord(t *testing.T) {
 	sweeptest.Long(t)
 	t.Parallel()

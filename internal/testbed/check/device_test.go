@@ -41,8 +41,6 @@ func (s *story) loseEveryDisk() *story {
 
 // A relay's group is its device's, whatever has become of its node. A relay is **working** unless it has no power or is
 // booting.
-//
-//reference:report Checking a run
 func TestADeviceIsApartFromItsNode(t *testing.T) {
 	forced := func(trips history.Kind, after time.Duration) func(*story) {
 		return func(s *story) {
@@ -115,8 +113,6 @@ func TestADeviceIsApartFromItsNode(t *testing.T) {
 }
 
 // No relay may be leased without a pass, or on a watchdog that is known to be dead.
-//
-//reference:report Invariants
 func TestALeaseNeedsAPass(t *testing.T) {
 	s := begin(t, heartbeats)
 	s.records = s.records[1:]
@@ -124,8 +120,6 @@ func TestALeaseNeedsAPass(t *testing.T) {
 }
 
 // From the moment that a person takes a relay, P1, P3, P4 and P6 leave out it and its pairs.
-//
-//reference:report Allowances
 func TestLocalControlIsExposureOnlyForItsOwnPairs(t *testing.T) {
 	faults := begin(t, heartbeats).byHand().wait(second).fault(head, 420*ms).end().Faults
 	require.Equal(t, map[report.Cause]int{report.LocalControl: 1}, faults.ExposureByCause)

@@ -8,8 +8,6 @@ import (
 )
 
 // A relay may stay on a slower group while its zone rests a node that keeps dropping out.
-//
-//reference:report Convergence
 func TestOnlyAChronicLinkExcusesASlowGroupAndOnlyForItsRest(t *testing.T) {
 	// The relays stay on their slow groups for a while after the last drop-out, though the site has fallen.
 	stays := func(flapping node.ID, times int, slowFor time.Duration) func(*story) {

@@ -19,8 +19,6 @@ import (
 )
 
 // A sample starts at its change's scheduled time, even if the change is merged with others.
-//
-//reference:report Samples
 func TestSamplesStartAtTheScheduledTime(t *testing.T) {
 	r := begin(t).rise(10 * ms).end()
 	s := r.SettleMs
@@ -37,8 +35,6 @@ func TestSamplesStartAtTheScheduledTime(t *testing.T) {
 
 // If a later change moves the oracle again, the earlier sample ends once the relay is on the group of an epoch that includes
 // its change.
-//
-//reference:report Samples
 func TestASupersededSampleEndsWithTheEpochThatIncludesItsChange(t *testing.T) {
 	s := begin(t).change(high).wait(10*ms).change(low).wait(10*ms).commit(1, 1)
 	r := s.grant(head, 1).wait(10*ms).grant(tail, 1).end()
@@ -63,8 +59,6 @@ func TestTheCheckerDecidesWhoIsAffected(t *testing.T) {
 // picked up, without power or failing its writes, or its node was dead, frozen or cut off. It is also blocked if a person had a
 // relay of the zone, the site was out of reach, or the zone had no majority that could save. An election, a slow disk or a slow
 // network blocks nothing.
-//
-//reference:report Samples
 func TestOnlyWhatStandsInTheWayBlocks(t *testing.T) {
 	up := begin(t).cut(tail).change(high).commit(2, 2).wait(ms).grant(head, 2).wait(second).fallBack(tail).end()
 	assert.Equal(t, 1, up.SettleMs.Switching.Count, "a backup does not wait for its primary to slow down")
@@ -77,8 +71,6 @@ func TestOnlyWhatStandsInTheWayBlocks(t *testing.T) {
 }
 
 // Word of an epoch that is over a minute old counts as `undecided`.
-//
-//reference:report Allowances
 func TestAnEpochThatIsNoLongerKeptIsUndecided(t *testing.T) {
 	s := begin(t).do(history.Pause, head).commit(1, 1).commit(1, 1).wait(2*time.Minute).do(history.Resume, head)
 	r := s.emit(head, node.Adopted{Epoch: 2}).end()
@@ -137,8 +129,6 @@ func TestABelievedSiteExposesOnlyAfterItRises(t *testing.T) {
 
 // `--from`, `--to` and `--zone` narrow the figures, by the time at which each sample starts. The verdicts and `cost` always
 // cover the whole run.
-//
-//reference:report Checking a run
 func TestAWindowNarrowsFiguresButNotVerdicts(t *testing.T) {
 	s := begin(t, tightHead).fault(tail, 100*ms).wait(second).rise(ms)
 	s.options = check.Options{From: second, Zone: "north"}
@@ -153,8 +143,6 @@ func TestAWindowNarrowsFiguresButNotVerdicts(t *testing.T) {
 }
 
 // The exit status is 0 if no promise was broken, 1 if one was, and 2 if the history is damaged or has no end.
-//
-//reference:report Checking a run
 func TestAHistoryThatCannotBeJudgedIsNoPass(t *testing.T) {
 	for says, play := range map[string]func(*story){
 		"no end record":           func(*story) {},

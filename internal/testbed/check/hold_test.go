@@ -25,8 +25,6 @@ func (s *story) logHeld(held bool, groups ...plan.Group) *story {
 }
 
 // `Unheld`: the log lacks a hold that was answered. `Repeated`: it places or lifts one with no open order left to do so.
-//
-//reference:report Invariants
 func TestAnOrderAboutAHoldActsOnce(t *testing.T) {
 	held := func(s *story) *story { return s.tell(history.Hold, 1, "ann").logHeld(true, 2, 2).answer(1) }
 	crossed := func(s *story) *story {
@@ -52,8 +50,6 @@ func TestAnOrderAboutAHoldActsOnce(t *testing.T) {
 
 // `Held`: between a hold's answer and its release, a switch that needs a mode closes on a permit, or a lease outlasts 5 s in a
 // healthy zone.
-//
-//reference:report Invariants
 func TestNoSwitchClosesUnderAHold(t *testing.T) {
 	ready := func(s *story) *story {
 		s.askIsland().fallBack(head).fallBack(tail).stand(plan.Open, false).commit(2, 3).grant(tail, 3)
@@ -93,8 +89,6 @@ func tellWithModes(t *testing.T, tales []tale) {
 }
 
 // `Unasked`: a zone at rest leaves its mode, as after a lost log, though no order, switch or person has asked it to.
-//
-//reference:report Invariants
 func TestAZoneChangesModeWhenItMustAndOnlyThen(t *testing.T) {
 	// A failure a moment before keeps P4's 500 ms out of it.
 	formed := func(s *story) *story { return s.cut(agents[2]).wait(ms).heal().askIsland().stand(plan.Away, true) }
@@ -117,8 +111,6 @@ func TestAZoneChangesModeWhenItMustAndOnlyThen(t *testing.T) {
 
 // `Misplaced`: a relay that is taken back is put where no mode's order has a place for it. Or a healthy zone moves any relay
 // from a proven state, people's choices included, to one that is not.
-//
-//reference:report Invariants
 func TestReleasedRelaysTakeTheirTurns(t *testing.T) {
 	released := func(s *story) *story {
 		s.fastTrip().do(history.Local, head, tail).active(head, 2, node.CauseOutside).active(tail, 2, node.CauseOutside)

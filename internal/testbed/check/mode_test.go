@@ -54,8 +54,6 @@ func (s *story) askIsland() *story {
 
 // A zone's relays must always be at a point that one mode's order of moves can reach, and none may have moved beside a lease.
 // No switch may be closed where they do not cover it. A relay without power counts at the default on which it will come back.
-//
-//reference:report P1
 func TestAZoneStandsOnlyWhereThePlanHasProven(t *testing.T) {
 	isolated := func(s *story) *story {
 		return s.askIsland().fallBack(head).fallBack(tail).stand(plan.Open, false).commit(2, 3)
@@ -148,8 +146,6 @@ func TestAnUnprovenStateIsTriedOnTheRunsFaults(t *testing.T) {
 
 // `Overstayed` (search): a timer runs past the newest leader's latest deadline. `Unforeseen`: a relay is leased a group that
 // this leader has ruled out.
-//
-//reference:report Invariants
 func TestALeadersBoundsMustHoldTheTruth(t *testing.T) {
 	believe := func(low, high plan.Group, earliest, latest int) func(*story) {
 		return func(s *story) {
@@ -181,8 +177,6 @@ func TestALeadersBoundsMustHoldTheTruth(t *testing.T) {
 // An inverter is judged while its node is dead too. The 15 s start again when its owner hands it back, or when the node starts
 // with the inverter off or with none. If its link comes back during an outage of the agents, they count from the start of that,
 // or from its node's death or cut if that came first.
-//
-//reference:report P6
 func TestAnInverterOutlivesItsNode(t *testing.T) {
 	tell(t, []tale{
 		{name: "it lifts its limit under fast relays", edit: heartbeats, breaks: "P1", says: "not valid", play: func(s *story) {
@@ -238,8 +232,6 @@ func TestEachRequestOfASwitchIsTimedFromItsOwnStart(t *testing.T) {
 // excused by a fault while a switch that goes before it waits, since the test bed moves none then, and by an open tie
 // that blocks a withdrawn island. So is a move that a switch's declined or unfinished request has changed, or that a failed node or
 // device has held up.
-//
-//reference:report P4
 func TestOnlyAPickupAheadInTheOrderExcusesALateChangeOfMode(t *testing.T) {
 	// The tail moves first on the way there, and last on the way back.
 	late := func(pickedUp node.ID, mode string, first, second node.ID, to plan.Group) func(*story) {

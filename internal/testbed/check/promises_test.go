@@ -100,8 +100,6 @@ func (c *tale) judge(t *testing.T, s *story) {
 }
 
 // On a healthy network, at most 1% of the relays that have no move to make may learn a change's epoch after 500 ms.
-//
-//reference:report P4
 func TestARelayThatNeedNotMoveLearnsItsEpochInTime(t *testing.T) {
 	learn := func(after time.Duration) func(*story) {
 		return func(s *story) {
@@ -127,8 +125,6 @@ func TestARelayThatNeedNotMoveLearnsItsEpochInTime(t *testing.T) {
 
 // No working relay may be on an invalid group, and no working pair on incompatible ones, for any span of time. That is judged
 // for the limits that the sites then have, and the true positions of the ties.
-//
-//reference:report P1
 func TestTheTableHoldsAtEveryInstant(t *testing.T) {
 	tell(t, []tale{
 		{name: "backups slow down first", play: func(s *story) { s.rise(ms) }},
@@ -174,8 +170,6 @@ func TestTheTableHoldsAtEveryInstant(t *testing.T) {
 // In a fault, every relay on any feeder must operate at least 0.3 s after the next one towards the fault, blind time included,
 // and must not trip while a nearer one works. Relays that are set not to trip are passed over, and behind a fuse the fuse's own
 // rule applies.
-//
-//reference:report P1
 func TestFaultsOnTheTrueGrid(t *testing.T) {
 	tell(t, []tale{
 		{name: "the primary clears", play: func(s *story) { s.fault(tail, 100*ms) }},
@@ -231,8 +225,6 @@ func TestFaultsOnTheTrueGrid(t *testing.T) {
 
 // A change may be acknowledged only once a certified epoch includes it, and a majority has stored that. No later epoch or
 // leader may have an older status, an altered one or none.
-//
-//reference:report P2
 func TestSavedChangesAreKept(t *testing.T) {
 	lower := plan.Status{Connected: true, Output: 100}
 	tell(t, []tale{
@@ -280,8 +272,6 @@ func TestSavedChangesAreKept(t *testing.T) {
 
 // A relay's epoch may never fall, across restarts too. A leader or a relay must have gathered a certificate for it, and no
 // epoch may have two contents.
-//
-//reference:report P3
 func TestGroupsAreCertified(t *testing.T) {
 	speedUp := func(spoil func(*node.Certificate)) func(*story) {
 		return func(s *story) {
@@ -324,8 +314,6 @@ func TestGroupsAreCertified(t *testing.T) {
 
 // A relay must have left any leased group 5 s after its last possible round trip to a majority, through its node. A pickup adds
 // at most its stagger.
-//
-//reference:report P4
 func TestFallbackAndRelease(t *testing.T) {
 	tell(t, []tale{
 		{name: "in time", play: func(s *story) { s.cut(head).wait(5 * second).fallBack(head).wait(second) }},
@@ -393,8 +381,6 @@ func askTie(s *story) *story {
 // A zone that has been free of failures for 10 s must have finished all that is 10 s old. Each change is saved and at every
 // relay, no site is held back, each relay is on the oracle's group, and each switch is where it asks to be. A zone that waits
 // for a person counts as `undecided`.
-//
-//reference:report Convergence
 func TestHealedZonesConverge(t *testing.T) {
 	tell(t, []tale{
 		{name: "it does", play: func(s *story) { s.cut(head).fallBack(head).wait(second).heal().grant(head, 1).wait(11 * second) }},
@@ -415,8 +401,6 @@ func TestHealedZonesConverge(t *testing.T) {
 
 // A run ends with `Every promise held.` only if it gave each of P1 to P6 an occasion to break. Otherwise it says `No promise
 // was broken`, and names what was not tested. No run judges P7 or P8.
-//
-//reference:report Checking a run
 func TestARunNamesWhatItNeverTested(t *testing.T) {
 	conclusion := func(r *report.Report) string {
 		var text strings.Builder
@@ -439,8 +423,6 @@ func TestARunNamesWhatItNeverTested(t *testing.T) {
 }
 
 // Lease order (search): a backup's timer and stagger would outlast the timer of a primary that it relies on.
-//
-//reference:report Invariants
 func TestLeasesMustEndInOrder(t *testing.T) {
 	ending := func(headAfter, tailAfter time.Duration) error {
 		s := begin(t, func(p *plan.Plan) { p.Zones[0].Relays[0].Stagger = time.Second })
@@ -452,8 +434,6 @@ func TestLeasesMustEndInOrder(t *testing.T) {
 }
 
 // A move to a faster group is timed from when the inverters have had their `obey`.
-//
-//reference:report P4
 func TestAMoveDownIsJudgedFromWhenItsInverterObeyed(t *testing.T) {
 	sink := func(obeys, moves time.Duration) func(*story) {
 		return func(s *story) {
@@ -478,8 +458,6 @@ func TestAMoveDownIsJudgedFromWhenItsInverterObeyed(t *testing.T) {
 
 // In a search, on relays that take over 100 ms to switch, the time in which one is switching does not count towards the 500 ms
 // of P4.
-//
-//reference:report Allowances
 func TestSlowRelaysAreGivenOnlyTheTimeThatTheyTakeToSwitch(t *testing.T) {
 	slow := func(p *plan.Plan) { p.Zones[0].Relays[0].SwitchTime = second }
 	rise := func(wait time.Duration) func(*story) {

@@ -12,8 +12,6 @@ import (
 // The checker forgets old epochs, so their numbers alone do not show that they are used again.
 //
 // A log may not fork. It may start again only once every disk is lost and the zone is begun.
-//
-//reference:report P2
 func TestLogThatStartsAgainBreaksP2(t *testing.T) {
 	restart := func() *story {
 		s := begin(t)

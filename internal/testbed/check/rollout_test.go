@@ -33,8 +33,6 @@ func (s *story) closeTie() *story {
 
 // In a rollout, a pair must be on its defaults from when either relay is loaded until all are, and no withdrawn transfer may be
 // in force until then. A default from each plan must leave 0.3 s in every fault of the run.
-//
-//reference:report P1
 func TestAWithdrawnTransferWaitsForEveryRelay(t *testing.T) {
 	const says = "tie [s1] was in force after its withdrawal"
 	tell(t, []tale{

@@ -203,8 +203,6 @@ func TestAnAnswerThatIsNeitherYesNorNoIsUnknown(t *testing.T) {
 // The gateway polls, and logs why, if `BufTm` cannot be set to 0, a change of quality triggers no report, or the data set lacks a
 // point or its `q`. It also polls if `active` is `ActSG`, or if an outstation refuses unsolicited events or never clears its restart
 // indication.
-//
-//reference:devices Readings
 func TestARelayWhoseReportsCannotBeReliedOnIsPolled(t *testing.T) {
 	for name, o := range map[string]occasion{
 		"late": on("mms", "reporting late"), "lacking a point": on("mms", "reporting actsg"),

@@ -70,8 +70,6 @@ func TestControlsWhoseHeaderFailsOneReadAreStillFound(t *testing.T) {
 }
 
 // An inverter may give no values while asleep. It is not limited until it has once given `WMax`.
-//
-//reference:devices Inverters
 func TestAnInverterThatGivesNoWMaxAsleepIsLimitedOnceItWakes(t *testing.T) {
 	t.Parallel()
 	inVirtualTime(t, func(t *testing.T, n network) {

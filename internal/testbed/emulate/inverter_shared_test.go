@@ -56,8 +56,6 @@ func TestNothingIsWrittenToAnInverterThatHasOtherWriters(t *testing.T) {
 
 // A gateway that stops limiting clears the revert time that it left, once, since that would end an owner's later limits. Its data
 // folder tells it to.
-//
-//reference:devices Inverters
 func TestAGatewayThatStopsLimitingClearsItsTimeOnce(t *testing.T) {
 	t.Parallel()
 	for name, serve := range map[string]func(*testing.T, network, ...emulate.Quirk) *emulate.InverterBench{
@@ -131,8 +129,6 @@ func TestAnInverterWhoseReadsRestartItsTimerIsNeverLimited(t *testing.T) {
 }
 
 // A limit that is found on an untested timer is first kept for up to 14 s, with no new limit lease.
-//
-//reference:devices Inverters
 func TestALimitThatIsFoundOnAnUntestedTimerIsLeftToEnd(t *testing.T) {
 	t.Parallel()
 	inVirtualTime(t, func(t *testing.T, n network) {

@@ -132,8 +132,6 @@ func eachInverter(t *testing.T, test func(t *testing.T, p *plant)) {
 // The gateway copes with a map at 0, 40000 or 50000, with any exception at the others, and with an end marker that is missing, zero
 // or short. It copes with single-register writes only, one model to a read, an enable flag that is stuck on, a limit in whole
 // percents or shown in both models, and a storage model with no storage fitted.
-//
-//reference:devices Inverters
 func TestEveryInverterIsLimitedAndFreesItself(t *testing.T) {
 	eachInverter(t, func(t *testing.T, p *plant) {
 		reading := p.sets(1, longRevert, 250)
@@ -218,8 +216,6 @@ func (c *counter) Write(b []byte) (int, error) {
 
 // The rate of requests sets how soon a site may rise, which takes a reading, a permit, and a write with a reading on each side.
 // Below the default rate, renewals can be so slow that the site counts at nameplate for part of the time.
-//
-//reference:devices Inverters
 func TestAnInverterIsSentFewRequestsByDefault(t *testing.T) {
 	t.Parallel()
 	inVirtualTime(t, func(t *testing.T, n network) {

@@ -51,8 +51,6 @@ func TestAnInverterIsReadAndSoonLimitedWhileItsTimerIsTested(t *testing.T) {
 }
 
 // A timer that has passed is remembered for that address, firmware and serial number.
-//
-//reference:devices Inverters
 func TestATimerThatPassedIsNotTestedAgainAfterARestart(t *testing.T) {
 	t.Parallel()
 	inVirtualTime(t, func(t *testing.T, n network) {
@@ -87,8 +85,6 @@ func TestOneSlowWriteCondemnsNoTimer(t *testing.T) {
 
 // In the test of the timer, a limit must also outlast its time when it is written again. A failed test is tried again, ever more
 // seldom, unless reads were seen to restart the timer.
-//
-//reference:devices Inverters
 func TestAnInverterWhoseTimerFailsItsTestIsNeverLimited(t *testing.T) {
 	t.Parallel()
 	for _, quirk := range []emulate.Quirk{emulate.TimerOnChange, emulate.NoRevert, emulate.HiddenLimit} {
@@ -115,8 +111,6 @@ func newReadsRestart(t *testing.T, n network, quirks ...emulate.Quirk) *emulate.
 
 // A limit's revert time ends with the site's limit lease. A write counts only if a time other than the last reads back, and in model
 // 704 only if `WMaxLimPctRvrtRem` has restarted.
-//
-//reference:devices Inverters
 func TestARenewalCountsOnlyIfTheTimerShowsIt(t *testing.T) {
 	t.Parallel()
 	inVirtualTime(t, func(t *testing.T, n network) {

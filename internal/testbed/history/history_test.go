@@ -17,8 +17,6 @@ import (
 )
 
 // **A run's history** has a key `version` in its header.
-//
-//reference:formats Stored
 func TestVersion1ReadsAndWritesBack(t *testing.T) {
 	const path = "testdata/v1.jsonl"
 	var written []byte
@@ -39,8 +37,6 @@ func write(t *testing.T, lines ...string) string {
 }
 
 // Each process writes a file of its own, and these are merged afterwards. A last line that a kill has torn is dropped.
-//
-//reference:history Records
 func TestOnlyTheLastLineMayBeTorn(t *testing.T) {
 	err := history.Read(write(t, `{"t":1,"k":"begin"}`, `{"t":2,"k":"ado`, `{"t":3,"k":"end"}`, ``), func(*history.Record) error { return nil })
 	require.ErrorContains(t, err, "raw.jsonl:2:")
@@ -52,8 +48,6 @@ func threeZones() *plan.Plan {
 
 // Records with the same `t` keep the order in which they were written. Stamps of two machines show an order only if they differ
 // by more than the sum of the machines' `error_ns`.
-//
-//reference:history Records
 func TestMergeOrdersTwoMachinesAndSplitsByPart(t *testing.T) {
 	dir, p := t.TempDir(), threeZones()
 	h := &history.Header{Parts: [][]int{{0, 2}, {1}}, Machines: []history.Machine{{}, {Origin: time.Hour}}}

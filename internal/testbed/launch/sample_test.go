@@ -7,8 +7,6 @@ import (
 )
 
 // **`usage.json`** has a key `version`.
-//
-//reference:formats Stored
 func TestUsageVersion1KeepsItsKeys(t *testing.T) {
 	filestest.KeepsJSON(t, "testdata/usage-v1.json", new(storedUsage))
 }

@@ -66,8 +66,6 @@ func TestTheSummarySaysWhatWentWrong(t *testing.T) {
 }
 
 // The page has the figures, the distribution of settle times, and any feeder's groups over time, with its faults and failures.
-//
-//reference:report report.html
 func TestThePageInABrowser(t *testing.T) {
 	dir := t.TempDir()
 	require.NoError(t, report.Write(dir, sample()))
@@ -89,8 +87,6 @@ func TestThePageInABrowser(t *testing.T) {
 
 // Groups are coloured by what they are for: a lease, normal's default, a mode, a bridge, or not tripping. A relay that is
 // bypassed, dead or frozen is left blank.
-//
-//reference:report report.html
 func TestTheTimelineNamesGroupsByModeAndGivesViolationsTheirLength(t *testing.T) {
 	dir := t.TempDir()
 	require.NoError(t, report.Write(dir, sample()))
@@ -125,8 +121,6 @@ func TestEveryViolationCanBeReachedByKeyboard(t *testing.T) {
 }
 
 // Drag the timeline to zoom. The page's address keeps the view.
-//
-//reference:report report.html
 func TestTheTimelineKeepsFocusFollowsItsAddressAndPrintsWhole(t *testing.T) {
 	dir := t.TempDir()
 	require.NoError(t, report.Write(dir, sample()))
@@ -150,8 +144,6 @@ func TestTheTimelineKeepsFocusFollowsItsAddressAndPrintsWhole(t *testing.T) {
 
 // The page explains its words, and starts with the worst violation: the least margin, or else the longest. It lists every
 // violation by promise and feeder, and shows each in its feeder's timeline.
-//
-//reference:report report.html
 func TestThePageExplainsItsWordsAndLeadsToTheWorstViolation(t *testing.T) {
 	longest, deepest := sample(), sample()
 	longest.Promises.P1.Later = []report.Violation{{AtS: 6, ForS: 3, Zone: "north"}, {AtS: 7, Zone: "south"}}

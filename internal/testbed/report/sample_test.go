@@ -7,8 +7,6 @@ import (
 )
 
 // **`report.json`** has a key `version`.
-//
-//reference:formats Stored
 func TestVersion1KeepsItsKeys(t *testing.T) {
 	filestest.KeepsJSON(t, "testdata/v1.json", new(Report))
 }

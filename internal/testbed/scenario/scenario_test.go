@@ -24,8 +24,6 @@ func write(t *testing.T, dir, name, text string) string {
 
 // An unknown key or kind, a key of another kind of event, or a value out of range is refused with exit status 2. The error
 // names the place, as in `mine.toml: [[event]] 2: rate: must be from 0 to 1e+06, not -1`.
-//
-//reference:scenarios The file
 func TestBadFileNamesKeyAndCause(t *testing.T) {
 	event := func(fields string) string { return head + "[[event]]\n" + strings.ReplaceAll(fields, "; ", "\n") }
 	for text, want := range map[string]string{

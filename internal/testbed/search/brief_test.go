@@ -15,8 +15,6 @@ import (
 //
 // `storm`, `cloud-front` and `tenfold` are planned with `every_group`, so that relays move. Three of their feeders lose their
 // agents for 7 s.
-//
-//reference:scenarios Shipped scenarios
 func TestTheStormsMoveRelaysAndTestAllOfP4(t *testing.T) {
 	sweeptest.Long(t)
 	smaller := strings.NewReplacer(

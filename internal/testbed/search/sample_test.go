@@ -7,8 +7,6 @@ import (
 )
 
 // **A scenario, and `seeds.json`,** have a key `version`.
-//
-//reference:formats Stored
 func TestSeedsVersion1KeepsItsKeys(t *testing.T) {
 	filestest.KeepsJSON(t, "testdata/seeds-v1.json", new(Tally))
 }

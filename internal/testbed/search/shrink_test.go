@@ -24,8 +24,6 @@ event = [
 
 // `--shrink` drops events and optional keys, and rounds times, for as long as the same verdict breaks first. `story.txt` then
 // tells the failures, orders and moves, a line for each, up to the breach.
-//
-//reference:testbed Judging a seed
 func TestAFailureShrinksToItsCauseAndIsTold(t *testing.T) {
 	search, options := new(Search), sim.Options{Quick: true, Control: history.Unordered}
 	symptom := func(text string) string { return Symptom(search.play(t.Context(), text, options)) }

@@ -54,8 +54,6 @@ event = [{kind = "churn", rate = 5, skew = 1.1}, {kind = "kill", at = "5s", for 
 
 // `go test ./internal/testbed/sim -run Grow -v -hour 1h` shows that the agents' memory and disks do not grow over 24 hours of 5
 // changes a second.
-//
-//reference:testbed Longer runs
 func TestAgentsDoNotGrowOverADayOfChurn(t *testing.T) {
 	earlyMemory, earlyDisk := agentBytes(t, 2**hour)
 	lateMemory, lateDisk := agentBytes(t, 24**hour)

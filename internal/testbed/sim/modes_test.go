@@ -30,8 +30,6 @@ const mixed = `profile = "mixed"; feeders = 3; relays = 120; sites = 12; seed = 
 // `go test ./internal/testbed/sim -run EachStep -stride 1` kills all agents for 25 s at each epoch and each move of a change of
 // mode. It covers fast trip with and without a bypassed relay, restorations, and islands that are planned, live, or form or
 // return by themselves. Every promise must hold, and the change must finish.
-//
-//reference:scenarios Shipped scenarios
 func TestAChangeOfModeSurvivesItsCoordinatorAtEachStep(t *testing.T) {
 	sweeptest.Long(t)
 	for kind, event := range map[string]string{

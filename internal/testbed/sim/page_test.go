@@ -44,8 +44,6 @@ func groupAt(t *testing.T, r *report.Report, relay string, atS float64) (group i
 //
 // Where relays left a mode's order, the page names the pair that was out of order for longest, and the other relays that were
 // late.
-//
-//reference:report report.html
 func TestAViolationOfAModesOrderNamesARelayThatLagged(t *testing.T) {
 	dir := t.TempDir()
 	tl := prepare(t, "12s", oneFeeder, `kind = "mode"; at = "1s"; for = "5s"`,

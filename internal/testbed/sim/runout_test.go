@@ -19,8 +19,6 @@ func TestChangesAtTheLastMomentHaveTimeToSettle(t *testing.T) {
 
 // The verdicts cover the 2 s after the scenario, but no sample starts in them. A sample that is still open then, or after a
 // minute, is **unfinished**. Unless it is blocked, it counts as infinite.
-//
-//reference:report Samples
 func TestChangesThatAreStuckAtTheEndStayUnfinished(t *testing.T) {
 	r := play(t, prepare(t, "3s", substation, `kind = "churn"; at = "2.9s"; rate = 1000`,
 		`kind = "slow_disk"; at = "2s"; target = "agent"; count = 12; delay = "5s"`), sim.Options{})

@@ -81,8 +81,6 @@ func files(t *testing.T, dir string) map[string]string {
 
 // Substations share nothing, so each runs on its own core, with its own random numbers and history file. The same build and
 // seed give the same files, byte for byte, on any number of cores.
-//
-//reference:testbed Virtual time
 func TestSeedReplaysByteForByteOnAnyCores(t *testing.T) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(0))
 	var runs []map[string]string
@@ -170,8 +168,6 @@ func TestAZoneThatLosesEveryDiskIsBegunAgainAboveItsOldEpochs(t *testing.T) {
 }
 
 // Until time zero, `delay` and `jitter` are each at most 0.5 s, and `loss` at most 0.2, so that a run starts on any network.
-//
-//reference:scenarios [network]
 func TestAScenarioStartsOnAnyNetwork(t *testing.T) {
 	tl := prepare(t, "10s", "feeders = 2; relays = 10; sites = 6; agents = 5", `kind = "churn"; rate = 5`)
 	tl.Scenario.Network = scenario.Network{Delay: 2 * time.Second, Jitter: 2 * time.Second, Reorder: 1, Loss: 0.9}

@@ -12,8 +12,6 @@ import (
 // Relays' nodes go with their substation, unless `nodes` names them elsewhere or there are machines to spare. A machine that
 // runs only `"field"`, and has no substation, takes a share of the busiest one's relays. With `--devices`, a substation cannot
 // be parted.
-//
-//reference:testbed Across machines
 func TestEveryFeederIsPartedInTheSameShares(t *testing.T) {
 	const feeders, relays, sites = 6, 40, 66
 	var machine inventory.Machine

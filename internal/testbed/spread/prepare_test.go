@@ -14,8 +14,6 @@ import (
 // `prepare --serve` puts a substation's zones on the same agents' machines. Each of those runs its agents in one process,
 // and each substation's field has one. `play` takes `--serve` too, and keeps the prepared places. Give it to every machine or
 // to none.
-//
-//reference:testbed Across machines
 func TestServedZonesOfASubstationShareThreeMachines(t *testing.T) {
 	var inv inventory.Inventory
 	for i := range 9 {

@@ -15,8 +15,6 @@ const sample = "testdata/v2/prepared"
 
 // **A prepared run, and its shares,** have a key `version`. One of version 2 opens and its shares merge, but it lacks a port
 // that playing now needs.
-//
-//reference:formats Stored
 func TestVersion2SharesStillMerge(t *testing.T) {
 	run, err := Load(sample)
 	require.NoError(t, err)

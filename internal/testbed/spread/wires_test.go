@@ -74,8 +74,6 @@ func TestACommandWhoseAnswerIsLostIsAnsweredAndDoneOnce(t *testing.T) {
 
 // The commands of a parted relay cross the network between launchers. If the grid's machine does not answer one in 2.5 s, its
 // outcome is unknown.
-//
-//reference:testbed Across machines
 func TestACommandToAMachineThatIsDownHasAnUnknownOutcome(t *testing.T) {
 	e, _ := command(t, false)
 	require.Equal(t, []world.Reply{{Outcome: device.Unknown}}, e.replies)

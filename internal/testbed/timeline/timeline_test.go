@@ -61,8 +61,6 @@ func bySite(all []timeline.Action) map[int][]timeline.Action {
 
 // The load is open-loop: a change happens at its time, whatever the system is doing. Events may overlap, and their rates add
 // up.
-//
-//reference:scenarios Events
 func TestChurnKeepsItsRateAndSkewAcrossStations(t *testing.T) {
 	all := actions(t, draw(t, `kind = "churn"; rate = 150; skew = 1`, `kind = "churn"; rate = 0`))
 	require.InEpsilon(t, 15_000, len(all), 0.03)
@@ -76,8 +74,6 @@ func TestChurnKeepsItsRateAndSkewAcrossStations(t *testing.T) {
 }
 
 // Adding an event at the end of the file changes no other event's draws.
-//
-//reference:scenarios Events
 func TestOneEventDoesNotShiftAnother(t *testing.T) {
 	churn := `kind = "churn"; rate = 5`
 	require.Equal(t, bySite(actions(t, draw(t, churn))), bySite(actions(t, draw(t, churn, `kind = "short_circuit"; rate = 3`))))

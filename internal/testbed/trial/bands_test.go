@@ -57,16 +57,12 @@ func feederOf(g *grid.Grid, line int) (feeder int) {
 }
 
 // `linked` has large fuses on trunks and laterals, and wires that can be damaged.
-//
-//reference:trials Families of small grids
 func TestFeedersWithLargeFusesHoldOnTheTrueGrid(t *testing.T) {
 	count := sweeptest.Size[uint64](120, 40)
 	require.Greater(t, searchFamily(t, linked, 0, count, 1000), int(count)/5)
 }
 
 // In a fuse's band, a relay must trail the wait, and the first two devices to clear count as primary and backup.
-//
-//reference:trials What is excused
 func TestTheTrialHoldsARelayToTheBand(t *testing.T) {
 	g, err := grid.ReadFile("../../planning/planner/testdata/large-fuse.toml")
 	require.NoError(t, err)

@@ -55,8 +55,6 @@ func banked(_ testing.TB, seed uint64) *grid.Grid {
 }
 
 // `banked` has a bank between two relays, and another feeder that moves the star point.
-//
-//reference:trials Families of small grids
 func TestRelaysRoundABankHoldWhileAnotherFeederMovesTheStarPoint(t *testing.T) {
 	require.Greater(t, searchFamily(t, banked, 0, 16, 2000), 8)
 }

@@ -43,8 +43,6 @@ func equipped(_ testing.TB, seed uint64) *grid.Grid {
 }
 
 // `equipped` always has a machine, solar, unbalanced loads behind delta-wye services, and a fused lateral.
-//
-//reference:trials Families of small grids
 func TestFeedersWithMachinesServicesAndFusesHoldOnTheTrueGrid(t *testing.T) {
 	require.Greater(t, searchFamily(t, equipped, 0, 20, 2000), 10)
 }

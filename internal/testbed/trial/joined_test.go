@@ -159,8 +159,6 @@ func (j *joiner) bank(bus int) {
 }
 
 // `joined` has two substations with ties between them, rings, couplers, series capacitors and outages of any shape.
-//
-//reference:trials Families of small grids
 func TestJoinedSubstationsHoldOnTheTrueGrid(t *testing.T) {
 	require.Greater(t, searchFamily(t, joined, 0, sweeptest.Size[uint64](24, 2), 3000), sweeptest.Size(10, 0))
 }

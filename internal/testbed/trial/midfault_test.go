@@ -104,8 +104,6 @@ func leastLeft(g *grid.Grid, relays []plan.Relay) (leastS float64, worst fault.F
 
 // Random draws seldom reach the edge of a bound. So one sweep varies a small grid whose large machine, solar farm or battery trips
 // in mid-fault, and tries each plan on a fine mesh of faults.
-//
-//reference:trials Directed sweeps and spoiled plans
 func TestPlansKeepTheirMarginsAsALargeSiteTripsInMidFault(t *testing.T) {
 	for _, kind := range []string{"machine", "grounded machine", "solar", "battery"} {
 		t.Run(kind, func(t *testing.T) {

@@ -30,8 +30,6 @@ func roofed(_ testing.TB, seed uint64) *grid.Grid {
 }
 
 // `roofed` has single-phase inverters on most lines.
-//
-//reference:trials Families of small grids
 func TestFeedersWithRooftopSolarHoldOnTheTrueGrid(t *testing.T) {
 	count := sweeptest.Size[uint64](40, 10)
 	require.Greater(t, searchFamily(t, roofed, 0, count, 1000), int(count)/5)

@@ -20,8 +20,6 @@ import (
 
 // The trial imports nothing of the planner. The two share only the grid model, the curves and the fault solver, which are checked
 // against other programs.
-//
-//reference:trials States and faults
 func TestTheTrialSharesNoCodeWithThePlanner(t *testing.T) {
 	imports, err := exec.CommandContext(t.Context(), "go", "list", "-deps").Output()
 	require.NoError(t, err)
@@ -85,8 +83,6 @@ func slowGround(p *plan.Plan, relay *grid.Relay) {
 }
 
 // A proven plan, or its grid, is spoiled in one way for each check, and that check must find it.
-//
-//reference:trials Directed sweeps and spoiled plans
 func TestEachCheckCatchesAPlanSpoiledForIt(t *testing.T) {
 	sweeptest.Long(t)
 	shape := mixed(generate.Shape{Feeders: 2, Relays: 30, Sites: 8, Seed: 1, FireRisk: new(1.0), Islands: new(1.0)})

@@ -18,8 +18,6 @@ import (
 // Settings have slack, so a trial of margins could miss a step that is bounded too low.
 //
 // True steps of current are compared with the proof's bounds on them.
-//
-//reference:trials Directed sweeps and spoiled plans
 func TestTrueStepsLieWithinTheirBounds(t *testing.T) {
 	checked := checkSteps(t, equipped(t, 576), 576) // a grounded machine returns what a line that is not transposed induces
 	for seed := range sweptGrids() {

@@ -45,8 +45,6 @@ func tuned(_ testing.TB, seed uint64) *grid.Grid {
 }
 
 // `tuned` has cable feeders on a neutral reactor, which each open device retunes. The trial also opens lines that have no switch.
-//
-//reference:trials Families of small grids
 func TestTunedSubstationsHoldOnTheTrueGrid(t *testing.T) {
 	sweeptest.Long(t)
 	require.Greater(t, searchFamily(t, tuned, 0, 40, 3000), 10)

@@ -85,8 +85,6 @@ func requireEveryHourHolds(t testing.TB, g *grid.Grid, faults int) (proven bool)
 
 // `uneven` adds single-phase machines and loads of three profiles to `grown`, and tries each plan at seven hours. `shifted` adds an
 // earthing resistor, and loads that lead. `-bench Uneven` searches more of them.
-//
-//reference:trials Families of small grids
 func TestUnevenLoadsAndMachinesHoldOnTheTrueGrid(t *testing.T) {
 	proven := 0
 	for seed := range uint64(16) {

@@ -187,16 +187,12 @@ func searchFamily(t testing.TB, build family, first, count uint64, faults int) i
 }
 
 // `varied` has one to four generated feeders, with up to three of capacitors, machines, banks, fuses, cables and the like.
-//
-//reference:trials Families of small grids
 func TestVariedEquipmentHoldsOnTheTrueGrid(t *testing.T) {
 	require.Greater(t, searchFamily(t, varied, 0, sweeptest.Size[uint64](30, 2), 1000), sweeptest.Size(20, 0))
 }
 
 // `grown` has random trees with regulators, step-down banks, open wyes, switches, laterals of one or two phases, and every kind of
 // site and relay. `crowded` has three times as many capacitors, grounding banks and sites.
-//
-//reference:trials Families of small grids
 func TestGrownFeedersHoldOnTheTrueGrid(t *testing.T) {
 	require.Greater(t, searchFamily(t, grown, 0, sweeptest.Size[uint64](60, 12), 1000), sweeptest.Size(30, 4))
 }
@@ -211,8 +207,6 @@ func switched(t testing.TB, seed uint64) *grid.Grid {
 }
 
 // `switched` is `crowded` with a control on every capacitor.
-//
-//reference:trials Families of small grids
 func TestSwitchedCapacitorsHoldInAndOut(t *testing.T) {
 	require.Equal(t, 1, searchFamily(t, switched, 163, 1, 3000))
 	v, err := trial.Search(switched(t, 163), planned(t, crowded(t, 163), planner.Leases), 1, 3000)

@@ -100,8 +100,6 @@ func TestOutputNeverRisesOnAStaleLimit(t *testing.T) {
 
 // A breaker opens 60 ms after its relay trips, and closes 100 ms after the fault is gone. A fault that no breaker clears ends
 // after 6 s.
-//
-//reference:testbed The grid and its devices
 func TestFaultBurnsUntilABreakerOnItsPathOpens(t *testing.T) {
 	r := newRig(t, 300)
 	r.do(timeline.Action{Fault: &timeline.Fault{Place: 0.3}})
@@ -127,8 +125,6 @@ func TestFaultBurnsUntilABreakerOnItsPathOpens(t *testing.T) {
 
 // An aimed fault waits up to 8 s for a relay of its substation to change group, and strikes behind that relay. If none does, it
 // strikes anyway.
-//
-//reference:testbed The grid and its devices
 func TestAimedFaultStrikesBehindTheRelayThatSwitches(t *testing.T) {
 	r := newRig(t, 300)
 	r.do(timeline.Action{Fault: &timeline.Fault{Patience: time.Minute, Lag: 0.5}})
@@ -141,8 +137,6 @@ func TestAimedFaultStrikesBehindTheRelayThatSwitches(t *testing.T) {
 
 // Faults lie evenly along the protected lines. On a three-phase line, 60% are from one phase to ground, 10% from two, 20%
 // between two phases and 10% between three. Their resistance is even from 0 to the grid's stated reach.
-//
-//reference:testbed The grid and its devices
 func TestSevenFaultsInTenAreToGround(t *testing.T) {
 	r, grounded := newRig(t, 300), 0
 	for i := range 1000 {
@@ -159,8 +153,6 @@ func TestLoadReachesARelayThatWouldPickUpOnIt(t *testing.T) {
 
 // Switches move, either way, only under a permit and while no fault is being cleared. A fault that has held up a switch is
 // followed by 0.3 s with none. The history gives each transfer's end as `finished` or `withdrawn`, with the reason.
-//
-//reference:testbed The grid and its devices
 func TestTransferMovesOnlyUnderItsLimit(t *testing.T) {
 	r := newRig(t, 300)
 	id, ask := node.Site(r.switches[0].site.Index), timeline.Action{Transfer: &timeline.Transfer{For: time.Second}}
@@ -187,8 +179,6 @@ func TestTransferMovesOnlyUnderItsLimit(t *testing.T) {
 
 // A machine that is cut off with a fault feeds it until a breaker between them opens, or its own protection stops it. It then
 // stays off for 5 s or more.
-//
-//reference:testbed The grid and its devices
 func TestAMachineFeedsAFaultUntilItStopsAndThenStaysOff(t *testing.T) {
 	r := newRig(t, 300)
 	machine := r.sources[0]

@@ -13,8 +13,6 @@ import (
 
 // A node's record reaches the kernel before any datagram that follows from it. So a kill loses nothing that another node has
 // acted on.
-//
-//reference:history Records
 func TestLogIsWholeWithoutACloseAndDropsATornRecord(t *testing.T) {
 	loop, err := host.NewLoop()
 	require.NoError(t, err)

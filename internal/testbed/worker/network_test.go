@@ -50,8 +50,6 @@ func testMember(t *testing.T, p *process, id node.ID, at netip.AddrPort, network
 
 // With `--serve` the receiver always plays the network. The datagrams of one bundle are delayed, dropped or doubled together,
 // and wait at most 0.05 ms more.
-//
-//reference:testbed Failures on real processes
 func TestABundleHasOneFateAndEachOfItsDatagramsTheUsualOdds(t *testing.T) {
 	p, at := testProcess(t), netip.MustParseAddrPort(hosttest.Subnet(t)+"1:6000")
 	p.transit.salt = 1
@@ -82,8 +80,6 @@ func TestABundleHasOneFateAndEachOfItsDatagramsTheUsualOdds(t *testing.T) {
 }
 
 // No datagram is early. One may wait 0.5 ms more, to share a wake-up.
-//
-//reference:testbed Failures on real processes
 func TestEveryDatagramArrivesAndNoneEarly(t *testing.T) {
 	for _, delay := range []time.Duration{2 * time.Millisecond, 20 * time.Millisecond} {
 		p := testProcess(t)

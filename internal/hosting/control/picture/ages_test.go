@@ -33,8 +33,6 @@ func unheardSince() (z *Zone, elect func(after time.Duration)) {
 
 // While new leaders have yet to hear a relay, its last word stands for 3 s, or for 60 s on a metered link.
 // It counts as silent once they have not heard it for 3 s.
-//
-//reference:operations Modes
 func TestElectionsDoNotHideASilentRelay(t *testing.T) {
 	z, elect := unheardSince()
 	for after := 200 * time.Millisecond; after < 5*time.Second; after += 200 * time.Millisecond {

@@ -11,8 +11,6 @@ import (
 
 // An event's `doubt` also says if the report may have been held up for 0.1 s, or for 0.2 s on a link that usually takes so
 // long.
-//
-//reference:requests Events
 func TestAMoveThatWasUnwatchedAndHeldUpHasBothDoubts(t *testing.T) {
 	doubt := DoubtOf(&wire.Move{Stay: 2, Unwatched: 6 * time.Second, HeldUp: time.Second / 2})
 	require.Contains(t, doubt, "6.0 s later")

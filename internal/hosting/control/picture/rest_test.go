@@ -11,8 +11,6 @@ import (
 
 // An API asks each leader every 300 ms. With over 100 zones it asks an idle one every 600 ms, and with over 200 every 900 ms.
 // So its events and SCADA's points may be that late. A request always has its zones asked afresh.
-//
-//reference:protocol Backpressure
 func TestALargeUtilitysIdleZonesAreAskedLessOftenButInTimeNotToGoStale(t *testing.T) {
 	const round = Slots * SlotTime
 	now := time.Now()

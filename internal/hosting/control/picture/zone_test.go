@@ -148,8 +148,6 @@ func TestAPassThatTheAPIsLastLifeOrderedShowsNoOldLog(t *testing.T) {
 }
 
 // `missed` also says that relays moved before an API that started out of reach first heard their zone.
-//
-//reference:requests Events
 func TestSwitchesBeforeALateFirstViewAreSaidToBeMissed(t *testing.T) {
 	for moved, want := range map[node.Time]bool{time.Second: false, 12 * time.Second: true} {
 		zero, log := time.Now(), NewLog(1)

@@ -25,8 +25,6 @@ func answering(t *testing.T, bodies ...string) *Master {
 
 // An outstation that refuses to be read by range is asked for class 0. One that gives no flags is asked for them between readings,
 // ever less often, until that takes a thousandth of the time. But for 5 minutes after its restart or its first refusal, it is asked after every reading, which then takes twice as long.
-//
-//reference:devices Readings
 func TestAnOutstationThatTakesNoRangeIsReadByClass(t *testing.T) {
 	m := answering(t, "", "", flaggedFour, "", flaggedFour)
 	for range 2 {

@@ -100,8 +100,6 @@ var (
 
 // Status 2, no select, means that the same controls were not selected just before. A direct operate, a pulse, a trip, a close
 // or a repeated output gets status 4, not supported. A request may have 150 outputs, and if any cannot be selected, none is.
-//
-//reference:scada Controls
 func TestOnlyTheLatchThatWasJustSelectedIsOperated(t *testing.T) {
 	inRoom(t, func(r *room) {
 		on, off, barred := crob(3, latchOn, 1), crob(3, latchOff, 1), crob(9, latchOn, 1)
@@ -135,8 +133,6 @@ func TestOnlyTheLatchThatWasJustSelectedIsOperated(t *testing.T) {
 
 // Class 1 is group 2, variation 2, with an event for each change of value or quality. The last 65,536 are kept until they are
 // confirmed, across connections.
-//
-//reference:scada Device profile
 func TestAnEventKeepsItsTimeUntilItIsConfirmed(t *testing.T) {
 	inRoom(t, func(r *room) {
 		require.Zero(r, indicationsOf(r.ask(0, write, groupIndications, 1, range8, 7, 7, 0)))
@@ -158,8 +154,6 @@ func TestAnEventKeepsItsTimeUntilItIsConfirmed(t *testing.T) {
 }
 
 // A restart and an overflow each have their indication. The master must then make an integrity poll.
-//
-//reference:scada Device profile
 func TestAMasterThatFallsTooFarBehindIsToldSoAndGetsEveryPoint(t *testing.T) {
 	inRoom(t, func(r *room) {
 		const inputs = 8000

@@ -67,8 +67,6 @@ func exchange(ours connection, stall time.Duration) error {
 
 // The connection is reset if a write gets no answer, or TCP has not delivered it by the last moment at which it could have left. It
 // then cannot arrive later. A device may delay its acknowledgement by 150 ms, or by 750 ms if it was armed.
-//
-//reference:devices Connections
 func TestALostWriteIsNeverSentAgain(t *testing.T) {
 	for name, stall := range map[string]time.Duration{"at once": 0, "after a stall": 2 * unacknowledgedFor} {
 		t.Run(name, func(t *testing.T) {

@@ -50,8 +50,6 @@ func (a *awkward) serve(conn net.Conn) {
 }
 
 // If a Modbus device does not know function 6, the next write has function 16.
-//
-//reference:devices Writes
 func TestARelayThatIsDeafAtFirstAndTakesOnlyFunction16IsMoved(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		relay, began := &awkward{group: 3, answers: make(chan device.Answer, 1)}, time.Now()

@@ -15,8 +15,6 @@ import (
 )
 
 // A device's name is looked up at each attempt to connect, for as long as that takes. Meanwhile its last addresses are used.
-//
-//reference:devices Connections
 func TestANameIsLookedUpApartFromTheDialAndItsLastAddressIsKept(t *testing.T) {
 	listener, err := net.Listen("tcp", hosttest.Subnet(t)+"1:0")
 	require.NoError(t, err)

@@ -50,8 +50,6 @@ func TestACalmTermIsCopiedAsSoonWithUnderHalfOfTheNotes(t *testing.T) {
 }
 
 // While one leader lasts, the other agents' own records do not grow, so they are compared only once a minute.
-//
-//reference:record Copies
 func TestAFollowersRecordIsAskedForAtOnceInANewTermAndOtherwiseInTheEnd(t *testing.T) {
 	term := uint64(7)
 	z := inTerm(t, &term)

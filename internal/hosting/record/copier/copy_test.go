@@ -113,8 +113,6 @@ func (z *zone) holds(i int) (texts []string) {
 }
 
 // An agent's `record/copies/a3.1/` has the same files as the record of a3.1, and is synced every 10 s.
-//
-//reference:record Copies
 func TestEveryAgentComesToHoldEachFile(t *testing.T) {
 	for seed := range uint64(5) {
 		z := &zone{t: t, random: rand.New(rand.NewPCG(seed, 0)), now: noon}
@@ -190,8 +188,6 @@ func copyOnANarrowLink(t *testing.T, burst time.Duration) {
 }
 
 // `RecordBehind` is raised once an agent has been catching up for 5 s.
-//
-//reference:record Copies
 func TestANewAgentIsBehindUntilItHasWhatNoOriginalHas(t *testing.T) {
 	z := &zone{t: t, random: rand.New(rand.NewPCG(1, 0)), now: noon}
 	for i := range z.copiers {

@@ -16,8 +16,6 @@ import (
 
 // Agents compare clocks every 2 s, and count those heard in the last 15 s. The time is sure if two or more are heard and all
 // agree. It is also sure if three or more agree, are a majority, and include the API's if that is heard.
-//
-//reference:record Clocks
 func TestTheTimeIsSureOnlyIfEnoughClocksAgree(t *testing.T) {
 	const s, none = time.Second, time.Duration(1)
 	peers := []node.ID{node.Agent(4, 1), node.Agent(4, 2), node.Operator(0)}
@@ -57,8 +55,6 @@ func (l *leader) stay(steady, at time.Duration, group plan.Group) {
 
 // After all clocks are set back by up to an hour, a leader vouches for no time twice. Two leaders that vouch for different
 // groups give `doubt`.
-//
-//reference:record Clocks
 func TestClocksThatAreAllSetBackChangeNoAnswerWithoutDoubt(t *testing.T) {
 	const s = time.Second
 	first, second := elect(t, 1, 0), elect(t, 2, 0)
@@ -107,8 +103,6 @@ func TestSearchesThatComeTogetherDecodeNoLineTwice(t *testing.T) {
 
 // A hold or a mode is unknown around its change, for as long as the API's clock may differ. That is about a round trip, or 0.5
 // s if that clock is not heard. A group has a doubt for as long.
-//
-//reference:record Clocks
 func TestAHoldIsUnknownWithinWhatTheAPIsClockMayDiffer(t *testing.T) {
 	const trip = 80 * time.Millisecond
 	l := elect(t, 1, 0)
@@ -148,8 +142,6 @@ func TestAnAPIsClockThatIsNotHeardMayDifferByAllThatAgreeingClocksDo(t *testing.
 }
 
 // Days that lie ahead do not count towards those that are kept, and a leader removes none while clocks disagree.
-//
-//reference:record Files
 func TestDaysThatOneClockMakesUpPushNoTrueDayOut(t *testing.T) {
 	l, other := elect(t, 1, 0), elect(t, 1, 0)
 	copier := copierOf(other, following)

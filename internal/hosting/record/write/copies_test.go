@@ -74,8 +74,6 @@ func TestACopyIsRightOrInDoubtAndNeverOutvotesItsOriginal(t *testing.T) {
 }
 
 // If a copy stops matching its original, as after a lost disk, it is kept with a number after its name.
-//
-//reference:record Copies
 func TestTheTermsOfALostDiskOutliveIt(t *testing.T) {
 	before, after, follower := elect(t, 1, 0), elect(t, 2, time.Hour), elect(t, 0, 0)
 	copier := copierOf(follower, following)
@@ -98,8 +96,6 @@ func TestTheTermsOfALostDiskOutliveIt(t *testing.T) {
 }
 
 // On a busy machine, a copy may wait 6 s more than its usual 2 s. A lost disk loses what was not yet copied.
-//
-//reference:record Copies
 func TestACopierThatGivesWayAsksOnlyInItsSteps(t *testing.T) {
 	l, follower := elect(t, 1, 0), elect(t, 0, 0)
 	switching(l, 0)

@@ -13,8 +13,6 @@ import (
 )
 
 // A leader tells the other agents when its record has grown, and repeats that every 2 s until they ask for it.
-//
-//reference:record Files
 func TestARecordThatSaysWhenItHasGrownIsAskedOnlyThen(t *testing.T) {
 	l, follower := elect(t, 1, 0), elect(t, 0, 0)
 	server, keeper := copierOf(l, leading), copierOf(follower, following)

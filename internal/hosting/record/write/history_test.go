@@ -154,8 +154,6 @@ func reseal(t *testing.T, path, pattern, with string) {
 // An agent signs the last line of each write. The signature covers the zone, the file's date, and a SHA-256 chain over all
 // lines since the last header, except the needless marks. Histories and searches both check it, so a new seal can hide only an
 // edit that changes no answer. If all signs of signing are removed, a history is `unknown`, and a search says `unsigned`.
-//
-//reference:record Edits
 func TestAnEditWithNewSealsIsNeverTakenForProtection(t *testing.T) {
 	const caught, unsigned, gap = "edited or damaged", "is not signed", "no leader's record"
 	for name, edit := range map[string][3]string{
@@ -229,8 +227,6 @@ func TestASearcherNoticesAnEditOfWhatItHasChecked(t *testing.T) {
 // A running agent takes a key as an agent's only if the deployment's folder has it, in use or revoked. So new keys leave the history
 // whole, and nothing in the record can add a key. Someone who can write an agent's `revoked` can add one. `epochrelay record` has
 // only the record's own list of keys.
-//
-//reference:record Edits
 func TestARecordCountsOnlyUnderItsOwnDateAndAKeyOfItsZone(t *testing.T) {
 	stranger := keys.FromSeed(node.Agent(4, 0), [32]byte{2})
 	f := lapsed(t, stranger)
@@ -303,8 +299,6 @@ func TestThinningChangesNoHistoryAndNoAnswer(t *testing.T) {
 
 // Without its needless marks, an idle day shrinks from several MB to several KB. An idle year of 1,000 feeders takes under 50
 // GB on all agents together.
-//
-//reference:record Files
 func TestAnIdleYearOfAThousandFeedersTakesUnderFiftyGigabytes(t *testing.T) {
 	for _, relays := range []int{8, 40}[:sweeptest.Size(2, 1)] {
 		every := map[int]time.Duration{8: 55 * time.Second, 40: time.Second}[relays]

@@ -18,8 +18,6 @@ import (
 //
 // An answer gives an operator's mode only if every relay of the feeder vouches for its group then. A certificate's `mode` and
 // `phase` are only the log's.
-//
-//reference:record Answers
 func TestTheModeAtATimeRestsOnEveryRelaysWord(t *testing.T) {
 	const s = time.Second
 	l, settings := elect(t, 1, 0), make([]protection.Settings, 1)

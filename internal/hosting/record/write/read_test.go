@@ -119,8 +119,6 @@ func TestExcerptsGiveTheAnswerOfWholeFiles(t *testing.T) {
 //
 // A search reads the lines around its time, and looks back for the relay's last word. It notices broken seals only there. A file
 // whose times do not rise is read whole.
-//
-//reference:record Answers
 func TestASearchReadsOnlyWhatLiesAroundItsTime(t *testing.T) {
 	l := elect(t, 1, 0)
 	for at := time.Duration(0); at < time.Hour; at += time.Second {

@@ -69,8 +69,6 @@ func ask(t *testing.T, at time.Duration, leaders ...*leader) (group plan.Group, 
 
 // A relay that was cut off reports its last two groups when it returns, so its fallback enters the record afterwards. In a
 // history, that fills its gap as far back as the start of the UTC day before.
-//
-//reference:record Answers
 func TestQueryAcrossSilenceAndFailover(t *testing.T) {
 	const s = time.Second
 	first, second := elect(t, 1, 0), elect(t, 2, 100*s)
@@ -136,8 +134,6 @@ func TestAMoveWhoseReportWasLostIsInDoubt(t *testing.T) {
 
 // An agent keeps today's file, and the latest `record_days` before it on which it led. Files are counted and not dated, so a
 // clock that jumps cannot empty the record.
-//
-//reference:record Files
 func TestRetentionKeepsTheStateAndOutlastsAClockJump(t *testing.T) {
 	l := elect(t, 1, 0)
 	l.certify(0, 10, 2)
@@ -155,8 +151,6 @@ func TestRetentionKeepsTheStateAndOutlastsAClockJump(t *testing.T) {
 
 // On a full disk, switching goes on, and up to 10,000 lines wait for room. Beyond that, or if the agent ends first, answers
 // about that time have `doubt`.
-//
-//reference:record Files
 func TestFailingDiskLosesABoundedSpanAndSaysSo(t *testing.T) {
 	l := elect(t, 1, 0)
 	require.NoError(t, os.WriteFile(l.settings.Dir, nil, 0o600))
@@ -183,8 +177,6 @@ func TestFailingDiskLosesABoundedSpanAndSaysSo(t *testing.T) {
 
 // A node vouches for the time between two readings of the same group. They must be at most 5 s apart, with no failed reading
 // and no possible selection between them. So the few milliseconds of each move are in doubt.
-//
-//reference:record Answers
 func TestARelayIsInDoubtWheneverItsNodeDoesNotVouchForIt(t *testing.T) {
 	const s, never = time.Second, node.Never
 	stayed := func(l *leader, at time.Duration, group plan.Group, since, from, until, left time.Duration) {
@@ -252,8 +244,6 @@ var (
 )
 
 // **The retained record, and its copies,** have a version in each header line.
-//
-//reference:formats Stored
 func TestStoredSample(t *testing.T) {
 	asked := func(text string) (query.Stay, error) {
 		dir := t.TempDir()

@@ -19,8 +19,6 @@ import (
 // Each line ends with a seal, which is a checksum of its text and its place. If a search meets a broken one, `doubt` names the
 // file and the line, and the hold and the mode are unknown. A missing seal counts as broken, unless those before it are missing
 // too.
-//
-//reference:record Edits
 func TestAnEditedRecordIsAnsweredWithDoubt(t *testing.T) {
 	const s = time.Second
 	// A file of 3,000 s is searched, and not read whole.

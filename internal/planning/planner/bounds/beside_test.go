@@ -66,8 +66,6 @@ func firstFeedersStates(t *testing.T, part *grid.Part) []state {
 
 // A feeder is not asked about other feeders' transfers, so all of its groups suit every set of them that can be made at once. One
 // between feeders of one busbar counts only if it moves that busbar's voltage or fault currents by over 0.5%.
-//
-//reference:planning The states
 func TestEverySetOfAFewTransfersIsSolved(t *testing.T) {
 	require.Len(t, firstFeedersStates(t, tied(t, 6)), 1<<6)
 }
@@ -75,8 +73,6 @@ func TestEverySetOfAFewTransfersIsSolved(t *testing.T) {
 // If there are over 64 such sets, their effects are taken to add at the busbar. The sets that most raise and lower each of its
 // voltages and fault currents are then solved. So is each transfer alone, each two if there are up to eight, and each with as many
 // more as can be made.
-//
-//reference:planning The states
 func TestTheChosenSetsOfManyTransfersCoverEverySet(t *testing.T) {
 	const transfers = 7
 	// The bound on a weak fault's phase current is a product of worst cases, and is not quite monotone in the capacitors.

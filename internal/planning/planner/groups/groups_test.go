@@ -53,8 +53,6 @@ func TestATableReadsTheSameHoweverItWasSaved(t *testing.T) {
 }
 
 // **`groups.csv`** has its version in a column.
-//
-//reference:formats Stored
 func TestTheSecondVersionIsRead(t *testing.T) {
 	table, err := groups.Read("testdata/v2.csv", utility(t))
 	require.NoError(t, err)

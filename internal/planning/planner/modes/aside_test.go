@@ -27,8 +27,6 @@ func headsSideStep(p *plan.Plan) plan.Group {
 // A side step is the normal default's own last shot. A healthy change passes it by. It is also taken once a change has lasted 2.5 s,
 // however slow its devices are, and the relay goes straight back to its default if the order ends. A fast trip's bridges do
 // not reclose either.
-//
-//reference:modes Fast trips
 func TestARecloserThatMustWaitHasItsNormalCurvesWithOneShot(t *testing.T) {
 	g, _ := reclosingCanyon(t)
 	p, text := planned(t, g, planner.Independent)
@@ -57,8 +55,6 @@ func TestASideStepCostsNoModeAndItsLackIsNamed(t *testing.T) {
 }
 
 // A group with `one-shot` alone is a side step. It must have the elements of normal's default, without the fast ones.
-//
-//reference:modes Your own groups
 func TestVerifyTakesOnlyACopyOfTheDefaultForASideStep(t *testing.T) {
 	g, table := reclosingCanyon(t)
 	var copied string

@@ -13,8 +13,6 @@ import (
 
 // Each backup is checked in every state of the order. Where one falls short in a restoration, the groups are designed again with
 // lower pickups. If it still does, the mode lists `backup` as given up.
-//
-//reference:modes What is proven
 func TestAModeNamesJustTheRelaysThatItLeavesWithoutBackup(t *testing.T) {
 	p, err := own(t, both("F1.R1,2,slow", "1.3", "700", "150"))
 	require.NoError(t, err)

@@ -24,8 +24,6 @@ var islandSeeds = flag.Int("island-seeds", 1, "how many utilities of four island
 // The least currents are 0.85 of the least at the extremes of load, sun, charging batteries, and running machines and single-phase
 // sites. With a device open or a machine idle, they are 0.95 of that. The battery's own trips are checked at the same extremes. To
 // search between them, run `go test ./internal/planning/planner/modes -run NoState -v -island-seeds 60`.
-//
-//reference:modes Islands
 func TestNoStateOfAnIslandGivesLessThanItsCornersAllow(t *testing.T) {
 	for seed := range uint64(*islandSeeds) {
 		g, err := generate.Utility(generate.Shape{Mixed: true, Feeders: 4, Relays: 160, Sites: 44, Seed: 900 + seed, NoTies: true, Islands: new(1.0), Machines: new(0.5)})

@@ -15,8 +15,6 @@ import (
 )
 
 // `plan` names each relay with `accept_blind`. A change is finished, or a switch closed, only once that relay sees again.
-//
-//reference:modes What is proven
 func TestARelayThatIsBlindForLongMovesOnlyIfTheGridSaysSo(t *testing.T) {
 	g := utility(t, generate.Shape{Mixed: true, Feeders: 1, Relays: 12, Seed: 1, FireRisk: new(1.0)})
 	for _, accepted := range []bool{false, true} {

@@ -71,8 +71,6 @@ func (l *lone) end(r int) *modes.Group {
 
 // The head's ground pickup must be above that of each relay that it trails. So a lateral that holds it up stops tripping, and leaves
 // its lines to the head and its spurs.
-//
-//reference:modes Fast trips
 func TestAHeavyLateralRestsSoThatTheHeadSeesFaintFaults(t *testing.T) {
 	l := planLone(t, 625, "F86")
 	require.InDelta(t, 40, l.mode.GroundOhm, 0)

@@ -98,8 +98,6 @@ func copyingNormal(table, mode string, relays ...string) (text string) {
 
 // If the groups for `fast-trip` are not fast, `verify` renames the mode `no-reclose`, provided that it stops a device reclosing and
 // keeps the line fuses. Otherwise the table is not proven.
-//
-//reference:modes Your own groups
 func TestVerifyRenamesOrRefusesAFastTripThatIsNotFast(t *testing.T) {
 	g, table := canyon(t)
 	p, err := verified(t, g, copyingNormal(table, plan.FastTrip, "CB", "REC"))
@@ -176,8 +174,6 @@ func TestTheRemedyOfAcceptingBlindnessGivesAFastTrip(t *testing.T) {
 
 // A fast trip's own groups and its bridges may beat a line fuse, on the way there and back. A relay on its normal default still
 // waits. One that beats a fuse still trails every relay beyond that fuse.
-//
-//reference:modes Fast trips
 func TestARelayThatBeatsAFuseStillTrailsTheRelayBeyondIt(t *testing.T) {
 	g, _ := canyon(t)
 	g.Relays[fuse] = grid.Relay{Name: "TAP", Line: g.Relays[fuse].Line, CTRatio: 20, Type: g.Relays[rec].Type, Groups: 6, SwitchTime: g.Relays[rec].SwitchTime}
@@ -222,8 +218,6 @@ func TestAFastTripTakesThreeWavesWhereThatLosesNoSensitivity(t *testing.T) {
 //
 // Two levels of tripping relays matter more than few waves, so a trunk that outwaits a large machine can take up to nine waves. Only
 // as a last resort do reclosers stay between the head and the laterals. Each then adds 0.31 s.
-//
-//reference:modes Fast trips
 func TestATrunkThatOutwaitsAMachineStillGetsTwoLevels(t *testing.T) {
 	g := aroundIn(t, generate.Shape{Seed: 7402, Fused: true}, "F99")
 	g.Transfers = nil

@@ -16,8 +16,6 @@ import (
 // In a mode that ends in `+fast-trip`, a relay keeps its fast trip group if that suits the closed tie. The others take groups that
 // trip once, as soon as the margin allows. The mode gives up what fast trip does, and is proven beside both of the other feeder's
 // modes for that tie.
-//
-//reference:modes Restorations
 func TestATieHasModesThatStartFromFastTripWhereGroupsAreLeft(t *testing.T) {
 	g, err := scenario.ReadGrid("testdata/fire-day.toml")
 	require.NoError(t, err)

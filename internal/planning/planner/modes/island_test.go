@@ -20,8 +20,6 @@ import (
 // A machine is shed if the battery's trip, usually 1 s, and its own `islanded_s` can pass `primary_s`. The margins are proven with
 // it connected too. The answer to `ctl island` names it. Until the island is known to be at home, `ctl permit` refuses it with
 // `shed`, and its `limit` is 0.
-//
-//reference:modes Islands
 func TestAnIslandShedsAMachineThatWouldFeedAFaultOn(t *testing.T) {
 	g := utility(t, generate.Shape{Mixed: true, Feeders: 1, Relays: 20, Sites: 3, Seed: 1, Islands: new(1.0), Machines: new(1.0)})
 	machine := slices.IndexFunc(g.Sites, func(s grid.Site) bool { return s.Rotating() })
@@ -53,8 +51,6 @@ func TestALiveIslandsGroupsSuitTheGridToo(t *testing.T) {
 // In an island that has formed by itself, all of normal's groups keep their margins, except on trunk relays that the battery feeds
 // backwards. If normal has no plan that keeps them, `gives_up` names all margins. The moves that follow break no margin, if the
 // island is live or some order allows that.
-//
-//reference:modes Islands
 func TestNormalsGroupsKeepTheirMarginsInAnIsland(t *testing.T) {
 	g := utility(t, generate.Shape{Mixed: true, Feeders: 3, Relays: 90, Sites: 12, Seed: 2, NoTies: true, FireRisk: new(0.0), Islands: new(1.0), Machines: new(1.0)})
 	last := func(g *grid.Grid) (p *plan.Plan, s *study.Study, ladders []study.Ladder) {

@@ -123,8 +123,6 @@ func TestASwitchHasAModeInEachOfItsZones(t *testing.T) {
 
 // A mode that cannot be proven, or that finds no free group, is named with its reason. Its switch is then refused, or its feeder
 // goes without a fast trip.
-//
-//reference:modes What is proven
 func TestAModeThatCannotBeHadIsNamed(t *testing.T) {
 	g := twoFeeders(t)
 	g.Islands[0].Trips.PhasePU, g.Islands[0].Trips.UndervoltagePU = 3, 0.01
@@ -139,8 +137,6 @@ func TestAModeThatCannotBeHadIsNamed(t *testing.T) {
 
 // The battery must carry peak load, with the other sites at their worst and any one breaker or switch open. If it cannot also carry
 // a cold start, the mode names the share of peak from which it would trip or limit.
-//
-//reference:modes Islands
 func TestABatteryIsProvenOnlyForTheLoadThatItCarries(t *testing.T) {
 	g := utility(t, generate.Shape{Mixed: true, Feeders: 1, Relays: 30, Seed: 1, Islands: new(1.0)})
 	g.Islands[0].KVA *= 0.75
@@ -155,8 +151,6 @@ func TestABatteryIsProvenOnlyForTheLoadThatItCarries(t *testing.T) {
 
 // An island is not effectively grounded if a ground fault at the battery raises the other phases above 1.39 pu. Unbalanced load
 // would then move its neutral.
-//
-//reference:modes Islands
 func TestAnUngroundedIslandIsRefused(t *testing.T) {
 	g := utility(t, generate.Shape{Mixed: true, Feeders: 1, Relays: 12, Seed: 1, Islands: new(1.0)})
 	g.Islands[0].X0PU = 1e6
@@ -247,8 +241,6 @@ func TestAUtilitysOwnModeGetsItsOrder(t *testing.T) {
 
 // `verify` chooses up to two bridges for each relay. If there is still no safe order, it prints steps for making the change by hand
 // with the feeder dead. The agents do not run those.
-//
-//reference:modes Your own groups
 func TestGroupsThatCrossNeedABridge(t *testing.T) {
 	// Both become slower and more sensitive, so neither can go first.
 	crossing := []string{both("F1.R1,2,dry", "1.3", "700", "115"), both("F1.R2,2,dry", "0.9", "500", "100")}
@@ -287,8 +279,6 @@ func TestAnUnsafeOrUnclearModeIsRefused(t *testing.T) {
 }
 
 // For `--out`, each relay's groups for `normal` must have its lowest numbers.
-//
-//reference:modes Your own groups
 func TestNormalMustHaveTheLowestNumbersToBeRun(t *testing.T) {
 	text := strings.ReplaceAll(threeInARow, "F1.R3,1,", "F1.R3,2,") + both("F1.R3,1,x", "0.05", "300", "90")
 	p, err := verified(t, utility(t, generate.Shape{Feeders: 1, Relays: 3, Seed: 4}), text)

@@ -27,8 +27,6 @@ func TestARemedyNamesAllThatKeepsARelayFromChangingGroup(t *testing.T) {
 //
 // A fast trip must move a relay. Where normal already clears every fault up to the grid's resistances in 0.03 s, it is enough that
 // the mode does so too, and trips sooner on fainter faults.
-//
-//reference:modes Fast trips
 func TestAFeederThatTripsAtOnceInNormalGetsAFastTripForFainterFaults(t *testing.T) {
 	g, _ := canyon(t)
 	g.Relays = g.Relays[:rec]
