@@ -9,7 +9,7 @@ import (
 
 	"github.com/epochrelay/epochrelay/internal/hosting/devices/gateway"
 	"github.com/epochrelay/epochrelay/internal/hosting/inventory"
-	"github.com/epochrelay/epochrelay/internal/hosting/service"
+	"github.com/epochrelay/epochrelay/internal/hosting/nodeconfig"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
@@ -27,7 +27,7 @@ func nameOf(p *plan.Plan, id node.ID) string {
 
 // devicesOf matches the inventory's devices to the plan. Every relay needs one.
 func devicesOf(p *plan.Plan, inv *inventory.Inventory) (map[node.ID]*gateway.Device, error) {
-	field := slices.DeleteFunc(service.Nodes(p), func(id node.ID) bool { return id.Role() == node.RoleAgent || nameOf(p, id) == "" })
+	field := slices.DeleteFunc(nodeconfig.Nodes(p), func(id node.ID) bool { return id.Role() == node.RoleAgent || nameOf(p, id) == "" })
 	named := map[string][]node.ID{}
 	for _, id := range field {
 		for _, name := range slices.Compact([]string{id.String(), nameOf(p, id)}) {
