@@ -11,6 +11,7 @@ Dropping only the signatures on their way to the leader showed three faults of o
 |---|---|
 | The old state ran until the leader certified | An epoch's line has `pending`, the time since it was proposed. The old state ends there, in a history and in a search for one instant |
 | The leader died first, and its marks had vouched for the old state all along, since its heartbeats were answered | While any entry is in flight, a mark vouches only for the time before its proposal. The successor vouches from its own first certificate |
+| The API showed `normal` meanwhile, with relays on their fast groups | A view says that steps have gone ahead, and the feeder is then `changing` |
 
 A mark is held back by every entry, and not only by one that changes the mode. That needs no list of what matters, and costs a healthy zone a few milliseconds.
 

@@ -57,6 +57,16 @@ func (le *leases) sendAhead(now node.Time, r int, move offer, c *node.Certificat
 	}
 }
 
+// steppedAhead reports whether a step of a change has gone with the epoch in flight.
+func (le *leases) steppedAhead() bool {
+	for r := range le.relays {
+		if le.relays[r].ahead {
+			return le.modes.change != nil
+		}
+	}
+	return false
+}
+
 // catchUp follows a new certificate. The followers' signatures may not have reached a relay, so
 // a move that was sent ahead and is not yet answered is granted again, in full.
 func (le *leases) catchUp() {

@@ -13,6 +13,7 @@ func (l *Leader) Describe(now node.Time, view *wire.View) {
 	view.Certificate, view.Holds, view.Began = l.log.certificate, l.log.saved.Holds, l.log.saved.Began
 	view.Count, view.Print = l.log.saved.Notes.Count(), l.log.saved.Notes.Print()
 	view.Modes, view.Phased = l.log.saved.Modes, now-l.modes.phased
+	view.Ahead = l.leases.steppedAhead()
 	view.CutOff, view.Absent = l.replica.CutOff(now), l.log.saved.Absent
 	view.Quiet = l.replica.Quiet(now)
 	view.Unbriefed = l.log.saved.Unbriefed

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/epochrelay/epochrelay/internal/hosting/control/describe"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
 	"github.com/epochrelay/epochrelay/internal/hosting/record"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
@@ -37,6 +38,7 @@ func TestNoModeIsClaimedOnceARelayHasMovedAheadOfTheCertificate(t *testing.T) {
 					before, leader := rig.Amid(), c.Leader()
 					moved, heal := orderUnheard(c, n, modes[1])
 					time.Sleep(6 * time.Second) // for a mark
+					shown := rig.Decoded[describe.Zone](c, "GET", c.ZonePath(0), "")
 					if dies {
 						c.Stops[leader]()
 					}
@@ -50,6 +52,7 @@ func TestNoModeIsClaimedOnceARelayHasMovedAheadOfTheCertificate(t *testing.T) {
 					for _, at := range []time.Time{moved, moved.Add(5 * time.Second)} {
 						require.Equal(t, record.ModeUnknown, c.Recorded(at).Mode)
 					}
+					require.NotEqual(t, &modes[0], shown.Mode)
 				})
 			})
 		}

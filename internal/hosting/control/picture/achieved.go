@@ -19,7 +19,7 @@ func (z *Zone) Planned(mode int) achieved.Standing {
 
 // AtRest reports whether the zone's log is known to be in a mode, and not between two.
 func (z *Zone) AtRest() bool {
-	return z.View != nil && !z.View.Modes.Unknown && z.View.Modes.Phase == node.Closed
+	return z.View != nil && !z.View.Modes.Unknown && z.View.Modes.Phase == node.Closed && !z.View.Ahead
 }
 
 // Standing is what a zone at rest has of its mode, by what its relays last said.
