@@ -53,8 +53,8 @@ so it waits for all that are quiet. A flag in the report would spare the others.
 ## Leads that are left
 
 - With `fresh_within_s`, a write was lost in a dead link and the node then restarted. The change was still stalled 3 minutes later, since the node waits for the move to show and no longer repeats it.
-  That is the rule for a relay that nothing vouches for. Here a reading from after the hold and the lag could end the wait.
+  That is the rule for a relay that nothing vouches for. **Mended since:** a reading from after the hold and the lag ends the wait (`TestAWriteThatAFrontEndHasLostIsMadeAgainAfterARestart`).
 - The central example's reclosers have a select timeout of 2 s and the cut `slow`. With 1 s, lost packets may cost more refusals than its figures show.
-- `commission` does not add up the select's timeout and the switching for a leased relay, or for one behind a converter.
+- `commission` did not add up the select's timeout and the switching for a leased relay. **It does now.** An unleased one behind a converter needs no such test, since its node waits 30 s.
 - A hold may likewise confirm a relay from its last report if its node's metered link is dead. A repeated hold has no relay read again.
 - Not tried: a recloser that takes one connection, TLS, ties, rollouts, adding or removing a standby, and more than ten feeders.

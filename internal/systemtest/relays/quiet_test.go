@@ -155,3 +155,20 @@ func TestANewNodeWaitsUntilAFrontEndHasShownAnyMove(t *testing.T) {
 		require.NotEqual(t, plan.FastTrip, *rig.Decoded[describe.Zone](c, "GET", c.Zone, "").Mode, "its head's move may yet show")
 	})
 }
+
+// The node that restarts remembers the move, and does not repeat it. Only the owner's word can show that it was lost.
+func TestAWriteThatAFrontEndHasLostIsMadeAgainAfterARestart(t *testing.T) {
+	rig.InBubble(t, func(t *testing.T, w host.World) {
+		c, head := plainInFastTrip(t, w, func(d *gateway.Device) { d.Direct, d.FreshWithinS = false, 20 }), node.Relay(0, 0)
+		c.Turn(head, "writes ignored")
+		c.Call("DELETE", strings.Replace(rig.RedFlag, "wait=30s", "wait=1s", 1), "")
+		time.Sleep(10 * time.Second)
+		c.Stops[head]()
+		c.Turn(head, "writes sound")
+		c.Start(head)
+		time.Sleep(49 * time.Second)
+		require.True(t, headOf(c).Stale, "its move may yet show")
+		time.Sleep(15 * time.Second)
+		require.Equal(t, plan.Normal, *rig.Decoded[describe.Zone](c, "GET", c.Zone, "").Mode)
+	})
+}

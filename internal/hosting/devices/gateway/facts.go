@@ -19,7 +19,7 @@ func (r *RelayDriver) recall() {
 	r.kept = map[node.Fact]uint64{flagsFact: memory.Get(flagsFact), unshownFact: memory.Get(unshownFact)}
 	r.flagged = dnp3.Kinds(r.kept[flagsFact])
 	if r.unvouched() {
-		r.unshown.unpack(r.kept[unshownFact])
+		r.unshown.unpack(r.device, r.kept[unshownFact])
 	}
 }
 
