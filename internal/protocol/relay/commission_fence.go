@@ -15,7 +15,7 @@ import (
 var (
 	errNoFence   = errors.New("a write went with no select, so a converter could hold one: set the relay's controls to need a select, or give arm and direct = true")
 	errTakenLate = errors.New("it took a write that was held for longer than the write bound: set its select timeout, or the timer for arm, to the write bound at most")
-	errLandsLate = errors.New("it took a held write, and changed group after the write bound: shorten its select timeout by the time that it takes to switch")
+	errLandsLate = errors.New("it took a held write, and changed group after the write bound: shorten its select timeout, or the timer for arm, by the time that it takes to switch")
 )
 
 // hold arms a write, waits for longer than the write bound, and then sends it.
@@ -33,7 +33,7 @@ func (c commissioning) fencesLeases() error {
 	if err := retry(benchTries, c.refusesPulse); err != nil {
 		return fmt.Errorf("pulsing: %w", err)
 	}
-	return nil
+	return c.landsInTime(1)
 }
 
 // refusesSelection tries a leased group from the default, and the default from a leased group.
@@ -114,8 +114,8 @@ func (c commissioning) fencesMode(group plan.Group) error {
 	return nil
 }
 
-// landsInTime holds a selection for less and less of the write bound, until the relay takes it. A node that takes over waits only
-// that bound, so it must cover the select's timeout and the change of group together.
+// landsInTime holds a selection for less and less of the write bound, until the relay takes it. A lease allows only
+// for that bound, and so does a node that takes over. So it must cover the select's timeout and the change of group together.
 func (c commissioning) landsInTime(group plan.Group) error {
 	for stall := c.WriteBound * 9 / 10; stall > 0; stall -= c.WriteBound / 5 {
 		c.Do(device.Command{Op: device.Select, Group: group, By: node.Never, Stall: stall})
