@@ -34,13 +34,29 @@ These are single runs of `examples/central/play.sh 150 -idle 150s`, on four shar
 
 In that last run, 99% of the reachable feeders were shown in fast trip in 9.7 s and all in 10.8 s, and 79 modems that returned together were right in 10.7 s. Silence was shown in 38 to 52 s over the three runs.
 
-The dead modem's figure is of its first three minutes, and is still high. A dial that times out sends six SYNs. The driver alone settles at about 170 dials an hour (`TestADeadModemIsDialledSeldomButAtOnceForACommand`).
-Each takeover by a standby starts the back-off afresh, which probably explains the rest, but I did not trace that. A shorter timeout for most redials would halve the SYNs, and was not built.
-
 Go turns TCP keep-alives on by default, which would have been 18 MB by itself. That is a sum, and was not run.
 
 I expected a sleeping modem to double the bill, since TCP sends a request again after about 300 ms and the modem takes up to 1.3 s. But the kernel learns the long round trip. Over 150 links the first five polls after
 a busy spell took 374, 370, 355, 338 and 320 bytes. The price is a slower recovery from a loss: of 600 moves that followed, the median took 1.35 s, 99% took 2.27 s and the worst 3.0 s. Nothing was tuned.
+
+## A dead modem
+
+The figures above are of a dead modem's first three minutes. Over a month it sends only SYNs, of 60 bytes, so 25 MB allows 578 in an hour. We guessed that takeovers by the standby were the cause, since each starts the back-off afresh.
+They explain the first minutes, but only about 100 SYNs an hour later on. The rest was the driver's own: Linux sends a SYN in each second of a dial, and a dial lasted 5 s.
+
+| In virtual time, with a reading every 50 s | SYNs an hour |
+|---|---|
+| Every dial has the whole timeout | 1,087 |
+| **A redial lasts 1.92 s, which covers a modem's waking and a lost packet** | 440 |
+
+A link that needs longer is still found: one dial in 5 minutes has the whole timeout, and later ones last twice as long as that took.
+
+| Not chosen | Why not |
+|---|---|
+| No takeover for a relay that is out of reach | A node cannot tell a dead modem from its own server's broken path, and a centre's link to the carrier is one cable |
+| The longest patience as soon as both nodes have failed | A modem that was dark for 30 s would be left for 10 minutes with a standby whose path is broken. It would save 7 kB, once |
+| Dials a minute apart | Modems that return would not be right in 60 s |
+| `TCP_SYNCNT` | Linux adds its four linear retries to that count |
 
 ## What went wrong
 

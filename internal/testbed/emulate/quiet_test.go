@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net"
+	"os"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -22,12 +23,25 @@ type modem struct {
 	host.World
 	dead          atomic.Bool
 	calls, writes atomic.Int64
+	// wakes is how long a call takes to be answered. TCP sends a packet in each second of that, and gives up after five.
+	wakes, packets atomic.Int64
 }
 
 func (m *modem) Dial(ctx context.Context, network, address string) (net.Conn, error) {
 	m.calls.Add(1)
 	if m.dead.Load() {
 		return nil, errors.New("no route")
+	}
+	for wakes, waited := time.Duration(m.wakes.Load()), time.Duration(0); waited < wakes; waited += time.Second {
+		if waited >= device.QuietAnswer {
+			return nil, os.ErrDeadlineExceeded
+		}
+		m.packets.Add(1)
+		select {
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		case <-time.After(time.Second):
+		}
 	}
 	conn, err := m.World.Dial(ctx, network, address)
 	return counted{conn, m}, err
@@ -118,6 +132,32 @@ func TestADeadModemIsDialledSeldomButAtOnceForACommand(t *testing.T) {
 		require.Nil(t, w.do(device.Read, 0).Reading)
 		require.True(t, w.told())
 		require.NotNil(t, w.do(device.Read, 0).Reading)
+	})
+}
+
+// A packet has 60 bytes, so 25 MB a month are 578 in an hour. Takeovers by a standby need about 100 of those.
+func TestAModemThatNeverAnswersCostsNoMoreThanALiveOne(t *testing.T) {
+	behindAModem(t, func(t *testing.T, w *wired, m *modem) {
+		m.wakes.Store(int64(time.Hour))
+		w.turn("drop 1s")
+		for end := time.Now().Add(4 * time.Hour); time.Now().Before(end); time.Sleep(50 * time.Second) {
+			w.do(device.Read, 0)
+		}
+		require.Less(t, m.packets.Load()/4, int64(478))
+	})
+}
+
+func TestAModemThatIsSlowToWakeIsStillReached(t *testing.T) {
+	behindAModem(t, func(t *testing.T, w *wired, m *modem) {
+		for _, within := range []time.Duration{6 * time.Minute, 35 * time.Second, 35 * time.Second} {
+			m.wakes.Store(int64(time.Hour))
+			w.turn("drop 1s")
+			time.Sleep(7 * time.Minute)
+			w.told()
+			m.wakes.Store(int64(4 * time.Second))
+			time.Sleep(within)
+			require.True(t, w.told())
+		}
 	})
 }
 

@@ -22,6 +22,8 @@ const (
 	modemRests = 15 * time.Second
 	// resendTakes is how long TCP needs to make up for a packet that such a link has lost.
 	resendTakes = 500 * time.Millisecond
+	// modemAnswers allows for both.
+	modemAnswers = modemWakes + cellularTrip + resendTakes
 )
 
 // quiet says whether a relay is left alone between its events.
@@ -152,8 +154,8 @@ func (d Device) Misgivings(writeBound time.Duration) (each []string) {
 	if watch := d.Ageing().Watch; watch < time.Duration(d.IntegrityS)*time.Second {
 		each = append(each, fmt.Sprintf("integrity_s is %d, but they are polled every %.0f s, so that silence is shown within a minute", d.IntegrityS, watch.Seconds()))
 	}
-	if needs := modemWakes + cellularTrip + resendTakes; d.timeout() < needs {
-		each = append(each, fmt.Sprintf("timeout_ms is %d, and a cellular modem that sleeps can take %d ms to answer: leave it out", d.TimeoutMS, needs.Milliseconds()))
+	if d.timeout() < modemAnswers {
+		each = append(each, fmt.Sprintf("timeout_ms is %d, and a cellular modem that sleeps can take %d ms to answer: leave it out", d.TimeoutMS, modemAnswers.Milliseconds()))
 	}
 	switches := milliseconds(d.SwitchMS, int(recloserSwitches.Milliseconds()))
 	if needs := switches + cellularTrip + resendTakes; writeBound < needs {
