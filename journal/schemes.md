@@ -21,5 +21,7 @@ it did not: none of 680 faults in the storm was exposed, nor any of 682 with 60 
 by a few per cent, which is within the slack of the bounds and the factor of 1.2. That is luck and not a proof.
 What it saves is energy: at 60 ms, permits held back 1.3% of the storm's. Transfers wait for their permits in every scheme.
 
-`leases` is the default, as it has all the gain and keeps the promise. `trust` is a fair choice for small inverters on
-slow links, and `control = "report"` makes it site by site.
+`leases` has all the gain and keeps the promise. It was the default, until `independent` took its place.
+
+`trust` is no longer offered. Its whole effect was to give every site `control = "report"`, which the grid can do site by
+site, and where the choice can be seen. A plan that was made with it still runs, since nodes never read the scheme.

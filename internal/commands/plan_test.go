@@ -183,9 +183,9 @@ func TestPlanSparesThePlanThatIsRunning(t *testing.T) {
 func TestEveryResultNamesWhatItLeavesOut(t *testing.T) {
 	p := &planned{T: t, dir: t.TempDir()}
 	p.grid = filepath.Join(p.dir, "grid.toml")
-	require.NoError(t, os.WriteFile(p.grid, []byte("[grid]\nprofile = 'mixed'\nfeeders = 1\nrelays = 5\nsites = 1\n"), 0o600))
+	require.NoError(t, os.WriteFile(p.grid, []byte("[grid]\nprofile = 'mixed'\nfeeders = 1\nrelays = 5\nsites = 1\ncontrol = 'report'\n"), 0o600))
 	var planned, verified strings.Builder
-	require.Zero(t, Main([]string{"plan", p.grid, "--scheme", "trust", "--out", p.dir}, &planned, &planned))
+	require.Zero(t, Main([]string{"plan", p.grid, "--out", p.dir}, &planned, &planned))
 	require.Zero(t, Main([]string{"verify", p.grid, "--groups", filepath.Join(p.dir, groups.FileName), "--json"}, &verified, &verified))
 	for _, text := range []string{planned.String(), verified.String(), p.read(figures.FileName), p.read("study.html")} {
 		require.Regexp(t, `(?s)behind service transformers.*F1\.B1\.T1`, text)

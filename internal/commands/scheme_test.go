@@ -45,10 +45,6 @@ func TestAPlanThatFollowsAnotherKeepsItsSchemeUnlessThatOrdersPairs(t *testing.T
 	grid := savedAs(t, "grid.toml", twoFeeders)
 	for _, scheme := range planner.Schemes() {
 		running := planWith(t, grid, "--scheme", string(scheme))
-		if scheme == planner.Trust {
-			require.Contains(t, exitsWith(t, exitBadInput, "plan", grid, "--keep", running, "--out", t.TempDir()), "--scheme")
-			continue
-		}
 		if scheme == planner.Leases {
 			scheme = planner.Independent
 		}
@@ -63,6 +59,25 @@ func TestAPlanThatFollowsAnotherKeepsItsSchemeUnlessThatOrdersPairs(t *testing.T
 		unmarked.Scheme = ""
 		require.NoError(t, unmarked.Save(running))
 		require.Equal(t, scheme, next(), "an earlier version's plan")
+	}
+}
+
+func TestAPlanByTheSchemeTrustStillOpensButNoneIsMade(t *testing.T) {
+	grid := savedAs(t, "grid.toml", twoFeeders)
+	require.Contains(t, exitsWith(t, exitBadInput, "plan", grid, "--scheme", "trust", "--out", t.TempDir()), `control = "report"`)
+
+	for _, recorded := range []string{"trust", ""} {
+		running := planWith(t, savedAs(t, "believed.toml", twoFeeders+"control = 'report'\n"), "--scheme", "leases")
+		earlier := loadPlan(t, running)
+		earlier.Scheme = recorded
+		require.NoError(t, earlier.Save(running))
+		exitsWith(t, 0, "sim", savedAs(t, "old.toml", fmt.Sprintf("duration = '2s'\n%splan = %q\n", twoFeeders, running)), "--out", t.TempDir())
+		require.Contains(t, exitsWith(t, exitBadInput, "plan", grid, "--after", running, "--after-grid", grid, "--out", t.TempDir()), "--scheme")
+		if recorded != "" {
+			require.Contains(t, exitsWith(t, exitBadInput, "plan", grid, "--keep", running, "--out", t.TempDir()), "--scheme")
+		}
+		next := loadPlan(t, planWith(t, grid, "--keep", running, "--scheme", "independent"))
+		require.Equal(t, plan.Permit, next.Sites[0].Control)
 	}
 }
 

@@ -21,7 +21,7 @@ type assembly struct {
 	slots []int
 }
 
-func newAssembly(g *grid.Grid, parts []*grid.Part, trust bool) (*assembly, error) {
+func newAssembly(g *grid.Grid, parts []*grid.Part) (*assembly, error) {
 	if len(g.Relays) == 0 {
 		return nil, errors.New("the grid has no relays to plan for")
 	}
@@ -37,11 +37,11 @@ func newAssembly(g *grid.Grid, parts []*grid.Part, trust bool) (*assembly, error
 			seen[feeder] = true
 		}
 	}
-	return blankPlan(g, trust), nil
+	return blankPlan(g), nil
 }
 
 // blankPlan has a grid's zones, relays and sites, and no settings.
-func blankPlan(g *grid.Grid, trust bool) *assembly {
+func blankPlan(g *grid.Grid) *assembly {
 	a := &assembly{g: g, plan: &plan.Plan{}, slots: make([]int, len(g.Relays))}
 	for i, feeder := range g.Feeders {
 		a.plan.Zones = append(a.plan.Zones, &plan.Zone{Index: i, Name: feeder.Name, Agents: feeder.Agents})
@@ -58,11 +58,7 @@ func blankPlan(g *grid.Grid, trust bool) *assembly {
 	}
 	bands := study.Bands()
 	for i, site := range g.Sites {
-		control := plan.Control(site.Control)
-		if trust {
-			control = plan.Report
-		}
-		a.plan.Sites = append(a.plan.Sites, plan.Site{Index: i, Name: site.Name, KVA: site.KVA, Control: control, Bands: bands[:]})
+		a.plan.Sites = append(a.plan.Sites, plan.Site{Index: i, Name: site.Name, KVA: site.KVA, Control: plan.Control(site.Control), Bands: bands[:]})
 	}
 	for _, transfer := range g.Transfers {
 		a.plan.Sites = append(a.plan.Sites, plan.Site{

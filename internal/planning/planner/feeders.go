@@ -97,7 +97,7 @@ func put[T any](list *[]T, place int, thing T) int {
 
 // numberedAs returns a plan in the numbers of another grid. What that lacks comes last.
 func numberedAs(g *grid.Grid, p *plan.Plan) *plan.Plan {
-	numbered, same := new(plan.Roster).With(blankPlan(g, false).plan).Number(p), *p
+	numbered, same := new(plan.Roster).With(blankPlan(g).plan).Number(p), *p
 	same.Zones, same.Sites = numbered.Zones, numbered.Sites
 	return &same
 }

@@ -16,7 +16,7 @@ import (
 // Keep plans a grid that has already changed under a running plan. It may have other sites, but has the same relays.
 // The new defaults can be loaded one at a time on that grid. A mode for fire that cannot be given a direct way from fast trip is left out.
 func Keep(running *plan.Plan, g *grid.Grid, options Options) (*plan.Plan, error) {
-	blank, err := newAssembly(g, nil, false)
+	blank, err := newAssembly(g, nil)
 	if err != nil {
 		return nil, err
 	}
@@ -109,7 +109,7 @@ func isUnchanged(before, after *grid.Part) bool {
 
 // planned is a plan with only this outcome's part filled in.
 func (o *outcome) planned() *plan.Plan {
-	a, _ := newAssembly(o.proof.Part.Grid, nil, false) // build has checked the grid
+	a, _ := newAssembly(o.proof.Part.Grid, nil) // build has checked the grid
 	a.add(o)
 	return a.plan
 }

@@ -72,6 +72,9 @@ func Plan(g *grid.Grid, options Options) (*plan.Plan, error) {
 		}
 	}
 	options.Scheme = cmp.Or(options.Scheme, Leases)
+	if options.Scheme == trust {
+		return nil, errors.New(`the scheme trust is no longer offered; give control = "report" to each site that is not to wait for permits`)
+	}
 	if !slices.Contains(Schemes(), options.Scheme) {
 		return nil, fmt.Errorf("scheme %q is none of %v", options.Scheme, Schemes())
 	}
@@ -311,7 +314,7 @@ func admit(s *study.Study, choices optimiser.Options) outcome {
 // build runs each part through a way of getting proven groups, and assembles the plan.
 func build(g *grid.Grid, options Options, solve func(*grid.Part) outcome) (*plan.Plan, error) {
 	parts := g.Parts()
-	a, err := newAssembly(g, parts, options.Scheme == Trust)
+	a, err := newAssembly(g, parts)
 	if err != nil {
 		return nil, err
 	}

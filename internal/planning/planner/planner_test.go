@@ -137,13 +137,11 @@ func TestEveryGroupIsWorthItsChanges(t *testing.T) {
 	require.Positive(t, slight)
 }
 
-// `trust` is as `leases`, but every site is believed and none waits for a permit.
 func TestSchemes(t *testing.T) {
 	g := utility(t, substation())
 	leases, fixed := planned(t, g, planner.Leases), planned(t, g, planner.Fixed)
 	require.Positive(t, figures.Count(leases).OrderedPairs)
 	require.Zero(t, figures.Count(planned(t, g, planner.Independent)).OrderedPairs)
-	require.Equal(t, plan.Report, planned(t, g, planner.Trust).Sites[0].Control)
 	for z, zone := range leases.Zones {
 		for r, relay := range zone.Relays {
 			require.Equal(t, fixed.Zones[z].Relays[r].Ladder, relay.Ladder[relay.Default()-1:], "the default is the best fixed setting")

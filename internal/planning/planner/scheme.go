@@ -19,38 +19,39 @@ const (
 	Independent Scheme = "independent"
 	// Fixed coordinates every group for every state, which leaves the default alone. It has no modes.
 	Fixed Scheme = "fixed"
-	// Trust believes each site's last report. It does not keep the margin while a report is on its way.
-	Trust Scheme = "trust"
 	// Modes leases nothing, and makes every transfer a mode, so it needs no relay to have a heartbeat.
 	Modes Scheme = "modes"
+	// trust believed each site's last report. Only a plan of an earlier version has it.
+	trust Scheme = "trust"
 )
 
-// Schemes lists them all.
-func Schemes() []Scheme { return []Scheme{Leases, Independent, Fixed, Trust, Modes} }
+// Schemes lists those that a plan can be made by.
+func Schemes() []Scheme { return []Scheme{Leases, Independent, Fixed, Modes} }
 
 // inherit takes the running plan's scheme unless another is given. Groups that were made in another way are not kept.
 //
 // `--keep`, `--after` and `amend` keep the running plan's scheme and its `--every-group`, unless `--scheme` is given. But pairs are
-// ordered only if it is: `leases` is followed by `independent`, and `trust` must be named. A scenario that plans its own grid uses `leases`.
+// ordered only if it is: `leases` is followed by `independent`. An earlier version's `trust` is followed only by a scheme that is
+// named. A scenario that plans its own grid uses `leases`.
 //
 //reference:planning Schemes and kept settings
 func (options *Options) inherit() error {
 	running, was := options.After.Plan, options.After.scheme()
+	if was == trust && options.Scheme == "" {
+		return errors.New("the running plan's scheme is trust, which is no longer offered; name the new plan's with --scheme")
+	}
 	cautious := options.Cautious && options.Scheme == ""
 	if options.Scheme == "" {
 		options.Scheme, options.EveryGroup = was, options.EveryGroup || running.EveryGroup
 	}
 	recorded := running.Scheme != ""
 	options.Afresh = options.Afresh || options.Scheme != was || recorded && options.EveryGroup != running.EveryGroup
-	switch {
-	case cautious && was == Trust:
-		return errors.New("the running plan's scheme is trust, which does not promise the margin; name the new plan's with --scheme")
-	case cautious && was == Leases:
+	if cautious && was == Leases {
 		options.Scheme = Independent
 	}
 	// An amendment may have left ordered pairs in a plan of any scheme.
 	options.After = new(*options.After)
-	options.After.unordered = options.Scheme != Leases && options.Scheme != Trust
+	options.After.unordered = options.Scheme != Leases
 	return nil
 }
 
@@ -67,7 +68,7 @@ func (r *Running) scheme() Scheme {
 	for _, site := range r.Grid.Sites {
 		believed := func(planned plan.Site) bool { return planned.Name == site.Name && planned.Control == plan.Report }
 		if site.Control != grid.Report && slices.ContainsFunc(r.Plan.Sites, believed) {
-			return Trust
+			return trust
 		}
 	}
 	if slices.ContainsFunc(r.Plan.Zones, hasOrderedPair) {

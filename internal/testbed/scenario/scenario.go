@@ -89,7 +89,7 @@ type Grid struct {
 	// Control replaces that of every site: `permit`, `nameplate` or `report`.
 	Control string `key:"control"`
 	Gateway string `key:"gateway"`
-	// Scheme is how to plan: `leases` (the default), `independent`, `fixed`, `trust` or `modes`. It cannot go with Plan.
+	// Scheme is how to plan: `leases` (the default), `independent`, `fixed` or `modes`. It cannot go with Plan.
 	Scheme planner.Scheme `key:"scheme"`
 	// EveryGroup plans as `plan --every-group` does. It and Scheme are only for runs: `epochrelay plan` takes just the grid from a
 	// scenario, and goes by its own flags.

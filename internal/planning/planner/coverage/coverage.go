@@ -183,7 +183,7 @@ func isJumper(g *grid.Grid, line *grid.Line) bool {
 
 // A site's reactive output is left out if it is a machine below a power factor of 0.98, or solar or wind without `support`. With
 // `support`, any angle is covered in a fault, but what it absorbs at other times must be given as a load. The margin is left out
-// while a report is on its way, for a site with `control = "report"` or under the scheme `trust`.
+// while a report is on its way, for a site with `control = "report"`.
 //
 //reference:planning What is left out
 func (a *audit) sources() {
