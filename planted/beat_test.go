@@ -31,5 +31,5 @@ var beatRules = []rule{
 	without("OVERTAKEN_TOKEN", "beat/ATokenThatABeatHasOvertakenIsRefused", change{"beat", " || t.since < with.read", ""}),
 	without("KEEP_UNTIL_READ", "beat/TheEndOfAPledgeIsRepeatedUntilItIsRead", change{"beat", "own.body = own.scratch.Append(own.body[:0], &own.out)", "own.body, p.ends.ended, p.ends.at = own.scratch.Append(own.body[:0], &own.out), nil, nil"}),
 	without("KEY_OF_THE_PLEDGE", "beat/AStolenKeyVouchesForNoOtherNode", change{"beat", "link.NewBeatSeal([32]byte(shared))", "link.NewBeatSeal([32]byte{31: byte(len(shared))})"}),
-	without("NUMBERS_GO_ON", "beat/APairThatIsForgottenAndMetAgainRevivesNoPledge", change{"beat", "newEnds(p.next())", "newEnds(1)"}),
+	without("NUMBERS_GO_ON", "beat/APairThatIsForgottenAndMetAgainRevivesNoPledge", change{"beat", "newEnds(l.next())", "newEnds(1)"}),
 }

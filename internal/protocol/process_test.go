@@ -11,7 +11,7 @@ import (
 
 // process is one life of the process that a member has to itself.
 type process struct {
-	*beat.Process
+	*beat.Loop
 	w   *world
 	due node.Time
 }
@@ -23,9 +23,9 @@ func (p *process) StepBy(at node.Time) { p.due = min(p.due, at) }
 // join starts a member's process.
 func (m *member) join() *beat.Member {
 	m.process = &process{w: m.w}
-	m.process.Process = beat.New(m.process, sha256.Sum256(fmt.Append(nil, m.id, m.w.boots)))
+	m.process.Loop = beat.New(m.process, sha256.Sum256(fmt.Append(nil, m.id, m.w.boots)))
 	return &beat.Member{
-		Process: m.process.Process, Config: &node.Config{ID: m.id, Outside: m}, State: func() beat.State { return beat.Running }, Wake: func() { m.due = 0 },
+		Loop: m.process.Loop, Config: &node.Config{ID: m.id, Outside: m}, State: func() beat.State { return beat.Running }, Wake: func() { m.due = 0 },
 		Now: m.process.Now, Shared: func() bool { return true },
 	}
 }

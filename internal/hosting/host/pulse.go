@@ -10,10 +10,10 @@ import (
 
 // pulse drives the beats between a loop and other processes.
 type pulse struct {
-	loop    *Loop
-	process *beat.Process
-	timer   *Timer
-	due     time.Duration
+	loop  *Loop
+	beats *beat.Loop
+	timer *Timer
+	due   time.Duration
 	// spoke is when the process last had the chance to send a beat, or the loop woke.
 	spoke time.Time
 }
@@ -22,7 +22,7 @@ func newPulse(l *Loop) *pulse {
 	var seed [32]byte
 	_, _ = rand.Read(seed[:]) // documented never to fail
 	p := &pulse{loop: l, due: node.Never}
-	p.process, p.timer = beat.New(p, seed), l.NewTimer(p.step)
+	p.beats, p.timer = beat.New(p, seed), l.NewTimer(p.step)
 	return p
 }
 
@@ -47,7 +47,7 @@ func (p *pulse) StepBy(at node.Time) {
 
 func (p *pulse) step() {
 	p.due = node.Never
-	p.StepBy(p.process.Step())
+	p.StepBy(p.beats.Step())
 }
 
 // speakIfBehind follows each piece of a node's work. One turn of a loop with thousands of nodes can take longer than its peers would wait.
@@ -57,13 +57,13 @@ func (p *pulse) speakIfBehind() {
 	}
 	p.spoke = time.Now()
 	p.loop.load.worked(p.spoke)
-	p.process.Speak()
+	p.beats.Speak()
 }
 
 // Member makes the node one for which its process may speak. Any goroutine may call it.
 func (n *Node) Member(cfg *node.Config) *beat.Member {
 	m := &beat.Member{
-		Process: n.loop.pulse.process, Config: cfg, State: n.standing, Now: n.recent, Wake: n.Wake,
+		Loop: n.loop.pulse.beats, Config: cfg, State: n.standing, Now: n.recent, Wake: n.Wake,
 		Shared: func() bool { return len(n.port.nodes) > 1 },
 	}
 	n.member.Store(m)

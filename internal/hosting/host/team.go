@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/epochrelay/epochrelay/internal/protocol/beat"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
 
@@ -34,9 +35,12 @@ func Team(loops ...*Loop) {
 		return
 	}
 	t := &team{size: len(loops), sockets: map[netip.AddrPort][]teamSocket{}}
+	beats := make([]*beat.Loop, len(loops))
 	for i, l := range loops {
 		l.team, l.number = t, i
+		beats[i] = l.pulse.beats
 	}
+	beat.Team(new(sync.Mutex), beats...)
 }
 
 // open binds a socket for a port. The first at an address shares it with no other, so a second process is still refused.

@@ -18,7 +18,7 @@ const tick, every = time.Millisecond, 150 * time.Millisecond
 
 // site is a process, whose datagrams take a tick.
 type site struct {
-	*Process
+	*Loop
 	now  *node.Time
 	due  node.Time
 	load float64
@@ -68,14 +68,14 @@ type rig struct {
 
 func (r *rig) site(name string) *site {
 	s := &site{now: &r.now}
-	s.Process = New(s, sha256.Sum256([]byte(name)))
+	s.Loop = New(s, sha256.Sum256([]byte(name)))
 	return s
 }
 
 func (s *site) node(zone int) *end {
 	e := new(end)
 	e.member = &Member{
-		Process: s.Process, Config: &node.Config{ID: node.Agent(zone, 0), Outside: s, Keys: &e.keys},
+		Loop: s.Loop, Config: &node.Config{ID: node.Agent(zone, 0), Outside: s, Keys: &e.keys},
 		State: func() State { return e.state }, Wake: func() { e.woken = append(e.woken, *s.now) },
 	}
 	return e
@@ -84,15 +84,19 @@ func (s *site) node(zone int) *end {
 func newRig(zones int) *rig {
 	r := &rig{now: time.Hour}
 	r.near, r.far = r.site("near"), r.site("far")
-	for zone := range zones {
-		r.here, r.there = append(r.here, r.near.node(zone)), append(r.there, r.far.node(zone))
-		r.join(zone)
-	}
+	r.populate(zones)
 	r.run(2 * time.Second)
 	for _, e := range r.here {
 		e.woken = nil
 	}
 	return r
+}
+
+func (r *rig) populate(zones int) {
+	for zone := range zones {
+		r.here, r.there = append(r.here, r.near.node(zone)), append(r.there, r.far.node(zone))
+		r.join(zone)
+	}
 }
 
 func (r *rig) join(zone int) {

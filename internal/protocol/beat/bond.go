@@ -54,9 +54,9 @@ func (b *Bond) Tell(m *Member, to node.ID, holds func() bool) (w Word) {
 	}
 	switch {
 	case b.pledge == nil:
-		w.token = &token{key: m.Process.ownKey()}
+		w.token = &token{key: m.Loop.ownKey()}
 	case b.relied != b.pledge.serial:
-		w.token = &token{m.Process.ownKey(), b.pledge.serial, b.pledge.pair.ends.upto}
+		w.token = &token{m.Loop.ownKey(), b.pledge.serial, b.pledge.pair.ends.upto}
 	}
 	return w
 }

@@ -9,6 +9,10 @@ import (
 
 // A question that has no answer is repeated. The process counts those probes rather than time, so that its own delays are not
 // held against the peer. They take a round trip and a half, and 1.6 times the lateness that it allows for, or the grace if that is more.
+//
+// A loop often stalls while the rest of its process runs: it has no core, or one long piece of work. Hundreds of elections would only add
+// to the load that caused that. So a loop is waited for while its process is heard, and only a silence of all its loops counts as lateness.
+//
 // None of this bears on safety: it only says when nodes stop relying on the beat.
 
 const (
@@ -23,6 +27,8 @@ const (
 	settledAfter = time.Second
 	// longestTrip bounds every wait that follows the round trip, since a datagram that waited out a pause measures that.
 	longestTrip = 5 * time.Second
+	// longestStall is how long one loop of a calm process is waited for. An election after that still keeps P4.
+	longestStall = 300 * time.Millisecond
 )
 
 // RepairAfter is how long to wait for an answer, on a link with some round trip, before asking again.
@@ -33,13 +39,15 @@ func BriskGap(trip time.Duration) time.Duration {
 	return min(RepairAfter(trip), max(leastBriskGap, trip))
 }
 
-// detector finds that a process has fallen silent. One that has never been heard is silent.
+// detector finds that a loop has fallen silent. One that has never been heard is silent.
 type detector struct {
 	met    node.Time
 	silent bool
 	// The peer was last heard at heard, and has owed an answer since asked, unless that is 0.
 	heard, asked, probed node.Time
 	probes               int
+	// remote is the peer's process, once it has been heard.
+	remote *remote
 
 	trips   link.RoundTrips
 	guessed time.Duration
@@ -94,20 +102,23 @@ func (d *detector) probeAt(now node.Time, slack time.Duration) node.Time {
 }
 
 // probe counts one that goes out so late, and reports whether it is the last.
-func (d *detector) probe(now node.Time, late time.Duration) bool {
-	d.noteDelay(now, late) // the peer's machine is likely to be as busy as this one
+func (d *detector) probe(now node.Time, late, stretch time.Duration) bool {
+	silence := d.remote.silence(now)
+	d.noteDelay(now, min(silence, late)) // the peer's machine is likely to be as busy as this one
 	d.probes, d.probed = d.probes+1, now
-	d.silent = d.probes >= probesToSilence
+	onlyStalls := silence < usualGrace && now < d.asked+d.trip()+longestStall+stretch
+	d.silent = d.probes >= probesToSilence && !onlyStalls
 	return d.silent
 }
 
 // hear takes in a beat and its round trip, and reports whether the peer had been silent.
 func (d *detector) hear(now node.Time, trip, held time.Duration) (wasSilent bool) {
 	d.queued = d.trips.Sample(trip+held, held)
+	silence := d.remote.hear(now)
 	if d.probes > 0 {
-		d.noteAnswer(now, now-d.asked-d.trips.Least())
+		d.noteAnswer(now, min(silence, now-d.asked-d.trips.Least()))
 	}
-	d.noteDelay(now, d.queued)
+	d.noteDelay(now, min(silence, d.queued))
 	wasSilent, d.silent, d.heard = d.silent, false, now
 	d.excuse()
 	return wasSilent

@@ -21,7 +21,7 @@ const (
 
 // Member is one life of a node in a process. A nil Member gives and takes no pledge.
 type Member struct {
-	Process *Process
+	Loop *Loop
 	// Config is the node's. Its Outside carries some of the process's beats, to the node's own peers.
 	Config *node.Config
 	State  func() State
@@ -75,11 +75,11 @@ func (m *Member) give(last *pledge, to node.ID, peer *token, holds func() bool) 
 	if m == nil || peer == nil || m.State() != Running || !holds() {
 		return nil
 	}
-	with := m.Process.pairWith(peer.key)
+	with := m.Loop.pairWith(peer.key)
 	if with == nil {
 		return nil
 	}
-	given := &pledge{m.routeTo(to), with, m.Process.next(), holds}
+	given := &pledge{m.routeTo(to), with, m.Loop.next(), holds}
 	with.add(given)
 	return given
 }
@@ -106,7 +106,7 @@ func (m *Member) watch(last *Watch, from node.ID, t *token, every, trip time.Dur
 	if m == nil || t == nil || t.serial == 0 {
 		return nil
 	}
-	with := m.Process.pairWith(t.key)
+	with := m.Loop.pairWith(t.key)
 	if with == nil || t.since < with.read { // a beat that has overtaken the token may have ended its pledge
 		return nil
 	}
@@ -121,5 +121,5 @@ func (m *Member) Stretch() time.Duration {
 	if m == nil {
 		return 0
 	}
-	return stretchAt(m.Process.driver.Load())
+	return stretchAt(m.Loop.driver.Load())
 }

@@ -25,6 +25,8 @@ type message struct {
 	// ended is all of the sender's own list that comes after from. The list now goes as far as upto.
 	from, upto uint64
 	ended      []ending
+	// process is the same in the beats of all the sender's loops.
+	process uint64
 }
 
 // Fields implements codec.Value.
@@ -39,6 +41,7 @@ func (m *message) Fields(c *codec.Codec) {
 	codec.Whole(c, &m.from)
 	codec.Whole(c, &m.upto)
 	codec.Plain(c, &m.ended, codec.Whole)
+	codec.Whole(c, &m.process)
 }
 
 // ending is twice a pledge's serial, and one more if its node is gone.

@@ -17,9 +17,9 @@ const (
 	tidyEvery, forgetAfter = time.Second, 10 * time.Second
 )
 
-// pair is what a process keeps for one other.
+// pair is what a loop keeps for one loop of another process.
 type pair struct {
-	process        *Process
+	loop           *Loop
 	key            Key
 	seal           *link.BeatSeal
 	name, peerName link.BeatName
@@ -88,12 +88,15 @@ func (p *pair) reconsider() { p.stepBy(0) }
 
 func (p *pair) stepBy(at node.Time) {
 	p.due = min(p.due, at)
-	p.process.driver.StepBy(at)
+	p.loop.driver.StepBy(at)
 }
 
 func (p *pair) gap() time.Duration {
 	return max(leastGap, time.Duration(len(p.pledges)+len(p.watches))*perNode)
 }
+
+// stretch is how much longer than usual an answer may take, for the load of the busier of the two loops.
+func (p *pair) stretch() time.Duration { return stretchAt(max(p.load, p.loop.driver.Load())) }
 
 // period is the time between beats while all are answered. There must be a watch.
 func (p *pair) period() time.Duration {
@@ -116,10 +119,10 @@ func (p *pair) step(now node.Time) {
 	d := &p.detector
 	d.stalls = nil
 	if len(p.watches) == 1 {
-		d.stalls = &p.process.stalls
+		d.stalls = &p.loop.stalls
 	}
 	probes := now >= p.probeAt(now)
-	if probes && d.probe(now, now-p.probeAt(now)) {
+	if probes && d.probe(now, now-p.probeAt(now), p.stretch()) {
 		p.alarm()
 	}
 	if asks := probes || now >= p.askAt(); asks || p.owes {
@@ -186,7 +189,7 @@ func (p *pair) probeAt(now node.Time) node.Time {
 func (p *pair) alarm() {
 	for _, w := range p.watches {
 		if w.Open() {
-			p.process.alarms.add(w)
+			p.loop.alarms.add(w)
 		}
 	}
 }
@@ -201,7 +204,7 @@ func (p *pair) review() {
 			given.member.Wake()
 		}
 		given.withdraw()
-		p.ends.add(p.process.next(), given.serial, given.member.State() == Gone)
+		p.ends.add(p.loop.next(), given.serial, given.member.State() == Gone)
 		return true
 	})
 	p.every, p.brisk, p.detector.warned = node.Never, false, false
@@ -242,9 +245,9 @@ func (p *pair) send(now node.Time, asks bool) {
 	if !found {
 		return
 	}
-	own := p.process
+	own := p.loop
 	own.out = message{
-		count: own.next(), stamp: now, asks: asks, load: uint8(100 * own.driver.Load()),
+		count: own.next(), stamp: now, asks: asks, load: uint8(100 * own.driver.Load()), process: own.process.name,
 		read: p.read, from: p.ends.from, upto: p.ends.upto, ended: p.ends.ended,
 	}
 	if p.count != 0 {
@@ -261,6 +264,9 @@ func (p *pair) hear(now node.Time, m *message) {
 		return
 	}
 	p.count, p.stamp, p.arrived, p.load = m.count, m.stamp, now, float64(m.load)/100
+	if p.detector.remote == nil {
+		p.detector.remote = p.loop.process.meet(m.process)
+	}
 	p.ends.forget(m.read)
 	p.owes = p.owes || m.asks
 	p.reconsider()

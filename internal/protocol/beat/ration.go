@@ -28,7 +28,9 @@ func (m *Member) MayCompare(awaited bool) bool {
 	if m == nil {
 		return true
 	}
-	r, now, gap := &m.Process.ration, m.Process.driver.Now(), rationGap+m.Stretch()/2
+	r, now, gap := &m.Loop.process.ration, m.Loop.driver.Now(), rationGap+m.Stretch()/2
+	m.Loop.process.Lock()
+	defer m.Loop.process.Unlock()
 	pace := &r.idle
 	if awaited {
 		pace = &r.awaited
@@ -49,7 +51,9 @@ func (m *Member) FoundBetter() {
 	if m == nil {
 		return
 	}
-	r, now := &m.Process.ration, m.Process.driver.Now()
+	r, now := &m.Loop.process.ration, m.Loop.driver.Now()
+	m.Loop.process.Lock()
+	defer m.Loop.process.Unlock()
 	if now >= r.extraUntil {
 		r.extra = 0
 	}

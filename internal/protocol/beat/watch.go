@@ -47,7 +47,7 @@ func (w *Watch) Gone() bool { return w != nil && (w.gone || w.suspected) }
 func (w *Watch) Suspect() {
 	if w.Open() && !w.suspected {
 		w.suspected = true
-		w.member.Process.alarms.add(w)
+		w.member.Loop.alarms.add(w)
 		w.pair.bounced = true
 		w.pair.reconsider()
 	}
@@ -73,7 +73,7 @@ func (w *Watch) Stood(now node.Time) node.Time {
 	if stood == 0 {
 		return 0
 	}
-	return max(w.answered, now-node.AtMost(w.member.Process.driver.Now()-stood))
+	return max(w.answered, now-node.AtMost(w.member.Loop.driver.Now()-stood))
 }
 
 // Await has the node woken when Stood has reached now. With hurry, the peer's process is asked at once.
@@ -84,7 +84,7 @@ func (w *Watch) Await(now node.Time, hurry bool) {
 	if len(w.marks) == 0 {
 		w.pair.awaiting = append(w.pair.awaiting, w)
 	}
-	at := w.member.Process.driver.Now()
+	at := w.member.Loop.driver.Now()
 	w.marks = append(w.marks[:min(len(w.marks), mostMarks-1)], mark{now, at})
 	if hurry {
 		w.hurried = at
@@ -134,7 +134,7 @@ func (w *Watch) Stretch() time.Duration {
 	if !w.Vouched() {
 		return 0
 	}
-	return stretchAt(max(w.pair.load, w.member.Process.driver.Load()))
+	return w.pair.stretch()
 }
 
 // Grace is how long the peer may stall, and yet be taken to be alive.
@@ -142,7 +142,7 @@ func (w *Watch) Grace() time.Duration {
 	if w == nil {
 		return usualGrace
 	}
-	return w.pair.detector.allowed(w.member.Process.driver.Now())
+	return w.pair.detector.allowed(w.member.Loop.driver.Now())
 }
 
 // Drop ends the watch.
@@ -157,6 +157,6 @@ func (w *Watch) end(gone bool) {
 	if w.Open() {
 		w.Drop()
 		w.gone = gone
-		w.member.Process.alarms.add(w)
+		w.member.Loop.alarms.add(w)
 	}
 }

@@ -18,7 +18,7 @@ type pulse struct {
 	station *station
 	members []*process
 	// beats is nil while it is dead.
-	beats *beat.Process
+	beats *beat.Loop
 	alarm time.Duration
 	// log is nil until a life of the process writes.
 	log *sharedLog
@@ -50,7 +50,7 @@ func (p *process) join(cfg *node.Config) *beat.Member {
 	}
 	p.boot = boot
 	return &beat.Member{
-		Process: u.beats, Config: cfg,
+		Loop: u.beats, Config: cfg,
 		State:  func() beat.State { return p.standing(boot) },
 		Now:    func() node.Time { return p.clock.Read(p.station.now) },
 		Shared: func() bool { return len(u.members) > 1 },

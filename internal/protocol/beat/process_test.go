@@ -1,0 +1,96 @@
+package beat
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+)
+
+// loops has a rig for each loop of two processes.
+type loops []*rig
+
+func newLoops(count int) (all loops) {
+	for i := range count {
+		r := &rig{now: time.Hour}
+		r.near, r.far = r.site(fmt.Sprint("near", i)), r.site(fmt.Sprint("far", i))
+		all = append(all, r)
+		Team(alone{}, all[0].near.Loop, r.near.Loop)
+		Team(alone{}, all[0].far.Loop, r.far.Loop)
+		r.populate(3)
+	}
+	all.run(2 * time.Second)
+	return all
+}
+
+func (all loops) run(d time.Duration) {
+	for range d / tick {
+		for _, r := range all {
+			r.run(tick)
+		}
+	}
+}
+
+// stall stops the far end of the first loop, whose datagrams wait. It returns how long the near end relied on it, up to d.
+func (all loops) stall(d time.Duration) (reliedOn time.Duration) {
+	first := all[0]
+	var waiting [][]byte
+	first.here[0].Watch.Await(first.now, true)
+	for range d / tick {
+		waiting, first.near.sent, first.far.due = append(waiting, first.near.sent...), nil, node.Never
+		all.run(tick)
+		if first.here[0].Watch.Vouched() {
+			reliedOn += tick
+		}
+	}
+	first.near.sent = append(waiting, first.near.sent...)
+	all.run(time.Second)
+	return reliedOn
+}
+
+func TestALoopThatStallsIsWaitedForWhileItsProcessIsHeard(t *testing.T) {
+	require.InDelta(t, usualGrace, newLoops(1).stall(time.Second), float64(15*tick))
+	require.InDelta(t, longestStall, newLoops(4).stall(time.Second), float64(25*tick))
+
+	busy := newLoops(4)
+	busy[0].far.load = 1
+	busy.run(every)
+	require.InDelta(t, longestStall+longestStretch, busy.stall(3*time.Second), float64(25*tick))
+}
+
+func TestTheStallsOfOneLoopDoNotPutOffTheNewsOfADeath(t *testing.T) {
+	all := newLoops(4)
+	for range 5 {
+		all.stall(200 * tick)
+	}
+	for _, r := range all {
+		r.cut = true
+	}
+	require.InDelta(t, usualGrace, all.stall(time.Second), float64(20*tick))
+}
+
+func TestTheLoopsOfAProcessShareItsRation(t *testing.T) {
+	begun := 0
+	for _, r := range newLoops(4) {
+		for r.here[0].member.MayCompare(false) {
+			begun++
+		}
+	}
+	require.Equal(t, node.Burst, begun)
+}
+
+func TestAProcessThatHasGoneIsForgotten(t *testing.T) {
+	all := newLoops(2)
+	require.Len(t, all[0].near.process.remotes, 1)
+	for _, r := range all {
+		r.cut = true
+		for _, e := range r.here {
+			e.End()
+		}
+	}
+	all.run(2 * forgetAfter)
+	require.Empty(t, all[0].near.process.remotes)
+}
