@@ -16,6 +16,7 @@ import (
 	"github.com/epochrelay/epochrelay/internal/files"
 	"github.com/epochrelay/epochrelay/internal/hosting/keys"
 	"github.com/epochrelay/epochrelay/internal/hosting/nodeconfig"
+	"github.com/epochrelay/epochrelay/internal/hosting/signon"
 	"github.com/epochrelay/epochrelay/internal/hosting/users"
 )
 
@@ -66,6 +67,7 @@ type credentials struct {
 	tokens      [Operate + 1]users.Hash
 	people      users.List
 	certificate *tls.Certificate
+	provider    *signon.Provider
 	// deployment is whose they are. An earlier release's folder has no name for it.
 	deployment string
 }
@@ -89,6 +91,10 @@ func loadCredentials(c *nodeconfig.Config, revoked []keys.Print) (*credentials, 
 		return nil, err
 	}
 	loaded := &credentials{deployment: c.Deployment, people: people.Without(revoked)}
+	loaded.provider, err = providerOf(c)
+	if err != nil {
+		return nil, err
+	}
 	for _, level := range []Access{Read, Operate} {
 		token, err := ReadToken(filepath.Join(c.Dir, level.TokenFile()))
 		if err != nil {
@@ -119,6 +125,8 @@ type bearer struct {
 	// user is nil for a shared token, whose bearer must not pass for any of the others.
 	user   *users.User
 	others users.List
+	// refusal may say why a token gives no access.
+	refusal error
 }
 
 func (c *credentials) bearerOf(r *http.Request) bearer {
@@ -130,24 +138,33 @@ func (c *credentials) bearerOf(r *http.Request) bearer {
 	if level := slices.Index(c.tokens[:], given); level >= 0 {
 		return bearer{access: Access(level), others: c.people}
 	}
-	switch i := slices.IndexFunc(c.people, func(u users.User) bool { return u.Token == given }); {
-	case i < 0:
-		return bearer{}
-	case c.people[i].Role == users.Reader:
-		return bearer{access: Read, user: &c.people[i]}
-	default:
-		return bearer{access: Operate, user: &c.people[i]}
+	if i := slices.IndexFunc(c.people, func(u users.User) bool { return u.Token == given }); i >= 0 {
+		return bearerFor(&c.people[i])
 	}
+	if c.provider != nil && signon.Resembles(token) {
+		return c.signedOn(r.Context(), token)
+	}
+	return bearer{}
+}
+
+func bearerFor(user *users.User) bearer {
+	if user.Role == users.Reader {
+		return bearer{access: Read, user: user}
+	}
+	return bearer{access: Operate, user: user}
 }
 
 func (c *credentials) accessOf(r *http.Request) Access { return c.bearerOf(r).access }
 
+func ownOrigin(r *http.Request) string {
+	if c, ok := r.Context().Value(callerKey{}).(*caller); ok && c.isSecured() {
+		return "https://" + r.Host
+	}
+	return "http://" + r.Host
+}
+
 // fromElsewhere reports whether a browser sent a request for a page of another origin.
 func fromElsewhere(r *http.Request) bool {
-	own := "http://" + r.Host
-	if c, ok := r.Context().Value(callerKey{}).(*caller); ok && c.isSecured() {
-		own = "https://" + r.Host
-	}
 	origin, site := r.Header.Get("Origin"), r.Header.Get("Sec-Fetch-Site")
-	return origin != "" && origin != own || site == "cross-site" || site == "same-site"
+	return (origin != "" && origin != ownOrigin(r)) || site == "cross-site" || site == "same-site"
 }

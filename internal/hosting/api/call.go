@@ -109,7 +109,10 @@ func (s *Server) handler() http.Handler {
 func (s *Server) guard(rt route) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		r, answering := outlastingHalfClose(r)
-		c := &call{request: r, bearer: s.credentials.Load().bearerOf(r), name: r.PathValue("name")}
+		c := &call{request: r, name: r.PathValue("name")}
+		if rt.access > Public { // a person's requests are logged whole, and those to sign on hold secrets
+			c.bearer = s.credentials.Load().bearerOf(r)
+		}
 		wait, err := c.admit(w, rt)
 		if err == nil {
 			err = s.authorise(rt, c)
@@ -160,7 +163,7 @@ func (c *call) admit(w http.ResponseWriter, rt route) (wait time.Duration, err e
 		return 0, reply.Refuse(crossOrigin, "pages of other origins may not use this API")
 	case c.access == Public && rt.access > Public:
 		w.Header().Set("WWW-Authenticate", "Bearer")
-		return 0, reply.Refuse(unauthenticated, "give a valid token, as Authorization: Bearer TOKEN")
+		return 0, cmp.Or[error](c.refusal, reply.Refuse(unauthenticated, "give a valid token, as Authorization: Bearer TOKEN"))
 	case c.access < rt.access:
 		return 0, reply.Refuse(forbidden, "this token can only read")
 	case characters(r.RequestURI) > longestURL:
@@ -171,7 +174,8 @@ func (c *call) admit(w http.ResponseWriter, rt route) (wait time.Duration, err e
 	}
 	for key, values := range c.query {
 		repeats := key == "machine" || key == "zone" && rt.path == "/v1/mode"
-		if !slices.Contains(rt.query, key) || len(values) > 1 && !repeats {
+		known := slices.Contains(rt.query, key) || rt.path == signedOnPath // providers add their own
+		if !known || (len(values) > 1 && !repeats) {
 			return 0, reply.Refuse(badRequest, "the query has %q; this path takes %v, once each", key, rt.query)
 		}
 	}

@@ -49,6 +49,44 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Word"}
         default: {$ref: "#/components/responses/Failure"}
+  /signed-on:
+    get:
+      operationId: signedOn
+      summary: Where the sign-on provider sends a browser back to
+      security: []
+      responses:
+        "303": {description: "To the console, with the query as its fragment"}
+  /v1/sign-on:
+    get:
+      operationId: offerSignOn
+      summary: How a browser signs in through the provider. The answer is empty if there is none
+      security: []
+      responses:
+        "200":
+          description: The provider's page with the secrets of this attempt, or why it cannot be used
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  start: {type: object, required: [url, state, verifier], properties: {url: {type: string}, state: {type: string}, verifier: {type: string}}}
+                  trouble: {type: string}
+    post:
+      operationId: signOn
+      summary: Get a token from the provider, for a code with its verifier or for a renewal
+      security: []
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {type: object, additionalProperties: false, properties: {code: {type: string}, verifier: {type: string}, renewal: {type: string}}}
+      responses:
+        "200":
+          description: An ID token, the seconds that it lasts, and perhaps a renewal
+          content:
+            application/json:
+              schema: {type: object, required: [token, lasts_s], properties: {token: {type: string}, renewal: {type: string}, lasts_s: {type: number}}}
+        default: {$ref: "#/components/responses/Failure"}
   /metrics:
     get:
       operationId: metrics
@@ -787,7 +825,7 @@ paths:
 
 components:
   securitySchemes:
-    token: {type: http, scheme: bearer, description: "A shared token, or a person's own, which gives orders only in their zones. One that operates can also read."}
+    token: {type: http, scheme: bearer, description: "A shared token, a person's own, or an ID token of the sign-on provider. The last two give orders only in the person's zones. One that operates can also read."}
 
   parameters:
     name: {name: name, in: path, required: true, schema: {type: string}, description: The name in the grid file}

@@ -77,6 +77,9 @@ func (s *Server) authorise(rt route, c *call) error {
 	if r.reserved != "" && c.user.Role != users.Supervisor {
 		return reply.Refuse(forbidden, "nothing was done, since only a supervisor may %s, and %s is not one", r.reserved, c.user.Name)
 	}
+	if r.reserved != "" {
+		c.user = c.user.AsSupervisor()
+	}
 	return c.mayActIn(r.feeders)
 }
 

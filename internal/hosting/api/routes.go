@@ -72,6 +72,9 @@ func (s *Server) routes() []route {
 		public("/alerts.yaml", fixed(document("application/yaml", alertRules))),
 		public("/healthz", fixed(health{"ok"})),
 		public("/readyz", s.ready),
+		public(signedOnPath, fixed(http.HandlerFunc(backToConsole))),
+		public("/v1/sign-on", s.offerSignOn),
+		{http.MethodPost, "/v1/sign-on", Public, nil, longestProof, s.signOn},
 		read("/metrics", s.metrics),
 
 		read("/v1/utility", s.utility, "wait", "fold"),

@@ -23,7 +23,7 @@ func read(names ...string) (text string) {
 // Page serves the console. It may run only its own script, and talk only to its own origin.
 func Page() http.Handler {
 	script := studypage.PairScript() + read("client.js", "outcomes.js", "orders.js", "modes.js", "standing.js", "events.js", "others.js", "past.js", "history.js", "audit.js", "abnormal.js", "unprotected.js", "ties.js",
-		"rollout.js", "machines.js", "overview.js", "routes.js", "feeder.js", "main.js")
+		"rollout.js", "machines.js", "overview.js", "routes.js", "feeder.js", "signon.js", "main.js")
 	document, policy := page.Live("epochrelay", read("console.css"), script)
 	return http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
 		w.Header().Set("Content-Type", "text/html; charset=utf-8")

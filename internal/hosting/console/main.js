@@ -24,6 +24,7 @@ const pageName = () => choices.get('feeder') === null ? ['orders', 'unprotected'
 
 async function poll() {
   const started = performance.now(), turn = ++now.polls, feeder = choices.get('feeder');
+  renewIfDue();
   try {
     const [utility, watch, machines, lines, takeEvents, { rollout }] = await Promise.all([
       feeder !== null && !isCutOff() && now.utility || request(['utility'], { ...look, fold: 'true' }), feeder === null ? undefined : watchZone(feeder, now.watch),
@@ -55,13 +56,13 @@ function signIn() {
   /** @param {SubmitEvent} event */
   const onsubmit = event => {
     event.preventDefault();
-    sessionStorage.setItem('token', String(new FormData(/** @type {HTMLFormElement} */(event.target)).get('token')).trim());
+    keepSession({ token: String(new FormData(/** @type {HTMLFormElement} */(event.target)).get('token')).trim() });
     now.utility = undefined;
     follow();
   };
-  return html('form', { onsubmit }, html('p', {}, 'Paste your own token. Of the shared ones, read.token watches, and operate.token gives orders too.'),
+  return html('form', { onsubmit }, signOnChoice(), html('p', {}, 'Paste your own token. Of the shared ones, read.token watches, and operate.token gives orders too.'),
     html('input', { name: 'token', type: 'password', required: '', pattern: '[ -~]+', 'aria-label': 'Token', autocomplete: 'off' }), html('button', {}, 'Sign in'),
-    now.failure && html('p', { class: 'verdict' }, 'That token was refused.'));
+    now.failure && html('p', { class: 'verdict' }, sessionStorage.getItem('renewAt') ? `You are signed out, since ${now.failure.message}` : 'That token was refused.'));
 }
 
 function content() {
@@ -124,8 +125,9 @@ function draw() {
 // A token in the address is taken out of it at once, so that it stays out of bookmarks.
 function follow() {
   const address = new URLSearchParams(location.hash.slice(1)), token = address.get('token');
+  if (address.has('signed-on')) return void finishSignOn(address);
   if (token) {
-    sessionStorage.setItem('token', token);
+    keepSession({ token });
     now.utility = undefined; // it says what the old token could do
     address.delete('token');
     choices.set(Object.fromEntries(address));

@@ -101,5 +101,8 @@ func filesOfAPI(c *nodeconfig.Config) (paths []string) {
 	for _, name := range append(api.Files(), c.API.Certificate, c.API.Key) {
 		paths = append(paths, c.Path(name))
 	}
+	if c.API.SignOn != nil {
+		paths = append(paths, c.Path(c.API.SignOn.SecretFile))
+	}
 	return paths
 }

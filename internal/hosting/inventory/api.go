@@ -11,6 +11,7 @@ import (
 	"strings"
 
 	"github.com/epochrelay/epochrelay/internal/files"
+	"github.com/epochrelay/epochrelay/internal/hosting/users"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
 
@@ -28,6 +29,8 @@ type API struct {
 	Key         string `toml:"key" json:"key,omitempty"`
 	// URL is where people's browsers reach it, if that is not its address. The other APIs' consoles link to it.
 	URL string `toml:"url" json:"-"`
+	// SignOn is the inventory's.
+	SignOn *users.SignOn `toml:"-" json:"sign_on,omitempty"`
 
 	// unnamed says that the inventory left Machine out.
 	unnamed bool
@@ -104,7 +107,13 @@ func (inv *Inventory) PlaceAPIs(pins Pins) []PlacedAPI {
 }
 
 func (inv *Inventory) completeAPIs() error {
+	if inv.SignOn != nil {
+		if err := inv.SignOn.Check(); err != nil {
+			return fmt.Errorf("[sign_on]: %w", err)
+		}
+	}
 	for i, a := range inv.APIs {
+		a.SignOn = inv.SignOn
 		err := inv.completeAPI(a, inv.APIs[:i])
 		switch {
 		case err == nil:

@@ -59,6 +59,9 @@ type User struct {
 	// Zones are feeders' names, in which * stands for any text.
 	Zones []string `json:"zones,omitempty"`
 	Token Hash     `json:"token_sha256,omitzero"`
+
+	// alsoOperates are zones in which a supervisor is only an operator, as a provider's groups may have it.
+	alsoOperates []string
 }
 
 // Names are plain, so that no two look alike.
@@ -70,22 +73,28 @@ var plainName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._@-]{0,49}$`)
 
 // Check refuses one that cannot be listed.
 func (u *User) Check() error {
-	switch {
-	case !plainName.MatchString(u.Name):
+	if !plainName.MatchString(u.Name) {
 		return fmt.Errorf("%q cannot be a name, which is 1 to 50 of a-z, A-Z, 0-9 and . _ @ -, and starts with a letter or a digit", u.Name)
-	case !slices.Contains([]Role{Reader, Operator, Supervisor}, u.Role):
-		return fmt.Errorf("the role of %s is %q, and must be %s, %s or %s", u.Name, u.Role, Reader, Operator, Supervisor)
-	case u.Role == Reader && len(u.Zones) > 0:
-		return fmt.Errorf("%s is a reader, who sees every zone and orders none, so give no zones", u.Name)
-	case u.Role != Reader && len(u.Zones) == 0:
-		return fmt.Errorf("%s needs zones to give orders in; * is all of them", u.Name)
+	}
+	return checkRights(u.Name, u.Role, u.Zones)
+}
+
+func checkRights(name string, role Role, zones []string) error {
+	switch {
+	case !slices.Contains([]Role{Reader, Operator, Supervisor}, role):
+		return fmt.Errorf("the role of %s is %q, and must be %s, %s or %s", name, role, Reader, Operator, Supervisor)
+	case role == Reader && len(zones) > 0:
+		return fmt.Errorf("%s is a reader, who sees every zone and orders none, so give no zones", name)
+	case role != Reader && len(zones) == 0:
+		return fmt.Errorf("%s needs zones to give orders in; * is all of them", name)
 	}
 	return nil
 }
 
 // Has reports whether a feeder is one of theirs.
 func (u *User) Has(feeder string) bool {
-	return slices.ContainsFunc(u.Zones, func(pattern string) bool { return Matches(pattern, feeder) })
+	fits := func(pattern string) bool { return Matches(pattern, feeder) }
+	return slices.ContainsFunc(u.Zones, fits) || slices.ContainsFunc(u.alsoOperates, fits)
 }
 
 // Matches reports whether a name fits a pattern. Only * is special, since feeders' names may have slashes and brackets.
