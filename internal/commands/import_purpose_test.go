@@ -2,14 +2,12 @@ package commands
 
 import (
 	"fmt"
-	"path/filepath"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/epochrelay/epochrelay/internal/physics/grid"
-	"github.com/epochrelay/epochrelay/internal/planning/studypage"
 )
 
 // longFeeder has ten lengths of trunk, each with a single-phase lateral of 3 km and 600 kW.
@@ -84,29 +82,6 @@ new load.town bus1=a kv=11 kw=7000 pf=0.95`)
 	require.Contains(t, exitsWith(t, 2, "import", model, "--relay-type", "low", "--fresh", "--out", out), `--relay-type: there is no type named "low"`)
 }
 
-func TestTheStudySetsTheSettingsInServiceBesideThePlans(t *testing.T) {
-	model := savedAs(t, "m.dss", `new circuit.c basekv=11 bus1=s r1=0.1 x1=1 r0=0.1 x0=1
-new line.l1 bus1=s bus2=a r1=0.2 x1=0.35 r0=0.5 x0=1.2 length=2 units=km
-new line.l2 bus1=a bus2=b r1=0.2 x1=0.35 r0=0.5 x0=1.2 length=2 units=km
-new load.town bus1=b kv=11 kw=700 pf=0.95
-new relay.head monitoredobj=line.l1 phasecurve=very_inv phasetrip=321 tdphase=2 shots=1
-new recloser.far monitoredobj=line.l2 phasetrip=123 shots=2 numfast=0 recloseintervals=[5]`)
-	out, dir := savedAs(t, "grid.toml", ""), t.TempDir()
-	exitsWith(t, 0, "import", model, "--fire-risk", "--out", out)
-	exitsWith(t, 0, "plan", out, "--out", dir)
-	_, table, found := strings.Cut(textOf(t, filepath.Join(dir, studypage.FileName)), "What the plan changes")
-	require.True(t, found)
-	table, _, _ = strings.Cut(table, "</table>")
-	require.Regexp(t, `(?s)>head<.{0,20}>phase: 321 A, ieee-vi × 2<.{0,20}>phase: [^<]*ground: `, table)
-	require.Regexp(t, `(?s)>phase: 123 A, d × 1; recloses after \[5\] s<.{0,20}>phase: [^<]*recloses after \[5\] s<.{0,20}>(phase: [^<;]*; ground: [^<;]*|does not trip)<`, table)
-
-	g, err := grid.ReadFile(out)
-	require.NoError(t, err)
-	digest := g.Digest()
-	g.Relays[0].InService = "as the record card has it"
-	require.Equal(t, digest, g.Digest(), "no proof reads it")
-}
-
 func TestAMeshIsNamedWhereItLeavesNoPlan(t *testing.T) {
 	ring := func(km string) string {
 		_, said := imported(t, savedAs(t, "m.dss", `new circuit.c basekv=11 bus1=s r1=0.1 x1=1 r0=0.1 x0=1
@@ -118,4 +93,19 @@ new line.west like=east bus1=a bus2=b`))
 	}
 	require.Regexp(t, "the network is meshed.*: east, west", ring("60"))
 	require.NotContains(t, ring("1"), "meshed")
+}
+
+func TestALoopOfTheHighVoltageSupplyIsNamedAndLeftToItsOwnProtection(t *testing.T) {
+	const model = `new circuit.c basekv=KV bus1=s mvasc3=900 mvasc1=800
+new line.north bus1=s bus2=hv r1=0.1 x1=0.4 r0=0.3 x0=1.2 length=9 units=km
+new line.south like=north bus1=s bus2=hv
+new transformer.t buses=[hv mv] conns=[delta wye] kvs=[KV 11] kvas=[20000 20000] xhl=9
+new line.out bus1=mv bus2=town r1=0.2 x1=0.35 r0=0.5 x0=1.2 length=5 units=km
+new load.town bus1=town kv=11 kw=900`
+	for kv, status := range map[string]int{"110": 0, "33": 1} {
+		out := savedAs(t, "grid.toml", "")
+		exitsWith(t, 0, "import", savedAs(t, "m.dss", strings.ReplaceAll(model, "KV", kv)), "--out", out)
+		said := exitsWith(t, status, "plan", out, "--out", t.TempDir())
+		require.Regexp(t, []string{"unprotected: north .it is on a loop of the high-voltage supply", "line north is live, and no relay covers it"}[status], said)
+	}
 }

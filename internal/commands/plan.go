@@ -43,8 +43,8 @@ func newPlan() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		if afresh && after == nil {
-			return errors.New("--afresh goes with --after")
+		if afresh && after == nil && !slices.ContainsFunc(g.Relays, func(r grid.Relay) bool { return r.InService != nil }) {
+			return errors.New("--afresh goes with --after, or with a grid that has settings in service")
 		}
 		if scheme == "" && after == nil {
 			scheme = string(planner.Independent)
@@ -80,6 +80,9 @@ func newPlan() *cobra.Command {
 		for _, sentence := range out.modes {
 			fmt.Fprintln(cmd.OutOrStdout(), sentence)
 		}
+		if len(out.changes.Rows) > 1 {
+			fmt.Fprintln(cmd.OutOrStdout(), out.changes.Text, "The study lists each.")
+		}
 		if after != nil {
 			why.printReloads(cmd.OutOrStdout(), after, &planner.Running{Grid: g, Plan: p})
 		}
@@ -92,7 +95,7 @@ func newPlan() *cobra.Command {
 	cmd.Flags().BoolVar(&compare, "compare", false, "also find the best fixed settings, for the gain in the report of a run on this plan")
 	cmd.Flags().StringVar(&afterPlan, "after", "", "the plan `file` that is running, so that the new one can be rolled out from it")
 	cmd.Flags().StringVar(&afterGrid, "after-grid", "", "with --after, the grid `file` as the grid will be during the rollout")
-	cmd.Flags().BoolVar(&afresh, "afresh", false, "with --after, design every relay's groups anew, even those that are still proven")
+	cmd.Flags().BoolVar(&afresh, "afresh", false, "design every relay's groups anew, even where those in service or in --after are still proven")
 	cmd.Flags().StringVar(&keep, "keep", "", "keep every setting of this plan `file` that is still proven, on a grid that has changed under it")
 	cmd.MarkFlagsMutuallyExclusive("keep", "after")
 	cmd.MarkFlagsMutuallyExclusive("keep", "afresh")
@@ -160,17 +163,23 @@ type planOutput struct {
 	collector *figures.Collector
 	summary   *figures.Summary
 	modes     []string
+	// objections are the proof's to the settings in service, and changes what the plan does about those.
+	objections *reasons
+	changes    studypage.Section
 	// partial says that only some substations were planned, so that the figures would mislead.
 	partial bool
 }
 
 func newPlanOutput(g *grid.Grid) *planOutput {
-	return &planOutput{g: g, table: groups.New(g), collector: figures.NewCollector(g)}
+	return &planOutput{g: g, table: groups.New(g), collector: figures.NewCollector(g), objections: newReasons()}
 }
 
 func (o *planOutput) inspect(s *study.Study, ladders []study.Ladder) {
 	o.table.Add(s, ladders)
 	o.collector.Add(s, ladders)
+	for device, why := range planner.Objections(s, ladders) {
+		o.objections.add(device, why)
+	}
 }
 
 // save writes some of planFiles, and removes the study of an earlier refusal.
@@ -183,6 +192,9 @@ func (o *planOutput) save(dir string, names []string, makePlan func() (*plan.Pla
 			return unplanned
 		}
 		p.Grid, o.summary, o.modes = o.g.Digest(), o.collector.Summary(p), modes.Summary(p)
+		if !o.partial {
+			o.changes = studypage.Changes(o.g, p, o.objections.why)
+		}
 		var writers errgroup.Group
 		for _, name := range names {
 			if !o.partial || name == plan.FileName || name == plan.GridFileName || name == groups.FileName {
@@ -211,11 +223,11 @@ func (o *planOutput) write(path string, p *plan.Plan) error {
 	case figures.FileName:
 		return files.Stream(path, files.Public, func(w io.Writer) error { return files.WriteIndented(w, o.summary) })
 	}
-	gain := studypage.Section{Heading: "Speed and sensitivity in normal", Text: o.summary.Verdict() + " What the proof leaves out follows the feeders.", Rows: o.summary.Rows()}
+	gain := studypage.Section{Heading: "Speed and sensitivity in normal", Ahead: true, Text: o.summary.Verdict() + " What the proof leaves out follows the feeders.", Rows: o.summary.Rows()}
 	leftOut := studypage.Section{Heading: "What is left out", Text: o.summary.Coverage.Sentence(&o.g.Limits), Rows: [][]string{{"Left out", "Names"}}}
 	for _, omission := range o.summary.Coverage.LeftOut {
 		leftOut.Rows = append(leftOut.Rows, []string{omission.What, strings.Join(omission.Names, ", ")})
 	}
 	changes := studypage.Section{Heading: "Modes, and the way to each", Text: strings.Join(o.modes, " "), Rows: modes.Rows(p)}
-	return studypage.Write(path, o.g, p, gain, leftOut, changes)
+	return studypage.Write(path, o.g, p, o.changes, gain, leftOut, changes)
 }

@@ -15,7 +15,6 @@ func (g *Grid) Digest() string {
 	bare := *g
 	bare.Name, bare.Marks, bare.LeftOut, bare.Assumed, bare.RelayTypes, bare.Curves = "", "", nil, nil, nil, nil
 	bare.Buses, bare.Feeders, bare.Loads = slices.Clone(g.Buses), slices.Clone(g.Feeders), slices.Clone(g.Loads)
-	bare.Relays = WithoutLabels(g.Relays)
 	for i := range bare.Buses {
 		bare.Buses[i].X, bare.Buses[i].Y = 0, 0
 	}
@@ -28,9 +27,4 @@ func (g *Grid) Digest() string {
 	text, _ := bare.Text() // a valid grid can be written
 	sum := sha256.Sum256(text)
 	return hex.EncodeToString(sum[:])
-}
-
-// WithoutLabels returns a copy of some relays without what only a reader needs.
-func WithoutLabels(relays []Relay) []Relay {
-	return each(relays, func(r Relay) Relay { r.InService = ""; return r })
 }

@@ -56,8 +56,9 @@ type Relay struct {
 	Gateway string `toml:"gateway,omitempty"`
 	// Fixed holds settings that the planner must take as they are. Only `feeder` and `line` are then needed.
 	Fixed *protection.Settings `toml:"fixed,omitempty"`
-	// InService describes the settings that it has now, for the study to show beside the plan's. No proof reads it.
-	InService string `toml:"in_service,omitempty"`
+	// InService holds the settings that it has now, with the keys of `fixed`. The planner keeps what it can prove of them. For a fixed
+	// device, they are those that must be replaced.
+	InService *protection.Settings `toml:"in_service,omitempty"`
 
 	// BreakerS is the time from a trip until the current stops, or 0 for the 0.083 s that the margin allows for.
 	BreakerS float64 `toml:"breaker_s,omitempty"`
@@ -72,6 +73,16 @@ type Relay struct {
 	NoBackup string `toml:"no_backup,omitempty"`
 	// WaitS, if set, is the longest that the relays before this fuse wait for it. Only the planner sets it, in its own copy of a grid.
 	WaitS float64 `toml:"-"`
+}
+
+// MapElements changes each element of its fixed settings, and of those in service. A copy of the relay keeps its own.
+func (r *Relay) MapElements(change func(protection.Element) protection.Element) {
+	if r.Fixed != nil {
+		r.Fixed = new(r.Fixed.Map(change))
+	}
+	if r.InService != nil {
+		r.InService = new(r.InService.Map(change))
+	}
 }
 
 // UsualBreakerS is five cycles at 60 Hz.

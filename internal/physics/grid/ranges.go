@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"reflect"
 	"slices"
 
 	"github.com/epochrelay/epochrelay/internal/physics/protection"
@@ -85,7 +86,7 @@ func (r *Relay) Takes(s *protection.Settings) error {
 			if e.PickupA == 0 {
 				continue
 			}
-			err := spec.takes(e, r.CTRatio)
+			err := spec.takes(e, r.CTRatio, r.isOnCurveOf(e))
 			if i >= 2 && !spec.Directional {
 				err = errors.New("it is not directional")
 			}
@@ -97,7 +98,21 @@ func (r *Relay) Takes(s *protection.Settings) error {
 	return nil
 }
 
-func (t *RelayType) takes(e *protection.Element, ctRatio float64) error {
+// isOnCurveOf says whether a relay of no stated type is in service on an element's curve, with its multiplier and its adder.
+// That shows that it has them. A stated type may be that of a new relay, so only its own curves count.
+func (r *Relay) isOnCurveOf(e *protection.Element) (found bool) {
+	if r.Type != nil || r.InService == nil {
+		return false
+	}
+	r.InService.Map(func(own protection.Element) protection.Element {
+		isAlike := own.Curve == e.Curve && own.TMS == e.TMS && own.AdderS == e.AdderS && reflect.DeepEqual(own.Table, e.Table)
+		found = found || (isAlike && !own.IsFuse())
+		return own
+	})
+	return found
+}
+
+func (t *RelayType) takes(e *protection.Element, ctRatio float64, hasCurve bool) error {
 	outside := func(what string, value float64, r Range) error {
 		if r.Has(value) {
 			return nil
@@ -105,12 +120,15 @@ func (t *RelayType) takes(e *protection.Element, ctRatio float64) error {
 		return fmt.Errorf("%s is %.6g, and its range is %v", what, value, r)
 	}
 	offer := t.Offer(e.Curve)
+	if hasCurve {
+		offer = &CurveRange{TMS: Range{Min: e.TMS, Max: e.TMS}}
+	}
 	switch {
 	case offer == nil:
 		return fmt.Errorf("it has no curve %q", e.Curve)
 	case len(e.Stages) > t.Stages:
 		return fmt.Errorf("it has %d stages, not %d", t.Stages, len(e.Stages))
-	case e.AdderS > 0 && !t.TimeAdder:
+	case e.AdderS > 0 && !t.TimeAdder && !hasCurve:
 		return errors.New("it has no time adder")
 	case e.BackstopS > 0 && !t.LongestTime:
 		return errors.New("it has no longest operate time")

@@ -104,10 +104,8 @@ func (g *Grid) OwnCurves() []NamedCurve {
 			note(offer.Curve, offer.Table)
 		}
 	}
-	for i := range g.Relays {
-		if fixed := g.Relays[i].Fixed; fixed != nil {
-			fixed.Map(func(e protection.Element) protection.Element { note(e.Curve, e.Table); return e })
-		}
+	for _, relay := range g.Relays {
+		relay.MapElements(func(e protection.Element) protection.Element { note(e.Curve, e.Table); return e })
 	}
 	return curves
 }
@@ -194,11 +192,11 @@ func (r *resolver) relay(e relayEntry) Relay {
 		}
 	}
 	e.Type = r.typeNamed("type", e.TypeName)
+	e.MapElements(func(element protection.Element) protection.Element {
+		element.Curve, element.Table, _ = r.declared.CurveNamed(string(element.Curve))
+		return element
+	})
 	if e.Fixed != nil {
-		e.Fixed = new(e.Fixed.Map(func(element protection.Element) protection.Element {
-			element.Curve, element.Table, _ = r.declared.CurveNamed(string(element.Curve))
-			return element
-		}))
 		switch {
 		case e.Type != nil || r.defaultType == nil || e.Fixed.IsFuse():
 		case !r.asWritten:

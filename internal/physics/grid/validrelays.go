@@ -64,6 +64,11 @@ func (c *checker) relay(g *Grid, r *Relay) {
 	c.oneOf("gateway", r.Gateway, "", Watchdog, Plain)
 	c.oneOf("fuses", r.Fuses, "", SaveFuses, BlowFuses)
 	c.within("breaker_s", r.BreakerS, 0, 2)
+	if r.InService != nil {
+		if err := r.InService.Validate(); err != nil {
+			c.need(false, "in_service", err.Error())
+		}
+	}
 	fastShots := r.FastShots
 	if r.Fixed == nil {
 		c.adjustable(r)
@@ -104,6 +109,11 @@ func (c *checker) usedRelay(_ *Grid, r *Relay) {
 	c.table, c.name = "relay", r.Name
 	c.within("ct_ratio", r.CTRatio, 0, 1e5)
 	c.lasting("switch_time", r.SwitchTime, 0, time.Minute)
+	if r.InService != nil {
+		for i, e := range r.InService.Elements() {
+			c.usedElement("in_service."+protection.ElementNames()[i], e)
+		}
+	}
 	s := r.Fixed
 	if s == nil {
 		c.need(r.CTRatio >= 1, "ct_ratio", "is primary amps for each secondary amp, so it must be 1 or more")

@@ -15,6 +15,7 @@ import (
 	"github.com/epochrelay/epochrelay/internal/physics/fault"
 	"github.com/epochrelay/epochrelay/internal/physics/grid"
 	"github.com/epochrelay/epochrelay/internal/physics/importer"
+	"github.com/epochrelay/epochrelay/internal/physics/protection"
 )
 
 // narrowPlanner has a plan only if the last relay of a chain is on one of a few lines. Its gaps say how far off that is, and not which way.
@@ -32,6 +33,8 @@ func (p narrowPlanner) Try(g *grid.Grid, _ bool) (bool, []importer.Gap) {
 }
 
 func (narrowPlanner) Mend(*grid.Grid, map[int]bool) ([]grid.Relay, bool) { return nil, false }
+
+func (narrowPlanner) Links(*grid.Grid) map[string]protection.Link { return nil }
 
 func (narrowPlanner) FastTrips(*grid.Grid) importer.Speed { return importer.Speed{} }
 

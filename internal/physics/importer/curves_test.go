@@ -68,7 +68,7 @@ func TestAPandapowerRelayKeepsItsSettings(t *testing.T) {
 			require.InDelta(t, 1/want[i], 1/settings.Phase.Time(amps), 1e-9, kind)
 		}
 		g, _ = read(t, net.path(t), Options{})
-		require.Equal(t, settings.Describe(), g.Relays[0].InService)
+		require.Equal(t, settings, g.Relays[0].InService)
 	}
 }
 

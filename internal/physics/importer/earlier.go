@@ -287,7 +287,7 @@ func (e *edits) keepEquipment(d *draft.Draft, options Options) {
 				{"gateway", &r.Gateway, nil, own}, {"open_s", &r.OpenS, nil, shots}, {"fast_shots", &r.FastShots, nil, shots},
 				{"groups", &r.Groups, nil, own}, {"switch_time", &r.SwitchTime, typesBlind, own},
 				{"fixed", &r.Fixed, nil, settings}, {"fuses", &r.Fuses, nil, fuses}, {"breaker_s", &r.BreakerS, nil, rest}, {"no_backup", &r.NoBackup, nil, rest},
-				plain("in_service", &r.InService),
+				{"in_service", &r.InService, nil, chosen},
 			}
 		}))
 	}

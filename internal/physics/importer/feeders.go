@@ -11,7 +11,10 @@ import (
 	"github.com/epochrelay/epochrelay/internal/physics/sheet"
 )
 
-const defaultAgents = 3
+const (
+	defaultAgents = 3
+	highVoltageKV = 52
+)
 
 func isFuse(r grid.Relay) bool { return r.Fixed != nil && r.Fixed.IsFuse() }
 
@@ -136,8 +139,28 @@ func ratedSecondaryA(spec *grid.RelayType) float64 {
 
 func noteUnprotected(d *draft.Draft, t *tree, guard []int) {
 	for i, line := range d.Lines {
-		if !line.Open && t.beyond[i] == grid.None && guard[line.From] == grid.None && line.LengthKm > draft.JumperKm {
+		isLooped := !line.Open && t.beyond[i] == grid.None
+		if isLooped && guard[line.From] == grid.None && line.LengthKm > draft.JumperKm && line.Unprotected == "" {
 			d.Note("no relay protects these lines, which lie on loops (open a tie to make the feeders radial)", line.Name)
+		}
+	}
+}
+
+// A model may start further up than its feeders. Lines of 52 kV or more that lie on a loop before every relay are `unprotected`, since
+// they have a transmission system's protection. They still set the currents.
+//
+//reference:import Proposed relays
+func leaveSupplyLoops(d *draft.Draft, t *tree) {
+	if feederLevel(d.Grid) >= highVoltageKV {
+		return
+	}
+	guard := t.protectors(d.Relays)
+	for i := range d.Lines {
+		line := &d.Lines[i]
+		isLooped := !line.Open && t.beyond[i] == grid.None
+		if isLooped && guard[line.From] == grid.None && d.Buses[line.From].KV >= highVoltageKV && line.LengthKm > draft.JumperKm {
+			line.Unprotected = "it is on a loop of the high-voltage supply, which has its own protection"
+			d.Note("these lines are on loops of the high-voltage supply, so no relay is proven to clear their faults", line.Name)
 		}
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/epochrelay/epochrelay/internal/physics/fault"
 	"github.com/epochrelay/epochrelay/internal/physics/grid"
 	"github.com/epochrelay/epochrelay/internal/physics/importer/draft"
+	"github.com/epochrelay/epochrelay/internal/physics/protection"
 )
 
 // Planner tries what is proposed.
@@ -19,6 +20,8 @@ type Planner interface {
 	// Mend searches for relays with which a grid has a plan. It adds some, accepts missing backups, and
 	// takes out or alters none whose line is marked as given.
 	Mend(g *grid.Grid, given map[int]bool) (relays []grid.Relay, found bool)
+	// Links gives, by their names, the links that some fuses need in place of their own. An empty one says that none is large enough.
+	Links(g *grid.Grid) map[string]protection.Link
 	// FastTrips plans a grid whose feeders have fire risk.
 	FastTrips(g *grid.Grid) Speed
 	// Work is what the tries so far have taken.
@@ -86,6 +89,7 @@ type fitter struct {
 func fit(p *proposal, given []grid.Relay, options Options) (f *fitter, found bool) {
 	f = &fitter{proposal: p, options: options, mayAdd: options.RelayList == "" && options.MaxDepth+options.MaxRelays == 0}
 	f.workBefore = options.Planner.Work()
+	f.resizeLinks(given)
 	planned, gaps := f.try()
 	if planned || len(gaps) == 0 && options.RelayList != "" {
 		return f, planned

@@ -258,6 +258,7 @@ func equip(path string, d *draft.Draft, options Options) error {
 	}
 	takeServiceLinks(d, t)
 	keepGradable(d, t)
+	leaveSupplyLoops(d, t)
 	modelled := d.Relays
 	d.Relays = nil
 	sitesErr := readSites(d, options)

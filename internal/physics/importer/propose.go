@@ -182,7 +182,7 @@ func (p *proposal) relayBefore(bus int) grid.Relay {
 // feederLevel is the voltage with the most line: a medium voltage if there is any.
 func feederLevel(g *grid.Grid) float64 {
 	km, best := map[float64]float64{}, 0.0
-	medium := func(kv float64) bool { return kv > 1 && kv < 52 }
+	medium := func(kv float64) bool { return kv > 1 && kv < highVoltageKV }
 	for _, line := range g.Lines {
 		kv := g.Buses[line.From].KV
 		if km[kv] += line.LengthKm; km[kv] <= draft.JumperKm && best != 0 {

@@ -45,7 +45,7 @@ func readRelays(d *draft.Draft, t *tree, options Options) (map[int]sheet.Row, er
 				inheritShots(d, &listed[by], &r)
 			}
 			if listed[by].Fixed == nil {
-				listed[by].InService = r.InService
+				listed[by].InService = cmp.Or(listed[by].InService, r.InService)
 			}
 			delete(d.Unset, r.Name)
 			d.Note("the list of relays replaces these devices of the model's", r.Name)
@@ -127,15 +127,12 @@ func readRelay(d *draft.Draft, row sheet.Row, options Options) grid.Relay {
 	relay.BreakerS = between(row, "breaker_ms", 0, 0, 10_000) / 1000
 	readReclosing(d, row, &relay, options)
 	if kind == "fixed" {
-		readFixed(d, row, &relay, options)
+		relay.Fixed = readSettings(d, row, &relay, options)
+		relay.OpenS, relay.FastShots = nil, 0 // they have moved into its settings
 		return relay
 	}
-	for _, setting := range []string{"curve", "pickup_a", "ground_curve", "ground_pickup_a", "rating_a"} {
-		if row.Filled(setting) {
-			row.Failf("kind", "the row has a %s, so it must be fixed or fuse; the planner sets an adaptive relay", setting)
-		}
-	}
 	relay.NonDirectional = row.Filled("directional") && !row.Bool("directional")
+	relay.InService = readInService(d, row, &relay, options)
 	relay.Groups = count(row, "groups", spec.Groups, 1, grid.MaxGroups)
 	relay.SwitchTime = time.Duration(between(row, "switch_ms", spec.Blind.Seconds()*1000, 0, 60_000) * float64(time.Millisecond))
 	relay.AcceptBlind = row.Bool("accept_blind")
@@ -195,8 +192,25 @@ func readReclosing(d *draft.Draft, row sheet.Row, relay *grid.Relay, options Opt
 	}
 }
 
-// readFixed reads a relay's own settings, into which its reclosing moves.
-func readFixed(d *draft.Draft, row sheet.Row, relay *grid.Relay, options Options) {
+// A row that says `adaptive` may have a fixed relay's columns too. They are then its `in_service`, which the planner starts from.
+//
+//reference:import The list of relays
+func readInService(d *draft.Draft, row sheet.Row, relay *grid.Relay, options Options) *protection.Settings {
+	columns := []string{"rating_a", "curve", "pickup_a", "ground_curve", "ground_pickup_a"}
+	switch at := slices.IndexFunc(columns, row.Filled); {
+	case at < 0:
+	case columns[at] == "rating_a":
+		row.Failf("kind", "the row has a rating_a, so it must be fuse")
+	case !row.Filled("kind"):
+		row.Failf("kind", "the row has a %s, so it must be fixed or fuse, or else adaptive if the planner may change its settings", columns[at])
+	default:
+		return readSettings(d, row, relay, options)
+	}
+	return nil
+}
+
+// readSettings reads a relay's own settings, with its reclosing.
+func readSettings(d *draft.Draft, row sheet.Row, relay *grid.Relay, options Options) *protection.Settings {
 	s := &protection.Settings{Fuse: !row.Bool("directional"), Phase: readElement(d, row, "", options)}
 	if slices.ContainsFunc([]string{"curve", "pickup_a", "tms", "highset_a"}, func(c string) bool { return row.Filled("ground_" + c) }) {
 		s.Ground = readElement(d, row, "ground_", options)
@@ -211,7 +225,7 @@ func readFixed(d *draft.Draft, row sheet.Row, relay *grid.Relay, options Options
 	if relay.OpenS != nil {
 		s.Reclosing = &protection.Reclosing{OpenS: relay.OpenS, Fast: slices.Repeat([]protection.Shot{fast}, relay.FastShots)}
 	}
-	relay.Fixed, relay.OpenS, relay.FastShots = s, nil, 0
+	return s
 }
 
 // `fast_curve` and `fast_tms` give a fixed recloser's fast shots. With `ground_` before them, they are for its ground element.

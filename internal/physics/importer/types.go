@@ -58,14 +58,12 @@ func (e *edits) bindRelays(d *draft.Draft) {
 		if r.Type != nil {
 			r.Type = cmp.Or(d.TypeNamed(r.Type.Name), r.Type)
 		}
-		if r.Fixed != nil {
-			r.Fixed = new(r.Fixed.Map(func(element protection.Element) protection.Element {
-				_, table, _ := e.curves.CurveNamed(string(element.Curve))
-				element.Table = cmp.Or(table, element.Table)
-				return element
-			}))
-		}
-		for name, value := range map[string]any{"type": r.Type, "fixed": r.Fixed} {
+		r.MapElements(func(element protection.Element) protection.Element {
+			_, table, _ := e.curves.CurveNamed(string(element.Curve))
+			element.Table = cmp.Or(table, element.Table)
+			return element
+		})
+		for name, value := range map[string]any{"type": r.Type, "fixed": r.Fixed, "in_service": r.InService} {
 			if at := (place{"relay " + r.Name, name}); e.kept[at] != "" {
 				e.kept[at] = textOf(value)
 			}

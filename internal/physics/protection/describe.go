@@ -1,12 +1,17 @@
 package protection
 
 import (
+	"cmp"
 	"fmt"
+	"slices"
 	"strings"
 )
 
 // Describe gives a group in words, so that a reader can compare two.
 func (s *Settings) Describe() string {
+	if link := LinkOf(&s.Phase); link != "" {
+		return fmt.Sprintf("a %s link", link)
+	}
 	var parts []string
 	add := func(name string, e *Element) {
 		if e.PickupA > 0 {
@@ -27,6 +32,33 @@ func (s *Settings) Describe() string {
 		add(fmt.Sprintf("shot %d ground", i+1), &s.Reclosing.Fast[i].Ground)
 	}
 	return fmt.Sprintf("%s; recloses after %v s", strings.Join(parts, "; "), s.Reclosing.OpenS)
+}
+
+// Changes names what must be entered anew to go from these settings to others.
+func (s *Settings) Changes(to *Settings) (names []string) {
+	for i, e := range s.Elements() {
+		if !e.IsEnteredAs(to.Elements()[i]) {
+			names = append(names, strings.ReplaceAll(ElementNames()[i], "_", " "))
+		}
+	}
+	was, is := cmp.Or(s.Reclosing, new(Reclosing)), cmp.Or(to.Reclosing, new(Reclosing))
+	sameShot := func(a, b Shot) bool { return a.Phase.IsEnteredAs(&b.Phase) && a.Ground.IsEnteredAs(&b.Ground) }
+	if !slices.Equal(was.OpenS, is.OpenS) || !slices.EqualFunc(was.Fast, is.Fast, sameShot) {
+		names = append(names, "shots")
+	}
+	if s.Fuse != to.Fuse {
+		names = append(names, "direction")
+	}
+	return names
+}
+
+// IsEnteredAs says whether two elements have the same settings, whatever is known of the relays that they are on.
+func (e *Element) IsEnteredAs(other *Element) bool {
+	if e.PickupA == 0 {
+		return other.PickupA == 0
+	}
+	return e.Curve == other.Curve && e.PickupA == other.PickupA && e.TMS == other.TMS && e.AdderS == other.AdderS &&
+		e.BackstopS == other.BackstopS && slices.Equal(e.Stages, other.Stages)
 }
 
 func (e *Element) describe() string {

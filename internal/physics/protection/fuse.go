@@ -57,6 +57,17 @@ func LinksNear(fuse *Element) (links []Link) {
 	return links
 }
 
+// LinksAbove lists the standard links of a K or T link's speed that are larger than it, the smallest first.
+func LinksAbove(fuse *Element) (links []Link) {
+	own := LinkOf(fuse)
+	for _, size := range linkSizes {
+		if size.meltA > fuse.PickupA {
+			links = append(links, Link(fmt.Sprintf("%g%s", size.ratingA, own[len(own)-1:])))
+		}
+	}
+	return links
+}
+
 // LinkOf undoes Link.Element. It is empty for an element that is no link's.
 func LinkOf(e *Element) Link {
 	ratingA, speed := e.PickupA/2, map[Curve]string{FuseK: "K", FuseT: "T"}[e.Curve]

@@ -180,7 +180,6 @@ func differsIn(old *grid.Part, running, next []*grid.Part) (bool, error) {
 func fingerprint(part *grid.Part) ([]byte, error) {
 	g := part.Excerpt()
 	g.Name, g.LeftOut, g.Assumed, g.RelayTypes, g.Curves = "", nil, nil, nil, nil
-	g.Relays = grid.WithoutLabels(g.Relays)
 	return g.Text()
 }
 

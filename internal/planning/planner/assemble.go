@@ -22,6 +22,9 @@ type assembly struct {
 }
 
 func newAssembly(g *grid.Grid, parts []*grid.Part) (*assembly, error) {
+	if len(g.Lines) == 0 {
+		return nil, errors.New("the grid has no lines, and so no relays to plan for")
+	}
 	if len(g.Relays) == 0 {
 		return nil, errors.New("the grid has no relays to plan for")
 	}

@@ -36,7 +36,7 @@ type Options struct {
 	EveryGroup bool
 	// After, if set, makes defaults that a Changeover can reach from those that are running.
 	After *Running
-	// Afresh designs every relay's groups anew, where After would keep those that are still proven. A change of scheme does so too.
+	// Afresh designs every relay's groups anew, where those of After or in service would be kept if they are proven. A change of scheme does so too.
 	Afresh   bool
 	Inspect  Inspector
 	Progress Progress
@@ -47,6 +47,8 @@ type Options struct {
 	// is off unless a run has faults or a user asks (journal/fixed-setting.md).
 	Compare func(*modes.Rival) error
 	crew    *crew.Crew
+	// keepers are a part's relays that start from their settings in service.
+	keepers map[int]bool
 	// replay says that the running plan may have been made for the running grid.
 	replay bool
 	// mend says that the running groups do not stand as they are where they reclose between two modes for fire.
@@ -145,8 +147,17 @@ func restoring(g *grid.Grid, is func(transfer int) bool) *grid.Grid {
 	return &marked
 }
 
-// solve plans one part with headroom, but for any feeder whose fast trip is better without.
+// solve plans one part, from its settings in service unless a running plan has replaced those.
 func (options *Options) solve(part *grid.Part) outcome {
+	o := options.solveRoomy(part)
+	if o.err != nil || options.After != nil || options.Afresh {
+		return o
+	}
+	return options.fromService(part, o)
+}
+
+// solveRoomy plans one part with headroom, but for any feeder whose fast trip is better without.
+func (options *Options) solveRoomy(part *grid.Part) outcome {
 	o := options.solveWith(part, nil)
 	if o.err != nil {
 		return o
@@ -170,7 +181,7 @@ func (options *Options) solveWith(part *grid.Part, tight []int) outcome {
 	choices := optimiser.Options{
 		Roomy:      func(feeder int) bool { return !slices.Contains(tight, feeder) },
 		EveryGroup: options.EveryGroup, Independent: options.Scheme == Independent,
-		FixedOnly: options.Scheme == Fixed || options.Scheme == Modes, Others: modes.Room(part.Grid),
+		FixedOnly: options.Scheme == Fixed || options.Scheme == Modes, Others: modes.Room(part.Grid), FromService: options.keepers,
 	}
 	if options.Scheme == Fixed {
 		choices.Others = func(*grid.Relay) int { return 0 }
@@ -294,7 +305,7 @@ func admit(s *study.Study, choices optimiser.Options) outcome {
 		return s.Without(func(transfer int) bool { return transfer > last || refused[transfer] != "" })
 	}
 	// The slow search is only for a part that has no plan at all without it.
-	fixed := optimiser.Options{FixedOnly: true, Hasty: true, Running: choices.Running, Others: choices.Others}
+	fixed := optimiser.Options{FixedOnly: true, Hasty: true, Running: choices.Running, FromService: choices.FromService, Others: choices.Others}
 	if attempt(upTo(study.Normal), fixed).err != nil {
 		fixed.Hasty, choices.Hasty = false, false
 		if o := attempt(upTo(study.Normal), fixed); o.err != nil {

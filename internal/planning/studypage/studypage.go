@@ -41,6 +41,8 @@ func PairScript() string { return pairScript }
 type Section struct {
 	Heading, Text string
 	Rows          [][]string
+	// Ahead puts it before the feeders.
+	Ahead bool
 }
 
 func (s Section) addTo(doc *page.Page) {
@@ -51,7 +53,7 @@ func (s Section) addTo(doc *page.Page) {
 	}
 }
 
-// Write saves the study of a grid's plan. The first section goes ahead of the feeders, and the rest, which may be long, after them.
+// Write saves the study of a grid's plan.
 //
 // The study needs JavaScript. It opens with what an import assumed, any feeder that lacks its fast trip, normal's operate times, the
 // limits, each source's fault level and each mode's longest clearing time. After the feeders come what the proof leaves out, and
@@ -74,7 +76,7 @@ func WriteUnproven(path string, g *grid.Grid, draft *plan.Plan, failures []proof
 	doc := page.New("Not proven: " + g.Name)
 	doc.Text(size(g))
 	doc.Verdict(false, fmt.Sprintf("These settings have %s. Do not load them into a relay.", words.Count(len(failures), "failure")))
-	failed := Section{Heading: "What fails", Text: "Choose a relay's pair below to see its curves.", Rows: [][]string{{"Failure"}}}
+	failed := Section{Heading: "What fails", Ahead: true, Text: "Choose a relay's pair below to see its curves.", Rows: [][]string{{"Failure"}}}
 	for i := range failures {
 		failed.Rows = append(failed.Rows, []string{failures[i].String()})
 	}
@@ -120,22 +122,23 @@ func addStudy(doc *page.Page, g *grid.Grid, p *plan.Plan, sections []Section) er
 	}
 	assumptions(g).addTo(doc)
 	shortfalls(p).addTo(doc)
-	ahead := min(1, len(sections))
-	for _, section := range sections[:ahead] {
-		section.addTo(doc)
+	addSections := func(ahead bool) {
+		for _, section := range sections {
+			if section.Ahead == ahead {
+				section.addTo(doc)
+			}
+		}
 	}
+	addSections(true)
 	if s.proven() {
 		basis(&g.Limits).addTo(doc)
 		clearingTimes(p).addTo(doc)
 	}
-	changes(g, p).addTo(doc)
 	faultLevels(g).addTo(doc)
 	bands(p).addTo(doc)
 	doc.Heading("Feeders")
 	doc.Slot("feeder")
-	for _, section := range sections[ahead:] {
-		section.addTo(doc)
-	}
+	addSections(false)
 	refusals(p).addTo(doc)
 
 	var names []string

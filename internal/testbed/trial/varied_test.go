@@ -247,7 +247,7 @@ var (
 
 // BenchmarkSmallGrids is those tests on many more grids. It is run with -benchtime 1x.
 func BenchmarkSmallGrids(b *testing.B) {
-	for name, build := range map[string]family{"varied": varied, "grown": grown, "crowded": crowded, "switched": switched, "joined": joined, "tuned": tuned, "banked": banked, "equipped": equipped, "linked": linked, "roofed": roofed} {
+	for name, build := range map[string]family{"varied": varied, "grown": grown, "crowded": crowded, "switched": switched, "joined": joined, "tuned": tuned, "banked": banked, "equipped": equipped, "linked": linked, "roofed": roofed, "served": served} {
 		b.Run(name, func(b *testing.B) {
 			b.ReportMetric(float64(searchFamily(b, build, *firstSeed, *grids, 3000)), "proven")
 		})

@@ -52,3 +52,10 @@ func (d *Draft) SuppliedCurve(supplied Supplied, name string) (protection.Elemen
 	element, _ := d.Tabulated(supplied.Curves[at]) // it was checked as it was read
 	return element, true
 }
+
+// Scratch returns a draft for a reading that may fail. Its notes are lost, but its curves have the names that they would have in this one.
+func (d *Draft) Scratch() *Draft {
+	scratch := New("")
+	scratch.Curves, scratch.tabulated, scratch.taken = d.Curves, d.tabulated, d.taken
+	return scratch
+}

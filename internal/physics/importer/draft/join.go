@@ -71,15 +71,12 @@ func (d *Draft) joinNetwork(other *grid.Grid, named func(string) string) {
 	appendChanged(&d.Sites, other.Sites, func(s *grid.Site) { s.Name, s.Bus = named(s.Name), buses+s.Bus })
 	appendChanged(&d.Relays, other.Relays, func(r *grid.Relay) {
 		r.Name, r.Line = named(r.Name), lines+r.Line
-		if r.Fixed == nil {
-			return
-		}
-		r.Fixed = new(r.Fixed.Map(func(e protection.Element) protection.Element {
+		r.MapElements(func(e protection.Element) protection.Element {
 			if _, _, isBuiltIn := other.CurveNamed(string(e.Curve)); !isBuiltIn {
 				e.Curve = protection.Curve(named(string(e.Curve)))
 			}
 			return e
-		}))
+		})
 	})
 }
 

@@ -9,6 +9,7 @@ import (
 	"github.com/epochrelay/epochrelay/internal/physics/importer/draft"
 	"github.com/epochrelay/epochrelay/internal/physics/importer/omit"
 	"github.com/epochrelay/epochrelay/internal/physics/importer/script"
+	"github.com/epochrelay/epochrelay/internal/physics/protection"
 )
 
 func (b *builder) addControl(o *script.Object) {
@@ -79,7 +80,7 @@ func (b *builder) addDevice(o *script.Object) {
 		if kind == "current" {
 			relay.InService = d.inService()
 		}
-		b.pass(o, "the planner replaces the model's settings (--keep-settings keeps them, as fixed devices)")
+		b.pass(o, "the planner keeps what it can prove of the model's settings (--keep-settings keeps all, as fixed devices)")
 	case kind == "doc":
 		d.refuse("a relay of type=doc trips only on reverse flow, by a characteristic that is not supported")
 	case kind != "current":
@@ -143,14 +144,19 @@ type device struct {
 	name string
 }
 
-// inService describes the settings that the planner will replace. Nothing rests on them, so it is empty if they cannot be read.
-func (d device) inService() string {
+// inService reads the settings that the planner starts from. It can do without them, so they are nil if they cannot be read.
+func (d device) inService() *protection.Settings {
 	var fixed grid.Relay
-	d.builder = &builder{Draft: draft.New(""), script: d.script, supplied: d.supplied}
+	own := d.Draft
+	d.builder = &builder{Draft: own.Scratch(), script: d.script, supplied: d.supplied}
 	if !d.script.Tentatively(func() { d.read(&fixed) }) || d.Unset[d.name] != nil {
-		return ""
+		own.Note("these devices' settings cannot be read, so the planner does not start from them (--keep-settings says why)", d.String())
+		return nil
 	}
-	return fixed.Fixed.Describe()
+	for _, curve := range d.AppliedTo(draft.CurveList) {
+		own.Applies(draft.CurveList, curve)
+	}
+	return fixed.Fixed
 }
 
 // readShots gives an adaptive relay its reclosing, which the planner does not choose.

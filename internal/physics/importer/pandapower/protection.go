@@ -99,9 +99,9 @@ func (b *builder) addProtection(r row) {
 		relay.Fixed, err = overcurrent(device)
 	default:
 		if settings, unread := overcurrent(device); unread == nil {
-			relay.InService = settings.Describe()
+			relay.InService = settings
 		}
-		b.Note("the planner replaces the model's settings (--keep-settings keeps them, as fixed devices)", r.String())
+		b.Note("the planner keeps what it can prove of the model's settings (--keep-settings keeps all, as fixed devices)", r.String())
 	}
 	if err != nil {
 		err = r.errorf("the curve of the %.40s on %s is not read, as %v; give its settings with --relays", class, b.Lines[relay.Line].Name, err)

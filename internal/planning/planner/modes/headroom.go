@@ -1,6 +1,8 @@
 package modes
 
 import (
+	"slices"
+
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/planning/planner/study"
 )
@@ -52,6 +54,20 @@ func (c *change) backsMore(roomier *change, headroom study.Headroom) bool {
 func (m *Modes) Blunt() (feeders []int) {
 	for _, c := range m.list {
 		if c.lacksFastTrip() || c.name == plan.FastTrip && (!c.twoLevels() || !c.brief()) {
+			feeders = append(feeders, c.feeder)
+		}
+	}
+	return feeders
+}
+
+// BlunterThan lists the feeders whose fast trip is blunt where another design's is not, or takes longer than that.
+func (m *Modes) BlunterThan(other *Modes) []int {
+	feeders := slices.DeleteFunc(m.Blunt(), func(feeder int) bool { return slices.Contains(other.Blunt(), feeder) })
+	for _, c := range m.list {
+		isBeatenBy := func(rival *change) bool {
+			return rival.name == plan.FastTrip && rival.feeder == c.feeder && rival.refused == "" && rival.speed.longestS < c.speed.longestS
+		}
+		if c.name == plan.FastTrip && slices.ContainsFunc(other.list, isBeatenBy) {
 			feeders = append(feeders, c.feeder)
 		}
 	}

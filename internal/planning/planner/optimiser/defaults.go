@@ -82,6 +82,7 @@ func (o *optimiser) chooseDefaults(units []study.Unit, upTo resort) bool {
 					under.upper = &found[u]
 					defaults[u] = o.design(&under)
 				}
+				o.keepAnElement(u, defaults)
 				failed[i], costs[i] = o.late(u, &defaults[u])+o.broken(u, defaults), o.costOf(u, &defaults[u])
 			}
 			failures, cost = failures+failed[i], cost+costs[i]
@@ -149,8 +150,12 @@ func (o *optimiser) anyRide(units []study.Unit, is func(study.Ride) bool) bool {
 }
 
 func (o *optimiser) fuseTimes(units []study.Unit) []float64 {
-	if slices.ContainsFunc(units, func(u study.Unit) bool { return o.Relay(u).Fixed != nil || !o.offers[u.Relay()].backstop }) ||
-		o.anyRide(units, func(ride study.Ride) bool { return ride.Fuse != nil }) {
+	// Settings that were once in service may have been kept since, and seldom have a backstop.
+	mayLackBackstop := func(u study.Unit) bool {
+		startsFromService := o.present(u) != nil || (o.mayKeep(u) && o.Relay(u).InService != nil)
+		return o.Relay(u).Fixed != nil || !o.offers[u.Relay()].backstop || startsFromService
+	}
+	if slices.ContainsFunc(units, mayLackBackstop) || o.anyRide(units, func(ride study.Ride) bool { return ride.Fuse != nil }) {
 		return []float64{0.1, 0.25, 0.5, 1, 2, 5}
 	}
 	return []float64{0}

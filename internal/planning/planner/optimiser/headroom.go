@@ -67,7 +67,7 @@ func (o *optimiser) loosen(units []study.Unit, has room) {
 	for _, u := range slices.Backward(units) {
 		duties, tight := o.Duties[u], o.defaults[u]
 		for _, headroom := range [...]study.Headroom{study.Ample, study.Slight, study.Scant} {
-			if headroom <= has.at(o.height[u]) || o.mayKeep(u) {
+			if headroom <= has.at(o.height[u]) || o.mayKeep(u) || o.keepsAnElement(u) {
 				break
 			}
 			o.leave(u, headroom)

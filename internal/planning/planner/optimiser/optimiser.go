@@ -30,6 +30,8 @@ type Options struct {
 	Roomy func(feeder int) bool
 	// Running, if set, is what the new defaults must be able to replace, backups first.
 	Running *Running
+	// FromService has the relays, by their places in Part.Relays, that keep as much of their settings in service as does their duties.
+	FromService map[int]bool
 }
 
 type optimiser struct {

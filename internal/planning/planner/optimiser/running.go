@@ -32,12 +32,18 @@ func (o *optimiser) mayKeep(u study.Unit) bool {
 	return o.Running != nil && o.Running.Kept != nil && o.Running.Kept[u.Relay()] != nil
 }
 
-// keepDefault gives a unit its running default if it may keep that, and reports whether it has.
+// keepDefault gives a unit its running default, or its settings in service, if it may keep those. It reports whether it has.
 func (o *optimiser) keepDefault(u study.Unit, defaults []group) bool {
-	if !o.mayKeep(u) {
-		return false
+	if o.mayKeep(u) {
+		return o.adopt(u, o.Running.Kept[u.Relay()].Default(), defaults)
 	}
-	defaults[u] = *o.Running.Kept[u.Relay()].Default()
+	present := o.present(u)
+	return present != nil && o.Relay(u).Takes(present) == nil && o.adopt(u, present, defaults)
+}
+
+// adopt makes a group's elements in a unit's direction its default, and reports whether they do its duties.
+func (o *optimiser) adopt(u study.Unit, g *group, defaults []group) bool {
+	defaults[u] = *g
 	for _, kind := range study.Kinds() {
 		*(u ^ 1).Element(&defaults[u], kind) = protection.Element{}
 	}

@@ -22,3 +22,20 @@ func Reenter(relay *grid.Relay, planned protection.Settings) protection.Settings
 		return spec.WithPoints(e)
 	}))
 }
+
+// Present returns a relay's settings in service as they would behave as its default, with the shots that the grid gives it.
+// It is nil if the planner has none to start from.
+func Present(relay *grid.Relay) *protection.Settings {
+	if relay.InService == nil || relay.Fixed != nil || !relay.InService.Trips() {
+		return nil
+	}
+	s := *relay.InService
+	s.Reclosing = nil
+	if relay.FastShots > 0 {
+		if relay.InService.FastShots() != relay.FastShots {
+			return nil
+		}
+		s.Reclosing = &protection.Reclosing{OpenS: relay.OpenS, Fast: relay.InService.Reclosing.Fast}
+	}
+	return new(Reenter(relay, s))
+}

@@ -1,0 +1,121 @@
+package planner
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/epochrelay/epochrelay/internal/physics/grid"
+	"github.com/epochrelay/epochrelay/internal/planning/planner/modes"
+	"github.com/epochrelay/epochrelay/internal/planning/planner/optimiser"
+	"github.com/epochrelay/epochrelay/internal/planning/planner/proof"
+	"github.com/epochrelay/epochrelay/internal/planning/planner/study"
+)
+
+// fromService plans a part again from its relays' settings in service. It takes the outcome without them, and returns that if
+// they would cost anything that it has. Nothing here bears on safety, since whatever is kept is proven like any other default.
+//
+// A relay keeps its `in_service` as its default where that is proven, or else one element of it. Relays further out are asked first, and
+// give way if a backup cannot wait for them. Nothing is kept at the cost of a transfer, a mode or any speed of a fast trip, or with `--afresh` or `--after`.
+//
+//reference:planning Schemes and kept settings
+func (options *Options) fromService(part *grid.Part, fresh outcome) outcome {
+	s, keeping := fresh.proof.Study, *options
+	keeping.keepers = keepersOf(s)
+	for len(keeping.keepers) > 0 {
+		kept := keeping.solveRoomy(part)
+		if !kept.offersAsMuch(&fresh) {
+			break
+		}
+		blunted := kept.modes.BlunterThan(fresh.modes)
+		if len(blunted) == 0 {
+			return kept
+		}
+		before := len(keeping.keepers)
+		maps.DeleteFunc(keeping.keepers, func(r int, _ bool) bool { return slices.Contains(blunted, s.Relay(study.UnitOf(r, false)).Feeder) })
+		if len(keeping.keepers) == before {
+			break
+		}
+	}
+	return fresh
+}
+
+// keepersOf finds relays that can start from their settings in service, and still leave a study its defaults.
+func keepersOf(s *study.Study) map[int]bool {
+	keepers, units := map[int]bool{}, map[string]study.Unit{}
+	for u := range study.Unit(len(s.Duties)) {
+		units[s.Name(u)] = u
+		if study.Present(s.Relay(u)) != nil {
+			keepers[u.Relay()] = true
+		}
+	}
+	// release frees the nearest keepers beyond a unit, which are what holds it up.
+	var release func(u study.Unit)
+	release = func(u study.Unit) {
+		for _, primary := range s.Primaries(u) {
+			if !keepers[primary.Relay()] {
+				release(primary)
+			}
+			delete(keepers, primary.Relay())
+		}
+	}
+	for len(keepers) > 0 {
+		o := attempt(s, optimiser.Options{FixedOnly: true, Hasty: true, Others: modes.Room(s.Part.Grid), FromService: keepers})
+		if o.err == nil {
+			break
+		}
+		if o.proof == nil {
+			return nil
+		}
+		before := len(keepers)
+		for _, f := range o.proof.Failures {
+			if u, isUnit := units[f.Relay]; isUnit && len(keepers) == before {
+				release(u)
+			}
+		}
+		if len(keepers) == before {
+			break // what fails does so without them, and the slower search mends it
+		}
+	}
+	return keepers
+}
+
+// Objections says, by their names, what the proof has against devices' settings in service, beside a plan's other defaults.
+func Objections(s *study.Study, ladders []study.Ladder) map[string]string {
+	objections := map[string]string{}
+	judge := proof.NewJudge(s, func(r int) bool { return len(ladders[r]) > 1 })
+	for r := range ladders {
+		u := study.UnitOf(r, false)
+		if why := objection(judge, s, ladders, u); why != "" {
+			objections[s.Relay(u).Name] = why
+		}
+	}
+	return objections
+}
+
+func objection(judge *proof.Judge, s *study.Study, ladders []study.Ladder, u study.Unit) string {
+	relay := s.Relay(u)
+	present := relay.InService
+	if relay.Fixed == nil {
+		present = study.Present(relay)
+	}
+	if present == nil {
+		return ""
+	}
+	if err := relay.Takes(present); err != nil && relay.Fixed == nil {
+		return err.Error()
+	}
+	for d := range s.Duties[u] {
+		duty := &s.Duties[u][d]
+		failure := judge.Duty(u, duty, present)
+		for l := range duty.Links {
+			link := &duty.Links[l]
+			if primary := ladders[link.Primary.Relay()].Default(); failure == nil && !judge.Trails(u, link, present, primary) {
+				failure = judge.Undercut(u, link, present, primary, 0)
+			}
+		}
+		if failure != nil {
+			return "it " + failure.Problem
+		}
+	}
+	return ""
+}
