@@ -107,13 +107,15 @@ func TestAudit(t *testing.T) {
 }
 
 func TestTheAuditImportsNothingOfTheProduct(t *testing.T) {
-	require.NoError(t, filepath.WalkDir(".", func(path string, entry os.DirEntry, err error) error {
-		if err != nil || !entry.IsDir() || path == "scenarios" {
-			return err
-		}
-		imported, err := build.ImportDir(path, 0)
-		require.NoError(t, err)
-		require.NotContains(t, strings.Join(imported.Imports, " "), "epochrelay/internal", path)
-		return nil
-	}))
+	for _, folder := range []string{".", "../deployed", "../loopback"} {
+		require.NoError(t, filepath.WalkDir(folder, func(path string, entry os.DirEntry, err error) error {
+			if err != nil || !entry.IsDir() || path == "scenarios" {
+				return err
+			}
+			imported, err := build.ImportDir(path, 0)
+			require.NoError(t, err)
+			require.NotContains(t, strings.Join(imported.Imports, " "), "epochrelay/internal", path)
+			return nil
+		}))
+	}
 }

@@ -6,16 +6,15 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os/exec"
 	"slices"
 	"strings"
-	"syscall"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/epochrelay/epochrelay/audit/diary"
 	"github.com/epochrelay/epochrelay/audit/spec"
+	"github.com/epochrelay/epochrelay/deployed"
 )
 
 // This file puts a cluster into service: it begins the zones, and commissions the relays.
@@ -121,9 +120,9 @@ func (c *cluster) commissionOne(ctx context.Context, r *relay) (due bool, err er
 	args := append([]string{"commission", c.configOf(r.name), "--bypassed", "--data", c.path("disks", r.name)}, c.ctl()[1:]...)
 	ctx, cancel := context.WithTimeout(ctx, 2*time.Minute)
 	defer cancel()
-	cmd := exec.CommandContext(ctx, c.Program, args...)
+	cmd := deployed.Command(ctx, c.Program, args...)
 	var said bytes.Buffer
-	cmd.Stderr, cmd.SysProcAttr = &said, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	cmd.Stderr = &said
 	out, err := cmd.StdoutPipe()
 	if err == nil {
 		err = cmd.Start()

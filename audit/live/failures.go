@@ -15,6 +15,7 @@ import (
 
 	"github.com/epochrelay/epochrelay/audit/diary"
 	"github.com/epochrelay/epochrelay/audit/spec"
+	"github.com/epochrelay/epochrelay/deployed"
 )
 
 // failure does something to some nodes for a time.
@@ -146,7 +147,7 @@ func (c *cluster) begin(how, node string) error {
 		junk := bytes.Repeat([]byte("junk"), 1<<14)
 		return errors.Join(os.WriteFile(disk+"/state.0", junk, 0o600), os.WriteFile(disk+"/state.1", junk, 0o600))
 	case "fail disk":
-		return p.limitFiles(0)
+		return deployed.LimitFiles(p.cmd.Process, 0)
 	case "roll back":
 		p.kill()
 		return errors.Join(os.RemoveAll(disk), os.CopyFS(disk, os.DirFS(c.path("old-disks", node))))
@@ -170,7 +171,7 @@ func (c *cluster) end(how, node string) error {
 	} else if how == "stop" {
 		return c.startAlone(node)
 	} else if how == "fail disk" {
-		return p.limitFiles(unix.RLIM_INFINITY)
+		return deployed.LimitFiles(p.cmd.Process, unix.RLIM_INFINITY)
 	}
 	return nil
 }

@@ -2,18 +2,16 @@ package live
 
 import (
 	"bytes"
-	"cmp"
 	"context"
-	"encoding/json"
 	"fmt"
 	"net/netip"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"strings"
 
 	"github.com/epochrelay/epochrelay/audit/diary"
 	"github.com/epochrelay/epochrelay/audit/spec"
+	"github.com/epochrelay/epochrelay/deployed"
 )
 
 // This file installs a cluster with the documented commands.
@@ -50,10 +48,8 @@ func (c *cluster) path(parts ...string) string { return filepath.Join(c.Dir, fil
 func (c *cluster) command(args ...string) error { return c.commandOf(c.Program, args...) }
 
 func (*cluster) commandOf(program string, args ...string) error {
-	if output, err := exec.Command(program, args...).CombinedOutput(); err != nil {
-		return fmt.Errorf("%s %s: %w: %s", filepath.Base(program), strings.Join(args, " "), err, output)
-	}
-	return nil
+	_, err := deployed.Output(deployed.Command(context.Background(), program, args...))
+	return err
 }
 
 // groups is how many each relay has. Commissioning takes seconds for each.
@@ -136,53 +132,23 @@ func (c *cluster) deployment(folder string) []string {
 }
 
 // configs lists the nodes' configuration files, by node.
-func (c *cluster) configs() map[string]string {
-	paths, _ := filepath.Glob(c.path("deployed", "machines", "*", "?[0-9]*.json")) // the pattern is sound
-	configs := map[string]string{}
-	for _, path := range paths {
-		configs[strings.TrimSuffix(filepath.Base(path), ".json")] = path
-	}
-	return configs
-}
+func (c *cluster) configs() map[string]string { return deployed.Configs(c.path("deployed"), "*", "*") }
 
 // rewire points a node at the audit's network, and collects the agents' public keys from its peers.
 func (c *cluster) rewire(node, path string, keys spec.Keys) error {
-	text, err := os.ReadFile(path)
-	if err != nil {
-		return err
-	}
-	var config map[string]json.RawMessage
-	var peers []map[string]any
-	if err = json.Unmarshal(text, &config); err == nil {
-		err = json.Unmarshal(config["peers"], &peers)
-	}
-	if err == nil && config["apis"] != nil { // each node has its own link to each API
-		var apis struct{ Peers []map[string]any }
-		text, err = os.ReadFile(filepath.Join(filepath.Dir(path), "api.peers"))
-		err = cmp.Or(err, json.Unmarshal(text, &apis))
-		peers = append(peers, apis.Peers...)
-		delete(config, "apis")
-	}
-	for i := 0; err == nil && i < len(peers); i++ {
-		peer := peers[i]
-		name, _ := peer["node"].(string)
-		if key, _ := peer["signing"].(string); key != "" {
-			keys[name] = []string{key}
+	return deployed.Rewire(path, func(peer deployed.Peer, dials bool) error {
+		if key := peer.Text("signing"); key != "" {
+			keys[peer.Text("node")] = []string{key}
 		}
 		if peer["dials_from"] != nil {
-			continue // it is answered through its NAT
+			return nil // it is answered through its NAT
 		}
-		var address netip.AddrPort
-		if address, err = netip.ParseAddrPort(fmt.Sprint(peer["address"])); err == nil {
-			peer["address"], err = c.network.link(netip.MustParseAddr(c.subnet+"6"), node, name, address, config["dials_from"] != nil)
+		address, err := netip.ParseAddrPort(peer.Text("address"))
+		if err == nil {
+			peer["address"], err = c.network.link(netip.MustParseAddr(c.subnet+"6"), node, peer.Text("node"), address, dials)
 		}
-	}
-	if err != nil {
-		return fmt.Errorf("%s: %w", path, err)
-	}
-	config["peers"], _ = json.Marshal(peers) // both were just read as JSON
-	text, _ = json.Marshal(config)
-	return os.WriteFile(path, text, 0o644)
+		return err
+	})
 }
 
 // rollOut has nodes reload the files that deploy or keys has just written.

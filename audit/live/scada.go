@@ -6,13 +6,11 @@ import (
 	"fmt"
 	"net"
 	"net/http"
-	"os"
-	"os/exec"
-	"syscall"
 	"time"
 
 	"github.com/epochrelay/epochrelay/audit/diary"
 	"github.com/epochrelay/epochrelay/audit/spec"
+	"github.com/epochrelay/epochrelay/deployed"
 )
 
 // This file is the control room's DNP3 master.
@@ -27,16 +25,14 @@ func (r *room) outstationAddress() string { return r.subnet + "7:20000" }
 
 func (r *room) startOutstation(ctx context.Context) {
 	r.stopOutstation()
-	log, err := os.OpenFile(r.path("scada.log"), os.O_APPEND|os.O_CREATE|os.O_WRONLY, 0o644)
-	if r.try(err); r.err != nil {
+	if r.err != nil {
 		return
 	}
-	defer func() { _ = log.Close() }()
 	ctx, cancel := context.WithCancel(ctx)
-	cmd := exec.CommandContext(ctx, r.Program, "scada", "--listen", r.outstationAddress(), "--allow", r.subnet+"8,"+r.subnet+"9",
+	cmd := deployed.Command(ctx, r.Program, "scada", "--listen", r.outstationAddress(), "--allow", r.subnet+"8,"+r.subnet+"9",
 		"--api", r.apis(), "--ca", r.apiFile("api.crt"), "--token-file", r.tokenFile("scada"))
-	cmd.Stderr, cmd.SysProcAttr = log, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
-	r.try(cmd.Start())
+	_, err := deployed.Start(cmd, r.path("scada.log"))
+	r.try(err)
 	r.stopOutstation = func() {
 		cancel()
 		_ = cmd.Wait() // it was killed

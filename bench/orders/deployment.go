@@ -11,8 +11,8 @@ import (
 	"path/filepath"
 	"regexp"
 	"strings"
-	"syscall"
 
+	"github.com/epochrelay/epochrelay/deployed"
 	"github.com/epochrelay/epochrelay/internal/hosting/api"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/testbed/emulate"
@@ -155,11 +155,11 @@ func (d *deployment) addressOf(m int) string { return fmt.Sprint("http://", d.ho
 
 // output runs epochrelay, and returns what it prints even if it fails.
 func (d *deployment) output(ctx context.Context, args ...string) ([]byte, error) {
-	output, err := exec.CommandContext(ctx, filepath.Join(d.programs, "epochrelay"), args...).Output()
-	if exit, failed := errors.AsType[*exec.ExitError](err); failed {
-		return output, fmt.Errorf("%s: %w: %s", args[0], err, exit.Stderr[max(0, len(exit.Stderr)-1000):])
-	}
-	return output, err
+	return deployed.Output(d.program(ctx, "epochrelay", args...))
+}
+
+func (d *deployment) program(ctx context.Context, name string, args ...string) *exec.Cmd {
+	return deployed.Command(ctx, filepath.Join(d.programs, name), args...)
 }
 
 func (d *deployment) command(ctx context.Context, args ...string) error {
@@ -285,20 +285,15 @@ func (d *deployment) launch(m int, unit, program string, args ...string) error {
 	if err != nil {
 		return err
 	}
-	log, err := os.OpenFile(filepath.Join(d.dir, machine(m)+"."+args[0]+".log"), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
-	if err != nil {
-		return err
-	}
-	defer func() { _ = log.Close() }()
-	cmd := exec.Command(filepath.Join(d.programs, program), args...)
-	cmd.Env, cmd.Stderr, cmd.SysProcAttr = os.Environ(), log, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	cmd := d.program(context.Background(), program, args...)
+	cmd.Env = os.Environ()
 	p := process{m, args[0]}
 	for _, line := range environment.FindAllSubmatch(text, -1) {
 		for setting := range strings.FieldsSeq(string(line[1])) {
 			cmd.Env = append(cmd.Env, withinCores(setting, d.mostCores[p.kind()]))
 		}
 	}
-	if err := cmd.Start(); err != nil {
+	if _, err := deployed.Start(cmd, filepath.Join(d.dir, machine(m)+"."+p.verb+".log")); err != nil {
 		return err
 	}
 	d.processes[p] = cmd

@@ -3,8 +3,8 @@ package main
 import (
 	"fmt"
 	"log/slog"
-	"path/filepath"
 
+	"github.com/epochrelay/epochrelay/deployed"
 	"github.com/epochrelay/epochrelay/internal/hosting/nodeconfig"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/achieved"
@@ -13,13 +13,9 @@ import (
 
 // emulate stands in for every relay that a gateway's configuration names.
 func (d *deployment) emulate() error {
-	configs, err := filepath.Glob(filepath.Join(filepath.Dir(d.folder(0)), "*", "r[0-9]*.json"))
-	if err != nil {
-		return err
-	}
 	log := slog.New(slog.NewJSONHandler(d.deviceLog, nil))
 	d.devices = map[string]*emulate.Bench{}
-	for _, file := range configs {
+	for _, file := range deployed.Configs(d.site(), "*", "r*") {
 		c, err := nodeconfig.Load(file)
 		if err != nil {
 			return err

@@ -5,7 +5,6 @@ import (
 	"encoding/csv"
 	"errors"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"strings"
 	"time"
@@ -30,7 +29,7 @@ func (d *deployment) saveHistory(ctx context.Context, from, to time.Time) error 
 		return err
 	}
 	args := d.ctlArgs("history", "--csv", "--from", from.Format(time.RFC3339Nano), "--to", to.Format(time.RFC3339Nano))
-	ctl := exec.CommandContext(ctx, filepath.Join(d.programs, "epochrelay"), args...)
+	ctl := d.program(ctx, "epochrelay", args...)
 	ctl.Stdout, ctl.Stderr = table, os.Stderr
 	return errors.Join(ctl.Run(), table.Close())
 }

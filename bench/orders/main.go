@@ -25,7 +25,7 @@ type options struct {
 	amendments, consoles   int
 	floods                 bool
 	rest, unthinned        time.Duration
-	plainOnly, fire, leave bool
+	fire, leave            bool
 	central                bool
 	idle                   time.Duration
 }
@@ -41,7 +41,6 @@ func main() {
 	flag.IntVar(&o.seed, "seed", 7, "the grid's seed")
 	flag.IntVar(&o.rounds, "rounds", 3, "how often fast trip is ordered, and then normal")
 	flag.DurationVar(&o.rest, "rest", 2*time.Second, "the pause before each order")
-	flag.BoolVar(&o.plainOnly, "plain-only", false, "leave out the standing orders, which older programs do not have")
 	flag.BoolVar(&o.floods, "floods", false, "also time orders for modes while thousands of clients place holds, and export events")
 	flag.IntVar(&o.consoles, "consoles", 0, "also time orders for modes while so many consoles show the first page, in place of those floods")
 	flag.IntVar(&o.season, "season", 0, "also write a record of so many past days, and time its history")
@@ -159,10 +158,8 @@ func (d *deployment) steps() []step {
 		for _, mode := range []string{plan.FastTrip, plan.Normal} {
 			leadsTo(mode, ctl(mode, append([]string{"mode", mode}, d.ordered()...)...))
 		}
-		if !d.plainOnly {
-			leadsTo(plan.FastTrip, ctl("standing", append([]string{"mode", plan.FastTrip, "--id", "red-flag", "--until", "+1h"}, d.ordered()...)...))
-			leadsTo(plan.Normal, ctl("cancel", "cancel", "red-flag"))
-		}
+		leadsTo(plan.FastTrip, ctl("standing", append([]string{"mode", plan.FastTrip, "--id", "red-flag", "--until", "+1h"}, d.ordered()...)...))
+		leadsTo(plan.Normal, ctl("cancel", "cancel", "red-flag"))
 	}
 	if d.season > 0 {
 		steps = append(steps, step{name: "write season", do: d.writeSeason}, idle, step{"history", d.saveSeason, d.checkHistory})

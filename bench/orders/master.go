@@ -10,8 +10,9 @@ import (
 	"os/exec"
 	"strings"
 	"sync"
-	"syscall"
 	"time"
+
+	"github.com/epochrelay/epochrelay/deployed"
 )
 
 // master is a running DNP3 master, which is spoken to as bench/master describes.
@@ -34,8 +35,8 @@ type input struct {
 }
 
 func startMaster(program, outstation string) (*master, error) {
-	m := &master{cmd: exec.Command(program, outstation), answers: make(chan []string, 1), inputs: map[string]input{}}
-	m.cmd.Stderr, m.cmd.SysProcAttr = os.Stderr, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	m := &master{cmd: deployed.Command(context.Background(), program, outstation), answers: make(chan []string, 1), inputs: map[string]input{}}
+	m.cmd.Stderr = os.Stderr
 	orders, inErr := m.cmd.StdinPipe()
 	said, outErr := m.cmd.StdoutPipe()
 	if err := errors.Join(inErr, outErr, m.cmd.Start()); err != nil {

@@ -11,10 +11,9 @@ import (
 	"net"
 	"net/netip"
 	"os"
-	"os/exec"
-	"syscall"
 	"time"
 
+	"github.com/epochrelay/epochrelay/deployed"
 	"github.com/epochrelay/epochrelay/internal/hosting/devices/gateway"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
 	"github.com/epochrelay/epochrelay/internal/protocol/relay"
@@ -58,8 +57,8 @@ type region struct {
 }
 
 func (d *deployment) startRegion(spec regionSpec) (*region, error) {
-	cmd := exec.Command("/proc/self/exe", regionVerb)
-	cmd.ExtraFiles, cmd.Stderr, cmd.SysProcAttr = []*os.File{d.deviceLog}, os.Stderr, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	cmd := deployed.Command(context.Background(), "/proc/self/exe", regionVerb)
+	cmd.ExtraFiles, cmd.Stderr = []*os.File{d.deviceLog}, os.Stderr
 	input, noInput := cmd.StdinPipe()
 	output, noOutput := cmd.StdoutPipe()
 	if err := errors.Join(noInput, noOutput, cmd.Start()); err != nil {

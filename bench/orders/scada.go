@@ -8,13 +8,13 @@ import (
 	"fmt"
 	"io"
 	"net"
-	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
 	"syscall"
 	"time"
 
+	"github.com/epochrelay/epochrelay/deployed"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/achieved"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
@@ -89,7 +89,7 @@ func persist(ctx context.Context, try func() error) error {
 }
 
 func (r *controlRoom) readPoints(ctx context.Context, args []string) error {
-	text, err := exec.CommandContext(ctx, filepath.Join(r.programs, "epochrelay"), args...).Output()
+	text, err := r.output(ctx, args...)
 	if err != nil {
 		return err
 	}
@@ -233,8 +233,8 @@ func (r *controlRoom) signalAPI(signal syscall.Signal) action {
 func (r *controlRoom) nodes(verb, pattern string) action {
 	return func(ctx context.Context) (err error) {
 		for m := range centres + r.yards {
-			if here, _ := filepath.Glob(filepath.Join(r.folder(m), pattern+".json")); here != nil {
-				err = errors.Join(err, exec.CommandContext(ctx, filepath.Join(r.programs, "epochrelay-node"), verb, pattern, "--socket", r.socket(m)).Run())
+			if len(deployed.Configs(r.site(), machine(m), pattern)) > 0 {
+				err = errors.Join(err, r.program(ctx, "epochrelay-node", verb, pattern, "--socket", r.socket(m)).Run())
 			}
 		}
 		return err

@@ -61,7 +61,7 @@ func deployTwoAPIs(t *testing.T, served bool, more ...string) *desks {
 	edits := strings.NewReplacer(append(more, "127.0.0.1:", hosts+"4:", "seed = 7", "seed = 10\nprofile = 'mixed'\nfire_risk = 1\nislands = 0\nties = false",
 		"[api]\nmachine = \"control\"", fmt.Sprintf("api = [{machine = 'control', listen = %q}, {machine = 'depot', listen = %q}]", urls[0], urls[1]))...)
 	for _, name := range []string{"grid.toml", "inventory.toml"} {
-		text, err := os.ReadFile(filepath.Join(*otherExample, name))
+		text, err := os.ReadFile(filepath.Join(fiveMachines, name))
 		require.NoError(t, errors.Join(err, os.WriteFile(filepath.Join(example, name), []byte(edits.Replace(string(text))), 0o600)))
 	}
 	d := deployFrom(t, served, example, hosts, "[asor]")
@@ -113,7 +113,7 @@ func (h *registers) modeClients(d *deployment) []func(*rand.Rand) {
 // ctl gives an order to one API first, and returns what it printed.
 func (k *desks) ctl(first int, verb string, args []string) string {
 	token := filepath.Join(filepath.Dir(k.configs["o0"]), "operate.token")
-	output, err := k.command(append([]string{"ctl", "--api", k.lists[first], "--token-file", token, "--wait", "30s", verb}, args...)...).CombinedOutput()
+	output, err := ownCommand(k.t, append([]string{"ctl", "--api", k.lists[first], "--token-file", token, "--wait", "30s", verb}, args...)...).CombinedOutput()
 	require.NoError(k.t, err, "%s", output)
 	return string(output)
 }

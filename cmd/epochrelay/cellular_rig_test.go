@@ -16,6 +16,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/epochrelay/epochrelay/deployed"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 )
 
@@ -169,10 +170,8 @@ func (c *cellular) folder(machine string) string {
 	return filepath.Join(c.dir, "site", "machines", machine)
 }
 
-func (c *cellular) configs(machine, roles string) []string {
-	paths, err := filepath.Glob(filepath.Join(c.folder(machine), "["+roles+"][0-9]*.json"))
-	require.NoError(c.t, err)
-	return paths
+func (c *cellular) configs(machine, roles string) map[string]string {
+	return deployed.Configs(filepath.Join(c.dir, "site"), machine, "["+roles+"]*")
 }
 
 func (c *cellular) command(machine string, args ...string) *exec.Cmd {
@@ -210,9 +209,8 @@ func (c *cellular) start(machines ...string) {
 			alone = "o"
 			run("serve", c.folder(machine), "--data", data)
 		}
-		for _, config := range c.configs(machine, alone) {
-			name := strings.TrimSuffix(filepath.Base(config), ".json")
-			run(map[byte]string{'a': "agent", 'r': "relay", 's': "site", 'o': "api"}[name[0]], config, "--data", filepath.Join(data, name))
+		for name, config := range c.configs(machine, alone) {
+			run(deployed.Verb(name), config, "--data", filepath.Join(data, name))
 		}
 	}
 }

@@ -2,11 +2,7 @@ package main
 
 import (
 	"bytes"
-	"cmp"
 	"encoding/json"
-	"errors"
-	"flag"
-	"fmt"
 	"net"
 	"net/http"
 	"os"
@@ -20,13 +16,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/epochrelay/epochrelay/deployed"
 	"github.com/epochrelay/epochrelay/internal/hosting/host/hosttest"
 )
 
-var (
-	otherProgram = flag.String("linear.program", "", "deploy this `executable`, such as an earlier release")
-	otherExample = flag.String("linear.example", "../../examples/five-machines", "the `folder` with that program's five-machine example")
-)
+const fiveMachines = "../../examples/five-machines"
 
 // never is the delay of a link that is cut.
 const never = time.Hour
@@ -48,46 +42,31 @@ type deployment struct {
 	desks *desks
 }
 
-func (d *deployment) command(args ...string) *exec.Cmd {
-	self, err := os.Executable()
-	require.NoError(d.t, err)
-	cmd := exec.CommandContext(d.t.Context(), cmp.Or(*otherProgram, self), args...)
-	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
-	return cmd
-}
-
 func deployExample(t *testing.T, served bool) *deployment {
-	return deployFrom(t, served, *otherExample, hosttest.Subnet(t), "[aso]")
+	return deployFrom(t, served, fiveMachines, hosttest.Subnet(t), "[aso]")
 }
 
 // deployFrom takes the example's folder, its hosts' subnet, and a pattern for the roles that get a process of their own.
 func deployFrom(t *testing.T, served bool, example, hosts, roles string) *deployment {
 	d := &deployment{
-		t: t, served: served, dir: t.TempDir(), configs: map[string]string{}, running: map[string]*exec.Cmd{}, delays: map[[2]string]time.Duration{},
+		t: t, served: served, dir: t.TempDir(), running: map[string]*exec.Cmd{}, delays: map[[2]string]time.Duration{},
 		client: http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 32}, Timeout: time.Minute},
 	}
 	d.url = "http://" + hosts + "1:6470"
 	text, err := os.ReadFile(filepath.Join(example, "inventory.toml"))
 	require.NoError(t, err)
-	if !served && *otherProgram == "" {
+	if !served {
 		text = append([]byte("processes = 'node'\n"), text...)
 	}
 	inventory := write(t, "inventory.toml", strings.NewReplacer("127.0.1.", hosts, "\n[api]", "\n[api]\nlisten = '"+hosts+"1:6470'").Replace(string(text)))
 	grid, site := filepath.Join(example, "grid.toml"), filepath.Join(d.dir, "site")
-	for _, args := range [][]string{
-		{"plan", grid, "--out", filepath.Join(d.dir, "plan")},
-		{"deploy", filepath.Join(d.dir, "plan", "plan.jsonl.gz"), "--grid", grid, "--inventory", inventory, "--out", site},
-	} {
-		output, err := d.command(args...).CombinedOutput()
-		require.NoError(t, err, "%s", output)
-	}
+	start(t, "plan", grid, "--out", filepath.Join(d.dir, "plan")).exits(0)
+	start(t, "deploy", filepath.Join(d.dir, "plan", "plan.jsonl.gz"), "--grid", grid, "--inventory", inventory, "--out", site).exits(0)
 	text, err = os.ReadFile(filepath.Join(site, "machines", "control", "operate.token"))
 	require.NoError(t, err)
 	d.token = strings.TrimSpace(string(text))
-	configs, _ := filepath.Glob(filepath.Join(site, "machines", "*", roles+"[0-9]*.json"))
-	for _, path := range configs {
-		name := strings.TrimSuffix(filepath.Base(path), ".json")
-		d.configs[name] = path
+	d.configs = deployed.Configs(site, "*", roles+"*")
+	for name, path := range d.configs {
 		d.interpose(name, path)
 	}
 	for name := range d.configs {
@@ -105,33 +84,16 @@ func deployFrom(t *testing.T, served bool, example, hosts, roles string) *deploy
 
 // interpose points a node at a socket of the test's for each of its peers.
 func (d *deployment) interpose(name, path string) {
-	text, err := os.ReadFile(path)
-	require.NoError(d.t, err)
-	var config map[string]json.RawMessage
-	var peers []map[string]any
-	require.NoError(d.t, json.Unmarshal(text, &config))
-	require.NoError(d.t, json.Unmarshal(config["peers"], &peers))
-	if config["apis"] != nil {
-		var apis struct{ Peers []map[string]any }
-		text, err := os.ReadFile(filepath.Join(filepath.Dir(path), "api.peers"))
-		require.NoError(d.t, errors.Join(err, json.Unmarshal(text, &apis)))
-		peers = append(peers, apis.Peers...)
-		delete(config, "apis")
-	}
-	for _, peer := range peers {
-		other := fmt.Sprint(peer["node"])
-		to, err := net.ResolveUDPAddr("udp", fmt.Sprint(peer["address"]))
+	require.NoError(d.t, deployed.Rewire(path, func(peer deployed.Peer, _ bool) error {
+		to, err := net.ResolveUDPAddr("udp", peer.Text("address"))
 		require.NoError(d.t, err)
 		socket, err := net.ListenUDP("udp", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)})
 		require.NoError(d.t, err)
 		d.t.Cleanup(func() { _ = socket.Close() })
+		go d.forward(socket, to, [2]string{name, peer.Text("node")})
 		peer["address"] = socket.LocalAddr().String()
-		go d.forward(socket, to, [2]string{name, other})
-	}
-	config["peers"], err = json.Marshal(peers)
-	require.NoError(d.t, err)
-	text, err = json.Marshal(config)
-	require.NoError(d.t, errors.Join(err, os.WriteFile(path, text, 0o600)))
+		return nil
+	}))
 }
 
 func (d *deployment) forward(socket *net.UDPConn, to *net.UDPAddr, link [2]string) {
@@ -181,14 +143,12 @@ func (d *deployment) process(name string) *exec.Cmd { return d.running[d.process
 
 // start starts the process of a node.
 func (d *deployment) start(name string) {
-	cmd := d.command(map[byte]string{'a': "agent", 's': "site", 'r': "relay", 'o': "api"}[name[0]], d.configs[name], "--data", filepath.Join(d.dir, name))
+	cmd := ownCommand(d.t, deployed.Verb(name), d.configs[name], "--data", filepath.Join(d.dir, name))
 	if d.processOf(name) != name {
-		cmd = d.command("serve", filepath.Dir(d.configs[name]), "--data", d.dir)
+		cmd = ownCommand(d.t, "serve", filepath.Dir(d.configs[name]), "--data", d.dir)
 	}
-	log, err := os.OpenFile(d.log(name), os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o600)
+	_, err := deployed.Start(cmd, d.log(name))
 	require.NoError(d.t, err)
-	cmd.Stderr = log
-	require.NoError(d.t, errors.Join(cmd.Start(), log.Close()))
 	d.running[d.processOf(name)] = cmd
 	d.t.Cleanup(func() { _ = cmd.Wait() })
 }

@@ -12,8 +12,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-	"golang.org/x/sys/unix"
 
+	"github.com/epochrelay/epochrelay/deployed"
 	"github.com/epochrelay/epochrelay/internal/hosting/control/fleet"
 )
 
@@ -101,7 +101,7 @@ func (e estate) rekey(but, step string, nodes ...string) {
 // limitFiles has a machine's writes fail past a size, as on a full disk.
 func (e estate) limitFiles(machine string, size uint64) {
 	for _, p := range e.running[machine] {
-		require.NoError(e.t, unix.Prlimit(p.Process.Pid, unix.RLIMIT_FSIZE, &unix.Rlimit{Cur: size, Max: unix.RLIM_INFINITY}, nil))
+		require.NoError(e.t, deployed.LimitFiles(p.Process, size))
 	}
 }
 

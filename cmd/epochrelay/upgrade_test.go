@@ -14,6 +14,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/epochrelay/epochrelay/deployed"
 	"github.com/epochrelay/epochrelay/internal/files/sweeptest"
 	"github.com/epochrelay/epochrelay/internal/hosting/host/hosttest"
 )
@@ -74,9 +75,8 @@ func (u *upgrade) stop(pattern string) {
 
 func (u *upgrade) restart(pattern string) {
 	u.stop(pattern)
-	for _, config := range u.glob("site/machines/*/" + pattern + ".json") {
-		name := strings.TrimSuffix(filepath.Base(config), ".json")
-		u.running[name] = u.command(map[byte]string{'a': "agent --data ./disks/" + name, 'r': "relay --data ./disks/" + name, 's': "site --data ./disks/" + name, 'o': "api --data ./disks/" + name}[name[0]] + " " + config)
+	for name, config := range deployed.Configs(u.path("site"), "*", pattern) {
+		u.running[name] = u.command(deployed.Verb(name) + " --data ./disks/" + name + " " + config)
 	}
 }
 
@@ -98,8 +98,7 @@ func (u *upgrade) serve(planned string) {
 func (u *upgrade) load() map[string]*os.File {
 	u.stop("device-r*")
 	knobs := map[string]*os.File{}
-	for _, config := range u.glob("site/machines/yard/r*.json") {
-		name := strings.TrimSuffix(filepath.Base(config), ".json")
+	for name, config := range deployed.Configs(u.path("site"), "yard", "r*") {
 		in, out, err := os.Pipe()
 		require.NoError(u.t, err)
 		u.t.Cleanup(func() { _, _ = in.Close(), out.Close() })
