@@ -39,12 +39,12 @@ func init() {
 		page.Section("Validation", page.Text("[The journal](../../journal/other-solvers.md) has the commands and results of longer comparisons.")))
 
 	declare("cyme", "CYME exports",
-		page.Text("`import` and `faults` read CYME's text export, in SI units. Name its network file, and keep its equipment and load files in the same folder."),
+		page.Text("`import` and `faults` read CYME's text export, in SI or imperial units. Name its network file, and keep its equipment and load files in the same folder."),
 		page.Section("What is read"),
 		page.Section("What is refused"),
 		page.Section("Validation",
 			page.Text("The reader was written from public exports of CYME 5 and 8 and from public converters, without CYME's manual, and was not compared with CYME's own results. "+
-				"The converters disagree on the numbers for a transformer's connection. No real export at hand had a fuse, a recloser, a cable section or a generator. "+
+				"The converters disagree on the numbers for a transformer's connection. No real export at hand had a fuse, a recloser, a cable section, a generator or imperial units. Those units are as one converter has them. "+
 				"[The journal](../../journal/other-solvers.md#cyme-exports) compares three IEEE feeders with their OpenDSS twins.")))
 
 	declare("pandapower", "pandapower files",

@@ -91,6 +91,7 @@ func Read(path string, supplied draft.Supplied) (*draft.Draft, error) {
 		b.eachConnected(table, b.addInverter)
 	}
 	b.Reading = nil
+	b.checkImperial()
 	b.noteUnread()
 	for _, name := range e.guessed {
 		b.NoteInFull("these files are taken to be part of the export, though they are named otherwise", name)

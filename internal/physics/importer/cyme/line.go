@@ -38,7 +38,7 @@ func (b *builder) addLine(s *section, from, to int, share float64) {
 	if r.number("Length") == 0 {
 		return
 	}
-	line.LengthKm = draft.Round(share * r.number("Length") / 1000)
+	line.LengthKm = draft.Round(share * r.number("Length") * r.units.span / 1000)
 	switch r.table {
 	case overheadLines:
 		line.Conductor = b.bySequence(r.equipment("LineCableID", "LINE"), len(s.phases), 1)
@@ -61,7 +61,7 @@ func (b *builder) bySequence(kind *row, phases int, parallel float64) int {
 		z = wires.Sequence(phases, 1, complex(b.supplied.LineZ0Z1, 0)).Scaled(kind.impedance("R1", "X1"))
 	}
 	y := wires.Sequence(phases, complex(0, kind.numberOr("B1", 0)), complex(0, kind.numberOr("B0", 0)))
-	return b.Conductor(kind.text("ID"), z.Scaled(complex(1/parallel, 0)), y.Scaled(complex(parallel/1e6, 0)))
+	return b.Conductor(kind.text("ID"), z.Scaled(kind.perKm()*complex(1/parallel, 0)), y.Scaled(kind.perKm()*complex(parallel/1e6, 0)))
 }
 
 func (b *builder) byMatrix(kind *row, phases []grid.Node) int {
@@ -77,7 +77,7 @@ func (b *builder) byMatrix(kind *row, phases []grid.Node) int {
 	y := wires.Fill(len(phases), func(i, j int) complex128 {
 		return complex(0, kind.numberOr(column(i, j, "B", "MutualShuntSusceptance"), 0)/1e6)
 	})
-	return b.Conductor(kind.text("ID"), z, y)
+	return b.Conductor(kind.text("ID"), z.Scaled(kind.perKm()), y.Scaled(kind.perKm()))
 }
 
 // byGeometry works a line out from its wires, at 25 degrees, and at 50 in the weakest case. Its neutrals are grounded.
@@ -94,8 +94,9 @@ func (b *builder) byGeometry(r *row, phases []grid.Node) int {
 		kind := r.equipment(column, "CONDUCTOR")
 		name += " " + kind.text("ID")
 		strung = append(strung, wires.Wire{
-			X: spacing.number(place + "_X"), Height: spacing.positive(place + "_Y"),
-			Radius: kind.positive("Diameter") / 200, GMR: kind.positive("GMR") / 100, ACOhmPerM: kind.positive("R25") / 1000,
+			X: spacing.number(place+"_X") * spacing.units.span, Height: spacing.positive(place+"_Y") * spacing.units.span,
+			Radius: kind.positive("Diameter") * kind.units.gauge / 2, GMR: kind.positive("GMR") * kind.units.gauge,
+			ACOhmPerM: kind.positive("R25") / kind.units.rated,
 		})
 		return kind
 	}
@@ -105,7 +106,7 @@ func (b *builder) byGeometry(r *row, phases []grid.Node) int {
 			return 0
 		}
 		kind := add("CondID_"+letterOf(phase), "PosOfCond"+strconv.Itoa(1+slices.Index(order, phase)))
-		mostOhm, hot = max(mostOhm, kind.positive("R25")), max(hot, kind.numberOr("R50", 0)/kind.positive("R25"))
+		mostOhm, hot = max(mostOhm, kind.positive("R25")*real(kind.perKm())), max(hot, kind.numberOr("R50", 0)/kind.positive("R25"))
 	}
 	for _, neutral := range [][2]string{{r.column("CondID_N", "CondID_N1"), "PosOfNeutralCond"}, {"CondID_N2", "PosOfNeutralCond_N2"}} {
 		if id := r.text(neutral[0]); id != "" && !strings.EqualFold(id, "NONE") {

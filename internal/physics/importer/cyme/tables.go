@@ -40,6 +40,7 @@ type row struct {
 	path   string
 	line   int
 	table  string
+	units  units
 	// columns are in lower case.
 	columns, cells []string
 	flawed         bool
@@ -101,8 +102,16 @@ func (e *export) parse(path string) (map[string][]*row, error) {
 			tables[heading] = append(tables[heading], &row{export: e, path: path, line: i + 1, table: heading, columns: columns, cells: cells})
 		}
 	}
-	if tables["SI"] == nil {
-		return nil, fmt.Errorf("%s: it has no line [SI]; export it in SI units", path)
+	own := metric
+	if isImperial := tables["IMPERIAL"] != nil; isImperial == (tables["SI"] != nil) {
+		return nil, fmt.Errorf("%s: it must have either a line [SI] or a line [IMPERIAL], to say what its units are", path)
+	} else if isImperial {
+		own = imperial
+	}
+	for _, rows := range tables {
+		for _, r := range rows {
+			r.units = own
+		}
 	}
 	return tables, nil
 }
@@ -245,5 +254,5 @@ func (r *row) equipment(column string, tables ...string) *row {
 		}
 	}
 	r.failf(column, "the equipment file has no %.40q under [%s]", r.text(column), tables[0])
-	return &row{export: r.export, flawed: true}
+	return &row{export: r.export, units: r.units, flawed: true}
 }

@@ -89,7 +89,8 @@ func (b *builder) addTransformer(r, kind *row, name string, phases, bankPhases [
 		b.Note("these transformers have no reactance in the export", r.name())
 	}
 	t.XPercent = []float64{draft.Round(max(imag(z), idealPercent))}
-	for i, column := range []string{"PrimTap", "SecondaryTap"} {
+	unit := letterOf(phases[0]) // a bank that is given by phase has a tap for each
+	for i, column := range []string{r.column("PrimTap", "PrimaryTapSetting"+unit), r.column("SecondaryTap", "SecondaryTapSetting"+unit)} {
 		legs := legsOf(connections[i], phases)
 		if connections[i] == delta && connections[1-i] != delta && kv[i] > kv[1-i] { // so that the low side lags
 			for j, phase := range phases {
