@@ -129,6 +129,10 @@ A flood is no slower than at 4cca65ba. In turn with it, on three seeds, `flood-3
 | An HMAC from the bare key, with no state to fetch | 0.51 µs in place of 0.93 from a cold cache. That is 3% of the agents' time, for a MAC of our own making |
 | Storing a move during the earlier waves | Not built. [The model rules it out](reading-on-a-hint.md), and so does [a promise](a-lone-move.md#what-lost) for putting off the second store |
 
+## The third question
+
+Is target A's tail made by the collector, by the burst's own work, or by the work between bursts? A slice has a tenth of a server's heap, so only the full size can tell.
+
 ## Past the limit
 
 In two sittings the hosts kept back much of the servers' time. In the worse one, three of the five lost 17 to 67%. Target A then **broke P4's 500 ms in five of eleven runs**, with p99s of up to 1.9 s and up to 516 elections.

@@ -41,7 +41,7 @@ func (p *process) run(cmd *cobra.Command, count int, open func(*service.Runner) 
 	signal.Ignore(syscall.SIGPIPE) // or a log's reader would take the nodes with it
 	log := nodelog.NewQueue(cmd.ErrOrStderr())
 	defer log.Flush()
-	slog.SetDefault(slog.New(slog.NewJSONHandler(log, &slog.HandlerOptions{Level: p.level})))
+	slog.SetDefault(log.Logger(p.level))
 
 	loops, err := service.NewLoops(count)
 	if err != nil {

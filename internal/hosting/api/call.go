@@ -21,6 +21,7 @@ import (
 	"github.com/epochrelay/epochrelay/internal/hosting/control"
 	"github.com/epochrelay/epochrelay/internal/hosting/control/dispatch"
 	"github.com/epochrelay/epochrelay/internal/hosting/control/reply"
+	"github.com/epochrelay/epochrelay/internal/hosting/nodelog"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/protocol/wire"
 )
@@ -136,7 +137,8 @@ func (s *Server) guard(rt route) http.HandlerFunc {
 				origin := order.origin(c, given)
 				c.key = origin.Key
 				ctx = s.Client.WithGiven(dispatch.WithOrigin(dispatch.WithWanted(ctx, order), origin), given)
-				s.log.Info("order", append(c.origin(), c.words()...)...) // it may take effect though the API ends before its answer
+				s.log.Info("order", append(c.origin(), c.words()...)...)
+				nodelog.Settle(s.log) // it may take effect though the API ends before its answer
 			}
 		}
 		var answer any
@@ -369,6 +371,9 @@ func (s *Server) logCall(c *call, code reply.Code, answer any) {
 		fields = append(fields, "unlogged", omitted)
 	}
 	s.log.Log(r.Context(), level, "request", fields...)
+	if level > slog.LevelDebug {
+		nodelog.Settle(s.log)
+	}
 }
 
 func (c *call) origin() []any {

@@ -10,13 +10,12 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
 
-// A process never waits for the reader of its log, and outlives it. Past 4,096 unread lines it drops them, and later logs how
-// many.
 func TestALogThatNobodyReadsDropsLinesAndCountsThem(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		reader, writer := io.Pipe()
@@ -50,5 +49,34 @@ func TestDatagramsThatNeverLeaveAreLoggedAndCounted(t *testing.T) {
 		}
 		require.Equal(t, 2, strings.Count(text.String(), "peer=s3 reason=\"no route\""))
 		require.Contains(t, text.String(), "since_start=11")
+	})
+}
+
+func TestASettledLineHasLeftTheProcessUnlessItsReaderIsBehind(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		reader, writer := io.Pipe()
+		q := NewQueue(writer)
+		log := q.Logger(slog.LevelInfo).With("node", "o0")
+		waits := func() time.Duration {
+			start := time.Now()
+			log.Warn("request")
+			Settle(log)
+			return time.Since(start)
+		}
+		read := func() {
+			_, err := reader.Read(make([]byte, 1000))
+			assert.NoError(t, err)
+		}
+		time.AfterFunc(time.Millisecond, read)
+		require.Equal(t, time.Millisecond, waits())
+
+		require.Equal(t, settleWait, waits())
+		require.Zero(t, waits(), "a reader that is stuck costs one wait")
+		read()
+		read()
+		synctest.Wait()
+		time.AfterFunc(time.Millisecond, read)
+		require.Equal(t, time.Millisecond, waits(), "it has caught up")
+		q.Flush()
 	})
 }
