@@ -40,7 +40,7 @@ func (u *usurper) openAndAsking() *member {
 
 func (u *usurper) permitAway(number uint64) {
 	grant := &wire.SiteGrant{Term: u.term, Ask: true, Certificate: u.certify(3)}
-	grant.Switch = &wire.SwitchGrant{Number: number, Permits: wire.Permits{Away: true, Accepted: true, Logged: node.Course{State: node.Requested}, LoggedCut: node.Opened}}
+	grant.Switch = &wire.SwitchGrant{Number: number, Permits: wire.Permits{Away: true, Accepted: true, Logged: node.Course{State: node.Requested}}}
 	u.say(boundary, grant)
 	// The switch closes only once it hears that the use of its order is saved, and that its call is answered.
 	for grant.Saved < 10 {

@@ -88,7 +88,6 @@ func (f *feeder) protect(line int, ctRatio float64) *grid.Relay {
 	f.grid.Relays = append(f.grid.Relays, grid.Relay{
 		Name: fmt.Sprintf("%s.R%d", f.name, f.relays), Feeder: f.index, Line: line, CTRatio: ctRatio,
 		Type: grid.WideRangeType(), Groups: f.shape.Groups, SwitchTime: f.shape.SwitchTime,
-		Dwell: f.shape.Dwell, DailySwitches: f.shape.DailySwitches,
 	})
 	relay := &f.grid.Relays[len(f.grid.Relays)-1]
 	if f.shape.Mixed {

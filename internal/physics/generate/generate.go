@@ -22,10 +22,7 @@ type Shape struct {
 	Groups     int
 	Agents     int
 	SwitchTime time.Duration
-	// Dwell and DailySwitches limit each relay's changes of group; 0 is no limit.
-	Dwell         time.Duration
-	DailySwitches int
-	Control       string
+	Control    string
 	// NoTies leaves out ties and transfers, and changes nothing else.
 	NoTies bool
 
@@ -97,10 +94,6 @@ func (s *Shape) validate() error {
 		return fmt.Errorf("agents: %d is neither 3 nor 5", s.Agents)
 	case s.SwitchTime < 0:
 		return fmt.Errorf("switch_time: %v is negative", s.SwitchTime)
-	case s.Dwell < 0:
-		return fmt.Errorf("dwell: %v is negative", s.Dwell)
-	case s.DailySwitches < 0:
-		return fmt.Errorf("daily_switches: %d is negative", s.DailySwitches)
 	case !slices.Contains(grid.Controls(), s.Control):
 		return fmt.Errorf("control: %q is none of %v", s.Control, grid.Controls())
 	case s.Mixed && s.Groups > grid.DefaultType().Groups:

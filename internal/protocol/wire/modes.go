@@ -37,8 +37,7 @@ type Permits struct {
 	// Shared says that other switchgear may be on its line. Kept says that another switch is left open, or cannot be heard.
 	Shared, Kept bool
 	// Logged is for a switch that is Unrecalled. It is that too, unless the leader is sure of its log.
-	Logged    node.Course
-	LoggedCut node.Cut
+	Logged node.Course
 	// Cleared is its last call since which the zone has heard all that these permits rest on. Roll rises when it must answer another's, with a new reading.
 	Cleared, Roll uint64
 	Lead          Lead
@@ -87,7 +86,6 @@ func switchGrant(c *codec.Codec, g *SwitchGrant) {
 	codec.Flags(c, &g.Home, &g.Away, &g.Accepted, &g.Barred, &g.Obstructed, &g.Shared, &g.Kept, &g.Relearned)
 	codec.Whole(c, &g.Declined)
 	Course(c, &g.Logged)
-	codec.Whole(c, &g.LoggedCut)
 	codec.Whole(c, &g.Cleared)
 	codec.Whole(c, &g.Roll)
 	codec.Whole(c, &g.Lead)

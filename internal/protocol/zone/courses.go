@@ -90,14 +90,14 @@ func (sw *switches) logged() (list []ledger.Switch) {
 }
 
 // recalled is what a node that has just started is told. It needs a usable stamp, or a deposed leader could revive an order.
-func (s *switchState) recalled() (node.Course, node.Cut) {
+func (s *switchState) recalled() node.Course {
 	switch {
 	case !s.Usable.Set || s.standing.State != node.Unrecalled:
-		return node.Course{State: node.Unrecalled}, node.Uncut
+		return node.Course{State: node.Unrecalled}
 	case s.standing.Position == plan.Open && (s.course.State.Ordered() || s.course.State.Homing()):
-		return node.Course{State: node.Void, Reason: node.Unwatched}, s.cut
+		return node.Course{State: node.Void, Reason: node.Unwatched}
 	}
-	return s.course, s.cut
+	return s.course
 }
 
 // adopt takes its part of the modes that a term begins with.

@@ -199,7 +199,7 @@ func (sw *switches) permits(now node.Time, s *switchState) wire.Permits {
 	}
 	p := wire.Permits{Taken: next.Serves == s.ID, Accepted: saved.Serves == s.ID, Barred: sw.bars(s, next, saved, flying), Kept: sw.keeps(now, s)}
 	p.FromFastTrip = p.Taken && sw.zone.Base(s.modeIn(sw.modes)) != 0
-	p.Logged, p.LoggedCut = s.recalled()
+	p.Logged = s.recalled()
 	p.Hold, p.Held = s.newestHold(sw)
 	_, p.Relearned = sw.desk.book.Find(ledger.IsRelearned)
 	p.Closed, p.Fire, p.Fired = s.mistaken, plan.ForFire(sw.zone.ModeName(saved.Ordered)), numberOf(sw.log.saved, sw.log.saved.Stops.Fire)
