@@ -32,4 +32,9 @@ var beatRules = []rule{
 	without("KEEP_UNTIL_READ", "beat/TheEndOfAPledgeIsRepeatedUntilItIsRead", change{"beat", "own.body = own.scratch.Append(own.body[:0], &own.out)", "own.body, p.ends.ended, p.ends.at = own.scratch.Append(own.body[:0], &own.out), nil, nil"}),
 	without("KEY_OF_THE_PLEDGE", "beat/AStolenKeyVouchesForNoOtherNode", change{"beat", "link.NewBeatSeal([32]byte(shared))", "link.NewBeatSeal([32]byte{31: byte(len(shared))})"}),
 	without("NUMBERS_GO_ON", "beat/APairThatIsForgottenAndMetAgainRevivesNoPledge", change{"beat", "newEnds(l.next())", "newEnds(1)"}),
+
+	// These bear only on timing, so only tests hold them.
+	without("WAIT_FOR_A_LOOP", "beat/ALoopThatStallsIsWaitedForWhileItsProcessIsHeard", change{"beat", "onlyStalls := silence < usualGrace", "onlyStalls := silence < 0"}),
+	without("LATENESS_OF_THE_PROCESS", "beat/TheStallsOfOneLoopDoNotPutOffTheNewsOfADeath", change{"beat", "	silence := d.remote.hear(now)", "	silence := max(node.Never, d.remote.hear(now))"}),
+	without("FINDINGS_ARE_SHARED", "../testbed/sim/TheZonesOfAServerGoHomeOnOneCanvass", change{"beat", "f.by != m.Config.ID", "f.by == 0"}),
 }

@@ -2,6 +2,7 @@ package host
 
 import (
 	"crypto/rand"
+	"hash/maphash"
 	"time"
 
 	"github.com/epochrelay/epochrelay/internal/protocol/beat"
@@ -64,10 +65,20 @@ func (p *pulse) speakIfBehind() {
 func (n *Node) Member(cfg *node.Config) *beat.Member {
 	m := &beat.Member{
 		Loop: n.loop.pulse.beats, Config: cfg, State: n.standing, Now: n.recent, Wake: n.Wake,
-		Shared: func() bool { return len(n.port.nodes) > 1 },
+		Shared: func() bool { return len(n.port.nodes) > 1 }, Place: n.placeOf,
 	}
 	n.member.Store(m)
 	return m
+}
+
+var placeSeed = maphash.MakeSeed()
+
+// placeOf goes by a peer's address. One that has none yet is in a place of its own.
+func (n *Node) placeOf(peer node.ID) uint64 {
+	if r := n.peers[peer]; r != nil {
+		return maphash.Comparable(placeSeed, r.at)
+	}
+	return uint64(peer)
 }
 
 // HearsBeats reports whether its process hears a peer for the node.

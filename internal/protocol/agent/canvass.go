@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/epochrelay/epochrelay/internal/protocol/beat"
 	"github.com/epochrelay/epochrelay/internal/protocol/codec"
 	"github.com/epochrelay/epochrelay/internal/protocol/link"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
@@ -48,10 +49,11 @@ type canvass struct {
 	named node.Time
 
 	// The rest is a leader's.
-	quietUntil node.Time
+	quietUntil, inquireAt node.Time
 	// home is the agent that it would hand back to, if that is what the count is for.
-	home    node.ID
-	results map[node.ID]wire.Canvass
+	home     node.ID
+	question beat.Question
+	results  map[node.ID]wire.Canvass
 	// told are the followers that know the Heir.
 	told map[node.ID]bool
 	// tried are the heirs that it has named. One may be unable to win, for want of links to the others.
@@ -65,7 +67,8 @@ func (c *canvass) start(now node.Time, stage canvassStage, call *wire.Canvass, f
 	c.tally.spare(call.Spared)
 }
 
-func (a *Agent) callCanvass(now node.Time, spared []node.ID) {
+func (a *Agent) callCanvass(now node.Time, home node.ID, spared []node.ID) {
+	a.canvass.home, a.canvass.question = home, questionOf(a, home)
 	call := &wire.Canvass{Term: a.leader.Term(), Number: a.canvass.Number + 1, Trip: a.leader.FieldTrip(), Spared: spared}
 	a.canvass.start(now, counting, call, fieldNodes(a.zone, a.cfg.Standbys))
 }
@@ -112,7 +115,7 @@ func (a *Agent) hearOfHeir(now node.Time, leader node.ID, call *wire.Canvass) {
 	c := &a.canvass
 	c.named = cmp.Or(c.named, now)
 	if call.Heir == a.cfg.ID && a.operatorsSince(c.named-1) < call.Operators {
-		a.askOperators(now, c.named)
+		a.misgiving.askOperators(now, a.link, c.named)
 		return
 	}
 	a.replica.Favour(now, call.Fit, leader)
@@ -120,10 +123,10 @@ func (a *Agent) hearOfHeir(now node.Time, leader node.ID, call *wire.Canvass) {
 }
 
 // askOperators asks each API that has not echoed anything since a time.
-func (a *Agent) askOperators(now, since node.Time) {
-	for _, id := range a.misgiving.operators {
-		if a.link.Echoed(id) < since {
-			a.link.Send(now, id, &wire.Recover{})
+func (g *misgiving) askOperators(now node.Time, l *link.Link, since node.Time) {
+	for _, id := range g.operators {
+		if l.Echoed(id) < since {
+			l.Send(now, id, &wire.Recover{})
 		}
 	}
 }
@@ -142,17 +145,14 @@ func (a *Agent) stepCanvass(now node.Time) node.Time {
 		look := a.watchHome(now)
 		switch trouble, next := a.newTrouble(now); {
 		case trouble || a.lastingTrouble(now):
-			c.home = 0
+			a.callCanvass(now, 0, a.leader.IdleAndMetered())
 		case a.homing.due(now, a.leader.Term()) && a.leader.Calm():
-			if !a.member.MayCompare(false) {
+			if !a.goHome(now) {
 				return min(next, look)
 			}
-			c.home = a.homing.heir
-			a.homing.try(now)
 		default:
 			return min(next, look)
 		}
-		a.callCanvass(now, a.leader.IdleAndMetered())
 	}
 	a.misgiving.settle()
 	if now >= c.askAt {
@@ -160,7 +160,7 @@ func (a *Agent) stepCanvass(now node.Time) node.Time {
 		c.tally.next(now, a.link, c.stage == counting)
 		// An API counts only if it still speaks. The leader asks too, or a quiet one would have answered only the followers.
 		if c.tally.rounds()%askOperatorsEvery == 1 {
-			a.askOperators(now, c.started)
+			a.misgiving.askOperators(now, a.link, c.started)
 		}
 		if c.stage == helping {
 			a.helpCanvass(now)
@@ -194,11 +194,14 @@ func (a *Agent) leadCanvass(now node.Time) {
 		if len(c.Fit) > 0 || !c.homeDoesAsWell(a.leadersOperators(now)) {
 			c.home = 0
 		}
+		if allIn && len(c.Fit) == 0 && len(c.tried) == 0 {
+			c.share(a.member)
+		}
 		if c.home != 0 && a.leader.Calm() {
 			c.Fit = []node.ID{c.home}
 		}
 		if len(c.Fit) > 0 && len(c.Spared) > 0 {
-			a.callCanvass(now, nil) // the heir must reach those too
+			a.callCanvass(now, c.home, nil) // the heir must reach those too
 			return
 		}
 		if len(c.Fit) > 0 {

@@ -15,7 +15,7 @@ const (
 	// soundFor is how long that agent must have kept up. It doubles with each try, up to longestSoundFor, so that
 	// an agent that can follow but not lead costs few elections.
 	soundFor, longestSoundFor = 10 * time.Second, 10 * time.Minute
-	// Neighbouring zones go homingGap apart, since they share a process, and so a process hands over ten in a second.
+	// Neighbouring zones go homingGap apart, so that the first can count for the others.
 	homingGap, homingSlots = 100 * time.Millisecond, 60
 	// homingLook is how often a leader looks whether an earlier agent keeps up.
 	homingLook = 500 * time.Millisecond

@@ -71,7 +71,7 @@ func (a *Agent) newTrouble(now node.Time) (bool, node.Time) {
 		g.unheard = false
 		return false, node.Never
 	}
-	if !a.member.MayCompare(g.unheard || !a.leader.Calm()) {
+	if !a.mayLookInto(now, g.unheard || !a.leader.Calm()) {
 		return false, now + ailingLook
 	}
 	g.prompt.Spend(now, canvassRest)
@@ -96,7 +96,7 @@ func (a *Agent) lastingTrouble(now node.Time) bool {
 		return false
 	}
 	unexplained := ailing > g.ailed || c.Term != l.Term() || now >= c.started+canvassRest
-	due := now < g.ailingUntil && unexplained && a.member.MayCompare(false)
+	due := now < g.ailingUntil && unexplained && a.mayLookInto(now, false)
 	g.ailingUntil = now + ailingWithin
 	if due {
 		g.ailed = ailing
@@ -113,13 +113,13 @@ func (a *Agent) passOnWait(now node.Time, caller node.ID) {
 
 // hearOfWait is the leader's end of that.
 func (a *Agent) hearOfWait(now node.Time, caller node.ID) {
-	if a.leader != nil && !a.leader.Straggles(caller) && a.isLong(now-max(a.leader.Elected(), a.link.LastHeard(caller)), caller) {
+	if a.leader != nil && !a.leader.Straggles(caller) && isLong(a.link, now-max(a.leader.Elected(), a.link.LastHeard(caller)), caller) {
 		a.misgiving.unheard = true
 	}
 }
 
-func (a *Agent) isLong(wait time.Duration, caller node.ID) bool {
-	return wait > longWait+2*a.link.RoundTrip(caller)
+func isLong(l *link.Link, wait time.Duration, caller node.ID) bool {
+	return wait > longWait+2*l.RoundTrip(caller)
 }
 
 // operatorsSince counts the APIs that have had something that this agent sent after a time, and have been heard since.

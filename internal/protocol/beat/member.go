@@ -29,6 +29,8 @@ type Member struct {
 	Now func() node.Time
 	// Shared reports whether the process has other nodes.
 	Shared func() bool
+	// Place, if set, names where a peer is. It is the same for the nodes of one process.
+	Place func(peer node.ID) uint64
 	// Wake has the node stepped soon, but not from within this call.
 	Wake func()
 

@@ -24,14 +24,15 @@ func (alone) Unlock() {}
 // process can only make a wait somewhat longer.
 type process struct {
 	Locker
-	name    uint64
-	ration  ration
-	remotes map[uint64]*remote
+	name     uint64
+	ration   ration
+	remotes  map[uint64]*remote
+	findings map[Question]finding
 }
 
 func newProcess(seed [32]byte) *process {
 	name := sha256.Sum256(seed[:])
-	return &process{Locker: alone{}, name: binary.BigEndian.Uint64(name[:]), remotes: map[uint64]*remote{}}
+	return &process{Locker: alone{}, name: binary.BigEndian.Uint64(name[:]), remotes: map[uint64]*remote{}, findings: map[Question]finding{}}
 }
 
 // Team makes new loops those of one process. Their drivers must read the same clock.

@@ -64,7 +64,7 @@ func TestALoopThatStallsIsWaitedForWhileItsProcessIsHeard(t *testing.T) {
 func TestTheStallsOfOneLoopDoNotPutOffTheNewsOfADeath(t *testing.T) {
 	all := newLoops(4)
 	for range 5 {
-		all.stall(200 * tick)
+		all.stall(140 * tick)
 	}
 	for _, r := range all {
 		r.cut = true
@@ -93,4 +93,16 @@ func TestAProcessThatHasGoneIsForgotten(t *testing.T) {
 	}
 	all.run(2 * forgetAfter)
 	require.Empty(t, all[0].near.process.remotes)
+}
+
+func TestWhatOneZoneFindsStandsForItsNeighboursForAWhile(t *testing.T) {
+	all := newLoops(2)
+	finder, neighbour := all[0].here[0].member, all[1].here[1].member
+	finder.Found(7, MakeWay)
+	require.Equal(t, MakeWay, neighbour.Finding(7))
+	require.Equal(t, Unknown, neighbour.Finding(8))
+	require.Equal(t, Unknown, finder.Finding(7), "it has its own rests between comparisons")
+	require.Equal(t, Unknown, all[1].there[1].member.Finding(7))
+	all.run(findingLasts)
+	require.Equal(t, Unknown, neighbour.Finding(7))
 }

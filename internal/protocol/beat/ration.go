@@ -12,15 +12,17 @@ import (
 const (
 	// rationGap is the time between two comparisons, after a burst. A process that is behind adds half its stretch.
 	rationGap = 100 * time.Millisecond
+	// handOverGap is the time between two hand-overs that need no comparison, after a burst. A process that is behind adds a little of its stretch.
+	handOverGap = 20 * time.Millisecond
 	// Each that finds a better leader lets rewarded more begin, within rewardLasts.
 	rewarded, rewardLasts = 4, 2 * time.Second
 )
 
 // ration is what a process has left for them. Zones that somebody waits for have their own, so the others cannot use it up.
 type ration struct {
-	idle, awaited node.Pace
-	extra         int
-	extraUntil    node.Time
+	idle, awaited, handOvers node.Pace
+	extra                    int
+	extraUntil               node.Time
 }
 
 // MayCompare reports whether the node may begin to compare links, and if so counts that.
@@ -43,6 +45,18 @@ func (m *Member) MayCompare(awaited bool) bool {
 	default:
 		return false
 	}
+	return true
+}
+
+// MayHandOver reports whether the node may hand its zone over on a neighbour's finding, and if so counts that.
+func (m *Member) MayHandOver() bool {
+	r, now, gap := &m.Loop.process.ration, m.Loop.driver.Now(), handOverGap+m.Stretch()/8
+	m.Loop.process.Lock()
+	defer m.Loop.process.Unlock()
+	if now < r.handOvers.Ready(gap) {
+		return false
+	}
+	r.handOvers.Spend(now, gap)
 	return true
 }
 

@@ -28,7 +28,8 @@ import (
 //
 // The first two are not enough if most agents have no log, or an old one: see witness.go. Then the zone waits: see begin.go.
 
-// An agent asks again within longestRecoveryRetry or, on a slow link, within slowestRecoveryRetry.
+// An agent asks again within longestRecoveryRetry or, on a slow link, within slowestRecoveryRetry. A busy process adds half its stretch,
+// since its agents start together and their answers are most likely waiting in its own queue.
 const longestRecoveryRetry, slowestRecoveryRetry = 250 * time.Millisecond, time.Second
 
 const firstComplaint = 10 * time.Second
@@ -76,7 +77,7 @@ func (r *Replica) recover(now node.Time) node.Time {
 		}
 		rec.asked++
 		rec.complain(now, r.others, &r.survey, r.cfg.Outside)
-		rec.askAt = now + max(min(slowestRecoveryRetry, r.RoundTrip()), min(longestRecoveryRetry, time.Duration(rec.asked)*25*time.Millisecond))
+		rec.askAt = now + r.member.Stretch()/2 + max(min(slowestRecoveryRetry, r.RoundTrip()), min(longestRecoveryRetry, time.Duration(rec.asked)*25*time.Millisecond))
 	}
 	return min(rec.askAt, r.pieces.askForMore(now, r.others, q))
 }

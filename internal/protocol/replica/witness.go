@@ -121,7 +121,7 @@ func (r *Replica) askWitnesses(now node.Time) node.Time {
 		}
 		s.askAt = now + lateInterval
 		if end := s.end(r.RoundTrip()); now < end {
-			s.askAt = min(end, now+witnessInterval)
+			s.askAt = min(end, now+witnessInterval+r.member.Stretch()/8)
 		} else if s.unanswered() && r.role == asking {
 			s.askAt = now + longestRecoveryRetry
 		}

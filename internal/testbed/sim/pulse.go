@@ -16,6 +16,7 @@ import (
 // while none runs. Its clock is the true one, from which each node's drifts.
 type pulse struct {
 	station *station
+	name    node.ID
 	members []*process
 	// beats is nil while it is dead.
 	beats *beat.Loop
@@ -36,7 +37,7 @@ func (s *station) share(p *process) {
 		name = node.Agent(0, s.Servers[p.id])
 	}
 	if s.pulses[name] == nil {
-		s.pulses[name] = &pulse{station: s, alarm: node.Never}
+		s.pulses[name] = &pulse{station: s, name: name, alarm: node.Never}
 	}
 	p.pulse = s.pulses[name]
 	p.pulse.members = append(p.pulse.members, p)
@@ -54,8 +55,16 @@ func (p *process) join(cfg *node.Config) *beat.Member {
 		State:  func() beat.State { return p.standing(boot) },
 		Now:    func() node.Time { return p.clock.Read(p.station.now) },
 		Shared: func() bool { return len(u.members) > 1 },
+		Place:  p.station.placeOf,
 		Wake:   func() { p.wakeBy(p.station.now) },
 	}
+}
+
+func (s *station) placeOf(id node.ID) uint64 {
+	if p := s.processes[id]; p != nil {
+		id = p.pulse.name
+	}
+	return uint64(id)
 }
 
 func (p *process) standing(boot uint64) beat.State {
