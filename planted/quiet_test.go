@@ -26,6 +26,7 @@ var quietRules = []rule{
 	without("AGE_IS_THE_READINGS", "AQuietRelaysAgeIsTrueAndItsSilenceIsNoticedInAMinute", ageOfTheAnswer),
 	without("MISSED_ENDS_THE_STAY", "relay/AQuietRelaysStayLastsOnlyWhileNothingIsMissed", change{"relay", " && !a.Missed", ""}),
 	without("AN_OCCASION_ROUSES", "AnOrderOrAHoldWakesEveryQuietRelayAtOnce", change{"zone", "if present == le.occasion {", "if true {"}),
+	without("A_REPEATED_HOLD_ROUSES", "ARepeatedHoldConfirmsNoOldReading", change{"zone", "d.holdsAsked++", ""}),
 	without("RELEASE_AWAITS_READINGS", "AReleaseWaitsUntilEveryQuietRelayHasBeenRead", change{"zone", "if allRoused(mo.leases.relays) {", "if true {"}),
 	without("LEAVING_AWAITS_TAGS", "EveryEndOfAFastTripWaitsForAQuietRelaysTag", change{"zone", "c.limitEnds() && !allRoused(mo.leases.relays)", "false"}),
 	without("TAG_STOPS_THE_NEXT_STEP", "EveryEndOfAFastTripWaitsForAQuietRelaysTag", change{"zone", "return turnsRound || (c.limitEnds()", "return !turnsRound && (c.limitEnds()"}),

@@ -96,6 +96,24 @@ func TestAnOrderOrAHoldWakesEveryQuietRelayAtOnce(t *testing.T) {
 	}
 }
 
+// A crew repeats a hold whose first answer was lost, and goes by the second.
+func TestARepeatedHoldConfirmsNoOldReading(t *testing.T) {
+	w := quietWorld(withASideStep())
+	hold := wire.Ask{Place: []wire.Hold{zoneHold}, ID: "job-41"}
+	w.give(t, hold)
+	w.run(5 * time.Second)
+	head := w.members[headRelay].device
+	head.Fail(model.Failures{LosesReports: true, Distance: 100 * time.Millisecond})
+	head.TakeControl(3)
+
+	var answer *wire.View
+	o := w.desk(0)
+	o.Start(o.Order(w.agents(), hold, func(view *wire.View) { answer = view }))
+	w.run(time.Second)
+	require.False(t, answer.Relays[0].Settled)
+	require.True(t, w.view(t).Relays[0].Local)
+}
+
 func TestALostGrantLeavesNoQuietRelayUnread(t *testing.T) {
 	w := quietWorld(withASideStep())
 	head := w.members[headRelay]

@@ -31,6 +31,8 @@ type desk struct {
 	stops                     ledger.Stops
 	// taking is the order between open and close.
 	taking ledger.Order
+	// holdsAsked counts this term's orders for a hold, even those that only repeat one.
+	holdsAsked uint64
 	// dates are those of this term's last deeds.
 	dates []wire.Date
 }

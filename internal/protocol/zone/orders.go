@@ -93,6 +93,7 @@ func (d *desk) takeHold(m *link.Message, ask *wire.Ask, h wire.Hold) {
 	}
 	hold := wire.Note{Hold: h, Author: ask.Author, ID: cmp.Or(ask.ID, fmt.Sprintf("%x-%d", m.Boot, ask.Number))}
 	d.decide(d.book.Place(hold))
+	d.holdsAsked++
 }
 
 // reviewHolds takes the holds from the book, given the newest that it had before. They can decide the mode.

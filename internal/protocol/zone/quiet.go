@@ -29,6 +29,7 @@ type readings struct {
 type occasion struct {
 	goal      int
 	notes     uint64
+	holds     uint64
 	limitEnds bool
 }
 
@@ -36,7 +37,7 @@ type occasion struct {
 // One whose reading stays as new as any other relay's until the next sweep, or is on its way, is left out, or a stream of occasions would starve a release.
 // None is left out when reclosing is to be restored, nor is a relay that this leader has yet to hear, which may be quiet.
 func (le *leases) rouse() {
-	present := occasion{le.modes.goal(), le.desk.book.Count(), le.modes.crews.limitEnds()}
+	present := occasion{le.modes.goal(), le.desk.book.Count(), le.desk.holdsAsked, le.modes.crews.limitEnds()}
 	if present == le.occasion {
 		return
 	}
