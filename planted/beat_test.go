@@ -2,9 +2,9 @@ package planted_test
 
 // Changes to how a process speaks for its nodes.
 var (
-	askNoPledge    = change{"beat", "p.isOpen() && p.holds()", "p.isOpen()"}
+	askNoPledge    = change{"beat", "c.Holds != nil && c.Holds() &&", "c.Holds != nil &&"}
 	dateByArrival  = change{"beat", "min(now, m.echo+node.AtLeast(m.held))", "now"}
-	vouchForAnyAge = change{"relay/rest.go", "unchanged && idle && r.isPossible(s) && r.member.Now()-n.stays.present.until <= within", "unchanged || idle || within >= 0"}
+	vouchForAnyAge = change{"relay/rest.go", "beat.Claim{Holds: holds, Until: until}", "beat.Claim{Holds: func() bool { return holds() || until() > 0 }}"}
 	// A follower ends its pledge as it leaves the term, and its process would find that out anyway.
 	keepThePledge = []change{
 		{"replica/role.go", "if next != following {", "if false {"},
@@ -13,16 +13,19 @@ var (
 	}
 )
 
-const noLongerTrue = "beat/APledgeThatIsNoLongerTrueIsNotVouchedFor"
+const noLongerTrue, noHostVouches = "beat/APledgeThatIsNoLongerTrueIsNotVouchedFor", "TheBeatNoticesWhateverBefallsANode"
 
 var beatBugs = []bug{planting("vouch-for-an-old-reading", "Invariants", vouchForAnyAge)}
 
 var beatRules = []rule{
 	without("ASK_EACH_PLEDGE", noLongerTrue, askNoPledge),
 	without("ASK_EACH_PLEDGE", "NoBeatConfirmsALeaderThatHasBeenDeposed", keepThePledge...),
-	without("ASK_EACH_PLEDGE", "NoBeatVouchesForADeviceThatHasStoppedAnswering", change{"relay/rest.go", "r.member.Now()-n.stays.present.until <= within", "within > 0"}),
+	without("ASK_EACH_PLEDGE", "NoBeatVouchesForADeviceThatHasStoppedAnswering", change{"relay/rest.go", "n.stays.present.until + within", "within + 1<<60"}),
 	without("ASK_EACH_PLEDGE", "ALostReportOfARestingRelayIsAskedFor", vouchForAnyAge),
-	without("ONLY_WHILE_RUNNING", "beat/NoNeighbourVouchesForANodeThatIsPausedOrGone", change{"beat", "p.isOpen() && p.holds()", "p.holds()"}),
+	without("STIR_AT_EACH_INPUT", "../hosting/host/"+noHostVouches, change{"../hosting/host/node.go", "	n.stir()\n	n.loop.pulse.speakIfBehind()", "	n.loop.pulse.speakIfBehind()"}),
+	without("STIR_AT_A_PAUSE", "../hosting/host/"+noHostVouches, change{"../hosting/host/surroundings.go", "		n.stir()\n", ""}),
+	without("LAPSE_ON_TIME", "beat/APledgeEndsOnTimeThoughItsNodeIsNotStirred", change{"beat", "now >= p.lapsesAt", "false"}),
+	without("ONLY_WHILE_RUNNING", "beat/NoNeighbourVouchesForANodeThatIsPausedOrGone", change{"beat", "p.isOpen() && p.claim.isTrue", "p.claim.isTrue"}),
 	without("ONLY_WHILE_RUNNING", "beat/ANodeThatIsCutOffHearsNothingThroughItsNeighbours", change{"beat", "w.Open() && !w.isOpen()", "false"}),
 	without("KEY_OF_THE_PLEDGE", "beat/NoPledgeOutlastsAChangeOfKeysAtEitherEnd", change{"beat", " && r.member.Config.KeyGeneration() == r.keys", ""}),
 	without("ECHO_THE_QUESTION", "beat/ALateBeatShowsNothingOfTheTimeThatItWaited", dateByArrival),

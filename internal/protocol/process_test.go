@@ -12,8 +12,9 @@ import (
 // process is one life of the process that a member has to itself.
 type process struct {
 	*beat.Loop
-	w   *world
-	due node.Time
+	w      *world
+	due    node.Time
+	member *beat.Member
 }
 
 func (p *process) Now() node.Time      { return max(1, p.w.now) }
@@ -24,10 +25,11 @@ func (p *process) StepBy(at node.Time) { p.due = min(p.due, at) }
 func (m *member) join() *beat.Member {
 	m.process = &process{w: m.w}
 	m.process.Loop = beat.New(m.process, sha256.Sum256(fmt.Append(nil, m.id, m.w.boots)))
-	return &beat.Member{
+	m.process.member = &beat.Member{
 		Loop: m.process.Loop, Config: &node.Config{ID: m.id, Outside: m}, State: func() beat.State { return beat.Running }, Wake: func() { m.due = 0 },
 		Now: m.process.Now, Shared: func() bool { return true },
 	}
+	return m.process.member
 }
 
 // takes reports whether a datagram is for the process.
@@ -39,8 +41,10 @@ func (p *process) takes(datagram []byte) bool {
 	return true
 }
 
+// step follows the node's inputs, and its step.
 func (p *process) step() {
 	if p != nil && p.w.now >= p.due {
+		p.member.Stir()
 		p.due = node.Never
 		p.StepBy(p.Step())
 	}

@@ -18,6 +18,9 @@
 #define KEEP_UNTIL_READ 7
 #define KEY_OF_THE_PLEDGE 8
 #define NUMBERS_GO_ON 9
+#define STIR_AT_EACH_INPUT 10
+#define STIR_AT_A_PAUSE 11
+#define LAPSE_ON_TIME 12
 
 /* Situations. */
 #define VOUCHED_BY_A_BEAT 1
@@ -35,7 +38,8 @@ byte FalselyVouched;
 
 /* The giver's process. Its pledge has the serial given, or 0. */
 byte count = 1, from = 1, upto = 1, listed, given, made;
-bit holds, paused, echoes, forgot;
+/* It is asked only once its node has been stirred, or its time has run out. */
+bit holds, paused, stirred, lapsed, echoes, forgot;
 /* stood has a bit for each pledge, by the order of their giving, that has been true in a running node since the moment. */
 byte stood;
 
@@ -57,10 +61,11 @@ inline forget() { when(listed, from = upto); listed = 0 }
 
 inline review() {
 	if
-	:: given && (!holds && RULE(ASK_EACH_PLEDGE) || paused && RULE(ONLY_WHILE_RUNNING)) ->
+	:: given && (stirred || lapsed && RULE(LAPSE_ON_TIME)) && (!holds && RULE(ASK_EACH_PLEDGE) || paused && RULE(ONLY_WHILE_RUNNING)) ->
 		forget(); count++; upto = count; listed = given; given = 0; holds = 0
 	:: else
-	fi
+	fi;
+	stirred = 0; lapsed = 0
 }
 
 inline hear() {
@@ -87,8 +92,9 @@ active proctype world() {
 		if
 		/* The node. */
 		:: !given && !paused && made < PLEDGES -> count++; given = count; made++; holds = 1
-		:: holds -> holds = 0
-		:: paused = !paused
+		:: holds && !paused -> holds = 0; stirred = stirred || RULE(STIR_AT_EACH_INPUT)
+		:: holds -> holds = 0; lapsed = 1
+		:: paused = !paused; stirred = stirred || RULE(STIR_AT_A_PAUSE)
 		:: given && holds && !paused -> token.serial = given; token.order = made; token.since = upto
 		/* Its process. */
 		:: true -> review();

@@ -81,6 +81,8 @@ func (n *Node) placeOf(peer node.ID) uint64 {
 	return uint64(peer)
 }
 
+func (n *Node) stir() { n.member.Load().Stir() }
+
 // HearsBeats reports whether its process hears a peer for the node.
 func (n *Node) HearsBeats() bool { return n.member.Load().Hears() }
 

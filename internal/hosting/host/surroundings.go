@@ -39,6 +39,7 @@ func (n *Node) attach() {
 func Suspend(n *Node) {
 	if n.state == running {
 		n.state = waiting
+		n.stir()
 		n.timer.Set(node.Never)
 	}
 }

@@ -45,12 +45,22 @@ type end struct {
 	member *Member
 	state  State
 	lapsed bool
+	until  func() node.Time
+	asked  int
 	keys   keys
 	woken  []node.Time
 }
 
 func (e *end) word() Word {
-	return e.Tell(e.member, e.member.Config.ID, func() bool { return !e.lapsed })
+	return e.Tell(e.member, e.member.Config.ID, Claim{Holds: func() bool {
+		e.asked++
+		return !e.lapsed
+	}, Until: e.until})
+}
+
+func (e *end) lapse() {
+	e.lapsed = true
+	e.member.Stir()
 }
 
 func (e *end) hear(w Word) {
@@ -76,7 +86,7 @@ func (s *site) node(zone int) *end {
 	e := new(end)
 	e.member = &Member{
 		Loop: s.Loop, Config: &node.Config{ID: node.Agent(zone, 0), Outside: s, Keys: &e.keys},
-		State: func() State { return e.state }, Wake: func() { e.woken = append(e.woken, *s.now) },
+		Now: s.Now, State: func() State { return e.state }, Wake: func() { e.woken = append(e.woken, *s.now) },
 	}
 	return e
 }
@@ -156,6 +166,8 @@ func TestAThousandIdleZonesCostNoMoreBeatsThanThree(t *testing.T) {
 
 func (r *rig) requireOnlyTheFirstEnds(t *testing.T, end func()) {
 	ended := r.now
+	r.here[0].member.Stir()
+	r.there[0].member.Stir()
 	end()
 	for range 1000 {
 		r.run(tick)
@@ -180,6 +192,27 @@ func TestAPledgeThatIsNoLongerTrueIsNotVouchedFor(t *testing.T) {
 	require.False(t, r.here[0].Watch.Open(), "it has ended for good")
 	r.join(0)
 	require.True(t, r.here[0].Watch.Vouched())
+}
+
+func TestAPledgeEndsOnTimeThoughItsNodeIsNotStirred(t *testing.T) {
+	r := newRig(5)
+	until := r.now + time.Second
+	r.there[0].End()
+	r.there[0].until = func() node.Time { return until }
+	r.join(0)
+	r.run(time.Second)
+	require.True(t, r.here[0].Watch.Vouched())
+	r.run(time.Second)
+	require.False(t, r.here[0].Watch.Open())
+	require.LessOrEqual(t, r.here[0].Watch.Stood(r.now), until)
+}
+
+func TestABeatAsksOnlyTheNodesThatHaveBeenStirred(t *testing.T) {
+	r := newRig(3)
+	r.there[0].asked, r.there[1].asked = 0, 0
+	r.there[0].member.Stir()
+	r.run(time.Second)
+	require.Equal(t, []int{1, 0}, []int{r.there[0].asked, r.there[1].asked})
 }
 
 func TestNoNeighbourVouchesForANodeThatIsPausedOrGone(t *testing.T) {
@@ -222,7 +255,7 @@ func TestTheEndOfAPledgeIsRepeatedUntilItIsRead(t *testing.T) {
 func TestAGapInTheListEndsEveryPledgeFromBeforeIt(t *testing.T) {
 	r := newRig(mostEnded + 10)
 	for _, e := range r.there[:mostEnded+1] {
-		e.lapsed = true
+		e.lapse()
 	}
 	r.run(time.Second)
 	require.False(t, slices.ContainsFunc(r.here, func(e *end) bool { return e.Watch.Open() }))
@@ -235,7 +268,7 @@ func TestATokenThatABeatHasOvertakenIsRefused(t *testing.T) {
 	r := newRig(3)
 	late := r.there[0].word()
 	r.here[0].Watch.Drop()
-	r.there[0].lapsed = true
+	r.there[0].lapse()
 	r.run(time.Second)
 	r.here[0].hear(late)
 	require.False(t, r.here[0].Watch.Open())
@@ -275,7 +308,8 @@ func TestAStolenKeyVouchesForNoOtherNode(t *testing.T) {
 
 	// Nor does a pledge that it claims for the far process hide the end of the one whose number it has.
 	r.here[2].hear(Word{token: &token{r.far.key, victim.serial, 1 << 50}})
-	r.there[0].lapsed, r.cut = true, false
+	r.there[0].lapse()
+	r.cut = false
 	r.run(time.Second)
 	require.False(t, victim.Open())
 }

@@ -42,13 +42,13 @@ func (w *Word) Fields(c *codec.Codec) {
 	})
 }
 
-// Tell returns the word for a message to the other node. It pledges that something holds, unless the last pledge stands.
-// The process calls holds between any two of the node's inputs, and the pledge ends for good once that is false.
-func (b *Bond) Tell(m *Member, to node.ID, holds func() bool) (w Word) {
+// Tell returns the word for a message to the other node. It pledges a claim, unless the last pledge stands.
+// The process asks the claim between any two of the node's inputs, and the pledge ends for good once that is false.
+func (b *Bond) Tell(m *Member, to node.ID, claim Claim) (w Word) {
 	if m == nil {
 		return w
 	}
-	b.pledge = m.give(b.pledge, to, b.peer, holds)
+	b.pledge = m.give(b.pledge, to, b.peer, claim)
 	if b.Watch.Vouched() {
 		w.relies = b.Watch.serial
 	}

@@ -1,7 +1,7 @@
 // Package beat lets one exchange between two processes stand for all the idle talk between their nodes.
 //
 // A node gives a peer a pledge over their own link: something is true, and stays so until the node's process says that it has ended.
-// Before each beat, a process asks every pledge afresh. The beat lists those that have ended, and echoes the receiver's clock.
+// Before each beat, a process asks afresh every pledge that may have changed: its node has been stirred, or its time has run out. The beat lists those that have ended, and echoes the receiver's clock.
 // So it shows that each of the others stood at some moment since the time that it echoes.
 //
 // A process may run its nodes on several loops. Each loop beats for its own nodes, but whether a peer lives is judged for the whole process.
@@ -46,8 +46,10 @@ type Loop struct {
 	pairs  []*pair
 	byKey  map[Key]*pair
 	byName map[link.BeatName]*pair
-	alarms alarms
-	stalls stalls
+	// stirred are the members that have yet to be reviewed.
+	stirred []*Member
+	alarms  alarms
+	stalls  stalls
 
 	scratch        codec.Scratch
 	in, out        message
@@ -89,7 +91,7 @@ func (l *Loop) pairWith(key Key) *pair {
 	seal, now := link.NewBeatSeal([32]byte(shared)), l.driver.Now()
 	with := &pair{
 		loop: l, key: key, seal: seal, name: seal.Name(own[:]), peerName: seal.Name(key[:]),
-		first: slices.Compare(own[:], key[:]) <= 0, ends: newEnds(l.next()), detector: newDetector(now),
+		first: slices.Compare(own[:], key[:]) <= 0, lapsesAt: node.Never, ends: newEnds(l.next()), detector: newDetector(now),
 	}
 	l.pairs, l.byKey[key], l.byName[with.peerName] = append(l.pairs, with), with, with
 	return with
@@ -105,6 +107,16 @@ func (l *Loop) Receive(datagram []byte) {
 	l.body, authentic = with.seal.Open(l.body, datagram)
 	if authentic && l.scratch.DecodeRecord(l.body, &l.in) == nil {
 		with.hear(l.driver.Now(), &l.in)
+	}
+}
+
+// review ends each pledge that is no longer true, and the pledges and watches of each node that is not running.
+func (l *Loop) review(now node.Time) {
+	for len(l.stirred) > 0 {
+		last := len(l.stirred) - 1
+		m := l.stirred[last]
+		l.stirred[last], l.stirred = nil, l.stirred[:last]
+		m.review(now)
 	}
 }
 

@@ -1,6 +1,7 @@
 package beat
 
 import (
+	"slices"
 	"time"
 
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
@@ -36,6 +37,29 @@ type Member struct {
 
 	// newest is the last watch that it took up.
 	newest *Watch
+	// These may have ended since its last review.
+	pledges []*pledge
+	watches []*Watch
+	stirred bool
+}
+
+// Stir has the node's pledges asked before the next beat. Call it after each of the node's inputs and steps, and whenever
+// its State or its keys may have changed. Until then the beat goes on vouching for it.
+func (m *Member) Stir() {
+	if m != nil && !m.stirred && len(m.pledges)+len(m.watches) > 0 {
+		m.stirred, m.Loop.stirred = true, append(m.Loop.stirred, m)
+	}
+}
+
+func (m *Member) review(now node.Time) {
+	m.pledges = slices.DeleteFunc(m.pledges, func(given *pledge) bool { return !given.review(now) })
+	m.watches = slices.DeleteFunc(m.watches, func(w *Watch) bool {
+		if w.Open() && !w.isOpen() {
+			w.end(false)
+		}
+		return !w.Open()
+	})
+	m.stirred = false
 }
 
 // Shares reports whether a beat could speak for more than this node.
@@ -64,38 +88,71 @@ type pledge struct {
 	route
 	pair   *pair
 	serial uint64
-	// holds is nil once the pledge is withdrawn.
-	holds func() bool
+	// claim has no Holds once the pledge is withdrawn, and listed is set once its end is in the pair's list.
+	claim  Claim
+	listed bool
+}
+
+// Claim is what a pledge says.
+type Claim struct {
+	// Holds may go only by the node's state, since it is not asked again until the node is stirred.
+	Holds func() bool
+	// Until, if set, is the last time on the node's clock for which the claim is true.
+	Until func() node.Time
+}
+
+func (c Claim) isTrue(m *Member) bool {
+	return c.Holds != nil && c.Holds() && (c.Until == nil || m.Now() <= c.Until())
 }
 
 // give gives one to a peer, whose token names its process. It keeps the last one if that stands, and otherwise withdraws it.
-func (m *Member) give(last *pledge, to node.ID, peer *token, holds func() bool) *pledge {
+func (m *Member) give(last *pledge, to node.ID, peer *token, claim Claim) *pledge {
 	if last.stands() && peer != nil && last.to == to && last.pair.key == peer.key {
 		return last
 	}
 	last.withdraw()
-	if m == nil || peer == nil || m.State() != Running || !holds() {
+	if m == nil || peer == nil || m.State() != Running || !claim.isTrue(m) {
 		return nil
 	}
 	with := m.Loop.pairWith(peer.key)
 	if with == nil {
 		return nil
 	}
-	given := &pledge{m.routeTo(to), with, m.Loop.next(), holds}
+	given := &pledge{route: m.routeTo(to), pair: with, serial: m.Loop.next(), claim: claim}
 	with.add(given)
+	m.pledges = append(m.pledges, given)
+	m.Stir()
 	return given
 }
 
 // stands reports whether the pledge is still true, and has never been found otherwise.
 func (p *pledge) stands() bool {
-	return p != nil && p.holds != nil && p.isOpen() && p.holds()
+	return p != nil && p.isOpen() && p.claim.isTrue(p.member)
 }
 
 // withdraw has the next beat say that the pledge has ended.
 func (p *pledge) withdraw() {
 	if p != nil {
-		p.holds = nil
+		p.claim = Claim{}
+		p.member.Stir()
 	}
+}
+
+// review reports whether the pledge stands, and otherwise lists its end.
+func (p *pledge) review(now node.Time) bool {
+	m, with := p.member, p.pair
+	if p.stands() {
+		if p.claim.Until != nil {
+			with.lapsesAt = min(with.lapsesAt, now+node.AtLeast(p.claim.Until()-m.Now()))
+		}
+		return true
+	}
+	if p.claim.Holds != nil {
+		m.Wake()
+	}
+	p.claim, p.listed, with.untidy = Claim{}, true, true
+	with.ends.add(m.Loop.next(), p.serial, m.State() == Gone)
+	return false
 }
 
 // watch takes up the pledge in a peer's token, to hear of it every so often. It keeps the last watch if that is of the same pledge,
@@ -114,7 +171,8 @@ func (m *Member) watch(last *Watch, from node.ID, t *token, every, trip time.Dur
 	}
 	w := &Watch{route: m.routeTo(from), pair: with, serial: t.serial, since: t.since, every: every}
 	with.watch(w, trip)
-	m.newest = w
+	m.newest, m.watches = w, append(m.watches, w)
+	m.Stir()
 	return w
 }
 

@@ -11,8 +11,8 @@ import (
 const (
 	// Watches that share a beat are given it up to mostShared times as often as each asks.
 	mostShared = 3
-	// Hurried beats are leastGap apart, or perNode for each pledge and watch if that is more, since each beat looks at them all.
-	leastGap, perNode = time.Millisecond, 2 * time.Microsecond
+	// Hurried beats are leastGap apart.
+	leastGap = time.Millisecond
 	// A pair with no watch is tidied every tidyEvery, and forgotten once it has had no use for forgetAfter.
 	tidyEvery, forgetAfter = time.Second, 10 * time.Second
 )
@@ -28,7 +28,10 @@ type pair struct {
 	due   node.Time
 
 	pledges []*pledge
-	ends    ends
+	// No pledge runs out before lapsesAt. untidy is set once a pledge or a watch has ended, until the next review.
+	lapsesAt node.Time
+	untidy   bool
+	ends     ends
 	// A beat goes by each node's route in turn, so no one node is needed. last is the route that was added last, for when all have ended.
 	turn int
 	last route
@@ -45,9 +48,10 @@ type pair struct {
 	wantedBy route
 	// bounced is set from a hint that one of the peer's nodes is gone, until the next step.
 	bounced bool
-	// every is the least that any watch asks for, and brisk is set if any is.
-	every time.Duration
-	brisk bool
+	// every is the least that any watch asks for, and brisk is set if any has been since the last review. brisks and warnings count the open ones.
+	every            time.Duration
+	brisk            bool
+	brisks, warnings int
 
 	// These are from the peer's newest beat. Each pledge that is open stood at or after stood, and its list has been read as far as read.
 	count          uint64
@@ -80,7 +84,7 @@ func (p *pair) hurry(now node.Time, by route) {
 	p.hurried, p.wantedBy = now, by
 	if !p.wanted && !p.detector.silent {
 		p.wanted = true
-		p.stepBy(max(now, p.sent+p.gap()))
+		p.stepBy(max(now, p.sent+leastGap))
 	}
 }
 
@@ -91,10 +95,6 @@ func (p *pair) stepBy(at node.Time) {
 	p.loop.driver.StepBy(at)
 }
 
-func (p *pair) gap() time.Duration {
-	return max(leastGap, time.Duration(len(p.pledges)+len(p.watches))*perNode)
-}
-
 // stretch is how much longer than usual an answer may take, for the load of the busier of the two loops.
 func (p *pair) stretch() time.Duration { return stretchAt(max(p.load, p.loop.driver.Load())) }
 
@@ -102,7 +102,7 @@ func (p *pair) stretch() time.Duration { return stretchAt(max(p.load, p.loop.dri
 func (p *pair) period() time.Duration {
 	period := p.every / time.Duration(min(len(p.watches), mostShared))
 	if p.brisk && !p.detector.silent {
-		period = min(period, max(p.gap(), BriskGap(p.detector.trip())))
+		period = min(period, BriskGap(p.detector.trip()))
 	}
 	return period
 }
@@ -152,7 +152,7 @@ func (p *pair) stepUnwatched(now node.Time) {
 	if p.owes {
 		p.send(now, false)
 	} else {
-		p.review()
+		p.review(now)
 	}
 	p.due = now + tidyEvery
 	if len(p.pledges) == 0 && now > max(p.arrived, p.detector.met)+forgetAfter {
@@ -165,7 +165,7 @@ func (p *pair) askAt() node.Time {
 	period := p.period()
 	switch {
 	case p.wanted:
-		return p.sent + p.gap()
+		return p.sent + leastGap
 	case p.hurried > p.stood && !p.detector.silent && !p.detector.warned: // or else repeats would only lengthen the queue
 		return p.sent + min(period, RepairAfter(p.detector.trip()))
 	case p.first:
@@ -194,29 +194,27 @@ func (p *pair) alarm() {
 	}
 }
 
-// review ends each pledge that is no longer true, and the pledges and watches of each node that is not running.
-func (p *pair) review() {
-	p.pledges = slices.DeleteFunc(p.pledges, func(given *pledge) bool {
-		if given.stands() {
-			return false
+// review brings the pair up to date with its nodes.
+func (p *pair) review(now node.Time) {
+	if now >= p.lapsesAt {
+		p.lapsesAt = node.Never
+		for _, given := range p.pledges {
+			if given.claim.Until != nil {
+				given.member.Stir()
+			}
 		}
-		if given.holds != nil {
-			given.member.Wake()
-		}
-		given.withdraw()
-		p.ends.add(p.loop.next(), given.serial, given.member.State() == Gone)
-		return true
-	})
-	p.every, p.brisk, p.detector.warned = node.Never, false, false
-	p.watches = slices.DeleteFunc(p.watches, func(w *Watch) bool {
-		if w.Open() && !w.isOpen() {
-			w.end(false)
-		}
-		if w.Open() {
-			p.every, p.brisk, p.detector.warned = min(p.every, w.every), p.brisk || w.brisk, p.detector.warned || w.warned
-		}
-		return !w.Open()
-	})
+	}
+	p.loop.review(now)
+	p.brisk, p.detector.warned = p.brisks > 0, p.warnings > 0
+	if !p.untidy {
+		return
+	}
+	p.untidy, p.every = false, node.Never
+	p.pledges = slices.DeleteFunc(p.pledges, func(given *pledge) bool { return given.listed })
+	p.watches = slices.DeleteFunc(p.watches, func(w *Watch) bool { return !w.Open() })
+	for _, w := range p.watches {
+		p.every = min(p.every, w.every)
+	}
 }
 
 // nextRoute follows a review, and returns false if no node could carry a beat.
@@ -235,7 +233,7 @@ func (p *pair) nextRoute() (route, bool) {
 
 // send sends a beat. Its times are read before the pledges are, so it claims no later moment than it knows of.
 func (p *pair) send(now node.Time, asks bool) {
-	p.review()
+	p.review(now)
 	p.sent, p.owes = now, false
 	by, found := p.nextRoute()
 	if asks {

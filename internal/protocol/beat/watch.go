@@ -106,13 +106,22 @@ func (w *Watch) Expect(brisk, warned bool) {
 	if !w.Open() {
 		return
 	}
-	w.brisk, w.warned = brisk, warned
 	p := w.pair
+	p.brisks += count(brisk) - count(w.brisk)
+	p.warnings += count(warned) - count(w.warned)
+	w.brisk, w.warned = brisk, warned
 	p.detector.warned = p.detector.warned || warned
 	if brisk && !p.brisk {
 		p.brisk = true
 		p.reconsider()
 	}
+}
+
+func count(is bool) int {
+	if is {
+		return 1
+	}
+	return 0
 }
 
 // urgent reports whether work waits for the peer.
@@ -148,7 +157,9 @@ func (w *Watch) Grace() time.Duration {
 // Drop ends the watch.
 func (w *Watch) Drop() {
 	if w.Open() {
-		w.ended, w.stood = true, w.pair.stood
+		w.ended, w.stood, w.pair.untidy = true, w.pair.stood, true
+		w.pair.brisks -= count(w.brisk)
+		w.pair.warnings -= count(w.warned)
 	}
 }
 

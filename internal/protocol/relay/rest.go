@@ -81,11 +81,13 @@ func (n *Node) offerRest(report *wire.RelayReport) {
 	}
 	term, news, stay, within := r.term, r.news, n.stays.present.number, r.within
 	report.Within = within
-	report.Rest = new(r.bond.Tell(r.member, n.leader.Leader, func() bool {
+	holds := func() bool {
 		unchanged := n.leader.Term == term && r.news == news && n.stays.present.number == stay
 		idle := s.readable && !s.local() && !s.PickedUp && !s.fenced && !s.spec.leases(s.Group)
-		return unchanged && idle && r.isPossible(s) && r.member.Now()-n.stays.present.until <= within
-	}))
+		return unchanged && idle && r.isPossible(s)
+	}
+	until := func() node.Time { return n.stays.present.until + within }
+	report.Rest = new(r.bond.Tell(r.member, n.leader.Leader, beat.Claim{Holds: holds, Until: until}))
 }
 
 // readAt is when the relay is next to be read for the pledge's sake.

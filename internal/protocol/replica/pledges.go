@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"github.com/epochrelay/epochrelay/internal/protocol/beat"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/protocol/wire"
 )
@@ -15,12 +16,12 @@ func (r *Replica) addPledge(now node.Time, to node.ID, message *wire.Raft) {
 	switch {
 	case r.Leads():
 		f := &r.leaderState.followers[to.Index()]
-		message.Bond = f.Tell(r.member, to, func() bool { return r.Leads() && r.log.term == term })
+		message.Bond = f.Tell(r.member, to, beat.Claim{Holds: func() bool { return r.Leads() && r.log.term == term }})
 		message.Brisk, message.Bulk = now < r.leaderState.briskUntil, r.leaderState.warns(now, r.link, r.others)
 		f.expect(now)
 	case r.role == following && to == r.Leader():
 		d := &r.detector
-		message.Bond = d.Tell(r.member, to, func() bool { return r.Recovered() && r.log.term == term })
+		message.Bond = d.Tell(r.member, to, beat.Claim{Holds: func() bool { return r.Recovered() && r.log.term == term }})
 		message.Commit, message.Brisk, message.Bulk = r.log.committed, d.leader.busy, d.warned
 	}
 }

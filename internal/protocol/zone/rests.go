@@ -90,7 +90,7 @@ func (rs *Rests) word(r int) *beat.Word {
 	// The leader pledges that it still counts on this node, which then keeps its line to a relay that has a standby.
 	relay := &rs.leases.relays[r]
 	serving := relay.ID
-	return new(at.bond.Tell(rs.member, serving, func() bool { return relay.ID == serving && !relay.lost }))
+	return new(at.bond.Tell(rs.member, serving, beat.Claim{Holds: func() bool { return relay.ID == serving && !relay.lost }}))
 }
 
 // hear takes in a relay's message, before its stays are.

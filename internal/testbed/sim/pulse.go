@@ -50,7 +50,7 @@ func (p *process) join(cfg *node.Config) *beat.Member {
 		u.beats = beat.New(u, sha256.Sum256(fmt.Append(nil, boot)))
 	}
 	p.boot = boot
-	return &beat.Member{
+	p.member = &beat.Member{
 		Loop: u.beats, Config: cfg,
 		State:  func() beat.State { return p.standing(boot) },
 		Now:    func() node.Time { return p.clock.Read(p.station.now) },
@@ -58,6 +58,7 @@ func (p *process) join(cfg *node.Config) *beat.Member {
 		Place:  p.station.placeOf,
 		Wake:   func() { p.wakeBy(p.station.now) },
 	}
+	return p.member
 }
 
 func (s *station) placeOf(id node.ID) uint64 {
@@ -76,6 +77,13 @@ func (p *process) standing(boot uint64) beat.State {
 		return beat.Away
 	}
 	return beat.Running
+}
+
+// stir follows anything that befalls a member, which may also part others from it.
+func (u *pulse) stir() {
+	for _, p := range u.members {
+		p.member.Stir()
+	}
 }
 
 // leave follows the death of a member.

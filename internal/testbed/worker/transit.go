@@ -11,6 +11,7 @@ import (
 
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
+	"github.com/epochrelay/epochrelay/internal/testbed/world"
 )
 
 const unknownDelay time.Duration = -1
@@ -132,6 +133,11 @@ func (t *transit) leastDelay() time.Duration {
 func (t *transit) reconsider() {
 	t.least = unknownDelay
 	t.rouse()
+	for _, m := range t.process.members {
+		if m.conditions.Load().Parts(&world.Conditions{}) {
+			m.Wake() // it may now be Apart
+		}
+	}
 }
 
 // release passes on the held datagrams that are due.
