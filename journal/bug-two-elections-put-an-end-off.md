@@ -15,4 +15,4 @@ So the short-lived leader counts only if the last entry known to be committed is
 Tests: `TestTwoQuickElectionsDoNotPutATimedEndOff`, `TestALeaderWhoseEpochsAreLostHidesNoTimeWithoutOne` and `TestARunOfLeadersThatCertifyNothingIsATimeWithoutOne`.
 
 The same audit's `rights` found that someone who may not cancel an order could be told `late`, and so to repeat it. The right is now judged first: `TestALateCancellingWithNoRightIsToldOfTheRight`.
-`others run on` did not fail again with the same seed on cores that had room.
+`others run on` failed too, for [another reason](bug-a-trial-never-ends.md).

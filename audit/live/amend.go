@@ -71,9 +71,13 @@ func (c *cluster) amend(ctx context.Context) error {
 	a.addNewcomer()
 	sleep(ctx, 2*time.Second) // the site that goes has reported by then
 	disconnect()
-	for _, a.amendment = range amendments[:len(amendments)-bit(c.Short)] {
-		others := a.others()
-		resume := a.quieten(ctx, slices.DeleteFunc(slices.Clone(a.relays), func(r *relay) bool { return !a.elsewhere(r.name) }))
+	for i, next := range amendments[:len(amendments)-bit(c.Short)] {
+		a.amendment = next
+		others, relays := a.others(), slices.DeleteFunc(slices.Clone(a.relays), func(r *relay) bool { return !a.elsewhere(r.name) })
+		if i > 0 {
+			a.awaitTrials(ctx, relays)
+		}
+		resume := a.quieten(ctx, relays)
 		if steps := a.begin(ctx); a.err == nil {
 			a.takeSteps(ctx, steps, a.follow)
 		}
@@ -91,6 +95,22 @@ func (c *cluster) amend(ctx context.Context) error {
 		c.note(diary.Entry{Kind: diary.Whole, Op: string(Amendments)})
 	}
 	return errors.Join(a.err, ctx.Err())
+}
+
+// awaitTrials waits out what the last failures still owe. A gateway that has restarted lets one lease run out, and sends no pulse until then.
+func (a *amender) awaitTrials(ctx context.Context, relays []*relay) {
+	before := map[*relay]int{}
+	a.do(func() {
+		for _, r := range relays {
+			if r.planned.Timeout > 0 && r.leases > 0 {
+				before[r] = r.pulses
+			}
+		}
+	})
+	a.try(await(ctx, "a pulse at each relay that takes leases", func() bool {
+		a.do(func() { maps.DeleteFunc(before, func(r *relay, pulses int) bool { return r.pulses > pulses }) })
+		return len(before) == 0
+	}))
 }
 
 // startClients returns a function that disconnects the site that is to go.

@@ -31,6 +31,8 @@ type relay struct {
 	showsStamp bool
 	// leases counts its moves to a leased group that the diary has.
 	leases int
+	// pulses counts those that it has taken on a leased group.
+	pulses int
 	// A bypassed relay protects nothing, so the diary leaves its groups out. A broken one never falls back.
 	// A quiet one sees no fault.
 	off, bypassed, broken, quiet bool
@@ -180,6 +182,9 @@ func (r *relay) pulse(bit int) (accepted bool) {
 			accepted, r.armedUntil = true, r.now+r.planned.WriteBound
 		} else if accepted = bit == 0 && !r.denies("pulse") && r.now <= r.armedUntil; accepted {
 			r.act(r.renew)
+			if r.leased() {
+				r.pulses++
+			}
 		}
 	})
 	return accepted
