@@ -26,7 +26,7 @@ type options struct {
 	floods                 bool
 	rest, unthinned        time.Duration
 	fire, leave            bool
-	central                bool
+	central, ways          bool
 	idle                   time.Duration
 }
 
@@ -49,6 +49,7 @@ func main() {
 	flag.BoolVar(&o.fire, "fire", false, "play a fire season in place of all that, as examples/fire-season does")
 	flag.IntVar(&o.amendments, "amendments", 2, "how many of that season's two amendments are made")
 	flag.BoolVar(&o.central, "central", false, "play cellular reclosers on central servers in place of all that, as examples/central does")
+	flag.BoolVar(&o.ways, "ways", false, "time orders through the API, ctl and any -master against a bare operator's node, in place of all that")
 	flag.DurationVar(&o.idle, "idle", 100*time.Second, "for how long that example counts the bytes and cores of an idle fast trip; its polls are 50 s apart")
 	flag.BoolVar(&o.leave, "leave", false, "leave the run's folder, with every log, in TMPDIR")
 	flag.Parse()
@@ -90,6 +91,9 @@ func run(ctx context.Context, o options, out io.Writer) error {
 	}
 	if o.central {
 		return (&central{story: story{deployment: d}}).play(ctx, out)
+	}
+	if o.ways {
+		return d.playWays(ctx, out)
 	}
 	return d.play(ctx, out)
 }

@@ -39,9 +39,13 @@ type controlRoom struct {
 	began, since time.Time
 }
 
-func (d *deployment) playSCADA(ctx context.Context, out io.Writer) error {
+func (d *deployment) controlRoom() *controlRoom {
 	all := d.ordered()
-	r := &controlRoom{deployment: d, index: map[[2]string]string{}, own: all[1:], foreign: all[0], began: time.Now()}
+	return &controlRoom{deployment: d, index: map[[2]string]string{}, own: all[1:], foreign: all[0], began: time.Now()}
+}
+
+func (d *deployment) playSCADA(ctx context.Context, out io.Writer) error {
+	r := d.controlRoom()
 	if err := r.connect(ctx); err != nil {
 		return err
 	}
