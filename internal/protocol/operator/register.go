@@ -49,7 +49,7 @@ func (r Register) Read(books ...ledger.Book) Register {
 	for edition, known := range next {
 		switch last := cancellings.of(known.Note); {
 		case known.Ended() || last == nil:
-		case known.Unsaved && known.Waives() && r.lacks(last): // no clock may say that it came later, since it ends a fast trip
+		case known.Unsaved && known.Waives() && r.lacksCancelling(last): // no clock may say that it came later, since it ends a fast trip
 			delete(next, edition)
 		case !last.Overrules(known.Note):
 		case known.Unsaved:
@@ -69,8 +69,25 @@ func (r Register) Read(books ...ledger.Book) Register {
 	return next
 }
 
-// lacks reports whether a cancelling is news.
-func (r Register) lacks(cancelling *wire.Note) bool {
+// Lacks reports whether a book says anything of an order that the register does not.
+func (r Register) Lacks(book ledger.Book) bool {
+	for i := range book {
+		if book[i].Subject != wire.StandingOrder {
+			continue
+		}
+		was := r[book[i].Edition]
+		is := was.with(&book[i])
+		sameEnd := is.Cancelled() == was.Cancelled() && is.Over == was.Over
+		sameWords := is.Said == was.Said && slices.Equal(is.Words, was.Words)
+		if was.Edition == 0 || was.Unsaved || !sameEnd || !sameWords {
+			return true
+		}
+	}
+	return false
+}
+
+// lacksCancelling reports whether a cancelling is news.
+func (r Register) lacksCancelling(cancelling *wire.Note) bool {
 	known := r[cancelling.Edition]
 	return !known.Ended() || known.Said < cancelling.Said
 }

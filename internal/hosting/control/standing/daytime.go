@@ -46,7 +46,7 @@ func (d *Client) HearDaytime(z *picture.Zone, delay time.Duration, view *wire.Vi
 	for edition, k := range d.register.known {
 		if k.Unsaved {
 			k.Said += lack.Milliseconds()
-			d.register.known[edition], d.register.outdated = k, true
+			d.register.known[edition], d.register.lag = k, lacksNews
 		}
 	}
 }

@@ -68,15 +68,15 @@ func (o *StandingOrder) add(part describe.OrderPart) {
 
 // OrdersOf returns those that concern a zone. It needs the lock.
 func (d *Client) OrdersOf(z *picture.Zone, read uint64) (orders []describe.ZoneOrder) {
-	d.knownOrders()
-	for _, k := range d.errandsOf(z).concerning {
+	e := d.errandsToShow(z)
+	for _, k := range e.concerning {
 		orders = append(orders, describe.ZoneOrder{OrderTerms: describe.TermsOf(k.Note), OrderPart: describe.PartOf(z, time.Now(), k, read), Unsaved: k.Unsaved})
 	}
-	if ended, lingers := z.LastEnded(); lingers && !describe.Among(d.errandsOf(z).concerning, ended) {
+	if ended, lingers := z.LastEnded(); lingers && !describe.Among(e.concerning, ended) {
 		orders = append(orders, describe.ZoneOrder{OrderTerms: describe.TermsOf(ended), OrderPart: describe.PartOf(z, time.Now(), d.register.known[ended.Edition], read), Unsaved: false})
 	}
 	for _, k := range d.register.forAll {
-		if part, outside := d.errandsOf(z).outsideOf(k); outside {
+		if part, outside := e.outsideOf(k); outside {
 			orders = append(orders, describe.ZoneOrder{OrderTerms: describe.TermsOf(k.Note), OrderPart: part, Unsaved: k.Unsaved})
 		}
 	}

@@ -64,14 +64,29 @@ func New(w *picture.Watcher, orders *dispatch.Client, self node.ID, data folder.
 
 func (d *Client) errandsOf(z *picture.Zone) *errands { return d.errands[z.Plan.Index] }
 
-// Outdate says that some zone's book has changed. It needs the lock.
-func (d *Client) Outdate() { d.register.outdated = true }
+// HearBook takes in that a zone's has changed. It needs the lock.
+func (d *Client) HearBook(z *picture.Zone) {
+	d.errandsOf(z).outdated = true
+	if d.register.known.Lacks(z.Book) {
+		d.register.lag = lacksNews
+	}
+	d.register.lag = max(d.register.lag, lacksCopies)
+}
+
+// lag is what the register has yet to read.
+type lag uint8
+
+const (
+	current lag = iota
+	// With lacksCopies, books have changed, but only to say what it has from others.
+	lacksCopies
+	lacksNews
+)
 
 // register is what the zones' books say of standing orders.
 type register struct {
 	known operator.Register
-	// outdated is set once a book has changed since.
-	outdated bool
+	lag   lag
 	// sighted is when the client first knew of each order, and of its cancelling.
 	sighted map[news]node.Time
 	// forAll are the orders that stand, and were meant for every feeder.
@@ -103,6 +118,9 @@ func newsOf(k operator.Known) []news {
 // errands are a zone's part of that.
 type errands struct {
 	zone *picture.Zone
+	// listed are the register's orders that have it on their lists. outdated says that its book has changed since the rest was worked out.
+	listed   []operator.Known
+	outdated bool
 	// concerning are the orders that it follows or is to. owed are those that its log has lacked since owedSince.
 	concerning []operator.Known
 	owed       []wire.Note
@@ -120,7 +138,7 @@ type errands struct {
 
 // knownOrders brings the register up to date, and each zone's errands too. It needs the lock.
 func (d *Client) knownOrders() operator.Register {
-	if !d.register.outdated {
+	if d.register.lag == current {
 		return d.register.known
 	}
 	before := d.register
@@ -148,9 +166,21 @@ func (d *Client) knownOrders() operator.Register {
 		}
 	}
 	for i, z := range d.watcher.Zones {
-		d.errandsOf(z).takeErrands(append(listing[i], d.register.known.Lingering(z.Book)...))
+		d.errandsOf(z).listed = listing[i]
+		d.errandsOf(z).takeErrands(d.register.known)
 	}
 	return d.register.known
+}
+
+// errandsToShow is for a reader who goes through all zones. An order changes every book, and reading them all again for each would hold it up. It needs the lock.
+func (d *Client) errandsToShow(z *picture.Zone) *errands {
+	e := d.errandsOf(z)
+	if d.register.lag == lacksNews {
+		d.knownOrders()
+	} else if e.outdated {
+		e.takeErrands(d.register.known)
+	}
+	return e
 }
 
 func (d *Client) books() []ledger.Book {
@@ -168,12 +198,12 @@ func (d *Client) withWord(order wire.Note, key uint64, age time.Duration) wire.N
 	return order
 }
 
-func (e *errands) takeErrands(orders []operator.Known) {
+func (e *errands) takeErrands(known operator.Register) {
 	if !e.isOwed() {
 		e.owedSince = time.Now()
 	}
-	e.concerning, e.owed, e.crowdedOut = nil, nil, nil
-	for _, order := range orders {
+	e.concerning, e.owed, e.crowdedOut, e.outdated = nil, nil, nil, false
+	for _, order := range append(slices.Clip(e.listed), known.Lingering(e.zone.Book)...) {
 		if order.Concerns(e.zone.Plan.Index, e.zone.Book) {
 			e.concerning = append(e.concerning, order)
 		}
@@ -223,7 +253,7 @@ func (d *Client) inTurn(ctx context.Context, id string, cancelled bool) error {
 func (d *Client) remember(order wire.Note) {
 	known, logged := d.knownOrders()[order.Edition]
 	known.Unsaved, d.unkept[order.Edition] = known.Unsaved || !logged, false
-	d.register.known[order.Edition], d.register.outdated = known.Joined(&order), true
+	d.register.known[order.Edition], d.register.lag = known.Joined(&order), lacksNews
 	d.knownOrders()
 }
 
