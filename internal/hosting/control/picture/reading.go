@@ -218,6 +218,10 @@ func (w *Watcher) AwaitZones(ctx context.Context, judge func() []*Zone) {
 		if len(open) == 0 || ctx.Err() != nil {
 			return
 		}
+		if len(open) > mostHurried { // the polling follows them, and more questions would only slow them
+			time.Sleep(Slots * SlotTime)
+			continue
+		}
 		time.Sleep(max(pause, time.Duration(len(open)/hurriedPerSlot)*2*SlotTime)) // which leaves other readers their turn
 		w.Refresh(ctx, open...)
 	}

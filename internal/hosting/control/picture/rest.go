@@ -8,7 +8,7 @@ import (
 )
 
 // Views are most of what an idle zone costs its agents. So a large utility's API leaves a zone out of some rounds while nothing
-// is going on there. A reader still has it asked at once.
+// is going on there, or while so much is going on elsewhere that views would hold it up. A reader still has it asked at once.
 
 const (
 	// Up to zonesPerRound zones are each asked in every round. Twice as many are asked in every second, and more in every mostRounds.
@@ -18,11 +18,22 @@ const (
 	stirredFor = 3 * time.Second
 )
 
+// stirring counts the zones in which something is going on, in this round and in the last.
+type stirring struct{ present, last int }
+
+// BeginRound comes before the first slot of each. It needs the lock.
+func (w *Watcher) BeginRound() { w.stirring = stirring{last: w.stirring.present} }
+
+// roundsAmong is how often each of so many zones is asked.
+func roundsAmong(zones int) int { return min(mostRounds, 1+(zones-1)/zonesPerRound) }
+
 // restOf is how long after its leader's last view a zone need not be asked.
 func (w *Watcher) restOf(z *Zone, wall time.Time) time.Duration {
-	rounds := min(mostRounds, 1+(len(w.Zones)-1)/zonesPerRound)
-	if z.View == nil || z.Stale || z.isStirred(wall) {
+	rounds := roundsAmong(len(w.Zones))
+	if z.View == nil || z.Stale {
 		rounds = 1
+	} else if z.isStirred(wall) {
+		rounds = roundsAmong(w.stirring.last)
 	}
 	const round = Slots * SlotTime
 	return max(round/2, time.Duration(rounds)*round-round/2-z.Delay)

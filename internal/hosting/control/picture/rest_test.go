@@ -30,4 +30,6 @@ func TestALargeUtilitysIdleZonesAreAskedLessOftenButInTimeNotToGoStale(t *testin
 	} {
 		require.Equal(t, 1, roundsBetween(10_000, z), why)
 	}
+	crowded := &Watcher{Zones: make([]*Zone, 10_000), stirring: stirring{last: 201}}
+	require.Equal(t, crowded.restOf(idle, now), crowded.restOf(&Zone{View: &wire.View{Ordering: true}}, now))
 }

@@ -44,6 +44,7 @@ type Watcher struct {
 	budget int
 	// surveyed is the number of the last reading that the polling carries.
 	surveyed uint64
+	stirring stirring
 	// paging are the zones that have sent a page of their notes, and have more, with when to ask for that.
 	paging map[*Zone]time.Time
 }
@@ -74,6 +75,9 @@ func (w *Watcher) BeginSlot(wall time.Time) {
 
 // Poll asks a zone whose slot has come: its leader, or all its agents if everyone is set or something seems wrong. It needs the lock.
 func (w *Watcher) Poll(now node.Time, wall time.Time, z *Zone, everyone bool) {
+	if z.View != nil && z.isStirred(wall) {
+		w.stirring.present++
+	}
 	quiet, rest := wall.Sub(z.Heard), w.restOf(z, wall)
 	everyone = everyone || quiet > rest+Slots*SlotTime*3/2 || z.mayLoseAnAgent(wall)
 	awaited := z.Read < w.surveyed
