@@ -26,7 +26,8 @@ func (w *Watcher) NoteSuspension(now node.Time) {
 	for _, z := range w.Zones {
 		z.Heard = z.Heard.Add(-slept)
 		for i := range z.Agents {
-			z.Agents[i].Heard = z.Agents[i].Heard.Add(-slept)
+			a := &z.Agents[i]
+			a.Heard, a.excused = a.Heard.Add(-slept), a.excused.Add(-slept)
 		}
 	}
 }

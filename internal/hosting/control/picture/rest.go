@@ -1,6 +1,7 @@
 package picture
 
 import (
+	"slices"
 	"time"
 
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
@@ -16,6 +17,8 @@ const (
 	zonesPerRound, mostRounds = 100, 3
 	// stirredFor is how long a zone is asked in every round after an election.
 	stirredFor = 3 * time.Second
+	// followerRest is how long a large utility's followers may go unasked while their leaders vouch for them.
+	followerRest = 10 * time.Second
 )
 
 // stirring counts the zones in which something is going on, in this round and in the last.
@@ -43,6 +46,31 @@ func (z *Zone) isStirred(wall time.Time) bool {
 	v := z.View
 	changing := v.Modes.Phase != node.Closed || v.Ordering || len(v.Moves) > 0
 	return changing || wall.Sub(z.TermHeard) < stirredFor
+}
+
+// excuseFollowers lets the leader's word stand for theirs, and reports whether it does. Only they can tell of their disks and their records,
+// so they are still asked now and then, and as often as before if anything is amiss.
+func (w *Watcher) excuseFollowers(z *Zone, wall time.Time) bool {
+	v := z.View
+	if roundsAmong(len(w.Zones)) < mostRounds || v == nil || z.Stale {
+		return false
+	}
+	needsAsking := func(a agent) bool {
+		return a.HealthAt(wall) != AgentReady || a.Troubles != wire.Troubles{} || len(a.Deaf) > 0 || wall.Sub(a.Heard) > followerRest
+	}
+	vouches := len(v.Quiet)+len(v.CutOff) == 0 && v.Absent == 0 && wall.Sub(z.TermHeard) >= stirredFor
+	if !vouches || slices.ContainsFunc(z.Agents, needsAsking) {
+		return false
+	}
+	for i := range z.Agents {
+		z.Agents[i].excused = z.Heard.Add(-node.QuietAfter)
+	}
+	return true
+}
+
+// silence is how long it has given no word that it was asked for.
+func (a *agent) silence(now time.Time) time.Duration {
+	return min(now.Sub(a.Heard), now.Sub(a.excused))
 }
 
 // lookAtFollowers asks a zone's other agents for a view.

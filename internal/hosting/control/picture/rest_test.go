@@ -6,6 +6,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/protocol/wire"
 )
 
@@ -32,4 +34,31 @@ func TestALargeUtilitysIdleZonesAreAskedLessOftenButInTimeNotToGoStale(t *testin
 	}
 	crowded := &Watcher{Zones: make([]*Zone, 10_000), stirring: stirring{last: 201}}
 	require.Equal(t, crowded.restOf(idle, now), crowded.restOf(&Zone{View: &wire.View{Ordering: true}}, now))
+}
+
+func TestALargeUtilitysFollowerRestsOnlyWhileItsLeaderVouchesForIt(t *testing.T) {
+	zero := time.Now()
+	w, z := &Watcher{Zones: make([]*Zone, 201)}, NewZone(&plan.Zone{Agents: 3}, NewLog(1), zero)
+	leaderSays := func(after time.Duration, quiet ...int) (excused bool) {
+		z.hear(zero.Add(after), 0, 0, &wire.View{Term: 1, Read: 1, Recovered: true, Certificate: new(node.Certificate), Quiet: quiet}, 2)
+		return w.excuseFollowers(z, zero.Add(after))
+	}
+	followersSay := func(after time.Duration, troubles wire.Troubles) {
+		z.hear(zero.Add(after), 0, 1, &wire.View{Recovered: true}, 2)
+		z.hear(zero.Add(after), 0, 2, &wire.View{Recovered: true, Troubles: troubles}, 2)
+	}
+	const s = time.Second
+	followersSay(0, wire.Troubles{})
+	require.False(t, leaderSays(0), "a new leader has yet to miss any")
+	for after := 3 * s; after <= followerRest; after += s {
+		require.True(t, leaderSays(after))
+	}
+	require.False(t, leaderSays(11*s), "only they know of their disks")
+	require.Equal(t, AgentReady, z.Agents[2].HealthAt(zero.Add(13*s)))
+	followersSay(12*s, wire.Troubles{RecordFailing: true})
+	require.False(t, leaderSays(12*s))
+	followersSay(13*s, wire.Troubles{})
+	require.True(t, leaderSays(16*s))
+	require.False(t, leaderSays(17*s, 2))
+	require.Equal(t, AgentSilent, z.Agents[2].HealthAt(zero.Add(16*s+AbsentAfter)))
 }

@@ -73,13 +73,14 @@ func (w *Watcher) BeginSlot(wall time.Time) {
 	w.budget = hurriedPerSlot
 }
 
-// Poll asks a zone whose slot has come: its leader, or all its agents if everyone is set or something seems wrong. It needs the lock.
-func (w *Watcher) Poll(now node.Time, wall time.Time, z *Zone, everyone bool) {
+// Poll asks a zone whose slot has come: its leader, and the others in their turn, for a roll call or if something seems wrong. It needs the lock.
+func (w *Watcher) Poll(now node.Time, wall time.Time, z *Zone, followersTurn, rollCall bool) {
 	if z.View != nil && z.isStirred(wall) {
 		w.stirring.present++
 	}
 	quiet, rest := wall.Sub(z.Heard), w.restOf(z, wall)
-	everyone = everyone || quiet > rest+Slots*SlotTime*3/2 || z.mayLoseAnAgent(wall)
+	excused, leaderIsLate := w.excuseFollowers(z, wall), quiet > rest+Slots*SlotTime*3/2
+	everyone := (followersTurn && !excused) || rollCall || leaderIsLate || z.mayLoseAnAgent(wall)
 	awaited := z.Read < w.surveyed
 	switch {
 	case quiet > rest || awaited:
@@ -135,7 +136,7 @@ func (w *Watcher) Hear(from node.ID, delay time.Duration, view *wire.View) Heard
 func (z *Zone) mayLoseAnAgent(now time.Time) bool {
 	const twoQuestions = 2*FollowerRounds*Slots*SlotTime + Slots*SlotTime/2
 	for i := range z.Agents {
-		if quiet := now.Sub(z.Agents[i].Heard); quiet > twoQuestions && quiet <= AbsentAfter {
+		if quiet := z.Agents[i].silence(now); quiet > twoQuestions && quiet <= AbsentAfter {
 			return true
 		}
 	}

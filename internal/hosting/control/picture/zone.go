@@ -65,7 +65,8 @@ type Zone struct {
 }
 
 type agent struct {
-	Heard                  time.Time
+	// excused is when its leader had surely heard it, as it was last left unasked.
+	Heard, excused         time.Time
 	recovered, DiskFailing bool
 	unbegun                bool
 	// CutOff says that the leader does not hear it, and rejoined when it last could not have.
@@ -118,7 +119,7 @@ func (z *Zone) Notable(e Event) {
 // HealthAt is its health at a time.
 func (a *agent) HealthAt(now time.Time) string {
 	switch {
-	case now.Sub(a.Heard) > AbsentAfter:
+	case a.silence(now) > AbsentAfter:
 		return AgentSilent
 	case a.DiskFailing:
 		return AgentDiskFailing
@@ -183,7 +184,7 @@ func (z *Zone) hear(now time.Time, delay time.Duration, from int, view *wire.Vie
 	}
 	a.readClock(now, delay, view.Now)
 	a.Spoke = now.Add(-delay)
-	if !a.recovered || now.Sub(a.Heard) > StaleAfter {
+	if !a.recovered || a.silence(now) > StaleAfter {
 		a.rejoined = now
 	}
 	if view.Unbegun != nil && !a.unbegun {
