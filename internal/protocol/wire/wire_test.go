@@ -27,6 +27,7 @@ func samples() []codec.Value {
 		&wire.SiteReport{Term: 1, Seq: 2, Saved: 3, Status: charging, WishNumber: 4, Wish: 5, Cap: 6, Remaining: 7},
 		&wire.Raft{Term: 1, Message: []byte{2}, Signatures: &wire.Signatures{Signature: node.Signature{3}, Vouchers: []link.Voucher{{4}, {5, 6}}}},
 		&wire.Recover{},
+		&wire.Unchanged{Gist: 1, Read: 2, Origin: 3, Times: []int64{4, 0}},
 		&wire.Missed{Warned: true, Since: wire.Point{Term: 1, Epoch: 2}},
 		&wire.Working{Term: 1, Number: 2, Reading: 3, Overdue: true},
 		&wire.Keep{Term: 1, Epoch: 2},

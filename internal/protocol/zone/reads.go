@@ -21,11 +21,13 @@ type Read struct {
 	arrived      node.Time
 	// Moved is how many of the term's moves the operator has seen.
 	Moved uint64
-	Has   *wire.Mark
+	// Has and Gist are as in its Ask.
+	Has  *wire.Mark
+	Gist uint64
 }
 
 func (l *Leader) putOff(m *link.Message, ask *wire.Ask) {
-	r := Read{By: m.From, Boot: m.Boot, Number: ask.Read, arrived: m.Arrived, Has: ask.Has}
+	r := Read{By: m.From, Boot: m.Boot, Number: ask.Read, arrived: m.Arrived, Has: ask.Has, Gist: ask.Gist}
 	if ask.Term == l.term {
 		r.Moved = ask.Moved
 	}

@@ -147,6 +147,9 @@ func (z *Zone) mayLoseAnAgent(now time.Time) bool {
 func (w *Watcher) look(now node.Time, z *Zone, everyone, hurry bool) uint64 {
 	ask := new(wire.Ask)
 	w.AsReading(z, ask, hurry)
+	if z.View != nil {
+		ask.Gist = z.View.Gist
+	}
 	for a, id := range z.IDs {
 		if everyone || z.View == nil || z.Stale || a == z.View.Certificate.Leader {
 			w.Operator.Send(now, id, ask)
