@@ -165,9 +165,10 @@ func TestHoldsDoNotLoadALink(t *testing.T) {
 		n := rig.NewNetwork(w)
 		c := rig.RunningModes(t, n)
 		idle := func() int {
+			time.Sleep(2 * time.Second) // the first hold moves relays
 			before := n.BytesTo(rig.Operator)
-			time.Sleep(3 * time.Second)
-			return n.BytesTo(rig.Operator) - before
+			time.Sleep(20 * time.Second)
+			return (n.BytesTo(rig.Operator) - before) / 20
 		}
 		ordering := func() (took time.Duration) {
 			n.Spoil(20*time.Millisecond, 60*time.Millisecond, 0.1)
@@ -183,7 +184,7 @@ func TestHoldsDoNotLoadALink(t *testing.T) {
 		bytes, took := idle(), ordering()
 		fill(c, 0, 98)
 		moreBytes, longer := idle(), ordering()
-		t.Logf("with 1 hold and with 98: %d and %d bytes a second, and %v and %v an order", bytes/3, moreBytes/3, took/4, longer/4)
+		t.Logf("with 1 hold and with 98: %d and %d bytes a second, and %v and %v an order", bytes, moreBytes, took/4, longer/4)
 		require.InEpsilon(t, bytes, moreBytes, 0.2)
 		require.Less(t, longer, 3*took, "losses differ from one order to the next")
 
