@@ -1,4 +1,4 @@
-# A restarted gateway's trial never ended on a busy feeder
+# A restarted gateway's trial drags on while its relay keeps moving
 
 The audit's `others run on` failed on idle cores, in both layouts (2a8b3b97, seed 1726102209). A feeder's head fell back 0.7 to 1.3 s after a move, while another substation was being amended.
 
@@ -18,12 +18,16 @@ The audit had killed that node 14 s earlier, at the end of the first amendment. 
 That should happen once. But each selection restarts the relay's timer, and the trial needs 4 s without one. So on a busy feeder it went on, and the head fell back in every lull.
 On idle cores the second amendment is planned sooner, and so began before the trials were over. I saw such fallbacks up to 21 s after the restart, but none inside the check's window.
 
-## The fix
+## The options
 
-A relay on trial makes no move down from its lease. Moves up are bounded by its ladder, so the trial ends. The leader already follows a relay that rests, for a dwell time or a daily budget.
+| Option | Result |
+|---|---|
+| A relay on trial makes no move down, so its trial ends ([the patch](bug-a-trial-never-ends.patch), which was 5a91e011) | Its test and 200 seeds passed, but the audit's `fastest allowed` failed 27 and 73 times. Any end to a trial must put some move off by a whole timeout, and P4 allows 500 ms. It was taken out again |
+| Excuse a fallback while a gateway is on trial | That would hide one that an amendment had caused |
+| **The audit waits for the trials that its own failures have begun** | Chosen. It keeps the sites still until each relay has had a pulse, and fails if that takes a minute. The check is as it was |
 
-One fallback is still owed after a restart, at whatever time the next lease comes. So the audit now waits for a pulse at each relay before the second amendment, and fails if that takes a minute. The check itself is as it was.
+So the script was wrong: one fallback is owed after a restart, at whatever time the next lease comes. The repeats remain. They are safe, and need a relay that moves every few seconds, where a real one is rated for ten moves a day.
 
 `orders logged` had failed once in the same audit. The log is written behind the process, so a kill, or the audit's last look, could come between an answer and its line. The API now waits for the line.
 
-Tests: `TestATrialEndsThoughTheSitesKeepItsRelayMoving` and `TestASettledLineHasLeftTheProcessUnlessItsReaderIsBehind`.
+Test: `TestASettledLineHasLeftTheProcessUnlessItsReaderIsBehind`.

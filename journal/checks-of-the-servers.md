@@ -24,7 +24,7 @@ P7 allows a quiet relay that long, but the invariants were left as they are, and
 | `amendments --serve` | Two lost leases, at 281 and 284 s | None, and 161 ms |
 | `modes --serve` | Three stale readings, at 277 s | None |
 
-Separate clusters failed at the same moments, so I blamed the machine. That was wrong for the lost leases, which came again on idle cores: see [the trial that never ended](bug-a-trial-never-ends.md).
+Separate clusters failed at the same moments, so I blamed the machine. That was wrong for the lost leases, which came again on idle cores: see [the trial that drags on](bug-a-trial-never-ends.md).
 The stale readings did not come again. A reading that is marked stale is no wrong answer.
 
 ## A second reading of the last changes to tests

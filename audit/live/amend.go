@@ -98,6 +98,7 @@ func (c *cluster) amend(ctx context.Context) error {
 }
 
 // awaitTrials waits out what the last failures still owe. A gateway that has restarted lets one lease run out, and sends no pulse until then.
+// Each move puts that off, so the sites keep still meanwhile. Between the spells they change, or a relay might have no lease.
 func (a *amender) awaitTrials(ctx context.Context, relays []*relay) {
 	before := map[*relay]int{}
 	a.do(func() {
@@ -108,6 +109,8 @@ func (a *amender) awaitTrials(ctx context.Context, relays []*relay) {
 		}
 	})
 	a.try(await(ctx, "a pulse at each relay that takes leases", func() bool {
+		sleep(ctx, time.Second)
+		a.keepStill(ctx, spec.Fallback)
 		a.do(func() { maps.DeleteFunc(before, func(r *relay, pulses int) bool { return r.pulses > pulses }) })
 		return len(before) == 0
 	}))

@@ -61,6 +61,7 @@ func (c *cluster) plant(ctx context.Context, site spec.Site) {
 			continue
 		case <-time.After(pause):
 		}
+		c.awaitStir()
 		output, op, body := d.output(), "permit", `{"connected":false}`
 		if output != diary.Off {
 			body = fmt.Sprintf(`{"connected":true,"output":%.3f}`, float64(output)/1000)
@@ -166,6 +167,7 @@ func (c *cluster) reader(ctx context.Context, z *spec.Zone) {
 func (c *cluster) weather(ctx context.Context) {
 	d, inverters := c.dice("weather"), slices.Sorted(maps.Keys(c.inverters))
 	for sleep(ctx, 200*time.Millisecond) {
+		c.awaitStir()
 		for _, name := range inverters {
 			if d.IntN(4) == 0 {
 				c.do(func() { c.inverters[name].sun = d.output() })
@@ -173,6 +175,20 @@ func (c *cluster) weather(ctx context.Context) {
 		}
 		c.do(func() { c.relays[d.IntN(len(c.relays))].pickUp(d) })
 	}
+}
+
+// keepStill has no site change for some time.
+func (c *cluster) keepStill(ctx context.Context, length time.Duration) {
+	c.transferring.Lock()
+	defer c.transferring.Unlock()
+	c.stirring.Lock()
+	defer c.stirring.Unlock()
+	sleep(ctx, length)
+}
+
+func (c *cluster) awaitStir() {
+	c.stirring.RLock()
+	defer c.stirring.RUnlock()
 }
 
 // noteStalls notes when the audit, and so every device, was kept from running.
