@@ -45,6 +45,7 @@ func (w *Writer) flush() {
 		err = w.store.extend(w.room)
 	}
 	if errors.Is(err, errTailBroken) {
+		w.widenIfFull(len(w.room))
 		err = w.writeAll(f.batch)
 	}
 	w.answer(f, err)
@@ -70,7 +71,7 @@ func (w *Writer) writeAll(batch entries) error {
 	w.mu.Unlock()
 	all = append(all, batch...)
 	w.room = all.encode(w.room)
-	w.store.widen(roomFor(len(w.room)))
+	w.states = len(w.room)
 	for range 3 {
 		size := w.store.sizes[SlotOf(w.store.number+1)]
 		// The write lands in a file of another size only if it has had to open the slots anew.
@@ -79,6 +80,14 @@ func (w *Writer) writeAll(batch entries) error {
 		}
 	}
 	return errTailBroken
+}
+
+// widenIfFull gives the next slot more room, once a tail has proved too short for a flush. That takes as long as dozens of flushes,
+// so a process whose bursts fit never does it.
+func (w *Writer) widenIfFull(flush int) {
+	if !w.store.tailFits(flush) {
+		w.store.widen(roomFor(w.states))
+	}
 }
 
 // roomFor is the size of a file in which so many bytes of states leave a long tail. With a short one, most flushes would write them all.

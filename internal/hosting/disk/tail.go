@@ -33,10 +33,12 @@ func blocksFor(data int) int {
 
 // mayExtend reports whether a blob fits the tail, and may go there now.
 func (s *Store) mayExtend(size int) bool {
-	slot := SlotOf(s.number)
-	age := s.clock() - s.dated[slot]
-	fits := s.tail.end+blocksFor(blobAt+2*sealSize+size) <= s.sizes[slot]
-	return s.tail.end > 0 && fits && age >= 0 && age < int64(tailWindow)
+	age := s.clock() - s.dated[SlotOf(s.number)]
+	return s.tail.end > 0 && s.tailFits(size) && age >= 0 && age < int64(tailWindow)
+}
+
+func (s *Store) tailFits(size int) bool {
+	return s.tail.end+blocksFor(blobAt+2*sealSize+size) <= s.sizes[SlotOf(s.number)]
 }
 
 // extend returns once a blob is on disk in the tail. After an error the tail is closed, until the next Write starts another.

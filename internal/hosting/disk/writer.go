@@ -33,6 +33,8 @@ type Writer struct {
 	// The goroutine owns these.
 	store *Store
 	room  []byte
+	// states is the size of all accounts' entries, as last written together.
+	states int
 
 	mu      sync.Mutex
 	batcher Batcher
