@@ -23,6 +23,8 @@ The manual said only that a thousand agents need two cores. It did not say that 
 Four such feeders with changes took 473 ms a second with a process for each node, and 229 served. Each process took 3.5 to 7 MiB. A move added 560 bytes to the record.
 Three deployed servers with 300 idle zones and two APIs each took 0.19 cores and 76 MiB. Each API took 0.05 cores and 70 MiB.
 
+`serve` has since let its heap grow fivefold between collections. At target A a server's process then took 1,303 MiB in place of 709, and a substation's 47 in place of 30. So a served node counts twice the memory above.
+
 These were not measured, but reasoned: an inverter's poll is taken to cost what a relay's does, and an API's peer what an agent's does. The record's idle days are from [its own test](../docs/reference/record.md).
 A metered or quiet relay costs less traffic than is printed. The load is an assumption too, and at 13,000 sites a storm of 5,000 changes a second is eleven times it.
 

@@ -29,6 +29,7 @@ func Serve() *cobra.Command {
 			"SIGHUP reloads: it starts new nodes, stops those that have gone, and restarts only those that need it.",
 		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
+			service.RunTogether()
 			nodes, _ := service.NodesIn(args[0]) // opening the folder gives any error
 			return p.run(cmd, service.TakeCores(slices.Collect(maps.Keys(nodes))), func(runner *service.Runner) (program, error) { return p.serve(runner, args[0]) })
 		},

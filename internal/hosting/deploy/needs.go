@@ -44,6 +44,8 @@ var (
 
 const (
 	ownProcessSlowness = 2
+	// sharedProcessRoom is for the garbage that service.RunTogether lets gather.
+	sharedProcessRoom = 2
 	// The load is that of the benchmark's usual lines, in which each site changes about twice a minute.
 	changesPerSecond                        = 1.0 / 30
 	movesPerDay, leasedMovesPerDay          = 1, 50
@@ -72,7 +74,11 @@ func (l *Layout) Needs() map[string]Need {
 		total := processCost
 		for _, c := range configs {
 			own := costOf(c, changes)
-			if !l.Served && c.API == nil {
+			switch {
+			case c.API != nil:
+			case l.Served:
+				own.memory *= sharedProcessRoom
+			default:
 				own.ms *= ownProcessSlowness
 				own.add(1, ownProcessCost)
 			}

@@ -31,10 +31,10 @@ func TestAMachinesNeedsFollowItsAgentsItsLayoutAndItsDaysOfRecord(t *testing.T) 
 	east, third := usual["east-1"], usual["third"]
 	require.Equal(t, []int{1, 2}, []int{east.Cores, third.Cores}, "the third site has an agent of every zone")
 	require.InEpsilon(t, 2*east.Kbits, third.Kbits, 0.01)
-	require.Greater(t, third.MemoryMiB, 626, "the most that 1,200 agents have been seen to take")
+	require.Greater(t, third.MemoryMiB, 2*626, "the most that 1,200 agents were seen to take, with a heap that grew half as far")
 
 	apart := needs(func(inv *inventory.Inventory) { inv.Processes = inventory.PerNode })["third"]
 	require.Greater(t, apart.Cores, third.Cores)
-	require.Greater(t, apart.MemoryMiB, 10*third.MemoryMiB)
+	require.Greater(t, apart.MemoryMiB, 5*third.MemoryMiB)
 	require.Less(t, needs(func(inv *inventory.Inventory) { inv.RecordDays = 30 })["third"].DiskMiB, third.DiskMiB/2)
 }

@@ -115,6 +115,9 @@ func (c *child) begin(brief *Brief) (err error) {
 	if brief.Writes != "" {
 		loops.ShareWrites(brief.Writes) // until the process is killed
 	}
+	if brief.Served {
+		service.RunTogether()
+	}
 	c.brief = brief
 	c.tallies, err = mapTallies(talliesFD)
 	return err

@@ -1,6 +1,7 @@
 package service
 
 import (
+	"os"
 	"runtime/debug"
 	"syscall"
 	"time"
@@ -17,6 +18,9 @@ const (
 	timerSlack = time.Millisecond
 	// heapGrowth, in percent, keeps a gateway's heap to about a megabyte.
 	heapGrowth = 25
+	// A collection takes a quarter of the cores from a process's loops, on a large server for 200 ms. With sharedHeapGrowth
+	// a quarter as many orders meet one, for twice the memory.
+	sharedHeapGrowth = 400
 )
 
 // RunAlone tunes the whole process for the one node that it is to run. A machine may have hundreds of those of relays and sites.
@@ -27,4 +31,11 @@ func RunAlone(role node.Role) {
 	debug.SetGCPercent(heapGrowth)
 	// A build with cgo refuses, which costs only time.
 	_, _, _ = syscall.AllThreadsSyscall(unix.SYS_PRCTL, unix.PR_SET_TIMERSLACK, uintptr(timerSlack), 0)
+}
+
+// RunTogether tunes the whole process for running all of a machine's nodes. An owner who is short of memory may set GOGC.
+func RunTogether() {
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(sharedHeapGrowth)
+	}
 }
