@@ -36,3 +36,20 @@ Every stored scenario and corner grid still runs, the planner's corners under on
 
 **CI.** A model that must fail is first compiled at `-O0` with little memory: 0.4 to 1.5 s in place of 2 to 12 s, for 323 of 403 checks. With `GOGC=400` a planted bug's program
 builds in 13 s in place of 21 s. Without inlining it built in 11 s, but ran a third slower. The race detector has 8 of 32 cores in place of 6. The whole was not timed again.
+
+## Where the short tests' time goes now
+
+The tests have grown from 2,285 at cc2ab66 to 3,222. Seven packages were timed at 570a8ab3, one at a time on two cores, once each, with compiling left out. The whole was not run.
+
+| Package | Wall, s | Processor, s | Most of it |
+|---|---|---|---|
+| `testbed/search` | 99 | 184 | 241 stored regressions |
+| `systemtest/orders` | 44 | 85 | No test takes over 3 s |
+| `planning/planner` | 51 | 80 | |
+| `systemtest/upkeep` | 42 | 80 | No test takes over 4 s |
+| `cmd/epochrelay` | 147 | 36 | Waiting. The upgrade from f9ef0a8 takes 64 s |
+| `commands` | 52 | 33 | Waiting. One test of commissioning takes 18 s |
+| `physics/importer` | 5 | 5 | |
+
+These use 503 of the 1,200 s of processor time that ten minutes have. And on two cores `scripts/test` runs the packages of real processes and of `systemtest` one at a time, so four of
+them take 285 of the 600 s. Two changes would gain most: a short size for the regressions, and letting the packages that mostly wait run side by side.

@@ -33,6 +33,16 @@ interleavings are possible. That belongs with making orders a state machine, and
 
 Naming them showed two states that no comment had mentioned. An order can be dropped and then land all the same, and a watch can lapse with no gap between readings.
 
+**Three parts of `service` and `replica` could stand alone,** since each is a format with its own state:
+
+| Package | From | What it is |
+|---|---|---|
+| `hosting/nodeconfig` | `service` | A node's configuration, the list of APIs and fences |
+| `hosting/memory` | `service` | The store of a relay's or a site's facts |
+| `protocol/durable` | `replica` | An agent's log as it is stored, and its label. The record no longer imports Raft for it |
+
+`service` went from 5,075 lines to 4,168, and `replica` from 3,287 to 3,072. The runner and the agent's chores stayed, since both reach into `Node`'s private state throughout.
+
 **A test holds the limit** of 100 methods in `protocol` and `hosting`: `TestNoTypeOfTheProductHasOverAHundredMethods`. It counts embedded methods too.
 
 ## What was tried or weighed, and lost
