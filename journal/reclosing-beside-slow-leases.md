@@ -26,11 +26,34 @@ The search then found a slow node that was still reading for a lease when the or
 - A node that rested told its leader that it was at work whenever any grant waited. A move that waited out a write bound of 5 s could then not be replaced, and a fast trip came late (seed 741009438).
 - Pinning beside a silent relay's lease only cost an epoch, and would have stopped the log's countdown.
 
+## Two readings that gained nothing
+
+A finer sweep, of answers from 0.3 to 1 s and of the time at which they turn slow, both in steps of 50 ms, showed that independent leases broke the promise too, with answers in 850 ms.
+The table has the longest time of 465 runs, and how many of their 1,395 relays took over 5 s.
+
+| Rules | Independent leases | Ordered leases |
+|---|---|---|
+| Before | 5.95 s, 51 | 6.69 s, 223 |
+| Only: a report does not start a reading that would outlast the wait for a selection which the relay has shown | 4.71 s, 0 | 6.69 s, 219 |
+| Only: under an order for fire, a slow relay's reading serves for a move for an eighth of its own length after it came | 5.10 s, 6 | 6.46 s, 81 |
+| **Both** | 3.71 s, 0 | 5.69 s, 41, all with answers of 0.8 s or more |
+| Both, and the leader sends a step to a node that is at work on a mere question | The same | The same, so it was left out |
+
+A step is granted a few milliseconds after the report that allows it, and the node then read the relay again, for a whole second. The second rule spends a little of [an earlier fix](reading-on-a-hint.md).
+A person's choice was always written over if it fell between a reading and its selection, and its report was lost. That window is a round trip to the relay, and now up to an eighth more. It stays within what the manual states and the promises assume.
+Quick relays, and moves for anything but fire, read again as before.
+
+The same rule mended slow relays that are [released amid failures](releases-in-an-open-change.md). With the times of the visit and of the cut or the election drawn afresh, 38 of 200 runs of those two scenarios failed before, and none of 400 after.
+
 ## What is left
 
-A primary that must outlast its backup's lease has a timer of about 4 s. With answers of half a second or more, it cannot both be seen on its default and take its step in time. That is a known issue, and only the schemes `leases` and `trust` have such pairs.
-It could be granted its step straight from its lease, which its node would take. That was not built. It helps only if the node has yet to select the default, and for a first move only if no other lease is left, so it would narrow the case and not close it.
-The checker now makes no allowance for slow relays, so a seed that lines this up fails. None of 700 that were aimed at slow answers did. With every relay turning slow 0.1 s before the order, 2 of 30 do.
+A primary that must outlast its backup's lease has a timer of about 4 s. With answers of 0.8 s or more, it cannot both be seen on its default and take its step in time. That is a known issue, and only the schemes `leases` and `trust` have such pairs.
+
+Granting the side step straight from the lease was tried, and left out (`reclosing-straight-from-a-lease.patch`, on the commit before the two rules). It failed as many runs, and the worst rose to 6.2 s.
+The last relay of a chain has no side step, so it gained nothing. Its first move would have to go straight too, once no other lease is left, and that was not built.
+Even so, a selection must keep clear of the relay's own fallback, which could land after it. That window is two write bounds and more, and a grant that meets it costs a reading. So this would narrow the case and not close it.
+
+The checker now makes no allowance for slow relays, so a seed that lines this up fails. None of 700 that were aimed at slow answers did. With every relay turning slow 0.1 s before the order, 2 of 30 did before the last two rules.
 
 The checker took any move beside a lease for unproven. It now lets a side step pass, and judges it against each leased neighbour as the default whose curves it has (`TestASideStepBesideALeaseCountsAsItsDefault`).
 

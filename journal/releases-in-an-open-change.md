@@ -93,3 +93,5 @@ They had slow relays in a fast trip, with people, and in the later ones a kill o
 - Once, a relay that answers in a second was cut off before its zone had heard that the person had left. Releases were refused until it had, and the relay stopped reclosing 5.4 s after the cut had healed.
   That is a known issue. The checker counts from the healing, since the group is unchanged, whereas the node needs a release, since the person overtook a selection.
 - Once, such a relay's release met an election. That is in the same known issue, and was not traced further. It fails without these fixes too.
+
+Both were [mended later](reclosing-beside-slow-leases.md#two-readings-that-gained-nothing), by sparing a reading. The release is still refused until the zone has heard that the person has left.

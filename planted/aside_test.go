@@ -26,6 +26,9 @@ var asideBugs = []bug{
 }
 
 var asideRules = []rule{
+	without("SLOW_READING_SERVES", "AnOrderedChainStopsReclosingInTimeWithAnswersUpTo750ms", change{"relay", "case g.Fire && now < s.servesUntil()", "case false && now < s.servesUntil()"}),
+	without("SERVES_ONLY_BRIEFLY", "AnOrderForFireReadsASlowRelayAgainUnlessItsLastReadingHasJustCome", change{"relay", "f.usualReading()/8", "f.usualReading()"}),
+	without("REPORT_PUTS_NO_READING_OFF", "AReportDoesNotPutOffTheReadingThatEndsAWait", change{"relay", "(endsInTime || !shown)", "(true || !shown)"}),
 	without("ASIDE_WHEN_HELD", "zone/AChangeIsHeldUpBySilenceOrByLastingTooLong", neverHeldUp),
 	without("ASIDE_AT_ONCE_IF_EPOCHS_ARE_SLOW", "ReclosingStopsInFiveSecondsOrFourHops", change{"zone", "mo.replica.RoundTrip() >= slowEpoch", "false"}),
 	without("HOLD_UP_COUNTS_FROM_THE_ORDER", "ReclosingStopsInFiveSecondsOrFourHops", countFromTheOpening),

@@ -72,6 +72,37 @@ func TestReclosingStopsInTimeBesideLeasedRelaysThatAnswerSlowly(t *testing.T) {
 	}
 }
 
+// With answers in 850 ms, a selection of the default meets the relay's own fallback, and so must be waited out.
+func TestAReportDoesNotPutOffTheReadingThatEndsAWait(t *testing.T) {
+	w := leasedChain(t, false)
+	w.turnSlow(850 * tick)
+	w.run(550 * tick)
+	took := w.timeReclosing(t)
+	require.LessOrEqual(t, slices.Max(took[:]), 5*time.Second)
+}
+
+func TestAnOrderedChainStopsReclosingInTimeWithAnswersUpTo750ms(t *testing.T) {
+	for _, distance := range []time.Duration{600 * tick, 750 * tick} {
+		require.LessOrEqual(t, reclosingBesideSlowLeases(t, true, distance)[2], 5*time.Second, "with answers in %v", distance)
+	}
+}
+
+func TestAnOrderForFireReadsASlowRelayAgainUnlessItsLastReadingHasJustCome(t *testing.T) {
+	w := slowWorld(t, 50*tick)
+	w.turnSlow(time.Second)
+	w.run(10 * time.Second)
+	tail := w.members[lastRelay]
+	for before := tail.commands; tail.commands == before; {
+		w.run(tick)
+	}
+	w.run(1200 * tick)
+	tail.device.Fail(model.Failures{Distance: time.Second, LosesReports: true})
+	tail.device.TakeControl(4)
+	tail.device.ReturnControl()
+	w.play(t, "order fast-trip; run 5s")
+	require.EqualValues(t, 4, w.groups()[2], "a person's choice is written over")
+}
+
 func TestSideStepsDoNotWaitForSlowLeasesToEndInOrder(t *testing.T) {
 	for _, distance := range []time.Duration{400 * tick, 650 * tick, time.Second} {
 		took := reclosingBesideSlowLeases(t, true, distance)

@@ -1,6 +1,7 @@
 /* protocol/relay/fresh.go and memory.go. A node hears of a move, is granted it, stores it, reads its relay and selects.
  * The relay shows no local control and its reports are lost, so a choice is one press of a key, which only a reading shows.
- * A person may choose whenever the node waits for anything: its grant, its disk, its device, or its own restart. */
+ * A person may choose whenever the node waits for anything: its grant, its disk, its device, or its own restart.
+ * It has no time. So the eighth of a reading for which a slow relay's last one serves an order for fire counts as part of that reading. */
 
 #include "../common.pml"
 

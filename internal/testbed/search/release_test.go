@@ -1,10 +1,6 @@
 package search
 
-import (
-	"testing"
-
-	"github.com/epochrelay/epochrelay/internal/files/bugtest"
-)
+import "testing"
 
 // Under the file's own seed, which TestRegressions plays, the tie's operator has leave to close it and has yet to do so.
 func TestAReleasedRelayKeepsItsTurnBesideATieInFastTrip(t *testing.T) {
@@ -22,9 +18,8 @@ func TestReleasedSlowRelaysStopReclosingTogether(t *testing.T) {
 }
 
 func TestASlowRelayThatIsReleasedAmidFailuresStopsReclosingInTime(t *testing.T) {
-	bugtest.Open(t, "still reclosed")
-	requireHolds(t, "testdata/open/slow-relay-is-released-after-a-cut.toml")
-	requireHolds(t, "testdata/open/slow-relay-is-released-in-an-election.toml")
+	requireHoldsOnManySeeds(t, "testdata/slow-relay-is-released-after-a-cut.toml")
+	requireHoldsOnManySeeds(t, "testdata/slow-relay-is-released-in-an-election.toml")
 }
 
 func TestLeasesEndInTimeBesideAQuietRelay(t *testing.T) {
