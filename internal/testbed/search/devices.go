@@ -288,7 +288,7 @@ func (s *script) answersAreSlow() {
 			oneOf(s.Rand, 100, s.count()), oneOf(s.Rand, between, between, time.Second), s.chance(0.4))
 	}
 	if s.modal {
-		ordered := s.moment() / 4
+		ordered := s.moment() / oneOf[time.Duration](s.Rand, 4, 32) // the second meets the first leases as they are being taken
 		s.plainOrder(ordered, s.rough)
 		s.event(ordered+s.length(), s.span(3*time.Second, 5*time.Second), "local_control", "count = %d\nmode = \"normal\"", s.count())
 	}
