@@ -98,3 +98,17 @@ func TestALostReportOfARestingRelayIsAskedFor(t *testing.T) {
 	require.True(t, w.give(t, wire.Ask{}).Relays[2].Local)
 	require.EqualValues(t, 1, w.give(t, wire.Ask{}).Relays[2].Group)
 }
+
+// Such a relay's node reports each of its polls unasked, after a silence too long for a brief datagram.
+func TestAQuietRelayGoesOnRestingAfterItsPolls(t *testing.T) {
+	w := quietWorld(withASideStep())
+	for r := range 3 {
+		m := w.members[node.Relay(0, r)]
+		m.machine.(*relay.Node).Join(m.join())
+	}
+	w.play(t, "order fast-trip; run 200s")
+	w.tape = nil
+	w.run(time.Minute)
+	own := slices.DeleteFunc(w.tape, func(d datagram) bool { return d.to != headRelay || link.IsBeat(d.bytes) })
+	require.InDelta(t, 4, len(own), 1)
+}

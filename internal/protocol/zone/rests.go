@@ -106,11 +106,14 @@ func (rs *Rests) hear(m *link.Message, body codec.Value) {
 		at.boot, at.able = m.Boot, false
 	}
 	report, ok := body.(*wire.RelayReport)
-	if !ok || m.Brief || !m.Newest || report.Term != rs.term {
+	if !ok || report.Term != rs.term {
 		return
 	}
-	at.able = report.MayRest
-	if report.Rest != nil && len(report.Stays) > 0 {
+	if meantBrief := m.Brief || report.Stay != 0; meantBrief { // after a long silence the link sends such a one in full
+		return
+	}
+	at.able = report.MayRest || (at.able && !m.Newest) // an overtaken report may be the only full one
+	if m.Newest && report.Rest != nil && len(report.Stays) > 0 {
 		before := at.bond.Watch
 		at.bond.Hear(rs.member, m, *report.Rest, vouchedEvery)
 		if at.bond.Watch != before {
