@@ -7,6 +7,7 @@ import (
 	"github.com/epochrelay/epochrelay/internal/hosting/record"
 	"github.com/epochrelay/epochrelay/internal/hosting/record/write"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
+	"github.com/epochrelay/epochrelay/internal/protocol/pace"
 	"github.com/epochrelay/epochrelay/internal/protocol/wire"
 )
 
@@ -52,15 +53,14 @@ func (a *Agent) reach() (now time.Time, heard []node.Time) {
 
 func (a *Agent) flush() {
 	if a.flushing = a.recorder.Flush(a.reach()); a.flushing {
-		a.flusher.Set(together(a.node.Loop().Now() + write.FlushEvery))
+		a.flusher.Set(a.roundAfter(write.FlushEvery))
 	}
 }
 
-// choresApart is short enough that the agents whose turn it is delay no move.
-const choresApart = 50 * time.Millisecond
-
-// together brings a time forward a little, so that agents whose chores are due at about the same time share a wake-up and its packets.
-func together(at time.Duration) time.Duration { return at.Truncate(choresApart) }
+// roundAfter is the last of the zone's rounds within a time from now.
+func (a *Agent) roundAfter(wait time.Duration) time.Duration {
+	return pace.Round(a.node.Loop().Now()+wait, a.node.Config.Node.Zone())
+}
 
 func (a *Agent) tellClock(reply bool) {
 	for _, id := range node.Agents(a.node.Config.Zone) {
@@ -72,18 +72,11 @@ func (a *Agent) tellClock(reply bool) {
 
 // lookAround compares clocks with the other agents, and has the agent's views say what is wrong.
 func (a *Agent) lookAround() {
-	a.looker.Set(together(a.node.Loop().Now() + record.CompareEvery))
-	if a.looking {
-		return // the node is suspended
-	}
-	a.looking = true
-	a.node.Do(func(node.Time) {
-		a.looking = false
-		a.tellClock(false)
-		a.report()
-		a.relabel()
-		a.term.Store(a.machine.Term())
-	})
+	a.looker.Set(a.roundAfter(record.CompareEvery))
+	a.tellClock(false)
+	a.report()
+	a.relabel()
+	a.term.Store(a.machine.Term())
 }
 
 func (a *Agent) reportSoon() { a.node.Post(func(node.Time) { a.report() }) }

@@ -7,6 +7,7 @@ import (
 	"github.com/epochrelay/epochrelay/internal/protocol/beat"
 	"github.com/epochrelay/epochrelay/internal/protocol/link"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
+	"github.com/epochrelay/epochrelay/internal/protocol/pace"
 	"github.com/epochrelay/epochrelay/internal/protocol/wire"
 )
 
@@ -133,6 +134,7 @@ func (g *leaderState) seekConfirmation(now node.Time) {
 
 // timing is what the next heartbeat's time depends on, besides the followers.
 type timing struct {
+	zone            int
 	trip, stretch   time.Duration
 	last, committed uint64
 	inFlight, warns bool
@@ -147,7 +149,7 @@ func (g *leaderState) heartbeatAt(now node.Time, others []node.ID, links *link.L
 	if g.beaten < g.bulkUntil {
 		repair = max(repair, bulkRepair) // an answer is then only in the queue, which repeats would lengthen
 	}
-	at := g.beaten + idleHeartbeat
+	at := pace.Round(g.beaten+idleHeartbeat, t.zone)
 	for _, id := range others {
 		f := &g.followers[id.Index()]
 		if f.rests() && f.Watch.Silent() || f.unanswering(now, links.RoundTrip(id)) {
@@ -193,7 +195,7 @@ func (r *Replica) beat(now node.Time) node.Time {
 		}
 	}
 	t := timing{trip: r.RoundTrip(), stretch: g.stretch(r.member), last: r.log.last(), committed: r.log.committed, inFlight: r.flight != nil}
-	t.warns = warns
+	t.zone, t.warns = r.cfg.ID.Zone(), warns
 	next := g.heartbeatAt(now, r.others, r.link, t)
 	if now >= next {
 		g.beaten, g.asked, g.hurried = now, now, false

@@ -7,6 +7,7 @@ import (
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/ledger"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
+	"github.com/epochrelay/epochrelay/internal/protocol/pace"
 	"github.com/epochrelay/epochrelay/internal/protocol/wire"
 )
 
@@ -123,7 +124,7 @@ func (tt *timetable) timeOrder(now node.Time, order wire.Note, day node.TimeOfDa
 	case over && tt.clockMayEnd(order, complete):
 		tt.lapse(order, day.Sure)
 	case tt.hasYetToStart(order) && tt.mayBeSpent(order, tt.modes.ordered):
-		tt.ordersDue = min(tt.ordersDue, now+calendarEvery)
+		tt.lookAgain(now)
 	case tt.hasYetToStart(order) && (order.From == 0 || tt.hasCome(now, order.From, startsBy)):
 		tt.start(order)
 	}
@@ -143,12 +144,16 @@ func (tt *timetable) lapse(order wire.Note, at time.Time) {
 	tt.desk.write(order)
 }
 
+func (tt *timetable) lookAgain(now node.Time) {
+	tt.reviewOrdersAt(pace.Round(now+calendarEvery, tt.zone.Index))
+}
+
 // hasCome reports whether a clock has reached a time in milliseconds, and has the orders looked at again.
 func (tt *timetable) hasCome(now node.Time, ms int64, clock time.Time) bool {
 	rest := time.UnixMilli(ms).Sub(clock)
-	tt.ordersDue = min(tt.ordersDue, now+calendarEvery)
-	if rest > 0 {
-		tt.ordersDue = min(tt.ordersDue, now+min(rest, calendarEvery)+time.Millisecond)
+	tt.lookAgain(now)
+	if 0 < rest && rest < calendarEvery {
+		tt.reviewOrdersAt(now + rest + time.Millisecond)
 	}
 	return rest <= 0
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
+	"github.com/epochrelay/epochrelay/internal/protocol/pace"
 )
 
 const (
@@ -24,7 +25,7 @@ const (
 // sweep makes renewals due, and sets the period from the tightest lease.
 func (le *leases) sweep(now node.Time) {
 	le.period = longestPeriod
-	quorumTrip := le.replica.RoundTrip()
+	renews, quorumTrip := false, le.replica.RoundTrip()
 	trips := append(make([]time.Duration, 0, 64), quorumTrip)
 	for r := range le.relays {
 		relay, planned := &le.relays[r], &le.zone.Relays[r]
@@ -37,7 +38,7 @@ func (le *leases) sweep(now node.Time) {
 			continue
 		}
 		relay.fitLease(planned, max(quorumTrip, le.link.RoundTrip(relay.ID)))
-		le.period = min(le.period, relay.period)
+		le.period, renews = min(le.period, relay.period), true
 	}
 	for r := range le.relays {
 		// A relay outside every ordered pair is renewed only as often as its own lease needs.
@@ -55,6 +56,9 @@ func (le *leases) sweep(now node.Time) {
 	slices.Sort(trips)
 	le.relayTrip = trips[len(trips)/2]
 	le.swept, le.sweepAt = now, now+le.period
+	if !renews {
+		le.sweepAt = pace.Round(le.sweepAt, le.zone.Index)
+	}
 }
 
 // fitLease shortens a relay's period to what its lease needs at a round trip, or finds that none will do.
