@@ -35,6 +35,7 @@ var beatRules = []rule{
 	without("KEEP_UNTIL_READ", "beat/TheEndOfAPledgeIsRepeatedUntilItIsRead", change{"beat", "own.body = own.scratch.Append(own.body[:0], &own.out)", "own.body, p.ends.ended, p.ends.at = own.scratch.Append(own.body[:0], &own.out), nil, nil"}),
 	without("KEY_OF_THE_PLEDGE", "beat/AStolenKeyVouchesForNoOtherNode", change{"beat", "link.NewBeatSeal([32]byte(shared))", "link.NewBeatSeal([32]byte{31: byte(len(shared))})"}),
 	without("NUMBERS_GO_ON", "beat/APairThatIsForgottenAndMetAgainRevivesNoPledge", change{"beat", "newEnds(l.next())", "newEnds(1)"}),
+	without("BREAK_IS_REMEMBERED", "beat/AWatchKnowsOfABreakThatItsNodeSleptThrough", change{"beat", "p.mended = now", "p.mended = 0"}),
 
 	// These bear only on timing, so only tests hold them.
 	without("WAIT_FOR_A_LOOP", "beat/ALoopThatStallsIsWaitedForWhileItsProcessIsHeard", change{"beat", "onlyStalls := silence < usualGrace", "onlyStalls := silence < 0"}),

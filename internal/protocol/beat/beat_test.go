@@ -373,6 +373,15 @@ func TestAProcessThatWasPausedHoldsThatAgainstNobody(t *testing.T) {
 	require.Empty(t, r.here[0].woken)
 }
 
+func TestAWatchKnowsOfABreakThatItsNodeSleptThrough(t *testing.T) {
+	r := newRig(3)
+	require.Greater(t, r.here[0].Watch.Unbroken(), 1500*tick)
+	r.now += time.Second
+	require.Zero(t, r.here[0].Watch.Unbroken())
+	r.run(time.Second)
+	require.InDelta(t, time.Second, r.here[0].Watch.Unbroken(), float64(50*tick))
+}
+
 func TestWaitsStretchWithTheLoadOfEitherProcess(t *testing.T) {
 	r := newRig(3)
 	require.Zero(t, r.here[0].Watch.Stretch())

@@ -169,7 +169,7 @@ func (m *Member) watch(last *Watch, from node.ID, t *token, every, trip time.Dur
 	if with == nil || t.since < with.read { // a beat that has overtaken the token may have ended its pledge
 		return nil
 	}
-	w := &Watch{route: m.routeTo(from), pair: with, serial: t.serial, since: t.since, every: every}
+	w := &Watch{route: m.routeTo(from), pair: with, serial: t.serial, since: t.since, every: every, opened: m.Loop.driver.Now()}
 	with.watch(w, trip)
 	m.newest, m.watches = w, append(m.watches, w)
 	m.Stir()

@@ -13,6 +13,8 @@ const (
 	mostShared = 3
 	// Hurried beats are leastGap apart.
 	leastGap = time.Millisecond
+	// A longer time than longestLull with no word of the pledges is a break.
+	longestLull = 500 * time.Millisecond
 	// A pair with no watch is tidied every tidyEvery, and forgotten once it has had no use for forgetAfter.
 	tidyEvery, forgetAfter = time.Second, 10 * time.Second
 )
@@ -60,6 +62,8 @@ type pair struct {
 	read           uint64
 	load           float64
 	detector       detector
+	// mended is when the last break ended.
+	mended node.Time
 }
 
 func (p *pair) add(given *pledge) {
@@ -272,6 +276,9 @@ func (p *pair) hear(now node.Time, m *message) {
 		return
 	}
 	p.readEnds(m) // first, so that those which have ended keep the earlier time
+	if now-p.stood > longestLull {
+		p.mended = now
+	}
 	p.stood = max(p.stood, min(now, m.echo+node.AtLeast(m.held)))
 	p.awaiting = slices.DeleteFunc(p.awaiting, func(w *Watch) bool {
 		if w.Open() {

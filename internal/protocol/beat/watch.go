@@ -15,6 +15,7 @@ type Watch struct {
 	route
 	pair          *pair
 	serial, since uint64
+	opened        node.Time
 	every         time.Duration
 	brisk, warned bool
 
@@ -74,6 +75,18 @@ func (w *Watch) Stood(now node.Time) node.Time {
 		return 0
 	}
 	return max(w.answered, now-node.AtMost(w.member.Loop.driver.Now()-stood))
+}
+
+// Unbroken is how long the pledge has been vouched for with no break, until now.
+func (w *Watch) Unbroken() time.Duration {
+	if !w.Open() {
+		return 0
+	}
+	now := w.member.Loop.driver.Now()
+	if now-w.pair.stood > longestLull {
+		return 0
+	}
+	return node.AtLeast(now - max(w.opened, w.pair.mended))
 }
 
 // Await has the node woken when Stood has reached now. With hurry, the peer's process is asked at once.

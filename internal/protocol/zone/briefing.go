@@ -57,6 +57,9 @@ func (b *briefing) hearAPI(now node.Time) { b.company.hear(now) }
 
 // watch looks for a gap, and reports whether an inquiry has just shown that the zone needs no API.
 func (b *briefing) watch(now node.Time) (cleared bool) {
+	if onlyIdle := now-b.led > longestGap/2 && b.replica.Unbroken(now-b.led); onlyIdle {
+		b.led = b.replica.Confirmed()
+	}
 	b.noteGap(now, b.log.certificate.Epoch)
 	b.led = max(b.elected, b.replica.Confirmed())
 	if !b.unbriefed && now-max(b.elected, b.company.last) > aloneAfter {

@@ -63,9 +63,10 @@ func (tt *timetable) watchOrders(now node.Time) {
 	if cleared {
 		tt.ordersDue = 0
 	}
-	if tt.reached(now, tt.ordersDue) {
+	if now >= tt.ordersDue {
 		tt.timeOrders(now)
 	}
+	tt.reached(now, tt.ordersDue)
 }
 
 func (tt *timetable) reviewOrdersAt(at node.Time) { tt.ordersDue = min(tt.ordersDue, at) }
