@@ -23,7 +23,7 @@ func newImport() *cobra.Command {
 		Args:  cobra.MinimumNArgs(1),
 	}
 	options, flags := networkFlags(cmd), cmd.Flags()
-	options.Planner = new(proposalJudge)
+	options.Planner = newProposalJudge()
 	out := flags.String("out", "", "the grid file to write")
 	requireFlags(cmd, "out")
 	flags.StringVar(&options.TransferList, "transfers", "", "CSV list of allowed transfers: transfer, open, close")

@@ -14,6 +14,8 @@ import (
 // proposalJudge lets the importer try its proposals on the planner.
 type proposalJudge struct{ planner.Trier }
 
+func newProposalJudge() *proposalJudge { return &proposalJudge{planner.Trier{Switching: true}} }
+
 func (j *proposalJudge) Try(g *grid.Grid, persist bool) (planned bool, gaps []importer.Gap) {
 	// Switching the shunts only adds to what must be met. Where it takes many times as long, most tries are cheaper to fail without it.
 	const fewSwitchings = 2

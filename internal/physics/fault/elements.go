@@ -93,7 +93,7 @@ type line struct {
 	stamp          stamp
 }
 
-func (n *Network) line(from *grid.Line, heat float64) line {
+func (n *Network) line(from *grid.Line, heat float64, isCharged bool) line {
 	conductor := &n.part.Grid.Conductors[from.Conductor]
 	l := line{wires: len(from.Nodes)}
 	for i := range l.wires {
@@ -105,7 +105,7 @@ func (n *Network) line(from *grid.Line, heat float64) line {
 		}
 		for j := range l.wires {
 			l.z[i][j] = scale(complex(heat*conductor.ROhmPerKm[i][j], conductor.XOhmPerKm[i][j]), from.LengthKm)
-			if conductor.BMicroSPerKm != nil {
+			if isCharged && conductor.BMicroSPerKm != nil {
 				l.charging[i][j] = complex(0, conductor.BMicroSPerKm[i][j]*1e-6*from.LengthKm/2)
 			}
 		}

@@ -37,13 +37,13 @@ func (f *field) alter() []complex128 {
 }
 
 // into gives the currents into a line that is connected at both ends. They are valid until the next call.
-func (f *field) into(lines []line, line, end int) *[3]complex128 {
+func (f *field) into(lines []*line, line, end int) *[3]complex128 {
 	if f.slot == nil {
 		f.slot = make([]int32, 2*len(lines))
 	}
 	key := 2*line + end
 	if f.slot[key] == 0 {
-		f.kept = append(f.kept, lineEnd{key, f.through(&lines[line], end)})
+		f.kept = append(f.kept, lineEnd{key, f.through(lines[line], end)})
 		f.slot[key] = int32(len(f.kept))
 	}
 	return &f.kept[f.slot[key]-1].amps

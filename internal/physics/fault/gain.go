@@ -50,8 +50,8 @@ func (g *gains) forget() {
 	}
 }
 
-func (s *Solver) siteGain(site int) *siteGain {
-	local := grid.Local(s.part.Sites, site)
+// siteGain takes a place in the part's list of sites.
+func (s *Solver) siteGain(local int) *siteGain {
 	kept, in := &s.gains.sites[local], &s.plants[local]
 	if !kept.known {
 		kept.known = true
@@ -87,7 +87,7 @@ func (s *Solver) meterAt(relay int) *probe {
 	for phase := range p.phases {
 		rows, weights := []int32{s.ground}, []complex128{0}
 		for wire := 0; connected && wire < s.lines[line].wires; wire++ {
-			l := &s.lines[line]
+			l := s.lines[line]
 			for other := 0; other < l.wires && int(l.phase[end][wire]) == phase; other++ {
 				rows = append(rows, l.rows[end][other], l.rows[1-end][other])
 				weights = append(weights, l.y[wire][other]+l.charging[wire][other], -l.y[wire][other])
@@ -112,21 +112,42 @@ func (s *Solver) probeAt(at *point) {
 
 // Gain is what one amp from a site adds to a relay's forward currents.
 func (l *Linear) Gain(relay, site int) [3]complex128 {
-	s, p := l.base.solver, l.base.point
-	s.work += gainWork
-	kept := s.siteGain(site)
-	amps := *s.read(s.meterAt(relay), kept, &kept.amps)
-	if p == nil {
-		return amps
+	s := l.base.solver
+	return l.gain(l.meter(relay), s.siteGain(grid.Local(s.part.Sites, site)))
+}
+
+// Gains sets the Gain of each of some sites, which it knows by their places in the part's list.
+func (l *Linear) Gains(gains [][3]complex128, relay int, places []int) {
+	if len(places) == 0 {
+		return
 	}
-	if s.gains.relay != relay {
+	meter := l.meter(relay)
+	for _, i := range places {
+		gains[i] = l.gain(meter, l.base.solver.siteGain(i))
+	}
+}
+
+// meter returns the probe of a relay's currents, and finds what they gain from each volt at the fault's place.
+func (l *Linear) meter(relay int) *probe {
+	s, p := l.base.solver, l.base.point
+	if p != nil && s.gains.relay != relay {
 		s.probeAt(p)
 		for phase := range s.gains.perVolt {
 			unit := Result{solver: s, point: p, unfaulted: s.rowResponse(s.ground), Fault: [3]complex128{p.y[0][phase], p.y[1][phase], p.y[2][phase]}}
 			s.gains.relay, s.gains.perVolt[phase] = relay, unit.into(s.seat(relay))
 		}
 	}
-	per, v := &s.gains.perVolt, s.read(&s.gains.place, kept, &kept.volts)
+	return s.meterAt(relay)
+}
+
+func (l *Linear) gain(meter *probe, site *siteGain) [3]complex128 {
+	s := l.base.solver
+	s.work += gainWork
+	amps := *s.read(meter, site, &site.amps)
+	if l.base.point == nil {
+		return amps
+	}
+	per, v := &s.gains.perVolt, s.read(&s.gains.place, site, &site.volts)
 	for i := range amps {
 		amps[i] += per[0][i]*v[0] + per[1][i]*v[1] + per[2][i]*v[2]
 	}
@@ -136,12 +157,12 @@ func (l *Linear) Gain(relay, site int) [3]complex128 {
 // VoltageGain is what one amp from one site adds to another's voltage per unit, with no fault.
 func (s *Solver) VoltageGain(site, from int) complex128 {
 	s.work += gainWork
-	return s.matrix.Between(&s.siteGain(site).terminal, &s.siteGain(from).injected)
+	return s.matrix.Between(&s.siteGain(grid.Local(s.part.Sites, site)).terminal, &s.siteGain(grid.Local(s.part.Sites, from)).injected)
 }
 
 // BusGain is what one amp from a site adds to a bus's voltages, with no fault.
 func (s *Solver) BusGain(bus, from int) [3]complex128 {
-	rows, kept := s.phaseRows(bus), s.siteGain(from)
+	rows, kept := s.phaseRows(bus), s.siteGain(grid.Local(s.part.Sites, from))
 	s.probeAt(&point{rows: [2][3]int32{rows, rows}, share: [2]float64{1, 0}})
 	s.gains.relay = grid.None // the probe has left the fault
 	return *s.read(&s.gains.place, kept, &kept.volts)

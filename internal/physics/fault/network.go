@@ -2,6 +2,7 @@ package fault
 
 import (
 	"slices"
+	"sync"
 
 	"github.com/epochrelay/epochrelay/internal/physics/grid"
 	"github.com/epochrelay/epochrelay/internal/physics/sparse"
@@ -17,6 +18,8 @@ type Network struct {
 	ground int32
 
 	// The slices follow the part's lists.
+	charged      wiring
+	uncharged    func() wiring
 	normal, weak supply
 	plants       []injector // the sites
 	formers      []former   // the islands
@@ -26,7 +29,7 @@ type Network struct {
 
 // supply is the equipment that differs in the outage case.
 type supply struct {
-	lines   []line
+	lines   []*line
 	sources []injector
 }
 
@@ -40,18 +43,53 @@ type terminal struct {
 func NewNetwork(part *grid.Part) *Network {
 	n := &Network{part: part}
 	n.number()
-	g := part.Grid
-	n.normal.lines = make([]line, len(part.Lines))
-	for i, index := range part.Lines {
-		n.normal.lines[i] = n.line(&g.Lines[index], 1)
-	}
-	n.weak.lines = n.normal.lines
-	if heat := func(line int) float64 { return g.Conductors[g.Lines[line].Conductor].OutageRFactor }; slices.ContainsFunc(part.Lines, func(line int) bool { return heat(line) > 0 }) {
-		n.weak.lines = make([]line, len(part.Lines))
-		for i, index := range part.Lines {
-			n.weak.lines[i] = n.line(&g.Lines[index], max(heat(index), 1))
+	n.charged = n.stringLines(true)
+	n.uncharged = sync.OnceValue(func() wiring { return n.stringLines(false) })
+	n.addEquipment(n.charged)
+	return n.Retapped()
+}
+
+// Altered returns the network of a part that has the same buses and lines, and nothing on any other node. Some of those
+// lines lose their capacitance. It costs far less than a new one.
+func (n *Network) Altered(part *grid.Part, uncharged []int) *Network {
+	altered := &Network{part: part, pattern: n.pattern, rows: n.rows, ground: n.ground, charged: n.charged, uncharged: n.uncharged, transformers: n.transformers}
+	lines := n.charged
+	if len(uncharged) > 0 {
+		bare := n.uncharged()
+		lines = wiring{slices.Clone(lines.cold), slices.Clone(lines.hot)}
+		for _, index := range uncharged {
+			i := grid.Local(part.Lines, index)
+			lines.cold[i], lines.hot[i] = bare.cold[i], bare.hot[i]
 		}
 	}
+	altered.addEquipment(lines)
+	if !slices.Equal(part.Transformers, n.part.Transformers) {
+		return altered.Retapped()
+	}
+	return altered
+}
+
+// wiring is a part's lines, as they are normally and in the outage case.
+type wiring struct{ cold, hot []*line }
+
+func (n *Network) stringLines(isCharged bool) (w wiring) {
+	g, lines := n.part.Grid, make([]line, len(n.part.Lines))
+	for i, index := range n.part.Lines {
+		from := &g.Lines[index]
+		lines[i] = n.line(from, 1, isCharged)
+		hot := &lines[i]
+		if heat := g.Conductors[from.Conductor].OutageRFactor; heat > 1 {
+			hot = new(n.line(from, heat, isCharged))
+		}
+		w.cold, w.hot = append(w.cold, &lines[i]), append(w.hot, hot)
+	}
+	return w
+}
+
+// addEquipment adds all but the transformers.
+func (n *Network) addEquipment(lines wiring) {
+	part, g := n.part, n.part.Grid
+	n.normal.lines, n.weak.lines = lines.cold, lines.hot
 	for _, index := range part.Sources {
 		n.normal.sources = append(n.normal.sources, n.source(&g.Sources[index], false))
 		n.weak.sources = append(n.weak.sources, n.source(&g.Sources[index], true))
@@ -75,12 +113,12 @@ func NewNetwork(part *grid.Part) *Network {
 		perLeg := 1000 * load.LegKV * load.LegKV * float64(len(load.Legs))
 		n.addLegs(&n.loads, load.Bus, load.Legs, scale(complex(load.KW, -load.KVAr), 1/perLeg))
 	}
+	n.shunts = slices.Grow(n.shunts, int(n.ground))
 	for i, bus := range part.Buses {
 		for _, row := range n.rows[i] {
 			n.couple(&n.shunts, row, row, complex(1/(leakOhm*n.ohmScale(bus)), 0))
 		}
 	}
-	return n.Retapped()
 }
 
 // Retapped returns the network with its transformers' voltages read again from the grid.

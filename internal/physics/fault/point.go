@@ -33,7 +33,7 @@ func (s *Solver) locate(f Fault) {
 	if p.line = grid.Local(s.part.Lines, f.Line); p.line < 0 {
 		return
 	}
-	l := &s.lines[p.line]
+	l := s.lines[p.line]
 	// inner is the share of the line's impedance that the ends' voltages do not account for.
 	var inner float64
 	switch s.connected[p.line] {

@@ -96,7 +96,7 @@ func (r *Result) into(line, end int) (amps [3]complex128) {
 			amps[2] -= perAmp[2] * drawn
 		}
 	}
-	if l := &lines[line]; p != nil && p.line == line {
+	if l := lines[line]; p != nil && p.line == line {
 		for wire, phase := range l.phase[end][:l.wires] {
 			if faulted := l.phase[0][wire]; phase >= 0 && faulted >= 0 {
 				amps[phase] += scale(r.Fault[faulted], p.share[end])

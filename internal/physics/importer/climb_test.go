@@ -73,7 +73,7 @@ func (p *costlyPlanner) Try(g *grid.Grid, _ bool) (bool, []importer.Gap) {
 }
 
 // The search is limited by counted work, so its result is the same on any machine. If that runs out, or the grid is too large, it
-// gives up speed, reach and backups together, with a note. It tries eight sets of limits, takes the highest that has a plan, and
+// gives up speed, reach and backups together, with a note. Of eight sets of limits, it takes the highest that has a plan, and
 // wins back what backups and wires it can. Such a grid may give up more than it must.
 func TestASearchThatWouldTakeTooLongConcedesWhatItMustButNoLimitOfTheUsers(t *testing.T) {
 	planner := new(costlyPlanner)

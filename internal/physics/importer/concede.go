@@ -4,14 +4,15 @@ import (
 	"math"
 	"runtime"
 	"slices"
+	"sort"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/epochrelay/epochrelay/internal/physics/grid"
 )
 
-// concede is for a grid on which a search would take too long. It gives up speed, reach and backups together, in a few tries that
-// run side by side, and then wins back what backups it can.
+// concede is for a grid on which a search would take too long. It gives up speed, reach and backups together, in a few tries,
+// and then wins back what backups it can.
 func (f *fitter) concede(first []grid.Relay, usual grid.Limits) bool {
 	f.Relays, f.Limits = slices.Clone(first), usual
 	if f.mayAdd && f.headsOnly {
@@ -27,36 +28,33 @@ func (f *fitter) concede(first []grid.Relay, usual grid.Limits) bool {
 	return false
 }
 
-// promising lists the limits with a plan, if no shunt is switched. Where there is none, it adds relays for the nearest miss, and tries again.
-func (f *fitter) promising(choices []grid.Limits) (found []grid.Limits) {
+// promising lists limits from the highest that have a plan, if no shunt is switched. Where there is none, it adds relays for the nearest miss,
+// and tries again. Lower limits ask less, so it bisects.
+func (f *fitter) promising(choices []grid.Limits) []grid.Limits {
 	const rounds = 3
 	for range rounds {
 		if f.accepting {
 			f.Relays = f.withoutBackups(f.Relays)
 		}
-		planned, gaps := make([]bool, len(choices)), make([][]Gap, len(choices))
-		sideBySide(len(choices), func(i int) {
+		nearest, fewest := grid.None, []Gap(nil)
+		first := sort.Search(len(choices), func(i int) bool {
 			trial := f.fork()
 			trial.Limits, trial.Shunts = choices[i], f.Unswitched().Shunts
-			planned[i], gaps[i] = trial.tryRelays(f.Relays)
-		})
-		nearest := 0
-		for i := range choices {
-			if planned[i] {
-				found = append(found, choices[i])
-			} else if len(gaps[i]) < len(gaps[nearest]) {
-				nearest = i
+			planned, gaps := trial.tryRelays(f.Relays)
+			if !planned && (nearest == grid.None || len(gaps) < len(fewest)) {
+				nearest, fewest = i, gaps
 			}
-		}
-		if found != nil || !f.mayAdd {
-			break
+			return planned
+		})
+		if first < len(choices) || !f.mayAdd {
+			return choices[first:]
 		}
 		choices = choices[nearest:]
-		for _, gap := range f.judge(f.Relays, false, gaps[nearest]).gaps {
+		for _, gap := range f.judge(f.Relays, false, fewest).gaps {
 			f.addOnTheWay(gap)
 		}
 	}
-	return found
+	return nil
 }
 
 // addOnTheWay adds a relay before a gap, where the load has fallen by more than the gap is short.

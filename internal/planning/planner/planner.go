@@ -149,21 +149,49 @@ func restoring(g *grid.Grid, is func(transfer int) bool) *grid.Grid {
 
 // solve plans one part, from its settings in service unless a running plan has replaced those.
 func (options *Options) solve(part *grid.Part) outcome {
-	o := options.solveRoomy(part)
+	b := bounded{part: part, room: modes.Room(part.Grid)}
+	if options.Scheme == Fixed {
+		b.room = func(*grid.Relay) int { return 0 }
+	}
+	var err error
+	options.crew.Do(crew.First, func() {
+		b.ahead = modes.Begin(part, b.room, options.crew) // behind the study, which says whether they are needed
+		b.study, err = bounds.Study(part)
+	})
+	defer b.ahead.End()
+	if options.After != nil && !options.Afresh {
+		b.ahead.Keep(options.After.Plan, options.After.keepable(part))
+	}
+	o := outcome{err: err}
+	if err == nil {
+		o = options.solveRoomy(b)
+	}
+	if o.err != nil {
+		b.ahead.Abandon()
+	}
 	if o.err != nil || options.After != nil || options.Afresh {
 		return o
 	}
-	return options.fromService(part, o)
+	return options.fromService(b, o)
+}
+
+// bounded is a part with its networks solved, which every design of its settings shares.
+type bounded struct {
+	part  *grid.Part
+	study *study.Study
+	ahead *modes.Ahead
+	// room is how many of a relay's groups its modes need.
+	room func(*grid.Relay) int
 }
 
 // solveRoomy plans one part with headroom, but for any feeder whose fast trip is better without.
-func (options *Options) solveRoomy(part *grid.Part) outcome {
-	o := options.solveWith(part, nil)
+func (options *Options) solveRoomy(b bounded) outcome {
+	o := options.solveWith(b, nil)
 	if o.err != nil {
 		return o
 	}
 	if blunt := o.modes.Blunt(); len(blunt) > 0 {
-		if tight := options.solveWith(part, blunt); tight.offersAsMuch(&o) && len(tight.modes.Blunt()) < len(blunt) {
+		if tight := options.solveWith(b, blunt); tight.offersAsMuch(&o) && len(tight.modes.Blunt()) < len(blunt) {
 			return tight
 		}
 	}
@@ -177,34 +205,23 @@ func (o *outcome) offersAsMuch(other *outcome) bool {
 
 // solveWith leaves some feeders no headroom. Most ladders keep their margins in an island that forms by itself as they
 // are. Others are planned again for it, unless that costs a transfer or a mode.
-func (options *Options) solveWith(part *grid.Part, tight []int) outcome {
+func (options *Options) solveWith(b bounded, tight []int) outcome {
 	choices := optimiser.Options{
 		Roomy:      func(feeder int) bool { return !slices.Contains(tight, feeder) },
 		EveryGroup: options.EveryGroup, Independent: options.Scheme == Independent,
-		FixedOnly: options.Scheme == Fixed || options.Scheme == Modes, Others: modes.Room(part.Grid), FromService: options.keepers,
+		FixedOnly: options.Scheme == Fixed || options.Scheme == Modes, Others: b.room, FromService: options.keepers,
 	}
-	if options.Scheme == Fixed {
-		choices.Others = func(*grid.Relay) int { return 0 }
-	}
-	ahead := modes.Begin(part, choices.Others, options.crew)
-	defer ahead.End()
-	if options.After != nil && !options.Afresh {
-		ahead.Keep(options.After.Plan, options.After.keepable(part))
-	}
-	var s *study.Study
-	var err error
-	options.crew.Do(crew.First, func() { s, err = bounds.Study(part) })
-	ladders := func(s *study.Study) outcome { return admit(s, choices) }
-	if err == nil && options.After != nil {
-		ladders, err = options.After.solver(part, choices, options.Afresh)
-	}
-	if err != nil {
-		return outcome{err: err}
+	s, ladders := b.study, func(s *study.Study) outcome { return admit(s, choices) }
+	if options.After != nil {
+		var err error
+		if ladders, err = options.After.solver(b.part, choices, options.Afresh); err != nil {
+			return outcome{err: err}
+		}
 	}
 	solveFor := func(widened *study.Study) (o outcome) {
 		options.crew.Do(crew.First, func() { o = ladders(widened) })
 		if o.err = o.verdict(s); o.err == nil {
-			o.modes, o.err = ahead.Plan(o.proof.Study, o.proof.Ladders())
+			o.modes, o.err = b.ahead.Plan(o.proof.Study, o.proof.Ladders())
 		}
 		return o
 	}

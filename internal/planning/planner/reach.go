@@ -13,6 +13,7 @@ import (
 	"github.com/epochrelay/epochrelay/internal/planning/planner/bounds"
 	"github.com/epochrelay/epochrelay/internal/planning/planner/grading"
 	"github.com/epochrelay/epochrelay/internal/planning/planner/ideal"
+	"github.com/epochrelay/epochrelay/internal/planning/planner/modes"
 	"github.com/epochrelay/epochrelay/internal/planning/planner/optimiser"
 	"github.com/epochrelay/epochrelay/internal/planning/planner/proof"
 	"github.com/epochrelay/epochrelay/internal/planning/planner/study"
@@ -118,7 +119,11 @@ func Try(g *grid.Grid, hasty bool) (gaps []Gap, failures []proof.Failure, err er
 }
 
 // Trier counts the work of tries, from several goroutines at once.
-type Trier struct{ work atomic.Int64 }
+type Trier struct {
+	// Switching accepts no settings that leave a relay no time to change group, since its feeder could then have no mode.
+	Switching bool
+	work      atomic.Int64
+}
 
 // Work is that of all its tries.
 func (t *Trier) Work() fault.Work { return fault.Work(t.work.Load()) }
@@ -131,9 +136,22 @@ func (t *Trier) Try(g *grid.Grid, hasty bool) (gaps []Gap, failures []proof.Fail
 		gaps = append(gaps, gapsOf(s)...)
 	}
 	if err == nil && len(gaps) == 0 {
-		failures, err = failuresOf(studies, hasty)
+		failures, err = failuresOf(studies, t.choices(hasty))
 	}
 	return gaps, failures, err
+}
+
+func (t *Trier) choices(hasty bool) optimiser.Options {
+	choices := optimiser.Options{FixedOnly: true, Hasty: hasty}
+	if t.Switching {
+		choices.Others = func(relay *grid.Relay) int {
+			if modes.Movable(relay) {
+				return 1
+			}
+			return 0
+		}
+	}
+	return choices
 }
 
 func studiesOf(g *grid.Grid) (studies []*study.Study, err error) {
@@ -147,9 +165,9 @@ func studiesOf(g *grid.Grid) (studies []*study.Study, err error) {
 	return studies, nil
 }
 
-func failuresOf(studies []*study.Study, hasty bool) (failures []proof.Failure, err error) {
+func failuresOf(studies []*study.Study, choices optimiser.Options) (failures []proof.Failure, err error) {
 	for _, s := range studies {
-		o := attempt(s, optimiser.Options{FixedOnly: true, Hasty: hasty})
+		o := attempt(s, choices)
 		if o.proof == nil {
 			return nil, o.err
 		}

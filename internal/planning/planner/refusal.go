@@ -97,7 +97,7 @@ func attainable(stated grid.Limits, parts []*grid.Part, tries int) *grid.Limits 
 			excerpts[i].Limits = limits
 			studies, err := studiesOf(excerpts[i])
 			if err == nil {
-				failures[i], err = failuresOf(studies, true)
+				failures[i], err = failuresOf(studies, new(Trier).choices(true))
 			}
 			if err != nil {
 				failures[i] = make([]proof.Failure, 1)

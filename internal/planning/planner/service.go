@@ -4,7 +4,6 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/epochrelay/epochrelay/internal/physics/grid"
 	"github.com/epochrelay/epochrelay/internal/planning/planner/modes"
 	"github.com/epochrelay/epochrelay/internal/planning/planner/optimiser"
 	"github.com/epochrelay/epochrelay/internal/planning/planner/proof"
@@ -18,11 +17,11 @@ import (
 // give way if a backup cannot wait for them. Nothing is kept at the cost of a transfer, a mode or any speed of a fast trip, or with `--afresh` or `--after`.
 //
 //reference:planning Schemes and kept settings
-func (options *Options) fromService(part *grid.Part, fresh outcome) outcome {
+func (options *Options) fromService(b bounded, fresh outcome) outcome {
 	s, keeping := fresh.proof.Study, *options
 	keeping.keepers = keepersOf(s)
 	for len(keeping.keepers) > 0 {
-		kept := keeping.solveRoomy(part)
+		kept := keeping.solveRoomy(b)
 		if !kept.offersAsMuch(&fresh) {
 			break
 		}

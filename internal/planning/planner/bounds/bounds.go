@@ -31,6 +31,8 @@ type builder struct {
 	*study.Study
 	g      *grid.Grid
 	normal *grid.Tree
+	// network is that of any of the part's states, from which the solvers' are made.
+	network *fault.Network
 	// The strongest and the weakest source, each with no load and with the most.
 	strong, loaded, weak, weakLoaded *fault.Solver
 	// work is that of the solvers that have been dropped.
@@ -137,8 +139,8 @@ func newStudy(part *grid.Part) *study.Study {
 	}
 }
 
-func newBuilder(part *grid.Part) (*builder, error) {
-	b := &builder{g: part.Grid, balanced: balanced(part), Study: newStudy(part)}
+func newBuilder(part *grid.Part, network *fault.Network) (*builder, error) {
+	b := &builder{g: part.Grid, network: network, balanced: balanced(part), Study: newStudy(part)}
 	if err := b.grow(); err != nil {
 		return b, err
 	}
@@ -260,8 +262,8 @@ func balanced(part *grid.Part) bool {
 		!slices.ContainsFunc(part.Sites, func(i int) bool { return g.Sites[i].Leg != nil })
 }
 
-func (s *state) topology() (*topology, error) {
-	b, err := newBuilder(s.part)
+func (s *state) topology(network *fault.Network) (*topology, error) {
+	b, err := newBuilder(s.part, network)
 	if err != nil {
 		return nil, err
 	}

@@ -1,7 +1,9 @@
 package bounds
 
 import (
+	"errors"
 	"slices"
+	"sync/atomic"
 
 	"github.com/epochrelay/epochrelay/internal/physics/grid"
 	"github.com/epochrelay/epochrelay/internal/planning/planner/study"
@@ -61,6 +63,8 @@ type Scope struct {
 	Closely bool
 	// Cold does so over its cold starts too.
 	Cold bool
+	// Unwanted, if set, may become true, and the chain is then given up.
+	Unwanted *atomic.Bool
 }
 
 // NewChain solves one topology of a part.
@@ -72,11 +76,26 @@ func NewChain(part *grid.Part, scope Scope) (*Chain, error) {
 	if err != nil {
 		return nil, err
 	}
-	return overStates(states, scope.chain, widenChain)
+	chain, err := overStates(states, scope.chain, func(all, other *Chain) {
+		if !scope.isUnwanted() {
+			widenChain(all, other)
+		}
+	})
+	if scope.isUnwanted() {
+		return nil, errors.New("the chain was given up")
+	}
+	return chain, err
+}
+
+func (scope Scope) isUnwanted() bool {
+	return scope.Unwanted != nil && scope.Unwanted.Load()
 }
 
 func (scope Scope) chain(t *topology) *Chain {
 	c := &Chain{Study: t.Study, Transfer: scope.Transfer}
+	if scope.isUnwanted() {
+		return c
+	}
 	posts := make([]*Post, len(t.tree.Sections))
 	wanted := t.treesOf(scope.Feeders)
 	if scope.Closely {

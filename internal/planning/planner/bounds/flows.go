@@ -109,9 +109,14 @@ func (t *topology) conditions(strong bool, load float64, machines []int) fault.S
 
 // set puts the solvers in their states.
 func (t *topology) set(machines []int) {
-	t.running = machines
 	t.strong.Set(t.conditions(true, 0, machines))
 	t.loaded.Set(t.conditions(true, t.g.Limits.MaxLoad, machines))
+	t.setWeak(machines)
+}
+
+// setWeak is set for those that bound currents from below.
+func (t *topology) setWeak(machines []int) {
+	t.running = machines
 	t.weak.Set(t.conditions(false, 0, machines))
 	t.weakLoaded.Set(t.conditions(false, t.g.Limits.MaxLoad, machines))
 }

@@ -73,17 +73,8 @@ func (b *builder) without(lost *loss) *fault.Network {
 		part.Transformers = slices.DeleteFunc(part.Transformers, func(index int) bool { return index == b.banks[i].transformer })
 	}
 	part.Shunts = slices.DeleteFunc(slices.Clone(part.Shunts), func(index int) bool { return slices.Contains(lost.shunts, index) })
-	if len(lost.cables) > 0 {
-		g.Lines, g.Conductors = slices.Clone(g.Lines), slices.Concat(g.Conductors, g.Conductors)
-		for i := range b.g.Conductors {
-			g.Conductors[len(b.g.Conductors)+i].BMicroSPerKm = nil
-		}
-		for _, line := range lost.cables {
-			g.Lines[line].Conductor += len(b.g.Conductors)
-		}
-	}
 	if lost.standIn != (grid.Grounding{}) {
 		part.Groundings, g.Groundings = append(part.Groundings, len(g.Groundings)), append(slices.Clip(g.Groundings), lost.standIn)
 	}
-	return fault.NewNetwork(&part)
+	return b.network.Altered(&part, lost.cables)
 }

@@ -116,11 +116,13 @@ func (t *topology) queue(state batch, work func()) {
 // afterwards queues work that uses the results of every set.
 func (t *topology) afterwards(work func()) { t.finishing = append(t.finishing, work) }
 
-func (t *topology) runQueued() {
+func (t *topology) runQueued() { t.runQueuedWith(t.set) }
+
+func (t *topology) runQueuedWith(set func(machines []int)) {
 	for _, b := range t.batches {
 		t.lose(b.lost)
 		t.opened = b.opened
-		t.set(b.machines)
+		set(b.machines)
 		for _, work := range b.work {
 			work()
 		}

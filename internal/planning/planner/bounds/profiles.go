@@ -6,6 +6,7 @@ import (
 	"math/cmplx"
 	"slices"
 
+	"github.com/epochrelay/epochrelay/internal/physics/fault"
 	"github.com/epochrelay/epochrelay/internal/physics/grid"
 	"github.com/epochrelay/epochrelay/internal/physics/protection"
 	"github.com/epochrelay/epochrelay/internal/planning/planner/study"
@@ -229,7 +230,7 @@ func Hours(part *grid.Part) (hours []*grid.Part) {
 	if !hasProfiles(part) {
 		return nil
 	}
-	t, err := (&state{part: part, transfer: study.Normal}).topology()
+	t, err := (&state{part: part, transfer: study.Normal}).topology(fault.NewNetwork(part))
 	if err != nil {
 		return nil // its chain gives the error
 	}

@@ -12,7 +12,7 @@ type Sight struct {
 	By, Of *Post
 	// GroundOhm, if set, asks for ground faults alone, through that resistance.
 	GroundOhm float64
-	// Finely solves them with each branch open in turn, where otherwise the worst one's whole current is taken off.
+	// Finely solves them with each heavy branch open in turn, where otherwise the worst one's whole current is taken off.
 	Finely bool
 }
 
@@ -47,7 +47,7 @@ func Weakest(sights []Sight) map[Sight][]study.Weak {
 			t.queueSight(s.key())
 		}
 		if len(t.batches) > 0 {
-			t.runQueued()
+			t.runQueuedWith(t.setWeak)
 			t.dropSolvers()
 		}
 		for _, s := range asked[t] {

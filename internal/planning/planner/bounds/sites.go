@@ -117,8 +117,8 @@ func (t *topology) measureSites() {
 			continue
 		}
 		t.sagPU[i] = min(1, protection.Magnitude(loaded.SiteVoltage(site))/protection.Magnitude(volts))
-		if t.transfer != study.Normal || t.site(i).Rotating() {
-			continue // all count at nameplate
+		if t.transfer != study.Normal || t.site(i).Rotating() || t.site(i).Support {
+			continue // they count at their limits
 		}
 		for _, from := range t.inverters {
 			t.swingPU[i] += protection.Magnitude(t.strong.VoltageGain(site, t.Part.Sites[from])) * t.site(from).RatedA() * t.site(from).LimitPU
@@ -182,9 +182,7 @@ func (t *topology) push(i int, gain complex128, along cone) float64 {
 
 // gains gives what an amp from each inverter adds at a relay. It is valid until the next call.
 func (t *topology) gains(linear *fault.Linear, relay int, injectors []int) [][3]complex128 {
-	for _, i := range injectors {
-		t.spareGains[i] = linear.Gain(relay, t.Part.Sites[i])
-	}
+	linear.Gains(t.spareGains, relay, injectors)
 	return t.spareGains
 }
 

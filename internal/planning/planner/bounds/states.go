@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/epochrelay/epochrelay/internal/physics/fault"
 	"github.com/epochrelay/epochrelay/internal/physics/grid"
 	"github.com/epochrelay/epochrelay/internal/planning/planner/study"
 	"github.com/epochrelay/epochrelay/internal/planning/planner/wiring"
@@ -65,12 +66,13 @@ func (s *state) inForce() []int {
 // overStates solves each state, and widens the first result by each of the others.
 func overStates[T any](states []state, solve func(*topology) T, widen func(all, other T)) (all T, err error) {
 	results, errs := make([]T, len(states)), make([]error, len(states))
+	network := fault.NewNetwork(states[0].part)
 	var workers errgroup.Group
 	workers.SetLimit(runtime.GOMAXPROCS(0))
 	for i := range states {
 		workers.Go(func() error {
 			var t *topology
-			if t, errs[i] = states[i].topology(); errs[i] == nil {
+			if t, errs[i] = states[i].topology(network); errs[i] == nil {
 				results[i] = solve(t)
 			}
 			return nil

@@ -18,10 +18,13 @@ import (
 // of a bolted fault there, from the weakest source. It feeds the fault by at most that share, and below the backup it blinds that by as much.
 func (t *topology) steps(primary, backup int) (steps [2]grading.Step) {
 	kv, root := t.kv(backup), &t.sections[t.root(backup)]
-	way := t.wayTo(primary)
+	if len(root.inverters)+len(root.machines) == 0 {
+		return steps
+	}
+	junction := t.junctions(primary)
 	for _, i := range slices.Concat(root.inverters, root.machines) {
 		site, below := t.site(i), t.hasSite(backup, i)
-		bus := t.junction(site.Bus, primary, way)
+		bus := junction(site.Bus)
 		boltedA, amps := t.boltedA(bus, kv), limitA(site, kv)
 		// Export raises the voltage and offsets what is drawn through the backup, but for the angle by which it may turn.
 		against := 1.0
@@ -91,23 +94,28 @@ func then(a, b grading.Step) grading.Step {
 	return grading.Step{Up: both(a.Up, b.Up), Down: both(a.Down, b.Down)}
 }
 
-// wayTo lists the buses from a relay back to the source.
-func (t *topology) wayTo(section int) (buses []int) {
-	for bus, _ := t.g.Ends(t.tree.Sections[section].Relay); bus != grid.None; bus = t.wiring.Feed(bus).Parent {
-		buses = append(buses, bus)
+// junctions gives each of the part's buses the last that its way from the source can share with that of a fault beyond a primary.
+func (t *topology) junctions(primary int) func(bus int) int {
+	shared := slices.Repeat([]int{grid.None}, len(t.Part.Buses))
+	at := func(bus int) *int { return &shared[grid.Local(t.Part.Buses, bus)] }
+	first, _ := t.g.Ends(t.tree.Sections[primary].Relay)
+	for bus := first; bus != grid.None; bus = t.wiring.Feed(bus).Parent {
+		*at(bus), first = bus, bus
 	}
-	return buses
-}
-
-// junction is the last bus that a site's way from the source can share with that of a fault beyond a primary.
-func (t *topology) junction(bus, primary int, way []int) int {
-	beyond := t.below(t.tree.OfBus(bus), primary)
-	for ; bus != grid.None; bus = t.wiring.Feed(bus).Parent {
-		if beyond && !t.secondary[bus] || slices.Contains(way, bus) {
-			return bus
+	var find func(bus int) int
+	find = func(bus int) int {
+		switch {
+		case bus == grid.None:
+			return first
+		case *at(bus) != grid.None:
+		case !t.secondary[bus] && t.below(t.tree.OfBus(bus), primary):
+			*at(bus) = bus
+		default:
+			*at(bus) = find(t.wiring.Feed(bus).Parent)
 		}
+		return *at(bus)
 	}
-	return way[len(way)-1]
+	return find
 }
 
 // zeroOhm is the zero-sequence impedance behind a bus, from the weakest source. Where phases are missing, it is that of the whole loop.

@@ -43,6 +43,11 @@ func (t *topology) addSympathy(seen *sympathy, section int, p place, lasting boo
 	ohm, factor := t.impedance(p), wider*t.rise(sub)
 	blurred := t.lacksPhases(section) && t.blurredA(section) > 0
 	note := func(kind study.Kind, amps span, polarising complex128) {
+		// Every load lies between the two ends, so most residuals can be seen at once to add nothing.
+		mostA := max(protection.Magnitude(amps[0]), protection.Magnitude(amps[1]))
+		if kind == study.Ground && factor*(mostA+sub.foreign.strayA) < seen.onward[kind] {
+			return
+		}
 		some := amps.over(&t.g.Limits)
 		// Load can outweigh capacitors and turn a residual reverse. It is largest just before it does, which an open device can bring below the least load.
 		edge := some[0]

@@ -1,6 +1,7 @@
 package bounds
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
@@ -150,7 +151,15 @@ func (t *topology) least(section int, faults []fault.Fault) []study.Weak {
 	return t.leastWith(section, faults, false)
 }
 
-// leastWith is least, and may solve the faults with each branch open in turn.
+// heaviest parts the branches with the most residual current from the rest. Solving a network with each of hundreds open would take minutes.
+func heaviest(branches []branch) (few, rest []branch) {
+	const most = 24
+	amps := func(b branch) float64 { return max(protection.Magnitude(b.flow[0]), protection.Magnitude(b.flow[1])) }
+	sorted := slices.SortedStableFunc(slices.Values(branches), func(a, b branch) int { return cmp.Compare(amps(b), amps(a)) })
+	return sorted[:min(most, len(sorted))], sorted[min(most, len(sorted)):]
+}
+
+// leastWith is least, and may solve the faults with each of the heaviest branches open in turn.
 func (t *topology) leastWith(section int, faults []fault.Fault, finely bool) []study.Weak {
 	weakest := make([]study.Weak, len(faults))
 	for i, f := range faults {
@@ -158,9 +167,13 @@ func (t *topology) leastWith(section int, faults []fault.Fault, finely bool) []s
 	}
 	branches, solved := t.sections[section].branches, []branch(nil)
 	if finely {
-		branches, solved = nil, branches
+		solved, branches = heaviest(branches)
 	}
 	lower := func() {
+		branches := branches
+		if finely && len(t.opened) > 0 {
+			branches = nil // only one is open at a time
+		}
 		for w := range weakest {
 			if len(t.opened) > 0 && t.cutsOff(t.opened[0], faults[w]) || t.behindLost(faults[w].Bus(t.g)) {
 				continue
@@ -272,8 +285,9 @@ func Survey(part *grid.Part, shares []float64, visit func(u study.Unit, share in
 	if err != nil {
 		return err
 	}
+	network := fault.NewNetwork(part)
 	for i := range states {
-		t, err := states[i].topology()
+		t, err := states[i].topology(network)
 		if err != nil {
 			return err
 		}

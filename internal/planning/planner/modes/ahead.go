@@ -75,3 +75,10 @@ func (a *Ahead) End() {
 	a.ended.Store(true)
 	a.solving.Wait()
 }
+
+// Abandon cuts short what has been started, for a part that has no plan.
+func (a *Ahead) Abandon() {
+	if a.early != nil {
+		a.early.unwanted.Store(true)
+	}
+}

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/epochrelay/epochrelay/internal/physics/grid"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
@@ -18,6 +19,8 @@ var (
 
 // part is a part of the grid with its normal plan. Relays go by their places in Part.Relays.
 type part struct {
+	// unwanted is set once no mode will be planned.
+	unwanted *atomic.Bool
 	*study.Study
 	ladders []study.Ladder
 	normal  []*Group
@@ -43,6 +46,7 @@ func newPart(s *study.Study, ladders []study.Ladder) (*part, error) {
 	p := &part{
 		Study: s, ladders: ladders, parent: slices.Repeat([]int{onTie}, count), trunk: slices.Repeat([]bool{true}, count),
 		moves: make([]bool, count), homes: map[int]func() (*bounds.Chain, error){}, aways: map[int]map[bool]func() (*bounds.Chain, error){},
+		unwanted: new(atomic.Bool),
 	}
 	for _, ladder := range ladders {
 		p.normal = append(p.normal, &Group{Settings: *ladder.Default(), Number: len(ladder)})
@@ -111,6 +115,7 @@ func (p *part) mayRest(fastTrip bool) func(index int) bool {
 
 // chain refuses feeders whose relays pair with those of others.
 func (p *part) chain(scope bounds.Scope) (*bounds.Chain, error) {
+	scope.Unwanted = p.unwanted
 	chain, err := bounds.NewChain(p.Part, scope)
 	if err == nil && slices.ContainsFunc(chain.Posts, func(post *bounds.Post) bool { return !slices.Contains(scope.Feeders, chain.Relay(post.Unit).Feeder) }) {
 		err = errShared

@@ -210,24 +210,39 @@ func (d *demands) pickups(o *offer, critical []float64, curvesOnly bool) (pickup
 	return slices.Compact(pickups)
 }
 
-// lower sets one value of an element to the least in its range that is allowed, and says whether any is.
+// lower sets one value of an element to the least in its range that is allowed, and says whether any is. A higher value meets
+// whatever a lower one does, so an option is looked into only if it beats the best so far.
 func (d *demands) lower(e *protection.Element, value *float64, r grid.Range) bool {
-	low, high := r.Ceil(0), r.Floor(r.Max)
-	if *value = high; low > high || !d.allow(e, nil) {
-		return false
+	least, most, step := r.Ceil(0), r.Floor(r.Max), max(r.Step, 1e-6)
+	holdAt := func(needs []grading.Need, tried float64) bool {
+		*value = tried
+		return holdAll(needs, e)
 	}
-	for range 40 {
-		if *value = r.Floor((low + high) / 2); low >= high {
-			break
+	bisect := func(needs []grading.Need, low, high float64) float64 {
+		for low < high {
+			if middle := max(low, r.Floor((low+high)/2)); holdAt(needs, middle) {
+				high = middle
+			} else {
+				low = r.Ceil(middle + step)
+			}
 		}
-		if d.allow(e, nil) {
-			high = *value
-		} else {
-			low = r.Ceil(*value + max(r.Step, 1e-6))
-		}
+		return high
 	}
-	*value = high
-	return true
+	for _, options := range append([][]option{{{needs: d.always}}}, d.primaries...) {
+		best := math.Inf(1)
+		for i := 0; i < len(options) && best > least; i++ {
+			switch needs, better := options[i].needs, min(most, r.Floor(best-step)); {
+			case better < least || !holdAt(needs, better):
+			case holdAt(needs, least):
+				best = least
+			default:
+				best = bisect(needs, least, better)
+			}
+		}
+		least = best
+	}
+	*value = min(least, most)
+	return least <= most
 }
 
 // part is one of the things that make an element operate.
@@ -258,7 +273,9 @@ func (s *search) candidate(u study.Unit, kind study.Kind, d *demands, e protecti
 	if first == stagePart {
 		addStage(firstStageA)
 	}
-	if o.backstop && !d.lower(&e, &e.BackstopS, delayS) {
+	backstopS := delayS
+	backstopS.Min = delayS.Ceil(study.LeastDelayS / 10) // 0 would be none
+	if o.backstop && !d.lower(&e, &e.BackstopS, backstopS) {
 		e.BackstopS = 0
 	}
 	if first == backstopPart && firstStageA > 0 {
