@@ -10,7 +10,7 @@ import (
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
 
-// The unit gives `serve` a `GOMAXPROCS` of 1 for each 16 zones that the machine has agents or relays of, up to 32. It runs that many
+// The unit gives `serve` a `GOMAXPROCS` of 1 for each 16 agents or 640 relays that the machine has, up to 32. It runs that many
 // event loops, or as many as it has cores. They share its port and its log. A reload does not change their number.
 func TestAMachineGetsProcessorsByItsZones(t *testing.T) {
 	unit := func(count int, id func(zone, index int) node.ID) string {
@@ -25,7 +25,8 @@ func TestAMachineGetsProcessorsByItsZones(t *testing.T) {
 	}
 	require.Contains(t, unit(31, node.Agent), "GOMAXPROCS=1\n")
 	require.Contains(t, unit(32, node.Agent), "GOMAXPROCS=2\n")
-	require.Contains(t, unit(600, node.Relay), "GOMAXPROCS=32\n")
+	require.Contains(t, unit(600, node.Agent), "GOMAXPROCS=32\n")
+	require.Contains(t, unit(2500, node.Relay), "GOMAXPROCS=3\n")
 }
 
 // A unit's only capability is `CAP_NET_BIND_SERVICE`, so an API may listen on port 443, and nodes on any UDP port.

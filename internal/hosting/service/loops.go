@@ -14,18 +14,18 @@ const (
 	// zonesPerLoop weighs the time that an order for all of a loop's zones takes against the wake-ups that they share.
 	// See journal/several-loops.md.
 	zonesPerLoop = 16
-	mostLoops    = 32
+	// relaysPerLoop are those of as many large feeders. A relay's node has no work for its zone as a whole.
+	relaysPerLoop = 40 * zonesPerLoop
+	mostLoops     = 32
 )
 
 // LoopsFor is how many loops a machine's nodes have work for, if it has the cores.
 func LoopsFor(nodes []node.ID) int {
-	zones := map[int]bool{}
+	count := map[node.Role]int{}
 	for _, id := range nodes {
-		if id.Role() == node.RoleAgent || id.Role() == node.RoleRelay {
-			zones[id.Zone()] = true
-		}
+		count[id.Role()]++
 	}
-	return min(max(1, len(zones)/zonesPerLoop), mostLoops)
+	return min(max(1, count[node.RoleAgent]/zonesPerLoop, count[node.RoleRelay]/relaysPerLoop), mostLoops)
 }
 
 // TakeCores returns how many loops the process should give some nodes. GOMAXPROCS and its cores both limit that.
