@@ -9,7 +9,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
+	"github.com/epochrelay/epochrelay/internal/protocol/agent"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
+	"github.com/epochrelay/epochrelay/internal/protocol/wire"
 )
 
 // awayFromHome returns a zone whose first choice has died, been replaced by its second, and started again.
@@ -38,6 +40,21 @@ func TestLeadersFollowTheSuccessionAndGoHomeUnnoticed(t *testing.T) {
 		w.run(100 * tick)
 		require.Equal(t, []plan.Group{2, 2, 2}, w.groups())
 	}
+}
+
+// An API asks the followers of a large utility seldom.
+func TestALeaderGoesHomeToAnAgentThatTheAPIOnlyAnswers(t *testing.T) {
+	w, home := awayFromHome(t, node.Succession{1, 0, 2})
+	api := w.desk(0)
+	for _, id := range w.agents() {
+		w.members[id].machine.(*agent.Agent).AddWitness(node.Operator(0))
+		api.Send(w.now, id, nil)
+	}
+	for range 12 {
+		api.Send(w.now, w.leader, &wire.Ask{})
+		w.run(time.Second)
+	}
+	require.Equal(t, home, w.leader)
 }
 
 func TestNoLeaderGoesHomeToAnAgentThatMissesTheField(t *testing.T) {

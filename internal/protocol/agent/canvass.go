@@ -104,7 +104,7 @@ func (a *Agent) hearFellow(now node.Time, m *link.Message, body *wire.Canvass) {
 	case body.Done || !a.replica.Recovered() || a.replica.DiskFailing():
 	case !same && m.Newest:
 		c.start(now, helping, body, fieldNodes(a.zone, a.cfg.Standbys))
-		c.asker, c.Operators = m.From, a.operatorsSince(now-operatedWithin)
+		c.asker = m.From
 	case same && c.Done:
 		a.link.Send(now, m.From, &c.Canvass)
 	}
@@ -181,7 +181,7 @@ func (a *Agent) helpCanvass(now node.Time) {
 	c := &a.canvass
 	if c.tally.complete() {
 		c.stage, c.Done, c.Answers = over, true, c.tally.total
-		c.Operators = min(c.Operators, a.operatorsSince(c.started-1))
+		c.Operators = a.operatorsSince(c.started - 1) // an API asks a large utility's followers seldom by itself
 		a.link.Send(now, c.asker, &c.Canvass)
 	}
 }

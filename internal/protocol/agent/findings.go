@@ -67,9 +67,6 @@ func (a *Agent) goHome(now node.Time) bool {
 		return false
 	}
 	switch found := a.member.Finding(questionOf(a, home)); {
-	case found == beat.Stay:
-		a.homing.try(now)
-		return false
 	case found == beat.MakeWay && a.member.MayHandOver():
 		a.callCanvass(now, home, nil)
 		c.stage, c.Heir, c.Fit, c.tally = naming, home, []node.ID{home}, newTally(nil, c.Trip)
