@@ -112,9 +112,12 @@ func (z *Zone) Reclosers(mode int) (relays []int) {
 
 // LimitsReclosing reports whether an order is for fire, or for another mode in which some device stops reclosing.
 func (z *Zone) LimitsReclosing(order string) bool {
+	if ForFire(order) {
+		return true
+	}
 	mode, has := z.Takes(order)
-	if ForFire(order) || !has {
-		return ForFire(order)
+	if !has {
+		return false
 	}
 	still := z.Reclosers(mode)
 	return slices.ContainsFunc(z.Reclosers(0), func(r int) bool { return !slices.Contains(still, r) })
