@@ -19,9 +19,12 @@ const (
 )
 
 // LoopOf says which of so many loops a node belongs to. All the agents and relays of a zone have the same.
-func LoopOf(id node.ID, loops int) int {
+func LoopOf(id node.ID, loops int) int { return int(SpotOf(id) * uint32(loops) >> 16) }
+
+// SpotOf is how far round the loops a node lies, in 16 bits. Each loop has an equal stretch.
+func SpotOf(id node.ID) uint32 {
 	block := uint32(id) >> blockShift & blockMask
-	return int(block * golden >> 16 * uint32(loops) >> 16)
+	return block * golden >> 16
 }
 
 // steer has the kernel work LoopOf out for the first label of each packet, and choose that loop's socket. loops has the loop

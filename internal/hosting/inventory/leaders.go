@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/epochrelay/epochrelay/internal/hosting/host"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
 
@@ -23,7 +24,10 @@ func (p Placement) Successions(stations Stations, kept map[int]node.Succession) 
 			}
 		}
 	}
-	slices.SortStableFunc(groups, func(a, b *group) int { return cmp.Compare(len(b.kept), len(a.kept)) }) // the new ones last
+	// The new ones come last. Taking turns in the order of their loops gives each loop of a machine its share too, however many it has.
+	slices.SortStableFunc(groups, func(a, b *group) int {
+		return cmp.Or(cmp.Compare(len(b.kept), len(a.kept)), cmp.Compare(a.spot(), b.spot()))
+	})
 	for _, g := range groups {
 		var order node.Succession
 		for len(order) < len(g.machines) {
@@ -44,6 +48,8 @@ type group struct {
 	// kept is the succession that one of them has already.
 	kept node.Succession
 }
+
+func (g *group) spot() uint32 { return host.SpotOf(node.Agent(g.zones[0], 0)) }
 
 func (p Placement) groupZones(stations Stations) (groups []*group) {
 	byZone, found := map[int][]int{}, map[string]*group{}

@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/epochrelay/epochrelay/internal/hosting/host"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
 
@@ -32,6 +33,25 @@ func TestLeadersAreSpreadEvenlyAndSoAreADeadServers(t *testing.T) {
 		}
 		for pair, count := range inherited {
 			require.LessOrEqual(t, count, led[pair[0]]/2+substation, "%v: %v", c, pair)
+		}
+	}
+}
+
+func TestEachLoopOfAServerLeadsItsShare(t *testing.T) {
+	inv, err := parse(t, "version = 1; processes = 'machine'; "+machines(5))
+	require.NoError(t, err)
+	nodes := utility(300)
+	placement, err := inv.Place(nodes)
+	require.NoError(t, err)
+	successions := placement.Successions(StationsOf(nodes), nil)
+	for _, loops := range []int{3, 8, 12} {
+		led := map[[2]int]int{}
+		for zone, order := range successions {
+			leader := node.Agent(zone, order[0])
+			led[[2]int{placement[leader].Machine, host.LoopOf(leader, loops)}]++
+		}
+		for loop, count := range led {
+			require.InDelta(t, 1200/5/loops, count, 6, "%v of %d", loop, loops)
 		}
 	}
 }
