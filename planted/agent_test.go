@@ -6,7 +6,7 @@ var (
 	trustLapsing        = change{"zone", "s.promised >= now+si.leases.horizon", "s.promised >= now"}
 	renewUnconfirmed    = change{"zone", "confirmed := t.replica.Confirmed()", "confirmed := node.Never"}
 	moveWithoutStamp    = change{"zone", " || !relay.Usable.Set && relay.report.Epoch == 0", ""}
-	permitWithoutStamp  = change{"zone", " || !s.Usable.Set {\n\t\t\tcontinue", " {\n\t\t\tcontinue"}
+	permitWithoutStamp  = change{"zone", " || !s.Usable.Set {\n\t\treturn", " {\n\t\treturn"}
 	leaseWithoutPass    = change{"zone", "logged := relay.pass != 0 && relay.pass == le.desk.pass(r)", "logged := true"}
 	resumeAsClosed      = change{"zone", "if m.Phase == node.Closed {", "if true {"}
 	changeUnderLeases   = change{"zone", "return ended && (!h.stands()", "return (!h.stands()"}

@@ -130,3 +130,53 @@ func TestAnOrderAHoldAndASwitchWaitForNoTick(t *testing.T) {
 		require.InDelta(t, takes(0), takes(1), float64(10*tick), outcome)
 	}
 }
+
+// inLull returns a busy zone whose relays are all on their defaults, just after the start of a tick.
+func inLull(t *testing.T, load float64) *world {
+	t.Helper()
+	w := worldOf(chain(3))
+	w.setOutput(900)
+	w.run(3 * time.Second)
+	w.load = load
+	for output := range 12 {
+		w.saveOutput(t, 910+output)
+	}
+	require.Equal(t, []plan.Group{3, 3, 3}, w.groups())
+	return w
+}
+
+func TestAFallThatMovesARelayEndsALull(t *testing.T) {
+	move := func(load float64) time.Duration {
+		w := inLull(t, load)
+		w.setOutput(0)
+		return w.until(t, func() bool { return w.groups()[2] < 3 })
+	}
+	require.InDelta(t, move(0), move(1), float64(deviceTime))
+}
+
+func TestASiteIsAnsweredInALull(t *testing.T) {
+	w := inLull(t, 1)
+	w.tape = nil
+	require.InDelta(t, 160*tick, w.saveOutput(t, 950), float64(10*tick))
+	require.Len(t, w.sentBySite(), 1, "it was told that its change had been heard")
+}
+
+func TestAHoldEndsALull(t *testing.T) {
+	logged := func(load float64) time.Duration {
+		w := inLull(t, load)
+		before := w.latest.Epoch
+		w.order(t, "hold")
+		return w.until(t, func() bool { return w.latest.Epoch > before })
+	}
+	require.InDelta(t, logged(0), logged(1), float64(2*tick))
+}
+
+func TestAPersonAtARelayEndsALull(t *testing.T) {
+	logged := func(load float64) time.Duration {
+		w := inLull(t, load)
+		before := w.latest.Epoch
+		w.play(t, "panel-1 r0.2")
+		return w.until(t, func() bool { return w.latest.Epoch > before })
+	}
+	require.InDelta(t, logged(0), logged(1), float64(2*tick))
+}

@@ -24,6 +24,8 @@ type lane struct {
 	phase time.Duration
 	// tick is 0 while the process is calm and nothing queues.
 	tick time.Duration
+	// busy says that the process's load asks for a tick, and not only a queue.
+	busy bool
 }
 
 func newLane(substation int) lane {
@@ -36,7 +38,7 @@ func (l *lane) fit(load float64, queued, trip time.Duration) {
 	if load >= calmLoad {
 		loaded = min(leastGap<<int((load-calmLoad)/loadStep), longestHold-2*trip)
 	}
-	l.tick = 0
+	l.tick, l.busy = 0, loaded >= leastGap
 	if wanted := min(max(loaded, queued), longestTick); wanted >= leastGap {
 		l.tick = leastGap << (bits.Len64(uint64(wanted/leastGap)) - 1)
 	}

@@ -32,8 +32,10 @@ func (c *crews) meet() {
 
 // RestoresReclosing reports whether the way from one mode to another does, if only for a while. The way to a mode for fire is left to crossing.go.
 func RestoresReclosing(zone *plan.Zone, from, to int) bool {
-	limits := zone.LimitsReclosing(zone.OrderOf(from)) && len(zone.Modes[from-1].Moves) > 0
-	return limits && to != from && !plan.ForFire(zone.ModeName(to))
+	if from == 0 || to == from || plan.ForFire(zone.ModeName(to)) {
+		return false
+	}
+	return zone.LimitsReclosing(zone.OrderOf(from)) && len(zone.Modes[from-1].Moves) > 0
 }
 
 // guard reports whether the zone's holds keep it from leaving the mode of an order.
