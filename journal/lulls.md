@@ -1,0 +1,47 @@
+# A busy leader's steps, its loop's share, and the collector
+
+## Problem
+
+At target A the agents took half of the servers' cores between bursts, with a flat profile. Counting showed why. In `sim`, at that rate of changes and a tick of 160 ms, one zone has this in each second:
+
+| Epochs | Sites' reports, and the answers | Polls of relays | Notices | The leader's steps |
+|---|---|---|---|---|
+| 5.7 | 37, 46 | 14 | 227 | 75 |
+
+Each step looked at 40 relays and 45 sites. A server has 720 agents, so none of that was in the processor's cache. A profile at full size also showed a collection every 3 s, which took two of a server's eight cores for 200 ms.
+
+## What each change gains
+
+The slice is `run --serve --servers 3` on 120 mixed feeders with `GOMAXPROCS=1`. A loop then leads 40 zones, where target A's lead 30.
+
+| Change | Measured by itself |
+|---|---|
+| **A lull.** On a busy loop, a zone with no lease and no move takes one whole step in each tick. In between it answers only the sites that it has heard | 7.4 whole steps a second, in place of 75. On the slice with 1,000 changes a second, on quiet cores, agents took 2.15, 2.06 and 2.27 cores in place of 2.43, 2.34 and 2.45. A feeder's p99 did not change: 121, 91 and 118, against 124, 111 and 99 |
+| `RestoresReclosing` no longer lists a zone's reclosers twice in each step, to learn that `normal` limits nothing | 1.6% of the agents' time in the profile. It is inside the figures above |
+| **Successions take turns in the order of their loops** | In the test bed's layout of target A a loop led 12 to 48 zones, and now leads 20 to 40. `deploy`'s layout of five like servers was even at 8 loops already, and had 8 to 28 at 12 loops. Not timed alone |
+| **`serve` lets its heap grow fivefold** between collections, as the rival's etcd does | One collection in a run of 12 s on each server, in place of four. A server takes 1,303 MiB in place of 709. The hosts were too noisy in that sitting to show what it does to the p99 |
+
+A lull is only a slow leader, so it has no rule in the models. Its alarms are put off to the end of the tick, and whatever it has not looked at waits no longer than that.
+The search draws no load, so I set 0.4 for every agent: 300 seeds from 971000000 passed.
+
+**The slow lane spends the gain.** Its tick follows the load. At 500 changes a second on a busy host an epoch fell from 1.10 ms to 0.91, the tick shortened, and the cores stayed the same. A typical save took 53 ms in place of 74.
+
+## What was not built
+
+These shares are of the agents' time on the slice, with lulls.
+
+| Idea | It would save | Why not |
+|---|---|---|
+| One notice for a process, with the certificate in place of 80 vouchers | About 10%, and some of the field's time and the traffic | It changes what a relay's node believes, and so needs a model. It is the best next step |
+| The second follower neither signs nor vouches for an epoch that moves nothing | 5% | The leader must then ask again whenever the first is slow, and Raft never does |
+| A tick of 320 ms | A third | The p99 of a relay's epoch would be near 400 ms, and P4 allows 500 |
+| One report from a site for all its zones | Under 10% | Those for one process already share a packet |
+| One log for a substation | Up to three quarters | It is another protocol. Nothing smaller can reach 1 ms for a change: signing, checking and notices are a fifth of the time, and the goal is a quarter |
+| An order overtakes an epoch in flight | About 25 ms, for the fifth of feeders that meet one | Recovery and compaction rest on there being one at a time |
+
+## A site's permit
+
+Its p99 of 41 ms is not work. `sim`, where work is free, takes 38 on twelve feeders with every group and the scheme `leases`. A rise waits for each wave of its relays, which takes 10 ms by way of the leader, and a lease may not be armed.
+With the default scheme, which has one wave, it takes 25.
+
+Tests: `TestAFallThatMovesARelayEndsALull`, `TestAHoldEndsALull`, `TestAPersonAtARelayEndsALull`, `TestASiteIsAnsweredInALull` and `TestEachLoopOfAServerLeadsItsShare`.
