@@ -27,10 +27,13 @@ They were signed out when their token expired after Dex was stopped. The API's l
 
 That commit of Dex hangs on every renewal: it reads its storage inside a transaction of its own, as its stacks showed. Our copy skipped that read. No other provider was tried.
 
+An independent trial with the same provider found rights, names, expiry, streams and new keys right, and three lesser faults, now mended. Addresses with `'` or `+` were refused.
+A reload forgot the keys, which locked people out while the provider was down. A supervisor of one feeder was told that another, where they operate, was not theirs.
+
 ## Limits
 
 - `ctl` does not sign in by itself, and the link to another API's console asks for a new sign-in.
-- A name with an apostrophe or a plus is refused. Choose another `name_claim` there.
+- A name of over 50 characters is refused. Choose another `name_claim` there.
 - A provider that leaves the groups out of a token, as some do past a few hundred, gets that person refused.
 
 Tests: `TestEachOfAProvidersGroupsGivesItsRoleOnlyInItsOwnZones`, `TestAProvidersTokenIsRefusedWithItsCause`, `TestTokensWorkWhileTheProviderHangs` and `TestTheConsoleSignsInThroughTheProviderAndStaysSignedIn`.

@@ -125,6 +125,8 @@ type bearer struct {
 	// user is nil for a shared token, whose bearer must not pass for any of the others.
 	user   *users.User
 	others users.List
+	// supervising says that the request needs a supervisor, so user has only the zones in which they are one.
+	supervising bool
 	// refusal may say why a token gives no access.
 	refusal error
 }

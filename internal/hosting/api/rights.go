@@ -78,7 +78,7 @@ func (s *Server) authorise(rt route, c *call) error {
 		return reply.Refuse(forbidden, "nothing was done, since only a supervisor may %s, and %s is not one", r.reserved, c.user.Name)
 	}
 	if r.reserved != "" {
-		c.user = c.user.AsSupervisor()
+		c.user, c.supervising = c.user.AsSupervisor(), true
 	}
 	return c.mayActIn(r.feeders)
 }
@@ -150,7 +150,11 @@ func (b bearer) mayActIn(feeders []string) error {
 	if len(outside) == 0 {
 		return nil
 	}
-	return reply.Refuse(forbidden, "nothing was done, since that reaches outside the zones of %s, to %s", b.user.Name, strings.Join(outside, ", "))
+	where := strings.Join(outside, ", ")
+	if b.supervising {
+		where += "; it needs them as a supervisor there"
+	}
+	return reply.Refuse(forbidden, "nothing was done, since that reaches outside the zones of %s, to %s", b.user.Name, where)
 }
 
 // credit gives an event with a person's name to those of their orders for which a zone's log keeps none.

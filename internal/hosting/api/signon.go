@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"strings"
@@ -42,6 +43,9 @@ func providerOf(c *nodeconfig.Config) (*signon.Provider, error) {
 // signedOn is the bearer of a provider's token.
 func (c *credentials) signedOn(ctx context.Context, token string) bearer {
 	user, _, err := c.provider.Identify(ctx, token)
+	if errors.Is(err, signon.ErrDown) {
+		return bearer{refusal: reply.Refuse(notReady, "%v", err)}
+	}
 	if err != nil {
 		return bearer{refusal: reply.Refuse(unauthenticated, "the provider's token is refused: %v", err)}
 	}

@@ -24,6 +24,9 @@ import (
 // patience is shorter than the console's, so that a provider's silence is not taken for the API's.
 const patience = 3 * time.Second
 
+// ErrDown says nothing about a token, which another API may take.
+var ErrDown = errors.New("the provider cannot be asked")
+
 // Provider is one that is first called when somebody needs it, so an API starts and runs without it.
 type Provider struct {
 	settings *users.SignOn
@@ -43,6 +46,17 @@ type description struct {
 func New(settings *users.SignOn, secret string, dial func(ctx context.Context, network, address string) (net.Conn, error)) *Provider {
 	transport := &http.Transport{Proxy: http.ProxyFromEnvironment, DialContext: dial, DisableKeepAlives: true}
 	return &Provider{settings: settings, secret: secret, client: &http.Client{Transport: onlySecure{transport}, Timeout: patience}}
+}
+
+// Follow takes over the keys of the provider before a reload, if it is the same one, since they cannot be fetched while it is down.
+// Either may be nil.
+func (p *Provider) Follow(old *Provider) {
+	if p == nil || old == nil {
+		return
+	}
+	if p.settings.Issuer == old.settings.Issuer && p.settings.ClientID == old.settings.ClientID && p.secret == old.secret {
+		p.known.Store(old.known.Load())
+	}
 }
 
 // onlySecure keeps a provider's description, or a redirect, from sending us for keys in the clear.
@@ -66,7 +80,7 @@ func (p *Provider) describe() (*description, error) {
 func (p *Provider) discover() error {
 	found, err := oidc.NewProvider(oidc.ClientContext(context.Background(), p.client), p.settings.Issuer)
 	if err != nil {
-		return fmt.Errorf("the provider cannot be asked: %w", err)
+		return fmt.Errorf("%w: %w", ErrDown, err)
 	}
 	var offered struct {
 		Scopes []string `json:"scopes_supported"`

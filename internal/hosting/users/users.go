@@ -66,15 +66,15 @@ type User struct {
 
 // Names are plain, so that no two look alike.
 //
-// A person's name has up to 50 ASCII letters, digits and `. _ @ -`. Two names cannot differ only in case.
+// A person's name has up to 50 ASCII letters, digits and `. _ @ ' + -`. Two names cannot differ only in case.
 //
 //reference:security Tokens
-var plainName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._@-]{0,49}$`)
+var plainName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._@'+-]{0,49}$`)
 
 // Check refuses one that cannot be listed.
 func (u *User) Check() error {
 	if !plainName.MatchString(u.Name) {
-		return fmt.Errorf("%q cannot be a name, which is 1 to 50 of a-z, A-Z, 0-9 and . _ @ -, and starts with a letter or a digit", u.Name)
+		return fmt.Errorf("%q cannot be a name, which is 1 to 50 of a-z, A-Z, 0-9 and . _ @ ' + -, and starts with a letter or a digit", u.Name)
 	}
 	return checkRights(u.Name, u.Role, u.Zones)
 }

@@ -123,12 +123,12 @@ func TestEachOfAProvidersGroupsGivesItsRoleOnlyInItsOwnZones(t *testing.T) {
 		for _, zone := range []string{"F2", "F3"} {
 			c.Must("PUT", "/v1/zones/"+zone+"/hold?id=crew&by=Bo", "")
 		}
-		ada.Forbids("DELETE", "/v1/zones/F2/hold?id=crew&anyones=true", "")
+		require.Contains(t, ada.Forbids("DELETE", "/v1/zones/F2/hold?id=crew&anyones=true", ""), "as a supervisor")
 		ada.Must("DELETE", "/v1/zones/F3/hold?id=crew&anyones=true", "")
 		c.Must("PUT", "/v1/orders/fire?by=Bo&wait=30s", `{"mode":"fast-trip","zones":["F2","F3"]}`)
 		ada.Forbids("DELETE", "/v1/orders/fire?anyones=true", "")
 
-		reader := bearing(c, p.token(claims{"groups": "audit"}))
+		reader := bearing(c, p.token(claims{"groups": "audit", "email": "o'neil+audit@example.com"}))
 		reader.Must("GET", "/v1/zones/F4", "")
 		reader.Forbids("PUT", "/v1/zones/F2/hold?id=more", "")
 	})
@@ -160,13 +160,14 @@ func TestTokensWorkWhileTheProviderHangs(t *testing.T) {
 		ada := bearing(c, p.token(nil))
 		ada.Must("PUT", "/v1/zones/F2/hold?id=first", "")
 		p.hung.Store(true)
+		c.ReloadEveryAPI()
 		ada.Must("PUT", "/v1/zones/F2/hold?id=second", "")
 
 		c.Restart(rig.Operator)
 		local := c.Hire("ada@example.com", users.Operator, "F2")
 		local.Must("DELETE", "/v1/zones/F2/hold?id=first", "")
 		ada = bearing(c, p.token(nil))
-		require.Contains(t, ada.TurnedDown("GET", "/v1/zones/F2", "").Message, "the provider cannot be asked")
+		require.EqualValues(t, "not_ready", ada.TurnedDown("GET", "/v1/zones/F2", "").Code)
 		require.NotEmpty(t, rig.Decoded[api.SignOnOffer](c, "GET", "/v1/sign-on", "").Trouble)
 
 		p.hung.Store(false)
