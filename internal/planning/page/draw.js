@@ -55,10 +55,11 @@ function refill(element, ...children) {
 const show = (id, ...children) => refill(slot(id), ...children);
 
 /**
- * Unpacks what Page.Data stored.
+ * Unpacks what Page.Data stored, once the browser has read that far.
  * @param {string} id
  */
-function load(id) {
+async function load(id) {
+  while (document.readyState === 'loading' && !document.getElementById(id)?.nextElementSibling) await new Promise(resume => setTimeout(resume, 10));
   const bytes = Uint8Array.from(atob(slot(id).textContent), c => c.charCodeAt(0));
   return new Response(new Blob([bytes]).stream().pipeThrough(new DecompressionStream('gzip'))).json();
 }

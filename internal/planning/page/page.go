@@ -28,6 +28,8 @@ var (
 	onelineJS string
 	//go:embed timeline.js
 	timelineJS string
+	//go:embed tables.js
+	tablesJS string
 )
 
 // Script defines the drawing functions, for any page that has data to draw.
@@ -37,6 +39,9 @@ func Script() string { return drawJS + plotJS + onelineJS + timelineJS }
 type Page struct {
 	title string
 	body  strings.Builder
+	// data follows the script, so that a page is drawn as soon as what it needs has been read. The long tables' rows come last.
+	data       strings.Builder
+	longTables [][][]string
 }
 
 // New starts a page.
@@ -61,10 +66,18 @@ func (p *Page) Verdict(good bool, text string) {
 	fmt.Fprintf(&p.body, "<p class=\"verdict %t\">%s</p>\n", good, html.EscapeString(text))
 }
 
-// Table adds a table whose first row holds the headings, unless that is its only row.
+// mostRows are laid out as a page opens. A browser takes a second for every ten thousand.
+const mostRows = 500
+
+// Table adds a table whose first row holds the headings, unless that is its only row. A long one shows its first rows, and has a search for the rest.
 func (p *Page) Table(rows [][]string) {
 	if len(rows) < 2 {
 		return
+	}
+	if count := len(rows) - 1; count > mostRows {
+		fmt.Fprintf(&p.body, `<div class="long" data-rows="rows%d"><p class="note">These are the first %d of %d rows.</p>`, len(p.longTables), mostRows, count)
+		p.longTables, rows = append(p.longTables, rows), rows[:1+mostRows]
+		defer p.body.WriteString("</div>\n")
 	}
 	p.body.WriteString(`<div class="scroll"><table><thead>`)
 	p.row("th", rows[0])
@@ -101,23 +114,31 @@ func Pack(value any) (Packed, error) {
 
 // Data adds a value that the script gets with load(id).
 func (p *Page) Data(id string, value Packed) {
-	fmt.Fprintf(&p.body, "<script type=\"text/plain\" id=\"%s\">%s</script>\n", html.EscapeString(id), base64.StdEncoding.EncodeToString(value))
+	fmt.Fprintf(&p.data, "<script type=\"text/plain\" id=\"%s\">%s</script>\n", html.EscapeString(id), base64.StdEncoding.EncodeToString(value))
 }
 
 // Save writes the page, with a script that runs after the drawing functions are defined.
 // The page may run nothing else, and fetch nothing.
 func (p *Page) Save(path, script string) error {
-	document, _ := assemble(p.title, "", p.body.String(), script, "'none'")
+	for i, rows := range p.longTables {
+		packed, err := Pack(rows)
+		if err != nil {
+			return err
+		}
+		p.Data(fmt.Sprint("rows", i), packed)
+	}
+	p.longTables = nil
+	document, _ := assemble(p.title, "", p.body.String(), tablesJS+script, p.data.String(), "'none'")
 	return files.Replace(path, document, files.Public)
 }
 
 // Live returns an empty page whose script may fetch from the page's own origin, and its content
 // security policy.
 func Live(title, moreStyle, script string) (document []byte, policy string) {
-	return assemble(title, moreStyle, "", script, "'self'")
+	return assemble(title, moreStyle, "", script, "", "'self'")
 }
 
-func assemble(title, moreStyle, body, script, connect string) (document []byte, policy string) {
+func assemble(title, moreStyle, body, script, data, connect string) (document []byte, policy string) {
 	script = Script() + script
 	digest := sha256.Sum256([]byte(script))
 	policy = fmt.Sprintf("default-src 'none'; style-src 'unsafe-inline'; img-src data:; form-action 'none'; connect-src %s; script-src 'sha256-%s'",
@@ -133,6 +154,6 @@ func assemble(title, moreStyle, body, script, connect string) (document []byte, 
 <body>
 <noscript>The diagrams on this page need JavaScript.</noscript>
 %s<script>%s</script>
-</html>
-`, policy, html.EscapeString(title), style+moreStyle, body, script), policy
+%s</html>
+`, policy, html.EscapeString(title), style+moreStyle, body, script, data), policy
 }

@@ -57,7 +57,7 @@ func (s Section) addTo(doc *page.Page) {
 //
 // The study needs JavaScript. It opens with what an import assumed, any feeder that lacks its fast trip, normal's operate times, the
 // limits, each source's fault level and each mode's longest clearing time. After the feeders come what the proof leaves out, and
-// each change of mode.
+// each change of mode. A table of over 500 rows shows that many, until you search it or choose "Show all".
 //
 //reference:planning The study
 func Write(path string, g *grid.Grid, p *plan.Plan, sections ...Section) error {
@@ -142,15 +142,17 @@ func addStudy(doc *page.Page, g *grid.Grid, p *plan.Plan, sections []Section) er
 	refusals(p).addTo(doc)
 
 	var names []string
-	for i, zone := range p.Zones {
+	for _, zone := range p.Zones {
 		names = append(names, zone.Name)
-		doc.Data(fmt.Sprint("zone", i), packed[i])
 	}
 	index, err := page.Pack(names)
 	if err != nil {
 		return err
 	}
 	doc.Data("index", index)
+	for i := range packed {
+		doc.Data(fmt.Sprint("zone", i), packed[i])
+	}
 	return nil
 }
 
