@@ -66,7 +66,7 @@ func (p *Page) Verdict(good bool, text string) {
 	fmt.Fprintf(&p.body, "<p class=\"verdict %t\">%s</p>\n", good, html.EscapeString(text))
 }
 
-// mostRows are laid out as a page opens. A browser takes a second for every ten thousand.
+// mostRows are laid out as a page opens. A large utility's changes of mode have tens of thousands.
 const mostRows = 500
 
 // Table adds a table whose first row holds the headings, unless that is its only row. A long one shows its first rows, and has a search for the rest.
