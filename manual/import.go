@@ -3,13 +3,14 @@ package main
 import (
 	"strings"
 
+	"github.com/epochrelay/epochrelay/internal/physics/importer/cim"
 	"github.com/epochrelay/epochrelay/internal/physics/importer/script"
 	"github.com/epochrelay/epochrelay/manual/page"
 )
 
 func init() {
 	declare("import", "Importing: flags, lists and fitting",
-		page.Text("[Importing a feeder](../import.md) gives the steps. These rules hold for [OpenDSS](opendss.md), [CYME](cyme.md) and [pandapower](pandapower.md) alike."),
+		page.Text("[Importing a feeder](../import.md) gives the steps. These rules hold for [OpenDSS](opendss.md), [CYME](cyme.md), [CIM](cim.md) and [pandapower](pandapower.md) alike."),
 		page.Section("Errors and notes"),
 		page.Section("Missing data"),
 		page.Section("Lists"),
@@ -46,6 +47,19 @@ func init() {
 			page.Text("The reader was written from public exports of CYME 5 and 8 and from public converters, without CYME's manual, and was not compared with CYME's own results. "+
 				"The converters disagree on the numbers for a transformer's connection. No real export at hand had a fuse, a recloser, a cable section, a generator or imperial units. Those units are as one converter has them. "+
 				"[The journal](../../journal/other-solvers.md#cyme-exports) compares three IEEE feeders with their OpenDSS twins.")))
+
+	declare("cim", "CIM files",
+		page.Text("`import` and `faults` read the distribution profile of CIM XML, as GridAPPS-D and CIMHub publish it: CIM100, in one `.xml` file, in volts and watts. "+
+			"Every class, and every attribute of the equipment, is used, is listed below as passed over, or is an error with its place."),
+		page.Section("What is read"),
+		page.Section("What is refused"),
+		page.Section("What is passed over", page.Rows([]string{"Classes", "Attributes", "Why they cannot matter"}, cim.HarmlessList(), func(h cim.Harmless) []string {
+			return []string{page.Code(strings.Fields(h.Classes)...), page.Code(strings.Fields(h.Attributes)...), h.Why}
+		})),
+		page.Section("Validation",
+			page.Text("[The journal](../../journal/reading-cim.md) compares public files with OpenDSS. All came from OpenDSS's exporter, and none from a utility's own system."),
+			page.Text("That exporter drops a switch's impedance, the tap of a transformer that has no control, the earth model, a generator's reactance, and any change of phase along a line. "+
+				"The file shows none of these losses, so import the OpenDSS model itself if you have it.")))
 
 	declare("pandapower", "pandapower files",
 		page.Text("`import` and `faults` read what `pandapower.to_json` writes, from version 2 on. "+

@@ -88,7 +88,7 @@ func readNetwork(cmd *cobra.Command, path string, supplied importer.Options) (*g
 		return g, err
 	}
 	if !reflect.ValueOf(supplied).IsZero() {
-		return nil, fmt.Errorf("%s: the flags that supply missing data apply only to OpenDSS and pandapower files", path)
+		return nil, fmt.Errorf("%s: the flags that supply missing data apply only to a model that import reads", path)
 	}
 	return scenario.ReadGrid(path)
 }

@@ -19,7 +19,7 @@ func init() { subcommands = append(subcommands, newImport) }
 func newImport() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "import FILE... --out GRID.toml",
-		Short: "Turn OpenDSS master files, CYME exports or pandapower JSON files into one grid",
+		Short: "Turn OpenDSS master files, CYME exports, CIM XML or pandapower JSON files into one grid",
 		Args:  cobra.MinimumNArgs(1),
 	}
 	options, flags := networkFlags(cmd), cmd.Flags()

@@ -12,6 +12,7 @@ import (
 	"github.com/epochrelay/epochrelay/internal/files"
 	"github.com/epochrelay/epochrelay/internal/physics/fault"
 	"github.com/epochrelay/epochrelay/internal/physics/grid"
+	"github.com/epochrelay/epochrelay/internal/physics/importer/cim"
 	"github.com/epochrelay/epochrelay/internal/physics/importer/cyme"
 	"github.com/epochrelay/epochrelay/internal/physics/importer/draft"
 	"github.com/epochrelay/epochrelay/internal/physics/importer/opendss"
@@ -65,11 +66,13 @@ func reader(path string, options Options) func(string, draft.Supplied) (*draft.D
 		}
 	case ".json":
 		return pandapower.Read
+	case ".xml", ".rdf":
+		return cim.Read
 	}
 	return nil
 }
 
-// Read returns the valid grid for an OpenDSS master file, a CYME network file or a pandapower JSON file,
+// Read returns the valid grid for an OpenDSS master file, a CYME network file, a CIM file or a pandapower JSON file,
 // with notes on what was assumed or left out. The grid keeps them too.
 func Read(path string, options Options) (g *grid.Grid, notes []string, err error) {
 	return ReadAll([]string{path}, options)
@@ -150,7 +153,7 @@ func equipped(paths []string, options Options) (*imported, error) {
 func readModel(path string, options Options) (*draft.Draft, error) {
 	read := reader(path, options)
 	if read == nil {
-		return nil, fmt.Errorf("%s: expected an OpenDSS master file (.dss), a CYME network file (.txt) or a pandapower file (.json)", path)
+		return nil, fmt.Errorf("%s: expected an OpenDSS master file (.dss), a CYME network file (.txt), a CIM file (.xml) or a pandapower file (.json)", path)
 	}
 	options.tell("reading %s", path)
 	d, err := read(path, options.Supplied)

@@ -19,7 +19,7 @@ type builder struct {
 	buses    map[string]int
 	sections map[*row]*section
 	// ratedKV holds the line-to-line voltages of each transformer's two sides, or zeros for a regulator.
-	ratedKV [][2]float64
+	ratedKV [][]float64
 }
 
 type section struct {

@@ -155,7 +155,7 @@ func (b *builder) addRegulator(r *row, s *section, from, to int) {
 	kv, span := kind.positive("KVLN"), (kind.positive("MaxBoost")+kind.number("MaxBuck"))/100
 	for _, phase := range s.phases {
 		legs, tap := []grid.Leg{{phase, grid.Ground}}, 1+r.number("Tap"+letterOf(phase))*span/kind.positive("Taps")
-		b.ratedKV, b.Transformers = append(b.ratedKV, [2]float64{}), append(b.Transformers, grid.Transformer{
+		b.ratedKV, b.Transformers = append(b.ratedKV, []float64{0, 0}), append(b.Transformers, grid.Transformer{
 			Name: b.Unique("transformer", r.name()+"."+letterOf(phase)), KVA: kind.positive("KVA"), XPercent: []float64{idealPercent / 10},
 			Windings: []grid.Winding{{Bus: buses[0], Legs: legs, CoilKV: kv}, {Bus: buses[1], Legs: legs, CoilKV: draft.Round(kv * tap)}},
 		})

@@ -207,17 +207,12 @@ func (b *builder) addInverter(r *row, s *section) {
 	if r.table == batteries {
 		site.Kind = grid.Battery
 	}
-	phases, first := s.phasesOf(r, r.column("EqPhase", "Phase")), len(b.Sites)
+	phases := s.phasesOf(r, r.column("EqPhase", "Phase"))
 	if len(phases) == 3 {
 		b.AddSite(site)
 		return
 	}
-	site.KVA, site.KV = site.KVA/float64(len(phases)), draft.Round(legKV(grounded, site.KV))
-	for _, leg := range legsOf(grounded, phases) {
-		site.Leg = &leg
-		b.AddSite(site)
-	}
-	b.JoinLegs(first)
+	b.AddOnLegs(site, legsOf(grounded, phases), legKV(grounded, site.KV))
 }
 
 // converterOf is nil if an inverter has none. Devices of different kinds may share a number, and their DeviceType then tells them apart.

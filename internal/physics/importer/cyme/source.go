@@ -17,7 +17,7 @@ import (
 //
 //reference:cyme What is read
 func (b *builder) addSources() {
-	spread := b.spreader()
+	spread := b.Spreader(b.ratedKV)
 	for _, r := range b.tables["SOURCE"] {
 		kind := r.equipment("SourceID", "SUBSTATION")
 		kind.choice(kind.column("Conn", "Connection"), grounded)
@@ -94,34 +94,4 @@ func levelsOf(rows []*row, usesSecond bool, sequence, name string) (ohms []compl
 	}
 	slices.SortFunc(ohms, func(a, b complex128) int { return cmp.Compare(cmplx.Abs(a), cmplx.Abs(b)) })
 	return ohms
-}
-
-// spreader returns a function that gives a voltage to a bus and to all that it feeds.
-func (b *builder) spreader() func(bus int, kv float64) {
-	type step struct {
-		to int
-		kv float64 // or 0 for the same
-	}
-	steps := map[int][]step{}
-	join := func(one, other int, kv [2]float64) {
-		steps[one], steps[other] = append(steps[one], step{other, kv[1]}), append(steps[other], step{one, kv[0]})
-	}
-	for _, line := range b.Lines {
-		if !line.Open {
-			join(line.From, line.To, [2]float64{})
-		}
-	}
-	for i, t := range b.Transformers {
-		join(t.Windings[0].Bus, t.Windings[1].Bus, b.ratedKV[i])
-	}
-	return func(bus int, kv float64) {
-		for queue := []step{{bus, kv}}; len(queue) > 0; queue = queue[1:] {
-			if at := queue[0]; b.Buses[at.to].KV == 0 {
-				b.Buses[at.to].KV = at.kv
-				for _, next := range steps[at.to] {
-					queue = append(queue, step{next.to, cmp.Or(next.kv, at.kv)})
-				}
-			}
-		}
-	}
 }

@@ -104,7 +104,7 @@ func (b *builder) addTransformer(r, kind *row, name string, phases, bankPhases [
 	if r.text("SettingOption") != "" {
 		b.Note("the tap changers of these transformers are taken to be on their neutral taps", r.name())
 	}
-	b.ratedKV, b.Transformers = append(b.ratedKV, kv), append(b.Transformers, t)
+	b.ratedKV, b.Transformers = append(b.ratedKV, kv[:]), append(b.Transformers, t)
 }
 
 // setZeroSequence gives a bank its Z0 and the impedances in its neutrals, unless its legs already do.
@@ -119,15 +119,8 @@ func setZeroSequence(t *grid.Transformer, r, kind *row, connections []string, kv
 	if len(t.Windings[0].Legs) < 3 || !slices.Contains(connections, grounded) || slices.Contains(connections, floating) || isSolid && z0 == z1 {
 		return
 	}
-	arm := func(percent complex128) *grid.Impedance {
-		return &grid.Impedance{RPercent: draft.Round(real(percent)), XPercent: draft.Round(imag(percent))}
+	for i := range neutrals {
+		neutrals[i] *= complex(t.KVA/(10*kv[i]*kv[i]), 0)
 	}
-	t.OwnZero = true
-	for i, connection := range connections {
-		if connection == delta {
-			t.ZeroGround = arm(z0 / 2)
-		} else {
-			t.Windings[i].Zero = arm(z0/2 + 3*neutrals[i]*complex(t.KVA/(10*kv[i]*kv[i]), 0))
-		}
-	}
+	draft.SetZeroSequence(t, z0, neutrals)
 }

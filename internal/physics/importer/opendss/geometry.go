@@ -14,7 +14,6 @@ const (
 	metresPerFoot = 0.3048
 	// solidGMR is a solid round conductor's geometric mean radius over its radius.
 	solidGMR        = 0.7788
-	copperTapeOhmM  = 2.3718e-8
 	acOverDCDefault = 1.02
 )
 
@@ -221,16 +220,10 @@ func readScreen(o *script.Object, lengthM, radiusM, gmrM float64) *wires.Screen 
 		}
 		return value
 	}
-	s := &wires.Screen{FaradsPerM: wires.InsulationFaradsPerM(o.Positive("epsr", 2.3), need("diains")/2, need("inslayer"))}
+	farads := wires.InsulationFaradsPerM(o.Positive("epsr", 2.3), need("diains")/2, need("inslayer"))
 	if o.Class == "tsdata" {
-		diameter, tape := need("diashield")*radiusM, need("tapelayer")*radiusM
-		s.Radius = (diameter - tape) / 2
-		s.GMR, s.OhmPerM = s.Radius, copperTapeOhmM/(math.Pi*diameter*tape*math.Sqrt(50/(100-o.Number("tapelap", 20))))
-		return s
+		return wires.Tape(need("diashield")*radiusM, need("tapelayer")*radiusM, o.Number("tapelap", 20), farads)
 	}
-	s.Strands = o.Int("k", 2, 1000)
-	strands, strandGMR := float64(s.Strands), o.Positive("gmrstrand", solidGMR*need("diastrand")/2)*gmrM
-	s.Radius = (need("diacable") - need("diastrand")) * radiusM / 2
-	s.GMR, s.OhmPerM = s.Radius*math.Pow(strandGMR*strands/s.Radius, 1/strands), need("rstrand")/lengthM/strands
-	return s
+	strands, strandGMR := o.Int("k", 2, 1000), o.Positive("gmrstrand", solidGMR*need("diastrand")/2)*gmrM
+	return wires.Concentric(strands, (need("diacable")-need("diastrand"))*radiusM/2, strandGMR, need("rstrand")/lengthM, farads)
 }

@@ -20,7 +20,7 @@ func (b *builder) addOnLegs(site grid.Site, c connection) {
 	if len(c.legs) == 3 {
 		b.AddSite(site)
 	} else {
-		b.addLegs(site, c)
+		b.AddOnLegs(site, c.legs, c.legKV)
 	}
 }
 

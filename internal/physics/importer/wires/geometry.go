@@ -32,6 +32,19 @@ type Screen struct {
 	FaradsPerM           float64
 }
 
+// Tape is a shield of copper tape, by its outer diameter.
+func Tape(diameter, thickness, lapPercent, faradsPerM float64) *Screen {
+	const copperOhmM = 2.3718e-8
+	radius := (diameter - thickness) / 2
+	return &Screen{Radius: radius, GMR: radius, OhmPerM: copperOhmM / (math.Pi * diameter * thickness * math.Sqrt(50/(100-lapPercent))), FaradsPerM: faradsPerM}
+}
+
+// Concentric is a neutral whose strands have their centres on a circle of some radius.
+func Concentric(strands int, radius, strandGMR, strandOhmPerM, faradsPerM float64) *Screen {
+	count := float64(strands)
+	return &Screen{Strands: strands, Radius: radius, GMR: radius * math.Pow(strandGMR*count/radius, 1/count), OhmPerM: strandOhmPerM / count, FaradsPerM: faradsPerM}
+}
+
 // InsulationFaradsPerM is the capacitance of a tube of insulation.
 func InsulationFaradsPerM(permittivity, outerRadius, thickness float64) float64 {
 	return 2 * math.Pi * epsilon0 * permittivity / math.Log(outerRadius/(outerRadius-thickness))
