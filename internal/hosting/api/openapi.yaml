@@ -210,7 +210,12 @@ paths:
         makes it `superseded` even if it had finished. Holds are listed. They stop only a move that would restore reclosing: the feeder then logs
         the order, is `unfinished`, and follows once it is released. A feeder that serves a tie or an island refuses it.
       security: [{token: [operate]}]
-      parameters: [$ref: "#/components/parameters/wait", $ref: "#/components/parameters/reason", $ref: "#/components/parameters/by", $ref: "#/components/parameters/despite_holds"]
+      parameters:
+        - $ref: "#/components/parameters/wait"
+        - $ref: "#/components/parameters/reason"
+        - $ref: "#/components/parameters/by"
+        - $ref: "#/components/parameters/despite_holds"
+        - {name: logged, in: query, schema: {type: boolean}, description: "Wait only for the feeders' logs. One whose relays have yet to move is then `unfinished`, with an `epoch`"}
       requestBody: {$ref: "#/components/requestBodies/Mode"}
       responses:
         "200": {description: The answer, content: {application/json: {schema: {$ref: "#/components/schemas/Ordering"}}}}

@@ -86,7 +86,7 @@ func (s *Server) routes() []route {
 		listing("/v1/begin", s.begin),
 		listing(abnormalPath, s.declareAbnormal, "id"),
 		read("/v1/mode", s.preview, "mode", "zone", "wait"),
-		listing("/v1/mode", s.orderMode, despiteHolds),
+		listing("/v1/mode", s.orderMode, despiteHolds, "logged"),
 		{http.MethodPost, "/v1/preview", Read, []string{"wait"}, longestList, s.previewProposal},
 		{http.MethodPost, "/v1/list", Read, nil, longestList, readList},
 		read("/v1/orders", s.orders, "unmet", "wait"),

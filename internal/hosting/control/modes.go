@@ -88,7 +88,13 @@ func (d *Client) OrderMode(ctx context.Context, request dispatch.ModeRequest) (r
 		d.Watcher.ExpectOrders(zones)
 	}
 	dispatch.InTurns(len(zones), func(i int) { result.Zones[i] = d.giveMode(ctx, zones[i], name, who, override, len(zones)) })
-	d.Watcher.AwaitZones(ctx, func() []*picture.Zone { return describe.FollowAll(name, zones, time.Now(), result.Zones) })
+	d.Watcher.AwaitZones(ctx, func() []*picture.Zone {
+		open := describe.FollowAll(name, zones, time.Now(), result.Zones)
+		if request.Logged {
+			return nil
+		}
+		return open
+	})
 	override.Amend(result.Zones)
 	left, asides := d.leaveOut(list.Missed, name)
 	result.Zones = slices.Concat(result.Zones, left, list.Bad)

@@ -17,9 +17,9 @@ import (
 )
 
 // A master sends one request at a time, so a control is answered once the feeder's log has it, and not once its relays have moved.
-// The API is therefore given only firstWait, and then twice as long each time while any feeder has not said.
+// The API is given firstWait for that, and then twice as long each time while any feeder has not said.
 // answerWithin is less than the 5 s that masters usually wait.
-const firstWait, answerWithin = 50 * time.Millisecond, 4 * time.Second
+const firstWait, answerWithin = 125 * time.Millisecond, 4 * time.Second
 
 func (o *Outstation) selectable(ctx context.Context, latches []dnp3.Latch) []dnp3.Status {
 	ctx, cancel := context.WithTimeout(ctx, answerWithin)
@@ -86,7 +86,7 @@ func (o *Outstation) order(ctx context.Context, master, mode string, feeders []s
 	outcomes := map[string]reply.Ordered{}
 	isOpen := func(name string) bool { return statusOf(outcomes[name]) == dnp3.DownstreamFail }
 	for wait := firstWait; slices.ContainsFunc(feeders, isOpen) && wait < answerWithin && ctx.Err() == nil; wait *= 2 {
-		query := url.Values{"wait": {wait.String()}, "reason": {"DNP3 control from " + master}}
+		query := url.Values{"logged": {"true"}, "wait": {wait.String()}, "reason": {"DNP3 control from " + master}}
 		for _, outcome := range o.put(ctx, "/v1/mode?"+query.Encode(), api.Mode{Mode: mode, Zones: feeders}) {
 			// A token that has just been removed leaves it open what became of an earlier try.
 			tells := wait == firstWait || statusOf(outcome) != dnp3.NotAuthorized

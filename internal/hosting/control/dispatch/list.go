@@ -27,6 +27,8 @@ type ModeRequest struct {
 	Change uint64
 	// DespiteHolds restores reclosing on held feeders too.
 	DespiteHolds bool
+	// Logged has an order with no ID answered once the logs have it, whether or not the relays have moved.
+	Logged bool
 	// Barred says why each of some zones is not to be given an order with no ID.
 	Barred map[string]string
 }
