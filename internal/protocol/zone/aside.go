@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
 
@@ -17,6 +18,8 @@ const (
 	heldAnyway = 2500 * time.Millisecond
 	// With a round trip of slowEpoch among the agents, a change will outlast that. Its first epoch names the side steps, which saves two hops.
 	slowEpoch = time.Second
+	// So will one with a quiet relay whose write bound is slowWrite or more, since its modem has to wake as well.
+	slowWrite = time.Second
 )
 
 // watchHoldUp tells an open change whether it is held up.
@@ -25,7 +28,7 @@ func (mo *modes) watchHoldUp(now node.Time) {
 	if mo.in == 0 || len(mo.zone.Modes[mo.in-1].SideSteps) == 0 {
 		return
 	}
-	overdue := mo.countdowns.overdue(now)
+	overdue := mo.countdowns.overdue(now) || slices.ContainsFunc(mo.zone.Modes[mo.in-1].SideSteps, mo.sleepsAndSwitchesSlowly)
 	if mo.phase != node.Entering || (mo.log.saved.Modes.Phase != node.Entering && !overdue) {
 		mo.change.SetHeldUp(false)
 		return
@@ -40,4 +43,11 @@ func (mo *modes) watchHoldUp(now node.Time) {
 	if stuck || halted || outlasted || mo.reached(now, mo.phased+heldAnyway) {
 		mo.change.SetHeldUp(true)
 	}
+}
+
+// sleepsAndSwitchesSlowly reports whether a recloser had better take its side step with the first wave. Its next move must wait for a write
+// bound after that step, which then passes while it waits for its turn. A bound of over heldAnyway could cost more than it saves.
+func (mo *modes) sleepsAndSwitchesSlowly(step plan.SideStep) bool {
+	bound := mo.zone.Relays[step.Relay].WriteBound
+	return mo.leases.relays[step.Relay].ages && bound >= slowWrite && bound <= heldAnyway
 }
