@@ -75,3 +75,8 @@ An API gives an order to 60 zones at a time, in the order of the list. That prob
 
 **Idle agents are mostly woken by their own timers**, for 3.3 of their 6.9 cores. Leaders' steps take 1.2 of that, and reviewing the pledges before each beat 0.7.
 Datagrams that arrive take 1.1, the record's copier 0.9, Go's scheduler 0.6 and sending 0.4. The review also takes 1.5 cores during an order.
+
+## The second question
+
+Do the last feeders begin late because of the API's 60 turns, because of its lock, or because the agents are full? And what does each cut in the API's polling gain?
+A slice of 450 feeders shows none of this, since its last feeder begins within 0.1 s of its first.
