@@ -65,22 +65,29 @@ func bringUp(device string) error {
 	return configure(device, unix.SIOCSIFFLAGS, func(r *unix.Ifreq) error { r.SetUint16(unix.IFF_UP); return nil })
 }
 
-// openTunnel makes a network device with an address. What this machine sends to the peer is read from the file, as IP packets.
-func openTunnel(device string, own, peer netip.Addr) (*os.File, error) {
+// A device's queue holds 500 packets, and a user namespace may not lengthen it. One for all of a region's reclosers overflows when an order wakes them.
+const tunnelQueues = 16
+
+// openTunnel makes a network device with an address. What this machine sends to the peer is read from the files as IP packets, each connection's from one.
+func openTunnel(device string, own, peer netip.Addr) (queues []*os.File, _ error) {
 	const path = "/dev/net/tun"
-	fd, err := unix.Open(path, unix.O_RDWR|unix.O_CLOEXEC|unix.O_NONBLOCK, 0)
-	if err != nil {
-		return nil, fmt.Errorf("%s: %w", path, err)
-	}
 	request, err := unix.NewIfreq(device)
 	if err != nil {
 		return nil, err
 	}
-	request.SetUint16(unix.IFF_TUN | unix.IFF_NO_PI)
-	err = errors.Join(
-		unix.IoctlIfreq(fd, unix.TUNSETIFF, request),
+	request.SetUint16(unix.IFF_TUN | unix.IFF_NO_PI | unix.IFF_MULTI_QUEUE)
+	for range tunnelQueues {
+		fd, err := unix.Open(path, unix.O_RDWR|unix.O_CLOEXEC|unix.O_NONBLOCK, 0)
+		if err == nil {
+			err = unix.IoctlIfreq(fd, unix.TUNSETIFF, request)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("%s: %w", path, err)
+		}
+		queues = append(queues, os.NewFile(uintptr(fd), path))
+	}
+	return queues, errors.Join(
 		configure(device, unix.SIOCSIFADDR, func(r *unix.Ifreq) error { return r.SetInet4Addr(own.AsSlice()) }),
 		configure(device, unix.SIOCSIFDSTADDR, func(r *unix.Ifreq) error { return r.SetInet4Addr(peer.AsSlice()) }),
 		bringUp(device))
-	return os.NewFile(uintptr(fd), path), err
 }

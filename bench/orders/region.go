@@ -93,14 +93,14 @@ func serveRegion(asked *json.Decoder, answer *json.Encoder, logFile io.Writer) e
 	if err := asked.Decode(&spec); err != nil {
 		return err
 	}
-	tunnel, noTunnel := openTunnel(fmt.Sprint("cell", spec.Number), nearAddress(spec.Number), farAddress(spec.Number))
+	queues, noTunnel := openTunnel(fmt.Sprint("cell", spec.Number), nearAddress(spec.Number), farAddress(spec.Number))
 	secured, err := recloserTLS(spec.Certificates)
 	if err := errors.Join(noTunnel, err); err != nil {
 		return err
 	}
 	log, modems := slog.New(slog.NewJSONHandler(logFile, nil)), make([]modem, len(spec.Reclosers))
 	for i, r := range spec.Reclosers {
-		modems[i].deliver = tunnel
+		modems[i].deliver = queues[i%len(queues)] // the kernel then sends its packets to that one too
 		bench := emulate.NewBench(emulate.SpecFor(r.Spec), log.With("relay", r.Name))
 		_, err := bench.ServeIn(pole{secured: secured}, gateway.DNP3, fmt.Sprint(nearAddress(spec.Number), ":", firstRecloserPort+i), "")
 		// Its select timeout leaves it time to switch within W.
@@ -109,7 +109,9 @@ func serveRegion(asked *json.Decoder, answer *json.Encoder, logFile io.Writer) e
 			return err
 		}
 	}
-	go route(tunnel, modems)
+	for _, queue := range queues {
+		go route(queue, modems)
+	}
 	for {
 		var w weather
 		if err := asked.Decode(&w); err != nil {
