@@ -8,8 +8,8 @@ import (
 	"github.com/epochrelay/epochrelay/internal/protocol/wire"
 )
 
-// leaderPatience is how long a leader has such an order to itself, round trips apart.
-const leaderPatience = 200 * time.Millisecond
+// leaderPatience is how long a leader has such an order to itself, and the least time between later repeats. Servers that are busy with the other zones take that long.
+const leaderPatience = 500 * time.Millisecond
 
 // OrderAmongMany is Order for one of many zones that share their machines. Asking all of their agents again and again
 // would be most of those machines' work, and the delay would have followers give up their leaders. So it goes to the last leader
@@ -20,9 +20,9 @@ func (o *Operator) OrderAmongMany(agents []node.ID, leader node.ID, order wire.A
 	unhurried.Hurry = false
 	askLeader := func(now node.Time) {
 		o.link.Send(now, leader, &unhurried)
-		r.repeatAt = now + min(longestRetry, leaderPatience+o.link.RoundTrip(leader))
+		r.repeatAt = now + leaderPatience
 	}
-	r.Pause, r.opening = leaderPatience, askLeader
+	r.leastGap, r.opening = leaderPatience, askLeader
 	r.Reply = func(now node.Time, from node.ID, body codec.Value) bool {
 		if certified(now, from, body) {
 			return true

@@ -34,8 +34,10 @@ type reading struct {
 	wanted, asked uint64
 	// orderDue is the time by which it is to be sent an order, whose answer will serve its readers too.
 	orderDue time.Time
-	retryAt  node.Time
-	retries  int
+	// polled is when its leader was last asked in a round.
+	polled  time.Time
+	retryAt node.Time
+	retries int
 	// news is closed at the next answer, or when the zone turns stale or unbegun.
 	news chan struct{}
 }
@@ -56,16 +58,23 @@ func (w *Watcher) Refresh(ctx context.Context, zones ...*Zone) (read uint64) {
 }
 
 // Survey is Refresh for every zone in service. Where there are many, the polling reaches them all about as soon as hurried
-// questions could. So it carries the reading, and only the zones that it misses are asked besides.
+// questions could. So it carries the reading, and only the last few zones that it misses are asked besides.
 func (w *Watcher) Survey(ctx context.Context) (read uint64) {
 	read = w.Next()
 	if deadline, set := ctx.Deadline(); set && len(w.InService) > mostHurried {
 		w.Lock()
 		w.surveyed = max(w.surveyed, read)
 		w.Unlock()
-		select {
-		case <-time.After(min(Slots*SlotTime+FirstRetry, time.Until(deadline)/2)):
-		case <-ctx.Done():
+		awaited := func(z *Zone) bool { return z.Read < read && !z.Stale }
+		until := time.Now().Add(time.Until(deadline) / 2)
+		for pause := Slots*SlotTime + FirstRetry; ctx.Err() == nil && time.Now().Before(until); pause = LongestPause {
+			select {
+			case <-time.After(min(pause, time.Until(until))):
+			case <-ctx.Done():
+			}
+			if len(w.ZonesWhere(awaited)) <= mostHurried {
+				break
+			}
 		}
 	}
 	w.awaitAnswers(ctx, read, w.ZonesWhere(func(z *Zone) bool { return !z.Plan.Retired && z.Read < read }))

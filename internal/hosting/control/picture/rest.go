@@ -21,11 +21,28 @@ const (
 	followerRest = 10 * time.Second
 )
 
-// stirring counts the zones in which something is going on, in this round and in the last.
-type stirring struct{ present, last int }
+// tally counts, over a round, the zones in which something is going on, and those whose leaders owe an answer.
+type tally struct{ stirred, owing int }
 
 // BeginRound comes before the first slot of each. It needs the lock.
-func (w *Watcher) BeginRound() { w.stirring = stirring{last: w.stirring.present} }
+func (w *Watcher) BeginRound() { w.lastRound, w.thisRound = w.thisRound, tally{} }
+
+func (t *tally) add(z *Zone, wall time.Time) {
+	if z.View != nil && z.isStirred(wall) {
+		t.stirred++
+	}
+	if z.owesAnswer() {
+		t.owing++
+	}
+}
+
+func (z *Zone) owesAnswer() bool { return z.polled.After(z.Heard) }
+
+// BackOff is the least time before a message that has had no answer is repeated in a round. When many leaders are late, their servers
+// are most likely busy, and asking again and again would keep them so. It needs the lock.
+func (w *Watcher) BackOff() time.Duration {
+	return time.Duration(roundsAmong(w.lastRound.owing))*Slots*SlotTime - Slots*SlotTime/2
+}
 
 // roundsAmong is how often each of so many zones is asked.
 func roundsAmong(zones int) int { return min(mostRounds, 1+(zones-1)/zonesPerRound) }
@@ -36,7 +53,7 @@ func (w *Watcher) restOf(z *Zone, wall time.Time) time.Duration {
 	if z.View == nil || z.Stale {
 		rounds = 1
 	} else if z.isStirred(wall) {
-		rounds = roundsAmong(w.stirring.last)
+		rounds = roundsAmong(w.lastRound.stirred)
 	}
 	const round = Slots * SlotTime
 	return max(round/2, time.Duration(rounds)*round-round/2-z.Delay)

@@ -32,7 +32,7 @@ func TestALargeUtilitysIdleZonesAreAskedLessOftenButInTimeNotToGoStale(t *testin
 	} {
 		require.Equal(t, 1, roundsBetween(10_000, z), why)
 	}
-	crowded := &Watcher{Zones: make([]*Zone, 10_000), stirring: stirring{last: 201}}
+	crowded := &Watcher{Zones: make([]*Zone, 10_000), lastRound: tally{stirred: 201}}
 	require.Equal(t, crowded.restOf(idle, now), crowded.restOf(&Zone{View: &wire.View{Ordering: true}}, now))
 }
 

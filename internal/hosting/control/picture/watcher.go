@@ -43,8 +43,8 @@ type Watcher struct {
 	urgent []*Zone
 	budget int
 	// surveyed is the number of the last reading that the polling carries.
-	surveyed uint64
-	stirring stirring
+	surveyed             uint64
+	thisRound, lastRound tally
 	// paging are the zones that have sent a page of their notes, and have more, with when to ask for that.
 	paging map[*Zone]time.Time
 }
@@ -75,8 +75,9 @@ func (w *Watcher) BeginSlot(wall time.Time) {
 
 // Poll asks a zone whose slot has come: its leader, and the others in their turn, for a roll call or if something seems wrong. It needs the lock.
 func (w *Watcher) Poll(now node.Time, wall time.Time, z *Zone, followersTurn, rollCall bool) {
-	if z.View != nil && z.isStirred(wall) {
-		w.stirring.present++
+	w.thisRound.add(z, wall)
+	if z.owesAnswer() && wall.Sub(z.polled) < w.BackOff() && !rollCall {
+		return
 	}
 	quiet, rest := wall.Sub(z.Heard), w.restOf(z, wall)
 	excused, leaderIsLate := w.excuseFollowers(z, wall), quiet > rest+Slots*SlotTime*3/2
@@ -84,6 +85,7 @@ func (w *Watcher) Poll(now node.Time, wall time.Time, z *Zone, followersTurn, ro
 	awaited := z.Read < w.surveyed
 	switch {
 	case quiet > rest || awaited:
+		z.polled = wall
 		w.look(now, z, everyone, awaited)
 	case everyone: // a reader has just asked its leader, or that may rest
 		w.lookAtFollowers(now, z)

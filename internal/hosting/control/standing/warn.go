@@ -40,8 +40,8 @@ func (e *errands) owedProtection() []wire.Note {
 	return slices.DeleteFunc(slices.Clone(e.owed), func(n wire.Note) bool { return !n.Orders() || !e.zone.Plan.LimitsReclosing(n.Mode) })
 }
 
-// Warn sends a zone's nodes any warning that is due. It needs the lock.
-func (d *Client) Warn(now node.Time, z *picture.Zone) {
+// warn sends a zone's nodes any warning that is due. It needs the lock.
+func (d *Client) warn(now node.Time, z *picture.Zone) {
 	w := d.errandsOf(z).currentWarning(now)
 	d.dropWarnings(now, z)
 	if now-w.renewedAt >= renewWarnings {
@@ -52,6 +52,14 @@ func (d *Client) Warn(now node.Time, z *picture.Zone) {
 		for _, id := range w.unwarned {
 			d.watcher.Operator.Send(now, id, &w.word)
 		}
+	}
+}
+
+// Warn is warn for a zone whose slot has come. It repeats a warning no sooner than a question. It needs the lock.
+func (d *Client) Warn(now node.Time, z *picture.Zone) {
+	w := d.errandsOf(z).currentWarning(now)
+	if len(w.unwarned) == 0 || w.sentAt == 0 || now-w.sentAt >= d.watcher.BackOff() {
+		d.warn(now, z)
 	}
 }
 
@@ -138,7 +146,7 @@ func (d *Client) awaitWarnings(ctx context.Context, missed []*picture.Zone, sent
 			d.watcher.Lock()
 			defer d.watcher.Unlock()
 			for _, z := range pending {
-				d.Warn(now, z)
+				d.warn(now, z)
 			}
 		})
 		time.Sleep(warningWait / 10)
