@@ -31,6 +31,22 @@ A fixed time would not do either, since relays that take 1 s would pass it. So a
 
 A mode of its own was ruled out without building it. One mode leads to another only through normal, so the feeder would reclose again on its way to fast trip.
 
+### On slow and quiet relays
+
+A fixed wait of 2.5 s broke the promised 5 s with no failure at all. An independent test used reclosers that switch in 1 s, and they stopped after 5.0 s with answers of 500 ms, and up to 6.05 s with slower ones.
+The wait is now what is left of 4.5 s after the switching and four answers. The same test then gave 2.7 to 3.5 s on polled relays, and 1.2 to 2.8 s on quiet ones.
+
+A quiet relay's answer counts as a second, so it takes its side step with the first wave. That is also faster. Four in five of the central example's feeders took the step anyway, at 2.5 s, and their next move then had to wait for W.
+That wait now passes beside the earlier waves. These are two orders each, on 450 feeders and four shared cores:
+
+| | After 2.5 s | With the first wave |
+|---|---|---|
+| Half and 90% of the feeders are shown in fast trip, s | 6.6 to 6.7, 7.8 to 8.0 | 5.8 to 5.9, 6.7 to 6.9 |
+| Reclosing has stopped beside dead modems, s | 3.8 to 4.9 | 3.1 to 3.3 |
+| Side steps and bridges for each feeder | 1.0 | 1.4 |
+
+The price is those writes. A quiet relay that switches quickly but was planned with a long W also ends its change later, though it stops reclosing sooner.
+
 ## Which groups it may take
 
 With six groups, 7 of 90 generated feeders had a recloser with none left. All seven had spent one on `fast-trip-head`.

@@ -16,11 +16,11 @@ var (
 var asideBugs = []bug{
 	planting("reclose-beside-a-silent-relay", "Invariants", neverHeldUp),
 	planting("wait-out-slow-writes-before-a-side-step", "Invariants",
-		countFromTheOpening, change{"peer", "min(c.write, QuickWrite)", "c.write"}, change{"zone", "mo.phased+heldAnyway", "mo.phased+heldAnyway+mo.zone.Slowest(mo.moves(mo.in))"}),
+		countFromTheOpening, change{"peer", "min(c.write, QuickWrite)", "c.write"}, change{"zone", "mo.phased+mo.countdowns.patience()", "mo.phased+mo.countdowns.patience()+mo.zone.Slowest(mo.moves(mo.in))"}),
 	planting("wait-afresh-after-each-election", "Invariants", change{"zone", "\tmo.countdowns.meet()\n", ""}),
 	planting("lease-a-slow-relay-after-the-order", "Invariants", neverRecall),
 	planting("count-the-hold-up-from-the-opening", "Invariants", countFromTheOpening),
-	planting("change-a-curve-beside-a-slow-lease", "P1", change{"zone", "c.wantedAt+heldAnyway", "c.wantedAt"}, change{"zone", " || h.anyLingers()", ""}),
+	planting("change-a-curve-beside-a-slow-lease", "P1", change{"zone", "c.wantedAt+c.patience()", "c.wantedAt"}, change{"zone", " || h.anyLingers()", ""}),
 	planting("reclose-beside-a-person", "Invariants", noneBesideAPerson),
 	planting("pass-a-side-step-out-of-turn", "P1", passOutOfTurn),
 }

@@ -1,10 +1,10 @@
 package zone
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
-	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
 
@@ -16,10 +16,13 @@ const (
 	// heldAnyway is for a relay that answers and has not moved, however slow it may be. It is half of what is promised,
 	// and counts from the order, since leases and slow links can take all of it before the change opens.
 	heldAnyway = 2500 * time.Millisecond
+	// A recloser is to have stopped by stopsBy, which leaves some of the promised 5 s. Its side step takes up to slowestSwitch, and
+	// waits for answersInStep answers: to a reading that is under way, to the next, to the select and to the operate.
+	stopsBy, slowestSwitch, answersInStep = 4500 * time.Millisecond, time.Second, 4
+	// wakingAnswer is how long a quiet relay is taken to need, since its modem may be asleep.
+	wakingAnswer = time.Second
 	// With a round trip of slowEpoch among the agents, a change will outlast that. Its first epoch names the side steps, which saves two hops.
 	slowEpoch = time.Second
-	// So will one with a quiet relay whose write bound is slowWrite or more, since its modem has to wake as well.
-	slowWrite = time.Second
 )
 
 // watchHoldUp tells an open change whether it is held up.
@@ -28,7 +31,7 @@ func (mo *modes) watchHoldUp(now node.Time) {
 	if mo.in == 0 || len(mo.zone.Modes[mo.in-1].SideSteps) == 0 {
 		return
 	}
-	overdue := mo.countdowns.overdue(now) || slices.ContainsFunc(mo.zone.Modes[mo.in-1].SideSteps, mo.sleepsAndSwitchesSlowly)
+	overdue := mo.countdowns.overdue(now)
 	if mo.phase != node.Entering || (mo.log.saved.Modes.Phase != node.Entering && !overdue) {
 		mo.change.SetHeldUp(false)
 		return
@@ -40,14 +43,26 @@ func (mo *modes) watchHoldUp(now node.Time) {
 	halted := halt{mo}.stands()
 	mo.change.SetHalted(halted)
 	stuck := slices.ContainsFunc(mo.awaited(), func(r int) bool { return mo.leases.relays[r].lost || mo.leases.relays[r].report.Unwritable })
-	if stuck || halted || outlasted || mo.reached(now, mo.phased+heldAnyway) {
+	if stuck || halted || outlasted || mo.reached(now, mo.phased+mo.countdowns.patience()) {
 		mo.change.SetHeldUp(true)
 	}
 }
 
-// sleepsAndSwitchesSlowly reports whether a recloser had better take its side step with the first wave. Its next move must wait for a write
-// bound after that step, which then passes while it waits for its turn. A bound of over heldAnyway could cost more than it saves.
-func (mo *modes) sleepsAndSwitchesSlowly(step plan.SideStep) bool {
-	bound := mo.zone.Relays[step.Relay].WriteBound
-	return mo.leases.relays[step.Relay].ages && bound >= slowWrite && bound <= heldAnyway
+// patience is how long a change may last before its side steps are taken. It is heldAnyway, unless they would then come too late.
+// For quiet relays it is as a rule nothing. That also lets the write bound after a side step pass while its relay waits for its turn.
+func (c *countdowns) patience() time.Duration {
+	mo, patience := c.modes, heldAnyway
+	mode := cmp.Or(mo.in, mo.goal())
+	if mode == 0 {
+		return patience
+	}
+	for _, step := range mo.zone.Modes[mode-1].SideSteps {
+		relay := &mo.leases.relays[step.Relay]
+		answer := relay.Reading()
+		if relay.ages {
+			answer = max(answer, wakingAnswer)
+		}
+		patience = min(patience, stopsBy-min(mo.zone.Relays[step.Relay].WriteBound, slowestSwitch)-answersInStep*answer)
+	}
+	return max(0, patience)
 }

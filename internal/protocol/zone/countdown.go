@@ -41,7 +41,7 @@ func (c *countdowns) watch(now node.Time) {
 // overdue reports whether the order has waited for as long as it may before side steps are taken, or is bound to.
 func (c *countdowns) overdue(now node.Time) bool {
 	mo := c.modes
-	return mo.replica.RoundTrip() >= slowEpoch || (c.wantedAt != 0 && mo.reached(now, c.wantedAt+heldAnyway))
+	return mo.replica.RoundTrip() >= slowEpoch || (c.wantedAt != 0 && mo.reached(now, c.wantedAt+c.patience()))
 }
 
 func (c *countdowns) meet() {
