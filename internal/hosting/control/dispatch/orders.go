@@ -17,8 +17,8 @@ import (
 )
 
 const (
-	// orderedAtOnce bounds the zones that one order is waiting for, while all goes well.
-	orderedAtOnce = 60
+	// orderedAtOnce bounds the zones that one order is waiting for, while all goes well. Up to fewZones are hurried.
+	orderedAtOnce, fewZones = 240, 60
 	// turnLength is how long they may all keep the next waiting.
 	turnLength = 200 * time.Millisecond
 	// BulkPause is about what a step of a beginning takes. Where many zones have one, asking sooner only brings more views to read.
@@ -97,8 +97,8 @@ func (u *unconfirmed) standsFor(order wire.Ask, key uint64) bool {
 	return sameKey && reflect.DeepEqual(wordsOf(u.Ask), wordsOf(order))
 }
 
-// Many reports whether so many zones have to take turns.
-func Many(zones int) bool { return zones > orderedAtOnce }
+// Many reports whether hurrying so many zones would slow them.
+func Many(zones int) bool { return zones > fewZones }
 
 // InTurns does count things side by side, but not all at once. While any of them ends, the rest are only slow, and
 // more would slow them further. Once none does, they wait for something else, and give up their places.
