@@ -137,6 +137,7 @@ func TestALinkThatBlowsOnLoadIsReplacedAndNamed(t *testing.T) {
 	exitsWith(t, 0, "import", savedAs(t, "m.dss", script), "--keep-settings", "--fresh", "--out", s.gridFile)
 	require.Contains(t, exitsWith(t, 1, "plan", s.gridFile, "--out", t.TempDir()), "lateral, group 1, has a phase pickup of 19.5 A")
 
+	require.Contains(t, planServed(t, script+" fusecurve=own").printed, "lateral (its own by 50T)")
 	heavy := planServed(t, script+"\nedit load.town kw=9000")
 	require.Contains(t, heavy.printed, "lateral (10T by a relay)")
 }

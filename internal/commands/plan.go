@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
@@ -66,7 +67,7 @@ func newPlan() *cobra.Command {
 			}
 			p, err = planner.Plan(g, options)
 			if refusal, refused := errors.AsType[*planner.Refusal](err); refused && after == nil {
-				advise(progress, g, refusal)
+				advise(progress, refusal)
 			}
 			if err == nil && after != nil {
 				_, err = after.ChangeoverTo(&planner.Running{Grid: g, Plan: p})
@@ -103,16 +104,17 @@ func newPlan() *cobra.Command {
 	return cmd
 }
 
-// advise adds the changes that would give a plan. On a large grid that takes a while, so the refusal is shown first.
+// advise adds the changes that would give a plan.
 //
-// Above 1,000 buses, the refusal is also shown before the search for a remedy.
+// If the search for a remedy takes over 5 s, the refusal is shown meanwhile.
 //
 //reference:planning Refusals
-func advise(progress *progress, g *grid.Grid, refusal *planner.Refusal) {
-	const largeBuses = 1000
-	if len(g.Buses) > largeBuses {
-		progress.print(fmt.Sprintf("%v\nLooking for changes that would give a plan. That can take a minute, and may be interrupted.", refusal))
-	}
+func advise(progress *progress, refusal *planner.Refusal) {
+	text := refusal.Error()
+	early := time.AfterFunc(progressPeriod, func() {
+		progress.print(text + "\nLooking for changes that would give a plan. That can take a minute, and may be interrupted.")
+	})
+	defer early.Stop()
 	refusal.Advise(progress.set)
 }
 

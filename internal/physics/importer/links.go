@@ -1,6 +1,7 @@
 package importer
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -10,7 +11,7 @@ import (
 
 // resizeLinks alters the given devices too, since the fitting starts again from those.
 //
-// A K or T link of the model's that blows on load, or before a fuse beyond it, gets the smallest size that does not. Above 200 A it
+// A fuse of the model's that blows on load, or before a fuse beyond it, gets the smallest K or T link that does not. Above 200 A it
 // becomes a relay. Its `in_service` keeps the old link, and every proof says that it must be replaced. This is skipped with `--relays`
 // or `--keep-settings`.
 //
@@ -41,6 +42,6 @@ func (f *fitter) resizeLinks(given []grid.Relay) {
 			}
 		}
 		f.Note("these links blow on load, or before a fuse beyond them, and a plan holds only once they are replaced (--keep-settings keeps them)",
-			fmt.Sprintf("%s (%s by %s)", tried.Name, protection.LinkOf(&tried.Fixed.Phase), by))
+			fmt.Sprintf("%s (%s by %s)", tried.Name, cmp.Or(protection.LinkOf(&tried.Fixed.Phase), "its own"), by))
 	}
 }

@@ -41,28 +41,31 @@ func LinkFor(amps float64) Link {
 
 const mostLinkA = 10_000
 
-// LinksNear lists the standard links within a few sizes of a fuse, the nearest first. They are T unless it is K.
+// like is the link of this size that would replace a fuse. It is T unless that is K.
+func (s linkSize) like(fuse *Element) Link {
+	if fuse.Curve == FuseK {
+		return Link(fmt.Sprintf("%gK", s.ratingA))
+	}
+	return Link(fmt.Sprintf("%gT", s.ratingA))
+}
+
+// LinksNear lists the standard links within a few sizes of a fuse, the nearest first.
 func LinksNear(fuse *Element) (links []Link) {
 	const few = 4
-	speed := "T"
-	if fuse.Curve == FuseK {
-		speed = "K"
-	}
 	at, _ := slices.BinarySearchFunc(linkSizes[:], fuse.PickupA, func(s linkSize, amps float64) int { return cmp.Compare(s.meltA, amps) })
 	for step := range 2*few + 1 {
 		if i := at + (step+1)/2*(1-2*(step%2)); i >= 0 && i < len(linkSizes) && linkSizes[i].meltA != fuse.PickupA {
-			links = append(links, Link(fmt.Sprintf("%g%s", linkSizes[i].ratingA, speed)))
+			links = append(links, linkSizes[i].like(fuse))
 		}
 	}
 	return links
 }
 
-// LinksAbove lists the standard links of a K or T link's speed that are larger than it, the smallest first.
+// LinksAbove lists the standard links that are larger than a fuse, the smallest first.
 func LinksAbove(fuse *Element) (links []Link) {
-	own := LinkOf(fuse)
 	for _, size := range linkSizes {
 		if size.meltA > fuse.PickupA {
-			links = append(links, Link(fmt.Sprintf("%g%s", size.ratingA, own[len(own)-1:])))
+			links = append(links, size.like(fuse))
 		}
 	}
 	return links

@@ -10,14 +10,14 @@ import (
 // Explaining a refusal solves its part again and again. These limits on that are counted in work, so that the answer is the same on any machine.
 const (
 	surveyWork     = 10 * fault.WorkSecond
-	attainableWork = 30 * fault.WorkSecond
-	remedyWork     = 100 * fault.WorkSecond
+	attainableWork = 15 * fault.WorkSecond
+	remedyWork     = 35 * fault.WorkSecond
 )
 
 // affordable is how often a part like a study's can be bounded and given settings, with so much work.
 //
-// Each search for a remedy stops after a fixed amount of work, so the answer is the same on any machine. Together they take about a
-// minute on four cores. A large network gets fewer tries, and its lines' reach in coarser steps or not at all.
+// Each search for a remedy stops after a fixed amount of work, so the answer is the same on any machine. Together they take at most about a
+// minute of processor time. A large network gets fewer tries, and its lines' reach in coarser steps or not at all.
 //
 //reference:planning Refusals
 func affordable(s *study.Study, work fault.Work) int { return int(work / workOf(s)) }

@@ -9,7 +9,7 @@ import (
 	"github.com/epochrelay/epochrelay/internal/planning/planner/study"
 )
 
-// Links finds the standard links that blow on load, or before a fuse beyond them. By the fuses' names, it gives the smallest link
+// Links finds the fuses that blow on load, or before a fuse beyond them. By the fuses' names, it gives the smallest standard link
 // that would not, or an empty one if there is none. The proof judges them afterwards, like any others.
 func (t *Trier) Links(g *grid.Grid) map[string]protection.Link {
 	studies, _ := studiesOf(g) // a try gives the same error
@@ -31,7 +31,7 @@ func (t *Trier) Links(g *grid.Grid) map[string]protection.Link {
 				})
 			}
 			fuses[u] = relay.Fixed
-			if protection.LinkOf(&relay.Fixed.Phase) == "" || holds(relay.Fixed) {
+			if holds(relay.Fixed) {
 				continue
 			}
 			links[relay.Name], fuses[u] = "", nil

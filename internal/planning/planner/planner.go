@@ -154,6 +154,7 @@ func (options *Options) solve(part *grid.Part) outcome {
 		b.room = func(*grid.Relay) int { return 0 }
 	}
 	var err error
+	options.tell(part, "bounding the currents")
 	options.crew.Do(crew.First, func() {
 		b.ahead = modes.Begin(part, b.room, options.crew) // behind the study, which says whether they are needed
 		b.study, err = bounds.Study(part)
@@ -173,6 +174,13 @@ func (options *Options) solve(part *grid.Part) outcome {
 		return o
 	}
 	return options.fromService(b, o)
+}
+
+// tell gives the stage of a grid's only network. Where there are several, Progress counts them instead.
+func (options *Options) tell(part *grid.Part, stage string) {
+	if len(part.Buses) == len(part.Grid.Buses) {
+		options.Progress.say("%s", stage)
+	}
 }
 
 // bounded is a part with its networks solved, which every design of its settings shares.
@@ -219,8 +227,10 @@ func (options *Options) solveWith(b bounded, tight []int) outcome {
 		}
 	}
 	solveFor := func(widened *study.Study) (o outcome) {
+		options.tell(b.part, "choosing and proving the groups")
 		options.crew.Do(crew.First, func() { o = ladders(widened) })
 		if o.err = o.verdict(s); o.err == nil {
+			options.tell(b.part, "planning the modes")
 			o.modes, o.err = b.ahead.Plan(o.proof.Study, o.proof.Ladders())
 		}
 		return o
