@@ -8,7 +8,7 @@ import (
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
 
-// alarmsAtOnce nodes are woken in each alarmGap. A loop that is behind gets to each batch later, so it is given less.
+// alarmsAtOnce nodes are woken in each alarmGap. A loop that is behind wakes one in each turn, so an order finds no long queue.
 const alarmsAtOnce, alarmGap = 8, 2 * time.Millisecond
 
 // alarms are the nodes that have yet to be told of a change in their watches. When a process dies, hundreds of zones need an election.
@@ -16,6 +16,8 @@ const alarmsAtOnce, alarmGap = 8, 2 * time.Millisecond
 type alarms struct {
 	waiting  []*Watch
 	unsorted bool
+	// draining is set while some are left for nextAt.
+	draining bool
 	nextAt   node.Time
 }
 
@@ -34,15 +36,48 @@ func (a *alarms) ring(now node.Time) node.Time {
 			slices.SortStableFunc(a.waiting, func(x, y *Watch) int { return cmp.Compare(x.member.Config.ID, y.member.Config.ID) })
 			a.waiting, a.unsorted = slices.Compact(a.waiting), false
 		}
-		batch := a.waiting[:min(len(a.waiting), alarmsAtOnce)]
+		most := alarmsAtOnce
+		if behind := a.draining && now > a.nextAt+alarmGap; behind {
+			most = 1
+		}
+		batch := a.waiting[:min(len(a.waiting), most)]
 		for _, w := range batch {
 			w.ring()
 		}
 		clear(batch)
 		a.waiting, a.nextAt = a.waiting[len(batch):], now+alarmGap
 	}
-	if len(a.waiting) == 0 {
+	a.draining = len(a.waiting) > 0
+	if !a.draining {
 		return node.Never
 	}
 	return a.nextAt
+}
+
+// orderFirst is about how long a zone with an order takes, from the loss of its leader until its relays are moving.
+const orderFirst = 60 * time.Millisecond
+
+// Ordered says that the node's zone has an order, and may have lost its leader.
+func (m *Member) Ordered() {
+	if m == nil {
+		return
+	}
+	p, now := m.Loop.process, m.Loop.driver.Now()
+	p.Lock()
+	defer p.Unlock()
+	p.ordered, p.orderedBy = now, m.Config.ID
+}
+
+// GivesWay is how long a zone with no order is to put its election off, for its neighbours that have one.
+func (m *Member) GivesWay() time.Duration {
+	if m == nil {
+		return 0
+	}
+	p, now := m.Loop.process, m.Loop.driver.Now()
+	p.Lock()
+	defer p.Unlock()
+	if p.orderedBy == 0 || p.orderedBy == m.Config.ID || now > p.ordered+usualGrace+orderFirst {
+		return 0
+	}
+	return orderFirst
 }

@@ -24,10 +24,13 @@ func (alone) Unlock() {}
 // process can only make a wait somewhat longer.
 type process struct {
 	Locker
-	name     uint64
-	ration   ration
-	remotes  map[uint64]*remote
-	findings map[Question]finding
+	name   uint64
+	ration ration
+	// ordered is when a zone with an order last looked for its leader, and orderedBy that one's agent.
+	orderedBy node.ID
+	ordered   node.Time
+	remotes   map[uint64]*remote
+	findings  map[Question]finding
 }
 
 func newProcess(seed [32]byte) *process {

@@ -2,6 +2,7 @@ package beat
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -105,4 +106,28 @@ func TestWhatOneZoneFindsStandsForItsNeighboursForAWhile(t *testing.T) {
 	require.Equal(t, Unknown, all[1].there[1].member.Finding(7))
 	all.run(findingLasts)
 	require.Equal(t, Unknown, neighbour.Finding(7))
+}
+
+func TestZonesGiveWayForAWhileToANeighbourWithAnOrder(t *testing.T) {
+	all := newLoops(2)
+	ordered, idle := all[0].here[0].member, all[1].here[1].member
+	require.Zero(t, idle.GivesWay())
+	ordered.Ordered()
+	require.Equal(t, orderFirst, idle.GivesWay())
+	require.Zero(t, ordered.GivesWay())
+	all.run(usualGrace + orderFirst + tick)
+	require.Zero(t, idle.GivesWay())
+}
+
+func TestALoopThatIsBehindTellsOneZoneInEachTurnOfADeath(t *testing.T) {
+	r := newRig(100)
+	for _, e := range r.here {
+		e.Watch.Suspect()
+	}
+	for range 10 {
+		r.now += 5 * alarmGap
+		r.near.Step()
+	}
+	told := slices.IndexFunc(r.here, func(e *end) bool { return e.Watch.Open() })
+	require.Equal(t, alarmsAtOnce+9, told)
 }
