@@ -172,13 +172,16 @@ func (s *Store) reopen(blob []byte) (*disk.Store, error) {
 	})
 }
 
+// looksPerSettling spaces out the writes to a memory's own slots. Each takes a sync, and only a copy of that folder alone needs it.
+const looksPerSettling = 12
+
 // tend settles what waits in the writer. It also keeps a backup program, or a removal, from costing the node its memory at the next start.
 func (s *Store) tend(slots *disk.Store) {
 	// Nodes start together, and must not all come to the disk together.
 	look := time.NewTimer(toTending(time.Second + rand.N(disk.TendEvery-time.Second)))
 	defer look.Stop()
 	var tending task.Chore
-	for {
+	for turn := rand.N(looksPerSettling); ; {
 		select {
 		case <-look.C:
 			putOff := tending.GivesWay(time.Now(), s.writer != nil && s.writer.Busy())
@@ -186,7 +189,11 @@ func (s *Store) tend(slots *disk.Store) {
 				look.Reset(toTending(tendingsApart + rand.N(time.Second)))
 				continue
 			}
-			_ = errors.Join(slots.Settle(), slots.Tend()) // the next look tries again, and the next write reports it
+			if turn%looksPerSettling == 0 {
+				_ = slots.Settle() // the next write reports it
+			}
+			turn++
+			_ = slots.Tend() // the next look tries again
 			look.Reset(toTending(disk.TendEvery))
 		case <-s.closed:
 			return

@@ -192,7 +192,7 @@ func TestSettlingWaitsForALullButNotForEver(t *testing.T) {
 			return m.own(s)
 		}
 		require.EqualValues(t, 1, ownAfter(disk.TendEvery))
-		require.Greater(t, ownAfter(task.LongestPutOff+2*time.Second), uint64(1))
+		require.Greater(t, ownAfter(looksPerSettling*(disk.TendEvery+task.LongestPutOff+2*time.Second)), uint64(1))
 	})
 }
 
