@@ -46,8 +46,8 @@ func (s *Store) tailFits(size int) bool {
 func (s *Store) extend(blob []byte) error {
 	slot, at := SlotOf(s.number), s.tail.end
 	s.tail.end = 0
-	r, _ := rooms.Get().(*room)
-	defer rooms.Put(r)
+	r, done := s.takeRoom()
+	defer done()
 	err := s.seal(slot, func(seal []byte) error {
 		r.slot = frame(r.slot, version, s.number, s.tail.head, seal, blob)
 		r.file = inSectors(r.file, at, blocksFor(len(r.slot)), nil, r.slot)

@@ -46,7 +46,7 @@ type Writer struct {
 
 // OpenWriter locks a folder, and takes up the blobs in it. It fails if the folder cannot be written.
 func OpenWriter(dir string) (*Writer, error) {
-	store, _, err := open(&Store{dir: dir, reserve: writerReserve, gate: NewGate()}) // so that it waits behind no node
+	store, _, err := open(&Store{dir: dir, reserve: writerReserve, gate: NewGate(), room: new(room)}) // so that it waits behind no node
 	if err != nil {
 		return nil, err
 	}
