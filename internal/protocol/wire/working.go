@@ -13,6 +13,8 @@ type Working struct {
 	Reading time.Duration
 	// Overdue says that the device has taken too long over one answer to pass for being in reach.
 	Overdue bool
+	// Once says that one of its last two answers was quick, so this may be only a pause.
+	Once bool
 }
 
 // Within is how soon the node will answer, or say this again.
@@ -24,5 +26,5 @@ func (m *Working) Fields(c *codec.Codec) {
 	codec.Whole(c, &m.Term)
 	codec.Whole(c, &m.Number)
 	codec.Whole(c, &m.Reading)
-	codec.Flags(c, &m.Overdue)
+	codec.Flags(c, &m.Overdue, &m.Once)
 }

@@ -97,7 +97,7 @@ func (a *armer) together(r, other int) bool {
 // offer returns the armed grant of a relay's next step, if it may have one.
 func (a *armer) offer(now node.Time, r int, c *node.Certificate, phase node.Phase) offer {
 	mo, relay := a.modes, &a.leases.relays[r]
-	able := relay.process != 0 && relay.Usable.Set && relay.report.Epoch != 0 && relay.Reading() <= slowestArmed
+	able := relay.process != 0 && relay.Usable.Set && relay.report.Epoch != 0 && !relay.SlowerThan(slowestArmed)
 	if !able || relay.ahead || relay.proving || relay.report.Busy || relay.Ailing() {
 		return offer{}
 	}
