@@ -44,3 +44,12 @@ Each reading waits for a step, and the leader allowed only three write bounds. S
 
 Since the leader waits for a slow reading, such a feeder reaches fast trip. On 5b951e4e the twin still says BUG, because the relay is called `silent` for 0.1 to 0.2 s now and then, and the mode is `partial` meanwhile.
 The likely cause, not yet tried: a reading takes anything up to one step, and the leader's allowance goes by the shorter of the last two.
+
+## On the new engine
+
+All 261 scripts ran on f9a8efbf, on a busy machine. 206 were right, one showed a stated limit, and 54 could not judge. Most of those stopped because `deploy` now refuses switchgear with neither `alive` nor `direct`.
+The copies had not been kept, so they were mended again from the table above, and those 55 ran on 3db05ad7. Four show the four stated limits, and the other 51 are right.
+
+- The twin with `alive` was not made again. The one with `direct` was, and is right.
+- The two scripts of relays with neither key now ask only that the change ends, that each mock has moved to the group that is shown, and that no person is shown.
+- `clients-export-loses-events` could not judge in two runs of five. Its transfer lasts 0.3 s, and the API, which compares one view with the next, then has no `transfer` event. The reference now says so.

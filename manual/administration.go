@@ -8,8 +8,8 @@ func init() {
 		page.Section("The top of the file", page.Text("An address or a port that is given here applies to every machine."), page.Keys("hosting/inventory.Inventory", "toml")),
 		page.Section("`[[machine]]`", page.Keys("hosting/inventory.Machine", "toml")),
 		page.Section("`[[api]]`", page.Keys("hosting/inventory.API", "toml")),
-		page.Section("`[sign_on]`", prose("sign-on"), page.Keys("hosting/users.SignOn", "toml")),
-		page.Section("`[[sign_on.group]]`", page.Keys("hosting/users.Group", "toml")),
+		page.Section("`[sign_on]`", prose("sign-on"), page.Keys("hosting/roles.SignOn", "toml")),
+		page.Section("`[[sign_on.group]]`", page.Keys("hosting/roles.Group", "toml")),
 		page.Section("`[[device]]`", page.Keys("hosting/inventory.Device", "toml")),
 		page.Section("`[[register]]`", page.Keys("hosting/inventory.Register", "toml")))
 	declare("deployment", "Details of a deployment",

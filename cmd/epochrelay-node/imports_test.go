@@ -15,7 +15,7 @@ const internal = "github.com/epochrelay/epochrelay/internal/"
 var allowed = []string{
 	"commands/cli", "files", "files/", "physics/grid", "physics/protection", "physics/sheet", "planning/plan", "protocol/",
 	"hosting/devices/", "hosting/disk", "hosting/host", "hosting/inventory", "hosting/keys", "hosting/memory", "hosting/nodeconfig", "hosting/nodelog",
-	"hosting/record", "hosting/record/", "hosting/service", "hosting/task",
+	"hosting/record", "hosting/record/", "hosting/roles", "hosting/service", "hosting/task",
 }
 
 // strangers lists what a program links, directly or not, and may not link here.

@@ -11,7 +11,7 @@ import (
 	"strings"
 
 	"github.com/epochrelay/epochrelay/internal/files"
-	"github.com/epochrelay/epochrelay/internal/hosting/users"
+	"github.com/epochrelay/epochrelay/internal/hosting/roles"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
 
@@ -30,7 +30,7 @@ type API struct {
 	// URL is where people's browsers reach it, if that is not its address. The other APIs' consoles link to it.
 	URL string `toml:"url" json:"-"`
 	// SignOn is the inventory's.
-	SignOn *users.SignOn `toml:"-" json:"sign_on,omitempty"`
+	SignOn *roles.SignOn `toml:"-" json:"sign_on,omitempty"`
 
 	// unnamed says that the inventory left Machine out.
 	unnamed bool

@@ -12,7 +12,7 @@ import (
 
 	"github.com/epochrelay/epochrelay/internal/files"
 	"github.com/epochrelay/epochrelay/internal/hosting/devices/gateway"
-	"github.com/epochrelay/epochrelay/internal/hosting/users"
+	"github.com/epochrelay/epochrelay/internal/hosting/roles"
 )
 
 const (
@@ -60,7 +60,7 @@ type Inventory struct {
 	// APIs lists where the API is served. All of them work at once, and a deployment may have none.
 	APIs []*API `toml:"api,omitempty" json:"-"`
 	// SignOn lets people use the APIs with their company's accounts.
-	SignOn *users.SignOn `toml:"sign_on,omitempty" json:"-"`
+	SignOn *roles.SignOn `toml:"sign_on,omitempty" json:"-"`
 }
 
 // Device is one real relay, inverter or switchgear.

@@ -18,6 +18,7 @@ import (
 	"golang.org/x/oauth2"
 	"golang.org/x/sync/singleflight"
 
+	"github.com/epochrelay/epochrelay/internal/hosting/roles"
 	"github.com/epochrelay/epochrelay/internal/hosting/users"
 )
 
@@ -29,7 +30,7 @@ var ErrDown = errors.New("the provider cannot be asked")
 
 // Provider is one that is first called when somebody needs it, so an API starts and runs without it.
 type Provider struct {
-	settings *users.SignOn
+	settings *roles.SignOn
 	secret   string
 	client   *http.Client
 	asking   singleflight.Group
@@ -43,7 +44,7 @@ type description struct {
 }
 
 // New returns a provider that is reached through dial. A public client has no secret.
-func New(settings *users.SignOn, secret string, dial func(ctx context.Context, network, address string) (net.Conn, error)) *Provider {
+func New(settings *roles.SignOn, secret string, dial func(ctx context.Context, network, address string) (net.Conn, error)) *Provider {
 	transport := &http.Transport{Proxy: http.ProxyFromEnvironment, DialContext: dial, DisableKeepAlives: true}
 	return &Provider{settings: settings, secret: secret, client: &http.Client{Transport: onlySecure{transport}, Timeout: patience}}
 }
@@ -63,7 +64,7 @@ func (p *Provider) Follow(old *Provider) {
 type onlySecure struct{ http.RoundTripper }
 
 func (t onlySecure) RoundTrip(r *http.Request) (*http.Response, error) {
-	if !users.IsSecure(r.URL.String()) {
+	if !roles.IsSecure(r.URL.String()) {
 		return nil, errors.New("that address is not https")
 	}
 	return t.RoundTripper.RoundTrip(r)

@@ -13,6 +13,7 @@ import (
 
 	"github.com/epochrelay/epochrelay/internal/files"
 	"github.com/epochrelay/epochrelay/internal/hosting/keys"
+	"github.com/epochrelay/epochrelay/internal/hosting/roles"
 )
 
 // FileName is that of the list, in a deployment's folder and in each API's.
@@ -20,15 +21,11 @@ const FileName = "users.json"
 
 const version = 1
 
-// Role is what a person may do in their zones. Everyone may read all zones.
-type Role string
+// Role is what a person may do in their zones.
+type Role = roles.Role
 
-// The roles. A supervisor may also begin zones, and undo or waive what others have ordered.
-const (
-	Reader     Role = "reader"
-	Operator   Role = "operator"
-	Supervisor Role = "supervisor"
-)
+// The roles.
+const Reader, Operator, Supervisor = roles.Reader, roles.Operator, roles.Supervisor
 
 // Hash is a token's SHA-256. The zero one is that of no token.
 type Hash [sha256.Size]byte
@@ -76,19 +73,7 @@ func (u *User) Check() error {
 	if !plainName.MatchString(u.Name) {
 		return fmt.Errorf("%q cannot be a name, which is 1 to 50 of a-z, A-Z, 0-9 and . _ @ ' + -, and starts with a letter or a digit", u.Name)
 	}
-	return checkRights(u.Name, u.Role, u.Zones)
-}
-
-func checkRights(name string, role Role, zones []string) error {
-	switch {
-	case !slices.Contains([]Role{Reader, Operator, Supervisor}, role):
-		return fmt.Errorf("the role of %s is %q, and must be %s, %s or %s", name, role, Reader, Operator, Supervisor)
-	case role == Reader && len(zones) > 0:
-		return fmt.Errorf("%s is a reader, who sees every zone and orders none, so give no zones", name)
-	case role != Reader && len(zones) == 0:
-		return fmt.Errorf("%s needs zones to give orders in; * is all of them", name)
-	}
-	return nil
+	return roles.Check(u.Name, u.Role, u.Zones)
 }
 
 // Has reports whether a feeder is one of theirs.

@@ -24,6 +24,7 @@ import (
 	"github.com/epochrelay/epochrelay/internal/hosting/api"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
 	"github.com/epochrelay/epochrelay/internal/hosting/inventory"
+	"github.com/epochrelay/epochrelay/internal/hosting/roles"
 	"github.com/epochrelay/epochrelay/internal/hosting/users"
 	"github.com/epochrelay/epochrelay/internal/planning/page/pagetest"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
@@ -102,7 +103,7 @@ func withProvider(t *testing.T, test func(*testing.T, *rig.Cluster, *provider)) 
 		go func() { _ = server.Serve(listener) }()
 		t.Cleanup(func() { _ = server.Close() })
 		test(t, rig.DeployedOn(t, w, rig.FourFeeders, func(_ *plan.Plan, inv *inventory.Inventory) {
-			inv.APIs[0].SignOn = &users.SignOn{Issuer: p.issuer, ClientID: "relays", Groups: []users.Group{
+			inv.APIs[0].SignOn = &roles.SignOn{Issuer: p.issuer, ClientID: "relays", Groups: []roles.Group{
 				{Name: "desk", Role: users.Operator, Zones: []string{"F2"}},
 				{Name: "chiefs", Role: users.Supervisor, Zones: []string{"F3"}},
 				{Name: "audit", Role: users.Reader},
