@@ -34,9 +34,16 @@ func TakeCores(nodes []node.ID) (loops int) {
 	if loops > 1 {
 		runtime.SetDefaultGOMAXPROCS() // which goes by the process's affinity and its cgroup's quota
 		loops = min(loops, runtime.GOMAXPROCS(0))
-		runtime.GOMAXPROCS(loops)
+		TakeProcessors(loops)
 	}
 	return loops
+}
+
+// TakeProcessors gives Go's scheduler one for each loop, and some to spare if there are several. A loop at work does not yield,
+// so in a burst the writer, and the poll that wakes other loops, would wait for 10 ms. The kernel shares the cores out more finely.
+func TakeProcessors(loops int) {
+	const mostSpare = 6
+	runtime.GOMAXPROCS(loops + min(loops-1, mostSpare))
 }
 
 // Loops are those of one process of the operating system. They share its addresses and its writer, and nothing else.

@@ -66,6 +66,7 @@ func MainOf(rival Rival) error {
 	if err != nil {
 		return err
 	}
+	service.TakeProcessors(len(loops))
 	c, first := newChild(loops), loops[0]
 	c.rival = rival
 	if c.launcher, err = pipe.Attach(first.Loop, launcherFD, c.deal, func() { first.Stop(nil) }); err != nil {
