@@ -61,6 +61,8 @@ Tests: `TestOneRunListsEveryObstacleOfAScript`, `TestAStatedLoadThatTheNetworkCa
 
 ## What is left
 
+[A later entry](fresh-public-models.md) has since done the settings in service, imperial CYME, some of the speed, and the count.
+
 - **The planner does not start from the settings in service.** It replaces them, or with `--keep-settings` leaves the relay no other group. It should keep each as the default where that is proven. A list of relays cannot give them yet.
 - **No CIM reader, and no imperial CYME.** Nor does CYME's reader take open-delta banks, centre taps opposite a delta, single units between phases, delta regulators, or voltages to neutral.
 - **Still refused:** coupled circuits, phase-shifting taps, boosters in closed delta, and sources with their own negative sequence.

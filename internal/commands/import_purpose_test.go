@@ -106,6 +106,6 @@ new load.town bus1=town kv=11 kw=900`
 		out := savedAs(t, "grid.toml", "")
 		exitsWith(t, 0, "import", savedAs(t, "m.dss", strings.ReplaceAll(model, "KV", kv)), "--out", out)
 		said := exitsWith(t, status, "plan", out, "--out", t.TempDir())
-		require.Regexp(t, []string{"unprotected: north .it is on a loop of the high-voltage supply", "line north is live, and no relay covers it"}[status], said)
+		require.Regexp(t, []string{"unprotected: north .it is on a loop of the high-voltage supply", "line north is live, and no relay covers it: it lies on a closed loop"}[status], said)
 	}
 }

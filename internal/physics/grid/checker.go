@@ -26,7 +26,7 @@ func (e *EntryError) Error() string { return fmt.Sprintf("[[%s]] %q: %v", e.Tabl
 func (e *EntryError) Unwrap() error { return e.cause }
 
 // ErrCollapsed is the cause of a load's getting too little of its voltage at peak.
-var ErrCollapsed = errors.New("check the units of kw, kvar and leg_kv, and of each length_km and kva that supplies it")
+var ErrCollapsed = errors.New("either its supply is overloaded, or a unit is wrong: check kw, kvar and leg_kv, and each length_km and kva that supplies it")
 
 // checker keeps the first mistake, with the entry and the key that it lies in.
 type checker struct {

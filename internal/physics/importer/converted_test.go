@@ -103,6 +103,7 @@ func TestShapesAreReadAsMetersAndOpenDSSWriteThem(t *testing.T) {
 	require.ErrorContains(t, err, "m.dss:5: the line has more than the limit of 2000000 values")
 	_, err = peak(picked, "hour,meters,load,mean volts\n17,12,1,5,240\n")
 	require.ErrorContains(t, err, "cut in two", "a decimal comma adds a cell, which a heading's space must not hide")
+	require.ErrorContains(t, err, "give each column a heading", "the column is already picked")
 }
 
 // The current at the star point's tap comes from two load flows in pandapower 3.5.6.

@@ -155,7 +155,9 @@ func (p Property) checkRow(t table, row int, text string, fields []field) bool {
 	case slices.ContainsFunc(fields[:read], func(f field) bool { return strings.Contains(f.text, ";") }):
 		p.Failf("row %d of the file has a semicolon; part its columns with commas, and %s", row, writeWhole)
 	case t.vouchesFor(text, fields):
-	case hasDecimalCommas(fields), isCut && len(fields) > read && (!t.chosen || t.header != ""):
+	case t.chosen && t.header != "" && isCut && len(fields) > read:
+		p.Failf("row %d of the file, %.40q, does not match its headings, so it may have a number that OpenDSS would cut in two; give each column a heading, and %s", row, text, writeWhole)
+	case hasDecimalCommas(fields), isCut && len(fields) > read && !t.chosen:
 		p.Failf("row %d of the file, %.40q, may have a number that OpenDSS would cut in two; %s, or pick a column with mult=(file=NAME column=N)", row, text, writeWhole)
 	case isCut && (len(fields) > read || !t.chosen):
 		p.owner.script.Note("rows of these shapes' files have whole numbers side by side, which are taken for two columns and not for one number", p.owner.String())

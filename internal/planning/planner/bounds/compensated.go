@@ -56,7 +56,7 @@ func (t *topology) checkResonance() error {
 			}
 			if lead > 0 {
 				return fmt.Errorf("%w: line %s is a series capacitor that cancels all the reactance before it, so faults beyond it resonate; "+
-					"make it smaller, or leave it out if every fault bypasses it", ErrUnsolvable, t.g.Lines[p.Line].Name)
+					"make it smaller, leave it out if every fault bypasses it, or, if it is no capacitor, correct its negative reactance", ErrUnsolvable, t.g.Lines[p.Line].Name)
 			}
 		}
 	}

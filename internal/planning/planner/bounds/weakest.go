@@ -73,7 +73,7 @@ func (t *topology) limitOhm(kind fault.Type) float64 {
 // their type come to an end. They also lie all along the lines of a loop.
 func (t *topology) farFaults(section int) (faults []fault.Fault) {
 	lines := t.ownLines(section)
-	looped := t.onLoops(lines)
+	looped := t.wiring.OnLoops(lines)
 	own, goesOn := map[int]bool{}, map[int]study.Types{}
 	for _, line := range lines {
 		if own[line] = true; !looped[line] && t.g.Lines[line].ToNodes == nil && !isCompensated(t.g, line) {
@@ -101,30 +101,6 @@ func (t *topology) farFaults(section int) (faults []fault.Fault) {
 		}
 	}
 	return append(faults, t.terminalFaults(section)...)
-}
-
-// onLoops marks the lines of the loops that any of some lines close.
-func (t *topology) onLoops(lines []int) map[int]bool {
-	looped := map[int]bool{}
-	for _, line := range lines {
-		if t.wiring.Beyond(line) != grid.None {
-			continue
-		}
-		// The rest of its loop lies on the way from the source to just one of its ends.
-		ways := map[int]int{}
-		for _, end := range [...]int{t.g.Lines[line].From, t.g.Lines[line].To} {
-			for bus := end; bus != grid.None; bus = t.wiring.Feed(bus).Parent {
-				ways[bus]++
-			}
-		}
-		looped[line] = true
-		for bus, count := range ways {
-			if count == 1 {
-				looped[t.wiring.Feed(bus).Line] = true
-			}
-		}
-	}
-	return looped
 }
 
 // markReached records the lines for which a fault stands: its own, and those on the way to it.

@@ -70,11 +70,13 @@ type audit struct {
 	gaps []Gap
 	// behind names the service transformer that each of their secondaries' lines lies behind.
 	behind map[int]string
+	// looped holds the lines on closed loops, for each topology that has a gap.
+	looped map[int]map[int]bool
 }
 
 // Of accounts for one part, in the normal topology and in each transfer that its study covers.
 func Of(s *study.Study) (*Account, []Gap) {
-	a := &audit{Study: s, g: s.Part.Grid, behind: map[int]string{}}
+	a := &audit{Study: s, g: s.Part.Grid, behind: map[int]string{}, looped: map[int]map[int]bool{}}
 	a.transformers()
 	normal := wiring.Trace(s.Part)
 	for _, line := range s.Part.Lines {
@@ -161,10 +163,15 @@ func (a *audit) line(w *wiring.Wiring, index, transfer int, first bool) {
 	case isJumper(a.g, line):
 		counted.omit("jumpers and switches that are part of a busbar", line.Name)
 	default:
-		a.gaps = append(a.gaps, Gap{
+		gap := Gap{
 			Line: index, Transfer: transfer, Problem: fmt.Sprintf("line %s is live, and no relay covers it", line.Name),
 			Advice: `put a relay before it, or accept the gap with unprotected = "the reason" on the line`,
-		})
+		}
+		if a.isOnLoop(w, index, transfer) {
+			gap.Problem += ": it lies on a closed loop, and feeders must be radial"
+			gap.Advice = `give the loop's tie open = true, or accept the gap with unprotected = "the reason" on the line`
+		}
+		a.gaps = append(a.gaps, gap)
 	}
 	if wanted != 0 {
 		counted.LiveLines++
@@ -172,6 +179,13 @@ func (a *audit) line(w *wiring.Wiring, index, transfer int, first bool) {
 	if first {
 		a.Add(&counted)
 	}
+}
+
+func (a *audit) isOnLoop(w *wiring.Wiring, line, transfer int) bool {
+	if a.looped[transfer] == nil {
+		a.looped[transfer] = w.OnLoops(slices.DeleteFunc(slices.Clone(a.Part.Lines), func(other int) bool { return w.Live(other) == [3]bool{} }))
+	}
+	return a.looped[transfer][line]
 }
 
 // isJumper says whether a line is no more than about ten metres of wire.

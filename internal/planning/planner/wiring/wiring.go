@@ -137,3 +137,27 @@ func (w *Wiring) Beyond(line int) int {
 	}
 	return grid.None
 }
+
+// OnLoops marks the lines of the loops that any of some lines close.
+func (w *Wiring) OnLoops(lines []int) map[int]bool {
+	looped := map[int]bool{}
+	for _, line := range lines {
+		if w.Beyond(line) != grid.None {
+			continue
+		}
+		// The rest of its loop lies on the way from the source to just one of its ends.
+		ways := map[int]int{}
+		for _, end := range [...]int{w.part.Grid.Lines[line].From, w.part.Grid.Lines[line].To} {
+			for bus := end; bus != grid.None; bus = w.Feed(bus).Parent {
+				ways[bus]++
+			}
+		}
+		looped[line] = true
+		for bus, count := range ways {
+			if count == 1 {
+				looped[w.Feed(bus).Line] = true
+			}
+		}
+	}
+	return looped
+}
