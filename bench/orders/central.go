@@ -44,8 +44,6 @@ func (c *central) play(ctx context.Context, out io.Writer) error {
 	defer c.network.close()
 	started := time.Now()
 	c.yards, c.random = 2*((c.feeders+feedersPerPair-1)/feedersPerPair), rand.New(rand.NewPCG(uint64(c.seed), 0))
-	// Each server would otherwise run a loop for every core of this machine. See journal/central-at-full-size.md.
-	c.mostCores = [kinds]int{agents: 6, field: 2}
 	if err := c.start(ctx, c, 2); err != nil {
 		return err
 	}

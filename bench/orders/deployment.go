@@ -40,9 +40,7 @@ type deployment struct {
 	processes map[process]*exec.Cmd
 	// spent is the processor time of those that have been killed.
 	spent [kinds]float64
-	// mostCores is how many a machine of each kind has, if not all of this one's.
-	mostCores [kinds]int
-	apis      int
+	apis  int
 	// desk has the addresses of the APIs that the operator uses, with commas between.
 	desk string
 	api  *api.Client
@@ -289,25 +287,13 @@ func (d *deployment) launch(m int, unit, program string, args ...string) error {
 	cmd.Env = os.Environ()
 	p := process{m, args[0]}
 	for _, line := range environment.FindAllSubmatch(text, -1) {
-		for setting := range strings.FieldsSeq(string(line[1])) {
-			cmd.Env = append(cmd.Env, withinCores(setting, d.mostCores[p.kind()]))
-		}
+		cmd.Env = append(cmd.Env, strings.Fields(string(line[1]))...)
 	}
 	if _, err := deployed.Start(cmd, filepath.Join(d.dir, machine(m)+"."+p.verb+".log")); err != nil {
 		return err
 	}
 	d.processes[p] = cmd
 	return nil
-}
-
-// withinCores lowers a setting of GOMAXPROCS to a limit. Zero is no limit.
-func withinCores(setting string, most int) string {
-	const form = "GOMAXPROCS=%d"
-	var asked int
-	if _, err := fmt.Sscanf(setting, form, &asked); err != nil || most == 0 {
-		return setting
-	}
-	return fmt.Sprintf(form, min(asked, most))
 }
 
 func (d *deployment) kill(p process) {
