@@ -199,7 +199,7 @@ func (f *DayFile) ReadPassages(tick func(), keep func(*Line), end func(*Passage)
 		}
 		end(p)
 	}
-	err := f.ReadSpans(f.Whole(), func(e *Entry, _ int64) {
+	err := f.readOn(func(e *Entry, _ int64) {
 		tick()
 		if l := LineOf(e, f.current); e.Header == nil {
 			p.Add(l, keep)

@@ -135,6 +135,24 @@ func TestALapseOfASecondIsAPeriodWithItsRelay(t *testing.T) {
 	}
 }
 
+// A disk may damage a line and keep the later ones. Its agent restarts, leads again, and goes on in the same file.
+func TestADamagedLineHidesNothingThatIsWrittenAfterARestart(t *testing.T) {
+	before := lapsed(t, firstKey)
+	after := newFeeder(t, firstKey, noon.Add(time.Hour), 3, time.Second)
+	after.settings.Dir = before.settings.Dir
+	text, err := os.ReadFile(before.file(noon))
+	require.NoError(t, err)
+	clear(text[len(text)/2:][:300])
+	require.NoError(t, os.WriteFile(before.file(noon), text, 0o600))
+	after.order(1, "Bob")
+	after.pass(time.Minute)
+
+	periods := periodsIn(t, noon.Add(time.Hour+10*time.Second), noon.Add(time.Hour+30*time.Second), before.settings.Dir)
+	require.Equal(t, []string{"storm"}, achievedIn(periods))
+	require.Contains(t, periods[0].Doubt, "the record is damaged")
+	require.NotContains(t, achievedIn(periodsIn(t, noon.Add(30*time.Second), noon.Add(time.Hour), before.settings.Dir)), "storm", "the rest of that passage")
+}
+
 // reseal edits a file as someone would who knows how seals are made.
 func reseal(t *testing.T, path, pattern, with string) {
 	text, err := os.ReadFile(path)
