@@ -40,3 +40,29 @@ Repeated openings were cut to make room.
 Neither `plan` nor the study lists the relays that a mode spares. A refusal says "add anyones" for `--anyones`. A new zone's history says that it "had lost its log".
 
 **Not tried.** systemd, rsync, a leased relay's commissioning, MMS, Modbus, ties, islands, a DNP3 master, the console and the study's plots.
+
+## A second trial, with servers and standbys
+
+**Method.** At 26523392, only the README and `docs/` were read. The manual's feeder `hill` was deployed twice on loopback addresses, with DNP3 emulators and inventories written from the pages.
+On three servers it was begun and commissioned, and had a new person, a fast trip, a hold, a killed server, a backup and a restore onto empty folders.
+Then [central servers](../docs/central.md) had two APIs and a pair of standbys. A centre was killed before an order, a recloser died and returned, and one was commissioned.
+
+Every order did what the manual says. Only the first row stopped the work.
+
+| Where | What happened | What was done |
+|---|---|---|
+| central | "Give your type a `write_bound`" needs a type of one's own. With the example type and that key, there was no fast trip. "A second to switch" also read like `blind` | The page names both keys, and tells them apart |
+| central | `can-stop` was said to check the standbys. With the standby's server dead it said "safe" and exited with 0, though it listed both relays | The page says to read `relays`. The rule is as for a relay with no standby, and was left |
+| deploy | A rehearsal of one's own inventory had to be pieced together from four pages. The emulator's command has no TLS | The reference has the steps |
+| upkeep, alarms | A relay was said to be on its default during a restart, and until its zone is begun. It stays in fast trip | Both pages say that it keeps its mode |
+| upkeep | After a restore, `begin` needs the new `operate.token`, and where to list the holds was a guess | The steps say |
+| A restored agent | It logged that its state "has been found old or damaged before" | It says that it was restored |
+| `ctl` | "add anyones" and "with despite_holds" name no flag, as the first trial found | `ctl` names its flags |
+| `plan` | "3 groups on 3 relays (3 have only their default)", though the relays needed three and four | It says "normal groups" and "no leased group" |
+| `plan` | "The leased groups save 0.0%" with none leased, and "1 change in a zone, of which the median moves 2 relays" | Both are reworded |
+
+**Left.** `plan` prints over 20 lines for three relays, and its "Bound on that for any characteristic" explains nothing. `ctl` and `deploy` say "gateway" where the manual says "a relay's node".
+The answer to `ctl cancel` begins with the cancelled order's `"mode": "fast-trip"`, above `"achieved": "normal"`. A node's name in the grid is in the middle of a line of 1,300 characters.
+`backup` replaces an earlier file of the same name without a word. No command lists the holds of every zone.
+
+**Not tried.** systemd, TLS, leases, ties, the console, and any link with a delay.

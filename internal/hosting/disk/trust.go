@@ -59,6 +59,9 @@ func (s *Store) judge(found *Found) {
 		}
 	case found.outdated:
 		s.doubt = "it has been found old or damaged before"
+		if _, restored := s.Backup(); restored {
+			s.doubt = "it was restored from a backup"
+		}
 	case found.Copied():
 		s.doubt = "it is a copy, or another program has changed it"
 	case found.Lost != nil:

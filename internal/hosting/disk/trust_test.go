@@ -262,3 +262,12 @@ func TestAStoreThatCannotBeUsedOpensAndWorksOnceItIsMended(t *testing.T) {
 		require.Equal(t, []string{"kept", ""}, []string{blob, doubt}, name)
 	}
 }
+
+func TestARestoredStateIsNotCalledDamaged(t *testing.T) {
+	dir := t.TempDir()
+	require.NoError(t, PutBack(dir, []byte("old"), time.Now()))
+	store, _, err := Open(dir)
+	require.NoError(t, err)
+	require.Equal(t, "it was restored from a backup", store.Doubt())
+	require.NoError(t, store.Close())
+}

@@ -45,6 +45,7 @@ func TestATagOnlyKeepsAFeederFromRestoringReclosing(t *testing.T) {
 
 		_, said := ctl(c, 3, "cancel", "fire")
 		require.Contains(t, said, "a hot-line tag at "+name)
+		require.Contains(t, said, "with --despite-holds")
 		ctl(c, 0, "release", "relay", name, "--id", "tag")
 		c.Turn(id, "drop 30s")
 		c.Restart(append(c.Agents(), id)...)

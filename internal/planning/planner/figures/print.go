@@ -13,8 +13,8 @@ import (
 
 // PrintProof says what was proven, which transfers were refused, and what is left out.
 func (s *Summary) PrintProof(w io.Writer) {
-	fmt.Fprintf(w, "Proven: %s on %s (%d have only their default), in %s with %s.\n",
-		words.Count(s.Groups, "group"), words.Count(s.Relays, "relay"), s.PinnedRelays, words.Count(s.Feeders, "feeder"), words.Count(s.Sites, "site"))
+	fmt.Fprintf(w, "Proven: %s on %s (%d with no leased group), in %s with %s.\n",
+		words.Count(s.Groups, "normal group"), words.Count(s.Relays, "relay"), s.PinnedRelays, words.Count(s.Feeders, "feeder"), words.Count(s.Sites, "site"))
 	fmt.Fprintf(w, "Pairs: %d, of which %d switch in order. Transfers: %d, of which %d are refused.\n",
 		s.Pairs, s.OrderedPairs, s.Transfers, len(s.Refused))
 	var reasons []string
@@ -58,6 +58,9 @@ func (s *Summary) Rows() [][]string {
 func (s *Summary) Verdict() string {
 	const price = "gives up the reach of backups, conductors' damage curves, the time to change group, headroom, and the tripping of every relay under a transfer."
 	saved := fmt.Sprintf("The leased groups save %.1f%% of the defaults' mean operate time.", 100*s.Gain)
+	if s.PinnedRelays == s.Relays {
+		saved = "No group is leased, so the two columns are the same."
+	}
 	if s.SelectiveS == 0 && s.compares {
 		return saved + " The plan is not compared with the best fixed setting, since that was not found for every feeder. It is not sought where a fuse has a band."
 	}

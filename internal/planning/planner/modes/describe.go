@@ -264,8 +264,8 @@ func (t *tally) givenUp() (list []string) {
 
 func (t *tally) String() string {
 	slices.Sort(t.moved)
-	text := fmt.Sprintf("Mode %s: %s in a zone, of which the median moves %s, and the longest takes %s.",
-		t.name, words.Count(len(t.moved), "change"), words.Count(t.moved[len(t.moved)/2], "relay"), words.Count(slices.Max(t.waves), "wave"))
+	text := fmt.Sprintf("Mode %s: %s of moves. The median one moves %s, and the longest takes %s.",
+		t.name, words.Count(len(t.moved), "sequence"), words.Count(t.moved[len(t.moved)/2], "relay"), words.Count(slices.Max(t.waves), "wave"))
 	if t.longestS > 0 {
 		text += t.describeTime()
 	}
