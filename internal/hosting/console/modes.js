@@ -168,12 +168,14 @@ function modeCounts(zones) {
  */
 function modeSummary(zones) {
   if (!zones.some(z => z.modes || z.mode !== 'normal' && z.mode !== null)) return undefined;
+  const heldUp = zones.filter(z => z.state === 'live' && z.change?.reclosing).sort((a, b) => Number(b.change?.reclosing?.length) - Number(a.change?.reclosing?.length));
   return panel(['Modes', html('span', { class: 'note' }, 'an order is for the feeders on show, after a preview')],
     html('div', { id: 'modes', class: 'bar' }, html('span', {}, [...modeCounts(zones)].sort().map(([key, count]) =>
       chip(key.startsWith('stalled') || key.includes(', NOT ') ? 'alarm' : key === 'not known' ? 'warning' : key === 'in normal' ? '' : 'note', `${number(count)} ${key}`))),
     html('span', { class: 'actions' }, zones.some(z => isForFire(z.ordered_mode)) && html('a', { href: unprotectedLink }, 'Lines not in fast trip'), modeButtons(zones), now.utility?.access === 'operate' && html('a', { href: ordersLink }, 'Give a standing order'))),
-    html('div', { id: 'held-up' }, zones.filter(z => z.state === 'live' && z.change?.reclosing).map(z =>
-      html('p', { 'data-key': z.name }, html('a', { href: linkTo(z.name) }, z.name), ` is ${heldUpText(z.change)}`))));
+    html('div', { id: 'held-up' }, heldUp.slice(0, listedNotices).map(z =>
+      html('p', { 'data-key': z.name }, html('a', { href: linkTo(z.name) }, z.name), ` is ${heldUpText(z.change)}`)),
+    heldUp.length > listedNotices && html('p', {}, html('a', { href: unprotectedLink }, `${number(heldUp.length - listedNotices)} more are held up`))));
 }
 
 /** @param {Zone} zone */

@@ -95,7 +95,7 @@ function overview(utility, search, found, events) {
   }
   return [figures(utility), html('div', { class: 'columns' },
     html('div', {}, html('div', {}, search && found && foundList(found)), html('div', {}, modeSummary([...substations.values()].flat())), html('div', {}, attention(utility)),
-      html('div', {}, standingPanel(zones, true)),
+      html('div', {}, standingPanel(zones, true, listedNotices)),
       panel(['Feeders', html('span', { class: 'note' }, 'the bar is the share of relays on leased groups')],
         substations.size === 0 && html('p', { class: 'note' }, 'No feeder or substation has that in its name.'),
         html('div', { class: `map ${[...substations.values()].flat().length > 48 ? 'dense' : ''}` }, [...substations].map(([name, feeders]) =>

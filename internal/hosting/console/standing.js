@@ -173,8 +173,9 @@ const cancelButton = standing => orderButton('Cancel…', `Cancel the order ${st
 /**
  * @param {ZoneOrder[]} parts
  * @param {boolean} whole whether they are all of its feeders
+ * @param {number} most how many remarks to list
  */
-function standingEntry(parts, whole) {
+function standingEntry(parts, whole, most) {
   const [o] = parts, rank = Object.keys(orderStates), remarked = parts.filter(p => p.why).sort((a, b) => rank.indexOf(a.state) - rank.indexOf(b.state));
   return html('div', { class: 'standing', 'data-key': o.id },
     html('div', { class: 'bar' }, html('b', {}, `${o.id}: ${o.mode}`),
@@ -184,22 +185,23 @@ function standingEntry(parts, whole) {
         mayEnd(o.by) && parts.every(p => isOwn(p.zone)) && cancelButton(o))),
     html('p', { class: 'note' }, `${parts.some(p => p.state === 'overdue') ? 'It was to stand' : 'It stands'} ${windowText(o)}. Given by ${holder(o)} at ${clock(o.given_at).slice(0, -4)}${o.reason && `: ${o.reason}`}`),
     whole && html('p', { class: 'note list' }, `Feeders: ${parts.map(p => p.zone).join(', ')}`),
-    remarked.length > 0 && html('div', { class: 'scroll' }, html('table', {}, remarked.map(p => html('tr', { 'data-key': p.zone },
-      [chip(orderStates[p.state], p.state), html('a', { href: linkTo(p.zone) }, p.zone), p.why].map(cell => html('td', {}, cell)))))));
+    remarked.length > 0 && html('div', { class: 'scroll' }, html('table', {}, remarked.slice(0, most).map(p => html('tr', { 'data-key': p.zone },
+      [chip(orderStates[p.state], p.state), html('a', { href: linkTo(p.zone) }, p.zone), p.why].map(cell => html('td', {}, cell)))))),
+    remarked.length > most && html('p', {}, html('a', { href: ordersLink }, `${number(remarked.length - most)} more`)));
 }
 
 /**
  * Lists the orders of some feeders, with those that are not met first.
- * @type {(zones: Summary[], whole: boolean) => Child}
+ * @type {(zones: Summary[], whole: boolean, most?: number) => Child}
  */
-function standingPanel(zones, whole) {
+function standingPanel(zones, whole, most = Infinity) {
   /** @type {Record<string, ZoneOrder[]>} */
   const editions = {};
   for (const part of zones.flatMap(z => z.orders ?? [])) (editions[String([part.id, part.given_at, part.by, part.mode, part.at, part.until])] ??= []).push(part);
   /** @param {ZoneOrder[]} parts */
   const troubled = parts => Number(parts.some(p => p.state === 'unmet' || p.state === 'overdue'));
   const orders = Object.values(editions).sort((a, b) => troubled(b) - troubled(a));
-  return orders.length > 0 && panel(`Standing orders (${orders.length})`, html('div', { id: 'orders' }, orders.map(parts => standingEntry(parts, whole))));
+  return orders.length > 0 && panel(`Standing orders (${orders.length})`, html('div', { id: 'orders' }, orders.map(parts => standingEntry(parts, whole, most))));
 }
 
 /** @param {Utility} utility */
