@@ -117,3 +117,15 @@ func TestAnOrderDoesNotReturnPastACancellingThatMissedNoneOfItsOwnList(t *testin
 	require.True(t, known.Orders())
 	require.False(t, known.OwedTo(1, other))
 }
+
+func TestABookIsNewsOnlyIfItSaysMoreThanTheOthers(t *testing.T) {
+	given, cancelled, lapsed := logged(adas(1, 10)), logged(adas(1, 10), cancelledAt(20)), logged(adas(1, 10))
+	lapsed[0].Lifted, lapsed[0].Lapsed = 2, true
+	known := operator.Register{}.Read(given)
+	require.False(t, known.Lacks(given))
+	for news, book := range map[string]ledger.Book{"a cancelling": cancelled, "an end": lapsed, "another order": logged(adas(2, 10))} {
+		require.True(t, known.Lacks(book), news)
+	}
+	require.False(t, known.Read(given, cancelled).Lacks(given), "that zone only lags")
+	require.True(t, operator.Register{1: {Note: given[0], Unsaved: true}}.Lacks(given), "it is saved now")
+}

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/epochrelay/epochrelay/internal/hosting/api"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/describe"
 	"github.com/epochrelay/epochrelay/internal/hosting/control/reply"
 	"github.com/epochrelay/epochrelay/internal/hosting/devices/dnp3"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
@@ -89,5 +90,18 @@ func TestAControlWhoseAnswerIsLostUndoesNoLaterOrder(t *testing.T) {
 			require.NoError(t, latch(rig.LatchOff), "a new control is no repeat")
 			c.Await("normal", func() bool { return *c.Shown().Mode == plan.Normal })
 		}
+	})
+}
+
+// A master sends one control at a time, so any wait is paid for each feeder.
+func TestAControlIsAnsweredWithoutWaitingForTheRelays(t *testing.T) {
+	rig.InBubble(t, func(t *testing.T, w host.World) {
+		c := rig.RunningModes(t, w)
+		latch := rig.FirstLatch(t, w, c.ScadaClient(c.URL))
+		c.Turn(node.Relay(0, 0), "writes ignored")
+		began := time.Now()
+		require.NoError(t, latch(rig.LatchOn))
+		require.Less(t, time.Since(began), 25*time.Millisecond)
+		require.Equal(t, plan.FastTrip, *rig.Decoded[describe.Zone](c, "GET", c.Zone, "").OrderedMode)
 	})
 }

@@ -62,3 +62,19 @@ func TestALargeUtilitysFollowerRestsOnlyWhileItsLeaderVouchesForIt(t *testing.T)
 	require.False(t, leaderSays(17*s, 2))
 	require.Equal(t, AgentSilent, z.Agents[2].HealthAt(zero.Add(16*s+AbsentAfter)))
 }
+
+func TestNoQuestionIsRepeatedSoonWhileManyLeadersOweAnAnswer(t *testing.T) {
+	const round = Slots * SlotTime
+	zero, w := time.Now(), &Watcher{Zones: make([]*Zone, 201)}
+	z := &Zone{Heard: zero, reading: reading{polled: zero.Add(round)}}
+	require.Less(t, w.BackOff(), round)
+	for range w.Zones {
+		w.thisRound.add(z, zero)
+	}
+	w.BeginRound()
+	w.Poll(0, zero.Add(3*round), z, true, false)
+	require.Equal(t, zero.Add(round), z.polled)
+	require.Less(t, w.BackOff(), 3*round)
+	w.BeginRound()
+	require.Less(t, w.BackOff(), round, "only one owes an answer now")
+}
