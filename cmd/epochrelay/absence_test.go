@@ -11,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/epochrelay/epochrelay/internal/files/sweeptest"
 	"github.com/epochrelay/epochrelay/internal/hosting/host/hosttest"
 )
 
@@ -25,6 +26,9 @@ func copyState(t *testing.T, from, to string) {
 
 func TestADeploymentGoesOnWhenAnAgentRestartsWhileAnotherIsDead(t *testing.T) {
 	inBothLayouts(t, "a process each", func(t *testing.T, layout string) {
+		if layout != "--serve" {
+			sweeptest.Long(t)
+		}
 		const dead, restarted = "a0.1", "a0.2"
 		d := deployExample(t, layout == "--serve")
 		kill := func(name string) {

@@ -13,6 +13,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/epochrelay/epochrelay/internal/files/sweeptest"
 	"github.com/epochrelay/epochrelay/internal/hosting/disk"
 	"github.com/epochrelay/epochrelay/loopback"
 )
@@ -73,6 +74,7 @@ func (u *upgrade) awaitMode(zone, mode string, want []int) shownZone {
 //
 // **Whole deployments** are kept as earlier versions left them, with their disks. Tests upgrade them as the changelog says.
 func TestADeploymentOfF9ef0a8IsUpgraded(t *testing.T) {
+	sweeptest.Long(t)
 	t.Parallel()
 	u := unpack(t, "f9ef0a8", claimSampleHosts(t, sampleHosts))
 	u.keepInPlace()

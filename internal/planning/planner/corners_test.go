@@ -24,6 +24,7 @@ func TestCornerCasesHoldOnTheTrueGrid(t *testing.T) {
 	require.NotEmpty(t, files)
 	for _, file := range files {
 		t.Run(filepath.Base(file), func(t *testing.T) {
+			sweeptest.OneIn(t, 3)
 			t.Parallel()
 			g, err := grid.ReadFile(file)
 			require.NoError(t, err)

@@ -87,6 +87,7 @@ func TestAPlanIsKeptOnAGridWithAnotherSiteButNotWithAnotherRelay(t *testing.T) {
 // Room for growth never costs a plan, a transfer or a mode. Where it would, a feeder or a restoration gets less, or none on its
 // tightest chain of relays.
 func TestARestorationWithOneTightChainHasHeadroomOnTheOthers(t *testing.T) {
+	sweeptest.Long(t)
 	parts := utility(t, generate.Shape{Mixed: true, Feeders: 120, Relays: 4800, Sites: 1300, Seed: 7}).Parts()
 	g := parts[slices.IndexFunc(parts, func(part *grid.Part) bool { return slices.Contains(part.Feeders, 105) })].Excerpt()
 	running := plannedWith(t, g, planner.Options{Scheme: planner.Independent})

@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/epochrelay/epochrelay/internal/files/sweeptest"
 	"github.com/epochrelay/epochrelay/internal/physics/grid"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/planning/planner"
@@ -34,6 +35,7 @@ func TestAPlanWhoseBackupOutlastsADropoutCanBeReplaced(t *testing.T) {
 }
 
 func TestAnEarlierPlanWithNoReachToSpareCanBeReplaced(t *testing.T) {
+	sweeptest.Long(t)
 	g, from := releasedPlan(t, "no-reach-to-spare")
 	to, err := planner.Plan(g, planner.Options{After: &planner.Running{Grid: g, Plan: from}})
 	require.NoError(t, err)

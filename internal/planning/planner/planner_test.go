@@ -44,6 +44,7 @@ func assignment(zone *plan.Zone, caps plan.Envelope) []plan.Group {
 }
 
 func TestThePlanIsTheSameOnAnyNumberOfCores(t *testing.T) {
+	sweeptest.Long(t)
 	feeders := sweeptest.Size(9, 5)
 	g := utility(t, generate.Shape{Feeders: feeders, Relays: 10 * feeders, Sites: 5 * feeders, Seed: 2})
 	many := planned(t, g, "")

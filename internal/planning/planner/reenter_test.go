@@ -81,6 +81,7 @@ func poleGridWith(t *testing.T, was, is string) *grid.Grid {
 }
 
 func TestAPlanThatFollowsAnotherIsVerifiedFromItsTableAlone(t *testing.T) {
+	sweeptest.Long(t)
 	before := poleGridWith(t, "", "")
 	own, err := verifiedFrom(t, before, []byte(poleGroups))
 	require.NoError(t, err)

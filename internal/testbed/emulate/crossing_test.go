@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/epochrelay/epochrelay/internal/files/sweeptest"
 	"github.com/epochrelay/epochrelay/internal/hosting/devices/gateway"
 	"github.com/epochrelay/epochrelay/internal/hosting/host/bubble"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
@@ -76,6 +77,7 @@ func TestEveryBehaviourMeetsEveryKindOfDevice(t *testing.T) {
 					continue
 				}
 				t.Run(fmt.Sprint(kind.name, "/", protocol, "/", b.knob), func(t *testing.T) {
+					sweeptest.OneIn(t, 3)
 					t.Parallel()
 					bubble.Test(t, func(t *testing.T, world *bubble.World) {
 						kind.start(t, network{world, "127.0.0.1:0"}, protocol).meets(t, b.knob, b.end, b.lands)

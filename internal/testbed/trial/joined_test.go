@@ -173,6 +173,7 @@ func TestJoinedCornersHoldOnTheTrueGrid(t *testing.T) {
 		"the outage moves it further":                                       5425,
 	} {
 		t.Run(name, func(t *testing.T) {
+			sweeptest.OneIn(t, 3)
 			t.Parallel()
 			require.Equal(t, 1, searchFamily(t, joined, seed, 1, 30_000))
 		})

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/epochrelay/epochrelay/internal/files/sweeptest"
 	"github.com/epochrelay/epochrelay/internal/physics/generate"
 	"github.com/epochrelay/epochrelay/internal/physics/grid"
 	"github.com/epochrelay/epochrelay/internal/planning/planner"
@@ -13,6 +14,7 @@ import (
 
 // A rural feeder of one of the benchmark's grids has a grounded machine of 4.9 MVA beyond its second relay.
 func TestAMachineThatReturnsLittleOnHealthyPhasesCostsItsFeederNoPlan(t *testing.T) {
+	sweeptest.Long(t)
 	const feeder = 108
 	parts := utility(t, generate.Shape{Mixed: true, Feeders: 120, Relays: 4800, Sites: 1300, Seed: 4177}).Parts()
 	g := parts[slices.IndexFunc(parts, func(part *grid.Part) bool { return slices.Contains(part.Feeders, feeder) })].Excerpt()

@@ -39,6 +39,7 @@ func served(_ testing.TB, seed uint64) *grid.Grid {
 
 // `served` has settings in service, some of which the plan keeps.
 func TestSettingsKeptFromServiceHoldOnTheTrueGrid(t *testing.T) {
+	sweeptest.Long(t)
 	count := sweeptest.Size[uint64](30, 8)
 	require.Greater(t, searchFamily(t, served, 0, count, 1000), int(count)/3)
 

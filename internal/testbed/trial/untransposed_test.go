@@ -47,6 +47,7 @@ func untransposed(_ testing.TB, seed uint64) *grid.Grid {
 
 // `untransposed` has two light feeders with a tie, on which a fault of all three phases to ground has a residual of either direction.
 func TestNoInducedResidualTripsABackupFirst(t *testing.T) {
+	sweeptest.Long(t)
 	count := sweeptest.Size(60, 20)
 	require.Equal(t, count, searchFamily(t, untransposed, 0, uint64(count), 10_000))
 }

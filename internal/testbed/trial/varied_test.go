@@ -225,6 +225,7 @@ func TestGrownCornersHoldOnTheTrueGrid(t *testing.T) {
 		"an open wye lies behind a step-down bank":      3117,
 	} {
 		t.Run(name, func(t *testing.T) {
+			sweeptest.OneIn(t, 3)
 			t.Parallel()
 			require.Equal(t, 1, searchFamily(t, grown, seed, 1, 30_000))
 		})

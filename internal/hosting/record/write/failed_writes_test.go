@@ -11,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/epochrelay/epochrelay/internal/files/sweeptest"
 	"github.com/epochrelay/epochrelay/internal/hosting/record"
 	"github.com/epochrelay/epochrelay/internal/hosting/record/query"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
@@ -27,6 +28,9 @@ func TestWritesThatFailInARowHideNothingFromASearch(t *testing.T) {
 	const s = time.Second
 	for _, c := range []struct{ relays, failures int }{{40, 12}, {300, 2}, {300, 3}} {
 		t.Run(fmt.Sprint(c.relays, " relays, ", c.failures, " failures"), func(t *testing.T) {
+			if c.relays > 40 {
+				sweeptest.Long(t)
+			}
 			l, heard := elect(t, 1, 0), make([]node.Time, c.relays)
 			l.Led(0)
 			l.certify(0, 10, 2)

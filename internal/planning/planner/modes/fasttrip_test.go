@@ -134,6 +134,7 @@ func (l *lone) requireHolds(t *testing.T) {
 
 // This recloser outwaits a machine for 2.3 s in normal.
 func TestARecloserThatOutwaitsAMachineCostsNoMoreWaves(t *testing.T) {
+	sweeptest.Long(t)
 	l := planLone(t, 625, "F109")
 	require.Len(t, l.paths[0], 3)
 	require.InDelta(t, 0.34, l.end(0).Phase.BackstopS, 0)

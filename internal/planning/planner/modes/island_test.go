@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/epochrelay/epochrelay/internal/files/sweeptest"
 	"github.com/epochrelay/epochrelay/internal/physics/generate"
 	"github.com/epochrelay/epochrelay/internal/physics/grid"
 	"github.com/epochrelay/epochrelay/internal/physics/protection"
@@ -21,6 +22,7 @@ import (
 // it connected too. The answer to `ctl island` names it. Until the island is known to be at home, `ctl permit` refuses it with
 // `shed`, and its `limit` is 0.
 func TestAnIslandShedsAMachineThatWouldFeedAFaultOn(t *testing.T) {
+	sweeptest.Long(t)
 	g := utility(t, generate.Shape{Mixed: true, Feeders: 1, Relays: 20, Sites: 3, Seed: 1, Islands: new(1.0), Machines: new(1.0)})
 	machine := slices.IndexFunc(g.Sites, func(s grid.Site) bool { return s.Rotating() })
 	p, _ := planned(t, g, planner.Leases)

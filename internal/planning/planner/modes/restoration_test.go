@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/epochrelay/epochrelay/internal/files/sweeptest"
 	"github.com/epochrelay/epochrelay/internal/physics/grid"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/planning/planner"
@@ -26,11 +27,13 @@ func TestARestorationThinsFurtherRatherThanTakeSevenWaves(t *testing.T) {
 
 // With sites' blinding taken at no load, the tie is proven to see only 140 A of a ground fault that gives it 258.
 func TestATieIsProvenWhereLoadTakesHalfOfTheResidual(t *testing.T) {
+	sweeptest.Long(t)
 	require.NotEmpty(t, supplied(t, 501, "F46", "F43").Moves)
 }
 
 // A backup's clock must start higher than its primary's by the load between them over the dropout ratio. A primary that is set for
 // the load alone takes away its backup's reach.
 func TestARestorationLeavesItsBackupsRoomToDropOut(t *testing.T) {
+	sweeptest.Long(t)
 	require.Empty(t, supplied(t, 2901, "F76", "F75").Unbacked)
 }
