@@ -45,6 +45,8 @@ That wait now passes beside the earlier waves. These are two orders each, on 450
 | Reclosing has stopped beside dead modems, s | 3.8 to 4.9 | 3.1 to 3.3 |
 | Side steps and bridges for each feeder | 1.0 | 1.4 |
 
+The shorter wait hid a planted bug, which counts from the change's opening and not from the order: with slow answers both were now in time. It is planted with the fixed 2.5 s again, which is the same faulty program as before.
+
 The price is those writes. A quiet relay that switches quickly but was planned with a long W also ends its change later, though it stops reclosing sooner.
 
 ## Which groups it may take

@@ -2,15 +2,16 @@ package planted_test
 
 // Changes to side steps.
 var (
-	neverHeldUp         = change{"zone", "mo.change.SetHeldUp(true)", "mo.change.SetHeldUp(false)"}
-	countFromTheOpening = change{"zone", "(c.wantedAt != 0 && ", "(false && "}
-	neverPinASlowLease  = change{"zone", " || p.outlastsTheWait(now)", ""}
-	neverRecall         = change{"zone", "return leasing && le.modes", "return false && leasing && le.modes"}
-	noneBesideAPerson   = change{"zone", "to == oneShot", "false"}
-	sideStepWaits       = change{"switching", "!c.waits(p, c.target(p, d))", "!c.waits(p, c.target(p, d)) && !(p.aside && c.waits(p, 2))"}
-	passOutOfTurn       = change{"switching", "!c.waits(p, c.target(p, d))", "!c.waits(p, p.sure+1)"}
-	countOneStep        = change{"switching", "\tstep := c.target(p, d)\n", "\tstep := p.sure + int(d)\n"}
-	stayAside           = change{"switching", "return p.most == p.sure && ", "return p.most == p.sure && !(p.aside && p.sure == sideStep) && "}
+	neverHeldUp             = change{"zone", "mo.change.SetHeldUp(true)", "mo.change.SetHeldUp(false)"}
+	countFromTheOpening     = change{"zone", "(c.wantedAt != 0 && ", "(false && "}
+	waitAsLongForSlowRelays = change{"zone", "return max(0, patience)", "return max(heldAnyway, patience)"}
+	neverPinASlowLease      = change{"zone", " || p.outlastsTheWait(now)", ""}
+	neverRecall             = change{"zone", "return leasing && le.modes", "return false && leasing && le.modes"}
+	noneBesideAPerson       = change{"zone", "to == oneShot", "false"}
+	sideStepWaits           = change{"switching", "!c.waits(p, c.target(p, d))", "!c.waits(p, c.target(p, d)) && !(p.aside && c.waits(p, 2))"}
+	passOutOfTurn           = change{"switching", "!c.waits(p, c.target(p, d))", "!c.waits(p, p.sure+1)"}
+	countOneStep            = change{"switching", "\tstep := c.target(p, d)\n", "\tstep := p.sure + int(d)\n"}
+	stayAside               = change{"switching", "return p.most == p.sure && ", "return p.most == p.sure && !(p.aside && p.sure == sideStep) && "}
 )
 
 var asideBugs = []bug{
@@ -19,7 +20,7 @@ var asideBugs = []bug{
 		countFromTheOpening, change{"peer", "min(c.write, QuickWrite)", "c.write"}, change{"zone", "mo.phased+mo.countdowns.patience()", "mo.phased+mo.countdowns.patience()+mo.zone.Slowest(mo.moves(mo.in))"}),
 	planting("wait-afresh-after-each-election", "Invariants", change{"zone", "\tmo.countdowns.meet()\n", ""}),
 	planting("lease-a-slow-relay-after-the-order", "Invariants", neverRecall),
-	planting("count-the-hold-up-from-the-opening", "Invariants", countFromTheOpening),
+	planting("count-the-hold-up-from-the-opening", "Invariants", countFromTheOpening, waitAsLongForSlowRelays),
 	planting("change-a-curve-beside-a-slow-lease", "P1", change{"zone", "c.wantedAt+c.patience()", "c.wantedAt"}, change{"zone", " || h.anyLingers()", ""}),
 	planting("reclose-beside-a-person", "Invariants", noneBesideAPerson),
 	planting("pass-a-side-step-out-of-turn", "P1", passOutOfTurn),
@@ -32,6 +33,7 @@ var asideRules = []rule{
 	without("ASIDE_WHEN_HELD", "zone/AChangeIsHeldUpBySilenceOrByLastingTooLong", neverHeldUp),
 	without("ASIDE_AT_ONCE_IF_EPOCHS_ARE_SLOW", "ReclosingStopsInFiveSecondsOrFourHops", change{"zone", "mo.replica.RoundTrip() >= slowEpoch", "false"}),
 	without("HOLD_UP_COUNTS_FROM_THE_ORDER", "ReclosingStopsInFiveSecondsOrFourHops", countFromTheOpening),
+	without("ASIDE_SOONER_IF_SLOW", "ReclosingStopsInFiveSecondsThoughEveryRelayIsSlow", waitAsLongForSlowRelays),
 	without("PIN_A_SLOW_LEASE", "SideStepsDoNotWaitForSlowLeasesToEndInOrder", neverPinASlowLease),
 	without("RECALL_A_SLOW_LEASE", "AnOrderCallsOffALeaseThatASlowRelayHasYetToTake", neverRecall),
 	without("LEAVE_IT_TO_THE_TIMER", "ReclosingStopsInTimeBesideLeasedRelaysThatAnswerSlowly", change{"relay", " && s.fallsBackSoon(now)", " && false"}),
