@@ -282,13 +282,18 @@ func (s *script) pulsesGoUnheeded() {
 //
 //reference:testbed What a seed draws
 func (s *script) answersAreSlow() {
+	if s.modal && s.chance(0.25) { // the order meets the first leases as they are being taken
+		s.event(0, s.rough, "slow_answers", "count = 100\ndelay = \"1s\"")
+		s.plainOrder(s.span(100*time.Millisecond, time.Second), s.rough)
+		return
+	}
 	for range 1 + s.IntN(2) {
 		between := s.span(25*time.Millisecond, time.Second)
 		s.event(0, s.rough, "slow_answers", "count = %d\ndelay = %q\nuneven = %t",
 			oneOf(s.Rand, 100, s.count()), oneOf(s.Rand, between, between, time.Second), s.chance(0.4))
 	}
 	if s.modal {
-		ordered := s.moment() / oneOf[time.Duration](s.Rand, 4, 32) // the second meets the first leases as they are being taken
+		ordered := s.moment() / 4
 		s.plainOrder(ordered, s.rough)
 		s.event(ordered+s.length(), s.span(3*time.Second, 5*time.Second), "local_control", "count = %d\nmode = \"normal\"", s.count())
 	}
