@@ -36,7 +36,7 @@ var asideRules = []rule{
 	without("ASIDE_SOONER_IF_SLOW", "ReclosingStopsInFiveSecondsThoughEveryRelayIsSlow", waitAsLongForSlowRelays),
 	without("PIN_A_SLOW_LEASE", "SideStepsDoNotWaitForSlowLeasesToEndInOrder", neverPinASlowLease),
 	without("RECALL_A_SLOW_LEASE", "AnOrderCallsOffALeaseThatASlowRelayHasYetToTake", neverRecall),
-	without("LEAVE_IT_TO_THE_TIMER", "ReclosingStopsInTimeBesideLeasedRelaysThatAnswerSlowly", change{"relay", " && s.fallsBackSoon(now)", " && false"}),
+	without("LEAVE_IT_TO_THE_TIMER", "AnOrderedChainStopsReclosingInTimeWithAnswersUpTo750ms", change{"relay", " && s.fallsBackSoon(now)", " && false"}),
 	without("A_LATER_READING_ANSWERS", "ReclosingStopsInTimeBesideLeasedRelaysThatAnswerSlowly", change{"relay", "s.spared(g) || n.readSinceGrant()", "s.spared(g)"}),
 	without("ASIDE_WAITS_FOR_NOBODY", "switching/ARelayThatIsHeldUpStepsAsideAndGoesEitherWayFromThere", sideStepWaits),
 	without("PASSING_WAITS", "switching/AHealthyChangePassesTheSideStepByBothWays", passOutOfTurn),
