@@ -1,6 +1,7 @@
 package protocol_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -94,8 +95,9 @@ func TestARelayOfAnotherProcessGoesByTheLeaderAtOnce(t *testing.T) {
 		return w.timeFastTrip(t, tick)
 	}
 	apart := onDefaults(t, nil, threeWaves()).timeFastTrip(t, tick)
-	require.Equal(t, apart, took(node.NewBoard(2)))
-	require.Equal(t, apart, took(nil), "a node of an earlier release names no process")
+	const savedAhead = tick // by the first wave, whose relay shares a process with the head's
+	require.Equal(t, apart-savedAhead, took(node.NewBoard(2)))
+	require.Equal(t, apart-savedAhead, took(nil), "a node of an earlier release names no process")
 }
 
 // An armed step is void once the change turns round, or a person is at any relay. It lapses after a second, and is then granted plainly.
@@ -305,4 +307,26 @@ func TestANodeThatNamesNoProcessIsSentNothingBeforeItsTurn(t *testing.T) {
 	w.play(t, "cut r0.2; order fast-trip; run 30ms")
 	require.Equal(t, node.Entering, w.view(t).Modes.Phase)
 	require.Equal(t, before, w.members[secondWave].commands)
+}
+
+// orderWithout orders fast trip for relays that share a process, while some datagrams are lost. It returns how long that took.
+func orderWithout(t *testing.T, lost func(w *world, d datagram) bool) (took time.Duration) {
+	w := onDefaults(t, node.NewBoard(1), threeWaves())
+	w.play(t, "order fast-trip")
+	for ; !slices.Equal(w.groups(), []plan.Group{4, 4, 4}); took += tick {
+		require.Less(t, took, time.Second)
+		w.runWithout(tick, func(d datagram) bool { return lost(w, d) })
+	}
+	return took
+}
+
+func TestOneRelayPassesTheSignaturesOnToItsProcess(t *testing.T) {
+	fromAFollower := func(w *world, d datagram) bool {
+		return d.from.Role() == node.RoleAgent && d.from != w.leader && d.to.Role() == node.RoleRelay
+	}
+	ahead := orderWithout(t, func(w *world, d datagram) bool {
+		require.False(t, fromAFollower(w, d) && d.to != headRelay, "only the first mover is told")
+		return false
+	})
+	require.Equal(t, ahead+tick, orderWithout(t, fromAFollower), "the leader's one full grant serves them all, a hop later")
 }

@@ -12,26 +12,38 @@ import (
 // no different from a grant that is slow to arrive.
 type ahead struct {
 	grant *wire.Grant
-	// signed has the newest that each agent has sent to any node of the process.
-	signed map[int]node.EpochSignature
+	// signed has the two newest that each agent has sent to any node of the process. A grant may arrive after the next epoch's.
+	signed map[int][2]node.EpochSignature
 }
 
 // take reports whether a signature is news.
 func (a *ahead) take(agent int, s node.EpochSignature) bool {
-	last := a.signed[agent]
+	last := a.signed[agent][0]
 	if s == last || cmp.Or(cmp.Compare(s.Term, last.Term), cmp.Compare(s.Epoch, last.Epoch)) < 0 {
 		return false
 	}
-	a.signed[agent] = s
+	a.signed[agent] = [2]node.EpochSignature{s, last}
 	return true
 }
 
-// receiveSignature shares it with the neighbours. Each is sent its own, so the first copy to arrive then serves them all.
+// receiveSignature shares it with the neighbours, so the first copy to arrive serves them all.
 func (n *Node) receiveSignature(agent int, m *wire.Signed) {
 	s := node.EpochSignature{Term: m.Term, Epoch: m.Epoch, Signature: m.Signature}
 	news := n.ahead.take(agent, s)
 	if news && n.board != nil {
 		n.board.Share(agent, s)
+	}
+}
+
+// shareSignatures passes on the followers' part of a certificate that the leader has sent, for neighbours whose grants went ahead.
+func (n *Node) shareSignatures(from node.ID, c *node.Certificate) {
+	if c == nil || from != n.leader.Leader || c.Term != n.leader.Term {
+		return
+	}
+	for _, s := range c.Signatures {
+		if s.Agent != c.Leader && s.Agent < n.spec.Agents {
+			n.receiveSignature(s.Agent, &wire.Signed{Epoch: c.Epoch, Term: c.Term, Signature: s.Signature})
+		}
 	}
 }
 
@@ -52,8 +64,10 @@ func (a *ahead) complete(agents int) *wire.Grant {
 	c := g.Certificate
 	all := slices.Clone(c.Signatures)
 	for agent := range agents {
-		if s := a.signed[agent]; agent != c.Leader && s.Epoch == c.Epoch && s.Term == c.Term && len(all) < node.Majority(agents) {
-			all = append(all, node.AgentSignature{Agent: agent, Signature: s.Signature})
+		kept := a.signed[agent]
+		i := slices.IndexFunc(kept[:], func(s node.EpochSignature) bool { return s.Epoch == c.Epoch && s.Term == c.Term })
+		if i >= 0 && agent != c.Leader && len(all) < node.Majority(agents) {
+			all = append(all, node.AgentSignature{Agent: agent, Signature: kept[i].Signature})
 		}
 	}
 	if len(all) < node.Majority(agents) {

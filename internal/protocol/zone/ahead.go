@@ -14,21 +14,60 @@ func (le *leases) grantAhead(now node.Time) {
 	if c == nil || !onLadders && !le.modes.stepsGoAhead() {
 		return
 	}
+	if !onLadders {
+		le.stepAhead(now, c)
+		return
+	}
+	for r := range le.relays {
+		if le.mayGoAhead(r, c) {
+			le.sendAhead(now, r, le.move(now, r, c.Groups[r]), c)
+		}
+	}
+}
+
+// stepAhead sends the steps of a change, armed or not, to the relays that will get the followers' signatures.
+func (le *leases) stepAhead(now node.Time, c *node.Certificate) {
+	far, process, phase := le.followersAreFar(), le.firstMoversProcess(c), le.log.flight.Modes.Phase
+	if !far && process == 0 {
+		return
+	}
+	goes := func(r int) bool { return (far || le.relays[r].process == process) && le.mayGoAhead(r, c) }
+	send := func(r int, step offer) {
+		le.sendAhead(now, r, step, c)
+		if relay := &le.relays[r]; relay.ahead && !far {
+			relay.shares = relay.number
+		}
+	}
 	for r := range le.relays {
 		relay := &le.relays[r]
-		if !le.mayGoAhead(r, c) {
-			continue
-		}
-		if onLadders {
-			le.sendAhead(now, r, le.move(now, r, c.Groups[r]), c)
-		} else if relay.Usable.Set && le.modes.mayShift(now, r) && !relay.proving && !le.people.releasing(r) {
-			le.sendAhead(now, r, le.modes.stepUnder(r, c, le.log.flight.Modes.Phase), c)
+		if goes(r) && relay.Usable.Set && le.modes.mayShift(now, r) && !relay.proving && !le.people.releasing(r) {
+			send(r, le.modes.stepUnder(r, c, phase))
 		}
 	}
-	if !onLadders {
-		ahead := func(r int) bool { return le.mayGoAhead(r, c) }
-		le.armer.armAll(now, c, le.log.flight.Modes.Phase, ahead, func(r int, step offer) { le.sendAhead(now, r, step, c) })
+	le.armer.armAll(now, c, phase, goes, send)
+}
+
+// followersAreFar reports whether they send their signatures to every relay that a change moves. Near ones tell only the first.
+func (le *leases) followersAreFar() bool {
+	for a := range le.zone.Agents {
+		if id := node.Agent(le.zone.Index, a); id != le.cfg.ID && !le.link.Slow(id) {
+			return false
+		}
 	}
+	return true
+}
+
+// firstMoversProcess is that of the first relay which an epoch moves, if that relay is heard and another mover shares it. Otherwise it is 0.
+func (le *leases) firstMoversProcess(c *node.Certificate) uint64 {
+	var first *relayState
+	for r := range c.Movers(le.log.certificate.Groups) {
+		if first == nil {
+			first = &le.relays[r]
+		} else if le.relays[r].process == first.process && !first.lost {
+			return first.process
+		}
+	}
+	return 0
 }
 
 // mayGoAhead reports whether the epoch in flight moves a relay that is at rest on the last one's group.
@@ -67,12 +106,22 @@ func (le *leases) steppedAhead() bool {
 	return false
 }
 
-// catchUp follows a new certificate. The followers' signatures may not have reached a relay, so
-// a move that was sent ahead and is not yet answered is granted again, in full.
+// catchUp follows a new certificate. The followers' signatures may not have reached a relay, so a move that was sent ahead
+// and is not yet answered is granted again, in full. Of the relays that share their signatures, one will do.
 func (le *leases) catchUp() {
+	shared := false
 	for r := range le.relays {
-		if relay := &le.relays[r]; relay.ahead {
-			relay.ahead, relay.granted = false, plan.Inactive
+		relay := &le.relays[r]
+		if !relay.ahead {
+			continue
 		}
+		relay.ahead = false
+		stands := relay.shares == relay.number
+		if stands && shared {
+			relay.told = le.log.certificate.Epoch
+			le.armer.leaveAhead(r)
+			continue
+		}
+		relay.granted, shared = plan.Inactive, shared || stands
 	}
 }

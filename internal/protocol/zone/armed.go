@@ -53,6 +53,13 @@ func (a *armer) stands(r int) bool { return a.steps[r] != nil }
 
 func (a *armer) forget(r int) { delete(a.steps, r) }
 
+// leaveAhead has an armed step that went ahead of its certificate stand as it was sent.
+func (a *armer) leaveAhead(r int) {
+	if a.stands(r) {
+		a.steps[r].goesInFull()
+	}
+}
+
 // hear takes in a relay's report.
 func (a *armer) hear(r int, report *wire.RelayReport) {
 	if a.stands(r) && (report.Answered == a.leases.relays[r].number || report.Group == a.steps[r].group) {

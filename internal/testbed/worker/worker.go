@@ -34,6 +34,8 @@ type process struct {
 	queued map[node.ID][]*Order
 	// record is kept here so that an event costs no allocation.
 	record history.Record
+	// completed has each zone's last certificate that a relay has put together.
+	completed map[int]node.Certificate
 }
 
 // child is what a process's loops share. It does not change once it has been briefed.
@@ -51,6 +53,7 @@ func newChild(loops service.Loops) *child {
 	c := &child{runner: service.NewRunner(loops...)}
 	for _, base := range loops {
 		p := &process{Process: base, child: c, inbox: inboxOf(base.Loop), members: map[node.ID]*member{}, queued: map[node.ID][]*Order{}}
+		p.completed = map[int]node.Certificate{}
 		p.transit.open(p)
 		c.loops = append(c.loops, p)
 	}
