@@ -330,3 +330,14 @@ func TestOneRelayPassesTheSignaturesOnToItsProcess(t *testing.T) {
 	})
 	require.Equal(t, ahead+tick, orderWithout(t, fromAFollower), "the leader's one full grant serves them all, a hop later")
 }
+
+func TestOneSlowAnswerDoesNotKeepARelayFromBeingArmed(t *testing.T) {
+	w := onDefaults(t, node.NewBoard(1), threeWaves())
+	middle := w.members[secondWave].device
+	middle.Fail(model.Failures{Distance: 200 * tick})
+	w.play(t, "order normal; run 100ms")
+	middle.Fail(model.Failures{})
+	w.run(400 * tick)
+	w.cueAfter(t, firstWave, "order fast-trip", "cut r0.0 r0.1")
+	require.Equal(t, []plan.Group{4, 4, 4}, w.groups())
+}
