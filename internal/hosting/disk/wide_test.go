@@ -6,6 +6,8 @@ import (
 	"os"
 	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -68,4 +70,30 @@ func TestALossOfPowerJustAfterAFileIsWidenedLosesNothing(t *testing.T) {
 
 func TestAWiderFilesSizeIsStoredAsItsSample(t *testing.T) {
 	require.Equal(t, "0200000000002000000100", hex.EncodeToString(withSize(new(entries).encode(nil), 2*writerReserve)))
+}
+
+func TestAfterAPauseAPreparedWriterOnlyAddsToItsTail(t *testing.T) {
+	inProcess(t, 2, func(p *process) {
+		p.write(0, "1")
+		p.now.Add(int64(tailWindow))
+		time.Sleep(tailWindow)
+		before := p.w.store.number
+		p.w.Prepare()
+		synctest.Wait()
+		require.Equal(p, before+1, p.w.store.number)
+		p.write(0, "2")
+		require.Equal(p, before+1, p.w.store.number)
+		p.kill()
+		p.has(0, "2")
+	})
+}
+
+func TestAWriterWhoseTailHasRoomIsNotWidened(t *testing.T) {
+	inProcess(t, 10, func(p *process) {
+		for i := range p.stores {
+			p.now.Add(int64(tailWindow))
+			p.write(i, strings.Repeat("x", largestShared-1024))
+		}
+		require.Equal(p, [2]int{writerReserve, writerReserve}, p.w.store.sizes)
+	})
 }

@@ -41,6 +41,8 @@ type Writer struct {
 	// answered is signalled after each flush, and flushed is when the last began.
 	answered sync.Cond
 	flushed  time.Time
+	// prepared is when Prepare last asked for one.
+	prepared time.Time
 	closed   bool
 }
 
@@ -122,6 +124,20 @@ func (w *Writer) put(a *Account, blob []byte, done func(error)) (taken bool) {
 	default:
 	}
 	return true
+}
+
+// Prepare starts the other slot if the last flush was long ago, so that the writes which are about to come need only its tail. It does not wait.
+func (w *Writer) Prepare() {
+	w.mu.Lock()
+	now := time.Now()
+	stale := min(now.Sub(w.flushed), now.Sub(w.prepared)) > tailWindow/2
+	if stale {
+		w.prepared = now
+	}
+	w.mu.Unlock()
+	if stale {
+		w.put(nil, nil, func(error) {})
+	}
 }
 
 // try shows that a flush still works.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/protocol/wire"
 )
@@ -24,6 +25,13 @@ func (a *ahead) take(agent int, s node.EpochSignature) bool {
 	}
 	a.signed[agent] = [2]node.EpochSignature{s, last}
 	return true
+}
+
+// expectStore readies the disk while a step waits for its signatures. The step itself may not be stored until it has them.
+func (n *Node) expectStore(g *wire.Grant) {
+	if g.From != plan.Inactive {
+		n.cfg.Memory.Expect()
+	}
 }
 
 // receiveSignature shares it with the neighbours, so the first copy to arrive serves them all.
