@@ -4,7 +4,7 @@ package planted_test
 var (
 	closeOnTheAnswer    = change{"switchgear", "if !z.away() || !z.all", "if !z.all"}
 	narrowUnderARepeat  = change{"switching", " && step != p.sure", ""}
-	stepAheadOutOfTurn  = change{"zone", "le.modes.stepUnder(r, c, le.log.flight.Modes.Phase)", "offer{group: c.Groups[r], from: relay.report.Group, step: true}"}
+	stepAheadOutOfTurn  = change{"zone", "le.modes.stepUnder(r, c, phase)", "offer{group: c.Groups[r], from: relay.report.Group, step: true}"}
 	stepWithoutMajority = []change{
 		{"relay", "if len(all) < node.Majority(agents) {", "if false {"},
 		{"relay", " && c.Verify(n.cfg.Keys, n.cfg.Plan, n.leader.Zone, n.spec.Agents)", ""},
@@ -22,7 +22,7 @@ var waveRules = []rule{
 	without("ANSWER_IS_NO_PERMIT", "AnEarlyAnswerIsNoPermit", closeOnTheAnswer),
 	without("REPEAT_NEEDS_STEP", "switching/OnlyAnAnswerThatShowsTheStepOutrunsItsRepeat", narrowUnderARepeat),
 	without("STEP_AWAITS_MAJORITY", "AStepThatNoFollowerSignsMovesNothing", stepWithoutMajority...),
-	without("AHEAD_NEEDS_THREE", "AStepGoesAheadOnlyAmongThreeDistantAgents", change{"replica", "if r.agents != 3 {", "if false {"}),
+	without("AHEAD_NEEDS_THREE", "AStepGoesAheadOnlyAmongThreeDistantAgents", change{"replica", "return r.agents == 3", "return true"}),
 	without("READ_AFTER_GRANT", "AMoveRestsOnAReadingMadeAfterItsGrant", change{"relay", "case now < stored || n.look != justLooked || !s.fresh(now, device.Select):", "case now < stored || !s.fresh(now, device.Select):"}),
 	without("READ_AFTER_STORE", "AChoiceMadeWhileAMoveIsBeingStoredStays", change{"relay", "\t\tn.look = lookAfterStore\n", ""}),
 	without("STORE_AFTER_GRANT", "AStepThatOnlyWentAheadHidesNoPerson", change{"relay", "n.ahead.grant = body", "n.ahead.grant = body\nn.announce(now, body.Group)"}),
