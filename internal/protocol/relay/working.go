@@ -52,7 +52,7 @@ func (s *state) overdueAt() node.Time {
 func (n *Node) reassure(now node.Time) node.Time {
 	word := wire.Working{Term: n.leader.Term, Number: n.newest, Overdue: n.state.pending && now >= n.state.overdueAt()}
 	if slowest := n.state.slowestAnswer(now); slowest > quickReading {
-		word.Reading, word.Once = slowest, n.state.usualReading() <= quickReading
+		word.Reading, word.Once = slowest, n.state.usualReading() < slowest/4
 	}
 	awaitsWrite := n.reassured.askedAgain && n.spec.WriteBound > peer.QuickWrite
 	awaitsAnswer := word.Reading > 0 && (n.state.pending || now < n.pace.until)

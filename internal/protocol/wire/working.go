@@ -13,7 +13,7 @@ type Working struct {
 	Reading time.Duration
 	// Overdue says that the device has taken too long over one answer to pass for being in reach.
 	Overdue bool
-	// Once says that one of its last two answers was quick, so this may be only a pause.
+	// Once says that one of its last two answers was far quicker, so this may be only a pause.
 	Once bool
 }
 
