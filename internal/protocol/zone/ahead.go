@@ -19,7 +19,7 @@ func (le *leases) grantAhead(now node.Time) {
 		return
 	}
 	for r := range le.relays {
-		if le.mayGoAhead(r, c) {
+		if (shortcut{le}).mayGoAhead(r, c) {
 			le.sendAhead(now, r, le.move(now, r, c.Groups[r]), c)
 		}
 	}
@@ -27,11 +27,11 @@ func (le *leases) grantAhead(now node.Time) {
 
 // stepAhead sends the steps of a change, armed or not, to the relays that will get the followers' signatures.
 func (le *leases) stepAhead(now node.Time, c *node.Certificate) {
-	far, process, phase := le.followersAreFar(), le.firstMoversProcess(c), le.log.flight.Modes.Phase
+	far, process, phase := shortcut{le}.followersAreFar(), shortcut{le}.firstMoversProcess(c), le.log.flight.Modes.Phase
 	if !far && process == 0 {
 		return
 	}
-	goes := func(r int) bool { return (far || le.relays[r].process == process) && le.mayGoAhead(r, c) }
+	goes := func(r int) bool { return (far || le.relays[r].process == process) && shortcut{le}.mayGoAhead(r, c) }
 	send := func(r int, step offer) {
 		le.sendAhead(now, r, step, c)
 		if relay := &le.relays[r]; relay.ahead && !far {
@@ -47,8 +47,12 @@ func (le *leases) stepAhead(now node.Time, c *node.Certificate) {
 	le.armer.armAll(now, c, phase, goes, send)
 }
 
+// shortcut says which grants may go ahead of their certificate.
+type shortcut struct{ leases *leases }
+
 // followersAreFar reports whether they send their signatures to every relay that a change moves. Near ones tell only the first.
-func (le *leases) followersAreFar() bool {
+func (s shortcut) followersAreFar() bool {
+	le := s.leases
 	for a := range le.zone.Agents {
 		if id := node.Agent(le.zone.Index, a); id != le.cfg.ID && !le.link.Slow(id) {
 			return false
@@ -58,7 +62,8 @@ func (le *leases) followersAreFar() bool {
 }
 
 // firstMoversProcess is that of the first relay which an epoch moves, if that relay is heard and another mover shares it. Otherwise it is 0.
-func (le *leases) firstMoversProcess(c *node.Certificate) uint64 {
+func (s shortcut) firstMoversProcess(c *node.Certificate) uint64 {
+	le := s.leases
 	var first *relayState
 	for r := range c.Movers(le.log.certificate.Groups) {
 		if first == nil {
@@ -71,7 +76,8 @@ func (le *leases) firstMoversProcess(c *node.Certificate) uint64 {
 }
 
 // mayGoAhead reports whether the epoch in flight moves a relay that is at rest on the last one's group.
-func (le *leases) mayGoAhead(r int, c *node.Certificate) bool {
+func (s shortcut) mayGoAhead(r int, c *node.Certificate) bool {
+	le := s.leases
 	relay, from := &le.relays[r], le.log.certificate.Groups[r]
 	unready := le.people.have(r) || relay.report.Epoch == 0
 	return c.Groups[r] != from && !relay.ahead && !unready && le.only(r, from)
