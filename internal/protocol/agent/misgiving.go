@@ -40,6 +40,21 @@ type misgiving struct {
 	lookAt, ailingUntil, operatedUntil node.Time
 	ailed                              int
 	operators                          []node.ID
+	// No agent has been known to reach every API since missed, and the followers are next asked about that at compareAt.
+	missed, compareAt node.Time
+}
+
+// comparesOperators reports whether to ask the followers now if more APIs reach them, and if so counts that.
+// It asks ever less often while none does, since that API is then most likely down.
+func (g *misgiving) comparesOperators(now node.Time, missing bool) bool {
+	if !missing || now < g.operatedUntil {
+		g.missed, g.compareAt = now, now
+	}
+	due := missing && now >= g.compareAt
+	if due {
+		g.compareAt = now + min((now-g.missed)/4, unoperatedAfter)
+	}
+	return due
 }
 
 // glance takes in whether work is held up now.
@@ -86,11 +101,13 @@ func (a *Agent) lastingTrouble(now node.Time) bool {
 	}
 	g.lookAt = now + ailingLook
 	ailing := l.Ailing()
-	if reaching := a.leadersOperators(now); reaching < len(g.operators) {
+	reaching := a.leadersOperators(now)
+	missing := reaching < len(g.operators)
+	if g.comparesOperators(now, missing) {
 		a.askFollowers(now, &wire.Canvass{Term: l.Term(), Operators: reaching}, nil)
-		if now < g.operatedUntil {
-			ailing++
-		}
+	}
+	if missing && now < g.operatedUntil {
+		ailing++
 	}
 	if ailing == 0 {
 		return false
