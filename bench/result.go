@@ -131,7 +131,7 @@ func (s *skimmer) take(r *history.Record) error {
 	switch zone := r.Node.Zone(); r.Kind {
 	case history.Begin:
 		s.zero = r.At
-	case history.Down:
+	case history.Down, history.Pause:
 		if r.Node == s.leaders[zone] {
 			s.outages[zone] = append(s.outages[zone], pool.Outage{From: r.At - s.zero, To: node.Never})
 		}

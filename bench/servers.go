@@ -37,9 +37,11 @@ func returns(random *rand.Rand) []string {
 	return silentDeath(random.IntN(3), 0, 3*second-time.Duration(random.Int64N(int64(300*time.Millisecond))))
 }
 
-func silentDeath(server int, at, length time.Duration) (events []string) {
-	for _, kind := range []string{"partition", "kill"} {
-		events = append(events, fmt.Sprintf(`{kind = %q, target = "server", only = %d, at = "%v", for = "%v"}`, kind, server+1, at, length))
+// silentDeath freezes a server, and kills it only just before it returns. Its kernel would otherwise refuse datagrams, as no dead machine does.
+func silentDeath(server int, at, length time.Duration) []string {
+	const killedFor = 100 * time.Millisecond
+	event := func(kind string, at, length time.Duration) string {
+		return fmt.Sprintf(`{kind = %q, target = "server", only = %d, at = "%v", for = "%v"}`, kind, server+1, at, length)
 	}
-	return events
+	return []string{event("partition", at, length), event("pause", at, length), event("kill", at+length-killedFor, killedFor)}
 }
