@@ -45,6 +45,20 @@ Quick relays, and moves for anything but fire, read again as before.
 
 The same rule mended slow relays that are [released amid failures](releases-in-an-open-change.md). With the times of the visit and of the cut or the election drawn afresh, 38 of 200 runs of those two scenarios failed before, and none of 400 after.
 
+## Turned round on the way back
+
+A leader sends nothing to a node that is at work. So if fast trip was ordered again just after a slow relay had been granted its step back, the node finished its reading and made that step, most of a second after the order.
+The leader now asks such a node for a report, and any later grant voids a move that has yet to be made. The models have that already, as a lost message.
+
+With a second to switch and a W of 2 s, the order was given at 89 times on the way back. These are the longest times for which the head then reclosed.
+
+| Answers in | 500 ms | 700 ms | 900 ms | 1 s |
+|---|---|---|---|---|
+| Before | 4.5 s | 5.04 s | 5.7 s | 6.0 s |
+| After | 4.0 s | 4.3 s | 4.8 s | 4.98 s |
+
+The worst case is now an order that comes just after the selection has left. A longer W lengthens it, since the next selection waits that out.
+
 ## What is left
 
 A primary that must outlast its backup's lease has a timer of about 4 s. With answers of 0.8 s or more, it cannot both be seen on its default and take its step in time. That is a known issue, and only the schemes `leases` and `trust` have such pairs.

@@ -44,6 +44,15 @@ func (p pins) recalls(now node.Time, r int) bool {
 	return leasing && le.modes.countdowns.awaitsLeases() && le.move(now, r, le.log.certificate.Groups[r]).group == top
 }
 
+// callsOff reports whether a slow relay's node is at work on a step back from a mode for fire, which the zone is now entering again.
+func (p pins) callsOff(now node.Time, r int) bool {
+	mo, relay := p.leases.modes, &p.leases.relays[r]
+	if mo.phase != node.Entering || relay.moved != relay.number || !mo.change.GoesBack(r) {
+		return false
+	}
+	return plan.ForFire(mo.zone.ModeName(mo.in)) && relay.Busy(now, mo.alarm)
+}
+
 func (p pins) readOnLease(r int) bool {
 	le := p.leases
 	group := le.relays[r].report.Group
