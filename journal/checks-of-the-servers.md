@@ -25,7 +25,7 @@ P7 allows a quiet relay that long, but the invariants were left as they are, and
 | `modes --serve` | Three stale readings, at 277 s | None |
 
 Separate clusters failed at the same moments, so I blamed the machine. That was wrong for the lost leases, which came again on idle cores: see [the trial that drags on](bug-a-trial-never-ends.md).
-The stale readings did not come again. A reading that is marked stale is no wrong answer.
+A reading is marked stale once its node has owed an answer for 300 ms, which a starved node may, so that was most likely the true answer. It did not come again in two runs of `modes --serve`, one with the same seed.
 
 ## A second reading of the last changes to tests
 

@@ -19,8 +19,8 @@ The slice is `run --serve --servers 3` on 120 mixed feeders with `GOMAXPROCS=1`.
 | **A lull.** On a busy loop, a zone with no lease and no move takes one whole step in each tick. In between it answers only the sites that it has heard | 7.4 whole steps a second, in place of 75. On the slice with 1,000 changes a second, on quiet cores, agents took 2.15, 2.06 and 2.27 cores in place of 2.43, 2.34 and 2.45. A feeder's p99 did not change: 121, 91 and 118, against 124, 111 and 99 |
 | `RestoresReclosing` no longer lists a zone's reclosers twice in each step, to learn that `normal` limits nothing | 1.6% of the agents' time in the profile. It is inside the figures above |
 | **Successions take turns in the order of their loops** | In the test bed's layout of target A a loop led 12 to 48 zones, and now leads 20 to 40. `deploy`'s layout of five like servers was even at 8 loops already, and had 8 to 28 at 12 loops. Not timed alone |
-| **Six spare processors** beside a server's eight loops | At target A, half of the feeders were certified in 29 ms and nine in ten in 48. Six runs without them took 35 to 46, and 59 to 136. The wait for a disk fell from 6 to 10 ms to 3.7, with no more processor time. That is one run, which also had the steeper lane below. An earlier try with three had shown nothing |
-| **`serve` lets its heap grow fivefold** between collections, as the rival's etcd does | One collection in a run of 12 s on each server, in place of four. A server takes 1,303 MiB in place of 709. The hosts were too noisy in that sitting to show what it does to the p99 |
+| **Six spare processors** beside a server's eight loops | At target A, half of the feeders were certified in 29 ms and nine in ten in 48. Six runs without them took 35 to 46, and 59 to 136. The wait for a disk fell from 6 to 10 ms to 3.7, with no more processor time. That is one run, which also had the steeper lane below. Three later ones, with other changes too, took 32 to 33 and 57 to 64. An earlier try with three had shown nothing |
+| **`serve` lets its heap grow fivefold** between collections, as the rival's etcd does | One collection in a run of 12 s on each server, in place of four. A server takes 1,303 MiB in place of 709. The hosts were too noisy in that sitting to show what it does to the p99, but [collections still make the tail](where-the-time-goes.md#the-third-table) |
 
 A lull is only a slow leader, so it has no rule in the models. Its alarms are put off to the end of the tick, and whatever it has not looked at waits no longer than that.
 The search draws no load, so I set 0.4 for every agent: 300 seeds from 971000000 passed.

@@ -129,9 +129,43 @@ A flood is no slower than at 4cca65ba. In turn with it, on three seeds, `flood-3
 | An HMAC from the bare key, with no state to fetch | 0.51 µs in place of 0.93 from a cold cache. That is 3% of the agents' time, for a MAC of our own making |
 | Storing a move during the earlier waves | Not built. [The model rules it out](reading-on-a-hint.md), and so does [a promise](a-lone-move.md#what-lost) for putting off the second store |
 
-## The third question
+## The third table
 
 Is target A's tail made by the collector, by the burst's own work, or by the work between bursts? A slice has a tenth of a server's heap, so only the full size can tell.
+
+This is of 78cf4a44, with [lulls, even loops, spare processors and a larger heap](lulls.md). The five servers and twelve machines for the field were the 17 of 32 whose hosts kept least back in a short trial.
+Histories were kept in memory, and the agents' data on disk. Times are in ms.
+
+| Run | A feeder: median, 90%, p99, worst | Certified: median, 90%, p99 | An idle relay's p99 | Agents' cores | Goal for the p99 |
+|---|---|---|---|---|---|
+| Healthy, seed 93101 | 71, 108, **200**, 319 | 32, 60, 149 | 202 | 16.6 | 100 |
+| Seed 93102 | 71, 104, **183**, 256 | 33, 64, 149 | 188 | 16.2 | 100 |
+| Seed 93103 | 73, 101, **135**, 270 | 33, 57, 93 | 186 | 16.2 | 100 |
+| A server loses power and returns, 30 s | 73, 104, 240, 415 | 34, 61, 183 | 206 | 16.1 | |
+| The 84 feeders that met that loss | 252, –, **416**, 416 | | | | 300 |
+| One server's disk does 100 operations a second, 30 s | 78, 120, **206**, 330 | 39, 82, 145 | 210 | 15.1 | 300 |
+
+Every run kept P1 to P4. None tried P5 or P6. The slow disk meets its goal, and **the others are missed**. A change costs the agents 3.2 ms, bursts included, against a goal of 1.
+
+The server's processes were frozen 5 ms after an order, so that it fell silent. Its machine then really lost its unsynced writes, and was started again 3 s after the freeze.
+Its leaders came home 19 to 25 s after the loss. At d990469c, before zones with an order got their leaders first, the same took 386 and 671.
+
+**The collector makes the worst of the tail.** With collections put off past the end of the run, the same three seeds had p99s of 222, 133 and 125, for 2.6 GiB on each server. In the first, the host kept back much of one field machine's time.
+A collection still takes 200 ms on each server about once in 12 s, and one that meets a burst has over 1% of the feeders. Only less garbage, or a smaller heap of pointers, will remove that.
+
+**Below that, the wait is for loops.** In a burst the agents use under two thirds of the cores, but each of five stages queues behind up to 15 orders, on a loop that is a third full already.
+
+Healthy runs had 123 to 199 elections. They begin 10 s after the first ones, and are spread over 6 s, as hand-backs are. So they are probably leaders going home after a crowded start.
+
+Other sittings were worse, since the hosts kept back more:
+
+| Commit | Runs | P4's 500 ms |
+|---|---|---|
+| 77d7310e with a few fixes, on machines that were not chosen | p99s of 3,424 and, with the larger heap, 1,106 | Broken in both |
+| d990469c, with lulls and no spare processors | 183 and 374 | Held |
+| The same with a slow disk, which also had the test bed's history | 627 | Broken |
+| The same with the history in memory | 311 | Held |
+| The same with a steeper lane, and with spare processors too | 293 and 578 | Broken in the first |
 
 ## Past the limit
 
@@ -140,13 +174,12 @@ In the other it did so in one of eight. No other promise broke. The three runs w
 
 ## What stands in the way
 
-- **Target A: the work between bursts.** Agents take half of the servers' cores in the mean, where following the sites needs 1.3. That is about 2.2 ms for each epoch, all told, and a change reaches 3.7 zones. The profile is flat:
-  signatures are 10%, the leader's step 23%, and no function over 4%. Tuning will not remove that. One log and one report for a substation would divide the epochs by up to six, and was not built.
-- **Target A's tail** is in the wait for servers: 151 of the last tenth's 217 ms. Half of those feeders are in one burst of six. Collection is a suspect, since it takes a quarter of a process's processors from its loops. That was not shown.
+- **Target A: the work between bursts.** Agents take 16 of the servers' 40 cores, where following the sites needs 1.3. Each zone has nearly six epochs a second, at about 2 ms each. [What could still be removed](lulls.md#what-was-not-built) comes to a quarter, short of one log for a substation.
+- **Target A's tail** is the collector's from about 130 ms up, and the loops' queues below that.
 - **`feeder`: the field's first wave.** The certificate is there at 12 ms, and the first relay moves 15 ms later, against 7 in `sim`. A substation's one loop takes in all its armed grants, stores, reads and selects, a stage at a time.
   After a pause its first flush also writes every node's memory.
 - **`mass-trip`: the protocol.** `sim`, where work is free, takes 42. A lease's waves each go by the leader, and the crowd's epoch waits behind one for the first report.
-- **A permit's** 41 ms was not worked on. At target A its median is 13 and its p99 41 with the longer tick.
+- **A permit's** 41 ms is [its relays' waves](lulls.md#a-sites-permit). At target A, where no rise moves a relay, its median is 12 and its p99 32 to 37.
 - **A process each** is [bound by two syncs for each move](a-lone-move.md#at-full-size-the-one-disk-is-most-of-it) on one disk.
 
 Tests: `TestABurstIsFollowedThroughTheFirstEpochThatNamesOtherGroups`, `TestAnOrderIsAnsweredOnceHoweverOftenItIsRepeated`, `TestALargeProcessSeldomWritesAllItsStates` and `TestACutInTheTailOfAWiderFileShows`.
