@@ -13,6 +13,20 @@ In 820004943 a node restarted with a W of 30 s, and so could not report that a t
 The last four also fail at 1503d199. Each has a quiet relay beside leased ones. Three lose the event of a person's visit, and one changes the stamp, which has no event. The zone ends its leases only at the next poll.
 P7 allows a quiet relay that long, but the invariants were left as they are, and this is a known issue. The choice is between dating them from the poll, and leasing nothing on a feeder that has a quiet relay.
 
+## The search after lulls, armed steps for slow relays and whole-process liveness
+
+| Commit | Seeds | Failed |
+|---|---|---|
+| 088c4a77 | 150 days of orders from 1100000 | None |
+| b7166b36 | 1,000 from 1100000000 | 1100000372, `Held` |
+
+**1100000372 is the checker's mistake.** Every agent is wiped. The simulated operator begins the zone in `normal`, and then again with no mode before it has a leader.
+The log is founded on a begin that names the mode, which may pass the hold `lost-log`. The checker remembers only the last begin, and so says that nobody named one.
+`checks-of-the-servers-begun.patch` has it remember any since the loss. The case then holds, and both planted bugs that reclose under a hold are still found. That loosens a check, so it waits for a second reader.
+
+**A planted rule was no longer missed.** Later rules for slow relays bring independent leases within 5 s even without `LEAVE_IT_TO_THE_TIMER`: 4.08 s, against 3.66 s with it.
+The tail of an ordered chain still needs it: 5.32 s against 4.65 s with answers in 750 ms, and 8.15 s against 5.30 s at 1 s. So the rule stays, and the chain's test now holds it.
+
 ## The audit
 
 `all` ran at 1503d199 with seed 2443466913, while the machine's load was 100 to 150 on 32 cores. Both `centres` parts now hold, after [two fixes](bug-two-elections-put-an-end-off.md). Four other parts failed:
