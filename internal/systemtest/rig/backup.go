@@ -175,7 +175,10 @@ func (c *Cluster) StopAndForget(ids []node.ID) {
 // PutBackUnseen restores the agents' disks while the API is cut off, and lets the zone pass the API's numbers.
 func (c *Cluster) PutBackUnseen(n *Network, restore func()) {
 	defer n.Cut(Operator)()
-	others := slices.DeleteFunc(slices.Collect(maps.Keys(c.Files)), func(id node.ID) bool { return id == Operator })
+	// The agents stop last. A site that heard of the leader's successor would remember it, and tell on the old disks at once.
+	field := slices.DeleteFunc(slices.Collect(maps.Keys(c.Files)), func(id node.ID) bool { return id == Operator || id.Role() == node.RoleAgent })
+	agents := slices.DeleteFunc(slices.Collect(maps.Keys(c.Files)), func(id node.ID) bool { return id.Role() != node.RoleAgent })
+	others := slices.Concat(field, agents)
 	c.StopAndForget(others)
 	restore()
 	c.Restart(others...)
