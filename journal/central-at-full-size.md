@@ -16,7 +16,7 @@ Both were of 7c4fa5c9.
 
 1. **The zones could not be begun** in 2 minutes. The example's carrier sent each server's datagrams through one lock. At 200,000 a second they queued there, in 6 GB. It now sends from several cores.
 2. **The first order collapsed.** Each server took the machine's cores for its own, which made 544 loops. Beats and the ration of canvasses are for each loop, so the servers took 17 cores with nothing to do.
-   In the order the cores were full, and the carrier lost up to half of the datagrams. There were 5,360 elections, and the last move came after 54 s. A server of agents now gets 6 cores, and one of relays' nodes 2.
+   In the order the cores were full, and the carrier lost up to half of the datagrams. There were 5,360 elections, and the last move came after 54 s. The runs below gave a server of agents 6 cores, and one of relays' nodes 2. [The defaults now serve](calm-servers.md), though that was shown only at a smaller size.
 
 No write was stale or out of order in the second, and no feeder was wrongly shown as protected. But **it gave two wrong answers, which are the product's and were not mended here**:
 

@@ -21,7 +21,7 @@ The first socket binds without that option, so a second process is still refused
 A zone's loop follows from its number alone, in blocks of four. So there is no table to lock or to load into the kernel, and servers with as many loops agree.
 The remainder of the block's number would be simpler. But each of three servers leads every third substation, so with three loops one would have all its leaders. A step of the golden section spreads any such pattern.
 
-The loops share the log, and each has its own load, timers, beats and signatures. There is one for each 16 zones, as far as the cores go.
+The loops share the log and [the verdict on whether a peer lives](calm-servers.md). Each has its own load, timers, beats and signatures. There is one for each 16 agents or 640 relays, as far as the cores go.
 
 ## Measured
 

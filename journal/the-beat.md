@@ -59,8 +59,9 @@ Three agents' machines then shared two cores.
 
 ## What is left
 
-- Links are still compared by each zone, and only rationed by the process. Ten canvasses a second cost about 6,000 datagrams while leaders go home, which takes a minute for 600 zones.
-- A machine with 1,300 agents takes about 20 s to start on half a core. Recovery is not paced.
+[Later work](calm-servers.md) shares comparisons of links, and asks a pledge only after an input.
+
+- A machine with 1,300 agents takes about 20 s to start on half a core.
 - What an idle zone still costs is flat, and mostly cache misses: views, the clocks that each zone compares, sites' renewals and a look at each folder. Clocks could go in the beat, and views could rest on a pledge.
 - With no pledge a follower still probes by itself, so `replica` keeps a small detector.
 
