@@ -19,10 +19,16 @@ P7 allows a quiet relay that long, but the invariants were left as they are, and
 |---|---|---|
 | 088c4a77 | 150 days of orders from 1100000 | None |
 | b7166b36 | 1,000 from 1100000000 | 1100000372, `Held` |
+| b7166b36 | 1,500 from 1100001000 | 1100001770, P4 |
 
 **1100000372 is the checker's mistake.** Every agent is wiped. The simulated operator begins the zone in `normal`, and then again with no mode before it has a leader.
 The log is founded on a begin that names the mode, which may pass the hold `lost-log`. The checker remembers only the last begin, and so says that nobody named one.
 `checks-of-the-servers-begun.patch` has it remember any since the loss. The case then holds, and both planted bugs that reclose under a hold are still found. That loosens a check, so it waits for a second reader.
+
+**1100001770 was a new fault of timing.** Its shrunk case holds at 2a8b3b97. Two zones' first agents are cut off from the field, and make way. Ten seconds later a third zone of the same process finds its own first agent sound, and all three go home on that finding.
+The two that are cut off had made way within 20 s, so they would not do so again, and their zones stood still for 9.6 s. An agent that has made way now gets a zone back only on that zone's own count. One that died, which is the case that sharing was built for, still gets it on a neighbour's.
+A shorter pause would also have cured the case, but each return would still cost an outage. An agent that is cut off alone while it follows can still get a zone on a neighbour's finding. It has no pause to wait out, and making way took 0.75 s here.
+The test is `TestAZoneDoesNotGoBackToAnAgentThatMadeWayOnANeighboursFinding`.
 
 **A planted rule was no longer missed.** Later rules for slow relays bring independent leases within 5 s even without `LEAVE_IT_TO_THE_TIMER`: 4.08 s, against 3.66 s with it.
 The tail of an ordered chain still needs it: 5.32 s against 4.65 s with answers in 750 ms, and 8.15 s against 5.30 s at 1 s. So the rule stays, and the chain's test now holds it.

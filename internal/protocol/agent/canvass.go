@@ -118,6 +118,7 @@ func (a *Agent) hearOfHeir(now node.Time, leader node.ID, call *wire.Canvass) {
 		a.misgiving.askOperators(now, a.link, c.named)
 		return
 	}
+	a.homing.madeWay = leader
 	a.replica.Favour(now, call.Fit, leader)
 	a.link.Send(now, leader, &wire.Canvass{Term: call.Term, Number: call.Number, Done: true, Heir: call.Heir})
 }
@@ -227,7 +228,7 @@ func (a *Agent) leadCanvass(now node.Time) {
 func (a *Agent) makeWay(now node.Time) {
 	c := &a.canvass
 	if c.home != 0 {
-		c.stage = over
+		c.stage, a.homing.madeWay = over, 0
 		a.cfg.Outside.Emit(node.Resigned{Reason: "the agent that should lead is back"})
 		a.replica.MakeWay(now, now, c.Fit) // it is as fit to lead as it was
 		a.followRole(now)

@@ -66,7 +66,12 @@ func (a *Agent) goHome(now node.Time) bool {
 	if !c.mayInquire(now) {
 		return false
 	}
-	switch found := a.member.Finding(questionOf(a, home)); {
+	found := a.member.Finding(questionOf(a, home))
+	// An agent that has made way must pass this zone's own count, since it would not make way again for a while.
+	if found == beat.MakeWay && home == a.homing.madeWay {
+		found = beat.Unknown
+	}
+	switch {
 	case found == beat.MakeWay && a.member.MayHandOver():
 		a.callCanvass(now, home, nil)
 		c.stage, c.Heir, c.Fit, c.tally = naming, home, []node.ID{home}, newTally(nil, c.Trip)

@@ -25,6 +25,9 @@ const (
 
 // homing outlives a term, so that it remembers its tries.
 type homing struct {
+	// madeWay is the last leader to have named an heir, unless this agent has handed the zone back since.
+	madeWay node.ID
+
 	// heir has kept up from since, in term.
 	heir          node.ID
 	term          uint64
