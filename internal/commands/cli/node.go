@@ -9,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/epochrelay/epochrelay/internal/hosting/host"
 	"github.com/epochrelay/epochrelay/internal/hosting/nodeconfig"
 	"github.com/epochrelay/epochrelay/internal/hosting/service"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
@@ -39,7 +40,7 @@ func Node(name, short string, role node.Role, build func(*service.Node, *slog.Lo
 			"It logs JSON lines to standard error. SIGHUP reloads its keys and its peers' addresses.",
 		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			return p.run(cmd, 1, func(runner *service.Runner) (program, error) {
+			return p.run(cmd, host.Division{Loops: 1}, func(runner *service.Runner) (program, error) {
 				c, err := nodeconfig.Load(args[0])
 				if err != nil {
 					return program{}, err

@@ -10,6 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/epochrelay/epochrelay/internal/hosting/host"
 	"github.com/epochrelay/epochrelay/internal/hosting/nodelog"
 	"github.com/epochrelay/epochrelay/internal/hosting/service"
 )
@@ -33,8 +34,8 @@ func (p *process) addLevel(cmd *cobra.Command) {
 	cmd.Flags().TextVar(&p.level, "log-level", slog.LevelInfo, "least `level` logged: debug, info, warn or error")
 }
 
-// run works on so many loops until a signal ends it.
-func (p *process) run(cmd *cobra.Command, count int, open func(*service.Runner) (program, error)) error {
+// run works on some loops until a signal ends it.
+func (p *process) run(cmd *cobra.Command, division host.Division, open func(*service.Runner) (program, error)) error {
 	hangups := make(chan os.Signal, 1)
 	signal.Notify(hangups, syscall.SIGHUP)
 	defer signal.Stop(hangups)
@@ -43,7 +44,7 @@ func (p *process) run(cmd *cobra.Command, count int, open func(*service.Runner) 
 	defer log.Flush()
 	slog.SetDefault(log.Logger(p.level))
 
-	loops, err := service.NewLoops(count)
+	loops, err := service.NewLoops(division)
 	if err != nil {
 		return Failed(err)
 	}

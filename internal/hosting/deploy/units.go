@@ -99,7 +99,7 @@ func writeUnits(folder string, nodes []node.ID, served bool) error {
 			units[templateUnit(role)] = fmt.Sprintf(serviceUnit, command+" %i", runs, processors(role))
 			fmt.Fprintf(&wants, "Wants=epochrelay-%s@%s.service\n", command, id)
 		case units[serveUnit] == "":
-			units[serveUnit] = fmt.Sprintf(serviceUnit, "agents and gateways", runsMachine, service.LoopsFor(nodes))
+			units[serveUnit] = fmt.Sprintf(serviceUnit, "agents and gateways", runsMachine, service.Divide(nodes).Loops)
 			fmt.Fprintf(&wants, "Wants=%s\n", serveUnit)
 		}
 	}

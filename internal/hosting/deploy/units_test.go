@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/epochrelay/epochrelay/internal/hosting/service"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
 
@@ -27,6 +28,17 @@ func TestAMachineGetsProcessorsByItsZones(t *testing.T) {
 	require.Contains(t, unit(32, node.Agent), "GOMAXPROCS=2\n")
 	require.Contains(t, unit(600, node.Agent), "GOMAXPROCS=32\n")
 	require.Contains(t, unit(2500, node.Relay), "GOMAXPROCS=3\n")
+}
+
+func TestASubstationGetsAProcessorForEachTwoLargeFeeders(t *testing.T) {
+	loops := func(feeders, relays int) int {
+		var nodes []node.ID
+		for r := range feeders * relays {
+			nodes = append(nodes, node.Relay(r/relays, r%relays))
+		}
+		return service.Divide(nodes).Loops
+	}
+	require.Equal(t, []int{3, 1, 1, 2}, []int{loops(6, 40), loops(6, 10), loops(3, 40), loops(32, 40)})
 }
 
 // A unit's only capability is `CAP_NET_BIND_SERVICE`, so an API may listen on port 443, and nodes on any UDP port.

@@ -18,8 +18,8 @@ import (
 const mostPassed = 2048
 
 type team struct {
-	size int
-	mu   sync.Mutex
+	Division
+	mu sync.Mutex
 	// sockets has those at each address, in the order that the kernel keeps them in.
 	sockets map[netip.AddrPort][]teamSocket
 }
@@ -29,18 +29,26 @@ type teamSocket struct {
 	port *port
 }
 
-// Team has loops share their addresses. Call it before any has a node. A node must then listen on the loop that LoopOf names.
-func Team(loops ...*Loop) {
+// Team has loops share their addresses. Call it before any has a node. A node must then listen on the loop that Division names.
+func Team(byZone bool, loops ...*Loop) {
 	if len(loops) == 1 {
 		return
 	}
-	t := &team{size: len(loops), sockets: map[netip.AddrPort][]teamSocket{}}
+	t := &team{Division: Division{len(loops), byZone}, sockets: map[netip.AddrPort][]teamSocket{}}
 	beats := make([]*beat.Loop, len(loops))
 	for i, l := range loops {
 		l.team, l.number = t, i
 		beats[i] = l.pulse.beats
 	}
 	beat.Team(new(sync.Mutex), beats...)
+}
+
+// Division is that of the loop's process.
+func (l *Loop) Division() Division {
+	if l.team == nil {
+		return Division{Loops: 1}
+	}
+	return l.team.Division
 }
 
 // open binds a socket for a port. The first at an address shares it with no other, so a second process is still refused.
@@ -76,12 +84,12 @@ func (t *team) arrange(address netip.AddrPort, sockets []teamSocket) {
 	for i, s := range sockets {
 		loops[i] = s.port.loop.number
 	}
-	sockets[0].steer(loops, t.size)
+	sockets[0].steer(loops, t.Division)
 }
 
 // owns reports whether a node's place would be on the port's loop.
 func (p *port) owns(id node.ID) bool {
-	return p.team == nil || LoopOf(id, p.team.size) == p.loop.number
+	return p.team == nil || p.team.LoopOf(id) == p.loop.number
 }
 
 // passOn gives a packet to the other loops that it has datagrams for.

@@ -18,15 +18,17 @@ type server struct {
 	heard  []*probe
 }
 
-func newServer(t *testing.T, size int) *server {
-	s, loops := &server{field: newField(t, 0)}, make([]*Loop, size)
+func newServer(t *testing.T, size int) *server { return newServerOf(t, Division{Loops: size}) }
+
+func newServerOf(t *testing.T, d Division) *server {
+	s, loops := &server{field: newField(t, 0)}, make([]*Loop, d.Loops)
 	for i := range loops {
 		loops[i] = newLoop(t)
 	}
-	Team(loops...)
+	Team(d.ByZone, loops...)
 	for i, loop := range loops {
 		zone := 0
-		for LoopOf(node.Agent(zone, 1), size) != i {
+		for d.LoopOf(node.Agent(zone, 1)) != i {
 			zone++
 		}
 		n, p := startProbe(t, loop, node.Agent(zone, 1), s.there)
@@ -107,9 +109,17 @@ func TestEveryLoopHearsThatAFellowsProcessHasEnded(t *testing.T) {
 	}
 }
 
+func TestASubstationsFeedersHaveALoopEach(t *testing.T) {
+	s := newServerOf(t, Division{Loops: 6, ByZone: true})
+	for zone, n := range s.agents {
+		require.Equal(t, zone, n.id.Zone())
+		s.requireSteered(t, n)
+	}
+}
+
 func TestASecondProcessCannotShareATeamsAddress(t *testing.T) {
 	s, other := newServer(t, 2), newLoop(t)
-	Team(other, newLoop(t))
+	Team(false, other, newLoop(t))
 	_, err := other.Listen(node.Agent(0, 2), s.there, nil)
 	require.ErrorIs(t, err, unix.EADDRINUSE)
 }
@@ -117,11 +127,11 @@ func TestASecondProcessCannotShareATeamsAddress(t *testing.T) {
 func TestZonesAreSpreadEvenlyOverLoopsThoughAServerLeadsEveryThirdSubstation(t *testing.T) {
 	const zones, substation = 1200, 4
 	for size := 1; size <= 8; size++ {
-		led := make([]int, size)
+		d, led := Division{Loops: size}, make([]int, size)
 		for zone := range zones {
-			require.Equal(t, LoopOf(node.Agent(zone/substation*substation, 0), size), LoopOf(node.Relay(zone, node.MaxMembers-1), size))
+			require.Equal(t, d.LoopOf(node.Agent(zone/substation*substation, 0)), d.LoopOf(node.Relay(zone, node.MaxMembers-1)))
 			if zone/substation%3 == 0 {
-				led[LoopOf(node.Agent(zone, 2), size)]++
+				led[d.LoopOf(node.Agent(zone, 2))]++
 			}
 		}
 		for _, count := range led {

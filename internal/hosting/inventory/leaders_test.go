@@ -48,7 +48,7 @@ func TestEachLoopOfAServerLeadsItsShare(t *testing.T) {
 		led := map[[2]int]int{}
 		for zone, order := range successions {
 			leader := node.Agent(zone, order[0])
-			led[[2]int{placement[leader].Machine, host.LoopOf(leader, loops)}]++
+			led[[2]int{placement[leader].Machine, host.Division{Loops: loops}.LoopOf(leader)}]++
 		}
 		for loop, count := range led {
 			require.InDelta(t, 1200/5/loops, count, 6, "%v of %d", loop, loops)

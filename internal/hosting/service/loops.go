@@ -16,27 +16,42 @@ const (
 	zonesPerLoop = 16
 	// relaysPerLoop are those of as many large feeders. A relay's node has no work for its zone as a whole.
 	relaysPerLoop = 40 * zonesPerLoop
-	mostLoops     = 32
+	// Moving largePerLoop feeders of largeFeeder relays or more takes a loop as long as a wave does. More would wait for each other.
+	largeFeeder, largePerLoop = 24, 2
+	mostLoops                 = 32
 )
 
-// LoopsFor is how many loops a machine's nodes have work for, if it has the cores.
-func LoopsFor(nodes []node.ID) int {
-	count := map[node.Role]int{}
+// Divide gives a machine's nodes as many loops as they have work for, if it has the cores.
+func Divide(nodes []node.ID) host.Division {
+	count, relays, large := map[node.Role]int{}, map[int]int{}, 0
 	for _, id := range nodes {
 		count[id.Role()]++
+		if id.Role() == node.RoleRelay {
+			relays[id.Zone()]++
+		}
 	}
-	return min(max(1, count[node.RoleAgent]/zonesPerLoop, count[node.RoleRelay]/relaysPerLoop), mostLoops)
+	for _, size := range relays {
+		if size >= largeFeeder {
+			large++
+		}
+	}
+	shared := max(1, count[node.RoleAgent]/zonesPerLoop, count[node.RoleRelay]/relaysPerLoop)
+	if isSubstation := len(relays) <= zonesPerLoop; isSubstation && large/largePerLoop > shared {
+		return host.Division{Loops: (len(relays) + largePerLoop - 1) / largePerLoop, ByZone: true}
+	}
+	return host.Division{Loops: min(shared, mostLoops)}
 }
 
-// TakeCores returns how many loops the process should give some nodes. GOMAXPROCS and its cores both limit that.
-func TakeCores(nodes []node.ID) (loops int) {
-	loops = min(runtime.GOMAXPROCS(0), LoopsFor(nodes))
-	if loops > 1 {
+// TakeCores is Divide for this process. GOMAXPROCS and its cores both limit the loops.
+func TakeCores(nodes []node.ID) host.Division {
+	d := Divide(nodes)
+	d.Loops = min(runtime.GOMAXPROCS(0), d.Loops)
+	if d.Loops > 1 {
 		runtime.SetDefaultGOMAXPROCS() // which goes by the process's affinity and its cgroup's quota
-		loops = min(loops, runtime.GOMAXPROCS(0))
-		TakeProcessors(loops)
+		d.Loops = min(d.Loops, runtime.GOMAXPROCS(0))
+		TakeProcessors(d.Loops)
 	}
-	return loops
+	return d
 }
 
 // TakeProcessors gives Go's scheduler one for each loop, and some to spare if there are several. A loop at work does not yield,
@@ -49,9 +64,9 @@ func TakeProcessors(loops int) {
 // Loops are those of one process of the operating system. They share its addresses and its writer, and nothing else.
 type Loops []*Process
 
-// NewLoops returns so many, with no nodes.
-func NewLoops(count int) (loops Loops, err error) {
-	team := make([]*host.Loop, count)
+// NewLoops returns those of a division, with no nodes.
+func NewLoops(d host.Division) (loops Loops, err error) {
+	team := make([]*host.Loop, d.Loops)
 	for i := range team {
 		p, err := NewProcess()
 		if err != nil {
@@ -60,12 +75,12 @@ func NewLoops(count int) (loops Loops, err error) {
 		}
 		loops, team[i] = append(loops, p), p.Loop
 	}
-	host.Team(team...)
+	host.Team(d.ByZone, team...)
 	return loops, nil
 }
 
 // Of returns the loop that a node runs on.
-func (loops Loops) Of(id node.ID) *Process { return loops[host.LoopOf(id, len(loops))] }
+func (loops Loops) Of(id node.ID) *Process { return loops[loops[0].Division().LoopOf(id)] }
 
 // Run runs all until one stops, and returns why.
 func (loops Loops) Run() error {

@@ -7,6 +7,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"os"
 	"runtime"
 
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
@@ -21,6 +22,9 @@ const (
 	launcherFD = 0
 	talliesFD  = 3
 )
+
+// ByZone names the environment variable that has host.Division.ByZone. The loops are made before any order is read.
+const ByZone = "EPOCHRELAY_BY_ZONE"
 
 // process is one loop of a process that holds agents, or the relays and sites of one substation.
 type process struct {
@@ -65,7 +69,7 @@ func Main() error { return MainOf(nil) }
 
 // MainOf is Main with a rival's nodes, if there is one.
 func MainOf(rival Rival) error {
-	loops, err := service.NewLoops(min(runtime.GOMAXPROCS(0), host.MostLoops))
+	loops, err := service.NewLoops(host.Division{Loops: min(runtime.GOMAXPROCS(0), host.MostLoops), ByZone: os.Getenv(ByZone) == "true"})
 	if err != nil {
 		return err
 	}
@@ -83,7 +87,7 @@ func MainOf(rival Rival) error {
 
 // deal gives an order to its node's loop.
 func (c *child) deal(o *Order) {
-	first, p := c.loops[0], c.loops[host.LoopOf(o.Node, len(c.loops))]
+	first, p := c.loops[0], c.loops[c.loops[0].Division().LoopOf(o.Node)]
 	switch {
 	case c.brief == nil:
 		if err := c.begin(o.Brief); err != nil {
