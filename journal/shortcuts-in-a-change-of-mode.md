@@ -46,7 +46,7 @@ These are from longer runs on a grid of three waves, with 110 to 400 samples for
 
 | Try | Result |
 |---|---|
-| The first wave ahead on fibre too: `StepsGoAhead` asking only for three agents | `sim` 38.7 / 40.4 to 36.1 / 37.6. Under `--serve` with data in memory, the p99 rose from 49 and 48 to 54 and 54 |
+| The first wave ahead on fibre too: `StepsGoAhead` asking only for three agents | `sim` 38.7 / 40.4 to 36.1 / 37.6. Under `--serve` with data in memory, the p99 rose from 49 and 48 to 54 and 54. [A cheaper form](the-fields-part-in-a-burst.md) has since been taken |
 | Sending the step that goes ahead twice | No gain, and 5% more bytes. It is repeated in full a hop later anyway |
 | Holding renewals back from a relay whose step has gone ahead | No gain on LTE or radio |
 | Exempting a switch's reports from pacing | No gain, once jitter was no longer taken for a queue |
