@@ -75,6 +75,7 @@ var standbyRules = []rule{
 	without("BEAT_KEEPS_THE_LINE", "TheBeatKeepsAnIdleNodeOnItsLine", change{"relay", "n.rest.bond.Watch.Stood(now))", "0)"}),
 	without("BEAT_IS_THE_SERVERS", "AnIdleRelayIsTakenOverOnceItsOwnProcessFallsSilent",
 		change{"zone", "at.spared && !at.bond.Watch.Vouched()", "false"}, change{"zone", "suits && at.isVouchedFor()", "suits && (at.spared || at.isVouchedFor())"}),
+	without("OUTLIVE_THE_TWIN", "AMoveByAStandbyThatIsBeingRemovedIsNoPersons", change{"relay", "n.stint.relieved = g.StandBy", ""}),
 	without("HANG_UP_UNHEARD", "ANodeThatIsCutOffHangsUp", neverHangUp),
 	without("HANG_UP_DISMISSED", "ARelayThatNeitherNodeReachesChangesHandsEverMoreSeldom", change{"relay", "\t\tn.beginStint(now, 0)", ""}),
 }

@@ -295,6 +295,20 @@ func TestALostLogWaitsOutTheRightsThatItMayHaveGiven(t *testing.T) {
 	require.False(t, w.view(t).Modes.Unknown)
 }
 
+// Servers are reloaded one by one, so the first node may be told that it is alone while the standby still serves.
+func TestAMoveByAStandbyThatIsBeingRemovedIsNoPersons(t *testing.T) {
+	w := withStandbys(t, 50*tick)
+	w.play(t, "cut r0.2")
+	w.untilTakenOver(t)
+	w.play(t, "heal r0.2; start r0.2; run 2s; order fast-trip; run 10s")
+	require.Equal(t, inFastTrip, w.groups())
+
+	w.play(t, "kill r0.0b r0.1b r0.2b; start r0.0 r0.1 a0.0 a0.1 a0.2; run 15s")
+	require.False(t, w.view(t).Relays[2].Local)
+	w.play(t, "order normal; run 10s")
+	require.Equal(t, inNormal, w.groups())
+}
+
 func TestAStandbyThatIsRemovedHandsBack(t *testing.T) {
 	w := withStandbys(t, 50*tick)
 	w.play(t, "cut r0.2")

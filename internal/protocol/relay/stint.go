@@ -29,6 +29,8 @@ type stint struct {
 	right node.Time
 	// orphaned is set while a command from before this stint has yet to be answered.
 	orphaned bool
+	// relieved is set in a node that is not paired, while its leader says that a twin still serves.
+	relieved bool
 }
 
 // sharedRelay is a paired node's device. Every write goes through it, even a probe that no grant has asked for.
@@ -46,6 +48,7 @@ func (r sharedRelay) Do(command device.Command) {
 // followStint takes in the leader's newest grant, and reports whether the node serves. Only one in full names the stint.
 func (n *Node) followStint(g *wire.Grant, newTerm bool) bool {
 	if !n.cfg.Paired {
+		n.outliveTwin(g)
 		return true
 	}
 	if named := g.Stint != 0 || newTerm; named && g.Stint != n.stint.number {
@@ -53,6 +56,17 @@ func (n *Node) followStint(g *wire.Grant, newTerm bool) bool {
 	}
 	n.newest, n.stint.right = g.Number, max(n.stint.right, g.Until)
 	return n.stint.number != 0
+}
+
+// outliveTwin is for a standby that is being removed, and may serve until the agents are reloaded. The node then starts afresh,
+// or it would take that one's moves for a person's, and would not wait for its last write.
+func (n *Node) outliveTwin(g *wire.Grant) {
+	if n.stint.relieved && !g.StandBy {
+		n.beginStint(n.state.grantedAt, 0)
+		n.cfg.Memory.Set(placeFact, 0)
+		n.recall(n.state.grantedAt)
+	}
+	n.stint.relieved = g.StandBy
 }
 
 // standBy takes in a leader's word that the node does not serve. That has the number of the relay's last grant, which it follows.
