@@ -28,6 +28,9 @@ The search draws no load, so I set 0.4 for every agent: 300 seeds from 971000000
 **The slow lane spends the gain.** Its tick follows the load. At 500 changes a second on a busy host an epoch fell from 1.10 ms to 0.91, the tick shortened, and the cores stayed the same. A typical save took 53 ms in place of 74.
 A lane that reaches 160 ms at a load of 25%, and not 35%, cut target A's epochs from 92,000 to about 80,000. But by itself it hardly cut the agents' time, and no feeder's wait, and a typical save took 110 ms in place of 71 to 92. It was not taken.
 
+**Larkspur is as it was.** On 32 quiet cores, with three servers and 200 changes a second on a plan with every group, the p99 of `save` is 23 to 25 ms, of `all` 22 to 24, and of a permit 40 to 41 (fb4e1fb7, three runs).
+Its loops have cores to spare, and the spare processors change nothing there: a feeder's p99 was 62, 68 and 76 with them, and 77, 71 and 65 without, for 2% more of the agents' time.
+
 ## What was not built
 
 These shares are of the agents' time on the slice, with lulls.
