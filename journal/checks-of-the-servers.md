@@ -23,7 +23,7 @@ P7 allows a quiet relay that long, but the invariants were left as they are, and
 
 **1100000372 is the checker's mistake.** Every agent is wiped. The simulated operator begins the zone in `normal`, and then again with no mode before it has a leader.
 The log is founded on a begin that names the mode, which may pass the hold `lost-log`. The checker remembers only the last begin, and so says that nobody named one.
-`checks-of-the-servers-begun.patch` has it remember any since the loss. The case then holds, and both planted bugs that reclose under a hold are still found. That loosens a check, so it waits for a second reader.
+It now remembers any since the loss. The case then holds, and both planted bugs that reclose under a hold are still found. That loosens a check, so it had a second reading.
 
 **1100001770 was a new fault of timing.** Its shrunk case holds at 2a8b3b97. Two zones' first agents are cut off from the field, and make way. Ten seconds later a third zone of the same process finds its own first agent sound, and all three go home on that finding.
 The two that are cut off had made way within 20 s, so they would not do so again, and their zones stood still for 9.6 s. An agent that has made way now gets a zone back only on that zone's own count. One that died, which is the case that sharing was built for, still gets it on a neighbour's.
@@ -59,3 +59,11 @@ A reading is marked stale once its node has owed an answer for 300 ms, which a s
 | The test of thinning | As strict. It asserts the same, on a period that no longer has a handover in it. A new test holds a handover's unknown time under 0.5 s |
 | The story `stalled-change` | As strict. The same moves come in the same order, after one more reading. No promised time is near |
 | The release beside a tie | The 600 seeds were a search for a bug that one in 60 showed, so 20 would miss it more often than not. But the file's own seed has that case, and `TestRegressions` plays it. All 600 hold when played by hand |
+
+The same reader judged three later changes:
+
+| Change | Verdict |
+|---|---|
+| The audit keeps its sites still until trials are over (7d748bb3) | It stands. The check is unchanged, the sites are still only before its window, and the wait can itself fail |
+| `PutBackUnseen` stops the agents last (f77266a4) | It stands. No assertion changed, and it now always sets up the harder case, in which no node tells on the old disks |
+| `Held` remembers a mode that was named in an earlier begin | It stands. The allowance still needs a named mode since the log was lost, and an epoch that says that it came by a begin |

@@ -40,7 +40,7 @@ type orders struct {
 	// lastModes and lastHeld are of the epoch before.
 	lastModes node.Modes
 	lastHeld  bool
-	// begunIn is the mode that was named when the zone was last begun, if any was.
+	// begunIn is the last mode that was named in beginning the zone since its log was lost, if any was.
 	begunIn string
 }
 
