@@ -58,6 +58,7 @@ With a second to switch and a W of 2 s, the order was given at 89 times on the w
 | After | 4.0 s | 4.3 s | 4.8 s | 4.98 s |
 
 The worst case is now an order that comes just after the selection has left. A longer W lengthens it, since the next selection waits that out.
+Those times are the model's. On [real processes](independent-test-of-slow-devices.md), where a select takes an answer of its own, they were 5.3 s at 500 ms and 7.3 s at 900 ms. That is a known issue.
 
 ## What is left
 
