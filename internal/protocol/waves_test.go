@@ -104,7 +104,7 @@ func (d distant) runUntil(most time.Duration, done func() bool) {
 	}
 }
 
-// The first wave of a change of mode goes ahead of the leader's certificate only in a zone of three agents, and only if they
+// With a process for each relay, a change's first wave goes ahead of the leader's certificate only in a zone of three agents that
 // are over 30 ms apart, there and back.
 func TestAStepGoesAheadOnlyAmongThreeDistantAgents(t *testing.T) {
 	for _, c := range []struct {
