@@ -68,6 +68,7 @@ func checks() []check {
 		{threeRestarts, "WITHOUT=ANSWER_FROM_MEMORY", entryLost},
 		{threeAhead, "WITHOUT=LEADER_SIGNS_OR_GATHERS", entryLost},
 		{fiveLosable, "WITHOUT=LEADER_GATHERS_FIRST", twoContents},
+		{fiveLosable, "WITHOUT=OVERTAKE_AMONG_THREE", twoContents},
 		{fiveLosable, "WITHOUT=LEADER_ACKNOWLEDGES", entryLost},
 
 		{source, "WITHOUT=VALID_GROUP", invalid},

@@ -5,6 +5,7 @@ var (
 	closeOnTheAnswer    = change{"switchgear", "if !z.away() || !z.all", "if !z.all"}
 	narrowUnderARepeat  = change{"switching", " && step != p.sure", ""}
 	stepAheadOutOfTurn  = change{"zone", "le.modes.stepUnder(r, c, phase)", "offer{group: c.Groups[r], from: relay.report.Group, step: true}"}
+	overtakeAny         = change{"zone", "g.yields = idle && ", "g.yields = g.certificate != nil && "}
 	stepWithoutMajority = []change{
 		{"relay", "if len(all) < node.Majority(agents) {", "if false {"},
 		{"relay", " && c.Verify(n.cfg.Keys, n.cfg.Plan, n.leader.Zone, n.spec.Agents)", ""},
@@ -15,6 +16,7 @@ var waveBugs = []bug{
 	planting("close-on-the-answer-to-a-roll", "P1", closeOnTheAnswer),
 	planting("refusal-hides-a-repeat", "P1|Invariants", narrowUnderARepeat),
 	planting("step-ahead-out-of-turn", "P1", stepAheadOutOfTurn),
+	planting("overtake-any-epoch", "P1|P2|P3|P7|Invariants|Convergence", overtakeAny),
 }
 
 var waveRules = []rule{
@@ -23,6 +25,12 @@ var waveRules = []rule{
 	without("REPEAT_NEEDS_STEP", "switching/OnlyAnAnswerThatShowsTheStepOutrunsItsRepeat", narrowUnderARepeat),
 	without("STEP_AWAITS_MAJORITY", "AStepThatNoFollowerSignsMovesNothing", stepWithoutMajority...),
 	without("AHEAD_NEEDS_THREE", "AStepGoesAheadOnlyAmongThreeDistantAgents", change{"replica", "return r.agents == 3", "return true"}),
+	without("ORDER_OVERTAKES", "AnOrderOvertakesAnEpochThatOnlySavesStatuses", change{"zone", "return d.log.yields && ", "return false && "}),
+	without("OVERTAKER_BRINGS_BOTH", "AnOrderDoesNotWaitForTheEntryThatItOvertakesToArrive", change{"replica", "\tif overtakes {", "\tif false {"}),
+	without("OVERTAKE_ONLY_IDLE", "AnOrderWaitsForAnEpochThatMovesARelay", overtakeAny),
+	without("OVERTAKE_AMONG_THREE", "AmongFiveAgentsNoEpochIsOvertaken", change{"zone", " && d.zone.Agents == 3", ""}),
+	without("OVERTAKER_CARRIES", "zone/AnEntryHasTheStatusesOfTheOneThatItOvertakes", change{"zone", "if si.log.yields {", "if false {"}),
+	without("COUNTDOWN_KEEPS_ITS_PLACE", "zone/AnEntryWithACountdownIsNotOvertaken", change{"zone", " && entry.Countdowns == ledger.Countdowns{}", ""}),
 	without("READ_AFTER_GRANT", "AMoveRestsOnAReadingMadeAfterItsGrant", change{"relay", "case now < stored || n.look != justLooked || !s.fresh(now, device.Select):", "case now < stored || !s.fresh(now, device.Select):"}),
 	without("READ_AFTER_STORE", "AChoiceMadeWhileAMoveIsBeingStoredStays", change{"relay", "\t\tn.look = lookAfterStore\n", ""}),
 	without("STORE_AFTER_GRANT", "AStepThatOnlyWentAheadHidesNoPerson", change{"relay", "n.ahead.grant = body", "n.ahead.grant = body\nn.announce(now, body.Group)"}),

@@ -59,6 +59,7 @@
 #define LEADER_GATHERS_FIRST 18
 #define LEADER_ACKNOWLEDGES 19
 #define ANSWER_FROM_MEMORY 20
+#define OVERTAKE_AMONG_THREE 21
 
 /* Situations. */
 #define SURVIVES_LOST_DISK 1
@@ -108,8 +109,9 @@ byte logOf[TERMS + 1]; /* what each term's leader sends, which can arrive at any
 byte won, certified, completed;
 
 /* An epoch is its entry's index. A term begins with an empty entry, but term 1 is past that: its
- * leader has gathered a certificate already. */
-#define EPOCH(t) (2 * SIZE(logOf[t] | BIT(t)) - (HAS(logOf[t], 1) && RULE(LEADER_GATHERS_FIRST)))
+ * leader has gathered a certificate already. Its entry may have overtaken another, which like an empty one gets no certificate. */
+#define OVERTAKES (AGENTS == 3 || !RULE(OVERTAKE_AMONG_THREE))
+#define EPOCH(t) (2 * SIZE(logOf[t] | BIT(t)) - (HAS(logOf[t], 1) && RULE(LEADER_GATHERS_FIRST) && !OVERTAKES))
 
 /* The request of a candidate that restarted. A vote for it waits for the voter's disk, and
  * is then sealed to the candidate's new boot. */

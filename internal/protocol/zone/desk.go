@@ -109,6 +109,12 @@ func (d *desk) close() {
 	d.orders, d.newOrders = ledger.Orders(d.orders, d.taking), ledger.Orders(d.newOrders, d.taking)
 }
 
+// overtakes reports whether an order goes out at once, behind an epoch in flight that only saves sites' statuses. That one then gets
+// no certificate of its own. Five agents can lose an entry that a relay has acted on, and with two lost, its number could be used again.
+func (d *desk) overtakes() bool {
+	return d.log.yields && len(d.newOrders) > 0 && d.zone.Agents == 3
+}
+
 // handOver puts what is new into an entry.
 func (d *desk) handOver(entry *ledger.Entry) {
 	entry.Orders, entry.Notes, d.newOrders, d.newNotes = d.newOrders, d.newNotes, nil, nil

@@ -15,6 +15,9 @@ type log struct {
 	certificate   *node.Certificate
 	// flown is when the entry in flight was proposed.
 	flown node.Time
+	// yields is set if it changes nothing but sites' statuses. flying counts it, and any such entry that it has overtaken.
+	yields bool
+	flying uint64
 	// proof has the certificate, and the vouchers for its notices.
 	proof *wire.Proof
 	// ordered is the last epoch of this term with an operator's deed.
@@ -23,7 +26,12 @@ type log struct {
 	regrouped []uint64
 }
 
-func (g *log) proposed(now node.Time, entry *ledger.Entry) { g.flight, g.flown = entry, now }
+// proposed begins an entry's flight. One with a countdown must keep its place, since endsLeases goes by it.
+func (g *log) proposed(now node.Time, entry *ledger.Entry, idle bool) {
+	g.flight, g.flown = entry, now
+	g.yields = idle && entry.Countdowns == ledger.Countdowns{}
+	g.flying++
+}
 
 // fold saves the entry in flight, once it is certified.
 func (g *log) fold() { g.saved.Fold(g.flight) }
@@ -35,6 +43,7 @@ func (g *log) certified(proof *wire.Proof) {
 	}
 	g.noteGroups(&proof.Certificate)
 	g.proof, g.certificate, g.flight = proof, &proof.Certificate, nil
+	g.yields, g.flying = false, 0
 }
 
 func (g *log) noteGroups(c *node.Certificate) {
@@ -55,12 +64,7 @@ func (g *log) regroups() bool {
 }
 
 // nextEpoch is that of the next entry to be proposed.
-func (g *log) nextEpoch() uint64 {
-	if g.flight != nil {
-		return g.certificate.Epoch + 2
-	}
-	return g.certificate.Epoch + 1
-}
+func (g *log) nextEpoch() uint64 { return g.certificate.Epoch + g.flying + 1 }
 
 // endsLeases reports whether a later leader may find an entry by which no more lease is granted.
 func (g *log) endsLeases() bool {

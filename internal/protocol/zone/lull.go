@@ -36,11 +36,7 @@ type lull struct {
 	until, watchfulUntil node.Time
 	// mayLease is set if a site's fall could move a relay.
 	mayLease bool
-	// idle says that the last epoch to be proposed has only sites' changes, and moves no relay.
-	idle bool
 }
-
-func (u *lull) proposed(idle bool) { u.idle = idle }
 
 func (u *lull) lasts(now node.Time) bool { return now < u.until }
 
@@ -51,7 +47,7 @@ func (u *lull) stir(now node.Time) { u.until, u.watchfulUntil = 0, now+watchfulF
 func (u *lull) atRest() bool {
 	unsettled := !u.deferral.Over() || u.modes.unknown() || u.modes.changesMode() || u.leases.moving()
 	attended := u.switches.serves != 0 || u.modes.outAskedBack || u.people.anyLocal()
-	if unsettled || attended || (u.log.flight != nil && !u.idle) {
+	if unsettled || attended || (u.log.flight != nil && !u.log.yields) {
 		return false
 	}
 	for r := range u.leases.relays {

@@ -41,7 +41,7 @@ func TestARightNeedsAUsableStampAndNoEndInFlight(t *testing.T) {
 	require.Zero(t, right(), "a successor may have been elected before that stamp came")
 	l.leases.relays[0].Confirm(long)
 	require.Equal(t, time.Hour+rightLasts, right())
-	l.log.proposed(0, &ledger.Entry{Stints: ledger.Stints{2}})
+	l.log.proposed(0, &ledger.Entry{Stints: ledger.Stints{2}}, false)
 	require.Zero(t, right())
 }
 

@@ -29,7 +29,9 @@ func (t *timings) follow(now node.Time, l *Leader) {
 	if l.log.flight == t.flight {
 		return
 	}
-	if t.flight != nil && len(t.flight.Changes) > 0 {
+	if overtaken := l.log.flying > 1; overtaken {
+		t.changed = t.started
+	} else if t.flight != nil && len(t.flight.Changes) > 0 {
 		t.saving.Add(now - t.started)
 	}
 	t.flight = l.log.flight
