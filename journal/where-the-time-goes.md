@@ -178,7 +178,7 @@ In the other it did so in one of eight. No other promise broke. The three runs w
 - **Target A's tail** is the collector's from about 130 ms up, and the loops' queues below that.
 - **`feeder`: the field's first wave.** The certificate is there at 12 ms, and the first relay moves 15 ms later, against 7 in `sim`. A substation's one loop takes in all its armed grants, stores, reads and selects, a stage at a time.
   After a pause its first flush also writes every node's memory. Most of that was the log's growing in a burst, and [has been mended](the-fields-part-in-a-burst.md).
-- **`mass-trip`: the protocol.** `sim`, where work is free, takes 42. A lease's waves each go by the leader, and the crowd's epoch waits behind one for the first report.
+- **`mass-trip`: the protocol.** `sim`, where work is free, takes 42. A lease's waves each go by the leader, and the crowd's epoch waited behind one for the first report, until [falls were gathered](the-epoch-in-flight.md#a-fall-waits-for-its-crowd).
 - **A permit's** 41 ms is [its relays' waves](lulls.md#a-sites-permit). At target A, where no rise moves a relay, its median is 12 and its p99 32 to 37.
 - **A process each** is [bound by two syncs for each move](a-lone-move.md#at-full-size-the-one-disk-is-most-of-it) on one disk.
 
