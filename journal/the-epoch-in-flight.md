@@ -54,13 +54,13 @@ The real runs are of a trial that had no bound of 4 ms. In a storm in `sim` the 
 
 ## Against 4cca65ba
 
-These are p99s from `go run ./bench -sim -serve -short -feeders 30 -seed 9300 -source OLD`, with orders overtaking and before falls waited. Each is one run.
+These are p99s from `go run ./bench -sim -serve -short -feeders 30 -seed 9300 -source OLD`, with orders overtaking and before falls waited. Each but the last is one run.
 
 | Line | Now | 4cca65ba |
 |---|---|---|
 | `roomy-storm`, `storm-kill`, `slow-leader`, `mass-trip` | 30, 78, 33, 39 | 28, 84, 32, 41 |
 | `feeder`, `feeder-kill`, `feeder-radio`, `slow-relays` | 30, 69, 966, 3,041 | 40, 78, 2,529, 3,041 |
 | `restoration`, `restoration-lte`, `storm-lte` | 67, 490, 234 | 88, 629, 228 |
-| `storm`, of only 18 moves | 20 | 16.6 |
+| `storm`, pooled from three full runs after both changes | 27 | 27 |
 
 Tests: `internal/protocol/overtake_test.go`, and `TestAFallWaitsBrieflyForItsCrowdAndAStreamOfThemNoLonger`.
