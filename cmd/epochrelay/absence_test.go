@@ -25,10 +25,8 @@ func copyState(t *testing.T, from, to string) {
 }
 
 func TestADeploymentGoesOnWhenAnAgentRestartsWhileAnotherIsDead(t *testing.T) {
+	sweeptest.Long(t)
 	inBothLayouts(t, "a process each", func(t *testing.T, layout string) {
-		if layout != "--serve" {
-			sweeptest.Long(t)
-		}
 		const dead, restarted = "a0.1", "a0.2"
 		d := deployExample(t, layout == "--serve")
 		kill := func(name string) {

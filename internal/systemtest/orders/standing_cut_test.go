@@ -35,6 +35,7 @@ func retreats(t *testing.T, test func(*retreat)) {
 		rig.InBubble(t, func(t *testing.T, w host.World) { test(fromFastTrip(t, w)) })
 	})
 	t.Run("waiver", func(t *testing.T) {
+		sweeptest.Long(t)
 		rig.InBubble(t, func(t *testing.T, w host.World) { test(fromAWaiver(t, w)) })
 	})
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/epochrelay/epochrelay/internal/files/sweeptest"
 	"github.com/epochrelay/epochrelay/internal/hosting/deploy"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
 	"github.com/epochrelay/epochrelay/internal/physics/grid/gridtest"
@@ -58,6 +59,7 @@ func TestCanStopKeepsTheOnlyMachineWithTheWholeRecord(t *testing.T) {
 }
 
 func TestARemovedFeedersRecordIsWatched(t *testing.T) {
+	sweeptest.Long(t)
 	rig.InBubble(t, func(t *testing.T, w host.World) {
 		network := rig.NewNetwork(w)
 		a := rig.Amending(t, network, rig.InSeason)

@@ -138,6 +138,7 @@ func TestOrdersAreTakenDuringAChange(t *testing.T) {
 }
 
 func TestARolloutAlsoConcernsASubstationWhoseInventoryDiffers(t *testing.T) {
+	sweeptest.Long(t)
 	rig.InBubble(t, func(t *testing.T, w host.World) {
 		a := &rig.Amender{Scratch: t.TempDir()}
 		a.Cluster = rig.DeployedOn(t, w, rig.InSeason, func(_ *plan.Plan, used *inventory.Inventory) { a.Inv = used })

@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/epochrelay/epochrelay/internal/files/sweeptest"
 	"github.com/epochrelay/epochrelay/internal/hosting/control/describe"
 	"github.com/epochrelay/epochrelay/internal/hosting/deploy"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
@@ -89,6 +90,7 @@ func TestStandbysTakeOverAfterARotationAndAfterARestore(t *testing.T) {
 
 // The standbys serve as it begins. Where no stamp is read, both nodes must stop for the loading.
 func TestARolloutFencesAndRestartsBothNodes(t *testing.T) {
+	sweeptest.Long(t)
 	for name, change := range map[string]func(*inventory.Inventory){"stamps": func(*inventory.Inventory) {}, "no stamps": withoutStamps} {
 		t.Run(name, func(t *testing.T) {
 			rig.InBubble(t, func(t *testing.T, w host.World) {
@@ -140,6 +142,7 @@ func requireFence(a *rig.Amender, step deploy.Step, id node.ID) {
 }
 
 func TestAnAmendmentAddsAndRemovesStandbysWithTheirRelays(t *testing.T) {
+	sweeptest.Long(t)
 	rig.InBubble(t, func(t *testing.T, w host.World) {
 		a := rig.WithStandbys(t, rig.Served{World: w})
 		g, _ := rig.Unleased()

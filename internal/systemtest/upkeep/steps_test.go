@@ -11,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/epochrelay/epochrelay/internal/files/sweeptest"
 	"github.com/epochrelay/epochrelay/internal/hosting/api"
 	"github.com/epochrelay/epochrelay/internal/hosting/control"
 	"github.com/epochrelay/epochrelay/internal/hosting/control/describe"
@@ -142,6 +143,7 @@ func TestNoHoldIsLeftOnWhatHasGone(t *testing.T) {
 
 // A site that gets other zones must have no hold either.
 func TestAHeldSiteDoesNotChangeZones(t *testing.T) {
+	sweeptest.Long(t)
 	rig.InBubble(t, func(t *testing.T, w host.World) {
 		far := rig.Planned("../testdata/substations.toml")
 		a := rig.Amending(t, w, far)
@@ -405,6 +407,7 @@ func islandAfterAWave(t *testing.T, w host.World, begin func(*rig.Amender, *grid
 // An island can form by itself during a rollout. `--after` and `amend` choose an order that keeps the margins there too, so
 // finish the rollout. A feeder may keep another mode only if that has its margins in the island as well.
 func TestAnIslandThatFormsBetweenWavesStopsNoStep(t *testing.T) {
+	sweeptest.Long(t)
 	rig.InBubble(t, func(t *testing.T, w host.World) {
 		a, _ := islandAfterAWave(t, w, func(a *rig.Amender, g *grid.Grid) {
 			next := rig.Without(g, "", "")
