@@ -13,7 +13,7 @@ Priorities in place of separate cores were not tried: under the kernel's automat
 Compiling the models at `-O0` saves 2 to 7 s each, but the two searches that were timed then took 1.6 and 2 times as long.
 
 **A short `scripts/test`.** It passes `-short`, under which a long sweep plays a few of its cases, and a count that shows that it tried something shrinks with it. `.ci/run` and `scripts/real-clock` play them all.
-Skipping the sweeps was rejected, since one could then break unseen until CI. The cases that once failed always run, and are now most of the time of `search` and `planner`.
+Skipping the sweeps was rejected, since one could then break unseen until CI.
 
 ## Ten minutes on two cores
 
@@ -32,24 +32,41 @@ That counts shared plans many times, and the audit was stopped after eight minut
 compiling and linking them 220 s. A run with 17 more tests took 679 s.
 
 The first guess was that cheaper work would be enough. But four fifths of the search's regressions is planning, and their 169 cases have 157 different grids, so there is little to share.
-Every stored scenario and corner grid still runs, the planner's corners under one of their two schemes. Some cases that plan a whole substation, at up to 90 s each, now run only at full size.
+Every stored scenario and corner grid still ran then, the planner's corners under one of their two schemes. Some cases that plan a whole substation, at up to 90 s each, now run only at full size.
 
 **CI.** A model that must fail is first compiled at `-O0` with little memory: 0.4 to 1.5 s in place of 2 to 12 s, for 323 of 403 checks. With `GOGC=400` a planted bug's program
 builds in 13 s in place of 21 s. Without inlining it built in 11 s, but ran a third slower. The race detector has 8 of 32 cores in place of 6. The whole was not timed again.
 
-## Where the short tests' time goes now
+## Under ten minutes
 
-The tests have grown from 2,285 at cc2ab66 to 3,222. Seven packages were timed at 570a8ab3, one at a time on two cores, once each, with compiling left out. The whole was not run.
+**The problem.** The tests grew from 2,285 at cc2ab66 to 3,222. Each package's short tests were timed once, one test after another, on two cores that other work shared.
+They took 864 s of processor time without `search`, which had taken 184 s at 570a8ab3. Ten minutes have 1,200 s, and compiling must fit too.
 
-| Package | Wall, s | Processor, s | Most of it |
+| Package | Processor, s | Most of it |
+|---|---|---|
+| `systemtest`, all folders | 398 | Hundreds of tests, of which none takes over 7 s |
+| `testbed/search` | 184 | 241 stored regressions |
+| `planner`, `modes` and `trial` | 201 | The corner grids take 49 s |
+| `protocol` | 65 | |
+| `commands` and `cmd/epochrelay` | 68 | They also wait, for about 200 s |
+
+**A wrong guess** was that the system tests mostly wait, and could run side by side. They run in virtual time, and keep both cores busy. Profiles of two folders showed planning and the nodes' own loops, and no one cost to remove.
+Only the last row waits, and the planners already use that time. Real processes beside more work could fail by chance, so `scripts/test` is unchanged.
+
+**What was done,** all under `-short` alone. The gains are estimated from each test's own time.
+
+| Change | Gain |
+|---|---|
+| `sweeptest.OneIn` plays 34 of 243 regressions, chosen by name. A case that is played on 20 seeds gets 4 | About 140 s of processor |
+| It plays about a third of the corner grids, and of the emulators' behaviours | About 45 s |
+| 17 costly tests of planning and rollouts, the waiver's half of the tests of cuts, and two large records are `Long` | About 100 s |
+| So are the upgrade from f9ef0a8, the restart beside a dead agent, and the commissioning of a lease | About 85 s of waiting |
+
+The price is that an old bug can return unseen until CI, which plays every case. After changing the protocol, run `go test ./internal/testbed/search`, which is not short.
+
+**The result.** Each is one run on two shared cores, with only the program in the build cache. Building that takes about a minute more.
+
+| Run | Wall, s | Processor, s | Other work on those cores, s |
 |---|---|---|---|
-| `testbed/search` | 99 | 184 | 241 stored regressions |
-| `systemtest/orders` | 44 | 85 | No test takes over 3 s |
-| `planning/planner` | 51 | 80 | |
-| `systemtest/upkeep` | 42 | 80 | No test takes over 4 s |
-| `cmd/epochrelay` | 147 | 36 | Waiting. The upgrade from f9ef0a8 takes 64 s |
-| `commands` | 52 | 33 | Waiting. One test of commissioning takes 18 s |
-| `physics/importer` | 5 | 5 | |
-
-These use 503 of the 1,200 s of processor time that ten minutes have. And on two cores `scripts/test` runs the packages of real processes and of `systemtest` one at a time, so four of
-them take 285 of the 600 s. Two changes would gain most: a short size for the regressions, and letting the packages that mostly wait run side by side.
+| At 78cf4a44, with about half of the `Long` tests' gain | 632 | 972 | 260 |
+| With all of the above | 516 | 907 | 50 |
