@@ -80,3 +80,61 @@ Datagrams that arrive take 1.1, the record's copier 0.9, Go's scheduler 0.6 and 
 
 Do the last feeders begin late because of the API's 60 turns, because of its lock, or because the agents are full? And what does each cut in the API's polling gain?
 A slice of 450 feeders shows none of this, since its last feeder begins within 0.1 s of its first.
+
+### The answer
+
+It was all three, and they fed each other. The cores are full for about 8 s, and leaders then answer late. The API took that for trouble in every zone at once.
+It asked all three agents in every round, repeated each order, and warned every relay's node. In one order it sent 16 questions a second for each zone, and its socket dropped up to 15,000 packets a second.
+Both APIs also passed the order on after a second, to zones that its request was about to reach.
+
+Two deployments of 3,600 feeders tried the changes, with temporary switches that turned each off between orders. Their host took up to 6 of the 32 cores for others, and alike orders gave 16.2 and 21.0 s.
+**So only large differences mean anything.** Each figure is of one order, or of 12 to 14 s of an idle fast trip.
+
+| Change | Its own gain |
+|---|---|
+| An unchanged view is answered in 150 bytes, and not 600 (`wire.Unchanged`) | Idle: 99.5 to 61.7 Mbit/s, and 8.4 to 6.5 cores |
+| A follower that its leader hears is asked every 10 s, and not every 1.2 | Idle: 100.9 to 61.7 Mbit/s. That count met the relays' polls, so it overstates. By counted messages it is 20 |
+| While over 200 zones change, they are asked only as often as idle ones | Idle: 64.7 to 61.7 Mbit/s, and 7.2 to 6.5 cores. None in an order |
+| A reader of all zones no longer has every book read again for each 64 | Not timed alone |
+| Those four, [earlier side steps](side-steps.md#on-slow-and-quiet-relays), and the longest feeders first | 99% shown: 23.8 s without, and 16.2 and 21.0 with |
+| 240 zones at a time, and not 60 | 14.2 against 16.2 and 21.0, and then 16.7 against 18.3. All 3,600 at once gave 17.9 |
+| The example's network devices have 16 queues | They had dropped 41,000 packets in an order, beyond the stated 1%. Now 150. This mends the example, and not the product |
+
+The last run below ended with five more orders, for the rest:
+
+| | 99% shown, s | Reclosing stopped, s |
+|---|---|---|
+| With all changes, twice | 13.5, 12.5 | 9.9, 9.6 |
+| With no back-off while many leaders are late | 14.0 | 12.3 |
+| Passing the order on beside its request | 12.0 | 8.2 |
+| In the order of the list | 12.7 | 6.1 |
+
+**The last two changes show no gain.** They rest only on the argument, and should be timed on a quiet host or taken out. On 720 feeders and four cores, neither the back-off nor the passing on made a difference.
+
+### Where it stands
+
+This is bdd10e9e with those switches compiled in and all changes on, and `-idle 50s`. Every answer was right, in 416,000 moves and 1.2 million showings.
+The host took 3 to 9 cores for others during the first three orders and the idle count.
+
+| 3,600 feeders | 2a8b3b97 | bdd10e9e | Goal |
+|---|---|---|---|
+| 99% and all shown in fast trip, s | 15.0, 18.7 | **13.9**, 17.1 | 10, 30 |
+| The same with half a region dark | 18.2, 21.7 | **12.1**, 13.1 | 10, 30 |
+| Reclosing stopped beside dead modems, in those two | 10.2, 13.5 | 11.0, 9.1 | 15 |
+| The same with a centre dead, cut off or frozen | 14.2, 24.7, 18.3 | 11.5, **19.2**, 13.6 | 15 |
+| Added by those three | 2.2, 11.5, 6.4 | 2.3, 7.9, 3.5 | 15 |
+| Half a region's modems return together | 17.4 | 11.4 | 60 |
+| Silence shown | 50.7 | 56.7 | 60 |
+| A recloser's month, and a dead modem's from its second minute, MB | 22.2, 75.5 | 22.2, **[77.8](quiet-relays.md#a-dead-modem)** | 25 |
+| Idle cores, and Mbit/s | 8.9, 126 | **9.1**, **71** | 6, 50 |
+| `deploy` after a change of one device | 9.6 | **10.2** | 10 |
+
+The best orders of the earlier deployment, while its host took one core, gave 11.0 and 11.9 s. With the cores half free, 450 or 720 feeders take 8.4 to 9.7 s, since the feeders of five waves need that long.
+
+### What limits it
+
+- **The cores.** In an order the agents took 13, the relays' nodes 6, the APIs 1.4 and the example itself 6.6. Copying the record was 1.8 of the agents', and settling the stores 1.2 of both. Neither moves a relay, and neither gave way.
+- **Leaders that move.** The last run had from 37 to 707 elections in an order with no failure, where the two before had 1 to 216. Over the whole run 1,268 leaders resigned because their disk lagged the others', and all servers share one disk here. Its cause was not traced.
+- **Stale zones.** Before the back-off, nearly every zone went stale for a moment in an order, since 900 ms between questions leave 600 for a late answer. That was not counted again.
+- **A centre that is cut off** goes on dialling for 7 s, and takes each recloser's one connection back from the standby. One such order logged 9,000 lost connections. Most takeovers came after 7 to 11 s, where the rule needs 6.
+- **Idle traffic** was 20 Mbit/s for the APIs' questions and answers, 7 for the record and 7 for clocks. Only a leader that tells of changes unasked would remove the first, and a console that is open would bring it back.

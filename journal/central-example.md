@@ -13,7 +13,7 @@ A trial with 300 feeders had shown that a utility with no computer on its poles 
 | A stale write | The emulator cannot tell who wrote | Any move on a feeder that had done what was ordered. Every move is also held against the proven order |
 | Idle cost | Reading both APIs twice a second is needed to time an order, but is no idle load | They are read every 5 s while cores are counted |
 
-A user namespace may not lengthen a TUN device's queue, so each keeps 500 packets. If a region's process falls behind, that loses more than the stated 1%.
+A user namespace may not lengthen a TUN device's queue, so each device has 16 queues of 500 packets. If a region's process falls behind, that loses more than the stated 1%.
 
 A relay's node holds five open files while it serves, and an agent three. So the example gives a pair of servers 450 feeders. An agent's folder takes 1.5 MB, which makes 17 GB at full size.
 Planning 3,600 feeders takes 13 minutes of one core, and uses every core.
@@ -36,7 +36,7 @@ Each column is one run on four cores of a shared machine, which also ran the emu
 
 A later run of 300 feeders, at 9c012c9d, had 99% in 10.0 s and all in 11.2. The three losses added 2.8, 9.1 and 5.7 s. Idle, it scaled to 7.3 cores and 143 Mbit/s.
 
-Over its second to seventh minutes a dead modem still cost 69 MB a month, with 1,600 SYNs an hour. The likely cause, not confirmed, is that its two nodes keep taking over from each other, and each begins its back-off afresh.
+Over its second to seventh minutes a dead modem still cost 69 MB a month, with 1,600 SYNs an hour. The likely cause, not confirmed, is that its two nodes keep taking over from each other, and each begins its back-off afresh. [That was only part of it](quiet-relays.md#a-dead-modem).
 
 ## What takes the time
 

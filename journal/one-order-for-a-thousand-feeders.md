@@ -39,6 +39,8 @@ and mostly not for heartbeats. An order then made them late, lateness cost elect
 The costs: a copy of the record can be 6 s later on a busy machine, and one that is deleted comes back within a minute, not 2 s. In an order for over 60 zones, a leader that has just died costs 200 ms more.
 If no zone answers at all, the last of 1,000 is sent its order after 3.2 s, not 0.8.
 
+It is [240 zones at once](central-at-full-size.md#the-answer) since, and a leader has such an order to itself for 500 ms.
+
 ## What lost
 
 Putting the agents' distant timers on a grid of 5 ms, so that heartbeats share wake-ups, changed neither idle CPU nor an order's time.

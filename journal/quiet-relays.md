@@ -49,6 +49,9 @@ They explain the first minutes, but only about 100 SYNs an hour later on. The re
 | Every dial has the whole timeout | 1,087 |
 | **A redial lasts 1.92 s, which covers a modem's waking and a lost packet** | 440 |
 
+On real TCP, eight dead modems of the central example cost 29.8 MB a month over their first half hour, in which takeovers are the most frequent. **That misses the 25.** The driver's 440 and the later takeovers add up to 23 MB, but no longer run was made.
+The example's usual count, from a modem's second minute, is still 78 MB.
+
 A link that needs longer is still found: one dial in 5 minutes has the whole timeout, and later ones last twice as long as that took.
 
 | Not chosen | Why not |
@@ -56,7 +59,7 @@ A link that needs longer is still found: one dial in 5 minutes has the whole tim
 | No takeover for a relay that is out of reach | A node cannot tell a dead modem from its own server's broken path, and a centre's link to the carrier is one cable |
 | The longest patience as soon as both nodes have failed | A modem that was dark for 30 s would be left for 10 minutes with a standby whose path is broken. It would save 7 kB, once |
 | Dials a minute apart | Modems that return would not be right in 60 s |
-| `TCP_SYNCNT` | Linux adds its four linear retries to that count |
+| `TCP_SYNCNT` | It ends the dial too, after 3 s when it was tried, so it is no better than a deadline |
 
 ## What went wrong
 

@@ -21,6 +21,8 @@ The last row is the price. Other changes lie between those commits, so the gain 
 
 Pages were timed five times each in Chromium, on 3,600 feeders with stand-in agents, where every feeder had a warning and was short of its fast trip.
 The medians were 0.74 s to open a feeder, 0.86 s for the unprotected lines, and 1.18 s for the utility, which misses the aim of a second.
+Most of that was the layout of two lists with a row for each feeder that is held up. The first page now cuts them at 100, and links to the rest.
+With every feeder stalled under a standing order, the median of nine openings fell from 1.43 s to 0.85, on four cores of a crowded machine. The API takes 0.43 s of that.
 Beside 100 readers, a reading of the utility took 1.4 s.
 
 ## Abnormal is a note, and no hold
