@@ -67,3 +67,8 @@ The same reader judged three later changes:
 | The audit keeps its sites still until trials are over (7d748bb3) | It stands. The check is unchanged, the sites are still only before its window, and the wait can itself fail |
 | `PutBackUnseen` stops the agents last (f77266a4) | It stands. No assertion changed, and it now always sets up the harder case, in which no node tells on the old disks |
 | `Held` remembers a mode that was named in an earlier begin | It stands. The allowance still needs a named mode since the log was lost, and an epoch that says that it came by a begin |
+
+## The audit passes
+
+`audit all` of bdd10e9e, with seed 2668145643, exited with 0: every check held in all twelve parts, and each control was caught. It ran once, on a machine with a load of 30 to 50.
+The audit had [changed its waiting](bug-a-trial-never-ends.md) since the run of 2a8b3b97, which failed `others run on` in both layouts and `orders logged` once.

@@ -52,7 +52,7 @@ Every order did what the manual says. Only the first row stopped the work.
 | Where | What happened | What was done |
 |---|---|---|
 | central | "Give your type a `write_bound`" needs a type of one's own. With the example type and that key, there was no fast trip. "A second to switch" also read like `blind` | The page names both keys, and tells them apart |
-| central | `can-stop` was said to check the standbys. With the standby's server dead it said "safe" and exited with 0, though it listed both relays | The page says to read `relays`. The rule is as for a relay with no standby, and was left |
+| central | `can-stop` was said to check the standbys. With the standby's server dead it said "safe" and exited with 0, though it listed both relays | It now refuses, with `no_standby`. Whoever names a standby wants those relays served throughout |
 | deploy | A rehearsal of one's own inventory had to be pieced together from four pages. The emulator's command has no TLS | The reference has the steps |
 | upkeep, alarms | A relay was said to be on its default during a restart, and until its zone is begun. It stays in fast trip | Both pages say that it keeps its mode |
 | upkeep | After a restore, `begin` needs the new `operate.token`, and where to list the holds was a guess | The steps say |

@@ -1296,12 +1296,13 @@ components:
               zone: {type: string}
               effect:
                 type: string
-                enum: [stops, cannot_recover, stalls, misses_order, lacks_record, unknown]
+                enum: [stops, cannot_recover, stalls, misses_order, no_standby, lacks_record, unknown]
                 x-enumDescriptions:
                   stops: The zone would lose its majority, and go on once the machines are back
                   cannot_recover: The zone would stop, and then still wait for an agent that is silent now
                   stalls: The zone is changing its mode, and would lose a relay's or a switch's node
                   misses_order: The zone would lose such a node, and has an order that is unmet or starts within an hour
+                  no_standby: A relay would lose one of its two nodes, and the other does not answer
                   lacks_record: Every agent that would stay has yet to copy all of the record. This can be a removed feeder
                   unknown: The zone has no leader that answers, or an agent that it needs did not reply or reach a relay in time
               why: {type: string}

@@ -59,6 +59,8 @@ func TestCanStopCountsOnAStandbyOnlyOnceItHasAnswered(t *testing.T) {
 		require.Len(t, a.CanStop("spare").TakenOver, len(a.Relays))
 		a.StopMachine("yard")
 		require.Equal(t, "misses_order", a.Effect("spare"))
+		a.Must("DELETE", rig.RedFlag, "")
+		require.Equal(t, "no_standby", a.Effect("spare"), "a script that reboots both in turn must wait for the first")
 	})
 }
 

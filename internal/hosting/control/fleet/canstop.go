@@ -26,6 +26,8 @@ const (
 	wouldStall = "stalls"
 	// wouldMiss is for one that would lose a gateway, and has an order that is unmet or starts within dueWithin.
 	wouldMiss = "misses_order"
+	// wouldStrand is for one with a relay that would lose one of its two nodes, while the other does not answer.
+	wouldStrand = "no_standby"
 	// wouldLack is for one whose other agents have all yet to copy its record.
 	wouldLack     = "lacks_record"
 	effectUnknown = "unknown"
@@ -82,7 +84,11 @@ func (d *Client) CanStop(ctx context.Context, machines []string) (Stopping, erro
 	defer d.watcher.Unlock()
 	for _, z := range o.zones {
 		s.Relays, s.TakenOver = append(s.Relays, o.relaysWith(z, unserved)...), append(s.TakenOver, o.relaysWith(z, takenOver)...)
-		if effect, why := d.effectOn(z, o, read); effect != "" {
+		effect, why := d.effectOn(z, o, read)
+		if effect == "" && o.strandsAny(z) {
+			effect, why = wouldStrand, "a relay would lose one of its two nodes, and the other does not answer"
+		}
+		if effect != "" {
 			s.Zones = append(s.Zones, StoppedZone{z.Plan.Name, effect, why})
 		}
 	}
@@ -365,7 +371,8 @@ func (s *Stopping) sumUp() string {
 	var harms []string
 	for _, effect := range [][2]string{
 		{wouldStop, "would stop"}, {wouldWait, "would stop, and could not recover"}, {wouldStall, "would stall in a change of mode"},
-		{wouldMiss, "could miss an order that is unmet, or due within an hour"}, {wouldLack, "would lack part of the record"}, {effectUnknown, "cannot be confirmed"},
+		{wouldMiss, "could miss an order that is unmet, or due within an hour"}, {wouldStrand, "would have relays that no standby takes over"},
+		{wouldLack, "would lack part of the record"}, {effectUnknown, "cannot be confirmed"},
 	} {
 		var names []string
 		for _, z := range s.Zones {

@@ -72,6 +72,16 @@ func (o *outage) fateOf(z *picture.Zone, relay int) fate {
 	return unserved
 }
 
+// strandsAny reports whether a relay's other node would stay, but cannot be counted on.
+func (o *outage) strandsAny(z *picture.Zone) bool {
+	for r := range z.Plan.Relays {
+		if _, one := o.survivor(z, r); one && o.fateOf(z, r) == unserved {
+			return true
+		}
+	}
+	return false
+}
+
 // relaysWith names those of a zone's relays that would meet a fate.
 func (o *outage) relaysWith(z *picture.Zone, f fate) (names []string) {
 	for r := range z.Plan.Relays {
