@@ -36,6 +36,8 @@ type Scenario struct {
 	// Load is the share of its time, from 0 (the default) to 1, that each agent takes its process to be at work. That decides how long
 	// it puts off changes that move no relay. Only `sim` and `search` go by it, since real processes measure theirs.
 	Load float64 `json:",omitzero" key:"load"`
+	// LoadSpell, if set, has the load come and go. For each spell of that length, each process draws one from 0 to `load`.
+	LoadSpell time.Duration `json:",omitzero" key:"load_spell"`
 	// Servers, if set, plays the run as `--serve --servers` does. Each server's agents then share a process, and so do each
 	// substation's relays and sites.
 	Servers int `json:",omitzero" key:"servers"`

@@ -180,12 +180,16 @@ func Scenario(seed uint64, planned *plan.Plan) string {
 	return s.text.String()
 }
 
-// In a third of the seeds the agents' processes are busy, so that changes which move no relay wait for a tick.
+// In a third of the seeds the agents' processes are busy, so that changes which move no relay wait for a tick, and zones
+// at rest are in lulls. In another sixth the load of each process comes and goes, in spells of 30 ms to 10 s.
 //
 //reference:testbed What a seed draws
 func (s *script) load(seed uint64) {
-	if random := timeline.Dice(seed).For(9).Rand(); random.IntN(3) == 0 {
-		s.line("load = %v", oneOf(random, 0.3, 0.5, 0.6, 1, 1))
+	own := script{Rand: timeline.Dice(seed).For(9).Rand()}
+	if own.IntN(3) == 0 {
+		s.line("load = %v", oneOf(own.Rand, 0.3, 0.5, 0.6, 1, 1))
+	} else if own.IntN(4) == 0 {
+		s.line("load = %v\nload_spell = %q", oneOf(own.Rand, 0.3, 0.5, 0.5, 1), own.span(30*time.Millisecond, 10*time.Second))
 	}
 }
 
