@@ -47,6 +47,7 @@ var asideRules = []rule{
 	without("STAY_ON_A_SHARED_COPY", "switching/ARelayOnAOneShotCopyThatModesShareIsNotDrawnOffIt", change{"switching", "at == oneShot && s.isBack(order, r)", "false"}),
 	without("RELEASED_GO_ASIDE_FIRST", "../testbed/search/ReleasedSlowRelaysStopReclosingTogether", change{"switching", "\t\treturn goTo(aside)\n", ""}),
 	without("RELEASED_GO_ASIDE_TOGETHER", "../testbed/search/ReleasedSlowRelaysStopReclosingTogether", change{"zone", "return fromNormal && ", "return false && fromNormal && "}),
+	without("ASIDE_IS_NOT_NORMAL", "../testbed/search/ANewLogTakesARelayOffItsSideStep", change{"switching", "r := 0; lies && r <", "r := 0; false && r <"}),
 	without("ASIDE_BESIDE_A_PERSON", "ReclosingStopsBesideAPerson", noneBesideAPerson),
 	without("ONLY_ASIDE_BESIDE_A_PERSON", "ReclosingStopsBesideAPerson", change{"zone", "to == oneShot", "true"}),
 	without("ASIDE_BESIDE_A_LEASE", "ReclosingStopsBesideALeaseThatDoesNotEnd", change{"zone", "h.endless(r) || mo.countdowns", "mo.countdowns"}),

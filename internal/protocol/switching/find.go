@@ -1,6 +1,10 @@
 package switching
 
-import "github.com/epochrelay/epochrelay/internal/planning/plan"
+import (
+	"slices"
+
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
+)
 
 // The rule for a zone whose log is new. It never guesses: it stays in the one mode that its relays and switches are all in,
 // or goes to a mode that an operator has stated, by a proven order. Modes are given by their numbers, and normal is 0.
@@ -42,7 +46,12 @@ func (g Reading) On(mode int) (*Change, bool) {
 		}
 		s.Relays = append(s.Relays, Stand{May: []plan.Group{group}})
 	}
-	return s.on(moves)
+	order, lies := s.on(moves)
+	// A side step counts as the default on other orders, but only a change that has it can take the relay off it again.
+	for r := 0; lies && r < len(s.Relays); r++ {
+		lies = slices.Contains(order.relays[r].path, s.Relays[r].May[0])
+	}
+	return order, lies
 }
 
 // Normal reports whether every relay is on normal's default.
