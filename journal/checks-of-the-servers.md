@@ -20,6 +20,11 @@ P7 allows a quiet relay that long, but the invariants were left as they are, and
 | 088c4a77 | 150 days of orders from 1100000 | None |
 | b7166b36 | 1,000 from 1100000000 | 1100000372, `Held` |
 | b7166b36 | 1,500 from 1100001000 | 1100001770, P4 |
+| fe7119bf's fix, on ca0e1e4e | 500 from 1100003000 | None |
+| fe7119bf | 2,500 from 1100004000 | 1100005767, an assertion |
+| 551f875c | 8,800 from 1110002200 | None |
+| 551f875c | 400 days of orders from 1200000 | No result: they were stopped after 90 s |
+| The fix for 1100005767 | 400 from 1100010000 | None |
 
 **1100000372 is the checker's mistake.** Every agent is wiped. The simulated operator begins the zone in `normal`, and then again with no mode before it has a leader.
 The log is founded on a begin that names the mode, which may pass the hold `lost-log`. The checker remembers only the last begin, and so says that nobody named one.
@@ -29,6 +34,10 @@ It now remembers any since the loss. The case then holds, and both planted bugs 
 The two that are cut off had made way within 20 s, so they would not do so again, and their zones stood still for 9.6 s. An agent that has made way now gets a zone back only on that zone's own count. One that died, which is the case that sharing was built for, still gets it on a neighbour's.
 A shorter pause would also have cured the case, but each return would still cost an outage. An agent that is cut off alone while it follows can still get a zone on a neighbour's finding. It has no pause to wait out, and making way took 0.75 s here.
 The test is `TestAZoneDoesNotGoBackToAnAgentThatMadeWayOnANeighboursFinding`.
+
+**1100005767 was an old wrong answer, and a crash.** It fails at 2a8b3b97 too. The log is lost while one relay is on its side step and the others are on their defaults. A side step counts as the default in ordering releases, and the new log read the feeder by the same rule.
+So it logged `normal`, and its leader then offered that group a lease, which an assertion stopped. Refusing the offer only hid that: the relay stayed on its side step for good. A new log now takes up only an order that has each relay's very group, and so leaves fast trip in the usual way.
+The models were not changed. The test is `TestANewLogTakesARelayOffItsSideStep`.
 
 **A planted rule was no longer missed.** Later rules for slow relays bring independent leases within 5 s even without `LEAVE_IT_TO_THE_TIMER`: 4.08 s, against 3.66 s with it.
 The tail of an ordered chain still needs it: 5.32 s against 4.65 s with answers in 750 ms, and 8.15 s against 5.30 s at 1 s. So the rule stays, and the chain's test now holds it.
