@@ -145,3 +145,13 @@ func TestNoLeaderGoesHomeToAnAgentThatLacksTheLog(t *testing.T) {
 	}
 	require.Zero(t, w.elections())
 }
+
+func TestNoLeaderGoesHomeWhileAnElectionWouldTakeLong(t *testing.T) {
+	w, home := awayFromHome(t, node.Succession{1, 0, 2})
+	began, isAgent := w.now, func(id node.ID) bool { return id.Role() == node.RoleAgent }
+	// The delay creeps up, since a jump would cost an election.
+	w.runSlow(45*time.Second, isAgent, func() time.Duration { return min(250*tick, (w.now-began)/25) })
+	require.Zero(t, w.elections())
+	w.run(20 * time.Second)
+	require.Equal(t, home, w.leader)
+}

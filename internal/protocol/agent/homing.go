@@ -21,6 +21,8 @@ const (
 	homingLook = 500 * time.Millisecond
 	// homingSlack is how many answers fewer than the leader's still count as doing as well.
 	homingSlack = tallyRounds / 12
+	// A handover leaves the zone with no leader for some four round trips. Beyond longestHomingTrip, an even load is not worth that.
+	longestHomingTrip = 150 * time.Millisecond
 )
 
 // homing outlives a term, so that it remembers its tries.
@@ -69,6 +71,11 @@ func (a *Agent) watchHome(now node.Time) node.Time {
 		h.heir, h.term, h.since = heir, a.leader.Term(), now
 	}
 	return h.lookAt
+}
+
+// canSpareLeader reports whether a handover would now go unnoticed.
+func (a *Agent) canSpareLeader() bool {
+	return a.leader.Calm() && a.replica.RoundTrip() <= longestHomingTrip
 }
 
 // due reports whether it is time for the leader of a term to try.
