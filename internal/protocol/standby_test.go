@@ -127,10 +127,13 @@ func TestAStandbyTakesOverInMidChange(t *testing.T) {
 			t.Log(loss, withLeader, w.untilOn(t, 6*time.Second+bound, inFastTrip))
 			w.boot(t, headRelay, secondWave, firstWave)
 			w.play(t, "heal r0.0 r0.1 r0.2; run 1s")
-			before := w.members[firstWave].commands
-			w.run(10 * time.Second)
-			view := w.view(t)
-			require.True(t, view.Relays[2].Standby)
+			before, isBack := w.members[firstWave].commands, false
+			w.runWithout(10*time.Second, func(d datagram) bool {
+				isBack = isBack || (d.from == firstWave && d.to == w.leader)
+				return false
+			})
+			require.True(t, isBack, "the leader hears the node that it could fail back to")
+			require.True(t, w.view(t).Relays[2].Standby)
 			require.Equal(t, before, w.members[firstWave].commands)
 		}
 	}

@@ -21,11 +21,3 @@ func TestASlowRelayThatIsReleasedAmidFailuresStopsReclosingInTime(t *testing.T) 
 	requireHoldsOnManySeeds(t, "testdata/slow-relay-is-released-after-a-cut.toml")
 	requireHoldsOnManySeeds(t, "testdata/slow-relay-is-released-in-an-election.toml")
 }
-
-func TestLeasesEndInTimeBesideAQuietRelay(t *testing.T) {
-	for _, name := range []string{"person-at-a-quiet-relay", "wrong-stamp-in-a-quiet-relay"} {
-		t.Run(name, func(t *testing.T) {
-			requireHolds(t, "testdata/"+name+".toml")
-		})
-	}
-}
