@@ -67,7 +67,7 @@ A system test then saw the dead agent logged out after 40 s. A probe now starts 
 ## What is left
 
 - A home whose disk is slow, but keeps up, gets its zones and gives them up again. Only the doubling bounds that. A canvass also costs metered links some bytes.
-- A zone whose change of mode has stalled is not calm, and does not go home until that ends.
+- A zone whose change of mode has stalled is not calm, and does not go home until that ends. Nor does one whose [agents are far apart](bug-going-home-on-slow-links.md).
 
 Three deployed servers with 60 zones were killed in turn. They led 19, 22 and 19 zones before, and the same 20 s afterwards.
 
