@@ -34,10 +34,10 @@ type reading struct {
 	wanted, asked uint64
 	// orderDue is the time by which it is to be sent an order, whose answer will serve its readers too.
 	orderDue time.Time
-	// polled is when its leader was last asked in a round.
-	polled  time.Time
-	retryAt node.Time
-	retries int
+	// polled is when its leader was last asked in a round, and hurried when out of its turn.
+	polled, hurried time.Time
+	retryAt         node.Time
+	retries         int
 	// news is closed at the next answer, or when the zone turns stale or unbegun.
 	news chan struct{}
 }

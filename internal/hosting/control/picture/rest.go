@@ -49,6 +49,18 @@ func roundsAmong(zones int) int { return min(mostRounds, 1+(zones-1)/zonesPerRou
 
 // restOf is how long after its leader's last view a zone need not be asked.
 func (w *Watcher) restOf(z *Zone, wall time.Time) time.Duration {
+	return max(Slots*SlotTime/2, w.gapOf(z, wall)-z.Delay)
+}
+
+// isDue reports whether a zone's leader is to be asked in this round. On a slow link a view that has just come answers an old
+// question, so it is no reason to put off the next.
+func (w *Watcher) isDue(z *Zone, wall time.Time) bool {
+	unasked := min(wall.Sub(z.polled), wall.Sub(z.hurried))
+	return wall.Sub(z.Heard) > w.restOf(z, wall) || unasked > w.gapOf(z, wall)
+}
+
+// gapOf is how long after one question the next is due, in the first round that comes.
+func (w *Watcher) gapOf(z *Zone, wall time.Time) time.Duration {
 	rounds := roundsAmong(len(w.Zones))
 	if z.View == nil || z.Stale {
 		rounds = 1
@@ -56,7 +68,7 @@ func (w *Watcher) restOf(z *Zone, wall time.Time) time.Duration {
 		rounds = roundsAmong(w.lastRound.stirred)
 	}
 	const round = Slots * SlotTime
-	return max(round/2, time.Duration(rounds)*round-round/2-z.Delay)
+	return time.Duration(rounds)*round - round/2
 }
 
 func (z *Zone) isStirred(wall time.Time) bool {

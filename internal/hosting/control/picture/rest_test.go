@@ -36,6 +36,15 @@ func TestALargeUtilitysIdleZonesAreAskedLessOftenButInTimeNotToGoStale(t *testin
 	require.Equal(t, crowded.restOf(idle, now), crowded.restOf(&Zone{View: &wire.View{Ordering: true}}, now))
 }
 
+func TestALateAnswerPutsOffNoQuestion(t *testing.T) {
+	const round = Slots * SlotTime
+	now, w := time.Now(), &Watcher{Zones: make([]*Zone, 1)}
+	z := &Zone{View: new(wire.View), Heard: now, Delay: 2 * round, reading: reading{polled: now.Add(-round)}}
+	require.True(t, w.isDue(z, now))
+	z.hurried = now.Add(-round / 3)
+	require.False(t, w.isDue(z, now), "a reader has just asked")
+}
+
 func TestALargeUtilitysFollowerRestsOnlyWhileItsLeaderVouchesForIt(t *testing.T) {
 	zero := time.Now()
 	w, z := &Watcher{Zones: make([]*Zone, 201)}, NewZone(&plan.Zone{Agents: 3}, NewLog(1), zero)

@@ -84,7 +84,7 @@ func (w *Watcher) Poll(now node.Time, wall time.Time, z *Zone, followersTurn, ro
 	everyone := (followersTurn && !excused) || rollCall || leaderIsLate || z.mayLoseAnAgent(wall)
 	awaited := z.Read < w.surveyed
 	switch {
-	case quiet > rest || awaited:
+	case w.isDue(z, wall) || awaited:
 		z.polled = wall
 		w.look(now, z, everyone, awaited)
 	case everyone: // a reader has just asked its leader, or that may rest
@@ -164,6 +164,9 @@ func (w *Watcher) look(now node.Time, z *Zone, everyone, hurry bool) uint64 {
 func (w *Watcher) AsReading(z *Zone, ask *wire.Ask, hurry bool) {
 	ask.Origin = wire.OriginOf(w.Node.Now(), w.Wall()) // an order may be the first that a leader hears of this clock
 	ask.Read, ask.Hurry, ask.Has = w.Operator.Next(), hurry, new(z.copied.Mark)
+	if hurry {
+		z.hurried = time.Now()
+	}
 	if z.View != nil {
 		ask.Term, ask.Moved = z.View.Term, z.View.Moved
 	}
