@@ -110,8 +110,8 @@ var agentBugs = []bug{
 
 var agentRules = []rule{
 	// No safety rests on who leads, so only tests hold the rules of going home.
-	without("HOME_ONCE_CALM", "NoLeaderGoesHomeInMidChange", change{"agent", "a.leader.Term()) && a.canSpareLeader():", "a.leader.Term()):"}),
-	without("HOME_WHILE_STILL_CALM", "NoLeaderGoesHomeIfAChangeBeginsDuringItsCanvass", change{"agent", "c.home != 0 && a.canSpareLeader() {", "c.home != 0 {"}),
+	without("HOME_ONCE_CALM", "NoLeaderGoesHomeInMidChange", change{"agent", "a.leader.Term()) && canSpareLeader(a):", "a.leader.Term()):"}),
+	without("HOME_WHILE_STILL_CALM", "NoLeaderGoesHomeIfAChangeBeginsDuringItsCanvass", change{"agent", "c.home != 0 && canSpareLeader(a) {", "c.home != 0 {"}),
 	without("HOME_ONLY_IF_QUICK", "NoLeaderGoesHomeWhileAnElectionWouldTakeLong", change{"agent", "RoundTrip() <= longestHomingTrip", "RoundTrip() >= 0"}),
 	without("HOME_DOES_AS_WELL", "NoLeaderGoesHomeToAnAgentThatMissesTheField", change{"agent", "< own[kind]-homingSlack {", "< -own[kind] {"}),
 	without("HOME_KEEPS_UP", "NoLeaderGoesHomeToAnAgentThatLacksTheLog", change{"replica", "return stored && !r.log.isOut", "return (stored || true) && !r.log.isOut"}),

@@ -147,7 +147,7 @@ func (a *Agent) stepCanvass(now node.Time) node.Time {
 		switch trouble, next := a.newTrouble(now); {
 		case trouble || a.lastingTrouble(now):
 			a.callCanvass(now, 0, a.leader.IdleAndMetered())
-		case a.homing.due(now, a.leader.Term()) && a.canSpareLeader():
+		case a.homing.due(now, a.leader.Term()) && canSpareLeader(a):
 			if !a.goHome(now) {
 				return min(next, look)
 			}
@@ -198,7 +198,7 @@ func (a *Agent) leadCanvass(now node.Time) {
 		if allIn && len(c.Fit) == 0 && len(c.tried) == 0 {
 			c.share(a.member)
 		}
-		if c.home != 0 && a.canSpareLeader() {
+		if c.home != 0 && canSpareLeader(a) {
 			c.Fit = []node.ID{c.home}
 		}
 		if len(c.Fit) > 0 && len(c.Spared) > 0 {

@@ -74,7 +74,7 @@ func (a *Agent) watchHome(now node.Time) node.Time {
 }
 
 // canSpareLeader reports whether a handover would now go unnoticed.
-func (a *Agent) canSpareLeader() bool {
+func canSpareLeader(a *Agent) bool {
 	return a.leader.Calm() && a.replica.RoundTrip() <= longestHomingTrip
 }
 
