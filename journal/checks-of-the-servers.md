@@ -42,6 +42,9 @@ The models were not changed. The test is `TestANewLogTakesARelayOffItsSideStep`.
 **A planted rule was no longer missed.** Later rules for slow relays bring independent leases within 5 s even without `LEAVE_IT_TO_THE_TIMER`: 4.08 s, against 3.66 s with it.
 The tail of an ordered chain still needs it: 5.32 s against 4.65 s with answers in 750 ms, and 8.15 s against 5.30 s at 1 s. So the rule stays, and the chain's test now holds it.
 
+**So was `EXPIRY_FROM_STAMP`.** Its late grant had gone ahead of its certificate, and never got its signatures, since a process keeps only the two newest. So it was dropped whatever its expiry. The test now keeps later epochs from that process.
+The planted run at 551f875c was stopped after 220 s, with 494 passes and only that failure. The other bugs were not played.
+
 ## The audit
 
 `all` ran at 1503d199 with seed 2443466913, while the machine's load was 100 to 150 on 32 cores. Both `centres` parts now hold, after [two fixes](bug-two-elections-put-an-end-off.md). Four other parts failed:

@@ -169,6 +169,7 @@ func TestAnArmedStepThatArrivesLateHasLapsed(t *testing.T) {
 		since := len(w.tape)
 		w.play(t, "cut r0.1; order fast-trip; run 15ms")
 		until := len(w.tape)
+		w.play(t, "cut r0.0 r0.2") // or later epochs push out the signatures that the grant needs, and it is never taken at all
 		w.run(late)
 		w.deliverLate(secondWave, since, until)
 		w.run(50 * tick)
