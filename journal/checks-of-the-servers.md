@@ -84,3 +84,8 @@ The same reader judged three later changes:
 
 `audit all` of bdd10e9e, with seed 2668145643, exited with 0: every check held in all twelve parts, and each control was caught. It ran once, on a machine with a load of 30 to 50.
 The audit had [changed its waiting](bug-a-trial-never-ends.md) since the run of 2a8b3b97, which failed `others run on` in both layouts and `orders logged` once.
+
+## 50,400 seeds on one commit
+
+Seeds 1300000000 to 1300050399 ran on 2dad94a5, in ten minutes on 32 quiet cores. One failed, 1300044488: two relays still reclosed 5 s after an order for fast trip.
+It shrinks to four events. Every relay takes a second to answer, people take eight of them half a second after the order, and the leader is cut off for a second. It is not traced, and is a known issue with a marked test.

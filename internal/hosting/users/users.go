@@ -25,7 +25,11 @@ const version = 1
 type Role = roles.Role
 
 // The roles.
-const Reader, Operator, Supervisor = roles.Reader, roles.Operator, roles.Supervisor
+const (
+	Reader     = roles.Reader
+	Operator   = roles.Operator
+	Supervisor = roles.Supervisor
+)
 
 // Hash is a token's SHA-256. The zero one is that of no token.
 type Hash [sha256.Size]byte

@@ -1,6 +1,10 @@
 package search
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/epochrelay/epochrelay/internal/files/bugtest"
+)
 
 // Under the file's own seed, which TestRegressions plays, the tie's operator has leave to close it and has yet to do so.
 func TestAReleasedRelayKeepsItsTurnBesideATieInFastTrip(t *testing.T) {
@@ -20,4 +24,9 @@ func TestReleasedSlowRelaysStopReclosingTogether(t *testing.T) {
 func TestASlowRelayThatIsReleasedAmidFailuresStopsReclosingInTime(t *testing.T) {
 	requireHoldsOnManySeeds(t, "testdata/slow-relay-is-released-after-a-cut.toml")
 	requireHoldsOnManySeeds(t, "testdata/slow-relay-is-released-in-an-election.toml")
+}
+
+func TestSlowRelaysThatAreVisitedBesideACutLeaderStopReclosingInTime(t *testing.T) {
+	bugtest.Open(t, "still reclosed")
+	requireHolds(t, "testdata/open/slow-relays-are-visited-beside-a-cut-leader.toml")
 }
