@@ -65,6 +65,7 @@ func (d *orderDay) restoreFirst(restore func(func(node.ID) bool)) {
 	protected := d.TripsFast()
 	restore(func(id node.ID) bool { return id.Role() == node.RoleAgent && id.Zone() == 1 })
 	d.TwoAPIs = rig.BothAPIs(d.Cluster, d.Network)
+	d.restoredAt = time.Now()
 	d.BeginRestored()
 	d.Throughout(5*time.Second, "fast trip under lost-log", func() bool { return d.TripsFast() || !protected })
 	for id := range d.told {

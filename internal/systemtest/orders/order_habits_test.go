@@ -2,6 +2,7 @@ package orders_test
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
@@ -89,10 +90,16 @@ func (d *orderDay) pause() {
 }
 
 func (d *orderDay) repeat() {
-	if len(d.done) > 0 {
-		from := rig.Pick(d.random, 0, max(0, len(d.done)-3))
-		d.try(rig.Pick(d.random, d.done[from:]...))
+	if len(d.done) == 0 {
+		return
 	}
+	from := rig.Pick(d.random, 0, max(0, len(d.done)-3))
+	r := rig.Pick(d.random, d.done[from:]...)
+	// A restored log has never heard of this hold, so it takes the repeat for a new one.
+	if _, crew, isHold := strings.Cut(r.path, "/hold?id="); isHold && r.method == "PUT" && r.given.Before(d.restoredAt) {
+		d.crews = append(d.crews, crew)
+	}
+	d.try(r)
 }
 
 func (d *orderDay) restartAPI() {

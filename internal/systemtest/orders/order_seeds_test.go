@@ -41,6 +41,7 @@ type orderDay struct {
 	done []dayRequest
 	// everCancelled has the ids that their owner has tried to cancel.
 	everCancelled [2]bool
+	restoredAt    time.Time
 
 	mu   sync.Mutex
 	told [2]toldOfID
