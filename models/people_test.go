@@ -27,6 +27,7 @@ func peopleChecks() []check {
 		{begin, "WITHOUT=STATED_NEEDS_ORDER", unproven},
 		{begin, "WITHOUT=STAY_UNDER_SWITCH", uncovered},
 		{begin, "WITHOUT=STATEMENT_LAPSES", unasked},
+		{begin, "WITHOUT=ASIDE_IS_NOT_NORMAL", stranded},
 		{hold, "WITHOUT=HOLD_REVOKES", held},
 		{hold, "WITHOUT=HOLD_STOPS_RECLOSING", held},
 		{hold, "WITHOUT=HOLD_WAITS", held},
@@ -35,6 +36,7 @@ func peopleChecks() []check {
 		{release, "REACH=BACK_THROUGH_NORMAL", reached},
 		{open, "REACH=STRAY_IS_DRAWN", reached},
 		{begin, "REACH=STATED_AGAIN", reached},
+		{begin, "REACH=BACK_FROM_ASIDE", reached},
 		{hold, "REACH=HAD_CLOSED", reached},
 		{hold, "REACH=FOLLOWED_AFTER_TIE", reached},
 	}

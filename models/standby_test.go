@@ -3,12 +3,14 @@ package models_test
 func standbyChecks() []check {
 	late, two := configuration{"standby", "standby", "STINTS=3 RESTARTS=1"}, configuration{"standby-succession", "standby", "TERMS=2 STINTS=3 LOSSES=1 LATE=0"}
 	people, prompt := configuration{"standby-people", "standby", "VISITS=2 STINTS=3 LATE=0"}, configuration{"standby-prompt", "standby", "PROMPT=1"}
+	pairing := configuration{"pairing", "pairing", ""}
 	const needless = "Needless"
 	return []check{
 		{late, "", holds},
 		{two, "", holds},
 		{people, "", holds},
 		{prompt, "", holds},
+		{pairing, "", holds},
 
 		{late, "WITHOUT=RIGHT_ENDS", unforeseen},
 		{late, "WITHOUT=RIGHT_FROM_STAMP", unforeseen},
@@ -34,6 +36,13 @@ func standbyChecks() []check {
 		{prompt, "WITHOUT=HANG_UP_DISMISSED", stuck},
 		{prompt, "WITHOUT=BEAT_IS_THE_SERVERS", stuck},
 		{prompt, "WITHOUT=BEAT_KEEPS_THE_LINE", needless},
+		{pairing, "WITHOUT=FIRST_NODE_IS_RELIEVED_FIRST", unforeseen},
+		{pairing, "WITHOUT=VACANCY_GRANTS_NOTHING", unforeseen},
+		{pairing, "WITHOUT=DRIVER_FIRST", unforeseen},
+		{pairing, "WITHOUT=ANY_STINT_NEEDS_A_RIGHT", unforeseen},
+		{pairing, "WITHOUT=OUTLIVE_THE_TWIN", invented},
+		{pairing, "WITHOUT=NO_PLACE_IN_A_STINT", invented},
+		{pairing, "WITHOUT=ALONE_ONLY_AFTER_ITS_STINT", invented},
 
 		{late, "REACH=OLD_NODE_MOVES_LAST", reached},
 		{late, "REACH=FAILS_BACK", reached},
@@ -42,5 +51,9 @@ func standbyChecks() []check {
 		{people, "REACH=UNLOGGED_CHOICE_IS_LOST", reached},
 		{people, "REACH=RELEASED_AFTER_TAKEOVER", reached},
 		{prompt, "REACH=TAKES_OVER_FROM_A_PLEDGE", reached},
+		{pairing, "REACH=ADDED_STANDBY_MOVES", reached},
+		{pairing, "REACH=ALONE_AGAIN", reached},
+		{pairing, "REACH=SERVES_BEFORE_ITS_AGENTS_KNOW", reached},
+		{pairing, "REACH=UNHEARD_RESTART_INVENTS", reached},
 	}
 }

@@ -17,19 +17,23 @@ var (
 		zonesWordIgnored,
 	}
 	placeOnDisk = []change{
-		{"relay", "n.spec.Others > 0 && !n.cfg.Paired }", "n.spec.Others > 0 }"},
-		{"relay", "memory.Set(placeFact, 0)", "_ = 0"},
+		{"relay", "n.spec.Others > 0 && !n.cfg.Paired && n.stint.number == sole }", "n.spec.Others > 0 }"},
+		{"relay", "memory.Set(placeFact, 0) // its twin", "_ = 0 // its twin"},
 		{"relay", "\tn.state.fenced, n.state.stale", "n.recall(now)\nn.state.fenced, n.state.stale"},
 		zonesWordIgnored,
 	}
 	// zonesWordIgnored takes out a second guard, which helps a node with an old memory only while no move is open.
-	zonesWordIgnored = change{"relay", "if s.elsewhere && s.spec.has(s.Group) &&", "if _, paired := s.relay.(sharedRelay); !paired && s.elsewhere && s.spec.has(s.Group) &&"}
+	zonesWordIgnored = change{"relay", "if s.elsewhere && s.spec.has(s.Group) &&", "if s.relay.(sharedRelay).stint.number == sole && s.elsewhere && s.spec.has(s.Group) &&"}
 	noWaitForW       = change{"relay", "\tn.state.fenced, n.state.stale", "n.state.quietUntil = now\nn.state.fenced, n.state.stale"}
 	forgetTheMove    = change{"zone", "\tst.leases.forgetLife(r, ",
 		"if mo, relay := st.leases.modes, &st.leases.relays[r]; mo.change != nil && relay.Answered { mo.hearStep(r, relay.number, relay.report.Group) }\nst.leases.forgetLife(r, "}
-	forgetTheChoice = change{"zone", "\tst.leases.forgetLife(r, ", "st.leases.people.at[r] = person{}\nst.leases.forgetLife(r, "}
-	silenceIgnored  = change{"zone", "return dead || st.reached(", "return dead && false || st.reached("}
-	neverHangUp     = change{"relay", "const hangUpAfter = 7 * time.Second", "const hangUpAfter = time.Hour"}
+	forgetTheChoice   = change{"zone", "\tst.leases.forgetLife(r, ", "st.leases.people.at[r] = person{}\nst.leases.forgetLife(r, "}
+	silenceIgnored    = change{"zone", "return dead || st.reached(", "return dead && false || st.reached("}
+	addedAtOnce       = change{"zone", "\t\tcase p.added && !p.spare.answered:\n", ""}
+	unpairedRemembers = []change{
+		{"relay", "\tif !n.cfg.Paired {\n\t\tn.cfg.Memory.Set(placeFact, 0)", "if !n.cfg.Paired {\nn.state = last\nn.cfg.Memory.Set(placeFact, 0)"},
+	}
+	neverHangUp = change{"relay", "const hangUpAfter = 7 * time.Second", "const hangUpAfter = time.Hour"}
 )
 
 var standbyBugs = []bug{
@@ -75,7 +79,13 @@ var standbyRules = []rule{
 	without("BEAT_KEEPS_THE_LINE", "TheBeatKeepsAnIdleNodeOnItsLine", change{"relay", "n.rest.bond.Watch.Stood(now))", "0)"}),
 	without("BEAT_IS_THE_SERVERS", "AnIdleRelayIsTakenOverOnceItsOwnProcessFallsSilent",
 		change{"zone", "at.spared && !at.bond.Watch.Vouched()", "false"}, change{"zone", "suits && at.isVouchedFor()", "suits && (at.spared || at.isVouchedFor())"}),
-	without("OUTLIVE_THE_TWIN", "AMoveByAStandbyThatIsBeingRemovedIsNoPersons", change{"relay", "n.stint.relieved = g.StandBy", ""}),
+	without("OUTLIVE_THE_TWIN", "AMoveByAStandbyThatIsBeingRemovedIsNoPersons", unpairedRemembers...),
+	without("FIRST_NODE_IS_RELIEVED_FIRST", "AnAddedStandbyWaitsForTheFirstNode", addedAtOnce),
+	without("DRIVER_FIRST", "AnAddedStandbyWaitsForTheFirstNodesDriver", change{"relay", "if n.stint.number == sole && n.state.pending &&", "if false &&"}),
+	without("VACANCY_GRANTS_NOTHING", "zone/AGrantToAVacantRelayLeavesNoNodeAlone", change{"zone", "st.number(r), st.vacant(r)", "st.number(r), false"}),
+	without("ANY_STINT_NEEDS_A_RIGHT", "AFirstNodeThatKnowsOfNoStandbyProbesOnlyWithARight", change{"relay", "\tif cfg.Paired {\n\t\tn.stint.number", "defer func() { if !cfg.Paired { n.state.relay = relay } }()\nif cfg.Paired {\nn.stint.number"}),
+	without("NO_PLACE_IN_A_STINT", "AFirstNodeThatKnowsOfNoStandbyStoresNoPlaceBesideOne", change{"relay", " && n.stint.number == sole }", " }"}),
+	without("ALONE_ONLY_AFTER_ITS_STINT", "zone/TheLastStintIsTheFirstNodes", change{"zone", " && !st.leases.relays[r].ID.IsStandby():", ":"}),
 	without("HANG_UP_UNHEARD", "ANodeThatIsCutOffHangsUp", neverHangUp),
-	without("HANG_UP_DISMISSED", "ARelayThatNeitherNodeReachesChangesHandsEverMoreSeldom", change{"relay", "\t\tn.beginStint(now, 0)", ""}),
+	without("HANG_UP_DISMISSED", "ARelayThatNeitherNodeReachesChangesHandsEverMoreSeldom", change{"relay", "\t\tn.beginStint(now, standingBy)", ""}),
 }

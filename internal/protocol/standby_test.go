@@ -44,7 +44,9 @@ func (l line) Do(command device.Command) {
 }
 
 // boot starts some nodes, and tells them of the standbys.
-func (w pairs) boot(t *testing.T, ids ...node.ID) {
+func (w pairs) boot(t *testing.T, ids ...node.ID) { w.bootAs(t, true, ids...) }
+
+func (w pairs) bootAs(t *testing.T, paired bool, ids ...node.ID) {
 	for _, id := range ids {
 		m, zone := w.members[id], w.plan.Zones[0]
 		config := m.config()
@@ -57,15 +59,15 @@ func (w pairs) boot(t *testing.T, ids ...node.ID) {
 			continue
 		}
 		spec := relay.SpecOf(zone, id.Index())
-		config.Paired, spec.Watch = true, quietWatch
+		config.Paired, spec.Watch = paired, quietWatch
 		n := relay.Start(w.now, config, spec, relay.NoPass, line{m, w.onLine})
 		n.Join(m.join())
 		m.machine = n
 	}
 }
 
-// withStandbys has given each quiet relay of a running zone a second node. The first ones serve.
-func withStandbys(t *testing.T, bound time.Duration) pairs {
+// besideStandbys has started a second node for each relay of a running zone. Neither the first nor the agents know of them.
+func besideStandbys(t *testing.T, bound time.Duration) pairs {
 	p := threeWaves()
 	p.Zones[0].Pairs = nil
 	for r := range p.Zones[0].Relays {
@@ -85,8 +87,15 @@ func withStandbys(t *testing.T, bound time.Duration) pairs {
 				}
 			}
 		}
-		w.boot(t, first.id, second.id)
+		w.boot(t, second.id)
 	}
+	return w
+}
+
+// withStandbys has given each quiet relay of a running zone a second node. The first ones serve.
+func withStandbys(t *testing.T, bound time.Duration) pairs {
+	w := besideStandbys(t, bound)
+	w.boot(t, headRelay, secondWave, firstWave)
 	w.boot(t, w.agents()...)
 	w.run(8*time.Second + bound)
 	w.play(t, "order normal; run 700ms") // the stamps are then fresh, so a move is granted at once
@@ -320,4 +329,70 @@ func TestAStandbyThatIsRemovedHandsBack(t *testing.T) {
 	w.play(t, "start r0.0 r0.1 r0.2 a0.0 a0.1 a0.2; run 8s")
 	w.cueAfter(t, firstWave, "order fast-trip", "run 10s")
 	require.Equal(t, 1, w.members[firstWave].selections, "its grants no longer expire")
+}
+
+// The node is frozen with a move that never expires, since its leader knew of no standby.
+func TestAnAddedStandbyWaitsForTheFirstNode(t *testing.T) {
+	w := besideStandbys(t, 50*tick)
+	w.play(t, "order normal; run 700ms")
+	since := len(w.tape)
+	w.play(t, "cut r0.2; order fast-trip; run 40ms")
+	until := len(w.tape)
+	w.boot(t, w.agents()...)
+	w.play(t, "run 2s; order normal; run 20s")
+	heard := w.view(t).Relays[2]
+	w.deliverLate(firstWave, since, until)
+	w.run(50 * tick)
+	require.EqualValues(t, 4, w.groups()[2])
+	require.False(t, heard.Standby, "it would have confirmed the relay in normal")
+
+	w.play(t, "heal r0.2; run 8s")
+	require.Equal(t, inNormal, w.groups())
+	w.play(t, "cut r0.2")
+	w.untilTakenOver(t)
+}
+
+// stalled is a driver that keeps its first selection, as one does that has to wake a modem.
+type stalled struct{ *member }
+
+func (s stalled) Do(command device.Command) {
+	if command.Op == device.Read {
+		s.member.Do(command)
+	}
+}
+
+func TestAnAddedStandbyWaitsForTheFirstNodesDriver(t *testing.T) {
+	w := besideStandbys(t, 50*tick)
+	first := w.members[firstWave]
+	spec := relay.SpecOf(w.plan.Zones[0], firstWave.Index())
+	first.machine, first.due = relay.Start(w.now, first.config(), spec, relay.NoPass, stalled{first}), 0
+	w.play(t, "run 1s; order fast-trip; run 1s")
+	w.boot(t, w.agents()...)
+	w.play(t, "run 8s; cut r0.2; run 10s")
+	require.Zero(t, w.members[tailsStandby].commands)
+}
+
+func TestAFirstNodeThatKnowsOfNoStandbyProbesOnlyWithARight(t *testing.T) {
+	w := withStandbys(t, 50*tick)
+	w.bootAs(t, false, firstWave)
+	w.play(t, "run 2s; writes-refused r0.2; order fast-trip; run 4s; order normal; run 1s; cut r0.2")
+	w.untilTakenOver(t)
+	before := w.members[firstWave].selections
+	w.run(20 * time.Second)
+	require.Equal(t, before, w.members[firstWave].selections)
+}
+
+func TestAFirstNodeThatKnowsOfNoStandbyStoresNoPlaceBesideOne(t *testing.T) {
+	w := withStandbys(t, 50*tick)
+	w.play(t, "start r0.2; run 2s; kill r0.2; order fast-trip")
+	w.untilOn(t, 10*time.Second, inFastTrip)
+	w.play(t, "kill r0.0b r0.1b r0.2b; kill a0.0 a0.1 a0.2; wipe a0.0 a0.1 a0.2; start r0.0 r0.1 r0.2 a0.0 a0.1 a0.2; run 100ms; begin zone; run 2s")
+	require.False(t, w.view(t).Relays[2].Local)
+}
+
+func TestFirstNodesServeUntilTheirAgentsKnowOfTheStandbys(t *testing.T) {
+	w := besideStandbys(t, 50*tick)
+	w.boot(t, headRelay, secondWave, firstWave)
+	w.play(t, "run 2s; order fast-trip")
+	w.untilOn(t, time.Second, inFastTrip)
 }

@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"math"
 	"time"
 
 	"github.com/epochrelay/epochrelay/internal/protocol/device"
@@ -16,9 +17,11 @@ import (
 // that is cut off cannot be told that its twin needs it. It outlasts the wait between a leader's questions, and an election.
 const hangUpAfter = 7 * time.Second
 
-// stint is a paired node's standing.
+// A node whose leader knows of no twin is the sole one, and needs no right. Neither that nor standingBy is the number of a stint.
+const sole, standingBy = 0, math.MaxUint64
+
+// stint is a node's standing.
 type stint struct {
-	// number is 0 while it stands by.
 	number uint64
 	// heardAt is the earliest that the leader can have sent its last grant.
 	heardAt node.Time
@@ -29,55 +32,44 @@ type stint struct {
 	right node.Time
 	// orphaned is set while a command from before this stint has yet to be answered.
 	orphaned bool
-	// relieved is set in a node that is not paired, while its leader says that a twin still serves.
-	relieved bool
 }
 
-// sharedRelay is a paired node's device. Every write goes through it, even a probe that no grant has asked for.
+// sharedRelay is a node's device. Every write goes through it, even a probe that no grant has asked for.
 type sharedRelay struct {
-	device.Line
+	device.Relay
 	stint *stint
 }
 
 // Do implements device.Relay.
 func (r sharedRelay) Do(command device.Command) {
-	command.By = min(command.By, r.stint.right)
-	r.Line.Do(command)
+	if r.stint.number != sole {
+		command.By = min(command.By, r.stint.right)
+	}
+	r.Relay.Do(command)
 }
 
 // followStint takes in the leader's newest grant, and reports whether the node serves. Only one in full names the stint.
-func (n *Node) followStint(g *wire.Grant, newTerm bool) bool {
-	if !n.cfg.Paired {
-		n.outliveTwin(g)
-		return true
-	}
-	if named := g.Stint != 0 || newTerm; named && g.Stint != n.stint.number {
+// Machines are reloaded one by one, so it is the leader's word that counts, and not whether the node is itself paired.
+func (n *Node) followStint(g *wire.Grant) bool {
+	if named := g.Stint != 0 || g.Certificate != nil; named && g.Stint != n.stint.number {
 		n.beginStint(n.state.grantedAt, g.Stint)
 	}
 	n.newest, n.stint.right = g.Number, max(n.stint.right, g.Until)
-	return n.stint.number != 0
-}
-
-// outliveTwin is for a standby that is being removed, and may serve until the agents are reloaded. The node then starts afresh,
-// or it would take that one's moves for a person's, and would not wait for its last write.
-func (n *Node) outliveTwin(g *wire.Grant) {
-	if n.stint.relieved && !g.StandBy {
-		n.beginStint(n.state.grantedAt, 0)
-		n.cfg.Memory.Set(placeFact, 0)
-		n.recall(n.state.grantedAt)
-	}
-	n.stint.relieved = g.StandBy
+	return n.stint.number != standingBy
 }
 
 // standBy takes in a leader's word that the node does not serve. That has the number of the relay's last grant, which it follows.
 func (n *Node) standBy(now node.Time, from node.ID, boot uint64, g *wire.Grant) {
+	if n.stint.number == sole && n.state.pending && n.state.command.Op != device.Read {
+		return // no right bounds that write, so the leader must ask again once it has left
+	}
 	term := n.leader.Term
 	if !n.leader.Admit(&n.cfg, from, boot, g.Term, g.Certificate) || (g.Term == term && g.Number < n.newest) {
 		return
 	}
 	n.newest = g.Number
-	if n.stint.number != 0 {
-		n.beginStint(now, 0)
+	if n.stint.number != standingBy {
+		n.beginStint(now, standingBy)
 	}
 	n.hearOut(g, n.cfg.Memory)
 	n.link.Send(now, from, &wire.RelayReport{Term: g.Term, Answered: g.Number, Unsure: true, Out: n.out, OutBefore: n.outBefore})
@@ -100,6 +92,10 @@ func (n *Node) beginStint(now node.Time, number uint64) {
 	if last.pending {
 		n.state.pending, n.state.sent = true, now
 	}
+	if !n.cfg.Paired {
+		n.cfg.Memory.Set(placeFact, 0)
+		n.recall(now)
+	}
 	n.post(new(wire.RelayReport))
 }
 
@@ -114,7 +110,7 @@ func (n *Node) discards() bool {
 
 // lookFor has the first node read its relay for an operator, as in a rollout, unless a leader may have its twin at the line.
 func (n *Node) lookFor(now node.Time, asker node.ID) {
-	leaderless := n.state.fenced || n.leader.Term == 0 || n.stint.number != 0
+	leaderless := n.state.fenced || n.leader.Term == 0 || n.stint.number != standingBy
 	if n.cfg.Paired && !n.cfg.ID.IsStandby() && asker.Role() == node.RoleOperator && leaderless {
 		n.stint.looksUntil = now + hangUpAfter
 	}
@@ -123,7 +119,7 @@ func (n *Node) lookFor(now node.Time, asker node.ID) {
 // dateWord follows a grant. One that has waited out a freeze must not make the node dial, or it would take the line from its twin.
 // A grant can also seem that old after a long silence. A greeting lets the leader date its next.
 func (n *Node) dateWord(now node.Time, m *link.Message) {
-	if n.stint.number == 0 || m.From != n.leader.Leader {
+	if !n.cfg.Paired || n.stint.number == standingBy || m.From != n.leader.Leader {
 		return
 	}
 	n.stint.heardAt = max(n.stint.heardAt, m.SentAfter)
@@ -143,14 +139,14 @@ func (n *Node) keepLine(now node.Time) (until node.Time) {
 		return node.Never
 	}
 	until = n.stint.looksUntil
-	if n.stint.number != 0 {
+	if n.stint.number != standingBy {
 		until = max(until, n.lastWord(now)+hangUpAfter)
 	}
 	switch wanted := now < until; {
 	case wanted && !n.stint.onLine:
 		n.state.stale, n.state.looked = true, false
 	case !wanted && n.stint.onLine:
-		n.state.relay.(sharedRelay).HangUp()
+		n.state.relay.(sharedRelay).Relay.(device.Line).HangUp()
 	}
 	n.stint.onLine = now < until
 	return until

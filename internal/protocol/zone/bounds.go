@@ -14,11 +14,13 @@ type Bounds struct {
 	// Read is the group in the relay's last answer, which the leader takes to be no older than Asked. It is Inactive if there is none.
 	Read  plan.Group
 	Asked node.Time
+	// Sole is set if it takes the relay to have only one node.
+	Sole bool
 }
 
 // BoundsOf returns those of a relay.
 func BoundsOf(l *Leader, relay int) (b Bounds) {
-	b.Term = l.term
+	b.Term, b.Sole = l.term, !l.leases.stints.paired(relay)
 	b.Low, b.High = switching.May(l.leases.known, relay)
 	b.Earliest, b.Latest = l.leases.known.Deadline(relay)
 	if r := &l.leases.relays[relay]; r.Answered && !r.report.Unsure {

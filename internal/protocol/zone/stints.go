@@ -48,6 +48,8 @@ type pair struct {
 	exists bool
 	// count is that of the relay's stints, as certified. With none, neither node serves.
 	count ledger.Stint
+	// added is set until the first stint, if the first node may have grants from before it had a standby. Those never expire.
+	added bool
 	// first is the number of the stint's first grant in this term.
 	first uint64
 	// By rightsEnd, every right that any leader has given is over.
@@ -84,7 +86,10 @@ func (st *stints) meet() {
 		if st.configured(r) || st.log.saved.Stints.Of(r) != 0 {
 			st.pairs[r].rightsEnd = st.elected + node.AtMost(rightLasts) // a deposed leader has only stamps from before then
 			st.begin(st.elected, r)
-			st.pairs[r].spare.callAt = st.elected + firstCall
+			st.pairs[r].added = st.vacant(r) && len(st.zone.Relays[r].Others) > 0 && !st.log.saved.Modes.Unknown
+			if !st.pairs[r].added {
+				st.pairs[r].spare.callAt = st.elected + firstCall
+			}
 		}
 	}
 }
@@ -106,6 +111,14 @@ func (st *stints) paired(r int) bool { return r < len(st.pairs) && st.pairs[r].e
 // vacant reports whether a relay has two nodes, and neither serves.
 func (st *stints) vacant(r int) bool { return st.paired(r) && st.pairs[r].count == 0 }
 
+// spareOf is the node that is told that it does not serve. A standby that is added cannot, until the first node has been told so.
+func (st *stints) spareOf(r int) node.ID {
+	if st.pairs[r].added {
+		return st.leases.relays[r].ID
+	}
+	return st.leases.relays[r].ID.Twin()
+}
+
 // number names a relay's stint, or is 0. A new log counts from above any that an older one has had.
 func (st *stints) number(r int) uint64 {
 	if st.pairs[r].count == 0 {
@@ -122,7 +135,7 @@ func (st *stints) admit(m *link.Message, body codec.Value) bool {
 	}
 	p := &st.pairs[r]
 	report, reports := body.(*wire.RelayReport)
-	if m.From != st.leases.relays[r].ID {
+	if m.From == st.spareOf(r) {
 		p.spare.hear(m, report, st.term)
 		return false
 	}
@@ -183,7 +196,7 @@ func (st *stints) fails(now node.Time, r int) bool {
 // call tells the spare that it does not serve, if that is due. Its answer shows that it could.
 func (st *stints) call(now node.Time, r int) {
 	p, relay, modes := &st.pairs[r], &st.leases.relays[r], &st.log.saved.Modes
-	to, s := relay.ID.Twin(), &p.spare
+	to, s := st.spareOf(r), &p.spare
 	needed := p.failedAt != node.Never && !st.relievable(now, r) && st.reached(now, s.calledAt+deadAfter/8+st.link.Patience(to))
 	if !needed && s.toldOut == modes.Out && !st.reached(now, s.callAt) {
 		return
@@ -209,6 +222,7 @@ func (st *stints) next(now node.Time) ledger.Stints {
 		case !p.exists:
 		case !st.configured(r) && !st.leases.relays[r].ID.IsStandby():
 			next = next.With(r, 0)
+		case p.added && !p.spare.answered:
 		case (p.count == 0 || st.relievable(now, r)) && st.reached(now, p.rightsEnd):
 			next = next.With(r, p.count+1)
 		}
@@ -265,7 +279,7 @@ func (st *stints) note(r int, g *wire.Grant) {
 		return
 	}
 	p, relay := &st.pairs[r], &st.leases.relays[r]
-	g.Stint = st.number(r)
+	g.Stint, g.StandBy = st.number(r), st.vacant(r)
 	moves, probes := g.Group != plan.Inactive && g.Group != relay.report.Group, relay.report.Unwritable && !relay.lost
 	if (moves || probes) && st.mayGiveRight(r) {
 		g.Until = min(g.Expiry(), relay.Usable.Value+rightLasts)

@@ -79,3 +79,19 @@ func TestAReleaseEndsWithItsStint(t *testing.T) {
 	require.True(t, l.hearFirstNode(wire.RelayReport{Answered: 2, Group: 3, Found: true}))
 	require.False(t, l.people.releasing(0), "another person may have chosen that group since")
 }
+
+// With no stint, a grant would tell its node that it has no twin, and so needs no right.
+func TestAGrantToAVacantRelayLeavesNoNodeAlone(t *testing.T) {
+	_, st := inStint(0)
+	g := new(wire.Grant)
+	st.note(0, g)
+	require.True(t, g.StandBy)
+}
+
+func TestTheLastStintIsTheFirstNodes(t *testing.T) {
+	for count, want := range map[ledger.Stint]ledger.Stint{2: 2, 3: 0} {
+		_, st := inStint(count)
+		st.standbys = nil
+		require.Equal(t, want, st.next(long).Of(0))
+	}
+}
