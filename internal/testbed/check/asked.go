@@ -89,6 +89,15 @@ func (z *zone) noteRest() {
 	}
 }
 
+// keepingMayEnd reports whether the log keeps a mode only for tags that are off, or for holds while one is being lifted.
+func (z *zone) keepingMayEnd() bool {
+	tagged, lifting := slices.ContainsFunc(z.relays, func(r relay) bool { return r.tag.on.on }), false
+	for _, order := range z.holds.open {
+		lifting = lifting || order.lifts
+	}
+	return z.keptIn != 0 && !tagged && (lifting || !z.holds.crewLogged.on)
+}
+
 // judgeAsked requires that a zone at rest gives a relay no other default, as it might after the loss of its log.
 // What people have done to its relays since may leave it no choice.
 func (r *relay) judgeAsked(group plan.Group) {
@@ -96,7 +105,7 @@ func (r *relay) judgeAsked(group plan.Group) {
 	if z.rested <= z.lastAsked() || z.manned.since(z.rested) || r.replanned || !p.header.Virtual {
 		return
 	}
-	if r.held > z.latest() && z.turnIsDue() {
+	if r.held > z.latest() && (z.turnIsDue() || z.keepingMayEnd()) {
 		return // it has the epoch before its leader, whose record alone shows the orders
 	}
 	z.violate(invariants, p.now, "Unasked: %s was moved to group %d, out of %s, though nothing had asked for another mode", r, group, z.routes[z.goal].Name)
