@@ -74,6 +74,26 @@ func (z *Zone) OneShotStep(mode, relay int) Group {
 	return Inactive
 }
 
+// Halted is as much of a mode for fire as changes no curve. Its moves are the relays' OneShotSteps, and wait for nothing.
+func (z *Zone) Halted(mode int) *Mode {
+	halted := &Mode{Name: z.ModeName(mode), Kind: Ordered}
+	for r := range z.Relays {
+		if to := z.OneShotStep(mode, r); to != Inactive {
+			halted.Moves = append(halted.Moves, Move{Relay: r, To: to})
+		}
+	}
+	return halted
+}
+
+// HaltedEnds lists the group on which each relay ends that.
+func (z *Zone) HaltedEnds(mode int) []Group {
+	ends := z.Ends(0)
+	for _, move := range z.Halted(mode).Moves {
+		ends[move.Relay] = move.To
+	}
+	return ends
+}
+
 func (r *Relay) isOneShot(group Group) bool {
 	normal, once := *r.Settings(r.Default()), *r.Settings(group)
 	stops := normal.Recloses() && !once.Recloses()

@@ -108,8 +108,9 @@ func (g Reading) Proven() (order int, found bool) {
 }
 
 func (g Reading) proves(mode int) bool {
-	_, lies := g.On(mode)
-	return lies && g.Spares(mode) && ClosedAgainst(g.Zone, mode, g.Positions) == Nobody
+	order, lies := g.On(mode)
+	onNormalsCurves := lies && plan.ForFire(g.Zone.ModeName(mode)) && order.NoneBeyond(g.Zone.HaltedEnds(mode))
+	return lies && (g.Spares(mode) || onNormalsCurves) && ClosedAgainst(g.Zone, mode, g.Positions) == Nobody
 }
 
 // Spares reports whether a mode is proven without the relay that is out, if any is.

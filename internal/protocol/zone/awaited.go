@@ -49,7 +49,8 @@ func (h holdUps) holdsUpOpenChange(r int) bool {
 		return false
 	}
 	troubled := relay.lost || mo.people.have(r) || halt{mo}.keepsOpen(r)
-	return troubled || (!mo.change.Follows(r, mo.direction()) && !halt{mo}.anyLingers())
+	halted := halt{mo}.anyLingers() || halt{mo}.awaitsReturn()
+	return troubled || (!mo.change.Follows(r, mo.direction()) && !halted)
 }
 
 // blind reports whether a relay may have yet to measure on its new group, for longer than any margin allows.

@@ -9,7 +9,7 @@ import (
 )
 
 // One bypassed relay may be declared out. The zone goes on without it once that is in the log, leases
-// nothing, and enters only modes that spare it. It is let back in only on the group that it should have, and only
+// nothing, and changes curves only for modes that spare it. It is let back in only on the group that it should have, and only
 // at an operator's word that finds it there: one who has given up has been told to leave the bypass on.
 
 // isOut reports whether the zone does without a relay.
@@ -67,10 +67,10 @@ func (mo *modes) overrule(r int, at node.Time) {
 	mo.words[r].overruledAt = max(mo.words[r].overruledAt, at)
 }
 
-// place is the group that the relay which is out should have, once no change is open.
+// place is the group that the relay which is out should have, once no change is open, or in one that waits for it.
 func (mo *modes) place(r int) plan.Group {
 	mode := mo.in
-	if mo.phase == node.Leaving {
+	if mo.phase == node.Leaving || mo.bypasses.lacks() {
 		mode = mo.zone.Base(mode)
 	}
 	if mode != 0 {
@@ -81,7 +81,8 @@ func (mo *modes) place(r int) plan.Group {
 
 // returning reports whether the relay that is out has been asked back, and has a place to come back to.
 func (mo *modes) returning() bool {
-	return mo.outAskedBack && !mo.unknown() && mo.phase == node.Closed && mo.next() == mo.log.saved.Modes
+	hasAPlace := mo.phase == node.Closed || halt{mo}.admitsReturn()
+	return mo.outAskedBack && !mo.unknown() && hasAPlace && mo.next() == mo.log.saved.Modes
 }
 
 // set returns the grant that puts a returning relay in its place. The operator's word overrules a choice that was known before it.
@@ -109,7 +110,7 @@ func (mo *modes) readInPlace(now node.Time, r int) bool {
 	case mo.out != relay.ID.Principal():
 		atRest := !mo.unknown() && mo.phase == node.Closed
 		return atRest && !mo.people.have(r) && !mo.people.releasing(r) && mo.zone.Relays[r].Fallback(report.Group) == mo.place(r)
-	case !mo.returning() || mo.in == 0 && !mo.leases.ended(now):
+	case !mo.returning() || (mo.in == 0 || mo.bypasses.lacks()) && !mo.leases.ended(now):
 		return false
 	}
 	return report.Group == mo.place(r) && report.Answered >= relay.moved && !report.Busy
@@ -125,7 +126,10 @@ func (mo *modes) readmit(now node.Time) bool {
 	if mo.words[r].letIn && set {
 		mo.out, mo.outAskedBack = 0, false
 		mo.leases.retryNow(r)
-		if mo.in != 0 {
+		switch {
+		case mo.phase != node.Closed:
+			mo.change = mo.newChange(mo.in).Closed(switching.Back).Knowing(mo.change, r)
+		case mo.in != 0:
 			mo.change = mo.newChange(mo.in).Closed(switching.Forward)
 		}
 	}

@@ -9,12 +9,22 @@ import (
 )
 
 // A mode's order is proven from the defaults. So it halts while a relay may be on some other group for good: a person's,
-// or a leased one that the relay has failed to leave. The others may still stop reclosing, which changes no curve.
+// or a leased one that the relay has failed to leave. So it does while it needs a relay that is bypassed. The others may still
+// stop reclosing, which changes no curve.
 
 // halt answers questions about that. It has no state of its own.
 type halt struct{ modes *modes }
 
-func (h halt) stands() bool { return h.modes.people.anyLocal() || h.anyLingers() }
+func (h halt) stands() bool { return h.modes.people.anyLocal() || h.anyLingers() || h.awaitsReturn() }
+
+// awaitsReturn reports whether the zone can get no further into its mode until the relay that is out is back.
+func (h halt) awaitsReturn() bool { return h.modes.phase == node.Entering && h.modes.bypasses.lacks() }
+
+// admitsReturn reports whether that relay may come back on normal's default, since every other is known to be on normal's curves.
+func (h halt) admitsReturn() bool {
+	mo := h.modes
+	return h.awaitsReturn() && mo.change.NoneBeyond(mo.zone.HaltedEnds(mo.in))
+}
 
 // endless reports whether a relay in service may be on a leased group, and cannot be trusted to leave it.
 func (h halt) endless(r int) bool {
@@ -25,7 +35,9 @@ func (h halt) endless(r int) bool {
 func (h halt) lingers(r int) bool { return h.endless(r) && !h.modes.people.have(r) }
 
 // awaits reports whether a relay keeps the zone from its mode, though it may have no move to make.
-func (h halt) awaits(r int) bool { return h.modes.phase == node.Entering && h.lingers(r) }
+func (h halt) awaits(r int) bool {
+	return (h.modes.phase == node.Entering && h.lingers(r)) || (h.modes.isOut(r) && h.awaitsReturn())
+}
 
 // keepsClosed is awaits for a change out of normal that has yet to open.
 func (h halt) keepsClosed(r int) bool {
@@ -81,7 +93,8 @@ func (h halt) allowsEntering(now node.Time, mode int) bool {
 	}
 	canStop := func(relay relayState) bool {
 		r := relay.ID.Index()
-		return !mo.people.have(r) && !h.lingers(r) && mo.zone.OneShotStep(mode, r) != plan.Inactive
+		return !mo.people.have(r) && !h.lingers(r) && !mo.isOut(r) && mo.zone.OneShotStep(mode, r) != plan.Inactive
 	}
-	return ended && (!h.stands() || slices.ContainsFunc(mo.leases.relays, canStop))
+	halts := h.stands() || (plan.ForFire(mo.zone.ModeName(mode)) && !mo.bypasses.spares(mode))
+	return ended && (!halts || slices.ContainsFunc(mo.leases.relays, canStop))
 }

@@ -195,7 +195,7 @@ func (mo *modes) orderMode(now node.Time, mode int, as certainty) bool {
 	if statement && mo.outOfReach(now, mode) {
 		return false
 	}
-	if statement && (mode == 0 || mo.zone.Modes[mode-1].Kind != plan.Ordered || mo.bypasses.spares(mode)) {
+	if statement && (mode == 0 || mo.zone.Modes[mode-1].Kind != plan.Ordered || mo.bypasses.mayOrder(mode)) {
 		mo.ordered, mo.certainty = mode, as
 		return true
 	}
@@ -203,7 +203,7 @@ func (mo *modes) orderMode(now node.Time, mode int, as certainty) bool {
 		return false
 	}
 	taken := mo.switches.serves != 0 && (!mo.switches.served().unmoved() || mo.zone.Guard(mode) == plan.Unguarded)
-	if mode > 0 && (mo.zone.Modes[mode-1].Kind != plan.Ordered || taken || !mo.bypasses.spares(mode)) {
+	if mode > 0 && (mo.zone.Modes[mode-1].Kind != plan.Ordered || taken || !mo.bypasses.mayOrder(mode)) {
 		return false
 	}
 	mo.plain = mode

@@ -126,6 +126,9 @@ func (pe *people) standing() switching.Standing {
 			s.Others = append(s.Others, pe.modes.moves(mode))
 		}
 	}
+	if pe.modes.bypasses.lacks() {
+		s.Mode = pe.zone.Halted(pe.modes.in)
+	}
 	for other := range pe.at {
 		s.Relays = append(s.Relays, pe.stand(other))
 	}

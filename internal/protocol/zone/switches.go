@@ -59,7 +59,9 @@ type switchState struct {
 func (s *switchState) wants() bool { return s.standing.Asking || s.standing.Position == plan.Away }
 
 // modeIn is the mode in which the zone serves it, or would.
-func (s *switchState) modeIn(mo *modes) int { return mo.zone.ModeFor(s.plan.Index, mo.in, mo.ordered) }
+func (s *switchState) modeIn(mo *modes) int {
+	return ModeFor(mo.zone, s.plan.Index, mo.bypasses.standing())
+}
 
 func (sw *switches) served() *switchState { return &sw.all[sw.sites.places[sw.serves.Index()]] }
 

@@ -39,6 +39,9 @@ func (z *zone) logFireDay(m *node.Modes) {
 		z.violate(invariants, z.part.now, "Reclosing: the feeder left %s for a transfer, though it was still ordered", z.ModeName(m.In))
 	}
 	z.loggedIn = m.In
+	if m.Phase != node.Closed && plan.ForFire(z.ModeName(m.In)) && m.Out != 0 && !z.MayBypass(m.Out.Index(), m.In) {
+		z.loggedIn = 0 // it cannot reach that mode, so no tie's starts from there
+	}
 	if m.Ordered != z.loggedOrder {
 		z.loggedOrder, z.loggedOrderAt = m.Ordered, z.part.now
 	}

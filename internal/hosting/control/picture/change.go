@@ -14,6 +14,7 @@ import (
 	"github.com/epochrelay/epochrelay/internal/protocol/operator"
 	"github.com/epochrelay/epochrelay/internal/protocol/switching"
 	"github.com/epochrelay/epochrelay/internal/protocol/wire"
+	leader "github.com/epochrelay/epochrelay/internal/protocol/zone"
 )
 
 const (
@@ -69,7 +70,7 @@ func (z *Zone) Goal() int {
 	m := z.View.Modes
 	if i := z.Served(); i >= 0 {
 		if s := &z.View.Sites[i]; (s.Saved.Status.Connected && s.Course.State != node.Void) || s.Position == plan.Away {
-			return z.Plan.FirstGoal(m.In, z.Plan.ModeFor(m.Serves.Index(), m.In, m.Ordered))
+			return z.Plan.FirstGoal(m.In, leader.ModeFor(z.Plan, m.Serves.Index(), m))
 		}
 	}
 	return m.Ordered
@@ -254,7 +255,7 @@ func (z *Zone) Change(now time.Time) *Change {
 	for r := range z.View.Relays {
 		heard, wait := &z.View.Relays[r], z.Trouble(r)
 		if r == z.Out() {
-			yetToEnter := (atBase && goal != 0) || z.Plan.Crosses(m.In, goal)
+			yetToEnter := (atBase && goal != 0) || z.Plan.Crosses(m.In, goal) || (m.In == goal && m.Phase == node.Entering)
 			if yetToEnter && !z.Plan.MayBypass(r, goal) {
 				c.WaitsFor, c.Stalled = append(c.WaitsFor, Wait{Name: wait.Name, Why: "is bypassed", Remedy: "reinstate it"}), true
 			}
@@ -439,7 +440,7 @@ func (z *Zone) remedy(g switching.Reading) string {
 	names = slices.DeleteFunc(names, func(name string) bool {
 		mode, _ := z.Statable(name)
 		_, found := g.Towards(mode)
-		return !found || (!g.Spares(mode) && !away)
+		return !found || (!g.Spares(mode) && !away && !plan.ForFire(name))
 	})
 	if len(names) > 0 {
 		return "begin it again with the mode that it is to be in: " + strings.Join(names, " or ")
