@@ -24,7 +24,7 @@ func init() {
 			event("rate", "skew", "sites", "trace", "fraction", "name", "stands", "notice", "planned", "by_hand", "during_switch"),
 			page.Constants("`stands`", in+"UntilCancelled")),
 		page.Section("Targets", page.Text("A failure or a hold picks its nodes by these keys."),
-			event("target", "count", "same_feeder", "with_mode", "leased", "unrelied", "only", "except"), page.Constants("`target`", in+"Target")),
+			event("target", "count", "same_feeder", "with_mode", "leased", "unrelied", "needed", "only", "except"), page.Constants("`target`", in+"Target")),
 		page.Section("Failures of nodes",
 			kinds("kill", "pause", "wipe", "stale_disk", "partition", "network", "clock", "slow_link", "slow_disk", "full_disk"),
 			event("process_only", "one_way", "direction", "agents_only", "field_only", "step", "drift", "delay")),

@@ -74,6 +74,11 @@ func (z *Zone) OneShotStep(mode, relay int) Group {
 	return Inactive
 }
 
+// NeededForFire reports whether some mode for fire does not spare a relay.
+func (z *Zone) NeededForFire(relay int) bool {
+	return slices.ContainsFunc(z.Modes, func(m Mode) bool { return ForFire(m.Name) && !slices.Contains(m.Spares, relay) })
+}
+
 // Halted is as much of a mode for fire as changes no curve. Its moves are the relays' OneShotSteps, and wait for nothing.
 func (z *Zone) Halted(mode int) *Mode {
 	halted := &Mode{Name: z.ModeName(mode), Kind: Ordered}

@@ -68,8 +68,7 @@ func (by *bypasses) declarable(now node.Time, id node.ID) bool {
 // SparesAtRest reports whether a zone that rests in a mode can do without a relay. Any mode that spares one proves normal's defaults without it too.
 // Every mode for fire must spare it as well, since an order for that may come at any time, and would wait for it.
 func SparesAtRest(zone *plan.Zone, mode, r int) bool {
-	neededForFire := func(m plan.Mode) bool { return plan.ForFire(m.Name) && !slices.Contains(m.Spares, r) }
-	if slices.ContainsFunc(zone.Modes, neededForFire) {
+	if zone.NeededForFire(r) {
 		return false
 	}
 	if mode == 0 {

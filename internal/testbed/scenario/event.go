@@ -155,7 +155,7 @@ func (e *Event) readFailure(t *table) {
 	}
 	switch e.Target {
 	case Relay:
-		e.Leased, e.Unrelied = t.flag("leased"), t.flag("unrelied")
+		e.Leased, e.Unrelied, e.Needed = t.flag("leased"), t.flag("unrelied"), t.flag("needed")
 	case Agent:
 		e.Only = t.whole("only", 1, mostAgents)
 	case Server:

@@ -370,6 +370,8 @@ type Event struct {
 	Leased bool `key:"leased"`
 	// Unrelied picks only among the relays that are the primary of no ordered pair.
 	Unrelied bool `key:"unrelied"`
+	// Needed picks only among the relays that one mode spares, and a mode for fire does not.
+	Needed bool `key:"needed"`
 	// Only makes the target `agent` pick the agent at this place in each zone, and the target `server` pick this one, from 1.
 	Only int `key:"only"`
 	// Except makes the target `follower` pass over the agent at this place.

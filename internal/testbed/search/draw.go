@@ -162,6 +162,12 @@ func Scenario(seed uint64, planned *plan.Plan) string {
 		plot()
 		return s.text.String()
 	}
+	if hasANeededRelay(planned) && s.chance(0.7) {
+		s.fireMeetsABypass()
+		if s.chance(0.3) {
+			return s.text.String()
+		}
+	}
 	if hasFireDayTie(planned) && s.chance(0.8) {
 		s.tiesOnAFireDay()
 	}

@@ -67,6 +67,9 @@ func (s *Stream) targets(o *occurrence) (targets []node.ID) {
 		if o.Leased {
 			members, all = slices.DeleteFunc(members, func(id node.ID) bool { return !zone.Relays[id.Index()].Leased() }), 0
 		}
+		if o.Needed {
+			members, all = slices.DeleteFunc(members, func(id node.ID) bool { return !zone.Sparable(id.Index()) || !zone.NeededForFire(id.Index()) }), 0
+		}
 		if o.Unrelied {
 			members, all = slices.DeleteFunc(members, func(id node.ID) bool {
 				return slices.ContainsFunc(zone.Pairs, func(p plan.Pair) bool { return p.Ordered && p.Primary == id.Index() })
