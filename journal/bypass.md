@@ -18,8 +18,26 @@ that lies on the way to the tie.
 A relay could at first be bypassed for maintenance if any mode spared it. A later order for fire was then refused if its mode did not, and every recloser went on reclosing until the relay was back.
 In a mixed utility of 40 feeders, that was 3 of the 360 relays that some mode spares. So at rest, each mode for fire must spare the relay too, and those three stay in service.
 
-A relay that is bypassed to finish a stalled change of another mode can still have a later order for fire refused, with an alarm. Refusing that bypass would leave a section dark for certain, against a risk.
-Entering the mode halted, on side steps alone, was not built: the relay returns only while no change is open, so the feeder would have to reclose again to let it in.
+## A fast trip that needs the bypassed relay
+
+A relay may still be bypassed to finish a stalled island or restoration, though the fast trip needs it. A later order for fire was then refused, or stood and did nothing, and every recloser went on reclosing.
+So bypassing a dead relay made the feeder less safe than leaving it dead, when the others would have taken their side steps. It is not rare: 14 of the search's 133 grids with modes have such a relay.
+The search had never shown it, since it seldom broke that very relay before such a change.
+
+| Option | Verdict |
+|---|---|
+| Refuse that bypass | It leaves a section dark for certain, or the feeder stuck in the tie's mode, which recloses too |
+| Take side steps, and go back to normal to let the relay in | The feeder recloses meanwhile, even under a hold |
+| **Take side steps, and let the relay in there** | Chosen |
+
+Every relay is then on normal's curves, which any mode that spares the relay has proven without it. So its place is normal's default, and nothing is guessed. The leader lets it in only once it knows that no relay is further on.
+After an election, a second relay that is silent therefore keeps it out. That one holds the fast trip up in any case.
+
+Three other rules had to follow. A released relay goes by the side steps alone. A new log may find the relays on them. A tie that is closed by hand is served from normal, since its other mode starts from a fast trip that cannot be reached.
+
+The checker had called any move unproven beside a bypassed relay that the mode does not spare. It now says so only of a move that changes a curve.
+
+Tests: `TestReclosingStopsBesideABypassedRelayThatTheFastTripNeeds`, `TestAReleasedRelayKeepsNormalsCurvesBesideABypassedRelayThatTheFastTripNeeds` and `TestANewLogGoesOnWithAFastTripThatWaitsForABypassedRelay`.
 
 ## Coming back
 

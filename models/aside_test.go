@@ -2,12 +2,15 @@ package models_test
 
 func asideChecks() []check {
 	one, two := configuration{"aside", "aside", ""}, configuration{"aside-succession", "aside", "TERMS=2"}
+	out, outTwo := configuration{"aside-bypass", "aside", "BYPASSED=1"}, configuration{"aside-bypass-succession", "aside", "BYPASSED=1 TERMS=2"}
 	countdown, pinned := configuration{"countdown", "countdown", ""}, configuration{"pinned", "pinned", ""}
 	return []check{
 		{countdown, "", holds},
 		{pinned, "", holds},
 		{one, "", holds},
 		{two, "", holds},
+		{out, "", holds},
+		{outTwo, "", holds},
 
 		{one, "WITHOUT=ASIDE_WHEN_HELD", "Recloses"},
 		{one, "WITHOUT=ASIDE_WAITS_FOR_NOBODY", "Recloses"},
@@ -20,6 +23,9 @@ func asideChecks() []check {
 		{one, "WITHOUT=ASIDE_BESIDE_A_LEASE", "Recloses"},
 		{one, "WITHOUT=ONLY_ASIDE_BESIDE_A_LEASE", unproven},
 		{one, "WITHOUT=BACK_BESIDE_A_LEASE", stuck},
+		{out, "WITHOUT=ASIDE_BESIDE_A_BYPASS", "Recloses"},
+		{out, "WITHOUT=ONLY_ASIDE_BESIDE_A_BYPASS", unproven},
+		{out, "WITHOUT=RETURN_BESIDE_SIDE_STEPS", stuck},
 		{countdown, "WITHOUT=COUNTDOWN_ENDS_LEASES", unproven},
 		{countdown, "WITHOUT=PROPOSAL_ENDS_LEASES", unproven},
 		{pinned, "WITHOUT=PIN_THE_PRIMARY", "Recloses"},
@@ -31,6 +37,7 @@ func asideChecks() []check {
 		{pinned, "REACH=ENTERS_AFTER_A_PIN", reached},
 		{countdown, "REACH=ENTERS_ON_THE_COUNT", reached},
 		{one, "REACH=PASSES_BY", reached},
+		{outTwo, "REACH=RETURNS_IN_THE_CHANGE", reached},
 		{two, "REACH=SUCCESSOR_GOES_ON", reached},
 	}
 }

@@ -9,7 +9,7 @@ var (
 	permitWithoutStamp  = change{"zone", " || !s.Usable.Set {\n\t\treturn", " {\n\t\treturn"}
 	leaseWithoutPass    = change{"zone", "logged := relay.pass != 0 && relay.pass == le.desk.pass(r)", "logged := true"}
 	resumeAsClosed      = change{"zone", "if m.Phase == node.Closed {", "if true {"}
-	changeUnderLeases   = change{"zone", "return ended && (!h.stands()", "return (!h.stands()"}
+	changeUnderLeases   = change{"zone", "return ended && (!halts", "return (!halts"}
 	moveUnlocked        = change{"zone", " && (mo.switches.locked || !mo.zone.Modes[goal-1].Isolated)", ""}
 	permitWhileOpen     = change{"zone", " && sw.modes.phase == node.Closed && s.wants()", " && s.wants()"}
 	leaveUnderPermit    = change{"zone", "if !mo.switches.away {", "if true {"}
@@ -34,7 +34,7 @@ var (
 	outUnlogged         = change{"zone", " && mo.log.saved.Modes.Out == mo.out\n", "\n"}
 	returnUnset         = change{"zone", "report.Group == mo.place(r) && report.Answered", "report.Answered"}
 	returnUnanswered    = change{"zone", " && report.Answered >= relay.moved", ""}
-	returnInChange      = change{"zone", " && mo.phase == node.Closed && mo.next()", " && mo.next()"}
+	returnInChange      = change{"zone", " && hasAPlace && mo.next()", " && (true || hasAPlace) && mo.next()"}
 	leaseWithOneOut     = change{"zone", " && le.modes.out == 0", ""}
 	beginWithoutBypass  = change{"agent", "Out: order.Out, ", ""}
 	grantHidesBypass    = change{"zone", "Out: le.log.saved.Modes.Out, ", ""}
@@ -132,7 +132,7 @@ var agentRules = []rule{
 	without("LOG_CHOICE", "zone/APersonsGroupOutlastsBothNodeAndLeader", choiceUnlogged),
 	without("ANSWER_IN_TERM", "zone/AReportCountsOnlyInItsOwnTerm", reportOfAnyTerm),
 	without("LEASES_END_FIRST", "zone/AChangeOpensOnceEveryLeaseHasEnded", changeUnderLeases),
-	without("LEASES_END_FIRST", "zone/ARelayReturnsOnlyOnceEveryLeaseHasEnded", change{"zone", " || mo.in == 0 && !mo.leases.ended(now)", ""}),
+	without("LEASES_END_FIRST", "zone/ARelayReturnsOnlyOnceEveryLeaseHasEnded", change{"zone", " || (mo.in == 0 || mo.bypasses.lacks()) && !mo.leases.ended(now)", ""}),
 	without("NO_LEASE_IN_CHANGE", "zone/NoLeaseBeginsInAChange", leaseInChange),
 	without("OPEN_IN_LOG", "AChangeThatIsOpenOutlivesItsLeader", forgetOpenChange),
 	without("CLOSE_WHEN_ARRIVED", "zone/AChangeClosesOnceEveryRelayHasArrived", closeEarly),

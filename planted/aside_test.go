@@ -8,6 +8,10 @@ var (
 	neverPinASlowLease      = change{"zone", " || p.outlastsTheWait(now)", ""}
 	neverRecall             = change{"zone", "return leasing && le.modes", "return false && leasing && le.modes"}
 	noneBesideAPerson       = change{"zone", "to == oneShot", "false"}
+	noneBesideABypass       = change{"zone", "return by.spares(mode) || plan.ForFire(by.zone.ModeName(mode))", "return by.spares(mode)"}
+	goOnBesideABypass       = change{"zone", " || h.awaitsReturn() }", " }"}
+	returnOnlyAtRest        = change{"zone", " || halt{mo}.admitsReturn()", ""}
+	releaseIntoTheMode      = change{"zone", "s.Mode = pe.zone.Halted(pe.modes.in)", ""}
 	sideStepWaits           = change{"switching", "!c.waits(p, c.target(p, d))", "!c.waits(p, c.target(p, d)) && !(p.aside && c.waits(p, 2))"}
 	passOutOfTurn           = change{"switching", "!c.waits(p, c.target(p, d))", "!c.waits(p, p.sure+1)"}
 	countOneStep            = change{"switching", "\tstep := c.target(p, d)\n", "\tstep := p.sure + int(d)\n"}
@@ -23,6 +27,9 @@ var asideBugs = []bug{
 	planting("count-the-hold-up-from-the-opening", "Invariants", countFromTheOpening, waitAsLongForSlowRelays),
 	planting("change-a-curve-beside-a-slow-lease", "P1", change{"zone", "c.wantedAt+c.patience()", "c.wantedAt"}, change{"zone", " || h.anyLingers()", ""}),
 	planting("reclose-beside-a-person", "Invariants", noneBesideAPerson),
+	planting("reclose-beside-a-needed-bypass", "Invariants", noneBesideABypass),
+	planting("change-a-curve-beside-a-needed-bypass", "P1", goOnBesideABypass),
+	planting("keep-a-needed-relay-out", "Convergence|Invariants", returnOnlyAtRest),
 	planting("pass-a-side-step-out-of-turn", "P1", passOutOfTurn),
 }
 
@@ -53,6 +60,11 @@ var asideRules = []rule{
 	without("ASIDE_BESIDE_A_LEASE", "ReclosingStopsBesideALeaseThatDoesNotEnd", change{"zone", "h.endless(r) || mo.countdowns", "mo.countdowns"}),
 	without("ONLY_ASIDE_BESIDE_A_LEASE", "ReclosingStopsBesideALeaseThatDoesNotEnd", change{"zone", " || h.anyLingers()", ""}),
 	without("BACK_BESIDE_A_LEASE", "ReclosingReturnsBesideALeaseThatDoesNotEnd", change{"zone", "mo.leases.relays[r].report.Group == oneShot", "false"}),
+	without("ASIDE_BESIDE_A_BYPASS", "../systemtest/relays/ReclosingStopsBesideABypassedRelayThatTheFastTripNeeds", noneBesideABypass),
+	without("ONLY_ASIDE_BESIDE_A_BYPASS", "../systemtest/relays/ReclosingStopsBesideABypassedRelayThatTheFastTripNeeds", goOnBesideABypass),
+	without("ONLY_ASIDE_BESIDE_A_BYPASS", "../systemtest/relays/AReleasedRelayKeepsNormalsCurvesBesideABypassedRelayThatTheFastTripNeeds", releaseIntoTheMode),
+	without("RETURN_BESIDE_SIDE_STEPS", "../systemtest/relays/ReclosingStopsBesideABypassedRelayThatTheFastTripNeeds", returnOnlyAtRest),
+	without("FOUND_BESIDE_A_BYPASS", "../systemtest/relays/ANewLogGoesOnWithAFastTripThatWaitsForABypassedRelay", change{"switching", "g.Spares(mode) || onNormalsCurves", "g.Spares(mode) || false && onNormalsCurves"}),
 	without("PIN_THE_PRIMARY", "ReclosingStopsBesideALeaseThatAStuckBackupNeeds", change{"zone", "(pins{le}).due(now, r)", "false"}),
 	without("RENEW_THE_PINNED", "ReclosingStopsBesideALeaseThatAStuckBackupNeeds", change{"zone", " || p.readOnLease(r) && halt{le.modes}.lingers(r)", ""}),
 	without("PIN_IN_LOG", "ReclosingStopsBesideALeaseThatAStuckBackupNeeds", change{"zone", "if (halt{le.modes}).endless(r) {", "if (halt{le.modes}).endless(r) && !le.leasable(r) {"}),

@@ -3,11 +3,11 @@ package planted_test
 // Changes to ties on a fire day.
 var (
 	tieThroughNormal = []change{
-		{"zone", "mo.zone.ModeFor(s.plan.Index, mo.in, mo.ordered)", "mo.zone.ModeOf(s.plan.Index)"},
+		{"zone", "zone.ModeFor(site, m.In, m.Ordered)", "zone.ModeOf(site)"},
 		{"zone", "case sw.modes.ordered != 0 && !atItsBase:", "case sw.modes.ordered != 0 && !atItsBase && s.plan.Island:"},
 	}
 	tieFromMidChange  = change{"zone", "if onward && mo.phase != node.Closed {", "if false {"}
-	tieGoesByTheOrder = change{"zone", "mo.zone.ModeFor(s.plan.Index, mo.in, mo.ordered)", "mo.zone.ModeFor(s.plan.Index, mo.ordered, mo.ordered)"}
+	tieGoesByTheOrder = change{"zone", "zone.ModeFor(site, m.In, m.Ordered)", "zone.ModeFor(site, m.Ordered, m.Ordered)"}
 	tieEndsInNormal   = change{"zone", "mo.in = mo.zone.Base(mo.in)", "mo.in = 0"}
 	foundTieIsNoOrder = change{"zone", "ordered, isOrder = mo.zone.Base(goal), false", "ordered, isOrder = 0, false"}
 	baseIsRuledOut    = change{"zone", "pe.mayGoBy(mode) || pe.onTheWay(mode)", "pe.mayGoBy(mode)"}

@@ -1,10 +1,15 @@
 /* Side steps: protocol/switching/change.go, and aside.go in protocol/zone. The head waits for the tail, and has a side step.
- * The tail may fall silent, be taken by a person, or fail to leave a leased group, for good. With one leader, its last two grants to a relay may both be on their way. */
+ * The tail may fall silent, be taken by a person, or fail to leave a leased group, for good. It may also begin bypassed, though the mode needs it.
+ * With one leader, its last two grants to a relay may both be on their way. */
 
 #include "../common.pml"
 
 #ifndef TERMS
 #define TERMS 1 /* with 2, a second leader is elected while the first one's grants are on their way */
+#endif
+
+#ifndef BYPASSED
+#define BYPASSED 0
 #endif
 
 /* Rules. */
@@ -19,10 +24,14 @@
 #define ASIDE_BESIDE_A_LEASE 9
 #define ONLY_ASIDE_BESIDE_A_LEASE 10
 #define BACK_BESIDE_A_LEASE 11
+#define ASIDE_BESIDE_A_BYPASS 12
+#define ONLY_ASIDE_BESIDE_A_BYPASS 13
+#define RETURN_BESIDE_SIDE_STEPS 14
 
 /* Situations. */
 #define PASSES_BY 1
 #define SUCCESSOR_GOES_ON 2
+#define RETURNS_IN_THE_CHANGE 3
 
 /* Verdicts: the head is fast and the tail is not; once nothing is left to happen, the head recloses under an order, or is aside without one. */
 byte Unproven, Recloses, Stuck;
@@ -60,17 +69,18 @@ byte phase[TERMS], elected = 1;
 byte place[2], follows[2];
 byte told[2]; /* a step plus 1, in an answer to the newest grant */
 byte ordered;
-bit silent, manned, lingers = 1;
+bit silent, manned, lingers = !BYPASSED, out = BYPASSED;
 
 /* Scratch, zero between steps. */
 byte l, n, what, i;
 bit held;
 
 #define REACHABLE (n == HEAD || !silent)
-#define TAIL_IS_THERE (KNOWN(TAIL).least == 1)
+#define TAIL_IS_THERE (KNOWN(TAIL).least == 1 || out) /* nothing waits for a relay that is out */
+#define BYPASS_ALLOWS (!out || n == HEAD && (what == ASIDE || !RULE(ONLY_ASIDE_BESIDE_A_BYPASS)))
 #define PEOPLE_ALLOW (!manned || n == HEAD && RULE(ASIDE_BESIDE_A_PERSON) && (what == ASIDE || !RULE(ONLY_ASIDE_BESIDE_A_PERSON)))
 #define LEASES_ALLOW (!lingers || n == HEAD && what == ASIDE || !RULE(ONLY_ASIDE_BESIDE_A_LEASE))
-#define WANTED (ordered == THIS || ordered == ANOTHER && (phase[l] == NORMAL || (silent || manned || lingers) && RULE(NO_CROSSING_IN_SILENCE)))
+#define WANTED (ordered == THIS || ordered == ANOTHER && (phase[l] == NORMAL || (silent || manned || lingers || out) && RULE(NO_CROSSING_IN_SILENCE)))
 
 inline send(content) {
 	when(TERMS == 1 && KNOWN(n).grant > ASK, KNOWN(n).older = KNOWN(n).grant);
@@ -80,9 +90,9 @@ inline send(content) {
 
 inline forward() {
 	what = AT(n) + 1;
-	when(n == HEAD && what == ASIDE && KNOWN(n).most != ASIDE && !(KNOWN(n).most == 0 && held && RULE(ASIDE_WHEN_HELD) && (manned || !TAIL_IS_THERE)), what = 2);
+	when(n == HEAD && what == ASIDE && KNOWN(n).most != ASIDE && !(KNOWN(n).most == 0 && held && RULE(ASIDE_WHEN_HELD) && (manned || out || !TAIL_IS_THERE)), what = 2);
 	if
-	:: (n == TAIL || TAIL_IS_THERE || what == ASIDE && RULE(ASIDE_WAITS_FOR_NOBODY) || AT(n) == 0 && !RULE(PASSING_WAITS)) && PEOPLE_ALLOW && LEASES_ALLOW ->
+	:: (n == TAIL || TAIL_IS_THERE || what == ASIDE && RULE(ASIDE_WAITS_FOR_NOBODY) || AT(n) == 0 && !RULE(PASSING_WAITS)) && PEOPLE_ALLOW && LEASES_ALLOW && BYPASS_ALLOWS ->
 		require(!manned && !lingers || n == HEAD && what == ASIDE, Unproven);
 		send(MOVE(AT(n), what));
 		KNOWN(n).most = MAX(KNOWN(n).most, (RULE(COUNT_THE_PASSING) -> what : AT(n) + 1))
@@ -123,12 +133,20 @@ inline hear() { when(told[n] && follows[n] == l, KNOWN(n).sure = told[n]; KNOWN(
 
 inline steer() {
 	if
-	:: WANTED && (phase[l] == NORMAL && (!lingers || RULE(ASIDE_BESIDE_A_LEASE)) || phase[l] == LEAVING) -> when(phase[l] == NORMAL, ordered = THIS); phase[l] = ENTERING
-	:: WANTED && phase[l] == ENTERING && KNOWN(HEAD).least == 2 && TAIL_IS_THERE -> phase[l] = ENTERED
+	:: WANTED && (phase[l] == NORMAL && (!lingers || RULE(ASIDE_BESIDE_A_LEASE)) && (!out || RULE(ASIDE_BESIDE_A_BYPASS)) || phase[l] == LEAVING) -> when(phase[l] == NORMAL, ordered = THIS); phase[l] = ENTERING
+	:: WANTED && phase[l] == ENTERING && KNOWN(HEAD).least == 2 && TAIL_IS_THERE && !out -> phase[l] = ENTERED
 	:: !WANTED && (phase[l] == ENTERING || phase[l] == ENTERED) -> phase[l] = LEAVING
-	:: !WANTED && phase[l] == LEAVING && KNOWN(HEAD).most == 0 && KNOWN(TAIL).most == 0 -> phase[l] = NORMAL
+	:: !WANTED && phase[l] == LEAVING && KNOWN(HEAD).most == 0 && (KNOWN(TAIL).most == 0 || out) -> phase[l] = NORMAL
 	:: else
 	fi
+}
+
+#define MAY_RETURN (phase[l] == NORMAL || phase[l] == ENTERING && KNOWN(HEAD).most <= ASIDE && RULE(RETURN_BESIDE_SIDE_STEPS))
+
+/* The tail is let back in on normal's default. */
+inline readmit() {
+	reach(RETURNS_IN_THE_CHANGE, place[HEAD] == ASIDE);
+	out = 0; KNOWN(TAIL).least = 0; KNOWN(TAIL).most = 0; KNOWN(TAIL).sure = 1
 }
 
 inline elect() {
@@ -140,13 +158,14 @@ inline elect() {
 
 /* The newest leader does all that it can, and nothing is lost. */
 inline settle() {
-	held = silent || manned || lingers;
+	held = silent || manned || lingers || out;
 	for (i : 1 .. 10) {
 		steer();
 		for (n : HEAD .. TAIL) { turnToRelay(); take(KNOWN(n).grant, 1); answer(); hear() }
 	};
 	require(ordered == NOTHING || place[HEAD] != 0, Recloses);
-	require(ordered != NOTHING || manned || place[HEAD] == 0, Stuck)
+	require(ordered != NOTHING || manned || place[HEAD] == 0, Stuck);
+	require(!out || manned || MAY_RETURN, Stuck)
 }
 
 active proctype world() {
@@ -164,6 +183,7 @@ active proctype world() {
 		:: choose(ordered, NOTHING, ANOTHER)
 		:: !manned -> silent = 1
 		:: !silent -> lingers = 0
+		:: out && !silent && MAY_RETURN -> readmit()
 		:: !silent && TERMS == 1 -> manned = 1
 		:: l == 1 -> l = 0; take(KNOWN(n).grant, 0)
 		:: true -> steer()

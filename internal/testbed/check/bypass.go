@@ -2,6 +2,8 @@ package check
 
 import (
 	"slices"
+
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
 )
 
 // This file follows a relay that is bypassed: the others must keep the whole order, and it must be in its place when it trips again.
@@ -46,9 +48,21 @@ func (r *relay) judgeBypassed() {
 	if !r.bypassed.on || p.now-r.bypassed.edge <= Patience {
 		return
 	}
+	r.judgeReturn()
 	for i := range z.relays {
 		if other := &z.relays[i]; other.leased() && !other.watchdogDead {
 			z.violate(invariants, p.now, "%s was still leased after %s had been bypassed for %v", other, r, Patience)
 		}
+	}
+}
+
+// judgeReturn requires that a mended relay is let back in, if an order for fire waits for it.
+func (r *relay) judgeReturn() {
+	z, p := r.zone, r.zone.part
+	since := p.now - Patience - z.waitsOut()
+	awaited := plan.ForFire(z.routes[z.goal].Name) && z.bypassedFrom(z.goal) && z.boundForFire(since)
+	anotherIsOut := slices.ContainsFunc(z.relays, func(other relay) bool { return other.index != r.index && other.out.since(since) })
+	if awaited && !anotherIsOut && !z.troubled.since(since) && !r.away.since(since) && workable(p.header.Network) {
+		z.violate(convergence, p.now, "%s is still bypassed, though it has been mended for %v and %s waits for it", r, Patience, z.routes[z.goal].Name)
 	}
 }
