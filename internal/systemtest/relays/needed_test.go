@@ -30,7 +30,10 @@ type needed struct {
 func withANeededRelayBypassed(t *testing.T, w host.World) needed {
 	var r int
 	g := rig.RunningGearedOn(t, w, plan.Restoration, emulate.SwitchProfile(gateway.Modbus), func(p *plan.Plan) {
-		modes := p.Zones[0].Modes
+		zone := *p.Zones[0] // other tests share the plan's
+		modes := slices.Clone(zone.Modes)
+		zone.Modes = modes
+		p.Zones = append([]*plan.Zone{&zone}, p.Zones[1:]...)
 		tie := modes[slices.IndexFunc(modes, func(m plan.Mode) bool { return m.Kind == plan.Restoration })]
 		r = tie.Moves[slices.IndexFunc(tie.Moves, func(m plan.Move) bool { return slices.Contains(tie.Spares, m.Relay) })].Relay
 		for i := range modes {
