@@ -125,7 +125,7 @@ type Refused struct {
 	Reason string
 }
 
-// Asked passes an operator's or another agent's question about the retained record to an agent's driver.
+// Asked passes an operator's or another agent's question about the retained record to an agent's driver, which may keep it.
 type Asked struct {
 	By       ID
 	Number   uint64

@@ -39,8 +39,10 @@ type log struct {
 	offered *pb.Snapshot
 	// long has the indexes of the last long entries.
 	long []uint64
-	// encoded is room to encode it in.
+	// These are kept here so that each epoch leaves less garbage.
+	whole   durable.Log
 	encoded []byte
+	decoded ledger.Entry
 }
 
 func newLog(d *durable.Log, agents int) *log {
@@ -92,11 +94,22 @@ func (l *log) restore(s *pb.Snapshot) {
 	l.state, l.applied = *durable.DecodeEntry(s.GetData()), s.GetMetadata().GetIndex()
 }
 
+// decode returns nil if data is no entry. The next call overwrites the entry, but not its lists.
+func (l *log) decode(data []byte) *ledger.Entry {
+	l.decoded = ledger.Entry{}
+	if codec.Decode(data, &l.decoded) != nil {
+		return nil
+	}
+	return &l.decoded
+}
+
 func (l *log) apply(entries []*pb.Entry) {
 	for _, e := range entries {
 		if e.GetIndex() > l.applied {
 			node.Assert(e.GetIndex() == l.applied+1 && e.GetTerm() >= l.termAt(l.applied), "entries are applied in order, and none is left out")
-			durable.Fold(&l.state, e.GetData())
+			if len(e.GetData()) > 0 {
+				l.state.Fold(l.decode(e.GetData()))
+			}
 			l.applied = e.GetIndex()
 			if len(e.GetData()) > longEntry {
 				l.long = append(l.long[max(0, len(l.long)-keptLong):], l.applied)
@@ -136,8 +149,10 @@ func (l *log) unapplied() []*pb.Entry {
 }
 
 // durable returns the log as it goes to disk. It shares the log's memory.
-func (l *log) durable() *durable.Log {
-	d := &durable.Log{Term: l.term, Vote: l.vote, Index: l.applied, LogTerm: l.termAt(l.applied), State: l.state}
+func (l *log) durable() *durable.Log { return l.fill(new(durable.Log)) }
+
+func (l *log) fill(d *durable.Log) *durable.Log {
+	*d = durable.Log{Term: l.term, Vote: l.vote, Index: l.applied, LogTerm: l.termAt(l.applied), State: l.state}
 	for _, e := range l.unapplied() {
 		d.Entries = append(d.Entries, durable.Entry{Term: e.GetTerm(), Data: e.GetData()})
 	}

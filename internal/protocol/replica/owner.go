@@ -10,7 +10,7 @@ import (
 
 // stored is the log as it goes to disk.
 func (l *log) stored(label durable.Label) []byte {
-	l.encoded = codec.Append(l.encoded[:0], l.durable())
+	l.encoded = codec.Append(l.encoded[:0], l.fill(&l.whole))
 	return label.Wrap(l.encoded)
 }
 

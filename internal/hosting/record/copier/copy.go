@@ -349,7 +349,7 @@ func (s *stream) hold(now time.Time, piece note) {
 
 // following takes out the text of the pieces that go on from a file's end.
 func (s *stream) following(end extent, tail []byte) []byte {
-	text := tail
+	text := slices.Grow(tail, len(s.early)*pieceBytes)
 	for next, came := s.early[end.Size]; came && next.extent == end; next, came = s.early[end.Size] {
 		text = append(text, next.Text...)
 		end = extent{end.Size + int64(len(next.Text)), tailOf(text)}

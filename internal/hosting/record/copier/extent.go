@@ -43,7 +43,7 @@ func covers(path string, e extent) bool {
 
 func tailOf(text []byte) uint32 { return crc32.ChecksumIEEE(text[max(0, len(text)-tailBytes):]) }
 
-// around returns the tail before an offset, and up to so many bytes after it.
+// around returns the tail before an offset, and up to so many bytes after it. Those follow it in memory.
 func around(path string, offset, most int64) (before, after []byte, err error) {
 	file, err := os.Open(path)
 	if err != nil {
@@ -57,7 +57,7 @@ func around(path string, offset, most int64) (before, after []byte, err error) {
 		err = nil
 	}
 	back = min(back, int64(count))
-	return text[:back:back], text[back:count], err
+	return text[:back], text[back:count], err
 }
 
 func appendTo(path string, text []byte) error {

@@ -51,9 +51,10 @@ func pieces(path string, n note) (replies []note, err error) {
 	if err != nil || n.Differs || len(after) == 0 {
 		return []note{n}, err
 	}
+	replies = make([]note, 0, len(after)/pieceBytes+1)
 	for piece := range slices.Chunk(after, pieceBytes) {
 		n.Text, n.More = piece, true
-		replies, before = append(replies, n), append(before, piece...)
+		replies, before = append(replies, n), before[:len(before)+len(piece)]
 		n.extent = extent{n.Size + int64(len(piece)), tailOf(before)}
 	}
 	replies[len(replies)-1].More = false
