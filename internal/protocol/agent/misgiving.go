@@ -33,7 +33,7 @@ type misgiving struct {
 	heldUp  time.Duration
 	glanced node.Time
 	holding bool
-	// unheard is set once a follower has named somebody whom this leader does not hear.
+	// unheard is set from when a follower names somebody whom this leader does not hear, until the next step.
 	unheard bool
 	prompt  node.Pace
 
@@ -79,14 +79,16 @@ func (a *Agent) newTrouble(now node.Time) (bool, node.Time) {
 	if g.holding {
 		next = g.glanced + glanceGap
 	}
-	if !g.unheard && (!g.holding || g.heldUp < leastHoldUp+holdUpTrips*a.leader.FieldTrip()) {
+	// Whoever still waits will be named again. An overload would otherwise leave every zone in line for a canvass.
+	unheard := g.unheard
+	g.unheard = false
+	if !unheard && (!g.holding || g.heldUp < leastHoldUp+holdUpTrips*a.leader.FieldTrip()) {
 		return false, next
 	}
 	if now < g.prompt.Ready(canvassRest) {
-		g.unheard = false
 		return false, node.Never
 	}
-	if !a.mayLookInto(now, g.unheard || !a.leader.Calm()) {
+	if !a.mayLookInto(now, unheard || !a.leader.Calm()) {
 		return false, now + ailingLook
 	}
 	g.prompt.Spend(now, canvassRest)
