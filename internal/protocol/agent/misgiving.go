@@ -82,7 +82,7 @@ func (a *Agent) newTrouble(now node.Time) (bool, node.Time) {
 	// Whoever still waits will be named again. An overload would otherwise leave every zone in line for a canvass.
 	unheard := g.unheard
 	g.unheard = false
-	if !unheard && (!g.holding || g.heldUp < leastHoldUp+holdUpTrips*a.leader.FieldTrip()) {
+	if !unheard && (!g.holding || g.heldUp < leastHoldUp+holdUpTrips*a.leader.FieldTrip()+a.member.Stretch()) {
 		return false, next
 	}
 	if now < g.prompt.Ready(canvassRest) {
@@ -132,7 +132,12 @@ func (a *Agent) passOnWait(now node.Time, caller node.ID) {
 
 // hearOfWait is the leader's end of that.
 func (a *Agent) hearOfWait(now node.Time, caller node.ID) {
-	if a.leader != nil && !a.leader.Straggles(caller) && isLong(a.link, now-max(a.leader.Elected(), a.link.LastHeard(caller)), caller) {
+	if a.leader == nil || a.leader.Straggles(caller) {
+		return
+	}
+	// The caller's word may only be in this loop's queue.
+	silence := now - max(a.leader.Elected(), a.link.LastHeard(caller))
+	if isLong(a.link, silence-a.member.Stretch(), caller) {
 		a.misgiving.unheard = true
 	}
 }
