@@ -2,7 +2,7 @@ package models_test
 
 func reachChecks() []check {
 	silence, knock, heir := configuration{"silence", "silence", ""}, configuration{"knock", "knock", ""}, configuration{"heir", "heir", ""}
-	slow := configuration{"slow", "slow", ""}
+	slow, lull, homing := configuration{"slow", "slow", ""}, configuration{"lull", "lull", ""}, configuration{"homing", "homing", ""}
 	return []check{
 		{silence, "", holds},
 		{silence, "WITHOUT=SILENCE_IS_THE_LINKS", "Unnoticed"},
@@ -23,5 +23,23 @@ func reachChecks() []check {
 		{heir, "WITHOUT=HEIR_HEARS_THEM_AGAIN", "Needless"},
 		{heir, "WITHOUT=LEADER_ASKS_THEM_TOO", "Needless"},
 		{heir, "REACH=MAKES_WAY", reached},
+
+		{homing, "", holds},
+		{homing, "WITHOUT=HOME_ONCE_CALM", "Costly"},
+		{homing, "WITHOUT=HOME_WHILE_STILL_CALM", "Costly"},
+		{homing, "WITHOUT=HOME_ONLY_IF_QUICK", "Costly"},
+		{homing, "WITHOUT=THE_FIELD_OUTWEIGHS_THE_TRIP", stuck},
+		{homing, "REACH=HOME_AFTER_A_SLOW_SPELL", reached},
+		{homing, "REACH=SLOWS_ONCE_NAMED", reached},
+
+		{lull, "", holds},
+		{lull, "WITHOUT=LULL_ENDS_WITH_ITS_TICK", "Overslept"},
+		{lull, "WITHOUT=NEWS_ENDS_A_LULL", "Waited"},
+		{lull, "WITHOUT=WATCHFUL_AFTER_NEWS", "Waited"},
+		{lull, "WITHOUT=LULL_ONLY_AT_REST", "Waited"},
+		{lull, "WITHOUT=LULL_ENDS_FOR_A_TIMED_ORDER", "Waited"},
+		{lull, "WITHOUT=SITES_ARE_ANSWERED_IN_A_LULL", "Waited"},
+		{lull, "REACH=POLL_WAITS", reached},
+		{lull, "REACH=LULL_SPANS_TICKS", reached},
 	}
 }

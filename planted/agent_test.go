@@ -113,6 +113,8 @@ var agentRules = []rule{
 	without("HOME_ONCE_CALM", "NoLeaderGoesHomeInMidChange", change{"agent", "a.leader.Term()) && canSpareLeader(a):", "a.leader.Term()):"}),
 	without("HOME_WHILE_STILL_CALM", "NoLeaderGoesHomeIfAChangeBeginsDuringItsCanvass", change{"agent", "c.home != 0 && canSpareLeader(a) {", "c.home != 0 {"}),
 	without("HOME_ONLY_IF_QUICK", "NoLeaderGoesHomeWhileAnElectionWouldTakeLong", change{"agent", "RoundTrip() <= longestHomingTrip", "RoundTrip() >= 0"}),
+	without("THE_FIELD_OUTWEIGHS_THE_TRIP", "ALeaderThatMissesTheFieldMakesWayThoughAnElectionTakesLong",
+		change{"agent", "c.Fit = a.fitFollowers(now)", "if a.replica.RoundTrip() <= longestHomingTrip { c.Fit = a.fitFollowers(now) }"}),
 	without("HOME_DOES_AS_WELL", "NoLeaderGoesHomeToAnAgentThatMissesTheField", change{"agent", "< own[kind]-homingSlack {", "< -own[kind] {"}),
 	without("HOME_KEEPS_UP", "NoLeaderGoesHomeToAnAgentThatLacksTheLog", change{"replica", "return stored && !r.log.isOut", "return (stored || true) && !r.log.isOut"}),
 	without("HOME_HAS_RUN_A_WHILE", "NoLeaderGoesHomeToAnAgentThatKeepsRestarting", change{"agent", "if m.NewBoot && m.From == h.heir {", "if false {"}),

@@ -25,7 +25,7 @@ var otherBugs = []bug{
 	planting("probe-the-old-address", "Run|Convergence", probeTheRoute),
 	planting("store-the-term-of-a-save-later", "Invariants", change{"site", "s.cfg.Memory.StoreNotes()", ""}),
 	planting("put-off-without-end", "P4|Convergence", change{"pace", "within(max(at, z.lane.after(z.proposed)), z.unproposed, longestHold)", "max(at, z.proposed+1000*z.lane.tick)"}),
-	planting("lull-outlasts-its-tick", "P4|Convergence", change{"zone", "u.pace.TickEnd(u.alarm.At()),", "now+30*watchfulFor,"}, change{"zone", "u.pace.TickEnd(now+1), ", ""}),
+	planting("lull-outlasts-its-tick", "P4|Convergence", lullPastItsTick...),
 	planting("take-heard-for-saved", "P2", change{"zone", "grant.Heard, grant.Wait = s.putOff,", "grant.Saved, grant.Wait = s.putOff,"}),
 	planting("follow-any-term", "P1|Convergence", followAnyTerm),
 }

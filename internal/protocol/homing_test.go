@@ -155,3 +155,20 @@ func TestNoLeaderGoesHomeWhileAnElectionWouldTakeLong(t *testing.T) {
 	w.run(20 * time.Second)
 	require.Equal(t, home, w.leader)
 }
+
+func TestALeaderThatMissesTheFieldMakesWayThoughAnElectionTakesLong(t *testing.T) {
+	w := newWorld(3)
+	old, began := w.leader, w.now
+	w.runDelayed(40*time.Second, func(d datagram) time.Duration {
+		switch age := w.now - began; {
+		case amongAgents(d):
+			return min(100*tick, (age / 50).Truncate(tick))
+		case age < 10*time.Second:
+			require.Equal(t, old, w.leader)
+		case between(d, old, node.RoleRelay, node.RoleSite):
+			return time.Hour
+		}
+		return 0
+	})
+	require.NotEqual(t, old, w.leader)
+}

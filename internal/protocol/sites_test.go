@@ -29,13 +29,22 @@ func (w *world) restartRemote() {
 
 // runSlow is run, with each datagram from or to some nodes held back.
 func (w *world) runSlow(d time.Duration, slow func(node.ID) bool, delay func() time.Duration) {
+	w.runDelayed(d, func(sent datagram) time.Duration {
+		if !slow(sent.from) && !slow(sent.to) {
+			return 0
+		}
+		return max(tick, delay().Truncate(tick))
+	})
+}
+
+// runDelayed holds each datagram back for a whole number of ticks.
+func (w *world) runDelayed(d time.Duration, delay func(datagram) time.Duration) {
 	late := map[node.Time][]datagram{}
 	for end := w.now + d; w.now < end; w.run(tick) {
 		prompt := late[w.now]
 		delete(late, w.now)
 		for _, sent := range w.flying {
-			if slow(sent.from) || slow(sent.to) {
-				at := w.now + max(tick, delay().Truncate(tick))
+			if at := w.now + delay(sent); at > w.now {
 				late[at] = append(late[at], sent)
 			} else {
 				prompt = append(prompt, sent)
