@@ -15,6 +15,8 @@ const (
 	timeToAlert     = 2 * time.Second
 	// probeInterval paces the writes that look for its recovery.
 	probeInterval = 5 * time.Second
+	// longestRest is a little over the second between a leader's polls in a mode, which then need no other readings beside them.
+	longestRest = 1100 * time.Millisecond
 )
 
 // health is what a node has seen its device do wrong.
@@ -73,10 +75,23 @@ func (s *state) probe() (node.Time, action) {
 		return s.afterRead(selects.last+probeInterval, retryInterval, (*state).fallBack)
 	case pulses.alert():
 		return s.afterRead(pulses.last+probeInterval, retryInterval, pulse)
-	case s.sluggish() && s.retime() < s.sent+watchInterval:
+	case s.sluggish() && s.retime() < s.watchAt():
 		return s.afterRead(s.retime(), probeInterval/5, pulse)
 	}
-	return s.sent + watchInterval, (*state).read
+	return s.watchAt(), (*state).read
+}
+
+// watchAt is when to read a device that nothing else has asked about.
+//
+// A relay whose `timeout_ms` is over 500 is read once it has been left alone for 1.1 s, unless it is quiet or behind a front end.
+// Its node tells the leader, unasked, of a reading that has taken 2 s. So a dead link shows within about 3.1 s.
+//
+//reference:devices Connections
+func (s *state) watchAt() node.Time {
+	if s.spec.SlowToFail {
+		return max(s.sent, s.readAt+s.took[0]) + longestRest
+	}
+	return s.sent + watchInterval
 }
 
 // afterRead puts a fresh read before a probe that is due at a time. A person may have moved the device since the last, unreported.

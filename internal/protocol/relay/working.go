@@ -57,7 +57,11 @@ func (n *Node) reassure(now node.Time) node.Time {
 	awaitsWrite := n.reassured.askedAgain && n.spec.WriteBound > peer.QuickWrite
 	awaitsAnswer := word.Reading > 0 && (n.state.pending || now < n.pace.until)
 	n.reassured.askedAgain = false
-	if !n.owes() || (!awaitsWrite && !awaitsAnswer) {
+	volunteers := n.state.pending && n.answered > 0 && n.spec.SlowToFail && !n.cfg.Metered // an idle leader may not ask for seconds
+	switch {
+	case !n.owes() && volunteers && !word.Overdue:
+		return n.state.overdueAt()
+	case !n.owes() && !volunteers, !awaitsWrite && !awaitsAnswer:
 		return node.Never
 	}
 	if now >= n.reassured.due {

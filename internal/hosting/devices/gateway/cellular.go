@@ -69,6 +69,9 @@ func (d Device) Ageing() device.Ageing {
 	return device.Ageing{Watch: min(time.Duration(d.IntegrityS)*time.Second, latest), Lag: time.Duration(d.FreshWithinS) * time.Second}
 }
 
+// SlowToFail reports whether a relay's silence must show in about 3 s, though a request to it may take over half a second to fail.
+func (d Device) SlowToFail() bool { return !d.Ageing().Ages() && d.timeout() > time.Second/2 }
+
 func (d Device) checkAges() error {
 	switch {
 	case d.Switch != nil && d.quiet():
