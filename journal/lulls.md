@@ -60,7 +60,7 @@ The first run's longest under load were 40 ms for a hold and 28 for a first move
 
 In feeders on fast trip, people took 54 relays, and 138 others stopped answering. No order for fast trip was then answered as done, and no person's choice was undone.
 A reading ends a lull, so the last two runs left each such feeder unread for a time, and also checked the history. That never had a fast trip go on past the event.
-A person always showed at the first reading. A dead relay was still shown in fast trip for up to 3.1 s under load. On calm servers that was up to 3.4 s, and once over 3.6 s, which was not traced. P7 says about 3 s.
+A person always showed at the first reading. A dead relay was still shown in fast trip for up to 3.1 s under load. On calm servers that was up to 3.4 s, and once over 3.6 s, which was [a bug](bug-hung-relay-shown-late.md).
 
 Not tried on real processes: leases, switches or quiet relays under load, and a pause of one agent without its server.
 
