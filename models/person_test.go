@@ -2,7 +2,7 @@ package models_test
 
 func personChecks() []check {
 	visits := configuration{"visits", "person", ""}
-	reading := configuration{"reading", "reading", ""}
+	reading, second := configuration{"reading", "reading", ""}, configuration{"second", "second", ""}
 	return []check{
 		{visits, "", holds},
 
@@ -14,6 +14,13 @@ func personChecks() []check {
 		{visits, "WITHOUT=RELEASE_NAMES_BOOT", undone},
 
 		{visits, "REACH=RESTORES_AFTER_BOTH_RESTART", reached},
+
+		{second, "", holds},
+		{second, "WITHOUT=SECOND_WAITS_FOR_W", "Overtaken"},
+		{second, "WITHOUT=W_FROM_THE_ACCEPTANCE", "Late"},
+		{second, "WITHOUT=READ_DURING_THE_WAIT", "Late"},
+		{second, "WITHOUT=READ_AGAIN_IF_EARLY", "Stale"},
+		{second, "REACH=LEAVES_AS_THE_WAIT_ENDS", reached},
 
 		{reading, "", holds},
 		{reading, "WITHOUT=READ_AFTER_GRANT", undone},

@@ -31,7 +31,11 @@ var waveRules = []rule{
 	without("OVERTAKE_AMONG_THREE", "AmongFiveAgentsNoEpochIsOvertaken", change{"zone", " && d.zone.Agents == 3", ""}),
 	without("OVERTAKER_CARRIES", "zone/AnEntryHasTheStatusesOfTheOneThatItOvertakes", change{"zone", "if si.log.yields {", "if false {"}),
 	without("COUNTDOWN_KEEPS_ITS_PLACE", "zone/AnEntryWithACountdownIsNotOvertaken", change{"zone", " && entry.Countdowns == ledger.Countdowns{}", ""}),
-	without("READ_AFTER_GRANT", "AMoveRestsOnAReadingMadeAfterItsGrant", change{"relay", "case now < stored || n.look != justLooked || !s.fresh(now, device.Select):", "case now < stored || !s.fresh(now, device.Select):"}),
+	without("READ_AFTER_GRANT", "AMoveRestsOnAReadingMadeAfterItsGrant", change{"relay", " || n.look != justLooked", ""}),
+	without("SECOND_WAITS_FOR_W", "ARecloserThatIsTurnedRoundWaitsOnlyUntilItsStepBackCannotLand", change{"relay", "a.AcceptedAt+node.AtMost(s.spec.WriteBound)", "a.AcceptedAt"}),
+	without("W_FROM_THE_ACCEPTANCE", "ARecloserThatIsTurnedRoundWaitsOnlyUntilItsStepBackCannotLand", change{"relay", "if a.AcceptedAt != 0 {", "if false {"}),
+	without("READ_DURING_THE_WAIT", "relay/ASlowRelayIsReadAsTheWaitForItsLastSelectionEnds", change{"relay", "f.selectable - f.usualReading()", "f.selectable"}),
+	without("READ_AGAIN_IF_EARLY", "relay/ASlowRelayIsReadAsTheWaitForItsLastSelectionEnds", change{"relay", "case now < s.selectable || ", "case "}),
 	without("READ_AFTER_STORE", "AChoiceMadeWhileAMoveIsBeingStoredStays", change{"relay", "\t\tn.look = lookAfterStore\n", ""}),
 	without("STORE_AFTER_GRANT", "AStepThatOnlyWentAheadHidesNoPerson", change{"relay", "n.ahead.grant = body", "n.ahead.grant = body\nn.announce(now, body.Group)"}),
 }

@@ -168,6 +168,30 @@ func TestAReleaseWaitsUntilEveryQuietRelayHasBeenRead(t *testing.T) {
 	require.Equal(t, []plan.Group{4, 4, 4}, w.groups())
 }
 
+func TestAReleasedRelayStopsReclosingBeforeTheQuietOnesHaveBeenRead(t *testing.T) {
+	w := quietWorld(withTwoSideSteps())
+	w.play(t, "panel-5 r0.2; run 1s; order fast-trip; run 2s; panel-3 r0.0; run 1s; hand-back r0.0")
+	w.members[node.Relay(0, 1)].device.Fail(model.Failures{Distance: 3 * time.Second})
+	w.rest()
+	require.EqualValues(t, 3, w.groups()[0])
+	w.play(t, "order r0.0; run 200ms")
+	require.Equal(t, aside, w.groups()[0])
+}
+
+// The event comes before the answer to a reading that was made while they were there.
+func TestAPersonWhoLeavesDuringAReadingIsSeenToHaveLeft(t *testing.T) {
+	w := quietWorld(withASideStep())
+	head := w.members[headRelay]
+	head.device.Fail(model.Failures{Distance: time.Second})
+	w.play(t, "panel-4 r0.0")
+	w.rest()
+	for before := head.commands; head.commands == before; {
+		w.run(100 * tick)
+	}
+	w.play(t, "run 100ms; hand-back r0.0; run 2s")
+	require.False(t, w.view(t).Relays[0].InControl)
+}
+
 func TestRepeatsOfAReleaseDoNotPutItOff(t *testing.T) {
 	w := quietWorld(withASideStep())
 	w.play(t, "order fast-trip; run 3s; panel-3 r0.0; run 1s; hand-back r0.0")

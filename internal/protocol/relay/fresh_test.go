@@ -61,3 +61,23 @@ func TestAMoveIsReadWhileItIsStoredUnlessTheDiskWasTheSlower(t *testing.T) {
 		require.Equal(t, c.readings, readings, i)
 	}
 }
+
+// Under an order for fire, the selection leaves as that wait ends. It leaves no sooner, and on no older reading, if the relay has become quicker.
+func TestASlowRelayIsReadAsTheWaitForItsLastSelectionEnds(t *testing.T) {
+	const usual, wait = 800 * ms, 2 * time.Second
+	for reading, want := range map[time.Duration]time.Duration{usual: wait, 790 * ms: wait, 300 * ms: wait, 700 * ms: 2600 * ms} {
+		spec, p := Spec{Default: 1, Others: 1}, &puppet{now: time.Hour}
+		p.state = newState(p.now, &spec, p)
+		p.look(device.Reading{Group: 1})
+		p.took, p.selectable = [2]time.Duration{usual, usual}, p.now+wait
+		n := &Node{spec: spec, state: p.state, waiting: &wire.Grant{Group: 2, Fire: true}}
+		n.cfg.Memory = node.NewMemory(nil, false, func(map[node.Fact]uint64) {})
+		now := p.now
+		for ; n.state.pending || n.readyAt(now) > now; now += ms {
+			if n.state.pending && now+ms == n.state.sent+reading {
+				n.state.answered(now+ms, device.Answer{Outcome: device.Done, Reading: &device.Reading{Group: 1}})
+			}
+		}
+		require.Equal(t, want, now-p.now, reading)
+	}
+}

@@ -326,9 +326,7 @@ func (mo *modes) shift(now node.Time, r int) offer {
 	switch {
 	case !mo.mayShift(now, r):
 	case mo.people.have(r) || mo.people.releasing(r):
-		if allRoused(mo.leases.relays) { // its turn depends on the groups that the others are really on
-			return mo.people.putBack(now, r)
-		}
+		return mo.people.putBack(now, r)
 	case report.Group == target:
 		if report.Epoch == 0 && mo.leases.only(r, target) {
 			return offer{group: target, from: target} // a node that has restarted needs an epoch

@@ -216,7 +216,11 @@ func (pe *people) putBack(now node.Time, r int) offer {
 		return offer{}
 	}
 	at, group := relay.report.Group, pe.turn(r).Group
-	if pe.movingBeside(r) != switching.Nobody && !pe.onlyStopsReclosing(r, at, group) {
+	needsTurn := !pe.onlyStopsReclosing(r, at, group)
+	if pe.movingBeside(r) != switching.Nobody && needsTurn {
+		return offer{}
+	}
+	if needsTurn && !allRoused(pe.leases.relays) { // that depends on the groups that the others are really on
 		return offer{}
 	}
 	named := group != plan.Inactive && (group == at || group == pe.log.certificate.Groups[r])

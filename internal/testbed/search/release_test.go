@@ -1,10 +1,6 @@
 package search
 
-import (
-	"testing"
-
-	"github.com/epochrelay/epochrelay/internal/files/bugtest"
-)
+import "testing"
 
 // Under the file's own seed, which TestRegressions plays, the tie's operator has leave to close it and has yet to do so.
 func TestAReleasedRelayKeepsItsTurnBesideATieInFastTrip(t *testing.T) {
@@ -27,6 +23,5 @@ func TestASlowRelayThatIsReleasedAmidFailuresStopsReclosingInTime(t *testing.T) 
 }
 
 func TestSlowRelaysThatAreVisitedBesideACutLeaderStopReclosingInTime(t *testing.T) {
-	bugtest.Open(t, "still reclosed")
-	requireHolds(t, "testdata/open/slow-relays-are-visited-beside-a-cut-leader.toml")
+	requireHoldsOnManySeeds(t, "testdata/slow-relays-are-visited-beside-a-cut-leader.toml")
 }

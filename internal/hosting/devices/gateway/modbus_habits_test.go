@@ -19,6 +19,7 @@ import (
 // awkward is a Modbus relay that takes only function 16, and drops the requests of a connection's first second.
 type awkward struct {
 	group   byte
+	lag     time.Duration
 	answers chan device.Answer
 }
 
@@ -44,6 +45,7 @@ func (a *awkward) serve(conn net.Conn) {
 		case 16:
 			a.group, reply = pdu[7], pdu[:5]
 		}
+		time.Sleep(a.lag)
 		head[5] = byte(1 + len(reply))
 		_, _ = conn.Write(append(head, reply...)) // the next read sees a closed connection
 	}
@@ -52,7 +54,7 @@ func (a *awkward) serve(conn net.Conn) {
 // If a Modbus device does not know function 6, the next write has function 16.
 func TestARelayThatIsDeafAtFirstAndTakesOnlyFunction16IsMoved(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		relay, began := &awkward{group: 3, answers: make(chan device.Answer, 1)}, time.Now()
+		relay, began := &awkward{group: 3, lag: time.Millisecond, answers: make(chan device.Answer, 1)}, time.Now()
 		var running sync.WaitGroup
 		now := func() node.Time { return time.Since(began) }
 		driver, err := NewRelayDriver(Host{
@@ -74,6 +76,11 @@ func TestARelayThatIsDeafAtFirstAndTakesOnlyFunction16IsMoved(t *testing.T) {
 			answer := <-relay.answers
 			require.Equal(t, want, answer.Outcome)
 			require.NotNil(t, answer.Reading)
+			if want == device.Done {
+				require.Equal(t, now()-2*relay.lag, answer.AcceptedAt, "its reading took two more requests")
+			} else {
+				require.Zero(t, answer.AcceptedAt)
+			}
 		}
 	})
 }
