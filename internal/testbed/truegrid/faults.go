@@ -92,8 +92,9 @@ func (g *Grid) aimAt(r *relay) {
 // strike starts the first fault that is ready, if the busbar is free.
 func (g *Grid) strike() {
 	i := slices.IndexFunc(g.faults.waiting, func(w *waitingFault) bool { return w.ready })
+	pausing := g.faults.yield || g.now < g.faults.quietUntil
 	// The promises assume that a relay drops out between faults.
-	if i < 0 || !g.calm() || g.now < g.faults.quietUntil || slices.ContainsFunc(g.relays, func(r relay) bool { return r.pickedUp && !r.stirred() }) {
+	if i < 0 || !g.calm() || pausing || slices.ContainsFunc(g.relays, func(r relay) bool { return r.pickedUp && !r.stirred() }) {
 		return
 	}
 	w := g.faults.waiting[i]
