@@ -22,6 +22,7 @@ func (r *relay) replan() {
 		return
 	}
 	r.switchTo(&history.Record{Kind: history.PowerOff}) // until its new settings are in force
+	r.leftOn = r.resting
 	r.Relay, r.replanned = &p.options.Next.Zones[z.Index].Relays[r.index], true
 	r.passLapsed, r.chosen = p.devices, false // whoever loads it chooses its group
 	r.top, r.resting, r.moves = plan.Group(len(r.Ladder)), plan.Group(len(r.Ladder)), nil
