@@ -202,6 +202,9 @@ func (st *stints) call(now node.Time, r int) {
 		return
 	}
 	s.calledAt, s.callAt, s.toldOut = now, now+callAgain, modes.Out
+	if p.added {
+		s.callAt = now + firstCall // nobody serves the relay until it answers
+	}
 	st.alarm.Reached(now, s.callAt)
 	st.link.Send(now, to, &wire.Grant{
 		Term: st.term, Number: relay.number, Certificate: st.log.certificate, StandBy: true, Out: modes.Out, Unknown: modes.Unknown,
