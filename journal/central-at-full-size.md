@@ -138,3 +138,7 @@ The best orders of the earlier deployment, while its host took one core, gave 11
 - **Stale zones.** Before the back-off, nearly every zone went stale for a moment in an order, since 900 ms between questions leave 600 for a late answer. That was not counted again.
 - **A centre that is cut off** goes on dialling for 7 s, and takes each recloser's one connection back from the standby. One such order logged 9,000 lost connections. Most takeovers came after 7 to 11 s, where the rule needs 6.
 - **Idle traffic** was 20 Mbit/s for the APIs' questions and answers, 7 for the record and 7 for clocks. Only a leader that tells of changes unasked would remove the first, and a console that is open would bring it back.
+
+## The third question
+
+Why do leaders move in an order with no failure, and what does that cost? And what does each remedy gain, also for a centre that is cut off? Smaller runs have too few of these elections to tell.
