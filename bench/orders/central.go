@@ -44,6 +44,7 @@ func (c *central) play(ctx context.Context, out io.Writer) error {
 	defer c.network.close()
 	started := time.Now()
 	c.yards, c.random = 2*((c.feeders+feedersPerPair-1)/feedersPerPair), rand.New(rand.NewPCG(uint64(c.seed), 0))
+	c.serversGiveWay = true
 	if err := c.start(ctx, c, 2); err != nil {
 		return err
 	}

@@ -33,6 +33,8 @@ type deployment struct {
 	plan     *plan.Plan
 	planFile string
 	devices  map[string]*emulate.Bench
+	// serversGiveWay lowers their priority. Otherwise full cores starve the emulated network, which then loses far more than it should.
+	serversGiveWay bool
 	// deviceLog is where the emulators say what they do. stays has what is in the first logged bytes of it.
 	deviceLog *os.File
 	stays     deviceLogs
@@ -284,6 +286,9 @@ func (d *deployment) launch(m int, unit, program string, args ...string) error {
 		return err
 	}
 	cmd := d.program(context.Background(), program, args...)
+	if d.serversGiveWay {
+		cmd = deployed.Command(context.Background(), "nice", cmd.Args...)
+	}
 	cmd.Env = os.Environ()
 	p := process{m, args[0]}
 	for _, line := range environment.FindAllSubmatch(text, -1) {
