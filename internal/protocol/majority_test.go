@@ -67,6 +67,18 @@ func TestALeaderWhoseDiskHangsResignsThoughItsEpochsAreCertified(t *testing.T) {
 	require.NotEqual(t, old, w.leader)
 }
 
+func TestOneSlowWriteCostsNoLeaderInMidChange(t *testing.T) {
+	for sync, stays := range map[time.Duration]bool{700 * time.Millisecond: true, time.Minute: false} {
+		w := onDefaults(t, nil, threeWaves())
+		old := w.leader
+		w.members[old].sync = sync
+		w.play(t, "cut r0.2; order fast-trip; run 100ms")
+		w.members[old].sync = 0
+		w.play(t, "run 1500ms")
+		require.Equal(t, stays, w.leader == old, "a write of %v", sync)
+	}
+}
+
 // completes reports whether a relay moves on a grant that is sent ahead with one agent's signature, some terms after the one that it follows.
 func completes(signer string, laterBy uint64) bool {
 	w := newWorld(3)
