@@ -4,12 +4,14 @@ func standbyChecks() []check {
 	late, two := configuration{"standby", "standby", "STINTS=3 RESTARTS=1"}, configuration{"standby-succession", "standby", "TERMS=2 STINTS=3 LOSSES=1 LATE=0"}
 	people, prompt := configuration{"standby-people", "standby", "VISITS=2 STINTS=3 LATE=0"}, configuration{"standby-prompt", "standby", "PROMPT=1"}
 	pairing := configuration{"pairing", "pairing", ""}
+	replacing := configuration{"standby-replacing", "standby", "PROMPT=1 REPLACES=1"}
 	const needless = "Needless"
 	return []check{
 		{late, "", holds},
 		{two, "", holds},
 		{people, "", holds},
 		{prompt, "", holds},
+		{replacing, "", holds},
 		{pairing, "", holds},
 
 		{late, "WITHOUT=RIGHT_ENDS", unforeseen},
@@ -36,6 +38,7 @@ func standbyChecks() []check {
 		{prompt, "WITHOUT=HANG_UP_DISMISSED", stuck},
 		{prompt, "WITHOUT=BEAT_IS_THE_SERVERS", stuck},
 		{prompt, "WITHOUT=BEAT_KEEPS_THE_LINE", needless},
+		{replacing, "WITHOUT=NO_REDIAL_UNHEARD", "Ousted"},
 		{pairing, "WITHOUT=FIRST_NODE_IS_RELIEVED_FIRST", unforeseen},
 		{pairing, "WITHOUT=VACANCY_GRANTS_NOTHING", unforeseen},
 		{pairing, "WITHOUT=DRIVER_FIRST", unforeseen},

@@ -87,5 +87,6 @@ var standbyRules = []rule{
 	without("NO_PLACE_IN_A_STINT", "AFirstNodeThatKnowsOfNoStandbyStoresNoPlaceBesideOne", change{"relay", " && n.stint.number == sole }", " }"}),
 	without("ALONE_ONLY_AFTER_ITS_STINT", "zone/TheLastStintIsTheFirstNodes", change{"zone", " && !st.leases.relays[r].ID.IsStandby():", ":"}),
 	without("HANG_UP_UNHEARD", "ANodeThatIsCutOffHangsUp", neverHangUp),
+	without("NO_REDIAL_UNHEARD", "ANodeThatIsCutOffDoesNotTakeTheLineBack", change{"relay", "heard+redialWithin", "heard+hangUpAfter"}),
 	without("HANG_UP_DISMISSED", "ARelayThatNeitherNodeReachesChangesHandsEverMoreSeldom", change{"relay", "\t\tn.beginStint(now, standingBy)", ""}),
 }

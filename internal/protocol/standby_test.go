@@ -25,15 +25,20 @@ type pairs struct {
 	*world
 	// onLine is set from a node's command until it hangs up.
 	onLine map[node.ID]bool
+	// lastRedial is until when each may make a lost connection again.
+	lastRedial map[node.ID]node.Time
 }
 
 // line is the driver of one of those nodes.
 type line struct {
 	*member
-	onLine map[node.ID]bool
+	onLine     map[node.ID]bool
+	lastRedial map[node.ID]node.Time
 }
 
 func (l line) HangUp() { l.onLine[l.id] = false }
+
+func (l line) RedialUntil(last node.Time) { l.lastRedial[l.id] = last }
 
 func (l line) Do(command device.Command) {
 	l.onLine[l.id] = true
@@ -60,7 +65,7 @@ func (w pairs) bootAs(t *testing.T, paired bool, ids ...node.ID) {
 		}
 		spec := relay.SpecOf(zone, id.Index())
 		config.Paired, spec.Watch = paired, quietWatch
-		n := relay.Start(w.now, config, spec, relay.NoPass, line{m, w.onLine})
+		n := relay.Start(w.now, config, spec, relay.NoPass, line{m, w.onLine, w.lastRedial})
 		n.Join(m.join())
 		m.machine = n
 	}
@@ -74,7 +79,7 @@ func besideStandbys(t *testing.T, bound time.Duration) pairs {
 		planned := &p.Zones[0].Relays[r]
 		planned.Timeout, planned.Lease, planned.WriteBound = 0, 0, bound
 	}
-	w := pairs{worldOf(p), map[node.ID]bool{}}
+	w := pairs{worldOf(p), map[node.ID]bool{}, map[node.ID]node.Time{}}
 	for r := range 3 {
 		first := w.members[node.Relay(0, r)]
 		second := &member{w: w.world, id: node.Standby(0, r), device: first.device}
@@ -286,6 +291,18 @@ func TestANodeThatIsCutOffHangsUp(t *testing.T) {
 	require.False(t, w.onLine[firstWave])
 	w.play(t, "panel-3 r0.2; heal r0.2; run 1s")
 	require.True(t, w.view(t).Relays[2].Local, "it reads as soon as it is asked")
+}
+
+func TestANodeThatIsCutOffDoesNotTakeTheLineBack(t *testing.T) {
+	for _, idle := range []string{"0s", "10s", "15s"} {
+		w := withStandbys(t, 50*tick)
+		w.play(t, "run "+idle+"; panel-3 r0.2; run 100ms")
+		require.Greater(t, w.lastRedial[firstWave], w.now, "one that is in touch dials again")
+		w.play(t, "cut r0.2")
+		w.untilTakenOver(t)
+		require.True(t, w.onLine[firstWave], "it has yet to hang up")
+		require.Less(t, w.lastRedial[firstWave], w.now)
+	}
 }
 
 func TestANewLeaderFindsWhoServesInTheLog(t *testing.T) {

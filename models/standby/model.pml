@@ -32,6 +32,9 @@
 #ifndef LOSSES
 #define LOSSES 0 /* 1 lets an election lose the log */
 #endif
+#ifndef REPLACES
+#define REPLACES 0 /* 1: a new connection replaces the old */
+#endif
 #ifndef VISITS
 #define VISITS 0 /* a second person chooses the first one's group again */
 #endif
@@ -39,6 +42,7 @@
 /* The times of a takeover, and the goal for it. A dead server's connection lingers, and a quiet relay is seldom polled. */
 #define SILENCE 2
 #define HANG_UP 7
+#define REDIAL 2
 #define OUT_OF_REACH 10
 #define LINGERS 7
 #define POLL 12
@@ -69,6 +73,7 @@
 #define HANG_UP_DISMISSED 22
 #define BEAT_IS_THE_SERVERS 23
 #define BEAT_KEEPS_THE_LINE 24
+#define NO_REDIAL_UNHEARD 25
 
 /* Situations. */
 #define OLD_NODE_MOVES_LAST 1
@@ -85,8 +90,8 @@
 /* TwoWriters: both nodes have a write that can land. Unforeseen: the relay is on a group that its leader rules out (P1, P7).
  * Fell: an older term's move follows a newer one's (P3). Invented: the leader is told of a person who never came.
  * Undone: a choice that the log has is written over. Stuck: an order is not carried out in time.
- * Needless: a stint ends, or its node hangs up, though nothing has failed. */
-byte TwoWriters, Unforeseen, Fell, Invented, Undone, Stuck, Needless;
+ * Needless: a stint ends, or its node hangs up, though nothing has failed. Ousted: the node that serves loses the line to its twin. */
+byte TwoWriters, Unforeseen, Fell, Invented, Undone, Stuck, Needless, Ousted;
 
 /* The truth. theirs is set from a person's choice until an operator, who knows of it, releases the relay. */
 bit group, theirs, lost, inherited;
@@ -353,12 +358,17 @@ byte lingers = LINGERS;
 #define IN_TOUCH(i) (HEARS(i) && IS_HEARD(i))
 #define UP(ticks, most) when(ticks < most, ticks++)
 
-/* The relay keeps its one connection until that ends. */
+/* The relay keeps its one connection until that ends, unless it lets a new one replace the old. */
 inline connect(i) {
 	UP(unheardFor[i], HANG_UP);
 	when(unheardFor[i] == HANG_UP && RULE(HANG_UP_UNHEARD), dials[i] = 0);
 	when(line == i && (i == 0 && (fault == DEAD || fault == NO_PATH) -> !lingers : !dials[i]), line = NONE);
-	when(line == NONE && dials[i] && (i == 1 || fault != DEAD && fault != NO_PATH), line = i)
+	if
+	:: (line == NONE || REPLACES && line != i) && dials[i] && (i == 1 || fault != DEAD && fault != NO_PATH) &&
+	   (unheardFor[i] <= REDIAL || !RULE(NO_REDIAL_UNHEARD)) ->
+		require(line != server, Ousted); line = i
+	:: else
+	fi
 }
 
 inline beat() {
@@ -372,7 +382,7 @@ inline ask() {
 	n = server;
 	if
 	:: HEARS(n) ->
-		unheardFor[n] = 0; dials[n] = 1; when(line == NONE && (n == 1 || fault != NO_PATH), line = n);
+		unheardFor[n] = 0; dials[n] = 1; when((line == NONE || REPLACES) && (n == 1 || fault != NO_PATH), line = n);
 		send(term, stint, 0, NONE, 1, 0)
 	:: else
 	fi;

@@ -17,6 +17,9 @@ import (
 // that is cut off cannot be told that its twin needs it. It outlasts the wait between a leader's questions, and an election.
 const hangUpAfter = 7 * time.Second
 
+// redialWithin is how long after such a word it dials again if its connection breaks. Its twin takes over no sooner, and is then the likely cause.
+const redialWithin = 2 * time.Second
+
 // A node whose leader knows of no twin is the sole one, and needs no right. Neither that nor standingBy is the number of a stint.
 const sole, standingBy = 0, math.MaxUint64
 
@@ -142,11 +145,14 @@ func (n *Node) keepLine(now node.Time) (until node.Time) {
 	if n.stint.number != standingBy {
 		until = max(until, n.lastWord(now)+hangUpAfter)
 	}
+	line := n.state.relay.(sharedRelay).Relay.(device.Line)
+	heard := max(n.lastWord(now), n.state.grantedAt) // by its arrival, or on a slow link no grant would be new enough
+	line.RedialUntil(max(n.stint.looksUntil, heard+redialWithin))
 	switch wanted := now < until; {
 	case wanted && !n.stint.onLine:
 		n.state.stale, n.state.looked = true, false
 	case !wanted && n.stint.onLine:
-		n.state.relay.(sharedRelay).Relay.(device.Line).HangUp()
+		line.HangUp()
 	}
 	n.stint.onLine = now < until
 	return until

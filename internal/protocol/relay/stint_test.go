@@ -14,6 +14,7 @@ type line struct{ last device.Command }
 
 func (l *line) Do(command device.Command) { l.last = command }
 func (*line) HangUp()                     {}
+func (*line) RedialUntil(node.Time)       {}
 
 func TestEveryWriteOfAPairedNodeNeedsARight(t *testing.T) {
 	var l line

@@ -196,6 +196,22 @@ func TestADriverThatHasHungUpDialsOnlyForItsNextCommand(t *testing.T) {
 	})
 }
 
+func TestALostConnectionIsMadeAgainOnlyWhileItsNodeAllowsThat(t *testing.T) {
+	behindAModem(t, func(t *testing.T, w *wired, m *modem) {
+		w.driver.RedialUntil(0)
+		require.NotNil(t, w.do(device.Read, 0).Reading, "it keeps the connection that it has")
+		w.turn("drop 1s")
+		time.Sleep(5 * time.Second)
+		require.Nil(t, w.do(device.Read, 0).Reading)
+		require.True(t, w.told())
+		require.EqualValues(t, 1, m.calls.Load())
+
+		w.driver.RedialUntil(node.Never)
+		require.True(t, w.told())
+		require.NotNil(t, w.do(device.Read, 0).Reading)
+	})
+}
+
 func TestARelayThatMustBeSelectedIsNeverOperatedDirectly(t *testing.T) {
 	inVirtualTime(t, func(t *testing.T, n network) {
 		bench := newBench(t, time.Hour)

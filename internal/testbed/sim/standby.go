@@ -35,6 +35,9 @@ type sharing struct {
 	pausedAt time.Duration
 	// right is as last recorded.
 	right node.Time
+	// ousted is set from when its twin takes the line, until it has it again or hangs up. It may take it back until lastRedial.
+	ousted     bool
+	lastRedial node.Time
 }
 
 // pairUp gives a relay's two nodes their line, once both exist.
@@ -83,16 +86,20 @@ func (p *process) connected() *process {
 // dial reports whether a paired node has its relay's connection, or gets it.
 func (p *process) dial() bool {
 	s, l := p.station, p.line
+	if p.ousted && p.clock.Read(s.now) > p.lastRedial {
+		return false
+	}
 	if other := l.holder; other != nil && other != p {
 		dropped := other.paused && s.now-other.pausedAt >= keepAlive
 		if l.jealous && !dropped {
 			return false
 		}
 		other.hangUp()
+		other.ousted = true
 		other.giveLater(world.Reply{Report: true})
 	}
 	if l.holder != p {
-		l.holder = p
+		l.holder, p.ousted = p, false
 		p.station.world.Redial(p.id.Principal())
 		p.noteLine(history.Dialled)
 	}
@@ -100,6 +107,7 @@ func (p *process) dial() bool {
 }
 
 func (p *process) hangUp() {
+	p.ousted = false
 	if p.line != nil && p.line.holder == p {
 		p.line.holder = nil
 		p.noteLine(history.HungUp)
@@ -145,6 +153,9 @@ func (p sharedRelay) Do(command device.Command) {
 
 // HangUp implements device.Line.
 func (p sharedRelay) HangUp() { p.hangUp() }
+
+// RedialUntil implements device.Line.
+func (p sharedRelay) RedialUntil(last node.Time) { p.lastRedial = last }
 
 // noteRight records how long a paired node may write, if that has changed.
 func (p *process) noteRight() {

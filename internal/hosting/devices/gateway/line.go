@@ -3,6 +3,8 @@ package gateway
 import (
 	"context"
 	"sync"
+
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
 
 // line says whether a relay is to be connected. One with a standby may take only one connection, so the node that does not serve it hangs up.
@@ -49,6 +51,19 @@ func (r *RelayDriver) HangUp() {
 		r.line.end()
 	}
 	signal(r.line.raised, struct{}{}) // a command may be waiting for a call that will not be made
+}
+
+// RedialUntil implements device.Line.
+func (r *RelayDriver) RedialUntil(last node.Time) { r.lastRedial.Store(&last) }
+
+// holdsOff reports whether the node has forbidden a redial for now.
+//
+// A node that has a standby does not dial again while it has heard no leader for 2 s, since that one may have taken over.
+//
+//reference:devices Connections
+func (d *dialer) holdsOff() bool {
+	last := d.lastRedial.Load()
+	return last != nil && d.now() > *last
 }
 
 // keepLine makes one call after another, until the context ends.
