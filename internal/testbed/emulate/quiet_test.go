@@ -122,7 +122,7 @@ func TestADeadModemIsDialledSeldomButAtOnceForACommand(t *testing.T) {
 		m.dead.Store(true)
 		w.turn("drop 1s")
 		time.Sleep(time.Hour)
-		require.InDelta(t, 170, m.calls.Load(), 20)
+		require.InDelta(t, 150, m.calls.Load(), 10)
 		w.told()
 
 		for calls := m.calls.Load(); m.calls.Load() == calls; {
@@ -143,7 +143,7 @@ func TestAModemThatNeverAnswersCostsNoMoreThanALiveOne(t *testing.T) {
 		for end := time.Now().Add(4 * time.Hour); time.Now().Before(end); time.Sleep(50 * time.Second) {
 			w.do(device.Read, 0)
 		}
-		require.Less(t, m.packets.Load()/4, int64(478))
+		require.Less(t, m.packets.Load()/4, int64(400))
 	})
 }
 
