@@ -125,6 +125,9 @@ func (w *wired) give(command device.Command) device.Answer {
 		w.unfenced, answer.Unfenced = answer.Unfenced, false
 		w.bySelect, answer.BySelect = answer.BySelect, false
 		w.unvouched, answer.Unvouched = answer.Unvouched, false
+		accepted := command.Op != device.Read && answer.Outcome == device.Done
+		require.Equal(w.t, accepted, answer.AcceptedAt != 0, "just the writes that were accepted are dated")
+		answer.AcceptedAt = 0
 		return answer
 	case <-time.After(patience):
 		require.FailNow(w.t, "a command got no answer")
