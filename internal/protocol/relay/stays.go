@@ -21,6 +21,8 @@ const (
 // stays is what the node can tell the record: its device's last two stays. It decides nothing.
 type stays struct {
 	before, present stay
+	// after is above the numbers of the node's earlier stints. Operators would take one that came again for old news.
+	after uint64
 	// told is kept here so that a report costs no allocation.
 	told [2]wire.Stay
 }
@@ -31,6 +33,9 @@ type stay struct {
 	since, from, until node.Time
 	mover              node.Mover
 }
+
+// afresh forgets what the node has seen, since its twin may have moved the device.
+func (w *stays) afresh() stays { return stays{after: wire.EndOfRun(max(w.present.number, w.after))} }
 
 // watch takes in an answer, before the state does. The reading was taken between the command and now,
 // which are far apart if the node was frozen.
@@ -43,7 +48,7 @@ func (w *stays) watch(now node.Time, s *state, a device.Answer, epoch uint64) {
 	last := &w.present
 	recent := s.readable && now-s.asked <= longestUnwatched
 	watched := (recent || s.followed(now, a)) && !s.blind() && !mayHaveStrayed(now, s, reading)
-	next := stay{number: last.number + 1, epoch: epoch, group: reading.Group, since: now, from: now, until: asOf, mover: moverOf(now, s, reading)}
+	next := stay{number: max(last.number, w.after) + 1, epoch: epoch, group: reading.Group, since: now, from: now, until: asOf, mover: moverOf(now, s, reading)}
 	leased, earliest := s.spec.leases(last.group), s.pulsed+node.AtLeast(s.spec.Timeout)
 	switch {
 	case last.number == 0:

@@ -98,7 +98,7 @@ func (z *Zone) announceUnseen(now time.Time) {
 
 // DoubtOf gives every reason why a move may not have come at its time.
 func DoubtOf(move *wire.Move) string {
-	if move.Stay == 1 {
+	if move.OpensRun() {
 		return "it switched at some time before this, while its node was down"
 	}
 	var reasons []string

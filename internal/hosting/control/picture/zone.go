@@ -209,7 +209,7 @@ func (z *Zone) hear(now time.Time, delay time.Duration, from int, view *wire.Vie
 	if z.Stale {
 		z.Notable(Event{At: now, Kind: "live", Epoch: view.Certificate.Epoch, Text: "a leader answers"})
 		// Switches are told afterwards, but not those before a first view.
-		if before == nil && slices.ContainsFunc(view.Moves, func(m wire.Move) bool { return m.Stay > 1 && a.origin.Add(m.Seen).After(z.Heard) }) {
+		if before == nil && slices.ContainsFunc(view.Moves, func(m wire.Move) bool { return !m.OpensRun() && a.origin.Add(m.Seen).After(z.Heard) }) {
 			z.announceUnseen(now)
 		}
 	}
