@@ -45,6 +45,9 @@ func (w *stays) watch(now node.Time, s *state, a device.Answer, epoch uint64) {
 	if reading == nil || (s.blind() && w.present.number > 0 && reading.Group == w.present.group) {
 		return
 	}
+	if a.Unseen == 0 { // no poll dates it, and the answer may have been long on its way
+		unseen = now - asOf
+	}
 	last := &w.present
 	recent := s.readable && now-s.asked <= longestUnwatched
 	watched := (recent || s.followed(now, a)) && !s.blind() && !mayHaveStrayed(now, s, reading)

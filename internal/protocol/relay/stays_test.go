@@ -166,3 +166,14 @@ func TestAFallbackIsDatedByTheTimerThoughItsNodeFrozeInAPickup(t *testing.T) {
 		require.Equal(t, fell, w.present.since)
 	}
 }
+
+// A quiet relay's driver gives no time unseen, though its answer may be most of a second on its way.
+func TestAChangeInASlowAnswerIsNotDatedToItsArrival(t *testing.T) {
+	w := newWatcher()
+	w.readAfter(time.Second, 3)
+	w.now += time.Second
+	w.read(w.now)
+	w.now += 800 * ms
+	w.watch(w.now, &w.state, device.Answer{Reading: &device.Reading{Group: 2, Local: true}}, 1)
+	require.Equal(t, 400*ms, w.present.from-w.present.since, "operators are told that the time is reckoned")
+}
