@@ -44,6 +44,6 @@ The damaged line did not show in my first story. Without a loss of power the cop
 
 ## Leads that are left
 
-- `normal` rests on the log alone. It is shown and recorded while a relay is bypassed, or unheard on another group. Only other modes need every relay's word.
+- `normal` was shown and recorded while a relay was bypassed, or unheard on another group. That has [since been fixed](ordered-and-achieved.md#exceptions-to-normal).
 - A search for one instant still stops at a damaged line, in a file that is small enough to be read whole. Its answer then has a doubt.
 - Not tried: TLS, MMS, Modbus, inverters, islands, SCADA, wrong clocks, and the upgrade from any version before 4cca65ba.

@@ -13,7 +13,24 @@ The log is right about which groups the relays are to be on, so the protocol did
 | `mode` is null when there is an exception | Null means that a new log has yet to read its relays, and the metric would vanish just when it matters |
 | **`mode` is what the feeder has, `partial` with any exception; `ordered_mode` is new** | Chosen. A client that compares `mode` with `fast-trip` is never told so falsely. It does see `partial` for a feeder with a hydraulic recloser |
 
-Normal and the switches' modes keep their names, since they claim no protection against fire, and their exceptions have alarms already.
+Normal and the switches' modes at first kept their names, since they claim no protection against fire, and their exceptions have alarms already. They now follow the same rule.
+
+## Exceptions to normal
+
+Normal came last, and in pieces, so that the three answers disagreed:
+
+| Relay | API | History | One instant |
+|---|---|---|---|
+| Bypassed | normal | normal | normal |
+| Left on another mode's group | partial | partial | normal |
+| The same, and then silent | partial, until the API and the leader had both restarted | normal | normal |
+
+All are now `partial`. The log has the bypass and the person's group, so an epoch's line in normal names them. Terms, as other modes have, would be repeated in each of normal's many epochs, and every search would follow every relay.
+A relay that is only silent is no exception: its logic takes it to normal's default, the zone moves it nowhere else, and it is shown as silent.
+
+The log hears of a person a moment after the relay does, or only once a silent relay answers again. The history covers that time by the relay's own word. A search for one instant does not, though it has the true group of the relay that it asks about.
+
+Tests: `TestNormalIsPartialWhileARelayIsBypassed` and `TestNormalStaysPartialWhileARelayThatWasLeftOnAnotherGroupIsSilent`.
 
 ## When the order fails
 

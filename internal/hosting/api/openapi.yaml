@@ -1575,6 +1575,7 @@ components:
         phase: {type: string, enum: [entering, leaving, unknown], description: In the record only}
         abnormal: {type: array, items: {type: string}, description: "In the record only: the ids under which the feeder was declared so"}
         tagged: {type: array, items: {type: string}, description: In the record only}
+        exceptions: {$ref: "#/components/schemas/Shortfalls"}
         zone_held: {type: boolean, description: In the record only}
         from_relay: {type: boolean, description: "Its leader never recorded it, so the other keys of the record are not known"}
     Unprotected:

@@ -10,6 +10,8 @@ import (
 	"github.com/epochrelay/epochrelay/internal/hosting/control/describe"
 	"github.com/epochrelay/epochrelay/internal/hosting/control/picture"
 	"github.com/epochrelay/epochrelay/internal/hosting/control/sites"
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
+	"github.com/epochrelay/epochrelay/internal/protocol/achieved"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
 
@@ -46,6 +48,13 @@ func (s *survey) discount(ctx context.Context) error {
 			if dead(relay.Node) && relay.Local {
 				z.Local--
 			}
+			if dead(relay.Node) {
+				z.Shortfalls = slices.DeleteFunc(z.Shortfalls, func(f achieved.Shortfall) bool { return f.Relay == relay.Name })
+			}
+		}
+		inAMode := slices.ContainsFunc(zone.Relays, func(r describe.Relay) bool { return !dead(r.Node) && r.Assigned > r.Default })
+		if z.Mode != nil && *z.Mode == achieved.Partial && len(z.Shortfalls) == 0 && !inAMode {
+			z.Mode = new(plan.Normal)
 		}
 	}
 	return nil

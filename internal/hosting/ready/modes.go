@@ -82,12 +82,12 @@ func (s *survey) atRest(z *describe.Summary) {
 		s.object("%s has not finished changing to %s", z.Name, z.Change.To)
 	case keptByHolds:
 		s.object("%s stays in %s only because it is held: wait until its holds are released", z.Name, *z.Mode)
-	case inSwitchsMode:
-		s.object("%s is in %s, and a rollout starts in normal", z.Name, *z.Mode)
 	case z.Bypassed != "":
 		s.object("%s has %s declared out", z.Name, z.Bypassed)
 	case z.Tallies != nil && z.Local > 0:
 		s.object("%s has a relay in local control, or on an unexpected group", z.Name)
+	case inSwitchsMode:
+		s.object("%s is in %s, and a rollout starts in normal", z.Name, *z.Mode)
 	case !committed && z.OrderedMode != nil:
 		s.followsOrders(z, ordered)
 	}

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
+	"github.com/epochrelay/epochrelay/internal/protocol/achieved"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
 
@@ -188,6 +189,8 @@ type Certificate struct {
 	Tagged []node.ID `json:"tagged,omitempty"`
 	// Abnormal has the ids under which the feeder was declared so.
 	Abnormal []string `json:"abnormal,omitempty"`
+	// Exceptions has the relays that were bypassed, or left on another mode's group, while the log was at rest in normal.
+	Exceptions []achieved.Shortfall `json:"exceptions,omitempty"`
 	// Ordered is the operators' last order, and Mode the one that the log is in, whatever the feeder has of it.
 	// Both are empty in normal. Phase is entering or leaving while a change is open, and unknown until the relays are read.
 	Ordered string `json:"ordered,omitempty"`

@@ -1,6 +1,8 @@
 package record
 
 import (
+	"slices"
+
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/achieved"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
@@ -41,4 +43,17 @@ func TermsOf(zone *plan.Zone, mode int, out node.ID) *Terms {
 		}
 	}
 	return t
+}
+
+// ExceptionsToNormal are those that an epoch's log has. Normal has no terms, since its many epochs would each repeat them.
+func ExceptionsToNormal(zone *plan.Zone, e *node.Certified) (exceptions []achieved.Shortfall) {
+	for r := range zone.Relays {
+		switch name := zone.Relays[r].Name; {
+		case node.Relay(zone.Index, r) == e.Modes.Out:
+			exceptions = append(exceptions, achieved.Of(name, achieved.Bypassed, "was bypassed", ""))
+		case slices.Contains(e.Strays, r):
+			exceptions = append(exceptions, achieved.Of(name, achieved.OtherGroup, "was last read on a group which is not one of normal's", ""))
+		}
+	}
+	return exceptions
 }

@@ -91,7 +91,9 @@ type Certified struct {
 	Tagged []ID
 	// Abnormal has the IDs under which the feeder is declared so.
 	Abnormal []string
-	Modes    Modes
+	// Strays lists the relays that a person has left on a group which is not one of normal's.
+	Strays []int
+	Modes  Modes
 	// Asked is the mode that the orders come to, while holds keep the zone from it (Modes.Kept).
 	Asked int
 	// Unbriefed says that the zone waits to be told of any orders that it has missed.

@@ -125,11 +125,8 @@ func judgeRelays(z *picture.Zone, r *reply.Ordered) {
 func exceptions(z *picture.Zone) string {
 	var each []string
 	for r := range z.View.Relays {
-		name := z.Plan.Relays[r].Name
-		if r == z.Out() {
-			each = append(each, "but for "+name+", which is bypassed")
-		} else if z.View.Relays[r].Unvouched {
-			each = append(each, "but for "+name+", which "+picture.UnvouchedText)
+		if z.View.Relays[r].Unvouched {
+			each = append(each, "but for "+z.Plan.Relays[r].Name+", which "+picture.UnvouchedText)
 		}
 	}
 	return strings.Join(each, "; ")

@@ -79,7 +79,7 @@ type ZonePreview struct {
 func PreviewOf(z *picture.Zone, name string, live bool) ZonePreview {
 	number, _ := z.Plan.Takes(name)
 	best := z.Planned(number).Declared(z.Book.Abnormal().IDs())
-	if z.View != nil && z.Out() >= 0 && number > 0 {
+	if z.View != nil && z.Out() >= 0 {
 		bypassed, _ := z.Shortfall(z.Out(), plan.Inactive)
 		best = best.With(bypassed)
 	}

@@ -33,8 +33,10 @@ func (z *Zone) Standing() achieved.Standing {
 		s = s.With(achieved.Shortfall{Code: achieved.Switch, Text: "a transfer or an island comes first", Remedy: "return it"})
 	}
 	for r, end := range z.Plan.Ends(m.In) {
-		// Every group of a ladder is normal's, and a relay that is not heard falls back to one.
-		if m.In == 0 && (z.Words[r].Group <= end || !z.View.Relays[r].Local) {
+		// Every group of a ladder is normal's, and a relay that is not heard falls back to one, unless it is a person's.
+		heard, word := &z.View.Relays[r], &z.Words[r]
+		mayStray := heard.Local && (word.Group > end || word.Silent || heard.Unreadable)
+		if m.In == 0 && !mayStray && r != z.Out() {
 			continue
 		}
 		if shortfall, short := z.Shortfall(r, end); short {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/epochrelay/epochrelay/internal/hosting/record"
+	"github.com/epochrelay/epochrelay/internal/protocol/achieved"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
 
@@ -76,11 +77,12 @@ type claim struct {
 
 // logState is what a history needs of an epoch.
 type logState struct {
-	Ordered, Mode, Phase string         `json:",omitzero"`
-	Terms, Aim           *record.Terms  `json:",omitzero"`
-	Under                []record.Order `json:",omitempty"`
-	Retired              bool           `json:",omitzero"`
-	Abnormal             []string       `json:",omitempty"`
+	Ordered, Mode, Phase string               `json:",omitzero"`
+	Terms, Aim           *record.Terms        `json:",omitzero"`
+	Under                []record.Order       `json:",omitempty"`
+	Retired              bool                 `json:",omitzero"`
+	Abnormal             []string             `json:",omitempty"`
+	Exceptions           []achieved.Shortfall `json:",omitempty"`
 }
 
 func (s logState) claim() claim {
@@ -180,7 +182,7 @@ func (r *reading) take(e *record.Entry) {
 func (r *reading) certified(e *record.Entry) {
 	c := e.Certified
 	r.epoch = c.Epoch
-	state := logState{c.Ordered, c.Mode, c.Phase, e.Terms, e.Aim, e.Under, e.Retired, c.Abnormal}
+	state := logState{c.Ordered, c.Mode, c.Phase, e.Terms, e.Aim, e.Under, e.Retired, c.Abnormal, c.Exceptions}
 	next := change{state, state.claim(), e.Earliest(), e.At.Add(e.Slack)}
 	if n := len(r.epochs); n == 0 || r.epochs[n-1].claim != next.claim {
 		r.epochs = append(r.epochs, next)

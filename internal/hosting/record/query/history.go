@@ -234,7 +234,7 @@ func judgeSigned(facts []*fact) (p Period, known bool) {
 	glimpses := state.addGlimpses(vouched, facts)
 	p = state.period(vouched)
 	inNormal := state.Mode == "" && state.Phase == "" && !state.Retired
-	if strays := straysIn(facts); inNormal && len(strays) > 0 {
+	if strays := straysIn(facts, state.Exceptions); inNormal && len(strays) > 0 {
 		p.Achieved, p.Exceptions = achieved.Partial, append(p.Exceptions, strays...)
 	}
 	if glimpses {
@@ -243,10 +243,11 @@ func judgeSigned(facts []*fact) (p Period, known bool) {
 	return p, true
 }
 
-// straysIn lists the relays that are exceptions to normal.
-func straysIn(facts []*fact) (strays []achieved.Shortfall) {
+// straysIn lists the relays that are exceptions to normal by their own word, before the log has them as such.
+func straysIn(facts []*fact, logged []achieved.Shortfall) (strays []achieved.Shortfall) {
 	for _, f := range facts {
-		if f.Kind == strayed && !f.Unsigned {
+		isLogged := func(s achieved.Shortfall) bool { return s.Relay == f.Text }
+		if f.Kind == strayed && !f.Unsigned && !slices.ContainsFunc(logged, isLogged) {
 			strays = append(strays, achieved.Of(f.Text, achieved.OtherGroup, fmt.Sprintf("was on group %d, which is not one of normal's", f.Group), ""))
 		}
 	}
@@ -276,7 +277,8 @@ func (s *logState) period(vouched map[int]int) Period {
 		return Period{Ordered: record.ModeUnknown, Achieved: record.ModeUnknown, Doubt: "the feeder had been removed from the plan"}
 	}
 	var stay Stay
-	q := query{InForce: &record.Certificate{Ordered: s.Ordered, Mode: s.Mode, Phase: s.Phase, Abnormal: s.Abnormal}, Terms: s.Terms, Vouched: vouched}
+	inForce := &record.Certificate{Ordered: s.Ordered, Mode: s.Mode, Phase: s.Phase, Abnormal: s.Abnormal, Exceptions: s.Exceptions}
+	q := query{InForce: inForce, Terms: s.Terms, Vouched: vouched}
 	q.judgeMode(&stay)
 	p := Period{Ordered: cmp.Or(s.Ordered, plan.Normal), Achieved: cmp.Or(stay.Mode, plan.Normal), Orders: s.Under, Exceptions: stay.Shortfalls}
 	overruled := s.Aim != nil && s.Phase == "" && s.Mode != ""

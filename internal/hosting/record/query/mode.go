@@ -72,8 +72,8 @@ func (q *query) judgeMode(stay *Stay) {
 		stay.Shortfalls = []achieved.Shortfall{{
 			Code: achieved.Unrecorded, Text: "an earlier release recorded that the log was in " + c.Mode + ", and did not say which groups that needs",
 		}}
-	case len(c.Abnormal) > 0:
-		stay.Mode, stay.Shortfalls = achieved.Partial, achieved.Standing{}.Declared(c.Abnormal).Shortfalls
+	case len(c.Abnormal)+len(c.Exceptions) > 0:
+		stay.Mode, stay.Shortfalls = achieved.Partial, achieved.Standing{Shortfalls: c.Exceptions}.Declared(c.Abnormal).Shortfalls
 	}
 }
 

@@ -163,7 +163,8 @@ func differ(a, b *node.Certified) bool {
 
 func standsOtherwise(a, b *node.Certified) bool {
 	sameHolds := slices.Equal(a.Held, b.Held) && a.ZoneHeld == b.ZoneHeld && slices.Equal(a.Tagged, b.Tagged) && slices.Equal(a.Abnormal, b.Abnormal)
-	return !sameHolds || a.Modes != b.Modes || len(b.Orders) > 0
+	sameStrays := slices.Equal(a.Strays, b.Strays) || b.Modes.In != 0
+	return !sameHolds || !sameStrays || a.Modes != b.Modes || len(b.Orders) > 0
 }
 
 // keep adds an epoch. If it changes a hold, an order or the mode, its time matters.
@@ -179,6 +180,9 @@ func (j *journal) keep(e *epoch, timed bool) record.Entry {
 		if m.Phase == node.Closed && !m.Unknown {
 			kept.Terms = record.TermsOf(j.zone, m.In, m.Out)
 		}
+	}
+	if m.In == 0 && !m.Unknown && j.zone != nil {
+		c.Exceptions = record.ExceptionsToNormal(j.zone, &e.Certified)
 	}
 	if c.Ordered != "" && (kept.Terms == nil || kept.Terms.Switched) {
 		kept.Aim = record.TermsOf(j.zone, m.Ordered, m.Out)
