@@ -3,6 +3,7 @@ package protocol_test
 import (
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -129,4 +130,31 @@ func TestAMoveThatOnlyAnOldMemoryDeniesIsShownWithNoPerson(t *testing.T) {
 	w.play(t, "panel-4 r0.2; run 1s")
 	shown := w.view(t).Relays[2]
 	require.True(t, shown.Local && !shown.Astray)
+}
+
+// The disk is from before the change, and the node dies at each instant around its move.
+func TestAnOldDiskInMidMoveNeverNamesAPerson(t *testing.T) {
+	leftAlone := 0
+	for wait := range 12 {
+		w := worldOf(chainWithModes(3))
+		w.play(t, "run 2s")
+		last := w.members[lastRelay]
+		putBack := last.backUpMemory()
+		w.play(t, "order fast-trip")
+		for last.selections = 0; last.selections == 0; {
+			w.run(tick)
+		}
+		w.run(time.Duration(wait) * tick)
+		w.play(t, "kill r0.2; run 1s")
+		putBack(false)
+		for _, story := range []string{"start r0.2; run 3s", "kill r0.2; kill leader; start leader; run 8s", "start r0.2; run 3s"} {
+			w.play(t, story)
+			shown := w.view(t).Relays[2]
+			require.Equal(t, shown.Local, shown.Astray, "%d: %s", wait, story)
+		}
+		if w.view(t).Relays[2].Astray {
+			leftAlone++
+		}
+	}
+	require.NotZero(t, leftAlone)
 }

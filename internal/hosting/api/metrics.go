@@ -52,7 +52,7 @@ func zoneMetrics() []zoneMetric {
 		{"relays_silent", "Relays that the leader does not hear.", true, func(s z) int { return s.Silent }},
 		{"relays_metered", "Relays on metered links, whose silence takes up to a minute to notice.", true, func(s z) int { return s.Metered }},
 		{"relays_inactive", "Relays that are on no group.", true, func(s z) int { return s.Inactive }},
-		{"relays_local", "Relays of which a person has taken local control.", true, func(s z) int { return s.Local }},
+		{"relays_local", "Relays of which a person has taken local control, and those that are astray.", true, func(s z) int { return s.Local }},
 		{"relays_bypassed", "Relays that are declared out.", true, func(s z) int { return one(s.Bypassed != "") }},
 		{"relays_astray", "Relays on a default that no leader gave them.", true, func(s z) int { return s.Astray }},
 		{"relays_in_doubt", "Relays that answer but are not believed, or that have overrun their write bound.", true, func(s z) int { return s.InDoubt }},

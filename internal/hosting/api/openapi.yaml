@@ -1492,7 +1492,7 @@ components:
         tagged: {type: boolean, description: "It showed a hot-line tag when it was last read"}
         may_bypass: {type: boolean, description: "Its feeder is at rest, and is proven without it"}
         fuse: {type: boolean}
-        local: {type: boolean, description: "A person has control of it, or has left it on a group of their choice"}
+        local: {type: boolean, description: "A person has control of it, or has left it on a group of their choice. With astray, it only counts as theirs"}
         unwritable: {type: boolean, description: "It can be read, but its last writes failed"}
         commissioning:
           type: string

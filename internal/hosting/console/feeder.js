@@ -58,7 +58,7 @@ const standing = relay => relay.group !== null && relay.stale && relay.group < r
  */
 const relayMarks = (watch, index, planned) => (x, y) => {
   const relay = watch.zone.relays[index], turn = performance.now() - watch.movedAt < markedMs ? watch.moves.findIndex(m => m.relay === index) : -1;
-  const trouble = relay.silent ? 'silent' : relay.local ? 'local' : relay.unwritable ? 'unwritable' : relay.group === 0 ? 'inactive' : relay.busy && 'busy';
+  const trouble = relay.silent ? 'silent' : relay.astray ? 'astray' : relay.local ? 'local' : relay.unwritable ? 'unwritable' : relay.group === 0 ? 'inactive' : relay.busy && 'busy';
   const awaited = watch.zone.change?.stalled && watch.zone.change.waits_for.some(w => w.name === relay.name && w.why);
   const word = awaited && `${trouble ? `${trouble}: ` : ''}waited for` || trouble || relay.tagged && 'tagged' || (relay.held || watch.zone.held) && 'held' || relay.assigned !== relay.group && `→ ${relay.assigned}`;
   return svg('g', { class: 'marks' },

@@ -79,6 +79,9 @@ type Origin struct {
 // Manned stands in Chosen for a relay that a person has, on a group that needs no release. No relay has such a group.
 const Manned plan.Group = 255
 
+// Unexplained is added to a group in Chosen if nobody was seen at the relay. No relay has so many groups.
+const Unexplained plan.Group = 128
+
 // Release is an operator's word to undo one choice, which a boot of the relay's node has numbered.
 type Release struct {
 	Relay         int

@@ -29,6 +29,8 @@ type person struct {
 	// chosen is the group that a person has left it on, unless that is its place. chosenBy is when the leader heard of the last choice.
 	chosen   plan.Group
 	chosenBy node.Time
+	// unexplained says that it counts as a person's, though nobody was seen at it.
+	unexplained bool
 	// own is the last group on which this boot of its node has shown it as the zone's.
 	own plan.Group
 	// release is an operator's word to put it back, and puttingBack the number of such a move that is yet to be answered.
@@ -59,8 +61,18 @@ func (p *person) recall(group plan.Group) {
 		p.holder = aPerson
 	}
 	if group != ledger.Manned {
-		p.chosen = group
+		p.chosen, p.unexplained = group&^ledger.Unexplained, group >= ledger.Unexplained
 	}
+}
+
+// strays lists the relays that the log has on a group of a person's which is not one of normal's.
+func (pe *people) strays() (relays []int) {
+	for r, group := range pe.log.saved.Chosen {
+		if r < len(pe.at) && group != ledger.Manned && group&^ledger.Unexplained > pe.zone.Relays[r].Default() {
+			relays = append(relays, r)
+		}
+	}
+	return relays
 }
 
 // meet takes up the log's choices and releases.
@@ -104,6 +116,7 @@ func (pe *people) hear(arrived node.Time, r int, report *wire.RelayReport) {
 	}
 	if report.Unsure {
 		if report.Local && !p.local() {
+			p.unexplained = report.Inferred
 			p.holder = aPerson // the node may have seen a person just before it lost the device
 		}
 		return
@@ -114,6 +127,7 @@ func (pe *people) hear(arrived node.Time, r int, report *wire.RelayReport) {
 	} else {
 		p.holder = pe.hearGroup(r, report)
 	}
+	p.unexplained = p.holder == astray || report.Inferred
 	if wasLocal && !p.local() {
 		pe.leases.retryNow(r)
 	}
@@ -265,6 +279,8 @@ func (pe *people) chosen() (groups []plan.Group) {
 		p, group := &pe.at[r], pe.at[r].chosen
 		if p.local() && (group == plan.Inactive || len(pe.zone.Modes) == 0 && group < pe.zone.Relays[r].Default()) {
 			group = ledger.Manned // it needs no release, but no leader may take it for the zone's
+		} else if p.unexplained {
+			group |= ledger.Unexplained
 		}
 		if group != plan.Inactive || p.release != nil {
 			if groups == nil {

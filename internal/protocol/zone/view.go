@@ -52,7 +52,7 @@ func (l *Leader) describeRelay(now node.Time, r int) wire.RelayView {
 		view.AgeMS = age.Milliseconds() + 1
 	}
 	view.Standby = relay.ID.IsStandby()
-	view.Astray = l.people.at[r].holder == astray || relay.report.Inferred
+	view.Astray = l.people.at[r].unexplained
 	view.Due, view.Awaited = holdUps{l.modes}.due(r), holdUps{l.modes}.awaited(now, r)
 	view.Balked = l.modes.words[r].balks >= mostBalks
 	l.people.describeRelease(r, &view)
