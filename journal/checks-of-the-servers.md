@@ -88,4 +88,4 @@ The audit had [changed its waiting](bug-a-trial-never-ends.md) since the run of 
 ## 50,400 seeds on one commit
 
 Seeds 1300000000 to 1300050399 ran on 2dad94a5, in ten minutes on 32 quiet cores. One failed, 1300044488: two relays still reclosed 5 s after an order for fast trip.
-It shrinks to four events. Every relay takes a second to answer, people take eight of them half a second after the order, and the leader is cut off for a second. It is not traced, and is a known issue with a marked test.
+It shrinks to four events. Every relay takes a second to answer, people take eight of them half a second after the order, and the leader is cut off for a second. It was [traced and mended](releases-in-an-open-change.md#quiet-relays-that-are-slow-too) later.

@@ -58,7 +58,42 @@ With a second to switch and a W of 2 s, the order was given at 89 times on the w
 | After | 4.0 s | 4.3 s | 4.8 s | 4.98 s |
 
 The worst case is now an order that comes just after the selection has left. A longer W lengthens it, since the next selection waits that out.
-Those times are the model's. On [real processes](independent-test-of-slow-devices.md), where a select takes an answer of its own, they were 5.3 s at 500 ms and 7.3 s at 900 ms. That is a known issue.
+Those times are the model's. On [real processes](independent-test-of-slow-devices.md), where a select takes an answer of its own, they were 5.3 s at 500 ms and 7.3 s at 900 ms.
+
+### Two answers that gained nothing
+
+Call an answer's time *a*. A real write is a select, an operate and a reading. The node counted W from the end of all three, then read the relay, and then selected. With a second to switch, that makes 5*a* + W + 1 s.
+The driver now says when the relay accepted the write, and W counts from then. That is the old argument, that a write left no later than its answer came, with the right answer.
+Under an order for fire the node also reads during the wait, so that the reading comes as it ends. `models/second` has both rules. Each saves one answer, by its own test in virtual time.
+
+These are from real processes, with 64 feeders of emulated DNP3 reclosers and a W of 2 s. Each feeder was turned round at another moment. Each figure is the longest of one run, on five shared cores.
+
+| Answers in | 500 ms | 650 ms | 900 ms | 500 ms, polled |
+|---|---|---|---|---|
+| Before | 5.55 s | Not run | 7.53 s | Not run |
+| After | 4.54 s | 5.55 s | 6.39 s | 4.99 s |
+
+At 650 and 900 ms only one answer is saved. By the sums, the reading that confirms the step back ends there too early to serve, and too late for another to end with the wait. Putting it off would gain 0.6 to 0.7 s, and was not built.
+
+### Why no protocol can always keep the 5 s
+
+1. Every way back to normal has a last write, which cannot be recalled once it has left. The order may come just then.
+2. That write may land at any time within W, and no reading shows that it has. A person who came and went between two readings may have chosen the same group, with the write still on its way.
+3. A second write that leaves sooner can so be overtaken by the first. The relay would be back on normal's curves after it had reported its fast ones, and its backup would speed up past it. That breaks P1.
+4. So the second write lands no sooner than W after the first has left, plus its own way and the switching.
+
+A relay may have a W of 30 s, and one of 5 s is already too long. Seed 790400438 showed that: answers in 225 ms, a W of 5 s, and an order 0.3 s after a relay had come back from a restoration.
+Of 300 scenarios that turned slow relays round with a W of 2, 5 or 30 s, 13 failed, all with 5 s. A relay that shows its move within 50 ms does not wait, since [nobody comes and goes so soon](next-selection.md).
+
+With a W of 2 s and a second to switch, the floor is 2*a* + 3 s, if the second select is sent as W ends and the first could be called off until its operate. That is 4.8 s at 900 ms, so there the protocol is 1.6 s above its floor.
+
+| Not built | Why not |
+|---|---|
+| Call a write off between its select and its operate | It saves one answer, but needs a way to stop each driver in mid-command, and does nothing for a longer W |
+| Let a side step follow at once, since it has the same curves | An overtaken one would restore reclosing after the zone had counted on its end. For a last recloser that group is its fast trip, which would be shown as reached |
+| Assume that nobody comes and goes within a slow relay's reading | It removes the wait, but by assuming more of people |
+
+What holds is this: where W is over a second, a relay that has just moved stops reclosing within W + 4 s of that move. With that limit in the checker, none of the 300 failed.
 
 ## What is left
 
@@ -67,6 +102,24 @@ A primary that must outlast its backup's lease has a timer of about 4 s. With an
 Granting the side step straight from the lease was tried, and left out (`reclosing-straight-from-a-lease.patch`, on the commit before the two rules). It failed as many runs, and the worst rose to 6.2 s.
 The last relay of a chain has no side step, so it gained nothing. Its first move would have to go straight too, once no other lease is left, and that was not built.
 Even so, a selection must keep clear of the relay's own fallback, which could land after it. That window is two write bounds and more, and a grant that meets it costs a reading. So this would narrow the case and not close it.
+
+### A second attempt
+
+Those figures are for a write that takes one answer. With a select, an operate and a reading, the chain misses the 5 s from answers of 450 ms, and takes up to 8 s. Independent leases keep it.
+The table has the longest time of 240 runs of the ordered chain, and how many of their 720 relays took over 5 s. Answers took 0.3 to 1 s.
+
+| Rule | One answer to a write | The same, with reports lost | Three answers to a write |
+|---|---|---|---|
+| As it is | 5.74 s, 22 | 5.89 s, 41 | 8.01 s, 123 |
+| A lease is left to its timer whenever a selection could not be confirmed before that | 5.30 s, 11 | 5.89 s, 41 | 8.01 s, 118 |
+| No relay is pulsed under an order for fire | 6.25 s, 17 | 6.25 s, 38 | 8.25 s, 106 |
+| Both | 6.25 s, 5 | 6.25 s, 39 | 8.25 s, 85 |
+
+Neither was kept. The first takes independent leases whose reports are lost from 3.7 s to 4.4 s, and the second would also let a pinned primary fall back. The second at first seemed to do nothing, since a brief grant does not say that a mode for fire is ordered.
+
+Unlike the turn on the way back, this is not forced. The tail's timer ends 4.15 s after its last pulse, and a reading follows, so the way by the timer cannot beat 4.15 s and an answer.
+But the middle is off its lease by 2.7 s, and is seen to be an answer later. A selection straight from the tail's lease could then land by 2.7 s and two answers, plus the switching, which is in time for relays that switch quickly.
+That changes a curve beside a timer that may run out first, so it needs a new rule of safety, and a model. The default scheme has no such pairs.
 
 The checker now makes no allowance for slow relays, so a seed that lines this up fails. None of 700 that were aimed at slow answers did. With every relay turning slow 0.1 s before the order, 2 of 30 did before the last two rules.
 

@@ -95,3 +95,28 @@ They had slow relays in a fast trip, with people, and in the later ones a kill o
 - Once, such a relay's release met an election. That is in the same known issue, and was not traced further. It fails without these fixes too.
 
 Both were [mended later](reclosing-beside-slow-leases.md#two-readings-that-gained-nothing), by sparing a reading. The release is still refused until the zone has heard that the person has left.
+
+## Quiet relays that are slow too
+
+Seed 1300044488 was the one failure in 50,400. Its relays were quiet and took a second to answer. People visited them as a fast trip was being entered, and an election made those visits need a release, as above.
+A trace showed two waits, and a first guess, that the cut leader lost the time, was wrong.
+
+- **Every released relay waited until all the quiet ones had been read,** since its turn depends on their groups. Each repeat of the release had some of them read again, and a slow relay rests between readings. That took 4 s.
+- **The node saw the person leave 2.9 s late.** The event came while a reading was under way, and the node took that reading for the newer. It still showed the person, and a quiet relay's next one comes ever later.
+  The drivers keep events and readings in order, so this is the simulator's doing. But a lost event is within the assumptions, and the node's cure is one reading, so the simulator was left as it is.
+
+The table counts failures in 1,200 scenarios like that seed's, on 16 grids, with answers in 0.4 to 1 s. Three in four cut or killed a leader, and most had quiet relays. No polled relay failed.
+
+| Rules | Failures |
+|---|---|
+| Before | 13 |
+| A: a side step does not wait for those readings, since it needs no turn | 3 |
+| **A, and B: an event is always followed by a new reading while a person has the relay** | 0 |
+| A, and C: on the way into a mode for fire, a move replaces a mere question on which the node is at work | 3 |
+| B and C | 1 |
+| A, B and C | 0 |
+
+With the checker's limit cut to 4 s, A and B still passed all of 800 more. At 3 s, 19 of 500 failed, and 13 with C as well. So C was left out (`a-move-replaces-a-question.patch`, on 54e837c7).
+A is the side step that `models/overtake` already allows whatever the others are on. A released relay that changes its curves still waits for every reading, and repeats of its release can still put that off by some seconds.
+
+A wider sweep of 2,000 had visits as short as 0.2 s. Three broke `Undone`, and in each the whole visit lay between a reading and its selection, which the promises assume away. Two of them fail without these rules too.

@@ -1,6 +1,10 @@
 package search
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/epochrelay/epochrelay/internal/files/bugtest"
+)
 
 // Under the file's own seed, which TestRegressions plays, the tie's operator has leave to close it and has yet to do so.
 func TestAReleasedRelayKeepsItsTurnBesideATieInFastTrip(t *testing.T) {
@@ -24,4 +28,9 @@ func TestASlowRelayThatIsReleasedAmidFailuresStopsReclosingInTime(t *testing.T) 
 
 func TestSlowRelaysThatAreVisitedBesideACutLeaderStopReclosingInTime(t *testing.T) {
 	requireHoldsOnManySeeds(t, "testdata/slow-relays-are-visited-beside-a-cut-leader.toml")
+}
+
+func TestAFastTripThatFollowsASlowMoveStopsReclosingInTime(t *testing.T) {
+	bugtest.Open(t, "still reclosed")
+	requireHolds(t, "testdata/open/fast-trip-follows-a-slow-move.toml")
 }
