@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 
 	"github.com/epochrelay/epochrelay/internal/files"
 	"github.com/epochrelay/epochrelay/internal/hosting/api"
@@ -82,14 +83,27 @@ func (l *Layout) Draw(g *grid.Grid) error {
 	if l.api == nil {
 		return nil
 	}
-	unfit := make(chan error, 1)
-	go func() { unfit <- l.api.plan.MadeFor(g) }() // this writes the grid out too
-	furniture, err := api.FurnitureOf(g, l.api.plan)
-	if err := <-unfit; err != nil {
-		return fmt.Errorf("the plan is not this grid's: %w", err)
+	return Sketch(g, l.api.plan)(l)
+}
+
+// Sketch begins the part of Draw that needs no layout, and returns the rest. A large grid takes as long to write out as to lay.
+func Sketch(g *grid.Grid, p *plan.Plan) (draw func(*Layout) error) {
+	var sketching sync.WaitGroup
+	var furniture api.Furniture
+	var unfit, unwritten error
+	sketching.Go(func() { unfit = p.MadeFor(g) }) // this writes the grid out too
+	sketching.Go(func() { furniture, unwritten = api.FurnitureOf(g, p) })
+	return func(l *Layout) error {
+		sketching.Wait()
+		if l.api == nil {
+			return nil
+		}
+		if unfit != nil {
+			return fmt.Errorf("the plan is not this grid's: %w", unfit)
+		}
+		l.api.grid, l.api.furniture = g, furniture
+		return unwritten
 	}
-	l.api.grid, l.api.furniture = g, furniture
-	return err
 }
 
 // Generated says that the grid comes of a [grid] table, from which an earlier release may have made another.
