@@ -144,6 +144,7 @@ func (s *Store) commit(t ticket, blob []byte) error {
 	if s.closed {
 		return os.ErrClosed
 	}
+	keepsTicket := t.number != 0 && t.number == s.ticket.number // its first commit forgot the others
 	s.ticket = t
 	var err error
 	s.gate.Pass(func() { err = s.replace(blob) })
@@ -151,7 +152,7 @@ func (s *Store) commit(t ticket, blob []byte) error {
 	switch {
 	case err != nil:
 		s.recall()
-	case s.writer != nil:
+	case s.writer != nil && !keepsTicket:
 		s.writer.forget(s.name, t.number)
 	}
 	return err
