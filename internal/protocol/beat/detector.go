@@ -13,6 +13,8 @@ import (
 // A loop often stalls while the rest of its process runs: it has no core, or one long piece of work. Hundreds of elections would only add
 // to the load that caused that. So a loop is waited for while its process is heard, and only a silence of all its loops counts as lateness.
 //
+// A busy loop is late with each of its probes. So once one loop has found a whole process silent, the others stop at their next.
+//
 // None of this bears on safety: it only says when nodes stop relying on the beat.
 
 const (
@@ -108,6 +110,9 @@ func (d *detector) probe(now node.Time, late, stretch time.Duration) bool {
 	d.probes, d.probed = d.probes+1, now
 	onlyStalls := silence < usualGrace && now < d.asked+d.trip()+longestStall+stretch
 	d.silent = d.probes >= probesToSilence && !onlyStalls
+	if !d.warned && d.remote.judge(d.silent && silence >= usualGrace) {
+		d.silent = true
+	}
 	return d.silent
 }
 

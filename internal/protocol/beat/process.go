@@ -53,6 +53,8 @@ type remote struct {
 	// pairs counts those between the two processes' loops. One of them last had a beat at heard.
 	pairs int
 	heard node.Time
+	// givenUp is set from when one pair has found the whole process silent, until any hears it.
+	givenUp bool
 }
 
 // meet counts a new pair with the process that has a name.
@@ -87,8 +89,19 @@ func (r *remote) hear(now node.Time) time.Duration {
 	r.own.Lock()
 	defer r.own.Unlock()
 	silence := r.silenceLocked(now)
-	r.heard = max(r.heard, now)
+	r.heard, r.givenUp = max(r.heard, now), false
 	return silence
+}
+
+// judge takes in whether one pair finds the whole process silent, and reports whether any has.
+func (r *remote) judge(silent bool) bool {
+	if r == nil {
+		return silent
+	}
+	r.own.Lock()
+	defer r.own.Unlock()
+	r.givenUp = r.givenUp || silent
+	return r.givenUp
 }
 
 // silence is how long no loop of the process has been heard. It is Never if there is only one pair, whose own silence says as much.

@@ -73,6 +73,28 @@ func TestTheStallsOfOneLoopDoNotPutOffTheNewsOfADeath(t *testing.T) {
 	require.InDelta(t, usualGrace, all.stall(time.Second), float64(20*tick))
 }
 
+func TestALoopThatIsBehindTakesItsNeighboursWordForADeath(t *testing.T) {
+	const turn = 30 * tick
+	all := newLoops(2)
+	for _, r := range all {
+		r.cut = true
+		r.here[0].Watch.Await(r.now, true)
+	}
+	idle, busy, began := all[0], all[1], all[0].now
+	for busy.here[0].Watch.Vouched() {
+		idle.run(turn)
+		busy.now += turn - tick
+		busy.run(tick)
+	}
+	require.InDelta(t, usualGrace+turn, busy.now-began, float64(turn))
+
+	for _, r := range all {
+		r.cut = false
+	}
+	all.run(time.Minute)
+	require.InDelta(t, longestStall, all.stall(time.Second), float64(25*tick), "the verdict ends once the process is heard")
+}
+
 func TestTheLoopsOfAProcessShareItsRation(t *testing.T) {
 	begun := 0
 	for _, r := range newLoops(4) {
