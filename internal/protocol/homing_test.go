@@ -42,6 +42,19 @@ func TestLeadersFollowTheSuccessionAndGoHomeUnnoticed(t *testing.T) {
 	}
 }
 
+func TestAFirstChoiceOnABusyServerIsWaitedForAfterAStart(t *testing.T) {
+	w, home := worldWith(chainWithModes(3), node.Succession{1, 0, 2}), node.Agent(0, 1)
+	w.events = nil
+	for _, id := range w.agents() {
+		w.members[id].start()
+	}
+	w.runUntil(t, func() bool { return strings.Count(strings.Join(w.events, ""), "recovered") == 3 })
+	w.runWithout(600*time.Millisecond, func(d datagram) bool { return d.from == home })
+	w.run(time.Second)
+	require.Equal(t, home, w.leader)
+	require.Equal(t, 1, w.elections())
+}
+
 // An API asks the followers of a large utility seldom.
 func TestALeaderGoesHomeToAnAgentThatTheAPIOnlyAnswers(t *testing.T) {
 	w, home := awayFromHome(t, node.Succession{1, 0, 2})
