@@ -54,8 +54,8 @@ func (a *alarms) ring(now node.Time) node.Time {
 	return a.nextAt
 }
 
-// orderFirst is about how long a zone with an order takes, from the loss of its leader until its relays are moving.
-const orderFirst = 60 * time.Millisecond
+// orderFirst is about how long a zone with an order takes on a busy server, from giving its leader up until its relays have moved.
+const orderFirst = 150 * time.Millisecond
 
 // Ordered says that the node's zone has an order, and may have lost its leader.
 func (m *Member) Ordered() {
