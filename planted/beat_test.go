@@ -40,6 +40,7 @@ var beatRules = []rule{
 	// These bear only on timing, so only tests hold them.
 	without("WAIT_FOR_A_LOOP", "beat/ALoopThatStallsIsWaitedForWhileItsProcessIsHeard", change{"beat", "onlyStalls := silence < usualGrace", "onlyStalls := silence < 0"}),
 	without("LATENESS_OF_THE_PROCESS", "beat/TheStallsOfOneLoopDoNotPutOffTheNewsOfADeath", change{"beat", "	silence := d.remote.hear(now)", "	silence := max(node.Never, d.remote.hear(now))"}),
+	without("ONE_VERDICT", "beat/ALoopThatIsBehindTakesItsNeighboursWordForADeath", change{"beat", "r.givenUp = r.givenUp || silent", "r.givenUp = silent"}),
 	without("OWN_COUNT_COMES_FIRST", "../testbed/search/AZoneDoesNotGoBackToAnAgentThatMadeWayOnANeighboursFinding", change{"agent", "home == a.homing.madeWay", "false"}),
 	without("FINDINGS_ARE_SHARED", "../testbed/sim/TheZonesOfAServerGoHomeOnOneCanvass", change{"beat", "f.by != m.Config.ID", "f.by == 0"}),
 }
