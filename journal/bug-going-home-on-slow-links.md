@@ -10,6 +10,8 @@ A zone is now also asked if it has not been for a round, or for as many as it ma
 
 I rejected a longer wait before a zone is stale, without building it: that would hide real outages too.
 
+The model `homing` has the bound, and found no flaw. The search meets it in 2 seeds of 1,200, but no promise rests on who leads, so its planted bug is held by a test.
+
 An idle reading takes two round trips, so on still slower links a sound zone can show as stale.
 
 Tests: `TestNoLeaderGoesHomeWhileAnElectionWouldTakeLong` and `TestALateAnswerPutsOffNoQuestion`.

@@ -22,7 +22,7 @@ The slice is `run --serve --servers 3` on 120 mixed feeders with `GOMAXPROCS=1`.
 | **Six spare processors** beside a server's eight loops | At target A, half of the feeders were certified in 29 ms and nine in ten in 48. Six runs without them took 35 to 46, and 59 to 136. The wait for a disk fell from 6 to 10 ms to 3.7, with no more processor time. That is one run, which also had the steeper lane below. Three later ones, with other changes too, took 32 to 33 and 57 to 64. An earlier try with three had shown nothing |
 | **`serve` lets its heap grow fivefold** between collections, as the rival's etcd does | One collection in a run of 12 s on each server, in place of four. A server takes 1,303 MiB in place of 709. The hosts were too noisy in that sitting to show what it does to the p99, but [collections still make the tail](where-the-time-goes.md#the-third-table) |
 
-A lull is only a slow leader, so it has no rule in the models. Its alarms are put off to the end of the tick, and whatever it has not looked at waits no longer than that.
+A lull is only a slow leader, so no safety rests on it. The model `lull` checks what may wait, and found no flaw. Each of its six rules is planted, and four got new tests. Its alarms are put off to the end of the tick, and whatever it has not looked at waits no longer than that.
 With a load of 0.4 for every agent, 300 seeds from 971000000 passed. [An independent test](#an-independent-test) follows below.
 
 **The slow lane spends the gain.** Its tick follows the load. At 500 changes a second on a busy host an epoch fell from 1.10 ms to 0.91, the tick shortened, and the cores stayed the same. A typical save took 53 ms in place of 74.

@@ -18,7 +18,10 @@ var (
 	stayAside               = change{"switching", "return p.most == p.sure && ", "return p.most == p.sure && !(p.aside && p.sure == sideStep) && "}
 )
 
+var asideIsNormal = change{"switching", "r := 0; lies && r <", "r := 0; false && r <"}
+
 var asideBugs = []bug{
+	planting("new-log-takes-a-side-step-for-normal", "Convergence|P1|P4", asideIsNormal),
 	planting("reclose-beside-a-silent-relay", "Invariants", neverHeldUp),
 	planting("wait-out-slow-writes-before-a-side-step", "Invariants",
 		countFromTheOpening, change{"peer", "min(c.write, QuickWrite)", "c.write"}, change{"zone", "mo.phased+mo.countdowns.patience()", "mo.phased+mo.countdowns.patience()+mo.zone.Slowest(mo.moves(mo.in))"}),
@@ -54,7 +57,7 @@ var asideRules = []rule{
 	without("STAY_ON_A_SHARED_COPY", "switching/ARelayOnAOneShotCopyThatModesShareIsNotDrawnOffIt", change{"switching", "at == oneShot && s.isBack(order, r)", "false"}),
 	without("RELEASED_GO_ASIDE_FIRST", "../testbed/search/ReleasedSlowRelaysStopReclosingTogether", change{"switching", "\t\treturn goTo(aside)\n", ""}),
 	without("RELEASED_GO_ASIDE_TOGETHER", "../testbed/search/ReleasedSlowRelaysStopReclosingTogether", change{"zone", "return fromNormal && ", "return false && fromNormal && "}),
-	without("ASIDE_IS_NOT_NORMAL", "../testbed/search/ANewLogTakesARelayOffItsSideStep", change{"switching", "r := 0; lies && r <", "r := 0; false && r <"}),
+	without("ASIDE_IS_NOT_NORMAL", "../testbed/search/ANewLogTakesARelayOffItsSideStep", asideIsNormal),
 	without("ASIDE_BESIDE_A_PERSON", "ReclosingStopsBesideAPerson", noneBesideAPerson),
 	without("ONLY_ASIDE_BESIDE_A_PERSON", "ReclosingStopsBesideAPerson", change{"zone", "to == oneShot", "true"}),
 	without("ASIDE_BESIDE_A_LEASE", "ReclosingStopsBesideALeaseThatDoesNotEnd", change{"zone", "h.endless(r) || mo.countdowns", "mo.countdowns"}),

@@ -31,9 +31,10 @@ var (
 	silenceIgnored    = change{"zone", "return dead || st.reached(", "return dead && false || st.reached("}
 	addedAtOnce       = change{"zone", "\t\tcase p.added && !p.spare.answered:\n", ""}
 	unpairedRemembers = []change{
-		{"relay", "\tif !n.cfg.Paired {\n\t\tn.cfg.Memory.Set(placeFact, 0)", "if !n.cfg.Paired {\nn.state = last\nn.cfg.Memory.Set(placeFact, 0)"},
+		{"relay", "\tif !n.cfg.Paired {\n\t\tn.cfg.Memory.Set(placeFact, 0)", "if !n.cfg.Paired {\nlast.quietUntil = n.state.quietUntil\nn.state = last\nn.cfg.Memory.Set(placeFact, 0)"},
 	}
-	neverHangUp = change{"relay", "const hangUpAfter = 7 * time.Second", "const hangUpAfter = time.Hour"}
+	unpairedNeedsNoRight = change{"relay", "n.state.alone = true\n", "n.state.alone = true\nif !cfg.Paired { n.state.relay = relay }\n"}
+	neverHangUp          = change{"relay", "const hangUpAfter = 7 * time.Second", "const hangUpAfter = time.Hour"}
 )
 
 var standbyBugs = []bug{
@@ -52,6 +53,9 @@ var standbyBugs = []bug{
 	planting("takeover-forgets-a-choice", "Invariants", forgetTheChoice),
 	planting("silence-ends-no-stint", "Invariants", silenceIgnored),
 	planting("cut-off-node-keeps-its-line", "Invariants", neverHangUp),
+	planting("added-standby-takes-over-at-once", "Invariants|P1", addedAtOnce),
+	planting("unaware-node-needs-no-right", "Invariants", unpairedNeedsNoRight),
+	planting("unaware-node-remembers-past-its-twin", "Convergence|P4", unpairedRemembers...),
 }
 
 var standbyRules = []rule{
@@ -83,7 +87,7 @@ var standbyRules = []rule{
 	without("FIRST_NODE_IS_RELIEVED_FIRST", "AnAddedStandbyWaitsForTheFirstNode", addedAtOnce),
 	without("DRIVER_FIRST", "AnAddedStandbyWaitsForTheFirstNodesDriver", change{"relay", "if n.stint.number == sole && n.state.pending &&", "if false &&"}),
 	without("VACANCY_GRANTS_NOTHING", "zone/AGrantToAVacantRelayLeavesNoNodeAlone", change{"zone", "st.number(r), st.vacant(r)", "st.number(r), false"}),
-	without("ANY_STINT_NEEDS_A_RIGHT", "AFirstNodeThatKnowsOfNoStandbyProbesOnlyWithARight", change{"relay", "\tif cfg.Paired {\n\t\tn.stint.number", "defer func() { if !cfg.Paired { n.state.relay = relay } }()\nif cfg.Paired {\nn.stint.number"}),
+	without("ANY_STINT_NEEDS_A_RIGHT", "AFirstNodeThatKnowsOfNoStandbyProbesOnlyWithARight", unpairedNeedsNoRight),
 	without("NO_PLACE_IN_A_STINT", "AFirstNodeThatKnowsOfNoStandbyStoresNoPlaceBesideOne", change{"relay", " && n.stint.number == sole }", " }"}),
 	without("ALONE_ONLY_AFTER_ITS_STINT", "zone/TheLastStintIsTheFirstNodes", change{"zone", " && !st.leases.relays[r].ID.IsStandby():", ":"}),
 	without("HANG_UP_UNHEARD", "ANodeThatIsCutOffHangsUp", neverHangUp),

@@ -363,7 +363,7 @@ func TestAnAddedStandbyWaitsForTheFirstNode(t *testing.T) {
 	require.EqualValues(t, 4, w.groups()[2])
 	require.False(t, heard.Standby, "it would have confirmed the relay in normal")
 
-	w.play(t, "heal r0.2; run 8s")
+	w.play(t, "heal r0.2; run 3s")
 	require.Equal(t, inNormal, w.groups())
 	w.play(t, "cut r0.2")
 	w.untilTakenOver(t)

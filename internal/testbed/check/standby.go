@@ -39,6 +39,8 @@ type pair struct {
 	serving            int
 	stint, epoch, term uint64
 	since              time.Duration
+	// sole is set from when a leader knows of no standby until the next stint. The first node then needs no right.
+	sole bool
 	// standIns numbers the failures that the relay is made to suffer for its nodes' sake, by their own numbers.
 	standIns map[int]int
 }
@@ -165,7 +167,7 @@ func (pr *pair) follow(r *history.Record) {
 	}
 	pr.stint, pr.epoch, pr.term, pr.since = r.Seq, r.Epoch, r.Term, p.now
 	if r.Seq != 0 {
-		pr.serving = sideOf(r.Node)
+		pr.serving, pr.sole = sideOf(r.Node), r.Seq == history.Sole
 		pr.restart()
 		pr.judgeRights()
 	}
@@ -232,7 +234,7 @@ func (pr *pair) judgeWrite(by node.ID, serves bool) {
 	p.verdicts[invariants].Checked++
 	if !serves {
 		z.violate(invariants, p.now, "Stale write: %s wrote to %s, which was %s's", by, pr.relay, pr.sides[pr.serving].id)
-	} else if late := p.now - pr.sides[pr.serving].rightEnds; late > driftOverARight {
+	} else if late := p.now - pr.sides[pr.serving].rightEnds; late > driftOverARight && !pr.sole {
 		z.violate(invariants, p.now, "Stale write: %s wrote to %s %v after its right had ended", by, pr.relay, late.Round(time.Microsecond))
 	}
 }
@@ -257,7 +259,7 @@ func (pr *pair) judgeRights() {
 //reference:report Invariants
 func (pr *pair) judgeFirstReading(r *history.Record) {
 	z, p := pr.relay.zone, pr.relay.zone.part
-	if waited := p.now - pr.since; r.Term >= pr.term && waited < node.AtLeast(pr.relay.WriteBound) {
+	if waited := p.now - pr.since; r.Term >= pr.term && !pr.sole && waited < node.AtLeast(pr.relay.WriteBound) {
 		z.violate(invariants, p.now, "Hasty: a leader believed a reading of %s %v into a stint", pr.relay, waited.Round(time.Microsecond))
 	}
 }
@@ -274,6 +276,9 @@ func (pr *pair) sweep() {
 	since := p.now - takeoverWithin
 	led := healthy(p.header.Network) && z.elected < since && !z.stalled.since(since) && !z.subtlyHarmed.since(since) && z.wiped < since
 	unserved := pr.stint == 0 || (server.lost.on && server.lost.edge < since && !spare.hindered.since(since))
+	if pr.sole {
+		unserved = pr.stint == 0 && !server.hindered.since(since) // an added standby waits for the first node
+	}
 	if p.began && led && pr.since < since {
 		p.verdicts[invariants].Checked++
 		if unserved {

@@ -1,5 +1,10 @@
 package history
 
+import "math"
+
+// Sole is the stint of a first node whose leader knows of no standby.
+const Sole = math.MaxInt64
+
 // What a simulation records of a relay that has a standby, such as `r12.7b`.
 const (
 	// Serves says that the leader of a `term` has certified an `epoch` by which this node has the stint `seq`. If that is 0, neither has one.

@@ -101,6 +101,7 @@ func (s *Scenario) read(t *table) error {
 	s.readGrid(grid)
 	s.Network = readNetwork(network)
 	s.Links = Links{NAT: links.share("nat"), Metered: links.share("metered"), Served: links.share("served"), Standby: links.share("standby"), Quiet: links.share("quiet")}
+	s.Links.Unaware = links.share("unaware")
 	s.readOperation(operation)
 	if s.Links.Standby > 0 && s.Operation.Kind != "" {
 		links.fail("standby", "cannot go with an [operation]")

@@ -150,6 +150,9 @@ type Links struct {
 	Quiet float64 `json:",omitzero" key:"quiet"`
 	// Standby is the share of the unleased relays that have a second node. It cannot go with an operation.
 	Standby float64 `json:",omitzero" key:"standby"`
+	// Unaware is the chance that an agent, or the first node of such a relay, starts without knowing of any standby.
+	// So each restart may add them or remove them, as a reload does.
+	Unaware float64 `json:",omitzero" key:"unaware"`
 	// Served is the share of relays' nodes that run in their substation's one process, as `serve` has them. Each other has its own.
 	// They are still killed and paused one by one.
 	Served float64 `json:",omitzero" key:"served"`

@@ -112,8 +112,16 @@ func Scenario(seed uint64, planned *plan.Plan) string {
 	s.grid(seed)
 	s.line("\n[network]\ndelay = %q\njitter = %q", s.span(10*time.Microsecond, 5*time.Millisecond), s.span(10*time.Microsecond, 3*time.Millisecond))
 	s.cellular(seed)
+	if s.reloadsStandbys(seed) {
+		s.reloads()
+		return s.text.String()
+	}
 	if s.hasStandbys(seed) && s.calm == 0 && seed%2 == 0 {
 		s.takeovers()
+		return s.text.String()
+	}
+	if s.modal && s.calm == 0 && seed%sideStepsEvery == 0 {
+		s.lostOnSideSteps(time.Second)
 		return s.text.String()
 	}
 	if s.modal && seed%lateEvery == crossingTurn {

@@ -84,6 +84,9 @@ func (s *script) cellular(seed uint64) {
 	if s.hasStandbys(seed) {
 		s.line("standby = %v", [...]float64{1, 1, 0.5, 1}[seed/standbyEvery%4])
 	}
+	if s.reloadsStandbys(seed) {
+		s.line("unaware = 0.5")
+	}
 	switch seed % cellularEvery {
 	case 5:
 		s.line("nat = %v", share)

@@ -165,6 +165,17 @@ func (s *script) lostInAMode(at time.Duration) {
 	}
 }
 
+// On a grid with modes, one seed in sideStepsEvery has nothing but lostOnSideSteps.
+const sideStepsEvery = 47
+
+// lostOnSideSteps cuts off a relay that has stepped aside, and loses the log once the fast trip is called off and the others are back.
+func (s *script) lostOnSideSteps(at time.Duration) {
+	s.event(at, 5*time.Second, "partition", "target = \"relay\"\ncount = %d", s.feeders*(1+s.IntN(3)))
+	s.event(at+2*time.Second, 2*time.Second, "mode", "name = \"fast-trip\"\nfraction = 1")
+	aim{s, at + 2200*time.Millisecond, "active"}.strike(5*s.blink(), 3*time.Second, "partition", "target = \"subject\"")
+	s.event(at+s.span(4200*time.Millisecond, 5*time.Second), s.blink(), "wipe", everyAgent)
+}
+
 // secondThoughts withdraws a switch's requests at about the moment that they are permitted, while its
 // commands are late, messages overtake each other, and leaders fall.
 func (s *script) secondThoughts(at time.Duration) {

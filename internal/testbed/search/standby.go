@@ -12,6 +12,48 @@ func (s *script) hasStandbys(seed uint64) bool {
 	return s.modal && !s.operating && seed%standbyEvery == 1
 }
 
+func (s *script) reloadsStandbys(seed uint64) bool {
+	return s.hasStandbys(seed) && s.calm == 0 && seed%8 == 7
+}
+
+// reloads restarts the agents while the nodes that serve are lost in mid-change.
+//
+// In an eighth of the seeds with standbys, any restart of an agent or of a first node may add or remove them. No log is lost there.
+//
+//reference:testbed What a seed draws
+func (s *script) reloads() {
+	for at := s.span(time.Millisecond, 2*time.Second); at < s.rough; at += s.span(6*time.Second, 16*time.Second) {
+		if s.chance(0.6) {
+			oneOf(s.Rand, s.frozenAcrossAReload, s.frozenAcrossAReload, s.probesUnheard, s.servesAgain)(at)
+			continue
+		}
+		length := s.span(5*time.Second, 16*time.Second)
+		s.ordersAround(at, length)
+		s.loseServers(at+oneOf(s.Rand, -s.span(time.Millisecond, 3*time.Second), 0, s.blink(), 5*s.blink()), length)
+		for range 1 + s.IntN(2) {
+			after := oneOf(s.Rand, s.span(100*time.Millisecond, time.Second), s.span(time.Second, length))
+			s.event(at+after, s.blink(), "kill", "target = %q\ncount = 100", oneOf(s.Rand, "agent", "agent", "leader"))
+		}
+	}
+	s.event(s.rough-50*time.Millisecond, 50*time.Millisecond, "kill", everyAgent)
+}
+
+// servesAgain hands the relays back to nodes that have watched their twins change the mode.
+func (s *script) servesAgain(at time.Duration) {
+	s.event(at, 6*time.Second, "partition", everyRelay)
+	s.plainOrder(at+time.Second, s.span(7*time.Second, 16*time.Second))
+	s.event(at+7*time.Second, s.span(6*time.Second, 10*time.Second), "kill", everyRelay)
+}
+
+// frozenAcrossAReload has nodes wake to nothing but a move that was called off, and that the agents' last lives gave them.
+func (s *script) frozenAcrossAReload(at time.Duration) {
+	length := s.span(9*time.Second, 14*time.Second)
+	s.event(at, length, "pause", everyRelay)
+	s.plainOrder(at+s.blink(), s.span(time.Second, 3*time.Second))
+	s.event(at+s.span(50*time.Millisecond, 200*time.Millisecond), length+time.Second, "partition", everyRelay)
+	s.event(at+s.span(200*time.Millisecond, time.Second), s.blink(), "kill", everyAgent)
+}
+
 // takeovers loses the nodes that serve, as changes go by, for long enough that their twins take over and later hand back.
 //
 // On a grid with modes, a third of the seeds give the unleased relays standbys. Half of those have only takeovers: nodes are killed,
@@ -59,6 +101,8 @@ func (s *script) loseServers(at, length time.Duration) {
 }
 
 const everyRelay, everyLeader = "target = \"relay\"\ncount = 100", "target = \"leader\"\ncount = 100"
+
+const everyAgent = "target = \"agent\"\ncount = 100"
 
 // backAsItEnds has nodes that owe a move come back at about the time that slow disks are logging the end of their stints.
 func (s *script) backAsItEnds(at time.Duration) {

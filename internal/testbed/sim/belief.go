@@ -23,6 +23,7 @@ type belief struct {
 func (p *process) noteBeliefs() {
 	p.noteWitness()
 	p.noteRight()
+	p.noteSole()
 	switch {
 	case !p.station.run.Leases:
 	case p.agent != nil:

@@ -3,6 +3,7 @@ package sim
 import (
 	"time"
 
+	"github.com/epochrelay/epochrelay/internal/protocol/agent"
 	"github.com/epochrelay/epochrelay/internal/protocol/device"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/protocol/relay"
@@ -38,6 +39,8 @@ type sharing struct {
 	// ousted is set from when its twin takes the line, until it has it again or hangs up. It may take it back until lastRedial.
 	ousted     bool
 	lastRedial node.Time
+	// certified is an agent's newest epoch, until noteSole has seen it.
+	certified uint64
 }
 
 // pairUp gives a relay's two nodes their line, once both exist.
@@ -45,8 +48,20 @@ func (s *station) pairUp(standby node.ID) {
 	if !standby.IsStandby() {
 		return
 	}
-	l := &line{jealous: s.run.dice.For(-34).For(int(standby))%2 == 0}
+	// A node that knows of no standby never hangs up, so it would keep such a line.
+	l := &line{jealous: s.run.dice.For(-34).For(int(standby))%2 == 0 && s.run.timeline.Scenario.Links.Unaware == 0}
 	s.processes[standby].line, s.processes[standby.Principal()].line = l, l
+}
+
+// tellOfStandbys completes the configuration of a new life.
+func (p *process) tellOfStandbys(config *node.Config) {
+	s, unaware := p.station, p.station.run.timeline.Scenario.Links.Unaware
+	// Nodes of one role that start together are told alike, so a restart of all the agents completes a reload.
+	dice := s.run.dice.For(-47).For(int(p.id.Role())).For(int(s.now))
+	if unaware == 0 || p.id.IsStandby() || dice.Rand().Float64() >= unaware {
+		config.Paired, config.Standbys = s.Paired(p.id), s.standbys(p.id)
+	}
+	p.lastRedial = node.Never // only a paired node sets that
 }
 
 // standbys is node.Config.Standbys.
@@ -69,7 +84,7 @@ func (s *station) boardOf(id node.ID) *node.Board {
 
 func (p *process) startRelay(now node.Time, config node.Config, spec relay.Spec) world.Field {
 	pass := p.station.world.Pass(p.id, &spec)
-	if config.Paired {
+	if p.station.Paired(p.id) {
 		return world.RelayField(relay.Start(now, config, spec, pass, sharedRelay{p}))
 	}
 	return world.StartRelay(now, config, spec, pass, p.command)
@@ -175,10 +190,30 @@ func (p *process) noteRight() {
 }
 
 // noteStint records which node serves.
-func (s *station) noteStint(event node.Event) {
-	if e, is := event.(node.Serving); is {
-		r := &history.Record{At: s.now, Kind: history.Serves, Node: e.Node, Seq: e.Stint, Epoch: e.Epoch, Term: e.Term}
-		s.world.Observe(r)
-		s.world.Add(r)
+func (p *process) noteStint(event node.Event) {
+	switch e := event.(type) {
+	case node.Serving:
+		p.station.addStint(e)
+	case node.Certified:
+		p.certified = e.Certificate.Epoch
 	}
+}
+
+// noteSole records the relays that a leader, as of the epoch that it has just certified, takes to have no standby.
+func (p *process) noteSole() {
+	if p.certified == 0 || p.station.run.timeline.Scenario.Links.Unaware == 0 {
+		return
+	}
+	for _, r := range p.station.standbys(p.id) {
+		if b := agent.Bounds(p.agent, r); b.Sole {
+			p.station.addStint(node.Serving{Node: node.Relay(p.id.Zone(), r), Stint: history.Sole, Epoch: p.certified, Term: b.Term})
+		}
+	}
+	p.certified = 0
+}
+
+func (s *station) addStint(e node.Serving) {
+	r := &history.Record{At: s.now, Kind: history.Serves, Node: e.Node, Seq: e.Stint, Epoch: e.Epoch, Term: e.Term}
+	s.world.Observe(r)
+	s.world.Add(r)
 }
