@@ -85,7 +85,7 @@ func (s *station) replaceDisk(m *member, slots [2][]byte) {
 		}
 		if p.alive() && p.launched {
 			// Only its process knows when the dead agent's files have closed.
-			p.pipe.Send(&worker.Order{Node: m.id, Disk: replacement})
+			p.send(&worker.Order{Node: m.id, Disk: replacement})
 		} else {
 			p.owner.check(replacement.Install())
 		}

@@ -191,7 +191,7 @@ func (s *station) do(id node.ID, sent time.Duration, command world.Command, answ
 // send passes something to a node's process, if there is one.
 func (s *station) send(o *worker.Order) {
 	if p := s.members[o.Node].process; p.alive() {
-		p.pipe.Send(o)
+		p.send(o)
 	}
 }
 

@@ -101,7 +101,7 @@ func (p *process) passOnWithheld() {
 // passOn gives the child an order for which no signal has come.
 func (p *process) passOn(id node.ID) {
 	if verb, withheld := p.whole.withheld[id]; withheld && p.alive() {
-		p.pipe.Send(&worker.Order{Node: id, Verb: verb})
+		p.send(&worker.Order{Node: id, Verb: verb})
 	}
 	delete(p.whole.withheld, id)
 }

@@ -120,3 +120,23 @@ func Pair() ([2]int, error) {
 	ends, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
 	return ends, os.NewSyscallError("socketpair", err)
 }
+
+// Pairs is Pair for several pipes.
+func Pairs(count int) (near, far []int, err error) {
+	for range count {
+		ends, err := Pair()
+		if err != nil {
+			CloseEnds(slices.Concat(near, far))
+			return nil, nil, err
+		}
+		near, far = append(near, ends[0]), append(far, ends[1])
+	}
+	return near, far, nil
+}
+
+// CloseEnds closes ends that are on no loop.
+func CloseEnds(ends []int) {
+	for _, end := range ends {
+		_ = unix.Close(end)
+	}
+}

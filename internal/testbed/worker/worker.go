@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"os"
 	"runtime"
+	"sync"
 
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
 	"github.com/epochrelay/epochrelay/internal/hosting/service"
@@ -17,11 +18,16 @@ import (
 	"github.com/epochrelay/epochrelay/internal/testbed/pipe"
 )
 
-// The descriptors that a process inherits, besides its output.
-const (
-	launcherFD = 0
-	talliesFD  = 3
-)
+// talliesFD is inherited, after the first loop's pipe and the process's output.
+const talliesFD = 3
+
+// pipeFD is a loop's pipe to the launcher. Each has its own, as it would have its own connections to real devices.
+func pipeFD(loop int) int {
+	if loop == 0 {
+		return 0
+	}
+	return talliesFD + loop
+}
 
 // ByZone names the environment variable that has host.Division.ByZone. The loops are made before any order is read.
 const ByZone = "EPOCHRELAY_BY_ZONE"
@@ -30,10 +36,12 @@ const ByZone = "EPOCHRELAY_BY_ZONE"
 type process struct {
 	*service.Process
 	*child
-	log     *Log
-	inbox   *inbox
-	transit transit
-	members map[node.ID]*member
+	launcher *pipe.Pipe
+	briefed  bool
+	log      *Log
+	inbox    *inbox
+	transit  transit
+	members  map[node.ID]*member
 	// queued has an entry for each node that is starting, stopping or reloading, with the orders that wait for that.
 	queued map[node.ID][]*Order
 	// record is kept here so that an event costs no allocation.
@@ -45,8 +53,9 @@ type process struct {
 // child is what a process's loops share. It does not change once it has been briefed.
 type child struct {
 	loops []*process
-	// launcher belongs to the first loop.
-	launcher *pipe.Pipe
+	// refusal is why the brief could not be carried out.
+	briefing sync.Once
+	refusal  error
 	brief    *Brief
 	rival    Rival
 	tallies  *Tallies
@@ -74,10 +83,12 @@ func MainOf(rival Rival) error {
 		return err
 	}
 	service.TakeProcessors(len(loops))
-	c, first := newChild(loops), loops[0]
+	c := newChild(loops)
 	c.rival = rival
-	if c.launcher, err = pipe.Attach(first.Loop, launcherFD, c.deal, func() { first.Stop(nil) }); err != nil {
-		return fmt.Errorf("only a run starts this command: %w", err)
+	for i, p := range c.loops {
+		if p.launcher, err = pipe.Attach(p.Loop, pipeFD(i), p.hear, func() { p.Stop(nil) }); err != nil {
+			return fmt.Errorf("only a run starts this command: %w", err)
+		}
 	}
 	if err := loops.Run(); err != nil || c.brief == nil {
 		return cmp.Or(err, errors.New("only a run starts this command"))
@@ -85,29 +96,21 @@ func MainOf(rival Rival) error {
 	return nil
 }
 
-// deal gives an order to its node's loop.
-func (c *child) deal(o *Order) {
-	first, p := c.loops[0], c.loops[c.loops[0].Division().LoopOf(o.Node)]
-	switch {
-	case c.brief == nil:
-		if err := c.begin(o.Brief); err != nil {
-			first.Stop(err)
-		}
-	case p == first:
+// hear takes in an order for one of the loop's nodes. The first on each pipe is the brief, which one loop carries out for all.
+func (p *process) hear(o *Order) {
+	if p.briefed {
 		p.take(o)
-	default:
-		p.Post(func() { p.take(o) })
+		return
+	}
+	p.briefing.Do(func() { p.refusal = p.begin(o.Brief) })
+	p.briefed = p.refusal == nil
+	if !p.briefed {
+		p.Stop(p.refusal)
 	}
 }
 
-// tell sends the launcher news, which must not change afterwards.
-func (p *process) tell(news *News) {
-	if first := p.loops[0]; p == first {
-		p.launcher.Send(news)
-	} else {
-		first.Post(func() { p.launcher.Send(news) })
-	}
-}
+// tell sends the launcher news.
+func (p *process) tell(news *News) { p.launcher.Send(news) }
 
 func (c *child) begin(brief *Brief) (err error) {
 	if brief == nil || len(brief.Logs) != len(c.loops) {
