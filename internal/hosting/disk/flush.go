@@ -82,10 +82,12 @@ func (w *Writer) writeAll(batch entries) error {
 	return errTailBroken
 }
 
-// widenIfFull gives the next slot more room, once a tail has proved too short for a flush. That takes as long as dozens of flushes,
-// so a process whose bursts fit never does it.
+// widenIfFull gives the next slot more room, once a tail has run full and the states have over a quarter of the file. That takes as
+// long as dozens of flushes, and tails run full in bursts, so it is not worth doing for a little more.
 func (w *Writer) widenIfFull(flush int) {
-	if !w.store.tailFits(flush) {
+	const mostShare = 4
+	crowded := mostShare*w.states > w.store.sizes[SlotOf(w.store.number+1)]
+	if crowded && !w.store.tailFits(flush) {
 		w.store.widen(roomFor(w.states))
 	}
 }

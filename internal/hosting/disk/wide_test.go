@@ -97,3 +97,16 @@ func TestAWriterWhoseTailHasRoomIsNotWidened(t *testing.T) {
 		require.Equal(p, [2]int{writerReserve, writerReserve}, p.w.store.sizes)
 	})
 }
+
+func TestAWriterWhoseStatesLeaveALongTailIsNotWidenedWhenThatRunsFull(t *testing.T) {
+	inProcess(t, 16, func(p *process) {
+		long := strings.Repeat("x", writerReserve/5/len(p.stores))
+		for i := range p.stores {
+			p.write(i, long)
+		}
+		for first := p.w.store.number; p.w.store.number < first+3; {
+			p.write(0, long)
+		}
+		require.Equal(p, [2]int{writerReserve, writerReserve}, p.w.store.sizes)
+	})
+}
