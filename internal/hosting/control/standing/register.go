@@ -42,8 +42,6 @@ type Client struct {
 	register    register
 	cancellings cancellings
 	errands     []*errands
-	// owedZones counts those whose logs lacked an order in the last round.
-	owedZones int
 	// dated is set once any zone has given its time of day.
 	dated bool
 	// guessed is the API's own time of day, as it first dated something before then.
@@ -263,53 +261,29 @@ func (d *Client) remember(order wire.Note) {
 func (d *Client) PassOn(now time.Time) {
 	d.knownOrders()
 	unheard := len(d.watcher.Unheard(0))
-	var due []*picture.Zone
-	owedBefore := d.owedZones
-	d.owedZones = 0
+	var zones []*picture.Zone
+	var asks []wire.Ask
 	for _, z := range d.watcher.Zones {
 		e := d.errandsOf(z)
-		if len(e.owed) > 0 {
-			d.owedZones++
-		}
 		if z.State(now, 0) != picture.Live || !e.isOwed() {
 			e.owedSince = now
-		} else if ask := d.errandFor(z, now, unheard); ask.AboutStanding() && !e.passingOn {
-			due = append(due, z)
+			continue
+		}
+		waited := now.Sub(e.owedSince)
+		keptElsewhere := slices.ContainsFunc(z.View.Lacks, d.register.lacks)
+		knowsAll := unheard == 0 || (waited >= keepersWait && 2*unheard < len(d.watcher.InService) && !keptElsewhere)
+		ask := wire.Ask{Owed: e.owed, Briefs: z.View.Unbriefed && knowsAll}
+		due := waited >= passOnAfter && z.Heard.After(e.owedSince) // or a cancelling may be unheard
+		if due && ask.AboutStanding() && !e.passingOn {
+			e.passingOn, zones, asks = true, append(zones, z), append(asks, ask)
 		}
 	}
-	// Then a request is still giving the order, here or at another API, and each copy would cost its zone an epoch.
-	if dispatch.Many(owedBefore - d.owedZones) {
-		return
-	}
-	for _, z := range due {
-		d.errandsOf(z).passingOn = true
-	}
-	go dispatch.InTurns(len(due), func(i int) { d.passOnTo(due[i], len(due), unheard) })
-}
-
-// errandFor is what is due to a zone that has a leader, while so many others are unheard. It needs the lock.
-func (d *Client) errandFor(z *picture.Zone, now time.Time, unheard int) wire.Ask {
-	e := d.errandsToShow(z)
-	waited := now.Sub(e.owedSince)
-	if waited < passOnAfter || !z.Heard.After(e.owedSince) { // a cancelling may be unheard
-		return wire.Ask{}
-	}
-	keptElsewhere := slices.ContainsFunc(z.View.Lacks, d.register.lacks)
-	knowsAll := unheard == 0 || (waited >= keepersWait && 2*unheard < len(d.watcher.InService) && !keptElsewhere)
-	return wire.Ask{Owed: e.owed, Briefs: z.View.Unbriefed && knowsAll}
-}
-
-// passOnTo gives one of so many zones what it is still owed when its turn comes.
-func (d *Client) passOnTo(z *picture.Zone, zones, unheard int) {
-	d.watcher.Lock()
-	ask := d.errandFor(z, time.Now(), unheard)
-	d.watcher.Unlock()
-	if ask.AboutStanding() {
-		d.deliver(context.Background(), z, ask, zones)
-	}
-	d.watcher.Lock()
-	defer d.watcher.Unlock()
-	d.errandsOf(z).passingOn = false
+	go dispatch.InTurns(len(zones), func(i int) {
+		d.deliver(context.Background(), zones[i], asks[i], len(zones))
+		d.watcher.Lock()
+		defer d.watcher.Unlock()
+		d.errandsOf(zones[i]).passingOn = false
+	})
 }
 
 func (e *errands) isOwed() bool {
