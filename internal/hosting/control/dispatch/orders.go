@@ -121,19 +121,6 @@ func InTurns(count int, do func(i int)) {
 	doing.Wait()
 }
 
-// LongestFirst is InTurns for zones that are to enter or leave a mode. Those with the most waves begin first, or they would end last.
-func LongestFirst(zones []*picture.Zone, mode string, do func(i int)) {
-	waves, turns := make([]int, len(zones)), make([]int, len(zones))
-	for i, z := range zones {
-		turns[i] = i
-		if number, _ := z.Plan.Takes(mode); number > 0 {
-			waves[i] = slices.Max(append(z.Plan.Modes[number-1].Waves(), 0))
-		}
-	}
-	slices.SortStableFunc(turns, func(a, b int) int { return waves[b] - waves[a] })
-	InTurns(len(zones), func(turn int) { do(turns[turn]) })
-}
-
 // takeTurn waits until the zone has no other order, and returns what ends the turn, or nil if the context ends first.
 // Orders about anything but the mode come to the line one at a time, so at most one of them is ahead of an order for a mode.
 func (l *line) takeTurn(ctx context.Context, aboutMode bool) (end func()) {

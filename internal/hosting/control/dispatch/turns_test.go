@@ -7,9 +7,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/epochrelay/epochrelay/internal/hosting/control/picture"
-	"github.com/epochrelay/epochrelay/internal/planning/plan"
 )
 
 // turnsOf returns when each of a thousand things began.
@@ -49,20 +46,4 @@ func TestZonesThatNeverAnswerHoldUpNoOtherForLong(t *testing.T) {
 		})
 		require.LessOrEqual(t, slices.Max(began), 3200*time.Millisecond, "one in %d", oneIn)
 	}
-}
-
-func TestTheFeederWithTheMostWavesIsNotLeftToTheEnd(t *testing.T) {
-	zones := make([]*picture.Zone, 2*orderedAtOnce)
-	for i := range zones {
-		zones[i] = &picture.Zone{Plan: &plan.Zone{Modes: []plan.Mode{{Name: "storm", Kind: plan.Ordered, Moves: make([]plan.Move, 1+i/(len(zones)-1))}}}}
-	}
-	began := make([]time.Duration, len(zones))
-	synctest.Test(t, func(*testing.T) {
-		start := time.Now()
-		LongestFirst(zones, "storm", func(i int) {
-			began[i] = time.Since(start)
-			time.Sleep(time.Millisecond)
-		})
-	})
-	require.Equal(t, []time.Duration{time.Millisecond, 0}, began[len(began)-2:])
 }
