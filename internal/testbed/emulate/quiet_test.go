@@ -227,3 +227,22 @@ func TestARelayThatMustBeSelectedIsNeverOperatedDirectly(t *testing.T) {
 		require.Equal(t, device.Answer{Outcome: device.Refused, Reading: &device.Reading{Group: 2}}, w.do(device.Select, 3))
 	})
 }
+
+func TestAMoveWhoseEventWasHeldBackIsUnseenMeanwhile(t *testing.T) {
+	behindAModem(t, func(t *testing.T, w *wired, _ *modem) {
+		w.turn("pickup on")
+		require.True(t, w.told())
+		w.turn("pickup off")
+		require.True(t, w.told())
+		w.do(device.Read, 0) // which shows no change, so the next event waits
+		w.turn("panel 2")
+		<-w.changes
+		require.Equal(t, time.Second, w.do(device.Read, 0).Unseen.Round(100*time.Millisecond))
+		require.Zero(t, w.do(device.Read, 0).Unseen)
+
+		w.told()
+		w.turn("panel 3")
+		<-w.changes
+		require.Zero(t, w.do(device.Read, 0).Unseen)
+	})
+}
