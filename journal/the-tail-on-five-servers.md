@@ -7,3 +7,8 @@ Which part of a collection holds the loops up: its pauses, its assists, or its w
 
 A slice of 120 feeders on four cores cannot tell. Its servers have one loop, a fifth of the heap and no spare processors, and the field shares their cores.
 So this needs the five servers of 8 cores, and twelve machines for the field.
+
+## The final question
+
+With these changes, does target A meet its goals and keep every promise: when healthy, when a server loses power at the peak and returns, and when one has a slow disk?
+It takes the same 17 machines, chosen from more by how little their hosts keep back, and the others merge the histories.
