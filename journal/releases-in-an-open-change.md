@@ -111,12 +111,14 @@ The table counts failures in 1,200 scenarios like that seed's, on 16 grids, with
 |---|---|
 | Before | 13 |
 | A: a side step does not wait for those readings, since it needs no turn | 3 |
-| **A, and B: an event is always followed by a new reading while a person has the relay** | 0 |
+| A, and B: an event is always followed by a new reading while a person has the relay | 0 |
 | A, and C: on the way into a mode for fire, a move replaces a mere question on which the node is at work | 3 |
 | B and C | 1 |
-| A, B and C | 0 |
+| **A, B and C** | 0 |
 
-With the checker's limit cut to 4 s, A and B still passed all of 800 more. At 3 s, 19 of 500 failed, and 13 with C as well. So C was left out (`a-move-replaces-a-question.patch`, on 54e837c7).
+With the checker's limit cut to 4 s, A and B still passed all of 800 more. At 3 s, 19 of 500 failed, and 13 with C as well. So C was left out at first, which was wrong.
+Of 1,500 scenarios that also killed relays' nodes, one then failed. A release has its relay read at once, and the move that followed a few milliseconds later waited for that relay's rest and its answer. C mends it.
+The models let a leader replace any grant at any time, so C needs no change there.
 A is the side step that `models/overtake` already allows whatever the others are on. A released relay that changes its curves still waits for every reading, and repeats of its release can still put that off by some seconds.
 
 A wider sweep of 2,000 had visits as short as 0.2 s. Three broke `Undone`, and in each the whole visit lay between a reading and its selection, which the promises assume away. Two of them fail without these rules too.

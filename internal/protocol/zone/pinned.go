@@ -53,6 +53,12 @@ func (p pins) callsOff(now node.Time, r int) bool {
 	return plan.ForFire(mo.zone.ModeName(mo.in)) && relay.Busy(now, mo.alarm)
 }
 
+// interrupts reports whether a relay's move may replace a mere question on which its node is at work, as on the way into a mode for fire.
+func (p pins) interrupts(r int) bool {
+	mo, relay := p.leases.modes, &p.leases.relays[r]
+	return mo.phase == node.Entering && relay.moved != relay.number && plan.ForFire(mo.zone.ModeName(mo.in))
+}
+
 func (p pins) readOnLease(r int) bool {
 	le := p.leases
 	group := le.relays[r].report.Group

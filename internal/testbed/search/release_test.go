@@ -30,6 +30,11 @@ func TestSlowRelaysThatAreVisitedBesideACutLeaderStopReclosingInTime(t *testing.
 	requireHoldsOnManySeeds(t, "testdata/slow-relays-are-visited-beside-a-cut-leader.toml")
 }
 
+// The release has the relay read, and its side step does not wait for that answer.
+func TestASlowRelayThatIsReleasedAfterARestartStopsReclosingInTime(t *testing.T) {
+	requireHolds(t, "testdata/slow-relay-is-released-after-a-restart.toml")
+}
+
 func TestAFastTripThatFollowsASlowMoveStopsReclosingInTime(t *testing.T) {
 	bugtest.Open(t, "still reclosed")
 	requireHolds(t, "testdata/open/fast-trip-follows-a-slow-move.toml")
