@@ -155,7 +155,9 @@ func (d *orderDay) give(id int) {
 		told.cancelled = false
 		kept := d.mends[firstLeaderless] != nil && d.ordered() && strings.Contains(string(a.Body), "stands until")
 		if a.Code == "" {
-			*told, d.crewed = toldOfID{until: until, outlast: d.held}, d.held
+			// One with an end does not stand for an endless one of that id, which may still wait at the other API.
+			inVain := told.cancelledInVain && body != rig.FastTrip
+			*told, d.crewed = toldOfID{until: until, outlast: d.held, cancelledInVain: inVain}, d.held
 		} else if kept && until.After(told.until) {
 			*told = toldOfID{until: until, keptAt: new(d.disturbed)}
 		}
