@@ -50,6 +50,7 @@ func TestABypassThatNothingRemembersIsNamedAtTheBeginning(t *testing.T) {
 		c.Must("PUT", "/v1/begin"+rig.LongWait, fmt.Sprintf(`{"all": true, "bypassed": [%q]}`, name))
 		time.Sleep(10 * time.Second)
 		require.True(t, c.Alarmed(name+" is declared out"))
-		require.Equal(t, plan.Normal, *rig.Decoded[describe.Zone](c, "GET", c.Zone, "").Mode)
+		zone := rig.Decoded[describe.Zone](c, "GET", c.Zone, "")
+		require.Equal(t, []any{"partial", plan.Normal, []string{"bypassed " + name}}, []any{*zone.Mode, *zone.OrderedMode, rig.CodesOf(zone.Shortfalls)})
 	})
 }
