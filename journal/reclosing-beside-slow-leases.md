@@ -75,12 +75,12 @@ These are from real processes, with 64 feeders of emulated DNP3 reclosers and a 
 
 At 650 and 900 ms only one answer is saved. By the sums, the reading that confirms the step back ends there too early to serve, and too late for another to end with the wait. Putting it off would gain 0.6 to 0.7 s, and was not built.
 
-### Why no protocol can always keep the 5 s
+### Why no protocol can keep the 5 s with a W of 2.5 s or more
 
 1. Every way back to normal has a last write, which cannot be recalled once it has left. The order may come just then.
 2. That write may land at any time within W, and no reading shows that it has. A person who came and went between two readings may have chosen the same group, with the write still on its way.
-3. A second write that leaves sooner can so be overtaken by the first. The relay would be back on normal's curves after it had reported its fast ones, and its backup would speed up past it. That breaks P1.
-4. So the second write lands no sooner than W after the first has left, plus its own way and the switching.
+3. A second write that leaves sooner can so be overtaken by the first. The relay would go back to an older epoch's group, which breaks P3, and would reclose again. Unless the second was a side step, P1 could break too.
+4. So the second write may not leave for W, and may itself take W. That is 5 s with a W of 2.5 s.
 
 A relay may have a W of 30 s, and one of 5 s is already too long. Seed 790400438 showed that: answers in 225 ms, a W of 5 s, and an order 0.3 s after a relay had come back from a restoration.
 Of 300 scenarios that turned slow relays round with a W of 2, 5 or 30 s, 13 failed, all with 5 s. A relay that shows its move within 50 ms does not wait, since [nobody comes and goes so soon](next-selection.md).
@@ -93,7 +93,8 @@ With a W of 2 s and a second to switch, the floor is 2*a* + 3 s, if the second s
 | Let a side step follow at once, since it has the same curves | An overtaken one would restore reclosing after the zone had counted on its end. For a last recloser that group is its fast trip, which would be shown as reached |
 | Assume that nobody comes and goes within a slow relay's reading | It removes the wait, but by assuming more of people |
 
-What holds is this: where W is over a second, a relay that has just moved stops reclosing within W + 4 s of that move. With that limit in the checker, none of the 300 failed.
+So the promise now gives such a relay W + 4 s from its last move, and the checker holds it to that. The case was moved to the limits, and not fixed.
+The first wording covered any W over a second, and any move. A second reader cut it to what the argument proves: a W of 2.5 s or more, and a move that was made or under way when the order came. A W of 2 s remains a known issue.
 
 ## What is left
 
