@@ -6,7 +6,7 @@
 An even load is not worth that, so a leader now stays if its round trip to a majority exceeds 150 ms. It still makes way for an agent that reaches more of the field. With this alone the test failed 2 times in 740.
 
 **A late answer put off the next question.** The API left a zone out of a round if a view had just come. On such links a view answers a question of a second ago, so a run of late answers emptied the line, and the next came over 1.5 s later.
-A zone is now also asked if it has not been for a round, or for as many as it may rest. With both changes the test passed 454 times in a row. That is weak evidence for the second, whose failure was rare.
+A zone is now also asked if it has not been for a round, or for as many as it may rest. With both changes the test passed 454 times in a row. That is weak evidence for the second, whose failure was rare. At 0fea66f6 it passed 240 more.
 
 I rejected a longer wait before a zone is stale, without building it: that would hide real outages too.
 
