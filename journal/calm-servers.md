@@ -15,7 +15,7 @@ Real figures are from four shared virtual cores of a host whose load was 15 to 1
 | **A peer lives if any of its loops is heard.** A loop that stalls is waited for 300 ms, and its stretch. Only a silence of all of them is learned as lateness | In virtual time a stall of 290 ms costs no election, and a death is still found in 100 ms after five stalls. Not timed alone on real machines |
 | **One ration for the process** | It was 10 canvasses a second for each loop |
 | **One zone's canvass stands for its neighbours**, for 5 s, if their nodes are at the same addresses and the same ones ail. Hand-overs on such a finding go 20 ms apart | The doubled packets were leaders going home, each after 576 datagrams. With 2,000 zones, 20 went home in a second, at 17,000 packets a second. Now about 50 do, at 9,500, of which 5,500 are the idle rate. The changes to idle zones are in that too |
-| **Elections and recovery stretch with the load** | Not measured alone. After a start, up to a third of 500 zones begin away from home and go there later, perhaps because the less busy server now campaigns first |
+| **Elections and recovery stretch with the load** | Not measured alone. After a start, up to a third of 500 zones then began away from home, [until the first choice was given longer](the-tail-on-five-servers.md#a-crowded-start) |
 | **A slow device is no sign of a bad link**, and an API that nobody hears is asked about ever less often | The second was 2.5 datagrams a second for each zone while an API was down |
 | **A server of relays' nodes gets a loop for each 640 relays** | Target B's had 28 each, and now have 3 |
 
@@ -32,13 +32,31 @@ Each zone had six quiet DNP3 relays. The relays' nodes, their emulators and two 
 - One server died silently. 656 of its 666 zones had a leader within 1.1 s, and the rest in the next second. The slowest of five orders a second took 0.32 s. No other zone had an election.
 - It took about 15 s to start its agents again, and every leader was home about 40 s after the start. The slowest order as it began took 0.47 s.
 - Two busy programs were then put on each server's core for 12 s, and every feeder was ordered into fast trip. That took over 20 s, and the servers dropped 22,000 packets each.
-  There were 37 elections, and most of those zones had no leader for over 3 s. About 5 s after the order's wait ended, the servers were back at 0.35 cores. Packets were still 9,000 a second, against 5,000, after 10 s.
+  There were 37 elections, and most of those zones had no leader for over 3 s. About 5 s after the order's wait ended, the servers were back at 0.35 cores. Packets were still 9,000 a second, against 5,000, after 10 s. [Those were canvasses](#after-an-overload).
 
 The benchmark's line `overload` does not overload: sites merge their changes. On 32 feeders it had no election, and a save took 17 ms afterwards.
 
+### After an overload
+
+Three deployed servers had 700 zones of four relays, on two shared cores. For 12 s each core also ran three busy programs, while every feeder was ordered into fast trip and back. Each build ran once.
+The table has all packets in a second, at so many seconds after the load went. Idle, there were about 3,300.
+
+| | 1 s | 3 s | 5 s | 10 s | 15 s | 20 s |
+|---|---|---|---|---|---|---|
+| Before | 32,700 | 28,900 | 25,800 | 18,700 | 14,400 | 4,500 |
+| A sign that finds no room is dropped | 29,100 | 24,800 | 8,500 | 3,600 | 3,100 | |
+| Signs also allow for the loop's own queue | 31,300 | 8,600 | 5,000 | 4,600 | | |
+
+Counting each datagram by its caller found the cause. Followers had told each overloaded leader that the API waited for it. The leader kept that sign until the ration had room for a canvass.
+So 30 zones a second went on comparing sound links, for 20 s. A follower repeats the sign for as long as anybody waits, so there is no need to keep it.
+The three runs had 512, 111 and 25 canvasses for trouble. A leader that is really cut off takes up to 2 s longer to make way, but only on a loop that is over 60% busy.
+
+The first 3 s are the orders that were still open. What follows is the record's copying, which gave way during the load: one second, the seventh, had 9,400 packets. None of the three runs had an election.
+I first took the extra packets for leaders going home.
+
 ## Orders first
 
-When a process dies, its zones with an order campaign at once. The others wait 60 ms, but only if a neighbour has one. A loop that is behind also tells one idle zone in each turn, in place of eight.
+When a process dies, its zones with an order campaign at once. The others waited 60 ms, but only if a neighbour had one. That is [now 150](the-tail-on-five-servers.md#a-servers-death). A loop that is behind also tells one idle zone in each turn, in place of eight.
 
 These are feeders that met the death of every leader, among 36 on three servers, in ms. The two builds ran in turn. The trial also counted moves on the ladders as orders, and lacked the last rule.
 
@@ -75,4 +93,4 @@ An idle zone with 40 relays and 11 sites still takes 3.3 ms, against a goal of 2
   A follower now counts those that answer the canvass, and only a zone that has counted for itself backs off.
 - Canvasses in the central example looked like the order's. Those that were traced came at the start, from sites that had yet to answer.
 
-Tests: `TestALoopThatStallsIsWaitedForWhileItsProcessIsHeard`, `TestTheZonesOfAServerGoHomeOnOneCanvass`, `TestTheBeatNoticesWhateverBefallsANode`, `TestAQuietRelayGoesOnRestingAfterItsPolls` and `TestAWatchKnowsOfABreakThatItsNodeSleptThrough`.
+Tests: `TestAWaitThatHasEndedCallsNoCanvassWhenItsTurnComes`, `TestALoopThatStallsIsWaitedForWhileItsProcessIsHeard`, `TestTheZonesOfAServerGoHomeOnOneCanvass`, `TestTheBeatNoticesWhateverBefallsANode`, `TestAQuietRelayGoesOnRestingAfterItsPolls` and `TestAWatchKnowsOfABreakThatItsNodeSleptThrough`.
