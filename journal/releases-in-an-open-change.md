@@ -122,3 +122,7 @@ The models let a leader replace any grant at any time, so C needs no change ther
 A is the side step that `models/overtake` already allows whatever the others are on. A released relay that changes its curves still waits for every reading, and repeats of its release can still put that off by some seconds.
 
 A wider sweep of 2,000 had visits as short as 0.2 s. Three broke `Undone`, and in each the whole visit lay between a reading and its selection, which the promises assume away. Two of them fail without these rules too.
+
+With all three rules, 2 of 1,200 more scenarios of the first kind failed, and none of 2,500 of the wider. Both fail without the rules too, and are a known issue.
+Their recloser has no group for a side step, so `plan` names it, and it must wait until every visited relay is back. The checker counts from when the people left, since they changed nothing.
+The cause is the release that a new leader [needlessly asks for](#side-steps-need-no-turn), so the cure is the one named there.

@@ -1,6 +1,10 @@
 package search
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/epochrelay/epochrelay/internal/files/bugtest"
+)
 
 // Under the file's own seed, which TestRegressions plays, the tie's operator has leave to close it and has yet to do so.
 func TestAReleasedRelayKeepsItsTurnBesideATieInFastTrip(t *testing.T) {
@@ -34,4 +38,9 @@ func TestASlowRelayThatIsReleasedAfterARestartStopsReclosingInTime(t *testing.T)
 // W is 5 s, so the relays have until 9 s after their last moves.
 func TestAFastTripThatFollowsASlowMoveStopsReclosingOnceThatIsWaitedOut(t *testing.T) {
 	requireHolds(t, "testdata/fast-trip-follows-a-slow-move.toml")
+}
+
+func TestVisitsThatChangeNothingHoldUpNoFastTripAfterAnElection(t *testing.T) {
+	bugtest.Open(t, "still reclosed")
+	requireHolds(t, "testdata/open/idle-visits-beside-an-election.toml")
 }
