@@ -37,7 +37,7 @@ The test is `TestAZoneDoesNotGoBackToAnAgentThatMadeWayOnANeighboursFinding`.
 
 **1100005767 was an old wrong answer, and a crash.** It fails at 2a8b3b97 too. The log is lost while one relay is on its side step and the others are on their defaults. A side step counts as the default in ordering releases, and the new log read the feeder by the same rule.
 So it logged `normal`, and its leader then offered that group a lease, which an assertion stopped. Refusing the offer only hid that: the relay stayed on its side step for good. A new log now takes up only an order that has each relay's very group, and so leaves fast trip in the usual way.
-The models were not changed. The test is `TestANewLogTakesARelayOffItsSideStep`.
+The test is `TestANewLogTakesARelayOffItsSideStep`, and the model `begin` now has the rule. A plot of its own finds it, planted, in 22 of 40 seeds. Three cruder plots, among other failures, found it in 0 of 60, 1 of 80 and 1 of 50.
 
 **A planted rule was no longer missed.** Later rules for slow relays bring independent leases within 5 s even without `LEAVE_IT_TO_THE_TIMER`: 4.08 s, against 3.66 s with it.
 The tail of an ordered chain still needs it: 5.32 s against 4.65 s with answers in 750 ms, and 8.15 s against 5.30 s at 1 s. So the rule stays, and the chain's test now holds it.
@@ -89,3 +89,30 @@ The audit had [changed its waiting](bug-a-trial-never-ends.md) since the run of 
 
 Seeds 1300000000 to 1300050399 ran on 2dad94a5, in ten minutes on 32 quiet cores. One failed, 1300044488: two relays still reclosed 5 s after an order for fast trip.
 It shrinks to four events. Every relay takes a second to answer, people take eight of them half a second after the order, and the leader is cut off for a second. It was [traced and mended](releases-in-an-open-change.md#quiet-relays-that-are-slow-too) later.
+
+## A second reading from 287f1451 to a18a4408
+
+A reader who wrote none of these read each change to an existing test, checker, promise and benchmark. One allowance was narrowed before it landed, and then given a test.
+
+| Change | Verdict |
+|---|---|
+| The 5 s after a recent move (7a2b2988) | **Narrowed.** It was proposed for any W over a second, and for any move. The argument shows that two writes in a row can take 2W, which passes 5 s only from a W of 2.5 s. So a W of 2 s stays a known issue, and the move must have been under way at the order. **The promise is weaker than it was**, for a case that no protocol can meet. `TestOnlyAMoveAroundTheOrderWithALongWriteBoundExcusesReclosing` fails without any one of its three conditions |
+| Two cases with a quiet relay are deleted (0a1d9876) | It stands. Their feeders lease, so since ee1942d9 they had no quiet relay, and showed nothing of their own. `TestNoRelayOfAFeederThatLeasesMayHaveOldReadings` holds that refusal. The standby's test in that commit asks more |
+| A late armed step (2dad94a5) | Stricter. It asserts the same, and now fails without `EXPIRY_FROM_STAMP` |
+| Ten tests are left to the full run (a27a4912) | As strict, since CI makes that run. One of them caught a slow call of an added standby's first node, so run them after a change to stints |
+| `Unproven` beside a bypass (5868bb4d) | It stands. Only a relay's one-shot copy of normal's default is let through, as beside a lease, and any other move still fails. A planted bug shows that |
+| The mode for a tie, beside a needed bypass (5868bb4d) | It stands. It changes which mode the checker expects, only in an open change for fire that lacks that relay. It excuses no state |
+| P3 after a rollout's load (e8beae6e) | It stands. It needs a start, on the very group that the relay rested on, and lasts for one record |
+| The test grid pauses for a switch (d8f65653) | It stands. The pause begins only during a fault, and that fault's reclosing ends it. No check changed |
+| A hold that is repeated after a restore (f27253f2) | It stands. It needs a hold that was given before the restore, and the order must still be shown as overdue for a hold |
+| A failed cancelling of an endless order (82246508) | It stands. The order must still be shown as overdue for that cancelling, and one that was confirmed as cancelled still may not stand |
+| `partial` beside a bypass (a3993a9d), the dialling of dead modems (c57dced8), and the dates of accepted writes (af2c2aac) | Stricter |
+| The test of the order of feeders is deleted (147e55a8) | Its code went with it |
+| The central example's servers run under `nice` (ad2ffb97) | No delay or share changed, and only our own servers give way. Figures from before and after it cannot be compared |
+
+The changes to `protocol` were read too, and no flaw was found. A move that replaces a question (0ee26e57) has a test and a planted rule, but no model of its timing. The other models allow any grant at any time.
+
+**The reader's own changes have had no second reading.** There are two:
+
+- Seed 1407 broke `Unasked`. Normal was ordered under tags, and when they came off, a relay had the epoch before its leader's record did. The checker allowed for that only at a standing order's turn. It now also does if the log keeps a mode, no tag is on, and no hold stands or one is being lifted (a4d0bd31).
+- In a scenario with `unaware`, a first node whose leader knows of no standby needs no right and no wait for W. `Unrelieved` then waits for that node. Its write in its twin's stint still fails.

@@ -29,7 +29,7 @@ The first 23 storms had 358 failures and about 190,000 moves. A record whose mov
 | With no failure, reclosing went on for up to 6 s after an order, at answers of 500 ms or more | Side steps waited a fixed 2.5 s | They allow for the relay's answers. It took 2.8 s at 900 ms |
 | It went on for up to 8.3 s if the order came on the way back | A move that is under way lands, and the next waits for W | [Shorter](reclosing-beside-slow-leases.md), at 7.3 s, and a known issue |
 | One damaged line hid the rest of a day from the history and from `actions`, on all three copies | The agent went on in that file, the others copied it anew, and readers stopped at the damage | They go on at the next header, and still name the damage. `TestADamagedLineHidesNothingThatIsWrittenAfterARestart` |
-| Removing standbys made 30 of 60 relays a person's, and stalled the next order | The first node was reloaded while its twin served, and saw that one's moves | It starts afresh when it is given the relay. `TestAMoveByAStandbyThatIsBeingRemovedIsNoPersons`. The rule has no model |
+| Removing standbys made 30 of 60 relays a person's, and stalled the next order | The first node was reloaded while its twin served, and saw that one's moves | It starts afresh when it is given the relay. `TestAMoveByAStandbyThatIsBeingRemovedIsNoPersons`. A model then [found more](bug-standbys-by-reload.md) |
 
 The damaged line did not show in my first story. Without a loss of power the copies are only extended, so they stay sound.
 

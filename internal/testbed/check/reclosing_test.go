@@ -50,6 +50,38 @@ func TestOnlyARelaysOwnFailureExcusesItsReclosing(t *testing.T) {
 	}
 }
 
+func TestOnlyAMoveAroundTheOrderWithALongWriteBoundExcusesReclosing(t *testing.T) {
+	const second = time.Second
+	for name, c := range map[string]struct {
+		// The tail is back in normal so long after the order, and is judged until another time after it.
+		bound, moved, until time.Duration
+		late                bool
+	}{
+		"within W + 4 s of the move": {5 * second, second, 9 * second, false},
+		"after that":                 {5 * second, second, 12 * second, true},
+		"two writes fit in the 5 s":  {2 * second, 2500 * ms, 6 * second, true},
+		"a move that was begun late": {2500 * ms, 4500 * ms, 7 * second, true},
+	} {
+		s := install(t, withARecloser, func(p *plan.Plan) { // whose tail has only normal's group, and fast trip's
+			z, r := p.Zones[0], &p.Zones[0].Relays[1]
+			r.WriteBound, r.Timeout, r.Lease, r.Ladder, r.Valid = c.bound, 0, 0, r.Ladder[1:], r.Valid[1:]
+			z.Pairs, z.Modes[0].Moves[0].To = nil, 2
+		})
+		fastTrip := history.Record{Kind: history.Ordered, Text: plan.FastTrip}
+		s.change(low).emit(agents[0], node.Elected{Term: 1}).commit(2, 1).grant(tail, 1).grant(head, 2).wait(second).do(history.Begin)
+		s.add(fastTrip).commit(3, 2).grant(tail, 2).grant(head, 3).wait(10 * second)
+		s.reorder().commit(2, 1).grant(head, 2).add(fastTrip)
+		for waited := time.Duration(0); waited < c.until; waited += 100 * ms {
+			s.commit(2, 1)
+			if waited == c.moved {
+				s.grant(tail, 1)
+			}
+			s.wait(100 * ms)
+		}
+		assert.Equal(t, c.late, strings.Contains(fmt.Sprint(s.end().Invariants.Examples), "Reclosing:"), name)
+	}
+}
+
 func TestASideStepBesideALeaseCountsAsItsDefault(t *testing.T) {
 	const aside = 4
 	withSideSteps := func(p *plan.Plan) {
