@@ -37,6 +37,8 @@ var (
 	// A gateway's are for a relay or a site that reports, and besides for leases, for each poll and for each epoch.
 	gatewayCost, gatewaysLeaseCost = cost{ms: 0.03, memory: 0.1, disk: 16 * kib, bytes: 150}, cost{ms: 0.15, bytes: 400}
 	pollCost, gatewaysEpochCost    = cost{ms: 0.065, bytes: 600}, cost{ms: 0.01, bytes: 100}
+	// A relay that reports, but is slow to fail, is read each second all the same.
+	watchCost = cost{ms: 0.015, bytes: 150}
 
 	// An API's are for itself, for each zone, and for each of its peers.
 	apiCost, apisZoneCost, apisPeerCost = cost{memory: 20}, cost{ms: 0.17, memory: 0.1, bytes: 1500}, cost{memory: 8 * kib}
@@ -114,8 +116,12 @@ func costOf(c *nodeconfig.Config, changes map[int]float64) (total cost) {
 		if c.Relay.Leased() {
 			total.add(1, gatewaysLeaseCost)
 		}
-		if c.Device != nil && !c.Device.Reports() {
+		switch {
+		case c.Device == nil:
+		case !c.Device.Reports():
 			total.add(relayPollsPerSecond, pollCost)
+		case c.Device.SlowToFail():
+			total.add(1, watchCost)
 		}
 	case node.RoleSite:
 		total.add(1, gatewayCost)

@@ -6,8 +6,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/epochrelay/epochrelay/internal/hosting/devices/gateway"
 	"github.com/epochrelay/epochrelay/internal/hosting/inventory"
+	"github.com/epochrelay/epochrelay/internal/hosting/nodeconfig"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+	"github.com/epochrelay/epochrelay/internal/protocol/relay"
 )
 
 func TestAMachinesNeedsFollowItsAgentsItsLayoutAndItsDaysOfRecord(t *testing.T) {
@@ -37,4 +41,15 @@ func TestAMachinesNeedsFollowItsAgentsItsLayoutAndItsDaysOfRecord(t *testing.T) 
 	require.Greater(t, apart.Cores, third.Cores)
 	require.Greater(t, apart.MemoryMiB, 5*third.MemoryMiB)
 	require.Less(t, needs(func(inv *inventory.Inventory) { inv.RecordDays = 30 })["third"].DiskMiB, third.DiskMiB/2)
+}
+
+func TestAMachinesTrafficCoversTheReadingsOfARelayWithALongTimeout(t *testing.T) {
+	const readings = 276 / 1.1 // bytes each second, with TLS
+	traffic := func(d gateway.Device) float64 {
+		d.Protocol, d.Direct = gateway.DNP3, true
+		return costOf(&nodeconfig.Config{Node: node.Relay(0, 0), Relay: &relay.Spec{Default: 1}, Device: &d}, nil).bytes
+	}
+	require.Greater(t, traffic(gateway.Device{}), readings)
+	require.Less(t, traffic(gateway.Device{TimeoutMS: 500}), readings)
+	require.Less(t, traffic(gateway.Device{IntegrityS: 50}), readings)
 }
