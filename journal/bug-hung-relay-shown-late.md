@@ -26,6 +26,7 @@ My first two reproductions showed nothing: one had leased relays, and in the oth
 The tenth of a second keeps these readings from doubling a leader's polls in a mode. The leader takes the node's word at once, where it used to wait out 0.3 s or more from its own question.
 
 **Cost.** An idle relay of that kind is read about once a second in normal, where it was read every 2 or 3 s. Quiet relays and those behind a front end are as they were.
+At 276 bytes a reading with TLS, and a round trip of 120 ms, that is 590 MB a month on a cellular link, where it was 240 to 360. In a mode it was [644 already](quiet-relays.md). These are sums. [`deploy`](sizing.md) counts the readings in a machine's traffic.
 
 The rule only says when a relay is shown as silent, and no safety rests on it, so it has no model. The simulator's relays do not have a long timeout. With the rule forced on for all of them, 600 seeds passed, and so did the protocol's tests of slow reclosers.
 

@@ -25,6 +25,9 @@ Three deployed servers with 300 idle zones and two APIs each took 0.19 cores and
 
 `serve` has since let its heap grow fivefold between collections. At target A a server's process then took 1,303 MiB in place of 709, and a substation's 47 in place of 30. So a served node counts twice the memory above.
 
+A relay with a long timeout has since been [read every 1.1 s](bug-hung-relay-shown-late.md), where those by DNP3 above were read every 2 or 3 s. Their 88 bytes a second became about 250 with TLS, more than the 150 that were allowed for all of a relay's traffic.
+Such a relay now counts 150 more. That is a sum, and was not run.
+
 These were not measured, but reasoned: an inverter's poll is taken to cost what a relay's does, and an API's peer what an agent's does. The record's idle days are from [its own test](../docs/reference/record.md).
 A metered or quiet relay costs less traffic than is printed. The load is an assumption too, and at 13,000 sites a storm of 5,000 changes a second is eleven times it.
 
