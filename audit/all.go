@@ -94,7 +94,7 @@ func all(ctx context.Context, out io.Writer, dir string, seed uint64) error {
 	}
 	fmt.Fprintln(out, "This takes about ten minutes.")
 	var audits []live.Audit
-	for _, part := range []live.Part{live.Failures, live.Operations, live.Modes, live.Switchgear, live.Amendments, live.Centres} {
+	for _, part := range []live.Part{live.Failures, live.Operations, live.Modes, live.Switchgear, live.Amendments, live.Centres, live.Standbys} {
 		audits = append(audits, b.audit(part, false), b.audit(part, true))
 	}
 	var names []string

@@ -26,6 +26,7 @@ func TestAudit(t *testing.T) {
 	})
 	for part, excused := range map[live.Part][]string{
 		live.Failures: nil, live.Operations: timedOperations, live.Modes: timedModes, live.Switchgear: timedModes, live.Amendments: timedAmendments, live.Centres: timedCentres,
+		live.Standbys: append([]string{"standby takes over"}, timedCentres...),
 	} {
 		t.Run(string(part)+" served", func(t *testing.T) {
 			t.Parallel()

@@ -48,7 +48,8 @@ func newRoot() *cobra.Command {
 		newLive("modes", "Take one through fast trip, restorations and islands, and interrupt the changes"),
 		newLive("switchgear", "Be the controllers of its ties and its island, while their gateways drive them"),
 		newLive("amendments", "Add and remove a site and a relay, while another substation runs on"),
-		newLive("centres", "Give standing orders from two control centres, lose each, and restore a backup"), newPrepare(), newAttend())
+		newLive("centres", "Give standing orders from two control centres, lose each, and restore a backup"),
+		newLive("standbys", "Lose the server of the relays' nodes in mid-change, and see its standby take over"), newPrepare(), newAttend())
 	return root
 }
 

@@ -17,7 +17,7 @@ var Gaps = []Gap{
 		by("TestOrdersAndCancellingsThatCrossEndAsTheLastConfirmedOneSays", "TestClocksStayInDoubtThroughElectionsAndRestarts")},
 	{"The record and the history", "Wrong clocks, `moved_by`, a period's exceptions, edited files, a full disk, torn slots, and old disks that only a witness can tell.",
 		by("TestEveryAnswerOfTheRecordIsTrueOrInDoubt", "TestAZoneWhoseDisksAreAllPutBackWaitsIfOneWitnessRemembers")},
-	{"Devices", "Quality flags, converters, Modbus with neither `alive` nor `direct`, selects and late writes. Inverters whose timers fail their test, and the 700 series. Other makers' software.",
+	{"Devices", "Quality flags, converters, Modbus with neither `alive` nor `direct`, and writes that are held up after a select. Inverters whose timers fail their test, and the 700 series. Other makers' software.",
 		by("TestARelayThatDoesNotVouchForItselfIsInDoubt", "TestAHeldMoveBetweenModesLandsInOrder", "TestAnInverterWhoseTimerFailsItsTestIsNeverLimited")},
 	{"Security", "Senders that lie and stolen keys, which need the wire format. Floods, flapping, clock steps and bounded memory. Older folders of keys.",
 		by("TestOneAgentsKeyMovesNoRelay", "TestAFloodingSiteStartsFewEpochs", "TestAnOlderFolderNeverBringsARevokedKeyBack")},

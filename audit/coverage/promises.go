@@ -55,6 +55,8 @@ var Topics = []Topic{
 		{"A cancelling restores no reclosing on a held feeder, unless a supervisor overrides the hold.", by("hold keeps fast trip"), nil},
 		{"A zone that had no leader gets a standing order from any API that runs.", by("order passed on"), nil},
 		{"One command reaches every feeder with either control centre lost. A gateway is found again when its NAT gives it a new address.", by("centre lost", "NAT followed"), nil},
+		{"A standby finishes a change whose server is killed, frozen or cut off. That server then moves nothing, and a person's choice outlasts it.",
+			by("standby takes over", "order called for", "mode order", "person wins"), nil},
 		{"A confirmed hold lasts until its own release. No other person's release lifts it, and no late order undoes either.",
 			by("holds stand", "holds lifted", "holds apart", "hold kept", "hold shown", "hold assigned"), nil},
 		{"A feeder that is declared abnormal is shown as partial, leases nothing and begins no transfer. Its orders and withdrawals go on.",

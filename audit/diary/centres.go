@@ -34,6 +34,9 @@ var CentreChecks = []string{
 	"can-stop", "machines true", "points true", "controls true", "control followed", "NAT followed", "plan kept", "settings true", "waiver",
 }
 
+// standbyChecks are those that a whole run of the standbys must have made.
+var standbyChecks = []string{"standby takes over", "mode order", "order called for", "order met", "person wins", "shown protected", "history true"}
+
 type centres struct {
 	standing map[string]*standingOrder
 	// waivers has the zones whose orders a waiver may put off, and latched those that SCADA may have ordered into fast trip.
@@ -77,7 +80,7 @@ type report struct {
 
 // judgeCentres sees each entry before it has taken effect.
 func (j *judge) judgeCentres(e Entry) {
-	if j.part != "centres" {
+	if j.part != "centres" && j.part != "standbys" {
 		return
 	}
 	switch e.Kind {

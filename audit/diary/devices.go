@@ -123,7 +123,7 @@ func (j *judge) take(e Entry) {
 	case Days:
 		j.judgeRetention(e)
 	case Whole:
-		j.due = map[string][]string{"": Checks, "live": Checks, "modes": ModeChecks, "switchgear": SwitchgearChecks, "amendments": AmendmentChecks, "centres": CentreChecks, "machines": machineChecks}[e.Op]
+		j.due = map[string][]string{"": Checks, "live": Checks, "modes": ModeChecks, "switchgear": SwitchgearChecks, "amendments": AmendmentChecks, "centres": CentreChecks, "standbys": standbyChecks, "machines": machineChecks}[e.Op]
 	case Bypass:
 		j.bypassed[e.Node], j.firstBypass = e.Value == 1, cmp.Or(j.firstBypass, e.T)
 	case Passed:

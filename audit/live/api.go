@@ -41,7 +41,7 @@ func (c *cluster) apiAddress(via int) string {
 
 // apis gives every API's address, as --api takes them.
 func (c *cluster) apis() string {
-	if c.Part == Centres {
+	if c.twoCentres() {
 		return c.apiAddress(0) + "," + c.apiAddress(1)
 	}
 	return c.apiAddress(0)

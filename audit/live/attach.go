@@ -92,10 +92,12 @@ func (c *cluster) attachRelay(z *spec.Zone, index int, bypassed bool) string {
 	r := newRelay(c.world, fmt.Sprintf("r%d.%d", z.Index, index), &z.Relays[index])
 	c.do(func() { r.bypassed, c.relays = bypassed, append(c.relays, r) })
 	switch {
+	case c.Part == Standbys:
+		return c.attachRecloser(r)
 	case c.Part == Machines && z.Mode(fastTrip) == nil:
-		return c.connect(&r.device, r.planned.Name, "dnp3-events", nil, dnp3Port{r, 200 * time.Millisecond}.serve)
+		return c.connect(&r.device, r.planned.Name, "dnp3-events", nil, dnp3Port{points: r, scan: 200 * time.Millisecond}.serve)
 	case len(c.relays)%3 == 0:
-		return c.connect(&r.device, r.planned.Name, []string{"dnp3-polled", "dnp3-events"}[len(c.relays)%2], nil, dnp3Port{r, 5 * time.Millisecond}.serve)
+		return c.connect(&r.device, r.planned.Name, []string{"dnp3-polled", "dnp3-events"}[len(c.relays)%2], nil, dnp3Port{points: r, scan: 5 * time.Millisecond}.serve)
 	case len(c.relays)%6 == 4 && c.Part == Failures:
 		return c.connect(&r.device, r.planned.Name, "mms-actsg", nil, mmsPort{r}.serve) + "ied = 'BAY'\n"
 	case len(c.relays)%3 == 1:
@@ -111,7 +113,7 @@ func (c *cluster) attachController(site spec.Site) string {
 	c.controllers[site.Index] = g
 	switch (site.Index + c.dice("protocols").IntN(3)) % 3 {
 	case 0:
-		return c.connect(&g.device, site.Name, "dnp3-switch", nil, dnp3Port{g, 5 * time.Millisecond}.serve) +
+		return c.connect(&g.device, site.Name, "dnp3-switch", nil, dnp3Port{points: g, scan: 5 * time.Millisecond}.serve) +
 			switchProfile("dnp3", func(n int) string { return fmt.Sprint("binary:", n) }, func(n int) string { return fmt.Sprint("binary-output:", n) })
 	case 1:
 		return c.connect(&g.device, site.Name, "mms-switch", nil, mmsPort{g}.serve) +

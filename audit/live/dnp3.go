@@ -14,11 +14,13 @@ type dnp3Port struct {
 	points
 	// scan is how often it looks for events.
 	scan time.Duration
+	// selectLasts is 0 if it takes only direct operates. Otherwise it takes none.
+	selectLasts time.Duration
 }
 
 // outstation is one connection.
 type outstation struct {
-	points
+	dnp3Port
 	conn net.Conn
 	// mu guards the rest, and keeps frames whole.
 	mu sync.Mutex
@@ -28,6 +30,9 @@ type outstation struct {
 	reporting, restarted bool
 	// confirmed is for the last unsolicited event.
 	confirmed func()
+	// selected is the control of the last select, which came at selectedAt.
+	selected   []byte
+	selectedAt time.Time
 }
 
 const (
@@ -38,7 +43,7 @@ const (
 
 func (d dnp3Port) serve(conn net.Conn) {
 	const linkStatusRequest, linkStatus, confirm, response = 0x09, 0x0b, 0, 0x81
-	o := &outstation{points: d.points, conn: conn, restarted: true, confirmed: func() {}}
+	o := &outstation{dnp3Port: d, conn: conn, restarted: true, confirmed: func() {}}
 	done := make(chan struct{})
 	defer close(done)
 	go o.report(done, d.scan)
@@ -57,8 +62,9 @@ func (d dnp3Port) serve(conn net.Conn) {
 
 // answer gives the second byte of internal indications, and the objects. Any read gets every point.
 func (o *outstation) answer(function byte, objects []byte) []byte {
-	const read, write, directOperate, enableEvents, disableEvents = 1, 2, 5, 20, 21
-	const analogOutput, binaryOutput, localOrBusy, unsupported = 41, 12, 7, 1
+	const read, write, selectFirst, operate, directOperate, enableEvents, disableEvents = 1, 2, 3, 4, 5, 20, 21
+	const analogOutput, binaryOutput, noSelect, localOrBusy, unsupported = 41, 12, 2, 7, 1
+	control, selects := len(objects) > 7, o.selectLasts > 0
 	switch {
 	case function == read:
 		values := []byte{0, 1, 2, 0, 0, byte(o.inputs() - 1)}
@@ -66,7 +72,15 @@ func (o *outstation) answer(function byte, objects []byte) []byte {
 			values = append(values, binaryFlags(on))
 		}
 		return append(values, 20, 1, 0, 0, 0, online, byte(o.active()), 0, 0, 0)
-	case function == directOperate && len(objects) > 7:
+	case function == selectFirst && control && selects:
+		o.selected, o.selectedAt = slices.Clone(objects), time.Now()
+		o.pulse(armBit)
+		return append([]byte{0}, objects...)
+	case function == operate && control && (!slices.Equal(objects, o.selected) || time.Since(o.selectedAt) > o.selectLasts):
+		objects[len(objects)-1] = noSelect
+		return append([]byte{0}, objects...)
+	case function == operate && control, function == directOperate && control && !selects:
+		o.selected = nil
 		// The count and the index have one byte each under qualifier 0x17, and two under 0x28.
 		index, value := objects[3+int(objects[2]>>4)], objects[3+2*int(objects[2]>>4)]
 		accepted := objects[0] == analogOutput && o.choose(int(value)) || objects[0] == binaryOutput && o.pulse(int(index))

@@ -70,6 +70,8 @@ func (c *cluster) makePlan() error {
 		text = fmt.Sprintf(amendmentScenario, c.groups())
 	case Centres:
 		text = centresScenario
+	case Standbys:
+		text = standbysScenario
 	case Machines:
 		text = c.fleet.scenario()
 	default:
@@ -98,7 +100,7 @@ func (c *cluster) makePlan() error {
 	if err := os.WriteFile(c.path("grid.toml"), grid, 0o644); err != nil {
 		return err
 	}
-	if err := c.command("plan", c.path("grid.toml"), fmt.Sprint("--every-group=", c.Part != Machines && c.Part != Centres), "--scheme", "leases", "--out", c.path("plan")); err != nil {
+	if err := c.command("plan", c.path("grid.toml"), fmt.Sprint("--every-group=", c.Part != Machines && !c.twoCentres()), "--scheme", "leases", "--out", c.path("plan")); err != nil {
 		return err
 	}
 	c.plan, err = spec.ReadPlan(c.path(diary.PlanFile))
@@ -115,6 +117,9 @@ func (c *cluster) deploy() error {
 	}
 	if c.Part == Centres {
 		text = fmt.Sprintf(centresInventory, c.subnet, []string{"node", "machine"}[bit(c.Serve)], behindNAT, metered, !c.Short)
+	}
+	if c.Part == Standbys {
+		text = fmt.Sprintf(standbysInventory, c.subnet, []string{"node", "machine"}[bit(c.Serve)])
 	}
 	if err := os.WriteFile(c.path("inventory.toml"), []byte(text+c.attach()), 0o644); err != nil {
 		return err
