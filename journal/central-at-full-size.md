@@ -142,3 +142,32 @@ The best orders of the earlier deployment, while its host took one core, gave 11
 ## The third question
 
 Why do leaders move in an order with no failure, and what does that cost? And what does each remedy gain, also for a centre that is cut off? Smaller runs have too few of these elections to tell.
+
+### The answer
+
+Four deployments of 3,600 feeders played chosen orders, with temporary switches and counters. Their hosts took from none to 9 of the 32 cores for others, so again only large differences mean anything.
+
+**Elections are not most of the 12 to 14 s.** We guessed that they were. An order with 10 of them had its last moves at 9.4 s for 99% of feeders, and one with 66 at 10.0 s. Of that one's slowest 108 feeders, 10 had an election.
+The slowest are the 3% that have five or six waves. A wave takes 1.4 s, but a move after a side step waits out W, and so takes 2.4 s. With the cores full, the first wave ends after 2 to 3.5 s. Showing takes another second.
+
+Leaders moved for three reasons:
+
+| Why | How many | What was done |
+|---|---|---|
+| The example's own network starved on full cores, and dropped up to 79,000 datagrams a second at its sockets. Leaders then heard no majority | 3,263 within a second in the worst order, which then took 16.8 s to stop reclosing | The servers now run at a lower priority than the network and the emulators. No order has done that since, in 5 with no failure. **This mends the example, and not the product** |
+| One write of a server took over 300 ms, and every leader in it resigned | 130 and 322 in two orders | In a change of mode a leader now waits for 1 s. Three orders then had 69, 70 and none. Its gain in time is below the noise |
+| Zones that had finished, or had yet to begin, went home to the agent that should lead | Up to 830 | Nothing. They are calm, but their elections take cores from the others |
+
+The disk itself took 0.1 to 0.5 ms a write in the one order for which we looked. So the slow writes are probably the one writing goroutine, which waits for a core behind six busy loops, and looks at each store's files after each write. That was not shown.
+
+| Other changes | Its own gain |
+|---|---|
+| [A node that is cut off no longer redials](standbys.md#a-node-that-is-cut-off) | With 10,000 relays to take over, 30,000 connections were opened before, and 13,000 after. With 20,000 and a switch, 50,000 and 22,000. Reclosing stopped after 32.6 and 23.5 s, on a busy host |
+| `deploy` writes the API's grid out while it lays the nodes | Those two steps took 2.8 s of 12.1, and now take 1.1 of 8.6, on another host |
+| Settling a store no longer searches all accounts | It was 0.08 idle cores. Not timed again |
+| [A dead modem is dialled less often](quiet-relays.md#a-dead-modem) | 440 to 352 packets an hour |
+| **Not kept:** a zone gives up its turn for an order after 200 ms, answered or not | All logs had the order after 5 s, and not 6 to 9. But 99% were shown in 10.9 s against 10.5 and 12.5 |
+
+## The fourth question
+
+What does the commit of the final checks give, with no switch compiled in?

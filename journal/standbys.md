@@ -37,7 +37,7 @@ The order was then cancelled and the first server woken, and no relay moved, in 
 
 ## Evidence
 
-- `models/standby` plays one set of steps in two ways: in any order for safety, and by the clock for progress, with a quiet relay, the beat and a single connection. Each of its 24 rules fails when it is taken out.
+- `models/standby` plays one set of steps in two ways: in any order for safety, and by the clock for progress, with a quiet relay, the beat and a single connection. Each of its 25 rules fails when it is taken out.
 - The search gives standbys to a third of the seeds on grids with modes. The checker judges a relay by the node that serves it, so a dead spare excuses nothing.
 - The search finds each of 15 planted bugs, the slowest after about 900 seeds.
 
@@ -61,6 +61,25 @@ These were considered and not built:
 | A copied memory, or a shared disk | A copy can be old, and so invent a person |
 | A floating address, or the one connection as the lock | Neither stops a frozen node that dials again |
 | One stint for a whole machine | No log spans zones, and one broken path would move them all |
+
+## A node that is cut off
+
+A node keeps its line for 7 s with no leader, but its twin can take over after 2. A recloser that lets a new connection replace the old then saw the two take it from each other, with a TLS handshake each time.
+[At full size](central-at-full-size.md#the-third-question) that tripled the handshakes, which filled the cores.
+
+| Option | Result |
+|---|---|
+| Hang up after 2 s | Not built. A busy server is silent for that long, and each hang-up costs 5.4 kB and a gap in the record |
+| The node issues no command once its line breaks | Not built. The driver has redialled before the node hears of that |
+| **The node tells its driver until when it may redial: 2 s after the leader's last word** | Chosen. A sound node that loses its line waits for the next word at most. The word counts from its arrival, or a slow link would never allow a redial |
+
+## The audit
+
+The audit's `standbys` part was first played with reclosers that all kept one connection, and froze the server in mid-change. It passed with rights that never end, in eight runs of eight.
+A frozen node must have a move's grant in its socket, and its connection must still be open when it wakes, or its first reading fails and it refuses that grant.
+With both, the same planted program broke `order called for` in four runs of four.
+
+One run failed `P3 epoch rises`. A node and its leader had died together, and the two APIs had different last words of that relay, which both showed as stale. The check now holds a stale relay only to what the same API has said.
 
 ## The price
 
