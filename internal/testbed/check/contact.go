@@ -78,7 +78,13 @@ type contact struct {
 	// heard is the newest time of sending that can have reached the zone, and answered the
 	// newest whose answer can have come back.
 	heard, answered time.Duration
+	// unheardLeader is set while the node is in touch with a leader that hears a majority, but is not heard by it.
+	unheardLeader bool
 }
+
+// asksFor is how long the followers of a silent leader go on asking for it, besides two transits: a heartbeat, and its grace.
+// Each question tells it that they are still in its term.
+const asksFor = 250 * time.Millisecond
 
 // inTouch is a contact as at the start of a history.
 func inTouch() contact {
@@ -94,6 +100,7 @@ func (c *contact) review(n *process, z *zone) {
 	if c.last(p); c.nodeHears {
 		c.answered = max(c.answered, min(z.backed, c.heard))
 	}
+	c.unheardLeader = c.nodeHears && !z.speaks && z.backed == p.now
 }
 
 // last returns when the node last had contact.
@@ -110,6 +117,9 @@ func (c *contact) last(p *part) time.Duration {
 	}
 	if at, ok := sent(&c.zoneSends); ok && c.nodeHears {
 		c.answered = max(c.answered, min(at, c.heard))
+	}
+	if c.unheardLeader {
+		c.answered = max(c.answered, min(c.heard, c.zoneSends.edge+asksFor+2*p.transit))
 	}
 	return c.answered
 }
