@@ -63,14 +63,14 @@ func (w *stays) watch(now node.Time, s *state, a device.Answer, epoch uint64) {
 	case reading.Local || s.local():
 	case s.selecting() && reading.Group == s.write.Group && s.write.cause != node.CauseFallback:
 		next.since = max(last.until, likeliest(max(last.until, s.write.sent)+s.spec.SwitchTime, min(now, s.write.sent+s.spec.WriteBound)))
-		if watched && s.spec.Lag == 0 && (!leased || s.write.sent < earliest) {
+		if watched && s.spec.Lag == 0 && !leased {
 			last.until = max(last.until, s.write.sent)
 		}
 	case leased && reading.Group == s.spec.Default && s.pulsed != longAgo && now >= earliest:
 		// A fallback that the node saw late is dated by the device's timer, unless it has just seen a pickup holding it up.
 		if prompt := now <= s.expired()+s.spec.WriteBound; prompt && watched {
-			last.until = max(last.until, earliest)
-			next.since = likeliest(last.until+s.spec.SwitchTime, now)
+			// The timer dates the fallback. It does not vouch for the lease, since a pulse may have been ignored.
+			next.since = likeliest(max(last.until, earliest)+s.spec.SwitchTime, now)
 		} else if !s.PickedUp || !watched || now-s.asked > 2*retryInterval {
 			next.since = max(last.until, min(now, s.pulsed+s.spec.Timeout))
 		}

@@ -177,3 +177,17 @@ func TestAChangeInASlowAnswerIsNotDatedToItsArrival(t *testing.T) {
 	w.watch(w.now, &w.state, device.Answer{Reading: &device.Reading{Group: 2, Local: true}}, 1)
 	require.Equal(t, 400*ms, w.present.from-w.present.since, "operators are told that the time is reckoned")
 }
+
+// A relay that ignores its pulses falls back early, and a slow reading hides that.
+func TestOnlyAReadingVouchesForALease(t *testing.T) {
+	w := newWatcher()
+	w.readAfter(100*ms, 3)
+	w.choose(w.now, 2, w.now+3*time.Second, node.CauseGrant)
+	w.shows(2)
+	w.readAfter(100*ms, 2)
+	read, due := w.now, w.pulsed+threeGroups.Timeout
+	w.readAfter(due-w.now, 3)
+	require.True(t, w.vouchesFor(read-2*ms))
+	require.False(t, w.vouchesFor(read+ms))
+	require.InDelta(t, due, w.present.since, float64(promptReading))
+}
