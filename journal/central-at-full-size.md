@@ -109,7 +109,8 @@ The last run below ended with five more orders, for the rest:
 | Passing the order on beside its request | 12.0 | 8.2 |
 | In the order of the list | 12.7 | 6.1 |
 
-**The last two changes show no gain.** They rest only on the argument, and should be timed on a quiet host or taken out. On 720 feeders and four cores, neither the back-off nor the passing on made a difference.
+**The last two changes showed no gain, and were taken out** (f690c1a2 and 3ee23bc3 have them). On 32 cores, `bench/orders -ways -feeders 1201 -yards 12` had the API's last move at a median of 497, 441 and 514 ms with them,
+and 421, 489 and 643 without, the last on a busy host. Those orders were logged within a second, so they tried only the order of the list. On 720 feeders and four cores, neither the back-off nor the passing on made a difference.
 
 ### Where it stands
 

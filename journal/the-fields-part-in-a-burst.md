@@ -64,9 +64,34 @@ No rule of safety changed, since such a grant was already only a late message. T
 
 **A wrong guess.** I took the first wave for a queue of stages in one loop, and expected to reorder them. With a loop for each feeder, a lone relay's wave still takes over 2: a sync takes 1 when a dozen processes share the disk, and a reading must then end.
 
+## A second look, burst by burst
+
+At 54e837c7 `feeder` took 42/49, 41/53 and 42/50 on 2.2 to 2.3 cores and 20 MB a day. In turn with it, 4cca65ba took 56/73, 56/66 and 56/72 on 2.7 to 2.9 cores and 16 MB (seed 77310). The rival's p99 was 46 to 48.
+Against 2ca9154c, `feeder-lte` went from 216, 197 and 215 to 175, 178 and 163, and `mass-trip` from 71, 70 and 61 to 62, 64 and 60 (seed 77320).
+
+The gains left are smaller than the difference between two runs, and in one sitting the host trebled the times. So a scratch build drew each switch anew every 530 ms, with an order every 600.
+That compares bursts of one run, under one host. [The patch](the-fields-part-in-a-burst-switches.patch) applies to 6744a1de. Four runs gave 145 bursts. A switch that did nothing measured -0.3% and +0.7%, which shows the noise.
+
+| Change | A burst's median | Its 93rd percentile | Kept |
+|---|---|---|---|
+| Each loop of the test bed's field has its own pipe to the devices. Commands used to pass through the first loop | -1.4% | -0.4% | Yes. It mends the benchmark, and not the product |
+| A cued step's store shares a flush with its cues' second stores, by gathering for up to 0.4 ms | -0.3% | +0.7% | No. The writer is busy throughout a burst, so a store waits for a flush anyway |
+| The leader's signature is checked while the grant waits for the follower's | -0.9% | -0.7% | No, since it is within the noise |
+| A reading serves if the store ends within 2 ms of it | **-4.3%** | **-5.5%** | No. It gives a person's key 2 ms more in which to be written over, against a rule of `models/reading` |
+
+The last would bring us about level with the rival's p99. It could be safe for relays that show local control, since a visit there takes 50 ms, but a node does not know which those are.
+
+The trace also showed a server of 120 agents widening its log, where the slowest writes of all its states took 7 to 40 ms in place of 0.3. They come to about a sixth of the file, which was the threshold.
+A log now grows only if they take over a quarter. `mass-trip` had 27/63 and 27/61 with a threshold of a third, and 29/71 and 27/63 without, so the gain in a p99 is not shown.
+
+Two layouts lost. A loop for each 10 agents gave `mass-trip` 25/63 and 24/59 for 2 to 10% more cores, and left `feeder` at 39/48. Dealing agents to loops zone by zone gave 28/67 and 28/71, for a fifth more.
+
+On a quiet host the median feeder, counted from the burst's first proposal, had a follower's write at 4, its signature at 6.5, a whole grant at 10, its first selection at 13.5 and its last move at 37.
+A later wave's store takes 2.0, and its first reading 1.6. So most moves read twice.
+
 ## What is left
 
-With all that was kept, one run took 40/46. In that sitting the rival took 42/49 and 41/46, on 1.9 to 2.1 cores. **So we are level with it, and miss 39, and half of its cores.**
+With all that was kept, one run took 40/46. In that sitting the rival took 42/49 and 41/46, on 1.9 to 2.1 cores. Over more runs [its p99 is lower than ours](figures-of-a18a4408.md). **So we miss it, and 39, and half of its cores.**
 
 - **The waves** take 8.6 each against 6. Of that, 1.9 is the store and the reading that must end after it, and 0.7 is waking and queueing. A cued step's store often waits for a flush of its cues' second stores.
 - **The signature** is at the relay at 10 to 11, against 5. The leader's and the follower's loops and the follower's sync take most of the difference.
@@ -76,4 +101,4 @@ With all that was kept, one run took 40/46. In that sitting the rival took 42/49
 - **A process for each node** was not changed. It is [bound by two syncs for each move](a-lone-move.md#at-full-size-the-one-disk-is-most-of-it).
 - The rival's field keeps one loop, as before. It was not timed with more.
 
-Tests: `TestAWriterWhoseTailHasRoomIsNotWidened`, `TestAfterAPauseAPreparedWriterOnlyAddsToItsTail`, `TestOneRelayPassesTheSignaturesOnToItsProcess`, `TestOneSlowAnswerDoesNotKeepARelayFromBeingArmed` and `TestASubstationsFeedersHaveALoopEach`.
+Tests: `TestAWriterWhoseTailHasRoomIsNotWidened`, `TestAWriterWhoseStatesLeaveALongTailIsNotWidenedWhenThatRunsFull`, `TestAfterAPauseAPreparedWriterOnlyAddsToItsTail`, `TestOneRelayPassesTheSignaturesOnToItsProcess`, `TestOneSlowAnswerDoesNotKeepARelayFromBeingArmed` and `TestASubstationsFeedersHaveALoopEach`.
