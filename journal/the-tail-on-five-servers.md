@@ -17,7 +17,7 @@ On the slice, a feeder that meets a death takes 172 to 217. Its followers give t
 
 At full size, three servers in turn were frozen for 1.2 s, each just after an order. Three things were added to that.
 
-- **Each loop counted its own seven probes, and a busy loop is late with each.** One server's loops gave the same peer up after 142 to 272. An election waits for the slower of two followers.
+- **Each loop counted its own seven probes, and a busy loop is late with each.** At worst, one server's loops gave the same peer up after 142 to 272. An election waits for the slower of two followers.
 - **Idle zones began their elections in the middle of the ordered ones' moves.** They waited 60, but an ordered zone took twice that. There are over twice as many, and each new leader asks 85 nodes.
 - **The survivors were full.** Their loops reached a load of 0.7 to 0.8, at which a second campaign waits 130 to 270 longer. The slowest feeders had needed one.
 
@@ -35,7 +35,7 @@ A second campaign still waits longer under load, since that is what keeps an ove
 ## A crowded start
 
 Healthy runs had 308 and 346 elections, and all that were sampled were leaders going home. A zone's first choice had recovered up to 600 after the others, who waited for only 200.
-They now wait a second if they share a process. Five runs then had 9 to 64. The cost is that a zone whose first choice cannot lead has its first leader up to 1.6 s later after a start.
+They now wait a second if they share a process. Five runs then had 9 to 64. The cost is that a zone's first leader after a start comes 0.8 s later for each choice that cannot lead.
 
 ## The collector
 
