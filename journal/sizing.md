@@ -31,6 +31,9 @@ Such a relay now counts 150 more. That is a sum, and was not run.
 These were not measured, but reasoned: an inverter's poll is taken to cost what a relay's does, and an API's peer what an agent's does. The record's idle days are from [its own test](../docs/reference/record.md).
 A metered or quiet relay costs less traffic than is printed. The load is an assumption too, and at 13,000 sites a storm of 5,000 changes a second is eleven times it.
 
+The costs were checked again at a18a4408, and not changed. For 600 idle zones of six relays, `deploy` asked for 2 cores and 1,168 to 1,421 MiB on each server, and they took 0.14 cores and 360 MiB, besides an API's 130.
+It asked for 380 MiB for each 900 relays' nodes, and they took 200. At target A's rate of changes the same costs come to over 20 cores, where 15 were used, and to 3 GiB for a server, where the most was 1.8. Disk and traffic were not checked.
+
 ## A hung disk
 
 A goroutine in a system call holds a thread. With 300 agents, a frozen file system took the process from 10 threads to 409, for each agent's copier and each leader's record. Thousands of agents would reach systemd's limit, and end.

@@ -63,3 +63,62 @@ One notice for a process was not built. It would save a tenth of the agents' tim
 
 With these changes, does target A meet its goals and keep every promise: when healthy, when a server loses power at the peak and returns, and when one has a slow disk?
 It takes the same 17 machines, chosen from more by how little their hosts keep back, and the others merge the histories.
+
+## The final runs
+
+These are all of them, in the order in which they ran, on a18a4408 unless they say otherwise. The machines were chosen from 32 three times. It did not help, since the busy hosts changed within minutes.
+The last column has the most that any one machine lost to its host, in seconds of a core. A healthy run has about 350 of those, with its start.
+
+| Run | Seed | A feeder: median, p99, worst | Certified: median, p99 | An idle relay's p99 | Elections | Lost |
+|---|---|---|---|---|---|---|
+| Healthy | 95101 | 79, 181, 301 | 40, 135 | 209 | 6 | 50 |
+| Healthy | 95102 | 84, 346, 437 | 48, 328 | 293 | 53 | 100 |
+| Healthy | 95103 | 75, 185, 242 | 36, 182 | 209 | 31 | 75 |
+| Healthy, **P4 broken** | 95104 | 84, 2,007, 2,489 | 51, 3,140 | 2,802 | 7 | 84 |
+| Healthy | 95105 | 72, 198, 238 | 35, 120 | 196 | 14 | 69 |
+| Loss of power | 95106 | 81, 438, 1,488 | 40, 404 | 381 | 524 | 124 |
+| The 73 feeders that met it | | 267, 811, 811 | | | | |
+| *Other machines* | | | | | | |
+| Loss of power | 95124 | 82, 420, 1,318 | 47, 413 | 311 | 468 | 237 |
+| The 73 that met it | | 386, 1,322, 1,322 | | | | |
+| Healthy | 95121 | 88, 408, 494 | 44, 247 | 253 | 0 | 218 |
+| Healthy | 95122 | 73, 514, 741 | 38, 106 | 277 | 0 | 270 |
+| Healthy | 95123 | 72, 315, 411 | 37, 196 | 475 | 0 | 266 |
+| Loss of power | 95125 | 81, 510, 2,000 | 44, 307 | 299 | 461 | 287 |
+| The 66 that met it | | 296, 483, 483 | | | | |
+| Slow disk | 95126 | 76, 297, 442 | 41, 180 | 223 | 275 | 160 |
+| *Other machines* | | | | | | |
+| Slow disk | 95152 | 88, 299, 514 | 51, 214 | 234 | 355 | 56 |
+| Slow disk, **P4 broken** | 95153 | 84, 1,004, 1,482 | 59, 468 | 561 | 268 | 41 |
+| Healthy, at 78cf4a44 | 95141 | 74, 151, 243 | 36, 107 | 199 | 123 | 32 |
+| Healthy | 95141 | 73, 248, 369 | 33, 78 | 182 | 11 | 75 |
+| Healthy, at 78cf4a44 | 95142 | 80, 270, 472 | 37, 180 | 222 | 133 | 90 |
+| Healthy | 95142 | 72, 219, 263 | 40, 163 | 213 | 3 | 106 |
+| Healthy, at 78cf4a44 | 95143 | 72, 268, 360 | 32, 86 | 206 | 244 | 87 |
+| Healthy | 95143 | 80, 264, 359 | 39, 257 | 274 | 0 | 151 |
+
+A healthy run lasted 12 s, one with a slow disk 20, and one with a loss of power 30. The slow disk did 100 operations a second, from about the first order on.
+The server that lost power was frozen 8 ms after an order, then lost its unsynced writes, and was started again 1.4 s after the freeze.
+P1, P2 and P3 held in every run, and every zone converged. None tried P5, P6, a fault or a fallback.
+
+**These figures are worse than [the last](where-the-time-goes.md#the-third-table), and so are that commit's on the same hosts.** In turn, the two cannot be told apart by their tails.
+The new one has almost no needless elections, and its agents take 15.3 to 15.4 cores in place of 15.7 to 15.8. It was not run on quiet hosts, since none could be had. A loss of power was not run in turn.
+
+In the first run that broke P4, one server led 89% of the slowest feeders. It fell seconds behind, and was probably the one whose host kept back a quarter of its time. The second was not traced: one burst had 42% of its slowest feeders.
+
+## The goals, and what limits each
+
+| Goal | Measured | What limits it |
+|---|---|---|
+| A feeder's p99 of 100, or at least 150, and 250 for the worst | **Missed**: 181 at best, and 264 in the middle run | Each of five stages queues on a loop that is a third full, so even the median is 72. The tail is any one of 17 machines stalling, or a collection. Each has over 1% of the feeders |
+| 300 at a loss of power | **Missed**: 483 at best | The quickest feeder takes about 235, of which 100 is the grace. The rest wait for four servers that have five's work, and 240 elections |
+| No more with a slow disk | Met by a hair in two runs of three | The same stalls. A zone with a slow follower has no spare one |
+| 1 ms of the agents' time for a change | **Missed**: 3.0 to 3.1 | A change reaches three or four zones, each with its own log. [Smaller savings](lulls.md#what-was-not-built) come to a quarter |
+| 2.5 ms a second for an idle zone of 40 relays | 1.7 to 1.8 with no lease, and 2.1 to 2.3 with 66 in the utility | Not measured with every relay leased, which costs more. It was `run --serve --servers 3` on 120 feeders with no API, three times each |
+| 0.5 for one of six | **Missed**: 0.60 to 0.65 | Its profile is flat: the leader's step has 12%, views 8%, and the record and its folder 17%. It was 600 deployed zones with a site each and two APIs. [Quiet relays in fast trip](calm-servers.md#idle-zones) cost less |
+| Calm 5 s after an overload | [Nearly](calm-servers.md#after-an-overload): 1.5 times the idle packets, and no election | The record's copies catch up for 5 s more |
+
+**A server that is starved keeps its zones.** It answers its beats, and every timeout stretches with its load. That is what prevents a storm of elections, and it is also why one bad host can break P4.
+The next step is for a loop that stays full to hand zones to followers that are not. The beat already carries their load. It needs a rule against swinging, and was not built.
+
+Tests: `TestALoopThatIsBehindTakesItsNeighboursWordForADeath` and `TestAFirstChoiceOnABusyServerIsWaitedForAfterAStart`.

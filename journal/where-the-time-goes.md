@@ -155,7 +155,7 @@ A collection still takes 200 ms on each server about once in 12 s, and one that 
 
 **Below that, the wait is for loops.** In a burst the agents use under two thirds of the cores, but each of five stages queues behind up to 15 orders, on a loop that is a third full already.
 
-Healthy runs had 123 to 199 elections. They begin 10 s after the first ones, and are spread over 6 s, as hand-backs are. So they are probably leaders going home after a crowded start.
+Healthy runs had 123 to 199 elections. They begin 10 s after the first ones, and are spread over 6 s, as hand-backs are. They were leaders going home after [a crowded start](the-tail-on-five-servers.md#a-crowded-start).
 
 Other sittings were worse, since the hosts kept back more:
 
@@ -175,7 +175,7 @@ In the other it did so in one of eight. No other promise broke. The three runs w
 ## What stands in the way
 
 - **Target A: the work between bursts.** Agents take 16 of the servers' 40 cores, where following the sites needs 1.3. Each zone has nearly six epochs a second, at about 2 ms each. [What could still be removed](lulls.md#what-was-not-built) comes to a quarter, short of one log for a substation.
-- **Target A's tail** is the collector's from about 130 ms up, and the loops' queues below that.
+- **Target A's tail** on quiet hosts is the collector's from about 130 ms up, and the loops' queues below that. [On busy ones](the-tail-on-five-servers.md#the-final-runs) it is the hosts'.
 - **`feeder`: the field's first wave.** The certificate is there at 12 ms, and the first relay moves 15 ms later, against 7 in `sim`. A substation's one loop takes in all its armed grants, stores, reads and selects, a stage at a time.
   After a pause its first flush also writes every node's memory. Most of that was the log's growing in a burst, and [has been mended](the-fields-part-in-a-burst.md).
 - **`mass-trip`: the protocol.** `sim`, where work is free, takes 42. A lease's waves each go by the leader, and the crowd's epoch waited behind one for the first report, until [falls were gathered](the-epoch-in-flight.md#a-fall-waits-for-its-crowd).
