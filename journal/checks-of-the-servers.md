@@ -99,7 +99,7 @@ A reader who wrote none of these read each change to an existing test, checker, 
 | The 5 s after a recent move (7a2b2988) | **Narrowed.** It was proposed for any W over a second, and for any move. The argument shows that two writes in a row can take 2W, which passes 5 s only from a W of 2.5 s. So a W of 2 s stays a known issue, and the move must have been under way at the order. **The promise is weaker than it was**, for a case that no protocol can meet. `TestOnlyAMoveAroundTheOrderWithALongWriteBoundExcusesReclosing` fails without any one of its three conditions |
 | Two cases with a quiet relay are deleted (0a1d9876) | It stands. Their feeders lease, so since ee1942d9 they had no quiet relay, and showed nothing of their own. `TestNoRelayOfAFeederThatLeasesMayHaveOldReadings` holds that refusal. The standby's test in that commit asks more |
 | A late armed step (2dad94a5) | Stricter. It asserts the same, and now fails without `EXPIRY_FROM_STAMP` |
-| Ten tests are left to the full run (a27a4912) | As strict, since CI makes that run. One of them caught a slow call of an added standby's first node, so run them after a change to stints |
+| Nine tests are left to the full run (a27a4912) | As strict, since CI makes that run. One of them caught a slow call of an added standby's first node, so run them after a change to stints |
 | `Unproven` beside a bypass (5868bb4d) | It stands. Only a relay's one-shot copy of normal's default is let through, as beside a lease, and any other move still fails. A planted bug shows that |
 | The mode for a tie, beside a needed bypass (5868bb4d) | It stands. It changes which mode the checker expects, only in an open change for fire that lacks that relay. It excuses no state |
 | P3 after a rollout's load (e8beae6e) | It stands. It needs a start, on the very group that the relay rested on, and lasts for one record |
