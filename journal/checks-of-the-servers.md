@@ -90,7 +90,7 @@ The audit had [changed its waiting](bug-a-trial-never-ends.md) since the run of 
 Seeds 1300000000 to 1300050399 ran on 2dad94a5, in ten minutes on 32 quiet cores. One failed, 1300044488: two relays still reclosed 5 s after an order for fast trip.
 It shrinks to four events. Every relay takes a second to answer, people take eight of them half a second after the order, and the leader is cut off for a second. It was [traced and mended](releases-in-an-open-change.md#quiet-relays-that-are-slow-too) later.
 
-## A second reading from 287f1451 to a18a4408
+## A second reading from 287f1451 to 7b184344
 
 A reader who wrote none of these read each change to an existing test, checker, promise and benchmark. One allowance was narrowed before it landed, and then given a test.
 
@@ -109,6 +109,8 @@ A reader who wrote none of these read each change to an existing test, checker, 
 | `partial` beside a bypass (a3993a9d), the dialling of dead modems (c57dced8), and the dates of accepted writes (af2c2aac) | Stricter |
 | The test of the order of feeders is deleted (147e55a8) | Its code went with it |
 | The central example's servers run under `nice` (ad2ffb97) | No delay or share changed, and only our own servers give way. Figures from before and after it cannot be compared |
+| The audit judges a stale relay's epoch by the same API's word (dfe64b99) | It stands. An API keeps a relay's last word when its leader has none, which a restart of the node causes too. The epoch must still never fall at one API, nor at any once the relay is heard |
+| The audit's part `standbys` (3d987045) | It only adds checks. Its short run excuses the time of a takeover, as the other parts do theirs |
 
 The changes to `protocol` were read too, and no flaw was found. A move that replaces a question (0ee26e57) has a test and a planted rule, but no model of its timing. The other models allow any grant at any time.
 

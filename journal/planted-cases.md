@@ -64,3 +64,20 @@ The stale one was `step-ahead-out-of-turn`, whose one island was turned back aft
 Its new case is written by hand: eight islands, each turned back 10 ms later than the last. It shows the bug on 5 of 8 seeds, and passes on 40 without it.
 
 The rarest cases are `failed-selection-renews`, `honour-a-void-permit` and `relays-need-the-leaders-signature`, which took 56, 52 and 46 of their 200 seeds.
+
+## After the servers' last changes
+
+At a18a4408, each of 243 bugs was caught by its case, and none was stale. Each of the 528 rules that 2aa0537f has was missed by its test: 360 there, and the rest at a18a4408.
+
+The search was then given the 57 bugs that are new since 4cca65ba, with no case. To save time it played only those of seeds 0 to 19,999 that have the kinds of event in the bug's case, and at most 500 of them.
+So a seed that finds a bug is one that the whole search plays too, but a miss proves less. It found 49, and 36 of those within the first 600 seeds. The last came at seed 14,628.
+
+It did not find these eight. None of their cases came from those seeds, and four were aimed or written by hand. Their cases still catch them.
+
+| Bugs | What they need |
+|---|---|
+| `put-back-among-relays-out-of-order`, `count-on-a-persons-move-beside-a-silent-relay`, `released-relay-overtakes-a-persons`, `released-relay-waits-on-a-reclosing-group`, `report-the-old-group-beside-a-person`, `undo-a-return-to-the-group-that-was-found` | People at relays amid other failures. This is where the draws are thinnest |
+| `vouch-for-an-old-reading` | A person's move whose one report is lost |
+| `put-off-a-limit-by-a-trip-across-a-pause` | A pause while sites change |
+
+The 186 older bugs were played only on their cases.
