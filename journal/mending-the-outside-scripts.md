@@ -50,6 +50,9 @@ The likely cause, not yet tried: a reading takes anything up to one step, and th
 All 261 scripts ran on f9a8efbf, on a busy machine. 206 were right, one showed a stated limit, and 54 could not judge. Most of those stopped because `deploy` now refuses switchgear with neither `alive` nor `direct`.
 The copies had not been kept, so they were mended again from the table above, and those 55 ran on 3db05ad7. Four show the four stated limits, and the other 51 are right.
 
-- The twin with `alive` was not made again. The one with `direct` was, and is right.
-- The two scripts of relays with neither key now ask only that the change ends, that each mock has moved to the group that is shown, and that no person is shown.
+- The two scripts of relays with neither key at first asked less than their originals. Each now requires, within its original's wait, that every mock is on the plan's group, the change has ended, no person is shown, and those relays are the only shortfalls.
+  One also requires a reading with flags after each restart. Both say BUG on eb9f02d.
+- Both twins were made again, and are right. That with `alive` must stay in `fast-trip` for 10 s, and says BUG on eb9f02d. It needs `alive_ms = 1000`, without which the relay is rightly stale between two steps.
 - `clients-export-loses-events` could not judge in two runs of five. Its transfer lasts 0.3 s, and the API, which compares one view with the next, then has no `transfer` event. The reference now says so.
+
+[The later runs](upgrades-installs-and-outside-scripts.md) have their own entry.
