@@ -7,7 +7,6 @@ import (
 	"net/netip"
 	"os"
 	"path/filepath"
-	"strings"
 
 	"github.com/epochrelay/epochrelay/audit/diary"
 	"github.com/epochrelay/epochrelay/audit/spec"
@@ -167,38 +166,6 @@ func (c *cluster) rollOut(ctx context.Context, nodes ...string) error {
 		if err := c.hangUp(ctx, node); err != nil {
 			return err
 		}
-	}
-	return nil
-}
-
-// inspectSecrets looks at the mode of each key and token, and for its text in the logs.
-func (c *cluster) inspectSecrets() error {
-	logs, err := os.ReadFile(c.path(diary.File)) // it has what commands and the API have said
-	if err != nil {
-		return err
-	}
-	for node := range c.processes {
-		text, err := os.ReadFile(c.logOf(node))
-		if err != nil {
-			return err
-		}
-		logs = append(logs, text...)
-	}
-	paths, _ := filepath.Glob(c.path("deployed", "machines", "*", "*"))
-	for _, path := range paths {
-		if ext := filepath.Ext(path); ext != ".key" && ext != ".token" {
-			continue
-		}
-		text, err := os.ReadFile(path)
-		info, _ := os.Stat(path)
-		if err != nil {
-			return err
-		}
-		open := info.Mode().Perm()&0o077 != 0
-		for word := range bytes.FieldsFuncSeq(text, func(r rune) bool { return strings.ContainsRune("\"' \n", r) }) {
-			open = open || len(word) > 20 && !bytes.HasPrefix(word, []byte("epochrelay-")) && bytes.Contains(logs, word)
-		}
-		c.note(diary.Entry{Kind: diary.Secret, Path: path, Value: bit(open)})
 	}
 	return nil
 }
