@@ -41,6 +41,8 @@ type pair struct {
 	since              time.Duration
 	// sole is set from when a leader knows of no standby until the next stint. The first node then needs no right.
 	sole bool
+	// hastyUntil is W into the last stint. A first node that is then left alone must still wait for its twin's last write.
+	hastyUntil time.Duration
 	// standIns numbers the failures that the relay is made to suffer for its nodes' sake, by their own numbers.
 	standIns map[int]int
 }
@@ -95,7 +97,7 @@ func (p *part) addPair(standby node.ID) {
 	if p.pairs == nil {
 		p.pairs = map[node.ID]*pair{}
 	}
-	pr := &pair{relay: r, sides: [2]side{{id: standby.Principal()}, {id: standby}}, since: p.now, standIns: map[int]int{}}
+	pr := &pair{relay: r, sides: [2]side{{id: standby.Principal()}, {id: standby}}, since: p.now, hastyUntil: p.now, standIns: map[int]int{}}
 	p.pairs[standby.Principal()], p.pairList = pr, append(p.pairList, pr)
 }
 
@@ -168,6 +170,9 @@ func (pr *pair) follow(r *history.Record) {
 	pr.stint, pr.epoch, pr.term, pr.since = r.Seq, r.Epoch, r.Term, p.now
 	if r.Seq != 0 {
 		pr.serving, pr.sole = sideOf(r.Node), r.Seq == history.Sole
+		if !pr.sole {
+			pr.hastyUntil = p.now + node.AtLeast(pr.relay.WriteBound)
+		}
 		pr.restart()
 		pr.judgeRights()
 	}
@@ -259,7 +264,9 @@ func (pr *pair) judgeRights() {
 //reference:report Invariants
 func (pr *pair) judgeFirstReading(r *history.Record) {
 	z, p := pr.relay.zone, pr.relay.zone.part
-	if waited := p.now - pr.since; r.Term >= pr.term && !pr.sole && waited < node.AtLeast(pr.relay.WriteBound) {
+	waited := p.now - pr.since
+	hasty := p.now < pr.hastyUntil || (!pr.sole && waited < node.AtLeast(pr.relay.WriteBound))
+	if r.Term >= pr.term && hasty {
 		z.violate(invariants, p.now, "Hasty: a leader believed a reading of %s %v into a stint", pr.relay, waited.Round(time.Microsecond))
 	}
 }
