@@ -31,8 +31,13 @@ A standby that is added while the first node is dead therefore does not take ove
 
 ## What is left
 
-- A log that is lost during a reload can forget a move that never expires, or a right that still runs.
-- A first node that restarts unheard, just as its twin's last stint ends, can take that one's last move for a person's. An operator then takes it back. The model reaches this as `UNHEARD_RESTART_INVENTS`.
-- A first node that knows of no standby never hangs up. If its relay refuses a second connection, the standby cannot serve until that node is reloaded or stopped.
+A second reader tried these on the real nodes, in virtual time. The first two are [known issues](../docs/known-issues.md), with marked tests in `internal/protocol/reload_test.go`.
+
+- **A log that is lost during a reload can forget a move that never expires, or a right that still runs.** In both, one node confirmed the relay in `normal`, and the other then moved it. The first test passes if the log is kept.
+- **A first node that restarts unheard, just as its twin's last stint ends, never learns of its own.** It hears only that it is alone, as it already thought, so it neither forgets its reading nor waits for W.
+  It takes its twin's last move for a person's, which held a fast trip up. The model reaches this as `UNHEARD_RESTART_INVENTS`. **It is worse than we had thought:** with a W of 3 s, the twin's write also landed after the zone had closed its change in `normal`.
+  The model cannot show that, since its stints begin only once every write is over. Both tests pass if the restarted node is heard. A fix might keep the last stint in the log until its node has answered in it. That was not tried.
+- **A first node that knows of no standby never hangs up.** If its relay refuses a second connection, the standby cannot serve until that node is reloaded or stopped. That costs only time.
+  [The manual](../docs/central.md) already asks for reclosers that let a new connection replace the old, and now says this too.
 
 The search draws reloads with `unaware`, in one seed of about 72. Tests: `TestAnAddedStandbyWaitsForTheFirstNode`, `TestAnAddedStandbyWaitsForTheFirstNodesDriver`, `TestAFirstNodeThatKnowsOfNoStandbyProbesOnlyWithARight` and `TestFirstNodesServeUntilTheirAgentsKnowOfTheStandbys`.

@@ -114,7 +114,19 @@ A reader who wrote none of these read each change to an existing test, checker, 
 
 The changes to `protocol` were read too, and no flaw was found. A move that replaces a question (0ee26e57) has a test and a planted rule, but no model of its timing. The other models allow any grant at any time.
 
-**The reader's own changes have had no second reading.** There are two:
+**Two changes were that reader's own:**
 
 - Seed 1407 broke `Unasked`. Normal was ordered under tags, and when they came off, a relay had the epoch before its leader's record did. The checker allowed for that only at a standing order's turn. It now also does if the log keeps a mode, no tag is on, and no hold stands or one is being lifted (a4d0bd31).
 - In a scenario with `unaware`, a first node whose leader knows of no standby needs no right and no wait for W. `Unrelieved` then waits for that node. Its write in its twin's stint still fails.
+
+Another reader, who wrote neither, then judged them. One allowance was wider than its reason.
+
+| Allowance | Verdict |
+|---|---|
+| `Unasked`, as a kept mode ends | It stands. It needs a relay whose epoch is ahead of the record, so that move is still judged by P1 and P3. Any lifting will do, even beside another hold, but `Held` and `Untagged` judge the epoch once a leader records it. So the promises about holds and tags are still checked |
+| No right for a first node that is alone | It stands. It applies only with `unaware`, and ends with the next stint. `Stale write` still fails a write by the node that does not serve, and `Two rights` a standby's right that outlasts its stint |
+| No wait for W | **Tightened.** A standby that is removed hands over to the first node, which is left alone an epoch later. That ended the check, while the standby's last write could still land. `Hasty` now holds for W from the last stint's start. `TestAFirstNodeThatIsLeftAloneMustStillWaitForItsTwinsWrite` failed before |
+| `Unrelieved` waits for the first node | It stands. It still fails once that node has been sound for 8 s, and [the reference](../docs/reference/protocol.md#standbys) states the wait |
+
+The product [can miss that wait for W](bug-standbys-by-reload.md#what-is-left), as a directed test shows. The search has not drawn that: the first 400 seeds with `unaware` from 1500000000 hold under the tighter check.
+Such seeds also lose no log, and have no relay that refuses a second connection. So the search says nothing of those cases, and `Engaged` is not checked there.
