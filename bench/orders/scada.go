@@ -83,10 +83,17 @@ func (r *controlRoom) connect(ctx context.Context) (err error) {
 }
 
 func persist(ctx context.Context, try func() error) error {
-	ctx, cancel := context.WithTimeout(ctx, longestStart)
+	patient, cancel := context.WithTimeout(ctx, longestStart)
 	defer cancel()
 	for {
-		if err := try(); err == nil || sleep(ctx, 10*time.Millisecond) != nil {
+		err := try()
+		if err == nil {
+			return nil
+		}
+		switch ended := sleep(patient, 10*time.Millisecond); {
+		case errors.Is(ended, context.Canceled):
+			return ended // an interrupted wait shows no wrong answer
+		case ended != nil:
 			return err
 		}
 	}
