@@ -1347,7 +1347,8 @@ components:
         number: {type: integer, description: "The one in its nodes' names. It lasts while other feeders come and go"}
         substation: {type: string}
         state: {type: string, enum: [live, leaderless, unheard, unbegun], description: "If it is live, the rest has all that was confirmed before the request began. Otherwise it is stale"}
-        age_s: {type: number, description: Time since the leader's last answer}
+        age_s: {type: number, description: "How old its leader's last answer may be, with its time on the way"}
+        delay_s: {type: number, description: "The part of age_s that the answer may have spent on its way, or waiting for this API"}
         epoch: {type: [integer, "null"], description: "Null until a leader has answered. The counts that only a leader knows are then left out"}
         term: {type: [integer, "null"]}
         mode: {type: [string, "null"], description: "The one that the feeder has. `partial` if a relay is an exception or the feeder is abnormal, `changing` while a change is open, and null if it is not known"}

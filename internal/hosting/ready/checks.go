@@ -179,7 +179,8 @@ func (s *survey) stopped(ctx context.Context) (remaining time.Duration, err erro
 		if s.atRest(z); z.State != picture.Unheard {
 			s.object("an agent of %s still runs", z.Name)
 		}
-		remaining = max(remaining, Quiet-time.Duration(z.AgeS*float64(time.Second)))
+		silentS := z.AgeS - z.DelayS // its last answer may have come at once
+		remaining = max(remaining, Quiet-time.Duration(silentS*float64(time.Second)))
 	}
 	if len(s.causes) > 0 {
 		return 0, nil

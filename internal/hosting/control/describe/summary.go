@@ -20,10 +20,12 @@ type Summary struct {
 	Number     int    `json:"number"`
 	Substation string `json:"substation"`
 	State      string `json:"state"`
-	// AgeS is how old the leader's last answer is. Epoch, Term and Tallies are nil if there has been none.
+	// AgeS is how old the leader's last answer may be, with its time on the way. Epoch, Term and Tallies are nil if there has been none.
 	AgeS  float64 `json:"age_s"`
 	Epoch *uint64 `json:"epoch"`
 	Term  *uint64 `json:"term"`
+	// DelayS is the part of AgeS that the answer may have spent on its way, or waiting for this API.
+	DelayS float64 `json:"delay_s,omitempty"`
 	// MeteredAgeS is the age of the oldest reading of a relay on a metered link. Mode and Tallies rest on that.
 	MeteredAgeS float64 `json:"metered_age_s,omitempty"`
 	// Mode is the one that the feeder has, and Shortfalls say why that is less than OrderedMode. Each mode is nil if it is not known.
@@ -108,7 +110,8 @@ func SummaryOf(z *picture.Zone, now time.Time, read uint64, around Surroundings)
 	told := around.Told
 	s := Summary{
 		Name: z.Plan.Name, Number: z.Plan.Index, Substation: around.Substation, State: z.State(now, read),
-		AgeS: reply.Seconds(now.Sub(z.Heard)), Counts: countsOf(z, now, read), NoFastTrip: z.NoFastTrip, ProofOutdated: z.Plan.Outdated, Orders: around.Orders,
+		AgeS: reply.Seconds(now.Sub(z.Heard) + z.Delay), DelayS: reply.Seconds(z.Delay),
+		Counts: countsOf(z, now, read), NoFastTrip: z.NoFastTrip, ProofOutdated: z.Plan.Outdated, Orders: around.Orders,
 	}
 	s.Attention = orderNotices(s.Orders)
 	if z.View != nil {
