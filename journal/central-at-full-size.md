@@ -163,7 +163,7 @@ The disk itself took 0.1 to 0.5 ms a write in the one order for which we looked.
 
 | Other changes | Its own gain |
 |---|---|
-| [A node that is cut off no longer redials](standbys.md#a-node-that-is-cut-off) | With 10,000 relays to take over, 30,000 connections were opened before, and 13,000 after. With 20,000 and a switch, 50,000 and 22,000. Reclosing stopped after 32.6 and 23.5 s, on a busy host |
+| [A node that is cut off no longer redials](standbys.md#a-node-that-is-cut-off) | With 10,000 relays to take over, about 30,000 connections were opened before, and 11,000 after. With 20,000 and a switch, at least 50,000 and 20,000. Reclosing stopped after 32.6 and 23.5 s, on a busy host |
 | `deploy` writes the API's grid out while it lays the nodes | Those two steps took 2.8 s of 12.1, and now take 1.1 of 8.6, on another host |
 | Settling a store no longer searches all accounts | It was 0.08 idle cores. Not timed again |
 | [A dead modem is dialled less often](quiet-relays.md#a-dead-modem) | 440 to 352 packets an hour |
@@ -172,3 +172,42 @@ The disk itself took 0.1 to 0.5 ms a write in the one order for which we looked.
 ## The fourth question
 
 What does the commit of the final checks give, with no switch compiled in?
+
+Both runs were of a18a4408, with seed 7, on a machine without AVX-512. Its host took up to 6.4 cores for others, by the minute. The first counted idle costs for 100 s, and the second for 50.
+
+| 3,600 feeders | First run | Second run | Goal |
+|---|---|---|---|
+| 99% and all shown in fast trip, s | **15.9**, 17.3 | **14.6**, 20.7 | 10, 30 |
+| The same with half a region dark | **14.8**, 17.1 | **13.0**, 15.1 | 10, 30 |
+| Reclosing stopped beside dead modems, in those two | 10.8, 11.0 | 11.7, 7.8 | 15 |
+| The same with a centre dead, cut off or frozen | **15.4**, **23.9**, 14.9 | 12.5, **20.5**, 13.6 | 15 |
+| Added by those three, with no stale write | 6.1, 13.2, 6.0 | 0.4, 4.9, 0.8 | 15 |
+| All shown, in those three | 23.5, 30.6, 23.4 | 21.2, 25.6, 21.5 | |
+| Half a region's modems return together | 9.9 | 10.5 | 60 |
+| Silence shown | 56.5 | 47.6 | 60 |
+| A recloser's month, and a dead modem's from its second minute, MB | 22.3, **44.7** | 23.1, **50.8** | 25 |
+| Idle cores, and Mbit/s | **9.8**, **71** | **9.6**, **70** | 6, 50 |
+| `deploy` after a change of one device | **11.4** | Not reached | 10 |
+| Wrongly shown as protected | 0 of 1,016,013 | **7 of 845,380** | 0 |
+
+These are no better than the last table. On quieter hosts the same day, 99% took 10.5 to 12.5 s both before and after the changes, and `deploy` 8.8 s after them.
+
+### The wrong answers
+
+In the second run an API showed two feeders or more in fast trip, up to 8 s after a cancelling had moved their first relay. The age that it gave did not reach back that far.
+The APIs had 0.1 to 0.5 of a core then, and sockets overflowed for 9 s. An API dated a view from when it read it, so the time that the view had waited in its socket was left out of `age_s`.
+
+`age_s` now includes that time, which the link already bounds. A rollout's wait needs the least that a leader can have been silent, so it takes `delay_s` off again.
+**That cause is inferred.** The example kept neither the answers nor their states, and the fix has a unit test but no run at full size.
+
+### What limits each missed goal
+
+- **99% in 10 s.** The feeders of five waves need 9.5 s with free cores: a modem's waking, four waves of 1.4 s, and one of 2.4 after a side step. Full cores add the rest, and they also delay the order's spreading to 5 to 9 s. The example itself takes up to 9 of the 32.
+  Leaving out the side step of a relay that is next in turn would save a second, but only where the first wave is prompt. It was not built.
+- **Reclosing stopped with a centre cut off.** A takeover waits 5 s after the election, all 20,000 handshakes then fill the cores, and W follows. That gives 12 to 14 s.
+  The worst zones had a second election: their leader resigned for a slow write, the two agents left took up to 4.8 s to elect, and the 5 s began again. The first run had 2,209 such resignations in all.
+  Logging that wait, so that a new leader need not repeat it, is the next thing to try. So is giving the writer a core of its own.
+- **Idle cores and traffic.** A server of 3,600 agents takes in 12,000 messages a second, and steps an agent 19,000 times. Of those messages 3,600 are clocks, 3,400 the APIs' questions, 1,900 the record's, 1,600 heartbeats and 1,200 reports.
+  Steps take 2.2 of the agents' 7.3 cores, Go's scheduler 1.5, receiving 1.0, the record 0.8 and sending 0.6. No one part would close the gap. Clocks and views would have to be sent for a whole process, as beats are.
+- **`deploy`.** Of 8.6 s, reading the grid takes 3.2 on one core, and linking and unlinking the unchanged files 2.3.
+- **A dead modem** [meets its goal over an hour](quiet-relays.md#a-dead-modem), but not in the minutes that these runs count.

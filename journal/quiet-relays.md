@@ -47,10 +47,11 @@ They explain the first minutes, but only about 100 SYNs an hour later on. The re
 | In virtual time, with a reading every 50 s | SYNs an hour |
 |---|---|
 | Every dial has the whole timeout | 1,087 |
-| **A redial lasts 1.92 s, which covers a modem's waking and a lost packet** | 440 |
+| A redial lasts 1.92 s, which covers a modem's waking and a lost packet | 440 |
+| **And its pause is 22 to 30 s, and not 15 to 30** | 352 |
 
-On real TCP, eight dead modems of the central example cost 29.8 MB a month over their first half hour, in which takeovers are the most frequent. **That misses the 25.** The driver's 440 and the later takeovers add up to 23 MB, but no longer run was made.
-The example's usual count, from a modem's second minute, is still 78 MB.
+On real TCP, eight dead modems of the central example cost 29.8 MB a month over their first half hour, before that last change. With it they cost **21.8 MB over their first hour**, and a live one 16.6.
+That was one run of 72 feeders, and the longer count is part of the gain. The example's usual count covers only a modem's second and third minutes, in which takeovers are the most frequent, and gives 45 to 51 MB.
 
 A link that needs longer is still found: one dial in 5 minutes has the whole timeout, and later ones last twice as long as that took.
 
