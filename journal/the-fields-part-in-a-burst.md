@@ -70,7 +70,7 @@ At 54e837c7 `feeder` took 42/49, 41/53 and 42/50 on 2.2 to 2.3 cores and 20 MB a
 Against 2ca9154c, `feeder-lte` went from 216, 197 and 215 to 175, 178 and 163, and `mass-trip` from 71, 70 and 61 to 62, 64 and 60 (seed 77320).
 
 The gains left are smaller than the difference between two runs, and in one sitting the host trebled the times. So a scratch build drew each switch anew every 530 ms, with an order every 600.
-That compares bursts of one run, under one host. [The patch](the-fields-part-in-a-burst-switches.patch) applies to 6744a1de. Four runs gave 145 bursts. A switch that did nothing measured -0.3% and +0.7%, which shows the noise.
+That compares bursts of one run, under one host. [The patch](the-fields-part-in-a-burst-switches.patch) applies to f356cf23. Four runs gave 145 bursts. A switch that did nothing measured -0.3% and +0.7%, which shows the noise.
 
 | Change | A burst's median | Its 93rd percentile | Kept |
 |---|---|---|---|
