@@ -11,6 +11,7 @@ Each seed was shrunk, traced in its history, and played on 54e837c7 with `search
 | 1500089878 | `Reclosing` | Fails alike | The checker times a feeder whose mode is unknown |
 | 1500109990 | `Convergence` | Fails alike | The checker blames a slow link for what holds do |
 | 1510000065 | P1 | Cannot be played: it lacks the key `needed` | The checker takes a state that people made for proven |
+| 1510075501 | A copy moved a route | Fails alike | A recovering agent dropped the original |
 
 ## Slow relays with leases
 
@@ -45,6 +46,15 @@ The first suspect was 5868bb4d, which lets a fast trip wait for such a relay. Bu
 So the people's state passed as proven, their relays counted as the zone's again, and the zone's first step back began a breach. The same gap would pass a zone that rests in a fast trip with such a relay bypassed, though not its way there.
 
 Test: `TestAReturnFromPeoplesFastTripBesideABypassIsNotBlamedOnTheZone`.
+
+## A copy of a datagram that was dropped
+
+An agent restarts, and a relay behind NAT sends it a brief datagram. Its tag covers the term, and the agent's is still 0, so the agent drops it. The simulator sends a copy from another address 524 ms later.
+By then the agent has its term. The copy is the newest that it has seen and is under 3 s old, so the route follows it.
+
+No link can tell such a copy from an original. The simulator knows that, and keeps a copy back unless the original has been read, but it counts this one as read. By `follow`, the relay's next datagram moves the route back. That was not seen, since the run ends at the copy.
+
+Test: `TestACopyOfADatagramThatARecoveringAgentDroppedMovesNoRoute`.
 
 ## The patch that was not applied
 

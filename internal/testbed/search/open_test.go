@@ -11,6 +11,11 @@ func TestLeasedRelaysThatSlowDownBeforeAFastTripStopReclosingInTime(t *testing.T
 	requireHolds(t, "testdata/open/leased-relays-slow-down-before-a-fast-trip.toml")
 }
 
+func TestACopyOfADatagramThatARecoveringAgentDroppedMovesNoRoute(t *testing.T) {
+	bugtest.Open(t, "a copy of an old datagram has moved the route")
+	requireHolds(t, "testdata/open/copy-reaches-an-agent-that-has-recovered.toml")
+}
+
 // The rest are faults of the checker. journal/the-last-sweeps-failures.md has a patch for them.
 
 func TestAReturnFromPeoplesFastTripBesideABypassIsNotBlamedOnTheZone(t *testing.T) {
