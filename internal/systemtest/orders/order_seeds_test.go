@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/epochrelay/epochrelay/internal/files/bugtest"
 	"github.com/epochrelay/epochrelay/internal/files/sweeptest"
 	"github.com/epochrelay/epochrelay/internal/hosting/control/describe"
 	"github.com/epochrelay/epochrelay/internal/hosting/control/standing"
@@ -313,19 +314,27 @@ func TestADayOfOrders(t *testing.T) {
 	t.Parallel()
 	for i := range sweeptest.Size(*orderSeeds, 1) {
 		seed := uint64(*firstOrderSeed + i)
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			rig.InBubble(t, func(t *testing.T, w host.World) {
-				d := &orderDay{random: rand.New(rand.NewPCG(seed, 0)), rollout: seed%4 == 3, tried: []int{0, 1}}
-				if d.rollout {
-					d.TwoAPIs = fromAWaiver(t, w).TwoAPIs
-					d.Must("DELETE", rig.RedFlag, "")
-				} else {
-					d.TwoAPIs = rig.RunningTwo(t, w, rig.WithModes)
-					d.SwitchesAreHome()
-				}
-				d.play()
-				d.play()
-			})
-		})
+		t.Run(fmt.Sprint(seed), func(t *testing.T) { playADay(t, seed) })
 	}
+}
+
+func TestACancelledOrderStaysSoWhenACutOffAPIReturns(t *testing.T) {
+	bugtest.Open(t, "stands though it was cancelled")
+	playADay(t, 4303940)
+}
+
+func playADay(t *testing.T, seed uint64) {
+	t.Helper()
+	rig.InBubble(t, func(t *testing.T, w host.World) {
+		d := &orderDay{random: rand.New(rand.NewPCG(seed, 0)), rollout: seed%4 == 3, tried: []int{0, 1}}
+		if d.rollout {
+			d.TwoAPIs = fromAWaiver(t, w).TwoAPIs
+			d.Must("DELETE", rig.RedFlag, "")
+		} else {
+			d.TwoAPIs = rig.RunningTwo(t, w, rig.WithModes)
+			d.SwitchesAreHome()
+		}
+		d.play()
+		d.play()
+	})
 }
