@@ -8,7 +8,14 @@ func standingChecks() []check {
 	repeats := configuration{"repeats", "repeats", ""}
 	callback := configuration{"callback", "callback", ""}
 	unsaved := configuration{"unsaved", "unsaved", ""}
+	crew := configuration{"crew", "crew", ""}
 	return []check{
+		{crew, "", holds},
+		{crew, "WITHOUT=WAY_IS_JUDGED", undone},
+		{crew, "WITHOUT=TAKING_BACK_LIFTS_NO_HOLD", undone},
+		{crew, "WITHOUT=VISIT_IS_LOGGED", undone},
+		{crew, "REACH=FAST_TRIP_AFTER_A_VISIT", reached},
+
 		{unsaved, "", holds},
 		{unsaved, "WITHOUT=UNKNOWN_CANCELLING_IS_LOGGED", "Revived"},
 		{unsaved, "WITHOUT=CANCELLING_SPARES_THE_LATER", "Unfollowed"},
@@ -20,6 +27,7 @@ func standingChecks() []check {
 		{callback, "WITHOUT=HOLD_KEEPS_THE_MODE", undone},
 		{callback, "WITHOUT=HOLD_CALLS_THE_END_BACK", undone},
 		{callback, "WITHOUT=OVERRIDE_KNOWS_ITS_HOLDS", undone},
+		{callback, "WITHOUT=OVERRIDE_KNOWS_ITS_ORDER", undone},
 		{callback, "WITHOUT=RELEASE_FOLLOWS_THE_ORDERS", "Unfollowed"},
 		{callback, "WITHOUT=ONLY_BEGIN_PASSES_LOST_LOG", undone},
 		{callback, "REACH=OVERRIDDEN", reached},
@@ -69,6 +77,8 @@ func standingChecks() []check {
 		{owed, "WITHOUT=FIRST_GAP_COUNTS", undone},
 		{owed, "WITHOUT=END_MAKES_A_LAST_CALL", undone},
 		{owed, "WITHOUT=ANSWER_OUTWAITS_A_BRIEF_CUT", undone},
+		{owed, "WITHOUT=BRIEFING_QUOTES_ITS_GAP", undone},
+		{owed, "WITHOUT=LATE_BRIEFING_MAKES_A_LAST_CALL", undone},
 		{owed, "WITHOUT=END_MAKES_ROOM_FIRST", undone},
 		{owed, "WITHOUT=LOST_LOG_PUTS_OFF_CANCELLINGS", undone},
 

@@ -30,7 +30,7 @@ func (w *world) electAnother(t *testing.T) *member {
 func (w *world) requireEndWaitsForBriefing(t *testing.T) {
 	w.run(8 * time.Second)
 	require.True(t, w.clocksSay(evening, evening), "it may have missed an order")
-	w.give(t, wire.Ask{Briefs: true})
+	w.give(t, wire.Ask{Briefs: w.give(t, wire.Ask{}).Certificate.Epoch})
 	require.False(t, w.clocksSay(evening, evening))
 }
 
@@ -67,4 +67,22 @@ func TestARunOfLeadersThatCertifyNothingIsATimeWithoutOne(t *testing.T) {
 		brief.start()
 	}
 	w.requireEndWaitsForBriefing(t)
+}
+
+func TestABriefingIsAboutNoLaterGap(t *testing.T) {
+	for _, gap := range []time.Duration{1300 * time.Millisecond, 5 * time.Second} { // the leader outlasts the shorter
+		w := inTimedFastTrip(t)
+		var late wire.Ask
+		for range 2 {
+			late.Briefs = w.give(t, wire.Ask{}).Certificate.Epoch
+			for _, cut := range []bool{true, false} {
+				for _, id := range w.agents() {
+					w.members[id].cut = cut
+				}
+				w.run(gap)
+			}
+		}
+		require.True(t, w.give(t, late).Unbriefed)
+		w.requireEndWaitsForBriefing(t)
+	}
 }

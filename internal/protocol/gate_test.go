@@ -51,7 +51,7 @@ func TestAZoneThatHadNoMajorityEndsNoOrderUntilItIsBriefed(t *testing.T) {
 	w.members[w.leader].start()
 	w.run(8 * time.Second)
 	require.True(t, w.clocksSay(evening, evening))
-	w.give(t, wire.Ask{Briefs: true})
+	w.give(t, wire.Ask{Briefs: w.give(t, wire.Ask{}).Certificate.Epoch})
 	require.False(t, w.clocksSay(evening, evening))
 }
 

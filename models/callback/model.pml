@@ -12,6 +12,7 @@
 #define OVERRIDE_KNOWS_ITS_HOLDS 5
 #define RELEASE_FOLLOWS_THE_ORDERS 6
 #define ONLY_BEGIN_PASSES_LOST_LOG 7
+#define OVERRIDE_KNOWS_ITS_ORDER 8
 
 /* Situations. */
 #define OVERRIDDEN 1
@@ -29,6 +30,7 @@ byte Undone, Revived, Unfollowed;
 byte relays = FAST;
 bit asked = 1, ordered = 1, left, held;
 byte holds, known; /* the number of the newest hold, and of the newest that an override knows of */
+bit current; /* no order has come since the one that the override is about */
 
 /* These only judge. excused is the newest hold that a supervisor has overridden. */
 bit beenBack;
@@ -46,7 +48,7 @@ end:
 	:: atomic {
 		if
 		:: asked -> asked = 0; when(relays == NORMAL && !left, beenBack = 1); follow()
-		:: !asked -> asked = 1; excused = 0; beenBack = 0; follow()
+		:: !asked -> asked = 1; current = 0; excused = 0; beenBack = 0; follow()
 
 		:: ordered || relays == NORMAL -> relays = ISLAND
 		:: ordered -> relays = FAST
@@ -67,10 +69,10 @@ end:
 			fi;
 			follow()
 
-		:: known = holds
-		:: left && ordered && (known == holds || !RULE(OVERRIDE_KNOWS_ITS_HOLDS)) ->
+		:: !asked -> known = holds; current = 1
+		:: left && ordered && (known == holds || !RULE(OVERRIDE_KNOWS_ITS_HOLDS)) && (current || !RULE(OVERRIDE_KNOWS_ITS_ORDER)) ->
 			reach(OVERRIDDEN, true);
-			left = 0; ordered = asked; excused = known; when(relays != FAST, beenBack = (known == holds))
+			left = 0; ordered = asked; excused = (current -> known : 0); when(relays != FAST, beenBack = (excused == holds))
 		fi;
 		when(relays == NORMAL && !ordered && RULE(EARLIER_END_STAYS), left = 0);
 		require(!(ordered && beenBack), Revived);

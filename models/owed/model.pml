@@ -18,6 +18,8 @@
 #define END_MAKES_A_LAST_CALL 9
 #define ANSWER_OUTWAITS_A_BRIEF_CUT 10
 #define END_MAKES_ROOM_FIRST 11
+#define BRIEFING_QUOTES_ITS_GAP 12
+#define LATE_BRIEFING_MAKES_A_LAST_CALL 13
 
 /* Situations. */
 #define ENDED_AFTER_A_GAP 1
@@ -35,6 +37,8 @@ bit follows = 1, predates;
 bit outage;
 /* The log has room for one order. The node has a warning of one that a leader has missed. */
 bit crowded, warned;
+/* The network holds up a briefing from before the second order. The zone has had a gap since, or a last call has found a warning. */
+bit heldUp, outdated;
 
 #define LACKS (warned && !second)
 
@@ -47,7 +51,7 @@ end:
 		:: led -> led = 0
 		:: !led ->
 			when(!unbriefed || !RULE(FIRST_GAP_COUNTS), predates = follows);
-			led = 1; hadGap = 1; unbriefed = RULE(GAP_PUTS_OFF_THE_END)
+			led = 1; hadGap = 1; outdated = 1; unbriefed = RULE(GAP_PUTS_OFF_THE_END)
 		:: led -> follows = 1
 		:: !led -> outage = 1
 		:: follows = 0; predates = 0
@@ -65,6 +69,11 @@ end:
 		:: led ->
 			second = second || kept && !(crowded && first); unbriefed = 0;
 			when(timeUp && !lostLog, first = 0; second = second || kept && RULE(END_MAKES_ROOM_FIRST))
+		:: led && unbriefed && !given -> heldUp = 1; outdated = 0
+		:: led && timeUp && LACKS -> unbriefed = 1; outdated = 1
+		:: led && unbriefed && heldUp && !(outdated && RULE(BRIEFING_QUOTES_ITS_GAP)) ->
+			unbriefed = 0;
+			when(timeUp && !lostLog && !RULE(LATE_BRIEFING_MAKES_A_LAST_CALL), first = 0)
 		:: led && unbriefed && !LACKS && !(outage && RULE(OUTAGE_WAITS_FOR_AN_API)) && (RULE(WITNESS_PREDATES_THE_GAP) -> predates : follows) -> reach(CLEARED_WITH_NO_API, first); unbriefed = 0
 		:: led && cancelled && !(lostLog && RULE(LOST_LOG_PUTS_OFF_CANCELLINGS)) ->
 			first = 0;

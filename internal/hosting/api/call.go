@@ -40,7 +40,7 @@ const (
 
 // The codes of errors that arise before a request reaches the zones.
 const (
-	badRequest       reply.Code = "bad_request"
+	badRequest                  = reply.BadRequest
 	unauthenticated  reply.Code = "unauthenticated"
 	forbidden        reply.Code = "forbidden"
 	crossOrigin      reply.Code = "cross_origin"
@@ -130,6 +130,7 @@ func (s *Server) guard(rt route) http.HandlerFunc {
 		if err == nil && rt.access == Operate {
 			order := s.gate.open(r, c.author.By, s.protects(rt, c), s.modesSetBy(rt, c)...)
 			order.releasedLike(c.query.Get("id"), declaredIn(rt, c))
+			order.guards(s.guardedBy(rt, c))
 			answered = order.close
 			var given node.Time
 			given, err = order.pass()

@@ -35,3 +35,23 @@ func TestARefusalAtTheNextAPIDoesNotSayThatTheFirstDidNothing(t *testing.T) {
 	require.Equal(t, reply.NotCertified, rig.Order{Method: "PUT", Path: "/v1/mode", Body: nil}.Through(client))
 	require.EqualValues(t, "unauthenticated", rig.Order{Method: "PUT", Path: "/v1/mode", Body: nil}.Through(client))
 }
+
+func TestAnOrderGoesOnToTheNextAPIIfOneCannotCheckItsToken(t *testing.T) {
+	serve := func(status int, body string) string {
+		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if r.Method == http.MethodPut {
+				w.WriteHeader(status)
+				_, _ = io.WriteString(w, body)
+			}
+		}))
+		t.Cleanup(server.Close)
+		return server.URL
+	}
+	const down = `{"error": {"code": "not_ready", "message": "the provider is down"}}`
+	unready, order := serve(http.StatusServiceUnavailable, down), rig.Order{Method: "PUT", Path: "/v1/mode", Body: nil}
+	for others, want := range map[string]reply.Code{serve(http.StatusOK, "{}"): "", serve(http.StatusServiceUnavailable, down): "not_ready"} {
+		client, err := api.NewClient(unready+","+others, "token", "")
+		require.NoError(t, err)
+		require.Equal(t, want, order.Through(client))
+	}
+}

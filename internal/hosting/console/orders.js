@@ -113,7 +113,7 @@ function holdButton(feeder, on = {}) {
 
 /** @type {(feeder: string, relay: string) => Child} */
 const putBackButton = (feeder, relay) => orderButton('Put back', `Put back ${relay}`, async () => {
-  const form = await confirmOrder(`Put back ${relay}`, 'This undoes the group that a person chose at the relay, and releases your hold on it if you have one.');
+  const form = await confirmOrder(`Put back ${relay}`, 'This undoes the group that a person chose at the relay. Your hold on it stays in place.');
   if (form) order(`Put back ${relay}`, released, holdFacts(feeder, { relay }), holdPath(feeder, { relay }), { ...signed(form), wait: '7s' }, 'DELETE');
 });
 

@@ -116,7 +116,7 @@ func (d *Client) giveMode(ctx context.Context, z *picture.Zone, name string, who
 	}
 	view, err := d.Dispatcher.OrderAmong(ctx, z, wire.Ask{Mode: &number, Author: who}, zones)
 	if err == nil && !view.Declined && len(view.Holds) > 0 && view.Modes.LastPlain() == number {
-		override.Give(ctx, z)
+		override.Give(ctx, z, view)
 	}
 	d.Watcher.Lock()
 	defer d.Watcher.Unlock()

@@ -156,9 +156,9 @@ func Signed(c *Codec, v *int16) {
 	}
 }
 
-// Flags packs up to 16 flags into one field.
+// Flags packs up to 32 flags into one field.
 func Flags(c *Codec, flags ...*bool) {
-	var bits uint16
+	var bits uint32
 	for i, f := range flags {
 		if *f {
 			bits |= 1 << i

@@ -61,6 +61,8 @@ type Entry struct {
 	Witnessed bool
 	// Stints says which node serves each relay that has two. A new log has none.
 	Stints Stints
+	// Visited has the Placed of each hold in force on a relay that a person has been at since.
+	Visited []uint64
 
 	// allNotes is set in an entry of version 2 that has an order, since its notes replace all others.
 	allNotes bool
@@ -134,7 +136,8 @@ func (e *Entry) Fields(c *codec.Codec) {
 	hazards, counting := len(e.Hazards) > 0, e.Countdowns != Countdowns{}
 	reigns, stints := len(e.Lineage) > 0, len(e.Stints) > 0
 	diverted, stops, left := false, e.Stops != Stops{}, e.Left != 0
-	codec.Flags(c, &old.declined, &chosen, &origin, &preceded, &hazards, &e.Unbriefed, &counting, &later, &resumed, &reigns, &e.Witnessed, &diverted, &e.Alone, &stops, &left, &stints)
+	visited := len(e.Visited) > 0
+	codec.Flags(c, &old.declined, &chosen, &origin, &preceded, &hazards, &e.Unbriefed, &counting, &later, &resumed, &reigns, &e.Witnessed, &diverted, &e.Alone, &stops, &left, &stints, &visited)
 	wire.Modes(c, &e.Modes)
 	if v == 2 {
 		codec.List(c, &old.notes, wire.NoteHead)
@@ -198,6 +201,9 @@ func (e *Entry) Fields(c *codec.Codec) {
 	}
 	if stints {
 		codec.Plain(c, (*[]Stint)(&e.Stints), codec.Whole)
+	}
+	if visited {
+		codec.Plain(c, &e.Visited, codec.Whole)
 	}
 }
 
@@ -323,7 +329,7 @@ func (e *Entry) Fold(later *Entry) {
 	e.Released, e.Switches, e.Origin = later.Released, later.Switches, later.Origin
 	e.Unbriefed, e.Resumed, e.Left = later.Unbriefed, later.Resumed, later.Left
 	e.Alone, e.Stops = later.Alone, cmp.Or(later.Stops, e.Stops)
-	e.Absent, e.Stints = later.Absent, later.Stints
+	e.Absent, e.Stints, e.Visited = later.Absent, later.Stints, later.Visited
 	e.Hazards, e.Countdowns = later.Hazards, later.Countdowns
 	e.Lineage = e.Lineage.With(later.Lineage...)
 	if later.Witnessed {

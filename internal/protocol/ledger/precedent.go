@@ -22,6 +22,7 @@ const (
 	releasing
 	bypassMatter
 	passMatter
+	guardMatter
 	matters
 )
 
@@ -31,6 +32,9 @@ type Topic struct {
 	// names are checksums of the ways in which it picks its thing. With none, it is about every thing.
 	names [2]uint32
 }
+
+// Guarding is the topic of a standing order that limits reclosing. No precedent stops such an order.
+var Guarding = Topic{matter: guardMatter}
 
 // TopicOf returns an order's topic.
 func TopicOf(ask *wire.Ask) Topic {

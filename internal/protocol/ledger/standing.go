@@ -41,6 +41,21 @@ func (b Book) ended() Book {
 	return b.where(func(n wire.Note) bool { return n.Subject == wire.StandingOrder && n.Lifted != 0 })
 }
 
+// LastOrdered is the place of the last deed about a zone's mode that the book has, or may have forgotten. It passes over some notes.
+func (b Book) LastOrdered(zone int, but ...wire.Note) (last uint64) {
+	if ended := b.ended(); len(ended) >= keptEnded {
+		last = ended[0].Changed()
+	}
+	for i := range b {
+		n := &b[i]
+		aboutMode := n.Subject == wire.ModeOrder || n.Zones.Has(zone)
+		if aboutMode && !slices.ContainsFunc(but, func(own wire.Note) bool { return own.Placed == n.Placed }) {
+			last = max(last, n.Changed())
+		}
+	}
+	return last
+}
+
 // Edition returns the book's note on a standing order.
 func (b Book) Edition(edition uint64) (wire.Note, bool) {
 	for i := range b { // an API asks this of every zone for every order, so no note is copied

@@ -52,6 +52,12 @@ func (ws Words) Has(key uint64) bool {
 	return slices.ContainsFunc(ws, func(w Word) bool { return w.Key == key })
 }
 
+// EndWith reports whether a request is among them, and none was said after it.
+func (ws Words) EndWith(key uint64) bool {
+	i := slices.IndexFunc(ws, func(w Word) bool { return w.Key == key })
+	return i >= 0 && !slices.ContainsFunc(ws, func(w Word) bool { return w.Key != key && w.Said > ws[i].Said })
+}
+
 // stand reports whether there is a giving that no cancelling has seen, and that some other words lack.
 func (ws Words) stand(beyond Words) bool {
 	return slices.ContainsFunc(ws, func(w Word) bool { return !w.Ended && !beyond.Has(w.Key) })

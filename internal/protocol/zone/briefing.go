@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/epochrelay/epochrelay/internal/protocol/ledger"
+	"github.com/epochrelay/epochrelay/internal/protocol/link"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/protocol/wire"
 )
@@ -29,8 +30,12 @@ type briefing struct {
 	led       node.Time
 	unbriefed bool
 	resumed   wire.Point
-	inquiry   inquiry
-	company   company
+	// doubted is the last epoch that may be from before a gap, a last call or a warning. An API must have seen a later one.
+	doubted uint64
+	// ledAt is when led last rose.
+	ledAt   node.Time
+	inquiry inquiry
+	company company
 	// lastCall is set while an end waits for one.
 	lastCall *inquiry
 	// unaided is set in the one that follows an inquiry, since no API has briefed the zone.
@@ -44,6 +49,7 @@ func (b *briefing) meet() {
 	b.unbriefed = saved.Unbriefed
 	b.company = company{alone: saved.Alone}
 	b.resumed, b.inquiry = saved.Resumed, inquiryAfter(b.elected)
+	b.ledAt = b.elected
 	if slices.ContainsFunc(b.desk.book, b.timetable.mayLetReclose) {
 		b.noteGap(b.elected, 0) // in the first epoch, so that no node takes that for one from before the gap
 	}
@@ -55,13 +61,22 @@ func (b *briefing) handOver(entry *ledger.Entry) {
 
 func (b *briefing) hearAPI(now node.Time) { b.company.hear(now) }
 
-// watch looks for a gap, and reports whether an inquiry has just shown that the zone needs no API.
-func (b *briefing) watch(now node.Time) (cleared bool) {
+func (b *briefing) watchForGap(now node.Time) {
+	if b.doubted == 0 { // the term's first epoch has just been certified
+		b.doubted = b.log.certificate.Epoch - 1
+	}
 	if onlyIdle := now-b.led > longestGap/2 && b.replica.Unbroken(now-b.led); onlyIdle {
-		b.led = b.replica.Confirmed()
+		b.led, b.ledAt = b.replica.Confirmed(), now
 	}
 	b.noteGap(now, b.log.certificate.Epoch)
-	b.led = max(b.elected, b.replica.Confirmed())
+	if led := max(b.elected, b.replica.Confirmed()); led != b.led {
+		b.led, b.ledAt = led, now
+	}
+}
+
+// watch looks for a gap, and reports whether an inquiry has just shown that the zone needs no API.
+func (b *briefing) watch(now node.Time) (cleared bool) {
+	b.watchForGap(now)
 	if !b.unbriefed && now-max(b.elected, b.company.last) > aloneAfter {
 		b.company.alone = slices.ContainsFunc(b.desk.book, b.timetable.mayLetReclose)
 	}
@@ -72,6 +87,24 @@ func (b *briefing) watch(now node.Time) (cleared bool) {
 	b.end(now)
 	b.unaided = true
 	return true
+}
+
+// awaits reports whether the zone waits for the briefing of an API that had seen an epoch. A late one is about an earlier gap.
+func (b *briefing) awaits(now node.Time, seen uint64) bool {
+	b.watchForGap(now)
+	return b.unbriefed && seen > b.doubted
+}
+
+// isRecent reports whether a message left its API too lately for another to have answered an order since.
+func (b *briefing) isRecent(m *link.Message) bool {
+	return m.Arrived-m.SentAfter <= aloneAfter+min(b.link.RoundTrip(m.From), 4*longestGap)
+}
+
+// doubt turns down the briefings that have been sent so far.
+func (b *briefing) doubt() {
+	if b.log.certificate != nil { // otherwise the term's first epoch does
+		b.doubted = b.log.nextEpoch() - 1
+	}
 }
 
 // end is for a zone that has missed nothing. A warning of an order that is due is then spent, or an API will renew it.
@@ -99,6 +132,10 @@ func (b *briefing) noteGap(now node.Time, epoch uint64) {
 
 // awaitBriefing notes that the zone may have missed an order before an epoch.
 func (b *briefing) awaitBriefing(now node.Time, epoch uint64) {
+	// On very slow links the gap never ends, though the majority answers all the time.
+	if isNew := !b.unbriefed || now-b.ledAt > longestGap; isNew {
+		b.doubt()
+	}
 	if !b.unbriefed {
 		b.resumed = wire.Point{Term: b.term, Epoch: epoch}
 	}

@@ -30,12 +30,41 @@ func (c *crews) meet() {
 	}
 }
 
-// RestoresReclosing reports whether the way from one mode to another does, if only for a while. The way to a mode for fire is left to crossing.go.
+// RestoresReclosing reports whether the way from one mode to another does, if only for a while. The goal may well be a fast trip.
 func RestoresReclosing(zone *plan.Zone, from, to int) bool {
-	if from == 0 || to == from || plan.ForFire(zone.ModeName(to)) {
+	switch {
+	case from == 0 || to == from:
 		return false
+	case zone.Crosses(from, to):
+		return reclosesOnCrossing(zone, from, to)
 	}
 	return zone.LimitsReclosing(zone.OrderOf(from)) && len(zone.Modes[from-1].Moves) > 0
+}
+
+// reclosesOnCrossing reports whether a relay that does not reclose in one mode for fire has a group that does on its way to another.
+func reclosesOnCrossing(zone *plan.Zone, from, to int) bool {
+	start := zone.Ends(from)
+	regains := func(m plan.Move) bool {
+		relay := &zone.Relays[m.Relay]
+		return !relay.OnTie && relay.Settings(m.To).Recloses() && !relay.Settings(start[m.Relay]).Recloses()
+	}
+	// The two orders part at the end of the shorter, or else in normal.
+	shorter, longer := from, to
+	if zone.Extends(from, to) {
+		shorter, longer = to, from
+	}
+	var beyond []plan.Move
+	if zone.Direct(from, to) {
+		beyond = zone.Modes[longer-1].Moves[len(zone.Modes[shorter-1].Moves):]
+	} else {
+		shorter = 0
+	}
+	for r, group := range zone.Ends(shorter) {
+		if regains(plan.Move{Relay: r, To: group}) {
+			return true
+		}
+	}
+	return slices.ContainsFunc(beyond, regains)
 }
 
 // guard reports whether the zone's holds keep it from leaving the mode of an order.
@@ -132,13 +161,15 @@ func (c *crews) override() {
 	c.modes.follow(c.modes.standing)
 }
 
-// takeOverride carries out a supervisor's override, unless a hold is newer than all that they can have known of.
+// takeOverride carries out a supervisor's override, unless a hold or an order for a mode is newer than all that they can have known of.
 func (d *desk) takeOverride(ask *wire.Ask) {
 	tag, _ := d.book.Standing().Find(func(n wire.Note) bool { return n.Subject == wire.Tag })
 	switch {
 	case !d.modes.crews.keep():
 		d.decide(wire.Note{}, wire.Needless)
 	case numberOf(d.log.saved, max(d.stops.Hold, tag.Placed)) > ask.Despite:
+		d.decide(wire.Note{}, wire.Outdated)
+	case numberOf(d.log.saved, d.book.LastOrdered(d.zone.Index)) > max(ask.Despite, ask.Follows):
 		d.decide(wire.Note{}, wire.Outdated)
 	default:
 		d.decide(d.deed(wire.OverrideOrder, 0, ask.Author), wire.Taken)

@@ -29,6 +29,8 @@ type desk struct {
 	// The same goes for these.
 	precedents, newPrecedents ledger.Precedents
 	stops                     ledger.Stops
+	// visited is as the next epoch will have it. visits.go describes it.
+	visited []uint64
 	// taking is the order between open and close.
 	taking ledger.Order
 	// holdsAsked counts this term's orders for a hold, even those that only repeat one.
@@ -42,7 +44,7 @@ func (d *desk) meet() {
 	saved := d.log.saved
 	d.book, d.orders, d.holds = saved.Notes, saved.Orders, saved.Holds
 	d.precedents = saved.Precedents
-	d.stops = saved.Stops
+	d.stops, d.visited = saved.Stops, saved.Visited
 	for _, note := range d.book { // a new log has no Stops, and nor has an earlier version's
 		d.noteHold(note)
 	}
@@ -119,6 +121,7 @@ func (d *desk) overtakes() bool {
 func (d *desk) handOver(entry *ledger.Entry) {
 	entry.Orders, entry.Notes, d.newOrders, d.newNotes = d.newOrders, d.newNotes, nil, nil
 	entry.Precedents, d.newPrecedents = d.newPrecedents, nil
+	entry.Visited = d.visited
 	if d.noteFire(entry.Modes.Ordered); d.stops != d.log.saved.Stops {
 		entry.Stops = d.stops
 	}

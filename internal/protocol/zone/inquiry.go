@@ -66,6 +66,7 @@ func (b *briefing) hear(m *link.Message, body codec.Value) {
 	for _, order := range word.Orders {
 		if !slices.Contains(b.warnings, order) {
 			b.warnings = append(b.warnings, order)
+			b.doubt()
 		}
 	}
 	b.timetable.reviewOrdersAt(0)

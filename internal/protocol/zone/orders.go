@@ -55,14 +55,14 @@ func (d *desk) takeOrder(m *link.Message, ask *wire.Ask) {
 	}
 	newestHold := d.stops.Hold
 	for _, h := range ask.Release {
-		d.decide(d.book.Lift(h, ask.ID, ask.Author, ask.Anyones))
+		d.takeRelease(ask, h)
 	}
 	// One that names a hold is about that hold alone, and undoes no person's choice.
 	if ask.ID == "" && !d.taking.Outcome.Refused() {
 		d.takeRestore(m, ask)
 	}
 	if ask.AboutStanding() {
-		d.timetable.takeStanding(m.Arrived, ask)
+		d.timetable.takeStanding(m, ask)
 	}
 	if ask.Mode != nil {
 		d.takeMode(m.Arrived, ask)

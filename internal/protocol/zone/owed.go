@@ -29,6 +29,7 @@ func (tt *timetable) enterOwed(order wire.Note) wire.Outcome {
 	note, outcome := tt.desk.book.Enter(order, tt.zone.Index)
 	if outcome == wire.Taken {
 		tt.desk.write(note)
+		tt.desk.setGuard(note)
 		tt.modes.awaitReadings()
 	}
 	return outcome

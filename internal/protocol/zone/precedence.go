@@ -1,6 +1,8 @@
 package zone
 
 import (
+	"slices"
+
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/ledger"
 	"github.com/epochrelay/epochrelay/internal/protocol/wire"
@@ -19,11 +21,23 @@ func (d *desk) admit(ask *wire.Ask) bool {
 		d.taking.Outcome = wire.Outdated
 		return false
 	}
-	if rival := d.precedents.LastRival(d.taking.From, ledger.TopicOf(ask)); rival > ask.Dating.Seen {
+	var rival uint64
+	for _, topic := range d.topicsAgainst(ask) {
+		rival = max(rival, d.precedents.LastRival(d.taking.From, topic))
+	}
+	if rival > ask.Dating.Seen {
 		d.taking.Outcome, d.taking.Noted = wire.Overtaken, rival
 		return false
 	}
 	return true
+}
+
+// topicsAgainst lists those on which a later order stops one. A standing order stops only one that would restore reclosing.
+func (d *desk) topicsAgainst(ask *wire.Ask) []ledger.Topic {
+	if ask.Mode != nil && !Protects(d.zone, ask) {
+		return []ledger.Topic{ledger.TopicOf(ask), ledger.Guarding}
+	}
+	return []ledger.Topic{ledger.TopicOf(ask)}
 }
 
 // outdated reports whether a repeat that the log does not know could undo a later order, which a lost log may have had.
@@ -32,7 +46,7 @@ func (d *desk) outdated(ask *wire.Ask, first wire.Giving) bool {
 		return false
 	}
 	lostSince := d.log.saved.Began > first.Epoch && !Protects(d.zone, ask)
-	return lostSince || d.precedents.Outdate(ledger.TopicOf(ask), first)
+	return lostSince || slices.ContainsFunc(d.topicsAgainst(ask), func(topic ledger.Topic) bool { return d.precedents.Outdate(topic, first) })
 }
 
 // Protects reports whether an order is a hold, or limits reclosing. No doubt keeps such a one out.
@@ -46,6 +60,17 @@ func (d *desk) setPrecedent(ask *wire.Ask) {
 	if ask.Dating == nil || d.taking.Outcome.Refused() {
 		return
 	}
-	p := ledger.Precedent{Topic: ledger.TopicOf(ask), From: d.taking.From, Epoch: d.log.nextEpoch(), Key: ask.Dating.Key, Noted: d.taking.Noted}
+	d.addPrecedent(ledger.Precedent{Topic: ledger.TopicOf(ask), Key: ask.Dating.Key, Noted: d.taking.Noted})
+}
+
+// setGuard logs a precedent for a standing order that the open order has brought, if that limits the zone's reclosing.
+func (d *desk) setGuard(order wire.Note) {
+	if order.Orders() && order.Zones.Has(d.zone.Index) && d.zone.LimitsReclosing(order.Mode) {
+		d.addPrecedent(ledger.Precedent{Topic: ledger.Guarding})
+	}
+}
+
+func (d *desk) addPrecedent(p ledger.Precedent) {
+	p.From, p.Epoch = d.taking.From, d.log.nextEpoch()
 	d.precedents, d.newPrecedents = d.precedents.With(p), append(d.newPrecedents, p)
 }

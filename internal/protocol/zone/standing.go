@@ -6,6 +6,7 @@ import (
 
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/ledger"
+	"github.com/epochrelay/epochrelay/internal/protocol/link"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/protocol/pace"
 	"github.com/epochrelay/epochrelay/internal/protocol/wire"
@@ -30,9 +31,13 @@ type timetable struct {
 }
 
 // takeStanding logs all the standing orders and cancellings that a message has, and only then works out the mode.
-func (tt *timetable) takeStanding(now node.Time, ask *wire.Ask) {
+func (tt *timetable) takeStanding(m *link.Message, ask *wire.Ask) {
 	if ask.Standing != nil {
-		tt.desk.decide(tt.desk.book.Enter(*ask.Standing, tt.zone.Index))
+		note, outcome := tt.desk.book.Enter(*ask.Standing, tt.zone.Index)
+		tt.desk.decide(note, outcome)
+		if outcome == wire.Taken {
+			tt.desk.setGuard(note)
+		}
 		if ask.Standing.Zones.Has(tt.zone.Index) {
 			tt.modes.awaitReadings()
 		}
@@ -41,20 +46,24 @@ func (tt *timetable) takeStanding(now node.Time, ask *wire.Ask) {
 		}
 	}
 	waiting := tt.takeOwed(ask.Owed)
-	if ask.Briefs {
-		tt.resume(now)
+	if ask.Briefs != 0 {
+		tt.resume(m, ask.Briefs)
 	}
 	for _, order := range waiting { // an end may have made room
 		tt.enterOwed(order)
 	}
-	tt.timeOrders(now)
+	tt.timeOrders(m.Arrived)
 }
 
-// resume ends the orders that are overdue, now that the zone has missed nothing.
-func (tt *timetable) resume(now node.Time) {
-	tt.briefing.end(now)
+// resume ends the orders that are overdue, if a briefing shows that the zone has missed nothing. Its API had seen an epoch.
+func (tt *timetable) resume(m *link.Message, seen uint64) {
+	if !tt.briefing.awaits(m.Arrived, seen) {
+		return
+	}
+	tt.briefing.end(m.Arrived)
 	tt.ordersDue = 0
-	tt.startAndEnd(now, tt.cfg.Calendar(), true)
+	// An order may have been given while a briefing was held up. The last call would find its warning.
+	tt.startAndEnd(m.Arrived, tt.cfg.Calendar(), tt.briefing.isRecent(m))
 }
 
 // watchOrders starts and ends the standing orders whose time has come.

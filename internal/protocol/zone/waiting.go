@@ -17,11 +17,11 @@ func (s *switchState) yieldsToFire(sw *switches) bool {
 	return sw.serves == s.ID && s.unmoved() && sw.zone.Base(s.modeIn(sw.modes)) != ordered && sw.zone.Guard(ordered) != plan.Unguarded
 }
 
-// reclosesOnCrew reports whether the way to a switch's mode leads through normal, from a mode that a tag keeps the zone in.
+// reclosesOnCrew reports whether the way to a switch's mode restores reclosing, from a mode that a tag keeps the zone in.
 func (s *switchState) reclosesOnCrew(mo *modes) bool {
 	mode, limit := s.modeIn(mo), mo.crews.limitInForce()
-	throughNormal := mode != 0 && mo.zone.Base(mode) == 0
-	return throughNormal && limit != 0 && mo.ordered != 0 && mo.crews.guard(mo.zone.OrderOf(limit))
+	recloses := mode != 0 && RestoresReclosing(mo.zone, limit, mo.zone.Base(mode))
+	return recloses && mo.ordered != 0 && mo.crews.guard(mo.zone.OrderOf(limit))
 }
 
 // unmoved reports whether switchgear was last heard to be at home. An operator opens their switch before they ask.

@@ -145,3 +145,19 @@ func TestANewLogGoesOnWithAFastTripThatWaitsForABypassedRelay(t *testing.T) {
 		n.finish()
 	})
 }
+
+func TestAHoldTurnsAFeederRoundBesideABypassedRelayThatTheFastTripNeeds(t *testing.T) {
+	rig.InBubble(t, func(t *testing.T, w host.World) {
+		n := withANeededRelayBypassed(t, w)
+		n.Call("PUT", n.Zone+"/mode?wait=2s", rig.FastTrip)
+		require.True(t, n.isHalted())
+		mend := n.Without(node.Relay(0, 0)) // so that the way back stalls
+		n.Call("PUT", n.Zone+"/mode?wait=2s", rig.Normal)
+		require.NotEmpty(t, n.reclosers())
+		n.Call("PUT", n.Zone+"/hold?wait=2s&id=crew", "")
+		require.True(t, n.isHalted())
+		mend()
+		n.Throughout(15*time.Second, "side steps alone", n.isHalted)
+		n.finish()
+	})
+}

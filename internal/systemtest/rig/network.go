@@ -19,8 +19,13 @@ type Network struct {
 	Narrow sync.Map
 	// Ahead has how far the wall clocks of some APIs are.
 	Ahead sync.Map
+	// Lag has how much later some nodes receive all that is sent to them.
+	Lag sync.Map
 	// secondAPI gives a cluster in it one more.
 	secondAPI bool
+	// queues are those of HoldUp, and bound has the receiver at each address.
+	queues []*queue
+	bound  map[string]func([]byte)
 }
 
 // Hop is the way from a node to an address.
@@ -38,7 +43,7 @@ func (n *Network) isSevered(from node.ID, to host.Address, size int) bool {
 }
 
 func NewNetwork(w host.World) *Network {
-	return &Network{Lossy: NewLossy(w, 11), cuts: map[node.ID]int{}, received: map[node.ID]int{}}
+	return &Network{Lossy: NewLossy(w, 11), cuts: map[node.ID]int{}, received: map[node.ID]int{}, bound: map[string]func([]byte){}}
 }
 
 // Cut cuts some nodes off until the result is called.
@@ -88,11 +93,20 @@ func (a attached) passes(received int) bool {
 }
 
 func (a attached) Bind(address host.Address, arrive func([]byte)) (host.Port, error) {
-	port, err := a.Lossy.Bind(address, func(datagram []byte) {
-		if _, narrow := a.Narrow.Load(a.id); a.passes(len(datagram)) && (!narrow || len(datagram) < 300) {
-			arrive(datagram)
+	receive := func(datagram []byte) {
+		if _, narrow := a.Narrow.Load(a.id); !a.passes(len(datagram)) || (narrow && len(datagram) >= 300) {
+			return
 		}
-	})
+		if lag, lags := a.Lag.Load(a.id); lags {
+			time.AfterFunc(lag.(time.Duration), func() { arrive(datagram) })
+			return
+		}
+		arrive(datagram)
+	}
+	a.Counting.Lock()
+	a.bound[string(address)] = receive
+	a.Counting.Unlock()
+	port, err := a.Lossy.Bind(address, receive)
 	return cuttable{port, a}, err
 }
 
@@ -102,7 +116,7 @@ type cuttable struct {
 }
 
 func (p cuttable) Send(to host.Address, datagram []byte) error {
-	if !p.from.passes(0) || p.from.isSevered(p.from.id, to, len(datagram)) {
+	if !p.from.passes(0) || p.from.isSevered(p.from.id, to, len(datagram)) || p.from.holdsUp(p.from.id, to, datagram) {
 		return nil
 	}
 	return p.Port.Send(to, datagram)

@@ -139,9 +139,12 @@ func (s *starter) giveStanding(zone *plan.Zone, order *standingOrder) {
 // brief tells a zone that has been without a leader that it has missed nothing more. Its orders have gone ahead.
 func (s *starter) brief(zone *plan.Zone, end func()) {
 	want := s.world.standing[zone.Index]
-	s.give(zone, wire.Ask{Briefs: true}, func(view *wire.View) {
+	s.give(zone, wire.Ask{Briefs: want.unbriefedIn}, func(view *wire.View) {
 		if !view.Unbriefed && view.Certificate.Epoch > want.unbriefedIn {
 			want.unbriefedIn = 0
+		}
+		if view.Unbriefed { // it has had another gap, or its log is a new one
+			want.unbriefedIn = view.Certificate.Epoch
 		}
 		end()
 	})

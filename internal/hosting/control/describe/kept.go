@@ -6,6 +6,7 @@ import (
 
 	"github.com/epochrelay/epochrelay/internal/hosting/control/picture"
 	"github.com/epochrelay/epochrelay/internal/hosting/control/reply"
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/wire"
 	leader "github.com/epochrelay/epochrelay/internal/protocol/zone"
 )
@@ -34,10 +35,17 @@ func holdsAgainst(z *picture.Zone, mode int) (why string, against bool) {
 	return keptByCrews(z, present), leader.RestoresReclosing(z.Plan, present, mode) && len(z.Crews()) > 0
 }
 
-// keptNotices warns of a kept zone, unless an overdue order does.
+// keptNotices warns of a kept zone, unless an overdue order does. One that waits for a mode for fire has an alarm.
 func keptNotices(z *picture.Zone) []reply.Notice {
-	if _, listed := z.LastEnded(); listed || !z.Kept() {
+	if !z.Kept() {
 		return nil
 	}
-	return []reply.Notice{{Severity: "warning", Text: z.Plan.OrderOf(z.AskedMode()) + " is ordered, but " + WhyKept(z)}}
+	asked := z.Plan.OrderOf(z.AskedMode())
+	notice := reply.Notice{Severity: "warning", Text: asked + " is ordered, but " + WhyKept(z)}
+	if plan.ForFire(asked) {
+		notice.Severity, notice.Text = "alarm", notice.Text+". The way there would restore reclosing for a while"
+	} else if _, listed := z.LastEnded(); listed {
+		return nil
+	}
+	return []reply.Notice{notice}
 }

@@ -9,7 +9,9 @@ import (
 	"github.com/epochrelay/epochrelay/internal/hosting/control/describe"
 	"github.com/epochrelay/epochrelay/internal/hosting/control/picture"
 	"github.com/epochrelay/epochrelay/internal/hosting/control/reply"
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/wire"
+	leader "github.com/epochrelay/epochrelay/internal/protocol/zone"
 )
 
 // This file gives standing orders.
@@ -65,6 +67,9 @@ func (d *Client) ListFor(r ModeRequest) (list OrderList, err error) {
 			list.Bad = append(list.Bad, reply.Ordered{Zone: z.Plan.Name, Outcome: reply.OutcomeLacksMode, Why: describe.WhyNot(z, r.Mode), Holds: []reply.Hold{}})
 		}
 	}
+	if len(list.Zones) > 0 && r.DespiteHolds && plan.ForFire(r.Mode) && !slices.ContainsFunc(list.Zones, r.mayWaitForHolds) {
+		return list, reply.Refuse(reply.BadRequest, "no hold stops %s, so leave despite_holds out", r.Mode)
+	}
 	if len(list.Zones) > 0 {
 		return list, nil
 	}
@@ -73,6 +78,17 @@ func (d *Client) ListFor(r ModeRequest) (list OrderList, err error) {
 		reasons = []string{fmt.Sprintf("no feeder can be ordered into a mode %q", r.Mode)}
 	}
 	return list, reply.Refuse(code, "%s", strings.Join(append(reasons, describe.WhyLeftOut(list.Missed, r.Mode)...), ". "))
+}
+
+// mayWaitForHolds reports whether a zone has any mode from which the way to the request's restores reclosing.
+func (r ModeRequest) mayWaitForHolds(z *picture.Zone) bool {
+	to, _ := z.Plan.Takes(r.Mode)
+	for i := range z.Plan.Modes {
+		if z.Plan.Modes[i].Kind == plan.Ordered && leader.RestoresReclosing(z.Plan, i+1, to) {
+			return true
+		}
+	}
+	return false
 }
 
 // AnyTakes reports whether the plan lets any zone take an order.

@@ -181,8 +181,13 @@ func (d *Client) OrderAmong(ctx context.Context, z *picture.Zone, order wire.Ask
 		}
 		d.watcher.Lock()
 		sighted := d.lineOf(z).rivals.firstOf(view.Noted)
+		mayBeOlder := d.lineOf(z).taken.epochAt(origin.CrossedBy(), true) >= view.Noted
 		d.watcher.Unlock()
-		if err := judged(z, origin, &order, view).Follow(z.Plan.Name, sighted, sighted); err != nil {
+		rivalBy := sighted
+		if mayBeOlder && leader.Protects(z.Plan, &order) { // no doubt keeps protection out, if its client still wants it
+			rivalBy = min(sighted, origin.CrossedBy())
+		}
+		if err := judged(z, origin, &order, view).Follow(z.Plan.Name, rivalBy, sighted); err != nil {
 			return nil, err
 		}
 	}

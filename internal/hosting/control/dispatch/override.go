@@ -39,17 +39,25 @@ func (d *Client) Overriding(ctx context.Context, despiteHolds bool, who wire.Aut
 	return o
 }
 
-// GiveAll is give for each zone that a standing order lists.
-func (o Override) GiveAll(ctx context.Context, orders ...wire.Note) {
+// GiveAll is Give for each zone that a standing order lists. key is that of the request's word in it.
+func (o Override) GiveAll(ctx context.Context, key uint64, orders ...wire.Note) {
 	zones := o.client.watcher.ZonesWhere(func(z *picture.Zone) bool {
 		listed := slices.ContainsFunc(orders, func(n wire.Note) bool { return n.Zones.Has(z.Plan.Index) && z.HasLogged(n) })
 		return listed && len(z.Crews()) > 0 && !z.Stale
 	})
-	InTurns(len(zones), func(i int) { o.Give(ctx, zones[i]) })
+	isOwn := func(n wire.Note) bool { return n.Words.EndWith(key) }
+	InTurns(len(zones), func(i int) { o.give(ctx, zones[i], isOwn) })
 }
 
-// Give is for a held zone that has logged the order. One that another order keeps in its mode is told too, so that it knows a repeat.
-func (o Override) Give(ctx context.Context, z *picture.Zone) {
+// Give is for a held zone that has logged an order with no ID, as its answer shows.
+func (o Override) Give(ctx context.Context, z *picture.Zone, answer *wire.View) {
+	if o.known[z] != 0 && o.client.watcher.Reach(ctx, z, answer.Certificate.Epoch) {
+		o.give(ctx, z, func(n wire.Note) bool { return n.Subject == wire.ModeOrder && n.Placed == answer.Noted })
+	}
+}
+
+// give tells even a zone that another order keeps in its mode, so that it knows a repeat. isOwn picks the request's own deeds.
+func (o Override) give(ctx context.Context, z *picture.Zone, isOwn func(wire.Note) bool) {
 	d := o.client
 	if o.known[z] == 0 {
 		return
@@ -58,7 +66,7 @@ func (o Override) Give(ctx context.Context, z *picture.Zone) {
 	if origin.Key != 0 {
 		origin.Key = ^origin.Key // the log has the order itself under the key
 	}
-	err := o.send(WithOrigin(ctx, origin), z)
+	err := o.send(WithOrigin(ctx, origin), z, isOwn)
 	if err == nil {
 		return
 	}
@@ -71,18 +79,19 @@ func (o Override) Give(ctx context.Context, z *picture.Zone) {
 	}
 }
 
-// send refuses an override if this API has heard of a hold only since its ticket, whoever placed that. The request may
-// have been held up on its way, and its supervisor can then have known nothing of the hold.
-func (o Override) send(ctx context.Context, z *picture.Zone) error {
+// send refuses an override if this API has heard of a hold or of another order only since its ticket, whoever gave that. The request may
+// have been held up on its way, and its supervisor can then have known nothing of it.
+func (o Override) send(ctx context.Context, z *picture.Zone, isOwn func(wire.Note) bool) error {
 	d := o.client
-	origin, heard := d.OriginOf(ctx).ByTicket(), o.lastHoldHeard(z)
+	follows, orderHeard := o.lastOrderHeard(z, isOwn)
+	origin, heard := d.OriginOf(ctx).ByTicket(), max(o.lastHoldHeard(z), orderHeard)
 	if heard > origin.CrossedBy() {
-		return reply.Refuse(reply.Superseded, "%s may have been held since the override was given; give it anew if it is still meant", z.Plan.Name)
+		return reply.Refuse(reply.Superseded, "%s may have had a hold or another order since the override was given; give it anew if it is still meant", z.Plan.Name)
 	}
 	if !origin.Renew(heard) {
-		return reply.Refuse(reply.Late, "%s may have been held since the ticket; if the override is still meant, repeat it with this answer's ticket", z.Plan.Name)
+		return reply.Refuse(reply.Late, "%s may have had a hold or another order since the ticket; if the override is still meant, repeat it with this answer's ticket", z.Plan.Name)
 	}
-	view, err := d.Order(ctx, z, wire.Ask{Despite: o.known[z], Author: o.who})
+	view, err := d.Order(ctx, z, wire.Ask{Despite: o.known[z], Follows: follows, Author: o.who})
 	if err == nil {
 		d.watcher.Reach(ctx, z, view.Certificate.Epoch)
 	}
@@ -100,6 +109,27 @@ func (o Override) lastHoldHeard(z *picture.Zone) (heard node.Time) {
 		}
 	}
 	return heard
+}
+
+// lastOrderHeard numbers the zone's last order for a mode, and says when this API first heard of the last that is not the request's own.
+// That is Never if it came after the request, or after its order. The zone itself guards against any later one.
+func (o Override) lastOrderHeard(z *picture.Zone, isOwn func(wire.Note) bool) (last uint64, heard node.Time) {
+	d := o.client
+	d.watcher.Lock()
+	defer d.watcher.Unlock()
+	began, latestAllowed := z.View.Began, o.known[z]
+	own := slices.DeleteFunc(slices.Clone(z.Book), func(n wire.Note) bool { return !isOwn(n) })
+	if len(own) > 0 {
+		latestAllowed = min(latestAllowed, began+own.Count())
+	}
+	switch other := z.Book.LastOrdered(z.Plan.Index, own...); {
+	case other == 0:
+	case began+other > latestAllowed:
+		heard = node.Never
+	default:
+		heard = d.lineOf(z).deeds.firstOf(began + other)
+	}
+	return began + z.Book.LastOrdered(z.Plan.Index), heard
 }
 
 // Amend puts its failures among the order's outcomes.

@@ -14,6 +14,7 @@ const (
 	NotFound         Code = "not_found"
 	NotRecorded      Code = "not_recorded"
 	NotGoverned      Code = "not_governed"
+	BadRequest       Code = "bad_request"
 	HasDevice        Code = "has_device"
 	NotTaken         Code = "not_taken"
 	Superseded       Code = "superseded"

@@ -49,14 +49,15 @@ func (d *Client) CancelOrder(ctx context.Context, request CancelRequest) (reply.
 	if err := d.cancelUnknown(ctx, request, read); err != nil {
 		return reply.Ordering{}, err
 	}
-	orders, spared, err := d.admitCancelling(request, d.dispatcher.KeyOf(ctx), read)
+	key := d.dispatcher.KeyOf(ctx)
+	orders, spared, err := d.admitCancelling(request, key, read)
 	if err != nil {
 		return reply.Ordering{}, err
 	}
 	last := orders[len(orders)-1]
 	result := reply.Ordering{Mode: last.Mode, ID: request.ID}
 	for again := true; again; again = again && ctx.Err() == nil {
-		result.Zones, again = d.cancelEditions(ctx, orders, spared, override, read)
+		result.Zones, again = d.cancelEditions(ctx, orders, spared, override, key, read)
 	}
 	override.Amend(result.Zones)
 	opening := d.orderStands(last, read)
@@ -210,12 +211,12 @@ func cancelling(k operator.Known, who wire.Author) wire.Note {
 
 // cancelEditions sends the cancellings of one ID, of which two APIs may each have drawn an edition. Every listed zone must
 // log them, even one that never had the order, since a copy may be on its way. So if one that was missed is back, that is to be done again.
-func (d *Client) cancelEditions(ctx context.Context, orders []wire.Note, spared []operator.Known, override dispatch.Override, read uint64) (outcomes []reply.Ordered, again bool) {
+func (d *Client) cancelEditions(ctx context.Context, orders []wire.Note, spared []operator.Known, override dispatch.Override, key, read uint64) (outcomes []reply.Ordered, again bool) {
 	var missed []*picture.Zone
 	for _, order := range orders {
 		missed = append(missed, d.spread(ctx, order, d.watcher.ZonesWhere(func(z *picture.Zone) bool { return lacksCancelling(z, order) }))...)
 	}
-	override.GiveAll(ctx, orders...)
+	override.GiveAll(ctx, key, orders...)
 	listing := func(z *picture.Zone) []wire.Note {
 		return slices.DeleteFunc(slices.Clone(orders), func(n wire.Note) bool { return !n.Zones.Has(z.Plan.Index) })
 	}

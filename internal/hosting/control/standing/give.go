@@ -52,7 +52,7 @@ func (d *Client) GiveOrder(ctx context.Context, request dispatch.ModeRequest) (r
 	}
 	zones, read, sent := list.All(), d.watcher.Next(), time.Now()
 	missed := d.spread(ctx, order, zones)
-	override.GiveAll(ctx, order)
+	override.GiveAll(ctx, key, order)
 	result := reply.Ordering{Mode: order.Mode, ID: order.ID}
 	result.Zones = d.awaitOutcomes(ctx, order, zones, func(z *picture.Zone) reply.Ordered { return describe.JudgeOrder(z, time.Now(), order, read) })
 	override.Amend(result.Zones)

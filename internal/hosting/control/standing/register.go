@@ -272,7 +272,10 @@ func (d *Client) PassOn(now time.Time) {
 		waited := now.Sub(e.owedSince)
 		keptElsewhere := slices.ContainsFunc(z.View.Lacks, d.register.lacks)
 		knowsAll := unheard == 0 || (waited >= keepersWait && 2*unheard < len(d.watcher.InService) && !keptElsewhere)
-		ask := wire.Ask{Owed: e.owed, Briefs: z.View.Unbriefed && knowsAll}
+		ask := wire.Ask{Owed: e.owed}
+		if z.View.Unbriefed && knowsAll {
+			ask.Briefs = z.View.Certificate.Epoch
+		}
 		due := waited >= passOnAfter && z.Heard.After(e.owedSince) // or a cancelling may be unheard
 		if due && ask.AboutStanding() && !e.passingOn {
 			e.passingOn, zones, asks = true, append(zones, z), append(asks, ask)
@@ -299,7 +302,7 @@ func (d *Client) OwedBefore(z *picture.Zone, order *wire.Ask) []wire.Note {
 	if cancels || weakens || order.Unholds() {
 		owed = e.owedProtection()
 	}
-	if makesRoom := cancels || order.Briefs || slices.ContainsFunc(owed, wire.Note.Cancelled); !makesRoom {
+	if makesRoom := cancels || order.Briefs != 0 || slices.ContainsFunc(owed, wire.Note.Cancelled); !makesRoom {
 		return owed
 	}
 	soonest := func(a, b wire.Note) int { return cmp.Compare(a.From, b.From) }
@@ -309,7 +312,7 @@ func (d *Client) OwedBefore(z *picture.Zone, order *wire.Ask) []wire.Note {
 // deliver gives one of so many zones standing orders or their cancellings, for as long as it has a leader. It reports whether the zone has answered.
 func (d *Client) deliver(ctx context.Context, z *picture.Zone, ask wire.Ask, zones int) bool {
 	ctx = dispatch.AlwaysWanted(ctx) // the zone knows which is the later word
-	for ctx.Err() == nil && d.watcher.Hears(z) {
+	for ask.AboutStanding() && ctx.Err() == nil && d.watcher.Hears(z) {
 		attempt, cancel := context.WithTimeout(ctx, picture.StaleAfter)
 		view, err := d.dispatcher.OrderAmong(attempt, z, ask, zones)
 		logged := err == nil && d.watcher.Reach(attempt, z, view.Certificate.Epoch)
@@ -317,6 +320,7 @@ func (d *Client) deliver(ctx context.Context, z *picture.Zone, ask wire.Ask, zon
 		if logged {
 			return true
 		}
+		ask.Briefs = 0 // it may be true no longer, so PassOn works it out afresh
 	}
 	return false
 }
