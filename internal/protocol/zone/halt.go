@@ -96,5 +96,13 @@ func (h halt) allowsEntering(now node.Time, mode int) bool {
 		return !mo.people.have(r) && !h.lingers(r) && !mo.isOut(r) && mo.zone.OneShotStep(mode, r) != plan.Inactive
 	}
 	halts := h.stands() || (plan.ForFire(mo.zone.ModeName(mode)) && !mo.bypasses.spares(mode))
-	return ended && (!halts || slices.ContainsFunc(mo.leases.relays, canStop))
+	return ended && (!halts || slices.ContainsFunc(mo.leases.relays, canStop) || h.opensForARelease(mode))
+}
+
+// opensForARelease reports whether a change out of normal must open before a released relay moves.
+// That relay would otherwise go to normal's default, and reclose on its way to a mode that is to stop that.
+func (h halt) opensForARelease(mode int) bool {
+	mo := h.modes
+	released := func(relay relayState) bool { return mo.people.releasing(relay.ID.Index()) && !mo.isOut(relay.ID.Index()) }
+	return mo.in == 0 && slices.ContainsFunc(mo.leases.relays, released) && RestoresReclosing(mo.zone, mode, 0) && mo.bypasses.mayEnter(mode)
 }

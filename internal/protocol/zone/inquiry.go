@@ -64,8 +64,11 @@ func (b *briefing) hear(m *link.Message, body codec.Value) {
 	}
 	q.hear(m.From.Principal(), word)
 	for _, order := range word.Orders {
-		if !slices.Contains(b.warnings, order) {
-			b.warnings = append(b.warnings, order)
+		if slices.Contains(b.warnings, order) {
+			continue
+		}
+		b.warnings = append(b.warnings, order)
+		if note, _ := b.desk.book.Edition(order.Edition); !note.Orders() {
 			b.doubt()
 		}
 	}

@@ -212,7 +212,7 @@ func (pe *people) onlyStopsReclosing(r int, from, to plan.Group) bool {
 func (pe *people) putBack(now node.Time, r int) offer {
 	relay := &pe.leases.relays[r]
 	steady := pe.modes.in == pe.log.saved.Modes.In && pe.modes.phase == pe.log.saved.Modes.Phase
-	if !pe.released(r) || relay.report.Busy || !steady {
+	if !pe.released(r) || relay.report.Busy || !steady || (halt{pe.modes}).opensForARelease(pe.modes.goal()) {
 		return offer{}
 	}
 	at, group := relay.report.Group, pe.turn(r).Group

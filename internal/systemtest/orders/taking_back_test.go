@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/epochrelay/epochrelay/internal/hosting/control"
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/systemtest/rig"
 )
@@ -54,5 +55,27 @@ func TestAReleaseWithNoIDLiftsAHoldThatCameAfterTheVisit(t *testing.T) {
 		require.Equal(t, "done", c.PutBack(relay).PutBack)
 		c.Must("PUT", holdOf(c, relay), "")
 		require.False(t, rig.Decoded[control.Holding](c, "DELETE", holdOf(c, relay), "").Held)
+	})
+}
+
+func TestTakingBackAFastTripThatPeopleSetRestoresNoReclosing(t *testing.T) {
+	rig.OnFireDay(t, func(t *testing.T, c *rig.Cluster) {
+		relays := firstRelays(c)
+		for r, group := range c.InMode(plan.FastTrip) {
+			if group != c.Defaults()[r] {
+				c.SetAtPanel(relays[r], group)
+				c.AwaitTheirs(relays[r])
+			}
+		}
+		c.Must("PUT", c.Zone+crewsHold, "")
+		c.Call("PUT", "/v1/orders/fire?wait=5s", c.FirstOnly())
+		c.Must("PUT", rig.RedFlag, rig.SecondOnly)
+		defer c.WatchReclosing()()
+		for _, relay := range relays {
+			c.Turn(relay, "slow 50ms")
+			c.Call("DELETE", holdOf(c, relay), "")
+			time.Sleep(2 * time.Second)
+		}
+		c.Await("the order", func() bool { return len(c.Unmet()) == 0 })
 	})
 }

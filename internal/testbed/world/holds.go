@@ -39,7 +39,7 @@ type holding struct {
 type holdOrder struct {
 	timeline.Failure
 	zone *plan.Zone
-	// byID is set once a release by name has been refused, since its crew has several holds.
+	// byID is set once a release by name has been refused, since its crew has several holds, or a person has been at the relay.
 	byID bool
 }
 
@@ -152,7 +152,8 @@ func (d *desk) send(now node.Time, o holdOrder) {
 		}
 		w.Add(&record)
 		d.busy[o.zone] = false
-		if view.Outcome == wire.Ambiguous {
+		mayBeVisited := ask.ID == "" && view.Outcome == wire.Needless && hold[0].Subject == wire.OneRelay && slices.Contains(view.Holds, hold[0])
+		if view.Outcome == wire.Ambiguous || mayBeVisited {
 			o.byID = true
 			w.handOver(o)
 		}
