@@ -12,6 +12,7 @@ import (
 	"github.com/epochrelay/epochrelay/internal/protocol/device"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/protocol/relay"
+	"github.com/epochrelay/epochrelay/internal/protocol/wire"
 	"github.com/epochrelay/epochrelay/internal/testbed/model"
 )
 
@@ -141,12 +142,9 @@ func TestAStandbyTakesOverInMidChange(t *testing.T) {
 			t.Log(loss, withLeader, w.untilOn(t, 6*time.Second+bound, inFastTrip))
 			w.boot(t, headRelay, secondWave, firstWave)
 			w.play(t, "heal r0.0 r0.1 r0.2; run 1s")
-			before, isBack := w.members[firstWave].commands, false
-			w.runWithout(10*time.Second, func(d datagram) bool {
-				isBack = isBack || (d.from == firstWave && d.to == w.leader)
-				return false
-			})
-			require.True(t, isBack, "the leader hears the node that it could fail back to")
+			before := w.members[firstWave].commands
+			w.run(10 * time.Second)
+			require.Equal(t, wire.SpareAnswers, w.view(t).Relays[2].Spare, "the leader hears the node that it could fail back to")
 			require.True(t, w.view(t).Relays[2].Standby)
 			require.Equal(t, before, w.members[firstWave].commands)
 		}
@@ -247,7 +245,7 @@ func TestAPersonsChoiceOutlastsATakeover(t *testing.T) {
 	}
 }
 
-// A stint also ends once its relay has been out of reach for 10 s. If neither node can reach it, that wait doubles, up to 10 minutes.
+// A stint ends once its relay has been out of reach for 10 s. If neither node can reach it, that wait doubles, up to a minute.
 func TestARelayThatNeitherNodeReachesChangesHandsEverMoreSeldom(t *testing.T) {
 	w := withStandbys(t, 50*tick)
 	w.play(t, "run 4s; power-off r0.2; order hold") // a hold has it read

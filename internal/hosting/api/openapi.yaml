@@ -1253,7 +1253,7 @@ components:
               last_word_s: {type: [number, "null"], description: "The most time since this API or a leader heard it, or null if neither is known to have"}
               agents: {type: integer}
               gateways: {type: integer}
-              standing_by: {type: integer, description: Those of its gateways whose relay is served by its other node}
+              standing_by: {type: integer, description: "Those of its gateways whose relay is served by its other node, and which answer their leaders"}
               api: {type: boolean}
               troubles:
                 type: array

@@ -39,7 +39,11 @@ func (c *Census) findPartings(now time.Time, found findings) {
 		}
 	}
 	for m, missed := range unexplained {
-		found[m] = []Trouble{{Cause: Unknown, Text: "has nodes that take no part, and the cause is not known yet", Nodes: some(missed)}}
+		text := "has nodes that take no part, and the cause is not known yet"
+		if !slices.ContainsFunc(missed, func(n *member) bool { return !c.outside.Account(now, n.id).Spare }) {
+			text = "has standbys that do not answer their leaders, and so would not take over. If its folder or the agents' is an old one, copy the newest, and reload"
+		}
+		found[m] = []Trouble{{Cause: Unknown, Text: text, Nodes: some(missed)}}
 	}
 	found.addCuts(cuts)
 	for m := range stale {

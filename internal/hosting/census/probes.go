@@ -139,6 +139,3 @@ func (c *Census) findBrokenPaths(found findings) {
 		}
 	}
 }
-
-// Open counts the ways that have given no echo yet.
-func (p *Probing) Open() int { return len(p.open) }

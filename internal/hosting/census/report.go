@@ -24,7 +24,7 @@ type Machine struct {
 	LastWordS *float64 `json:"last_word_s"`
 	Agents    int      `json:"agents"`
 	Gateways  int      `json:"gateways"`
-	// StandingBy counts those of the gateways whose relay is served by its other node.
+	// StandingBy counts those of the gateways whose relay is served by its other node, and which could take it over.
 	StandingBy int       `json:"standing_by,omitempty"`
 	API        bool      `json:"api"`
 	Troubles   []Trouble `json:"troubles"`
@@ -70,8 +70,8 @@ func (c *Census) describe(now time.Time, m *machine) Machine {
 	}
 	d.Agents, d.API = m.count(node.RoleAgent), m.count(node.RoleOperator) > 0
 	d.Gateways = m.count(node.RoleRelay) + m.count(node.RoleSite)
-	for _, id := range m.Nodes {
-		if id.Role() == node.RoleRelay && c.outside.Account(now, id).StandsBy {
+	for _, n := range m.members {
+		if !n.long() && c.outside.Account(now, n.id).StandsBy {
 			d.StandingBy++
 		}
 	}

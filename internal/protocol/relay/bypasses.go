@@ -18,9 +18,12 @@ func (b *bypasses) recallOut(memory *node.Memory) {
 	b.out, b.outBefore = node.ID(memory.Get(outFact)), node.ID(memory.Get(outBeforeFact))
 }
 
-// hearOut takes in a grant that says which relay is out, or that none is.
+// hearOut takes in a grant that says which relay is out, or that none is. A log that has yet to find its mode cannot vouch that none is.
 func (b *bypasses) hearOut(g *wire.Grant, memory *node.Memory) {
-	if g.Out == 0 || !g.Unknown {
+	if g.Out == 0 && g.Unknown {
+		return
+	}
+	if !g.Unknown {
 		b.outBefore = 0
 	} else if b.outBefore == 0 && g.Out != b.out {
 		b.outBefore = b.out

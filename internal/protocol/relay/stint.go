@@ -23,6 +23,11 @@ const redialWithin = 2 * time.Second
 // A node whose leader knows of no twin is the sole one, and needs no right. Neither that nor standingBy is the number of a stint.
 const sole, standingBy = 0, math.MaxUint64
 
+// ledFact names the plan under which a paired node has last heard a leader. A fence clears it.
+const ledFact node.Fact = "led_under_plan"
+
+func (n *Node) planTag() uint64 { return digest([]any{n.cfg.Plan, n.cfg.Turn}) }
+
 // stint is a node's standing.
 type stint struct {
 	number uint64
@@ -74,14 +79,14 @@ func (n *Node) standBy(now node.Time, from node.ID, boot uint64, g *wire.Grant) 
 	if n.stint.number != standingBy {
 		n.beginStint(now, standingBy)
 	}
-	n.hearOut(g, n.cfg.Memory)
-	n.link.Send(now, from, &wire.RelayReport{Term: g.Term, Answered: g.Number, Unsure: true, Out: n.out, OutBefore: n.outBefore})
+	n.witness(g)
+	n.link.Send(now, from, &wire.RelayReport{Term: g.Term, Answered: g.Number, Epoch: n.witnessed(), Unsure: true, Out: n.out, OutBefore: n.outBefore})
 }
 
 // beginStint keeps only what the node knows of its peers and its disk.
 func (n *Node) beginStint(now node.Time, number uint64) {
-	if n.epoch != 0 {
-		n.leader.Store(&n.cfg, n.epoch) // it is still a witness of that
+	if n.witnessed() != 0 {
+		n.leader.Store(&n.cfg, n.witnessed()) // it is still a witness of that
 	}
 	last := n.state
 	n.rest.bond.End()
@@ -111,10 +116,13 @@ func (n *Node) discards() bool {
 	return orphaned
 }
 
-// lookFor has the first node read its relay for an operator, as in a rollout, unless a leader may have its twin at the line.
+// lookFor has the first node read its relay for an operator, from a rollout's fence until the first leader after it.
+// A node that has only lost its leader must assume that its twin has the line.
 func (n *Node) lookFor(now node.Time, asker node.ID) {
-	leaderless := n.state.fenced || n.leader.Term == 0 || n.stint.number != standingBy
-	if n.cfg.Paired && !n.cfg.ID.IsStandby() && asker.Role() == node.RoleOperator && leaderless {
+	if !n.cfg.Paired || n.cfg.ID.IsStandby() || asker.Role() != node.RoleOperator {
+		return
+	}
+	if n.cfg.Memory.Get(ledFact) != n.planTag() {
 		n.stint.looksUntil = now + hangUpAfter
 	}
 }
@@ -136,14 +144,24 @@ func (n *Node) lastWord(now node.Time) node.Time {
 	return max(n.stint.heardAt, n.rest.bond.Watch.Stood(now))
 }
 
+// lineUntil is how long the node has a use for its device.
+func (n *Node) lineUntil(now node.Time) node.Time {
+	switch {
+	case !n.cfg.Paired:
+		return node.Never
+	case n.stint.number == standingBy:
+		return n.stint.looksUntil
+	}
+	return max(n.stint.looksUntil, n.lastWord(now)+hangUpAfter)
+}
+
+func (n *Node) wantsLine(now node.Time) bool { return now < n.lineUntil(now) }
+
 // keepLine hangs up once the node has no use for its device, and returns until when it has one. The next command dials again.
 func (n *Node) keepLine(now node.Time) (until node.Time) {
+	until = n.lineUntil(now)
 	if !n.cfg.Paired {
-		return node.Never
-	}
-	until = n.stint.looksUntil
-	if n.stint.number != standingBy {
-		until = max(until, n.lastWord(now)+hangUpAfter)
+		return until
 	}
 	line := n.state.relay.(sharedRelay).Relay.(device.Line)
 	heard := max(n.lastWord(now), n.state.grantedAt) // by its arrival, or on a slow link no grant would be new enough

@@ -5,6 +5,22 @@ import (
 	"github.com/epochrelay/epochrelay/internal/protocol/wire"
 )
 
+// witness takes from a leader's word what must outlive the agents' disks. It does so whether or not the node serves its relay,
+// since agents on old disks, or with a new log, may hear no other node.
+func (n *Node) witness(g *wire.Grant) {
+	if c := g.Certificate; c != nil && g.Ordered {
+		n.ordered = max(n.ordered, c.Epoch)
+		n.leader.Told(c.Epoch, true)
+	}
+	n.hearOut(g, n.cfg.Memory)
+	if n.cfg.Paired && g.Certificate != nil {
+		n.cfg.Memory.Set(ledFact, n.planTag())
+	}
+}
+
+// witnessed is the newest epoch that the node knows its zone to have reached.
+func (n *Node) witnessed() uint64 { return max(n.epoch, n.ordered) }
+
 // keeping is an epoch that the leader waits to hear is stored, and the write that will have it.
 type keeping struct {
 	answer *wire.Keep

@@ -25,10 +25,9 @@ const (
 	oldestStamp = 2 * time.Second
 	// A stint ends once its node has said nothing at all for deadAfter. That outlasts a busy machine's delays.
 	deadAfter = 2 * time.Second
-	// It also ends once its relay has been out of reach for leastPatience. Most likely the modem is dead, so that doubles, up to mostPatience.
-	leastPatience, mostPatience = 10 * time.Second, 10 * time.Minute
-	// The spare is called every callEvery, or every callAgain until it answers. A new leader's own relays come first.
-	callEvery, callAgain, firstCall = 30 * time.Second, 5 * time.Second, time.Second
+	// It also ends once its node has been unable to read or move the relay for leastPatience. Most likely the fault is the
+	// relay's or its modem's, so that doubles, up to mostPatience. Each new order starts it afresh.
+	leastPatience, mostPatience = 10 * time.Second, time.Minute
 )
 
 // stints decides which node serves each relay that has two.
@@ -41,6 +40,14 @@ type stints struct {
 	standbys []int
 	// pairs has one for each relay, or is empty if none has a standby.
 	pairs []pair
+	// orders is the last that patience was reset for.
+	orders lastOrder
+}
+
+// lastOrder changes with each order, and with each start or end of one.
+type lastOrder struct {
+	mode  int
+	epoch uint64
 }
 
 // pair is a relay's two nodes.
@@ -54,24 +61,15 @@ type pair struct {
 	first uint64
 	// By rightsEnd, every right that any leader has given is over.
 	rightsEnd node.Time
-	// spokeAt is the last word of any kind from the node that serves. lostAt is when the relay was given up, or Never.
-	spokeAt, lostAt node.Time
-	patience        time.Duration
+	// spokeAt is the last word of any kind from the node that serves.
+	spokeAt   node.Time
+	nodeCheck nodeCheck
+	// troubledAt is since when the relay has been out of reach, or has failed to make its move. Otherwise it is Never.
+	troubledAt node.Time
+	patience   time.Duration
 	// failedAt is when the stint was found to have failed, or Never.
 	failedAt node.Time
 	spare    spare
-}
-
-// spare is the node that does not serve. It is told so, and of any bypass, which it must remember as its twin does.
-type spare struct {
-	boot uint64
-	// Its last answer left it after answeredAt, if it has given one.
-	answered         bool
-	answeredAt       node.Time
-	calledAt, callAt node.Time
-	toldOut          node.ID
-	// out and outBefore are as in that answer.
-	out, outBefore node.ID
 }
 
 func (st *stints) configure(standbys []int) { st.standbys = standbys }
@@ -87,8 +85,9 @@ func (st *stints) meet() {
 			st.pairs[r].rightsEnd = st.elected + node.AtMost(rightLasts) // a deposed leader has only stamps from before then
 			st.begin(st.elected, r)
 			st.pairs[r].added = st.vacant(r) && len(st.zone.Relays[r].Others) > 0 && !st.log.saved.Modes.Unknown
+			st.pairs[r].spare = spare{id: st.spareOf(r)}
 			if !st.pairs[r].added {
-				st.pairs[r].spare.callAt = st.elected + firstCall
+				st.pairs[r].spare = spare{id: st.spareOf(r), callAt: st.elected + firstCall}
 			}
 		}
 	}
@@ -99,14 +98,22 @@ func (st *stints) begin(now node.Time, r int) {
 	p, count := &st.pairs[r], st.log.saved.Stints.Of(r)
 	*p = pair{
 		exists: count != 0 || st.configured(r), count: count, first: st.leases.relays[r].number + 1, rightsEnd: p.rightsEnd,
-		spokeAt: now, lostAt: node.Never, patience: min(2*p.patience, mostPatience), failedAt: node.Never,
+		spokeAt: now, troubledAt: node.Never, patience: min(2*p.patience, mostPatience), failedAt: node.Never,
+		spare: p.spare,
 	}
 	st.leases.forgetLife(r, count.Node(st.zone.Index, r))
+	if p.spare.id != st.spareOf(r) {
+		p.spare = spare{id: st.spareOf(r)}
+	}
 }
 
 func (st *stints) configured(r int) bool { return slices.Contains(st.standbys, r) }
 
 func (st *stints) paired(r int) bool { return r < len(st.pairs) && st.pairs[r].exists }
+
+func (st *stints) anyPaired() bool {
+	return slices.ContainsFunc(st.pairs, func(p pair) bool { return p.exists })
+}
 
 // vacant reports whether a relay has two nodes, and neither serves.
 func (st *stints) vacant(r int) bool { return st.paired(r) && st.pairs[r].count == 0 }
@@ -135,7 +142,7 @@ func (st *stints) admit(m *link.Message, body codec.Value) bool {
 	}
 	p := &st.pairs[r]
 	report, reports := body.(*wire.RelayReport)
-	if m.From == st.spareOf(r) {
+	if m.From == p.spare.id {
 		p.spare.hear(m, report, st.term)
 		return false
 	}
@@ -143,35 +150,35 @@ func (st *stints) admit(m *link.Message, body codec.Value) bool {
 		return false
 	}
 	p.spokeAt = m.Arrived
+	p.nodeCheck.hear(body, st.term)
 	m.Boot ^= st.number(r) << 32
 	return true
 }
 
-func (s *spare) hear(m *link.Message, report *wire.RelayReport, term uint64) {
-	if s.boot != 0 && m.Boot != s.boot {
-		*s = spare{}
-	}
-	s.boot = m.Boot
-	if report != nil && report.Term == term && m.Newest {
-		s.answered, s.answeredAt, s.out, s.outBefore = true, m.Arrived, report.Out, report.OutBefore
-		s.callAt = max(s.callAt, s.calledAt+callEvery)
-	}
-}
-
 // watch finds the stints that have failed, and calls the spares.
 func (st *stints) watch(now node.Time) {
+	orders := lastOrder{st.log.saved.Modes.Ordered, st.log.ordered}
+	ordered := orders != st.orders
+	st.orders = orders
 	for r := range st.pairs {
 		p, relay := &st.pairs[r], &st.leases.relays[r]
 		if !p.exists {
 			continue
 		}
-		p.lostAt = since(p.lostAt, now, relay.lost)
-		if !st.leases.unseen(r) || p.patience == 0 {
-			p.patience = max(leastPatience, 3*st.zone.Relays[r].WriteBound)
+		balks := st.owesMove(r) && (relay.attempt.failed || relay.report.Unwritable)
+		p.troubledAt = since(p.troubledAt, now, relay.lost || balks)
+		least := max(leastPatience, 3*st.zone.Relays[r].WriteBound)
+		if doesItsJob := !st.leases.unseen(r) && !st.owesMove(r); doesItsJob || ordered || p.patience < least {
+			p.patience = least
 		}
 		p.failedAt = since(p.failedAt, now, st.fails(now, r))
 		st.call(now, r)
 	}
+}
+
+// owesMove reports whether a relay was last seen off the group that the log gives it.
+func (st *stints) owesMove(r int) bool {
+	return st.leases.relays[r].report.Group != st.log.certificate.Groups[r] && !st.leases.people.have(r)
 }
 
 // since is when a condition began to hold, given when it last had, or Never if it does not.
@@ -185,36 +192,37 @@ func since(began, now node.Time, holds bool) node.Time {
 // fails never goes by the age of a reading, since a quiet relay's is old when all is well. A fence is put up on purpose.
 func (st *stints) fails(now node.Time, r int) bool {
 	p, relay := &st.pairs[r], &st.leases.relays[r]
-	if !relay.lost || relay.fenced {
+	cannotMove := relay.report.Unwritable && st.owesMove(r)
+	if (!relay.lost && !cannotMove) || relay.fenced {
 		return false
 	}
 	silence := max(deadAfter, 3*st.link.Patience(relay.ID))
-	dead := relay.Awaited && st.reached(now, max(p.spokeAt, relay.AskedAt)+silence)
-	return dead || st.reached(now, p.lostAt+p.patience)
+	dead := relay.lost && relay.Awaited && st.reached(now, max(p.spokeAt, relay.AskedAt)+silence)
+	return dead || st.reached(now, p.troubledAt+p.patience)
 }
 
-// call tells the spare that it does not serve, if that is due. Its answer shows that it could.
-func (st *stints) call(now node.Time, r int) {
-	p, relay, modes := &st.pairs[r], &st.leases.relays[r], &st.log.saved.Modes
-	to, s := st.spareOf(r), &p.spare
-	needed := p.failedAt != node.Never && !st.relievable(now, r) && st.reached(now, s.calledAt+deadAfter/8+st.link.Patience(to))
-	if !needed && s.toldOut == modes.Out && !st.reached(now, s.callAt) {
-		return
+// callSpares has each called at once, unless it owes an answer already.
+func (st *stints) callSpares(now node.Time) {
+	for r := range st.pairs {
+		if s := &st.pairs[r].spare; !s.awaited {
+			s.callBy(now)
+		}
 	}
-	s.calledAt, s.callAt, s.toldOut = now, now+callAgain, modes.Out
-	if p.added {
-		s.callAt = now + firstCall // nobody serves the relay until it answers
-	}
-	st.alarm.Reached(now, s.callAt)
-	st.link.Send(now, to, &wire.Grant{
-		Term: st.term, Number: relay.number, Certificate: st.log.certificate, StandBy: true, Out: modes.Out, Unknown: modes.Unknown,
-	})
 }
 
 // relievable reports whether the spare has answered lately, and since the stint failed. A leader that was itself cut off so changes nothing.
 func (st *stints) relievable(now node.Time, r int) bool {
 	p := &st.pairs[r]
 	return p.spare.answered && p.spare.answeredAt > p.failedAt && now-p.spare.answeredAt < deadAfter
+}
+
+// yields reports whether a node has failed, and its spare is ready. It then gets no more rights, since each would put the takeover off.
+func (st *stints) yields(now node.Time, r int) bool {
+	if !st.paired(r) {
+		return false
+	}
+	p := &st.pairs[r]
+	return p.spare.answeredAt > p.failedAt && st.spareState(now, r) == wire.SpareAnswers
 }
 
 // next is what an entry that is proposed now says.
@@ -247,9 +255,9 @@ func (st *stints) certified(now node.Time, epoch uint64, whole bool) {
 }
 
 // mayGiveRight reports whether a relay's node has a usable stamp, and no entry is in flight that ends its stint.
-func (st *stints) mayGiveRight(r int) bool {
+func (st *stints) mayGiveRight(now node.Time, r int) bool {
 	ending := st.log.flight != nil && st.log.flight.Stints.Of(r) != st.pairs[r].count
-	return st.leases.relays[r].Usable.Set && !ending
+	return st.leases.relays[r].Usable.Set && !ending && !st.yields(now, r)
 }
 
 // mayMove reports whether a relay needs no right, or can be given one that lasts long enough for a move.
@@ -261,7 +269,7 @@ func (st *stints) mayMove(now node.Time, r int) bool {
 	freshest := 2*st.replica.RoundTrip() + oldestStamp/8
 	// A stamp that was long on its way is as old. A right from it would be of no use, and would put off a takeover.
 	stamped := min(relay.Usable.Arrived, relay.Usable.SentAfter+2*st.link.RoundTrip(relay.ID))
-	return st.mayGiveRight(r) && now-stamped <= max(oldestStamp-relay.Reading(), freshest)
+	return st.mayGiveRight(now, r) && now-stamped <= max(oldestStamp-relay.Reading(), freshest)
 }
 
 // holdsBack reports whether a grant has to wait for a fresher stamp. One that has come is confirmed at once.
@@ -277,14 +285,14 @@ func (st *stints) holdsBack(now node.Time, r int, o offer) bool {
 }
 
 // note completes a grant that is about to be sent. A move gets a right, and so do the probes of a relay that refuses writes.
-func (st *stints) note(r int, g *wire.Grant) {
+func (st *stints) note(now node.Time, r int, g *wire.Grant) {
 	if !st.paired(r) {
 		return
 	}
 	p, relay := &st.pairs[r], &st.leases.relays[r]
 	g.Stint, g.StandBy = st.number(r), st.vacant(r)
 	moves, probes := g.Group != plan.Inactive && g.Group != relay.report.Group, relay.report.Unwritable && !relay.lost
-	if (moves || probes) && st.mayGiveRight(r) {
+	if (moves || probes) && st.mayGiveRight(now, r) {
 		g.Until = min(g.Expiry(), relay.Usable.Value+rightLasts)
 		p.rightsEnd = max(p.rightsEnd, relay.Usable.Arrived+node.AtMost(rightLasts))
 	}

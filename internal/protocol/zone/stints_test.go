@@ -33,7 +33,7 @@ func TestARightNeedsAUsableStampAndNoEndInFlight(t *testing.T) {
 	l, st := inStint(1)
 	right := func() node.Time {
 		g := &wire.Grant{Group: 3}
-		st.note(0, g)
+		st.note(long, 0, g)
 		return g.Until
 	}
 	l.leases.relays[0].number = 1
@@ -84,7 +84,7 @@ func TestAReleaseEndsWithItsStint(t *testing.T) {
 func TestAGrantToAVacantRelayLeavesNoNodeAlone(t *testing.T) {
 	_, st := inStint(0)
 	g := new(wire.Grant)
-	st.note(0, g)
+	st.note(long, 0, g)
 	require.True(t, g.StandBy)
 }
 

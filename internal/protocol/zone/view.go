@@ -51,7 +51,7 @@ func (l *Leader) describeRelay(now node.Time, r int) wire.RelayView {
 	if age := l.stays.present[r].heard(now); view.Metered && age != node.Never {
 		view.AgeMS = age.Milliseconds() + 1
 	}
-	view.Standby = relay.ID.IsStandby()
+	view.Standby, view.Spare = relay.ID.IsStandby(), l.leases.stints.spareState(now, r)
 	view.Astray = l.people.at[r].unexplained
 	view.Due, view.Awaited = holdUps{l.modes}.due(r), holdUps{l.modes}.awaited(now, r)
 	view.Balked = l.modes.words[r].balks >= mostBalks

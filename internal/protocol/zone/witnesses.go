@@ -1,50 +1,85 @@
 package zone
 
 import (
+	"slices"
 	"time"
 
 	"github.com/epochrelay/epochrelay/internal/protocol/codec"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
+	"github.com/epochrelay/epochrelay/internal/protocol/peer"
 	"github.com/epochrelay/epochrelay/internal/protocol/wire"
 )
 
 // After a blackout, only the relays' disks can show that the agents' have lost a hold. So an operator has one store its epoch first.
+// Old disks may hear only the spares, and give them the relays. So where there are spares, one of those must store it too.
 
 // witnessRetry is the least time between two requests to the relays, while none answers.
 const witnessRetry = 250 * time.Millisecond
 
-// witnesses has the newest epoch that the relays were asked to store, and that one has stored.
+// witnesses has the newest epoch that the relays' nodes were asked to store.
 type witnesses struct {
-	asked, kept uint64
-	askAt       node.Time
+	asked uint64
+	askAt node.Time
+	// kept has the newest that each of them has stored.
+	kept map[node.ID]uint64
+}
+
+func (w *witnesses) anyKeeps(epoch uint64, among func(node.ID) bool) bool {
+	for id, kept := range w.kept {
+		if kept >= epoch && among(id) {
+			return true
+		}
+	}
+	return false
 }
 
 // Keep tells an operator that an epoch is stored, or else asks for that. The operator repeats its question.
+// An answer with no term has the operator store the epoch itself.
 func (l *Leader) Keep(now node.Time, operator node.ID, epoch uint64) {
-	w, certified := &l.witnesses, l.log.certificate.Epoch
-	var inReach []node.ID
-	for r := range l.leases.relays {
-		if relay := &l.leases.relays[r]; !l.zone.Relays[r].IsFuse() && !relay.Silent(now, l.alarm) {
-			inReach = append(inReach, relay.ID)
-		}
-	}
+	w, st, certified := &l.witnesses, l.leases.stints, l.log.certificate.Epoch
+	serving, spares := l.witnessesInReach(now)
+	suffices := func(id node.ID) bool { return !st.anyPaired() || w.kept[id.Twin()] >= epoch }
+	keptByAny := w.anyKeeps(epoch, func(node.ID) bool { return true })
 	switch {
 	case epoch > certified: // a later leader has it
-	case epoch <= w.kept:
+	case w.anyKeeps(epoch, suffices):
 		l.link.Send(now, operator, &wire.Keep{Term: l.term, Epoch: epoch})
-	case len(inReach) == 0:
+	case len(serving) == 0, keptByAny && len(spares) == 0:
 		l.link.Send(now, operator, &wire.Keep{Epoch: epoch})
-	case w.asked == w.kept || now >= w.askAt:
+	case w.asked == 0 || w.anyKeeps(w.asked, suffices) || now >= w.askAt:
 		l.deferral.NeedRelays()
+		l.lull.stir(now)
+		st.callSpares(now) // a spare follows a leader only once it has been called
 		w.asked, w.askAt = certified, now+witnessRetry+l.leases.relayTrip
-		for _, relay := range inReach {
-			l.link.Send(now, relay, &wire.Keep{Term: l.term, Epoch: certified})
+		for _, id := range slices.Concat(serving, spares) {
+			l.link.Send(now, id, &wire.Keep{Term: l.term, Epoch: certified})
 		}
 	}
 }
 
-func (l *Leader) hearWitness(body codec.Value) {
-	if k, ok := body.(*wire.Keep); ok && k.Term == l.term && k.Epoch <= l.witnesses.asked {
-		l.witnesses.kept = max(l.witnesses.kept, k.Epoch)
+// witnessesInReach lists the nodes that serve their relays and are not silent, and the spares of those likewise.
+func (l *Leader) witnessesInReach(now node.Time) (serving, spares []node.ID) {
+	st := l.leases.stints
+	for r := range l.leases.relays {
+		relay := &l.leases.relays[r]
+		if l.zone.Relays[r].IsFuse() || relay.Silent(now, l.alarm) {
+			continue
+		}
+		serving = append(serving, relay.ID)
+		if twin := relay.ID.Twin(); st.paired(r) && !st.pairs[r].spare.owesFor(now, peer.LeastSilence, l.link.Patience(twin)) {
+			spares = append(spares, twin)
+		}
+	}
+	return serving, spares
+}
+
+// hearWitness takes in a message from either node of a relay.
+func (l *Leader) hearWitness(from node.ID, body codec.Value) {
+	w := &l.witnesses
+	if k, ok := body.(*wire.Keep); ok && k.Term == l.term && k.Epoch <= w.asked {
+		if w.kept == nil {
+			w.kept = map[node.ID]uint64{}
+		}
+		w.kept[from] = max(w.kept[from], k.Epoch)
 	}
 }

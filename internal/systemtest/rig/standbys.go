@@ -70,9 +70,11 @@ func (c *Cluster) Machine(name string) census.Machine {
 
 // HandOver has the standbys serve, with the first nodes running again beside them.
 func (c *Cluster) HandOver() {
+	c.Await("the standbys", func() bool { return c.Machine("spare").StandingBy == len(c.Relays) })
 	c.StopMachine("yard")
-	c.Await("the takeover", func() bool { return c.Machine("yard").StandingBy == len(c.Relays) })
+	c.Await("the takeover", func() bool { return c.Machine("spare").StandingBy == 0 })
 	for _, id := range c.Deployment.Machines["yard"] {
 		c.Start(id)
 	}
+	c.Await("the first nodes", func() bool { return c.Machine("yard").StandingBy == len(c.Relays) })
 }

@@ -204,3 +204,31 @@ func TestStandbysAreAddedAndTakenAwayInAFastTrip(t *testing.T) {
 		require.True(t, a.IsIn("F2", plan.Normal))
 	})
 }
+
+func TestAFencedStandbyIsNotCountedOn(t *testing.T) {
+	rig.InBubble(t, func(t *testing.T, w host.World) {
+		a := rig.WithStandbys(t, w)
+		fenced := node.Standby(1, 0)
+		a.Stop(fenced)
+		fence := filepath.Join(filepath.Dir(a.Files[fenced]), fenced.String()+".fence")
+		require.NoError(t, os.WriteFile(fence, []byte(`{"version": 1, "turn": 1, "number": 1}`), 0o600))
+		a.Start(fenced)
+		answer := a.CanStop("yard")
+		require.False(t, answer.Safe)
+		require.Equal(t, []string{"F2.R1"}, answer.Relays)
+		a.Await("the trouble", func() bool { return len(a.Machine("spare").Troubles) > 0 })
+		spare := a.Machine("spare")
+		require.Contains(t, spare.Troubles[0].Text, "would not take over")
+		require.Equal(t, len(a.Relays)-1, spare.StandingBy)
+	})
+}
+
+func TestCanStopDoesNotCountOnAServerThatHasJustStopped(t *testing.T) {
+	rig.InBubble(t, func(t *testing.T, w host.World) {
+		a := rig.WithStandbys(t, w)
+		a.StopMachine("yard")
+		answer := a.CanStop("spare")
+		require.False(t, answer.Safe)
+		require.Len(t, answer.Relays, len(a.Relays))
+	})
+}

@@ -14,6 +14,7 @@ import (
 	"github.com/epochrelay/epochrelay/internal/hosting/control/reply"
 	"github.com/epochrelay/epochrelay/internal/hosting/nodeconfig"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
+	"github.com/epochrelay/epochrelay/internal/protocol/wire"
 )
 
 // What stopping some machines would do to a zone that does not go on.
@@ -67,8 +68,8 @@ type outage struct {
 	apis *spareAPIs
 	// probing goes from the agents that stay to the relays, and linking to each other and to their own disks.
 	probing, linking *census.Probing
-	// succeeding goes to the nodes that would take relays over.
-	succeeding *census.Probing
+	// checks say which of the paired nodes that stay have answered their leaders.
+	checks map[*picture.Zone]*wire.NodeCheck
 }
 
 // CanStop counts only agents and APIs that answer after it began, in zones whose leaders a majority then confirms.
@@ -85,8 +86,10 @@ func (d *Client) CanStop(ctx context.Context, machines []string) (Stopping, erro
 	for _, z := range o.zones {
 		s.Relays, s.TakenOver = append(s.Relays, o.relaysWith(z, unserved)...), append(s.TakenOver, o.relaysWith(z, takenOver)...)
 		effect, why := d.effectOn(z, o, read)
-		if effect == "" && o.strandsAny(z) {
-			effect, why = wouldStrand, "a relay would lose one of its two nodes, and the other does not answer"
+		if effect == "" && o.unanswered(z) {
+			effect, why = effectUnknown, "no leader has said whether the relays' other nodes answer"
+		} else if effect == "" && o.strandsAny(z) {
+			effect, why = wouldStrand, "a relay would lose one of its two nodes, and the other does not answer its leader"
 		}
 		if effect != "" {
 			s.Zones = append(s.Zones, StoppedZone{z.Plan.Name, effect, why})
@@ -140,11 +143,10 @@ func (d *Client) planOutage(names []string, s *Stopping) (*outage, error) {
 		o.apis = d.askAPIs(o, apis)
 	}
 	o.probing, o.linking = d.census.ProbeAny(o.relaysToReach()), d.census.ProbeEach(o.fellowsToReach())
-	o.succeeding = d.census.ProbeEach(o.successorsToReach())
 	return o, nil
 }
 
-// relaysToReach has, for each agent that stays in a zone that loses one, the relays that are heard now and stay too.
+// relaysToReach has, for each agent that stays in a zone that loses one, the relays' nodes that it would have to lead.
 func (o *outage) relaysToReach() map[node.ID][]node.ID {
 	relays := map[node.ID][]node.ID{}
 	for _, z := range o.zones {
@@ -152,6 +154,7 @@ func (o *outage) relaysToReach() map[node.ID][]node.ID {
 			continue
 		}
 		heard := slices.DeleteFunc(z.RelayNodes(), func(id node.ID) bool { return o.goes[id] || id != z.Serving(id.Index()) || z.Words[id.Index()].Silent })
+		heard = append(heard, o.survivors(z)...)
 		for _, id := range z.IDs {
 			if !o.goes[id] {
 				relays[id] = heard
@@ -241,7 +244,16 @@ func (d *Client) hearSurvivors(ctx context.Context, o *outage) {
 	if deadline, set := ctx.Deadline(); set {
 		patience = min(patience, time.Until(deadline)/2)
 	}
-	probings := append(o.apis.probings(), o.probing, o.linking, o.succeeding)
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	checks := make(chan map[*picture.Zone]*wire.NodeCheck)
+	go func() { checks <- d.checkNodes(ctx, o) }()
+	d.probeSurvivors(ctx, o)
+	o.checks = <-checks
+}
+
+func (d *Client) probeSurvivors(ctx context.Context, o *outage) {
+	probings := append(o.apis.probings(), o.probing, o.linking)
 	probe := func(node.Time) {
 		d.watcher.Lock()
 		defer d.watcher.Unlock()
@@ -252,7 +264,7 @@ func (d *Client) hearSurvivors(ctx context.Context, o *outage) {
 	d.watcher.Lock()
 	defer d.watcher.Unlock()
 	d.rollCalls = append(d.rollCalls, probings...)
-	for time.Since(o.began) < patience && ctx.Err() == nil && (o.apis.awaited() || o.succeeding.Open() > 0 || slices.ContainsFunc(o.zones, o.awaits)) {
+	for ctx.Err() == nil && (o.apis.awaited() || slices.ContainsFunc(o.zones, o.awaits)) {
 		d.watcher.Unlock()
 		d.node.Post(probe)
 		time.Sleep(picture.FirstRetry)

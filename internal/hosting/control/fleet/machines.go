@@ -22,6 +22,7 @@ import (
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/hail"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
+	"github.com/epochrelay/epochrelay/internal/protocol/wire"
 )
 
 const (
@@ -274,8 +275,8 @@ func (e enquirer) Account(now time.Time, id node.ID) census.Account {
 	case id.Role() == node.RoleAgent && id.Index() < len(z.Agents):
 		return agentAccount(z, now, id.Index())
 	case id.Role() == node.RoleRelay && id.Index() < len(z.Words) && z.View != nil && !z.Stale:
-		if id != z.Serving(id.Index()) { // its leader speaks only of the other
-			return census.Account{StandsBy: true}
+		if id != z.Serving(id.Index()) {
+			return spareAccount(z, id.Index())
 		}
 		return relayAccount(z, id.Index())
 	}
@@ -298,6 +299,17 @@ func agentAccount(z *picture.Zone, now time.Time, i int) census.Account {
 		account.Vouched = z.Heard.Add(-picture.AbsentAfter)
 	}
 	return account
+}
+
+// spareAccount is that of the node which does not serve a relay. One of which its leader does not know would not take over either.
+func spareAccount(z *picture.Zone, r int) census.Account {
+	switch z.View.Relays[r].Spare {
+	case wire.SpareAnswers:
+		return census.Account{Spare: true, StandsBy: true}
+	case wire.SpareUnheard:
+		return census.Account{Spare: true}
+	}
+	return census.Account{Spare: true, Missed: true, MissedBy: z.IDs[z.View.Certificate.Leader]}
 }
 
 func relayAccount(z *picture.Zone, r int) census.Account {

@@ -1,10 +1,16 @@
 package fleet
 
 import (
+	"context"
 	"slices"
+	"sync"
+	"time"
 
 	"github.com/epochrelay/epochrelay/internal/hosting/control/picture"
+	"github.com/epochrelay/epochrelay/internal/protocol/codec"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
+	"github.com/epochrelay/epochrelay/internal/protocol/operator"
+	"github.com/epochrelay/epochrelay/internal/protocol/wire"
 )
 
 // survivor is the one of a relay's two nodes that would stay, if the other would go.
@@ -16,32 +22,56 @@ func (o *outage) survivor(z *picture.Zone, relay int) (id node.ID, one bool) {
 	return id, z.Paired(relay) && !o.goes[id] && o.goes[id.Twin()]
 }
 
-// successorsToReach has, for an agent that stays in each zone, the nodes that would have to take a relay over.
-// Nothing else shows that they run, since a leader has no word with a node that only stands by.
-func (o *outage) successorsToReach() map[node.ID][]node.ID {
-	successors := map[node.ID][]node.ID{}
-	for _, z := range o.zones {
-		prober := o.prober(z)
-		for r := range z.Plan.Relays {
-			if id, one := o.survivor(z, r); one && prober != 0 && id != z.Serving(r) {
-				successors[prober] = append(successors[prober], id)
-			}
+// survivors lists those of a zone.
+func (o *outage) survivors(z *picture.Zone) (ids []node.ID) {
+	for r := range z.Plan.Relays {
+		if id, one := o.survivor(z, r); one {
+			ids = append(ids, id)
 		}
 	}
-	return successors
+	return ids
 }
 
-// prober is a zone's leader if that stays, or else another that does. It is 0 if there is none.
-func (o *outage) prober(z *picture.Zone) node.ID {
-	if z.View != nil && !o.goes[z.IDs[z.View.Certificate.Leader]] {
-		return z.IDs[z.View.Certificate.Leader]
+// checkNodes returns, for each zone with survivors, what its leader has heard of them since the question.
+func (d *Client) checkNodes(ctx context.Context, o *outage) map[*picture.Zone]*wire.NodeCheck {
+	checks, awaited := map[*picture.Zone]*wire.NodeCheck{}, map[*picture.Zone][]node.ID{}
+	d.watcher.Lock()
+	for _, z := range o.zones {
+		if ids := o.survivors(z); ids != nil {
+			checks[z], awaited[z] = new(wire.NodeCheck), ids
+		}
 	}
-	staying := o.staying(z.IDs)
-	if i := slices.IndexFunc(staying, func(id node.ID) bool { return !isSilent(z, id) }); i >= 0 {
-		return staying[i]
+	d.watcher.Unlock()
+	var calling sync.WaitGroup
+	for z, ids := range awaited {
+		request := func(node.Time) *operator.Request { return nodeCheck(z.IDs, ids, checks[z]) }
+		calling.Go(func() { d.watcher.Await(ctx, request) })
 	}
-	return 0
+	calling.Wait()
+	return checks
 }
+
+// nodeCheck asks whichever of some agents leads, until some nodes have all answered it. It keeps the last reply in check.
+func nodeCheck(agents, awaited []node.ID, check *wire.NodeCheck) *operator.Request {
+	question := new(wire.NodeCheck)
+	hear := func(_ node.Time, _ node.ID, body codec.Value) bool {
+		heard, ok := body.(*wire.NodeCheck)
+		if !ok || heard.Term < check.Term {
+			return false
+		}
+		if heard.Term > question.Term {
+			question.Term, question.Since = heard.Term, heard.Since
+		}
+		if heard.Since == question.Since {
+			*check = *heard
+		}
+		return !slices.ContainsFunc(awaited, func(id node.ID) bool { return !slices.Contains(check.Answered, id) })
+	}
+	return &operator.Request{To: agents, Message: question, Reply: hear, Pause: nodeCheckPause, Until: node.Never}
+}
+
+// nodeCheckPause keeps the questions about thousands of zones from crowding out their answers.
+const nodeCheckPause = 200 * time.Millisecond
 
 // fate is what an outage does to a relay.
 type fate int
@@ -60,17 +90,16 @@ func (o *outage) fateOf(z *picture.Zone, relay int) fate {
 		return unserved
 	case !one:
 		return untouched
-	case z.View == nil:
+	case o.checks[z] == nil || !slices.Contains(o.checks[z].Answered, id):
 		return unserved
-	}
-	switch heard := &z.View.Relays[relay]; {
-	case id == z.Serving(relay) && (heard.Unreadable || !z.Words[relay].Silent):
+	case id == z.Serving(relay):
 		return untouched
-	case slices.ContainsFunc(z.IDs, func(agent node.ID) bool { return o.succeeding.Reached(agent, id) }):
-		return takenOver
 	}
-	return unserved
+	return takenOver
 }
+
+// unanswered reports whether a zone has survivors, and no leader has said anything of them.
+func (o *outage) unanswered(z *picture.Zone) bool { return o.checks[z] != nil && o.checks[z].Term == 0 }
 
 // strandsAny reports whether a relay's other node would stay, but cannot be counted on.
 func (o *outage) strandsAny(z *picture.Zone) bool {
