@@ -56,7 +56,7 @@ var replicaRules = []rule{
 	without("EVERY_REIGN_IN_LOG", "ALateWitnessIsJudgedByTheLog", change{"ledger", "return slices.ContainsFunc(l, ", "return slices.ContainsFunc(l[:min(1, len(l))], "}),
 	without("REIGN_NAMES_BOOT", "ALateWitnessIsJudgedByTheLog", change{"ledger", "seen.Boot != 0 && seen.Boot != r.Boot", "false"}),
 	without("WITNESS_TELLS_BEFORE", "ALateWitnessThatMeetsItsLeaderFirstStillShowsALoss", change{"replica", " || s.lineage.Lacks(known.Before)", ""}),
-	without("ANSWER_AWAITS_WITNESS", "../systemtest/failures/OldDisksAreSeenAfterABlackoutAtTheInstantOfAHoldsAnswer", change{"zone", "case epoch <= w.kept:", "case true:"}),
+	without("ANSWER_AWAITS_WITNESS", "../systemtest/failures/OldDisksAreSeenAfterABlackoutAtTheInstantOfAHoldsAnswer", change{"zone", "case w.anyKeeps(epoch, suffices):", "case true:"}),
 	without("API_IS_THE_LAST_WITNESS", "../systemtest/failures/OldDisksAreSeenAfterABlackoutThoughEveryRelayWasSilent", change{"../hosting/control", "return len(kept) > 0 && <-kept", "return true"}),
 	without("WITNESS_AWAITS_ITS_WRITE", "AnEpochIsCalledKeptOnlyOnceARelaysDiskHasIt", change{"relay", "memory.Last() >= k.write", "true"}),
 	without("ONLY_A_MAJORITY_RUNS", "TwoOldDisksDoNotRecoverFromAThirdThatMissedAHold", change{"replica", "recovered >= node.Majority(r.agents)", "recovered > 0"}, logNoLineage),

@@ -79,7 +79,7 @@ var standbyRules = []rule{
 	without("SILENCE_ENDS_STINT", "AStandbyTakesOverInMidChange", silenceIgnored),
 	without("STAMP_AGES_ON_ITS_WAY", "zone/AStampThatWasLongOnItsWayIsTooOldForAMove", change{"zone", "relay.Usable.SentAfter+2*st.link.RoundTrip(relay.ID)", "node.Never"}),
 	without("NO_REACH_ENDS_STINT", "ARelayThatNeitherNodeReachesChangesHandsEverMoreSeldom", change{"zone", " || st.reached(now, p.troubledAt+p.patience)", ""}),
-	without("AGE_ENDS_NO_STINT", "NoStintEndsWhileAllIsWell", change{"zone", "\tcannotMove := ", "if now-relay.freshAt > leastPatience { return true }\ncannotMove := "}),
+	without("AGE_ENDS_NO_STINT", "NoStintEndsWhileAllIsWell", change{"zone", "\tcannotMove := relay.report.Unwritable && st", "if now-relay.freshAt > leastPatience { return true }\ncannotMove := relay.report.Unwritable && st"}),
 	without("BEAT_KEEPS_THE_LINE", "TheBeatKeepsAnIdleNodeOnItsLine", change{"relay", "n.rest.bond.Watch.Stood(now))", "0)"}),
 	without("BEAT_IS_THE_SERVERS", "AnIdleRelayIsTakenOverOnceItsOwnProcessFallsSilent",
 		change{"zone", "at.spared && !at.bond.Watch.Vouched()", "false"}, change{"zone", "suits && at.isVouchedFor()", "suits && (at.spared || at.isVouchedFor())"}),
