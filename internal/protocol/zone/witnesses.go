@@ -37,7 +37,7 @@ func (w *witnesses) anyKeeps(epoch uint64, among func(node.ID) bool) bool {
 // An answer with no term has the operator store the epoch itself.
 func (l *Leader) Keep(now node.Time, operator node.ID, epoch uint64) {
 	w, st, certified := &l.witnesses, l.leases.stints, l.log.certificate.Epoch
-	serving, spares := l.witnessesInReach(now)
+	serving, spares := witnessesInReach(now, l.leases)
 	suffices := func(id node.ID) bool { return !st.anyPaired() || w.kept[id.Twin()] >= epoch }
 	keptByAny := w.anyKeeps(epoch, func(node.ID) bool { return true })
 	switch {
@@ -58,25 +58,24 @@ func (l *Leader) Keep(now node.Time, operator node.ID, epoch uint64) {
 }
 
 // witnessesInReach lists the nodes that serve their relays and are not silent, and the spares of those likewise.
-func (l *Leader) witnessesInReach(now node.Time) (serving, spares []node.ID) {
-	st := l.leases.stints
-	for r := range l.leases.relays {
-		relay := &l.leases.relays[r]
-		if l.zone.Relays[r].IsFuse() || relay.Silent(now, l.alarm) {
+func witnessesInReach(now node.Time, le *leases) (serving, spares []node.ID) {
+	st := le.stints
+	for r := range le.relays {
+		relay := &le.relays[r]
+		if le.zone.Relays[r].IsFuse() || relay.Silent(now, le.alarm) {
 			continue
 		}
 		serving = append(serving, relay.ID)
-		if twin := relay.ID.Twin(); st.paired(r) && !st.pairs[r].spare.owesFor(now, peer.LeastSilence, l.link.Patience(twin)) {
+		if twin := relay.ID.Twin(); st.paired(r) && !st.pairs[r].spare.owesFor(now, peer.LeastSilence, le.link.Patience(twin)) {
 			spares = append(spares, twin)
 		}
 	}
 	return serving, spares
 }
 
-// hearWitness takes in a message from either node of a relay.
-func (l *Leader) hearWitness(from node.ID, body codec.Value) {
-	w := &l.witnesses
-	if k, ok := body.(*wire.Keep); ok && k.Term == l.term && k.Epoch <= w.asked {
+// hear takes in a message from either node of a relay.
+func (w *witnesses) hear(from node.ID, body codec.Value, term uint64) {
+	if k, ok := body.(*wire.Keep); ok && k.Term == term && k.Epoch <= w.asked {
 		if w.kept == nil {
 			w.kept = map[node.ID]uint64{}
 		}
