@@ -417,6 +417,7 @@ paths:
                 properties:
                   ordered: {type: integer, description: How many feeders are under such an order}
                   unknown: {type: array, items: {type: string}, description: "Other feeders that are not heard, or have lost their log and not found their mode, and so may be under one"}
+                  no_fast_trip: {type: array, items: {type: string}, description: "Other feeders, with fire risk and no fast trip. An order with no id leaves them out"}
                   km: {type: number}
                   zones: {type: array, items: {$ref: "#/components/schemas/Unprotected"}}
         default: {$ref: "#/components/responses/Failure"}
@@ -1062,7 +1063,7 @@ components:
         properties:
           code:
             type: string
-            enum: [no_fast_trip, head_recloses, recloses, bypassed, other_group, unheard, wrong_settings, switch, abnormal, unrecorded]
+            enum: [no_fast_trip, head_recloses, recloses, bypassed, other_group, unheard, wrong_settings, switch, abnormal, not_followed, unrecorded]
             x-enumDescriptions:
               no_fast_trip: The plan has none. If it can stop reclosing, the feeder goes to `no-reclose` and the order `falls_short`. Otherwise it stays in normal, and is `left_out`
               head_recloses: The head cannot change group, and goes on reclosing. The mode is `partial`, and the order `falls_short`
@@ -1072,7 +1073,8 @@ components:
               unheard: A relay is silent. The mode is `partial`, and the order waits for it
               wrong_settings: A relay's stamp is not its plan's. The mode is `partial`, and the order waits for it
               switch: A transfer or an island comes first, and the mode is that switch's. The order is refused, or waits if it is a standing one
-              abnormal: The feeder is declared abnormal. The mode is `partial`, and the order succeeds
+              abnormal: The feeder is declared abnormal, or a tie or an island is closed without its settings. The mode is `partial`, and the order succeeds
+              not_followed: Only in a history. A standing order was in force, and had yet to reach the feeder or was waived
               unrecorded: The record does not show what the feeder had
           relay: {type: string, description: Left out if it is about the whole feeder}
           text: {type: string}
@@ -1464,6 +1466,7 @@ components:
               island: {type: boolean}
               logged: {type: boolean}
               refused: {type: string}
+              route: {type: string, enum: [home, asked, open, away, unknown], description: "How it stands, by what the feeder has heard. With `away`, its lines are fed through the tie or by the battery. It is no leave to close"}
               fire_day: {type: boolean, description: This feeder has a mode for it that starts from fast trip}
               declined_in_fire: {type: string, description: Why this feeder declines it while in its mode for fire}
     Relay:
@@ -1484,7 +1487,7 @@ components:
         since_doubt: {type: string, description: "Why `since` may be wrong by more than the links' delay"}
         lease_s: {type: number, description: The least time for which it keeps a group other than its default}
         round_trip_s: {type: [number, "null"]}
-        age_s: {type: number, description: "If it is metered, the time since it was last known to be on that group"}
+        age_s: {type: number, description: "If it is metered, or its reading is 2.5 s older than is usual on its link, the time since it was last known to be on that group"}
         metered: {type: boolean, description: "Its link is metered, or its profile has integrity_s or fresh_within_s, so age_s may reach 60 before it is stale or silent"}
         silent: {type: boolean}
         busy: {type: boolean, description: Picked up or changing group}
@@ -1575,6 +1578,7 @@ components:
         mode: {type: string, description: "In the record only, and left out for normal. It is the log's, whatever the feeder had of it"}
         phase: {type: string, enum: [entering, leaving, unknown], description: In the record only}
         abnormal: {type: array, items: {type: string}, description: "In the record only: the ids under which the feeder was declared so"}
+        uncovered: {type: array, items: {type: string}, description: "In the record only: the ties and islands that were closed without their settings"}
         tagged: {type: array, items: {type: string}, description: In the record only}
         exceptions: {$ref: "#/components/schemas/Shortfalls"}
         zone_held: {type: boolean, description: In the record only}
@@ -1589,16 +1593,17 @@ components:
         why: {type: string, description: "What holds it up. Every section is listed while it is not heard, is abnormal, or has a transfer or an island in force"}
         sections:
           type: array
-          description: Each is the lines from one relay to the next ones, fuses apart, and comes after the one that feeds it
+          description: Each is the lines from one relay to the next ones, fuses apart, as the ties and islands stand. It comes after the one that feeds it
           items:
             type: object
             required: [relay, km, beyond_km, slow, recloses]
             properties:
-              relay: {type: string}
+              relay: {type: string, description: "The one that feeds it, or the island whose battery does"}
+              feeder: {type: string, description: "The relay's, if that is another"}
               km: {type: number}
-              beyond_km: {type: number, description: All that opening the relay would cut off}
+              beyond_km: {type: number, description: "All that opening the relay would cut off, on any feeder"}
               slow: {type: boolean, description: The relay that clears its faults in a fast trip is not known to be on its group for that}
-              recloses: {type: boolean, description: The relay that clears its faults now may reclose}
+              recloses: {type: boolean, description: "The relay that clears its faults now may reclose. With a tie closed, any device of the feeder or its supplier counts. It is always set on an abnormal feeder"}
               trouble: {type: string, description: What is known to be wrong with its relay}
     Actions:
       type: object

@@ -8,23 +8,20 @@ import (
 	"github.com/epochrelay/epochrelay/internal/hosting/record"
 	"github.com/epochrelay/epochrelay/internal/hosting/record/query"
 	"github.com/epochrelay/epochrelay/internal/physics/sheet"
-	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/achieved"
 )
 
 // fireTotals is how long some feeders were in a fast trip, were known to fall short of an order for one, or are not vouched for.
 type fireTotals struct{ fastTrip, short, unknown time.Duration }
 
-func isFastTrip(mode string) bool { return mode == plan.FastTrip || mode == plan.HeadAlone }
-
 // add counts a period, and reports whether a fast trip was had or ordered in it, or may have been.
 func (t *fireTotals) add(p *query.Period) bool {
 	switch length := p.To.Sub(p.From); {
-	case isFastTrip(p.Achieved):
+	case achieved.IsFastTrip(p.Achieved):
 		t.fastTrip += length
 	case p.Achieved == record.ModeUnknown:
 		t.unknown += length
-	case isFastTrip(p.Ordered):
+	case achieved.IsFastTrip(p.Ordered):
 		t.short += length
 	default:
 		return false

@@ -42,6 +42,9 @@ func (s *Server) exportUnprotected(c *call) (any, error) {
 	for _, name := range all.Unknown {
 		table.Row(name, "", "", "", "", "", "", "no leader answers or its log was lost, so it is not known whether it is under an order")
 	}
+	for _, name := range all.NoFastTrip {
+		table.Row(name, "", "", "", "", "", "", "it has fire risk and no fast trip, so an order with no id leaves it out")
+	}
 	err = table.Flush()
 	return document(csvType, text.Bytes()), err
 }

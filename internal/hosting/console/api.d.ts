@@ -55,7 +55,7 @@ interface LiveRelay {
   settings?: 'checked' | 'unchecked' | 'wrong' | 'unknown'; why?: { code: string; text: string };
 }
 
-interface Switch { name: string; refused?: string; island?: boolean; logged?: boolean }
+interface Switch { name: string; route?: 'home' | 'asked' | 'open' | 'away' | 'unknown'; refused?: string; island?: boolean; logged?: boolean }
 
 interface LiveSite extends Switch {
   transfer: boolean; connected: boolean | null; output: number | null; wish: number | null; cap: number; promise_s: number;

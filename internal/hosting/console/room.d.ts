@@ -4,11 +4,11 @@ interface Summary { abnormal?: Hold[] }
 
 interface Holding { abnormal?: Hold[] }
 
-interface LineSection { relay: string; km: number; beyond_km: number; slow: boolean; recloses: boolean; trouble?: string }
+interface LineSection { relay: string; feeder?: string; km: number; beyond_km: number; slow: boolean; recloses: boolean; trouble?: string }
 
 interface Unprotected { zone: string; km: number; sections: LineSection[]; why: string }
 
-interface UnprotectedLines { ordered: number; unknown: string[]; km: number; zones: Unprotected[] }
+interface UnprotectedLines { ordered: number; unknown: string[]; no_fast_trip?: string[]; km: number; zones: Unprotected[] }
 
 interface Zone { unprotected?: Unprotected }
 

@@ -3,28 +3,16 @@
 /**
  * state is home, asked (for, with nothing known to have moved), open (at both ends), away or unknown.
  * read says that switchgear shows it. Otherwise it is what an operator has asked for and been permitted.
- * @typedef {Rerouting & {state: 'home' | 'asked' | 'open' | 'away' | 'unknown', read: boolean}} Route
+ * @typedef {Rerouting & {state: Switch['route'], read: boolean}} Route
  */
 
 /**
- * A switch's own node knows best. A logged position stands in for it only while nothing is asked of that switch.
- * @type {(site: LiveSite | undefined, said: Standing | undefined, pending: boolean) => Route['state']}
+ * The API says how each stands. A switch's own node can only add that it does not know.
+ * @type {(watch: Watch) => Route[]}
  */
-function routeState(site, said, pending) {
-  if (!site || site.refused && !site.connected) return 'home';
-  if (said?.known) {
-    if (said.position === 'away' || said.position === 'open') return said.position;
-    if (!site.logged && said.connected && (said.permitted || site.refused)) return 'away';
-    return said.connected ? 'asked' : 'home';
-  }
-  const idle = !site.unbound && site.connected === false && !pending && (site.position ?? 'home') === 'home';
-  return idle && !said ? 'home' : 'unknown';
-}
-
-/** @type {(watch: Watch) => Route[]} */
 const routesOf = ({ zone, feeder, ties }) => feeder.reroutings.map(r => ({
   ...r, read: ties.get(r.name)?.driven ?? false,
-  state: routeState(zone.sites.find(s => s.transfer && s.name === r.name), ties.get(r.name), zone.pending?.some(p => p.name === r.name) ?? false),
+  state: ties.has(r.name) && !ties.get(r.name)?.known ? 'unknown' : zone.transfers.find(s => s.name === r.name)?.route ?? 'home',
 }));
 
 /** @type {(route: Route) => string} */

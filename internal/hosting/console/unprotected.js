@@ -12,7 +12,7 @@ const lacking = section => [section.slow && 'may be slow', section.recloses && '
 const sectionHeadings = ['From relay', 'Length', 'Its faults', 'Opening it cuts off', 'The relay'];
 
 /** @type {(feeder: string, section: LineSection) => Child[]} */
-const sectionCells = (feeder, section) => [html('a', { href: linkTo(feeder, { relay: section.relay }) }, section.relay), km(section.km),
+const sectionCells = (feeder, section) => [html('a', { href: linkTo(section.feeder ?? feeder, { relay: section.relay }) }, section.relay), km(section.km),
   chip(section.recloses ? 'alarm' : 'warning', lacking(section)), km(section.beyond_km), section.trouble ?? ''];
 
 /** @param {Zone} zone */
@@ -26,7 +26,7 @@ const unprotectedChoice = () => choices.get('unprotected') ? { id: choices.get('
 const linesExport = { answer: undefined };
 
 /** @param {UnprotectedLines} all */
-function unprotectedView({ ordered, unknown, km: length, zones }) {
+function unprotectedView({ ordered, unknown, no_fast_trip: without = [], km: length, zones }) {
   const { id } = unprotectedChoice();
   const download = () => showAnswer(linesExport, async () => {
     downloadTable('unprotected', new Date().toISOString(), await (await send(['unprotected.csv'], { ...look, ...unprotectedChoice() })).text());
@@ -40,7 +40,8 @@ function unprotectedView({ ordered, unknown, km: length, zones }) {
   return html('div', { class: 'spaced' }, panel([`Lines not in fast trip${id ? `, of the order ${id}` : ''}`, html('span', { class: 'actions' }, html('button', { onclick: download }, 'Lines as CSV'))],
     html('div', {}, linesExport.answer),
     html('div', {}, unknown.length > 0 && html('p', { class: 'verdict' }, `No leader answers, or the log was lost, in ${feeders(unknown.length)} that may be under an order too: ${shorten(unknown.join(', '), 200)}`)),
-    html('p', { id: 'lines', class: `verdict ${zones.length === 0}` }, ordered === 0 ? 'No feeder that is heard is ordered into fast trip.'
+    html('div', {}, without.length > 0 && html('p', { class: 'verdict' }, `There is fire risk and no fast trip in ${feeders(without.length)}, which an order with no id leaves out: ${shorten(without.join(', '), 200)}`)),
+    html('p', { id: 'lines', class: `verdict ${zones.length + unknown.length + without.length === 0}` }, ordered === 0 ? 'No feeder that is heard is ordered into fast trip.'
       : zones.length === 0 ? `Every line of the ${feeders(ordered)} ordered is in fast trip.` : `${km(length)} on ${number(zones.length)} of the ${feeders(ordered)} ordered.`),
     zones.length > 0 && html('table', { id: 'unprotected' }, html('tr', {}, sectionHeadings.map(text => html('th', {}, text))), rows),
     room < 0 && html('p', { class: 'note' }, `These are the feeders with the most such line. The CSV has all ${number(count)} sections.`)));

@@ -87,14 +87,14 @@ func (d *Client) Zone(ctx context.Context, index int) describe.Zone {
 }
 
 func (d *Client) picture(z *picture.Zone, read uint64) (describe.Zone, *wire.View) {
-	sections := d.Names.Sections(z.Plan.Index)
+	d.Names.Sections(z.Plan.Index) // the first call is slow, so it is made without the lock
 	d.Watcher.Lock()
 	defer d.Watcher.Unlock()
 	now := time.Now()
 	digest := func() string { return d.roster.Digest(d.Plan, z.Plan.Index) }
-	described := describe.ZoneOf(z, now, read, d.summary(now, z, read), d.Fleet.MachineOf, digest)
+	described := describe.ZoneOf(z, now, read, d.summary(now, z, read), d.Watcher, d.Fleet.MachineOf, digest)
 	if describe.WantsFireMode(z, described.Orders, "") {
-		described.Unprotected = describe.UnprotectedIn(z, now, read, sections)
+		described.Unprotected = describe.UnprotectedIn(z, now, read, d.Watcher)
 	}
 	return described, z.View
 }
@@ -128,7 +128,7 @@ func (d *Client) summary(now time.Time, z *picture.Zone, read uint64) describe.S
 func (d *Client) summaryBesides(told describe.Absences, now time.Time, z *picture.Zone, read uint64) describe.Summary {
 	return describe.SummaryOf(z, now, read, describe.Surroundings{
 		Substation: d.Grid.Feeders[d.Names.Place(z.Plan.Index)].Substation,
-		Orders:     d.Standing.OrdersOf(z, read), Attended: d.Sites.AttendedIn(z), Told: told, ZonesOf: d.Watcher.ZonesOf,
+		Orders:     d.Standing.OrdersOf(z, read), Attended: d.Sites.AttendedIn(z), Told: told, Utility: d.Watcher,
 	})
 }
 

@@ -15,7 +15,9 @@ type Unprotected struct {
 	// Ordered counts the feeders under such an order. Unknown names those others that are not heard or have lost their log, and so may be under one too.
 	Ordered int      `json:"ordered"`
 	Unknown []string `json:"unknown"`
-	Km      float64  `json:"km"`
+	// NoFastTrip names the feeders with fire risk that have none, and are under no order. One with no ID leaves them out, and no trace in them.
+	NoFastTrip []string `json:"no_fast_trip,omitempty"`
+	Km         float64  `json:"km"`
 	// Zones have the longest first.
 	Zones []*describe.Unprotected `json:"zones"`
 }
@@ -33,10 +35,13 @@ func (d *Client) Unprotected(ctx context.Context, id string) Unprotected {
 			if z.State(now, read) != picture.Live || z.OrderedMode() == nil {
 				all.Unknown = append(all.Unknown, z.Plan.Name)
 			}
+			if z.NoFastTrip != nil && id == "" {
+				all.NoFastTrip = append(all.NoFastTrip, z.Plan.Name)
+			}
 			continue
 		}
 		all.Ordered++
-		if lines := describe.UnprotectedIn(z, now, read, d.Names.Sections(z.Plan.Index)); lines != nil {
+		if lines := describe.UnprotectedIn(z, now, read, d.Watcher); lines != nil {
 			all.Km, all.Zones = all.Km+lines.Km, append(all.Zones, lines)
 		}
 	}

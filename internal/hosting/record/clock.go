@@ -15,8 +15,8 @@ const (
 	Tolerance = 500 * time.Millisecond
 	// heardFor is how long a peer's time counts.
 	heardFor = 15 * time.Second
-	// SlowestReading is the longest that getting it may have taken.
-	SlowestReading = 2 * time.Second
+	// SlowReading is a time on its way after which it says little.
+	SlowReading = 2 * time.Second
 	// listenFor is how long an agent that has started, or woken, may take to hear an API that runs.
 	listenFor = 5 * time.Second
 	// outvoting is how many clocks must agree for an agent's to be taken as wrong.
@@ -54,7 +54,7 @@ type Dating struct {
 	Slack time.Duration
 	// Spread is how far from At the API's clock may be, by which orders are timed.
 	Spread time.Duration
-	// Unheard says that there is no reading of the API's clock, as on a link that is too slow for one but still carries orders.
+	// Unheard says that there is no reading of the API's clock.
 	Unheard bool
 	// Unsure says that too few agree for At to be relied on.
 	Unsure bool
@@ -79,13 +79,17 @@ func (c *Clocks) Hear(e node.Clocked) {
 	if c.heard == nil {
 		c.heard = map[node.ID]origin{}
 	}
-	if e.Arrived-e.SentAfter <= SlowestReading {
-		c.heard[e.By] = origin{e.By, e.Wall.Add(-e.Arrived), e.Wall.Add(-e.SentAfter), e.Arrived}
+	// A slow reading is a wide one. It can still refute a clock, but adds nothing to a recent, closer one that it fits.
+	next := origin{e.By, e.Wall.Add(-e.Arrived), e.Wall.Add(-e.SentAfter), e.Arrived}
+	last, heard := c.heard[e.By]
+	lastIsBetter := heard && e.Arrived-last.at < heardFor/2 && last.width() <= SlowReading && last.gap(next) == 0
+	if next.width() <= SlowReading || !lastIsBetter {
+		c.heard[e.By] = next
 	}
 }
 
-// Date gives the time on which most clocks agree. That is this node's own, wall, if it is among them.
-func (c *Clocks) Date(now node.Time, wall time.Time) Dating {
+// Date gives the time on which most clocks agree, in a zone of so many agents. That is this node's own, wall, if it is among them.
+func (c *Clocks) Date(now node.Time, wall time.Time, agents int) Dating {
 	zero := wall.UTC().Add(-now)
 	own := origin{earliest: zero, latest: zero, at: now}
 	maps.DeleteFunc(c.heard, func(_ node.ID, o origin) bool { return now-o.at > heardFor })
@@ -101,6 +105,19 @@ func (c *Clocks) Date(now node.Time, wall time.Time) Dating {
 	}
 	chosen := best.earliest.Add(best.width() / 2)
 	d.At, d.Unsure = chosen.Add(now), most < 2 || (most < len(all) && most < max(outvoting, node.Majority(len(all))))
+	// An API may share an agent's machine, so the time is only as good as most of the agents' clocks show it to be.
+	var bounds []time.Duration
+	for _, o := range all {
+		if o.of.Role() != node.RoleOperator && best.gap(o) <= Tolerance {
+			bounds = append(bounds, max(chosen.Sub(o.earliest), o.latest.Sub(chosen)))
+		}
+	}
+	slices.Sort(bounds)
+	if majority := node.Majority(agents); len(bounds) < majority {
+		d.Unsure = true
+	} else if bounds[majority-1] > Tolerance {
+		d.Slack = bounds[majority-1]
+	}
 	for _, o := range all {
 		if o.of.Role() == node.RoleOperator && best.gap(o) <= Tolerance {
 			d.Spread = max(d.Spread, chosen.Sub(o.earliest), o.latest.Sub(chosen))
@@ -119,20 +136,17 @@ func (c *Clocks) Date(now node.Time, wall time.Time) Dating {
 	return d
 }
 
-// TimeOfDay is Date for standing orders, in a zone of so many agents. It is sure only once most of their clocks are heard,
-// and an API has had time to disagree.
+// TimeOfDay is Date for standing orders, in a zone of so many agents. It is sure only once
+// an API has had time to disagree.
 func (c *Clocks) TimeOfDay(now node.Time, wall time.Time, agents int) node.TimeOfDay {
-	d, heard, latest := c.Date(now, wall), 1, wall.UTC()
+	d, latest := c.Date(now, wall, agents), wall.UTC()
 	for _, o := range c.heard {
-		if o.of.Role() == node.RoleAgent {
-			heard++
-		}
 		if reading := o.earliest.Add(now); reading.After(latest) {
 			latest = reading
 		}
 	}
 	listened := now-c.first >= listenFor && now-c.last <= listenFor
-	if d.Unsure || heard < node.Majority(agents) || (d.Unheard && !listened) {
+	if d.Unsure || (d.Unheard && !listened) {
 		return node.TimeOfDay{Latest: latest, Likely: d.At}
 	}
 	return node.TimeOfDay{Sure: d.At.Add(-d.Slack), Latest: d.At, Likely: d.At}

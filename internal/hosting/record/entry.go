@@ -32,7 +32,7 @@ const (
 	FileLayout = "2006-01-02.jsonl"
 )
 
-// Entry is a line. At most one of its pointers is set, but for Terms and Aim; with none, it says that the agent still led.
+// Entry is a line. At most one of its pointers is set, but for Terms, Aim and Deeds; with none, it says that the agent still led.
 //
 // The record is JSON Lines with a version, in one file for each UTC day, such as `record/2030-05-01.jsonl`. Each file repeats
 // the state, and stands on its own. There is a line for each change of group, and for each epoch that moves a relay or changes
@@ -64,6 +64,8 @@ type Entry struct {
 	Under []Order `json:"under,omitempty"`
 	// Orders go with an epoch that gives, starts or ends them. A term's first has all that the log remembers, and a file's first those in force.
 	Orders []node.Order `json:"orders,omitempty"`
+	// Deeds go with every epoch, and say which of the log's its orders and acts account for. Earlier releases leave them out.
+	Deeds *node.Deeds `json:"deeds,omitzero"`
 	// Act has a line of its own. A new leader repeats those that the log remembers.
 	Act *node.Act `json:"act,omitzero"`
 	// Recalled is of an earlier term, and says nothing of what is in force.
@@ -189,6 +191,8 @@ type Certificate struct {
 	Tagged []node.ID `json:"tagged,omitempty"`
 	// Abnormal has the ids under which the feeder was declared so.
 	Abnormal []string `json:"abnormal,omitempty"`
+	// Uncovered names the ties and islands that were closed without their settings.
+	Uncovered []string `json:"uncovered,omitempty"`
 	// Exceptions has the relays that were bypassed, or left on another mode's group, while the log was at rest in normal.
 	Exceptions []achieved.Shortfall `json:"exceptions,omitempty"`
 	// Ordered is the operators' last order, and Mode the one that the log is in, whatever the feeder has of it.
@@ -202,13 +206,18 @@ type Certificate struct {
 	FromRelay bool `json:"from_relay,omitempty"`
 }
 
+// Switching is what may have fed the feeder's lines otherwise than its groups were proven for.
+func (c *Certificate) Switching() achieved.Switching {
+	return achieved.Switching{Declared: c.Abnormal, Uncovered: c.Uncovered}
+}
+
 // CertificateOf puts an epoch into the record's form.
 func CertificateOf(e *node.Certified, planDigest string) *Certificate {
 	from := &e.Certificate
 	c := &Certificate{
 		Plan: planDigest, Epoch: from.Epoch, Term: from.Term, Leader: from.Leader, Entry: hex.EncodeToString(from.Entry[:]),
 		Groups: make([]int, len(from.Groups)), Signatures: map[int]string{}, Pinned: e.Pinned,
-		Held: e.Held, ZoneHeld: e.ZoneHeld, Tagged: e.Tagged, Abnormal: e.Abnormal, Kept: e.Modes.Kept,
+		Held: e.Held, ZoneHeld: e.ZoneHeld, Tagged: e.Tagged, Abnormal: e.Abnormal, Uncovered: e.Uncovered, Kept: e.Modes.Kept,
 	}
 	for i, group := range from.Groups {
 		c.Groups[i] = int(group)

@@ -17,7 +17,7 @@ func (a *Agent) calendar() node.TimeOfDay {
 
 // date returns the record's time of day, and tells the recorder how good that is.
 func (a *Agent) date() time.Time {
-	dating := a.clocks.Date(a.node.Now(), a.hardware.Wall())
+	dating := a.clocks.Date(a.node.Now(), a.hardware.Wall(), a.node.Config.Zone.Agents)
 	a.recorder.Date(dating)
 	return dating.At
 }
@@ -84,7 +84,7 @@ func (a *Agent) reportSoon() { a.node.Post(func(node.Time) { a.report() }) }
 func (a *Agent) report() {
 	troubles := wire.Troubles{
 		StateDamaged: a.damaged.Load(), StateForeign: a.foreign.Load(), RecordFailing: a.recorder.Failing() || a.copyFailing.Load() || a.copyWork.hangs(), RecordBehind: a.recordBehind(),
-		ClockSkewed: a.clocks.Date(a.node.Now(), a.hardware.Wall()).Skewed, KeepsEarlier: a.keepsEarlier.Load(), Uncompared: !a.diskLost && !a.compared.Load(),
+		ClockSkewed: a.clocks.Date(a.node.Now(), a.hardware.Wall(), a.node.Config.Zone.Agents).Skewed, KeepsEarlier: a.keepsEarlier.Load(), Uncompared: !a.diskLost && !a.compared.Load(),
 	}
 	if troubles.ClockSkewed && !a.skewed {
 		slog.Error("the time of day disagrees with another agent's or the API's", "node", a.node.Config.Node)

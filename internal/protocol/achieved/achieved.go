@@ -14,6 +14,9 @@ import (
 // Partial stands for the mode of a feeder that has it with exceptions.
 const Partial = "partial"
 
+// IsFastTrip reports whether a mode is one of the two.
+func IsFastTrip(mode string) bool { return mode == plan.FastTrip || mode == plan.HeadAlone }
+
 // Code is the kind of a shortfall. Programs rely on these.
 type Code string
 
@@ -31,6 +34,8 @@ const (
 	Switch Code = "switch"
 	// Abnormal is switching that the plan does not foresee.
 	Abnormal Code = "abnormal"
+	// NotFollowed is a time in which an order was in force, and had yet to reach the feeder or was waived.
+	NotFollowed Code = "not_followed"
 	// Unrecorded is a time of which the record does not say what the mode's groups did.
 	Unrecorded Code = "unrecorded"
 )
@@ -132,18 +137,6 @@ func (s Standing) With(more Shortfall) Standing {
 		return more.Code == Bypassed && old.Relay == more.Relay
 	}), more)
 	return s
-}
-
-// Declared returns the standing of a feeder that is declared abnormal under some IDs, if there are any.
-func (s Standing) Declared(ids []string) Standing {
-	if len(ids) == 0 {
-		return s
-	}
-	text := "it is declared abnormal (" + strings.Join(ids, ", ") + "), so its margins and clearing times are not proven"
-	if plan.ForFire(s.Gives) {
-		text += ", and added load may trip it"
-	}
-	return s.With(Shortfall{Code: Abnormal, Text: text, Remedy: "switch it back, and release that id"})
 }
 
 // Mode is the one word that is true of the whole feeder. A feeder that gets nothing of its order is simply in normal.

@@ -239,6 +239,9 @@ func Carried(left *Entry, more []wire.Note, plain int) Book {
 	return b
 }
 
+// CarriedMark begins the reason of a note that IsCarriedMode.
+const CarriedMark = "(a later order may have been lost with the log) "
+
 func carriedMode(left *Entry, more Book, plain int) Book {
 	note, _ := left.Notes.LastMode()
 	if other, found := more.LastMode(); found && other.At >= note.At {
@@ -248,7 +251,7 @@ func carriedMode(left *Entry, more Book, plain int) Book {
 		return nil
 	}
 	if !IsCarriedMode(note) {
-		note.Reason = "(a later order may have been lost with the log) " + note.Reason
+		note.Reason = CarriedMark + note.Reason
 	}
 	return Book{{Hold: note.Hold, Author: note.Author, ID: Relearned.ID, Placed: 1}}
 }

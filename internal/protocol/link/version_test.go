@@ -34,6 +34,6 @@ func TestAPeerOfAnotherVersionIsRefusedByNameAndAForgeryIsNot(t *testing.T) {
 
 	_, taken = agent.Open(0, genuine)
 	require.False(t, taken)
-	reason := "it runs another version of epochrelay: its datagrams have version 4, and this node's have 8"
+	reason := "it runs another version of epochrelay: its datagrams have version 4, and this node's have 9"
 	require.Equal(t, []node.Event{node.Refused{Peer: node.Site(0), Reason: reason}}, heard.events)
 }

@@ -10,4 +10,16 @@ type Act struct {
 	// ID is a hold's, or a declaration's that the feeder is abnormal.
 	ID string `json:"id,omitempty"`
 	Deed
+	// Place is its number among the deeds of its log. A transfer and a withdrawal have none, and nor has a line of an earlier release.
+	Place uint64 `json:"place,omitzero"`
+}
+
+// Deeds are a run of a log's, which numbers all that operators do in it.
+type Deeds struct {
+	// Began names the log. The run has the numbers above After, as far as Upto, which is the log's last.
+	Began uint64 `json:"began"`
+	After uint64 `json:"after"`
+	Upto  uint64 `json:"upto"`
+	// Relearned says that the run begins a log which has replaced a lost one.
+	Relearned bool `json:"relearned,omitzero"`
 }

@@ -91,6 +91,8 @@ type Certified struct {
 	Tagged []ID
 	// Abnormal has the IDs under which the feeder is declared so.
 	Abnormal []string
+	// Uncovered names the switches that are closed where the groups are not proven for that.
+	Uncovered []string
 	// Strays lists the relays that a person has left on a group which is not one of normal's.
 	Strays []int
 	Modes  Modes
@@ -102,6 +104,8 @@ type Certified struct {
 	Orders []Order
 	// Acts are to holds, releases and bypasses as Orders are to modes.
 	Acts []Act
+	// Deeds says which of the log's those two account for.
+	Deeds Deeds
 }
 
 // Completed says that a relay has put a certificate together from the agents' signatures. The

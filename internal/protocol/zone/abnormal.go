@@ -1,7 +1,11 @@
 package zone
 
 import (
+	"slices"
+
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
+	"github.com/epochrelay/epochrelay/internal/protocol/achieved"
+	"github.com/epochrelay/epochrelay/internal/protocol/ledger"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/protocol/wire"
 )
@@ -33,4 +37,17 @@ func (sw *switches) wouldBegin(s *switchState) bool {
 		return s.rested && s.rests()
 	}
 	return s.rested
+}
+
+// uncoveredIn names the switches that a log has closed where its groups are not proven for that.
+func uncoveredIn(zone *plan.Zone, state *ledger.Entry) []string {
+	return achieved.Uncovered(zone, state.Modes, func(place int) plan.Position {
+		site := &zone.Sites[place]
+		logged, _ := state.Switch(site.Name)
+		var status plan.Status
+		if i := slices.IndexFunc(state.Changes, func(c node.Change) bool { return c.Site == site.Index }); i >= 0 {
+			status = state.Changes[i].Status
+		}
+		return achieved.Position(site, logged.Position, status)
+	})
 }

@@ -1,6 +1,8 @@
 package zone
 
 import (
+	"slices"
+
 	"github.com/epochrelay/epochrelay/internal/protocol/ledger"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/protocol/wire"
@@ -15,7 +17,7 @@ var verbs = map[wire.Subject]string{
 // actsIn says who has done what in some of a zone's notes, besides ordering modes.
 func actsIn(zone int, notes ledger.Book) (acts []node.Act) {
 	for _, n := range notes {
-		act := node.Act{Did: verbs[n.Subject], ID: n.ID, Deed: n.Deed()}
+		act := node.Act{Did: verbs[n.Subject], ID: n.ID, Deed: n.Deed(), Place: n.Placed}
 		switch {
 		case act.Did == "":
 			continue
@@ -26,9 +28,22 @@ func actsIn(zone int, notes ledger.Book) (acts []node.Act) {
 		}
 		acts = append(acts, act)
 		if n.Subject.IsHold() && n.Lifted != 0 {
-			act.Did, act.Deed = "release", n.Lifter.Deed()
+			act.Did, act.Deed, act.Place = "release", n.Lifter.Deed(), n.Lifted
 			acts = append(acts, act)
 		}
 	}
 	return acts
+}
+
+// deedsIn says which of a log's deeds some of its notes account for: the unbroken run of them up to its last.
+func deedsIn(state *ledger.Entry, notes ledger.Book) node.Deeds {
+	deeds := node.Deeds{Began: state.Began, After: state.Notes.Count(), Upto: state.Notes.Count()}
+	tellsOfLast := func(n wire.Note) bool {
+		return slices.Contains([]uint64{n.Placed, n.Started, n.Repeated, n.Lifted}, deeds.After)
+	}
+	for deeds.After > 0 && slices.ContainsFunc(notes, tellsOfLast) {
+		deeds.After--
+	}
+	deeds.Relearned = deeds.After == 0 && slices.ContainsFunc(notes, ledger.IsRelearned)
+	return deeds
 }

@@ -21,6 +21,7 @@ func (l *Leader) Describe(now node.Time, view *wire.View) {
 		view.Lacks = l.briefing.mayLack(now)
 	}
 	view.AllRead, view.Ordering = l.modes.allRead(now), !slices.Equal(l.desk.orders, l.log.saved.Orders)
+	l.rests.HearBeats(now)
 	for r := range l.leases.relays {
 		view.Relays = append(view.Relays, l.describeRelay(now, r))
 	}
@@ -48,7 +49,7 @@ func (l *Leader) describeRelay(now node.Time, r int) wire.RelayView {
 		Pass: l.desk.certifiedPasses[r].Digest, Revoked: l.desk.certifiedPasses[r].Revoked, HadPass: l.log.saved.HadPass(r),
 	}
 	view.Metered = relay.ageing()
-	if age := l.stays.present[r].heard(now); view.Metered && age != node.Never {
+	if age := l.stays.present[r].heard(now); age != node.Never {
 		view.AgeMS = age.Milliseconds() + 1
 	}
 	view.Standby = relay.ID.IsStandby()

@@ -88,3 +88,14 @@ func TestAPersonsChoiceIsTheReasonInAnyMode(t *testing.T) {
 		tab.Await(rig.Says(fmt.Sprintf("#relays td[title='%s'] ~ td .why", mover), "Because a person chose its group"))
 	})
 }
+
+func TestAClosedTieIsDrawnClosedBesideAHold(t *testing.T) {
+	inConsole(t, rig.RunningModes, func(_ *testing.T, c *rig.Cluster, tab *pagetest.Tab) {
+		c.Must("PUT", "/v1/transfers/"+c.SwitchOf(plan.Restoration)+rig.LongWait, "")
+		c.Call("PUT", c.Relay+"/hold?by=Crew", "")
+		tab.Await(rig.Says("#holds", "Crew") + " && " + rig.Says("#sites", "counts as in force"))
+		tab.Await(gaps(1) + " && " + rig.Says("#diagram", ": fed from F2") + " && " + rig.Says("#routes", "counts as in force"))
+		c.Without(c.Agents()...)
+		tab.Await(rig.Says("#diagram", "its source is not known"))
+	})
+}

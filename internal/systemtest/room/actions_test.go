@@ -50,7 +50,7 @@ func TestActionsComeFromTheRecordWhateverHasRestarted(t *testing.T) {
 			}
 			return lines
 		}
-		adas := []string{"user:ada order fast-trip fire 2 ", "user:ada override 1 ", "user:ada cancel fast-trip fire 2 "}
+		adas := []string{"user:ada order fast-trip fire 2 ", "user:ada cancel fast-trip fire 2 ", "user:ada override 1 "}
 		require.Equal(t, []string{
 			adas[0], "Bo hold job 1 " + relay, adas[1], adas[2], "Bo release job 1 " + relay, "Bo transfer 2 " + tie, "withdraw 2 " + tie,
 			"Bo abnormal SO-1 1 ", "Cy order normal 1 ",

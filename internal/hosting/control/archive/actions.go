@@ -19,6 +19,9 @@ import (
 // recordedWithin is how long a leader takes to write what it has certified.
 const recordedWithin = write.FlushEvery + write.FlushEvery/2
 
+// countWithin is how long a leader is given to say how many deeds its log has.
+const countWithin = 5 * time.Second
+
 // Actions is what people have done between two times, oldest first.
 type Actions struct {
 	From    time.Time `json:"from"`
@@ -60,66 +63,122 @@ type Doubt struct {
 // feederActions is one feeder's part.
 type feederActions struct {
 	feeder string
-	deeds  []Deed
+	deeds  []placedDeed
 	doubts []string
+}
+
+// placedDeed has its number in the feeder's log, or 0.
+type placedDeed struct {
+	Deed
+	place uint64
+}
+
+// occurrence tells apart one deed that a feeder's log has twice, as when an order is repeated within its second.
+type occurrence struct {
+	Deed
+	repeat int
 }
 
 // Actions reads them from the records of some zones. With a person's name, it keeps only theirs.
 func (d *Client) Actions(ctx context.Context, zones []int, from, to time.Time, person string) (Actions, error) {
+	present := d.presentDeeds(ctx, zones)
 	select {
 	case <-time.After(time.Until(to.Add(recordedWithin))):
 	case <-ctx.Done():
 	}
 	blank := func() *query.History { return query.NewActions(from, to) }
-	sumUp := func(z *picture.Zone, h *query.History) feederActions { return d.actionsIn(z, h, person) }
-	// A feeder's log may have one deed twice, as when an order is repeated within its second.
-	type occurrence struct {
-		Deed
-		repeat int
-	}
+	sumUp := func(z *picture.Zone, h *query.History) feederActions { return d.actionsIn(z, h, present[z], person) }
 	feeders, doubted := map[occurrence][]string{}, map[string][]string{}
+	// before has, for each deed, those of its second that some log has just before it.
+	before := map[occurrence][]occurrence{}
 	for part := range readEach(ctx, d, zones, blank, sumUp) {
-		repeats := map[Deed]int{}
+		repeats, last := map[Deed]int{}, occurrence{}
 		for _, deed := range part.deeds {
-			key := occurrence{deed, repeats[deed]}
+			key := occurrence{deed.Deed, repeats[deed.Deed]}
 			feeders[key] = append(feeders[key], part.feeder)
-			repeats[deed]++
+			repeats[deed.Deed]++
+			if deed.place == 0 {
+				continue
+			}
+			if last.At.Equal(key.At) && !slices.Contains(before[key], last) {
+				before[key] = append(before[key], last)
+			}
+			last = key
 		}
 		for _, text := range part.doubts {
 			doubted[text] = append(doubted[text], part.feeder)
 		}
 	}
-	all := Actions{from, to, []Action{}, []Doubt{}}
-	for key, names := range feeders {
-		all.Actions = append(all.Actions, Action{key.Deed, names})
-	}
-	slices.SortFunc(all.Actions, compareActions)
+	all := Actions{from, to, inSequence(feeders, before), []Doubt{}}
 	for _, text := range slices.Sorted(maps.Keys(doubted)) {
 		all.Doubts = append(all.Doubts, Doubt{text, doubted[text]})
 	}
 	return all, ctx.Err()
 }
 
-// compareActions puts what ends something last within its second.
-func compareActions(a, b Action) int {
-	ending := func(a Action) int { return slices.Index([]string{"cancel", "release", "reinstate", "withdraw"}, a.Did) }
+// presentDeeds has the count of each log that is heard. It is taken before the records are given their time to catch up.
+func (d *Client) presentDeeds(ctx context.Context, indices []int) map[*picture.Zone]*node.Deeds {
+	zones, present := make([]*picture.Zone, len(indices)), map[*picture.Zone]*node.Deeds{}
+	for i, index := range indices {
+		zones[i] = d.watcher.Zones[index]
+	}
+	look, cancel := context.WithTimeout(ctx, countWithin)
+	defer cancel()
+	read := d.watcher.Refresh(look, zones...)
+	d.watcher.Lock()
+	defer d.watcher.Unlock()
+	for _, z := range zones {
+		if z.State(time.Now(), read) == picture.Live {
+			present[z] = &node.Deeds{Began: z.View.Began, After: z.View.Count, Upto: z.View.Count}
+		}
+	}
+	return present
+}
+
+// inSequence lists deeds by their times, and within a second as the logs have them.
+func inSequence(feeders map[occurrence][]string, before map[occurrence][]occurrence) []Action {
+	actions, listed := []Action{}, map[occurrence]bool{}
+	var list func(occurrence)
+	list = func(key occurrence) {
+		if listed[key] {
+			return
+		}
+		listed[key] = true
+		for _, earlier := range before[key] {
+			list(earlier)
+		}
+		actions = append(actions, Action{key.Deed, feeders[key]})
+	}
+	for _, key := range slices.SortedFunc(maps.Keys(feeders), func(a, b occurrence) int { return cmp.Or(compareDeeds(a.Deed, b.Deed), a.repeat-b.repeat) }) {
+		list(key)
+	}
+	return actions
+}
+
+// compareDeeds is for those that no log puts in order. What ends something comes last within its second.
+func compareDeeds(a, b Deed) int {
+	ending := func(d Deed) int { return slices.Index([]string{"cancel", "release", "reinstate", "withdraw"}, d.Did) }
 	if order := cmp.Or(a.At.Compare(b.At), ending(a)-ending(b)); order != 0 {
 		return order
 	}
-	return cmp.Compare(fmt.Sprint(a.Deed, a.Feeders[0]), fmt.Sprint(b.Deed, b.Feeders[0]))
+	return cmp.Compare(fmt.Sprint(a), fmt.Sprint(b))
 }
 
-func (d *Client) actionsIn(z *picture.Zone, h *query.History, person string) feederActions {
-	actions, doubts := h.Actions()
+func (d *Client) actionsIn(z *picture.Zone, h *query.History, present *node.Deeds, person string) feederActions {
+	actions, doubts := h.Actions(present)
 	if len(h.Unread) > 0 {
 		doubts = append(doubts, "an agent's record could not be read, and the others may lack its last seconds")
 	}
 	part := feederActions{feeder: z.Plan.Name, doubts: doubts}
 	for _, a := range actions {
 		if person == "" || isCalled(a.By, person) {
-			part.deeds = append(part.deeds, Deed{a.At.UTC(), a.By, a.Reason, a.Did, d.nameOf(a.To), a.ID, a.Mode, a.From.UTC(), a.Until.UTC(), a.Unsigned})
+			deed := Deed{a.At.UTC(), a.By, a.Reason, a.Did, d.nameOf(a.To), a.ID, a.Mode, a.From.UTC(), a.Until.UTC(), a.Unsigned}
+			part.deeds = append(part.deeds, placedDeed{deed, a.Place})
 		}
 	}
+	slices.SortFunc(part.deeds, func(a, b placedDeed) int {
+		return cmp.Or(a.At.Compare(b.At), cmp.Compare(a.place, b.place), compareDeeds(a.Deed, b.Deed))
+	})
 	return part
 }
 

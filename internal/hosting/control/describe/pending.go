@@ -39,7 +39,7 @@ func pendingIn(z *picture.Zone, now time.Time, zonesOf func(*plan.Site) []*pictu
 		zones := zonesOf(site)
 		asked := heard.Course.State.Ordered() && heard.Position != plan.Away
 		if site.Control != plan.Switched {
-			asked = heard.Saved.Status.Connected && slices.ContainsFunc(zones, func(other *picture.Zone) bool { return isUnreadyFor(other, now, site) })
+			asked = heard.Saved.Status.Connected && slices.ContainsFunc(zones, func(other *picture.Zone) bool { return other.IsUnreadyFor(now, site) })
 		}
 		if !asked && !p.Withdrawn {
 			continue
@@ -52,11 +52,6 @@ func pendingIn(z *picture.Zone, now time.Time, zonesOf func(*plan.Site) []*pictu
 		all = append(all, p)
 	}
 	return all
-}
-
-// isUnreadyFor reports whether a zone is known not to have the groups for a transfer with no logged permits.
-func isUnreadyFor(z *picture.Zone, now time.Time, site *plan.Site) bool {
-	return z.State(now, 0) == picture.Live && z.ViewOf(site).Cap == 0
 }
 
 func (p *Pending) addWaitsOf(now time.Time, z *picture.Zone, site *plan.Site) {

@@ -78,11 +78,7 @@ type ZonePreview struct {
 // PreviewOf says what an order for a mode would do in a zone.
 func PreviewOf(z *picture.Zone, name string, live bool) ZonePreview {
 	number, _ := z.Plan.Takes(name)
-	best := z.Planned(number).Declared(z.Book.Abnormal().IDs())
-	if z.View != nil && z.Out() >= 0 {
-		bypassed, _ := z.Shortfall(z.Out(), plan.Inactive)
-		best = best.With(bypassed)
-	}
+	best := z.AtBest(number)
 	p := ZonePreview{Zone: z.Plan.Name, GivesUp: []string{}, Achieves: best.Mode(), Shortfalls: best.Shortfalls, Obstacles: []string{}, Holds: z.Holds()}
 	p.LongestS, _ = z.Plan.Longest(number)
 	p.Moves = slices.DeleteFunc(z.Route(number), func(m picture.Move) bool { return m.Made })

@@ -19,7 +19,7 @@ type Relay struct {
 	Machine string  `json:"machine,omitempty"`
 	// Stale says that the zone is not live or its leader does not hear the relay, or its answers may be stored ones, so it may have left Group.
 	Stale bool `json:"stale"`
-	// Metered says that it can be silent for a minute before it is Stale. AgeS is then how long ago it was last known to be on Group.
+	// Metered says that it can be silent for a minute before it is Stale. AgeS is how long ago it was last known to be on Group, if it is that or its reading is outdated.
 	AgeS    *float64 `json:"age_s,omitempty"`
 	Metered bool     `json:"metered"`
 	// Group is nil if it has reported none, and Epoch if it holds none.
@@ -89,7 +89,7 @@ func relayOf(z *picture.Zone, now time.Time, r int, live bool) Relay {
 	}
 	relay.AgeS, relay.Metered = word.AgeS(now), word.Metered
 	relay.Epoch, relay.RoundTripS = reply.Known(word.HeldEpoch), reply.Known(reply.Seconds(heard.RoundTrip))
-	relay.Stale = !live || unread(heard) || heard.Unvouched
+	relay.Stale = !live || unread(heard) || heard.Unvouched || word.Outdated
 	relay.Silent, relay.Busy, relay.Pinned, relay.Local, relay.Unwritable = word.Silent, heard.Busy, heard.Pinned, heard.Local, heard.Unwritable
 	relay.Commissioning, relay.Pass = commissioningOf(z, r), reply.PassText(heard.Pass)
 	relay.Settings, relay.Stamp = heard.Settings.String(), planned.Stamp

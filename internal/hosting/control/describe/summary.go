@@ -101,8 +101,8 @@ type Surroundings struct {
 	Attended []int
 	// Told are the absences that a machine's notice stands for, so they get no warning.
 	Told Absences
-	// ZonesOf lists those of a transfer or an island.
-	ZonesOf func(*plan.Site) []*picture.Zone
+	// Utility has the other zones.
+	Utility *picture.Watcher
 }
 
 // SummaryOf gives a zone at a glance, as of a reading.
@@ -155,9 +155,10 @@ func SummaryOf(z *picture.Zone, now time.Time, read uint64, around Surroundings)
 		if s.Bypassed != "" {
 			say("alarm", 1, s.Bypassed+" is declared out, and must stay bypassed until it is reinstated", "")
 		}
-		for _, name := range uncovered(z) {
+		for _, name := range z.Switching().Uncovered {
 			say("alarm", 1, name+" is closed without its settings, so faults may find less than the margin", "")
 		}
+		s.Attention = append(s.Attention, supplierNotices(z, now, around.Utility)...)
 		s.Attention = append(s.Attention, switchNotices(z, around.Attended...)...)
 		for _, name := range unshed(z) {
 			say("alarm", 1, name+" is connected in an island, where it could feed a fault for too long: switch it off", "")
@@ -165,7 +166,7 @@ func SummaryOf(z *picture.Zone, now time.Time, read uint64, around Surroundings)
 		if s.Change != nil {
 			s.Attention = append(s.Attention, s.Change.Notice())
 		}
-		s.Pending = pendingIn(z, now, around.ZonesOf)
+		s.Pending = pendingIn(z, now, around.Utility.ZonesOf)
 		for _, pending := range s.Pending {
 			s.Attention = append(s.Attention, pending.notice())
 		}
@@ -262,7 +263,7 @@ func TalliesOf(z *picture.Zone) *Tallies {
 			c.Unwritable++
 		}
 	}
-	c.Exposed = c.Local + len(uncovered(z))
+	c.Exposed = c.Local + len(z.Switching().Uncovered)
 	for _, notice := range switchNotices(z) {
 		if notice.Severity == "alarm" {
 			c.StuckOpen++

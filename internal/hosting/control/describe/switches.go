@@ -12,26 +12,6 @@ import (
 
 // These alarms go by the positions and states in the zone's log, so they outlast its leader and the switch's node.
 
-// uncovered names the switches that are closed where the zone's groups are not proven for that.
-func uncovered(z *picture.Zone) (names []string) {
-	m := z.View.Modes
-	for i, heard := range z.View.Sites {
-		site := &z.Plan.Sites[i]
-		mode := z.Plan.ModeFor(site.Index, m.In, m.Ordered)
-		inItsMode := m.In == mode && m.Phase == node.Closed && site.Refused == ""
-		// With no mode of its own, only its permit shows that the relays are on groups which allow for it.
-		allowedFor := mode != 0 || (i == z.Served() && m.Away)
-		proven := z.Out() < 0 || (mode != 0 && z.Plan.MayBypass(z.Out(), mode))
-		covered := inItsMode && allowedFor && proven
-		atHome := heard.Position == plan.Home && (heard.Positioned || heard.Saved.Seq > 0)
-		mustBeOpen := mode > 0 && m.In == mode && z.Plan.Modes[mode-1].Isolated
-		if (heard.Position == plan.Away && !covered) || (atHome && mustBeOpen) {
-			names = append(names, site.Name)
-		}
-	}
-	return names
-}
-
 // unshed names the machines that are connected in an island which must keep them off.
 func unshed(z *picture.Zone) (names []string) {
 	for i, island := range z.View.Sites {

@@ -15,7 +15,7 @@ func TestASwitchWithNoModeIsUncoveredUntilItHasItsPermit(t *testing.T) {
 	uncovered := func(refused string, modes node.Modes) []string {
 		z := &picture.Zone{Plan: &plan.Zone{Sites: []plan.Site{{Name: "tie", Transfer: true, Control: plan.Switched, Refused: refused}}}}
 		z.View = &wire.View{Modes: modes, Sites: []wire.SiteView{{Position: plan.Away}}}
-		return uncovered(z)
+		return z.Switching().Uncovered
 	}
 	require.Equal(t, []string{"tie"}, uncovered("", node.Modes{Serves: node.Site(0)}))
 	require.Empty(t, uncovered("", node.Modes{Serves: node.Site(0), Away: true}))

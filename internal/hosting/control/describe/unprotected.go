@@ -4,12 +4,13 @@ import (
 	"cmp"
 	"math"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/epochrelay/epochrelay/internal/hosting/control/lookup"
 	"github.com/epochrelay/epochrelay/internal/hosting/control/picture"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/reply"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
+	"github.com/epochrelay/epochrelay/internal/protocol/achieved"
 )
 
 // Unprotected is what a feeder lacks of an order for a day of fire risk, line by line.
@@ -24,8 +25,10 @@ type Unprotected struct {
 
 // Section is the lines from one relay to the next ones, where they are not known to be in fast trip.
 type Section struct {
-	Relay string  `json:"relay"`
-	Km    float64 `json:"km"`
+	// Relay feeds it, as the switches stand. It is an island's name for the lines next to its battery. Feeder is set if it is another feeder's.
+	Relay  string  `json:"relay"`
+	Feeder string  `json:"feeder,omitempty"`
+	Km     float64 `json:"km"`
 	// BeyondKm is all that opening the relay would cut off.
 	BeyondKm float64 `json:"beyond_km"`
 	// Slow says that no relay is known to clear its faults in a fast trip's time, and Recloses that the one which does clear them may reclose.
@@ -45,21 +48,26 @@ func WantsFireMode(z *picture.Zone, orders []ZoneOrder, id string) bool {
 }
 
 // UnprotectedIn lists those of a zone's sections that are not known to be in fast trip, as of a reading. It is nil if there is none.
-func UnprotectedIn(z *picture.Zone, now time.Time, read uint64, sections []lookup.Section) *Unprotected {
-	u, doubt := &Unprotected{Zone: z.Plan.Name}, whyNoLineIsKnown(z, now, read)
+func UnprotectedIn(z *picture.Zone, now time.Time, read uint64, utility *picture.Watcher) *Unprotected {
+	u, supply := &Unprotected{Zone: z.Plan.Name}, utility.SupplyOf(z, now, read)
 	var fastTrips [][]plan.Group
-	for mode := 1; mode <= len(z.Plan.Modes) && doubt == ""; mode++ {
-		if z.Plan.Modes[mode-1].Kind == plan.Ordered && slices.Contains([]string{plan.FastTrip, plan.HeadAlone}, z.Planned(mode).Gives) {
+	for mode := 1; mode <= len(z.Plan.Modes) && supply.Doubt == ""; mode++ {
+		if z.Plan.Modes[mode-1].Kind == plan.Ordered && achieved.IsFastTrip(z.Planned(mode).Gives) {
 			fastTrips = append(fastTrips, z.Plan.Ends(mode))
 		}
 	}
-	live := z.State(now, read) == picture.Live
-	for i, s := range sections {
-		shown := Section{Relay: z.Plan.Relays[s.Relay].Name, Km: metres(s.Km), BeyondKm: metres(s.BeyondKm)}
-		shown.Slow = !slices.ContainsFunc(fastTrips, func(ends []plan.Group) bool { return clearsOn(z, ends, sections, i) })
-		shown.Recloses = !live || mayReclose(z, sections, i) || (doubt != "" && mayAnyReclose(z, sections))
-		if live {
-			shown.Trouble = z.Trouble(s.Relay).Why
+	for i, s := range supply.Sections {
+		shown := Section{Relay: s.Name, Km: metres(s.Km), BeyondKm: metres(s.BeyondKm)}
+		shown.Slow = !slices.ContainsFunc(fastTrips, func(ends []plan.Group) bool { return clearsOn(z, ends, supply.Sections, i) })
+		shown.Recloses = supply.MayReclose || (supply.Doubt == "" && mayReclose(z, supply.Sections, i))
+		if s.Relay != 0 {
+			owner := utility.Zones[s.Relay.Zone()]
+			if owner != z {
+				shown.Feeder = owner.Plan.Name
+			}
+			if owner.State(now, 0) == picture.Live {
+				shown.Trouble = owner.Trouble(s.Relay.Index()).Why
+			}
 		}
 		if shown.Slow || shown.Recloses {
 			u.Km, u.Sections = metres(u.Km+shown.Km), append(u.Sections, shown)
@@ -68,8 +76,8 @@ func UnprotectedIn(z *picture.Zone, now time.Time, read uint64, sections []looku
 	switch {
 	case len(u.Sections) == 0:
 		return nil
-	case doubt != "":
-		u.Why = doubt
+	case supply.Doubt != "":
+		u.Why = supply.Doubt
 	case z.Change(now) != nil:
 		u.Why = z.Change(now).Waiting()
 	default:
@@ -81,54 +89,37 @@ func UnprotectedIn(z *picture.Zone, now time.Time, read uint64, sections []looku
 // metres rounds a length in km to those.
 func metres(km float64) float64 { return math.Round(1000*km) / 1000 }
 
-// whyNoLineIsKnown is empty if the zone is heard, and its lines are fed as the plan of its fast trip has them.
-func whyNoLineIsKnown(z *picture.Zone, now time.Time, read uint64) string {
-	if z.State(now, read) != picture.Live {
-		return "no leader answers, so nothing is known of its lines"
-	}
-	if ids := z.Book.Abnormal().IDs(); len(ids) > 0 {
-		return "it is declared abnormal (" + strings.Join(ids, ", ") + "), so its lines may not be as the plan has them"
-	}
-	for i, s := range z.View.Sites {
-		if site := &z.Plan.Sites[i]; site.Transfer && (s.Position == plan.Away || (site.Control != plan.Switched && s.Saved.Status.Connected)) {
-			return site.Name + " is in force, and no fast trip is proven with that"
-		}
-	}
-	return ""
-}
-
 // clearsOn reports whether the relay that clears a section's faults in a mode is known to be on its group for that.
 func clearsOn(z *picture.Zone, ends []plan.Group, sections []lookup.Section, i int) bool {
 	for ; i >= 0; i = sections[i].Above {
-		if r := sections[i].Relay; r != z.Out() && z.Plan.Relays[r].Settings(ends[r]).Trips() {
-			_, short := z.Shortfall(r, ends[r])
+		if r := sections[i].Relay.Index(); r != z.Out() && z.Plan.Relays[r].Settings(ends[r]).Trips() {
+			_, short := z.Evidence(r, ends[r]).Shortfall()
 			return !short
 		}
 	}
 	return false
 }
 
-// mayReclose goes towards the source until a relay is known to trip. One whose group is not known may be on any.
+// mayReclose goes towards the source until a relay is known to trip.
 func mayReclose(z *picture.Zone, sections []lookup.Section, i int) bool {
 	for ; i >= 0; i = sections[i].Above {
-		r := sections[i].Relay
-		planned := &z.Plan.Relays[r]
-		switch group, known := z.KnownGroup(r); {
-		case r == z.Out(), planned.IsFuse():
-		case !known && planned.Settings(planned.Default()).Recloses():
-			return true
-		case known && planned.Settings(group).Trips():
-			return planned.Settings(group).Recloses()
+		if trips, recloses := z.Clears(sections[i].Relay.Index()); trips || recloses {
+			return recloses
 		}
 	}
 	return false
 }
 
-func mayAnyReclose(z *picture.Zone, sections []lookup.Section) bool {
-	for i := range sections {
-		if mayReclose(z, sections, i) {
-			return true
+// supplierNotices tells of each feeder that may reclose onto one which is ordered not to.
+func supplierNotices(z *picture.Zone, now time.Time, utility *picture.Watcher) (notices []reply.Notice) {
+	if !plan.ForFire(z.Plan.OrderOf(z.View.Modes.Ordered)) {
+		return nil
+	}
+	for _, supplier := range utility.Suppliers(z) {
+		if supplier.MayReclose(now) {
+			text := "it may be fed from " + supplier.Plan.Name + ", which may reclose onto its lines; order fast trip for that too"
+			notices = append(notices, reply.Notice{Severity: "alarm", Text: text})
 		}
 	}
-	return false
+	return notices
 }

@@ -31,7 +31,7 @@ type Zone struct {
 	Sites      []Site      `json:"sites"`
 	// Unprotected is set while some of its lines lack the fast trip that is ordered.
 	Unprotected *Unprotected `json:"unprotected,omitempty"`
-	// Transfers are the plan's, so they are there before a leader has answered. Their own nodes say how they stand.
+	// Transfers are the plan's, so they are there before a leader has answered. Only their own nodes give leave to close.
 	Transfers []Switch `json:"transfers"`
 }
 
@@ -49,12 +49,14 @@ type ModeOrder struct {
 	CertifiedAt time.Time `json:"certified_at,omitzero"`
 }
 
-// Switch is a transfer or an island, with those fields of a Site that the plan gives.
+// Switch is a transfer or an island.
 type Switch struct {
 	Name    string `json:"name"`
 	Island  bool   `json:"island,omitempty"`
 	Logged  bool   `json:"logged,omitempty"`
 	Refused string `json:"refused,omitempty"`
+	// Route says how it stands, by what the zone has heard.
+	Route picture.Route `json:"route"`
 	// FireDay says that this feeder can serve it from fast trip. DeclinedInFire says why it cannot.
 	FireDay        bool   `json:"fire_day,omitempty"`
 	DeclinedInFire string `json:"declined_in_fire,omitempty"`
@@ -103,12 +105,18 @@ type Site struct {
 }
 
 // ZoneOf gives all that is known of a zone. Explain adds the table's reasons.
-func ZoneOf(z *picture.Zone, now time.Time, read uint64, summary Summary, machineOf func(node.ID) string, planDigest func() string) Zone {
+func ZoneOf(z *picture.Zone, now time.Time, read uint64, summary Summary, utility *picture.Watcher, machineOf func(node.ID) string, planDigest func() string) Zone {
 	described := Zone{Summary: summary, HoldList: z.Holds(), Moves: []picture.Move{}, Relays: []Relay{}, Sites: []Site{}, Transfers: []Switch{}}
-	for _, site := range z.Plan.Sites {
-		if site.Transfer {
-			described.Transfers = append(described.Transfers, switchOf(z.Plan, &site))
+	for place, site := range z.Plan.Sites {
+		if !site.Transfer {
+			continue
 		}
+		s := switchOf(z.Plan, &site)
+		s.Route = picture.RouteUnknown
+		if summary.State == picture.Live {
+			s.Route = utility.RouteOf(z, now, place)
+		}
+		described.Transfers = append(described.Transfers, s)
 	}
 	for a, id := range z.IDs {
 		leads, out := described.State == picture.Live && z.View.Certificate.Leader == a, z.View != nil && z.View.Absent == id

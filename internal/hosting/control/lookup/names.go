@@ -21,8 +21,8 @@ type Names struct {
 	InService []int
 	places    map[int]int
 	// fed has the feeders of each site, transfer and island.
-	fed      map[Thing][]int
-	sections func() map[int][]Section
+	fed    map[Thing][]int
+	layout func() *layout
 
 	zoneNamed, siteNamed, transferNamed, islandNamed map[string]int
 	relayNamed                                       map[string]node.ID
@@ -52,7 +52,7 @@ func New(g *grid.Grid, own, p *plan.Plan) *Names {
 	}
 	delete(n.relayNamed, "") // vacancies
 	delete(n.siteNamed, "")
-	n.sections = sync.OnceValue(func() map[int][]Section { return n.sectionsOf(g) })
+	n.layout = sync.OnceValue(func() *layout { return n.layoutOf(g) })
 	n.fed = feedersOf(g, own, n.zoneNamed)
 	for place, planned := range own.Zones {
 		number := n.zoneNamed[planned.Name]

@@ -1,8 +1,6 @@
 package picture
 
 import (
-	"fmt"
-
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/achieved"
 	"github.com/epochrelay/epochrelay/internal/protocol/device"
@@ -22,53 +20,113 @@ func (z *Zone) AtRest() bool {
 	return z.View != nil && !z.View.Modes.Unknown && z.View.Modes.Phase == node.Closed && !z.View.Ahead
 }
 
-// Standing is what a zone at rest has of its mode, by what its relays last said.
+// Standing is what a zone at rest has of its mode.
 func (z *Zone) Standing() achieved.Standing {
 	m := z.View.Modes
-	s := z.Planned(m.In).Declared(z.Book.Abnormal().IDs())
+	e := achieved.Evidence{Planned: z.Planned(m.In), Switching: z.Switching()}
 	inOrderedMode := m.In != 0 && z.Plan.Modes[m.In-1].Kind == plan.Ordered
 	putOff := m.Ordered != 0 && !m.Kept && z.Goal() != m.Ordered
 	if !inOrderedMode && putOff {
-		s.Ordered = z.Plan.OrderOf(m.Ordered)
-		s = s.With(achieved.Shortfall{Code: achieved.Switch, Text: "a transfer or an island comes first", Remedy: "return it"})
+		e.Planned.Ordered = z.Plan.OrderOf(m.Ordered)
+		e.Planned = e.Planned.With(achieved.Shortfall{Code: achieved.Switch, Text: "a transfer or an island comes first", Remedy: "return it"})
 	}
 	for r, end := range z.Plan.Ends(m.In) {
 		// Every group of a ladder is normal's, and a relay that is not heard falls back to one, unless it is a person's.
 		heard, word := &z.View.Relays[r], &z.Words[r]
 		mayStray := heard.Local && (word.Group > end || word.Silent || heard.Unreadable)
-		if m.In == 0 && !mayStray && r != z.Out() {
-			continue
-		}
-		if shortfall, short := z.Shortfall(r, end); short {
-			s = s.With(shortfall)
+		if m.In != 0 || mayStray || r == z.Out() {
+			e.Relays = append(e.Relays, z.Evidence(r, end))
 		}
 	}
-	return s
+	return achieved.Judge(e)
 }
 
-// Shortfall says why a relay cannot be counted on to be on a group.
-func (z *Zone) Shortfall(r int, want plan.Group) (_ achieved.Shortfall, short bool) {
+// AtBest is what the zone would have of a mode once every relay had moved.
+func (z *Zone) AtBest(mode int) achieved.Standing {
+	e := achieved.Evidence{Planned: z.Planned(mode)}
+	if z.View != nil {
+		e.Switching = z.Switching()
+	}
+	if z.Out() >= 0 {
+		e.Relays = append(e.Relays, z.Evidence(z.Out(), plan.Inactive))
+	}
+	return achieved.Judge(e)
+}
+
+// Switching is what may feed the zone's lines otherwise than its groups are proven for.
+func (z *Zone) Switching() achieved.Switching {
+	return achieved.Switching{Declared: z.Book.Abnormal().IDs(), Uncovered: achieved.Uncovered(z.Plan, z.View.Modes, z.Position)}
+}
+
+// Position is that of the site at a place in the zone.
+func (z *Zone) Position(place int) plan.Position {
+	heard := &z.View.Sites[place]
+	return achieved.Position(&z.Plan.Sites[place], heard.Position, heard.Saved.Status)
+}
+
+// Evidence is what is known of a relay that is wanted on a group.
+func (z *Zone) Evidence(r int, wanted plan.Group) achieved.Relay {
 	heard, word, wait := &z.View.Relays[r], &z.Words[r], z.Trouble(r)
-	group := heard.Group
+	relay := achieved.Relay{Name: wait.Name, Group: heard.Group, Wanted: wanted, Why: wait.Why, Remedy: wait.Remedy}
 	if heard.Unheard { // a new leader has yet to hear it, so its last word stands
-		group = word.Group
+		relay.Group = word.Group
 	}
 	switch {
 	case word.Fuse:
+		relay.Group = wanted
 	case r == z.Out():
-		return achieved.Of(wait.Name, achieved.Bypassed, "is bypassed", "reinstate it"), true
+		relay.Doubt, relay.Why, relay.Remedy = achieved.Bypassed, "is bypassed", "reinstate it"
 	case heard.Settings == device.OtherSettings:
-		return achieved.Of(wait.Name, achieved.WrongSettings, wait.Why, wait.Remedy), true
+		relay.Doubt = achieved.WrongSettings
 	case word.Silent || heard.Unreadable:
-		return achieved.Of(wait.Name, achieved.Unheard, wait.Why, wait.Remedy), true
-	case word.outdated:
-		return achieved.Of(wait.Name, achieved.Unheard, "has not been read lately", "wait for the leader to hear it"), true
-	case group != want:
-		return achieved.Of(wait.Name, achieved.OtherGroup, fmt.Sprintf("is on group %d, and not on %d", group, want), wait.Remedy), true
+		relay.Doubt = achieved.Unheard
+	case word.Outdated:
+		relay.Doubt, relay.Why, relay.Remedy = achieved.Unheard, "has not been read lately", "wait for the leader to hear it"
+	case !z.AtRest() && !heard.Settled && !heard.Local:
+		relay.Doubt, relay.Why, relay.Remedy = achieved.Unheard, "may be on its way to another group", "wait for its answer"
 	case heard.Unvouched:
-		return achieved.Of(wait.Name, achieved.Unheard, UnvouchedText, UnvouchedRemedy), true
+		relay.Doubt, relay.Why, relay.Remedy = achieved.Unheard, UnvouchedText, UnvouchedRemedy
 	}
-	return achieved.Shortfall{}, false
+	return relay
+}
+
+// Clears says what a relay does about a fault. One whose group is not known may be on any, and so cannot be counted on to trip.
+func (z *Zone) Clears(r int) (trips, mayReclose bool) {
+	planned := &z.Plan.Relays[r]
+	relay := z.Evidence(r, planned.Default())
+	unplanned := relay.Group == plan.Inactive || relay.Group > planned.Groups()
+	switch {
+	case planned.IsFuse(), relay.Doubt == achieved.Bypassed:
+		return false, false
+	case relay.Doubt != "" || unplanned:
+		return false, planned.Settings(planned.Default()).Recloses()
+	}
+	settings := planned.Settings(relay.Group)
+	return settings.Trips(), settings.Trips() && settings.Recloses()
+}
+
+// Reclosing names the devices that may reclose. A tie's counts only while a switch is off its normal position.
+func (z *Zone) Reclosing() []string {
+	names := []string{}
+	for r := range z.View.Relays {
+		planned := &z.Plan.Relays[r]
+		if _, mayReclose := z.Clears(r); mayReclose && (!planned.OnTie || len(z.MayBeAway()) > 0) {
+			names = append(names, planned.Name)
+		}
+	}
+	return names
+}
+
+// MayBeAway lists the places in the zone of the switches that are closed away, have leave to close, or may have closed unheard.
+func (z *Zone) MayBeAway() (places []int) {
+	m := z.View.Modes
+	for i := range z.Plan.Sites {
+		untold := m.Unknown && z.Plan.Sites[i].Control == plan.Switched && !z.View.Sites[i].Positioned
+		if z.Position(i) == plan.Away || untold || (m.Away && i == z.Served()) {
+			places = append(places, i)
+		}
+	}
+	return places
 }
 
 // Mode is the one that the feeder has. It is nil if that is not known.
@@ -101,7 +159,7 @@ func (z *Zone) Shortfalls() []achieved.Shortfall {
 	}
 	has := z.Plan.Ends(z.View.Modes.In)
 	for r, ordered := range z.Plan.Ends(z.Goal()) {
-		if _, named := z.Shortfall(r, has[r]); !named && ordered != has[r] {
+		if _, named := z.Evidence(r, has[r]).Shortfall(); !named && ordered != has[r] {
 			s = s.With(achieved.Of(z.Plan.Relays[r].Name, achieved.OtherGroup, "is still on its group for "+s.Gives, "see what the change waits for"))
 		}
 	}

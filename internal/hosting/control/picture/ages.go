@@ -1,6 +1,7 @@
 package picture
 
 import (
+	"slices"
 	"time"
 
 	"github.com/epochrelay/epochrelay/internal/hosting/control/reply"
@@ -14,7 +15,7 @@ const unheardFor = 3 * time.Second
 // age takes in whether a view's leader has heard the relay, and reports whether leaders have long failed to.
 func (w *lastWord) age(now time.Time, unheard bool) (long bool) {
 	if !unheard {
-		w.missed, w.outdated = time.Time{}, false
+		w.missed = time.Time{}
 		return false
 	}
 	if w.missed.IsZero() {
@@ -24,23 +25,53 @@ func (w *lastWord) age(now time.Time, unheard bool) (long bool) {
 	if w.Metered {
 		limit = node.MeteredSilence
 	}
-	w.outdated = now.Sub(w.heard) > limit
+	w.Outdated = w.Outdated || now.Sub(w.heard) > limit
 	return now.Sub(w.missed) > unheardFor
 }
 
-// takeAge notes how old a metered relay's reading was in a view, which was made no earlier than a time.
-func (w *lastWord) takeAge(made time.Time, is *wire.RelayView) {
-	if is.AgeMS > 0 {
-		w.Read = made.Add(-time.Duration(is.AgeMS) * time.Millisecond)
-	}
-	if !is.Unheard {
-		w.Metered = is.Metered
+// A leader finds silence by when answers arrive, which is late on a slow link, and never while old ones leave a queue.
+// So a reading also goes by its own age. It is too old once that is overdueBy more than is usual for its link and its device.
+const overdueBy, mostUsualAge = 2500 * time.Millisecond, 6 * time.Second
+
+// recentAges has the age of a relay's reading in each of the last seconds.
+type recentAges struct {
+	ages  [9]time.Duration
+	count int
+	noted time.Time
+}
+
+func (a *recentAges) note(now time.Time, age time.Duration) {
+	if now.Sub(a.noted) >= time.Second {
+		a.ages[a.count%len(a.ages)], a.noted = age, now
+		a.count++
 	}
 }
 
-// AgeS is the age of a metered relay's reading, or nil.
+// usual is their median.
+func (a *recentAges) usual() time.Duration {
+	ages := slices.Sorted(slices.Values(a.ages[:min(a.count, len(a.ages))]))
+	return min(ages[(len(ages)-1)/2], mostUsualAge)
+}
+
+// takeAge notes how old the relay's reading was in a view that has just come, after a delay.
+func (w *lastWord) takeAge(now time.Time, delay time.Duration, is *wire.RelayView) {
+	age := time.Duration(is.AgeMS) * time.Millisecond
+	if age > 0 {
+		w.Read = now.Add(-delay - age)
+	}
+	if is.Unheard {
+		return
+	}
+	w.Metered, w.Outdated = is.Metered, false
+	if age > 0 && !w.Metered && !w.Silent {
+		w.ages.note(now, age)
+		w.Outdated = age > unheardFor && age > w.ages.usual()+overdueBy
+	}
+}
+
+// AgeS is the age of a reading that is metered or outdated, or else nil.
 func (w *lastWord) AgeS(now time.Time) *float64 {
-	if !w.Metered || w.Read.IsZero() {
+	if !(w.Metered || w.Outdated) || w.Read.IsZero() {
 		return nil
 	}
 	return new(reply.Seconds(now.Sub(w.Read)))
@@ -57,7 +88,7 @@ func (w *lastWord) answering(now time.Time) {
 // MeteredAgeS is the age of the oldest reading that has come over a metered link, or 0.
 func (z *Zone) MeteredAgeS(now time.Time) (oldest float64) {
 	for r := range z.Words {
-		if age := z.Words[r].AgeS(now); age != nil {
+		if age := z.Words[r].AgeS(now); age != nil && z.Words[r].Metered {
 			oldest = max(oldest, *age)
 		}
 	}

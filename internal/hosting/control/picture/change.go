@@ -283,33 +283,9 @@ func (z *Zone) Change(now time.Time) *Change {
 	}
 	c.Stalled = c.Stalled || lasted > longestChange
 	if c.Stalled && plan.ForFire(c.To) {
-		c.Reclosing = z.reclosing()
+		c.Reclosing = z.Reclosing()
 	}
 	return c
-}
-
-// reclosing names the devices that may reclose, by what they last said. A person may have moved one that cannot be heard.
-func (z *Zone) reclosing() []string {
-	names := []string{}
-	for r := range z.View.Relays {
-		planned := &z.Plan.Relays[r]
-		group, known := z.KnownGroup(r)
-		if !known {
-			group = planned.Default()
-		}
-		if r != z.Out() && !planned.OnTie && planned.Settings(group).Recloses() {
-			names = append(names, planned.Name)
-		}
-	}
-	return names
-}
-
-// KnownGroup is the one of its plan's that a relay is known to be on, if any.
-func (z *Zone) KnownGroup(r int) (_ plan.Group, known bool) {
-	heard := &z.View.Relays[r]
-	unknown := heard.Unheard || z.Words[r].Silent || heard.Unreadable || heard.Unvouched
-	unplanned := heard.Settings == device.OtherSettings || heard.Group == plan.Inactive || heard.Group > z.Plan.Relays[r].Groups()
-	return heard.Group, !unknown && !unplanned
 }
 
 // Untold lists the switches without whose word a new log cannot learn its mode. One that needs moves

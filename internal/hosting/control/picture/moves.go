@@ -25,9 +25,10 @@ type lastWord struct {
 	Read            time.Time
 	HeldEpoch       uint64
 	Silent, Metered bool
-	// missed is since when leaders have not heard it, if they have not. outdated is set once the word is too old to stand meanwhile.
+	// missed is since when leaders have not heard it, if they have not. Outdated is set once the word is too old to stand.
 	missed   time.Time
-	outdated bool
+	Outdated bool
+	ages     recentAges
 	// Fuse and normal, its default, repeat the plan, whose ladders are too far apart in memory to read for every view.
 	Fuse   bool
 	Normal plan.Group
@@ -145,7 +146,7 @@ func (z *Zone) compareRelays(unseen span, before *wire.View) {
 		case is.Busy && !was.Busy && is.Group == was.Group:
 			z.routine(tell("busy", "is picked up"))
 		}
-		word.takeAge(now.Add(-z.Delay), is)
+		word.takeAge(now, z.Delay, is)
 		if !word.Silent && !is.Unheard {
 			word.answering(now)
 		}

@@ -318,8 +318,11 @@ func (z *Zone) compareSite(unseen span, i int, was, is *node.Change) {
 }
 
 // ViewOf is the part of the zone's view that is about one of its sites.
-func (z *Zone) ViewOf(site *plan.Site) *wire.SiteView {
-	return &z.View.Sites[slices.IndexFunc(z.Plan.Sites, func(s plan.Site) bool { return s.Index == site.Index })]
+func (z *Zone) ViewOf(site *plan.Site) *wire.SiteView { return &z.View.Sites[z.PlaceOf(site.Index)] }
+
+// PlaceOf is that of one of its sites, by the site's index in the plan.
+func (z *Zone) PlaceOf(site int) int {
+	return slices.IndexFunc(z.Plan.Sites, func(s plan.Site) bool { return s.Index == site })
 }
 
 // HasLogged reports whether the zone's log has an order, or its cancelling if it is that.

@@ -9,6 +9,7 @@ import (
 	"github.com/epochrelay/epochrelay/internal/hosting/control/picture"
 	"github.com/epochrelay/epochrelay/internal/hosting/control/reply"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/protocol/wire"
 )
 
@@ -80,11 +81,16 @@ func (d *Client) loggedPosition(site *plan.Site) string {
 		if z.View == nil {
 			continue
 		}
-		switch s := z.ViewOf(site); {
-		case site.Control != plan.Switched && s.Saved.Status.Connected:
+		// A new log carries a switch's last status over, but not its position.
+		s := z.ViewOf(site)
+		carried := s.Saved.Status.Connected && s.Course.State == node.Idle
+		lost := !s.Positioned && (z.View.Modes.Unknown || carried || s.Course.Reason == node.PositionLost)
+		switch position := z.Position(z.PlaceOf(site.Index)); {
+		case position == plan.Away, lost && s.Saved.Status.Connected:
 			logged = append(logged, plan.Away)
-		case s.Position != plan.Home || s.Saved.Seq > 0:
-			logged = append(logged, s.Position)
+		case lost, s.Course.Reason == node.PositionLost:
+		case position != plan.Home || s.Saved.Seq > 0:
+			logged = append(logged, position)
 		}
 	}
 	if logged == nil {

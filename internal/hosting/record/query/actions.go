@@ -4,9 +4,11 @@ import (
 	"cmp"
 	"encoding/json"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/epochrelay/epochrelay/internal/hosting/record"
+	"github.com/epochrelay/epochrelay/internal/protocol/ledger"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
 
@@ -29,11 +31,14 @@ func actionsIn(e *record.Entry) (actions []Action) {
 		actions = append(actions, Action{Act: *e.Act})
 	}
 	for _, order := range e.Orders {
-		given := Action{Act: node.Act{Did: "order", ID: order.ID, Deed: order.Given}, Mode: order.Mode, From: order.From, Until: order.Until}
+		if strings.HasPrefix(order.Given.Reason, ledger.CarriedMark) { // it only names who gave an order in a lost log
+			continue
+		}
+		given := Action{Act: node.Act{Did: "order", ID: order.ID, Deed: order.Given, Place: order.Count}, Mode: order.Mode, From: order.From, Until: order.Until}
 		if order.State == node.OrderPlain {
 			given.Count = order.Count
 		}
-		actions = append(actions, given, Action{Act: node.Act{Did: "cancel", ID: order.ID, Deed: order.Cancelled}, Mode: order.Mode})
+		actions = append(actions, given, Action{Act: node.Act{Did: "cancel", ID: order.ID, Deed: order.Cancelled, Place: order.Count}, Mode: order.Mode})
 	}
 	// What the agents do by themselves has no time, and nor has a cancelling that has not come.
 	return slices.DeleteFunc(actions, func(a Action) bool { return a.At.IsZero() })
@@ -41,8 +46,11 @@ func actionsIn(e *record.Entry) (actions []Action) {
 
 func (r *reading) takeActions(e *record.Entry) {
 	for _, a := range actionsIn(e) {
+		c := claim{Kind: acted, Place: a.Place}
+		a.Place = 0                 // a later line may give it another
 		text, _ := json.Marshal(&a) // it was read from JSON
-		r.add(claim{Kind: acted, Text: string(text)}, interval{a.At.UnixMilli(), a.At.UnixMilli() + 1})
+		c.Text = string(text)
+		r.add(c, interval{a.At.UnixMilli(), a.At.UnixMilli() + 1})
 	}
 }
 
@@ -54,24 +62,36 @@ func NewActions(from, to time.Time) *History {
 }
 
 // Actions lists those of the span, in no order. The doubts say why the list may lack some.
-func (h *History) Actions() (actions []Action, doubts []string) {
+// present has the count of the feeder's log, as of the span's end or later. It is nil if that is not known.
+func (h *History) Actions(present *node.Deeds) (actions []Action, doubts []string) {
 	h.addGaps(h.span)
 	// The log dates a deed to its second.
 	span := interval{instant(h.span[0]).Truncate(time.Second).UnixMilli(), h.span[1]}
+	// Each action has its first place, and is signed if any line of it is.
+	found := map[string]claim{}
 	for c, all := range h.claims {
 		if !slices.ContainsFunc(all, func(during interval) bool { return !during.clip(span).empty() }) {
 			continue
 		}
-		signed := c
-		signed.Unsigned = false
-		var a Action
-		switch repeated := c.Unsigned && h.claims[signed] != nil; {
+		switch other, repeated := found[c.Text]; {
 		case c.Kind == tampered, c.Kind == unrecorded && c.Text != changedWithin:
 			doubts = append(doubts, c.Text)
-		case c.Kind == acted && !repeated && json.Unmarshal([]byte(c.Text), &a) == nil:
-			a.Unsigned = c.Unsigned
+		case c.Kind == acted && repeated:
+			other.Place, other.Unsigned = min(cmp.Or(c.Place, other.Place), cmp.Or(other.Place, c.Place)), c.Unsigned && other.Unsigned
+			found[c.Text] = other
+		case c.Kind == acted:
+			found[c.Text] = c
+		}
+	}
+	for _, c := range found {
+		var a Action
+		if json.Unmarshal([]byte(c.Text), &a) == nil {
+			a.Place, a.Unsigned = c.Place, c.Unsigned
 			actions = append(actions, a)
 		}
+	}
+	if h.lacksDeeds(present) {
+		doubts = append(doubts, "no leader's record accounts for all that was done in that time")
 	}
 	slices.SortFunc(doubts, cmp.Compare)
 	return actions, slices.Compact(doubts)

@@ -63,6 +63,10 @@ const (
 	strayed
 	// acted has an Action in JSON for its text.
 	acted
+	// owed has a record.Order in JSON for its text, which was in force whether or not the log had it yet.
+	owed
+	// counted has a run in JSON for its text.
+	counted
 )
 
 const changedWithin = "an order or the mode changed within this time"
@@ -72,7 +76,9 @@ type claim struct {
 	Kind         claimKind `json:",omitzero"`
 	Text         string    `json:",omitzero"`
 	Relay, Group int       `json:",omitzero"`
-	Unsigned     bool      `json:",omitzero"`
+	// Place is that of an action in its log.
+	Place    uint64 `json:",omitzero"`
+	Unsigned bool   `json:",omitzero"`
 }
 
 // logState is what a history needs of an epoch.
@@ -81,7 +87,7 @@ type logState struct {
 	Terms, Aim           *record.Terms        `json:",omitzero"`
 	Under                []record.Order       `json:",omitempty"`
 	Retired              bool                 `json:",omitzero"`
-	Abnormal             []string             `json:",omitempty"`
+	Abnormal, Uncovered  []string             `json:",omitempty"`
 	Exceptions           []achieved.Shortfall `json:",omitempty"`
 }
 
@@ -125,6 +131,7 @@ type reading struct {
 	epoch     uint64
 	led       time.Time
 	words     map[int]lastWord
+	run       *run
 }
 
 // lastWord is a relay's word. It is prompt unless it is of a stay that ended long before, as each new leader hears again.
@@ -152,6 +159,7 @@ func (r *reading) take(e *record.Entry) {
 	r.last = e
 	if r.actions {
 		r.takeActions(e)
+		r.count(e)
 	}
 	for _, order := range e.Orders {
 		r.cancel(order.Edition, order.Cancelled)
@@ -163,6 +171,7 @@ func (r *reading) take(e *record.Entry) {
 		return
 	}
 	r.led = later(r.led, e.Led())
+	r.takeOwed(e)
 	switch {
 	case e.Certified != nil && e.Certified.Epoch > r.epoch:
 		r.certified(e)
@@ -182,7 +191,7 @@ func (r *reading) take(e *record.Entry) {
 func (r *reading) certified(e *record.Entry) {
 	c := e.Certified
 	r.epoch = c.Epoch
-	state := logState{c.Ordered, c.Mode, c.Phase, e.Terms, e.Aim, e.Under, e.Retired, c.Abnormal, c.Exceptions}
+	state := logState{c.Ordered, c.Mode, c.Phase, e.Terms, e.Aim, e.Under, e.Retired, c.Abnormal, c.Uncovered, c.Exceptions}
 	next := change{state, state.claim(), e.Earliest(), e.At.Add(e.Slack)}
 	if n := len(r.epochs); n == 0 || r.epochs[n-1].claim != next.claim {
 		r.epochs = append(r.epochs, next)
@@ -214,6 +223,7 @@ func (r *reading) endWord(relay int) {
 }
 
 func (r *reading) endEra() {
+	r.endRun()
 	for relay := range r.words {
 		r.endWord(relay)
 	}

@@ -237,6 +237,9 @@ func judgeSigned(facts []*fact) (p Period, known bool) {
 	if strays := straysIn(facts, state.Exceptions); inNormal && len(strays) > 0 {
 		p.Achieved, p.Exceptions = achieved.Partial, append(p.Exceptions, strays...)
 	}
+	if !state.Retired {
+		p.addUnfollowed(owedIn(facts))
+	}
 	if glimpses {
 		p.Doubt = "a relay was read on another group at about this time, but too briefly to say for how long"
 	}
@@ -277,7 +280,7 @@ func (s *logState) period(vouched map[int]int) Period {
 		return Period{Ordered: record.ModeUnknown, Achieved: record.ModeUnknown, Doubt: "the feeder had been removed from the plan"}
 	}
 	var stay Stay
-	inForce := &record.Certificate{Ordered: s.Ordered, Mode: s.Mode, Phase: s.Phase, Abnormal: s.Abnormal, Exceptions: s.Exceptions}
+	inForce := &record.Certificate{Ordered: s.Ordered, Mode: s.Mode, Phase: s.Phase, Abnormal: s.Abnormal, Uncovered: s.Uncovered, Exceptions: s.Exceptions}
 	q := query{InForce: inForce, Terms: s.Terms, Vouched: vouched}
 	q.judgeMode(&stay)
 	p := Period{Ordered: cmp.Or(s.Ordered, plan.Normal), Achieved: cmp.Or(stay.Mode, plan.Normal), Orders: s.Under, Exceptions: stay.Shortfalls}
@@ -288,7 +291,7 @@ func (s *logState) period(vouched map[int]int) Period {
 	switch {
 	case s.Aim != nil && p.Achieved == record.ModeChanging:
 		q.Terms = s.Aim
-		_, p.Exceptions = q.achieved()
+		_, p.Exceptions = q.judgeTerms()
 	case p.Achieved == achieved.Partial && s.Terms != nil && stay.OrderedMode != p.Ordered:
 		p.Exceptions = append(p.Exceptions, achieved.Shortfall{Code: achieved.OtherGroup, Text: "the other relays were still on their groups for " + s.Mode})
 	case s.Phase == record.ModeUnknown:

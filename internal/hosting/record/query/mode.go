@@ -2,7 +2,6 @@ package query
 
 import (
 	"cmp"
-	"fmt"
 	"slices"
 
 	"github.com/epochrelay/epochrelay/internal/hosting/record"
@@ -58,7 +57,7 @@ func (q *query) judgeMode(stay *Stay) {
 		if !q.Terms.Switched && !c.Kept {
 			stay.OrderedMode = q.Terms.Ordered
 		}
-		stay.Mode, stay.Shortfalls = q.achieved()
+		stay.Mode, stay.Shortfalls = q.judgeTerms()
 		if q.Inferred {
 			stay.AddDoubt("an earlier release recorded that mode, and did not say whether a relay was bypassed")
 		}
@@ -72,23 +71,27 @@ func (q *query) judgeMode(stay *Stay) {
 		stay.Shortfalls = []achieved.Shortfall{{
 			Code: achieved.Unrecorded, Text: "an earlier release recorded that the log was in " + c.Mode + ", and did not say which groups that needs",
 		}}
-	case len(c.Abnormal)+len(c.Exceptions) > 0:
-		stay.Mode, stay.Shortfalls = achieved.Partial, achieved.Standing{Shortfalls: c.Exceptions}.Declared(c.Abnormal).Shortfalls
+	case len(c.Abnormal)+len(c.Uncovered)+len(c.Exceptions) > 0:
+		normal := achieved.Standing{Ordered: plan.Normal, Gives: plan.Normal, Shortfalls: c.Exceptions}
+		standing := achieved.Judge(achieved.Evidence{Planned: normal, Switching: c.Switching()})
+		stay.Mode, stay.Shortfalls = standing.Mode(), standing.Shortfalls
 	}
 }
 
-func (q *query) achieved() (mode string, shortfalls []achieved.Shortfall) {
-	known := q.Terms.Declared(q.InForce.Abnormal)
+// judgeTerms leaves the mode unknown where nothing but a relay's missing word speaks against it.
+func (q *query) judgeTerms() (mode string, shortfalls []achieved.Shortfall) {
+	e := achieved.Evidence{Planned: q.Terms.Standing, Switching: q.InForce.Switching()}
 	var unheard []achieved.Shortfall
 	for r, name := range q.Terms.Relays {
 		switch group, vouched := q.Vouched[r]; {
 		case name == "":
 		case !vouched || group == rivalled:
 			unheard = append(unheard, achieved.Of(name, achieved.Unheard, "does not vouch for a group at that time", ""))
-		case group != q.Terms.Groups[r]:
-			known = known.With(achieved.Of(name, achieved.OtherGroup, fmt.Sprintf("was on group %d, and not on %d", group, q.Terms.Groups[r]), ""))
+		default:
+			e.Relays = append(e.Relays, achieved.Relay{Name: name, Group: plan.Group(group), Wanted: plan.Group(q.Terms.Groups[r]), Past: true})
 		}
 	}
+	known := achieved.Judge(e)
 	switch mode = known.Mode(); {
 	case mode == plan.Normal:
 		mode = ""

@@ -14,8 +14,8 @@ import (
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
 
-// Agents compare clocks every 2 s, and count those heard in the last 15 s. The time is sure if two or more are heard and all
-// agree. It is also sure if three or more agree, are a majority, and include the API's if that is heard.
+// Agents compare clocks every 2 s, and count those heard in the last 15 s. The time is sure only if most of the agents' clocks agree.
+// If any that is heard does not, three or more must, be a majority, and include the API's if that is heard.
 func TestTheTimeIsSureOnlyIfEnoughClocksAgree(t *testing.T) {
 	const s, none = time.Second, time.Duration(1)
 	peers := []node.ID{node.Agent(4, 1), node.Agent(4, 2), node.Operator(0)}
@@ -32,6 +32,7 @@ func TestTheTimeIsSureOnlyIfEnoughClocksAgree(t *testing.T) {
 		"two against one":     {[4]time.Duration{60 * s, 0, 0, none}, record.Dating{Unheard: true, Unsure: true, Skewed: true}},
 		"the API differs":     {[4]time.Duration{0, 0, 0, 60 * s}, record.Dating{Unsure: true, Skewed: true}},
 		"two are left":        {[4]time.Duration{0, 0, none, none}, record.Dating{Unheard: true}},
+		"only an API agrees":  {[4]time.Duration{0, none, none, 0}, record.Dating{Unsure: true}},
 		"it hears none":       {[4]time.Duration{0, none, none, none}, record.Dating{Unheard: true, Unsure: true}},
 	} {
 		var clocks record.Clocks
@@ -41,7 +42,7 @@ func TestTheTimeIsSureOnlyIfEnoughClocksAgree(t *testing.T) {
 			}
 		}
 		c.want.At, c.want.Steady = noon, s
-		require.Equal(t, c.want, clocks.Date(s, noon.Add(c.wrong[0])), name)
+		require.Equal(t, c.want, clocks.Date(s, noon.Add(c.wrong[0]), 3), name)
 	}
 }
 
@@ -109,8 +110,9 @@ func TestAHoldIsUnknownWithinWhatTheAPIsClockMayDiffer(t *testing.T) {
 	for i, held := range []bool{false, true} {
 		var clocks record.Clocks
 		at := time.Duration(i) * 10 * time.Second
+		clocks.Hear(node.Clocked{By: node.Agent(4, 1), Wall: noon.Add(at), SentAfter: at, Arrived: at})
 		clocks.Hear(node.Clocked{By: node.Operator(0), Wall: noon.Add(at), SentAfter: at - trip, Arrived: at})
-		l.Date(clocks.Date(at, noon.Add(at)))
+		l.Date(clocks.Date(at, noon.Add(at), 3))
 		l.Observe(noon.Add(at), node.Certified{Certificate: node.Certificate{Epoch: uint64(1 + i), Term: 1, Groups: []plan.Group{1, 1}}, ZoneHeld: held})
 	}
 	l.confirm(11*time.Second, 11*time.Second, 1, 1)
@@ -128,8 +130,7 @@ func TestAnAPIsClockThatIsNotHeardMayDifferByAllThatAgreeingClocksDo(t *testing.
 		var clocks record.Clocks
 		at := time.Duration(i) * 10 * time.Second
 		clocks.Hear(node.Clocked{By: node.Agent(4, 1), Wall: noon.Add(at), SentAfter: at, Arrived: at})
-		clocks.Hear(node.Clocked{By: node.Operator(0), Wall: noon.Add(at), SentAfter: at - 2*record.SlowestReading, Arrived: at})
-		l.Date(clocks.Date(at, noon.Add(at)))
+		l.Date(clocks.Date(at, noon.Add(at), 3))
 		l.Observe(noon.Add(at), node.Certified{Certificate: node.Certificate{Epoch: uint64(1 + i), Term: 1, Groups: []plan.Group{1, 1}}, ZoneHeld: held})
 	}
 	l.confirm(11*time.Second, 11*time.Second, 1, 1)
@@ -176,19 +177,38 @@ func TestAnOldCopyOfADayAndTheNextDayVouchForNoHoldBetweenThem(t *testing.T) {
 }
 
 func TestAGroupIsInDoubtWithinWhatTheAPIsClockMayDiffer(t *testing.T) {
-	for trip, margin := range map[time.Duration]time.Duration{300 * time.Millisecond: 300 * time.Millisecond, 2 * record.SlowestReading: record.Tolerance} {
+	for _, margin := range []time.Duration{300 * time.Millisecond, 2 * record.SlowReading} {
 		var clocks record.Clocks
 		clocks.Hear(node.Clocked{By: node.Agent(4, 1), Wall: noon})
-		clocks.Hear(node.Clocked{By: node.Operator(0), Wall: noon, SentAfter: -trip})
+		clocks.Hear(node.Clocked{By: node.Operator(0), Wall: noon, SentAfter: -margin})
 		l := elect(t, 1, 0)
-		l.Date(clocks.Date(0, noon))
+		l.Date(clocks.Date(0, noon, 3))
 		l.Observe(noon, node.Certified{Certificate: node.Certificate{Epoch: 1, Term: 1, Groups: []plan.Group{1, 1}}})
 		l.Observe(noon.Add(10*time.Second), node.Stayed{Relay: relay.Index(), Group: 1, Epoch: 1, Since: 5 * time.Second, From: 5 * time.Second, Left: node.Never})
-		l.flush(20 * time.Second)
+		l.flush(30*time.Second, 0, 0)
 		for after, doubted := range map[time.Duration]bool{margin / 2: true, 2 * margin: false} {
 			stay, err := query.Query([]string{l.settings.Dir}, relay, noon.Add(5*time.Second+after))
 			require.NoError(t, err)
 			require.Equal(t, doubted, stay.Doubt != "", "%v after the move", after)
 		}
 	}
+}
+
+// A reading of a clock is as wide as its round trip. A slow one still refutes a clock that lies outside it, and confirms one only that closely.
+func TestASlowReadingRefutesAClockAndWidensTheDoubt(t *testing.T) {
+	const trip, now = 2200 * time.Millisecond, time.Minute
+	hear := func(wrong time.Duration) *record.Clocks {
+		clocks := new(record.Clocks)
+		clocks.Hear(node.Clocked{By: node.Operator(0), Wall: noon.Add(wrong), SentAfter: now, Arrived: now})
+		for _, peer := range []node.ID{node.Agent(4, 1), node.Agent(4, 2)} {
+			clocks.Hear(node.Clocked{By: peer, Wall: noon.Add(-trip / 2), SentAfter: now - trip, Arrived: now})
+		}
+		return clocks
+	}
+	require.True(t, hear(time.Minute).Date(now, noon.Add(time.Minute), 3).Unsure, "an agent and its machine's API are a minute ahead")
+	near := hear(time.Second).Date(now, noon.Add(time.Second), 3)
+	require.GreaterOrEqual(t, near.Margin(), near.At.Sub(noon), "a clock that cannot be refuted may be wrong all the same")
+
+	require.WithinRange(t, hear(0).TimeOfDay(now, noon, 3).Sure, noon.Add(-trip), noon, "orders end on slow links")
+	require.WithinRange(t, hear(-time.Hour).TimeOfDay(now, noon.Add(-time.Hour), 3).Latest, noon.Add(-trip), noon, "any clock starts a fast trip")
 }

@@ -142,7 +142,7 @@ func TestADamagedLineHidesNothingThatIsWrittenAfterARestart(t *testing.T) {
 	after.settings.Dir = before.settings.Dir
 	text, err := os.ReadFile(before.file(noon))
 	require.NoError(t, err)
-	clear(text[len(text)/2:][:300])
+	clear(text[bytes.LastIndexByte(text[:len(text)/2], '\n')+1:][:300])
 	require.NoError(t, os.WriteFile(before.file(noon), text, 0o600))
 	after.order(1, "Bob")
 	after.pass(time.Minute)

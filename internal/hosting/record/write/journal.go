@@ -158,20 +158,23 @@ func (j *journal) under(m *node.Modes) (orders []record.Order) {
 }
 
 func differ(a, b *node.Certified) bool {
-	return !slices.Equal(a.Certificate.Groups, b.Certificate.Groups) || !slices.Equal(a.Pinned, b.Pinned) || standsOtherwise(a, b)
+	sameGroups := slices.Equal(a.Certificate.Groups, b.Certificate.Groups) && slices.Equal(a.Pinned, b.Pinned)
+	return !sameGroups || a.Deeds.Upto != b.Deeds.Upto || standsOtherwise(a, b)
 }
 
 func standsOtherwise(a, b *node.Certified) bool {
 	sameHolds := slices.Equal(a.Held, b.Held) && a.ZoneHeld == b.ZoneHeld && slices.Equal(a.Tagged, b.Tagged) && slices.Equal(a.Abnormal, b.Abnormal)
 	sameStrays := slices.Equal(a.Strays, b.Strays) || b.Modes.In != 0
-	return !sameHolds || !sameStrays || a.Modes != b.Modes || len(b.Orders) > 0
+	return !sameHolds || !sameStrays || !slices.Equal(a.Uncovered, b.Uncovered) || a.Modes != b.Modes || len(b.Orders) > 0
 }
 
-// keep adds an epoch. If it changes a hold, an order or the mode, its time matters.
+// keep adds an epoch, and returns the line that repeats it. If it changes a hold, an order or the mode, its time matters.
 func (j *journal) keep(e *epoch, timed bool) record.Entry {
 	e.kept = true
 	c, m := record.CertificateOf(&e.Certified, j.plan), asOrdered(&e.Certified)
 	kept := record.Entry{At: e.at, Certified: c, Orders: e.Orders, Under: e.under, Retired: j.zone != nil && j.zone.Retired}
+	kept.Deeds = new(e.Deeds)
+	e.Deeds.After = e.Deeds.Upto // its acts follow only its first line
 	if m.Ordered > 0 && m.Ordered <= len(j.zone.Modes) {
 		c.Ordered = j.zone.OrderOf(m.Ordered)
 	}
@@ -196,7 +199,9 @@ func (j *journal) keep(e *epoch, timed bool) record.Entry {
 		dating.Unheard = dating.Unheard && j.assignment != nil // a term's first epoch brings no order of its own
 		kept.Slack, kept.Pending = dating.Margin(), e.pending
 	}
-	return j.add(kept)
+	kept = j.add(kept)
+	kept.Deeds = new(e.Deeds)
+	return kept
 }
 
 // mark notes how far the relays' words reach, given how long ago each was heard.

@@ -1,0 +1,18 @@
+# A dead server's feeders stayed in fast trip
+
+**Found by** an independent test. With 0.45 s on each link, a frozen server's feeders were shown in fast trip for 8 s. With its last beats leaving a queue, that took 23 s.
+
+**Cause.** A leader finds silence by arrivals, after three times its patience with the link. It knew how old each relay's word was, but only the record used that.
+
+**Fix.** A view has that age for every relay. The API keeps the ages of the last nine seconds. A reading is outdated once it is over 3 s old, and 2.5 s older than their median, which counts as 6 s at most.
+The relay is then stale, with its `age_s`, and its feeder is `partial`. When a leader asks again, or gives a relay up, has not changed.
+
+**What lost,** by reasoning and not by trial:
+
+- A fixed 3 s would keep every feeder `partial` on links of 2 s.
+- The link's round trip stays long for a minute after it has healed, since a resting relay adds few trips. It also leaves out a slow device.
+- The least recent age would make feeders flap where delays are random.
+
+**Cost.** A view has a byte or two more for each relay, and datagrams have a new version. After a sudden rise in delay, feeders can be `partial` for some seconds.
+
+Test: `TestAnOldReadingDoesNotKeepAFeederInFastTrip`.
