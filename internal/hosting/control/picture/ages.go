@@ -71,7 +71,7 @@ func (w *lastWord) takeAge(now time.Time, delay time.Duration, is *wire.RelayVie
 
 // AgeS is the age of a reading that is metered or outdated, or else nil.
 func (w *lastWord) AgeS(now time.Time) *float64 {
-	if !(w.Metered || w.Outdated) || w.Read.IsZero() {
+	if current := !w.Metered && !w.Outdated; current || w.Read.IsZero() {
 		return nil
 	}
 	return new(reply.Seconds(now.Sub(w.Read)))
