@@ -48,6 +48,9 @@ func newBackup() *cobra.Command {
 			if err := sources.Write(out, to, key); err != nil {
 				return backupError(err)
 			}
+			if sources.Earlier != "" {
+				cmd.PrintErrf("The earlier %s is kept as %s.\n", out, sources.Earlier)
+			}
 			cmd.PrintErrf("Wrote %s. Keep it away from the machines, and its passphrase apart from it.\n", out)
 			return nil
 		},

@@ -119,6 +119,9 @@ func claim(path string, mode fs.FileMode) (*os.File, error) {
 	}
 }
 
+// File is the one that is being written.
+func (o *Output) File() *os.File { return o.file }
+
 // Commit puts the file on disk under its name.
 func (o *Output) Commit() error {
 	defer o.Discard()

@@ -6,8 +6,10 @@ import (
 	"cmp"
 	"compress/gzip"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"maps"
 	"os"
 	"path"
@@ -30,6 +32,9 @@ import (
 
 // Sources is what a backup is made of.
 type Sources struct {
+	// Earlier is where Write has moved a file that had the backup's name, if there was one.
+	Earlier string
+
 	site, inventory string
 	// registers are the inventory's.
 	registers []inventory.Register
@@ -155,8 +160,9 @@ func (s *Sources) Lack() string {
 	return fmt.Sprintf("no up-to-date log could be read for most agents of %s. Those agents are on %s", words.Count(short, "zone"), strings.Join(slices.Sorted(maps.Keys(machines)), ", "))
 }
 
-// Write makes the backup. An earlier file of that name stays until a trial has restored the new one.
+// Write makes the backup. An earlier file of that name stays until a trial has restored the new one, and is then Earlier.
 //
+// `backup` never replaces a file. One that has the name already is renamed, to end in `.before-` and the time of the new backup.
 // A backup is a gzipped tar archive, encrypted with age. It includes the records of earlier deployments. It leaves out the
 // API's events, and what relays' and sites' nodes remember, since an old copy of that would be wrong.
 //
@@ -167,7 +173,28 @@ func (s *Sources) Write(file string, to age.Recipient, key age.Identity) error {
 			return mistake("%s is inside %s, which it is to outlive", file, dir)
 		}
 	}
-	return files.Stream(file, files.Secret, func(w io.Writer) error { return s.writeTried(w, to, key) })
+	return files.Stream(file, files.Secret, func(w io.Writer) error {
+		if err := s.writeTried(w, to, key); err != nil {
+			return err
+		}
+		return s.keepEarlier(file)
+	})
+}
+
+// keepEarlier moves a file out of a backup's way. A refusal would leave a nightly script with no new backup.
+func (s *Sources) keepEarlier(file string) error {
+	info, err := os.Stat(file)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	if err != nil || !info.Mode().IsRegular() || info.Size() == 0 {
+		return err
+	}
+	if file, err = filepath.EvalSymlinks(file); err != nil {
+		return err
+	}
+	s.Earlier = file + ".before-" + time.Now().UTC().Format("20060102T150405.000Z")
+	return os.Rename(file, s.Earlier)
 }
 
 func (s *Sources) pack(w io.Writer, to age.Recipient) error {

@@ -14,6 +14,7 @@ import (
 	"filippo.io/age"
 
 	"github.com/epochrelay/epochrelay/internal/files"
+	"github.com/epochrelay/epochrelay/internal/hosting/deploy"
 )
 
 // writeTried writes the backup, and restores those very bytes meanwhile.
@@ -61,12 +62,12 @@ var password = regexp.MustCompile(`("password"\s*:\s*)"(?:[^"\\]|\\.)+"`)
 
 // withoutSecrets returns what a trial that is killed may leave of a file, outside the site.
 func withoutSecrets(name string, content io.Reader) (io.Reader, error) {
-	switch path.Ext(name) {
-	case ".json":
-		text, err := io.ReadAll(content)
-		return bytes.NewReader(password.ReplaceAll(text, []byte(`$1"hidden"`))), err
-	case ".key", ".token":
+	if !deploy.NeededToRestore(name) {
 		return nil, nil
 	}
-	return content, nil
+	if path.Ext(name) != ".json" {
+		return content, nil
+	}
+	text, err := io.ReadAll(content)
+	return bytes.NewReader(password.ReplaceAll(text, []byte(`$1"hidden"`))), err
 }

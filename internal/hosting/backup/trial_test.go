@@ -64,13 +64,31 @@ func TestASiteWithAReadOnlyFileIsRestored(t *testing.T) {
 	require.Empty(t, result.Missing)
 }
 
-func TestATrialOutsideTheSiteWritesNoPasswordThere(t *testing.T) {
+func TestABackupKeepsAnEarlierOneOfItsName(t *testing.T) {
+	r, _ := restoreSample(t)
+	file, key := r.backUp(t)
+	earlier, err := os.ReadFile(file)
+	require.NoError(t, err)
+	sources, err := r.find("cc1", "cc2")
+	require.NoError(t, err)
+	require.NoError(t, sources.Write(file, key.Recipient(), key))
+	kept, err := os.ReadFile(sources.Earlier)
+	require.NoError(t, err)
+	require.Equal(t, earlier, kept)
+	_, err = backup.Restore(file, key, t.TempDir())
+	require.NoError(t, err)
+}
+
+func TestATrialOutsideTheSiteWritesNoSecretThere(t *testing.T) {
 	r, _ := restoreSample(t)
 	config := new(nodeconfig.Config)
 	require.NoError(t, files.ReadJSON(r.relayFile(t), config))
 	config.Device = &gateway.Device{Protocol: gateway.MMS, Address: "127.0.0.1:102", Password: `a"b\hunter2`}
 	require.NoError(t, config.Save(r.relayFile(t)))
 	require.NoError(t, os.WriteFile(r.path(backup.InventoryFile), append(r.read(t, backup.InventoryFile), "\n# hunter2\n"...), 0o600))
+	for _, name := range []string{"privkey.pem", "client.secret", "provider.json", "r0.0.pem", "secret"} {
+		require.NoError(t, os.WriteFile(filepath.Join(filepath.Dir(r.relayFile(t)), name), []byte("hunter2"), 0o600))
+	}
 	file, key := r.backUp(t)
 	sealed, err := os.ReadFile(file)
 	require.NoError(t, err)

@@ -2,11 +2,15 @@
 package daemon
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 
+	"github.com/epochrelay/epochrelay/internal/files"
 	"github.com/epochrelay/epochrelay/internal/hosting/api"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/folder"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
 	"github.com/epochrelay/epochrelay/internal/hosting/nodeconfig"
 	"github.com/epochrelay/epochrelay/internal/hosting/service"
@@ -90,6 +94,12 @@ func APIWork(n *service.Node, log *slog.Logger) (service.Work, error) {
 }
 
 func workOf(n *service.Node, server *api.Server) service.Work {
+	for _, path := range folder.Folder(n.Config.Data).Unread() {
+		n.NoteUnread(fmt.Errorf("%s: %w", path, files.ErrUnread), func() error {
+			_, err := files.ReadFromDisk(path)
+			return cmp.Or(files.KeepUnreadable(path, err), err)
+		})
+	}
 	return service.Work{Machine: server.Client, Prepare: server.Prepare, Revoke: server.Revoke, Files: filesOfAPI, Talk: func(ctx context.Context) {
 		if err := server.Serve(ctx); err != nil {
 			n.Fail(err)

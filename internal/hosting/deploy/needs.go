@@ -6,6 +6,7 @@ import (
 
 	"github.com/epochrelay/epochrelay/internal/hosting/nodeconfig"
 	"github.com/epochrelay/epochrelay/internal/hosting/record"
+	"github.com/epochrelay/epochrelay/internal/hosting/service"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
 
@@ -61,32 +62,35 @@ type Need struct {
 	Cores, MemoryMiB, DiskMiB int
 	// Kbits is what it sends and receives in a second, together and with no headroom.
 	Kbits int
+	// OpenFiles is the limit that `serve` asks for, or that a node's own process should have.
+	OpenFiles int
 }
 
 // Needs works that out for each machine that has nodes.
 //
-// `deploy` prints the cores, memory, disk and traffic that each machine needs. It assumes that each site changes twice a minute,
-// that a relay moves once a day, or 50 times if it has leases, and that one other machine has failed. It then doubles all but the traffic.
+// `deploy` prints the cores, memory, disk, traffic and open files that each machine needs. It assumes that each site changes twice a minute,
+// that a relay moves once a day, or 50 times if it has leases, and that one other machine has failed. It then doubles the first three.
 //
 //reference:deployment Deploying
 func (l *Layout) Needs() map[string]Need {
 	needs, changes := map[string]Need{}, l.changes()
 	up := func(amount float64) int { return int(math.Ceil(amount)) }
 	for machine, configs := range l.machines {
-		total := processCost
+		total, together := processCost, []node.ID(nil)
 		for _, c := range configs {
 			own := costOf(c, changes)
 			switch {
 			case c.API != nil:
 			case l.Served:
 				own.memory *= sharedProcessRoom
+				together = append(together, c.Node)
 			default:
 				own.ms *= ownProcessSlowness
 				own.add(1, ownProcessCost)
 			}
 			total.add(1, own)
 		}
-		needs[machine] = Need{up(headroom * total.ms / 1000), up(headroom * total.memory), up(headroom * total.disk), up(total.bytes * 8 / 1000)}
+		needs[machine] = Need{up(headroom * total.ms / 1000), up(headroom * total.memory), up(headroom * total.disk), up(total.bytes * 8 / 1000), service.OpenFiles(together)}
 	}
 	return needs
 }

@@ -35,7 +35,7 @@ func processors(role node.Role) int {
 	return 1
 }
 
-// serviceUnit takes a description, the lines that run the program, and its processors. Its one capability is for ports below 1024.
+// serviceUnit takes a description, the lines that run the program, its processors and its open files. Its one capability is for ports below 1024.
 const serviceUnit = `[Unit]
 Description=epochrelay %s
 Wants=network-online.target
@@ -49,6 +49,7 @@ Restart=always
 RestartSec=1
 User=epochrelay
 Environment=GOMAXPROCS=%d
+LimitNOFILE=%d
 StateDirectory=epochrelay
 UMask=0077
 NoNewPrivileges=yes
@@ -66,14 +67,32 @@ const runsNode = `ExecStart=/usr/local/bin/%[1]s %[2]s %[3]s/%%i.json --reload-s
 ExecReload=/usr/local/bin/%[1]s reload %%t/epochrelay-%%i/reload
 RuntimeDirectory=epochrelay-%%i`
 
-// runsMachine keeps its runtime folder, which lists the nodes that a person has stopped.
+// runsMachine takes the minutes for a start or a reload, and the lines of log in 30 s. It keeps its runtime folder, which lists the nodes that
+// a person has stopped.
 const runsMachine = `Type=notify
 ExecStart=/usr/local/bin/epochrelay-node serve ` + configFolder + ` --socket ` + nodeconfig.Socket + `
 ExecReload=/usr/local/bin/epochrelay-node reload ` + nodeconfig.Socket + `
 RuntimeDirectory=epochrelay
 RuntimeDirectoryPreserve=yes
 WatchdogSec=10
-TimeoutStopSec=10`
+TimeoutStartSec=%dmin
+TimeoutStopSec=10
+LogRateLimitIntervalSec=30
+LogRateLimitBurst=%d`
+
+// usualOpenFiles is systemd's own limit, where it is recent. It leaves room for the nodes that reloads add.
+const usualOpenFiles = 512 << 10
+
+// The unit gives `serve` 2 minutes to start or reload, and one more for each 500 nodes. It may log 10,000 lines in 30 s, and as many
+// again for each 500 nodes.
+//
+//reference:deployment Processes and reloads
+func machineUnit(nodes []node.ID) string {
+	const nodesPerStep, usualLines = 500, 10_000
+	steps := len(nodes) / nodesPerStep
+	runs := fmt.Sprintf(runsMachine, 2+steps, usualLines*(1+steps))
+	return fmt.Sprintf(serviceUnit, "agents and gateways", runs, service.Divide(nodes).Loops, max(usualOpenFiles, service.OpenFiles(nodes)))
+}
 
 const serveUnit = "epochrelay-serve.service"
 
@@ -96,10 +115,10 @@ func writeUnits(folder string, nodes []node.ID, served bool) error {
 		switch command := Command(role); {
 		case !served || role == node.RoleOperator:
 			runs := fmt.Sprintf(runsNode, program(role), command, configFolder)
-			units[templateUnit(role)] = fmt.Sprintf(serviceUnit, command+" %i", runs, processors(role))
+			units[templateUnit(role)] = fmt.Sprintf(serviceUnit, command+" %i", runs, processors(role), usualOpenFiles)
 			fmt.Fprintf(&wants, "Wants=epochrelay-%s@%s.service\n", command, id)
 		case units[serveUnit] == "":
-			units[serveUnit] = fmt.Sprintf(serviceUnit, "agents and gateways", runsMachine, service.Divide(nodes).Loops)
+			units[serveUnit] = machineUnit(nodes)
 			fmt.Fprintf(&wants, "Wants=%s\n", serveUnit)
 		}
 	}

@@ -46,20 +46,27 @@ func (list *entries) encode(room []byte) []byte {
 	return codec.Append(append(room[:0], entriesVersion), list)
 }
 
-func withSize(blob []byte, size int) []byte {
+// sizeHead is what comes before the states, in a file of some size.
+func sizeHead(size int) []byte {
 	if size <= writerReserve {
-		return blob
+		return nil
 	}
-	return append(binary.BigEndian.AppendUint64([]byte{sizedVersion}, uint64(size)), blob...)
+	return binary.BigEndian.AppendUint64([]byte{sizedVersion}, uint64(size))
 }
 
-// cutSize undoes withSize.
-func cutSize(sized []byte) (blob []byte, size uint64) {
+// cutSize takes a sizeHead off.
+func cutSize(sized []byte) (blob []byte, size int) {
 	const head = 1 + 8
 	if len(sized) < head || sized[0] != sizedVersion {
 		return sized, writerReserve
 	}
-	return sized[head:], binary.BigEndian.Uint64(sized[1:])
+	return sized[head:], int(binary.BigEndian.Uint64(sized[1:]))
+}
+
+// sizeWhenWritten is the least that a writer's file has had since the last write to its first sector, even a torn one.
+func (f *slotFile) sizeWhenWritten() int {
+	_, size := cutSize(f.slot[min(len(f.slot), blobAt+sealSize):])
+	return size
 }
 
 func decodeEntries(blob []byte) (list entries, err error) {
@@ -77,37 +84,53 @@ func readEntries(dir string) (map[uint64]entry, error) {
 	// A read that meets a write can see half of a sector. Damage is there each time.
 	const tries = 3
 	for try := 1; ; try++ {
-		last, trust, err := replay(dir)
-		if trust != trustDamaged || try == tries {
-			return last, err
+		found, err := readShared(dir)
+		if err != nil {
+			return nil, err
+		}
+		if found.trust() != trustDamaged || try == tries {
+			return found.replay()
 		}
 	}
 }
 
-func replay(dir string) (last map[uint64]entry, least trust, err error) {
+// readShared is readSlots for a Writer's folder.
+func readShared(dir string) (Found, error) {
 	found, err := readSlots(dir)
-	if err != nil {
-		return nil, trustWhole, err
+	if err == nil {
+		found.older().readTail()
+		found.tail = found.newest().readTail()
 	}
-	tail, whole := found.readTail()
-	states, size := cutSize(found.Blob)
-	cutShort := uint64(len(found.slots[SlotOf(found.number)].content)) < size
+	return found, err
+}
+
+// trust says what a Writer's folder has been through.
+func (f *Found) trust() trust {
+	// A file that is cut within its slot would otherwise pass for a torn write.
+	cut := func(file *slotFile) bool { return len(file.content) < file.sizeWhenWritten() }
+	olderCut := intact(f.older().slot) == nil && cut(f.older())
 	switch {
-	case found.Damaged() || !whole || cutShort:
-		least = trustDamaged
-	case found.Copied():
-		least = trustCopied
+	case f.Damaged() || !f.tail.whole || cut(f.newest()) || olderCut:
+		return trustDamaged
+	case f.Copied():
+		return trustCopied
 	}
-	last = map[uint64]entry{}
-	for _, blob := range append([][]byte{states}, tail...) {
+	return trustWhole
+}
+
+// replay returns the last entry of each ticket in a Writer's folder.
+func (f *Found) replay() (map[uint64]entry, error) {
+	states, _ := cutSize(f.Blob)
+	last, least := map[uint64]entry{}, f.trust()
+	for _, blob := range append([][]byte{states}, f.tail.blobs...) {
 		list, err := decodeEntries(blob)
 		if err != nil {
-			return nil, least, err
+			return nil, err
 		}
 		for _, e := range list {
 			e.trust = max(e.trust, least)
 			last[e.ticket] = e
 		}
 	}
-	return last, least, nil
+	return last, nil
 }

@@ -72,14 +72,7 @@ func (w *Writer) writeAll(batch entries) error {
 	all = append(all, batch...)
 	w.room = all.encode(w.room)
 	w.states = len(w.room)
-	for range 3 {
-		size := w.store.sizes[SlotOf(w.store.number+1)]
-		// The write lands in a file of another size only if it has had to open the slots anew.
-		if err := w.store.Write(withSize(w.room, size)); err != nil || w.store.sizes[SlotOf(w.store.number)] == size {
-			return err
-		}
-	}
-	return errTailBroken
+	return w.store.Write(w.room)
 }
 
 // widenIfFull gives the next slot more room, once a tail has run full and the states have over a quarter of the file. That takes as

@@ -69,8 +69,5 @@ func (s *Store) Rescue(name, to string) error {
 }
 
 // HasForeign reports whether something has been set aside, and no person has yet removed it.
-// Any goroutine may call it.
-func (s *Store) HasForeign() bool {
-	_, err := os.Stat(s.path(ForeignFolder))
-	return err == nil
-}
+// Any goroutine may call it. It fails with files.ErrUnread.
+func (s *Store) HasForeign() (bool, error) { return files.Exists(s.path(ForeignFolder)) }

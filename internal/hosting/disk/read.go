@@ -3,13 +3,12 @@ package disk
 import (
 	"encoding/binary"
 	"errors"
-	"io"
 	"io/fs"
-	"log/slog"
-	"os"
 	"path/filepath"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/epochrelay/epochrelay/internal/files"
 )
 
 // Found is a store's folder as it was found.
@@ -20,10 +19,12 @@ type Found struct {
 	Lost   error
 	number uint64
 	ticket ticket
-	// seal is the blob's. Earlier releases left none.
-	seal     []byte
-	slots    [2]slotFile
-	outdated bool
+	slots  [2]slotFile
+	// outdated is set if outdatedFile is there, and outdatedNote is its content.
+	outdated     bool
+	outdatedNote string
+	// tail is set for a Writer's folder.
+	tail *foundTail
 }
 
 // slotFile is a slot as it was found.
@@ -31,9 +32,14 @@ type slotFile struct {
 	content, slot   []byte
 	stat            unix.Stat_t
 	missing, spread bool
+	// seal is that of the last write that is intact in the file. Earlier releases left none.
+	seal []byte
+	// damage says why a file that is there has no content.
+	damage error
 }
 
-// Read looks into a store's folder, which it neither locks nor changes. Only a later release's slot is an error.
+// Read looks into a store's folder, which it neither locks nor changes. It fails for a later release's slot, and with
+// files.ErrUnread if it cannot tell what the folder holds.
 func Read(dir string) (Found, error) { return ReadIn(nil, dir) }
 
 // ReadIn is Read in a process that has w, which may be nil.
@@ -47,56 +53,50 @@ func ReadIn(w *Writer, dir string) (Found, error) {
 
 func readSlots(dir string) (found Found, err error) {
 	for i := range found.slots {
-		found.slots[i] = readSlot(filepath.Join(dir, SlotFile(i)))
+		if found.slots[i], err = readSlot(filepath.Join(dir, SlotFile(i))); err != nil {
+			return Found{}, err
+		}
 	}
 	if found.Blob, found.number, err = Newest([2][]byte{found.slots[0].slot, found.slots[1].slot}); err != nil {
 		return Found{}, err
 	}
-	newest := &found.slots[SlotOf(found.number)]
-	if newest.spread && len(found.Blob) >= sealSize {
-		found.seal, found.Blob = found.Blob[:sealSize], found.Blob[sealSize:]
+	newest := found.newest()
+	if found.number > 0 {
+		found.Blob = found.Blob[len(newest.seal):]
 	}
 	if found.number > 0 && binary.BigEndian.Uint32(newest.slot[versionAt:]) == ticketVersion {
 		if found.ticket, found.Blob, err = cutTicket(found.Blob); err != nil {
 			return Found{}, err
 		}
 	}
-	_, err = os.Stat(filepath.Join(dir, outdatedFile))
-	found.outdated = err == nil
+	note, err := files.ReadFromDisk(filepath.Join(dir, outdatedFile))
+	if errors.Is(err, files.ErrUnread) {
+		return Found{}, err
+	}
+	found.outdated, found.outdatedNote = !errors.Is(err, fs.ErrNotExist), string(note.Content)
 	return found, nil
 }
 
-// readSlot returns what the disk holds, which the cache may not: the last process can have died
-// before its sync, or had it fail. A file that cannot be opened is as one that has been emptied.
-func readSlot(path string) (found slotFile) {
-	file, err := os.OpenFile(path, os.O_RDONLY|unix.O_NONBLOCK, 0) // a pipe in its place must not block
-	if err != nil {
-		return slotFile{missing: errors.Is(err, fs.ErrNotExist)}
+// readSlot fails only with files.ErrUnread.
+func readSlot(path string) (slotFile, error) {
+	stored, err := files.ReadFromDisk(path)
+	switch {
+	case errors.Is(err, files.ErrUnread):
+		return slotFile{}, err
+	case errors.Is(err, fs.ErrNotExist):
+		return slotFile{missing: true}, nil
 	}
-	defer file.Close() //nolint:errcheck // read only
-	if unix.Fstat(int(file.Fd()), &found.stat) != nil || found.stat.Mode&unix.S_IFMT != unix.S_IFREG {
-		return slotFile{}
-	}
-	_ = file.Sync() // pages that it fails to write count as clean, and so are dropped next
-	uncache(file)
-	// Read-ahead leaves large pages in the cache, and a write would have to flush a whole one.
-	defer uncache(file)
-	found.content = readAll(file, found.stat.Size)
+	found := slotFile{content: stored.Content, stat: stored.Stat, damage: err}
 	found.slot, found.spread = gather(found.content)
-	return found
-}
-
-func uncache(file *os.File) { _ = unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED) }
-
-// readAll takes a slot with a bad sector for one of zeros, which is damaged, and is written whole.
-func readAll(file io.Reader, size int64) []byte {
-	content, err := io.ReadAll(file)
-	if err != nil {
-		slog.Error("a slot of the stored state cannot be read", "error", err)
-		return make([]byte, size)
+	if slot := intact(found.slot); found.spread && len(slot) >= blobAt+sealSize {
+		found.seal = slot[blobAt:][:sealSize]
 	}
-	return content
+	return found, nil
 }
+
+func (f *Found) newest() *slotFile { return &f.slots[SlotOf(f.number)] }
+
+func (f *Found) older() *slotFile { return &f.slots[SlotOf(f.number+1)] }
 
 // Damaged reports whether the slots have lost a write, or may have.
 func (f *Found) Damaged() bool { return f.outdated || f.corrupt() }
@@ -113,7 +113,21 @@ func (f *Found) corrupt() bool {
 	return false
 }
 
-// Copied reports whether Blob's file is a copy, or has been changed by another program. It may then be an old one.
+// Copied reports whether a file is a copy, or has been changed by another program. Blob may then be an old one.
+//
+// A write that is cut short moves its file's time, and leaves no seal. As a rule that is the older file. A writer's newest file is
+// also written, in its tail, and a frozen file system can make that write late. So either is excused if a write was the last to
+// change it. A copy that keeps the files' times is no such write, and one that does not keep them breaks both seals.
 func (f *Found) Copied() bool {
-	return f.seal != nil && copied(f.seal, &f.slots[SlotOf(f.number)].stat)
+	newest, older := f.newest(), f.older()
+	olderWidened := f.tail != nil && len(older.content) > older.sizeWhenWritten()
+	olderPutBack := older.sealBroken() && !older.changedByAWrite() && !olderWidened
+	return olderPutBack || (newest.sealBroken() && !f.tailWasLate())
+}
+
+// tailWasLate reports whether only a late write has broken the seal of a writer's newest file.
+func (f *Found) tailWasLate() bool {
+	newest, older := f.newest(), f.older()
+	olderUntouched := older.seal != nil && !older.sealBroken()
+	return f.tail != nil && olderUntouched && newest.sealBroken() && newest.changedByAWrite()
 }

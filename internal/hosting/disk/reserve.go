@@ -16,11 +16,22 @@ const (
 	leftFree = 64 << 20
 )
 
+// create makes a slot, with its room to grow. It takes its name only once it is whole, since an empty slot or one of zeros is damage.
+func (s *Store) create(slot int, content []byte) error {
+	out, err := files.Create(s.path(SlotFile(slot)), files.Secret)
+	if err != nil {
+		return err
+	}
+	earmark(out.File(), s.growth)
+	_, _ = out.Write(content) // Commit returns its error
+	return out.Commit()
+}
+
 // earmark sets aside the blocks that a slot may come to need. It writes none, and leaves the file's size alone.
-// It changes the file's time, so a seal must follow.
+// It changes the file's time, which breaks any seal.
 func earmark(slot *os.File, size int) {
 	var file unix.Stat_t
-	if unix.Fstat(int(slot.Fd()), &file) != nil || file.Blocks*512 >= int64(size) || !canSpare(slot, size) {
+	if size == 0 || unix.Fstat(int(slot.Fd()), &file) != nil || file.Blocks*512 >= int64(size) || !canSpare(slot, size) {
 		return
 	}
 	if err := unix.Fallocate(int(slot.Fd()), unix.FALLOC_FL_KEEP_SIZE, 0, int64(size)); err != nil {

@@ -43,7 +43,7 @@ func fullBook() (book ledger.Book) {
 	return book
 }
 
-// A slot cannot grow on a full disk. So an agent sets 1.5 MiB aside at its first write, unless the disk is nearly full by then.
+// A slot cannot grow on a full disk. So an agent sets 1.5 MiB aside as it starts, unless the disk is nearly full by then.
 func TestEveryStateThatAZoneAdmitsFitsItsSlots(t *testing.T) {
 	book, dir := fullBook(), t.TempDir()
 	require.Greater(t, len(book), ledger.MostHolds+ledger.KeptPast+ledger.MostOrders)
@@ -53,7 +53,6 @@ func TestEveryStateThatAZoneAdmitsFitsItsSlots(t *testing.T) {
 	store, _, err := Open(dir)
 	require.NoError(t, err)
 	for number := range uint64(2) {
-		require.NoError(t, store.Write([]byte("small")))
 		var file unix.Stat_t
 		require.NoError(t, unix.Stat(filepath.Join(dir, SlotFile(SlotOf(number+1))), &file))
 		require.LessOrEqual(t, needed, int(file.Blocks)*512, "the slot must grow")

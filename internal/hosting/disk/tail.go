@@ -13,6 +13,7 @@ const (
 	blockSize = 4096
 	// tailWindow is how soon after the last seal a tail may grow. A torn write has moved the file's time, and has left no seal.
 	// Within the window the last seal covers that time too, so a power cut does not make the file look like a copy.
+	// A write that is held up can still land later: see Found.Copied.
 	tailWindow = sealSlack / 2
 )
 
@@ -65,29 +66,44 @@ func (s *Store) extend(blob []byte) error {
 	return nil
 }
 
-// readTail returns the blobs that follow the newest slot, and takes the last one's seal for the file's.
-// whole is false if one of them may be missing.
-func (f *Found) readTail() (blobs [][]byte, whole bool) {
-	file, head := &f.slots[SlotOf(f.number)], f.seal
-	if head == nil {
-		return nil, false
+// foundTail is a slot's tail as it was found.
+type foundTail struct {
+	tail
+	blobs [][]byte
+	// whole is false if one of them may be missing.
+	whole bool
+}
+
+// readTail returns what follows a file's slot, and takes the last write's seal for the file's.
+func (f *slotFile) readTail() *foundTail {
+	if f.seal == nil {
+		return new(foundTail)
 	}
-	whole = sound(file.content)
-	next := blocksFor(len(heading) + len(intact(file.slot)))
-	for at := next; at < len(file.content); at += blockSize {
-		write := intact(file.slot[at/sectorSize*sectorData-len(heading):])
+	slot := intact(f.slot)
+	own := binary.BigEndian.Uint64(slot[numberAt:])
+	t := &foundTail{tail: tail{end: blocksFor(len(heading) + len(slot)), head: f.seal}, whole: sound(f.content)}
+	for at := t.end; at < len(f.content); at += blockSize {
+		write := intact(f.slot[at/sectorSize*sectorData-len(heading):])
 		if len(write) < blobAt+2*sealSize {
 			continue
 		}
 		number, parts := binary.BigEndian.Uint64(write[numberAt:]), write[blobAt:]
-		belongs := number == f.number && string(parts[:sealSize]) == string(head)
+		belongs := number == own && string(parts[:sealSize]) == string(t.head)
 		switch {
-		case belongs && at == next:
-			f.seal, blobs = parts[sealSize:2*sealSize], append(blobs, parts[2*sealSize:])
-			next += blocksFor(len(write))
-		case belongs || number > f.number: // it follows a gap, or the writer overtook whoever read the file
-			whole = false
+		case belongs && at == t.end:
+			f.seal, t.blobs = parts[sealSize:2*sealSize], append(t.blobs, parts[2*sealSize:])
+			t.end += blocksFor(len(write))
+		case belongs || number > own: // it follows a gap, or the writer overtook whoever read the file
+			t.whole = false
 		}
 	}
-	return blobs, whole
+	return t
+}
+
+// reseal mends the seal that a late write has broken, before the other file is touched. Two broken seals would pass for a copy.
+func (s *Store) reseal(found *Found) error {
+	if s.tail = found.tail.tail; !s.tailFits(0) {
+		return nil
+	}
+	return s.extend(nil)
 }

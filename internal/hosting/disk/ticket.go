@@ -8,6 +8,8 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+
+	"github.com/epochrelay/epochrelay/internal/files"
 )
 
 // A ticket in a store's slot says that its last blob is in a Writer. Whoever reads the store, in any process, follows the
@@ -53,7 +55,7 @@ func (f *Found) redeem(dir string, w *Writer) error {
 	}
 	folder := filepath.Join(dir, f.ticket.writer)
 	last, found, err := findEntry(folder, f.ticket.number, w)
-	if errors.Is(err, errLaterVersion) {
+	if errors.Is(err, errLaterVersion) || errors.Is(err, files.ErrUnread) {
 		return fmt.Errorf("%s: %w", folder, err)
 	}
 	older := last.serial < f.ticket.serial

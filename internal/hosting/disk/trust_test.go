@@ -5,13 +5,11 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"io"
 	"math"
 	"os"
 	"path/filepath"
 	"syscall"
 	"testing"
-	"testing/iotest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -158,16 +156,6 @@ func TestSlotsOfAnEarlierReleaseBecomeSectorsThatItRefuses(t *testing.T) {
 	require.True(t, sound(file))
 	_, _, err = Newest([2][]byte{nil, file})
 	require.ErrorContains(t, err, "version 2")
-}
-
-func TestASlotWithABadSectorIsReadAsADamagedOne(t *testing.T) {
-	dir, newest := written(t)
-	text, err := os.ReadFile(newest)
-	require.NoError(t, err)
-	bad := io.MultiReader(bytes.NewReader(text[:sectorSize]), iotest.ErrReader(syscall.EIO))
-	require.NoError(t, os.WriteFile(newest, readAll(bad, reserved), 0o600))
-	doubted, damaged := judged(t, dir, true)
-	require.True(t, doubted && damaged)
 }
 
 func reopened(t *testing.T, dir string) (blob, doubt string) {

@@ -69,7 +69,7 @@ func TestALossOfPowerJustAfterAFileIsWidenedLosesNothing(t *testing.T) {
 }
 
 func TestAWiderFilesSizeIsStoredAsItsSample(t *testing.T) {
-	require.Equal(t, "0200000000002000000100", hex.EncodeToString(withSize(new(entries).encode(nil), 2*writerReserve)))
+	require.Equal(t, "0200000000002000000100", hex.EncodeToString(append(sizeHead(2*writerReserve), new(entries).encode(nil)...)))
 }
 
 func TestAfterAPauseAPreparedWriterOnlyAddsToItsTail(t *testing.T) {

@@ -48,14 +48,15 @@ type Writer struct {
 
 // OpenWriter locks a folder, and takes up the blobs in it. It fails if the folder cannot be written.
 func OpenWriter(dir string) (*Writer, error) {
-	store, _, err := open(&Store{dir: dir, reserve: writerReserve, gate: NewGate(), room: new(room)}) // so that it waits behind no node
+	store := &Store{dir: dir, reserve: writerReserve, shared: true, gate: NewGate(), room: new(room)} // so that it waits behind no node
+	found, err := store.open()
 	if err != nil {
 		return nil, err
 	}
 	w := &Writer{store: store, wake: make(chan struct{}, 1), done: make(chan struct{}), turns: make(chan struct{}, turns), atWork: NewGate()}
 	w.batcher.accounts = map[uint64]*Account{}
 	w.answered.L = &w.mu
-	if err := w.resume(); err != nil {
+	if err := w.resume(&found); err != nil {
 		return nil, errors.Join(fmt.Errorf("%s: %w", dir, err), store.Close())
 	}
 	go w.run()
@@ -63,16 +64,23 @@ func OpenWriter(dir string) (*Writer, error) {
 }
 
 // resume writes what it has found anew, with any doubt about it, since the folder looks sound from then on.
-func (w *Writer) resume() error {
-	last, trust, err := replay(w.store.dir)
+func (w *Writer) resume(found *Found) error {
+	last, err := found.replay()
 	if err != nil {
 		return err
 	}
 	for number, e := range last {
 		w.batcher.accounts[number] = &Account{entry: e}
 	}
-	if trust != trustWhole { // both slots are overwritten whole, so that no write of another history is left in a tail
+	if err := w.store.Unusable(); err != nil {
+		return err
+	}
+	if found.trust() != trustWhole { // both slots are overwritten whole, so that no write of another history is left in a tail
 		w.store.doubt, w.store.sound = "it is new, damaged or a copy", [2]bool{}
+	} else if found.tailWasLate() {
+		if err := w.store.reseal(found); err != nil {
+			return err
+		}
 	}
 	return w.writeAll(nil)
 }

@@ -2,6 +2,7 @@ package memory
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -65,6 +66,9 @@ func (s *Store) readSlots(folder string) (stored storedMemory, copied bool, err 
 	if err != nil {
 		return stored, false, err
 	}
+	if err := found.Unreadable(); err != nil {
+		return stored, false, err
+	}
 	if found.Damaged() || len(found.Blob) == 0 {
 		return stored, false, errors.New("a slot is corrupt or missing")
 	}
@@ -73,6 +77,18 @@ func (s *Store) readSlots(folder string) (stored storedMemory, copied bool, err 
 	}
 	stored, err = decodeMemory(found.Blob)
 	return stored, found.Copied(), err
+}
+
+func (s *Store) setUnreadableAside() error {
+	first := filepath.Join(s.folder, firstMemoryFile)
+	if _, err := files.ReadFromDisk(first); !errors.Is(err, fs.ErrNotExist) {
+		return cmp.Or(files.KeepUnreadable(first, err), err)
+	}
+	slots, _, err := disk.OpenSmall(s.writer, filepath.Base(s.folder), s.folder)
+	if err != nil {
+		return files.Unread(s.folder, err)
+	}
+	return slots.Close()
 }
 
 func decodeMemory(blob []byte) (stored storedMemory, err error) {
@@ -116,9 +132,11 @@ func readFirstVersion(folder string) (stored storedMemory, copied bool, err erro
 		// Inode is the folder's.
 		Inode uint64 `json:"inode"`
 	}
-	err = files.ReadJSON(filepath.Join(folder, firstMemoryFile), &first)
+	err = files.ReadStoredJSON(filepath.Join(folder, firstMemoryFile), &first)
 	var stat syscall.Stat_t
-	_ = syscall.Stat(folder, &stat) // one that cannot be seen counts as a copy
+	if unseen := syscall.Stat(folder, &stat); err == nil && unseen != nil {
+		return stored, false, files.Unread(folder, unseen)
+	}
 	return first.storedMemory, first.Inode != 0 && first.Inode != stat.Ino, first.check(1, err)
 }
 
@@ -132,6 +150,9 @@ func (m *storedMemory) check(version int, decoding error) error {
 
 // put returns once the facts are on disk.
 func (s *Store) put(key keys.Point, facts map[node.Fact]uint64) error {
+	if s.unread != nil {
+		return s.unread
+	}
 	defer s.turn()()
 	if slots := s.slots.Load(); slots != nil {
 		return slots.Write(s.encode(key, facts))

@@ -16,6 +16,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/epochrelay/epochrelay/internal/files"
 	"github.com/epochrelay/epochrelay/internal/hosting/disk"
 	"github.com/epochrelay/epochrelay/internal/hosting/keys"
 	"github.com/epochrelay/epochrelay/internal/hosting/nodeconfig"
@@ -41,6 +42,8 @@ type Store struct {
 	// head is what comes before the facts in a blob, under headKey.
 	head    []byte
 	headKey keys.Point
+	// unread is why Load could not tell what is stored. Nothing is written over that.
+	unread error
 
 	writing sync.WaitGroup
 	closed  chan struct{}
@@ -71,41 +74,78 @@ func KeepPass(c *nodeconfig.Config, pass uint64) error {
 	if own, err := keys.Load(c.Key, c.Node); err == nil { // commissioning does not need it
 		key = own.Public().Exchange
 	}
-	facts, _ := s.Load(key)
+	var facts map[node.Fact]uint64
+	_ = files.Patiently(func() (err error) { // the write below refuses a memory that is still unread
+		facts, err = s.Load(key)
+		return err
+	})
 	memory := node.NewMemory(facts, false, func(edited map[node.Fact]uint64) { facts = edited })
 	relay.Trust(memory, pass)
 	memory.Flush()
 	return s.put(key, facts)
 }
 
-// Load returns no facts and no error if nothing was ever stored.
+// Load returns no facts and no error if nothing was ever stored. After files.ErrUnread, every write fails.
 func (s *Store) Load(key keys.Point) (map[node.Fact]uint64, error) {
-	data := filepath.Dir(s.folder)
-	entries, err := os.ReadDir(data)
-	// Nothing was stored in a folder that the node cannot use.
-	if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, fs.ErrPermission) && !errors.Is(err, syscall.ENOTDIR) {
+	facts, err := s.load(key)
+	if s.unread = nil; errors.Is(err, files.ErrUnread) {
+		s.unread = err
+	}
+	return facts, err
+}
+
+// Retry is Load for a node that runs without its memory. It sets a file that is unreadable aside, which the node's next start then finds lost.
+func (s *Store) Retry(key keys.Point) error {
+	_, err := s.Load(key)
+	if errors.Is(err, files.ErrUnreadable) {
+		return s.setUnreadableAside()
+	}
+	return err
+}
+
+// Unread reports whether Load could not tell what is stored. s may be nil.
+func (s *Store) Unread() bool { return s != nil && s.unread != nil }
+
+func (s *Store) load(key keys.Point) (map[node.Fact]uint64, error) {
+	there, err := files.Exists(s.folder)
+	if err != nil {
 		return nil, err
 	}
-	for _, entry := range entries {
-		if entry.Name() == filepath.Base(s.folder) {
-			stored, err := s.readMemory(s.folder)
-			if !s.owns(stored, key) { // the machine has served another deployment, whose terms may be higher
-				maps.DeleteFunc(stored.Facts, func(fact node.Fact, _ uint64) bool { return fact.IsOfALog() })
-			}
-			return stored.Facts, err
-		}
+	if !there {
+		return s.findMoved(key)
+	}
+	stored, err := s.readMemory(s.folder)
+	if !s.owns(stored, key) { // the machine has served another deployment, whose terms may be higher
+		maps.DeleteFunc(stored.Facts, func(fact node.Fact, _ uint64) bool { return fact.IsOfALog() })
+	}
+	return stored.Facts, err
+}
+
+// findMoved looks for the node's memory under another name. Any that is unread may be it.
+func (s *Store) findMoved(key keys.Point) (_ map[node.Fact]uint64, unread error) {
+	data := filepath.Dir(s.folder)
+	entries, err := os.ReadDir(data)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, syscall.ENOTDIR) {
+		return nil, files.Unread(data, err)
 	}
 	for _, entry := range entries {
-		if other := filepath.Join(data, entry.Name()); strings.HasPrefix(entry.Name(), memoryPrefix) {
-			if stored, err := s.readMemory(other); err == nil && s.owns(stored, key) {
-				if os.Rename(other, s.folder) != nil {
-					s.folder = other
-				}
-				return stored.Facts, nil
+		if !strings.HasPrefix(entry.Name(), memoryPrefix) {
+			continue
+		}
+		other := filepath.Join(data, entry.Name())
+		stored, err := s.readMemory(other)
+		if err == nil && s.owns(stored, key) {
+			if os.Rename(other, s.folder) != nil {
+				s.folder = other
 			}
+			return stored.Facts, nil
+		}
+		// One that the node has no right to read is another user's.
+		if errors.Is(err, files.ErrUnread) && !errors.Is(err, fs.ErrPermission) {
+			unread = err
 		}
 	}
-	return nil, nil
+	return nil, unread
 }
 
 func (s *Store) owns(stored storedMemory, key keys.Point) bool {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"path/filepath"
 
+	"github.com/epochrelay/epochrelay/internal/files"
 	"github.com/epochrelay/epochrelay/internal/hosting/disk"
 	"github.com/epochrelay/epochrelay/internal/hosting/keys"
 	"github.com/epochrelay/epochrelay/internal/protocol/codec"
@@ -29,6 +30,9 @@ func (m *storedMemory) redeem(folder string, copied bool) (storedMemory, error) 
 	}
 	dir := filepath.Join(folder, m.Ticket.Writer)
 	waiting, err := disk.ReadWaiting(dir)
+	if errors.Is(err, files.ErrUnread) {
+		return storedMemory{}, err
+	}
 	blob, sure := waiting.Find(m.Ticket.Name, m.Ticket.Series)
 	if err == nil && !sure {
 		err = errors.New("that is missing, damaged or a copy")

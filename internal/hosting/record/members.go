@@ -34,7 +34,7 @@ func (m *Members) sum() uint32 {
 // ReadMembers returns no names for a data folder that has no such file.
 func ReadMembers(data string) (known Members, err error) {
 	path := filepath.Join(data, MembersFile)
-	err = files.ReadJSON(path, &known)
+	err = files.ReadStoredJSON(path, &known)
 	if errors.Is(err, fs.ErrNotExist) {
 		return Members{}, nil
 	}

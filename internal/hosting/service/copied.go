@@ -1,14 +1,18 @@
 package service
 
 import (
+	"errors"
 	"fmt"
 	"path/filepath"
+	"time"
 
 	"github.com/epochrelay/epochrelay/internal/files"
 	"github.com/epochrelay/epochrelay/internal/hosting/keys"
 	"github.com/epochrelay/epochrelay/internal/hosting/nodeconfig"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
+
+var errUnsynced = errors.New("a power cut could lose the files of the machine's folder")
 
 // filesOf lists what some nodes may read from their machine's folder, and that folder.
 func filesOf(dir string, ids ...node.ID) (paths []string) {
@@ -32,12 +36,25 @@ func (l *life) syncFiles(c *nodeconfig.Config) error {
 	if l.work.Files != nil {
 		paths = append(l.work.Files(c), paths...)
 	}
-	return syncCopied(paths)
+	return l.gates.syncCopied(paths)
 }
 
-func syncCopied(paths []string) error {
-	if err := files.SyncEach(paths...); err != nil {
-		return fmt.Errorf("a power cut could lose the files of the machine's folder: %w", err)
+func (g startGates) syncCopied(paths []string) (err error) {
+	g.syncs.Pass(func() { err = files.SyncEach(paths...) })
+	if err != nil {
+		return fmt.Errorf("%w: %w", errUnsynced, err)
 	}
 	return nil
+}
+
+// syncCopiedOrGiveUp is syncCopied for an order, behind which the next one waits.
+func (g startGates) syncCopiedOrGiveUp(paths []string) error {
+	done := make(chan error, 1)
+	go func() { done <- g.syncCopied(paths) }()
+	select {
+	case err := <-done:
+		return err
+	case <-time.After(nodePatience):
+		return fmt.Errorf("%w: its disk has not answered in %v", errUnsynced, nodePatience)
+	}
 }

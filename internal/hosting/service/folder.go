@@ -43,7 +43,11 @@ type parkedNodes struct {
 func OpenFolder(r *Runner, dir, marks string, member func(node.ID) Member) (*Folder, error) {
 	f := &Folder{runner: r, dir: dir, member: member, marks: marks, parked: map[node.ID]bool{}}
 	kept := parkedNodes{Version: nodeconfig.Version}
-	if err := files.ReadJSON(marks, &kept); err != nil && !errors.Is(err, fs.ErrNotExist) && kept.Version == nodeconfig.Version {
+	err := files.ReadStoredJSON(marks, &kept)
+	if errors.Is(err, files.ErrUnread) {
+		return nil, err // a node that a person has stopped may be running elsewhere
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) && kept.Version == nodeconfig.Version {
 		slog.Error("the list of stopped nodes is damaged, so every node starts, as after a reboot", "error", err)
 		kept.Nodes = nil
 	}
@@ -53,9 +57,10 @@ func OpenFolder(r *Runner, dir, marks string, member func(node.ID) Member) (*Fol
 	for _, id := range kept.Nodes {
 		f.parked[id] = true
 	}
-	var err error
-	f.listed, err = NodesIn(f.dir)
-	return f, err
+	if f.listed, err = NodesIn(f.dir); err != nil {
+		return nil, err
+	}
+	return f, checkOpenFiles(union(f.listed))
 }
 
 // NodesIn returns the nodes that have configurations in a machine's folder. The API's is left to its own process.
@@ -91,17 +96,23 @@ func (f *Folder) Reload() error {
 	f.mu.Lock()
 	f.listed = maps.Clone(found)
 	f.mu.Unlock()
+	short := checkOpenFiles(union(found))
+	if short != nil {
+		slog.Error("no new node is started", "error", short)
+	}
 	err = eachNode(slices.DeleteFunc(all, func(id node.ID) bool { return f.parked[id] }), func(id node.ID) error {
 		switch {
 		case !found[id]:
 			return <-gone[id]
 		case f.runner.wants(id):
 			return f.runner.Renew(id)
+		case short != nil:
+			return nil
 		}
 		return f.start(id)
 	})
 	// A reboot starts those that a person has stopped, and must not start those that have gone.
-	return errors.Join(err, syncCopied(filesOf(f.dir, union(f.parked)...)))
+	return errors.Join(short, err, f.runner.gates.syncCopiedOrGiveUp(filesOf(f.dir, union(f.parked)...)))
 }
 
 func (f *Folder) start(id node.ID) error { return <-f.runner.Start(f.member(id)) }

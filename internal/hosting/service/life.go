@@ -23,6 +23,7 @@ import (
 // life is one boot of a node. Its files are opened and closed off the loop, so that a slow disk delays no neighbour.
 type life struct {
 	process *Process
+	gates   startGates
 	log     *slog.Logger
 	// alive ends with the first failure, or when the node is stopped.
 	alive context.Context
@@ -37,8 +38,8 @@ type life struct {
 	work    Work
 }
 
-func newLife(wanted context.Context, p *Process, log *slog.Logger) *life {
-	l := &life{process: p, log: log}
+func newLife(wanted context.Context, p *Process, gates startGates, log *slog.Logger) *life {
+	l := &life{process: p, gates: gates, log: log}
 	l.alive, l.fail = context.WithCancelCause(wanted)
 	return l
 }
@@ -74,7 +75,8 @@ func (n *Node) Fail(cause error) { n.life.fail(cause) }
 
 // begin starts the node, or else ends the life.
 func (l *life) begin(m Member) error {
-	err := l.open(m)
+	err := context.Canceled
+	l.gates.of(m.ID).PassUnless(l.alive, func() { err = l.open(m) })
 	if err == nil {
 		l.process.giveWay()
 		err = l.process.Call(l.start)
@@ -151,6 +153,9 @@ func (l *life) start() error {
 	}
 	l.process.presence.join(n)
 	l.log.Info("started", "listen", n.Config.Listen, "plan", n.Config.Plan)
+	if len(n.unread) > 0 {
+		n.Go(l.restartOnceRead)
+	}
 	if work.Talk != nil {
 		l.talking.Add(1)
 		n.Go(func() {

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/epochrelay/epochrelay/internal/hosting/nodeconfig"
 	"github.com/epochrelay/epochrelay/internal/hosting/task"
 )
 
@@ -42,6 +43,7 @@ type Status struct {
 type member struct {
 	Member
 	process *Process
+	gates   startGates
 	wanted  context.Context
 	stop    context.CancelFunc
 	// first has the outcome of the first attempt.
@@ -60,8 +62,8 @@ type member struct {
 }
 
 // startMember starts a node once its earlier member, if any, has ended.
-func startMember(p *Process, spec Member, earlier *member) *member {
-	m := &member{Member: spec, process: p, first: make(chan error, 1), ended: make(chan struct{}), last: Status{State: Starting}}
+func startMember(p *Process, gates startGates, spec Member, earlier *member) *member {
+	m := &member{Member: spec, process: p, gates: gates, first: make(chan error, 1), ended: make(chan struct{}), last: Status{State: Starting}}
 	m.wanted, m.stop = context.WithCancel(context.Background())
 	go func() {
 		defer close(m.ended)
@@ -116,7 +118,7 @@ func (m *member) awaitQuiet() bool {
 
 // live runs one life, and returns why it ended.
 func (m *member) live() error {
-	l := newLife(m.wanted, m.process, m.log())
+	l := newLife(m.wanted, m.process, m.gates, m.log())
 	failure := "the node cannot start"
 	if l.guard(func() error { return l.begin(m.Member) }) == nil {
 		failure = "the node has failed"
@@ -176,4 +178,10 @@ func (m *member) status() Status {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	return m.last
+}
+
+// reread is Load for a node that runs.
+func (m *member) reread() (c *nodeconfig.Config, err error) {
+	m.gates.reloads.Pass(func() { c, err = m.Load() })
+	return c, err
 }

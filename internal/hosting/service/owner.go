@@ -1,11 +1,14 @@
 package service
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
 	"log/slog"
 	"os"
 	"path/filepath"
 
+	"github.com/epochrelay/epochrelay/internal/files"
 	"github.com/epochrelay/epochrelay/internal/hosting/keys"
 	"github.com/epochrelay/epochrelay/internal/hosting/nodeconfig"
 	"github.com/epochrelay/epochrelay/internal/hosting/record"
@@ -43,12 +46,14 @@ func KeyLabel(key keys.Public) string { return string(key.Exchange[:]) }
 // claim makes the data folder this agent's, and returns the stored blob unless that was a stranger's.
 func (a *Agent) claim(stored []byte) ([]byte, error) {
 	c := a.node.Config
-	known := a.readMembers()
-	// The state's own label decides. Without one, the list of members says whose the folder is.
-	label, used := known.Label, len(known.Names) > 0
-	if _, err := os.Stat(filepath.Join(c.Data, record.Folder)); err == nil {
-		used = true
+	known, err := a.readMembers()
+	hasRecord, recordErr := files.Exists(filepath.Join(c.Data, record.Folder))
+	hasForeign, foreignErr := a.store.HasForeign()
+	if err := cmp.Or(err, recordErr, foreignErr); err != nil {
+		return nil, err
 	}
+	// The state's own label decides. Without one, the list of members says whose the folder is.
+	label, used := known.Label, len(known.Names) > 0 || hasRecord
 	if len(stored) > 0 {
 		own, err := durable.LabelOf(stored)
 		if err != nil {
@@ -66,23 +71,27 @@ func (a *Agent) claim(stored []byte) ([]byte, error) {
 	}
 	a.unproven.Store(len(stored) > 0 && label.Deployment == "")
 	a.owe(a.keepRecords)
-	a.foreign.Store(a.store.HasForeign())
+	a.foreign.Store(hasForeign)
 	return stored, claimNumbers(c, known)
 }
 
 // readMembers takes a list that is damaged for one that is missing, and raises the alarm.
-func (a *Agent) readMembers() record.Members {
+func (a *Agent) readMembers() (known record.Members, err error) {
 	c := a.node.Config
-	known, err := record.ReadMembers(c.Data)
-	if err == nil {
-		return known
+	err = files.Patiently(func() (err error) {
+		known, err = record.ReadMembers(c.Data)
+		return err
+	})
+	if err == nil || errors.Is(err, files.ErrUnread) {
+		return known, err
 	}
 	slog.Error("the list of members is damaged, so it is written anew", "node", c.Node, "error", err)
+	path := filepath.Join(c.Data, record.MembersFile)
 	if !a.store.Damaged() { // what a slot held is worth more
-		content, _ := os.ReadFile(filepath.Join(c.Data, record.MembersFile))
+		content, _ := os.ReadFile(path)
 		a.store.KeepDamaged(content)
 	}
-	return record.Members{}
+	return record.Members{}, files.KeepUnreadable(path, err)
 }
 
 // owe does work that must come before any write. If it fails the agent still starts, and each write tries it again.

@@ -1,6 +1,7 @@
 package service
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -51,10 +52,10 @@ func readTurns(c *nodeconfig.Config) (known turns, path string, err error) {
 		return known, "", nil
 	}
 	path = filepath.Join(c.Data, turnsFile(c.Node))
-	if _, err := os.Stat(path); errors.Is(err, fs.ErrNotExist) {
+	if err = files.ReadStoredJSON(path, &known); errors.Is(err, fs.ErrNotExist) {
 		path = filepath.Join(c.Data, sharedTurnsFile)
+		err = files.ReadStoredJSON(path, &known)
 	}
-	err = files.ReadJSON(path, &known)
 	if files.Release(path); errors.Is(err, fs.ErrNotExist) {
 		err = nil
 	}
@@ -73,13 +74,30 @@ func (t turns) admit(c *nodeconfig.Config, path string) error {
 	return nil
 }
 
-// claimTurn notes a node's plan, if that is admitted. A file that cannot be read or written stops no start.
+// claimTurn fails an agent's start while its list is unread. Any other node goes on without.
+func (n *Node) claimTurn() error {
+	c := n.Config
+	if c.Node.Role() == node.RoleAgent {
+		return files.Patiently(func() error { return claimTurn(c) })
+	}
+	err := claimTurn(c)
+	if !errors.Is(err, files.ErrUnread) {
+		return err
+	}
+	n.NoteUnread(err, func() error { return claimTurn(c) })
+	return nil
+}
+
+// claimTurn notes a node's plan, if that is admitted. A list that is damaged, or cannot be written, is no error.
 func claimTurn(c *nodeconfig.Config) error {
 	if c.Data == "" {
 		return nil
 	}
 	known, path, err := readTurns(c)
-	if err := known.admit(c, path); err != nil {
+	if errors.Is(err, files.ErrUnread) {
+		return err
+	}
+	if err := cmp.Or(known.admit(c, path), files.KeepUnreadable(path, err)); err != nil {
 		return err
 	}
 	if newest, has := known.Newest[c.Deployment]; c.Turn > newest.Turn || c.Upgraded && !has || restoredAt(c).After(newest.Restored) {

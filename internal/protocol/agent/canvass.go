@@ -17,7 +17,7 @@ import (
 // that from a field that is down. So when it has misgivings, every agent asks the field
 // the same questions, and the leader makes way if a follower gets clearly more answers.
 // The leader asks for as long as any follower does, and goes by its best stretch, so a field that comes or goes meanwhile favours nobody.
-// It also makes way for a follower that more of the APIs reach, unless the field would lose by that.
+// It also makes way for a follower that more of the APIs reach, unless the relays would lose by that.
 // A majority is first told which followers would do, or one that does worse might win.
 
 const (
@@ -207,7 +207,9 @@ func (a *Agent) leadCanvass(now node.Time) {
 		}
 		if len(c.Fit) > 0 {
 			c.stage, c.Heir = naming, c.Fit[0]
-			if c.home == 0 && !answers(c.results[c.Heir].Answers).beats(c.tally.best()) {
+			heir := c.results[c.Heir]
+			forItsAPIs := answers(heir.Answers).compare(c.tally.best(), relays) == 0 && heir.Operators > a.leadersOperators(now)
+			if c.home == 0 && forItsAPIs {
 				c.Operators = a.leadersOperators(now) + 1
 			}
 		} else if allIn && c.home == 0 { // otherwise it waits for a calm moment
@@ -252,13 +254,9 @@ func (a *Agent) askFollowers(now node.Time, question *wire.Canvass, answered map
 	}
 }
 
-// fitFollowers returns the best of those that do clearly better with the relays, the sites or the API, and not clearly worse in the field.
-// One that is clearly better in the field comes before another, and then one that more APIs reach.
+// fitFollowers returns the best of those that outdo the leader.
 func (a *Agent) fitFollowers(now node.Time) (best []node.ID) {
 	c := &a.canvass
-	outdoes := func(x, y wire.Canvass) bool {
-		return !answers(y.Answers).beats(x.Answers) && (answers(x.Answers).beats(y.Answers) || x.Operators > y.Operators)
-	}
 	own := wire.Canvass{Answers: c.tally.best(), Operators: a.leadersOperators(now)}
 	for _, id := range node.Agents(a.zone) {
 		switch other := c.results[id]; {

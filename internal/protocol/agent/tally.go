@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -23,16 +24,28 @@ const (
 // answers counts those of the relays, and those of the sites, to tallyRounds questions each.
 type answers [2]int
 
-// beats reports whether either kind has answered clearly more often.
-func (a answers) beats(b answers) bool {
-	for kind := range a {
-		lead, both := a[kind]-b[kind], a[kind]+b[kind]
-		variance := float64(both*(2*tallyRounds-both)) / (2 * tallyRounds)
-		if lead >= tallyRounds/4 && float64(lead*lead) >= clearLead*clearLead*variance {
-			return true
-		}
+// The kinds, as zone.KindOf numbers them.
+const relays, sites = 0, 1
+
+// compare is 1 if a kind has answered clearly more often than for b, -1 if clearly less often, and otherwise 0.
+func (a answers) compare(b answers, kind int) int {
+	lead, both := a[kind]-b[kind], a[kind]+b[kind]
+	variance := float64(both*(2*tallyRounds-both)) / (2 * tallyRounds)
+	if max(lead, -lead) >= tallyRounds/4 && float64(lead*lead) >= clearLead*clearLead*variance {
+		return cmp.Compare(lead, 0)
 	}
-	return false
+	return 0
+}
+
+// outdoes reports whether one agent could do more of a leader's job than another. With no relay or no API a leader can carry out no
+// order, and with no site it only gives up leases. So the relays count first, then the APIs, and then the sites.
+//
+// A follower does better if it reaches clearly more of the relays. If neither does, the APIs decide, and then the sites.
+//
+//reference:protocol Replacing a leader
+func outdoes(x, y wire.Canvass) bool {
+	own, other := answers(x.Answers), answers(y.Answers)
+	return cmp.Or(own.compare(other, relays), cmp.Compare(x.Operators, y.Operators), own.compare(other, sites)) > 0
 }
 
 // tally is one agent's measure of how well it reaches the field.

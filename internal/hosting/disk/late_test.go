@@ -1,0 +1,123 @@
+package disk
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"github.com/epochrelay/epochrelay/internal/files"
+)
+
+// killed is a server that was killed after two writes to its tail, with copies of its writer's files from before them.
+type killed struct {
+	server
+	newest, older string
+	copies        map[string][]byte
+}
+
+// kill leaves one. With turns, the two writes go to the other file than the one that the copies have as their newest.
+func kill(t *testing.T, turns bool) *killed {
+	k := &killed{server: server{dir: t.TempDir(), say: func(string) {}}}
+	k.boot()
+	stands := fileClock() // so that a slow test starts no other file
+	k.w.store.clock = func() int64 { return stands + int64(sealSlack) }
+	k.write(0, "00")
+	k.copies = slotsUnder(t, k.dir)
+	if turns {
+		k.w.store.tail.end = 0
+	}
+	k.write(0, "01")
+	k.write(0, "02")
+	number := k.w.store.number
+	k.newest, k.older = k.w.store.path(SlotFile(SlotOf(number))), k.w.store.path(SlotFile(SlotOf(number+1)))
+	k.end()
+	return k
+}
+
+// lateWrite moves a file's times as a write does that is killed before it has copied anything.
+func lateWrite(path string) error { return unix.Utimes(path, nil) }
+
+func (k *killed) copyBack(path string) error {
+	return os.WriteFile(path, k.copies[path[len(k.dir):]], 0o600)
+}
+
+// syncBack is `rsync -a --inplace`, which leaves a file alone that has not changed.
+func (k *killed) syncBack(path string) error {
+	return errors.Join(k.copyBack(path), os.Chtimes(path, time.Time{}, time.Now().Add(-time.Minute)))
+}
+
+func TestALateWriteIsToldFromACopyThatWasPutBack(t *testing.T) {
+	cases := map[string]struct {
+		turns, lost bool
+		befall      func(*killed) error
+	}{
+		"a late write to the tail":       {befall: func(k *killed) error { return lateWrite(k.newest) }},
+		"a late write to the other file": {befall: func(k *killed) error { return lateWrite(k.older) }},
+		"one to the tail, and one in the next start": {befall: func(k *killed) error {
+			store := &Store{dir: filepath.Dir(k.newest), reserve: writerReserve, shared: true, gate: NewGate()}
+			err := lateWrite(k.newest)
+			found, openErr := store.open()
+			return errors.Join(err, openErr, store.reseal(&found), store.Close(), lateWrite(k.older))
+		}},
+		"both files copied back":       {lost: true, befall: func(k *killed) error { return errors.Join(k.copyBack(k.newest), k.copyBack(k.older)) }},
+		"the tail synced back":         {lost: true, befall: func(k *killed) error { return k.syncBack(k.newest) }},
+		"a whole new slot synced back": {turns: true, lost: true, befall: func(k *killed) error { return k.syncBack(k.newest) }},
+	}
+	servers := map[string]*killed{}
+	for name, c := range cases {
+		servers[name] = kill(t, c.turns)
+	}
+	time.Sleep(2*sealSlack + sealSlack/10)
+	for name, c := range cases {
+		k := servers[name]
+		require.NoError(t, c.befall(k), name)
+		for range 3 { // the first is a backup's reading
+			found, err := Read(k.folder(0))
+			require.NoError(t, err, name)
+			require.Equal(t, c.lost, found.Lost != nil, name)
+			require.True(t, c.lost || string(found.Blob[:2]) == "02", name)
+			k.boot()
+			k.end()
+		}
+	}
+}
+
+func TestAWritersFileThatIsCutWithinItsSlotIsNoTornWrite(t *testing.T) {
+	k := kill(t, true)
+	require.NoError(t, os.Truncate(k.newest, sectorSize))
+	found, err := Read(k.folder(0))
+	require.NoError(t, err)
+	require.Error(t, found.Lost)
+}
+
+func TestASlotThatTheDiskLastinglyFailsToReadIsKeptAndCountsAsLost(t *testing.T) {
+	dir, newest := written(t)
+	require.NoError(t, errors.Join(os.Remove(newest), os.Symlink("/proc/self/mem", newest))) // nothing is at address 0, which gives EIO
+	synctest.Test(t, func(t *testing.T) {
+		began := time.Now()
+		_, _, err := Open(dir)
+		require.ErrorIs(t, err, files.ErrUnread)
+		entries, err := os.ReadDir(dir)
+		require.NoError(t, err)
+		require.Len(t, entries, 2, "nothing is stored yet")
+
+		var store *Store
+		require.NoError(t, files.Patiently(func() (err error) {
+			store, _, err = Open(dir)
+			return err
+		}))
+		require.Equal(t, files.GiveUpAfter, time.Since(began))
+		require.True(t, store.Doubt() != "" && store.Damaged())
+		require.NoError(t, errors.Join(store.Write([]byte("recovered")), store.Close()))
+	})
+	_, err := os.Readlink(newest + files.UnreadableSuffix)
+	require.NoError(t, err)
+	blob, doubt := reopened(t, dir)
+	require.Equal(t, []string{"recovered", ""}, []string{blob, doubt})
+}
