@@ -3,6 +3,7 @@ package models_test
 func reachChecks() []check {
 	silence, knock, heir := configuration{"silence", "silence", ""}, configuration{"knock", "knock", ""}, configuration{"heir", "heir", ""}
 	slow, lull, homing := configuration{"slow", "slow", ""}, configuration{"lull", "lull", ""}, configuration{"homing", "homing", ""}
+	ranking := configuration{"ranking", "ranking", ""}
 	return []check{
 		{silence, "", holds},
 		{silence, "WITHOUT=SILENCE_IS_THE_LINKS", "Unnoticed"},
@@ -23,6 +24,10 @@ func reachChecks() []check {
 		{heir, "WITHOUT=HEIR_HEARS_THEM_AGAIN", "Needless"},
 		{heir, "WITHOUT=LEADER_ASKS_THEM_TOO", "Needless"},
 		{heir, "REACH=MAKES_WAY", reached},
+
+		{ranking, "", holds},
+		{ranking, "WITHOUT=RELAYS_THEN_APIS_THEN_SITES", "Useless"},
+		{ranking, "REACH=GIVES_UP_THE_SITES", reached},
 
 		{homing, "", holds},
 		{homing, "WITHOUT=HOME_ONCE_CALM", "Costly"},

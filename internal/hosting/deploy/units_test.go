@@ -51,3 +51,14 @@ func TestEveryUnitMayBindALowPortAndNothingMore(t *testing.T) {
 		require.Contains(t, string(text), "\nCapabilityBoundingSet=CAP_NET_BIND_SERVICE\nAmbientCapabilities=CAP_NET_BIND_SERVICE\n")
 	}
 }
+
+func TestALargeMachinesUnitAllowsForItsFilesItsStartAndItsLog(t *testing.T) {
+	nodes := make([]node.ID, 3600)
+	for zone := range nodes {
+		nodes[zone] = node.Agent(zone, 0)
+	}
+	for _, line := range []string{"LimitNOFILE=524288", "TimeoutStartSec=9min", "LogRateLimitBurst=80000"} {
+		require.Contains(t, machineUnit(nodes), "\n"+line+"\n")
+	}
+	require.Equal(t, 3*3600+384, service.OpenFiles(nodes))
+}

@@ -110,3 +110,20 @@ func TestAWriterWhoseStatesLeaveALongTailIsNotWidenedWhenThatRunsFull(t *testing
 		require.Equal(p, [2]int{writerReserve, writerReserve}, p.w.store.sizes)
 	})
 }
+
+// After a doubt both files are written in turn, and a kill can come between.
+func TestNoFileOfAWriterEverHasTheOthersSize(t *testing.T) {
+	inProcess(t, 1, func(p *process) {
+		p.w.store.widen(2 * writerReserve)
+		p.w.store.doubt = "another program has touched it"
+		var trusts []trust
+		p.onWritersSync(func() error {
+			found, err := readShared(p.writes())
+			trusts = append(trusts, found.trust())
+			return err
+		})
+		p.now.Add(int64(tailWindow))
+		p.write(0, "1")
+		require.Equal(p, []trust{trustWhole, trustWhole}, trusts)
+	})
+}

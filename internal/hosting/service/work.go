@@ -33,6 +33,8 @@ type Work struct {
 // DataError is a failure to start that lies in an agent's data folder, and not in its configuration.
 type DataError struct{ error }
 
+func (e *DataError) Unwrap() error { return e.error }
+
 // NewWork returns the machine of an agent, or that of a relay or a site with the driver of its real device.
 func (n *Node) NewWork(log *slog.Logger) (Work, error) {
 	c := n.Config
