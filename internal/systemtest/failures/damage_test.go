@@ -34,7 +34,7 @@ func held(c *rig.Cluster) describe.Zone {
 	return rig.Decoded[describe.Zone](c, "GET", c.Zone, "")
 }
 
-// No damage to its folder stops an agent's start, nor does a folder that cannot be opened or written. A damaged `members.json`
+// No damage to its folder stops an agent's start, nor does a folder that cannot be written. A damaged `members.json`
 // is kept as `state.damaged`, and written anew. While writes fail, the agent acknowledges nothing, and keeps trying.
 func TestNoDamageToOneDataFolderKeepsAZoneDown(t *testing.T) {
 	emptied := func(path string) error { return errors.Join(os.RemoveAll(path), os.WriteFile(path, nil, 0o600)) }
