@@ -11,4 +11,4 @@ Outside `site`, the trial writes only the files that `deploy.NeededToRestore` li
 
 **Cost.** A script that always uses one name now piles backups up, as the changelog says.
 
-**Tests.** `TestABackupKeepsAnEarlierOneOfItsName` and `TestATrialOutsideTheSiteWritesNoSecretThere`.
+**Tests.** `TestABackupKeepsAnEarlierOneOfItsName` and `TestATrialOutsideTheSiteWritesNoPasswordThere`.

@@ -79,7 +79,7 @@ func TestABackupKeepsAnEarlierOneOfItsName(t *testing.T) {
 	require.NoError(t, err)
 }
 
-func TestATrialOutsideTheSiteWritesNoSecretThere(t *testing.T) {
+func TestATrialOutsideTheSiteWritesNoPasswordThere(t *testing.T) {
 	r, _ := restoreSample(t)
 	config := new(nodeconfig.Config)
 	require.NoError(t, files.ReadJSON(r.relayFile(t), config))
