@@ -69,7 +69,7 @@ func TestALossOfPowerJustAfterAFileIsWidenedLosesNothing(t *testing.T) {
 }
 
 func TestAWiderFilesSizeIsStoredAsItsSample(t *testing.T) {
-	require.Equal(t, "0200000000002000000100", hex.EncodeToString(withSize(new(entries).encode(nil), 2*writerReserve)))
+	require.Equal(t, "0200000000002000000100", hex.EncodeToString(append(sizeHead(2*writerReserve), new(entries).encode(nil)...)))
 }
 
 func TestAfterAPauseAPreparedWriterOnlyAddsToItsTail(t *testing.T) {
@@ -108,5 +108,22 @@ func TestAWriterWhoseStatesLeaveALongTailIsNotWidenedWhenThatRunsFull(t *testing
 			p.write(0, long)
 		}
 		require.Equal(p, [2]int{writerReserve, writerReserve}, p.w.store.sizes)
+	})
+}
+
+// After a doubt both files are written in turn, and a kill can come between.
+func TestNoFileOfAWriterEverHasTheOthersSize(t *testing.T) {
+	inProcess(t, 1, func(p *process) {
+		p.w.store.widen(2 * writerReserve)
+		p.w.store.doubt = "another program has touched it"
+		var trusts []trust
+		p.onWritersSync(func() error {
+			found, err := readShared(p.writes())
+			trusts = append(trusts, found.trust())
+			return err
+		})
+		p.now.Add(int64(tailWindow))
+		p.write(0, "1")
+		require.Equal(p, []trust{trustWhole, trustWhole}, trusts)
 	})
 }
