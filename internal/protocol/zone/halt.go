@@ -103,6 +103,10 @@ func (h halt) allowsEntering(now node.Time, mode int) bool {
 // That relay would otherwise go to normal's default, and reclose on its way to a mode that is to stop that.
 func (h halt) opensForARelease(mode int) bool {
 	mo := h.modes
-	released := func(relay relayState) bool { return mo.people.releasing(relay.ID.Index()) && !mo.isOut(relay.ID.Index()) }
-	return mo.in == 0 && slices.ContainsFunc(mo.leases.relays, released) && RestoresReclosing(mo.zone, mode, 0) && mo.bypasses.mayEnter(mode)
+	for r := range mo.leases.relays {
+		if mo.in == 0 && mo.people.releasing(r) && !mo.isOut(r) {
+			return RestoresReclosing(mo.zone, mode, 0) && mo.bypasses.mayEnter(mode)
+		}
+	}
+	return false
 }

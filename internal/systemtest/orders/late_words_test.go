@@ -16,8 +16,8 @@ import (
 
 // inBackground sends a request to the first API, and returns what waits for its answer.
 func inBackground(c *rig.TwoAPIs, method, path, body string) (answer func() reply.Code) {
-	first, code := *c.Cluster, make(chan reply.Code, 1)
-	first.URL = c.Urls[0]
+	first := &rig.Cluster{T: c.T, URL: c.Urls[0], Tokens: c.Tokens, HTTP: c.HTTP}
+	code := make(chan reply.Code, 1)
 	go func() { code <- first.Call(method, path, body).Code }()
 	return func() reply.Code { return <-code }
 }
