@@ -10,7 +10,7 @@ var (
 	refuseOnATie          = change{"zone", "if ask.Standing != nil {", "if ask.Standing != nil && (tt.modes.switches.serves == 0 || ask.Standing.Lifted != 0) {"}
 	endByAnyClock         = change{"zone", "day = tt.cfg.Calendar()", "day = tt.cfg.Calendar()\nday.Sure = day.Latest"}
 	startOnlyIfSure       = change{"zone", "startsBy = day.Latest", "startsBy = day.Sure"}
-	endUnderAHold         = change{"zone", "tt.modes.crews.guard(order.Mode)", "false"}
+	endUnderAHold         = change{"zone", "tt.modes.crews.guard(order.Mode) && !slices", "false && !slices"}
 	recloseUnderAHold     = change{"zone", "if c.guard(c.modes.zone.OrderOf(c.left)) {", "if false {"}
 	dropAnEarlyCancelling = change{"ledger", "case stale:", "case stale || order.Lifted != 0 && !found:"}
 	successorKeepsNoTime  = change{"zone", "timetable{", "timetable{ordersDue: node.Never, "}
@@ -86,8 +86,8 @@ var standingRules = []rule{
 	without("OWED_GOES_TOGETHER", "ACancellingAndWhatReplacesItAreTakenTogether", change{"zone", "tt.takeOwed(ask.Owed)", "tt.takeOwed(nil)"}),
 	without("GAP_PUTS_OFF_THE_END", "AZoneThatHadNoMajorityEndsNoOrderUntilItIsBriefed", change{"zone", "b.unbriefed = true", "b.unbriefed = false"}),
 	without("GAP_IS_LOGGED", "AZoneThatHadNoMajorityEndsNoOrderUntilItIsBriefed", change{"zone", "b.unbriefed = saved.Unbriefed", ""}),
-	without("BRIEF_LEADER_HIDES_NO_GAP", "ALeaderWhoseEpochsAreLostHidesNoTimeWithoutOne", change{"replica", "(madeAnEpoch && ", "(madeAnEpoch || "}),
-	without("BRIEF_LEADER_HIDES_NO_GAP", "ARunOfLeadersThatCertifyNothingIsATimeWithoutOne", change{"replica", "&& followedACommit)", "&& (followedACommit || true))"}),
+	without("BRIEF_LEADER_HIDES_NO_GAP", "ALeaderWhoseEpochsAreLostHidesNoTimeWithoutOne", change{"replica", "if madeAnEpoch && ", "if madeAnEpoch || "}),
+	without("BRIEF_LEADER_HIDES_NO_GAP", "ARunOfLeadersThatCertifyNothingIsATimeWithoutOne", change{"replica", "&& followedACommit {", "&& (followedACommit || true) {"}),
 	without("NODES_ARE_WARNED", "../systemtest/orders/AZoneThatHadNoLeaderEndsNoFastTripUntilItKnowsWhatItMissed", change{"relay", "if !word.Warned {", "if true {"}),
 	without("WITNESS_PREDATES_THE_GAP", "../systemtest/orders/NodesThatHaveForgottenAWarningLetNoOrderEnd", change{"zone", "case word.Since.Before(resumed):", "case !word.Warned:"}),
 	without("OUTAGE_WAITS_FOR_AN_API", "../systemtest/orders/AnOutageThatNoWarningGotThroughLetsNoOrderEnd", change{"zone", "return harmless && ", "return "}),

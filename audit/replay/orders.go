@@ -93,8 +93,14 @@ func (z *zone) loseOrders() {
 	}
 }
 
-// guarded reports whether a hold keeps an order that has started from its timed end.
-func (z *zone) guarded(o *standing) bool {
+// guarded reports whether a hold keeps an order that has started from its timed end. It keeps only the last for fire.
+func (z *zone) guarded(o *standing, c *certificate) bool {
+	for id, next := range z.standing {
+		stands := next.state == started || c.Orders[id] == started
+		if stands && spec.ForFire(next.mode.Name) && next.until > o.until {
+			return false
+		}
+	}
 	held := slices.ContainsFunc(slices.Collect(maps.Values(z.holds)), func(h *hold) bool { return h.confirmed && !h.lifted })
 	return held && o.state == started && spec.ForFire(o.mode.Name)
 }
@@ -115,6 +121,10 @@ func (p *part) judgeTurns(z *zone, c *certificate) {
 	if crewed := c.ZoneHeld || len(c.Tagged) > 0 || slices.ContainsFunc(c.Held, isRelay); crewed != z.crewed {
 		z.crewed, z.crewedAt = crewed, p.now
 	}
+	guarded := map[int]bool{}
+	for id := range c.Orders {
+		guarded[id] = z.guarded(z.standingOrder(id), c)
+	}
 	for id, state := range c.Orders {
 		o := z.standingOrder(id)
 		switch state {
@@ -127,7 +137,7 @@ func (p *part) judgeTurns(z *zone, c *certificate) {
 			p.check("order stands", o.cancel <= p.now+p.skew, "order %d of %s is cancelled by nobody", id, z.Name)
 		case ended:
 			p.check("order stands", p.mayHaveCome(o.until), "order %d of %s ends before its time", id, z.Name)
-			p.check("order held", !z.guarded(o), "order %d ends by its time, though %s is held", id, z.Name)
+			p.check("order held", !guarded[id], "order %d ends by its time, though %s is held", id, z.Name)
 		}
 		o.state = state
 	}

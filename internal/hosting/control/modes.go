@@ -114,7 +114,7 @@ func (d *Client) giveMode(ctx context.Context, z *picture.Zone, name string, who
 		defer d.Watcher.Unlock()
 		return reply.Ordered{Zone: z.Plan.Name, Outcome: reply.OutcomeOverruled, Why: "a later order has overtaken this one, which it was not sent", Holds: z.Holds()}
 	}
-	view, err := d.Dispatcher.OrderAmong(ctx, z, wire.Ask{Mode: &number, Author: who}, zones)
+	view, err := d.Dispatcher.OrderAmong(ctx, z, wire.Ask{Mode: &number, Author: who, EndsOverdue: override.IsFor(z)}, zones)
 	if err == nil && !view.Declined && len(view.Holds) > 0 && view.Modes.LastPlain() == number {
 		override.Give(ctx, z, view)
 	}

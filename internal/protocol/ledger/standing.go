@@ -41,16 +41,16 @@ func (b Book) ended() Book {
 	return b.where(func(n wire.Note) bool { return n.Subject == wire.StandingOrder && n.Lifted != 0 })
 }
 
-// LastOrdered is the place of the last deed about a zone's mode that the book has, or may have forgotten. It passes over some notes.
+// LastOrdered is the place of the last order for a zone's mode that the book has, or may have forgotten. It passes over some notes.
 func (b Book) LastOrdered(zone int, but ...wire.Note) (last uint64) {
-	if ended := b.ended(); len(ended) >= keptEnded {
-		last = ended[0].Changed()
+	if oldest, forgets := b.OldestEnd(); forgets {
+		last = oldest.Changed()
 	}
 	for i := range b {
 		n := &b[i]
 		aboutMode := n.Subject == wire.ModeOrder || n.Zones.Has(zone)
 		if aboutMode && !slices.ContainsFunc(but, func(own wire.Note) bool { return own.Placed == n.Placed }) {
-			last = max(last, n.Changed())
+			last = max(last, n.Ordered())
 		}
 	}
 	return last
@@ -143,8 +143,22 @@ func (b Book) MayHaveForgotten(order wire.Note) bool {
 
 // ForgetsEndsSince reports whether the book may have dropped an end from some second or later.
 func (b Book) ForgetsEndsSince(at int64) bool {
-	ended := b.ended()
-	return len(ended) >= keptEnded && max(ended[0].Lifter.At, ended[0].Said/1000) >= at
+	oldest, forgets := b.OldestEnd()
+	return forgets && max(oldest.Lifter.At, oldest.Said/1000) >= at
+}
+
+// OldestEnd returns the first of the ended orders that the book has, if it may have dropped earlier ones.
+func (b Book) OldestEnd() (oldest wire.Note, forgets bool) {
+	first, count := 0, 0
+	for i := range slices.Backward(b) { // an API asks this of every zone, so no note is copied
+		if b[i].Subject == wire.StandingOrder && b[i].Lifted != 0 {
+			first, count = i, count+1
+		}
+	}
+	if count < keptEnded {
+		return wire.Note{}, false
+	}
+	return b[first], true
 }
 
 // forgot is the latest At of any order that was dropped before some ended ones.

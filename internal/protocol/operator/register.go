@@ -19,7 +19,7 @@ type Known struct {
 	Over bool
 	// Unsaved says that this node was given it, and has seen it in no log.
 	Unsaved bool
-	// Disputed says that it stands, though by the clocks its name was cancelled after it was last given.
+	// Disputed says that it stands, though by the clocks its name was cancelled after it was last given. Or a log may have forgotten that it was.
 	Disputed bool
 }
 
@@ -62,11 +62,28 @@ func (r Register) Read(books ...ledger.Book) Register {
 			next[edition] = known
 		}
 	}
+	doubted := next.mayHaveOutlasted(books)
 	for edition, known := range next {
-		known.Disputed = known.Orders() && cancellings.dispute(known.Note)
+		known.Disputed = known.Orders() && (doubted[edition] || cancellings.dispute(known.Note))
 		next[edition] = known
 	}
 	return next
+}
+
+// mayHaveOutlasted finds the orders that reached a log only after it had forgotten ends from since they were last given.
+func (r Register) mayHaveOutlasted(books []ledger.Book) map[uint64]bool {
+	editions := map[uint64]bool{}
+	for _, book := range books {
+		oldest, forgets := book.OldestEnd()
+		for i := 0; forgets && i < len(book); i++ {
+			note := &book[i]
+			cameLater := note.Orders() && note.Placed > oldest.Changed()
+			if said := r[note.Edition].Said; cameLater && said != 0 && said < max(1000*oldest.Lifter.At, oldest.Said) {
+				editions[note.Edition] = true
+			}
+		}
+	}
+	return editions
 }
 
 // Lacks reports whether a book says anything of an order that the register does not.
@@ -208,6 +225,22 @@ func (r Register) Sorted() []Known {
 	return slices.SortedFunc(maps.Values(r), func(a, b Known) int {
 		return cmp.Or(cmp.Compare(a.At, b.At), cmp.Compare(a.ID, b.ID), cmp.Compare(a.Edition, b.Edition))
 	})
+}
+
+// WithID returns the editions that have had an ID, oldest first. Several may be from one second.
+func (r Register) WithID(id string) []Known {
+	editions := slices.DeleteFunc(r.Sorted(), func(k Known) bool { return k.ID != id })
+	slices.SortStableFunc(editions, func(a, b Known) int { return cmp.Compare(a.firstSaid(), b.firstSaid()) })
+	return editions
+}
+
+// firstSaid dates the order's first word, in milliseconds. An earlier version kept only its second.
+func (k Known) firstSaid() int64 {
+	dated := slices.DeleteFunc(slices.Clone(k.Words), func(w wire.Word) bool { return w.From == 0 })
+	if len(dated) == 0 || len(dated) < len(k.Words) {
+		return 1000 * k.At
+	}
+	return slices.MinFunc(dated, func(a, b wire.Word) int { return cmp.Compare(a.Said, b.Said) }).Said
 }
 
 // Ended reports whether the order is cancelled, or has run out anywhere.

@@ -129,6 +129,14 @@ func (n Note) Lasts() bool { return n.Stands() || n.Orders() }
 // Changed is the place of the last that was done to it.
 func (n Note) Changed() uint64 { return max(n.Placed, n.Started, n.Repeated, n.Lifted) }
 
+// Ordered is Changed, but for an end by the clock, which nobody has ordered.
+func (n Note) Ordered() uint64 {
+	if n.Lapsed {
+		n.Lifted = 0
+	}
+	return n.Changed()
+}
+
 func text(c *codec.Codec, s *string) {
 	bytes := []byte(*s)
 	if codec.Bytes(c, &bytes); c.Reading() {

@@ -48,7 +48,7 @@ func (b *briefing) meet() {
 	saved := b.log.saved
 	b.unbriefed = saved.Unbriefed
 	b.company = company{alone: saved.Alone}
-	b.resumed, b.inquiry = saved.Resumed, inquiryAfter(b.elected)
+	b.resumed, b.inquiry = saved.Resumed, b.inquiryAfter(b.elected)
 	b.ledAt = b.elected
 	if slices.ContainsFunc(b.desk.book, b.timetable.mayLetReclose) {
 		b.noteGap(b.elected, 0) // in the first epoch, so that no node takes that for one from before the gap
@@ -140,5 +140,5 @@ func (b *briefing) awaitBriefing(now node.Time, epoch uint64) {
 		b.resumed = wire.Point{Term: b.term, Epoch: epoch}
 	}
 	b.unbriefed = true
-	b.inquiry = inquiryAfter(now)
+	b.inquiry = b.inquiryAfter(now)
 }

@@ -17,6 +17,8 @@ import (
 const (
 	// briefingWait leaves the matter to an API first, which may have been cut off from the relays' nodes too.
 	briefingWait = 10 * time.Second
+	// leastBriefingWait lets an API that has backed off ask twice.
+	leastBriefingWait = time.Second
 	// The nodes are asked every inquiryEvery. One that is silent is waited for during inquiryLength.
 	inquiryEvery, inquiryLength = time.Second, 5 * time.Second
 	// aloneAfter is as long as an API takes to give a zone up.
@@ -48,8 +50,19 @@ type inquiry struct {
 	answers       map[node.ID]wire.Missed
 }
 
-func inquiryAfter(gap node.Time) inquiry {
-	return inquiry{begins: gap + briefingWait, answers: map[node.ID]wire.Missed{}}
+// inquiryAfter leaves time for an API first. If the APIs had gone before the gap, that makes no end later than briefingWait,
+// but any that is back can still be heard. An end that is later already gains nothing by haste.
+func (b *briefing) inquiryAfter(gap node.Time) inquiry {
+	wait := briefingWait
+	for _, order := range b.desk.book {
+		if !b.company.alone || !b.timetable.mayBeReplaced(order) {
+			continue
+		}
+		if late := b.cfg.Calendar().Latest.Sub(time.UnixMilli(order.Until)); late < briefingWait {
+			wait = min(wait, max(leastBriefingWait, briefingWait-late))
+		}
+	}
+	return inquiry{begins: gap + wait, answers: map[node.ID]wire.Missed{}}
 }
 
 // hear takes in a node's answer.

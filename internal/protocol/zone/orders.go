@@ -217,6 +217,9 @@ func (d *desk) takeMode(now node.Time, ask *wire.Ask) {
 	if ask.ByBegin {
 		as = statedByBegin
 	}
+	if ask.EndsOverdue && !d.modes.unknown() {
+		d.timetable.endOverdue(now, mode)
+	}
 	if !d.modes.unknown() && Opposes(d.zone, d.modes.standing, mode) {
 		d.decide(wire.Note{}, wire.Opposed)
 		return

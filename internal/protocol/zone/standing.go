@@ -109,8 +109,31 @@ func (tt *timetable) clockMayEnd(order wire.Note, complete bool) bool {
 	return (complete || !tt.mayBeReplaced(order)) && !tt.guardsACrew(order)
 }
 
+// guardsACrew is true only of the last order to end. Any other leaves the feeder to that, and so restores no reclosing.
 func (tt *timetable) guardsACrew(order wire.Note) bool {
-	return order.Started != 0 && tt.modes.crews.guard(order.Mode)
+	outlasts := func(other wire.Note) bool {
+		_, takes := tt.zone.Takes(other.Mode)
+		return takes && plan.ForFire(other.Mode) && (other.Until == 0 || other.Until > order.Until)
+	}
+	return order.Started != 0 && tt.modes.crews.guard(order.Mode) && !slices.ContainsFunc(tt.desk.book.Followed(), outlasts)
+}
+
+// endOverdue ends the orders that stand only for a crew, at a supervisor's order for a mode that nothing else opposes.
+// The holds still keep the mode, until they are overridden.
+func (tt *timetable) endOverdue(now node.Time, mode int) {
+	day, rest := tt.cfg.Calendar(), slices.Clone(tt.desk.book)
+	isOverdue := func(order wire.Note) bool {
+		return order.Orders() && order.Started != 0 && tt.modes.crews.guard(order.Mode) && tt.isOver(now, order, day)
+	}
+	if tt.briefing.unbriefed || Opposes(tt.zone, StandingModes(tt.zone, slices.DeleteFunc(rest, isOverdue)), mode) {
+		return
+	}
+	for _, order := range tt.desk.book {
+		if isOverdue(order) {
+			tt.lapse(order, day.Sure)
+		}
+	}
+	tt.modes.follow(StandingModes(tt.zone, tt.desk.book))
 }
 
 func (tt *timetable) hasYetToStart(order wire.Note) bool {
@@ -143,6 +166,7 @@ func (tt *timetable) timeOrder(now node.Time, order wire.Note, day node.TimeOfDa
 func (tt *timetable) start(order wire.Note) {
 	order.Started = tt.desk.book.Count() + 1
 	tt.desk.write(order)
+	tt.reviewOrdersAt(0) // one that guards a crew may now end
 }
 
 func (tt *timetable) isOver(now node.Time, order wire.Note, day node.TimeOfDay) bool {

@@ -13,7 +13,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/epochrelay/epochrelay/internal/files/bugtest"
 	"github.com/epochrelay/epochrelay/internal/files/sweeptest"
 	"github.com/epochrelay/epochrelay/internal/hosting/control/describe"
 	"github.com/epochrelay/epochrelay/internal/hosting/control/standing"
@@ -201,7 +200,10 @@ func (d *orderDay) hold() {
 
 // override has a supervisor cancel an order despite the holds.
 func (d *orderDay) override(id int) {
-	d.tell(func() { d.held, d.crewed = false, false })
+	d.tell(func() {
+		d.held, d.crewed = false, false
+		d.told[1-id].outlast = false // it may have ended on time, beside this one
+	})
 	d.cancelWith(id, "&despite_holds=true")
 }
 
@@ -254,7 +256,11 @@ func (d *orderDay) requireTold() {
 	orders := list.Orders
 	for id, told := range d.told {
 		if len(list.Unheard) == 0 && told.keptAt == nil && told.guards() {
-			require.True(d.T, slices.ContainsFunc(orders, func(o standing.StandingOrder) bool { return o.ID == fmt.Sprint("day-", id) }), "day-%d is lost: %+v", id, orders)
+			// Past its end, only the last order for fast trip waits for a crew.
+			standsFor := func(o standing.StandingOrder) bool {
+				return o.ID == fmt.Sprint("day-", id) || (o.Mode == plan.FastTrip && !time.Now().Before(told.until))
+			}
+			require.True(d.T, slices.ContainsFunc(orders, standsFor), "day-%d is lost: %+v", id, orders)
 		}
 	}
 }
@@ -319,7 +325,6 @@ func TestADayOfOrders(t *testing.T) {
 }
 
 func TestACancelledOrderStaysSoWhenACutOffAPIReturns(t *testing.T) {
-	bugtest.Open(t, "stands though it was cancelled")
 	playADay(t, 4303940)
 }
 

@@ -143,7 +143,7 @@ func (z *zone) logOrders(c *history.Certificate) {
 	var asked []int
 	for _, o := range z.standingOrders {
 		if state, changed := c.Orders[uint64(o.id)]; (changed || c.Whole) && state != o.logged {
-			z.judgeTurn(o, state)
+			z.judgeTurn(o, state, z.isOutlasted(o, c))
 			o.logged = state
 		}
 		if o.governs() {
@@ -195,8 +195,21 @@ func (z *zone) judgeKeeping(c *history.Certificate) {
 	}
 }
 
+// isOutlasted reports whether another order for fire, with a later end, has started by an epoch and not ended before it.
+func (z *zone) isOutlasted(o *standingOrder, c *history.Certificate) bool {
+	return slices.ContainsFunc(z.standingOrders, func(other *standingOrder) bool {
+		state := c.Orders[uint64(other.id)]
+		started := other.started() || state == node.OrderStarted || (state != "" && state != node.OrderScheduled && other.from <= z.part.now)
+		return started && other.outlasts(z, o)
+	})
+}
+
+func (o *standingOrder) outlasts(z *zone, other *standingOrder) bool {
+	return o.mode != 0 && plan.ForFire(z.routes[o.mode].Name) && o.until > other.until
+}
+
 // judgeTurn requires a cause for an order's new state.
-func (z *zone) judgeTurn(o *standingOrder, state node.OrderState) {
+func (z *zone) judgeTurn(o *standingOrder, state node.OrderState, outlasted bool) {
 	p := z.part
 	p.verdicts[invariants].Checked++
 	forFire := plan.ForFire(z.routes[o.mode].Name)
@@ -210,7 +223,7 @@ func (z *zone) judgeTurn(o *standingOrder, state node.OrderState) {
 		z.violate(invariants, p.now, "Unordered: order %d was cancelled by nobody", o.id)
 	case state == node.OrderEnded && !o.mayEnd(p) && !mayAllBeWrong:
 		z.violate(invariants, p.now, "Unordered: order %d ended before its time", o.id)
-	case state == node.OrderEnded && o.started() && forFire && held:
+	case state == node.OrderEnded && o.started() && forFire && held && !outlasted:
 		z.violate(invariants, p.now, "Held: order %d ended by its time on a feeder that was held", o.id)
 	case state == node.OrderStarted && o.spent:
 		z.violate(invariants, p.now, "Repeated: order %d started after its cancelling had been answered", o.id)
@@ -222,7 +235,7 @@ func (z *zone) judgeTurn(o *standingOrder, state node.OrderState) {
 // judgeOrders requires that a zone with nothing in its way starts and ends each order when it should.
 //
 // `Unordered`: a standing order stops with no cancelling, or before its time. One that starts or ends late is `Unfollowed`, and
-// one that ends by its time under a hold is `Held`. So is any end of a fast trip that restores reclosing there.
+// the last for fire that ends by its time under a hold is `Held`. So is any end of a fast trip that restores reclosing there.
 //
 //reference:report Invariants
 func (z *zone) judgeOrders() {
@@ -231,11 +244,13 @@ func (z *zone) judgeOrders() {
 	if len(z.standingOrders) == 0 || !z.calm(p.now-Patience) || !z.calm(since) {
 		return
 	}
-	mayLinger := p.misdated.since(since) || z.holds.anyLogged.since(since) || z.wasTagged(since)
+	held := z.holds.anyLogged.since(since) || z.wasTagged(since)
 	for _, o := range z.standingOrders {
 		p.verdicts[invariants].Checked++
 		mayWait := p.misdated.since(since) && !plan.ForFire(z.routes[o.mode].Name)
 		due := o.due < since && min(o.until-onTime, o.cancelled) > p.now && !mayWait
+		takesOver := func(next *standingOrder) bool { return next.started() && next.from < since && next.outlasts(z, o) }
+		mayLinger := p.misdated.since(since) || (held && !slices.ContainsFunc(z.standingOrders, takesOver))
 		over := max(o.due, o.cancelled) < since || o.until < since && !mayLinger
 		if due && !o.started() {
 			z.violate(invariants, p.now, "Unfollowed: order %d had not started %v after it was due", o.id, (p.now - o.due).Round(time.Millisecond))

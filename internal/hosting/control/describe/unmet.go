@@ -75,7 +75,7 @@ func (s *Summary) OrdersIn(state OrderState) (count int) {
 }
 
 // outlasted is why a Disputed order is overdue.
-const outlasted = "it still stands, since its cancelling failed; cancel it again, or give it again if it is still meant"
+const outlasted = "it still stands, but its cancelling failed, or may have been forgotten; cancel it again, or give it again if it is still meant"
 
 func orderNotices(orders []ZoneOrder) []reply.Notice {
 	notices := []reply.Notice{}
@@ -109,14 +109,14 @@ func PartOf(z *picture.Zone, now time.Time, k operator.Known, read uint64) Order
 		part.Why = outlasted
 	case note.Started == 0 && k.From > now.UnixMilli():
 		part.State, part.Why = OrderScheduled, outcome.Why
-	case outcome.Outcome != reply.OutcomeFinished:
-		part.State, part.Why = OrderUnmet, outcome.Why
 	case over && z.Plan.LimitsReclosing(k.Mode) && len(z.Crews()) > 0:
 		part.Why = "its time is up, but " + keptByCrews(z, z.View.Modes.Ordered)
 	case over && z.View.Unbriefed:
 		part.Why = "its time is up, but the zone has been without a leader, out of reach or full, and waits for any orders that other zones have kept for it; mend those, or cancel it"
 	case over:
 		part.Why = "its time is up, but the zone's clocks do not agree on that; mend them, or cancel it"
+	case outcome.Outcome != reply.OutcomeFinished:
+		part.State, part.Why = OrderUnmet, outcome.Why
 	case k.Disputed:
 		part.Why = outlasted
 	default:

@@ -165,6 +165,15 @@ func (d *Client) KeyOf(ctx context.Context) uint64 {
 	return cmp.Or(d.OriginOf(ctx).Key, rand.Uint64()|1) //nolint:gosec // it is no secret
 }
 
+// AgeOf is how long ago a request with a key was first given, at any API. One with none is no repeat.
+func (d *Client) AgeOf(ctx context.Context) time.Duration {
+	origin := d.OriginOf(ctx)
+	if origin.Key == 0 {
+		return 0
+	}
+	return d.node.Now() - origin.AsFirstGiven().Born
+}
+
 // FirstGiven is given, for an order whose key may show it to be a repeat.
 func (d *Client) FirstGiven(ctx context.Context) node.Time {
 	if first := d.OriginOf(ctx).First; first != nil {

@@ -39,6 +39,9 @@ func (d *Client) Overriding(ctx context.Context, despiteHolds bool, who wire.Aut
 	return o
 }
 
+// IsFor reports whether the request has such a word for a zone.
+func (o Override) IsFor(z *picture.Zone) bool { return o.known[z] != 0 }
+
 // GiveAll is Give for each zone that a standing order lists. key is that of the request's word in it.
 func (o Override) GiveAll(ctx context.Context, key uint64, orders ...wire.Note) {
 	zones := o.client.watcher.ZonesWhere(func(z *picture.Zone) bool {
@@ -51,7 +54,7 @@ func (o Override) GiveAll(ctx context.Context, key uint64, orders ...wire.Note) 
 
 // Give is for a held zone that has logged an order with no ID, as its answer shows.
 func (o Override) Give(ctx context.Context, z *picture.Zone, answer *wire.View) {
-	if o.known[z] != 0 && o.client.watcher.Reach(ctx, z, answer.Certificate.Epoch) {
+	if o.IsFor(z) && o.client.watcher.Reach(ctx, z, answer.Certificate.Epoch) {
 		o.give(ctx, z, func(n wire.Note) bool { return n.Subject == wire.ModeOrder && n.Placed == answer.Noted })
 	}
 }
@@ -59,7 +62,7 @@ func (o Override) Give(ctx context.Context, z *picture.Zone, answer *wire.View) 
 // give tells even a zone that another order keeps in its mode, so that it knows a repeat. isOwn picks the request's own deeds.
 func (o Override) give(ctx context.Context, z *picture.Zone, isOwn func(wire.Note) bool) {
 	d := o.client
-	if o.known[z] == 0 {
+	if !o.IsFor(z) {
 		return
 	}
 	origin := d.OriginOf(ctx)

@@ -43,9 +43,7 @@ func (d *Client) CancelOrder(ctx context.Context, request CancelRequest) (reply.
 	if err := d.inTurn(ctx, request.ID, false); err != nil {
 		return reply.Ordering{}, cmp.Or(d.lacksRight(request, read), err) // a repeat would not help someone with no right
 	}
-	if first := d.dispatcher.OriginOf(ctx).First; first != nil {
-		request.age = d.node.Now() - *first
-	}
+	request.age = d.dispatcher.AgeOf(ctx)
 	if err := d.cancelUnknown(ctx, request, read); err != nil {
 		return reply.Ordering{}, err
 	}

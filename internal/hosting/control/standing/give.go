@@ -85,7 +85,7 @@ func (d *Client) admitOrder(ctx context.Context, order wire.Note, key uint64, li
 	}
 	order, err := d.editionOf(order, list)
 	if err == nil {
-		order = d.withWord(order, key, 0)
+		order = d.withWord(order, key, d.dispatcher.AgeOf(ctx))
 		d.remember(order)
 	}
 	return order, err
@@ -151,7 +151,7 @@ func (d *Client) remaining(list wire.ZoneSet) wire.ZoneSet {
 
 // withID returns the editions that have had an ID, oldest first. It needs the lock.
 func (d *Client) withID(id string) []operator.Known {
-	return slices.DeleteFunc(d.knownOrders().Sorted(), func(k operator.Known) bool { return k.ID != id })
+	return d.knownOrders().WithID(id)
 }
 
 // withKey returns those of some editions that a request has been about.
