@@ -52,6 +52,7 @@ func standingChecks() []check {
 		{orders, "WITHOUT=ANY_CLOCK_STARTS", "Unfollowed"},
 		{orders, "WITHOUT=START_IS_LOGGED", undone},
 		{orders, "WITHOUT=HOLD_PUTS_OFF_THE_END", undone},
+		{orders, "WITHOUT=NEXT_ORDER_LETS_IT_END", "Unfollowed"},
 		{orders, "WITHOUT=END_IS_NOT_PASSED_ON", undone},
 		{orders, "WITHOUT=CANCELLING_IS_KEPT", "Revived"},
 		{orders, "WITHOUT=REPEAT_OUTDATES_CANCELLING", undone},

@@ -20,6 +20,7 @@
 #define ORDER_IS_CARRIED 12
 #define FOUND_MODE_STAYS 13
 #define REPEAT_OUTDATES_CANCELLING 14
+#define NEXT_ORDER_LETS_IT_END 15
 
 /* Situations. */
 #define FOLLOWED_AFTER_THE_API 1
@@ -57,7 +58,8 @@ byte o;
 #define STANDS(i) (logged[i] == WAITING || logged[i] == STARTED)
 #define FOLLOWS (logged[TIMED] == STARTED && (RULE(START_IS_LOGGED) || MAX(clock, time) >= START) || logged[1] == STARTED)
 #define OVER (clock >= END && (sure || !RULE(END_NEEDS_AGREEMENT)))
-#define MAY_END (STANDS(TIMED) && OVER && !(held && logged[TIMED] == STARTED && RULE(HOLD_PUTS_OFF_THE_END)))
+#define GUARDS (held && logged[TIMED] == STARTED && !(logged[1] == STARTED && RULE(NEXT_ORDER_LETS_IT_END)))
+#define MAY_END (STANDS(TIMED) && OVER && !(GUARDS && RULE(HOLD_PUTS_OFF_THE_END)))
 /* While clocks are in doubt, one of them is right. */
 #define MAY_START (logged[TIMED] == WAITING && !MAY_END && MAX(clock, time) >= START && (sure || RULE(ANY_CLOCK_STARTS)))
 #define OWES_ORDER (RULE(LOGS_PASS_IT_ON) && kept == WAITING && logged[TIMED] == NONE && !sends[TIMED])
@@ -78,7 +80,7 @@ inline afterAnEnd() {
 }
 
 inline judge() {
-	mayEnd = mayEnd || time >= END && !held;
+	mayEnd = mayEnd || time >= END && (!held || logged[1] == STARTED);
 	followed[0] = followed[0] || logged[0] == STARTED;
 	followed[1] = followed[1] || logged[1] == STARTED;
 	require(fast || !PROTECTS(0) && !PROTECTS(1) && !plainWanted, Undone);
@@ -86,6 +88,7 @@ inline judge() {
 	require(!(confirmed[0] && STANDS(0)) && !(confirmed[1] && STANDS(1)), Revived);
 	if
 	:: AT_REST && kept == WAITING && time == START && !cancelled[TIMED] -> require(fast, Unfollowed)
+	:: AT_REST && sure && time >= END && logged[1] == STARTED -> require(!STANDS(TIMED), Unfollowed)
 	:: AT_REST && kept == CANCELLED -> require(!STANDS(TIMED), Unfollowed)
 	:: else
 	fi;

@@ -626,7 +626,7 @@ paths:
         default: {$ref: "#/components/responses/Failure"}
     delete:
       operationId: releaseRelay
-      summary: Release one hold on a relay. Held or not, with no id this also puts it back from a group that a person left it on
+      summary: Release one hold on a relay. With no id this puts it back from a group that a person left it on, and lifts no hold during which a person was there
       security: [{token: [operate]}]
       parameters: [$ref: "#/components/parameters/wait", $ref: "#/components/parameters/reason", $ref: "#/components/parameters/by",
                    $ref: "#/components/parameters/id", $ref: "#/components/parameters/anyones"]
@@ -845,7 +845,7 @@ components:
       description: >-
         Names the hold. Without it, each request places a new hold and its answer has the id,
         and a release lifts the only hold of `by`, or is refused if there are several
-    despite_holds: {name: despite_holds, in: query, schema: {type: boolean}, description: "Restore reclosing on held feeders too. Of people, only a supervisor may. It overrides no later hold"}
+    despite_holds: {name: despite_holds, in: query, schema: {type: boolean}, description: "Restore reclosing on held feeders too. Of people, only a supervisor may. A later hold, tag or order for a mode voids it"}
     anyones: {name: anyones, in: query, schema: {type: boolean}, description: "Release the hold, or cancel the order, with that id though it is another person's"}
     already: {name: already, in: query, schema: {type: boolean}, description: "It has closed there without a permit, so its feeders must follow"}
     zone: {name: zone, in: query, schema: {type: string}, description: Only this zone's events}

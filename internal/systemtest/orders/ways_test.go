@@ -71,3 +71,16 @@ func TestAHoldDelaysNoChangeBetweenFastTrips(t *testing.T) {
 		}
 	})
 }
+
+func TestAHeldFeederFollowsAnIslandThatHasFormedWithAnAlarm(t *testing.T) {
+	rig.OnFireDay(t, func(t *testing.T, c *rig.Cluster) {
+		c.SwitchesAreHome()
+		name := c.SwitchOf(plan.Island)
+		c.Must("PUT", c.Zone+"/mode"+rig.LongWait, rig.FastTrip)
+		c.Must("PUT", c.Zone+crewsHold, "")
+		require.False(t, c.Alarmed(heldByCy))
+		c.Must("PUT", "/v1/islands/"+name+rig.LongWait+"&already=true", "")
+		c.AwaitGroups(c.InMode(name))
+		require.True(t, c.Alarmed(heldByCy))
+	})
+}
