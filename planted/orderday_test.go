@@ -21,6 +21,15 @@ var orderDayBugs = map[string][]change{
 	"anyone-ends-an-overdue-order": {{"../hosting/control/standing", "return ledger.MayEnd(", "return timeIsUp(k) || ledger.MayEnd("}},
 }
 
+// lateDayBugs need messages that are held up, or a mode of the utility's own.
+var lateDayBugs = map[string][]change{
+	"override-outlasts-its-order":   takingOut("OVERRIDE_KNOWS_ITS_ORDER"),
+	"normal-follows-a-standing-one": {{"zone", "ledger.TopicOf(ask), ledger.Guarding}", "ledger.TopicOf(ask)}"}},
+	"fast-trip-recloses-on-its-way": takingOut("WAY_IS_JUDGED"),
+	"subjects-share-four-places":    {{"../hosting/api", "s := ss.byKey[key]", "key = subjectKey{name: string(rune(len(key.kind) % 4))}\ns := ss.byKey[key]"}},
+	"briefing-ends-any-gap":         takingOut("BRIEFING_QUOTES_ITS_GAP", "LATE_BRIEFING_MAKES_A_LAST_CALL"),
+}
+
 func takingOut(names ...string) (changes []change) {
 	for _, name := range names {
 		i := slices.IndexFunc(rules, func(r rule) bool { return r.name == name })
@@ -31,7 +40,12 @@ func takingOut(names ...string) (changes []change) {
 
 // With `-plant -search`, random days of orders must also find each way in which an earlier release ended a fast trip wrongly.
 func TestDaysOfOrdersFindEachBug(t *testing.T) {
-	for name, changes := range orderDayBugs {
+	findEachBug(t, "TestADayOfOrders", orderDayBugs)
+	findEachBug(t, "TestADayOfLateWords", lateDayBugs)
+}
+
+func findEachBug(t *testing.T, days string, bugs map[string][]change) {
+	for name, changes := range bugs {
 		t.Run(name, func(t *testing.T) {
 			planted := overlay(t, changes...)
 			if !*fromScratch {
@@ -41,19 +55,19 @@ func TestDaysOfOrdersFindEachBug(t *testing.T) {
 			program := filepath.Join(t.TempDir(), "orders.test")
 			output, err := goCommand(t, "test", planted, "-vet=off", "-c", "-o", program, "./internal/systemtest/orders")
 			require.NoError(t, err, output)
-			require.Regexp(t, "reclosing at|is lost|fast trip under lost-log|Bob has cancelled", firstBadDay(t, program))
+			require.Regexp(t, "reclosing at|is lost|fast trip under lost-log|Bob has cancelled|is skipped", firstBadDay(t, program, days))
 		})
 	}
 }
 
 // firstBadDay returns what the first days that fail have logged. They go a few at a time, since -failfast stops no parallel test.
-func firstBadDay(t *testing.T, program string) string {
+func firstBadDay(t *testing.T, program, days string) string {
 	const few = 20
 	for seed := *firstSeed; seed < *firstSeed+*mostSeeds; seed += few {
-		command := exec.CommandContext(t.Context(), program, "-test.cpu=1", "-test.run=^TestADayOfOrders$", fmt.Sprint("-orders.seed=", seed), fmt.Sprint("-orders.seeds=", few))
+		command := exec.CommandContext(t.Context(), program, "-test.cpu=1", "-test.run=^"+days+"$", fmt.Sprint("-orders.seed=", seed), fmt.Sprint("-orders.seeds=", few))
 		command.Dir = "../internal/systemtest/orders"
 		if output, err := command.CombinedOutput(); err != nil {
-			t.Logf("found by %s", regexp.MustCompile(`TestADayOfOrders/\d+`).Find(output))
+			t.Logf("found by %s", regexp.MustCompile(`FAIL: `+days+`/\d+`).Find(output))
 			return string(output)
 		}
 	}

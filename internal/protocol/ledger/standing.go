@@ -179,7 +179,10 @@ func (b Book) forgetEnded() (excess int) {
 		oldest := &b[slices.IndexFunc(b, func(n wire.Note) bool { return n.Placed == ended[excess].Placed })]
 		oldest.Forgot = ended.forgot()
 		for _, dropped := range ended[:excess] {
-			oldest.Forgot = max(oldest.Forgot, dropped.At)
+			oldest.Forgot, oldest.ForgotCancelled = max(oldest.Forgot, dropped.At), max(oldest.ForgotCancelled, dropped.ForgotCancelled)
+			if dropped.Unwanted() {
+				oldest.ForgotCancelled = max(oldest.ForgotCancelled, dropped.Said)
+			}
 		}
 	}
 	return excess

@@ -70,7 +70,7 @@ func (r Register) Read(books ...ledger.Book) Register {
 	return next
 }
 
-// mayHaveOutlasted finds the orders that reached a log only after it had forgotten ends from since they were last given.
+// mayHaveOutlasted finds the orders that reached a log only after it had forgotten a cancelling from since they were last given.
 func (r Register) mayHaveOutlasted(books []ledger.Book) map[uint64]bool {
 	editions := map[uint64]bool{}
 	for _, book := range books {
@@ -78,7 +78,7 @@ func (r Register) mayHaveOutlasted(books []ledger.Book) map[uint64]bool {
 		for i := 0; forgets && i < len(book); i++ {
 			note := &book[i]
 			cameLater := note.Orders() && note.Placed > oldest.Changed()
-			if said := r[note.Edition].Said; cameLater && said != 0 && said < max(1000*oldest.Lifter.At, oldest.Said) {
+			if said := r[note.Edition].Said; cameLater && said != 0 && said < oldest.ForgotCancelled {
 				editions[note.Edition] = true
 			}
 		}
@@ -143,7 +143,9 @@ func (c cancellingsByName) of(order wire.Note) (last *wire.Note) {
 func (c cancellingsByName) dispute(order wire.Note) bool {
 	for _, note := range c[order.Name()] {
 		forOneEdition := slices.ContainsFunc(note.Words, func(w wire.Word) bool { return w.Said > note.Said })
-		if order.Said != 0 && note.Said >= order.Said && !forOneEdition {
+		// Of two words from one millisecond, the giving counts as the later.
+		atOnce := slices.ContainsFunc(order.Words, func(w wire.Word) bool { return !w.Ended && w.Said == note.Said })
+		if order.Said != 0 && note.Said >= order.Said && !forOneEdition && !atOnce {
 			return true
 		}
 	}

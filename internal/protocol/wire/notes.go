@@ -114,7 +114,8 @@ type Note struct {
 	// always after all that the API knew of the ID. So clocks compare only words that were said unaware of each other.
 	Said int64
 	// Forgot, in the oldest of a book's ended orders, is the latest At of any that the book has dropped.
-	Forgot int64
+	// ForgotCancelled is the latest Said of those among them that were cancelled.
+	Forgot, ForgotCancelled int64
 }
 
 // Stands reports whether a note is a hold that is in force.

@@ -107,7 +107,11 @@ func standingOrder(c *codec.Codec, n *Note) {
 	codec.Whole(c, &n.Until)
 	codec.Whole(c, &n.Started)
 	dated, worded, forgot := n.Said != 0, len(n.Words) > 0, n.Forgot != 0
-	codec.Flags(c, &n.Lapsed, &dated, &worded, &forgot, &n.All)
+	forgotCancelled := n.ForgotCancelled != 0
+	codec.Flags(c, &n.Lapsed, &dated, &worded, &forgot, &n.All, &forgotCancelled)
+	if forgotCancelled {
+		codec.Whole(c, &n.ForgotCancelled)
+	}
 	if dated {
 		codec.Whole(c, &n.Said)
 	}

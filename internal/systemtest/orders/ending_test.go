@@ -54,7 +54,7 @@ func TestCancellingAReusedIDLeavesTheOrderThatGuardsACrew(t *testing.T) {
 		c.Must("PUT", rig.DailyOrder, c.FirstFor(10*time.Second))
 		c.Must("PUT", c.Zone+"/hold"+rig.LongWait, "")
 		time.Sleep(12 * time.Second)
-		c.Must("PUT", rig.DailyOrder, rig.FastTrip)
+		c.Must("PUT", rig.DailyOrder, rig.SecondOnly) // one that listed the held feeder would let the first end
 		require.Contains(t, rig.Decoded[reply.Ordering](c, "DELETE", rig.DailyOrder, "").Message, "STILL STANDS on "+c.Plan.Zones[0].Name)
 		require.Equal(t, reply.WhichOrder, c.Call("DELETE", rig.DailyOrder, "").Code)
 		c.Throughout(3*time.Second, "fast trip", c.TripsFast)

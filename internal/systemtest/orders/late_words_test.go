@@ -14,11 +14,15 @@ import (
 
 // The network holds up the first API's messages, and delivers them after the second API has settled the matter.
 
+// clientOf calls one API, whichever the test is using meanwhile.
+func clientOf(c *rig.TwoAPIs, api int) *rig.Cluster {
+	return &rig.Cluster{T: c.T, URL: c.Urls[api], Tokens: c.Tokens, HTTP: c.HTTP}
+}
+
 // inBackground sends a request to the first API, and returns what waits for its answer.
 func inBackground(c *rig.TwoAPIs, method, path, body string) (answer func() reply.Code) {
-	first := &rig.Cluster{T: c.T, URL: c.Urls[0], Tokens: c.Tokens, HTTP: c.HTTP}
 	code := make(chan reply.Code, 1)
-	go func() { code <- first.Call(method, path, body).Code }()
+	go func() { code <- clientOf(c, 0).Call(method, path, body).Code }()
 	return func() reply.Code { return <-code }
 }
 
@@ -56,7 +60,7 @@ func holdUpOnceOrdered(c *rig.TwoAPIs) (deliver func()) {
 	c.Network.Lag.Store(node.Operator(0), 300*time.Millisecond)
 	defer c.Network.Lag.Delete(node.Operator(0))
 	c.Await("the order", func() bool { return *c.Shown().OrderedMode == plan.Normal })
-	_, deliver = c.Network.HoldUp(node.Operator(0))
+	deliver = c.Network.HoldUp(node.Operator(0))
 	return deliver
 }
 
@@ -67,7 +71,7 @@ func TestAnOrderForNormalThatWasGivenUpFollowsNoStandingFastTrip(t *testing.T) {
 			rig.WithTwoAPIs(t, func(t *testing.T, c *rig.TwoAPIs) {
 				c.Must("PUT", c.Zone+"/mode"+rig.LongWait, rig.FastTrip)
 				time.Sleep(3 * time.Second)
-				_, deliver := c.Network.HoldUp(node.Operator(0))
+				deliver := c.Network.HoldUp(node.Operator(0))
 				require.Equal(t, reply.NotCertified, inBackground(c, "PUT", c.Zone+"/mode?wait=2s", rig.Normal)())
 				c.Stops[node.Operator(0)]()
 				c.Must("PUT", rig.RedFlag, rig.Between(from, from+5*time.Second))
@@ -91,7 +95,7 @@ func TestAnOrderForNormalThatAProxyHeldFollowsNoStandingFastTrip(t *testing.T) {
 
 func TestAStandingOrderStopsNoFastTripThatWasHeldUp(t *testing.T) {
 	rig.WithTwoAPIs(t, func(t *testing.T, c *rig.TwoAPIs) {
-		_, deliver := c.Network.HoldUp(node.Operator(0))
+		deliver := c.Network.HoldUp(node.Operator(0))
 		answer := inBackground(c, "PUT", c.Zone+"/mode"+rig.LongWait, rig.FastTrip)
 		time.Sleep(3 * time.Second)
 		c.Must("PUT", rig.RedFlag, rig.Between(time.Hour, 2*time.Hour))
@@ -132,7 +136,7 @@ func holdUpTheBriefing(c *rig.TwoAPIs) (deliver func()) {
 	c.Await("a leader", func() bool { return c.Shown().State == "live" })
 	c.URL = c.Urls[1]
 	time.Sleep(300 * time.Millisecond)
-	_, deliver = c.Network.HoldUp(node.Operator(0))
+	deliver = c.Network.HoldUp(node.Operator(0))
 	time.Sleep(time.Second)
 	c.Stops[node.Operator(0)]()
 	return deliver

@@ -3,42 +3,46 @@ package rig
 import (
 	"bytes"
 	"slices"
+	"time"
 
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
 
-// queue has the datagrams of one node that the network holds up, each as the call that delivers it.
+// queue has the datagrams that a node sends between two times, each as the call that delivers it.
 type queue struct {
-	from    node.ID
-	waiting []func()
+	sender      node.ID
+	from, until time.Time
+	waiting     []func()
 }
 
-// HoldUp keeps all that a node sends until stop is called. Those datagrams arrive when deliver is called, even if the node has stopped.
-func (n *Network) HoldUp(from node.ID) (stop, deliver func()) {
-	q := &queue{from: from}
+// HoldUp keeps all that a node sends. Those datagrams arrive when the result is called, even if the node has stopped.
+func (n *Network) HoldUp(sender node.ID) (deliver func()) {
+	return n.HoldUpLater(sender, 0, 24*time.Hour)
+}
+
+// HoldUpLater is HoldUp for what a node sends in a span that begins after a delay. Later datagrams overtake those.
+func (n *Network) HoldUpLater(sender node.ID, delay, span time.Duration) (deliver func()) {
+	q := &queue{sender: sender, from: time.Now().Add(delay), until: time.Now().Add(delay + span)}
 	n.Counting.Lock()
 	defer n.Counting.Unlock()
 	n.queues = append(n.queues, q)
-	stop = func() {
+	return func() {
 		n.Counting.Lock()
-		defer n.Counting.Unlock()
 		n.queues = slices.DeleteFunc(n.queues, func(other *queue) bool { return other == q })
-	}
-	return stop, func() {
-		stop()
+		n.Counting.Unlock()
 		for _, arrive := range q.waiting {
 			arrive()
 		}
-		q.waiting = nil
 	}
 }
 
 // holdsUp puts a datagram into its sender's queue, if that has one.
-func (n *Network) holdsUp(from node.ID, to host.Address, datagram []byte) bool {
+func (n *Network) holdsUp(sender node.ID, to host.Address, datagram []byte) bool {
 	n.Counting.Lock()
 	defer n.Counting.Unlock()
-	i := slices.IndexFunc(n.queues, func(q *queue) bool { return q.from == from })
+	now := time.Now()
+	i := slices.IndexFunc(n.queues, func(q *queue) bool { return q.sender == sender && !now.Before(q.from) && now.Before(q.until) })
 	if i < 0 {
 		return false
 	}

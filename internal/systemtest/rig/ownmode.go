@@ -5,12 +5,17 @@ import (
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 )
 
-// OwnMode is a mode of the utility's own, and HotWork an order for it.
-const OwnMode, HotWork = "hot-work", `{"mode": "hot-work"}`
+// OwnMode is a mode of the utility's own.
+const OwnMode = "hot-work"
 
-// WithOwnMode has that mode on the first feeder, in place of fast-trip-head. Its head does not reclose in it.
+// WithOwnMode is WithModes, with that mode on the first feeder. Its head does not reclose in it.
 func WithOwnMode() (*grid.Grid, *plan.Plan) {
-	return WithAnotherHead("../testdata/fire.toml", func(_ *plan.Zone, mode *plan.Mode, ends []plan.Group) {
-		mode.Name, mode.SideSteps, mode.Moves = OwnMode, nil, []plan.Move{{To: ends[0]}}
-	})
+	g, p := Planned("../testdata/modes.toml")()
+	zone := p.Zones[0]
+	head := plan.Move{To: zone.Ends(zone.ForFastTrip())[0]}
+	zone.Modes = append(zone.Modes, plan.Mode{Name: OwnMode, Kind: plan.Ordered, Moves: []plan.Move{head}})
+	if err := p.Seal(); err != nil {
+		panic(err)
+	}
+	return g, p
 }

@@ -302,7 +302,6 @@ func modeNotices(z *picture.Zone) (notices []reply.Notice) {
 		notices = append(notices, reply.Notice{Severity: severity, Text: "it is " + z.Standing().String()})
 	}
 	notices = append(notices, keptNotices(z)...)
-	notices = append(notices, followedNotices(z)...)
 	if z.NoFastTrip != nil && !slices.Contains(shortfalls, achieved.Lacks(z.Plan, plan.FastTrip)) {
 		notices = append(notices, reply.Notice{Severity: "warning", Text: achieved.Lacks(z.Plan, plan.FastTrip).String()})
 	}
