@@ -77,6 +77,7 @@ func newPlan() *cobra.Command {
 		if err != nil {
 			return errors.Join(err, saveUnproven(cmd, dir, g, err))
 		}
+		noteOutdatedImport(cmd, g)
 		out.summary.Print(cmd.OutOrStdout())
 		for _, sentence := range out.modes {
 			fmt.Fprintln(cmd.OutOrStdout(), sentence)

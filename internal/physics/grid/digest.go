@@ -14,6 +14,7 @@ import (
 func (g *Grid) Digest() string {
 	bare := *g
 	bare.Name, bare.Marks, bare.LeftOut, bare.Assumed, bare.RelayTypes, bare.Curves = "", "", nil, nil, nil, nil
+	bare.ImportVersion = 0
 	bare.Buses, bare.Feeders, bare.Loads = slices.Clone(g.Buses), slices.Clone(g.Feeders), slices.Clone(g.Loads)
 	for i := range bare.Buses {
 		bare.Buses[i].X, bare.Buses[i].Y = 0, 0

@@ -47,13 +47,15 @@ type file struct {
 	Loads        []loadEntry        `toml:"load,omitempty"`
 	Shunts       []shuntEntry       `toml:"shunt,omitempty"`
 	Groundings   []groundingEntry   `toml:"grounding,omitempty"`
-	// Imported lets the next import tell a user's edits from its own values. It does not change the plan.
+	// Imported lets the next import tell a user's edits from its own values. It changes no setting.
 	Imported imported `toml:"imported,omitempty"`
 }
 
 // imported is a table so that it comes last, out of a reader's way.
 type imported struct {
 	Marks string `toml:"marks" comment:"By these, the next import tells your edits from its own values. Leave them as they are."`
+	// Version is that of the import.
+	Version int `toml:"version,omitempty"`
 }
 
 type islandEntry struct {

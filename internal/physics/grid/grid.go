@@ -2,6 +2,12 @@
 // on it. It is plain data. Things refer to each other by index, and by name in the file.
 package grid
 
+// ImportVersion counts the releases that have mended an import which could misread a model unseen.
+const ImportVersion = 1
+
+// HasOutdatedImport says whether the grid was imported before the last of those.
+func (g *Grid) HasOutdatedImport() bool { return g.Marks != "" && g.ImportVersion < ImportVersion }
+
 // Grid is a whole utility.
 type Grid struct {
 	Name   string
@@ -12,6 +18,8 @@ type Grid struct {
 	Assumed []string
 	// Marks are digests of what an import wrote, by which the next one tells a user's edits. Nothing else reads them.
 	Marks string
+	// ImportVersion is that of the import which left the marks.
+	ImportVersion int
 	// DefaultType is set only in an import, whose relays are yet to take it. Parse gives it to them, and leaves this empty.
 	DefaultType string
 

@@ -20,7 +20,7 @@ func each[From, To any](list []From, convert func(From) To) []To {
 func (g *Grid) file() *file {
 	bus := func(i int) string { return g.Buses[i].Name }
 	return &file{
-		Version: Version, Name: g.Name, Limits: g.Limits, LeftOut: g.LeftOut, Assumed: g.Assumed, Imported: imported{g.Marks}, DefaultType: g.DefaultType,
+		Version: Version, Name: g.Name, Limits: g.Limits, LeftOut: g.LeftOut, Assumed: g.Assumed, Imported: imported{g.Marks, g.ImportVersion}, DefaultType: g.DefaultType,
 		Feeders: g.Feeders, Conductors: g.Conductors, Buses: g.Buses,
 		Sources: each(g.Sources, func(s Source) sourceEntry { return sourceEntry{s, bus(s.Bus)} }),
 		Sites: each(g.Sites, func(s Site) siteEntry {
@@ -102,7 +102,7 @@ func (f *file) grid(folder string, asWritten bool) (*Grid, error) {
 	r.learn("feeder", each(f.Feeders, func(f Feeder) string { return f.Name }))
 	r.declare(f, folder)
 	g := &Grid{
-		RelayTypes: r.declared.RelayTypes, Curves: r.declared.Curves, Marks: f.Imported.Marks,
+		RelayTypes: r.declared.RelayTypes, Curves: r.declared.Curves, Marks: f.Imported.Marks, ImportVersion: f.Imported.Version,
 		Groundings: each(f.Groundings, func(e groundingEntry) Grounding { e.Bus = r.busOf("grounding", e.Name, e.BusName); return e.Grounding }),
 		Islands:    each(f.Islands, r.island),
 		Name:       f.Name, Limits: f.Limits, LeftOut: f.LeftOut, Assumed: f.Assumed, Buses: f.Buses, Conductors: f.Conductors, Feeders: f.Feeders,

@@ -25,6 +25,9 @@ type Range struct {
 // slack absorbs rounding, as a share of a value or a step.
 const slack = 1e-6
 
+// only is the range of one value, which allows for the digits that a table drops.
+func only(value float64) Range { return Range{Min: value, Max: value} }
+
 // Has says whether the setting can take a value.
 func (r Range) Has(value float64) bool {
 	if !(value >= r.Min*(1-slack) && value <= r.Max*(1+slack)) {
@@ -105,7 +108,7 @@ func (r *Relay) isOnCurveOf(e *protection.Element) (found bool) {
 		return false
 	}
 	r.InService.Map(func(own protection.Element) protection.Element {
-		isAlike := own.Curve == e.Curve && own.TMS == e.TMS && own.AdderS == e.AdderS && reflect.DeepEqual(own.Table, e.Table)
+		isAlike := own.Curve == e.Curve && only(own.TMS).Has(e.TMS) && only(own.AdderS).Has(e.AdderS) && reflect.DeepEqual(own.Table, e.Table)
 		found = found || (isAlike && !own.IsFuse())
 		return own
 	})
@@ -121,7 +124,7 @@ func (t *RelayType) takes(e *protection.Element, ctRatio float64, hasCurve bool)
 	}
 	offer := t.Offer(e.Curve)
 	if hasCurve {
-		offer = &CurveRange{TMS: Range{Min: e.TMS, Max: e.TMS}}
+		offer = &CurveRange{TMS: only(e.TMS)}
 	}
 	switch {
 	case offer == nil:

@@ -29,6 +29,8 @@ type RelayType struct {
 	TimeAdder bool `toml:"time_adder,omitempty"`
 	// FlatAt is the multiple of pickup from which its curves are flat. Left out, as in `default`, it may be anywhere from 20 to 50.
 	FlatAt float64 `toml:"flat_at,omitempty"`
+	// FlatUpTo is set only by Spec, for a relay whose flat point is known to lie between FlatAt and this.
+	FlatUpTo float64 `toml:"-" json:"-"`
 	// Reset is "instant", as in `default`, or "disk" if a curve runs back slowly. Left out, it may be either.
 	Reset protection.Reset `toml:"reset,omitempty"`
 	// Directional says whether it can tell direction, as `default` can.
@@ -144,8 +146,32 @@ func (r *Relay) Spec() RelayType {
 		if r.Type == nil {
 			spec.Reset = ""
 		}
+	} else if r.InService != nil {
+		for trips := range r.InService.FastShots() + 1 {
+			shot := r.InService.Shot(trips)
+			for _, e := range shot.Elements() {
+				spec.allowFlatAt(e.FlatAt)
+			}
+		}
 	}
 	return spec
+}
+
+// flatBand is the least and the most multiple of pickup from which the type's curves may be flat.
+func (t *RelayType) flatBand() (least, most float64) {
+	if t.FlatAt == 0 {
+		return protection.LeastFlat, protection.MostFlat
+	}
+	return t.FlatAt, max(t.FlatAt, t.FlatUpTo)
+}
+
+// If `in_service` has a `flat_at` that the relay's type does not allow, every group is proven for both, and for all between.
+//
+//reference:grid Relay types
+func (t *RelayType) allowFlatAt(multiple float64) {
+	if least, most := t.flatBand(); multiple != 0 && (multiple < least || multiple > most) {
+		t.FlatAt, t.FlatUpTo = min(least, multiple), max(most, multiple)
+	}
 }
 
 // Stamp returns settings as they behave on the type: where they go flat, how they reset, and
@@ -171,12 +197,12 @@ func (t *RelayType) StampElement(e protection.Element) protection.Element {
 	if t.Reset != protection.Instant {
 		e.Reset = cmp.Or(t.Reset, protection.UnknownReset)
 	}
-	switch {
-	case e.FlatAt != 0 || e.Table != nil || e.Curve == protection.Definite || t.FlatAt == protection.MaxMultiple:
-	case t.FlatAt == 0:
-		e.FlatAt, e.FlatUpTo = protection.LeastFlat, protection.MostFlat
-	default:
-		e.FlatAt = t.FlatAt
+	switch least, most := t.flatBand(); {
+	case e.FlatAt != 0 || e.Table != nil || e.Curve == protection.Definite:
+	case least < most:
+		e.FlatAt, e.FlatUpTo = least, most
+	case least != protection.MaxMultiple:
+		e.FlatAt = least
 	}
 	return e
 }

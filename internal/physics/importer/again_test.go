@@ -251,7 +251,7 @@ func TestNoEditOfAnyFieldVanishes(t *testing.T) {
 			}
 		}
 	}
-	require.Equal(t, strings.Fields(`Name LeftOut Assumed Marks DefaultType Lines.Conductor Lines.Open Transformers.OwnZero Transformers.ZeroGround
+	require.Equal(t, strings.Fields(`Name LeftOut Assumed Marks ImportVersion DefaultType Lines.Conductor Lines.Open Transformers.OwnZero Transformers.ZeroGround
 		Sources.Bus Groundings.Star Relays.AtTo Relays.FastShots Transfers.From Transfers.To Transfers.Close Islands.Feeder Islands.Site
 		RelayTypes Curves`), untried, "these cannot change alone, or are tried above")
 }

@@ -11,11 +11,14 @@ import (
 )
 
 // `--curves` names a CSV file with a row for each point of your devices' curves: `curve`, `seconds`, and either `multiple` or
-// `amps`. A relay's or a recloser's curve is in multiples of its pickup. A fuse's is in amps, and is its minimum melt. `clearing_s`
-// adds a fuse's total clearing. The rows may be in any order.
+// `amps`. A relay's or a recloser's curve is in multiples of its pickup, from 1 up. A fuse's is in amps, and is its minimum melt.
+// `clearing_s` adds a fuse's total clearing. The rows may be in any order.
 //
 // The list of relays can name such a curve, and a fuse's then needs no `pickup_a`. It also stands in for one that a model names and
 // does not hold: a CYME fuse's equipment, or the `TCC_Curve` of an OpenDSS relay or recloser.
+//
+// If the model, this list and `--types` give different points under one name, each device keeps those of its own input.
+// The grid then gives all but one of the curves a new name, with a note.
 //
 //reference:import The list of curves
 func readCurves(path string) (curves []draft.Curve, err error) {

@@ -281,6 +281,8 @@ type kind[T any] struct {
 	proposed bool
 	// needed is set if an entry that was taken out comes back.
 	needed bool
+	// writtenIfUsed is set if a grid may lack such an entry though nobody took it out.
+	writtenIfUsed bool
 	// witness is a key that every entry has. By that the first marks, which covered none of these whole, tell the imported ones.
 	witness string
 }
@@ -322,6 +324,8 @@ func mergeWhole[T any](e *edits, d *draft.Draft, k kind[T]) {
 		case !e.old[made] || stayed[made]:
 			names[name] = made
 		case stayed[name]:
+		case k.writtenIfUsed:
+			names[name] = made
 		case k.needed:
 			names[name] = made
 			d.NoteInFull(backNote, name)

@@ -106,7 +106,7 @@ func ReadAll(paths []string, options Options) (g *grid.Grid, notes []string, err
 	}
 	d.edits.keepRemarks(d.Draft)
 	d.edits.restoreNames(d.Draft)
-	d.Marks = d.edits.marks()
+	d.Marks, d.ImportVersion = d.edits.marks(), grid.ImportVersion
 	return d.Grid, d.Assumed, nil
 }
 
@@ -123,7 +123,7 @@ func equipped(paths []string, options Options) (*imported, error) {
 		return nil, err
 	}
 	path := draft.Some(paths)
-	options.edits.keepTypes(d)
+	options.edits.keepTypes(d, d.NameCurves(options.Curves))
 	if err := takeRelayType(d, options.RelayType); err != nil {
 		return nil, err
 	}
@@ -163,6 +163,7 @@ func readModel(path string, options Options) (*draft.Draft, error) {
 	if err := readTypes(d, options.TypeFile); err != nil {
 		return nil, err
 	}
+	d.SetCurvesApart()
 	if err := settle(path, d, options); err != nil {
 		return nil, err
 	}

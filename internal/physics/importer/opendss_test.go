@@ -96,8 +96,8 @@ func TestRelaySettings(t *testing.T) {
 
 	keep := Options{Supplied: draft.Supplied{KeepSettings: true}}
 	g, _ = read(t, path, keep)
-	mine := &protection.Table{Points: []protection.Point{{1, 13.5}, {2, 4.5}, {5, 1.5}}}
-	phase := protection.Element{Curve: "mine", Table: mine, PickupA: 800, TMS: 0.2}
+	mine := &protection.Table{Points: []protection.Point{{2, 13.5}, {4, 4.5}, {10, 1.5}}}
+	phase := protection.Element{Curve: "mine", Table: mine, PickupA: 400, TMS: 0.2}
 	ground := protection.Element{Curve: protection.IEEEVery, PickupA: 80, TMS: 1}
 	first := protection.Shot{Phase: phase, Ground: ground}
 	first.Phase.Stages = []protection.Stage{{PickupA: 3000, DelayS: 0.01}}

@@ -237,18 +237,15 @@ func readFast(d *draft.Draft, row sheet.Row, prefix string, slow protection.Elem
 	return e
 }
 
-// readRelayCurve gives the element for a curve and a pickup. One from the list of curves times from its first point.
+// readRelayCurve gives the element for a curve and a pickup.
 func readRelayCurve(d *draft.Draft, row sheet.Row, column, pickup string, options Options) protection.Element {
 	e, isSupplied := d.SuppliedCurve(options.Supplied, row.Name(column))
 	if !isSupplied {
 		e.Curve, e.Table = readCurve(d, row, column)
-		e.PickupA = row.Positive(pickup)
-		return e
-	}
-	if e.IsFuse() {
+	} else if e.IsFuse() {
 		row.Failf(column, "it is a fuse's curve, in amps")
 	}
-	e.PickupA = draft.Round(e.PickupA * row.Positive(pickup))
+	e.PickupA = row.Positive(pickup)
 	return e
 }
 

@@ -2,6 +2,7 @@ package importer
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"time"
 
@@ -10,13 +11,18 @@ import (
 	"github.com/epochrelay/epochrelay/internal/physics/protection"
 )
 
-// keepTypes comes before the list of relays, which may name them.
+// keepTypes comes before the list of relays, which may name them. It takes the curves of the user's list.
 //
 // `default_type` is kept, and so is each `relay_type` or `curve` that you have added or corrected.
 //
 //reference:import Edits that are kept
-func (e *edits) keepTypes(d *draft.Draft) {
+func (e *edits) keepTypes(d *draft.Draft, listed []grid.NamedCurve) {
 	declared, all := d.Curves, d.OwnCurves()
+	for _, c := range listed {
+		if !slices.ContainsFunc(all, func(own grid.NamedCurve) bool { return own.Name == c.Name }) {
+			all = append(all, c)
+		}
+	}
 	d.Curves = slices.Clone(all)
 	mergeWhole(e, d, kind[grid.NamedCurve]{
 		list: func(g *grid.Grid) *[]grid.NamedCurve { return &g.Curves },
@@ -24,10 +30,10 @@ func (e *edits) keepTypes(d *draft.Draft) {
 			return "curve " + string(c.Name), textOf(c.Table)
 		},
 		move:   func(*grid.NamedCurve) bool { return true },
-		needed: true,
+		needed: true, writtenIfUsed: true,
 	})
 	e.curves.Curves = slices.Clone(d.Curves)
-	// The model's own are written only while a device has them.
+	// Those of the model and the list are written only while a device has them.
 	d.Curves = slices.DeleteFunc(d.Curves, func(c grid.NamedCurve) bool { return slices.Contains(all, c) && !slices.Contains(declared, c) })
 	mergeWhole(e, d, kind[*grid.RelayType]{
 		list: func(g *grid.Grid) *[]*grid.RelayType { return &g.RelayTypes },
@@ -60,6 +66,9 @@ func (e *edits) bindRelays(d *draft.Draft) {
 		}
 		r.MapElements(func(element protection.Element) protection.Element {
 			_, table, _ := e.curves.CurveNamed(string(element.Curve))
+			if e.wasScaled(element, table) {
+				e.doubtPickup(r.Name, element.Curve)
+			}
 			element.Table = cmp.Or(table, element.Table)
 			return element
 		})
@@ -68,6 +77,22 @@ func (e *edits) bindRelays(d *draft.Draft) {
 				e.kept[at] = textOf(value)
 			}
 		}
+	}
+}
+
+// wasScaled says whether an element is the user's own, on a curve that an earlier import made to start at 1, and that now starts higher.
+func (e *edits) wasScaled(element protection.Element, now *protection.Table) bool {
+	_, before, _ := e.earlier.CurveNamed(string(element.Curve))
+	if !e.earlier.HasOutdatedImport() || before == nil || now == nil || element.Table != before {
+		return false
+	}
+	return before.Points[0][0] == 1 && now.Points[0][0] > 1
+}
+
+func (e *edits) doubtPickup(relay string, curve protection.Curve) {
+	doubt := fmt.Sprintf("relay %s is on the curve %q, whose multiples an earlier import scaled; give that curve its true points, and the relay its true pickups", relay, curve)
+	if !slices.Contains(e.unkept, doubt) {
+		e.unkept = append(e.unkept, doubt)
 	}
 }
 

@@ -117,8 +117,10 @@ func (e *Element) IsFuse() bool { return e.Curve.melts() || e.Table != nil && e.
 const (
 	mostA       = 1e7
 	mostSeconds = 1e6
-	mostStages  = 16
 )
+
+// MaxStages is the most definite-time stages in an element.
+const MaxStages = 16
 
 func (e *Element) validate() error {
 	within := func(value, least, most float64) bool { return value >= least && value <= most }
@@ -141,8 +143,8 @@ func (e *Element) validate() error {
 		return errors.New("flat_at must be from 2 to 1000")
 	case e.Reset != "" && e.Reset != Instant && e.Reset != Disk && e.Reset != UnknownReset:
 		return fmt.Errorf("reset %q is none of instant, disk and unknown", e.Reset)
-	case len(e.Stages) > mostStages:
-		return fmt.Errorf("there may be %d stages at most", mostStages)
+	case len(e.Stages) > MaxStages:
+		return fmt.Errorf("there may be %d stages at most", MaxStages)
 	}
 	for _, stage := range e.Stages {
 		if !within(stage.PickupA, e.PickupA, mostA) || !within(stage.DelayS, 0, mostSeconds) {

@@ -14,7 +14,7 @@ import (
 const Version = 1
 
 // Proof counts the releases that have mended a proof which could be false. A zone from before the last is Outdated.
-const Proof = 1
+const Proof = 2
 
 // Group numbers a rung of a relay's ladder from 1, the fastest, up to the default.
 type Group uint8
@@ -60,7 +60,7 @@ type Zone struct {
 	LongestS float64 `json:"longest_s,omitempty"`
 	// Compared says that its relays have their best fixed settings. An older plan's baselines lacked a mode's freedoms, and flatter it.
 	Compared bool `json:"compared,omitempty"`
-	// Outdated says that only an earlier release has proven it, or that nobody has accepted its ordered pairs.
+	// Outdated says that only an earlier release has proven it or imported its grid, or that nobody has accepted its ordered pairs.
 	// The file keeps that in its header, outside the digest.
 	Outdated bool `json:"-"`
 	// Retired is set by a Roster, for a feeder that the plan does not have. Its agents only keep its record.

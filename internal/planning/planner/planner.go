@@ -48,7 +48,7 @@ type Options struct {
 	Compare func(*modes.Rival) error
 	crew    *crew.Crew
 	// keepers are a part's relays that start from their settings in service.
-	keepers map[int]bool
+	keepers map[int]optimiser.Keeping
 	// replay says that the running plan may have been made for the running grid.
 	replay bool
 	// mend says that the running groups do not stand as they are where they reclose between two modes for fire.
@@ -384,6 +384,9 @@ func build(g *grid.Grid, options Options, solve func(*grid.Part) outcome) (*plan
 		return nil, err
 	}
 	a.plan.Scheme, a.plan.EveryGroup = string(options.Scheme), options.EveryGroup
+	for _, zone := range a.plan.Zones {
+		zone.Outdated = zone.Outdated || g.HasOutdatedImport()
+	}
 	options.stamp(Running{Grid: g, Plan: a.plan})
 	return a.plan, a.plan.Seal()
 }

@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/epochrelay/epochrelay/internal/physics/protection"
 	"github.com/epochrelay/epochrelay/internal/planning/planner/modes"
 	"github.com/epochrelay/epochrelay/internal/planning/planner/optimiser"
 	"github.com/epochrelay/epochrelay/internal/planning/planner/proof"
@@ -30,7 +31,9 @@ func (options *Options) fromService(b bounded, fresh outcome) outcome {
 			return kept
 		}
 		before := len(keeping.keepers)
-		maps.DeleteFunc(keeping.keepers, func(r int, _ bool) bool { return slices.Contains(blunted, s.Relay(study.UnitOf(r, false)).Feeder) })
+		maps.DeleteFunc(keeping.keepers, func(r int, _ optimiser.Keeping) bool {
+			return slices.Contains(blunted, s.Relay(study.UnitOf(r, false)).Feeder)
+		})
 		if len(keeping.keepers) == before {
 			break
 		}
@@ -39,23 +42,30 @@ func (options *Options) fromService(b bounded, fresh outcome) outcome {
 }
 
 // keepersOf finds relays that can start from their settings in service, and still leave a study its defaults.
-func keepersOf(s *study.Study) map[int]bool {
-	keepers, units := map[int]bool{}, map[string]study.Unit{}
+func keepersOf(s *study.Study) map[int]optimiser.Keeping {
+	keepers, units := map[int]optimiser.Keeping{}, map[string]study.Unit{}
 	for u := range study.Unit(len(s.Duties)) {
 		units[s.Name(u)] = u
 		if study.Present(s.Relay(u)) != nil {
-			keepers[u.Relay()] = true
+			keepers[u.Relay()] = optimiser.KeepAll
 		}
 	}
-	// release frees the nearest keepers beyond a unit, which are what holds it up.
-	var release func(u study.Unit)
-	release = func(u study.Unit) {
+	// release frees the nearest keepers beyond a unit, which are what holds it up, and reports whether there were any.
+	// One that lacks an element may hold it up only by that, so it first keeps the other.
+	var release func(u study.Unit) bool
+	release = func(u study.Unit) (found bool) {
 		for _, primary := range s.Primaries(u) {
-			if !keepers[primary.Relay()] {
-				release(primary)
+			switch r := primary.Relay(); {
+			case keepers[r] == optimiser.KeepNothing:
+				found = release(primary) || found
+			case keepers[r] == optimiser.KeepAll && lacksAnElement(s.Relay(primary).InService):
+				keepers[r], found = optimiser.KeepAnElement, true
+			default:
+				delete(keepers, r)
+				found = true
 			}
-			delete(keepers, primary.Relay())
 		}
+		return found
 	}
 	for len(keepers) > 0 {
 		o := attempt(s, optimiser.Options{FixedOnly: true, Hasty: true, Others: modes.Room(s.Part.Grid), FromService: keepers})
@@ -65,17 +75,21 @@ func keepersOf(s *study.Study) map[int]bool {
 		if o.proof == nil {
 			return nil
 		}
-		before := len(keepers)
+		released := false
 		for _, f := range o.proof.Failures {
-			if u, isUnit := units[f.Relay]; isUnit && len(keepers) == before {
-				release(u)
+			if u, isUnit := units[f.Relay]; isUnit && !released {
+				released = release(u)
 			}
 		}
-		if len(keepers) == before {
+		if !released {
 			break // what fails does so without them, and the slower search mends it
 		}
 	}
 	return keepers
+}
+
+func lacksAnElement(s *protection.Settings) bool {
+	return s.Phase.PickupA == 0 || s.Ground.PickupA == 0
 }
 
 // Objections says, by their names, what the proof has against devices' settings in service, beside a plan's other defaults.

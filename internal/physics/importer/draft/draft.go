@@ -132,7 +132,7 @@ type Draft struct {
 	Reading *Origin
 
 	origins    map[[2]string]*Origin
-	tabulated  map[string]protection.Element
+	tabulated  map[string]*tabulated
 	omitted    map[string]bool
 	taken      map[[2]string][]string
 	conductors map[string]int
@@ -148,7 +148,7 @@ func New(name string) *Draft {
 		GridForming: map[string]Former{}, Links: map[string]protection.Link{}, Unset: map[string]error{}, LegOf: map[string]string{}, CTs: map[string]LineEnd{},
 		Shots: map[string]ShotSource{}, Classed: map[string]string{}, taken: map[[2]string][]string{}, conductors: map[string]int{}, noted: map[string]*[]string{},
 		applied: map[Flag][]string{}, OpenPoints: map[string]string{}, inFull: map[string]bool{},
-		origins: map[[2]string]*Origin{}, omitted: map[string]bool{}, tabulated: map[string]protection.Element{},
+		origins: map[[2]string]*Origin{}, omitted: map[string]bool{}, tabulated: map[string]*tabulated{},
 	}
 	d.Grid = &grid.Grid{Name: d.Unique("grid", name), Limits: grid.DefaultLimits()}
 	return d

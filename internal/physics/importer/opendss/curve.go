@@ -33,6 +33,7 @@ func link(curve string, ratingA float64) protection.Link {
 // element returns the element for a named curve, whose multiples are of baseA.
 //
 // Any `TCC_Curve` is taken point for point, and so are `A` and `D`. `mod_inv`, `very_inv` and `ext_inv` are the IEEE curves.
+// With a pickup of 1, its points are amps, and the first is the pickup. Otherwise none may be below 1.
 //
 //reference:opendss Protective devices
 func (d device) element(name string, baseA, dial float64) protection.Element {
@@ -62,7 +63,7 @@ func (d device) element(name string, baseA, dial float64) protection.Element {
 	if len(points) == 1 {
 		points = append(points, protection.Point{1000 * points[0][0], points[0][1]})
 	}
-	e, err := d.Tabulated(draft.Curve{Name: name, IsFuse: d.Class == "fuse", Points: points})
+	e, err := d.Tabulated(draft.Curve{Name: name, IsFuse: d.Class == "fuse", IsInAmps: d.Class != "fuse" && baseA == 1, Points: points})
 	if err != nil {
 		d.refuse("tcc_curve.%s: %v", name, err)
 	}
@@ -77,7 +78,7 @@ func (d device) suppliedElement(name string, baseA, dial float64) protection.Ele
 		d.refuse("there is no curve %q", name)
 		return protection.Element{}
 	}
-	e.PickupA, e.TMS = draft.Round(e.PickupA*baseA), dial
+	e.PickupA, e.TMS = baseA, dial
 	return e
 }
 

@@ -96,15 +96,21 @@ func (t *Table) readRow(row sheet.Row, index int) {
 	}
 	t.readModes(row, g, relay.Feeder)
 	if g.rests || element == none {
-		if g.rests || slices.ContainsFunc(new(g.elements())[:], func(e *protection.Element) bool { return e.PickupA != 0 }) {
+		if g.rests || slices.ContainsFunc(g.elements(), func(e *protection.Element) bool { return e.PickupA != 0 }) {
 			row.Failf("element", "a group that does not trip has one row, with the element %s", none)
 		}
 		g.rests = true
 		row.Text("ct_ratio") // it bears on nothing here
 		return
 	}
-	if place >= len(g.Elements()) && relay.FastShots == 0 {
-		row.Failf("element", "the grid gives this relay no fast_shots")
+	if place >= ownElements {
+		shots := (place-ownElements)/2 + 1
+		if relay.FastShots == 0 {
+			row.Failf("element", "the grid gives this relay no fast_shots")
+		} else if shots > relay.FastShots {
+			row.Failf("element", "the grid gives this relay fast_shots = %d", relay.FastShots)
+		}
+		g.fast = append(g.fast, make([]protection.Shot, max(0, shots-len(g.fast)))...)
 	}
 	e := g.elements()[place]
 	if e.PickupA != 0 {
@@ -117,7 +123,8 @@ func (t *Table) readRow(row sheet.Row, index int) {
 }
 
 // `curve` is built in or one of the grid's, and `tms` is its multiplier or dial. `stage1_a`, `stage1_secondary_a` and `stage1_s`
-// give an optional definite-time stage, and likewise for `stage2`.
+// give an optional definite-time stage, and likewise for `stage2` and up to 16. `adder_s` is added to the curve's time.
+// `plan` writes that column, and any stage past the second, only if a setting needs it.
 //
 //reference:planning groups.csv
 func (t *Table) readElement(row sheet.Row, ctRatio float64) protection.Element {
@@ -130,13 +137,13 @@ func (t *Table) readElement(row sheet.Row, ctRatio float64) protection.Element {
 	}
 	e := protection.Element{
 		Curve: curve, Table: table, PickupA: t.readAmps(row, "pickup", ctRatio),
-		TMS: row.Positive("tms"), BackstopS: t.readOptional(row, "backstop_s"),
+		TMS: row.Positive("tms"), AdderS: row.NumberOr("adder_s", 0), BackstopS: t.readOptional(row, "backstop_s"),
 	}
 	if e.PickupA == 0 {
 		row.Failf("pickup_a", "give it or pickup_secondary_a; for an element that is off, leave the row out")
 	}
-	for i := range stageCount {
-		stage := fmt.Sprintf("stage%d", i+1)
+	for i := range protection.MaxStages {
+		stage := stageName(i)
 		if amps := t.readAmps(row, stage, ctRatio); amps != 0 || row.Text(stage+"_s") != "" {
 			e.Stages = append(e.Stages, protection.Stage{PickupA: amps, DelayS: row.Number(stage + "_s")})
 		}
@@ -200,8 +207,8 @@ func (t *Table) Ladders(s *study.Study) ([]study.Ladder, error) {
 // withShots returns the group with its fast shots.
 func (g *group) withShots(relay *grid.Relay) protection.Settings {
 	s := g.Settings
-	if relay.Fixed == nil && g.fast.Phase.PickupA+g.fast.Ground.PickupA > 0 {
-		s.Reclosing = &protection.Reclosing{OpenS: relay.OpenS, Fast: slices.Repeat([]protection.Shot{g.fast}, relay.FastShots)}
+	if relay.Fixed == nil && g.hasFastShots() {
+		s.Reclosing = &protection.Reclosing{OpenS: relay.OpenS, Fast: g.fastShots(relay.FastShots)}
 	}
 	return s
 }

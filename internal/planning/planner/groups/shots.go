@@ -27,7 +27,7 @@ func (g *group) shotCells(relay *grid.Relay) []string {
 	}
 	openS, fastShots := relay.OpenS, 0
 	switch {
-	case g.fast.Phase.PickupA+g.fast.Ground.PickupA > 0:
+	case g.hasFastShots():
 		fastShots = relay.FastShots
 	case modes.TripsOnce(g.modes):
 		openS = nil
@@ -48,6 +48,9 @@ func listSeconds(all []float64) string {
 
 // checkShots compares a row with its group, once all of that has been read.
 func checkShots(row sheet.Row, g *group, relay *grid.Relay) {
+	if len(g.fast) > 0 && !g.hasFastShots() {
+		row.Failf("element", "this group has a row for a later fast shot, and none for the first")
+	}
 	for i, truth := range g.shotCells(relay) {
 		column := shotColumns()[i]
 		stated := strings.Fields(strings.ToLower(strings.ReplaceAll(row.Text(column), ",", ".")))

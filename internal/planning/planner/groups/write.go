@@ -4,7 +4,6 @@ package groups
 
 import (
 	"io"
-	"math"
 	"slices"
 	"strconv"
 	"strings"
@@ -21,22 +20,6 @@ const FileName = "groups.csv"
 
 // everywhere is the envelope of a default: every grid state and every transfer.
 const everywhere = "default"
-
-// stageCount is how many definite-time stages an element has room for, besides its backstop.
-const stageCount = 2
-
-// `element` is `phase`, `ground`, `reverse_phase` or `reverse_ground`. For a recloser's fast shots it is `fast_phase` or
-// `fast_ground`.
-//
-//reference:planning groups.csv
-func elementNames() []string {
-	return []string{"phase", "ground", "reverse_phase", "reverse_ground", "fast_phase", "fast_ground"}
-}
-
-// elements follows elementNames.
-func (g *group) elements() [6]*protection.Element {
-	return [...]*protection.Element{&g.Phase, &g.Ground, &g.ReversePhase, &g.ReverseGround, &g.fast.Phase, &g.fast.Ground}
-}
 
 // Table holds a ladder for each of a grid's relays. Each part may be added from its own goroutine.
 type Table struct {
@@ -55,8 +38,8 @@ type Table struct {
 
 type group struct {
 	protection.Settings
-	// fast is what each of a recloser's fast shots uses.
-	fast protection.Shot
+	// fast has a recloser's fast shots. One with no element repeats the first, and so do any that follow the last.
+	fast []protection.Shot
 	// envelope is the key of the anchor that it is meant for, or empty.
 	envelope string
 	// modes are those that it serves; with none it is normal's. Its fallback is 0 if the table does not say.
@@ -64,13 +47,6 @@ type group struct {
 	fallback int
 	// rests is set if it does not trip.
 	rests bool
-}
-
-func newGroup(s protection.Settings) group {
-	if s.FastShots() > 0 {
-		return group{Settings: s, fast: s.Reclosing.Fast[0]}
-	}
-	return group{Settings: s}
 }
 
 // New returns an empty table.
@@ -101,24 +77,20 @@ func (t *Table) Add(s *study.Study, ladders []study.Ladder) {
 // Write writes the table, in primary and in secondary amps. With a plan, each relay also has its stamp, each leased group
 // its timers, and the groups of other modes follow.
 func (t *Table) Write(out io.Writer, p *plan.Plan) error {
-	columns := []string{
-		"feeder", "relay", "group", "envelope", "element", "curve", "tms", "backstop_s", "ct_ratio",
-		"pickup_a", "pickup_secondary_a", "stage1_a", "stage1_secondary_a", "stage1_s", "stage2_a", "stage2_secondary_a", "stage2_s",
-		"type", "timeout_s", "fallback_delay_s", "version",
-	}
 	hasModes := p != nil && (slices.ContainsFunc(p.Zones, func(z *plan.Zone) bool { return len(z.Modes) > 0 }) ||
 		slices.ContainsFunc(p.Sites, func(s plan.Site) bool { return s.Control == plan.Switched }))
-	if hasModes {
-		columns = append(columns, "mode", "fallback")
-	}
-	columns = append(columns, shotColumns()...)
-	columns = append(columns, "stamp")
-	w, slots, paths := sheet.NewWriter(out, columns...), make([]int, len(t.g.Feeders)), make([][][][]plan.Group, len(t.g.Feeders))
+	slots, paths := make([]int, len(t.g.Feeders)), make([][][][]plan.Group, len(t.g.Feeders))
 	for f := 0; hasModes && f < len(p.Zones); f++ {
 		for m := range p.Zones[f].Modes {
 			paths[f] = append(paths[f], p.Zones[f].OwnPaths(m+1))
 		}
 	}
+	room := t.roomFor(p)
+	columns := slices.Concat([]string{"feeder", "relay", "group", "envelope"}, room.columns(), []string{"type", "timeout_s", "fallback_delay_s", "version"})
+	if hasModes {
+		columns = append(columns, "mode", "fallback")
+	}
+	w := sheet.NewWriter(out, slices.Concat(columns, shotColumns(), []string{"stamp"})...)
 	for index, ladder := range t.relays {
 		relay, groups := &t.g.Relays[index], ladder
 		slot := slots[relay.Feeder]
@@ -141,7 +113,7 @@ func (t *Table) Write(out io.Writer, p *plan.Plan) error {
 			for _, cell := range groups[g].shotCells(relay) {
 				last = append(last, cell)
 			}
-			for _, cells := range groups[g].cells(relay.CTRatio) {
+			for _, cells := range groups[g].cells(relay.CTRatio, room) {
 				w.Row(slices.Concat([]any{t.g.Feeders[relay.Feeder].Name, relay.Name, g + 1, groups[g].envelope}, cells, last, []any{stamp})...)
 			}
 		}
@@ -153,29 +125,4 @@ func (t *Table) Write(out io.Writer, p *plan.Plan) error {
 func tidy(value float64) float64 {
 	value, _ = strconv.ParseFloat(strconv.FormatFloat(value, 'g', plan.Digits, 64), 64) // it has just been written
 	return value
-}
-
-// cells gives each of a group's rows, from element to stage2_s.
-func (g *group) cells(ctRatio float64) (rows [][]any) {
-	const width = 7 + 3*stageCount
-	add := func(cells ...any) { rows = append(rows, append(cells, slices.Repeat([]any{""}, width-len(cells))...)) }
-	secondary := func(amps float64) float64 { return math.Round(amps/ctRatio*1e6) / 1e6 }
-	if g.rests {
-		add(none)
-	}
-	for i, e := range g.elements() {
-		if e.PickupA == 0 {
-			continue
-		}
-		var backstop any = ""
-		if e.BackstopS > 0 {
-			backstop = tidy(e.BackstopS)
-		}
-		cells := []any{elementNames()[i], string(e.Curve), tidy(e.TMS), backstop, tidy(ctRatio), tidy(e.PickupA), secondary(e.PickupA)}
-		for _, stage := range e.Stages {
-			cells = append(cells, tidy(stage.PickupA), secondary(stage.PickupA), tidy(stage.DelayS))
-		}
-		add(cells...)
-	}
-	return rows
 }

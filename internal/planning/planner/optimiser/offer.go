@@ -60,6 +60,28 @@ func stepped(r grid.Range, step float64) grid.Range {
 }
 
 // curvesOf lists a type's curves, the usual ones first.
+// curveCache keeps the curves of the relays that have been asked about. The zero value is ready.
+type curveCache map[curveKind][]curve
+
+// curveKind is all that shapes a relay's curves. Relays of one type can differ in the rest.
+type curveKind struct {
+	relayType        *grid.RelayType
+	reset            protection.Reset
+	flatAt, flatUpTo float64
+}
+
+func (c *curveCache) of(relay *grid.Relay) []curve {
+	if *c == nil {
+		*c = curveCache{}
+	}
+	spec := relay.Spec()
+	kind := curveKind{relay.Type, spec.Reset, spec.FlatAt, spec.FlatUpTo}
+	if (*c)[kind] == nil {
+		(*c)[kind] = curvesOf(&spec)
+	}
+	return (*c)[kind]
+}
+
 func curvesOf(spec *grid.RelayType) (curves []curve) {
 	for _, offered := range spec.Curves {
 		c := curve{shape: spec.StampElement(protection.Element{Curve: offered.Curve, Table: offered.Table, PickupA: 1, TMS: 1}), tms: stepped(offered.TMS, tmsStep)}

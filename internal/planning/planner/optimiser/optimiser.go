@@ -30,8 +30,8 @@ type Options struct {
 	Roomy func(feeder int) bool
 	// Running, if set, is what the new defaults must be able to replace, backups first.
 	Running *Running
-	// FromService has the relays, by their places in Part.Relays, that keep as much of their settings in service as does their duties.
-	FromService map[int]bool
+	// FromService has the relays, by their places in Part.Relays, that start from their settings in service.
+	FromService map[int]Keeping
 }
 
 type optimiser struct {
@@ -97,7 +97,7 @@ func newOptimiser(s *study.Study, options Options) (*optimiser, error) {
 			o.height[u] = max(o.height[u], o.height[primary]+1)
 		}
 	}
-	curves := map[*grid.RelayType][]curve{}
+	var curves curveCache
 	for _, index := range s.Part.Relays {
 		relay := &s.Part.Grid.Relays[index]
 		spec, groups, blind := relay.Spec(), relay.Groups, min(relay.SwitchTime, study.BlindAllowance)
@@ -109,10 +109,7 @@ func newOptimiser(s *study.Study, options Options) (*optimiser, error) {
 		if others := o.others(relay); others > 0 {
 			groups, blind = max(1, groups-others), min(relay.SwitchTime, study.BlindAllowance)
 		}
-		if curves[relay.Type] == nil {
-			curves[relay.Type] = curvesOf(&spec)
-		}
-		o.groups, o.blindS, o.offers = append(o.groups, groups), append(o.blindS, blind.Seconds()), append(o.offers, newOffer(relay, curves[relay.Type]))
+		o.groups, o.blindS, o.offers = append(o.groups, groups), append(o.blindS, blind.Seconds()), append(o.offers, newOffer(relay, curves.of(relay)))
 	}
 	o.defaults, o.styles = make([]group, len(s.Duties)), make([]style, len(s.Duties))
 	o.pressed, o.tried = make([]bool, len(s.Duties)), make([]group, len(s.Duties))

@@ -37,6 +37,9 @@ func (o *optimiser) keepDefault(u study.Unit, defaults []group) bool {
 	if o.mayKeep(u) {
 		return o.adopt(u, o.Running.Kept[u.Relay()].Default(), defaults)
 	}
+	if o.FromService[u.Relay()] != KeepAll {
+		return false
+	}
 	present := o.present(u)
 	return present != nil && o.Relay(u).Takes(present) == nil && o.adopt(u, present, defaults)
 }

@@ -2,9 +2,19 @@ package optimiser
 
 import "github.com/epochrelay/epochrelay/internal/planning/planner/study"
 
+// Keeping is the most that a relay keeps of its settings in service, if that does its duties.
+type Keeping int
+
+// It keeps none of them, one element beside a new one, or all.
+const (
+	KeepNothing Keeping = iota
+	KeepAnElement
+	KeepAll
+)
+
 // present is the group that a unit starts from, or nil.
 func (o *optimiser) present(u study.Unit) *group {
-	if !o.FromService[u.Relay()] {
+	if o.FromService[u.Relay()] == KeepNothing {
 		return nil
 	}
 	return study.Present(o.Relay(u))

@@ -39,21 +39,15 @@ type Deadline struct{ Amps, Seconds float64 }
 
 // Fitter designs single groups. The zero value is ready, and is not safe for concurrent use.
 type Fitter struct {
-	curves  map[*grid.RelayType][]curve
+	curves  curveCache
 	fitting fitting
 	// cells is gather's, and is all zero between calls.
 	cells []int32
 }
 
 func (fitter *Fitter) begin(relay *grid.Relay, brief *Brief) *fitting {
-	if fitter.curves == nil {
-		fitter.curves = map[*grid.RelayType][]curve{}
-	}
-	if fitter.curves[relay.Type] == nil {
-		fitter.curves[relay.Type] = curvesOf(new(relay.Spec()))
-	}
 	f := &fitter.fitting
-	f.offer, f.brisk = newOffer(relay, fitter.curves[relay.Type]), brief.Brisk
+	f.offer, f.brisk = newOffer(relay, fitter.curves.of(relay)), brief.Brisk
 	spec := relay.Spec()
 	f.pickupA, f.stageA = stepped(spec.PickupA, FineStepA).Times(relay.CTRatio), stepped(spec.StageA, FineStepA).Times(relay.CTRatio)
 	return f

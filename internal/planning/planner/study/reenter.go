@@ -1,6 +1,8 @@
 package study
 
 import (
+	"slices"
+
 	"github.com/epochrelay/epochrelay/internal/physics/grid"
 	"github.com/epochrelay/epochrelay/internal/physics/protection"
 )
@@ -32,10 +34,13 @@ func Present(relay *grid.Relay) *protection.Settings {
 	s := *relay.InService
 	s.Reclosing = nil
 	if relay.FastShots > 0 {
-		if relay.InService.FastShots() != relay.FastShots {
+		if relay.InService.FastShots() != relay.FastShots || slices.ContainsFunc(relay.InService.Reclosing.Fast, isEmpty) {
 			return nil
 		}
 		s.Reclosing = &protection.Reclosing{OpenS: relay.OpenS, Fast: relay.InService.Reclosing.Fast}
 	}
 	return new(Reenter(relay, s))
 }
+
+// isEmpty says whether a fast shot has no element, so that a table of groups would have no row for it.
+func isEmpty(shot protection.Shot) bool { return shot.Phase.PickupA+shot.Ground.PickupA == 0 }
