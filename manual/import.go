@@ -53,12 +53,12 @@ func init() {
 			"Every class, and every attribute of the equipment, is used, is listed below as passed over, or is an error with its place."),
 		page.Section("What is read"),
 		page.Section("What is refused"),
-		page.Section("What is passed over", page.Rows([]string{"Classes", "Attributes", "Why they cannot matter"}, cim.HarmlessList(), func(h cim.Harmless) []string {
-			return []string{page.Code(strings.Fields(h.Classes)...), page.Code(strings.Fields(h.Attributes)...), h.Why}
+		page.Section("What is passed over", page.Rows([]string{"Classes", "Attributes", "Of", "Why they cannot matter"}, cim.HarmlessList(), func(h cim.Harmless) []string {
+			return []string{page.Code(strings.Fields(h.Classes)...), page.Code(strings.Fields(h.Attributes)...), page.Code(strings.Fields(h.Of)...), h.Why}
 		})),
 		page.Section("Validation",
 			page.Text("[The journal](../../journal/reading-cim.md) compares public files with OpenDSS. All came from OpenDSS's exporter, and none from a utility's own system."),
-			page.Text("That exporter drops a switch's impedance, the tap of a transformer that has no control, the earth model, a generator's reactance, and any change of phase along a line. "+
+			page.Text("That exporter drops a switch's impedance, the tap of a transformer that has no control, the earth model, a generator's reactance, a source's ideal model or own frequency, and any change of phase along a line. "+
 				"The file shows none of these losses, so import the OpenDSS model itself if you have it.")))
 
 	declare("pandapower", "pandapower files",

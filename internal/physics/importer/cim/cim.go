@@ -173,9 +173,6 @@ func (b *builder) busesOf(o *object, count int) []int {
 //reference:cim What is read
 func (b *builder) busOf(terminal *object) int {
 	terminal.text("sequenceNumber") // a winding names its terminal
-	if p := terminal.values["phases"]; p != nil && strings.HasPrefix(p.value, "ABC") {
-		p.isRead = true
-	}
 	node := terminal.one("ConnectivityNode")
 	bus, known := b.buses[node]
 	if !known {
@@ -223,14 +220,29 @@ func (b *builder) newStar(o *object, bus int) grid.Node {
 	return b.stars[bus]
 }
 
+// impedance reads one that is mostly reactance, as a source's or a transformer's is. It is 0 if neither part is given.
+func (b *builder) impedance(o *object, r, x string) complex128 {
+	z := o.pair(r, x)
+	switch {
+	case real(z) != 0 && !o.has(x):
+		o.failf("it has %s, and %s is missing", r, x)
+	case imag(z) != 0 && !o.has(r):
+		b.Note("these resistances are missing, and are taken to be 0", r+" of "+o.String())
+	}
+	return z
+}
+
 // An `EnergySource` has three phases, and is read at its `voltageMagnitude`. Without impedances it needs `--source-mva`.
 //
 //reference:cim What is read
 func (b *builder) addSource(o *object) {
 	buses, nominalKV := b.busesOf(o, 1), o.positive("nominalVoltage")/1000
-	z1, z0 := o.pair("r", "x"), o.pair("r0", "x0")
+	requirePhases(grid.ThreePhase(), o.all("Terminal")...)
+	var z1, z0 complex128
 	if b.supplied.SourceMVA > 0 {
-		z1, z0 = b.SuppliedStrength(b.supplied, o.name(), nominalKV, draft.Earthing(z1, z0))
+		z1, z0 = b.SuppliedStrength(b.supplied, o.name(), nominalKV, draft.Earthing(o.pair("r", "x"), o.pair("r0", "x0")))
+	} else {
+		z1, z0 = b.impedance(o, "r", "x"), b.impedance(o, "r0", "x0")
 	}
 	if z1 == 0 || z0 == 0 {
 		o.failf("it needs an impedance in both sequences (supply --source-mva)")

@@ -2,7 +2,6 @@ package cim
 
 import (
 	"cmp"
-	"fmt"
 	"math"
 	"math/cmplx"
 	"slices"
@@ -35,8 +34,9 @@ func (b *builder) addLine(o *object) {
 		nodes = append(nodes, phase.phase("phase"))
 	}
 	if nodes == nil {
-		nodes = grid.ThreePhase()
+		nodes = phasesAt(o)
 	}
+	requirePhases(nodes, o.all("Terminal")...)
 	var c construction
 	perLength, spacing := o.optional("PerLengthPhaseImpedance", "PerLengthSequenceImpedance"), o.optional("WireSpacingInfo")
 	switch {
@@ -48,31 +48,28 @@ func (b *builder) addLine(o *object) {
 	case !o.has("length"):
 		o.failf("length is missing")
 	case perLength == nil:
-		c = b.byWires(o, spacing, phases)
+		c, nodes = b.byWires(o, spacing, phases)
 	case perLength.class == "PerLengthSequenceImpedance":
 		nodes = withoutNeutrals(nodes)
 		c = b.bySequence(perLength, len(nodes), 1)
 	default:
-		c = b.byMatrix(o, perLength, len(nodes))
+		c, nodes = b.byMatrix(o, perLength, phases, len(nodes))
 		b.checkUnit(o, c, metres)
 	}
 	b.addConductor(o, buses, nodes, c, metres)
 }
 
-func withoutNeutrals(nodes []grid.Node) []grid.Node {
-	return slices.DeleteFunc(slices.Clone(nodes), func(n grid.Node) bool { return !n.IsPhase() })
-}
-
 func (b *builder) addCompensator(o *object) {
 	const metres = 1000 * draft.LumpKm
-	buses, c := b.busesOf(o, 2), b.bySequence(o, 3, 1/metres)
+	buses, nodes := b.busesOf(o, 2), phasesAt(o)
+	c := b.bySequence(o, len(nodes), 1/metres)
 	if !b.flawed {
-		line := b.AddJumper(o.name(), buses[0], buses[1], grid.ThreePhase())
+		line := b.AddJumper(o.name(), buses[0], buses[1], nodes)
 		b.Lines[line].Conductor = b.Conductor(c.name, c.z.Scaled(1000), nil)
 	}
 }
 
-// addConductor adds a line, without its neutrals. Wires beyond its nodes are neutrals too.
+// addConductor adds a line, without its neutrals.
 //
 // Exporters write 1 m where they know no length. So a line of up to 5 m with over 0.01 Ω keeps its ohms and is taken to be 1 km long,
 // with a note. It would otherwise count as switchgear.
@@ -87,7 +84,7 @@ func (b *builder) addConductor(o *object, buses []int, nodes []grid.Node, c cons
 		return
 	}
 	for wire := len(c.z) - 1; wire >= 0; wire-- {
-		if wire >= len(nodes) || !nodes[wire].IsPhase() {
+		if !nodes[wire].IsPhase() {
 			c.z, c.y = c.z.Kron(wire), c.y.Without(wire)
 		}
 	}
@@ -96,6 +93,9 @@ func (b *builder) addConductor(o *object, buses []int, nodes []grid.Node, c cons
 		return
 	}
 	km := metres / 1000
+	if km > draft.JumperKm && c.z[0][0] == 0 {
+		b.Note("these lines have no impedance in the file", o.name())
+	}
 	if km <= draft.JumperKm && metres*cmplx.Abs(c.z[0][0]) > switchgearOhm {
 		km = 1
 		b.Note("these lines are too short for their impedance, which they keep, and are taken to be 1 km long", o.name())
@@ -108,7 +108,7 @@ func (b *builder) addConductor(o *object, buses []int, nodes []grid.Node, c cons
 }
 
 func (b *builder) bySequence(o *object, phases int, scale float64) construction {
-	z1, z0 := complex(o.number("r"), o.number("x")), o.pair("r0", "x0")
+	z1, z0 := complex(o.number("r"), o.number("x")), o.wholePair("r0", "x0")
 	if z0 == 0 && z1 != 0 {
 		b.Applies(draft.LineZ0Z1, o.name())
 		if b.supplied.LineZ0Z1 == 0 {
@@ -120,12 +120,21 @@ func (b *builder) bySequence(o *object, phases int, scale float64) construction 
 	return construction{name: o.name(), z: wires.Sequence(phases, z1, z0).Scaled(complex(scale, 0)), y: y.Scaled(complex(scale, 0))}
 }
 
-func (b *builder) byMatrix(line, o *object, listed int) construction {
+// byMatrix also gives the node of each row. One that no wire names is a neutral.
+func (b *builder) byMatrix(line, o *object, phases []*object, listed int) (construction, []grid.Node) {
 	const withNeutral = 4
 	count := int(o.positive("conductorCount"))
 	if count != listed && (count != withNeutral || listed != 3) {
 		line.failf("it has %d phases, and its %.100s has %d", listed, o, count)
-		return construction{}
+		return construction{}, nil
+	}
+	var rows []float64
+	for row := range count {
+		rows = append(rows, float64(row+1))
+	}
+	nodes := slices.Repeat([]grid.Node{grid.Neutral}, count)
+	for _, w := range b.matchWires(line, phases, o, rows) {
+		nodes[w.at] = w.node
 	}
 	cells := map[[2]int]*object{}
 	for _, cell := range o.parts("PhaseImpedanceData", "row") {
@@ -140,14 +149,14 @@ func (b *builder) byMatrix(line, o *object, listed int) construction {
 		o.failf("it has %d of the %d entries of its lower triangle", len(cells), count*(count+1)/2)
 	}
 	if b.flawed {
-		return construction{}
+		return construction{}, nil
 	}
 	cell := func(i, j int) *object { return cells[[2]int{max(i, j), min(i, j)}] }
 	return construction{
 		name: o.name(),
 		z:    wires.Fill(count, func(i, j int) complex128 { return complex(cell(i, j).number("r"), cell(i, j).number("x")) }),
 		y:    wires.Fill(count, func(i, j int) complex128 { return complex(0, cell(i, j).numberOr("b", 0)) }),
-	}
+	}, nodes
 }
 
 // OpenDSS exports a line that has a matrix of its own, named `_PUZ`, as if its length had been in miles. If it was not, the impedance is
@@ -167,67 +176,4 @@ func (b *builder) checkUnit(o *object, c construction, metres float64) {
 		b.item = item
 		o.failf("OpenDSS exported its impedance as if its length were in miles, and the true unit is lost; import the OpenDSS model itself")
 	}
-}
-
-// Wires are worked out by Carson's equations at `rAC25`, and at `rAC75` in the weakest case. CIM does not give the earth's resistivity,
-// so it is 100 Ω·m. The frequency is 60 Hz, unless there is a `BaseFrequency`.
-//
-//reference:cim What is read
-func (b *builder) byWires(line, spacing *object, phases []*object) construction {
-	const usualHz, usualOhmM = 60, 100
-	c, places := construction{name: spacing.name()}, spacing.parts("WirePosition", "sequenceNumber")
-	endsInNeutral := len(phases) > 0 && phases[len(phases)-1].phase("phase") == grid.Neutral
-	switch {
-	case spacing.numberOr("phaseWireCount", 1) > 1:
-		spacing.failf("bundles are not supported")
-	case len(places) > len(phases) && endsInNeutral:
-		b.Note("these lines name one of their neutrals' wires, and the others are taken to be the same", line.name())
-	case len(places) != len(phases) || len(places) == 0:
-		line.failf("it has %d wires, and its %.100s has %d places", len(phases), spacing, len(places))
-	}
-	var strung []wires.Wire
-	for i, place := range places {
-		if b.flawed {
-			return c
-		}
-		phase := phases[min(i, len(phases)-1)]
-		kind := phase.one("OverheadWireInfo", "ConcentricNeutralCableInfo", "TapeShieldCableInfo")
-		wire, covering := readWire(kind)
-		wire.X, wire.Height = place.number("xCoord"), place.number("yCoord")
-		strung, c.name = append(strung, wire), c.name+" "+kind.name()
-		hotFactor := kind.numberOr("rAC75", 0) / wire.ACOhmPerM
-		if ka := draft.WithstandKA(1000*wire.DCOhmPerM, covering); phase.phase("phase").IsPhase() {
-			c.withstandKA, c.hotFactor = min(ka, cmp.Or(c.withstandKA, ka)), max(c.hotFactor, hotFactor)
-		}
-	}
-	earth := wires.Earth{ResistivityOhmM: usualOhmM, FrequencyHz: cmp.Or(b.frequencyHz, usualHz)}
-	b.Note(fmt.Sprintf("these lines are worked out from their wires at %g Hz, over earth of %d ohm metres", earth.FrequencyHz, usualOhmM), line.name())
-	z, farads, err := earth.Constants(strung)
-	if err != nil {
-		spacing.failf("%v", err)
-	}
-	c.z, c.y = z, farads.Scaled(complex(0, 2*math.Pi*earth.FrequencyHz))
-	return c
-}
-
-func readWire(o *object) (wires.Wire, draft.Covering) {
-	const usualPermittivity, usualLapPercent = 2.3, 20
-	w := wires.Wire{Radius: o.positive("radius"), GMR: o.positive("gmr"), ACOhmPerM: o.positive("rAC25")}
-	w.DCOhmPerM = cmp.Or(o.numberOr("rDC20", 0), w.ACOhmPerM)
-	if o.class == "OverheadWireInfo" {
-		o.text("insulationThickness") // a covering hardly alters its capacitance
-		return w, draft.Bare
-	}
-	farads := wires.InsulationFaradsPerM(o.numberOr("relativePermittivity", usualPermittivity), o.positive("diameterOverInsulation")/2, o.positive("insulationThickness"))
-	if o.class == "TapeShieldCableInfo" {
-		o.choice("shieldMaterial", "copper")
-		tape := o.positive("tapeThickness")
-		w.Screen = wires.Tape(o.positive("diameterOverScreen")+2*tape, tape, o.numberOr("tapeLap", usualLapPercent), farads)
-	} else {
-		o.text("diameterOverScreen") // the strands' own data say where they lie, and what they are made of
-		o.text("shieldMaterial")
-		radius := o.positive("diameterOverNeutral")/2 - o.positive("neutralStrandRadius")
-		w.Screen = wires.Concentric(int(o.positive("neutralStrandCount")), radius, o.positive("neutralStrandGmr"), o.positive("neutralStrandRDC20"), farads)
-	}
-	return w, draft.Polymer
 }

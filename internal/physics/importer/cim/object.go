@@ -28,6 +28,8 @@ type property struct {
 	name, value         string
 	line                int
 	isReference, isRead bool
+	// hasMultiplier is set if the value is nested, with a multiplier other than none.
+	hasMultiplier bool
 	// rival is another value for the same name.
 	rival *property
 }
@@ -77,6 +79,9 @@ func (o *object) text(name string) string {
 	if p.rival != nil {
 		o.failf("%s is %.40q on line %d, and %.40q on line %d", name, p.value, p.line, p.rival.value, p.rival.line)
 	}
+	if p.hasMultiplier {
+		o.failf("%s has a multiplier of its own; give the plain value, in volts, watts, ohms, siemens or metres", name)
+	}
 	return p.value
 }
 
@@ -112,6 +117,17 @@ func (o *object) positive(name string) float64 {
 
 // pair is a complex number whose parts may be missing.
 func (o *object) pair(re, im string) complex128 { return complex(o.numberOr(re, 0), o.numberOr(im, 0)) }
+
+// wholePair is pair for a number that needs both parts if it has either.
+func (o *object) wholePair(re, im string) complex128 {
+	z := o.pair(re, im)
+	for _, names := range [][2]string{{re, im}, {im, re}} {
+		if z != 0 && !o.has(names[1]) {
+			o.failf("it has %s, and %s is missing", names[0], names[1])
+		}
+	}
+	return z
+}
 
 func (o *object) flag(name string, usual bool) bool {
 	text := o.text(name)

@@ -35,11 +35,17 @@ func (b *builder) addTapChanger(transformer int, ends []end, winding int) {
 	control, isEnabled := o.optional("TapChangerControl"), o.flag("controlEnabled", true)
 	r.VTRatio = cmp.Or(o.numberOr("ptRatio", 0), 1)
 	ctAmps := o.numberOr("ctRating", 0)
-	if control == nil || !isEnabled || r.Step == 0 {
-		return
+	neutralKV := o.numberOr("neutralU", 0) / 1000
+	for _, reading := range o.all("SvTapStep") {
+		if reading.numberOr("position", step) != step {
+			b.Note("these tap changers are read on their step, though their SvTapStep has another position", o.String())
+		}
 	}
-	if !control.flag("enabled", true) {
-		control.isRead = false // its settings do not matter
+	if control == nil || !isEnabled || r.Step == 0 || !control.flag("enabled", true) {
+		if control != nil {
+			control.isRead = false // its settings do not matter
+		}
+		b.noteFixedTap(o, neutralKV, coilKV, ends[winding].kv)
 		return
 	}
 	b.watch(control, ends, &r)
@@ -48,6 +54,17 @@ func (b *builder) addTapChanger(transformer int, ends []end, winding int) {
 		control.failf("its targetValue, times a ptRatio of %g, does not suit the voltage of its coil", r.VTRatio)
 	}
 	b.Regulators = append(b.Regulators, r)
+}
+
+// noteFixedTap names what is assumed of a tap changer that no control moves. Its winding is rated for one of some voltages.
+func (b *builder) noteFixedTap(o *object, neutralKV float64, ratedKV ...float64) {
+	const rounding = 0.002
+	if !o.has("step") && !o.has("normalStep") {
+		b.Note("these tap changers have no step, and are taken to be on their neutral", o.String())
+	}
+	if neutralKV != 0 && !slices.ContainsFunc(ratedKV, func(kv float64) bool { return math.Abs(neutralKV/kv-1) < rounding }) {
+		b.Note("the steps of these tap changers are taken for their winding's ratedU, and not for their neutralU", o.String())
+	}
 }
 
 // watch finds the winding and the coil that a control measures.

@@ -4,6 +4,7 @@ import (
 	"math"
 	"math/cmplx"
 	"slices"
+	"strings"
 
 	"github.com/epochrelay/epochrelay/internal/physics/grid"
 	"github.com/epochrelay/epochrelay/internal/physics/importer/draft"
@@ -15,14 +16,18 @@ type branch struct {
 	leg grid.Leg
 }
 
-// branchesOf gives the phases that equipment lists, or else all three. In a delta, phase A stands for the leg from A to B.
+// branchesOf gives the phases that equipment lists, or else those of its terminal. In a delta, phase A stands for the leg from A to B.
 func (b *builder) branchesOf(o *object, class string, bus int) (branches []branch) {
 	isDelta, star := o.choice("phaseConnection", wye, wyeWithNeutral, singlePhase, delta) == delta, grid.Ground
 	parts := slices.DeleteFunc(o.parts(class, "sequenceNumber"), func(part *object) bool { return part.has("phase") && part.values["phase"].value == "N" })
-	switch isFloating := !o.flag("grounded", true) && !isDelta; {
-	case isFloating && len(parts) == 2:
+	var unlisted []grid.Node
+	if len(parts) == 0 {
+		unlisted = phasesAt(o)
+	}
+	switch isFloating, count := !o.flag("grounded", true) && !isDelta, len(parts)+len(unlisted); {
+	case isFloating && count == 2:
 		o.failf("a wye of two phases must be grounded; give it as a delta")
-	case isFloating && len(parts) != 1:
+	case isFloating && count != 1:
 		star = b.newStar(o, bus)
 	}
 	legOf := func(phase grid.Node) grid.Leg {
@@ -31,19 +36,25 @@ func (b *builder) branchesOf(o *object, class string, bus int) (branches []branc
 		}
 		return grid.Leg{phase, star}
 	}
-	if len(parts) == 0 {
-		for _, phase := range grid.ThreePhase() {
+	switch {
+	case isDelta && len(unlisted) == 1:
+		o.failf("it is in delta, and its terminal has only one phase")
+	case isDelta && len(unlisted) == 2:
+		branches = []branch{{o, grid.Leg(unlisted)}}
+	default:
+		for _, phase := range unlisted {
 			branches = append(branches, branch{o, legOf(phase)})
 		}
 	}
 	for _, part := range parts {
 		phases := withoutNeutrals(part.phases("phase"))
+		requirePhases(phases, o.all("Terminal")...)
 		switch {
 		case len(phases) == 2:
 			branches = append(branches, branch{part, grid.Leg(phases)})
 		case len(phases) != 1:
 			part.failf("it must name one phase")
-		case isDelta && part.text("phase")[0] == 's':
+		case isDelta && strings.HasPrefix(part.text("phase"), "s"):
 			branches = append(branches, branch{part, grid.Leg{grid.A, grid.B}})
 		default:
 			branches = append(branches, branch{part, legOf(phases[0])})
@@ -62,6 +73,18 @@ func (b *builder) branchesOf(o *object, class string, bus int) (branches []branc
 		return []branch{{o, branches[0].leg}}
 	}
 	return branches
+}
+
+// noteGrounding is for a load or a capacitor, which carries current to ground if it is a grounded wye.
+func (b *builder) noteGrounding(o *object) {
+	connection := o.text("phaseConnection")
+	switch isGrounded := o.flag("grounded", true); {
+	case connection != "" && (connection != wye || o.has("grounded")):
+	case isGrounded:
+		b.Note("the file lacks the phaseConnection or the grounded of these, and they are taken to be grounded wyes", o.String())
+	default:
+		b.Note("the file lacks the phaseConnection of these, and they are taken to be wyes", o.String())
+	}
 }
 
 func legsOf(branches []branch) (legs []grid.Leg) {
@@ -98,6 +121,10 @@ func (b *builder) addLoad(o *object) {
 		return
 	}
 	branches, whole := b.branchesOf(o, "EnergyConsumerPhase", buses[0]), o.pair("p", "q")
+	b.noteGrounding(o)
+	if !o.has("q") && !slices.ContainsFunc(branches, func(each branch) bool { return each.has("q") }) {
+		b.Note("these loads have no q, and are taken to draw no vars", o.name())
+	}
 	powerOf := func(each branch) complex128 {
 		if each.object != o && each.has("p") {
 			return each.pair("p", "q")
@@ -160,6 +187,16 @@ func (b *builder) spreadCentreTaps() {
 	}
 }
 
+// checkZeroSequence refuses a grounded wye whose zero sequence differs, as it would with an impedance in its neutral. Any other passes none.
+func checkZeroSequence(o *object, branches []branch) {
+	const rounding = 0.01
+	y1, y0 := o.pair("gPerSection", "bPerSection"), o.pair("g0PerSection", "b0PerSection")
+	isGroundedWye := len(branches) == 3 && branches[0].leg[1] == grid.Ground
+	if isGroundedWye && y0 != 0 && cmplx.Abs(y0-y1) > rounding*cmplx.Abs(y1) {
+		o.failf("its b0PerSection differs from its bPerSection, and a grounded bank must be solidly grounded")
+	}
+}
+
 // A `LinearShuntCompensator` is a shunt. Its sections are `switched` if it has a control, and so are any that are off.
 //
 //reference:cim What is read
@@ -170,7 +207,11 @@ func (b *builder) addCapacitor(o *object) {
 	}
 	branches, isControlled := b.branchesOf(o, "LinearShuntCompensatorPhase", buses[0]), len(o.all("RegulatingControl")) > 0
 	whole := o.pair("gPerSection", "bPerSection")
-	o.text("nomU") // its siemens hold at any voltage
+	b.noteGrounding(o)
+	checkZeroSequence(o, branches)
+	// Its siemens hold at any voltage, but OpenDSS works those of a bank on two phases out at the voltage from line to line.
+	const betweenPhaseAndLine = 0.8
+	isRatedByLine := o.numberOr("nomU", math.Inf(1)) > betweenPhaseAndLine*1000*b.Buses[buses[0]].KV
 	type bank struct {
 		siemens  complex128
 		on, most float64
@@ -185,10 +226,11 @@ func (b *builder) addCapacitor(o *object) {
 		own := sections(each.object, all)
 		own.siemens = complex(each.numberOr("gPerSection", 0), each.number("bPerSection"))
 		switch {
-		case each.object == o && each.leg.BetweenPhases(): // a whole bank's are those of the equal wye
+		case each.object == o && each.leg.BetweenPhases() && len(branches) == 3: // a whole bank's are those of the equal wye
 			own.siemens /= 3
-		case len(branches) == 2 && !each.leg.BetweenPhases() && cmplx.Abs(2*own.siemens-whole) < 1e-6*cmplx.Abs(whole):
-			own.siemens *= 3 // OpenDSS works these out at the voltage from line to line
+		case isRatedByLine && len(branches) == 2 && !each.leg.BetweenPhases() && cmplx.Abs(2*own.siemens-whole) < 1e-6*cmplx.Abs(whole):
+			own.siemens *= 3
+			b.Note("the siemens of these banks on two phases are tripled, as they are taken to be worked out from line to line", o.String())
 		}
 		return own
 	}

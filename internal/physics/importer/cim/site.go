@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"math"
+	"slices"
 
 	"github.com/epochrelay/epochrelay/internal/physics/grid"
 	"github.com/epochrelay/epochrelay/internal/physics/importer/draft"
@@ -62,6 +63,9 @@ func (b *builder) addInductionMachine(o *object) {
 	isMotor := o.choice("asynchronousMachineType", "motor", "generator") == "motor"
 	bus, legs := b.addSite(o, grid.Site{Kind: grid.Machine, RPU: draft.Round(real(z)), XPU: draft.Round(imag(z))})
 	if isMotor && !b.flawed {
+		if !o.has("ratedPowerFactor") {
+			b.Note(fmt.Sprintf("these motors have no ratedPowerFactor, and it is taken to be %g", usualPowerFactor), o.name())
+		}
 		va, factor := o.positive("ratedS"), min(1, cmp.Or(o.numberOr("ratedPowerFactor", 0), usualPowerFactor))
 		if len(legs) == 3 {
 			legs = grid.Delta()
@@ -103,14 +107,17 @@ func (b *builder) addSite(o *object, site grid.Site) (bus int, legs []grid.Leg) 
 	return site.Bus, legs
 }
 
-// ratedLegKV takes the rating of a site on one or two phases, which some files give across its leg and others as the square root of 3 times that.
+// ratedLegKV takes the rating of a site on one or two phases. Files give it across its leg, or as the square root of 3 times that,
+// or across both halves of a centre tap.
 func (b *builder) ratedLegKV(o *object, site grid.Site, leg grid.Leg) float64 {
 	const near = 0.16
-	nominal := b.legKV(site.Bus, leg)
-	for _, kv := range []float64{site.KV / math.Sqrt(3), site.KV} {
-		if math.Abs(kv/nominal-1) < near {
-			return kv
-		}
+	nominal, readings := b.legKV(site.Bus, leg), []float64{site.KV, site.KV / math.Sqrt(3)}
+	if b.acrossKV[site.Bus] > 0 {
+		readings = append(readings, site.KV/2)
+	}
+	miss := func(kv float64) float64 { return math.Abs(kv/nominal - 1) }
+	if kv := slices.MinFunc(readings, func(v, w float64) int { return cmp.Compare(miss(v), miss(w)) }); miss(kv) < near {
+		return kv
 	}
 	b.Note("the ratedU of these sites does not suit their phases, so they are rated for what those give; check that they are not between two phases", o.String())
 	return nominal

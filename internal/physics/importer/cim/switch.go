@@ -40,7 +40,7 @@ func (b *builder) addSwitch(o *object) {
 	}
 	switch {
 	case all[0] == nil:
-		all = [2][]grid.Node{grid.ThreePhase(), grid.ThreePhase()}
+		all = [2][]grid.Node{phasesAt(o), phasesAt(o)}
 	case closed[0] == nil:
 		isOpen = true
 	case isOpen && len(closed[0]) == len(all[0]):
@@ -50,6 +50,13 @@ func (b *builder) addSwitch(o *object) {
 	}
 	if b.flawed {
 		return
+	}
+	terminals := o.parts("Terminal", "sequenceNumber")
+	if !slices.Equal(all[0], all[1]) {
+		numbersOf(terminals, "sequenceNumber") // only those tell its sides apart
+	}
+	for side, terminal := range terminals {
+		requirePhases(all[side], terminal)
 	}
 	index := b.AddJumper(o.name(), buses[0], buses[1], all[0])
 	b.Lines[index].Open = isOpen

@@ -42,8 +42,21 @@ func (b *builder) addTransformer(o *object) {
 			b.LeaveOut(outOfService, tank.String())
 			continue
 		}
-		b.addUnit(tank, tank.parts("TransformerTankEnd", "endNumber"), tank.one("TransformerTankInfo").parts("TransformerEndInfo", "endNumber"))
+		ends := tank.parts("TransformerTankEnd", "endNumber")
+		b.addUnit(tank, ends, ratingsOf(tank.one("TransformerTankInfo"), ends))
 	}
+}
+
+// ratingsOf gives a catalogue's ratings, in the order of a tank's ends.
+func ratingsOf(catalogue *object, ends []*object) []*object {
+	ratings := catalogue.parts("TransformerEndInfo", "endNumber")
+	rated := numbersOf(ratings, "endNumber")
+	for i, number := range numbersOf(ends, "endNumber") {
+		if !slices.Contains(rated, number) {
+			ends[i].failf("%.100s has no end %g", catalogue, number)
+		}
+	}
+	return ratings
 }
 
 // A transformer is refused if it has a zigzag or more than three windings, or if it is an autotransformer that is not solidly grounded.
@@ -54,11 +67,12 @@ func (b *builder) addUnit(o *object, objects, ratings []*object) {
 		o.failf("it has %d ends, and ratings for %d; only two or three windings are supported", len(objects), len(ratings))
 		return
 	}
-	ends := readEnds(objects, ratings)
+	ends := b.readEnds(objects, ratings)
 	t := grid.Transformer{Name: b.Unique("transformer", o.name()), KVA: draft.Round(ratings[0].positive("ratedS") / 1000)}
 	var buses []int
 	for i, e := range ends {
 		bus := b.busOf(e.one("Terminal"))
+		requirePhases(e.order, e.one("Terminal"))
 		buses, t.Windings = append(buses, bus), append(t.Windings, b.connect(ends, i, bus))
 		if len(t.Windings[i].Legs) != len(t.Windings[0].Legs) {
 			e.failf("it has another number of coils than the first end")
@@ -68,8 +82,10 @@ func (b *builder) addUnit(o *object, objects, ratings []*object) {
 		return
 	}
 	b.locate(o, buses)
-	b.setLeakage(o, &t, ends)
-	b.addCore(&t, ends)
+	z1, z0 := b.setLeakage(o, &t, ends)
+	core := readCore(&t, ends)
+	b.setZeroSequence(o, &t, ends, z1, z0, core)
+	b.addCore(&t, core)
 	for i, e := range ends {
 		if e.neutralOhm != 0 && !t.OwnZero {
 			b.AddShunt(t.Name+".neutral", buses[i], []grid.Leg{{slices.Max(t.Windings[i].Legs[0][:]), grid.Ground}}, e.neutralOhm)
@@ -81,7 +97,7 @@ func (b *builder) addUnit(o *object, objects, ratings []*object) {
 	}
 }
 
-func readEnds(objects, ratings []*object) (ends []end) {
+func (b *builder) readEnds(objects, ratings []*object) (ends []end) {
 	for i, o := range objects {
 		e := end{object: o, rating: ratings[i], kv: ratings[i].positive("ratedU") / 1000}
 		e.rating.text("ratedS") // the first end's is the base of all
@@ -89,15 +105,14 @@ func readEnds(objects, ratings []*object) (ends []end) {
 			e.rating.failf("connectionKind is missing")
 		}
 		e.kind = e.rating.choice("connectionKind", wye, wyeWithNeutral, delta, singlePhase, auto)
-		e.isGrounded = o.flag("grounded", e.kind != wye) && e.kind != delta
-		if ohm := o.pair("rground", "xground"); e.isGrounded {
-			e.neutralOhm = ohm
-		}
+		b.readGrounding(&e)
 		switch {
 		case o.has("orderedPhases"):
 			e.order = o.phases("orderedPhases")
 		case o.has("phases"): // as earlier releases of the profile have it
 			e.order = o.phases("phases")
+		case e.kind == singlePhase && o.one("Terminal").has("phases"):
+			e.order = o.one("Terminal").phases("phases")
 		default:
 			e.order = grid.ThreePhase()
 		}
@@ -112,6 +127,23 @@ func readEnds(objects, ratings []*object) (ends []end) {
 		ends[0].isGrounded, ends[1].isGrounded = true, true
 	}
 	return ends
+}
+
+func (b *builder) readGrounding(e *end) {
+	isWye, ohm := e.kind == wye || e.kind == wyeWithNeutral, e.pair("rground", "xground")
+	e.isGrounded = e.flag("grounded", e.kind != wye) && e.kind != delta
+	if e.isGrounded {
+		e.neutralOhm = ohm
+	}
+	switch {
+	case !e.isGrounded && e.kind != delta && ohm != 0:
+		b.NoteInFull("these windings are not said to be grounded, so they float, though they have an rground or an xground", e.name())
+	case !isWye || e.has("grounded"):
+	case e.isGrounded:
+		b.Note("the file does not say whether these windings in Yn are grounded, and they are taken to be grounded", e.name())
+	default:
+		b.Note("the file does not say whether these windings in Y are grounded, and they are taken to float", e.name())
+	}
 }
 
 // connect gives a winding its coils.
@@ -238,15 +270,16 @@ func (e end) percent(t *grid.Transformer, ohm complex128) complex128 {
 	return ohm * complex(t.KVA/(10*e.kv*e.kv), 0)
 }
 
-// A bank of two windings may have a zero-sequence impedance of its own. One of three is then refused.
-//
-//reference:cim What is read
-func (b *builder) setLeakage(o *object, t *grid.Transformer, ends []end) {
+// setLeakage returns the leakage between the first two windings, and any other that the file has for the zero sequence.
+func (b *builder) setLeakage(o *object, t *grid.Transformer, ends []end) (first, zero complex128) {
 	const idealPercent, rounding = 0.001, 1e-4
 	var r [3]float64
-	var zero complex128
 	for i, pair := range [][2]int{{0, 1}, {0, 2}, {1, 2}}[:2*len(ends)-3] {
-		z1, z0 := leakage(o, t, ends[pair[0]], ends[pair[1]])
+		z1, z0 := b.leakage(o, t, ends[pair[0]], ends[pair[1]])
+		first = cmp.Or(first, z1)
+		if z0 == 0 && ends[pair[0]].kind != singlePhase && (ends[pair[0]].isGrounded || ends[pair[1]].isGrounded) {
+			b.Note("these banks have no zero-sequence leakage in the file, and are taken to have that of the positive sequence", t.Name)
+		}
 		if imag(z1) == 0 {
 			b.Note("these transformers have no reactance in the file", t.Name)
 		}
@@ -264,18 +297,11 @@ func (b *builder) setLeakage(o *object, t *grid.Transformer, ends []end) {
 			t.Windings[i].RPercent = draft.Round(arm)
 		}
 	}
-	isFloating := func(e end) bool { return e.kind != delta && !e.isGrounded }
-	switch {
-	case zero == 0 || ends[0].kind == singlePhase || !slices.ContainsFunc(ends, func(e end) bool { return e.isGrounded }):
-	case len(ends) == 3 || slices.ContainsFunc(ends, isFloating):
-		o.failf("a zero-sequence impedance of its own is supported only for two windings, each a delta or a grounded wye")
-	default:
-		draft.SetZeroSequence(t, zero, [2]complex128{ends[0].percent(t, ends[0].neutralOhm), ends[1].percent(t, ends[1].neutralOhm)})
-	}
+	return first, zero
 }
 
 // leakage is the percentage between two windings in each sequence, from a mesh, a test, or the arms of a star.
-func leakage(o *object, t *grid.Transformer, one, other end) (z1, z0 complex128) {
+func (b *builder) leakage(o *object, t *grid.Transformer, one, other end) (z1, z0 complex128) {
 	between := func(class, fromName, toName string) (*object, end) {
 		for _, pair := range [][2]end{{one, other}, {other, one}} {
 			for _, data := range pair[0].rating.parts(class, "sequenceNumber") {
@@ -291,12 +317,14 @@ func leakage(o *object, t *grid.Transformer, one, other end) (z1, z0 complex128)
 	}
 	z1, z0 = arms("r", "x"), arms("r0", "x0")
 	if mesh, from := between("TransformerMeshImpedance", "FromTransformerEnd", "ToTransformerEnd"); mesh != nil {
-		return from.percent(t, complex(mesh.number("r"), mesh.number("x"))), from.percent(t, mesh.pair("r0", "x0"))
+		return from.percent(t, complex(mesh.number("r"), mesh.number("x"))), from.percent(t, b.impedance(mesh, "r0", "x0"))
 	}
 	test, from := between("ShortCircuitTest", "EnergisedEnd", "GroundedEnds")
 	if test == nil {
 		if imag(z1) == 0 {
 			o.failf("it has no impedance between %.100s and %.100s", one.rating, other.rating)
+		} else if z0 != 0 && imag(z0) == 0 {
+			o.failf("its ends have r0, and x0 is missing")
 		}
 		return z1, z0
 	}
@@ -318,26 +346,4 @@ func leakage(o *object, t *grid.Transformer, one, other end) (z1, z0 complex128)
 		z0 = split(ohm, r0)
 	}
 	return split(test.number("leakageImpedance"), r1), z0
-}
-
-// addCore puts the magnetising branch on the second winding. Exporters differ in the sign of its susceptance.
-func (b *builder) addCore(t *grid.Transformer, ends []end) {
-	var siemensPU complex128
-	for _, e := range ends {
-		own := e.rating.pair("g", "b")
-		if core := e.rating.optional("TransformerCoreAdmittance"); core != nil {
-			own = core.pair("g", "b")
-		}
-		own *= complex(1000*e.kv*e.kv/t.KVA, 0)
-		if test := e.rating.optional("NoLoadTest"); test != nil {
-			g := test.numberOr("loss", 0) / t.KVA
-			size := test.numberOr("excitingCurrent", 0) / 100 * cmp.Or(test.numberOr("basePower", 0)/1000, t.KVA) / t.KVA
-			own = complex(g, math.Sqrt(max(0, size*size-g*g)))
-		}
-		siemensPU += complex(real(own), -math.Abs(imag(own)))
-	}
-	if second := t.Windings[1]; siemensPU != 0 {
-		baseOhm := 1000 * second.CoilKV * second.CoilKV * float64(len(second.Legs)) / t.KVA
-		b.AddShunt(t.Name+".core", second.Bus, second.Legs, complex(baseOhm, 0)/siemensPU)
-	}
 }

@@ -10,33 +10,49 @@ import (
 	"github.com/epochrelay/epochrelay/internal/physics/importer/omit"
 )
 
-// Harmless is some classes or attributes that cannot change a current, and why. A * stands for any text.
-type Harmless struct{ Classes, Attributes, Why string }
+// Harmless is some classes that cannot change a current, or some attributes that cannot in the classes Of, and why. A * stands for any text.
+type Harmless struct{ Classes, Attributes, Of, Why string }
 
 // HarmlessList is all that is passed over without a word.
 func HarmlessList() []Harmless {
 	return []Harmless{
 		{
 			"*CIMVersion FullModel *Region Substation Feeder Line Bay VoltageLevel *Area Topological* BusbarSection Junction Name NameType PSRType",
-			"name mRID description aliasName localName *Container *Area BaseVoltage TopologicalNode retained aggregate sizeDescription usage vectorGroup", "They name and group things",
+			"name mRID description aliasName localName *Container *Area BaseVoltage TopologicalNode retained aggregate sizeDescription usage vectorGroup", "*", "They name and group things",
 		},
-		{"Location PositionPoint CoordinateSystem Diagram*", "Location", "They place and draw things"},
+		{"Location PositionPoint CoordinateSystem Diagram*", "Location", "*", "They place and draw things"},
 		{
 			"Analog* Discrete* SvVoltage SvPowerFlow SvTapStep SvStatus SvSwitch OperationalLimit* *Limit UsagePoint EndDevice* Meter", "OperationalLimitSet ratedCurrent breakingCapacity shortTermS emergencyS insulationU",
-			"They are readings, and limits for operators",
+			"*", "They are readings, and limits for operators",
 		},
-		{"", "*Delay ltcFlag discrete ctRatio neutralU minLimitVoltage", "A regulator is put where it settles, by its other settings"},
-		{"LoadResponseCharacteristic", "LoadResponse", "Every load is a constant impedance at its peak"},
-		{"", "b0PerSection g0PerSection g0 b0 excitingCurrentZero lossZero", "A shunt's zero sequence follows from its connection"},
+		{"", "*Delay ltcFlag discrete ctRatio minLimitVoltage", "RatioTapChanger *Control LinearShuntCompensator", "A regulator is put where it settles, and a capacitor may be on or off"},
+		{"LoadResponseCharacteristic", "LoadResponse", "EnergyConsumer *Load", "Every load is a constant impedance at its peak"},
 		{
 			"*GeneratingUnit DER* *Settings RemoteInputSignal", "maxQ minQ maxP minP controlMode ratedPowerFactor ratedE storedE batteryState ikk",
-			"A site counts at every output up to its rating",
+			"PowerElectronicsConnection *Machine *Unit", "A site counts at every output up to its rating",
 		},
 		{
 			"", "rAC50 *trandCount coreRadius material insulated insulationMaterial isStrandFill isCable diameterOverCore diameterOverJacket nominalTemperature " +
-				"sheathAsNeutral constructionKind outerJacketKind phaseWireSpacing temperature energisedEndVoltage *EndStep",
-			"The impedance follows from other data",
+				"sheathAsNeutral constructionKind outerJacketKind phaseWireSpacing",
+			"*WireInfo *CableInfo WireSpacingInfo", "The impedance follows from other data",
 		},
+		{"", "temperature energisedEndVoltage *EndStep", "*Test", "They say how a test was made"},
+	}
+}
+
+// harmlessAttributes returns a function that says whether an attribute of a class is on that list.
+func harmlessAttributes() func(class, name string) bool {
+	var of, attributes []func(string) bool
+	for _, h := range HarmlessList() {
+		of, attributes = append(of, screen(h.Of)), append(attributes, screen(h.Attributes))
+	}
+	return func(class, name string) bool {
+		for i := range of {
+			if attributes[i](name) && of[i](class) {
+				return true
+			}
+		}
+		return false
 	}
 }
 
@@ -66,11 +82,11 @@ func screen(names string) func(string) bool {
 //
 //reference:cim What is refused
 func (b *builder) refuseUnread() {
-	var classes, attributes string
+	var classes string
 	for _, h := range HarmlessList() {
-		classes, attributes = classes+" "+h.Classes, attributes+" "+h.Attributes
+		classes += " " + h.Classes
 	}
-	isHarmless, isHarmlessAttribute, isPart := screen(classes), screen(attributes), screen(partClasses)
+	isHarmless, isHarmlessAttribute, isPart := screen(classes), harmlessAttributes(), screen(partClasses)
 	network, shunts, refused := networkReaders(), shuntReaders(), map[string]bool{}
 	refuse := func(o *object, item, why string) {
 		if !refused[item] && !b.Omits(b.supplied, item) {
@@ -98,7 +114,7 @@ func (b *builder) refuseUnread() {
 			continue
 		}
 		for _, p := range o.references {
-			if b.byID[p.value] == nil && !isHarmlessAttribute(afterDot(p.name)) {
+			if b.byID[p.value] == nil && !isHarmlessAttribute(o.class, afterDot(p.name)) {
 				refuse(o, p.name, fmt.Sprintf("its %.60s is %.60s, which is not in this file", afterDot(p.name), p.value))
 			}
 		}
@@ -106,7 +122,7 @@ func (b *builder) refuseUnread() {
 			continue
 		}
 		for _, name := range slices.Sorted(maps.Keys(o.values)) {
-			if p := o.values[name]; !p.isRead && !isNothing(p.value) && !isHarmlessAttribute(name) {
+			if p := o.values[name]; !p.isRead && !isNothing(p.value) && !isHarmlessAttribute(o.class, name) {
 				refuse(o, p.name, fmt.Sprintf("its %.60s is not read, and may change a current", name))
 			}
 		}

@@ -17,17 +17,19 @@ func (d *Draft) AddOnLegs(site grid.Site, legs []grid.Leg, legKV float64) {
 	d.JoinLegs(first)
 }
 
+// Arm is an arm of a bank's star.
+func Arm(percent complex128) *grid.Impedance {
+	return &grid.Impedance{RPercent: Round(real(percent)), XPercent: Round(imag(percent))}
+}
+
 // SetZeroSequence gives a bank of two windings, each a delta or a grounded wye, its own Z0 and the impedances in its neutrals, all in percent.
 func SetZeroSequence(t *grid.Transformer, z0 complex128, neutrals [2]complex128) {
-	arm := func(percent complex128) *grid.Impedance {
-		return &grid.Impedance{RPercent: Round(real(percent)), XPercent: Round(imag(percent))}
-	}
 	t.OwnZero = true
 	for i, neutral := range neutrals {
 		if w := &t.Windings[i]; w.Legs[0].BetweenPhases() {
-			t.ZeroGround = arm(z0 / 2)
+			t.ZeroGround = Arm(z0 / 2)
 		} else {
-			w.Zero = arm(z0/2 + 3*neutral)
+			w.Zero = Arm(z0/2 + 3*neutral)
 		}
 	}
 }

@@ -53,7 +53,7 @@ func (b *builder) addDevice(o *script.Object) {
 	relay, placed := b.place(element, terminal)
 	if !placed {
 		if element.Enabled() || element.LeftOut {
-			b.LeaveOut("as it is on no line or transformer", o.String())
+			b.LeaveOut("as it is on no transformer, and on no line of a single circuit", o.String())
 		}
 		o.Replace()
 		return
