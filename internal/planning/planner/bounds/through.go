@@ -173,6 +173,11 @@ func (t *topology) saves(primary, backup int) bool {
 	return t.relay(backup).Fuses == grid.SaveFuses && melts(primary)
 }
 
+// givesResidual says whether a fault gives a relay a residual current to speak of. One clear of ground does so only through a bank such as an open wye.
+func givesResidual(kind fault.Type, amps phases) bool {
+	return kind.Grounded() || protection.Magnitude(amps.residual()) >= 0.1*amps.largest()
+}
+
 // addFault adds one fault's bounds to the peaks.
 func (t *topology) addFault(peaks *[2]peak, primary, backup int, f place) {
 	relay := t.tree.Sections[backup].Relay
@@ -189,11 +194,13 @@ func (t *topology) addFault(peaks *[2]peak, primary, backup int, f place) {
 		p := &peaks[k]
 		amps := seen(p.kind, base)
 		most := amps.largest()
-		// A fault clear of ground gives residual current only through a bank such as an open wye.
-		if p.kind == study.Ground && (f.Ohm > 0 || !f.Type.Grounded() && most < 0.1*phases(base).largest()) {
+		if p.kind == study.Ground && (f.Ohm > 0 || !givesResidual(f.Type, base)) {
 			continue
 		}
 		for _, against := range study.Kinds() {
+			if p.kind == study.Ground && against == study.Ground && !givesResidual(f.Type, beyond) {
+				continue // the backup's residual then comes from between them, and counts as excess
+			}
 			if primaryA := seen(against, phases(beyond).minus(idleBeyond)).largest(); primaryA > 1 {
 				// What capacitors between them draw counts as excess instead.
 				p.ratio[against] = max(p.ratio[against], min(most/seen(against, beyond).largest(), seen(p.kind, phases(base).minus(idle)).largest()/primaryA))
