@@ -69,7 +69,7 @@ paths:
               schema:
                 type: object
                 properties:
-                  start: {type: object, required: [url, state, verifier], properties: {url: {type: string}, state: {type: string}, verifier: {type: string}}}
+                  start: {type: object, required: [url, state, verifier], properties: {url: {type: string}, narrower: {type: array, items: {type: string}, description: "Pages that ask for fewer scopes, to try in turn after `invalid_scope`"}, state: {type: string}, verifier: {type: string}}}
                   trouble: {type: string}
     post:
       operationId: signOn
@@ -82,10 +82,10 @@ paths:
             schema: {type: object, additionalProperties: false, properties: {code: {type: string}, verifier: {type: string}, renewal: {type: string}}}
       responses:
         "200":
-          description: An ID token, the seconds that it lasts, and perhaps a renewal
+          description: A token, the seconds that it lasts, the provider's own name for its owner, and perhaps a renewal
           content:
             application/json:
-              schema: {type: object, required: [token, lasts_s], properties: {token: {type: string}, renewal: {type: string}, lasts_s: {type: number}}}
+              schema: {type: object, required: [token, lasts_s], properties: {token: {type: string}, renewal: {type: string}, subject: {type: string}, lasts_s: {type: number}}}
         default: {$ref: "#/components/responses/Failure"}
   /metrics:
     get:

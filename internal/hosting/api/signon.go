@@ -20,6 +20,9 @@ const signedOnPath = "/signed-on"
 // longestProof has room for the longest renewals that providers give.
 const longestProof = 16 << 10
 
+// longestHeaders has room for the longest token that a browser is given.
+const longestHeaders = signon.LongestToken + 4<<10
+
 // providerOf is nil for a deployment without corporate sign-on.
 func providerOf(c *nodeconfig.Config) (*signon.Provider, error) {
 	settings := c.API.SignOn
@@ -42,7 +45,7 @@ func providerOf(c *nodeconfig.Config) (*signon.Provider, error) {
 
 // signedOn is the bearer of a provider's token.
 func (c *credentials) signedOn(ctx context.Context, token string) bearer {
-	user, _, err := c.provider.Identify(ctx, token)
+	user, err := c.provider.Identify(ctx, token)
 	if errors.Is(err, signon.ErrDown) {
 		return bearer{refusal: reply.Refuse(notReady, "%v", err)}
 	}
@@ -85,6 +88,9 @@ func (s *Server) signOn(c *call) (any, error) {
 		return nil, err
 	}
 	session, err := provider.Redeem(c, proof, ownOrigin(c.request)+signedOnPath)
+	if errors.Is(err, signon.ErrDown) {
+		return nil, reply.Refuse(notReady, "%v", err)
+	}
 	if err != nil {
 		return nil, reply.Refuse(unauthenticated, "%v", err)
 	}

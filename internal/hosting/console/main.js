@@ -62,7 +62,7 @@ function signIn() {
   };
   return html('form', { onsubmit }, signOnChoice(), html('p', {}, 'Paste your own token. Of the shared ones, read.token watches, and operate.token gives orders too.'),
     html('input', { name: 'token', type: 'password', required: '', pattern: '[ -~]+', 'aria-label': 'Token', autocomplete: 'off' }), html('button', {}, 'Sign in'),
-    now.failure && html('p', { class: 'verdict' }, sessionStorage.getItem('renewAt') ? `You are signed out, since ${now.failure.message}` : 'That token was refused.'));
+    now.failure && html('p', { class: 'verdict' }, sessionStorage.getItem('endsAt') ? `You are signed out, since ${now.failure.message}` : 'That token was refused.'));
 }
 
 function content() {
@@ -87,10 +87,6 @@ const isStale = () => performance.now() - now.heardAt > staleMs;
 
 function draw() {
   const { utility, watch, failure } = now, signedIn = sessionStorage.getItem('token') !== null, stale = isStale();
-  const signOut = () => {
-    sessionStorage.clear();
-    location.reload();
-  };
   /** @param {Event} event */
   const oninput = async event => {
     const q = now.search = /** @type {HTMLInputElement} */(event.target).value;
@@ -117,7 +113,7 @@ function draw() {
     html('div', { role: 'alert' },
       signedIn && (stale || failure instanceof Refusal) && html('p', { class: 'verdict' }, failure instanceof Refusal ? failure.message
         : `The API has not answered for ${age((performance.now() - now.heardAt) / 1000)}, so all of this is old. Switching does not depend on it.`),
-      html('div', {}, signedIn && (stale || isCutOff()) && otherConsoles()),
+      html('div', {}, signedIn && (stale || isCutOff()) && otherConsoles()), html('div', {}, signedIn && sessionWarning()),
       outcomeList()),
     html('main', { class: signedIn && stale && 'stale', 'data-key': signedIn ? watch?.zone.name ?? (page ? `#${page}` : '') : 'sign in' }, signedIn ? [html('div', { class: 'above' }, rolloutPanel(now.rollout, watch?.zone.name)), content()] : signIn())));
 }

@@ -146,7 +146,7 @@ func (b Book) Place(hold wire.Note) (wire.Note, wire.Outcome) {
 	case !old.Stands() && IsRelearned(hold): // a log can go back more than once
 	case found && !old.Stands():
 		return old, wire.Spent
-	case found && old.Hold == hold.Hold && old.By == hold.By && old.Reason == hold.Reason:
+	case found && old.Hold == hold.Hold && old.Is(hold.Author) && old.Reason == hold.Reason:
 		return old, wire.Needless
 	case found:
 		return old, wire.Another
@@ -177,7 +177,7 @@ func (b Book) withID(hold wire.Hold, id string) (wire.Note, bool) {
 // MayEnd reports whether someone may end a hold or a standing order. What has no name is the shared token's,
 // except for the hold Relearned, which is nobody's.
 func MayEnd(note wire.Note, who wire.Author, anyones bool) bool {
-	if anyones || note.By == who.By {
+	if anyones || who.Is(note.Author) {
 		return true
 	}
 	return note.By == "" && (!who.IsPerson() || IsRelearned(note))
@@ -191,7 +191,7 @@ func IsRelearned(n wire.Note) bool { return n.Hold == Relearned.Hold && n.ID == 
 func (b Book) Lift(hold wire.Hold, id string, who wire.Author, anyones bool) (wire.Note, wire.Outcome) {
 	note, found := b.withID(hold, id)
 	if id == "" {
-		own := b.On(hold).where(func(n wire.Note) bool { return n.By == who.By })
+		own := b.On(hold).where(func(n wire.Note) bool { return who.Is(n.Author) })
 		if len(own) > 1 {
 			return wire.Note{}, wire.Ambiguous
 		}

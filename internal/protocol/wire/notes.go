@@ -87,6 +87,11 @@ const Unchecked = "shared token: "
 // IsPerson reports whether the name is a Checked one.
 func (a Author) IsPerson() bool { return strings.HasPrefix(a.By, Checked) }
 
+// Is reports whether two authors are the same. No two people's names differ only in their letter case, but one person's tokens may.
+func (a Author) Is(other Author) bool {
+	return a.By == other.By || (a.IsPerson() && other.IsPerson() && strings.EqualFold(a.By, other.By))
+}
+
 // Deed is the author as the record has it.
 func (a Author) Deed() node.Deed {
 	return node.Deed{By: a.By, Reason: a.Reason, At: node.FromMillis(1000 * a.At)}

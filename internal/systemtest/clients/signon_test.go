@@ -1,116 +1,18 @@
 package clients_test
 
 import (
-	"crypto"
-	"crypto/ecdsa"
-	"crypto/elliptic"
-	"crypto/rand"
-	"encoding/json"
 	"fmt"
-	"maps"
-	"net/http"
-	"net/url"
 	"strings"
-	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
-	"github.com/coreos/go-oidc/v3/oidc"
-	"github.com/coreos/go-oidc/v3/oidc/oidctest"
 	"github.com/stretchr/testify/require"
-	"golang.org/x/oauth2"
 
 	"github.com/epochrelay/epochrelay/internal/hosting/api"
-	"github.com/epochrelay/epochrelay/internal/hosting/host"
-	"github.com/epochrelay/epochrelay/internal/hosting/inventory"
-	"github.com/epochrelay/epochrelay/internal/hosting/roles"
 	"github.com/epochrelay/epochrelay/internal/hosting/users"
 	"github.com/epochrelay/epochrelay/internal/planning/page/pagetest"
-	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/systemtest/rig"
 )
-
-type claims = map[string]any
-
-// provider signs Ada in without a question.
-type provider struct {
-	// front is its address for a browser.
-	issuer, front string
-	key           crypto.Signer
-	hung          atomic.Bool
-	renewals      atomic.Int32
-	// codes has the query that each was asked for with.
-	codes sync.Map
-}
-
-func newKey(t *testing.T) crypto.Signer {
-	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
-	require.NoError(t, err)
-	return key
-}
-
-// token is Ada's, for an hour, but for some claims.
-func (p *provider) token(changed claims) string {
-	all := claims{
-		"iss": p.issuer, "aud": "relays", "sub": "17", "exp": time.Now().Add(time.Hour).Unix(), "jti": rand.Text(),
-		"email": "Ada@example.com", "email_verified": true, "groups": []string{"canteen", "desk", "chiefs"},
-	}
-	maps.Copy(all, changed)
-	maps.DeleteFunc(all, func(_ string, value any) bool { return value == nil })
-	text, _ := json.Marshal(all)
-	return oidctest.SignIDToken(p.key, "1", oidc.ES256, string(text))
-}
-
-func (p *provider) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	if p.hung.Load() {
-		<-r.Context().Done()
-		return
-	}
-	w.Header().Set("Content-Type", "application/json")
-	switch r.URL.Path {
-	case "/.well-known/openid-configuration":
-		_ = json.NewEncoder(w).Encode(claims{
-			"issuer": p.issuer, "authorization_endpoint": p.front + "/auth", "token_endpoint": p.issuer + "/token", "jwks_uri": p.issuer + "/keys",
-			"id_token_signing_alg_values_supported": []string{oidc.ES256},
-		})
-	case "/auth":
-		code, asked := rand.Text(), r.URL.Query()
-		p.codes.Store(code, asked)
-		http.Redirect(w, r, asked.Get("redirect_uri")+"?session_state=x&code="+code+"&state="+asked.Get("state"), http.StatusFound)
-	case "/token":
-		stored, _ := p.codes.LoadAndDelete(r.FormValue("code"))
-		asked, _ := stored.(url.Values)
-		switch {
-		case r.FormValue("refresh_token") == "again":
-			p.renewals.Add(1)
-		case asked.Get("code_challenge") != oauth2.S256ChallengeFromVerifier(r.FormValue("code_verifier")), asked.Get("redirect_uri") != r.FormValue("redirect_uri"):
-			http.Error(w, `{"error":"invalid_grant"}`, http.StatusBadRequest)
-			return
-		}
-		_ = json.NewEncoder(w).Encode(claims{"access_token": "unused", "token_type": "Bearer", "id_token": p.token(nil), "refresh_token": "again"})
-	default:
-		(&oidctest.Server{PublicKeys: []oidctest.PublicKey{{PublicKey: p.key.Public(), KeyID: "1", Algorithm: oidc.ES256}}}).ServeHTTP(w, r)
-	}
-}
-
-func withProvider(t *testing.T, test func(*testing.T, *rig.Cluster, *provider)) {
-	rig.InBubble(t, func(t *testing.T, w host.World) {
-		listener, err := w.Listen("tcp", "127.0.0.1:0")
-		require.NoError(t, err)
-		p := &provider{issuer: "http://" + listener.Addr().String(), key: newKey(t)}
-		server := &http.Server{Handler: p}
-		go func() { _ = server.Serve(listener) }()
-		t.Cleanup(func() { _ = server.Close() })
-		test(t, rig.DeployedOn(t, w, rig.FourFeeders, func(_ *plan.Plan, inv *inventory.Inventory) {
-			inv.APIs[0].SignOn = &roles.SignOn{Issuer: p.issuer, ClientID: "relays", Groups: []roles.Group{
-				{Name: "desk", Role: users.Operator, Zones: []string{"F2"}},
-				{Name: "chiefs", Role: users.Supervisor, Zones: []string{"F3"}},
-				{Name: "audit", Role: users.Reader},
-			}}
-		}).Run(), p)
-	})
-}
 
 func bearing(c *rig.Cluster, token string) *rig.Cluster {
 	return &rig.Cluster{T: c.T, URL: c.URL, HTTP: c.HTTP, Tokens: map[api.Access]string{api.Operate: token}}
@@ -140,13 +42,14 @@ func TestAProvidersTokenIsRefusedWithItsCause(t *testing.T) {
 		for cause, token := range map[string]string{
 			"expired":               p.token(claims{"exp": time.Now().Unix() - 1}),
 			"expected audience":     p.token(claims{"aud": "payroll"}),
+			"another client":        p.token(claims{"aud": []string{"relays", "payroll"}, "azp": "payroll"}),
 			"different provider":    p.token(claims{"iss": "https://example.com"}),
 			"has not verified":      p.token(claims{"email_verified": false}),
 			"name_claim":            p.token(claims{"email": nil}),
 			"cannot be a name":      p.token(claims{"email": "user:аda"}),
 			"groups_claim":          p.token(claims{"groups": nil}),
 			"none of the 1 groups":  p.token(claims{"groups": []string{"Desk"}}),
-			"failed to verify":      (&provider{issuer: p.issuer, key: newKey(t)}).token(nil),
+			"failed to verify":      newProvider(t, p.issuer).token(nil),
 			"unexpected signature ": "eyJhbGciOiJub25lIn0." + strings.Split(p.token(nil), ".")[1] + ".",
 		} {
 			refusal := bearing(c, token).TurnedDown("GET", "/v1/zones/F2", "")
@@ -178,13 +81,11 @@ func TestTokensWorkWhileTheProviderHangs(t *testing.T) {
 
 func TestTheConsoleSignsInThroughTheProviderAndStaysSignedIn(t *testing.T) {
 	withProvider(t, func(t *testing.T, c *rig.Cluster, p *provider) {
-		tab := pagetest.NewTab(t)
-		p.front = "http://" + tab.Gate(strings.TrimPrefix(p.issuer, "http://"), c.World.Dial)
+		tab := p.newTab(t, c)
 		c.Open(tab, "#signed-on&code=planted&state=guessed")
 		tab.Await(rig.Shows("This tab did not begin that sign-on") + " && " + rig.Shows("company account"))
 		tab.Eval(`location.hash = 'feeder=F2'`)
-		tab.Reach(`document.querySelector('button[type=button]')`)
-		tab.Press("Enter")
+		signInAs(tab, "Ada")
 		tab.Await(rig.Shows("ada@example.com, supervisor") + ` && location.hash === '#feeder=F2' && document.querySelector('#diagram')`)
 
 		first := tab.Eval(`sessionStorage.getItem('token')`)
@@ -195,5 +96,134 @@ func TestTheConsoleSignsInThroughTheProviderAndStaysSignedIn(t *testing.T) {
 		tab.Eval(fmt.Sprintf(`location.hash = 'token=%s'`, c.Tokens[api.Read]))
 		tab.Await(rig.Shows("reading only"))
 		require.Empty(t, tab.Eval(`sessionStorage.getItem('renewal')`), "a renewal would put Ada's token in place of this one")
+	})
+}
+
+func TestAKeyThatTheProviderHasWithdrawnIsRefusedWithinMinutes(t *testing.T) {
+	withProvider(t, func(t *testing.T, c *rig.Cluster, p *provider) {
+		thief := bearing(c, p.token(nil))
+		thief.Must("GET", "/v1/zones/F2", "")
+		p.key.Store(newKey(t))
+		time.Sleep(2 * time.Minute)
+		require.EqualValues(t, "unauthenticated", thief.TurnedDown("GET", "/v1/zones/F2", "").Code)
+
+		thief = bearing(c, p.token(nil))
+		thief.Must("GET", "/v1/zones/F2", "")
+		p.key.Store(newKey(t))
+		c.ReloadEveryAPI()
+		require.EqualValues(t, "unauthenticated", thief.TurnedDown("GET", "/v1/zones/F2", "").Code, "a reload asks at once")
+	})
+}
+
+func TestKeysOutlastTheProvidersOutageAndDelayOnlyOneRequest(t *testing.T) {
+	withProvider(t, func(t *testing.T, c *rig.Cluster, p *provider) {
+		ada := bearing(c, p.token(nil))
+		ada.Must("GET", "/v1/zones/F2", "")
+		p.hung.Store(true)
+		delayed := 0
+		for range 4 {
+			time.Sleep(70 * time.Second)
+			asked := time.Now()
+			if ada.Must("GET", "/v1/zones/F2", ""); time.Since(asked) > time.Second {
+				delayed++
+			}
+		}
+		require.Equal(t, 1, delayed)
+
+		p.key.Store(newKey(t))
+		require.EqualValues(t, "not_ready", bearing(c, p.token(nil)).TurnedDown("GET", "/v1/zones/F2", "").Code, "another API may have the new key")
+	})
+}
+
+func TestAHoldStaysAPersonsWhenTheirOwnTokenSpellsThemOtherwise(t *testing.T) {
+	withProvider(t, func(_ *testing.T, c *rig.Cluster, p *provider) {
+		for _, id := range []string{"first", "second"} {
+			bearing(c, p.token(nil)).Must("PUT", "/v1/zones/F2/hold?id="+id, "")
+		}
+		c.Hire("Ada@Example.com", users.Operator, "F2").Must("DELETE", "/v1/zones/F2/hold?id=first", "")
+		bearing(c, p.token(nil)).Must("DELETE", "/v1/zones/F2/hold?id=second", "")
+	})
+}
+
+// signInAs waits for the provider to ask who is there.
+func signInAs(tab *pagetest.Tab, person string) {
+	tab.Await(rig.Shows("company account"))
+	tab.Reach(`document.querySelector('button[type=button]')`)
+	tab.Press("Enter")
+	answerAs(tab, person)
+}
+
+func answerAs(tab *pagetest.Tab, person string) {
+	tab.Await(fmt.Sprintf(`document.getElementById(%q)`, person))
+	tab.Eval(fmt.Sprintf(`setTimeout(() => document.getElementById(%q).click())`, person))
+}
+
+func TestAfterASignOutTheProviderAsksWhoIsThere(t *testing.T) {
+	withProvider(t, func(t *testing.T, c *rig.Cluster, p *provider) {
+		tab := p.newTab(t, c)
+		c.Open(tab, "")
+		signInAs(tab, "Ada")
+		tab.Await(rig.Shows("ada@example.com"))
+		tab.Reach(`[...document.querySelectorAll('button')].find(b => b.textContent === 'Sign out')`)
+		tab.Press("Enter")
+		signInAs(tab, "Bo")
+		tab.Await(rig.Shows("bo@example.com"))
+	})
+}
+
+func TestOrdinaryProvidersLetPeopleIn(t *testing.T) {
+	for name, habits := range map[string]habits{
+		"a scope that is another client's": {refuses: "groups"},
+		"no renewals for this client":      {refuses: "offline_access"},
+		"names only at UserInfo":           {isThin: true},
+		"hundreds of groups":               {moreGroups: 500},
+	} {
+		t.Run(name, func(t *testing.T) {
+			withProvider(t, func(t *testing.T, c *rig.Cluster, p *provider) {
+				p.habits.Store(&habits)
+				tab := p.newTab(t, c)
+				c.Open(tab, "")
+				signInAs(tab, "Ada")
+				tab.Await(rig.Shows("ada@example.com, supervisor"))
+				require.Equal(t, habits.refuses != "offline_access", tab.Eval(`sessionStorage.getItem('renewal')`) != "")
+			})
+		})
+	}
+}
+
+func TestATokenThatIsTooLongToSendIsRefusedWithItsCause(t *testing.T) {
+	withProvider(t, func(t *testing.T, c *rig.Cluster, p *provider) {
+		p.habits.Store(&habits{moreGroups: 5000})
+		tab := p.newTab(t, c)
+		c.Open(tab, "")
+		signInAs(tab, "Ada")
+		tab.Await(rig.Shows("fewer groups"))
+	})
+}
+
+func TestAThinTokenTakesOnlyItsOwnersName(t *testing.T) {
+	withProvider(t, func(t *testing.T, c *rig.Cluster, p *provider) {
+		thin := p.token(claims{"sub": "Bo", "email": nil, "groups": nil})
+		require.Contains(t, bearing(c, thin+"~Ada").TurnedDown("GET", "/v1/zones/F2", "").Message, "another person")
+		require.Contains(t, string(bearing(c, thin+"~Bo").Must("PUT", "/v1/zones/F2/hold?id=own", "")), `"user:bo@example.com"`)
+		p.hung.Store(true)
+		bearing(c, thin+"~Bo").Must("GET", "/v1/zones/F2", "")
+	})
+}
+
+func TestAConsoleWithNoRenewalGoesThroughTheProviderAndStaysTheSamePersons(t *testing.T) {
+	withProvider(t, func(t *testing.T, c *rig.Cluster, p *provider) {
+		tab := p.newTab(t, c)
+		c.Open(tab, "#feeder=F2")
+		signInAs(tab, "Ada")
+		tab.Await(rig.Shows("ada@example.com"))
+
+		first := tab.Eval(`sessionStorage.getItem('token')`)
+		tab.Eval(`sessionStorage.setItem('renewal', 'withdrawn'); sessionStorage.setItem('renewAt', '1')`)
+		tab.Await(fmt.Sprintf(`location.hash === '#feeder=F2' && sessionStorage.getItem('token') !== %q && %s`, first, rig.Shows("ada@example.com")))
+
+		p.signedIn.Store("Bo") // in another tab
+		tab.Eval(`sessionStorage.setItem('renewal', ''); sessionStorage.setItem('renewAt', '1')`)
+		tab.Await("!sessionStorage.getItem('asked') && " + rig.Shows("has not been renewed") + " && " + rig.Shows("ada@example.com"))
 	})
 }

@@ -88,6 +88,14 @@ type result struct {
 
 func (tab *Tab) call(method string, params any) result {
 	tab.t.Helper()
+	r, failure := tab.try(method, params)
+	require.Nil(tab.t, failure, method)
+	return r
+}
+
+// try is call for a method that the browser may fail.
+func (tab *Tab) try(method string, params any) (_ result, failure any) {
+	tab.t.Helper()
 	tab.sent++
 	text, err := json.Marshal(struct {
 		ID      int    `json:"id"`
@@ -111,8 +119,7 @@ func (tab *Tab) call(method string, params any) result {
 			tab.loaded = reply.Params.LoaderID
 		}
 		if reply.ID == tab.sent {
-			require.Nil(tab.t, reply.Error, method)
-			return reply.Result
+			return reply.Result, reply.Error
 		}
 	}
 }
@@ -141,15 +148,26 @@ func (tab *Tab) Reload() {
 // Eval returns the value of a JavaScript expression, or of its promise.
 func (tab *Tab) Eval(expression string) any {
 	tab.t.Helper()
-	r := tab.call("Runtime.evaluate", map[string]any{"expression": tab.pace.tell() + expression, "returnByValue": true, "awaitPromise": true})
-	require.Nil(tab.t, r.ExceptionDetails, expression)
-	return r.Result.Value
+	value, failure := tab.evaluate(expression)
+	require.Nil(tab.t, failure, expression)
+	return value
 }
 
-// Await waits until an expression is true.
+// evaluate gives a failure if the page is left meanwhile.
+func (tab *Tab) evaluate(expression string) (value, failure any) {
+	tab.t.Helper()
+	r, failure := tab.try("Runtime.evaluate", map[string]any{"expression": tab.pace.tell() + expression, "returnByValue": true, "awaitPromise": true})
+	require.Nil(tab.t, r.ExceptionDetails, expression)
+	return r.Result.Value, failure
+}
+
+// Await waits until an expression is true, on this page or one that follows it.
 func (tab *Tab) Await(expression string) {
 	tab.t.Helper()
-	tab.Until(expression, func() bool { return tab.Eval("Boolean("+expression+")") == true })
+	tab.Until(expression, func() bool {
+		value, _ := tab.evaluate("Boolean(" + expression + ")")
+		return value == true
+	})
 }
 
 // Until waits for something that the browser does.
