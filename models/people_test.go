@@ -18,6 +18,7 @@ func peopleChecks() []check {
 		{release, "WITHOUT=RELEASE_IN_LOG", misplaced},
 		{release, "WITHOUT=LAPSE_IS_A_RELEASE", misplaced},
 		{release, "WITHOUT=LAST_READING_COUNTS", misplaced},
+		{release, "WITHOUT=LEAVE_RULES_NOTHING_OUT", misplaced},
 		{release, "WITHOUT=BASE_IS_ON_THE_WAY", stuck},
 		{open, "WITHOUT=WAIT_IN_THE_CHANGE", "Reclosing"},
 		{open, "WITHOUT=ONLY_FROM_NORMAL", misplaced},

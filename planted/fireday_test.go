@@ -26,6 +26,7 @@ var fireDayRules = []rule{
 	without("TIE_KEEPS_ITS_MODE", "zone/AZoneKeepsTheModeThatItHasBegunForATie", tieGoesByTheOrder),
 	without("TIE_RETURNS_TO_BASE", "zone/AZoneInFastTripServesATieFromThereAndReturnsThere", tieEndsInNormal),
 	without("FOUND_TIE_KEEPS_BASE", "zone/ANewLogUnderATieKeepsTheFastTripThatItCameFrom", foundTieIsNoOrder),
+	without("LEAVE_RULES_NOTHING_OUT", "zone/AReleasedRelayGoesByABaseThatIsRuledOut", change{"zone", "sw.away && sw.served().attended {", "false {"}),
 	without("BASE_IS_ON_THE_WAY", "zone/AReleasedRelayGoesByABaseThatIsRuledOut", baseIsRuledOut),
 	without("SUPPLIER_TRIPS_ONCE", "switchgear/AFeederInFastTripIsFedOnlyByAnother", anySupplierWillDo),
 }

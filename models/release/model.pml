@@ -13,6 +13,7 @@
 #define LAPSE_IS_A_RELEASE 6
 #define LAST_READING_COUNTS 7
 #define BASE_IS_ON_THE_WAY 8
+#define LEAVE_RULES_NOTHING_OUT 9
 
 /* Situations. */
 #define BACK_THROUGH_NORMAL 1
@@ -30,6 +31,8 @@ byte Misplaced, Stuck;
 byte group[3], mode;
 /* An island or a bypass rules FIRST out, but no other mode. */
 bit ruledOut;
+/* The operator of ONWARD's tie has leave to close it, and has not done so. */
+bit leave;
 /* grant is a group plus 1. */
 byte grant[3];
 
@@ -46,7 +49,7 @@ bit proven;
 #define ALONE (moving[0] + moving[1] + moving[2] == 0 || !RULE(ONE_AT_A_TIME) && !moving[r])
 
 #define PLACE (mode == ONWARD && r == 2 -> FIRST : mode)
-#define BY_FIRST (ON_FIRST(STATE(known)) != NOWHERE && (!ruledOut || RULE(BASE_IS_ON_THE_WAY)))
+#define BY_FIRST (ON_FIRST(STATE(known)) != NOWHERE && (!ruledOut || RULE(BASE_IS_ON_THE_WAY)) && (!leave || RULE(LEAVE_RULES_NOTHING_OUT)))
 
 /* turn sets to, as a group plus 1, if relay r may move. */
 inline turn() {
@@ -84,6 +87,7 @@ init {
 	atomic {
 		if :: mode = NORMAL :: mode = FIRST :: mode = ONWARD fi;
 		choose(ruledOut, 0, (mode != FIRST));
+		choose(leave, 0, (mode == ONWARD && !ruledOut));
 		for (r : 0 .. 2) { choose(group[r], 0, ONWARD); known[r] = group[r] };
 		r = 0
 	}

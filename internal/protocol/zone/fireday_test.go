@@ -76,12 +76,15 @@ func TestAReleasedRelayGoesByABaseThatIsRuledOut(t *testing.T) {
 		logged      node.Modes
 		tie, island plan.Position
 		from, to    plan.Group
+		byHand      bool
 	}{
-		"up it, under an island":                {inTie, plan.Open, plan.Away, normal, fast},
-		"down it, under a tie closed by hand":   {node.Modes{}, plan.Away, plan.Home, fast, normal},
-		"past it, under the tie that is served": {inTie, plan.Away, plan.Home, normal, onward},
+		"up it, under an island":                  {inTie, plan.Open, plan.Away, normal, fast, false},
+		"down it, under a tie closed by hand":     {node.Modes{}, plan.Away, plan.Home, fast, normal, false},
+		"past it, under the tie that is served":   {inTie, plan.Away, plan.Home, normal, onward, false},
+		"up it, beside a tie with leave to close": {node.Modes{In: onwardTie, Serves: boundary, Away: true}, plan.Away, plan.Home, normal, fast, true},
 	} {
 		l := electedOn(c.logged, wire.SwitchReport{Answered: 1, Position: c.tie}, suppliesOnAFireDay, hasAnIsland, hasTwoRelays)
+		l.switches.all[0].attended = c.byHand
 		l.switches.all[1].standing = wire.SwitchReport{Answered: 1, Position: c.island}
 		for r := range l.zone.Relays {
 			l.leases.hear(&link.Message{From: node.Relay(0, r), Newest: true}, &wire.RelayReport{Group: c.from, Local: true, Choices: 1})

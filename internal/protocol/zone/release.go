@@ -139,18 +139,29 @@ func (pe *people) standing() switching.Standing {
 func (pe *people) mayGoBy(mode int) bool {
 	// Nothing goes back by a switch's other order, since it may be closed.
 	twin := pe.modes.in != 0 && pe.zone.IsFor(pe.modes.in, pe.switches.serves.Index()) && pe.zone.IsFor(mode, pe.switches.serves.Index())
-	return !twin && pe.modes.bypasses.spares(mode) && switching.ClosedAgainst(pe.zone, mode, pe.switches.positions()) == switching.Nobody
+	return !twin && pe.modes.bypasses.spares(mode) && switching.ClosedAgainst(pe.zone, mode, pe.knownPositions()) == switching.Nobody
+}
+
+// knownPositions has a hand-operated switch with leave to close as Open, since nothing shows when it is moved. If it is open, an order
+// that the relays lie on keeps their margin. If it is closed, they have none there, and going straight would give them none either.
+func (pe *people) knownPositions() []plan.Position {
+	sw := pe.switches
+	positions := sw.positions()
+	if sw.serves != 0 && sw.away && sw.served().attended {
+		positions[sw.sites.places[sw.serves.Index()]] = plan.Open
+	}
+	return positions
 }
 
 // onTheWay reports whether a mode is the base of one whose order is in use. Nothing else joins that order to normal, so
-// an island or a bypass cannot rule the base out. The zone's own tie does while it may be closed, and relays then go straight.
+// an island or a bypass cannot rule the base out. The zone's own tie does if its switchgear may have closed it, and relays then go straight.
 func (pe *people) onTheWay(base int) bool {
 	for mode := 1; mode <= len(pe.zone.Modes); mode++ {
 		switch {
 		case pe.zone.Base(mode) != base:
 		case mode == pe.modes.in:
 			tie := pe.switches.sites.places[pe.switches.serves.Index()]
-			return pe.switches.positions()[tie] != plan.Away
+			return pe.knownPositions()[tie] != plan.Away
 		case pe.mayGoBy(mode):
 			return true
 		}

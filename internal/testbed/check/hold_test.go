@@ -127,30 +127,6 @@ func TestReleasedRelaysTakeTheirTurns(t *testing.T) {
 	})
 }
 
-func TestOnlyAnOperatorsLeaveToCloseRulesTheOtherOrdersOut(t *testing.T) {
-	tie := node.Site(2)
-	straight := func(leave bool, attended ...node.ID) string {
-		s := begin(t, withModes, func(p *plan.Plan) {
-			p.Sites = append(p.Sites, plan.Site{Index: 2, Name: "tie", Transfer: true, Control: plan.Switched, Bands: []uint16{1000}, Zones: []int{0}})
-			z := p.Zones[0]
-			z.Sites, z.Relays[0].Others = p.Sites, append(z.Relays[0].Others, definite(200, 0.05), definite(200, 0.5))
-			z.Modes = append(z.Modes,
-				plan.Mode{Name: "tie", Kind: plan.Restoration, Switch: 2, Moves: []plan.Move{{To: 5}}},
-				plan.Mode{Name: "tie+fast-trip", Kind: plan.Restoration, Switch: 2, From: plan.FastTrip, Moves: []plan.Move{{To: 4}}})
-		})
-		s.header.Attended = attended
-		s.fastTrip().add(history.Record{Kind: history.Change, Node: tie, Status: high})
-		e := s.next(4, 3)
-		e.Modes = node.Modes{Ordered: 1, In: 4, Serves: tie, Away: leave}
-		s.certify(e).grant(head, 4).do(history.Local, head, tail).active(head, 2, node.CauseOutside).active(tail, 2, node.CauseOutside)
-		s.wait(second).do(history.Remote, head, tail).wait(second).do(history.Released, head, tail)
-		return fmt.Sprint(s.grant(head, 4).wait(ms).grant(tail, 3).end().Broken())
-	}
-	require.NotContains(t, straight(true, tie), "Misplaced")
-	require.Contains(t, straight(true), "Misplaced", "its switchgear shows that it is open")
-	require.Contains(t, straight(false, tie), "Misplaced", "it has only asked")
-}
-
 func TestAnIslandWaitsOnlyForATieThatAnOperatorWorks(t *testing.T) {
 	other := node.Site(2)
 	unfollowed := func(leave bool, attended ...node.ID) error {
