@@ -4,6 +4,7 @@ func armedChecks() []check {
 	pair, chain := configuration{"armed", "armed", ""}, configuration{"armed-chain", "armed", "RELAYS=3 BYPASS=1 GRANTS=4"}
 	aside, two := configuration{"armed-aside", "armed", "ASIDE=1 GRANTS=4"}, configuration{"armed-succession", "armed", "TERMS=2"}
 	bridge := configuration{"armed-bridge", "armed", "BRIDGE=1"}
+	lapses := configuration{"armed-lapses", "armed", "LAPSES=1"}
 	frozen, prompt := configuration{"expiry", "expiry", ""}, configuration{"expiry-prompt", "expiry", "PROMPT=1"}
 	far := configuration{"expiry-far", "expiry", "PROMPT=1 TRIP=5"}
 	return []check{
@@ -11,6 +12,7 @@ func armedChecks() []check {
 		{aside, "", holds},
 		{two, "", holds},
 		{bridge, "", holds},
+		{lapses, "", holds},
 		{frozen, "", holds},
 		{prompt, "", holds},
 		{far, "", holds},
@@ -26,6 +28,8 @@ func armedChecks() []check {
 		{pair, "WITHOUT=ARM_NO_LEASE", unproven},
 		{aside, "WITHOUT=ASIDE_OVER_ARMED", "Recloses"},
 		{aside, "WITHOUT=ASIDE_NAMES_ITS_START", unforeseen},
+		{lapses, "WITHOUT=RULE_OUT_ONCE_EXPIRED", unforeseen},
+		{lapses, "WITHOUT=RULE_OUT_ONLY_UNCUED", unforeseen},
 		{frozen, "WITHOUT=GRANT_EXPIRES", overstayed},
 		{frozen, "WITHOUT=EXPIRY_FROM_STAMP", overstayed},
 		{frozen, "WITHOUT=EXPIRY_CAPS_THE_WRITE", overstayed},
@@ -43,6 +47,7 @@ func armedChecks() []check {
 		{aside, "REACH=ASIDE_COMES_TOO_LATE", reached},
 		{bridge, "REACH=LEAVES_A_BRIDGE_ON_CUE", reached},
 		{chain, "REACH=CUED_PAST_A_BYPASS", reached},
+		{lapses, "REACH=RULED_OUT", reached},
 		{prompt, "REACH=MOVES_ON_ITS_CUE", reached},
 		{prompt, "REACH=MOVES_PLAINLY_AFTER_A_LAPSE", reached},
 	}

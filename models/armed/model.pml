@@ -17,6 +17,9 @@
 #define ASIDE 0 /* 1: the change may be held up */
 #endif
 
+#ifndef LAPSES
+#define LAPSES 0 /* 1: an armed step may be ruled out with no answer */
+#endif
 #ifndef BRIDGE
 #define BRIDGE 0 /* 1: the first of two relays waits on a bridge, numbered as a side step is, while the other moves */
 #endif
@@ -36,6 +39,8 @@
 #define ARM_NO_LEASE 9
 #define ASIDE_OVER_ARMED 10
 #define ASIDE_NAMES_ITS_START 11
+#define RULE_OUT_ONCE_EXPIRED 12
+#define RULE_OUT_ONLY_UNCUED 13
 
 /* Situations. */
 #define ENTERS_ON_CUES 1
@@ -44,6 +49,7 @@
 #define ASIDE_COMES_TOO_LATE 4
 #define LEAVES_A_BRIDGE_ON_CUE 5
 #define CUED_PAST_A_BYPASS 6
+#define RULED_OUT 7
 
 /* The relays are in a state that the plan has not proven; one is where its leader rules out; one that has to wait cannot be granted its side step. */
 byte Unproven, Unforeseen, Recloses;
@@ -155,6 +161,18 @@ inline hear() {
 	told[r].term = 0; told[r].number = 0; told[r].step = 0
 }
 
+/* The leader lets an armed grant expire, and has had no answer. q is the relay whose move it waits for. */
+inline ruleOut() {
+	q = (BRIDGE -> 1 - r : (K.going < K.sure -> r + 1 : r - 1));
+	when(RULE(RULE_OUT_ONCE_EXPIRED), when(sent[r].cue != 0, sent[r].to = ASK); when(armed[r].number != 0, armed[r].to = ASK));
+	if
+	:: (K.going < K.sure -> Q.least == MADE : Q.most < AWAITED) || !RULE(RULE_OUT_ONLY_UNCUED) ->
+		reach(RULED_OUT, true);
+		K.least = K.sure; K.most = K.sure; K.first = 0; K.going = 0; K.waits = 0
+	:: else
+	fi
+}
+
 inline elect() {
 	term++;
 	for (i : 0 .. LAST) {
@@ -193,6 +211,7 @@ active proctype world() {
 		:: armed[r].number != 0 -> armed[r].to = ASK; deal(armed[r]) /* it lapses */
 		:: dealt[r].number != 0 && told[r].number == 0 -> told[r].term = dealt[r].term; told[r].number = dealt[r].number; told[r].step = AT(r)
 		:: told[r].number != 0 -> hear()
+		:: LAPSES && K.waits -> ruleOut()
 		:: r == 0 -> back = !back
 		:: r == 0 && ASIDE -> heldUp = 1
 		:: r == 0 && BYPASS -> out = 1

@@ -52,3 +52,24 @@ func (p *progress) passes(step int, d Direction) bool {
 
 // Armed follows Granted for a grant with cues.
 func (c *Change) Armed(r int) { c.relays[r].arming = armed }
+
+// Lapsed notes that a relay's armed grant has expired. If a move that its step waits for is known not to be made, the step has had no cue,
+// and the relay is where it was. That move cannot have been made and undone, since no leader undoes it while the step may have followed.
+// It reports whether the step is still in doubt.
+func (c *Change) Lapsed(r int) (inDoubt bool) {
+	p := &c.relays[r]
+	if p.arming != armed || p.sure == unsure {
+		return false
+	}
+	moves, mayHaveCued := c.moves[p.moves[max(p.sure, p.going)-1]].after, c.mayBeMade
+	if p.going < p.sure {
+		moves, mayHaveCued = c.moves[p.moves[p.sure-1]].before, c.mayBeUndone
+	}
+	for _, m := range moves {
+		if !mayHaveCued(m) {
+			p.stand(p.sure)
+			return false
+		}
+	}
+	return true
+}

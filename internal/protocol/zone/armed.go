@@ -1,10 +1,12 @@
 package zone
 
 import (
+	"slices"
 	"time"
 
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
+	"github.com/epochrelay/epochrelay/internal/protocol/switching"
 	"github.com/epochrelay/epochrelay/internal/protocol/wire"
 )
 
@@ -46,6 +48,32 @@ type armer struct {
 
 	// steps are those that stand, by relay.
 	steps map[int]*armedStep
+	// expiries outlast those, since a node that has died answers no later grant either.
+	expiries []expiry
+}
+
+// expiry is when a relay's armed step in some change can no longer be cued, however its node's clock runs.
+type expiry struct {
+	relay  int
+	change *switching.Change
+	at     node.Time
+}
+
+// watch rules out each armed step that has expired with no cue, so that a dead node holds up only a change in which its turn had come.
+// A person can undo a cue, so after one has been seen only an answer will do.
+func (a *armer) watch(now node.Time) {
+	a.expiries = slices.DeleteFunc(a.expiries, func(e expiry) bool {
+		if e.change != a.modes.change || a.modes.people.anyLocal() {
+			return true
+		}
+		return a.reached(now, e.at) && !e.change.Lapsed(e.relay)
+	})
+}
+
+// restarted follows a new life of a relay's node, which cannot tell whether a person has undone a move.
+func (a *armer) restarted(r int) {
+	a.forget(r)
+	a.expiries = nil
 }
 
 // stands reports whether a relay's newest grant is armed, and has been neither made nor answered.
@@ -136,6 +164,8 @@ func (a *armer) note(now node.Time, r int, o offer) {
 		o.wentAhead = relay.ahead
 		a.steps[r] = &armedStep{offer: o, phase: a.modes.phase, first: relay.number, ahead: relay.ahead, lapsed: lapsed, polled: relay.sent}
 		a.alarm.Reached(now, lapsed)
+		a.expiries = slices.DeleteFunc(a.expiries, func(e expiry) bool { return e.relay == r })
+		a.expiries = append(a.expiries, expiry{r, a.modes.change, relay.Usable.Arrived + node.AtMost(o.until-relay.Usable.Value)})
 	}
 }
 
