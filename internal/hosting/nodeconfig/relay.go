@@ -11,7 +11,7 @@ func (c *Config) Pass() uint64 { return c.Relay.Pass(c.Device.Identity()) }
 // Spec is a relay's, less a stamp that its profile cannot read, and with the age that its profile allows a reading.
 func (c *Config) Spec() relay.Spec {
 	spec := *c.Relay
-	spec.Ageing, spec.SlowToFail = c.Device.Ageing(), c.Device.SlowToFail()
+	spec.Ageing, spec.SlowToFail, spec.ReadsTag = c.Device.Ageing(), c.Device.SlowToFail(), c.Device.Tag != ""
 	if !c.Device.ReadsStamp() {
 		spec.Stamp = plan.NoStamp
 	}

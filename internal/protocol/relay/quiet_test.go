@@ -17,7 +17,8 @@ func TestAQuietRelaysStayLastsOnlyWhileNothingIsMissed(t *testing.T) {
 		first := w.present.number
 		w.now += 50 * time.Second
 		w.read(w.now)
-		w.watch(w.now+ms, &w.state, device.Answer{Reading: &device.Reading{Group: 3}, Missed: missed}, 1)
+		w.hearEvents(device.Answer{Events: device.Events{Incomplete: missed}})
+		w.watch(w.now+ms, &w.state, device.Answer{Reading: &device.Reading{Group: 3}}, 1)
 		require.Equal(t, missed, w.present.number > first)
 		require.Equal(t, w.now, w.present.until)
 	}

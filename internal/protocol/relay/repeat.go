@@ -16,7 +16,7 @@ const repeatInterval, repeatFor = time.Second, 5 * time.Second
 
 func (s *state) mayRepeat(now node.Time) bool {
 	justRead := s.command.Op == device.Read && now <= s.sent+freshFor+s.allowance()
-	if !justRead || !s.unmoved || !s.selecting() || s.spec.leases(s.write.Group) {
+	if !justRead || !s.unmoved || !s.selecting() || s.spec.leases(s.write.Group) || s.calledOff() {
 		return false
 	}
 	if slowToShow := s.flagged && s.write.accepted; !slowToShow && now < s.write.sent+repeatFor {
@@ -24,8 +24,16 @@ func (s *state) mayRepeat(now node.Time) bool {
 	}
 	inReach := s.flagged || s.write.turnedDown
 	awaited := now < s.grantedAt+repeatFor && !s.fenced
-	return inReach && awaited && s.sent >= s.wrote+device.LongestHold
+	leftToTheZone := s.spec.Lag > 0 && !s.movedForFire // the relay will be believed again, and the zone then decides anew
+	return inReach && awaited && !leftToTheZone && s.sent >= s.wrote+device.LongestHold
 }
+
+// calledOff reports whether the last selection restores reclosing, and the leader's newest grant no longer wants that.
+//
+// A node repeats no move that restores reclosing once its leader has told it of a hold, a tag or an order for fire.
+//
+//reference:devices Moving a relay
+func (s *state) calledOff() bool { return s.movedToRestore && !s.restores }
 
 // turnedDown is a selection that the device has turned down, and that may be made again until a time.
 type turnedDown struct {
@@ -40,7 +48,7 @@ type turnedDown struct {
 func (s *state) retryAt(now node.Time) node.Time {
 	r := s.turnedDown
 	undisturbed := s.readable && !s.PickedUp && s.Group == r.from && s.choices == r.choices
-	stillWanted := s.fire == s.movedForFire && s.grantedAt > s.wrote && now <= s.grantedAt+freshFor+s.allowance()
+	stillWanted := s.fire == s.movedForFire && !s.calledOff() && s.grantedAt > s.wrote && now <= s.grantedAt+freshFor+s.allowance()
 	if !undisturbed || !stillWanted || s.held.group <= s.spec.Default || now >= r.until || s.write != nil {
 		return node.Never
 	}

@@ -31,7 +31,9 @@ func (c *stampCheck) vet(sent node.Time, want plan.Stamp, answer device.Answer) 
 	case answer.Reading == nil && answer.Doubt != device.WrongStamp:
 	case answer.Reading == nil || answer.Reading.Stamp != want:
 		c.settings = device.OtherSettings
-		return device.Answer{Outcome: answer.Outcome, Doubt: device.WrongStamp, Unfenced: answer.Unfenced, BySelect: answer.BySelect}
+		events := answer.Events
+		events.Tagged = events.Tagged || (answer.Reading != nil && answer.Reading.Tagged)
+		return device.Answer{Outcome: answer.Outcome, Doubt: device.WrongStamp, Unfenced: answer.Unfenced, BySelect: answer.BySelect, Events: events}
 	case want == plan.NoStamp:
 		c.settings = device.Unchecked
 	default:

@@ -37,7 +37,7 @@ func (m *Grant) BriefFields(c *codec.Codec, base link.Base) {
 	}
 	codec.Whole(c, &m.Stay)
 	codec.Whole(c, &m.From)
-	codec.Flags(c, &m.Routine)
+	codec.Flags(c, &m.Routine, &m.Fire, &m.Restores)
 }
 
 // BriefFields implements link.Abridger, for a report with no pass, stays, choices or doubt.

@@ -15,9 +15,9 @@ const modemSleeps = 10 * time.Second
 // modem is what a relay's link and its driver add to it.
 type modem struct {
 	quiet bool
-	// stirred is set by whatever the driver of a quiet relay would give as device.Answer.Missed.
-	stirred bool
-	used    time.Duration
+	// events are those that its node has yet to get.
+	events device.Events
+	used   time.Duration
 }
 
 // Ageing is what the profile of a relay would say.
@@ -35,16 +35,27 @@ func (w *World) Ageing(id node.ID) device.Ageing {
 	return device.Ageing{Watch: [...]time.Duration{12 * time.Second, 50 * time.Second}[random.IntN(2)]}
 }
 
-func (m *modem) note(record *history.Record) {
-	k := record.Kind
-	m.stirred = m.stirred || k == history.Active || k == history.Local || k == history.Remote
+func (r *relayDevice) note(record *history.Record) {
+	if record.Kind == history.Active {
+		r.send(device.WentTo(record.Group))
+	} else if record.Kind == history.Local {
+		r.send(device.Events{Visited: true})
+	}
 }
 
-// missed goes with an answer.
-func (m *modem) missed(a device.Answer) bool {
-	missed := m.quiet && m.stirred
-	m.stirred = m.stirred && a.Reading == nil
-	return missed
+// send has a quiet relay's next answer bring some events, or else the word that they are lost.
+func (r *relayDevice) send(events device.Events) {
+	if r.failures.LosesReports && events != (device.Events{}) {
+		events = device.Events{Incomplete: true}
+	}
+	if r.quiet {
+		r.events.Add(events)
+	}
+}
+
+func (m *modem) takeEvents() (events device.Events) {
+	events, m.events = m.events, events
+	return events
 }
 
 // whenAwake hands a command on, once any modem that sleeps has woken.
@@ -61,7 +72,7 @@ func (r *relayDevice) whenAwake(hand func()) {
 // tellOfLink reports what has become of the relay's power, its link or its reports since it was in a state.
 func (r *relayDevice) tellOfLink(wasUp bool, was deviceState) {
 	changed := r.Up() != wasUp || r.disconnected != was.disconnected
-	r.stirred = r.stirred || changed
+	r.send(device.Events{Incomplete: changed})
 	if r.quiet {
 		overflowed := was.failures.LosesReports && !r.failures.LosesReports
 		changed = (changed || overflowed) && r.Up() && !r.disconnected

@@ -10,7 +10,6 @@ import (
 	"io"
 	"os"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"github.com/epochrelay/epochrelay/internal/hosting/task"
@@ -29,8 +28,9 @@ type Options struct {
 	Timeout time.Duration
 	// Unsolicited asks the outstation to send its events as they happen.
 	Unsolicited bool
-	// Watched, if it is set, has the only points whose events are notified. Those of Traced are also kept for Stirred.
-	Watched, Traced []Point
+	// Follower, if it is set, is given the events of the Watched points, and no others are notified.
+	Follower Follower
+	Watched  []Point
 	// MustSelect keeps a control that cannot be selected from being operated directly.
 	MustSelect bool
 	// Unflagged accepts a value with no flags, from an outstation that will give none.
@@ -55,8 +55,6 @@ type Master struct {
 	responses chan []byte
 	lost      error
 	sequence  byte
-	// stirred is set by the goroutine that listens.
-	stirred atomic.Bool
 	// indications are those of the last response.
 	indications uint16
 	// An outstation that still shows a restart is asked to clear it at clearAt, and clearPause later again.
@@ -316,7 +314,7 @@ func (m *Master) fetchAfterRefusal(points []Point) ([]byte, error) {
 }
 
 func (m *Master) pick(points []Point, body []byte) ([]int64, error) {
-	found, unread := parsePoints(body, func(Point) {})
+	found, unread := parsePoints(body, func(Point, object) {})
 	values, flagged, unflagged := make([]int64, len(points)), Kinds(0), Kinds(0)
 	for i, point := range points {
 		o, present := found[point]

@@ -55,7 +55,7 @@ func (h header) otherBits() int {
 // over. It reads nothing that comes after an object whose size it does not know, such as a maker's own.
 //
 //reference:devices Readings
-func parsePoints(body []byte, event func(Point)) (map[Point]object, error) {
+func parsePoints(body []byte, event func(Point, object)) (map[Point]object, error) {
 	found := map[Point]object{}
 	for c := (cursor{rest: body}); len(c.rest) > 0; {
 		h, err := c.header()

@@ -21,6 +21,8 @@ func (s *samples) read() (sample, error) {
 	return sample{device.Reading{Group: plan.Group(next[0])}, next[1]}, nil
 }
 
+func (*samples) inParts() bool { return false }
+
 func TestRepliesThatFallBehindDateNothing(t *testing.T) {
 	// From the fourth on, each of the two points gets the other's reply.
 	d := dater{port: &samples{left: [][2]int64{{4, 1}, {4, 2}, {4, 1}, {2, 4}, {1, 4}, {1, 4}}}, profile: Device{Alive: "input:2", AliveMS: 1 << 30}}

@@ -37,32 +37,6 @@ func (d Device) eventGap() time.Duration {
 	return usualPoll
 }
 
-// trail is what one connection's events show of a quiet relay's past.
-type trail struct {
-	// missed is as in the next device.Answer. mute is set from a move that came with no event, until there is one.
-	missed, mute bool
-	// told is set if the last read came with one. That may have been just after the read, and so be about the next.
-	told bool
-}
-
-var errMute = errors.New("its group changed with no event, so a person at it is seen only at the next poll: give its points for active and local an event class")
-
-// follow comes after each read of a quiet relay.
-func (v *visit) follow(moved bool) {
-	told := v.port.missed()
-	v.trail.missed = v.trail.missed || told || moved
-	v.trail.mute = !told && (v.trail.mute || (moved && v.tells() && !v.trail.told))
-	v.trail.told = told
-	if v.trail.mute {
-		v.warn("the record cannot vouch for the device between polls", errMute, time.Hour)
-	}
-}
-
-func (t *trail) take() (missed bool) {
-	missed, t.missed = t.missed || t.mute, false
-	return missed
-}
-
 // Ageing says how old the profile lets a relay's reading be.
 func (d Device) Ageing() device.Ageing {
 	latest := longestWatch - max(0, d.timeout()-device.QuietAnswer)

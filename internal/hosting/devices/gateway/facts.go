@@ -1,6 +1,8 @@
 package gateway
 
 import (
+	"time"
+
 	"github.com/epochrelay/epochrelay/internal/hosting/devices/dnp3"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
@@ -18,15 +20,13 @@ func (r *RelayDriver) recall() {
 	memory := r.host.Memory
 	r.kept = map[node.Fact]uint64{flagsFact: memory.Get(flagsFact), unshownFact: memory.Get(unshownFact)}
 	r.flagged = dnp3.Kinds(r.kept[flagsFact])
-	if r.unvouched() {
-		r.unshown.unpack(r.device, r.kept[unshownFact])
-	}
+	r.filter.Unpack(r.clock(time.Now()), r.kept[unshownFact])
 }
 
 // remember follows each write and each reading.
 func (r *RelayDriver) remember() {
 	r.keep(flagsFact, uint64(r.flagged))
-	r.keep(unshownFact, r.unshown.pack())
+	r.keep(unshownFact, r.filter.Pack())
 }
 
 func (r *RelayDriver) keep(fact node.Fact, value uint64) {

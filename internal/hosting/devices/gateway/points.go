@@ -11,12 +11,12 @@ import (
 	"github.com/epochrelay/epochrelay/internal/protocol/device"
 )
 
-// mostGroups is more than any relay has. A higher number is some other register's.
-const mostGroups = 64
-
 // relayPort is one connection to a relay. Its errors are refusals, doubts, or the end of the connection.
 type relayPort interface {
-	follower
+	// takeEvents returns what the relay has reported since the last call, on any connection.
+	takeEvents() device.Events
+	// inParts reports whether the last read took several requests.
+	inParts() bool
 	read() (sample, error)
 	// prepare arms a selection or a pulse, as far as the relay can be armed, and changes nothing.
 	prepare(device.Command) (armed, error)
@@ -24,12 +24,6 @@ type relayPort interface {
 	silent() error
 	// chore is a request that is due and that nothing waits for, or nil.
 	chore() func() error
-}
-
-// follower is a session that keeps track of a quiet relay's events.
-type follower interface {
-	// missed reports whether the relay has told of a change of group or of control since the last call, or may have lost events.
-	missed() bool
 }
 
 // sample is what one read showed. How old it is, only later ones can tell.
@@ -91,6 +85,7 @@ const (
 type session[P any] interface {
 	// read gives a doubt unless the device vouches for every one of the inputs.
 	read() ([]int64, error)
+	inParts() bool
 	set(point P, value int64) (armed, error)
 	pulse(point P) (armed, error)
 	silent() error
@@ -101,17 +96,39 @@ type session[P any] interface {
 type wiring[P any] struct {
 	// selectors has select, or each of select_bits. heartbeat and arm have one point, or none.
 	selectors, heartbeat, arm []P
-	// inputs has them in the order of the spans below. That keeps a reading from being older than the
-	// point that shows it to be new, and from showing a person's choice and not the person.
-	inputs                                             []P
+	// points has those that are read, in the order of the inputs.
+	points []P
+	inputs
+	log *eventLog
+}
+
+// inputs says what each point that is read stands for.
+type inputs struct {
+	// Their order keeps a reading from being older than the point that shows it to be new, and from showing a person's choice and not the person.
 	alive, active, stamp, pickups, local, tag, healthy span
 	inverted                                           []bool
 	// These come first, so that no data set needs them. wasHealthy is healthy again: a relay may finish booting in mid-reading.
 	latch, wasHealthy span
+	// bitForEach says that active has a bit for each group. Otherwise it is a number, which is firstGroup for the first.
+	bitForEach bool
+	firstGroup int64
+}
+
+func (in *inputs) isOn(index int, value int64) bool { return (value != 0) != in.inverted[index] }
+
+// groupOf takes the number that active shows.
+func (in *inputs) groupOf(shown int64) (_ plan.Group, isOne bool) {
+	number := shown - in.firstGroup + 1
+	if number < 1 || number > device.MostGroups {
+		return plan.Inactive, false
+	}
+	return plan.Group(number), true
 }
 
 // span is where a key's points are among the inputs.
 type span struct{ from, to int }
+
+func (s span) has(index int) bool { return s.from <= index && index < s.to }
 
 func within[T any](all []T, s span) []T { return all[s.from:s.to] }
 
@@ -154,9 +171,9 @@ func opener[P any](d Device, parse func(string, use) (P, error), open func(conne
 		return parsed
 	}
 	input := func(parsed ...[]P) span {
-		from := len(w.inputs)
-		w.inputs = append(w.inputs, slices.Concat(parsed...)...)
-		return span{from, len(w.inputs)}
+		from := len(w.points)
+		w.points = append(w.points, slices.Concat(parsed...)...)
+		return span{from, len(w.points)}
 	}
 	w.selectors = slices.Concat(list("select", writeNumber, d.Select), list("select_bits", pulseBit, "", d.SelectBits...))
 	w.heartbeat, w.arm = list("pulse", pulseBit, d.Pulse), list("arm", pulseBit, d.Arm)
@@ -168,24 +185,19 @@ func opener[P any](d Device, parse func(string, use) (P, error), open func(conne
 	w.pickups = input(list("pickup", readBit, "", d.Pickup...))
 	w.local = input(list("local", readBit, d.Local))
 	w.tag = input(list("tag", readBit, d.Tag))
-	w.healthy, w.inverted = input(within(w.inputs, w.wasHealthy)), append(w.inverted, within(w.inverted, w.wasHealthy)...)
+	w.healthy, w.inverted = input(within(w.points, w.wasHealthy)), append(w.inverted, within(w.inverted, w.wasHealthy)...)
+	w.bitForEach, w.firstGroup = d.Active == "", 1
+	if d.ZeroBased {
+		w.firstGroup = 0
+	}
+	w.log = &eventLog{inputs: w.inputs}
 	return func(conn connection, notify func(error)) (relayPort, error) {
 		s, err := open(conn, w, notify)
 		return &points[P]{s, w, d, d.early()}, err
 	}, errors.Join(problems...)
 }
 
-func (p *points[P]) missed() bool {
-	events, follows := p.session.(follower)
-	return follows && events.missed()
-}
-
-func (p *points[P]) firstGroup() int64 {
-	if p.device.ZeroBased {
-		return 0
-	}
-	return 1
-}
+func (p *points[P]) takeEvents() device.Events { return p.log.takeEvents() }
 
 // errBetween is what a relay with a bit for each group may show for a moment as it changes, and switchgear as it travels.
 var errBetween = doubt{errors.New("not exactly one of the bits for its groups or positions is on"), device.NoGroup}
@@ -201,27 +213,27 @@ func (p *points[P]) read() (sample, error) {
 	}
 	on := make([]bool, len(values))
 	for i, value := range values {
-		on[i] = value != 0 != p.inverted[i]
+		on[i] = p.isOn(i, value)
 	}
-	// A lockout counts though the rest is in doubt.
-	s := sample{Reading: device.Reading{Local: slices.Contains(within(on, p.local), true)}}
+	// A lockout and a tag count though the rest is in doubt.
+	s := sample{Reading: device.Reading{Local: slices.Contains(within(on, p.local), true), Tagged: slices.Contains(within(on, p.tag), true)}}
 	if slices.Contains(within(on, p.wasHealthy), false) || slices.Contains(within(on, p.healthy), false) {
 		return s, doubt{fmt.Errorf("healthy, which is %s, is off", p.device.Healthy), device.OutOfService}
 	}
 	shown := values[p.active.from]
-	number := shown - p.firstGroup() + 1
-	if bits := within(on, p.active); p.device.Active == "" {
-		if number = int64(slices.Index(bits, true) + 1); number == 0 || slices.Contains(bits[number:], true) {
+	group, isOne := p.groupOf(shown)
+	if bits := within(on, p.active); p.bitForEach {
+		if group = plan.Group(slices.Index(bits, true) + 1); group == plan.Inactive || slices.Contains(bits[group:], true) {
 			return s, errBetween
 		}
-	} else if number < 1 || number > mostGroups {
-		return sample{}, doubt{fmt.Errorf("active, which is %s, reads %d, and that is no group", p.device.Active, shown), device.NoGroup}
+	} else if !isOne {
+		return s, doubt{fmt.Errorf("active, which is %s, reads %d, and that is no group", p.device.Active, shown), device.NoGroup}
 	}
 	if s.Stamp, err = p.device.stampOf(within(values, p.stamp), within(on, p.stamp)); err != nil {
 		return s, err
 	}
-	s.Group, s.Early, s.PickedUp = plan.Group(number), p.early, slices.Contains(within(on, p.pickups), true)
-	s.WasLeased, s.Tagged = slices.Contains(within(on, p.latch), true), slices.Contains(within(on, p.tag), true)
+	s.Group, s.Early, s.PickedUp = group, p.early, slices.Contains(within(on, p.pickups), true)
+	s.WasLeased = slices.Contains(within(on, p.latch), true)
 	if p.device.Alive != "" {
 		s.alive = values[p.alive.from]
 	}
@@ -245,7 +257,7 @@ func (p *points[P]) prepare(command device.Command) (write armed, err error) {
 	case command.Op == device.Pulse:
 		write, err = p.pulse(p.heartbeat[0])
 	case p.device.Select != "":
-		write, err = p.set(p.selectors[0], int64(command.Group)-1+p.firstGroup())
+		write, err = p.set(p.selectors[0], int64(command.Group)-1+p.firstGroup)
 	default:
 		write, err = p.pulse(p.selectors[command.Group-1])
 	}

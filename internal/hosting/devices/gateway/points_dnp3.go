@@ -3,7 +3,6 @@ package gateway
 import (
 	"errors"
 	"fmt"
-	"slices"
 
 	"github.com/epochrelay/epochrelay/internal/hosting/devices/dnp3"
 	"github.com/epochrelay/epochrelay/internal/protocol/device"
@@ -21,11 +20,11 @@ func dnp3Opener(d Device) (relayOpener, error) {
 			Unsolicited: d.Reports(), Unflagged: d.Vouched(), Flagged: conn.flagged, Notify: notify, Aside: aside{conn}, Tasks: conn.tasks,
 			MustSelect: conn.mustSelect,
 		}
-		if d.quiet() {
-			options.Watched, options.Traced = w.inputs, slices.Concat(within(w.inputs, w.active), within(w.inputs, w.local))
+		if d.Reports() {
+			options.Follower, options.Watched = w.log, w.points
 		}
 		master, err := dnp3.Open(conn, options)
-		return dnp3Session{master, w.inputs}, err
+		return dnp3Session{master, w.points}, err
 	})
 }
 
@@ -68,7 +67,7 @@ func (s dnp3Session) read() ([]int64, error) {
 	return values, dnp3Doubt(err)
 }
 
-func (s dnp3Session) missed() bool { return s.Stirred() }
+func (dnp3Session) inParts() bool { return false }
 
 func (s dnp3Session) set(point dnp3.Point, value int64) (armed, error) {
 	return s.arm(dnp3.Set(point.Index, int16(value)))

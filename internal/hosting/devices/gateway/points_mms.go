@@ -49,14 +49,19 @@ func mmsOpener(d Device) (relayOpener, error) {
 	}
 	found := new(groupBlocks)
 	return opener(d, parseMMS, func(conn connection, w *wiring[mms.Name], notify func(error)) (session[mms.Name], error) {
-		client, err := mms.Open(conn, mms.Options{Address: address, Timeout: d.timeout(), Notify: notify, Tasks: conn.tasks})
+		options := mms.Options{Address: address, Timeout: d.timeout(), Notify: notify, Tasks: conn.tasks, Follower: w.log}
+		options.Watched = make([]mms.Name, len(w.points))
+		for _, followed := range [...]span{w.active, w.local, w.tag} {
+			copy(options.Watched[followed.from:], within(w.points, followed))
+		}
+		client, err := mms.Open(conn, options)
 		s := &mmsSession{Client: client, wiring: w, groupBlocks: found}
 		if d.Switch != nil {
 			s.closings = []mms.Name{w.selectors[plan.Home], w.selectors[plan.Away]}
 		}
 		if err == nil && d.Reports() {
 			// The stamp is read with every reading, and may be a setting, which no data set has.
-			if err = client.Subscribe(block, slices.Concat(w.inputs[w.alive.to:w.stamp.from], w.inputs[w.stamp.to:])); mms.Answered(err) {
+			if err = client.Subscribe(block, slices.Concat(w.points[w.alive.to:w.stamp.from], w.points[w.stamp.to:])); mms.Answered(err) {
 				s.unreported, err = err, nil
 			}
 		}
@@ -126,7 +131,7 @@ func mmsDoubt(err error) error {
 // A block that was once found is kept, so no reading counts while it is missing.
 func (s *mmsSession) survey() error {
 	var blocks []mms.Name
-	for _, name := range slices.Concat(s.selectors, within(s.inputs, s.active), within(s.inputs, s.pickups)) {
+	for _, name := range slices.Concat(s.selectors, within(s.points, s.active), within(s.points, s.pickups)) {
 		if block := name.ActiveGroup(); !slices.Contains(blocks, block) {
 			blocks = append(blocks, block)
 		}
@@ -159,7 +164,7 @@ func inAlarm(name mms.Name, value int64) bool {
 
 // read surveys only after a reading has worked, and again after one has failed: a booting device may lack a logical device.
 func (s *mmsSession) read() ([]int64, error) {
-	values, err := s.Read(slices.Concat(s.inputs, s.blocks), slices.Concat(s.selectors, s.heartbeat, s.arm), s.absent...)
+	values, err := s.Read(slices.Concat(s.points, s.blocks), slices.Concat(s.selectors, s.heartbeat, s.arm), s.absent...)
 	if err == nil && !s.surveyed {
 		compared := max(1, len(s.blocks))
 		if err = s.survey(); err == nil && len(s.blocks) > compared {
@@ -171,14 +176,14 @@ func (s *mmsSession) read() ([]int64, error) {
 		return nil, mmsDoubt(err)
 	}
 	for i := s.healthy.from; i < s.healthy.to; i++ {
-		if inAlarm(s.inputs[i], values[i]) || inAlarm(s.inputs[i], values[s.wasHealthy.from]) {
+		if inAlarm(s.points[i], values[i]) || inAlarm(s.points[i], values[s.wasHealthy.from]) {
 			values[i] = 0
 		}
 	}
-	if groups := values[len(s.inputs):]; len(groups) > 1 && slices.Min(groups) != slices.Max(groups) {
+	if groups := values[len(s.points):]; len(groups) > 1 && slices.Min(groups) != slices.Max(groups) {
 		return nil, doubt{fmt.Errorf("%v read %v: select the groups of the logical device that has the pickups", s.blocks, groups), device.NoGroup}
 	}
-	return values[:len(s.inputs)], nil
+	return values[:len(s.points)], nil
 }
 
 func (s *mmsSession) set(name mms.Name, value int64) (armed, error) {
@@ -197,6 +202,8 @@ func (s *mmsSession) pulse(name mms.Name) (armed, error) {
 		selected: operation.Selected(),
 	}, mmsDoubt(err)
 }
+
+func (s *mmsSession) inParts() bool { return s.InParts() }
 
 func (s *mmsSession) silent() error { return s.unreported }
 

@@ -37,7 +37,7 @@ func newModbus(d Device, conn net.Conn) *modbus.Client {
 func modbusOpener(d Device) (relayOpener, error) {
 	many := new(bool)
 	return opener(d, parseRegister, func(conn connection, w *wiring[register], _ func(error)) (session[register], error) {
-		return modbusSession{newModbus(d, conn), w.inputs, !d.Vouched(), many}, nil
+		return modbusSession{newModbus(d, conn), w.points, !d.Vouched(), many}, nil
 	})
 }
 
@@ -68,17 +68,28 @@ func parseRegister(text string, as use) (register, error) {
 	return r, nil
 }
 
+// neighbours is how many of the first points fit in one request, and how many addresses that reads.
+func neighbours(points []register) (run, count int) {
+	for run, count = 1, 1; run < len(points); run++ {
+		offset := int(points[run].address) - int(points[0].address)
+		if points[run].table != points[0].table || offset < 0 || offset > count || offset == modbus.MostRead {
+			break
+		}
+		count = max(count, offset+1)
+	}
+	return run, count
+}
+
+func (s modbusSession) inParts() bool {
+	run, _ := neighbours(s.inputs)
+	return run < len(s.inputs)
+}
+
 // read keeps the points' order, and takes neighbours in one request.
 func (s modbusSession) read() (values []int64, err error) {
 	for points := s.inputs; len(points) > 0; {
-		first, run, count := points[0], 1, 1
-		for ; run < len(points); run++ {
-			offset := int(points[run].address) - int(first.address)
-			if points[run].table != first.table || offset < 0 || offset > count || offset == modbus.MostRead {
-				break
-			}
-			count = max(count, offset+1)
-		}
+		first := points[0]
+		run, count := neighbours(points)
 		words, err := s.Read(first.table, first.address, count)
 		if err == nil && s.twice {
 			words, err = s.Read(first.table, first.address, count)

@@ -64,6 +64,10 @@ func (c *Client) checkDataSet(reference string, points []Name) error {
 	if err != nil {
 		return err
 	}
+	var members []Name
+	for _, member := range children(find(response, 0xa1)) {
+		members = append(members, decodeName(find(member, 0xa0)))
+	}
 	for _, point := range points {
 		quality, isStatus := point.quality()
 		if !isStatus {
@@ -71,13 +75,12 @@ func (c *Client) checkDataSet(reference string, points []Name) error {
 		}
 		// A start signal that is substituted reports no pickup, so only its q tells of that.
 		for _, needed := range [...]Name{point, quality} {
-			if !slices.ContainsFunc(children(find(response, 0xa1)), func(member element) bool {
-				return strings.HasPrefix(needed.String()+"$", decodeName(find(member, 0xa0)).String()+"$")
-			}) {
+			if !slices.ContainsFunc(members, func(member Name) bool { return member.has(needed) }) {
 				return fmt.Errorf("%w: the data set %s lacks %s", ErrUnusable, set, needed)
 			}
 		}
 	}
+	c.members.Store(&members)
 	return nil
 }
 
