@@ -144,7 +144,10 @@ func (f *Filter) TakeEvents() (events Events) {
 	return events
 }
 
-// Pack gives any move that has yet to show as one number, for the node's memory. It is 0 if there is none.
+// UnshownFact is where a node remembers a move that has yet to show.
+const UnshownFact node.Fact = "move_unshown"
+
+// Pack gives any such move as one number. It is 0 if there is none.
 func (f *Filter) Pack() uint64 {
 	u := &f.unshown
 	if !u.open() {

@@ -40,7 +40,7 @@ func (h holdUps) awaited(now node.Time, r int) bool {
 func (h holdUps) holdsUpOpenChange(r int) bool {
 	mo, relay := h.modes, &h.modes.leases.relays[r]
 	if mo.phase == node.Leaving {
-		mayHideTag := mo.crews.limitEnds() && !relay.isRoused() && !relay.lost
+		mayHideTag := (mo.crews.limitEnds() && !relay.isRoused() && !relay.lost) || mo.leases.tags.awaits(r)
 		if mayHideTag || (halt{mo}).lingers(r) {
 			return true
 		}

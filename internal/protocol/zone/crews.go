@@ -145,22 +145,3 @@ func (d *desk) takeOverride(ask *wire.Ask) {
 		d.modes.crews.override()
 	}
 }
-
-// hearTag logs a relay's hot-line tag, or its end. So the last value stands while the relay cannot be read, whatever restarts.
-func (d *desk) hearTag(r int, report *wire.RelayReport) {
-	if report.Unsure || report.Tagged == d.held(wire.Tag, r) {
-		return
-	}
-	tag := wire.Hold{Subject: wire.Tag, Index: r}
-	if report.Tagged {
-		d.write(wire.Note{Hold: tag, ID: "tag", Placed: d.book.Count() + 1})
-		d.holds = d.book.Holds()
-		d.modes.crews.meetHold()
-		return
-	}
-	for _, note := range d.book.On(tag) {
-		note.Lifted = d.book.Count() + 1
-		d.write(note)
-	}
-	d.reviewHolds(d.stops.Hold)
-}

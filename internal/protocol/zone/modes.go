@@ -35,6 +35,8 @@ type modes struct {
 	// phased is when this leader last certified another phase, or was elected.
 	phased node.Time
 	words  []word
+	// lastOrder changes with each order for a mode that is no repeat.
+	lastOrder uint64
 
 	countdowns *countdowns
 	crews      *crews
@@ -316,7 +318,8 @@ func (mo *modes) named(r int) plan.Group {
 // mayShift reports whether a relay may be granted a default.
 func (mo *modes) mayShift(now node.Time, r int) bool {
 	relay, unknown := &mo.leases.relays[r], mo.unknown() || mo.log.saved.Modes.Unknown
-	return mo.leases.bootedInTime(r) && !relay.report.Unsure && !unknown && mo.reached(now, relay.moveAfter) && !mo.crews.barsLeaving()
+	barred := mo.crews.barsLeaving() || mo.leases.tags.bar(now, r)
+	return mo.leases.bootedInTime(r) && !relay.report.Unsure && !unknown && mo.reached(now, relay.moveAfter) && !barred
 }
 
 // shift returns the grant that takes a relay from one default to another, if it may go now.
@@ -360,6 +363,7 @@ func isNextStep(mo *modes, r int, target plan.Group, phase node.Phase) bool {
 
 // awaitReadings has an order wait until each relay has been read since.
 func (mo *modes) awaitReadings() {
+	mo.lastOrder = mo.desk.book.Count() + 1
 	for r := range mo.leases.relays {
 		mo.words[r].sinceOrder, mo.words[r].balks = mo.leases.relays[r].number+1, 0
 	}

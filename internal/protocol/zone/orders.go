@@ -32,7 +32,9 @@ func (d *desk) listHolds(event *node.Certified) {
 		case wire.OneSite:
 			event.Held = append(event.Held, node.Site(h.Index))
 		case wire.Tag:
-			event.Tagged = append(event.Tagged, node.Relay(d.zone.Index, h.Index))
+			if slices.ContainsFunc(d.log.saved.Notes.On(h), wire.Note.IsShownTag) {
+				event.Tagged = append(event.Tagged, node.Relay(d.zone.Index, h.Index))
+			}
 		case wire.Abnormal:
 			event.Abnormal = d.log.saved.Notes.Abnormal().IDs()
 		}

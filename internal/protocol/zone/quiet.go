@@ -16,6 +16,9 @@ import (
 type readings struct {
 	// ages says that its reading may be a minute old, as in the last full report.
 	ages bool
+	// described is set once there has been one, from any boot. readsTag is as in the last.
+	described, readsTag bool
+	lagging
 	// wanted is the number of the newest grant that has wanted a reading, which was sent at wantedAt. It may be the next one's.
 	wanted   uint64
 	wantedAt node.Time
@@ -33,10 +36,16 @@ type occasion struct {
 	limitEnds bool
 }
 
-// rouse has every quiet relay read afresh on each occasion. That also wakes all of the modems at once, and not wave by wave.
+// rouse has every quiet or metered relay read afresh on each occasion. That also wakes all of the modems at once, and not wave by wave.
 // One whose reading stays as new as any other relay's until the next sweep, or is on its way, is left out, or a stream of occasions would starve a release.
 // None is left out when reclosing is to be restored, nor is a relay that this leader has yet to hear, which may be quiet.
-func (le *leases) rouse() {
+func (le *leases) rouse(now node.Time) {
+	le.lastOrder.follow(now, le.modes.lastOrder)
+	le.lastHold.follow(now, le.desk.stops.Hold)
+	for r := range le.relays {
+		le.outwaitLag(now, r, le.lastOrder)
+		le.outwaitLag(now, r, le.lastHold)
+	}
 	present := occasion{le.modes.goal(), le.desk.book.Count(), le.desk.holdsAsked, le.modes.crews.limitEnds()}
 	if present == le.occasion {
 		return
@@ -45,12 +54,19 @@ func (le *leases) rouse() {
 	le.occasion = present
 	for r := range le.relays {
 		relay := &le.relays[r]
-		stale := relay.ages && relay.longUnasked(le.sweepAt) && relay.isRoused()
+		stale := relay.longUnasked(le.sweepAt) && relay.isRoused()
 		mayBeQuiet := relay.ages || !relay.Answered
 		if stale || (restores && mayBeQuiet) {
-			relay.roused = relay.wantReading()
+			le.rouseRelay(r)
 		}
 	}
+}
+
+// rouseRelay has a relay read at once, and returns the number of the grant for that.
+func (le *leases) rouseRelay(r int) uint64 {
+	relay := &le.relays[r]
+	relay.roused = relay.wantReading()
+	return relay.roused
 }
 
 // wantReading keeps a relay's next grant from being routine, and returns its number.
@@ -74,6 +90,9 @@ func allRoused(relays []relayState) bool {
 func (le *leases) numberReading(now node.Time, r int, o offer) (routine bool) {
 	relay := &le.relays[r]
 	moves := o.putBack || (o.group != plan.Inactive && o.group != relay.report.Group)
+	if moves {
+		relay.noteMove(now, o.group)
+	}
 	// A release is void if the person comes back, and the event for that may be lost.
 	needsReading := moves || le.people.releasing(r) || relay.number == le.modes.words[r].sinceOrder
 	if needsReading || !relay.ages || !relay.Answered {
@@ -88,6 +107,11 @@ func (le *leases) numberReading(now node.Time, r int, o offer) (routine bool) {
 
 // hearReading takes in a report, before it replaces the last.
 func (relay *relayState) hearReading(arrived node.Time, report *wire.RelayReport) {
+	if meantBrief := report.Stay != 0; !meantBrief { // after a long silence the link sends such a one in full
+		relay.metered, relay.ages = report.Metered, report.Ages
+		relay.described, relay.readsTag, relay.lag = true, report.ReadsTag, report.Lag
+	}
+	relay.dateReading(report)
 	if !relay.ages || (relay.report.Answered < relay.wanted && report.Answered >= relay.wanted) {
 		relay.freshAt = arrived
 	}

@@ -66,7 +66,7 @@ func behindAModem(t *testing.T, test func(*testing.T, *wired, *modem)) {
 		d.IntegrityS = 50
 		w := drive(t, n, bench, d)
 		time.Sleep(time.Second)
-		require.True(t, w.do(device.Read, 0).Missed, "nothing is known of the time before a connection")
+		require.True(t, w.do(device.Read, 0).Events.Incomplete, "nothing is known of the time before a connection")
 		w.told()
 		test(t, w, m)
 	})
@@ -102,7 +102,7 @@ func TestOnlyTheEventsOfItsOwnPointsHaveAQuietRelayRead(t *testing.T) {
 		w.turn("pickup off")
 		w.turn("pickup on")
 		require.True(t, w.told())
-		require.False(t, w.do(device.Read, 0).Missed, "a fault must leave no gap in the record")
+		require.Zero(t, w.do(device.Read, 0).Events, "a fault must leave no gap in the record")
 	})
 }
 
@@ -112,8 +112,9 @@ func TestAQuietRelayThatLeavesItsGroupAndReturnsIsKnownToHave(t *testing.T) {
 			w.turn(line)
 			time.Sleep(time.Second)
 		}
-		require.Equal(t, device.Answer{Outcome: device.Done, Reading: &device.Reading{Group: 4}, Missed: true}, w.do(device.Read, 0))
-		require.False(t, w.do(device.Read, 0).Missed)
+		events := device.Events{Groups: device.GroupsOf(2, 4), Last: 4, Visited: true}
+		require.Equal(t, device.Answer{Outcome: device.Done, Reading: &device.Reading{Group: 4}, Events: events}, w.do(device.Read, 0))
+		require.Zero(t, w.do(device.Read, 0).Events)
 	})
 }
 

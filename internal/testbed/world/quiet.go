@@ -5,7 +5,6 @@ import (
 
 	"github.com/epochrelay/epochrelay/internal/protocol/device"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
-	"github.com/epochrelay/epochrelay/internal/testbed/history"
 	"github.com/epochrelay/epochrelay/internal/testbed/timeline"
 )
 
@@ -15,8 +14,6 @@ const modemSleeps = 10 * time.Second
 // modem is what a relay's link and its driver add to it.
 type modem struct {
 	quiet bool
-	// events are those that its node has yet to get.
-	events device.Events
 	used   time.Duration
 }
 
@@ -35,29 +32,6 @@ func (w *World) Ageing(id node.ID) device.Ageing {
 	return device.Ageing{Watch: [...]time.Duration{12 * time.Second, 50 * time.Second}[random.IntN(2)]}
 }
 
-func (r *relayDevice) note(record *history.Record) {
-	if record.Kind == history.Active {
-		r.send(device.WentTo(record.Group))
-	} else if record.Kind == history.Local {
-		r.send(device.Events{Visited: true})
-	}
-}
-
-// send has a quiet relay's next answer bring some events, or else the word that they are lost.
-func (r *relayDevice) send(events device.Events) {
-	if r.failures.LosesReports && events != (device.Events{}) {
-		events = device.Events{Incomplete: true}
-	}
-	if r.quiet {
-		r.events.Add(events)
-	}
-}
-
-func (m *modem) takeEvents() (events device.Events) {
-	events, m.events = m.events, events
-	return events
-}
-
 // whenAwake hands a command on, once any modem that sleeps has woken.
 func (r *relayDevice) whenAwake(hand func()) {
 	asleep := r.wakes > 0 && r.world.now-r.used >= modemSleeps
@@ -72,7 +46,7 @@ func (r *relayDevice) whenAwake(hand func()) {
 // tellOfLink reports what has become of the relay's power, its link or its reports since it was in a state.
 func (r *relayDevice) tellOfLink(wasUp bool, was deviceState) {
 	changed := r.Up() != wasUp || r.disconnected != was.disconnected
-	r.send(device.Events{Incomplete: changed})
+	r.Send(device.Events{Incomplete: changed})
 	if r.quiet {
 		overflowed := was.failures.LosesReports && !r.failures.LosesReports
 		changed = (changed || overflowed) && r.Up() && !r.disconnected

@@ -3,6 +3,7 @@ package world
 import (
 	"time"
 
+	"github.com/epochrelay/epochrelay/internal/protocol/device"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/testbed/history"
 	"github.com/epochrelay/epochrelay/internal/testbed/scenario"
@@ -53,4 +54,4 @@ func (d *Director) victim(f *timeline.Failure) node.ID {
 func (w *World) After(wait time.Duration, act func()) { w.chores.Add(w.now+wait, act) }
 
 // Redial says that a relay has a new connection, on which its node may have missed any event.
-func (w *World) Redial(relay node.ID) { w.relays[relay].stirred = true }
+func (w *World) Redial(relay node.ID) { w.relays[relay].Send(device.Events{Incomplete: true}) }

@@ -1,6 +1,7 @@
 package describe
 
 import (
+	"slices"
 	"time"
 
 	"github.com/epochrelay/epochrelay/internal/hosting/control/picture"
@@ -77,7 +78,7 @@ func relayOf(z *picture.Zone, now time.Time, r int, live bool) Relay {
 		relay.Group = new(relay.Default)
 		return relay
 	}
-	relay.Tagged, relay.Spared = z.Held(wire.Tag, r), z.SparesNow(r)
+	relay.Tagged, relay.Spared = slices.Contains(z.Tagged(), z.Plan.Relays[r].Name), z.SparesNow(r)
 	if word.Stay != 0 {
 		relay.Group, relay.Since, relay.SinceDoubt = new(word.Group), word.Since.UTC(), picture.DoubtOf(&word.Move)
 		if word.Mover != node.ByGrant && word.Mover != node.ByFallback { // as in the record, a reading stands for a guess

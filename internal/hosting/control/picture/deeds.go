@@ -166,6 +166,9 @@ func (z *Zone) placing(note wire.Note) Event {
 		e.Text = "the feeder is declared abnormal (" + note.ID + ")"
 		return e
 	}
+	if note.IsUnreadTag() {
+		return z.tagging(note, " cannot be read, and so counts as having a hot-line tag")
+	}
 	if note.Subject == wire.Tag {
 		return z.tagging(note, " shows a hot-line tag")
 	}
@@ -202,6 +205,9 @@ func (z *Zone) tagging(note wire.Note, what string) Event {
 }
 
 func (z *Zone) lifting(note wire.Note) Event {
+	if note.IsUnreadTag() {
+		return z.tagging(note, " has been read again")
+	}
 	if note.Subject == wire.Tag {
 		return z.tagging(note, " no longer shows a hot-line tag")
 	}

@@ -29,9 +29,14 @@ func (z *Zone) Crews() ledger.Book {
 }
 
 // Tagged names the relays that last showed a hot-line tag.
-func (z *Zone) Tagged() (names []string) {
+func (z *Zone) Tagged() []string { return z.relaysWith(wire.Note.IsShownTag) }
+
+// TagsUnread names those that could not be read when the feeder was to restore reclosing, and have not been since.
+func (z *Zone) TagsUnread() []string { return z.relaysWith(wire.Note.IsUnreadTag) }
+
+func (z *Zone) relaysWith(fits func(wire.Note) bool) (names []string) {
 	for _, note := range z.Crews() {
-		if note.Subject == wire.Tag {
+		if fits(note) {
 			names = append(names, z.HoldOf(note).Relay)
 		}
 	}

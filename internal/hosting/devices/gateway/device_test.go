@@ -156,7 +156,7 @@ func (r registers) read() (values []int64, _ error) {
 
 func readWord(t *testing.T, d Device, word int64) (sample, error) {
 	open, err := opener(d, parseRegister, func(_ connection, w *wiring[register], _ func(error)) (session[register], error) {
-		return registers{modbusSession{inputs: w.inputs}, word}, nil
+		return registers{modbusSession{inputs: w.points}, word}, nil
 	})
 	require.NoError(t, err)
 	port, err := open(connection{}, nil)

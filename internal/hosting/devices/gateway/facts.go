@@ -4,29 +4,26 @@ import (
 	"time"
 
 	"github.com/epochrelay/epochrelay/internal/hosting/devices/dnp3"
+	"github.com/epochrelay/epochrelay/internal/protocol/device"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
 
-// What a relay's driver has its node remember, so that a restart makes no doubtful reading a good one.
-const (
-	// flagsFact has the kinds of point that a DNP3 device has given with flags.
-	flagsFact node.Fact = "dnp3_flags_given"
-	// unshownFact is the move that an unvouched relay has yet to show.
-	unshownFact node.Fact = "move_unshown"
-)
+// flagsFact has the kinds of point that a DNP3 device has given with flags. Its node remembers that, and any move that has
+// yet to show, so that a restart makes no doubtful reading a good one.
+const flagsFact node.Fact = "dnp3_flags_given"
 
 // recall runs before the node starts.
 func (r *RelayDriver) recall() {
 	memory := r.host.Memory
-	r.kept = map[node.Fact]uint64{flagsFact: memory.Get(flagsFact), unshownFact: memory.Get(unshownFact)}
+	r.kept = map[node.Fact]uint64{flagsFact: memory.Get(flagsFact), device.UnshownFact: memory.Get(device.UnshownFact)}
 	r.flagged = dnp3.Kinds(r.kept[flagsFact])
-	r.filter.Unpack(r.clock(time.Now()), r.kept[unshownFact])
+	r.filter.Unpack(r.clock(time.Now()), r.kept[device.UnshownFact])
 }
 
 // remember follows each write and each reading.
 func (r *RelayDriver) remember() {
 	r.keep(flagsFact, uint64(r.flagged))
-	r.keep(unshownFact, r.filter.Pack())
+	r.keep(device.UnshownFact, r.filter.Pack())
 }
 
 func (r *RelayDriver) keep(fact node.Fact, value uint64) {

@@ -17,7 +17,7 @@ func (b booting) read() ([]int64, error) { return append(make([]int64, b.inputs-
 func TestAGroupThatWasReadDuringABootIsNotBelieved(t *testing.T) {
 	d := Device{Select: "select", Active: "group", ZeroBased: true, Healthy: "ready"}
 	open, err := opener(d, func(text string, _ use) (string, error) { return text, nil }, func(_ connection, w *wiring[string], _ func(error)) (session[string], error) {
-		return booting{inputs: len(w.inputs)}, nil
+		return booting{inputs: len(w.points)}, nil
 	})
 	require.NoError(t, err)
 	port, err := open(connection{}, nil)

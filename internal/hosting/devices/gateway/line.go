@@ -71,7 +71,8 @@ func (r *RelayDriver) keepLine(ctx context.Context) {
 	for ctx.Err() == nil {
 		if call := r.line.call(ctx); call != nil {
 			r.repeat(call, func(conn connection) error { return r.serve(call, conn) }, r.lost)
-			r.seen, r.working = standing{}, false
+			r.filter.Lose()
+			r.working = false
 			continue
 		}
 		// Do raises the line first, so a command that is there while it is down came before the hang-up.

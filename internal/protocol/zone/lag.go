@@ -1,0 +1,79 @@
+package zone
+
+import (
+	"time"
+
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+	"github.com/epochrelay/epochrelay/internal/protocol/wire"
+)
+
+// Behind a front end, the answer to a grant may show the relay as it was long before. So an order or a hold is confirmed only by a
+// reading that was asked for that much later, or by one that shows a move which was granted since. No move waits for that.
+
+// lagging is how new one relay's readings are.
+type lagging struct {
+	// lag is as in the last full report.
+	lag time.Duration
+	// showsFrom is a time that its last reading is no older than.
+	showsFrom node.Time
+	// moveTo is the group that it was last told to go to, first at moveAt.
+	moveTo plan.Group
+	moveAt node.Time
+}
+
+// deedTime is when the leader learnt of the last deed of one kind.
+type deedTime struct {
+	number uint64
+	at     node.Time
+}
+
+func (d *deedTime) follow(now node.Time, number uint64) {
+	if number != d.number {
+		*d = deedTime{number, now}
+	}
+}
+
+// noteMove takes in the grant of a move.
+func (l *lagging) noteMove(now node.Time, to plan.Group) {
+	if to != l.moveTo {
+		l.moveTo, l.moveAt = to, now
+	}
+}
+
+// dateReading takes in a report, before it replaces the last.
+func (relay *relayState) dateReading(report *wire.RelayReport) {
+	if report.Unsure {
+		return
+	}
+	if report.Answered >= relay.wanted {
+		relay.showsFrom = max(relay.showsFrom, relay.wantedAt-node.AtMost(relay.lag))
+	}
+	if report.Group == relay.moveTo {
+		relay.showsFrom, relay.moveTo = max(relay.showsFrom, relay.moveAt), plan.Inactive
+	}
+}
+
+// isReadSince reports whether a relay has answered a grant, with a reading that is no older than a deed.
+func (relay *relayState) isReadSince(grant uint64, deed deedTime) bool {
+	return relay.report.Answered >= grant && (relay.lag == 0 || relay.showsFrom >= deed.at)
+}
+
+// outwaitLag has a relay read once its front end must show how it stood at a deed.
+func (le *leases) outwaitLag(now node.Time, r int, deed deedTime) {
+	relay := &le.relays[r]
+	due := deed.at + node.AtMost(relay.lag)
+	unasked := relay.lag > 0 && relay.showsFrom < deed.at && relay.wantedAt < due
+	if unasked && le.reached(now, due) {
+		le.rouseRelay(r)
+	}
+}
+
+// readSinceOrder reports whether a relay's last reading is newer than the last order for a mode, and readSinceHold than the last hold.
+func (le *leases) readSinceOrder(r int) bool {
+	return le.relays[r].isReadSince(le.modes.words[r].sinceOrder, le.lastOrder)
+}
+
+func (le *leases) readSinceHold(r int) bool {
+	return le.relays[r].isReadSince(le.relays[r].roused, le.lastHold)
+}
