@@ -66,10 +66,15 @@ func behindAModem(t *testing.T, test func(*testing.T, *wired, *modem)) {
 		d.IntegrityS = 50
 		w := drive(t, n, bench, d)
 		time.Sleep(time.Second)
-		require.True(t, w.do(device.Read, 0).Events.Incomplete, "nothing is known of the time before a connection")
+		require.True(t, w.eventsOfARead().Incomplete, "nothing is known of the time before a connection")
 		w.told()
 		test(t, w, m)
 	})
+}
+
+func (w *wired) eventsOfARead() device.Events {
+	w.do(device.Read, 0)
+	return w.events
 }
 
 // told reports whether the driver has passed on a change since it was last asked.
@@ -102,7 +107,7 @@ func TestOnlyTheEventsOfItsOwnPointsHaveAQuietRelayRead(t *testing.T) {
 		w.turn("pickup off")
 		w.turn("pickup on")
 		require.True(t, w.told())
-		require.Zero(t, w.do(device.Read, 0).Events, "a fault must leave no gap in the record")
+		require.Zero(t, w.eventsOfARead(), "a fault must leave no gap in the record")
 	})
 }
 
@@ -113,8 +118,9 @@ func TestAQuietRelayThatLeavesItsGroupAndReturnsIsKnownToHave(t *testing.T) {
 			time.Sleep(time.Second)
 		}
 		events := device.Events{Groups: device.GroupsOf(2, 4), Last: 4, Visited: true}
-		require.Equal(t, device.Answer{Outcome: device.Done, Reading: &device.Reading{Group: 4}, Events: events}, w.do(device.Read, 0))
-		require.Zero(t, w.do(device.Read, 0).Events)
+		require.Equal(t, device.Answer{Outcome: device.Done, Reading: &device.Reading{Group: 4}}, w.do(device.Read, 0))
+		require.Equal(t, events, w.events)
+		require.Zero(t, w.eventsOfARead())
 	})
 }
 

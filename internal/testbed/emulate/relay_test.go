@@ -78,6 +78,7 @@ func newBench(t testing.TB, heartbeat time.Duration) *emulate.Bench {
 type wired struct {
 	// These are taken out of the last answer, since few tests are about them.
 	unfenced, bySelect, unvouched bool
+	events                        device.Events
 	*emulate.Bench
 	t       *testing.T
 	driver  *gateway.RelayDriver
@@ -125,6 +126,7 @@ func (w *wired) give(command device.Command) device.Answer {
 		w.unfenced, answer.Unfenced = answer.Unfenced, false
 		w.bySelect, answer.BySelect = answer.BySelect, false
 		w.unvouched, answer.Unvouched = answer.Unvouched, false
+		w.events, answer.Events = answer.Events, device.Events{}
 		accepted := command.Op != device.Read && answer.Outcome == device.Done
 		require.Equal(w.t, accepted, answer.AcceptedAt != 0, "just the writes that were accepted are dated")
 		answer.AcceptedAt = 0

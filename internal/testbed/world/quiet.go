@@ -14,7 +14,7 @@ const modemSleeps = 10 * time.Second
 // modem is what a relay's link and its driver add to it.
 type modem struct {
 	quiet bool
-	used   time.Duration
+	used  time.Duration
 }
 
 // Ageing is what the profile of a relay would say.

@@ -161,3 +161,5 @@ func TestADriverGivesItsWriteThatWait(t *testing.T) {
 		require.NoError(t, err)
 	})
 }
+
+func (stubPort) takeEvents() device.Events { return device.Events{} }
