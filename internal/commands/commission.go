@@ -30,9 +30,9 @@ func newCommission() *cobra.Command {
 		Short: "Test a bypassed relay's leases and modes, and log the pass",
 		Long: `Watch a bypassed relay fall back from each leased group, refuse writes that are held up, power up on its default and stay on each mode's group.
 Run it on the relay's gateway, with the gateway stopped. It asks once for the relay's power to be cycled.
-The pass is kept in the gateway's data folder, and logged in its zone. An earlier one is removed first.
+The pass is kept in the gateway's data folder, and logged in its zone. A relay that fails loses any earlier one.
 A relay that is never leased, or any with --modes, gets the test of its modes alone, which needs no power cut, no API and no pass.
-Exit status 1 means that the relay failed.`,
+Exit status 1 means that the relay failed. A test that could not judge it, as on a busy machine, exits with 3, and leaves its pass.`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			if !bypassed {
@@ -84,33 +84,47 @@ func commissionModes(cmd *cobra.Command, c *nodeconfig.Config, bench *service.Be
 }
 
 func watchRelay(cmd *cobra.Command, c *nodeconfig.Config, bench *service.Bench, test func(relay.Spec, relay.Bench, func(string)) error) error {
-	if err := test(c.Spec(), bench, func(step string) { fmt.Fprintln(cmd.OutOrStdout(), step) }); err != nil {
+	switch err := test(c.Spec(), bench, func(step string) { fmt.Fprintln(cmd.OutOrStdout(), step) }); {
+	case errors.Is(err, relay.ErrUnjudged):
+		return failed(fmt.Errorf("%s must be tested again: %w", c.Name, err))
+	case err != nil:
 		return broken(fmt.Errorf("%s failed: %w", c.Name, err))
 	}
 	return nil
 }
 
+const passPath = "/pass?wait=30s"
+
 // commission logs nothing if client is nil.
 func commission(cmd *cobra.Command, c *nodeconfig.Config, bench *service.Bench, client *api.Client) error {
 	out, digest := cmd.OutOrStdout(), fmt.Sprintf("%016x", c.Pass())
-	order := func(method string, body any) error {
-		answer, err := client.Do(cmd.Context(), method, "/v1/relays/"+url.PathEscape(c.Name)+"/pass?wait=30s", body)
+	call := func(method, path string, body any) error {
+		if client == nil {
+			return nil
+		}
+		answer, err := client.Do(cmd.Context(), method, "/v1/relays/"+url.PathEscape(c.Name)+path, body)
 		if err != nil {
 			return err
 		}
 		return answer.Close()
 	}
-	if client != nil {
-		if err := order(http.MethodDelete, nil); err != nil {
-			return failed(fmt.Errorf("removing the last pass of %s: %w", c.Name, err))
-		}
+	if err := call(http.MethodGet, "", nil); err != nil {
+		return failed(fmt.Errorf("asking the API for %s: %w", c.Name, err))
 	}
-	if err := memory.KeepPass(c, relay.NoPass); err != nil {
+	// The folder's pass goes first, so that a test which is cut short leaves the relay unleased.
+	had, err := memory.SwapPass(c, relay.NoPass)
+	if err != nil {
 		return failed(fmt.Errorf("the pass of %s is kept in its gateway's data folder, which cannot be written; give that gateway's --data: %w", c.Name, err))
 	}
 	fmt.Fprintf(out, "%s must fall back to group %d, %v after its last pulse.\n", c.Name, c.Relay.Default, c.Relay.Timeout)
 	bench.Ask = func() { fmt.Fprintln(out, "Cut the relay's power now, and restore it at once.") }
-	if err := watchRelay(cmd, c, bench, relay.Commission); err != nil {
+	switch err := watchRelay(cmd, c, bench, relay.Commission); {
+	case err == nil:
+	case !errors.Is(err, relay.ErrUnjudged):
+		return errors.Join(err, call(http.MethodDelete, passPath, nil))
+	case had:
+		return errors.Join(err, memory.KeepPass(c, c.Pass()))
+	default:
 		return err
 	}
 	if err := memory.KeepPass(c, c.Pass()); err != nil {
@@ -121,7 +135,7 @@ func commission(cmd *cobra.Command, c *nodeconfig.Config, bench *service.Bench, 
 		fmt.Fprintf(out, "%s passed with digest %s, which epochrelay ctl pass can log.\n", c.Name, digest)
 		return nil
 	}
-	if err := order(http.MethodPut, api.Pass{Digest: digest}); err != nil {
+	if err := call(http.MethodPut, passPath, api.Pass{Digest: digest}); err != nil {
 		return failed(fmt.Errorf("%s passed with digest %s, which epochrelay ctl pass can log later: %w", c.Name, digest, err))
 	}
 	fmt.Fprintf(out, "%s passed, and its pass %s is logged.\n", c.Name, digest)

@@ -62,9 +62,15 @@ func New(c *nodeconfig.Config, writer *disk.Writer) (*Store, error) {
 
 // KeepPass puts a pass in the memory of a stopped relay's node, or with relay.NoPass takes the last one out. A memory that is damaged is replaced.
 func KeepPass(c *nodeconfig.Config, pass uint64) error {
+	_, err := SwapPass(c, pass)
+	return err
+}
+
+// SwapPass is KeepPass, and reports whether the memory had the pass of the relay as it is configured.
+func SwapPass(c *nodeconfig.Config, pass uint64) (had bool, _ error) {
 	s, err := New(c, nil)
 	if err != nil {
-		return err
+		return false, err
 	}
 	defer s.Finish()
 	var key keys.Point
@@ -73,9 +79,10 @@ func KeepPass(c *nodeconfig.Config, pass uint64) error {
 	}
 	facts, _ := s.Load(key)
 	memory := node.NewMemory(facts, false, func(edited map[node.Fact]uint64) { facts = edited })
+	had = relay.Trusts(memory, c.Pass())
 	relay.Trust(memory, pass)
 	memory.Flush()
-	return s.put(key, facts)
+	return had, s.put(key, facts)
 }
 
 // Load returns no facts and no error if nothing was ever stored.

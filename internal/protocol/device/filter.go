@@ -42,8 +42,8 @@ type Filter struct {
 	unshown unshown
 	// signals are Local and PickedUp of the last sample.
 	signals Reading
-	// mute is set from a move that came with no event until there is one.
-	mute bool
+	// mute is set from a move that came with no event until there is one. refuses is set while a quiet relay will send none.
+	mute, refuses bool
 	// announced is the last group that an event has named, until the relay is seen to move.
 	announced plan.Group
 }
@@ -58,8 +58,8 @@ type standing struct {
 // Seen is the last sample, if it was believed.
 func (f *Filter) Seen() (_ Reading, known bool) { return f.seen.Reading, f.seen.known }
 
-// Mute reports whether the relay's last move came with no event, though it has agreed to send them.
-func (f *Filter) Mute() bool { return f.mute }
+// Mute reports whether the relay is left to report its changes, and does not.
+func (f *Filter) Mute() bool { return f.mute || f.refuses }
 
 // Torn takes in each sample whose group was read before its signals, and reports whether it must be read again.
 // If a person or a pickup has just gone, the group may be from before they went, and the relay never stood like that.
@@ -91,6 +91,7 @@ func (f *Filter) See(now node.Time, s Sample) (changed bool, verdict Verdict) {
 	} else {
 		f.seen = standing{Reading: Reading{Local: s.Local, Tagged: s.Tagged}, doubt: s.Doubt, unmoved: verdict == Unmoved}
 	}
+	f.refuses = f.Quiet() && !s.Reported
 	if moved := before.known && f.seen.known && f.seen.Group != before.Group; moved {
 		f.mute = s.Reported && f.announced == plan.Inactive
 		f.announced = plan.Inactive
@@ -129,6 +130,7 @@ func (f *Filter) Selected(now node.Time, group plan.Group) {
 //reference:devices Readings
 func (f *Filter) Tell(answer *Answer) {
 	answer.Doubt, answer.Unmoved, answer.Events = f.seen.doubt, f.seen.unmoved, f.TakeEvents()
+	answer.Mute = f.Mute()
 	if f.seen.known {
 		answer.Reading, answer.Unvouched = new(f.seen.Reading), f.Unvouched
 	} else {
@@ -140,7 +142,7 @@ func (f *Filter) Tell(answer *Answer) {
 // TakeEvents is for an answer that has no sample.
 func (f *Filter) TakeEvents() (events Events) {
 	events, f.events = f.events, events
-	events.Incomplete = events.Incomplete || (f.mute && f.Quiet())
+	events.Incomplete = events.Incomplete || (f.Mute() && f.Quiet())
 	return events
 }
 

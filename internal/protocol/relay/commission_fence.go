@@ -1,7 +1,6 @@
 package relay
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 
@@ -33,7 +32,7 @@ func (c commissioning) fencesLeases() error {
 	if err := retry(benchTries, c.refusesPulse); err != nil {
 		return fmt.Errorf("pulsing: %w", err)
 	}
-	return c.landsInTime(1)
+	return retry(benchTries, func() error { return c.landsInTime(c.Default, 1) })
 }
 
 // refusesSelection tries a leased group from the default, and the default from a leased group.
@@ -102,31 +101,13 @@ func (c commissioning) fencesMode(group plan.Group) error {
 		return err
 	}
 	unfenced := c.hold(device.Select, group).Unfenced
-	c.SleepUntil(c.Now() + node.AtMost(c.WriteBound))
-	switch found, err := c.look(); {
+	switch found, err := c.lookAt(c.Now() + node.AtMost(c.WriteBound)); {
 	case err != nil:
 		return err
 	case unfenced && c.forLeases:
 		return errNoFence
 	case !unfenced && found != from:
 		return errTakenLate
-	}
-	return nil
-}
-
-// landsInTime holds a selection for less and less of the write bound, until the relay takes it. A lease allows only
-// for that bound, and so does a node that takes over. So it must cover the select's timeout and the change of group together.
-func (c commissioning) landsInTime(group plan.Group) error {
-	for stall := c.WriteBound * 9 / 10; stall > 0; stall -= c.WriteBound / 5 {
-		c.Do(device.Command{Op: device.Select, Group: group, By: node.Never, Stall: stall})
-		c.SleepUntil(c.Now() - stall + node.AtMost(c.WriteBound))
-		if found, err := c.look(); err != nil || found == group {
-			return err
-		}
-		c.SleepUntil(c.Now() + node.AtMost(c.WriteBound))
-		if found, err := c.look(); err != nil || found == group {
-			return cmp.Or(err, errLandsLate)
-		}
 	}
 	return nil
 }

@@ -12,7 +12,7 @@ import (
 func TestCommissioningSaysHowLongARelayTakesThatIsSlowerThanItsWriteBound(t *testing.T) {
 	spec, b := withOneMode(model.Group{}, 3)
 	b.Fail(model.Failures{Writes: model.WritesHeld, Delay: time.Second})
-	err := commissioning{spec, b, false}.settle(4)
+	err := newCommissioning(spec, b, false).settle(4)
 	require.ErrorContains(t, err, "it took 1.0")
 	require.ErrorContains(t, err, "plan again with a longer write_bound")
 }

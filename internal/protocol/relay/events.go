@@ -14,8 +14,15 @@ func (s *state) hearEvents(a device.Answer) {
 	s.Tagged = s.Tagged || a.Events.Tagged
 }
 
+// gap is the time from the last reading of a state to the next, which it has yet to take in.
+type gap struct {
+	state *state
+	next  *device.Reading
+}
+
 // strayed reports whether the events show a group that neither the readings around them, the node's write nor a fallback explains.
-func (s *state) strayed(next *device.Reading) bool {
+func (g gap) strayed() bool {
+	s, next := g.state, g.next
 	explained := device.GroupsOf(s.Group, next.Group)
 	leased := s.spec.leases(s.Group)
 	if s.selecting() {
@@ -31,21 +38,20 @@ func (s *state) strayed(next *device.Reading) bool {
 	return s.events.Groups&^explained != 0
 }
 
-// visitedUnseen reports whether the events show a person that a reading does not. A starting node has no reading to compare with.
+// visited reports whether the events show a person that a reading does not. A starting node has no reading to compare with.
 //
 // At a relay that sends events or reports, an event of local control is a person's visit, even if no reading shows them. So is a
 // group that no grant or fallback explains. If a move was open and the relay is not on its group, the person has chosen the one that it is on.
 //
 //reference:devices Readings
-func (s *state) visitedUnseen(next *device.Reading) bool {
+func (g gap) visited() bool {
+	s, next := g.state, g.next
 	came := s.events.Visited && (s.Local || !next.Local)
-	return s.started && (came || s.strayed(next))
+	return s.started && (came || g.strayed())
 }
 
-// mayHaveMissed reports whether the relay may have had another group, or a person, between the last reading and the next.
-func (s *state) mayHaveMissed(next *device.Reading) bool {
-	return s.events.Incomplete || s.visitedUnseen(next)
-}
+// unwatched reports whether the relay may have had another group, or a person.
+func (g gap) unwatched() bool { return g.state.events.Incomplete || g.visited() }
 
 // watchVisit is watchPerson for one who has come and gone. It goes as if a reading had shown them just before they left.
 func (s *state) watchVisit(now node.Time, before device.Reading, cause node.Cause) {

@@ -36,7 +36,7 @@ func (s *state) noteChange(now node.Time, a device.Answer) {
 
 // followed reports whether a quiet relay's events show that nobody has been at it, and nothing moved it, since its last reading.
 func (s *state) followed(now node.Time, a device.Answer) bool {
-	unchanged := a.Reading != nil && a.Reading.Group == s.Group && !s.mayHaveMissed(a.Reading)
+	unchanged := a.Reading != nil && a.Reading.Group == s.Group && !gap{s, a.Reading}.unwatched()
 	return s.spec.Quiet() && s.readable && unchanged && now-s.asked <= node.MeteredSilence
 }
 

@@ -49,7 +49,7 @@ func (w *stays) watch(now node.Time, s *state, a device.Answer, epoch uint64) {
 		unseen = now - asOf
 	}
 	last := &w.present
-	recent := s.readable && now-s.asked <= longestUnwatched && !s.mayHaveMissed(reading)
+	recent := s.readable && now-s.asked <= longestUnwatched && !gap{s, reading}.unwatched()
 	watched := (recent || s.followed(now, a)) && !s.blind() && !mayHaveStrayed(now, s, reading)
 	next := stay{number: max(last.number, w.after) + 1, epoch: epoch, group: reading.Group, since: now, from: now, until: asOf, mover: moverOf(now, s, reading)}
 	leased, earliest := s.spec.leases(last.group), s.pulsed+node.AtLeast(s.spec.Timeout)

@@ -59,21 +59,44 @@ func (relay *relayState) isReadSince(grant uint64, deed deedTime) bool {
 	return relay.report.Answered >= grant && (relay.lag == 0 || relay.showsFrom >= deed.at)
 }
 
-// outwaitLag has a relay read once its front end must show how it stood at a deed.
-func (le *leases) outwaitLag(now node.Time, r int, deed deedTime) {
-	relay := &le.relays[r]
-	due := deed.at + node.AtMost(relay.lag)
-	unasked := relay.lag > 0 && relay.showsFrom < deed.at && relay.wantedAt < due
-	if unasked && le.reached(now, due) {
-		le.rouseRelay(r)
+// confirmations says whose readings are new enough to confirm the last order for a mode, and the last hold.
+type confirmations struct {
+	*tenure
+	modes  *modes
+	leases *leases
+	desk   *desk
+
+	order, hold deedTime
+}
+
+// confirmationsOf takes the deeds of earlier terms to be as old as this agent knows them to be.
+func confirmationsOf(le *leases) *confirmations {
+	return &confirmations{
+		tenure: le.tenure, modes: le.modes, leases: le, desk: le.desk,
+		order: deedTime{at: le.ages.fire.at}, hold: deedTime{le.desk.stops.Hold, le.ages.hold.at},
 	}
 }
 
-// readSinceOrder reports whether a relay's last reading is newer than the last order for a mode, and readSinceHold than the last hold.
-func (le *leases) readSinceOrder(r int) bool {
-	return le.relays[r].isReadSince(le.modes.words[r].sinceOrder, le.lastOrder)
+// watch has each relay read once its front end must show how it stood at those deeds.
+func (c *confirmations) watch(now node.Time) {
+	c.order.follow(now, c.modes.lastOrder)
+	c.hold.follow(now, c.desk.stops.Hold)
+	for r := range c.leases.relays {
+		relay := &c.leases.relays[r]
+		for _, deed := range [...]node.Time{c.order.at, c.hold.at} {
+			due := deed + node.AtMost(relay.lag)
+			unasked := relay.lag > 0 && relay.showsFrom < deed && relay.wantedAt < due
+			if unasked && c.reached(now, due) {
+				relay.rouse()
+			}
+		}
+	}
 }
 
-func (le *leases) readSinceHold(r int) bool {
-	return le.relays[r].isReadSince(le.relays[r].roused, le.lastHold)
+func (c *confirmations) readSinceOrder(r int) bool {
+	return c.leases.relays[r].isReadSince(c.modes.words[r].sinceOrder, c.order)
+}
+
+func (c *confirmations) readSinceHold(r int) bool {
+	return c.leases.relays[r].isReadSince(c.leases.relays[r].roused, c.hold)
 }

@@ -39,13 +39,7 @@ type occasion struct {
 // rouse has every quiet or metered relay read afresh on each occasion. That also wakes all of the modems at once, and not wave by wave.
 // One whose reading stays as new as any other relay's until the next sweep, or is on its way, is left out, or a stream of occasions would starve a release.
 // None is left out when reclosing is to be restored, nor is a relay that this leader has yet to hear, which may be quiet.
-func (le *leases) rouse(now node.Time) {
-	le.lastOrder.follow(now, le.modes.lastOrder)
-	le.lastHold.follow(now, le.desk.stops.Hold)
-	for r := range le.relays {
-		le.outwaitLag(now, r, le.lastOrder)
-		le.outwaitLag(now, r, le.lastHold)
-	}
+func (le *leases) rouse() {
 	present := occasion{le.modes.goal(), le.desk.book.Count(), le.desk.holdsAsked, le.modes.crews.limitEnds()}
 	if present == le.occasion {
 		return
@@ -57,14 +51,13 @@ func (le *leases) rouse(now node.Time) {
 		stale := relay.longUnasked(le.sweepAt) && relay.isRoused()
 		mayBeQuiet := relay.ages || !relay.Answered
 		if stale || (restores && mayBeQuiet) {
-			le.rouseRelay(r)
+			relay.rouse()
 		}
 	}
 }
 
-// rouseRelay has a relay read at once, and returns the number of the grant for that.
-func (le *leases) rouseRelay(r int) uint64 {
-	relay := &le.relays[r]
+// rouse has it read at once, and returns the number of the grant for that.
+func (relay *relayState) rouse() uint64 {
 	relay.roused = relay.wantReading()
 	return relay.roused
 }

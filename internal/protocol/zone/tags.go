@@ -96,7 +96,7 @@ func (t *tags) read(now node.Time) {
 	}
 	for _, r := range needed {
 		if t.at[r].asked == 0 && t.leases.relays[r].Answered {
-			t.at[r].asked = t.leases.rouseRelay(r)
+			t.at[r].asked = t.leases.relays[r].rouse()
 		}
 	}
 	if !slices.ContainsFunc(needed, t.isUnread) {
@@ -160,6 +160,20 @@ func (t *tags) bar(now node.Time, r int) bool {
 // awaits reports whether the way back waits for a relay's tag.
 func (t *tags) awaits(r int) bool {
 	return t.round == roundOpen && t.restores() && slices.Contains(t.needed(), r) && t.isUnread(r)
+}
+
+// mayRestore is wire.Grant.Restores. A relay that is released may be leaving a person's fast trip.
+func (t *tags) mayRestore(r int) bool {
+	mo := t.modes
+	released := mo.people.releasing(r) && !t.zone.LimitsReclosing(t.zone.OrderOf(mo.ordered))
+	return released || (mo.phase == node.Leaving && t.restores())
+}
+
+// callsOff reports whether a relay's node may be repeating such a move, which the zone no longer wants.
+func (t *tags) callsOff(r int) bool {
+	relay := &t.leases.relays[r]
+	mayRepeat := relay.toldToRestore && relay.moveTo != plan.Inactive
+	return mayRepeat && !t.mayRestore(r)
 }
 
 // hearTag logs a relay's hot-line tag, or its end. So the last value stands while the relay cannot be read, whatever restarts.

@@ -40,7 +40,7 @@ func (l *Leader) describeRelay(now node.Time, r int) wire.RelayView {
 	earliest, _ := l.leases.known.Deadline(r)
 	view := wire.RelayView{
 		Group: relay.report.Group, Epoch: relay.report.Epoch, Lease: max(0, earliest-now), RoundTrip: l.link.RoundTrip(relay.ID),
-		Silent: l.leases.showsSilent(r), Unheard: !relay.Answered, Settled: l.leases.only(r, relay.report.Group) && l.leases.readSinceHold(r),
+		Silent: l.leases.showsSilent(r), Unheard: !relay.Answered, Settled: l.leases.only(r, relay.report.Group) && l.leases.confirmations.readSinceHold(r),
 		Busy: relay.report.Busy, Unreadable: relay.report.Unsure, Local: l.people.have(r) || l.people.at[r].chosen != plan.Inactive,
 		Unwritable: relay.report.Unwritable, WatchdogFailed: relay.report.WatchdogFailed, Doubt: relay.report.Doubt, Settings: relay.settings,
 		Untested: relay.report.Untested, Unvouched: relay.report.Unvouched,
@@ -57,7 +57,7 @@ func (l *Leader) describeRelay(now node.Time, r int) wire.RelayView {
 	view.Balked = l.modes.words[r].balks >= mostBalks
 	l.people.describeRelease(r, &view)
 	view.Spared = l.modes.unknown() && l.modes.bypasses.declarable(now, relay.ID.Principal())
-	view.InPlace, view.Unasked = l.modes.readInPlace(now, r), !l.leases.readSinceOrder(r)
+	view.InPlace, view.Unasked = l.modes.readInPlace(now, r), !l.leases.confirmations.readSinceOrder(r)
 	if relay.pass != view.Pass {
 		view.Digest = relay.pass
 	}

@@ -8,11 +8,12 @@ import (
 // Driver stands between a node and a relay that has a Path, where a deployment has a protocol's driver. What is believed
 // is decided by the same device.Filter. It lives as long as its node.
 type Driver struct {
-	filter  device.Filter
-	inParts bool
-	memory  *node.Memory
-	now     func() node.Time
-	relay   device.Relay
+	filter device.Filter
+	// inParts and reports are as in the relay's path.
+	inParts, reports bool
+	memory           *node.Memory
+	now              func() node.Time
+	relay            device.Relay
 
 	// command is the one under way, whose reading was asked for at asked. written is its answer, while it is read again.
 	command device.Command
@@ -22,7 +23,7 @@ type Driver struct {
 
 // NewDriver returns one for a relay whose profile gives an ageing. now reads its node's clock.
 func NewDriver(spec RelaySpec, ageing device.Ageing, memory *node.Memory, now func() node.Time, relay device.Relay) *Driver {
-	d := &Driver{inParts: spec.Path.Parts > 0, memory: memory, now: now, relay: relay}
+	d := &Driver{inParts: spec.Path.Parts > 0, reports: spec.Path.Events, memory: memory, now: now, relay: relay}
 	d.filter.Profile = device.Profile{Ageing: ageing, SwitchTime: spec.WriteBound, Unvouched: ageing.Lag > 0, Leased: spec.Heartbeat > 0}
 	d.filter.Unpack(now(), memory.Get(device.UnshownFact))
 	return d
@@ -49,7 +50,7 @@ func (d *Driver) Answered(raw device.Answer) (answer device.Answer, done bool) {
 		d.filter.Lose()
 		answer.Doubt, answer.Events = raw.Doubt, d.filter.TakeEvents()
 	} else {
-		d.filter.See(d.now(), device.Sample{Reading: *raw.Reading, AsOf: d.asked})
+		d.filter.See(d.now(), device.Sample{Reading: *raw.Reading, AsOf: d.asked, Reported: d.reports})
 		d.filter.Tell(&answer)
 		answer.Flagged = answer.Unmoved
 	}

@@ -58,6 +58,9 @@ func doubtNotices(z *picture.Zone) (notices []reply.Notice) {
 		switch {
 		case z.View.Relays[r].Doubt == device.Forgetful:
 			notices = append(notices, reply.Notice{Severity: "warning", Text: "the node of " + name + " cannot write its data folder, so a restart would forget what it has seen"})
+		case z.View.Relays[r].Doubt == device.Mute:
+			notices = append(notices, reply.Notice{Severity: "alarm", Text: name + " sends no events, so a person or a tag there is seen only at its next poll: " +
+				"turn its unsolicited responses on, and give its points an event class"})
 		case why == nil:
 		case inDoubt(z, r):
 			notices = append(notices, reply.Notice{Severity: "alarm", Text: name + " is in doubt: " + why.Text})

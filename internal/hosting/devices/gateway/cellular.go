@@ -111,10 +111,12 @@ func (d Device) CheckLink(writeBound time.Duration, sleepUntil func(node.Time), 
 			slowest = woke
 		}
 	}
-	// Three round trips make up for a lost packet.
-	if needs := slowest + 3*trip; d.timeout() < needs {
+	// Three round trips make up for a lost packet. With the usual timeout, that only costs a new connection.
+	if needs := slowest + 3*trip; d.TimeoutMS != 0 && d.timeout() < needs {
 		return fmt.Errorf("timeout_ms: it is %d, but an answer can take %d ms on this link, or %d if a packet is lost: raise it, or leave it out",
 			d.timeout().Milliseconds(), slowest.Milliseconds(), needs.Milliseconds())
+	} else if d.timeout() < slowest+trip {
+		return fmt.Errorf("timeout_ms: an answer can take %d ms on this link, so give %d or more", slowest.Milliseconds(), needs.Milliseconds())
 	}
 	if writeBound < trip {
 		return fmt.Errorf("its write bound is %v, and a round trip on this link takes %v, so no select would last until its operate: "+
