@@ -39,7 +39,7 @@ func (r relayPanel) groups() int { return len(r.Spec().Groups) }
 
 func (r relayPanel) wasLeased() bool { return r.WasLeased() }
 
-func (r relayPanel) armedFor() time.Duration { return r.Spec().WriteBound }
+func (r relayPanel) armedFor() time.Duration { return r.Spec().SelectTimeout() }
 
 func (access Access) panel(use func(panel)) { access(func(r *model.Relay) { use(relayPanel{r}) }) }
 
