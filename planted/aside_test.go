@@ -37,7 +37,7 @@ var asideBugs = []bug{
 }
 
 var asideRules = []rule{
-	without("CALL_OFF_A_STEP_BACK", "ASlowRecloserThatIsTurnedRoundStopsInFiveSeconds", change{"zone", "if (pins{le}).callsOff(now, r) {", "if false {"}),
+	without("CALL_OFF_A_STEP_BACK", "ASlowRecloserThatIsTurnedRoundStopsInFiveSeconds", change{"zone", "(pins{le}).callsOff(now, r) || le.tags.callsOff(r)", "false"}),
 	without("SLOW_READING_SERVES", "AnOrderedChainStopsReclosingInTimeWithAnswersUpTo750ms", change{"relay", "case g.Fire && now < s.servesUntil()", "case false && now < s.servesUntil()"}),
 	without("SERVES_ONLY_BRIEFLY", "AnOrderForFireReadsASlowRelayAgainUnlessItsLastReadingHasJustCome", change{"relay", "f.usualReading()/8", "f.usualReading()"}),
 	without("REPORT_PUTS_NO_READING_OFF", "AReportDoesNotPutOffTheReadingThatEndsAWait", change{"relay", "(endsInTime || !shown)", "(true || !shown)"}),

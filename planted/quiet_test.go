@@ -24,7 +24,7 @@ var quietRules = []rule{
 	without("NODE_POLLS", "AQuietRelaysAgeIsTrueAndItsSilenceIsNoticedInAMinute", change{"relay", "longest := s.spec.Watch", "longest := time.Hour"}),
 	without("EVENT_BRINGS_A_READING", "APersonAtAQuietRelayIsSeenAtOnce", deafToEvents),
 	without("AGE_IS_THE_READINGS", "AQuietRelaysAgeIsTrueAndItsSilenceIsNoticedInAMinute", ageOfTheAnswer),
-	without("MISSED_ENDS_THE_STAY", "relay/AQuietRelaysStayLastsOnlyWhileNothingIsMissed", change{"relay", " && !a.Missed", ""}),
+	without("MISSED_ENDS_THE_STAY", "relay/AQuietRelaysStayLastsOnlyWhileNothingIsMissed", change{"relay", " && !gap{s, a.Reading}.unwatched()", ""}),
 	without("AN_OCCASION_ROUSES", "AnOrderOrAHoldWakesEveryQuietRelayAtOnce", change{"zone", "if present == le.occasion {", "if true {"}),
 	without("A_REPEATED_HOLD_ROUSES", "ARepeatedHoldConfirmsNoOldReading", change{"zone", "d.holdsAsked++", ""}),
 	without("RELEASE_AWAITS_READINGS", "AReleaseWaitsUntilEveryQuietRelayHasBeenRead", change{"zone", "needsTurn && !allRoused(pe.leases.relays)", "false"}),

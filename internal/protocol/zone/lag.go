@@ -77,8 +77,8 @@ func confirmationsOf(le *leases) *confirmations {
 	}
 }
 
-// watch has each relay read once its front end must show how it stood at those deeds.
-func (c *confirmations) watch(now node.Time) {
+// watch lists the relays to read, now that their front ends must show how they stood at those deeds.
+func (c *confirmations) watch(now node.Time) (toRead []int) {
 	c.order.follow(now, c.modes.lastOrder)
 	c.hold.follow(now, c.desk.stops.Hold)
 	for r := range c.leases.relays {
@@ -87,10 +87,11 @@ func (c *confirmations) watch(now node.Time) {
 			due := deed + node.AtMost(relay.lag)
 			unasked := relay.lag > 0 && relay.showsFrom < deed && relay.wantedAt < due
 			if unasked && c.reached(now, due) {
-				relay.rouse()
+				toRead = append(toRead, r)
 			}
 		}
 	}
+	return toRead
 }
 
 func (c *confirmations) readSinceOrder(r int) bool {

@@ -56,11 +56,8 @@ func (le *leases) rouse() {
 	}
 }
 
-// rouse has it read at once, and returns the number of the grant for that.
-func (relay *relayState) rouse() uint64 {
-	relay.roused = relay.wantReading()
-	return relay.roused
-}
+// rouse has it read at once.
+func (relay *relayState) rouse() { relay.roused = relay.wantReading() }
 
 // wantReading keeps a relay's next grant from being routine, and returns its number.
 func (relay *relayState) wantReading() uint64 {

@@ -51,8 +51,8 @@ func (t *tags) restores() bool {
 	return ordered && RestoresReclosing(mo.zone, mo.in, mo.ordered) && RestoresReclosing(mo.zone, mo.in, mo.goal())
 }
 
-// watch comes after the relays' silences have been judged.
-func (t *tags) watch(now node.Time) {
+// watch comes after the relays' silences have been judged. It lists those that their next grants must have read.
+func (t *tags) watch(now node.Time) (toRead []int) {
 	relays := t.leases.relays
 	for r := range relays {
 		if t.desk.held(wire.Tag, r) && !t.leases.unseen(r) {
@@ -61,7 +61,7 @@ func (t *tags) watch(now node.Time) {
 	}
 	if !t.restores() {
 		t.round = noRound
-		return
+		return nil
 	}
 	if t.round == noRound {
 		t.round, t.dueAt, t.at = roundOpen, now, make([]tagReading, len(relays))
@@ -81,27 +81,29 @@ func (t *tags) watch(now node.Time) {
 		}
 	}
 	if t.round == roundOpen {
-		t.read(now)
+		return t.read(now)
 	}
+	return nil
 }
 
 // read asks for the round's readings. The first waits until every front end must show a tag from before the way was due.
-func (t *tags) read(now node.Time) {
+func (t *tags) read(now node.Time) (toRead []int) {
 	needed, lag := t.needed(), time.Duration(0)
 	for _, r := range needed {
 		lag = max(lag, t.leases.relays[r].lag)
 	}
 	if lag > 0 && !t.reached(now, t.dueAt+node.AtMost(lag)) {
-		return
+		return nil
 	}
 	for _, r := range needed {
 		if t.at[r].asked == 0 && t.leases.relays[r].Answered {
-			t.at[r].asked = t.leases.relays[r].rouse()
+			t.at[r].asked, toRead = t.leases.relays[r].number+1, append(toRead, r)
 		}
 	}
 	if !slices.ContainsFunc(needed, t.isUnread) {
 		t.round, t.readAt = roundOver, now
 	}
+	return toRead
 }
 
 // needed lists the relays whose tags must be read. One that this leader has yet to hear is taken to be like the others.

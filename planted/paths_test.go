@@ -1,0 +1,24 @@
+package planted_test
+
+var (
+	repeatWhatIsUnwanted = change{"relay", "return s.movedToRestore && !s.restores", "return false"}
+	dropATagInDoubt      = change{"relay", "s.Tagged = s.Tagged || a.Events.Tagged", ""}
+	believeATornReading  = change{"device", "return personLeft || (droppedOut && f.Leased)", "return false && (personLeft || droppedOut)"}
+	dropTheEvents        = change{"device", "	f.events.Add(events)\n	f.unshown.events.Add(events)\n", ""}
+	confirmOnAnyAnswer   = change{"zone", "(relay.lag == 0 || relay.showsFrom >= deed.at)", "true"}
+	anOldVisitIsNews     = change{"device", "newerThanWrite := lag == 0 ||", "newerThanWrite := true ||"}
+	anUnreadTagIsOff     = change{"zone", "!t.desk.held(wire.Tag, r) && !t.isOnItsStep(r) {", "!t.desk.held(wire.Tag, r) && !t.isOnItsStep(r) && !relays[r].lost {"}
+)
+
+var pathRules = []rule{
+	without("STEP_NEEDS_FRESH_TAGS", "AStalledWayBackReadsTheTagsAgainBeforeItGoesOn", change{"zone", "tagsServeFor = 3 * time.Second", "tagsServeFor = time.Hour"}),
+	without("TAGS_OUTWAIT_THE_LAG", "AFastTripOutlastsATagThatAFrontEndHasYetToShow", change{"zone", "if lag > 0 && !t.reached(", "if false && !t.reached("}),
+	without("UNREAD_TAG_HOLDS", "ATagThatCannotBeReadHoldsItsFeeder", anUnreadTagIsOff),
+	without("DOUBT_SHOWS_A_TAG", "ATagCountsWhileItsRelaysGroupIsInDoubt", dropATagInDoubt),
+	without("REPEAT_ONLY_IF_WANTED", "NoMoveToNormalIsRepeatedOnceTheZoneNoLongerWantsIt", repeatWhatIsUnwanted),
+	without("CONFIRMING_OUTWAITS_THE_LAG", "AnOrderOrAHoldIsConfirmedOnlyByANewerReading", confirmOnAnyAnswer),
+	without("EVENTS_SHOW_A_VISIT", "AChoiceThatOnlyEventsShowIsKept", dropTheEvents),
+	without("OLD_VISIT_ENDS_NO_WAIT", "AVisitThatAFrontEndShowsLateTakesNoMoveFromTheZone", anOldVisitIsNews),
+	without("TORN_READING_IS_MADE_AGAIN", "AChoiceBetweenThePartsOfAReadingIsKept", believeATornReading),
+	without("A_HOLD_ROUSES_THE_METERED", "AHoldHasAMeteredRelayRead", change{"zone", "stale := relay.longUnasked(", "stale := relay.ages && relay.longUnasked("}),
+}
