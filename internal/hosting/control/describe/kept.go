@@ -16,7 +16,9 @@ func keptByCrews(z *picture.Zone, mode int) string {
 	for _, note := range z.Crews() {
 		h := z.HoldOf(note)
 		who := h.String()
-		if note.Subject == wire.Tag {
+		if note.IsUnreadTag() {
+			who = "a hot-line tag that cannot be read"
+		} else if note.Subject == wire.Tag {
 			who = "a hot-line tag"
 		}
 		each = append(each, strings.TrimSuffix(who+" at "+h.Relay, " at "))
