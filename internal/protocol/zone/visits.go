@@ -28,7 +28,7 @@ func (d *desk) noteVisits() {
 // takeRelease lifts the hold that a release is about, unless it may only be meant to take the relay back.
 func (d *desk) takeRelease(ask *wire.Ask, h wire.Hold) {
 	d.noteVisits()
-	ownAndUnvisited := func(n wire.Note) bool { return n.By == ask.Author.By && !slices.Contains(d.visited, n.Placed) }
+	ownAndUnvisited := func(n wire.Note) bool { return ask.Author.Is(n.Author) && !slices.Contains(d.visited, n.Placed) }
 	if ask.ID == "" && !slices.ContainsFunc(d.book.On(h), ownAndUnvisited) {
 		d.decide(wire.Note{}, wire.Needless)
 		return

@@ -119,7 +119,7 @@ func (d *Client) editionOf(order wire.Note, list dispatch.OrderList) (wire.Note,
 		}
 		switch {
 		case old.Cancelled() || timeIsUp(old):
-		case old.Terms == terms && old.By == order.By:
+		case old.Terms == terms && old.Is(order.Author):
 			if old.Unsaved {
 				old.At = order.At
 			}
