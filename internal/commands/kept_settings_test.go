@@ -38,11 +38,11 @@ func chain(t *testing.T, relays int) *grid.Grid {
 	return g
 }
 
-func planGrid(t *testing.T, g *grid.Grid, flags ...string) served {
+func planGrid(t *testing.T, g *grid.Grid) served {
 	t.Helper()
 	s := served{g: g, gridFile: filepath.Join(t.TempDir(), "grid.toml"), dir: t.TempDir()}
 	require.NoError(t, g.WriteFile(s.gridFile))
-	s.printed = exitsWith(t, 0, append([]string{"plan", s.gridFile, "--out", s.dir}, flags...)...)
+	s.printed = exitsWith(t, 0, "plan", s.gridFile, "--out", s.dir)
 	s.p = planIn(t, s.dir)
 	return s
 }
