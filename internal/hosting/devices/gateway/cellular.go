@@ -37,32 +37,6 @@ func (d Device) eventGap() time.Duration {
 	return usualPoll
 }
 
-// trail is what one connection's events show of a quiet relay's past.
-type trail struct {
-	// missed is as in the next device.Answer. mute is set from a move that came with no event, until there is one.
-	missed, mute bool
-	// told is set if the last read came with one. That may have been just after the read, and so be about the next.
-	told bool
-}
-
-var errMute = errors.New("its group changed with no event, so a person at it is seen only at the next poll: give its points for active and local an event class")
-
-// follow comes after each read of a quiet relay.
-func (v *visit) follow(moved bool) {
-	told := v.port.missed()
-	v.trail.missed = v.trail.missed || told || moved
-	v.trail.mute = !told && (v.trail.mute || (moved && v.tells() && !v.trail.told))
-	v.trail.told = told
-	if v.trail.mute {
-		v.warn("the record cannot vouch for the device between polls", errMute, time.Hour)
-	}
-}
-
-func (t *trail) take() (missed bool) {
-	missed, t.missed = t.missed || t.mute, false
-	return missed
-}
-
 // Ageing says how old the profile lets a relay's reading be.
 func (d Device) Ageing() device.Ageing {
 	latest := longestWatch - max(0, d.timeout()-device.QuietAnswer)
@@ -137,10 +111,12 @@ func (d Device) CheckLink(writeBound time.Duration, sleepUntil func(node.Time), 
 			slowest = woke
 		}
 	}
-	// Three round trips make up for a lost packet.
-	if needs := slowest + 3*trip; d.timeout() < needs {
+	// Three round trips make up for a lost packet. With the usual timeout, that only costs a new connection.
+	if needs := slowest + 3*trip; d.TimeoutMS != 0 && d.timeout() < needs {
 		return fmt.Errorf("timeout_ms: it is %d, but an answer can take %d ms on this link, or %d if a packet is lost: raise it, or leave it out",
 			d.timeout().Milliseconds(), slowest.Milliseconds(), needs.Milliseconds())
+	} else if d.timeout() < slowest+trip {
+		return fmt.Errorf("timeout_ms: an answer can take %d ms on this link, so give %d or more", slowest.Milliseconds(), needs.Milliseconds())
 	}
 	if writeBound < trip {
 		return fmt.Errorf("its write bound is %v, and a round trip on this link takes %v, so no select would last until its operate: "+
