@@ -56,6 +56,8 @@ The event was in `live --serve`. A relay took group 2 at 107.15 s, and fell back
 The feed gave the fallback first and the older move after it, "up to 6.0 s earlier". So its last word was group 2, for 0.6 s, with the relay on its default.
 **That is a wrong sequence of events. Its cause is not traced, and it has no marked test.**
 
+A fourth run, of 08fc99c9 with the seed 4163174309, was on an idle machine. It failed `order timed` in `centres --serve`, as the second had, so a busy machine does not explain that.
+
 ## Not run
 
 `scripts/real-clock` was stopped after 13 minutes. Its first four packages had passed.

@@ -56,7 +56,11 @@ No link can tell such a copy from an original. The simulator knows that, and kee
 
 Test: `TestACopyOfADatagramThatARecoveringAgentDroppedMovesNoRoute`.
 
-## The patch that was not applied
+## The checker's mends
 
-[the-last-sweeps-failures.patch](the-last-sweeps-failures.patch) mends the three faults of the checker, and applies to 7b184344. With it, their shrunk cases and their whole seeds pass, which confirms the causes. So did 1,500 fresh seeds, from 1520000000.
-Each part makes a failing case pass, so it needs a second reader and a run of the planted bugs. It has had neither.
+A patch for the three faults of the checker was first kept aside, since each part makes a failing case pass. With it, their whole seeds passed, and so did 1,500 fresh seeds, from 1520000000.
+A second reader later agreed with each part, and it was applied:
+
+- A hold rightly ends leases, as an order does, so it starts the count of switches again.
+- The promise leaves out all the time in which the mode is unknown, and that ends only with the epoch that finds it.
+- The third part makes more states unproven, and none fewer. It now also objects to a zone that rests in such a state.

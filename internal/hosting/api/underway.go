@@ -48,7 +48,7 @@ func (s *Server) barred(r dispatch.ModeRequest) (map[string]string, error) {
 	})
 }
 
-// waive makes an order a waiver, for the change of plan that the folder has. It takes no feeder out of a mode that it may keep.
+// waive makes an order a waiver, for the change of plan that the folder has. It takes no feeder out of a mode for fire that it may keep.
 func (s *Server) waive(r *dispatch.ModeRequest) error {
 	timed := !r.From.IsZero() || !r.Until.IsZero()
 	if r.Mode != plan.Normal || r.Zones == nil || timed {
@@ -65,7 +65,7 @@ func (s *Server) waive(r *dispatch.ModeRequest) error {
 		switch name, ordered := s.Client.Plan.Zones[zone].Name, s.Client.Watcher.OrderedMode(zone); {
 		case !gate.Concerns(zone):
 			return reply.Refuse(reply.ModeRefused, "the change of plan does not concern %s: leave it out", name)
-		case ordered != plan.Normal && gate.Keeps(name, ordered):
+		case gate.StaysForFire(name, ordered):
 			return reply.Refuse(reply.ModeRefused, "%s may stay in %s through the change of plan: leave it out", name, ordered)
 		}
 	}

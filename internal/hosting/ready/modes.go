@@ -26,6 +26,10 @@ func (g *Gate) Keeps(zone, mode string) bool {
 	return mode == plan.Normal || g.Modes[zone].Kept[mode] != nil
 }
 
+// StaysForFire reports whether a feeder may keep a mode for fire. It then needs no waiver for any other order, and gets none,
+// since that would only restore its reclosing.
+func (g *Gate) StaysForFire(zone, mode string) bool { return plan.ForFire(mode) && g.Keeps(zone, mode) }
+
 // Change is a checksum of the new plan and of what that means for the modes. Every step has the same.
 func (g *Gate) Change() uint64 { return uint64(crc32.ChecksumIEEE(fmt.Append(nil, g.To, g.Modes))) }
 
@@ -97,15 +101,14 @@ func (s *survey) atRest(z *describe.Summary) {
 func (s *survey) followsOrders(z *describe.Summary, ordered string) {
 	waived := slices.ContainsFunc(z.Orders, func(o describe.ZoneOrder) bool { return o.ForRollout && o.State != describe.OrderOverdue })
 	awaited := slices.IndexFunc(z.Orders, func(o describe.ZoneOrder) bool {
-		outranked := o.State == describe.OrderUnmet && plan.ForFire(ordered)
-		return o.Mode != ordered && o.Mode != plan.Normal && o.State != describe.OrderOverdue && slices.Contains(z.Modes, o.Mode) && !outranked
+		return o.Mode != ordered && o.Mode != plan.Normal && o.State != describe.OrderOverdue && slices.Contains(z.Modes, o.Mode)
 	})
 	switch {
 	case !s.Keeps(z.Name, ordered) && s.Needs == Stopped:
 		s.object("%s was ordered into %s as its agents stopped, and cannot keep that through this change: abandon it, and start again", z.Name, ordered)
 	case !s.Keeps(z.Name, ordered):
 		s.object("%s is in %s, and cannot keep that through this change. "+orWaive, z.Name, ordered)
-	case awaited >= 0 && !waived:
+	case awaited >= 0 && !waived && !s.StaysForFire(z.Name, ordered):
 		s.object("%s could not follow the standing order %s while its agents are stopped. "+orWaive, z.Name, z.Orders[awaited].ID)
 	case slices.Contains(s.Modes[z.Name].Renumbered, z.PlainOrder):
 		s.object("%s has an order with no id for %s, which the new plan could not read: give it again with an id, and replace it with another order that has none", z.Name, z.PlainOrder)

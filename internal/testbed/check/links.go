@@ -56,7 +56,7 @@ func (z *zone) onlySparesAreSlow() bool {
 // judgeSwings counts a switch that only a slow site can have caused.
 func (r *relay) judgeSwings() {
 	z, p := r.zone, r.zone.part
-	since := max(z.bad.changed, z.steered, z.elected, z.bad.wished+z.bad.slowest) // a wish acts once it has crossed its link
+	since := max(z.bad.changed, z.steered, z.elected, z.holds.anyLogged.edge, z.bad.wished+z.bad.slowest) // a wish acts once it has crossed its link
 	if z.bad.slowSites == 0 || z.harms > z.bad.slowSites {
 		return
 	}
