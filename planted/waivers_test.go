@@ -18,7 +18,7 @@ var waiverRules = []rule{
 	without("WAIVER_KEEPS_ORDERS", "../systemtest/upkeep/OrdersAreTakenDuringAChange", change{"zone", "mo.standing = standing", "if mo.standing = standing; mo.desk.book.Waived() {\nmo.plain = 0\n}"}),
 	without("NEW_PLAN_ENDS_A_WAIVER", "../systemtest/upkeep/OnlyTheFeederThatIsLoadedLeavesFastTrip", waiverNeverEnds),
 	without("ABANDONING_ENDS_A_WAIVER", "../systemtest/upkeep/AnAbandonedChangeGivesAFeederItsOrdersBack", change{"../hosting/control", "\t\td.Standing.ReviewWaivers()\n", ""}),
-	without("WAIVER_SPARES_KEPT_MODES", "../systemtest/upkeep/OnlyTheFeederThatIsLoadedLeavesFastTrip", change{"../hosting/api", "gate.Keeps(name, ordered):", "false:"}),
+	without("WAIVER_SPARES_KEPT_MODES", "../systemtest/upkeep/OnlyTheFeederThatIsLoadedLeavesFastTrip", change{"../hosting/api", "gate.StaysForFire(name, ordered):", "false:"}),
 	without("LOST_LOG_SUSPENDS_A_WAIVER", "UnderLostLogOnlyAPersonWaivesAFastTrip", change{"zone", "&& tt.desk.book.LostLog() &&", "&& false &&"}),
 	without("KEPT_MODE_IS_PROVEN", "../planning/planner/AModeIsKeptOnlyWhereItIsProvenMeanwhile", change{"../planning/planner/modes", " || c.ordered.proveEnd(v.pathsOf(c)) != nil", ""}),
 	without("LOADING_READS_THE_GROUPS", "../systemtest/upkeep/NoRelayIsLoadedOnceAWaiverIsCancelled",
