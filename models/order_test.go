@@ -2,7 +2,7 @@ package models_test
 
 func orderChecks() []check {
 	watched := configuration{"watched", "order", "BLIND=0"}
-	line := configuration{"line", "line", ""}
+	line, opened := configuration{"line", "line", ""}, configuration{"opened", "opened", ""}
 	opening := configuration{"opening", "opening", ""}
 	return []check{
 		{watched, "", holds},
@@ -21,6 +21,12 @@ func orderChecks() []check {
 		{configuration{"blind", "order", "BLIND=1"}, "", unordered},
 
 		{watched, "REACH=CLOSES_AFTER_RESTART", reached},
+
+		{opened, "", holds},
+		{opened, "WITHOUT=HAND_SWITCH_IS_SHARED", energised},
+		{opened, "WITHOUT=ROLL_ASKS_BY_HAND_TOO", energised},
+		{opened, "WITHOUT=OPENING_IS_STORED", energised},
+		{opened, "REACH=CLOSES_ON_AN_EXCUSE", reached},
 
 		{line, "", holds},
 

@@ -118,15 +118,6 @@ func TestNoSwitchClosesALineWhoseOtherSwitchIsNotHeard(t *testing.T) {
 	}
 }
 
-func TestNoSwitchWaitsForANodeThatHasNoSwitchgear(t *testing.T) {
-	w := sharingALine(false)
-	w.attend(tie)
-	w.play(t, "run 1s; kill s2; ask s1; run 5s")
-	require.Equal(t, plan.Away, w.position(boundary))
-	w.play(t, "withdraw s1; run 1s")
-	require.Equal(t, plan.Home, w.position(boundary))
-}
-
 // For a roll call, other switchgear that may share the line is read again, and then every 20 ms for as long as the answer is
 // good. Any two switches that may cut load off in one zone are taken to share a line.
 func TestAClosingWaitsForAFreshReadingOfTheOtherSwitch(t *testing.T) {
@@ -268,12 +259,15 @@ func TestATransferIsNotDeclinedForTheLineThatItHasOpened(t *testing.T) {
 	require.Equal(t, plan.Away, w.position(tie))
 }
 
-func TestNoSwitchWaitsForADeadNodeThatTheLogHasWithNoSwitchgear(t *testing.T) {
+func TestASwitchWaitsForADeadNodeThatHasNoSwitchgearUntilItIsBack(t *testing.T) {
 	w := sharingALine(false)
 	w.attend(tie)
 	w.play(t, "ask s1; run 1s; kill s2")
 	w.replaceLeader(t)
-	w.play(t, "withdraw s1; run 2s")
+	w.play(t, "withdraw s1; run 8s")
+	require.Equal(t, plan.Away, w.position(boundary), cutOff)
+	require.Equal(t, node.Barred, w.view(t).Sites[boundary.Index()].Course.State)
+	w.play(t, "start s2; run 2s")
 	require.Equal(t, plan.Home, w.position(boundary))
 }
 

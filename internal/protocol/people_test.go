@@ -84,8 +84,12 @@ func TestAHoldRevokesAPermitAndReversesItsChange(t *testing.T) {
 }
 
 func TestAHoldIsNotInForceUntilItsSwitchHasAnswered(t *testing.T) {
-	w := permittedAndStuck(t)
-	w.attend(boundary) // or the tie could not close without calling the roll
+	p := planWithTie()
+	p.Zones[0].Sites = slices.Clone(p.Sites)
+	p.Zones[0].Sites[boundary.Index()].Control = plan.Report // or the tie could not close without calling the roll
+	w := worldOf(p)
+	w.members[tie].gear.stuck = true
+	w.play(t, "ask s2; run 500ms")
 	w.play(t, "run 1s; cut s2; order hold; run 500ms")
 	w.replaceLeader(t)
 	require.True(t, w.view(t).MayClose())

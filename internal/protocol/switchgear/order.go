@@ -69,6 +69,7 @@ func (s *Switch) Take(now node.Time, m *link.Message, tell *wire.Tell) {
 		s.reading.stale = true
 	case tell.Opened:
 		s.standOpen(now)
+		s.rememberOpening()
 	case !s.outdone(m, tell):
 		s.dateOrder(m, tell)
 		s.tell(now, tell.Status.Connected, tell.Formed)

@@ -3,11 +3,40 @@ package switchgear
 import (
 	"slices"
 
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
 
-// lastAlone is 1 if no zone knew of other switchgear on its line, nor barred it.
+// lastAlone is 1 if no zone knew of another switch on its line, nor barred it.
 const lastAlone node.Fact = "switch.alone"
+
+// unsavedOpening is 1 while a remote switch keeps its line open, and a zone has yet to save that.
+const unsavedOpening node.Fact = "switch.opened"
+
+// rememberOpening keeps what only this node knows of a remote switch. A zone that has it away bars the others already.
+func (s *Switch) rememberOpening() {
+	keepsOpen := s.reading.Position == plan.Open && !s.course.State.Homing()
+	unsaved := s.permits.any(func(p permit) bool { return !s.logged(p) && !p.Away })
+	if keepsOpen && unsaved {
+		s.cfg.Memory.Set(unsavedOpening, 1)
+	} else {
+		s.cfg.Memory.Set(unsavedOpening, 0)
+	}
+}
+
+// recallOpening has a new life of a remote switch stand open, with nothing asked for, if the last may have been told so in vain.
+// Its memory may be an old one, so a zone that has it closed is believed.
+//
+// A hand-operated switch's node stores a request until the feeders have saved it. If it restarts before that, or has lost its memory,
+// the switch counts as open until it is withdrawn or asked for again.
+//
+//reference:devices Switchgear
+func (s *Switch) recallOpening(now node.Time) {
+	if memory := s.cfg.Memory; s.site.Seq() == 0 && (memory.Get(unsavedOpening) != 0 || memory.Lost()) {
+		s.standOpen(now)
+		s.course.basis = presumed
+	}
+}
 
 // remember keeps how switchgear stands for the node's next life.
 func (s *Switch) remember() {

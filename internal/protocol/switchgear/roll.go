@@ -9,7 +9,7 @@ import (
 
 // A permit says only what its zone last heard, and outlives its leader. So before each move the node calls the roll: its zones
 // hear again from all that the move rests on, and answer with the permits that follow. Only a switch that isolates nothing,
-// and shares its line with no other switchgear, has nothing to ask.
+// and shares its line with no other switch, has nothing to ask.
 
 // An answer is good for answerLasts, besides the time that the links take. So is a call, unless the last took longer to answer.
 const answerLasts, longestCall = time.Second, 16 * time.Second

@@ -132,7 +132,9 @@ func (s *Switch) Operate(now node.Time) node.Time {
 	s.age(now)
 	s.advance(now)
 	if !s.Driven() {
+		s.recallOpening(now)
 		s.moveByHand(now)
+		s.rememberOpening()
 		return node.Never
 	}
 	defer s.remember()

@@ -5,8 +5,10 @@ import (
 
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/ledger"
+	"github.com/epochrelay/epochrelay/internal/protocol/link"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/protocol/switching"
+	"github.com/epochrelay/epochrelay/internal/protocol/wire"
 )
 
 // The log has each switch's position and state. A new leader starts from those, and so does a switch's node.
@@ -135,11 +137,16 @@ func (sw *switches) foundAtGoal(g switching.Reading) {
 // restarted forgets what held only of the last life of a switch's node.
 func (sw *switches) restarted(i int) {
 	s := &sw.all[i]
-	s.attended = false // it may have been given switchgear, until it says otherwise
+	s.attended, s.excused = false, 0 // it may have been given switchgear, until it says otherwise
 	s.inherited = s.cut == node.LockedOut
 	s.standing.Answered, s.standing.Call = 0, 0
 }
 
-func (sw *switches) hearAttended(i int, attended bool) {
-	sw.all[i].attended = attended && sw.all[i].plan.Control == plan.Switched
+// hearAttended takes in any report with a switch's part. One of no term is the excuse of a node that has been told nothing.
+func (sw *switches) hearAttended(i int, m *link.Message, report *wire.SiteReport) {
+	s := &sw.all[i]
+	s.attended = report.Switch.Attended && s.plan.Control == plan.Switched
+	if s.attended && report.Term == 0 {
+		s.excused = max(s.excused, m.SentAfter)
+	}
 }

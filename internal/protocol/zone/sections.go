@@ -65,7 +65,7 @@ func (sw *switches) leftOpen(s *switchState) bool {
 // keeps reports whether another switch needs a switch's section to stay open, or may for all that is heard of it.
 func (sw *switches) keeps(now node.Time, s *switchState) bool {
 	return sw.anyOther(s, func(other *switchState) bool {
-		return other.keepsOpen() || other.geared() && other.Awaited && sw.reached(now, other.AskedAt+longestAnswer)
+		return other.keepsOpen() || (other.Awaited && sw.reached(now, max(other.AskedAt, other.excused)+longestAnswer))
 	})
 }
 

@@ -205,7 +205,7 @@ func (sw *switches) permits(now node.Time, s *switchState) wire.Permits {
 	p.Hold, p.Held = s.newestHold(sw)
 	_, p.Relearned = sw.desk.book.Find(ledger.IsRelearned)
 	p.Closed, p.Fire, p.Fired = s.mistaken, plan.ForFire(sw.zone.ModeName(saved.Ordered)), numberOf(sw.log.saved, sw.log.saved.Stops.Fire)
-	p.Shared, p.Cleared, p.Roll, p.Lead = sw.anyOther(s, (*switchState).geared), sw.cleared(now, s), s.roll, sw.lead(now, s)
+	p.Shared, p.Cleared, p.Roll, p.Lead = sw.shares(s), sw.cleared(now, s), s.roll, sw.lead(now, s)
 	if unknown := next.Unknown || saved.Unknown; unknown || !s.Answered {
 		p.Obstructed = !s.inForce() || unknown && (sw.isolates(s) || p.Barred)
 		return p

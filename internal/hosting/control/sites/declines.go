@@ -83,6 +83,8 @@ func (d *Client) foreseeDecline(ctx context.Context, site *plan.Site) (idle bool
 	return false, reply.Refuse(declineCode(declined.Reason), "%s is declined by %s", site.Name, d.words(site, declined))
 }
 
+const openingUnsaved = "Its feeders may not know that it has been opened: if it has, let no other switch of theirs close until it is withdrawn"
+
 // leaveOpen tells the node of an attended switch that it is open, though its request goes no further. It returns that refusal.
 func (d *Client) leaveOpen(ctx context.Context, site *plan.Site, refusal error) error {
 	if site.Control != plan.Switched {
@@ -107,7 +109,7 @@ func (d *Client) leaveOpen(ctx context.Context, site *plan.Site, refusal error) 
 		return refusal
 	}
 	if err != nil || !s.Saved {
-		return reply.Adding(refusal, "Its feeders may not know that it has been opened: if it has, let no other switch of theirs close until it is withdrawn")
+		return reply.Adding(refusal, openingUnsaved)
 	}
 	return reply.Adding(refusal, "It counts as open until it is withdrawn")
 }

@@ -84,6 +84,8 @@ func (d *Client) transfer(ctx context.Context, planned *plan.Site, tell wire.Tel
 		err = reply.Refuse(reply.NotPermitted, "%s cannot be read, and may have closed. The request stands", s.Name)
 	case s.Driven:
 		err = reply.Refuse(reply.NotPermitted, "%s has not closed yet, and the request stands", s.Name)
+	case attended(planned, s) && !s.Saved: // its node's disk may have failed too
+		err = reply.Adding(reply.Refuse(reply.NotPermitted, "%s has no permit yet, and the request stands", s.Name), openingUnsaved)
 	default:
 		err = reply.Refuse(reply.NotPermitted, "%s has no permit yet, and the request stands", s.Name)
 	}
