@@ -28,7 +28,7 @@ var armedRules = []rule{
 	without("CUE_NAMES_TERM", "AnArmedStepWaitsForTheVeryReportThatItNames", change{"relay", "p.Term != g.Term || ", ""}),
 	without("CUE_IS_ON_ITS_WAY", "switching/AStepIsArmedOnlyBehindOneThatGoesItsWay", change{"switching", "!q.passes(c.moves[m].step, d)", "q.first == 0"}),
 	without("RULE_OUT_ONCE_EXPIRED", "AnArmedStepIsNotRuledOutWhileItCanStillBeCued", change{"zone", "a.reached(now, e.at) && ", ""}),
-	without("RULE_OUT_ONLY_UNCUED", "AnArmedStepIsNotRuledOutWhileItCanStillBeCued", change{"switching", "if !mayHaveCued(m) {", "if !mayHaveCued(m) || true {"}),
+	without("RULE_OUT_ONLY_UNCUED", "switching/AnArmedStepThatHasLapsedIsRuledOutOnlyIfItsCueIsKnownNotToBeMade", change{"switching", "if !mayHaveCued(m) {", "if !mayHaveCued(m) || true {"}),
 	without("COUNT_THE_ARMED", "switching/AnArmedStepKeepsItsCueFromBeingUndone", forgetTheArmed),
 	without("NEWER_GRANT_VOIDS", "AnArmedStepIsVoidedByAPersonInAnotherProcess", outlastNewer),
 	without("ARM_ONLY_WHO_ASKS", "ANodeThatNamesNoProcessIsSentNothingBeforeItsTurn", change{"zone", "able := relay.process != 0 && ", "able := "}),

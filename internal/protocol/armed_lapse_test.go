@@ -30,6 +30,7 @@ func TestTheWayBackClosesWithoutADeadNodeWhoseArmedStepHadNoCue(t *testing.T) {
 func TestAnArmedStepIsNotRuledOutWhileItCanStillBeCued(t *testing.T) {
 	w := armedBehindARefusal(t)
 	w.play(t, "cut r0.1; order normal; run 200ms")
+	require.Equal(t, node.Leaving, w.view(t).Modes.Phase)
 	w.members[firstWave].device.Fail(model.Failures{})
 	w.play(t, "order fast-trip; run 300ms; order normal; run 4s")
 	require.Equal(t, []plan.Group{4, 4}, w.groups()[1:], "the tail stays fast while the middle may be")

@@ -58,3 +58,17 @@ func TestAStepIsArmedOnce(t *testing.T) {
 	c.Granted(waiter, 3, switching.Back)
 	require.Equal(t, []wire.Cue{{Relay: waiter, Number: 3, Group: onNormal}}, c.MayArm(awaited, switching.Back, inOneProcess))
 }
+
+func TestAnArmedStepThatHasLapsedIsRuledOutOnlyIfItsCueIsKnownNotToBeMade(t *testing.T) {
+	for _, cued := range []bool{false, true} {
+		c := withAnArmedStep(t)
+		require.True(t, c.Lapsed(waiter), "its cue has yet to answer")
+		group := c.May(awaited)[0]
+		if cued {
+			group = onFast
+		}
+		require.True(t, c.Answered(awaited, 7, group))
+		require.Equal(t, cued, c.Lapsed(waiter))
+		require.Equal(t, !cued, c.Arrived(waiter, switching.Back))
+	}
+}
