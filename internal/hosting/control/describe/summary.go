@@ -301,7 +301,7 @@ func modeNotices(z *picture.Zone) (notices []reply.Notice) {
 		}
 		notices = append(notices, reply.Notice{Severity: severity, Text: "it is " + z.Standing().String()})
 	}
-	notices = slices.Concat(notices, keptNotices(z), unreadTagNotices(z))
+	notices = slices.Concat(notices, keptNotices(z), followedNotices(z), unreadTagNotices(z))
 	if z.NoFastTrip != nil && !slices.Contains(shortfalls, achieved.Lacks(z.Plan, plan.FastTrip)) {
 		notices = append(notices, reply.Notice{Severity: "warning", Text: achieved.Lacks(z.Plan, plan.FastTrip).String()})
 	}
