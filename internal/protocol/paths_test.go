@@ -36,11 +36,13 @@ func (p profile) withTags() profile {
 }
 
 // pathWorld is at rest in normal, and leases nothing.
-func pathWorld(p profile) *world {
+func pathWorld(p profile) *world { return pathWorldWith(p, 50*tick) }
+
+func pathWorldWith(p profile, writeBound time.Duration) *world {
 	planned := withASideStep()
 	zone := planned.Zones[0]
 	for r := range zone.Relays {
-		zone.Relays[r].Timeout = 0
+		zone.Relays[r].Timeout, zone.Relays[r].WriteBound = 0, writeBound
 	}
 	w := worldOf(planned)
 	for r := range zone.Relays {
@@ -274,4 +276,31 @@ func TestAHoldHasAMeteredRelayRead(t *testing.T) {
 	w.run(10 * time.Second)
 	heard := w.give(t, wire.Ask{Place: []wire.Hold{zoneHold}}).Relays[pole.id.Index()]
 	require.False(t, heard.Settled)
+}
+
+func TestAQuietRecloserThatHasReportedNobodyIsTurnedRoundAtOnce(t *testing.T) {
+	for lost, within := range map[bool]time.Duration{false: time.Second, true: 5500 * tick} {
+		w := pathWorldWith(quietRelays, 5*time.Second)
+		w.play(t, "order fast-trip; run 30s")
+		head := w.members[headRelay].device
+		head.Fail(model.Failures{Distance: 100 * tick, LosesReports: lost})
+		w.play(t, "order normal")
+		w.reaches(t, 30*time.Second, func() bool { return w.groups()[0] == 3 })
+		moved := w.now
+		w.play(t, "order fast-trip")
+		w.reaches(t, within, func() bool { return w.groups()[0] != 3 })
+		require.Equal(t, lost, w.now-moved > 5*time.Second, "a person may have chosen that group unseen")
+	}
+}
+
+func TestASilenceJustAfterAWriteIsShownOnceItsReadingHasFailed(t *testing.T) {
+	w := pathWorldWith(profile{}, 2*time.Second)
+	m := w.members[lastRelay]
+	m.device.Fail(model.Failures{Distance: 100 * tick})
+	w.play(t, "run 5s; order fast-trip")
+	w.reaches(t, time.Second, func() bool { return m.selections > 0 })
+	m.device.Fail(model.Failures{Distance: 3 * time.Second})
+	m.device.PowerOff()
+	w.run(3700 * tick)
+	require.True(t, w.view(t).Relays[2].Silent)
 }

@@ -20,7 +20,8 @@ type Register struct {
 	// File is its path, from the inventory's folder. It must be in that folder or below it, and end in `.csv`.
 	File string `toml:"file"`
 	// Columns gives the file's own heading for any of `node`, `address`, `port`, `profile`, `unit` and `ied`. Otherwise that word is the
-	// heading. The first two must be there. Other columns are ignored, and so is one whose heading is given as "".
+	// heading, though once any is given, `port` and `unit` are read only if they are too. The first two must be there. Other columns
+	// are ignored, and so is one whose heading is given as "".
 	Columns map[string]string `toml:"columns,omitempty"`
 	// Profile is for the rows that name none.
 	Profile string `toml:"profile,omitempty"`
@@ -70,6 +71,9 @@ func (r Register) validate() error {
 func (r Register) heading(key string) string {
 	if heading, given := r.Columns[key]; given {
 		return heading
+	}
+	if (key == "port" || key == "unit") && len(r.Columns) > 0 {
+		return "" // an export may well have a "Port" or a "Unit" of its own
 	}
 	return key
 }

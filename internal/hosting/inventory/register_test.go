@@ -36,7 +36,7 @@ const usualKeys = "file = 'devices.csv'\nprofile = 'recloser'\nport = 20000\n"
 func TestARegisterIsReadAsItWasExported(t *testing.T) {
 	const table = "\ufeffReclosers, exported on Monday\r\n\r\nDevice ID;Make;IP Address;Port;DNP address;Unit;Profile\r\n" +
 		"R1;A;192.0.2.1;;0;North;\r\nR2;B; 192.0.2.2:20001 ;;;North;other\r\n;;;;;;\r\nR3;A;2001:db8::3;20002.0;7;South;\r\nR4;A;pole-4.example;;;South;\r\n"
-	devices, err := readRegister(t, usualKeys+"columns = { node = 'Device ID', address = 'IP address', unit = 'DNP address' }", table)
+	devices, err := readRegister(t, usualKeys+"columns = { node = 'Device ID', address = 'IP address', unit = 'DNP address', port = 'Port' }", table)
 	require.NoError(t, err)
 	require.Equal(t, []string{
 		"devices.csv:4 R1 recloser 192.0.2.1:20000 unit 0", "devices.csv:5 R2 other 192.0.2.2:20001",
@@ -44,6 +44,12 @@ func TestARegisterIsReadAsItWasExported(t *testing.T) {
 	}, devices)
 
 	devices, err = readRegister(t, usualKeys+"columns.unit = ''", "node,address,unit,\nR1,192.0.2.1,North,5\n")
+	require.NoError(t, err)
+	require.Equal(t, []string{"devices.csv:2 R1 recloser 192.0.2.1:20000"}, devices)
+}
+
+func TestAnExportsOwnPortAndUnitAreIgnored(t *testing.T) {
+	devices, err := readRegister(t, usualKeys+"columns = { node = 'ID', address = 'IP' }", "ID,IP,Port,Unit\nR1,192.0.2.1,2,340\n")
 	require.NoError(t, err)
 	require.Equal(t, []string{"devices.csv:2 R1 recloser 192.0.2.1:20000"}, devices)
 }

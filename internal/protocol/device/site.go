@@ -24,6 +24,8 @@ type SiteCommand struct {
 	Revert time.Duration
 	// Unheard is the age of the leader's word on which a limit rests.
 	Unheard time.Duration
+	// EndsBy, unless it is 0, is the latest that the limit may lift itself, on the node's clock. A driver that is too late for that sends nothing.
+	EndsBy node.Time
 }
 
 // SiteReading is the state of a site's equipment. Powers are in thousandths of the site's size in the plan.

@@ -50,7 +50,8 @@ func (s *state) overdueAt() node.Time {
 //
 //reference:devices Moving a relay
 func (n *Node) reassure(now node.Time) node.Time {
-	word := wire.Working{Term: n.leader.Term, Number: n.newest, Overdue: n.state.pending && now >= n.state.overdueAt()}
+	failedWrite := n.state.timedOut && n.state.write != nil // it cannot answer until that has been waited out
+	word := wire.Working{Term: n.leader.Term, Number: n.newest, Overdue: failedWrite || (n.state.pending && now >= n.state.overdueAt())}
 	if slowest := n.state.slowestAnswer(now); slowest > quickReading {
 		word.Reading, word.Once = slowest, n.state.usualReading() < slowest/4
 	}

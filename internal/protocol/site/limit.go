@@ -237,7 +237,7 @@ func (l *driver) drive(now node.Time, level plan.Level, until node.Time) node.Ti
 		if level < l.site.Top() {
 			// Rounded up, so that no write shortens what an earlier one was trusted for.
 			command.Revert = (until - now + time.Second - 1).Truncate(time.Second)
-			command.Unheard = now - l.heard
+			command.Unheard, command.EndsBy = now-l.heard, l.heard+freedWithin
 		}
 	case l.kept > level:
 		// An earlier limit, on the way to this one, is obeyed sooner.

@@ -25,6 +25,10 @@ type manners struct {
 	lag time.Duration
 	// events is the time between changes of a point that bears on nothing.
 	events time.Duration
+	// holdEvents is how long it keeps a DNP3 event before it sends that unasked.
+	holdEvents time.Duration
+	// connections says what a second connection does to the first.
+	connections string
 	// busy is for how many more reads it refuses one, or below 0 for all.
 	busy int
 }
@@ -76,9 +80,13 @@ func (b *served[M]) withManners(knobs Knobs) Knobs {
 		"blocks": word(func(m *manners) *string { return &m.blocks }, true, "apart"),
 		// On DNP3, never clears its restart indication (`keeps-restart`), answers a repeated number from its cache (`repeats-answers`),
 		// sends each frame twice (`repeats-frames`), or leaves out a counter's flags unless asked (`unflagged`) or always (`never-flagged`).
-		// With `refuses-flags` it turns down a read that asks for them.
+		// With `refuses-flags` it turns down a read that asks for them. With `defers-reads` it answers none while an event awaits its confirmation.
 		"outstation": word(func(m *manners) *string { return &m.outstation }, true,
-			"keeps-restart", "repeats-answers", "repeats-frames", "unflagged", "never-flagged", "refuses-flags"),
+			"keeps-restart", "repeats-answers", "repeats-frames", "unflagged", "never-flagged", "refuses-flags", "defers-reads"),
+		// Keeps only one connection at a time: the `newest`, or the `oldest`.
+		"connections": word(func(m *manners) *string { return &m.connections }, false, "newest", "oldest"),
+		// Keeps each DNP3 event for a time, unless it is read.
+		"hold-events": length(func(m *manners) *time.Duration { return &m.holdEvents }),
 		// Refuses a write unless it was armed within a time. Without this, a relay that has once been armed allows its W.
 		"arming": length(func(m *manners) *time.Duration { return &m.arming }),
 		// Holds up each write for a time.

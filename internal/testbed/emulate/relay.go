@@ -108,6 +108,15 @@ func (f *RelayFront) serve(stream io.ReadWriter, speak func(*client) error) erro
 		return errDown
 	}
 	f.mutex.Lock()
+	if f.manners.connections == "oldest" && len(f.clients) > 0 {
+		f.mutex.Unlock()
+		return errTaken
+	}
+	for other := range f.clients {
+		if closer, closes := other.ReadWriter.(io.Closer); closes && f.manners.connections == "newest" {
+			_ = closer.Close() // its protocol then ends
+		}
+	}
 	if c.boots > f.boots {
 		f.boots = c.boots
 		f.restarted.Store(true)
@@ -123,7 +132,10 @@ func (f *RelayFront) serve(stream io.ReadWriter, speak func(*client) error) erro
 	return speak(c)
 }
 
-var errDown = errors.New("the relay is down, or has been")
+var (
+	errDown  = errors.New("the relay is down, or has been")
+	errTaken = errors.New("the relay has a connection already")
+)
 
 // client is one connection to a relay.
 type client struct {

@@ -71,7 +71,7 @@ func (c *client) condition() dnp3.Condition {
 	return dnp3.Condition{
 		Trouble: m.service == "off", Corrupt: m.service == "blocked", RefusesSelect: m.controls == "direct",
 		KeepsRestart: m.outstation == "keeps-restart", Unflagged: m.outstation == "unflagged", NeverFlagged: m.outstation == "never-flagged",
-		RefusesFlags: m.outstation == "refuses-flags",
+		RefusesFlags: m.outstation == "refuses-flags", DefersReads: m.outstation == "defers-reads", HoldsEvents: m.holdEvents,
 		Flags: map[string]map[dnp3.Point]dnp3.Flags{
 			"invalid": {pickup: dnp3.Offline}, "old": {pickup: dnp3.Lost}, "substituted": {pickup: dnp3.Forced}, "chattering": {pickup: dnp3.Chattering},
 			"lost": {{Kind: dnp3.Counter}: dnp3.Lost, {Kind: dnp3.Analog}: dnp3.Lost, {Kind: dnp3.Binary, Index: firstGroupBit}: dnp3.Lost},

@@ -55,6 +55,8 @@ type Master struct {
 	responses chan []byte
 	lost      error
 	sequence  byte
+	// crossed is signalled as an unsolicited response is confirmed.
+	crossed chan struct{}
 	// indications are those of the last response.
 	indications uint16
 	// An outstation that still shows a restart is asked to clear it at clearAt, and clearPause later again.
@@ -87,7 +89,7 @@ func Open(conn io.ReadWriter, options Options) (*Master, error) {
 	options.Flagged = cmp.Or(options.Flagged, new(Kinds))
 	m := &Master{
 		link:    link{in: bufio.NewReaderSize(conn, longestFrame), out: conn, aside: options.Aside, direction: fromMaster, addressed: true, own: options.Master, peer: options.Outstation},
-		options: options, responses: make(chan []byte, mostFragments), direct: map[string]bool{},
+		options: options, responses: make(chan []byte, mostFragments), crossed: make(chan struct{}, 1), direct: map[string]bool{},
 	}
 	options.Tasks.Go(func() {
 		m.lost = m.listen()
@@ -119,6 +121,10 @@ func (m *Master) listen() error {
 		}
 		matters := m.follow(binary.BigEndian.Uint16(fragment[requestHeader:]), fragment[responseHeader:])
 		if fragment[1] == unsolicitedResponse {
+			select {
+			case m.crossed <- struct{}{}:
+			default:
+			}
 			if matters {
 				m.options.Notify(nil)
 			}
@@ -136,21 +142,31 @@ func (m *Master) call(function byte, objects []byte) ([]byte, error) {
 	for len(m.responses) > 0 {
 		<-m.responses
 	}
+	for len(m.crossed) > 0 {
+		<-m.crossed
+	}
 	m.sequence = (m.sequence + 1) & fragmentSequence
 	if err := m.link.send(append([]byte{onlyFragment | m.sequence, function}, objects...)); err != nil {
 		return nil, err
 	}
 	timeout := time.NewTimer(m.options.Timeout)
 	defer timeout.Stop()
-	return m.await(timeout.C)
+	return m.await(timeout, function == read)
 }
 
-// await joins the fragments of the response to the last request.
-func (m *Master) await(timeout <-chan time.Time) (body []byte, _ error) {
-	m.indications = 0
+// await joins the fragments of the response to the last request. An outstation puts a read off while an unsolicited
+// response awaits its confirmation, so the time for one starts again, once, if the two have crossed.
+func (m *Master) await(timeout *time.Timer, deferrable bool) (body []byte, _ error) {
+	var crossed <-chan struct{}
+	if m.indications = 0; deferrable {
+		crossed = m.crossed
+	}
 	for first := byte(firstFragment); ; {
 		select {
-		case <-timeout:
+		case <-crossed:
+			crossed = nil
+			timeout.Reset(m.options.Timeout)
+		case <-timeout.C:
 			return nil, fmt.Errorf("no answer from outstation %d to master %d: %w", m.options.Outstation, m.options.Master, os.ErrDeadlineExceeded)
 		case fragment, open := <-m.responses:
 			if !open {

@@ -63,6 +63,10 @@ type Condition struct {
 	RefusesFlags bool
 	// KeepsRestart has it ignore the clearing of the restart indication, and RefusesSelect know no select.
 	KeepsRestart, RefusesSelect bool
+	// HoldsEvents is how long an event waits before it is sent unasked.
+	HoldsEvents time.Duration
+	// DefersReads has it answer no read while an unsolicited response awaits its confirmation.
+	DefersReads bool
 }
 
 // session is an outstation's state within one connection.
@@ -79,6 +83,11 @@ type session struct {
 	// pending is an unsolicited response that has not been confirmed, and retry when it is sent again.
 	pending []byte
 	retry   <-chan time.Time
+	// held ends the wait of the oldest event that is yet to be sent, and released says that it has.
+	held     <-chan time.Time
+	released bool
+	// deferred is a read that waits for that confirmation.
+	deferred []byte
 	// greeted is set once the empty response that follows a restart has been sent, or is not owed.
 	greeted, subscribed bool
 	sequence            byte
@@ -100,6 +109,8 @@ func (o *Outstation) Serve(conn io.ReadWriter) error {
 			addressed, err = true, s.answer(request)
 		case <-o.Changes:
 			s.refresh()
+		case <-s.held:
+			s.held, s.released = nil, true
 		case <-s.retry:
 			err = s.sendPending()
 		}
@@ -168,10 +179,16 @@ func (s *session) volunteer() error {
 		return nil
 	case !s.greeted:
 		s.greeted = true
-	case s.subscribed && len(s.events) > 0:
-		s.sent = len(s.events)
-	default:
+	case !s.subscribed || len(s.events) == 0:
+		s.held, s.released = nil, false
 		return nil
+	case s.condition.HoldsEvents > 0 && !s.released:
+		if s.held == nil {
+			s.held = time.After(s.condition.HoldsEvents)
+		}
+		return nil
+	default:
+		s.sent, s.released = len(s.events), false
 	}
 	s.pending = s.fragment(wantsConfirm|unsolicited|s.sequence&fragmentSequence, unsolicitedResponse, 0, slices.Concat(s.events[:s.sent]...))
 	s.sequence++
@@ -190,6 +207,13 @@ func (s *session) answer(request []byte) error {
 			s.events, s.overflowed = s.events[s.sent:], false
 			s.sent, s.awaited, s.pending, s.retry = 0, nil, nil, nil
 		}
+		if deferred := s.deferred; deferred != nil && s.pending == nil {
+			return s.answer(deferred)
+		}
+		return nil
+	}
+	if s.deferred = nil; function == read && s.pending != nil && s.condition.DefersReads {
+		s.deferred = request
 		return nil
 	}
 	if s.Last != nil {

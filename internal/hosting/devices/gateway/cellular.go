@@ -37,6 +37,19 @@ func (d Device) eventGap() time.Duration {
 	return usualPoll
 }
 
+// hurry ends a quiet relay's connection if an urgent reading outlasts its modem's waking, unless its result is called first.
+//
+// A quiet relay's connection may have died with no sign. So its first reading after an order for fire gets only 1.9 s, or twice as long as its
+// slowest answer on that connection. The node then dials again.
+//
+//reference:devices Connections
+func (v *visit) hurry(command device.Command) (answered func() bool) {
+	if !command.Urgent || !v.device.quiet() {
+		return func() bool { return true }
+	}
+	return time.AfterFunc(max(modemAnswers, 2*v.slowest), func() { _ = v.conn.Close() }).Stop // the reading fails, and says so
+}
+
 // Ageing says how old the profile lets a relay's reading be.
 func (d Device) Ageing() device.Ageing {
 	latest := longestWatch - max(0, d.timeout()-device.QuietAnswer)

@@ -25,6 +25,8 @@ type pacer struct {
 	// silent is called if a request has gone unanswered for device.AwayFor. missed is then set, until the node has another reading.
 	silent func()
 	missed bool
+	// took is how long the last two requests took.
+	took [2]time.Duration
 }
 
 var (
@@ -47,18 +49,21 @@ func (p *pacer) count() error {
 
 // watch covers one request, until its result is called. So a long timeout hides no silence.
 func (p *pacer) watch() (answered func()) {
-	told := make(chan struct{})
+	told, began := make(chan struct{}), time.Now()
 	timer := time.AfterFunc(device.AwayFor, func() {
 		defer close(told)
 		p.silent()
 	})
 	return func() {
+		p.took = [2]time.Duration{time.Since(began), p.took[0]}
 		if !timer.Stop() {
 			<-told
 			p.missed = true
 		}
 	}
 }
+
+func (p *pacer) usualAnswer() time.Duration { return min(p.took[0], p.took[1]) }
 
 func (p *pacer) waitUntil(t time.Time) error {
 	if time.Until(t) <= 0 {

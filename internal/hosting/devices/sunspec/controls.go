@@ -203,6 +203,14 @@ func (v *Inverter) settings(limit float64, seconds uint16) []setting {
 	return append(all, setting{at.revert, seconds, false}, setting{at.percent, percent, true}, setting{at.enable, 1, true})
 }
 
+// WritesInALimit is how many requests renew a limit: one, or one each for its time, its value and its enabling.
+func (v *Inverter) WritesInALimit() int {
+	if v.writesSingly {
+		return 3
+	}
+	return 1
+}
+
 // Restrict writes a limit that lifts itself after some whole seconds, and returns the next reading.
 func (v *Inverter) Restrict(limit float64, revert time.Duration) (Reading, error) {
 	model, seconds, began := v.controls(), uint16(revert/time.Second), time.Now()

@@ -38,7 +38,9 @@ type Inverter struct {
 
 	// What has been learnt of the device: that it reads one model at a time, and that it writes one register at a time.
 	readsApart, writesSingly bool
-	ledger                   ledger
+	// otherLasted is OtherLasts of the last reading.
+	otherLasted time.Duration
+	ledger      ledger
 	// last has the polled models as they were last read, and wMax the last WMax that was given.
 	last map[uint16][]uint16
 	wMax float64

@@ -35,8 +35,21 @@ type Reading struct {
 	Restrictions
 }
 
-// Read measures the inverter.
-func (v *Inverter) Read() (r Reading, err error) {
+// Read measures the inverter. One that shows a limit in two models may end it between their requests, and the earlier would
+// then seem to have an owner's. So a timed restriction that newly appears in another model is read again.
+func (v *Inverter) Read() (Reading, error) {
+	before := v.otherLasted
+	r, err := v.readOnce()
+	if err == nil && before == 0 && r.OtherLasts != 0 && r.OtherLasts <= LongestRevert {
+		r, err = v.readOnce()
+	}
+	if err == nil {
+		v.otherLasted = r.OtherLasts
+	}
+	return r, err
+}
+
+func (v *Inverter) readOnce() (r Reading, err error) {
 	found, err := v.read(v.polled...)
 	if err != nil {
 		return r, err
