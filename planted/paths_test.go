@@ -20,5 +20,8 @@ var pathRules = []rule{
 	without("EVENTS_SHOW_A_VISIT", "AChoiceThatOnlyEventsShowIsKept", dropTheEvents),
 	without("OLD_VISIT_ENDS_NO_WAIT", "AVisitThatAFrontEndShowsLateTakesNoMoveFromTheZone", anOldVisitIsNews),
 	without("TORN_READING_IS_MADE_AGAIN", "AChoiceBetweenThePartsOfAReadingIsKept", believeATornReading),
+	without("EVENTS_RULE_A_PERSON_OUT", "AQuietRecloserThatHasReportedNobodyIsTurnedRoundAtOnce", change{"relay", "(s.spec.Quiet() && w.accepted && !w.unwatched)", "false"}),
+	without("LOST_EVENTS_RULE_NOBODY_OUT", "AQuietRecloserThatHasReportedNobodyIsTurnedRoundAtOnce", change{"relay", " && !w.unwatched)", ")"}),
+	without("A_FAILED_READING_IS_OVERDUE", "ASilenceJustAfterAWriteIsShownOnceItsReadingHasFailed", change{"relay", "failedWrite := n.state.timedOut &&", "failedWrite := false &&"}),
 	without("A_HOLD_ROUSES_THE_METERED", "AHoldHasAMeteredRelayRead", change{"zone", "stale := relay.longUnasked(", "stale := relay.ages && relay.longUnasked("}),
 }

@@ -46,6 +46,8 @@ type Filter struct {
 	mute, refuses bool
 	// announced is the last group that an event has named, until the relay is seen to move.
 	announced plan.Group
+	// lostEvents is set if any may have been since the last sample.
+	lostEvents bool
 }
 
 // standing is a reading if it is known, and otherwise any doubt.
@@ -74,6 +76,7 @@ func (f *Filter) Torn(r Reading) bool {
 func (f *Filter) Hear(events Events) {
 	f.events.Add(events)
 	f.unshown.events.Add(events)
+	f.lostEvents = f.lostEvents || events.Incomplete
 	if events.Groups != 0 {
 		f.mute, f.announced = false, events.Last
 	}
@@ -93,9 +96,10 @@ func (f *Filter) See(now node.Time, s Sample) (changed bool, verdict Verdict) {
 	}
 	f.refuses = f.Quiet() && !s.Reported
 	if moved := before.known && f.seen.known && f.seen.Group != before.Group; moved {
-		f.mute = s.Reported && f.announced == plan.Inactive
+		f.mute = f.mute || (s.Reported && f.announced == plan.Inactive && !f.lostEvents)
 		f.announced = plan.Inactive
 	}
+	f.lostEvents = false
 	f.unheard = f.unheard || f.seen != before
 	return f.seen != before, verdict
 }

@@ -122,7 +122,7 @@ func TestAnUrgentReadingGivesADeadConnectionUpSooner(t *testing.T) {
 func TestAQuietRelayThatWillSendNoEventsKeepsToItsPollsAndSaysSo(t *testing.T) {
 	behindAModem(t, func(t *testing.T, w *wired, m *modem) {
 		w.turn("outstation keeps-restart")
-		w.turn("reboot 1s")
+		w.turn("restart 1s")
 		time.Sleep(time.Minute)
 		w.do(device.Read, 0)
 		require.True(t, w.do(device.Read, 0).Mute)
