@@ -44,8 +44,21 @@ func onABench(t *testing.T, spec relay.Spec, knob string, adapt func(*gateway.De
 
 // With --offline the log keeps the last pass, so only the folder stands between that relay and a lease.
 func TestARelayThatFailsLosesThePassInItsFolder(t *testing.T) {
+	status, hasPass := commissionAgain(t, "writes refused")
+	require.Equal(t, 1, status)
+	require.False(t, hasPass)
+}
+
+func TestATestThatCannotJudgeTakesNoPassAway(t *testing.T) {
+	status, hasPass := commissionAgain(t, "pickup on")
+	require.Equal(t, 3, status)
+	require.True(t, hasPass)
+}
+
+// commissionAgain tests a relay whose folder has a pass.
+func commissionAgain(t *testing.T, knob string) (status int, keptPass bool) {
 	spec := relay.Spec{Agents: 3, Default: 2, WriteBound: 300 * time.Millisecond, Timeout: time.Second}
-	_, config, data := onABench(t, spec, "writes refused", func(*gateway.Device) {})
+	_, config, data := onABench(t, spec, knob, func(*gateway.Device) {})
 	c, err := nodeconfig.Load(config)
 	require.NoError(t, err)
 	c.KeepIn(data)
@@ -59,8 +72,8 @@ func TestARelayThatFailsLosesThePassInItsFolder(t *testing.T) {
 		return strings.Contains(string(found.Blob), fmt.Sprint(c.Pass()))
 	}
 	require.True(t, hasPass())
-	require.Equal(t, 1, commands.Main([]string{"commission", config, "--bypassed", "--offline", "--data", data}, io.Discard, io.Discard))
-	require.False(t, hasPass())
+	status = commands.Main([]string{"commission", config, "--bypassed", "--offline", "--data", data}, io.Discard, io.Discard)
+	return status, hasPass()
 }
 
 // No API runs, and nobody cuts any power.

@@ -38,21 +38,25 @@ func (l *linkTimes) noteWrite(sent, answered node.Time, a device.Answer) (left n
 // timeSwitch returns the least that the relay takes from getting a selection to being on its group. It starts and ends on from.
 func (c commissioning) timeSwitch(from, to plan.Group) (took time.Duration, _ error) {
 	for move := range time.Duration(timedMoves) {
-		sent, left, err := c.give(device.Select, to)
+		gap := max(c.link.reading, c.WriteBound/50)
+		pause := gap * move / timedMoves
+		w, err := c.givePausing(device.Select, to, pause)
 		if err != nil {
 			return 0, err
 		}
-		gap := max(c.link.reading, c.WriteBound/50)
-		for asked := c.Now() + gap*move/timedMoves; asked < left+c.WriteBound; asked = max(c.Now(), asked+gap) {
+		if w.shown != nil && w.shown.Group == from {
+			took = max(took, c.link.trip()+pause-c.Lag)
+		}
+		for asked := c.Now(); asked < w.left+c.WriteBound; asked = max(c.Now(), asked+gap) {
 			c.SleepUntil(asked)
 			if found, err := c.look(); err != nil {
 				return 0, err
 			} else if found == to {
 				break
 			}
-			took = max(took, asked-left-c.Lag)
+			took = max(took, asked-w.left-c.Lag)
 		}
-		if err := c.expectMove(sent, left, to); err != nil {
+		if err := c.expectMove(w.sent, w.left, to); err != nil {
 			return 0, err
 		}
 		from, to = to, from

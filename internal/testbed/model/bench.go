@@ -26,6 +26,11 @@ func (b Bench) Do(command device.Command) device.Answer {
 	for b.Serve(b.now, command, func(a device.Answer) { answer = &a }); answer == nil; {
 		b.Advance(b.Due())
 	}
+	if command.Pause > 0 && answer.Reading != nil {
+		answer.AcceptedAt = b.now
+		b.Advance(b.now + command.Pause)
+		answer.Reading = new(b.Announced())
+	}
 	if answer.Reading != nil {
 		answer.Reading.WasLeased = b.wasLeased
 	}

@@ -1,0 +1,91 @@
+package relay
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/epochrelay/epochrelay/internal/protocol/device"
+	"github.com/epochrelay/epochrelay/internal/testbed/model"
+)
+
+var recloser = Spec{Default: 1, Others: 1, WriteBound: 2 * time.Second}
+
+// farBench is a recloser with a standby, which switches in a second. Selecting, operating and reading each take a round trip.
+type farBench struct {
+	model.Bench
+	trip, selectTimeout time.Duration
+	mute                bool
+}
+
+func newFarBench(path model.Path, trip, selectTimeout time.Duration) farBench {
+	b := model.NewBench(model.RelaySpec{Groups: make([]model.Group, 2), Start: 1, WriteBound: recloser.WriteBound, Path: path})
+	b.Fail(model.Failures{Writes: model.WritesSlow, Delay: time.Second})
+	return farBench{Bench: b, trip: trip, selectTimeout: selectTimeout}
+}
+
+func (farBench) Direct() bool { return true }
+func (farBench) Paired() bool { return true }
+
+func (b farBench) Do(command device.Command) device.Answer {
+	answer := device.Answer{Outcome: device.Done, Mute: b.mute}
+	if command.Op != device.Read {
+		answer.LeftAt = b.Now() + b.trip + command.Stall
+		b.SleepUntil(answer.LeftAt + b.trip/2)
+		if answer.Outcome = device.Refused; b.trip+command.Stall <= b.selectTimeout {
+			answer.Outcome = b.Write(command.Op, command.Group)
+		}
+		b.SleepUntil(b.Now() + b.trip/2)
+		answer.AcceptedAt = b.Now()
+	}
+	b.SleepUntil(b.Now() + command.Pause + b.trip/2)
+	answer.Reading = b.Bench.Do(device.Command{Op: device.Read}).Reading
+	b.SleepUntil(b.Now() + b.trip/2)
+	return answer
+}
+
+func TestASelectTimeoutIsJudgedAlikeOnAnyLink(t *testing.T) {
+	for _, c := range []struct {
+		trip, selectTimeout time.Duration
+		passes              bool
+	}{
+		{10 * ms, time.Second, true}, {300 * ms, time.Second, true}, {900 * ms, time.Second, true},
+		{10 * ms, 1100 * ms, false}, {120 * ms, 1200 * ms, false}, {300 * ms, 1400 * ms, false}, {500 * ms, 1600 * ms, false},
+	} {
+		err := Commission(recloser, newFarBench(model.Path{}, c.trip, c.selectTimeout), func(string) {})
+		require.Equal(t, c.passes, err == nil, "%+v: %v", c, err)
+		require.NotErrorIs(t, err, ErrUnjudged)
+	}
+}
+
+func TestARelayBehindAFrontEndIsGivenItsLag(t *testing.T) {
+	spec := recloser
+	spec.Lag = 10 * time.Second
+	require.NoError(t, Commission(spec, newFarBench(model.Path{Lag: 9 * time.Second}, 10*ms, time.Second), func(string) {}))
+}
+
+func TestARelayThatIsLeftToSendEventsMustSendThem(t *testing.T) {
+	b := newFarBench(model.Path{}, 10*ms, time.Second)
+	b.mute = true
+	require.ErrorIs(t, Commission(recloser, b, func(string) {}), errMute)
+}
+
+// starvedBench oversleeps, as a busy machine does.
+type starvedBench struct{ modelBench }
+
+func (b starvedBench) SleepUntil(at time.Duration) { b.modelBench.SleepUntil(at + 2*time.Second) }
+
+func TestATestOnAStarvedMachineSaysNothingAgainstTheRelay(t *testing.T) {
+	require.ErrorIs(t, Commission(threeGroups, starvedBench{newModelBench(false, 5*time.Second)}, func(string) {}), ErrUnjudged)
+}
+
+func TestASoundRelayPassesWhateverItsWriteBound(t *testing.T) {
+	for _, bound := range []time.Duration{10 * ms, 20 * ms, 50 * ms, 150 * ms} {
+		spec, b := threeGroups, newModelBench(false, 5*time.Second)
+		entered := b.Spec()
+		spec.WriteBound, entered.WriteBound = bound, bound
+		b.Load(entered)
+		require.NoError(t, Commission(spec, b, func(string) {}), bound)
+	}
+}
