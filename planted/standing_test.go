@@ -14,7 +14,7 @@ var (
 	recloseUnderAHold     = change{"zone", "if c.guard(c.modes.zone.OrderOf(c.left)) {", "if false {"}
 	dropAnEarlyCancelling = change{"ledger", "case stale:", "case stale || order.Lifted != 0 && !found:"}
 	successorKeepsNoTime  = change{"zone", "timetable{", "timetable{ordersDue: node.Never, "}
-	unstart               = change{"zone", "case over && tt.clockMayEnd(order, complete):", "case order.Started != 0 && !tt.hasCome(now, order.From, day.Latest) && order.From != 0:\norder.Started = 0\ntt.desk.write(order)\ncase over && tt.clockMayEnd(order, complete):"}
+	unstart               = change{"zone", "case waiverIsDone:", "case order.Started != 0 && !tt.hasCome(now, order.From, day.Latest) && order.From != 0:\norder.Started = 0\ntt.desk.write(order)\ncase waiverIsDone:"}
 )
 
 var standingBugs = []bug{
@@ -90,6 +90,7 @@ var standingRules = []rule{
 	without("BRIEF_LEADER_HIDES_NO_GAP", "ALeaderWhoseEpochsAreLostHidesNoTimeWithoutOne", change{"replica", "if madeAnEpoch && ", "if madeAnEpoch || "}),
 	without("BRIEF_LEADER_HIDES_NO_GAP", "ARunOfLeadersThatCertifyNothingIsATimeWithoutOne", change{"replica", "&& followedACommit {", "&& (followedACommit || true) {"}),
 	without("VOTERS_DATE_THE_GAP", "AShortTimeWithNoLeaderPutsOffNoEndWhoeverWins", change{"replica", "r.detector.leader.hearOf(from, body.Led)", ""}),
+	without("WITNESS_WAIT_IS_NO_GAP", "../systemtest/orders/AnOrderEndsThoughTheAPIsAreLostAsMostAgentsRestart", change{"replica", "led + min(witnessWait,", "led + min(0,"}),
 	without("NODES_ARE_WARNED", "../systemtest/orders/AZoneThatHadNoLeaderEndsNoFastTripUntilItKnowsWhatItMissed", change{"relay", "if !word.Warned {", "if true {"}),
 	without("WITNESS_PREDATES_THE_GAP", "../systemtest/orders/NodesThatHaveForgottenAWarningLetNoOrderEnd", change{"zone", "case word.Since.Before(resumed):", "case !word.Warned:"}),
 	without("OUTAGE_WAITS_FOR_AN_API", "../systemtest/orders/AnOutageThatNoWarningGotThroughLetsNoOrderEnd", change{"zone", "return harmless && ", "return "}),

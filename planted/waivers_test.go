@@ -3,7 +3,7 @@ package planted_test
 // Changes to waivers.
 var (
 	waiverIsOutranked = change{"zone", "if book.Waived() {\n\t\treturn 0", "if false {\nreturn 0"}
-	waiverNeverEnds   = change{"zone", "tt.cfg.Turn >= order.Turn:", "false:"}
+	waiverNeverEnds   = change{"zone", "tt.cfg.Turn >= order.Turn", "false"}
 )
 
 var waiverBugs = []bug{

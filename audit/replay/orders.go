@@ -35,6 +35,8 @@ type orders struct {
 	crewed   bool
 	crewedAt time.Duration
 	logLost  bool
+	// inNormal says that the last epoch had the zone in normal, and bound for no mode. Under an order for fire, only a waiver does that.
+	inNormal bool
 }
 
 type hold struct{ confirmed, lifted bool }
@@ -123,8 +125,9 @@ func (p *part) judgeTurns(z *zone, c *certificate) {
 	}
 	guarded := map[int]bool{}
 	for id := range c.Orders {
-		guarded[id] = z.guarded(z.standingOrder(id), c)
+		guarded[id] = z.guarded(z.standingOrder(id), c) && !z.inNormal
 	}
+	z.inNormal = c.Modes.In == 0 && c.Modes.Ordered == 0 && !c.Modes.Unknown
 	for id, state := range c.Orders {
 		o := z.standingOrder(id)
 		switch state {

@@ -22,6 +22,17 @@ type predecessor struct {
 	// newest is the last leader that this agent or another has heard. settledAt is when either last heard one that had settled.
 	newest    lastWord
 	settledAt node.Time
+	// witnessWait is the last time in which the agents heard each other and some witness, and waited only for the other witnesses.
+	witnessWait span
+}
+
+type span struct{ from, until node.Time }
+
+// take keeps the later of two.
+func (s *span) take(other span) {
+	if other.until > s.until {
+		*s = other
+	}
 }
 
 // lastWord is when the leader of a term was last heard.
@@ -47,16 +58,25 @@ func (p *predecessor) hear(now node.Time, term uint64) {
 	}
 }
 
+// noteOwn takes in a term that this agent has led, and in which a majority last followed it at a time.
+func (p *predecessor) noteOwn(term uint64, elected, confirmed node.Time) {
+	p.newest.take(lastWord{term, confirmed})
+	if confirmed-elected >= settledAfter {
+		p.settledAt = max(p.settledAt, confirmed)
+	}
+}
+
 func isOfAnElection(m *pb.Message) bool {
 	return slices.Contains([]pb.MessageType{pb.MsgPreVote, pb.MsgPreVoteResp, pb.MsgVote, pb.MsgVoteResp}, m.GetType())
 }
 
 // tell is what the others are told in an election.
 func (p *predecessor) tell(now node.Time) *wire.Led {
-	if p.newest.term == 0 {
-		return nil
+	ago := func(at node.Time) time.Duration { return max(0, now-at) }
+	return &wire.Led{
+		Term: p.newest.term, Ago: ago(p.newest.at), Settled: p.settledAt != 0, SettledAgo: ago(p.settledAt),
+		Waited: p.witnessWait.until - p.witnessWait.from, WaitedAgo: ago(p.witnessWait.until),
 	}
-	return &wire.Led{Term: p.newest.term, Ago: max(0, now-p.newest.at), Settled: p.settledAt != 0, SettledAgo: max(0, now-p.settledAt)}
 }
 
 // hearOf takes in what another agent has told. Each time counts as the earliest that it can have been.
@@ -64,10 +84,24 @@ func (p *predecessor) hearOf(from *link.Message, led *wire.Led) {
 	if led == nil {
 		return
 	}
-	p.newest.take(lastWord{led.Term, max(0, from.SentAfter-node.AtMost(led.Ago))})
+	earliest := func(ago time.Duration) node.Time { return max(0, from.SentAfter-node.AtMost(ago)) }
+	p.newest.take(lastWord{led.Term, earliest(led.Ago)})
 	if led.Settled {
-		p.settledAt = max(p.settledAt, from.SentAfter-node.AtMost(led.SettledAgo))
+		p.settledAt = max(p.settledAt, earliest(led.SettledAgo))
 	}
+	if until := earliest(led.WaitedAgo); led.Waited > 0 {
+		p.witnessWait.take(span{until - node.AtLeast(led.Waited), until})
+	}
+}
+
+// LastLed tells a new leader since when the zone may have been out of all reach, or gives 0 if that is not known.
+// It leaves out a wait for silent witnesses. A lost API is one of those, and any other could warn the relays' nodes meanwhile.
+func (r *Replica) LastLed() node.Time {
+	led, wait := r.lastLeader(), r.detector.leader.witnessWait
+	if led == 0 {
+		return 0
+	}
+	return led + min(witnessWait, max(0, wait.until-max(led, wait.from)))
 }
 
 func (p *predecessor) settled() bool { return p.last-p.first >= settledAfter }
@@ -85,10 +119,10 @@ func (r *Replica) Predecessor() (lastWord node.Time, busy bool) {
 	return p.last, p.busy
 }
 
-// LastLed tells a new leader when the zone is last known to have had one, by this agent or its voters, or gives 0.
+// lastLeader is when the zone is last known to have had one, by this agent or its voters, or gives 0.
 // One that had not settled counts if this log has an epoch of its making, since that says whether a gap came before it.
 // But it or the one before must have committed something, or a run of leaders that took no order would hide a gap.
-func (r *Replica) LastLed() node.Time {
+func (r *Replica) lastLeader() node.Time {
 	p, committed := &r.detector.leader.newest, r.log.committed
 	termAt := func(index uint64) uint64 {
 		term, _ := r.log.Term(index) // 0 if the entry has been folded in

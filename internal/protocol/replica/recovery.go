@@ -134,6 +134,9 @@ func (r *Replica) conclude(now node.Time) {
 	case t.everyone && !t.unbegun || t.withLeader || t.withPartner:
 		if t.running || r.witnessed(now, t.best) {
 			r.survey.asFound = t.asFound || !t.running
+			if !t.running {
+				r.detector.leader.witnessWait.take(span{r.survey.started, now})
+			}
 			r.adopt(t.best, t.term)
 		}
 	case t.everyone && !t.survived:

@@ -27,6 +27,7 @@ func (r *Replica) become(next role) {
 	node.Assert(next != leading || r.role == electing, "only a candidate becomes leader")
 	node.Assert((r.raft != nil) == (next >= electing), "Raft runs exactly while an agent takes part")
 	if r.role == leading {
+		r.detector.leader.noteOwn(r.leaderState.term, r.leaderState.elected, r.leaderState.confirmed)
 		r.leaderState.end()
 	}
 	if next != following {
@@ -46,7 +47,7 @@ func (r *Replica) changeRole(now node.Time, state *raft.SoftState) {
 	switch {
 	case state.RaftState == raft.StateLeader:
 		r.become(leading)
-		r.leaderState = leaderState{elected: now, beaten: now, asked: now, followers: make([]follower, r.agents)}
+		r.leaderState = leaderState{term: r.raft.BasicStatus().GetTerm(), elected: now, beaten: now, asked: now, followers: make([]follower, r.agents)}
 		r.leaderState.snapshots = snapshots{raft: r.raft, link: r.link, pieces: &r.pieces, sendPiece: r.sendPiece, offers: make([]offer, r.agents)}
 		r.election.end()
 	case state.RaftState == raft.StateCandidate:

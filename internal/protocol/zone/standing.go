@@ -18,6 +18,9 @@ import (
 // calendarEvery is the longest that a leader goes without the time of day while an order waits for one, since that may step.
 const calendarEvery = time.Second
 
+// clocksWait is how long a new leader is given to hear the other agents' clocks.
+const clocksWait = time.Second
+
 // timetable starts and ends the standing orders.
 type timetable struct {
 	*tenure
@@ -96,9 +99,11 @@ func (tt *timetable) timeOrders(now node.Time) {
 
 // startAndEnd goes by a time of day. complete says that the zone is known to have missed no order.
 func (tt *timetable) startAndEnd(now node.Time, day node.TimeOfDay, complete bool) {
-	for _, order := range tt.desk.book {
-		if order.Orders() {
-			tt.timeOrder(now, order, day, complete)
+	for _, waivers := range []bool{false, true} { // an order whose time ran out under a waiver ends before that does
+		for _, order := range tt.desk.book {
+			if order.Orders() && order.Waives() == waivers {
+				tt.timeOrder(now, order, day, complete)
+			}
 		}
 	}
 }
@@ -107,6 +112,18 @@ func (tt *timetable) startAndEnd(now node.Time, day node.TimeOfDay, complete boo
 // release, since its last call must come just before reclosing does.
 func (tt *timetable) clockMayEnd(order wire.Note, complete bool) bool {
 	return (complete || !tt.mayBeReplaced(order)) && !tt.guardsACrew(order)
+}
+
+// waivedToNormal reports whether a waiver has taken the relays out of every mode, so that no end can restore reclosing.
+func (tt *timetable) waivedToNormal() bool {
+	return tt.modes.in == 0 && tt.modes.ordered == 0 && !tt.modes.unknown() && tt.desk.book.Waived()
+}
+
+// mayBeOver reports whether a new leader has yet to hear the other clocks, and its own has passed an order's end.
+// To go by that alone would put the feeder into a mode that is no longer ordered.
+func (tt *timetable) mayBeOver(now node.Time, order wire.Note, day node.TimeOfDay) bool {
+	passed := order.Orders() && order.Zones.Has(tt.zone.Index) && order.Until != 0 && order.Until <= day.Latest.UnixMilli()
+	return passed && day.Sure.IsZero() && now < tt.elected+clocksWait
 }
 
 // guardsACrew is true only of the last order to end. Any other leaves the feeder to that, and so restores no reclosing.
@@ -151,10 +168,14 @@ func (tt *timetable) timeOrder(now node.Time, order wire.Note, day node.TimeOfDa
 		startsBy = day.Latest
 	}
 	over := tt.isOver(now, order, day)
+	mayBeOver := func(order wire.Note) bool { return tt.mayBeOver(now, order, day) }
+	waiverIsDone := order.Waives() && tt.cfg.Turn >= order.Turn
 	switch {
-	case order.Waives() && tt.cfg.Turn >= order.Turn:
+	case (waiverIsDone && slices.ContainsFunc(tt.desk.book, mayBeOver)) || (order.Started == 0 && mayBeOver(order)):
+		tt.reviewOrdersAt(now + clocksWait/10)
+	case waiverIsDone:
 		tt.lapse(order, tt.cfg.Calendar().Latest)
-	case over && tt.clockMayEnd(order, complete):
+	case over && (tt.waivedToNormal() || tt.clockMayEnd(order, complete)):
 		tt.lapse(order, day.Sure)
 	case tt.hasYetToStart(order) && tt.mayBeSpent(order, tt.modes.ordered):
 		tt.lookAgain(now)

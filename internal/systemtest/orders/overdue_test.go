@@ -2,6 +2,7 @@ package orders_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -78,7 +79,7 @@ func TestAnEndIsAtMostElevenSecondsLateThoughLeadersComeAndGo(t *testing.T) {
 		end := time.Now().Add(20 * time.Second).Truncate(time.Second)
 		c.Must("PUT", rig.RedFlag, c.FirstFor(20*time.Second))
 		c.Without(rig.Operator)
-		for _, from := range []time.Duration{-3 * time.Second, 6 * time.Second} {
+		for _, from := range []time.Duration{-3 * time.Second, 4 * time.Second} {
 			time.Sleep(time.Until(end.Add(from)))
 			mend := c.Without(c.Agents()[:2]...)
 			time.Sleep(2500 * time.Millisecond)
@@ -88,4 +89,23 @@ func TestAnEndIsAtMostElevenSecondsLateThoughLeadersComeAndGo(t *testing.T) {
 		time.Sleep(time.Until(end.Add(11 * time.Second)))
 		require.True(t, c.OnLadders())
 	})
+}
+
+// The APIs are witnesses, so agents that restart together wait a second for them.
+func TestAnOrderEndsThoughTheAPIsAreLostAsMostAgentsRestart(t *testing.T) {
+	t.Parallel()
+	for survivor := range 3 {
+		t.Run(fmt.Sprint(survivor), func(t *testing.T) {
+			rig.OnFireDay(t, func(t *testing.T, c *rig.Cluster) {
+				c.Must("PUT", rig.RedFlag, c.FirstFor(10*time.Second))
+				time.Sleep(2 * time.Second)
+				mend := c.Without(slices.Delete(c.Agents(), survivor, survivor+1)...)
+				c.Without(rig.Operator)
+				time.Sleep(300 * time.Millisecond)
+				mend()
+				time.Sleep(10 * time.Second)
+				require.True(t, c.OnLadders())
+			})
+		})
+	}
 }

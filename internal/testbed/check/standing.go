@@ -135,15 +135,19 @@ func (z *zone) resolved() int {
 
 // logOrders takes in those of the newest epoch.
 func (z *zone) logOrders(c *history.Certificate) {
-	wasKeptIn := z.keptIn
+	wasKeptIn, wasInNormal := z.keptIn, z.lastModes.In == 0
 	z.judgeKeeping(c)
 	if len(z.standingOrders) == 0 && z.keptIn == wasKeptIn {
 		return
 	}
+	waives := func(o *standingOrder) bool {
+		return o.waives && (o.started() || c.Orders[uint64(o.id)] == node.OrderStarted)
+	}
+	waivedToNormal := wasInNormal && slices.ContainsFunc(z.standingOrders, waives)
 	var asked []int
 	for _, o := range z.standingOrders {
 		if state, changed := c.Orders[uint64(o.id)]; (changed || c.Whole) && state != o.logged {
-			z.judgeTurn(o, state, z.isOutlasted(o, c))
+			z.judgeTurn(o, state, waivedToNormal || z.isOutlasted(o, c))
 			o.logged = state
 		}
 		if o.governs() {
@@ -208,8 +212,8 @@ func (o *standingOrder) outlasts(z *zone, other *standingOrder) bool {
 	return o.mode != 0 && plan.ForFire(z.routes[o.mode].Name) && o.until > other.until
 }
 
-// judgeTurn requires a cause for an order's new state.
-func (z *zone) judgeTurn(o *standingOrder, state node.OrderState, outlasted bool) {
+// judgeTurn requires a cause for an order's new state. harmless says that its end restores no reclosing.
+func (z *zone) judgeTurn(o *standingOrder, state node.OrderState, harmless bool) {
 	p := z.part
 	p.verdicts[invariants].Checked++
 	forFire := plan.ForFire(z.routes[o.mode].Name)
@@ -223,7 +227,7 @@ func (z *zone) judgeTurn(o *standingOrder, state node.OrderState, outlasted bool
 		z.violate(invariants, p.now, "Unordered: order %d was cancelled by nobody", o.id)
 	case state == node.OrderEnded && !o.mayEnd(p) && !mayAllBeWrong:
 		z.violate(invariants, p.now, "Unordered: order %d ended before its time", o.id)
-	case state == node.OrderEnded && o.started() && forFire && held && !outlasted:
+	case state == node.OrderEnded && o.started() && forFire && held && !harmless:
 		z.violate(invariants, p.now, "Held: order %d ended by its time on a feeder that was held", o.id)
 	case state == node.OrderStarted && o.spent:
 		z.violate(invariants, p.now, "Repeated: order %d started after its cancelling had been answered", o.id)
