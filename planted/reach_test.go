@@ -21,6 +21,6 @@ var reachRules = []rule{
 	without("KNOCK_ON_AFTER_A_PROBE", "link/AMeteredNodeThatHasBeenFollowedKeepsKnockingAtItsOtherPeers", change{"link", "unsureUntil = now + longestMeteredGap", "unsureUntil = 0"}),
 	without("LEADER_ASKS_THEM_TOO", "ALeaderStaysForAnAPIThatSpeaksOnlyWhenAsked", change{"agent", "%askOperatorsEvery == 1", "%askOperatorsEvery == 1 && c.stage == helping"}),
 	without("RELAYS_THEN_APIS_THEN_SITES", "TheLeaderIsOneThatReachesTheRelaysThenTheAPIsThenTheSites",
-		change{"agent", "return cmp.Or(own.compare(other, relays),", "return own.compare(other, sites) >= 0 && cmp.Or(own.compare(other, relays),"}),
+		change{"agent", "return cmp.Or(\n", "return own.compare(other, sites) >= 0 && cmp.Or(\n"}),
 	without("HEIR_HEARS_THEM_AGAIN", "ALeaderStaysForAnAPIThatFallsSilentBeforeItsEcho", change{"agent", "a.operatorsSince(c.named-1) < call.Operators", "false"}),
 }

@@ -43,3 +43,43 @@ func TestTheLeaderIsOneThatReachesTheRelaysThenTheAPIsThenTheSites(t *testing.T)
 		}
 	}
 }
+
+// withManyRelays has so many that one of them is no clear share of a canvass.
+func withManyRelays() *world {
+	const usual, many = 3, 12
+	p := withASideStep()
+	z := p.Zones[0]
+	for len(z.Relays) < many {
+		z.Relays = append(z.Relays, z.Relays[usual-1])
+	}
+	w := worldOf(p)
+	for r := usual; r < many; r++ {
+		m := &member{w: w, id: node.Relay(0, r)}
+		w.members[m.id] = m
+		m.start()
+	}
+	w.run(time.Minute)
+	return w
+}
+
+func parted(d datagram, a, b node.ID) bool {
+	return (d.from == a && d.to == b) || (d.from == b && d.to == a)
+}
+
+func TestALeaderMakesWayForAFollowerThatReachesTheOneRelayWhichItMisses(t *testing.T) {
+	w := withManyRelays()
+	old := w.leader
+	lost := func(d datagram) bool { return parted(d, old, headRelay) }
+	w.runWithout(5*time.Second, lost)
+	require.NotEqual(t, old, w.leader)
+	term := w.latest.Term
+	w.runWithout(time.Minute, lost)
+	require.Equal(t, term, w.latest.Term, "nor does the zone go home")
+}
+
+func TestALeaderStaysIfEachAgentMissesAnotherRelay(t *testing.T) {
+	w := withManyRelays()
+	term := w.latest.Term
+	w.runWithout(45*time.Second, func(d datagram) bool { return d.to == node.Relay(0, d.from.Index()) && d.from.Role() == node.RoleAgent })
+	require.Equal(t, term, w.latest.Term)
+}

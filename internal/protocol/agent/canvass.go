@@ -23,8 +23,8 @@ import (
 const (
 	// The leader waits for the last result until patientRounds, and gives up at mostRounds.
 	patientRounds, mostRounds = tallyRounds * 2, tallyRounds * 4
-	// An agent that has made way for every follower that does better does not do so again for yieldPause, so leadership cannot swing fast.
-	// If it has another to try, it waits only for retryPause.
+	// An agent that has made way does not do so again for retryPause. It may be elected again at once, if its heir fails.
+	// Each time that it has tried every follower that does better, that pause doubles, up to yieldPause. So leadership cannot swing fast.
 	yieldPause, retryPause = 20 * time.Second, 3 * time.Second
 )
 
@@ -50,6 +50,7 @@ type canvass struct {
 
 	// The rest is a leader's.
 	quietUntil, inquireAt node.Time
+	pause                 growingPause
 	// home is the agent that it would hand back to, if that is what the count is for.
 	home     node.ID
 	question beat.Question
@@ -58,6 +59,21 @@ type canvass struct {
 	told map[node.ID]bool
 	// tried are the heirs that it has named. One may be unable to win, for want of links to the others.
 	tried []node.ID
+}
+
+// growingPause is the last pause that followed a making way, and when that was.
+type growingPause struct {
+	length time.Duration
+	at     node.Time
+}
+
+func (p *growingPause) next(now node.Time) time.Duration {
+	const forgottenAfter = 3 * yieldPause
+	if now-p.at > forgottenAfter {
+		p.length = 0
+	}
+	p.length, p.at = min(max(retryPause, 2*p.length), yieldPause), now
+	return p.length
 }
 
 func (c *canvass) start(now node.Time, stage canvassStage, call *wire.Canvass, field []node.ID) {
@@ -181,7 +197,7 @@ const askOperatorsEvery = tallyRounds / 6
 func (a *Agent) helpCanvass(now node.Time) {
 	c := &a.canvass
 	if c.tally.complete() {
-		c.stage, c.Done, c.Answers = over, true, c.tally.total
+		c.stage, c.Done, c.Answers, c.Unreached = over, true, c.tally.total, len(c.tally.unheard())
 		c.Operators = a.operatorsSince(c.started - 1) // an API asks a large utility's followers seldom by itself
 		a.link.Send(now, c.asker, &c.Canvass)
 	}
@@ -192,7 +208,7 @@ func (a *Agent) leadCanvass(now node.Time) {
 	rounds, allIn := c.tally.rounds(), len(c.results) == a.zone.Agents-1
 	if c.stage == counting && c.tally.complete() && (allIn || rounds >= patientRounds) {
 		c.Fit = a.fitFollowers(now)
-		if len(c.Fit) > 0 || !c.homeDoesAsWell(a.leadersOperators(now)) {
+		if len(c.Fit) > 0 || !c.homeDoesAsWell(a.leadersResult(now)) {
 			c.home = 0
 		}
 		if allIn && len(c.Fit) == 0 && len(c.tried) == 0 {
@@ -207,10 +223,10 @@ func (a *Agent) leadCanvass(now node.Time) {
 		}
 		if len(c.Fit) > 0 {
 			c.stage, c.Heir = naming, c.Fit[0]
-			heir := c.results[c.Heir]
-			forItsAPIs := answers(heir.Answers).compare(c.tally.best(), relays) == 0 && heir.Operators > a.leadersOperators(now)
-			if c.home == 0 && forItsAPIs {
-				c.Operators = a.leadersOperators(now) + 1
+			own, butForAPIs := a.leadersResult(now), c.results[c.Heir]
+			butForAPIs.Operators = min(butForAPIs.Operators, own.Operators)
+			if c.home == 0 && !outdoes(butForAPIs, own) {
+				c.Operators = own.Operators + 1
 			}
 		} else if allIn && c.home == 0 { // otherwise it waits for a calm moment
 			c.stage, c.tried = over, nil
@@ -239,7 +255,7 @@ func (a *Agent) makeWay(now node.Time) {
 	a.member.FoundBetter()
 	c.stage, c.quietUntil, c.tried = over, now+retryPause, append(c.tried, c.Fit...)
 	if len(a.fitFollowers(now)) == 0 {
-		c.quietUntil, c.tried = now+yieldPause, nil
+		c.quietUntil, c.tried = now+c.pause.next(now), nil
 	}
 	a.cfg.Outside.Emit(node.Resigned{Reason: "another agent reaches more of the relays and sites, or the API"})
 	a.replica.MakeWay(now, now+yieldPause, c.Fit)
@@ -254,13 +270,25 @@ func (a *Agent) askFollowers(now node.Time, question *wire.Canvass, answered map
 	}
 }
 
+// leadersResult is what a leader compares its followers' with. It counts a relay as unreached only if that has long been silent to
+// its other questions too, or chance would move the zone on links that all lose much.
+func (a *Agent) leadersResult(now node.Time) wire.Canvass {
+	own, unheard := wire.Canvass{Answers: a.canvass.tally.best(), Operators: a.leadersOperators(now)}, a.canvass.tally.unheard()
+	for _, id := range unreached(a, now) {
+		if slices.Contains(unheard, id) {
+			own.Unreached++
+		}
+	}
+	return own
+}
+
 // fitFollowers returns the best of those that outdo the leader.
 func (a *Agent) fitFollowers(now node.Time) (best []node.ID) {
 	c := &a.canvass
-	own := wire.Canvass{Answers: c.tally.best(), Operators: a.leadersOperators(now)}
+	own := a.leadersResult(now)
 	for _, id := range node.Agents(a.zone) {
 		switch other := c.results[id]; {
-		case !outdoes(other, own) || slices.Contains(c.tried, id):
+		case !other.Done || !outdoes(other, own) || slices.Contains(c.tried, id):
 		case len(best) == 0 || outdoes(other, c.results[best[0]]):
 			best = []node.ID{id}
 		case !outdoes(c.results[best[0]], other):

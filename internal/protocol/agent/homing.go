@@ -6,6 +6,7 @@ import (
 
 	"github.com/epochrelay/epochrelay/internal/protocol/link"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
+	"github.com/epochrelay/epochrelay/internal/protocol/wire"
 )
 
 // A leader hands its zone back to an agent that comes before it in the succession, so that leaders do not pile up on the servers
@@ -94,12 +95,12 @@ func (h *homing) try(now node.Time) {
 }
 
 // homeDoesAsWell reports whether the canvass has shown that nothing would be lost by handing back.
-func (c *canvass) homeDoesAsWell(leadersOperators int) bool {
-	result, own := c.results[c.home], c.tally.best()
+func (c *canvass) homeDoesAsWell(leaders wire.Canvass) bool {
+	result, own := c.results[c.home], leaders.Answers
 	for kind := range own {
 		if result.Answers[kind] < own[kind]-homingSlack {
 			return false
 		}
 	}
-	return result.Done && result.Operators >= leadersOperators
+	return result.Done && result.Operators >= leaders.Operators && result.Unreached <= leaders.Unreached
 }

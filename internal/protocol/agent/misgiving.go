@@ -23,6 +23,8 @@ const (
 	ailingLook, ailingWithin = 500 * time.Millisecond, 2 * time.Second
 	// Unless more of them ail than before, it canvasses only every canvassRest: they may well be dead. After a burst, new signs do no more.
 	canvassRest = 20 * time.Second
+	// A few relays that are out of reach are looked into only every quietRest, while no change waits.
+	quietRest = 5 * time.Minute
 	// An API reaches an agent that it has answered within operatedWithin, and does not reach one after unoperatedAfter.
 	operatedWithin, unoperatedAfter = 3 * time.Second, 5 * time.Second
 )
@@ -38,7 +40,7 @@ type misgiving struct {
 	prompt  node.Pace
 
 	lookAt, ailingUntil, operatedUntil node.Time
-	ailed                              int
+	ailed, missedRelays                int
 	operators                          []node.ID
 	// No agent has been known to reach every API since missed, and the followers are next asked about that at compareAt.
 	missed, compareAt node.Time
@@ -112,7 +114,7 @@ func (a *Agent) lastingTrouble(now node.Time) bool {
 		ailing++
 	}
 	if ailing == 0 {
-		return false
+		return a.missesAFew(now)
 	}
 	unexplained := ailing > g.ailed || c.Term != l.Term() || now >= c.started+canvassRest
 	due := now < g.ailingUntil && unexplained && a.mayLookInto(now, false)
@@ -121,6 +123,36 @@ func (a *Agent) lastingTrouble(now node.Time) bool {
 		g.ailed = ailing
 	}
 	return due
+}
+
+// missesAFew is lastingTrouble for relays that are too few to ail together. Any one of them can hold up a change.
+func (a *Agent) missesAFew(now node.Time) bool {
+	g, c, missed, awaited := &a.misgiving, &a.canvass, len(unreached(a, now)), !a.leader.Calm()
+	rest := quietRest
+	if awaited {
+		rest = canvassRest
+	}
+	g.missedRelays = min(g.missedRelays, missed)
+	unexplained := missed > g.missedRelays || c.Term != a.leader.Term() || now >= c.started+rest
+	due := missed > 0 && unexplained && a.mayLookInto(now, awaited)
+	if due {
+		g.missedRelays = missed
+	}
+	return due
+}
+
+// unreached lists the relays' nodes that a leader has asked again and again, and that have said nothing for longer than losses explain.
+func unreached(a *Agent, now node.Time) (ids []node.ID) {
+	const leastSilence, trips = time.Second, 4
+	for c := range a.leader.Contacts {
+		if c.ID.Role() != node.RoleRelay || !c.Ailing() {
+			continue
+		}
+		if silence := now - max(c.AskedAt, a.link.LastHeard(c.ID)); silence > leastSilence+trips*a.link.RoundTrip(c.ID) {
+			ids = append(ids, c.ID)
+		}
+	}
+	return ids
 }
 
 // passOnWait tells the leader that a site or an operator has long been waiting for it.

@@ -19,6 +19,8 @@ const (
 	leastRoundGap, roundsPerTrip = 4 * time.Millisecond, 16
 	// clearLead is a lead, in standard deviations, that one of two equal links has once in 30,000 tallies.
 	clearLead = 4
+	// From firstRecall, every recallEvery rounds also ask each relay that has yet to answer. One relay's dead link is no clear lead.
+	firstRecall, recallEvery = 36, 4
 )
 
 // answers counts those of the relays, and those of the sites, to tallyRounds questions each.
@@ -38,14 +40,21 @@ func (a answers) compare(b answers, kind int) int {
 }
 
 // outdoes reports whether one agent could do more of a leader's job than another. With no relay or no API a leader can carry out no
-// order, and with no site it only gives up leases. So the relays count first, then the APIs, and then the sites.
+// order, one relay can hold up a whole change, and with no site it only gives up leases.
 //
-// A follower does better if it reaches clearly more of the relays. If neither does, the APIs decide, and then the sites.
+// A follower does better if it reaches clearly more of the relays. If neither does, it must reach an API where the leader reaches none,
+// or else miss fewer relays altogether, or else reach more APIs, or else clearly more of the sites.
 //
 //reference:protocol Replacing a leader
 func outdoes(x, y wire.Canvass) bool {
 	own, other := answers(x.Answers), answers(y.Answers)
-	return cmp.Or(own.compare(other, relays), cmp.Compare(x.Operators, y.Operators), own.compare(other, sites)) > 0
+	return cmp.Or(
+		own.compare(other, relays),
+		cmp.Compare(min(x.Operators, 1), min(y.Operators, 1)),
+		cmp.Compare(y.Unreached, x.Unreached),
+		cmp.Compare(x.Operators, y.Operators),
+		own.compare(other, sites),
+	) > 0
 }
 
 // tally is one agent's measure of how well it reaches the field.
@@ -53,6 +62,7 @@ type tally struct {
 	field  [2][]node.ID
 	trip   time.Duration
 	owed   map[node.ID]int
+	heard  map[node.ID]bool
 	spared []node.ID
 	// total is of all rounds so far, and before has what it was as each began.
 	total  answers
@@ -60,7 +70,7 @@ type tally struct {
 }
 
 func newTally(field []node.ID, trip time.Duration) tally {
-	t := tally{trip: trip, owed: map[node.ID]int{}}
+	t := tally{trip: trip, owed: map[node.ID]int{}, heard: map[node.ID]bool{}}
 	for _, id := range field {
 		t.field[zone.KindOf(id)] = append(t.field[zone.KindOf(id)], id)
 	}
@@ -83,6 +93,11 @@ func (t *tally) complete() bool {
 func (t *tally) next(now node.Time, l *link.Link, goesOn bool) {
 	round := t.rounds()
 	t.before = append(t.before, t.total)
+	if round >= firstRecall && round%recallEvery == 0 && (goesOn || round <= tallyRounds) {
+		for _, id := range t.unheard() {
+			l.Send(now, id, &wire.Recover{})
+		}
+	}
 	for _, ids := range t.field {
 		if len(ids) > 0 && (goesOn || round < tallyRounds) {
 			id := ids[round%tallyRounds*max(len(ids), tallyRounds)/tallyRounds%len(ids)]
@@ -96,7 +111,15 @@ func (t *tally) next(now node.Time, l *link.Link, goesOn bool) {
 	}
 }
 
+// unheard lists the relays' nodes that have given no answer.
+func (t *tally) unheard() []node.ID {
+	return slices.DeleteFunc(slices.Clone(t.field[relays]), func(id node.ID) bool { return t.heard[id] || slices.Contains(t.spared, id) })
+}
+
 func (t *tally) hear(from node.ID) {
+	if t.heard != nil { // it has none before its first count
+		t.heard[from] = true
+	}
 	if t.owed[from] > 0 {
 		t.owed[from]--
 		t.total[zone.KindOf(from)]++

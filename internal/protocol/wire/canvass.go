@@ -28,6 +28,8 @@ type Canvass struct {
 	Caller node.ID
 	// Spared are idle relays on metered links. Nobody asks them, and all count them as answering.
 	Spared []node.ID
+	// Unreached, in a result, is how many of the relays' nodes gave no answer at all.
+	Unreached int
 }
 
 // Fields implements codec.Value.
@@ -44,4 +46,5 @@ func (m *Canvass) Fields(c *codec.Codec) {
 	codec.Whole(c, &m.Caller)
 	codec.List(c, &m.Spared, codec.Whole[node.ID])
 	codec.Whole(c, &m.Operators)
+	codec.Whole(c, &m.Unreached)
 }
