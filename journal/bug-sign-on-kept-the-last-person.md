@@ -18,6 +18,8 @@ The renewal token is dropped, and not revoked at the provider.
 | A token of 23 kB looked like a dead API | Headers have room for 60 KiB, and a longer token is refused with its cause |
 | A hold could not be released once its owner had a token spelt with capitals | People's names are compared in any letter case |
 
+With oidc-provider 8 at its defaults and tokens of 14 s, a person signed in through UserInfo, stayed signed in for 32 s with no renewal token, and signed out. The next person was asked who they were.
+
 `prompt=consent` would have got a renewal from providers that follow the standard strictly. We did not send it, since it would put a page of consent into every sign-in at every provider.
 
 Tests: `TestAfterASignOutTheProviderAsksWhoIsThere`, `TestAKeyThatTheProviderHasWithdrawnIsRefusedWithinMinutes`, `TestKeysOutlastTheProvidersOutageAndDelayOnlyOneRequest`, `TestOrdinaryProvidersLetPeopleIn`, `TestAThinTokenTakesOnlyItsOwnersName`, `TestATokenThatIsTooLongToSendIsRefusedWithItsCause`, `TestAConsoleWithNoRenewalGoesThroughTheProviderAndStaysTheSamePersons` and `TestAHoldStaysAPersonsWhenTheirOwnTokenSpellsThemOtherwise`.
