@@ -208,7 +208,7 @@ func (a *Agent) leadCanvass(now node.Time) {
 	rounds, allIn := c.tally.rounds(), len(c.results) == a.zone.Agents-1
 	if c.stage == counting && c.tally.complete() && (allIn || rounds >= patientRounds) {
 		c.Fit = a.fitFollowers(now)
-		if len(c.Fit) > 0 || !c.homeDoesAsWell(a.leadersResult(now)) {
+		if len(c.Fit) > 0 || !c.homeDoesAsWell(leadersResult(a, now)) {
 			c.home = 0
 		}
 		if allIn && len(c.Fit) == 0 && len(c.tried) == 0 {
@@ -223,7 +223,7 @@ func (a *Agent) leadCanvass(now node.Time) {
 		}
 		if len(c.Fit) > 0 {
 			c.stage, c.Heir = naming, c.Fit[0]
-			own, butForAPIs := a.leadersResult(now), c.results[c.Heir]
+			own, butForAPIs := leadersResult(a, now), c.results[c.Heir]
 			butForAPIs.Operators = min(butForAPIs.Operators, own.Operators)
 			if c.home == 0 && !outdoes(butForAPIs, own) {
 				c.Operators = own.Operators + 1
@@ -272,7 +272,7 @@ func (a *Agent) askFollowers(now node.Time, question *wire.Canvass, answered map
 
 // leadersResult is what a leader compares its followers' with. It counts a relay as unreached only if that has long been silent to
 // its other questions too, or chance would move the zone on links that all lose much.
-func (a *Agent) leadersResult(now node.Time) wire.Canvass {
+func leadersResult(a *Agent, now node.Time) wire.Canvass {
 	own, unheard := wire.Canvass{Answers: a.canvass.tally.best(), Operators: a.leadersOperators(now)}, a.canvass.tally.unheard()
 	for _, id := range unreached(a, now) {
 		if slices.Contains(unheard, id) {
@@ -285,7 +285,7 @@ func (a *Agent) leadersResult(now node.Time) wire.Canvass {
 // fitFollowers returns the best of those that outdo the leader.
 func (a *Agent) fitFollowers(now node.Time) (best []node.ID) {
 	c := &a.canvass
-	own := a.leadersResult(now)
+	own := leadersResult(a, now)
 	for _, id := range node.Agents(a.zone) {
 		switch other := c.results[id]; {
 		case !other.Done || !outdoes(other, own) || slices.Contains(c.tried, id):
