@@ -114,7 +114,7 @@ func (a *Agent) lastingTrouble(now node.Time) bool {
 		ailing++
 	}
 	if ailing == 0 {
-		return missesAFew(a, now)
+		return g.missesAFew(a, now)
 	}
 	unexplained := ailing > g.ailed || c.Term != l.Term() || now >= c.started+canvassRest
 	due := now < g.ailingUntil && unexplained && a.mayLookInto(now, false)
@@ -126,8 +126,8 @@ func (a *Agent) lastingTrouble(now node.Time) bool {
 }
 
 // missesAFew is lastingTrouble for relays that are too few to ail together. Any one of them can hold up a change.
-func missesAFew(a *Agent, now node.Time) bool {
-	g, c, missed, awaited := &a.misgiving, &a.canvass, len(unreached(a, now)), !a.leader.Calm()
+func (g *misgiving) missesAFew(a *Agent, now node.Time) bool {
+	c, missed, awaited := &a.canvass, len(unreached(a, now)), !a.leader.Calm()
 	rest := quietRest
 	if awaited {
 		rest = canvassRest
