@@ -26,6 +26,7 @@ import (
 	"github.com/epochrelay/epochrelay/internal/hosting/inventory"
 	"github.com/epochrelay/epochrelay/internal/hosting/keys"
 	"github.com/epochrelay/epochrelay/internal/hosting/nodeconfig"
+	"github.com/epochrelay/epochrelay/internal/hosting/signon"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/systemtest/rig"
@@ -82,7 +83,7 @@ func TestRefusedRequestsChangeNothing(t *testing.T) {
 		refused("bad_request", "GET", c.Relay+"/record?at=1990-01-01T00:00:00%2B24:00", "")
 		refused("method_not_allowed", "POST", c.Zone+"/hold", "")
 		refused("method_not_allowed", "OPTIONS", c.Zone+"/hold", "")
-		require.Equal(t, http.StatusRequestHeaderFieldsTooLarge, c.Call("PUT", c.Zone+"/hold", "", "Cookie", strings.Repeat("x", 40_000)).Status)
+		require.Equal(t, http.StatusRequestHeaderFieldsTooLarge, c.Call("PUT", c.Zone+"/hold", "", "Cookie", strings.Repeat("x", signon.LongestToken+20_000)).Status)
 
 		require.False(t, rig.Decoded[sites.Standing](c, "GET", c.Site, "").Connected)
 		require.False(t, rig.Decoded[sites.Standing](c, "GET", rig.There, "").Connected)
