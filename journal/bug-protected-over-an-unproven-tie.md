@@ -12,5 +12,6 @@ An order for fast trip finished as `fast-trip`, SCADA had `achieved`, and the to
 A shortfall with the code `switch` would have left the mode as `fast-trip`.
 
 **Cost.** Both feeders of such a tie are `partial`, in normal too.
+An earlier release's record does not say where the switches stood. Its fast trips have a doubt on a feeder whose plan refuses a tie or an island. Any other switch takes the log out of fast trip as it closes.
 
-Test: `TestAFeederThatIsFedThroughAnUnprovenTieIsNotProtected`.
+Tests: `TestAFeederThatIsFedThroughAnUnprovenTieIsNotProtected` and `TestAModeThatWasRecordedWithoutItsSwitchesHasADoubtBesideARefusedTie`. `TestADayOfProtection` holds every such answer against the devices and a tie, on random days.

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/epochrelay/epochrelay/internal/hosting/api"
 	"github.com/epochrelay/epochrelay/internal/hosting/control/describe"
+	"github.com/epochrelay/epochrelay/internal/hosting/control/picture"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 )
 
@@ -33,10 +35,23 @@ func (s *story) planAt(at time.Time) *plan.Plan {
 	return s.plans[last].Plan
 }
 
-// claim is an API's showing a feeder as protected. It speaks of a time from the request, less the age that it states, to the answer.
+// claim is an API's showing a feeder as protected. It speaks of a time from the request to the answer. Only one that is not live
+// speaks of earlier, by the age that it states.
 type claim struct {
 	feeder   int
 	from, to time.Time
+	// The rest is what the answer said, to explain one that is wrong.
+	state, mode  string
+	ageS, delayS float64
+	epoch        uint64
+}
+
+func claimOf(z *describe.Summary, asked, answered time.Time) claim {
+	c := claim{z.Number, asked, answered, z.State, *cmp.Or(z.Mode, new(unknown)), z.AgeS, z.DelayS, *cmp.Or(z.Epoch, new(uint64))}
+	if z.State != picture.Live {
+		c.from = asked.Add(-time.Duration(z.AgeS * float64(time.Second)))
+	}
+	return c
 }
 
 // watching reads every API, as a console would, while the days are played.
@@ -71,7 +86,7 @@ func (s *story) watch(ctx context.Context, client *api.Client) (claims []claim) 
 		answered := time.Now()
 		for i := range zones {
 			if z := &zones[i]; showsProtected(z) {
-				claims = append(claims, claim{z.Number, asked.Add(-time.Duration(z.AgeS * float64(time.Second))), answered})
+				claims = append(claims, claimOf(z, asked, answered))
 			}
 		}
 	}
@@ -105,6 +120,9 @@ func (s *story) judge() error {
 	}
 	s.note("Periods: %d, wrong: %d. Of the time, %.1f%% is fast-trip, %.1f%% changing and %.1f%% in doubt.", len(periods), len(history), shares[plan.FastTrip], shares[changing], shares[unknown])
 	s.note("Shown as protected: %d times, wrongly: %d.", len(s.claims), len(claims))
+	for _, wrong := range claims {
+		s.note("%v.", wrong)
+	}
 	if len(s.claims) == 0 || shares[plan.FastTrip] == 0 {
 		return errors.New("no feeder was ever shown in fast trip")
 	}
@@ -128,7 +146,8 @@ func clock(at time.Time) string { return at.UTC().Format("15:04:05.000") }
 func (s *story) wrongClaims(logs deviceLogs) (wrong []error) {
 	for _, c := range s.claims {
 		if zone := s.planAt(c.to).Zones[c.feeder]; !logs.had(zone, plan.FastTrip, c.from, c.to) {
-			wrong = append(wrong, fmt.Errorf("%s was wrongly shown as protected at %s", zone.Name, clock(c.to)))
+			wrong = append(wrong, fmt.Errorf("%s was wrongly shown as protected from %s to %s: %s and %s in epoch %d, with an age_s of %g and a delay_s of %g",
+				zone.Name, clock(c.from), clock(c.to), c.state, c.mode, c.epoch, c.ageS, c.delayS))
 		}
 	}
 	return wrong

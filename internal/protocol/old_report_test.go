@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
 )
 
 // A node that is frozen just after a reading reports it as it wakes. A link may hold a report as long.
@@ -31,4 +33,31 @@ func TestAReportFromBeforeASilenceShowsNoGroupAsCurrent(t *testing.T) {
 	})
 	w.run(time.Second)
 	require.False(t, w.view(t).Relays[0].Silent)
+}
+
+func TestALateReportOfALeaseThatHasEndedInventsNoPerson(t *testing.T) {
+	w := worldOf(chainWithModes(3))
+	w.run(3 * time.Second)
+	require.Less(t, w.groups()[0], w.plan.Zones[0].Relays[0].Default())
+	var held []datagram
+	for len(held) == 0 {
+		w.runWithout(tick, func(d datagram) bool {
+			if d.from == headRelay && d.to == w.leader {
+				held = append(held, d)
+			}
+			return d.from == headRelay
+		})
+	}
+	w.play(t, "cut r0.0")
+	w.order(t, plan.FastTrip)
+	w.run(7 * time.Second)
+	w.flying = append(w.flying, held...)
+	w.play(t, "heal r0.0")
+	w.frozen(w.members[headRelay], func() {
+		w.run(10 * tick)
+		shown := w.view(t).Relays[0]
+		require.False(t, shown.Astray || shown.Local)
+	})
+	w.run(2 * time.Second)
+	require.Equal(t, []plan.Group{4, 4, 4}, w.groups())
 }

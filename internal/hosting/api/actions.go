@@ -68,7 +68,7 @@ func actionsAsJSON(all archive.Actions) ([]byte, error) {
 // actionsAsCSV has a row for each feeder of an action, and then of a doubt.
 func actionsAsCSV(all archive.Actions) ([]byte, error) {
 	var text bytes.Buffer
-	table := sheet.NewWriter(&text, "at", "by", "did", "feeder", "to", "id", "mode", "starts", "ends", "reason", "doubt")
+	table := sheet.NewWriter(&text, "at", "by", "did", "feeder", "to", "id", "mode", "starts", "ends", "reason", "doubt", "of")
 	optional := func(at time.Time) string {
 		if at.IsZero() {
 			return ""
@@ -81,12 +81,12 @@ func actionsAsCSV(all archive.Actions) ([]byte, error) {
 			doubt = "the record is not signed"
 		}
 		for _, feeder := range a.Feeders {
-			table.Row(milliseconds(a.At), a.By, a.Did, feeder, a.To, a.ID, a.Mode, optional(a.Starts), optional(a.Ends), a.Reason, doubt)
+			table.Row(milliseconds(a.At), a.By, a.Did, feeder, a.To, a.ID, a.Mode, optional(a.Starts), optional(a.Ends), a.Reason, doubt, a.Of)
 		}
 	}
 	for _, doubt := range all.Doubts {
 		for _, feeder := range doubt.Feeders {
-			table.Row("", "", "", feeder, "", "", "", "", "", "", "some actions may be missing: "+doubt.Text)
+			table.Row("", "", "", feeder, "", "", "", "", "", "", "some actions may be missing: "+doubt.Text, "")
 		}
 	}
 	err := table.Flush()

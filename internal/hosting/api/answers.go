@@ -62,9 +62,13 @@ func (s *Server) utility(c *call) (any, error) {
 	if err != nil {
 		return nil, err
 	}
+	recent, err := c.flag("recent")
+	if err != nil {
+		return nil, err
+	}
 	// The overview is megabytes long, so it is also encoded only once.
 	overview, err := shared(s, c, func(ctx context.Context) []byte {
-		text, _ := json.Marshal(s.Client.Overview(ctx, fold)) // it is plain data
+		text, _ := json.Marshal(s.Client.Overview(ctx, fold, recent)) // it is plain data
 		return append(text, '\n')
 	})
 	if err != nil {
@@ -102,7 +106,13 @@ func (s *Server) drill(c *call, zone int) (any, error) {
 	return health{"started"}, nil
 }
 
-func (s *Server) zone(c *call, zone int) (any, error) { return s.Client.Zone(c, zone), nil }
+func (s *Server) zone(c *call, zone int) (any, error) {
+	recent, err := c.flag("recent")
+	if err != nil {
+		return nil, err
+	}
+	return s.Client.Zone(c, zone, recent), nil
+}
 
 func (s *Server) study(_ *call, zone int) (any, error) {
 	return s.atlas.Feeder(s.Client.Names.Place(zone))
@@ -110,7 +120,7 @@ func (s *Server) study(_ *call, zone int) (any, error) {
 
 // faults solves the study's faults for the groups and caps that a zone has now.
 func (s *Server) faults(c *call, zone int) (any, error) {
-	described := s.Client.Zone(c, zone)
+	described := s.Client.Zone(c, zone, false)
 	if described.Mode != nil && *described.Mode != plan.Normal || slices.ContainsFunc(described.Relays, func(r describe.Relay) bool { return r.Group != nil && *r.Group > r.Default }) {
 		return nil, reply.Refuse(reply.ModeRefused, "faults are solved only while %s and all of its relays are in normal; the study has the other modes", described.Name)
 	}

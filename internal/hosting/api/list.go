@@ -1,6 +1,8 @@
 package api
 
 import (
+	"strings"
+
 	"github.com/epochrelay/epochrelay/internal/hosting/control/reply"
 	"github.com/epochrelay/epochrelay/internal/physics/sheet"
 )
@@ -15,6 +17,9 @@ func readList(c *call) (any, error) {
 	}
 	if err := c.decode(&body); err != nil {
 		return nil, err
+	}
+	if strings.TrimSpace(body.Text) == "" {
+		return nil, reply.Refuse(badRequest, "the list names no feeder")
 	}
 	names, err := sheet.PastedList(body.Text, ListHeadings...)
 	if err != nil {

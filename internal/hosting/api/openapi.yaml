@@ -101,6 +101,7 @@ paths:
       summary: Every zone at a glance
       parameters:
         - $ref: "#/components/parameters/wait"
+        - $ref: "#/components/parameters/recent"
         - {name: fold, in: query, schema: {type: boolean}, description: "Sum up the zones' warnings about a troubled machine's nodes in the utility's own `attention`"}
       responses:
         "200": {description: The utility, content: {application/json: {schema: {$ref: "#/components/schemas/Utility"}}}}
@@ -405,6 +406,7 @@ paths:
       summary: The lines that are under an order for a day of fire risk, and are not known to be in fast trip
       parameters: &unprotected
         - {name: id, in: query, schema: {type: string}, description: "Only the feeders of this standing order. It is `not_found` unless that has started"}
+        - $ref: "#/components/parameters/recent"
         - $ref: "#/components/parameters/wait"
       responses:
         "200":
@@ -417,6 +419,7 @@ paths:
                 properties:
                   ordered: {type: integer, description: How many feeders are under such an order}
                   unknown: {type: array, items: {type: string}, description: "Other feeders that are not heard, or have lost their log and not found their mode, and so may be under one"}
+                  bypassed: {type: array, items: {type: string}, description: "Relays of the ordered feeders that are declared out. Their lines count with the next relay towards the source"}
                   no_fast_trip: {type: array, items: {type: string}, description: "Other feeders, with fire risk and no fast trip. An order with no id leaves them out"}
                   km: {type: number}
                   zones: {type: array, items: {$ref: "#/components/schemas/Unprotected"}}
@@ -504,7 +507,7 @@ paths:
       description: >-
         The zone is `live` only if its leader has shown, after the request began, that a majority still follows it. A reading stops waiting for
         a zone whose leader has not answered for 1.5 s.
-      parameters: [$ref: "#/components/parameters/wait"]
+      parameters: [$ref: "#/components/parameters/wait", $ref: "#/components/parameters/recent"]
       responses:
         "200": {description: The zone, content: {application/json: {schema: {$ref: "#/components/schemas/Zone"}}}}
         default: {$ref: "#/components/responses/Failure"}
@@ -836,6 +839,13 @@ components:
   parameters:
     name: {name: name, in: path, required: true, schema: {type: string}, description: The name in the grid file}
     wait: {name: wait, in: query, schema: {type: string, default: 5s}, description: "How long to wait for the nodes, from 1ms to 30s"}
+    recent:
+      name: recent
+      in: query
+      schema: {type: boolean}
+      description: >-
+        For a display. A zone that does not answer within the wait is still `live` if its leader's last answer came in the last 1.5 s, and was no more
+        than 0.5 s slower than its link's quickest. That answer is `age_s` old, and may lack what was confirmed since
     reason: {name: reason, in: query, schema: {type: string}, description: "Free text for the log. For a hold, a release, a mode or a bypass, at most 200 characters"}
     by: {name: by, in: query, schema: {type: string}, description: "Who gives the order, in at most 60 characters. A person's own token gives the name, and refuses any other"}
     id:
@@ -1110,6 +1120,7 @@ components:
         at: {type: string, format: date-time, description: "Its start, if it has one"}
         until: {type: string, format: date-time, description: "Its end, if it has one"}
         for_rollout: {type: boolean, description: It is a waiver}
+        cancelled_by: {type: string, description: "Who has cancelled it, if anyone has. It is empty if they gave no name"}
     OrderState:
       type: string
       enum: [met, scheduled, overdue, unmet]
@@ -1121,6 +1132,7 @@ components:
         zone: {type: string}
         state: {$ref: "#/components/schemas/OrderState"}
         why: {type: string, description: "What is wrong, or else any exceptions"}
+        ended: {type: boolean, description: "The feeder has ended the order, and only holds keep its mode"}
     StandingOrders:
       type: object
       required: [orders, unheard]
@@ -1496,6 +1508,7 @@ components:
         tagged: {type: boolean, description: "It showed a hot-line tag when it was last read"}
         may_bypass: {type: boolean, description: "Its feeder is at rest, and is proven without it"}
         fuse: {type: boolean}
+        in_control: {type: boolean, description: "A person has yet to hand control back, so it cannot be put back"}
         local: {type: boolean, description: "A person has control of it, or has left it on a group of their choice. With astray, it only counts as theirs"}
         unwritable: {type: boolean, description: "It can be read, but its last writes failed"}
         commissioning:
@@ -1620,7 +1633,8 @@ components:
               at: {type: string, format: date-time}
               by: {type: string}
               reason: {type: string}
-              did: {type: string, enum: [order, cancel, override, hold, abnormal, release, bypass, reinstate, transfer, withdraw], description: "`override` is despite_holds. `transfer` and `withdraw` are also for islands, and for the positions of ties"}
+              did: {type: string, enum: [order, cancel, override, hold, abnormal, release, bypass, reinstate, transfer, withdraw], description: "`override` is despite_holds. `transfer` and `withdraw` are also for islands"}
+              of: {type: string, enum: [declaration, choice, position], description: "A `release` of a declaration, or of a person's choice at a relay, and not of a hold. A `transfer` or `withdraw` that only reported a position"}
               to: {type: string, description: "The relay, site, transfer or island. Left out for a whole feeder"}
               id: {type: string}
               mode: {type: string}

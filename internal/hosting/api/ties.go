@@ -28,7 +28,5 @@ func (s *Server) position(c *call, site int) (any, error) {
 	if !away {
 		return s.Client.Sites.ReportHome(c, site, c.author)
 	}
-	// A transfer with no logged permits has no report but its request.
-	already := s.Client.Plan.Sites[site].Control == plan.Switched
-	return s.Client.Sites.Transfer(c, site, already, s.mayTransfer, s.changing, c.author)
+	return s.Client.Sites.ReportAway(c, site, s.mayTransfer, s.changing, c.author)
 }

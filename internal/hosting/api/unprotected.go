@@ -16,10 +16,14 @@ func (s *Server) unprotectedLines(c *call) (control.Unprotected, error) {
 	if err := CheckID(id); err != nil && c.query.Has("id") {
 		return control.Unprotected{}, err
 	}
-	all, err := shared(s, c, func(ctx context.Context) control.Unprotected { return s.Client.Unprotected(ctx, id) })
+	recent, err := c.flag("recent")
+	if err != nil {
+		return control.Unprotected{}, err
+	}
+	all, err := shared(s, c, func(ctx context.Context) control.Unprotected { return s.Client.Unprotected(ctx, id, recent) })
 	// An empty list would pass for good news.
 	if err == nil && id != "" && all.Ordered == 0 {
-		err = reply.Refuse(reply.NotFound, "no feeder that is heard is under a standing order %s for a day of fire risk, or it has yet to start", id)
+		err = reply.Refuse(reply.NotFound, "no feeder that is heard is under a standing order %s for a day of fire risk, or it has ended or has yet to start", id)
 	}
 	return all, err
 }

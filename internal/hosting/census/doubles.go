@@ -72,7 +72,10 @@ func (n *member) notePresence(now time.Time, w *hail.Word, place string) {
 		p.first = now
 	}
 	p.count, p.place = w.Nonce, place
-	p.previous, p.last = p.last, now
+	if inTurn := now.Sub(p.last) >= w.Again/2; inTurn { // words that were held up come together
+		p.previous = p.last
+	}
+	p.last = now
 	p.lapses = now.Add(missedPresences*w.Again + w.Again/2)
 }
 

@@ -69,3 +69,16 @@ func TestLostWordsDoNotInterruptTheAlarmOfASecondNode(t *testing.T) {
 		}
 	}
 }
+
+func TestWordsThatComeTogetherAfterARestartAreNoSecondNode(t *testing.T) {
+	w := newWorld(2, 2, false)
+	w.speak(2, 1, "m0")
+	for count := range uint64(2) {
+		w.HearPresence(w.now, &hail.Word{Kind: hail.Presence, Process: 1, Nonce: count + 7, Again: 10 * time.Second, Nodes: []node.ID{node.Relay(0, 0)}}, netip.Addr{})
+		w.run(time.Millisecond)
+	}
+	for count := range uint64(4) {
+		w.speak(2, count+2, "m0")
+		require.Empty(t, w.causes())
+	}
+}

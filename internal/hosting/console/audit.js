@@ -5,8 +5,11 @@ const auditLink = '#record', listedActions = 500, auditPatienceMs = 30 * 60000;
 /** @type {{actions: {answer: Child}, totals: {answer: Child}}} */
 const audited = { actions: { answer: undefined }, totals: { answer: undefined } };
 
+/** @type {(action: Action) => string} */
+const deedText = ({ did, of }) => ({ declaration: 'end the declaration', choice: 'put back', position: `give the position ${did === 'transfer' ? 'away' : 'home'} of`, '': did })[of ?? ''];
+
 /** @param {Action} a */
-const actionText = a => [a.did, a.mode, a.to, a.id && `(${a.id})`, a.did === 'order' && a.id && windowText({ mode: '', at: a.starts, until: a.ends })].filter(part => part).join(' ');
+const actionText = a => [deedText(a), a.mode, a.to, a.id && `(${a.id})`, a.did === 'order' && a.id && windowText({ mode: '', at: a.starts, until: a.ends })].filter(part => part).join(' ');
 
 /** @param {Record<string, string>} query */
 async function actionTable(query) {

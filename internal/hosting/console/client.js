@@ -3,6 +3,8 @@
 const timeoutMs = 4000, orderTimeoutMs = 17000, orderWait = '15s';
 // A reading waits this long for the nodes, and then says that it is stale.
 const lookMs = 1000, look = { wait: `${lookMs}ms` };
+// What is polled goes by a leader's last answer, if its link is too slow for the next.
+const glance = { wait: `${lookMs / 2}ms`, recent: 'true' };
 
 // The last answer's ticket keeps an order that arrives late from undoing a later one.
 // With the time at which it came, it also dates the order.

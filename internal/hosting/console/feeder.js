@@ -21,7 +21,7 @@ function unsolved(failure) {
  */
 async function watchZone(name, before) {
   /** @type {Zone} */
-  const zone = await request(['zones', name], look);
+  const zone = await request(['zones', name], glance);
   if (before?.zone.name !== name || before.zone.certificate?.plan !== zone.certificate?.plan) before = undefined;
   const solvedFor = JSON.stringify([zone.mode, zone.relays.map(r => [r.group, r.stale && r.lease_s === 0]), zone.sites.map(s => s.cap)]);
   // A permit needs every zone of the transfer, so only its own node knows of one. Only a live zone can say that none is asked for.
@@ -58,7 +58,7 @@ const standing = relay => relay.group !== null && relay.stale && relay.group < r
  */
 const relayMarks = (watch, index, planned) => (x, y) => {
   const relay = watch.zone.relays[index], turn = performance.now() - watch.movedAt < markedMs ? watch.moves.findIndex(m => m.relay === index) : -1;
-  const trouble = relay.silent ? 'silent' : relay.astray ? 'astray' : relay.local ? 'local' : relay.unwritable ? 'unwritable' : relay.group === 0 ? 'inactive' : relay.busy && 'busy';
+  const trouble = relay.name === watch.zone.bypassed ? 'bypassed' : relay.silent ? 'silent' : relay.astray ? 'astray' : relay.local ? 'local' : relay.unwritable ? 'unwritable' : relay.group === 0 ? 'inactive' : relay.busy && 'busy';
   const awaited = watch.zone.change?.stalled && watch.zone.change.waits_for.some(w => w.name === relay.name && w.why);
   const word = awaited && `${trouble ? `${trouble}: ` : ''}waited for` || trouble || relay.tagged && 'tagged' || (relay.held || watch.zone.held) && 'held' || relay.assigned !== relay.group && `→ ${relay.assigned}`;
   return svg('g', { class: 'marks' },
@@ -80,12 +80,12 @@ function liveDiagram(watch, pair, choose) {
     const index = zone.relays.findIndex(live => live.name === r.name), live = zone.relays[index];
     /** @param {(site: LiveSite | undefined) => number} share */
     const mva = share => (r.sites.reduce((sum, site) => sum + site.kva * share(sources.get(site.name)), 0) / 1000).toFixed(1);
-    const lack = zone.unprotected?.sections.find(s => s.relay === r.name);
+    const route = supplyOf(routes, i), lack = lackAt(zone, r.name, route.supply !== undefined);
     const unknown = r.sites.some(site => sources.get(site.name)?.unbound ?? true);
     return {
       ...r, group: standing(live), groups: (live.group ?? 0) > live.default ? live.groups : live.default, normal: live.default, unsure: live.stale || live.group === null, colour: pairColour(pair, i), marks: relayMarks(watch, index, r),
       caption: `${unknown ? '?' : mva(s => Math.min(Math.abs(s?.output ?? 0), s?.cap ?? 0))} ≤ ${mva(s => s?.cap ?? 1)} MVA`,
-      supply: lack && { colour: colours.bad, text: `${km(lack.km)}, ${lacking(lack)}` }, ...supplyOf(routes, i), ties: r.ties.map(tie => ({ ...tie, state: tieState(routes, tie.transfers) })),
+      ...route, supply: lack ? { ...route.supply, colour: colours.bad, text: [route.supply?.text, lack].filter(part => part).join(', ') } : route.supply, ties: r.ties.map(tie => ({ ...tie, state: tieState(routes, tie.transfers) })),
     };
   }), choose);
 }
@@ -131,13 +131,13 @@ function relayTable({ zone, feeder }) {
       html('td', { title: r.epoch ?? false }, r.fuse ? '' : brief(r.epoch)),
       planned && leased(r) ? meter(leaseShare(r, planned), `${r.lease_s.toFixed(1)} s`) : '', r.round_trip_s === null ? '' : `${(1000 * r.round_trip_s).toFixed(1)} ms`,
       [r.silent ? chip('warning', `silent${onMachine(r)}`) : r.group === 0 && chip('alarm', 'inactive'), r.held && chip('note', 'held'), r.tagged && chip('warning', 'hot-line tag'), r.name === zone.bypassed && chip('alarm', 'declared out'),
-        r.astray ? chip('alarm', 'on an unexpected group') : r.local && chip('alarm', 'local control'), r.unwritable && chip('alarm', 'cannot be written'),
+        r.astray ? chip('alarm', 'on an unexpected group') : r.local && chip('alarm', r.in_control ? 'local control' : 'left on a person\'s group: it can be put back'), r.unwritable && chip('alarm', 'cannot be written'),
         r.settings === 'wrong' ? chip('alarm', 'wrong settings') : r.settings === 'unchecked' && chip('warning', 'settings unchecked'),
         r.commissioning === 'revoked' ? chip('alarm', 'lost its pass') : r.commissioning && r.commissioning !== 'passed' && chip('warning', 'not commissioned'),
-        r.age_s !== undefined && chip('note', `metered: read ${age(r.age_s)} ago`),
+        r.age_s !== undefined && chip('note', `${r.metered ? 'metered: ' : ''}read ${age(r.age_s)} ago`),
         why && html('div', { class: 'note why' }, `Because ${why.text}`)],
       [!r.fuse && holdButton(zone.name, { relay: r.name }), (r.local || r.astray) && putBackButton(zone.name, r.name), r.name === zone.bypassed && reinstateButton(zone.name, r.name),
-        r.may_bypass && r.name === choices.get('relay') && declareOutButton(zone.name, r.name)]];
+        r.may_bypass && declareOutButton(zone.name, r.name)]];
   }).map((cells, i) => row(cells, zone.relays[i].name === choices.get('relay'))));
 }
 
@@ -216,7 +216,7 @@ function feederView(watch, { drills, lastDrill, events, redraw }) {
   /** @param {Child[]} children */
   const heard = (...children) => html('div', { class: !live && 'stale' }, children);
   return [heading, notices, heard(modePanel(zone), abnormalPanel(zone)), html('div', {}, standingPanel([zone], false)),
-    heard(panel(['One-line diagram', html('span', { class: 'note' }, 'each square has its group, in grey if that is the default; e is its epoch, green its lease, and purple a group of another mode; sites show offer ≤ cap; a red line lacks its fast trip')],
+    heard(panel(['One-line diagram', html('span', { class: 'note' }, 'each square has its group, in grey if that is the default; e is its epoch, green its lease, and purple a group of another mode; sites show offer ≤ cap; a red line lacks its fast trip, and an orange one is fed from another feeder')],
       html('div', { class: 'scroll', id: 'diagram' }, liveDiagram(watch, shown && feeder.pairs[shown.pair], choose)), routeNotes(watch), lastSwitch(watch))),
     html('div', { class: 'columns' },
       html('div', {}, heard(unprotectedPanel(zone)), heard(livePair(watch, shown), panel('Relays', html('div', { class: 'scroll', id: 'relays' }, relayTable(watch)))), historyPanel(zone.name)),

@@ -7,7 +7,7 @@ const now = {
   /** @type {Utility | undefined} */ utility: undefined,
   /** @type {Watch | undefined} */ watch: undefined,
   /** @type {Machines | undefined} */ machines: undefined,
-  /** @type {UnprotectedLines | undefined} */ lines: undefined,
+  /** @type {UnprotectedLines | Refusal | undefined} */ lines: undefined,
   /** @type {Error | undefined} */ failure: undefined,
   // When the API last answered, as far as a late answer shows.
   heardAt: performance.now(),
@@ -27,9 +27,9 @@ async function poll() {
   renewIfDue();
   try {
     const [utility, watch, machines, lines, takeEvents, { rollout }] = await Promise.all([
-      feeder !== null && !isCutOff() && now.utility || request(['utility'], { ...look, fold: 'true' }), feeder === null ? undefined : watchZone(feeder, now.watch),
+      feeder !== null && !isCutOff() && now.utility || request(['utility'], { ...glance, fold: 'true' }), feeder === null ? undefined : watchZone(feeder, now.watch),
       feeder === null && choices.get('machines') !== null ? request(['machines']) : undefined,
-      pageName() === 'unprotected' ? request(['unprotected'], { ...look, ...unprotectedChoice() }) : undefined,
+      pageName() === 'unprotected' ? readLines() : undefined,
       readEvents(feeder),
       request(['rollout']).catch(failure => failure instanceof Refusal ? { rollout: failure } : Promise.reject(failure))]);
     if (turn === now.polls) takeEvents();
@@ -72,7 +72,7 @@ function content() {
   if (!watch && now.failure && choices.get('feeder') !== null) return undefined;
   switch (!watch && pageName()) {
     case 'orders': return ordersView(utility);
-    case 'unprotected': return now.lines && unprotectedView(now.lines);
+    case 'unprotected': return now.lines instanceof Refusal ? noLinesView(now.lines) : now.lines && unprotectedView(now.lines);
     case 'record': return auditView();
     case 'ties': return tiesView();
   }

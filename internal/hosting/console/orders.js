@@ -39,15 +39,18 @@ const anothers = (thing, owner) => by => (owner !== '' || Boolean(now.utility?.u
  * @param {string} what
  * @param {Child} details
  * @param {(by: string) => string | false} [warning] what a person of that name must acknowledge
+ * @param {(form: FormData) => Promise<unknown>} [check] fails with what must be mended first
  * @returns {Promise<FormData | undefined>} nothing if it was cancelled
  */
-const confirmOrder = (what, details, warning, verb = 'Give the order') => new Promise(resolve => {
+const confirmOrder = (what, details, warning, verb = 'Give the order', check = undefined) => new Promise(resolve => {
   const dialog = /** @type {HTMLDialogElement} */(html('dialog', { 'aria-label': what }));
   const user = now.utility?.user;
   /** @param {SubmitEvent} event */
-  const onsubmit = event => {
+  const onsubmit = async event => {
     event.preventDefault();
-    const filled = /** @type {HTMLFormElement} */(event.target), form = new FormData(filled), problem = formProblem(filled);
+    const filled = /** @type {HTMLFormElement} */(event.target), form = new FormData(filled);
+    const problem = formProblem(filled) || check && await check(form).then(() => false, (/** @type {Error} */ failure) => failure.message);
+    if (!dialog.open) return;
     show('problem', problem && html('p', { class: 'verdict' }, problem));
     if (problem) return;
     const { by } = signed(form), text = warning?.(by);
@@ -96,7 +99,8 @@ const sinceText = hold => hold.certified_at ? clock(hold.certified_at).slice(0, 
 /** @type {(answer: Holding) => [Outcome['state'], string]} */
 const placed = answer => [answer.unconfirmed.length > 0 ? 'failed' : answer.closed ? 'partly' : 'done', answer.message];
 /** @type {(answer: Holding) => [Outcome['state'], string]} */
-const released = answer => [answer.put_back === 'refused' ? 'failed' : answer.put_back === 'waiting' || answer.held || answer.abnormal || answer.already && answer.hold ? 'partly' : 'done', answer.message];
+const released = answer => [answer.put_back === 'refused' ? 'failed' : answer.put_back === 'waiting' || answer.held || answer.abnormal || answer.already && answer.hold ? 'partly' : 'done',
+  answer.message + (answer.put_back === 'done' ? '. The relay is back on the group that its feeder gives it' : '')];
 
 /** @type {(feeder: string, on: {relay?: string, site?: string}) => [string, string, 'hold']} */
 const holdPath = (feeder, on) => [on.relay ? 'relays' : on.site ? 'sites' : 'zones', on.relay ?? on.site ?? feeder, 'hold'];

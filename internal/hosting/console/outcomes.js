@@ -43,7 +43,7 @@ async function order(what, describe, facts, ...call) {
   try {
     [outcome.state, outcome.text] = describe(answer = await answering);
   } catch (failure) {
-    Object.assign(outcome, failed(failure, gives && path[0] === 'orders'));
+    Object.assign(outcome, failed(failure, path[0] === 'orders'));
   }
   const repeat = () => {
     outcomes = outcomes.filter(o => o !== outcome);

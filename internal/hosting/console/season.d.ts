@@ -4,7 +4,7 @@ interface OrderTerms { mode: string; at?: string; until?: string }
 
 /** A standing order as one of its feeders has it. */
 interface ZoneOrder extends OrderTerms {
-  id: string; by: string; reason: string; given_at: string; for_rollout?: boolean; unsaved?: boolean;
+  id: string; by: string; reason: string; given_at: string; for_rollout?: boolean; unsaved?: boolean; cancelled_by?: string; ended?: boolean;
   zone: string; state: 'met' | 'scheduled' | 'overdue' | 'unmet'; why?: string;
 }
 

@@ -2,7 +2,13 @@
 
 const ordersLink = '#orders';
 /** The gravest comes first. */
-const orderStates = { unmet: 'alarm', overdue: 'warning', scheduled: 'note', met: 'good' };
+const orderStates = { unmet: 'alarm', overdue: 'warning', 'met with exceptions': 'warning', scheduled: 'note', met: 'good' };
+
+/**
+ * The API gives a reason beside met only for an exception.
+ * @type {(part: ZoneOrder) => keyof typeof orderStates}
+ */
+const shownState = part => part.state === 'met' && part.why ? 'met with exceptions' : part.state;
 
 /** What was wrong with the last order that was filled in. */
 let draftProblem = '';
@@ -43,7 +49,7 @@ const windowText = ({ at, until, for_rollout: waiver }) =>
   `${at ? `from ${zonedTime(at)} ` : ''}until ${until ? zonedTime(until) : waiver ? 'the change of plan is over' : 'it is cancelled'}`;
 
 /** @param {ZoneOrder[]} parts */
-const stateCounts = parts => Object.entries(orderStates).map(([state, kind]) => ({ state, kind, count: parts.filter(p => p.state === state).length })).filter(s => s.count > 0);
+const stateCounts = parts => Object.entries(orderStates).map(([state, kind]) => ({ state, kind, count: parts.filter(p => shownState(p) === state).length })).filter(s => s.count > 0);
 
 /** @param {ZoneOrder[]} parts */
 const partsText = parts => [`it is ${stateCounts(parts).map(s => `${s.state} in ${feeders(s.count)}`).join(', and ')}`, ...parts.filter(p => p.why).map(p => `${p.zone}: ${p.why}`)].join('. ');
@@ -93,7 +99,7 @@ const partsToCancel = async (terms, names) => (await partsOf(terms.id, names)).f
 const cancellingFacts = (terms, names) => async answer => {
   const parts = await partsToCancel(terms, names), met = parts.length === 0, named = new Set(names);
   const modes = [...modeCounts((await currentUtility()).zones.filter(z => named.has(z.name)))].map(([mode, count]) => `${number(count)} ${mode}`);
-  const text = met ? `the order has ended; its feeders: ${modes.join(', ')}` : `the order still stands: ${partsText(parts)}`;
+  const text = met ? `the order has ended; its feeders: ${modes.join(', ')}` : `the order ${parts.every(p => p.ended) ? 'is cancelled, and holds keep its mode' : 'still stands'}: ${partsText(parts)}`;
   return { contradict: Boolean(answer) && !met, detail: text, present: { met: met && !modes.some(mode => mode.includes('stalled')), text } };
 };
 
@@ -148,21 +154,25 @@ function standingForm(zones) {
 }
 
 /**
- * Names each hold on some feeders and their relays, and its owner.
- * @type {(names: string[]) => Promise<string[]>}
+ * Names what keeps some feeders from going back to normal: each hold with its owner, each tag, and each order with no id.
+ * @type {(names: string[], id: string) => Promise<string[]>}
  */
-async function heldAmong(names) {
-  /** @type {Preview | undefined} */
-  const preview = await request(['preview'], look, 'POST', { mode: 'normal', zones: names }).catch(() => undefined);
-  return preview?.zones.flatMap(z => z.hold_list.filter(h => !h.site).map(h =>
-    `${h.relay ?? z.zone} is held by ${holder(h)}${h.reason && `: ${h.reason}`} (id ${h.id})`)) ?? ['It is not known which of its feeders are held.'];
+async function keptAmong(names, id) {
+  /** @type {[Preview, Utility] | undefined} */
+  const read = await Promise.all([request(['preview'], look, 'POST', { mode: 'normal', zones: names }), currentUtility()]).catch(() => undefined);
+  if (!read) return ['It is not known which of its feeders are held.'];
+  const zones = read[1].zones.filter(z => names.includes(z.name));
+  const crews = [...read[0].zones.flatMap(z => z.hold_list.filter(h => !h.site).map(h => `${h.relay ?? z.zone} is held by ${holder(h)}${h.reason && `: ${h.reason}`} (id ${h.id})`)),
+    ...zones.flatMap(z => z.tagged ?? []).map(relay => `${relay} has a hot-line tag`)];
+  return [...crews, ...crews.length > 0 ? [`The console cannot override those. A supervisor can, with: ctl cancel ${id} --despite-holds`] : [],
+    ...zones.filter(z => z.plain_order).map(z => `${z.name} stays in ${z.plain_order}, for an order with no id`)];
 }
 
 /** @param {ZoneOrder} standing */
-const cancelButton = standing => orderButton('Cancel…', `Cancel the order ${standing.id}`, async () => {
+const cancelButton = standing => orderButton(standing.cancelled_by === undefined ? 'Cancel…' : 'Cancel again…', `Cancel the order ${standing.id}`, async () => {
   const { id, by: owner, mode, reason } = standing, what = `Cancel the order ${id}`;
   const names = (await partsToCancel(standing, []).catch(() => [])).map(p => p.zone);
-  const held = await heldAmong(names.length > 0 ? names : [standing.zone]);
+  const held = await keptAmong(names.length > 0 ? names : [standing.zone], id);
   const form = await confirmOrder(what, [html('p', {}, `It orders ${mode} ${windowText(standing)}.${reason && ` Its reason: ${reason}`}`),
     html('p', {}, `It ends on its whole list. Each feeder goes back to normal, unless another order keeps it. One that is held restores no reclosing until it is released. ${
       names.length > 0 ? `The list has ${feeders(names.length)}: ${names.join(', ')}` : ''}`), held.map(text => html('p', { class: 'verdict' }, text))],
@@ -176,17 +186,18 @@ const cancelButton = standing => orderButton('Cancel…', `Cancel the order ${st
  * @param {number} most how many remarks to list
  */
 function standingEntry(parts, whole, most) {
-  const [o] = parts, rank = Object.keys(orderStates), remarked = parts.filter(p => p.why).sort((a, b) => rank.indexOf(a.state) - rank.indexOf(b.state));
+  const [o] = parts, rank = Object.keys(orderStates), remarked = parts.filter(p => p.why).sort((a, b) => rank.indexOf(shownState(a)) - rank.indexOf(shownState(b)));
   return html('div', { class: 'standing', 'data-key': o.id },
     html('div', { class: 'bar' }, html('b', {}, `${o.id}: ${o.mode}`),
       html('span', {}, stateCounts(parts).map(s => chip(s.kind, whole ? `${s.state} in ${number(s.count)} of ${number(parts.length)}` : `${s.state} here`))),
       o.unsaved && chip('alarm', 'in NO zone\'s log yet: it is lost if this API stops'), html('span', { class: 'actions' },
         isForFire(o.mode) && whole && parts.some(p => p.state !== 'scheduled') && html('a', { href: `${unprotectedLink}=${o.id}` }, 'Lines not in fast trip'),
         mayEnd(o.by) && parts.every(p => isOwn(p.zone)) && cancelButton(o))),
-    html('p', { class: 'note' }, `${parts.some(p => p.state === 'overdue') ? 'It was to stand' : 'It stands'} ${windowText(o)}. Given by ${holder(o)} at ${clock(o.given_at).slice(0, -4)}${o.reason && `: ${o.reason}`}`),
+    html('p', { class: 'note' }, `${parts.some(p => p.state === 'overdue') ? 'It was to stand' : 'It stands'} ${windowText(o)}. Given by ${holder(o)} at ${clock(o.given_at).slice(0, -4)}${o.reason && `: ${o.reason}`}${
+      o.cancelled_by === undefined ? '' : `. It is cancelled, by ${o.cancelled_by || 'someone who gave no name'}`}`),
     whole && html('p', { class: 'note list' }, `Feeders: ${parts.map(p => p.zone).join(', ')}`),
     remarked.length > 0 && html('div', { class: 'scroll' }, html('table', {}, remarked.slice(0, most).map(p => html('tr', { 'data-key': p.zone },
-      [chip(orderStates[p.state], p.state), html('a', { href: linkTo(p.zone) }, p.zone), p.why].map(cell => html('td', {}, cell)))))),
+      [chip(orderStates[shownState(p)], shownState(p)), html('a', { href: linkTo(p.zone) }, p.zone), p.why].map(cell => html('td', {}, cell)))))),
     remarked.length > most && html('p', {}, html('a', { href: ordersLink }, `${number(remarked.length - most)} more`)));
 }
 

@@ -26,7 +26,8 @@ type Overview struct {
 }
 
 // Overview asks every zone's leader how it stands. If it is to fold, zones do not repeat the warnings that a machine's notice stands for.
-func (d *Client) Overview(ctx context.Context, fold bool) Overview {
+// With recent, here and below, a zone that is slow to answer is shown by its last view, if that has only just come.
+func (d *Client) Overview(ctx context.Context, fold, recent bool) Overview {
 	read, holds := d.Watcher.Survey(ctx), d.Watcher.Holds()
 	d.Watcher.Lock()
 	defer d.Watcher.Unlock()
@@ -54,7 +55,7 @@ func (d *Client) Overview(ctx context.Context, fold bool) Overview {
 		if fold && len(unheard) > 0 {
 			told = fleet.AbsencesOf(z, now, isTold)
 		}
-		s := d.summaryBesides(told, now, z, read)
+		s := d.summaryBesides(told, now, z, z.Judged(now, read, recent))
 		if s.State == picture.Live && told.Agents > 0 && s.Spare() == 0 {
 			spareless = append(spareless, s.Name)
 		}
@@ -76,9 +77,9 @@ func (o *Overview) warnOf(zones []string, text string) {
 }
 
 // Zone asks a zone's leader how it stands.
-func (d *Client) Zone(ctx context.Context, index int) describe.Zone {
+func (d *Client) Zone(ctx context.Context, index int, recent bool) describe.Zone {
 	z := d.Watcher.Zones[index]
-	picture, view := d.picture(z, d.Watcher.Refresh(ctx, z))
+	picture, view := d.picture(z, d.Watcher.Refresh(ctx, z), recent)
 	if view != nil {
 		describe.Explain(z.Plan, view, picture.Relays) // slow enough to be kept out of the lock
 	}
@@ -86,11 +87,12 @@ func (d *Client) Zone(ctx context.Context, index int) describe.Zone {
 	return picture
 }
 
-func (d *Client) picture(z *picture.Zone, read uint64) (describe.Zone, *wire.View) {
+func (d *Client) picture(z *picture.Zone, read uint64, recent bool) (describe.Zone, *wire.View) {
 	d.Names.Sections(z.Plan.Index) // the first call is slow, so it is made without the lock
 	d.Watcher.Lock()
 	defer d.Watcher.Unlock()
 	now := time.Now()
+	read = z.Judged(now, read, recent)
 	digest := func() string { return d.roster.Digest(d.Plan, z.Plan.Index) }
 	described := describe.ZoneOf(z, now, read, d.summary(now, z, read), d.Watcher, d.Fleet.MachineOf, digest)
 	if describe.WantsFireMode(z, described.Orders, "") {
@@ -101,7 +103,7 @@ func (d *Client) picture(z *picture.Zone, read uint64) (describe.Zone, *wire.Vie
 
 // Relay asks a relay's leader how it stands.
 func (d *Client) Relay(ctx context.Context, id node.ID) (describe.Relay, error) {
-	picture := d.Zone(ctx, id.Zone())
+	picture := d.Zone(ctx, id.Zone(), false)
 	if len(picture.Relays) == 0 {
 		return describe.Relay{}, reply.Refuse(reply.Unreachable, "no leader of %s has answered yet", picture.Name)
 	}

@@ -17,20 +17,23 @@ type Unprotected struct {
 	Unknown []string `json:"unknown"`
 	// NoFastTrip names the feeders with fire risk that have none, and are under no order. One with no ID leaves them out, and no trace in them.
 	NoFastTrip []string `json:"no_fast_trip,omitempty"`
-	Km         float64  `json:"km"`
+	// Bypassed names the relays of the ordered feeders that are declared out. Their lines count with the next relay towards the source.
+	Bypassed []string `json:"bypassed,omitempty"`
+	Km       float64  `json:"km"`
 	// Zones have the longest first.
 	Zones []*describe.Unprotected `json:"zones"`
 }
 
 // Unprotected asks every zone. With an ID, it lists only the feeders of that standing order.
-func (d *Client) Unprotected(ctx context.Context, id string) Unprotected {
+func (d *Client) Unprotected(ctx context.Context, id string, recent bool) Unprotected {
 	d.Names.Sections(0) // the first call is slow, so it is made without the lock
-	read := d.Watcher.Survey(ctx)
+	survey := d.Watcher.Survey(ctx)
 	d.Watcher.Lock()
 	defer d.Watcher.Unlock()
 	all := Unprotected{Unknown: []string{}, Zones: []*describe.Unprotected{}}
 	for i, z := range d.Watcher.InService {
 		now := d.Watcher.GiveWay(i)
+		read := z.Judged(now, survey, recent)
 		if !describe.WantsFireMode(z, d.Standing.OrdersOf(z, read), id) {
 			if z.State(now, read) != picture.Live || z.OrderedMode() == nil {
 				all.Unknown = append(all.Unknown, z.Plan.Name)
@@ -41,6 +44,9 @@ func (d *Client) Unprotected(ctx context.Context, id string) Unprotected {
 			continue
 		}
 		all.Ordered++
+		if z.Out() >= 0 {
+			all.Bypassed = append(all.Bypassed, z.Plan.Relays[z.Out()].Name)
+		}
 		if lines := describe.UnprotectedIn(z, now, read, d.Watcher); lines != nil {
 			all.Km, all.Zones = all.Km+lines.Km, append(all.Zones, lines)
 		}

@@ -27,16 +27,17 @@ func (o *Outstation) selectable(ctx context.Context, latches []dnp3.Latch) []dnp
 	p, statuses := o.current(), make([]dnp3.Status, len(latches))
 	var stale []string
 	for _, latch := range latches {
-		if p.refusal(int(latch.Index)) == dnp3.DownstreamFail {
+		if p.isStale(int(latch.Index)) {
 			stale = append(stale, p.feeder(int(latch.Index)).Name)
 		}
 	}
-	refusal := p.refusal
-	if len(stale) > 0 && o.api.PreferBestHearing(ctx, stale...) {
-		refusal = p.bar
-	}
+	heardElsewhere := len(stale) > 0 && o.api.PreferBestHearing(ctx, stale...)
 	for i, latch := range latches {
-		statuses[i] = refusal(int(latch.Index))
+		statuses[i] = p.bar(int(latch.Index))
+		// A latch on is always tried, since a feeder that seems stale may well take it.
+		if !latch.On && !heardElsewhere && p.isStale(int(latch.Index)) {
+			statuses[i] = dnp3.DownstreamFail
+		}
 		if statuses[i] != 0 {
 			o.log.Warn("select refused", "output", latch.Index, "error", statuses[i])
 		}

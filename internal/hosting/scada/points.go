@@ -2,7 +2,6 @@
 package scada
 
 import (
-	"cmp"
 	"io"
 	"slices"
 
@@ -12,6 +11,7 @@ import (
 	"github.com/epochrelay/epochrelay/internal/hosting/devices/dnp3"
 	"github.com/epochrelay/epochrelay/internal/physics/sheet"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
+	"github.com/epochrelay/epochrelay/internal/protocol/achieved"
 )
 
 // Input is one of a feeder's binary inputs. Masters are set up with these numbers, so none may ever change.
@@ -23,7 +23,7 @@ const (
 	Achieved               // The feeder has the mode, with no exception.
 	Stalled                // A change of mode has stalled.
 	Stale                  // The zone's leader or the API does not answer.
-	Short                  // The mode is ordered and nothing is moving, but the feeder has less, such as partial or no-reclose.
+	Short                  // Nothing is moving, but the feeder has less than the mode, or than a standing order for fire, such as partial or no-reclose.
 	Changing               // A change of mode is under way, stalled or not.
 	Normal                 // The feeder is in normal.
 	Standing               // A standing order has started, and has not ended.
@@ -94,14 +94,18 @@ func (p *snapshot) known(zone *describe.Summary) map[Input]bool {
 	}
 	known := map[Input]bool{
 		Stale: false, Changing: zone.Change != nil, Stalled: zone.Change != nil && zone.Change.Stalled,
-		Standing: len(zone.Orders) > zone.OrdersIn(describe.OrderScheduled),
+		Standing: slices.ContainsFunc(zone.Orders, func(o describe.ZoneOrder) bool { return o.State != describe.OrderScheduled && !o.Ended }),
 	}
 	if zone.OrderedMode != nil {
 		known[Ordered] = *zone.OrderedMode == p.mode
 	}
 	if zone.Mode != nil {
 		known[Achieved], known[Normal] = *zone.Mode == p.mode, *zone.Mode == plan.Normal
-		known[Short] = known[Ordered] && !known[Achieved] && !known[Changing]
+		// A feeder that lacks the mode, or has a waiver, is under an order that it does not follow.
+		unmet := slices.ContainsFunc(zone.Orders, func(o describe.ZoneOrder) bool {
+			return o.State == describe.OrderUnmet && plan.ForFire(o.Mode) && !achieved.IsFastTrip(*zone.Mode)
+		})
+		known[Short] = (known[Ordered] || unmet) && !known[Achieved] && !known[Changing]
 	}
 	return known
 }
@@ -144,12 +148,9 @@ func (p *snapshot) bar(output int) dnp3.Status {
 	return 0
 }
 
-// refusal says why an output cannot be selected now, or is 0.
-func (p *snapshot) refusal(output int) dnp3.Status {
-	if zone := p.feeder(output); zone != nil && zone.State != picture.Live {
-		return cmp.Or(p.bar(output), dnp3.DownstreamFail)
-	}
-	return p.bar(output)
+// isStale reports whether an output has a control, and its feeder is not heard.
+func (p *snapshot) isStale(output int) bool {
+	return p.bar(output) == 0 && p.feeder(output).State != picture.Live
 }
 
 func (p *snapshot) list(out io.Writer) error {

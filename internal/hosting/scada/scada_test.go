@@ -73,7 +73,12 @@ func (o *Outstation) shown(number int, quality dnp3.Flags) string {
 func TestOnlyAWholeFastTripIsAchieved(t *testing.T) {
 	stalled, unread := feeder("F", 0, plan.FastTrip, picture.Changing), feeder("F", 0, "", "")
 	stalled.Change, unread.Mode, unread.OrderedMode = &picture.Change{Stalled: true}, nil, nil
+	leftOut, kept := feeder("F", 0, plan.Normal, plan.Normal), feeder("F", 0, plan.Normal, plan.FastTrip)
+	leftOut.Orders = []describe.ZoneOrder{{OrderTerms: describe.OrderTerms{Mode: plan.HeadAlone}, OrderPart: describe.OrderPart{State: describe.OrderUnmet}}}
+	kept.Orders = []describe.ZoneOrder{{OrderPart: describe.OrderPart{State: describe.OrderOverdue, Ended: true}}}
 	for want, zones := range map[string][]describe.Summary{
+		"short normal standing":    {leftOut},
+		"achieved":                 {kept},
 		"normal":                   {feeder("F", 0, plan.Normal, plan.Normal)},
 		"ordered achieved":         {feeder("F", 0, plan.FastTrip, plan.FastTrip)},
 		"ordered short":            {feeder("F", 0, plan.FastTrip, "partial"), feeder("F", 0, plan.FastTrip, plan.NoReclose)},
@@ -96,7 +101,7 @@ func TestAnOldReadingIsNotServedAsGood(t *testing.T) {
 		time.Sleep(4 * time.Second)
 		require.Equal(t, "stale", o.shown(0, dnp3.Good))
 		require.Equal(t, "ordered achieved", o.shown(0, dnp3.Lost))
-		require.Equal(t, []dnp3.Status{dnp3.DownstreamFail}, o.selectable(t.Context(), []dnp3.Latch{{}}))
+		require.Equal(t, []dnp3.Status{dnp3.DownstreamFail, 0}, o.selectable(t.Context(), []dnp3.Latch{{}, {On: true}}))
 	})
 }
 

@@ -73,7 +73,7 @@ func (o *Outstation) read(ctx context.Context) (*snapshot, error) {
 	ctx, cancel := context.WithTimeout(ctx, readWithin)
 	defer cancel()
 	u := new(api.Utility)
-	switch err := o.api.Get(ctx, "/v1/utility?wait=1s", u); {
+	switch err := o.api.Get(ctx, "/v1/utility?wait=1s&recent=true", u); {
 	case err != nil:
 		return nil, err
 	case time.Since(asked) > readWithin:

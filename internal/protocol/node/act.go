@@ -7,9 +7,13 @@ type Act struct {
 	Did string `json:"did"`
 	// To is the node of the relay, site, tie or island. It is left out for the whole zone.
 	To ID `json:"to,omitzero"`
+	// Of is declaration or choice for a release that is not of a hold, and position for a transfer or a withdrawal that only reports one.
+	Of string `json:"of,omitempty"`
 	// ID is a hold's, or a declaration's that the feeder is abnormal.
 	ID string `json:"id,omitempty"`
 	Deed
+	// Missed makes it no deed, but an API's word that a standing order for the feeder has ended without reaching it.
+	Missed Order `json:"missed,omitzero"`
 	// Place is its number among the deeds of its log. A transfer and a withdrawal have none, and nor has a line of an earlier release.
 	Place uint64 `json:"place,omitzero"`
 }

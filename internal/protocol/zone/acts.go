@@ -26,9 +26,15 @@ func actsIn(zone int, notes ledger.Book) (acts []node.Act) {
 		case n.Thing().Subject != wire.WholeZone && n.Subject != wire.OverrideOrder:
 			act.To = node.Relay(zone, n.Index)
 		}
+		if n.Subject == wire.RestoreOrder {
+			act.Of = "choice"
+		}
 		acts = append(acts, act)
 		if n.Subject.IsHold() && n.Lifted != 0 {
 			act.Did, act.Deed, act.Place = "release", n.Lifter.Deed(), n.Lifted
+			if n.Subject == wire.Abnormal {
+				act.Of = "declaration"
+			}
 			acts = append(acts, act)
 		}
 	}

@@ -162,7 +162,7 @@ func TestTheConsoleSaysWhoMovedARelayAndEveryDoubt(t *testing.T) {
 			require.Contains(t, shown, want[1])
 			require.NotContains(t, shown, "signed")
 		}
-		require.Regexp(t, "PERHAPS.*on a default within 5 s.*could not be read", group(form, dead))
+		require.Regexp(t, "PERHAPS.*keeps its mode, and any lease ends within 5 s.*could not be read", group(form, dead))
 	})
 }
 

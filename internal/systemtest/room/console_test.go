@@ -67,7 +67,7 @@ func TestADayOfSwitchingInTheConsole(t *testing.T) {
 		tab.Eval(fmt.Sprintf(`Date.now = () => %d`, rig.Amid().UnixMilli()))
 		typeIn(tab, "#ask-actions [name=person]", "ada")
 		rig.Press(tab, "Show actions")
-		tab.Await(rig.Says("#actions", "release (SO-12)") + " && !" + rig.Says("#actions", "Bo"))
+		tab.Await(rig.Says("#actions", "end the declaration (SO-12)") + " && !" + rig.Says("#actions", "Bo"))
 		typeIn(tab, "#ask-totals textarea", "Feeder\n\""+strings.ReplaceAll(first(c), `"`, `""`)+`"`)
 		rig.Press(tab, "Totals as CSV")
 		totals := rowsOf(t, downloaded(tab, dir, "totals"))

@@ -8,9 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/epochrelay/epochrelay/internal/hosting/devices/gateway"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
-	"github.com/epochrelay/epochrelay/internal/hosting/inventory"
 	"github.com/epochrelay/epochrelay/internal/planning/page/pagetest"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/achieved"
@@ -19,17 +17,9 @@ import (
 )
 
 // tagging is a fire day whose relays have a point for a hot-line tag.
-func tagging(t *testing.T, w host.World) *rig.Cluster {
-	return rig.DeployedOn(t, w, rig.WithModes, func(_ *plan.Plan, inv *inventory.Inventory) {
-		profile := inv.Profiles[inv.Devices[0].Profile]
-		profile.Tag = map[gateway.Protocol]string{gateway.Modbus: "discrete:35", gateway.DNP3: "binary:35"}[profile.Protocol]
-		inv.Profiles[inv.Devices[0].Profile] = profile
-	}).Run()
-}
-
 func TestATagOnlyKeepsAFeederFromRestoringReclosing(t *testing.T) {
 	rig.InBubble(t, func(t *testing.T, w host.World) {
-		c := tagging(t, w)
+		c := rig.RunningWithTags(t, w)
 		id, name := c.FirstMover()
 		c.Relay = "/v1/relays/" + name
 		tie := "/v1/transfers/" + c.SwitchOf(plan.Restoration) + rig.LongWait
@@ -59,7 +49,7 @@ func TestATagOnlyKeepsAFeederFromRestoringReclosing(t *testing.T) {
 
 func TestATagOutlastsATimedEndUntilASupervisorOverridesIt(t *testing.T) {
 	rig.InBubble(t, func(t *testing.T, w host.World) {
-		c := tagging(t, w)
+		c := rig.RunningWithTags(t, w)
 		c.Must("PUT", "/v1/orders/timed?wait=30s", rig.Between(0, 10*time.Second))
 		c.Turn(node.Relay(0, 0), "tag on")
 		c.Throughout(30*time.Second, "the fast trip", c.TripsFast)
@@ -91,7 +81,7 @@ func TestASparedRelayCanBeBypassedAtRest(t *testing.T) {
 
 func TestATagAndABypassAtRestInTheConsole(t *testing.T) {
 	rig.InBubble(t, func(t *testing.T, w host.World) {
-		tab, c := pagetest.NewTab(t), tagging(t, w)
+		tab, c := pagetest.NewTab(t), rig.RunningWithTags(t, w)
 		id, name := c.FirstMover()
 		c.Turn(id, "tag on")
 		c.Operate(tab)
@@ -107,7 +97,7 @@ func TestATagAndABypassAtRestInTheConsole(t *testing.T) {
 
 func TestATagTurnsAFeederRoundThoughATransferWaitsForItsReturn(t *testing.T) {
 	rig.InBubble(t, func(t *testing.T, w host.World) {
-		c := tagging(t, w)
+		c := rig.RunningWithTags(t, w)
 		id, _ := c.FirstMover()
 		ctl(c, 0, "mode", "fast-trip", first(c))
 		restore := c.Without(node.Relay(0, 0)) // the head is the first to go back

@@ -37,7 +37,7 @@ func TestAFeederThatAnOrderLeavesOutIsShortOfIt(t *testing.T) {
 }
 
 func TestAFeederIsShortOfAnOrderThatHasYetToReachIt(t *testing.T) {
-	for _, cancelled := range []bool{false} {
+	for _, cancelled := range []bool{false, true} {
 		t.Run(fmt.Sprint("cancelled meanwhile ", cancelled), func(t *testing.T) {
 			rig.InBubble(t, func(t *testing.T, w host.World) {
 				links := rig.NewNetwork(w)

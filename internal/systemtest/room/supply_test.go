@@ -12,7 +12,6 @@ import (
 	"github.com/epochrelay/epochrelay/internal/hosting/control/reply"
 	"github.com/epochrelay/epochrelay/internal/hosting/control/sites"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
-	"github.com/epochrelay/epochrelay/internal/hosting/inventory"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/achieved"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
@@ -23,17 +22,9 @@ func unprotected(c *rig.Cluster) control.Unprotected {
 	return rig.Decoded[control.Unprotected](c, "GET", "/v1/unprotected", "")
 }
 
-// withARefusedTie runs two feeders whose plan has no settings for the tie that feeds the first from the second.
-func withARefusedTie(t *testing.T, w host.World) *rig.Cluster {
-	return rig.DeployedOn(t, w, rig.WithModes, func(p *plan.Plan, _ *inventory.Inventory) {
-		tie := slices.IndexFunc(p.Sites, func(s plan.Site) bool { return s.Name == "F1-to-F2" })
-		rig.ChangeSite(t, p, tie, func(s *plan.Site) { s.Refused = "no settings cover it" })
-	}).Run()
-}
-
 func TestAFeederThatIsFedThroughAnUnprovenTieIsNotProtected(t *testing.T) {
 	rig.InBubble(t, func(t *testing.T, w host.World) {
-		c := withARefusedTie(t, w)
+		c := rig.DeployedOn(t, w, rig.WithModes, rig.RefusingTheTie(t)).Run()
 		c.Must("PUT", rig.There+"?already=true", "")
 		outcome := rig.Decoded[reply.Ordering](c, "PUT", "/v1/orders/fire"+rig.LongWait, c.FirstOnly()).Zones[0]
 		require.Equal(t, []any{achieved.Partial, []string{"abnormal"}}, []any{outcome.Achieved, rig.CodesOf(outcome.Shortfalls)})
@@ -53,7 +44,7 @@ func TestAFeederThatIsFedThroughAnUnprovenTieIsNotProtected(t *testing.T) {
 
 func TestLinesMayRecloseUnlessAllThatMayFeedThemHasStopped(t *testing.T) {
 	rig.InBubble(t, func(t *testing.T, w host.World) {
-		c := withARefusedTie(t, w)
+		c := rig.DeployedOn(t, w, rig.WithModes, rig.RefusingTheTie(t)).Run()
 		check := func(recloses, alarm bool, why string) {
 			t.Helper()
 			for _, s := range shown(c).Unprotected.Sections {

@@ -43,6 +43,8 @@ type Deed struct {
 	By     string    `json:"by"`
 	Reason string    `json:"reason"`
 	Did    string    `json:"did"`
+	// Of is as in a node.Act.
+	Of string `json:"of,omitempty"`
 	// To names the relay, site, transfer or island. It is empty for a whole feeder.
 	To string `json:"to,omitempty"`
 	ID string `json:"id,omitempty"`
@@ -172,7 +174,7 @@ func (d *Client) actionsIn(z *picture.Zone, h *query.History, present *node.Deed
 	part := feederActions{feeder: z.Plan.Name, doubts: doubts}
 	for _, a := range actions {
 		if person == "" || isCalled(a.By, person) {
-			deed := Deed{a.At.UTC(), a.By, a.Reason, a.Did, d.nameOf(a.To), a.ID, a.Mode, a.From.UTC(), a.Until.UTC(), a.Unsigned}
+			deed := Deed{a.At.UTC(), a.By, a.Reason, a.Did, a.Of, d.nameOf(a.To), a.ID, a.Mode, a.From.UTC(), a.Until.UTC(), a.Unsigned}
 			part.deeds = append(part.deeds, placedDeed{deed, a.Place})
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/epochrelay/epochrelay/internal/hosting/control/dispatch"
 	"github.com/epochrelay/epochrelay/internal/hosting/control/picture"
 	"github.com/epochrelay/epochrelay/internal/hosting/record/query"
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/protocol/wire"
 )
@@ -33,8 +34,13 @@ type FeederHistory struct {
 func (d *Client) Histories(ctx context.Context, zones []int, from, to time.Time) iter.Seq[FeederHistory] {
 	blank := func() *query.History { return query.NewHistory(from, to) }
 	return readEach(ctx, d, zones, blank, func(z *picture.Zone, h *query.History) FeederHistory {
+		h.HasRefusedSwitch = hasRefusedSwitch(z)
 		return FeederHistory{z.Plan.Name, h.Unread, h.Periods()}
 	})
+}
+
+func hasRefusedSwitch(z *picture.Zone) bool {
+	return slices.ContainsFunc(z.Plan.Sites, func(s plan.Site) bool { return s.Refused != "" })
 }
 
 // readEach fills a blank history for each of some zones, and gives in turn what is made of it. It reads a few ahead, and stops if the context ends.

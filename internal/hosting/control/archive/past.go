@@ -96,6 +96,9 @@ func (d *Client) Recorded(ctx context.Context, relay node.ID, at time.Time) (que
 	} else if stay.Doubt != "" && z.Plan.Relays[relay.Index()].Vacant() {
 		stay.AddDoubt("it has been removed, perhaps before that time")
 	}
+	if stay.Unswitched && hasRefusedSwitch(z) {
+		stay.AddDoubt(query.SwitchesUnrecorded)
+	}
 	gap := fmt.Sprintf("the records of %v could not be read, and may say otherwise", missing)
 	switch {
 	case errors.Is(err, query.ErrUnknown) && len(missing) > 0:

@@ -107,18 +107,34 @@ func (d *Remarks) Add(zones []*picture.Zone, act node.Act) {
 	d.storeRemarks()
 }
 
-func (d *Remarks) passRemark(r remark) {
-	i := slices.IndexFunc(d.watcher.InService, func(z *picture.Zone) bool { return z.Plan.Name == r.Zone })
-	for written := i < 0; !written; {
+// NoteMissed has a zone's leader record an order that ended without reaching it. It needs the lock.
+// That is not stored, since an API that restarts finds it again.
+func (d *Remarks) NoteMissed(z *picture.Zone, order node.Order) {
+	if !z.Plan.Retired {
+		go d.deliver(z, node.Act{Missed: order}, func() bool { return true })
+	}
+}
+
+// deliver repeats an act until a leader has written it, and reports whether one has. waits is called with the lock held.
+func (d *Remarks) deliver(z *picture.Zone, act node.Act, waits func() bool) (written bool) {
+	for !written {
 		d.watcher.Lock()
-		waits := !d.stopped && slices.Contains(d.waiting, r)
+		wanted := !d.stopped && waits()
 		d.watcher.Unlock()
-		if !waits {
-			return
+		if !wanted {
+			return false
 		}
 		asking, stop := context.WithTimeout(context.Background(), remarkPatience)
-		_, written = d.watcher.Question(asking, d.watcher.LastLeader(d.watcher.InService[i]), &wire.Question{Number: d.watcher.Next(), Text: record.Remark(r.Act)})
+		_, written = d.watcher.Question(asking, d.watcher.LastLeader(z), &wire.Question{Number: d.watcher.Next(), Text: record.Remark(act)})
 		stop()
+	}
+	return true
+}
+
+func (d *Remarks) passRemark(r remark) {
+	i := slices.IndexFunc(d.watcher.InService, func(z *picture.Zone) bool { return z.Plan.Name == r.Zone })
+	if i >= 0 && !d.deliver(d.watcher.InService[i], r.Act, func() bool { return slices.Contains(d.waiting, r) }) {
+		return
 	}
 	d.watcher.Lock()
 	d.waiting = slices.DeleteFunc(d.waiting, func(other remark) bool { return other == r })

@@ -47,6 +47,8 @@ type Relay struct {
 	// Settings is what its stamp has shown, and Stamp what the plan gives it. A fuse has neither.
 	Settings string     `json:"settings,omitempty"`
 	Stamp    plan.Stamp `json:"stamp,omitempty"`
+	// InControl says that a person has yet to hand it back.
+	InControl bool `json:"in_control,omitempty"`
 	// Astray says that it is on a default that no leader gave it.
 	Astray bool `json:"astray"`
 	// Why is nil if it is assigned the fastest group that it can have.
@@ -96,6 +98,7 @@ func relayOf(z *picture.Zone, now time.Time, r int, live bool) Relay {
 	if relay.Stale && heard.Settings == device.Checked { // it may have been loaded since
 		relay.Settings = device.Unread.String()
 	}
+	relay.InControl = heard.InControl
 	relay.Astray, relay.Why = heard.Astray, whyPinned(z, r)
 	return relay
 }

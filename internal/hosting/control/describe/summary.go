@@ -150,7 +150,11 @@ func SummaryOf(z *picture.Zone, now time.Time, read uint64, around Surroundings)
 		s.Attention = append(s.Attention, troubles...)
 		return s
 	case picture.Leaderless:
-		say("alarm", 1, "no leader answers; it keeps its mode and takes no order, and any leases run out", "")
+		text := "no leader answers; it keeps its mode and takes no order, and any leases run out"
+		if z.AnswersLate(now, read) {
+			text = "its leader answers, but has not confirmed this reading within the wait"
+		}
+		say("alarm", 1, text, "")
 	default:
 		if s.Bypassed != "" {
 			say("alarm", 1, s.Bypassed+" is declared out, and must stay bypassed until it is reinstated", "")

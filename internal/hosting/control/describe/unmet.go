@@ -26,6 +26,8 @@ type OrderTerms struct {
 	Until   time.Time `json:"until,omitzero"`
 	// ForRollout says that it is a waiver.
 	ForRollout bool `json:"for_rollout,omitempty"`
+	// CancelledBy is nil unless it is cancelled.
+	CancelledBy *string `json:"cancelled_by,omitempty"`
 }
 
 // OrderPart says how an order stands in one feeder.
@@ -33,6 +35,8 @@ type OrderPart struct {
 	Zone  string     `json:"zone"`
 	State OrderState `json:"state"`
 	Why   string     `json:"why,omitempty"`
+	// Ended says that the feeder has ended the order, and that only holds keep its mode.
+	Ended bool `json:"ended,omitempty"`
 }
 
 // ZoneOrder is a standing order as one of its feeders shows it.
@@ -61,7 +65,11 @@ func (s OrderState) Gravity() int {
 
 // TermsOf gives what a standing order says.
 func TermsOf(n wire.Note) OrderTerms {
-	return OrderTerms{n.ID, n.Mode, n.By, n.Reason, time.Unix(n.At, 0).UTC(), node.FromMillis(n.From), node.FromMillis(n.Until), n.Waives()}
+	terms := OrderTerms{n.ID, n.Mode, n.By, n.Reason, time.Unix(n.At, 0).UTC(), node.FromMillis(n.From), node.FromMillis(n.Until), n.Waives(), nil}
+	if n.Cancelled() {
+		terms.CancelledBy = &n.Lifter.By
+	}
+	return terms
 }
 
 // OrdersIn counts the zone's standing orders that are in a state.
@@ -98,7 +106,7 @@ func PartOf(z *picture.Zone, now time.Time, k operator.Known, read uint64) Order
 	note, _ := z.Book.Edition(k.Edition)
 	switch {
 	case z.Lingers(k) && !k.Concerns(z.Plan.Index, z.Book):
-		part.Why = "it has ended, but " + WhyKept(z)
+		part.Why, part.Ended = "it has ended, but "+WhyKept(z), true
 	case k.Cancelled() && z.Book.PutsOff(k.Note):
 		part.Why = "it is cancelled, but a later order may have been lost with the zone's log; release " + ledger.Relearned.ID + ", or cancel it again"
 	case k.Cancelled():

@@ -19,6 +19,8 @@ type lastWord struct {
 	// Move is zero until it has said which group it is on, which it came onto at since.
 	wire.Move
 	Since time.Time
+	// told is the time of its last event.
+	told time.Time
 	// heard is when a leader last had it as answering.
 	heard time.Time
 	// Read is when it was last known to be on its group.
@@ -61,6 +63,7 @@ func (z *Zone) takeMoves(now time.Time, announce bool) (switched []Event) {
 	if missed && announce {
 		z.announceUnseen(now)
 	}
+	var relays []int
 	for _, move := range moves {
 		if move.Relay >= len(z.Words) {
 			continue
@@ -75,6 +78,7 @@ func (z *Zone) takeMoves(now time.Time, announce bool) (switched []Event) {
 		}
 		if announce && word.Stay != 0 && !missed && !word.precedes(&move) {
 			z.blinds.add(word.unwatched(now))
+			relays = append(relays, move.Relay)
 			switched = append(switched, Event{
 				At: at, Kind: "missed", Relay: planned.Name, Text: planned.Name + " may have switched unseen",
 				Doubt: "not all that its node saw between " + word.Since.UTC().Format("15:04:05.000Z") + " and then has arrived",
@@ -82,15 +86,34 @@ func (z *Zone) takeMoves(now time.Time, announce bool) (switched []Event) {
 		}
 		if announce && word.Stay != 0 && move.Group != word.Group {
 			e := Event{
-				At: at, Kind: "switched", Relay: planned.Name, Group: new(int(move.Group)), Epoch: move.Epoch, Doubt: DoubtOf(&move),
+				At: at, Kind: "switched", Relay: planned.Name, Group: new(int(move.Group)), Epoch: move.Epoch, Doubt: cmp.Or(DoubtOf(&move), z.datingDoubt()),
 				Text: planned.Name + " is on " + groupName(z.Plan, move.Relay, move.Group),
 			}
-			switched = append(switched, e)
+			switched, relays = append(switched, e), append(relays, move.Relay)
 		}
 		word.Move, word.Since = move, at
 	}
+	z.dateInSequence(switched, relays)
 	slices.SortStableFunc(switched, func(a, b Event) int { return a.At.Compare(b.At) })
 	return switched
+}
+
+// dateInSequence makes the times of each relay's events follow the numbers of its stays, by which they are listed.
+// A report that was held up dates a move too late, so an event is pulled back to the next. It stays after any that is told already.
+// relays has the index of each event's.
+func (z *Zone) dateInSequence(events []Event, relays []int) {
+	next := map[int]time.Time{}
+	for i, r := range slices.Backward(relays) {
+		if at, has := next[r]; has && at.Before(events[i].At) {
+			events[i].At = at
+		}
+		next[r] = events[i].At
+	}
+	for i, r := range relays {
+		word := &z.Words[r]
+		word.told = later(word.told, events[i].At)
+		events[i].At = word.told
+	}
 }
 
 func (z *Zone) announceUnseen(now time.Time) {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/epochrelay/epochrelay/internal/hosting/control/reply"
+	"github.com/epochrelay/epochrelay/internal/hosting/record"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/achieved"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
@@ -38,7 +39,9 @@ type Zone struct {
 	View  *wire.View
 	Heard time.Time
 	Delay time.Duration
-	Stale bool
+	// leastDelay is the shortest lately.
+	leastDelay time.Duration
+	Stale      bool
 	// TermHeard is when the first view of its term came.
 	TermHeard time.Time
 	reading
@@ -76,8 +79,8 @@ type agent struct {
 	Deaf     []int
 	parted   bool
 	Troubles wire.Troubles
-	// origin is when its clock read 0, by the least delayed of its views.
-	origin time.Time
+	// origin is when its clock read 0, by the least delayed of its views. It was no sooner than earliest.
+	origin, earliest time.Time
 	// Spoke is the earliest that its last view can have been sent.
 	Spoke time.Time
 	// health is as last announced.
@@ -145,11 +148,24 @@ func (z *Zone) ShownHealth(now time.Time, read uint64, i int) string {
 
 // readClock keeps the old origin, with 2% for drift, if a reading that was delayed can explain it.
 func (a *agent) readClock(now time.Time, delay time.Duration, reading node.Time) {
-	latest, drifted := now.Add(-reading), a.origin.Add(now.Sub(a.Heard)/50)
-	a.origin = latest
-	if explained := !drifted.After(latest) && !drifted.Before(latest.Add(-delay)); explained {
+	drift := now.Sub(a.Heard) / 50
+	latest, drifted, before := now.Add(-reading), a.origin.Add(drift), a.earliest.Add(-drift)
+	a.origin, a.earliest = latest, latest.Add(-delay)
+	if explained := !drifted.After(latest) && !drifted.Before(a.earliest); explained {
 		a.origin = drifted
 	}
+	if !before.After(a.origin) {
+		a.earliest = later(a.earliest, before)
+	}
+}
+
+// datingDoubt is that of any event which is dated by the leader's clock.
+func (z *Zone) datingDoubt() string {
+	a := &z.Agents[z.View.Certificate.Leader]
+	if late := a.origin.Sub(a.earliest); late > record.Tolerance {
+		return fmt.Sprintf("it may have been up to %.1f s earlier, since its leader's answers have all been slow", late.Seconds())
+	}
+	return ""
 }
 
 // Age announces what follows from the passing of time.
@@ -204,6 +220,7 @@ func (z *Zone) hear(now time.Time, delay time.Duration, from int, view *wire.Vie
 	if before == nil || now.Sub(z.Heard) > StaleAfter || view.Missed {
 		z.blinds.add(unseen)
 	}
+	z.noteDelay(now, delay)
 	z.Read, z.nextRead, z.Delay = max(z.Read, view.Read), next, delay
 	z.wake()
 	if z.Stale {
@@ -306,6 +323,8 @@ func (z *Zone) compareSite(unseen span, i int, was, is *node.Change) {
 		e.Kind, e.Text = "transfer", site.Kind()+" "+site.Name+" is asked for"
 	case site.Transfer && !is.Status.Connected && was.Status.Connected:
 		e.Kind, e.Text = "transfer", site.Kind()+" "+site.Name+" is withdrawn"
+	case is.Status == was.Status && is.Boot == was.Boot && is.Seq > was.Seq+1:
+		e.Kind, e.Text = "missed", site.Name+" may have changed and changed back unseen"
 	case site.Transfer || (is.Status == was.Status && is.Unbound == was.Unbound):
 		return
 	case is.Status.Connected:
@@ -313,7 +332,7 @@ func (z *Zone) compareSite(unseen span, i int, was, is *node.Change) {
 	default:
 		e.Text = site.Name + " is disconnected"
 	}
-	e.Notable, e.Echo = e.Kind != "status", e.Kind != "unbound" && site.Zones[0] != z.Plan.Index
+	e.Notable, e.Echo = site.Transfer || e.Kind == "unbound", e.Kind != "unbound" && site.Zones[0] != z.Plan.Index
 	z.routine(e)
 }
 

@@ -119,12 +119,17 @@ func (d *Client) CheckPosition(ctx context.Context, index int, away bool) error 
 	return nil
 }
 
+// ReportAway is Transfer for a tie that is closed. One with no logged permits has no report but its request.
+func (d *Client) ReportAway(ctx context.Context, site int, may func(site int) error, changing func(zone int) bool, who wire.Author) (Standing, error) {
+	return d.askAway(ctx, site, d.plan.Sites[site].Control == plan.Switched, may, changing, orderer{who, true})
+}
+
 // ReportHome is Withdraw for a tie that is in its normal position. It waits for no leave to close, which may need other ties' positions.
 func (d *Client) ReportHome(ctx context.Context, site int, who wire.Author) (Standing, error) {
 	tell := wire.Tell{Status: new(plan.Status), Given: d.dispatcher.FirstGiven(ctx)}
 	ctx = d.dispatcher.Arrive(ctx, dispatch.StatusOf(site), says{})
 	s, err := d.untilInTurn(ctx, site, func(ctx context.Context) (Standing, error) {
-		return d.orderSwitch(ctx, &d.plan.Sites[site], who, tell, func(s Standing) bool { return s.Saved })
+		return d.orderSwitch(ctx, &d.plan.Sites[site], orderer{who, true}, tell, func(s Standing) bool { return s.Saved })
 	})
 	if err == nil && !s.Saved {
 		err = reply.Refuse(reply.NotSaved, "%s has its position, but not all of its zones have saved that yet", s.Name)

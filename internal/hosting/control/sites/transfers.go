@@ -21,6 +21,10 @@ import (
 // force without a permit, which its zones must follow. may gives the caller's own refusal of a request.
 // changing names the zones in which the caller knows of a change of plan, and has judged it by that.
 func (d *Client) Transfer(ctx context.Context, site int, already bool, may func(site int) error, changing func(zone int) bool, who wire.Author) (Standing, error) {
+	return d.askAway(ctx, site, already, may, changing, orderer{Author: who})
+}
+
+func (d *Client) askAway(ctx context.Context, site int, already bool, may func(site int) error, changing func(zone int) bool, who orderer) (Standing, error) {
 	planned := &d.plan.Sites[site]
 	if already && planned.Control != plan.Switched {
 		return Standing{}, reply.Refuse(reply.TransferRefused, "%s is in no feeder that has modes, so ask for it in the usual way", planned.Name)
@@ -31,7 +35,7 @@ func (d *Client) Transfer(ctx context.Context, site int, already bool, may func(
 	return d.untilInTurn(ctx, site, func(ctx context.Context) (Standing, error) { return d.transfer(ctx, planned, tell, may, changing, who) })
 }
 
-func (d *Client) transfer(ctx context.Context, planned *plan.Site, tell wire.Tell, may func(site int) error, changing func(zone int) bool, who wire.Author) (Standing, error) {
+func (d *Client) transfer(ctx context.Context, planned *plan.Site, tell wire.Tell, may func(site int) error, changing func(zone int) bool, who orderer) (Standing, error) {
 	idle, already := false, tell.Formed
 	if !already {
 		if err := may(planned.Index); err != nil {
@@ -105,7 +109,7 @@ func (d *Client) Withdraw(ctx context.Context, site int, already bool, who wire.
 	tell := wire.Tell{Status: new(plan.Status), Formed: already && logged, Given: d.dispatcher.FirstGiven(ctx)}
 	ctx = d.dispatcher.Arrive(ctx, dispatch.StatusOf(site), says{formed: tell.Formed})
 	s, err := d.untilInTurn(ctx, site, func(ctx context.Context) (Standing, error) {
-		return d.orderSwitch(ctx, planned, who, tell, func(s Standing) bool { return s.Saved && (home(s) || stopped(s)) })
+		return d.orderSwitch(ctx, planned, orderer{Author: who}, tell, func(s Standing) bool { return s.Saved && (home(s) || stopped(s)) })
 	})
 	switch {
 	case err != nil:
@@ -130,9 +134,15 @@ func (d *Client) Withdraw(ctx context.Context, site int, already bool, who wire.
 	return s, err
 }
 
+// orderer is who gives a switch an order. isPosition says that they only give its position.
+type orderer struct {
+	wire.Author
+	isPosition bool
+}
+
 // orderSwitch is tell, with an event that says who gave the order and why.
 // An order that the node refuses has none.
-func (d *Client) orderSwitch(ctx context.Context, site *plan.Site, who wire.Author, tell wire.Tell, enough func(Standing) bool) (Standing, error) {
+func (d *Client) orderSwitch(ctx context.Context, site *plan.Site, who orderer, tell wire.Tell, enough func(Standing) bool) (Standing, error) {
 	if tell.Formed {
 		if err := d.takesReports(ctx, site); err != nil {
 			return Standing{}, err
@@ -142,6 +152,9 @@ func (d *Client) orderSwitch(ctx context.Context, site *plan.Site, who wire.Auth
 	act := node.Act{Did: "withdraw", To: node.Site(site.Index), Deed: who.Deed()}
 	if tell.Status.Connected {
 		e.Text, act.Did = "an operator asks for "+site.Name, "transfer"
+	}
+	if tell.Formed || who.isPosition {
+		e.Text, act.Of = "an operator reports that "+site.Name+" is "+map[bool]string{false: "in its normal position", true: "in force"}[tell.Status.Connected], "position"
 	}
 	act.At = d.watcher.Wall().UTC() // whole seconds would not tell a second order from a repeated remark
 	tell.Remark = d.remarks.Seal(ctx, d.watcher.ZonesOf(site), act)

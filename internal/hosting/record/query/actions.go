@@ -46,8 +46,8 @@ func actionsIn(e *record.Entry) (actions []Action) {
 
 func (r *reading) takeActions(e *record.Entry) {
 	for _, a := range actionsIn(e) {
-		c := claim{Kind: acted, Place: a.Place}
-		a.Place = 0                 // a later line may give it another
+		c := claim{Kind: acted, Place: a.Place, Of: a.Of}
+		a.Place, a.Of = 0, ""       // they may differ between two lines of one action
 		text, _ := json.Marshal(&a) // it was read from JSON
 		c.Text = string(text)
 		r.add(c, interval{a.At.UnixMilli(), a.At.UnixMilli() + 1})
@@ -78,6 +78,7 @@ func (h *History) Actions(present *node.Deeds) (actions []Action, doubts []strin
 			doubts = append(doubts, c.Text)
 		case c.Kind == acted && repeated:
 			other.Place, other.Unsigned = min(cmp.Or(c.Place, other.Place), cmp.Or(other.Place, c.Place)), c.Unsigned && other.Unsigned
+			other.Of = cmp.Or(other.Of, c.Of)
 			found[c.Text] = other
 		case c.Kind == acted:
 			found[c.Text] = c
@@ -86,7 +87,7 @@ func (h *History) Actions(present *node.Deeds) (actions []Action, doubts []strin
 	for _, c := range found {
 		var a Action
 		if json.Unmarshal([]byte(c.Text), &a) == nil {
-			a.Place, a.Unsigned = c.Place, c.Unsigned
+			a.Place, a.Of, a.Unsigned = c.Place, c.Of, c.Unsigned
 			actions = append(actions, a)
 		}
 	}

@@ -51,7 +51,7 @@ func (q *query) doubts() (reasons []string) {
 	if ended && q.Loss != nil {
 		return append(reasons, "the record from "+stamp(q.Loss.From)+" to "+stamp(q.Loss.To)+" is lost, since it was restored from a backup")
 	}
-	add(ended, "no leader's record of this relay reaches that time; without a leader it was on a default within 5 s")
+	add(ended, "no leader's record of this relay reaches that time; without a leader it keeps its mode, and any lease ends within 5 s")
 	pinned := q.InForce != nil && q.InForce.Mode == "" && slices.Contains(q.InForce.Pinned, q.Relay.Index())
 	add(pinned, "the relay was silent, slow or held, and so assigned its default")
 	add(!firstRelease && !ended && !pinned, "the record last has it on that group at "+stamp(w.until)+", and it may have left it since")

@@ -67,6 +67,8 @@ const (
 	owed
 	// counted has a run in JSON for its text.
 	counted
+	// unswitched is a time that a release recorded which left switches out.
+	unswitched
 )
 
 const changedWithin = "an order or the mode changed within this time"
@@ -76,7 +78,8 @@ type claim struct {
 	Kind         claimKind `json:",omitzero"`
 	Text         string    `json:",omitzero"`
 	Relay, Group int       `json:",omitzero"`
-	// Place is that of an action in its log.
+	// Place and Of are an action's. An earlier release's line of the same action has neither.
+	Of       string `json:",omitzero"`
 	Place    uint64 `json:",omitzero"`
 	Unsigned bool   `json:",omitzero"`
 }
@@ -145,6 +148,7 @@ type change struct {
 	state            logState
 	claim            claim
 	earliest, latest time.Time
+	unswitched       bool
 }
 
 func newReading(actions bool) *reading {
@@ -192,7 +196,7 @@ func (r *reading) certified(e *record.Entry) {
 	c := e.Certified
 	r.epoch = c.Epoch
 	state := logState{c.Ordered, c.Mode, c.Phase, e.Terms, e.Aim, e.Under, e.Retired, c.Abnormal, c.Uncovered, c.Exceptions}
-	next := change{state, state.claim(), e.Earliest(), e.At.Add(e.Slack)}
+	next := change{state, state.claim(), e.Earliest(), e.At.Add(e.Slack), e.Deeds == nil && e.Terms != nil}
 	if n := len(r.epochs); n == 0 || r.epochs[n-1].claim != next.claim {
 		r.epochs = append(r.epochs, next)
 	}
@@ -233,6 +237,9 @@ func (r *reading) endEra() {
 			r.add(claim{Kind: unrecorded, Text: changedWithin}, within(c.bounds()))
 		}
 		r.add(c.claim, during)
+		if c.unswitched {
+			r.add(claim{Kind: unswitched}, during)
+		}
 		if c.state.Terms == nil && c.state.Aim == nil && !during.empty() {
 			r.normal = append(r.normal, during)
 		}

@@ -32,6 +32,9 @@ type Period struct {
 	Doubt      string               `json:"doubt,omitempty"`
 }
 
+// SwitchesUnrecorded is the doubt of a mode that is Unswitched, on a feeder that can be fed through a switch which its plan refuses.
+const SwitchesUnrecorded = "an earlier release recorded that mode, and did not say whether a tie or an island was closed without its settings"
+
 func (p *Period) sameAs(other *Period) bool {
 	same := p.Ordered == other.Ordered && p.Achieved == other.Achieved && p.Doubt == other.Doubt
 	return same && slices.Equal(p.Orders, other.Orders) && slices.Equal(p.Exceptions, other.Exceptions)
@@ -49,6 +52,8 @@ type History struct {
 	// Unread lists the agents that did not give all that they have, out of asked.
 	Unread []node.ID
 	asked  int
+	// HasRefusedSwitch says that the feeder's plan refuses a tie or an island.
+	HasRefusedSwitch bool
 	// earlier and actions are as in an inquiry.
 	earlier *string
 	actions bool
@@ -184,6 +189,9 @@ func (h *History) judge(facts []*fact) Period {
 			order.Cancelled = h.cancelled[order.Edition]
 		}
 	}
+	if h.HasRefusedSwitch && p.Achieved == p.Ordered && known && len(texts(facts, unswitched)) > 0 {
+		p.Doubt = allOf([]string{p.Doubt, SwitchesUnrecorded})
+	}
 	p.Doubt = allOf(append(texts(facts, tampered), p.Doubt))
 	return p
 }
@@ -251,7 +259,7 @@ func straysIn(facts []*fact, logged []achieved.Shortfall) (strays []achieved.Sho
 	for _, f := range facts {
 		isLogged := func(s achieved.Shortfall) bool { return s.Relay == f.Text }
 		if f.Kind == strayed && !f.Unsigned && !slices.ContainsFunc(logged, isLogged) {
-			strays = append(strays, achieved.Of(f.Text, achieved.OtherGroup, fmt.Sprintf("was on group %d, which is not one of normal's", f.Group), ""))
+			strays = append(strays, strayShortfall(f.Text, f.Group))
 		}
 	}
 	slices.SortFunc(strays, func(a, b achieved.Shortfall) int { return cmp.Compare(a.Text, b.Text) })

@@ -38,6 +38,7 @@ func (q *query) hear(w *witness) {
 	if best.Entry == nil || best.rank(q.At) != sure {
 		return
 	}
+	q.noteStray(best.Confirmed)
 	q.Vouched[r] = int(best.Confirmed.Group)
 	if w.Rivals {
 		q.Vouched[r] = rivalled
@@ -58,6 +59,7 @@ func (q *query) judgeMode(stay *Stay) {
 			stay.OrderedMode = q.Terms.Ordered
 		}
 		stay.Mode, stay.Shortfalls = q.judgeTerms()
+		stay.Unswitched = q.Unswitched && !q.Inferred && !q.Terms.Switched && stay.Mode == q.Terms.Gives
 		if q.Inferred {
 			stay.AddDoubt("an earlier release recorded that mode, and did not say whether a relay was bypassed")
 		}
@@ -71,8 +73,8 @@ func (q *query) judgeMode(stay *Stay) {
 		stay.Shortfalls = []achieved.Shortfall{{
 			Code: achieved.Unrecorded, Text: "an earlier release recorded that the log was in " + c.Mode + ", and did not say which groups that needs",
 		}}
-	case len(c.Abnormal)+len(c.Uncovered)+len(c.Exceptions) > 0:
-		normal := achieved.Standing{Ordered: plan.Normal, Gives: plan.Normal, Shortfalls: c.Exceptions}
+	case len(c.Abnormal)+len(c.Uncovered)+len(c.Exceptions)+len(q.Strays) > 0:
+		normal := achieved.Standing{Ordered: plan.Normal, Gives: plan.Normal, Shortfalls: slices.Concat(c.Exceptions, q.Strays)}
 		standing := achieved.Judge(achieved.Evidence{Planned: normal, Switching: c.Switching()})
 		stay.Mode, stay.Shortfalls = standing.Mode(), standing.Shortfalls
 	}

@@ -9,13 +9,18 @@ import (
 	"github.com/epochrelay/epochrelay/internal/hosting/record"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/achieved"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
 
 // A feeder can be under an order for fire that its log is not bound for: it lacks the mode, a waiver comes first, or the order has yet to reach it.
 
 // takeOwed notes since when each standing order for fire of a line had been in force.
 func (r *reading) takeOwed(e *record.Entry) {
-	for _, o := range e.Orders {
+	orders := e.Orders
+	if e.Act != nil {
+		orders = []node.Order{e.Act.Missed}
+	}
+	for _, o := range orders {
 		if o.ID == "" || !plan.ForFire(o.Mode) {
 			continue
 		}

@@ -47,6 +47,8 @@ type Stay struct {
 	OrderedMode string `json:"ordered_mode,omitempty"`
 	// Shortfalls say why the two differ.
 	Shortfalls []achieved.Shortfall `json:"shortfalls,omitempty"`
+	// Unswitched says that Mode is an order's, and rests on a line from a release which did not record switches.
+	Unswitched bool `json:"-"`
 	// SetAside says that it is from the record of an earlier deployment.
 	SetAside bool `json:"set_aside,omitempty"`
 	// Unsigned says that it rests on lines with no signature, in which an edit may not show.
@@ -249,7 +251,7 @@ func (q *query) searchFile(f *record.DayFile, name string) error {
 		f.Lines = &q.lines.decoder
 	}
 	q.sparse = name == q.At.UTC().Format(record.FileLayout) && f.FirstHeader().Thin
-	witnesses := q.witnesses()
+	witnesses := append(q.witnesses(), q.suspects(f)...)
 	spans := q.needed(f, witnesses)
 	var last word
 	read, signed := map[string]bool{}, q.judgeSigners(q.lines.check(f, name, spans), name)
@@ -408,6 +410,10 @@ type query struct {
 	// Terms are those of InForce. Vouched has, by index, the group that each of their relays vouches for.
 	Terms   *record.Terms `json:",omitempty"`
 	Vouched map[int]int   `json:",omitempty"`
+	// Strays are the relays that vouch for another mode's group while InForce is normal.
+	Strays []achieved.Shortfall `json:",omitempty"`
+	// Unswitched says that the line of InForce is from a release which did not record switches.
+	Unswitched bool `json:",omitempty"`
 	// Inferred says that Terms are from the plan, since the line has none.
 	Inferred bool `json:",omitempty"`
 	// Plan is that of the leader which recorded Latest.
@@ -549,7 +555,7 @@ func (q *query) findState(e *record.Entry, read map[string]bool) {
 			q.InForce, q.InForceAt, q.Stretch, q.Terms = e.Certified, e.At, e.Stretch, nil
 		}
 		if q.Terms == nil && e.Certified.Epoch == q.InForce.Epoch {
-			q.Terms, q.Inferred = q.context.TermsIn(e), e.Terms == nil
+			q.Terms, q.Inferred, q.Unswitched = q.context.TermsIn(e), e.Terms == nil, e.Deeds == nil
 		}
 	case e.LostSince != nil:
 		q.Lost = q.Lost || (!e.LostSince.After(q.At) && !q.At.After(e.At))

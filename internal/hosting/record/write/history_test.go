@@ -91,7 +91,10 @@ func (f *feeder) file(day time.Time) string {
 
 // periodsIn asks one agent for each folder. They know only of the first key.
 func periodsIn(t *testing.T, from, to time.Time, dirs ...string) []query.Period {
-	h := query.NewHistory(from, to)
+	return heard(t, query.NewHistory(from, to), dirs...).Periods()
+}
+
+func heard(t *testing.T, h *query.History, dirs ...string) *query.History {
 	for i, dir := range dirs {
 		h.Hear(node.Agent(4, i), func(question []byte) []byte {
 			answer, err := query.Testify(record.Settings{Dir: dir, Zone: 4}, question, record.Keys{Accepted: []keys.Public{firstKey.Public()}}, noPause)
@@ -100,7 +103,7 @@ func periodsIn(t *testing.T, from, to time.Time, dirs ...string) []query.Period 
 		})
 	}
 	require.Empty(t, h.Unread)
-	return h.Periods()
+	return h
 }
 
 func achievedIn(periods []query.Period) (modes []string) {

@@ -1,0 +1,32 @@
+package picture
+
+import "time"
+
+// A reading takes two round trips, which a slow link stretches beyond a watcher's wait. Views still come all the time there, each in answer
+// to an earlier reading. A watcher may go by the last, unless it has been held up for longer than its link explains.
+
+const (
+	// queuedAtMost is how much longer than the quickest of late such a view may have been on its way, and delayedAtMost how long in all.
+	queuedAtMost, delayedAtMost = 500 * time.Millisecond, 5 * time.Second
+	// A link that has slowed down takes so many times the added delay to count as slow. A queue has mostly drained by then.
+	slowingTakes = 10
+)
+
+// noteDelay comes before a view is taken.
+func (z *Zone) noteDelay(now time.Time, delay time.Duration) {
+	z.leastDelay = min(delay, z.leastDelay+min(now.Sub(z.Heard), StaleAfter)/slowingTakes)
+}
+
+// Judged is the number of the reading by which to judge the zone. For a watcher, that is 0 if the zone has a recent view.
+func (z *Zone) Judged(now time.Time, read uint64, watching bool) uint64 {
+	prompt := z.Delay <= min(z.leastDelay+queuedAtMost, delayedAtMost)
+	if watching && prompt && z.State(now, read) != Live && z.State(now, 0) == Live {
+		return 0
+	}
+	return read
+}
+
+// AnswersLate reports whether the zone's leader has been heard since a reading began, though only in answer to earlier ones.
+func (z *Zone) AnswersLate(now time.Time, read uint64) bool {
+	return z.nextRead > read && z.Read < read && z.State(now, 0) == Live
+}
