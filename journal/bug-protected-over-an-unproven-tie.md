@@ -6,7 +6,8 @@ An order for fast trip finished as `fast-trip`, SCADA had `achieved`, and the to
 **Cause.** Seven functions worked out what a feeder has, and each knew an exception that the others lacked. Two knew of a switch in force without its settings, and the mode was judged by neither.
 
 **Fix.** `achieved.Judge` takes the evidence, and gives the mode and its shortfalls, live and from the record. `achieved.Uncovered` says which switches are closed without their settings, and each counts as a declaration does.
-`picture.Zone.Evidence` is the only place that says whether a relay can be counted on to be on a group. The leader puts the uncovered switches into each epoch's line, under a new key.
+`picture.Zone.Evidence` is the only place that says whether a relay can be counted on to be on a group. A hold goes by it too, and so is no longer confirmed on wrong settings, or on a reading that nothing vouches for.
+The leader puts the uncovered switches into each epoch's line, under a new key.
 
 **What lost.** Adding the tie's name to the ids under `abnormal` needed no new key. But the answer would then say that somebody had declared it, and tell the operator to release an id that does not exist.
 A shortfall with the code `switch` would have left the mode as `fast-trip`.

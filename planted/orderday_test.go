@@ -31,7 +31,12 @@ func takingOut(names ...string) (changes []change) {
 
 // With `-plant -search`, random days of orders must also find each way in which an earlier release ended a fast trip wrongly.
 func TestDaysOfOrdersFindEachBug(t *testing.T) {
-	for name, changes := range orderDayBugs {
+	requireDaysFind(t, "TestADayOfOrders", orderDayBugs, "reclosing at|is lost|fast trip under lost-log|Bob has cancelled")
+}
+
+// requireDaysFind wants a test of random days to show one of some symptoms for each bug.
+func requireDaysFind(t *testing.T, test string, bugs map[string][]change, symptoms string) {
+	for name, changes := range bugs {
 		t.Run(name, func(t *testing.T) {
 			planted := overlay(t, changes...)
 			if !*fromScratch {
@@ -41,19 +46,19 @@ func TestDaysOfOrdersFindEachBug(t *testing.T) {
 			program := filepath.Join(t.TempDir(), "orders.test")
 			output, err := goCommand(t, "test", planted, "-vet=off", "-c", "-o", program, "./internal/systemtest/orders")
 			require.NoError(t, err, output)
-			require.Regexp(t, "reclosing at|is lost|fast trip under lost-log|Bob has cancelled", firstBadDay(t, program))
+			require.Regexp(t, symptoms, firstBadDay(t, program, test))
 		})
 	}
 }
 
 // firstBadDay returns what the first days that fail have logged. They go a few at a time, since -failfast stops no parallel test.
-func firstBadDay(t *testing.T, program string) string {
+func firstBadDay(t *testing.T, program, test string) string {
 	const few = 20
 	for seed := *firstSeed; seed < *firstSeed+*mostSeeds; seed += few {
-		command := exec.CommandContext(t.Context(), program, "-test.cpu=1", "-test.run=^TestADayOfOrders$", fmt.Sprint("-orders.seed=", seed), fmt.Sprint("-orders.seeds=", few))
+		command := exec.CommandContext(t.Context(), program, "-test.cpu=1", "-test.run=^"+test+"$", fmt.Sprint("-orders.seed=", seed), fmt.Sprint("-orders.seeds=", few))
 		command.Dir = "../internal/systemtest/orders"
 		if output, err := command.CombinedOutput(); err != nil {
-			t.Logf("found by %s", regexp.MustCompile(`TestADayOfOrders/\d+`).Find(output))
+			t.Logf("found by %s", regexp.MustCompile(test+`/\d+`).Find(output))
 			return string(output)
 		}
 	}

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/epochrelay/epochrelay/internal/hosting/control/picture"
-	"github.com/epochrelay/epochrelay/internal/planning/plan"
+	"github.com/epochrelay/epochrelay/internal/protocol/achieved"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/protocol/wire"
 	leader "github.com/epochrelay/epochrelay/internal/protocol/zone"
@@ -41,8 +41,8 @@ func offDefault(z *picture.Zone, hold wire.Hold, current bool) (names []string, 
 		}
 		if !current {
 			names, moving = append(names, planned.Name), true
-		} else if heard := &z.View.Relays[r]; !restsOnDefault(heard, planned.Default(), z.View.Certificate.Groups[r]) {
-			names, moving = append(names, planned.Name), moving || (!heard.Silent && !heard.Local && slices.Contains(z.View.Holds, hold))
+		} else if rests, mayYet := restsOnDefault(z, r); !rests {
+			names, moving = append(names, planned.Name), moving || (mayYet && slices.Contains(z.View.Holds, hold))
 		}
 	}
 	return names, moving
@@ -59,9 +59,13 @@ func mayYetReclose(z *picture.Zone) bool {
 	return m.Kept || underWay
 }
 
-// restsOnDefault reports whether a relay is known to be on the default that it is assigned, and to stay there.
-func restsOnDefault(heard *wire.RelayView, normal, assigned plan.Group) bool {
-	read := !heard.Silent && !heard.Unheard && !heard.Unreadable
-	still := heard.Settled && !heard.Due
-	return read && still && heard.Group >= normal && heard.Group == assigned
+// restsOnDefault reports whether a relay is known to be on the default that it is assigned, and to stay there. If not, waiting may yet show that.
+func restsOnDefault(z *picture.Zone, r int) (rests, mayYet bool) {
+	heard, assigned := &z.View.Relays[r], z.View.Certificate.Groups[r]
+	evidence := z.Evidence(r, assigned)
+	_, short := evidence.Shortfall()
+	still := heard.Settled && !heard.Due && !heard.Unheard
+	rests = !short && still && assigned >= z.Plan.Relays[r].Default()
+	needsAPerson := heard.Silent || heard.Local || (still && (heard.Unvouched || evidence.Doubt == achieved.WrongSettings))
+	return rests, !needsAPerson
 }

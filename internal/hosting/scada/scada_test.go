@@ -122,7 +122,7 @@ func TestNoPointShiftsAsFeedersGoAndCome(t *testing.T) {
 	require.NotContains(t, list.String(), ",A,")
 }
 
-// Status 0 means that the zone's log has the order. Status 18, downstream fail, to a select means that the feeder is stale. To
+// Status 0 means that the zone's log has the order. Status 18, downstream fail, to the select of a latch off means that the feeder is stale. To
 // an operate, it means that the zone has not confirmed the order in 4 s. It may yet follow it, so watch `ordered`.
 func TestAControlSucceedsOnlyOnceItsZoneHasLoggedIt(t *testing.T) {
 	zones := func(outcomes ...reply.Ordered) error {

@@ -70,3 +70,17 @@ func TestNormalStaysPartialWhileARelayThatWasLeftOnAnotherGroupIsSilent(t *testi
 		requireExceptions(c)
 	})
 }
+
+func TestNormalIsInDoubtWhileARelayThatIsThenFoundAstrayIsUnwatched(t *testing.T) {
+	rig.InBubble(t, func(t *testing.T, w host.World) {
+		c := rig.RunningModes(t, w)
+		id, name := c.FirstMover()
+		before, restore := rig.Amid(), c.Without(id)
+		c.SetAtPanel(id, c.InMode(plan.FastTrip)[id.Index()])
+		unwatched := rig.Amid()
+		restore()
+		rig.Amid()
+		require.Empty(t, c.PeriodAt(before).Doubt)
+		require.Contains(t, c.PeriodAt(unwatched).Doubt, name+" was not read")
+	})
+}

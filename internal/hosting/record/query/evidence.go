@@ -69,6 +69,8 @@ const (
 	counted
 	// unswitched is a time that a release recorded which left switches out.
 	unswitched
+	// unwatched: the relay named in Text was not read, just before or after it had strayed.
+	unwatched
 )
 
 const changedWithin = "an order or the mode changed within this time"
@@ -181,6 +183,7 @@ func (r *reading) take(e *record.Entry) {
 		r.certified(e)
 	case e.Confirmed != nil:
 		r.extend(e.Confirmed.Relay, e.Confirmed.Left)
+		r.noteUnwatched(e.Confirmed)
 		r.endWord(e.Confirmed.Relay)
 		r.words[e.Confirmed.Relay] = lastWord{*e.Confirmed, e.At.Sub(e.Confirmed.Until) <= record.Nearby}
 	case e.Heard != nil:

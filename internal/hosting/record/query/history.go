@@ -245,6 +245,9 @@ func judgeSigned(facts []*fact) (p Period, known bool) {
 	if strays := straysIn(facts, state.Exceptions); inNormal && len(strays) > 0 {
 		p.Achieved, p.Exceptions = achieved.Partial, append(p.Exceptions, strays...)
 	}
+	if names := texts(facts, unwatched); inNormal && p.Achieved == plan.Normal && len(names) > 0 {
+		p.Doubt = strings.Join(names, ", ") + " was not read, and was on another mode's group before or after this time"
+	}
 	if !state.Retired {
 		p.addUnfollowed(owedIn(facts))
 	}

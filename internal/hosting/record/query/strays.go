@@ -1,6 +1,7 @@
 package query
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -12,9 +13,9 @@ import (
 // In normal, a relay's own word may show it on another mode's group before the log has that, or though the log never has.
 
 // mostStrayWords are looked at for one instant.
-const mostStrayWords = 256
+const mostStrayWords = 4096
 
-// suspects are the relays that have such a word near the time asked for, or in the next passage's worth of a file.
+// suspects are the relays that have such a word near the time asked for. Each passage repeats the words that stand, so no earlier one is needed.
 func (q *query) suspects(f *record.DayFile) (all []*witness) {
 	if !q.Second || q.InForce == nil || q.InForce.Mode != "" || q.InForce.Phase != "" {
 		return nil
@@ -22,7 +23,7 @@ func (q *query) suspects(f *record.DayFile) (all []*witness) {
 	within := record.Span{To: f.Size}
 	if f.Searchable() {
 		within = f.Around(q.At.Add(-record.Nearby), q.At.Add(record.Nearby))
-		within.To += record.PassageBytes
+		within.From, within.To = max(0, within.From-2*record.PassageBytes), within.To+record.PassageBytes
 	}
 	lines := f.FirstIn(within, []byte(`"stray":`), mostStrayWords)
 	_ = f.ReadSpans(append(lines, record.Head()...), func(e *record.Entry, _ int64) { // the search reads them again, and reports any damage
@@ -46,5 +47,17 @@ func (q *query) noteStray(word *record.Confirmed) {
 	names := func(s achieved.Shortfall) bool { return s.Relay == word.Stray }
 	if word.Stray != "" && q.Terms == nil && !slices.ContainsFunc(slices.Concat(q.Strays, q.InForce.Exceptions), names) {
 		q.Strays = append(q.Strays, strayShortfall(word.Stray, int(word.Group)))
+	}
+}
+
+// noteUnwatched takes in the time between a relay's last word and its next, if either has it astray. That may have begun sooner, or lasted longer.
+func (r *reading) noteUnwatched(next *record.Confirmed) {
+	last, heard := r.words[next.Relay]
+	if !heard {
+		last.Until = r.era.At
+	}
+	name := cmp.Or(next.Stray, last.Stray)
+	if name != "" && next.Group != last.Group && next.From.Sub(last.Until) > record.Tolerance {
+		r.add(claim{Kind: unwatched, Text: name}, within(last.Until, next.From))
 	}
 }

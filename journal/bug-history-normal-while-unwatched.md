@@ -1,0 +1,10 @@
+# The history had normal, with no doubt, while an unwatched relay was on another group
+
+**Found by** an independent test. A relay's node was down for 20 s, and a person moved the relay meanwhile. The history had `normal` until the node returned.
+
+**Cause.** In normal, only a relay's own word makes it an exception, and that vouches only from its first reading.
+
+**Fix.** The time between two of a relay's words has a doubt if either has it on another mode's group, and they are over 0.5 s apart.
+A relay that is only silent, and is found where it was, still gives none. A doubt for every silence would cover most of a year on feeders with a dead modem.
+
+Test: `TestNormalIsInDoubtWhileARelayThatIsThenFoundAstrayIsUnwatched`.
