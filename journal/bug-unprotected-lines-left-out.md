@@ -9,6 +9,7 @@
 - **The normal topology.** During a restoration the open head was said to cut off the whole feeder, and the tie's relay was not listed. Sections now come from the grid's tree with the switches as they stand. The last such tree of each part is kept.
 - **A feeder with no fast trip.** An order with no id leaves no trace in it, so it was not named. The answer now always has `no_fast_trip`.
 
-**Cost.** A relay that has a grant to answer counts as slow and reclosing for that moment, even between two groups that are neither.
+**Cost.** A relay that has a grant to answer counts as slow for that moment. It first counted as reclosing too, so a stalled change between the two fast trips named it now and then.
+The leader now says if no group that it may be on recloses.
 
 Tests: `TestARelayThatMayBeMovingIsNotCountedOn`, `TestLinesMayRecloseUnlessAllThatMayFeedThemHasStopped`, `TestWhatOpeningARelayCutsOffFollowsAClosedTie` and `TestAFeederThatAnOrderWithNoIDLeavesOutIsNamed`.

@@ -48,6 +48,7 @@ func (l *Leader) describeRelay(now node.Time, r int) wire.RelayView {
 		Pinned: l.log.saved.Floors[r] == l.zone.Relays[r].Default(), Slow: relay.slow,
 		Pass: l.desk.certifiedPasses[r].Digest, Revoked: l.desk.certifiedPasses[r].Revoked, HadPass: l.log.saved.HadPass(r),
 	}
+	view.OneShot = !view.Settled && l.staysOneShot(r)
 	view.Metered = relay.ageing()
 	if age := l.stays.present[r].heard(now); age != node.Never {
 		view.AgeMS = age.Milliseconds() + 1
@@ -63,4 +64,13 @@ func (l *Leader) describeRelay(now node.Time, r int) wire.RelayView {
 		view.Digest = relay.pass
 	}
 	return view
+}
+
+// staysOneShot reports whether a change can have a relay only on groups that do not reclose.
+func (l *Leader) staysOneShot(r int) bool {
+	mo := l.modes
+	if mo.change == nil || l.people.have(r) || (halt{mo}).endless(r) || !l.leases.confirmations.readSinceHold(r) {
+		return false
+	}
+	return !slices.ContainsFunc(mo.change.Possible(r), func(g plan.Group) bool { return l.zone.Relays[r].Settings(g).Recloses() })
 }

@@ -116,7 +116,7 @@ func supplierNotices(z *picture.Zone, now time.Time, utility *picture.Watcher) (
 		return nil
 	}
 	for _, supplier := range utility.Suppliers(z) {
-		if supplier.MayReclose(now) {
+		if picture.MayReclose(supplier, now) {
 			text := "it may be fed from " + supplier.Plan.Name + ", which may reclose onto its lines; order fast trip for that too"
 			notices = append(notices, reply.Notice{Severity: "alarm", Text: text})
 		}

@@ -82,10 +82,10 @@ func (z *Zone) Evidence(r int, wanted plan.Group) achieved.Relay {
 		relay.Doubt = achieved.Unheard
 	case word.Outdated:
 		relay.Doubt, relay.Why, relay.Remedy = achieved.Unheard, "has not been read lately", "wait for the leader to hear it"
-	case !z.AtRest() && !heard.Settled && !heard.Local:
-		relay.Doubt, relay.Why, relay.Remedy = achieved.Unheard, "may be on its way to another group", "wait for its answer"
 	case heard.Unvouched:
 		relay.Doubt, relay.Why, relay.Remedy = achieved.Unheard, UnvouchedText, UnvouchedRemedy
+	case !z.AtRest() && !heard.Settled && !heard.Local:
+		relay.Doubt, relay.Why, relay.Remedy = achieved.Unheard, mayBeMoving, "wait for its answer"
 	}
 	return relay
 }
@@ -97,6 +97,8 @@ func (z *Zone) Clears(r int) (trips, mayReclose bool) {
 	unplanned := relay.Group == plan.Inactive || relay.Group > planned.Groups()
 	switch {
 	case planned.IsFuse(), relay.Doubt == achieved.Bypassed:
+		return false, false
+	case relay.Why == mayBeMoving && z.View.Relays[r].OneShot:
 		return false, false
 	case relay.Doubt != "" || unplanned:
 		return false, planned.Settings(planned.Default()).Recloses()
@@ -178,6 +180,8 @@ func (z *Zone) announceStanding(in span, arrived bool) {
 		z.Notable(Event{At: in.to, Doubt: in.doubt(), Kind: "mode", Epoch: z.View.Certificate.Epoch, Text: "the feeder is " + z.announced})
 	}
 }
+
+const mayBeMoving = "may be on its way to another group"
 
 // What is said of a relay whose readings nothing vouches for.
 const (

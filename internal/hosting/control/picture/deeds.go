@@ -85,7 +85,7 @@ func (z *Zone) compareDeeds(unseen span, before *wire.View) {
 		d.At, d.Epoch, d.Doubt = unseen.to, z.View.Certificate.Epoch, unseen.doubt()
 		i := z.dateOf(d.count)
 		if i >= 0 {
-			d.At, d.Epoch, d.Doubt = z.dates[i].at, z.dates[i].Epoch, z.datingDoubt()
+			d.At, d.Epoch, d.Doubt = z.dates[i].at, z.dates[i].Epoch, z.Agents[z.View.Certificate.Leader].datingDoubt()
 		}
 		// Of a first view, only what is known to be from after the client's start is news.
 		if before != z.View || (i >= 0 && d.At.After(unseen.from)) {

@@ -86,14 +86,14 @@ func (z *Zone) takeMoves(now time.Time, announce bool) (switched []Event) {
 		}
 		if announce && word.Stay != 0 && move.Group != word.Group {
 			e := Event{
-				At: at, Kind: "switched", Relay: planned.Name, Group: new(int(move.Group)), Epoch: move.Epoch, Doubt: cmp.Or(DoubtOf(&move), z.datingDoubt()),
+				At: at, Kind: "switched", Relay: planned.Name, Group: new(int(move.Group)), Epoch: move.Epoch, Doubt: cmp.Or(DoubtOf(&move), z.Agents[z.View.Certificate.Leader].datingDoubt()),
 				Text: planned.Name + " is on " + groupName(z.Plan, move.Relay, move.Group),
 			}
 			switched, relays = append(switched, e), append(relays, move.Relay)
 		}
 		word.Move, word.Since = move, at
 	}
-	z.dateInSequence(switched, relays)
+	dateInSequence(switched, relays, z.Words)
 	slices.SortStableFunc(switched, func(a, b Event) int { return a.At.Compare(b.At) })
 	return switched
 }
@@ -101,7 +101,7 @@ func (z *Zone) takeMoves(now time.Time, announce bool) (switched []Event) {
 // dateInSequence makes the times of each relay's events follow the numbers of its stays, by which they are listed.
 // A report that was held up dates a move too late, so an event is pulled back to the next. It stays after any that is told already.
 // relays has the index of each event's.
-func (z *Zone) dateInSequence(events []Event, relays []int) {
+func dateInSequence(events []Event, relays []int, words []lastWord) {
 	next := map[int]time.Time{}
 	for i, r := range slices.Backward(relays) {
 		if at, has := next[r]; has && at.Before(events[i].At) {
@@ -110,7 +110,7 @@ func (z *Zone) dateInSequence(events []Event, relays []int) {
 		next[r] = events[i].At
 	}
 	for i, r := range relays {
-		word := &z.Words[r]
+		word := &words[r]
 		word.told = later(word.told, events[i].At)
 		events[i].At = word.told
 	}

@@ -12,14 +12,17 @@ const (
 	slowingTakes = 10
 )
 
-// noteDelay comes before a view is taken.
-func (z *Zone) noteDelay(now time.Time, delay time.Duration) {
-	z.leastDelay = min(delay, z.leastDelay+min(now.Sub(z.Heard), StaleAfter)/slowingTakes)
+// leastDelay is the shortest that a zone's views have lately taken.
+type leastDelay time.Duration
+
+// note takes in a view's, which has come some time after the last.
+func (least *leastDelay) note(delay, after time.Duration) {
+	*least = leastDelay(min(delay, time.Duration(*least)+min(after, StaleAfter)/slowingTakes))
 }
 
 // Judged is the number of the reading by which to judge the zone. For a watcher, that is 0 if the zone has a recent view.
 func (z *Zone) Judged(now time.Time, read uint64, watching bool) uint64 {
-	prompt := z.Delay <= min(z.leastDelay+queuedAtMost, delayedAtMost)
+	prompt := z.Delay <= min(time.Duration(z.leastDelay)+queuedAtMost, delayedAtMost)
 	if watching && prompt && z.State(now, read) != Live && z.State(now, 0) == Live {
 		return 0
 	}

@@ -37,12 +37,12 @@ func (w *Watcher) SupplyOf(z *Zone, now time.Time, read uint64) Supply {
 		s.Doubt = z.Plan.Sites[away[0]].Name + " may have closed, and no fast trip is proven with that"
 	}
 	// Nothing shows then which relay trips first.
-	s.MayReclose = slices.ContainsFunc(append(w.Suppliers(z), z), func(feeder *Zone) bool { return feeder.MayReclose(now) })
+	s.MayReclose = slices.ContainsFunc(append(w.Suppliers(z), z), func(feeder *Zone) bool { return MayReclose(feeder, now) })
 	return s
 }
 
-// MayReclose reports whether any of the zone's devices may, or any that feeds it. Nobody knows what feeds an abnormal one.
-func (z *Zone) MayReclose(now time.Time) bool {
+// MayReclose reports whether any of a zone's devices may, or any that feeds it. Nobody knows what feeds an abnormal one.
+func MayReclose(z *Zone, now time.Time) bool {
 	return z.State(now, 0) != Live || len(z.Book.Abnormal()) > 0 || len(z.Reclosing()) > 0
 }
 

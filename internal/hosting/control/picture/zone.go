@@ -36,11 +36,10 @@ type Zone struct {
 	standbys []node.ID
 	log      *Log
 	// View is the leader's last. heard is when it came, or the client's start, and delay the most that it took.
-	View  *wire.View
-	Heard time.Time
-	Delay time.Duration
-	// leastDelay is the shortest lately.
-	leastDelay time.Duration
+	View       *wire.View
+	Heard      time.Time
+	Delay      time.Duration
+	leastDelay leastDelay
 	Stale      bool
 	// TermHeard is when the first view of its term came.
 	TermHeard time.Time
@@ -159,9 +158,8 @@ func (a *agent) readClock(now time.Time, delay time.Duration, reading node.Time)
 	}
 }
 
-// datingDoubt is that of any event which is dated by the leader's clock.
-func (z *Zone) datingDoubt() string {
-	a := &z.Agents[z.View.Certificate.Leader]
+// datingDoubt is that of any event which is dated by its clock.
+func (a *agent) datingDoubt() string {
 	if late := a.origin.Sub(a.earliest); late > record.Tolerance {
 		return fmt.Sprintf("it may have been up to %.1f s earlier, since its leader's answers have all been slow", late.Seconds())
 	}
@@ -220,7 +218,7 @@ func (z *Zone) hear(now time.Time, delay time.Duration, from int, view *wire.Vie
 	if before == nil || now.Sub(z.Heard) > StaleAfter || view.Missed {
 		z.blinds.add(unseen)
 	}
-	z.noteDelay(now, delay)
+	z.leastDelay.note(delay, now.Sub(z.Heard))
 	z.Read, z.nextRead, z.Delay = max(z.Read, view.Read), next, delay
 	z.wake()
 	if z.Stale {

@@ -12,6 +12,7 @@ import (
 
 	"github.com/epochrelay/epochrelay/internal/files/filestest"
 	"github.com/epochrelay/epochrelay/internal/hosting/record"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
 
 func TestAQuietLeadersLastLinesAreSyncedInTime(t *testing.T) {
@@ -26,6 +27,15 @@ func TestAQuietLeadersLastLinesAreSyncedInTime(t *testing.T) {
 		}
 		require.Empty(t, filestest.Unsynced(t, filepath.Join(l.settings.Dir, noon.Format(record.FileLayout))), start)
 	}
+}
+
+func TestARemarkIsSyncedBeforeItCountsAsWritten(t *testing.T) {
+	l, act := elect(t, 1, 0), node.Act{Did: "transfer"}
+	l.certify(0, 1, 1)
+	for at := time.Duration(0); at < 2*FlushEvery || !l.Remark(noon.Add(at), node.Operator(0), act); at += FlushEvery {
+		l.flush(at)
+	}
+	require.Empty(t, filestest.Unsynced(t, filepath.Join(l.settings.Dir, noon.Format(record.FileLayout))))
 }
 
 func TestACopierFailsForAsLongAsItCannotSync(t *testing.T) {
