@@ -48,7 +48,7 @@ func (l *Leader) describeRelay(now node.Time, r int) wire.RelayView {
 		Pinned: l.log.saved.Floors[r] == l.zone.Relays[r].Default(), Slow: relay.slow,
 		Pass: l.desk.certifiedPasses[r].Digest, Revoked: l.desk.certifiedPasses[r].Revoked, HadPass: l.log.saved.HadPass(r),
 	}
-	view.OneShot = !view.Settled && l.staysOneShot(r)
+	view.OneShot = !view.Settled && staysOneShot(l, r)
 	view.Metered = relay.ageing()
 	if age := l.stays.present[r].heard(now); age != node.Never {
 		view.AgeMS = age.Milliseconds() + 1
@@ -67,7 +67,7 @@ func (l *Leader) describeRelay(now node.Time, r int) wire.RelayView {
 }
 
 // staysOneShot reports whether a change can have a relay only on groups that do not reclose.
-func (l *Leader) staysOneShot(r int) bool {
+func staysOneShot(l *Leader, r int) bool {
 	mo := l.modes
 	if mo.change == nil || l.people.have(r) || (halt{mo}).endless(r) || !l.leases.confirmations.readSinceHold(r) {
 		return false
