@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/epochrelay/epochrelay/internal/hosting/control/describe"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/achieved"
@@ -37,8 +38,9 @@ func TestAnOldReadingDoesNotKeepAFeederInFastTrip(t *testing.T) {
 				defer links.Cut(node.Relays(c.Plan.Zones[0])...)()
 				time.Sleep(3500*time.Millisecond + 2*delays[1]) // its last word has to arrive, and then the leader's view
 				require.Equal(t, achieved.Partial, mode())
-				head := rig.Decoded[struct{ Stale bool }](c, "GET", c.Relay+"?wait=20s", "")
-				require.True(t, head.Stale)
+				zone := rig.Decoded[describe.Zone](c, "GET", c.Zone+"?wait=10ms&recent=true", "")
+				require.True(t, zone.Relays[0].Stale)
+				require.Equal(t, describe.OrderUnmet, zone.Orders[0].State)
 			})
 		})
 	}

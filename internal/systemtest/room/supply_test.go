@@ -91,6 +91,17 @@ func TestWhatOpeningARelayCutsOffFollowsAClosedTie(t *testing.T) {
 	})
 }
 
+func TestTheLinesOfAnIslandAreListedFromItsBattery(t *testing.T) {
+	rig.OnFireDay(t, func(t *testing.T, c *rig.Cluster) {
+		island := c.SwitchOf(plan.Island)
+		c.Must("PUT", "/v1/islands/"+island+rig.LongWait, "")
+		c.Call("PUT", "/v1/orders/fire?wait=1s", c.FirstOnly())
+		lines := shown(c).Unprotected
+		require.Equal(t, island, lines.Sections[0].Relay)
+		require.InDelta(t, lines.Km, lines.Sections[0].BeyondKm, 0.01, "the island is the whole feeder")
+	})
+}
+
 // The order comes while the head's move back is on its way, and its node is slow to tell of that.
 func TestARelayThatMayBeMovingIsNotCountedOn(t *testing.T) {
 	rig.InBubble(t, func(t *testing.T, w host.World) {

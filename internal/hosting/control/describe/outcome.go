@@ -100,7 +100,7 @@ func judgeRelays(z *picture.Zone, r *reply.Ordered) {
 		case z.Words[i].Fuse, i == z.Out():
 		case heard.Astray || (heard.Local && heard.Group != z.View.Certificate.Groups[i]):
 			awaited = append(awaited, wait)
-		case unread(heard) || heard.Unasked || !inMode(z, i):
+		case unread(heard) || z.Words[i].Outdated || heard.Unasked || !inMode(z, i):
 			awaited = append(awaited, wait)
 		}
 	}

@@ -78,10 +78,8 @@ func (z *Zone) Evidence(r int, wanted plan.Group) achieved.Relay {
 		relay.Doubt, relay.Why, relay.Remedy = achieved.Bypassed, "is bypassed", "reinstate it"
 	case heard.Settings == device.OtherSettings:
 		relay.Doubt = achieved.WrongSettings
-	case word.Silent || heard.Unreadable:
+	case word.Silent || heard.Unreadable || word.Outdated:
 		relay.Doubt = achieved.Unheard
-	case word.Outdated:
-		relay.Doubt, relay.Why, relay.Remedy = achieved.Unheard, "has not been read lately", "wait for the leader to hear it"
 	case heard.Unvouched:
 		relay.Doubt, relay.Why, relay.Remedy = achieved.Unheard, UnvouchedText, UnvouchedRemedy
 	case !z.AtRest() && !heard.Settled && !heard.Local:

@@ -199,6 +199,8 @@ func (z *Zone) Trouble(r int) Wait {
 		wait.Why, wait.Remedy = "cannot be read", "check its power and its cable"
 	case z.Words[r].Silent:
 		wait.Why, wait.Remedy = "is silent", "restore its link, or restart its node"
+	case z.Words[r].Outdated:
+		wait.Why, wait.Remedy = "has not been read lately", "wait for the leader to hear it"
 	case heard.Astray && !heard.Released:
 		wait.Why, wait.Remedy = "is on an unexpected group", "release the relay, which puts it back"
 	case heard.Unwritable:
