@@ -17,5 +17,5 @@ var protectionBugs = map[string][]change{
 
 // With `-plant -search`, random days must find each.
 func TestDaysOfProtectionFindEachBug(t *testing.T) {
-	requireDaysFind(t, "TestADayOfProtection", protectionBugs, "wrongly shown as protected|lines are left out|the history wrongly|the history hides")
+	findEachBug(t, "TestADayOfProtection", protectionBugs, "wrongly shown as protected|lines are left out|the history wrongly|the history hides")
 }

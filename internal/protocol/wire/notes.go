@@ -119,7 +119,8 @@ type Note struct {
 	// always after all that the API knew of the ID. So clocks compare only words that were said unaware of each other.
 	Said int64
 	// Forgot, in the oldest of a book's ended orders, is the latest At of any that the book has dropped.
-	Forgot int64
+	// ForgotCancelled is the latest Said of those among them that were cancelled.
+	Forgot, ForgotCancelled int64
 }
 
 // Stands reports whether a note is a hold that is in force.
@@ -133,6 +134,14 @@ func (n Note) Lasts() bool { return n.Stands() || n.Orders() }
 
 // Changed is the place of the last that was done to it.
 func (n Note) Changed() uint64 { return max(n.Placed, n.Started, n.Repeated, n.Lifted) }
+
+// Ordered is Changed, but for an end by the clock, which nobody has ordered.
+func (n Note) Ordered() uint64 {
+	if n.Lapsed {
+		n.Lifted = 0
+	}
+	return n.Changed()
+}
 
 func text(c *codec.Codec, s *string) {
 	bytes := []byte(*s)
