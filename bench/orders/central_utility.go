@@ -75,7 +75,7 @@ certificate = %[3]q
 key = %[3]q
 [[register]]
 file = "reclosers.csv"
-columns = { node = "Device ID", address = "IP address" }
+columns = { node = "Device ID", address = "IP address", port = "Port" }
 profile = "emulator"
 `
 
