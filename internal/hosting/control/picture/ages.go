@@ -63,7 +63,7 @@ func (w *lastWord) takeAge(now time.Time, delay time.Duration, is *wire.RelayVie
 		return
 	}
 	w.Metered, w.Outdated = is.Metered, false
-	if age > 0 && !w.Metered && !w.Silent {
+	if age > 0 && !w.Metered && !w.Silent && !is.Unvouched {
 		w.ages.note(now, age)
 		w.Outdated = age > unheardFor && age > w.ages.usual()+overdueBy
 	}
