@@ -97,7 +97,7 @@ func (p *predecessor) hearOf(from *link.Message, led *wire.Led) {
 // LastLed tells a new leader since when the zone may have been out of all reach, or gives 0 if that is not known.
 // It leaves out a wait for silent witnesses. A lost API is one of those, and any other could warn the relays' nodes meanwhile.
 func (r *Replica) LastLed() node.Time {
-	led, wait := r.lastLeader(), r.detector.leader.witnessWait
+	led, wait := r.detector.leader.lastHeard(r.log), r.detector.leader.witnessWait
 	if led == 0 {
 		return 0
 	}
@@ -119,24 +119,24 @@ func (r *Replica) Predecessor() (lastWord node.Time, busy bool) {
 	return p.last, p.busy
 }
 
-// lastLeader is when the zone is last known to have had one, by this agent or its voters, or gives 0.
+// lastHeard is when the zone is last known to have had one, by this agent or its voters, or gives 0.
 // One that had not settled counts if this log has an epoch of its making, since that says whether a gap came before it.
 // But it or the one before must have committed something, or a run of leaders that took no order would hide a gap.
-func (r *Replica) lastLeader() node.Time {
-	p, committed := &r.detector.leader.newest, r.log.committed
+func (p *predecessor) lastHeard(log *log) node.Time {
+	newest, committed := p.newest, log.committed
 	termAt := func(index uint64) uint64 {
-		term, _ := r.log.Term(index) // 0 if the entry has been folded in
+		term, _ := log.Term(index) // 0 if the entry has been folded in
 		return term
 	}
 	// The last entry is this term's first. Each term's first is empty, so the predecessor needs two.
-	before := r.log.last() - 1
-	madeAnEpoch := termAt(before) == p.term && termAt(before-1) == p.term
-	for before > committed && termAt(before) == p.term {
+	before := log.last() - 1
+	madeAnEpoch := termAt(before) == newest.term && termAt(before-1) == newest.term
+	for before > committed && termAt(before) == newest.term {
 		before--
 	}
 	followedACommit := termAt(before) == termAt(committed)
 	if madeAnEpoch && followedACommit {
-		return max(p.at, r.detector.leader.settledAt)
+		return max(newest.at, p.settledAt)
 	}
-	return r.detector.leader.settledAt
+	return p.settledAt
 }

@@ -16,6 +16,10 @@ const despite = "&despite_holds=true"
 
 func (d *lateDay) anyAPI() int { return d.random.IntN(2) }
 
+func (d *lateDay) anyNode() node.ID {
+	return rig.Pick(d.random, node.Operator(d.anyAPI()), rig.Pick(d.random, d.Agents()...), rig.Pick(d.random, firstRelays(d.Cluster)...))
+}
+
 func (d *lateDay) anyMode() string {
 	return rig.Pick(d.random, plan.Normal, plan.Normal, plan.FastTrip, plan.FastTrip, rig.OwnMode)
 }
@@ -30,9 +34,7 @@ func (d *lateDay) habits() (deeds []func()) {
 	some(2, func() { d.hold(d.anyAPI()) })
 	some(1, d.release)
 	some(2, d.twoAtOnce)
-	some(2, func() {
-		d.holdUp(rig.Pick(d.random, append(d.Agents(), node.Operator(0), node.Operator(1))...), time.Second)
-	})
+	some(2, func() { d.holdUp(d.anyNode(), time.Second) })
 	some(1, func() { d.sever(d.anyAPI()) })
 	some(1, d.restartAgents)
 	add(1, d.deliver)

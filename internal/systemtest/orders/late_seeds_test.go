@@ -40,7 +40,7 @@ type lateDay struct {
 	standsUntil       time.Time
 }
 
-// `go test ./internal/systemtest/orders -run ADayOfLateWords -orders.seeds 1000` holds up the messages of any API or agent amid
+// `go test ./internal/systemtest/orders -run ADayOfLateWords -orders.seeds 1000` holds up the messages of any node amid
 // orders, holds and overrides, on a feeder that has a mode of the utility's own.
 func TestADayOfLateWords(t *testing.T) {
 	t.Parallel()
