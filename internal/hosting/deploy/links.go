@@ -13,7 +13,7 @@ import (
 
 // link tells each node what kind of link its machine has, and which of its peers dial out.
 func (l *Layout) link(p *plan.Plan, inv *inventory.Inventory) error {
-	dialsFrom := map[node.ID]string{}
+	dialsFrom, moves := map[node.ID]string{}, map[node.ID]uint64{}
 	for i := range inv.Machines {
 		m := &inv.Machines[i]
 		for _, c := range l.machines[m.Name] {
@@ -28,13 +28,14 @@ func (l *Layout) link(p *plan.Plan, inv *inventory.Inventory) error {
 			if m.Metered && (!c.Metered || c.Site != nil || c.Relay.Leased()) {
 				l.costly = append(l.costly, c.Node)
 			}
-			dialsFrom[c.Node] = c.DialsFrom
+			dialsFrom[c.Node], moves[c.Node] = c.DialsFrom, c.Moves
 		}
 	}
 	for _, configs := range l.machines {
 		for _, c := range configs {
 			for i := range c.Peers {
 				c.Peers[i].DialsFrom = dialsFrom[c.Peers[i].ID]
+				c.NoteMoves(&c.Peers[i], moves[c.Peers[i].ID])
 			}
 		}
 	}

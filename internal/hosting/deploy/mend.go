@@ -126,6 +126,7 @@ func readdress(c *nodeconfig.Config, inv *inventory.Inventory, pins inventory.Pi
 	for i, peer := range c.Peers {
 		if m := inv.MachineOf(pins[peer.ID]); m >= 0 {
 			c.Peers[i].Address, c.Peers[i].DialsFrom = inv.Machines[m].Address(pins[peer.ID].Port), inv.Machines[m].DialsFrom()
+			c.NoteMoves(&c.Peers[i], movesOn(inv, m, peer.ID, pins[peer.ID]))
 		}
 	}
 	if c.API != nil {

@@ -116,6 +116,8 @@ type Peer struct {
 	// Address is host:port. A peer that dials out has none, and DialsFrom names its machine.
 	Address   string `json:"address,omitempty"`
 	DialsFrom string `json:"dials_from,omitempty"`
+	// Moves is that of a relay's node. Only an agent is told.
+	Moves uint64 `json:"moves,omitempty"`
 	// Plan is the peer's digest, if that is not this node's. Only an operator has such peers.
 	Plan string `json:"plan,omitempty"`
 }

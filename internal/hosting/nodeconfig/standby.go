@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/epochrelay/epochrelay/internal/hosting/devices/gateway"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
 
 // Unpairable says why a node can have no standby, or is empty.
@@ -40,4 +41,21 @@ func (c *Config) validateStandbys() error {
 		return fmt.Errorf("%s: standbys has %d, which is no unleased relay of an agent's zone", c.Node, c.Standbys[i])
 	}
 	return nil
+}
+
+// Moved lists the peers that have been given another machine.
+func (c *Config) Moved() (moved []node.Placement) {
+	for _, peer := range c.Peers {
+		if peer.Moves > 0 {
+			moved = append(moved, node.Placement{Node: peer.ID, Moves: peer.Moves})
+		}
+	}
+	return moved
+}
+
+// NoteMoves sets the count of a peer's moves, if the node has a use for it.
+func (c *Config) NoteMoves(peer *Peer, moves uint64) {
+	if c.Node.Role() == node.RoleAgent && peer.ID.Role() == node.RoleRelay {
+		peer.Moves = moves
+	}
 }

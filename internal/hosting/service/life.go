@@ -1,6 +1,7 @@
 package service
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"crypto/sha256"
@@ -9,8 +10,10 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"maps"
 	"net/netip"
-	"reflect"
+	"slices"
+	"strings"
 	"sync"
 
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
@@ -196,6 +199,9 @@ func (l *life) end() (err error) {
 // reload takes up a configuration, unless loading it has failed. The revocations beside it count all the same.
 func (l *life) reload(c *nodeconfig.Config, err error) error {
 	adopt := func() {}
+	if err == nil && essence(c) != l.essence {
+		err = takesRestart(l.node.Config, c)
+	}
 	if err == nil && l.work.Prepare != nil {
 		adopt, err = l.work.Prepare(c)
 	}
@@ -211,11 +217,6 @@ func (l *life) reload(c *nodeconfig.Config, err error) error {
 		}
 		adopt()
 		l.log.Info("reloaded")
-		old := l.node.Config
-		readdressed := c.Listen != old.Listen || c.API != nil && c.API.Listen != old.API.Listen
-		if readdressed || !reflect.DeepEqual(c.Device, old.Device) {
-			l.log.Warn("its own address or its device has changed, which takes a restart")
-		}
 	})
 	if err != nil {
 		return err
@@ -224,16 +225,32 @@ func (l *life) reload(c *nodeconfig.Config, err error) error {
 }
 
 // essence is a digest of all in a configuration that only a restart takes up.
-func essence(c *nodeconfig.Config) [sha256.Size]byte {
+func essence(c *nodeconfig.Config) [sha256.Size]byte { return sha256.Sum256(fixedPart(c)) }
+
+// takesRestart names the keys in which two configurations differ in essence.
+func takesRestart(running, next *nodeconfig.Config) error {
+	var before, after map[string]json.RawMessage
+	_, _ = json.Unmarshal(fixedPart(running), &before), json.Unmarshal(fixedPart(next), &after) // both have just been written
+	changed := map[string]bool{}
+	for _, key := range slices.Concat(slices.Collect(maps.Keys(before)), slices.Collect(maps.Keys(after))) {
+		if !bytes.Equal(before[key], after[key]) {
+			changed[key] = true
+		}
+	}
+	keys := strings.Join(slices.Sorted(maps.Keys(changed)), ", ")
+	return fmt.Errorf("%s: its configuration has changed in %s, which takes a restart. It runs on as it was", running.Node, keys)
+}
+
+func fixedPart(c *nodeconfig.Config) []byte {
 	fixed := *c
 	fixed.Peers, fixed.Machines, fixed.RecordDays, fixed.Identity = nil, nil, 0, nodeconfig.Identity{}
-	fixed.Also, fixed.Losses, fixed.Endings, fixed.Succession = nil, nil, nil, nil
+	fixed.Also, fixed.Losses, fixed.Endings, fixed.Succession, fixed.Standbys = nil, nil, nil, nil, nil
 	fixed.Machine = "" // only an alarm's text has it
 	if c.Zone != nil {
 		fixed.Moves = 0 // an agent only labels its state with it
 	}
 	text, _ := json.Marshal(&fixed) // it is plain data
-	return sha256.Sum256(text)
+	return text
 }
 
 // couldRestart makes those checks of a start that change nothing, while the node still runs.

@@ -21,11 +21,16 @@ func fieldNodes(zone *plan.Zone, standbys []int) (ids []node.ID) {
 			ids = append(ids, node.Relay(zone.Index, i))
 		}
 	}
-	for _, i := range standbys {
-		ids = append(ids, node.Standby(zone.Index, i))
-	}
+	ids = append(ids, standbyNodes(zone, standbys)...)
 	for i := range zone.Sites {
 		ids = append(ids, node.Site(zone.Sites[i].Index))
+	}
+	return ids
+}
+
+func standbyNodes(zone *plan.Zone, relays []int) (ids []node.ID) {
+	for _, i := range relays {
+		ids = append(ids, node.Standby(zone.Index, i))
 	}
 	return ids
 }

@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"slices"
+	"time"
 
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/codec"
@@ -61,6 +62,8 @@ type Entry struct {
 	Witnessed bool
 	// Stints says which node serves each relay that has two. A new log has none.
 	Stints Stints
+	// Right is the longest that a node of such a relay may be given to write. It is 0 for the shortest.
+	Right time.Duration
 
 	// allNotes is set in an entry of version 2 that has an order, since its notes replace all others.
 	allNotes bool
@@ -323,7 +326,7 @@ func (e *Entry) Fold(later *Entry) {
 	e.Released, e.Switches, e.Origin = later.Released, later.Switches, later.Origin
 	e.Unbriefed, e.Resumed, e.Left = later.Unbriefed, later.Resumed, later.Left
 	e.Alone, e.Stops = later.Alone, cmp.Or(later.Stops, e.Stops)
-	e.Absent, e.Stints = later.Absent, later.Stints
+	e.Absent, e.Stints, e.Right = later.Absent, later.Stints, later.Right
 	e.Hazards, e.Countdowns = later.Hazards, later.Countdowns
 	e.Lineage = e.Lineage.With(later.Lineage...)
 	if later.Witnessed {

@@ -1,5 +1,7 @@
 package node
 
+import "time"
+
 // Serving says which of a relay's two nodes has the stint, as of an epoch that has just been certified. If Stint is 0, neither has.
 type Serving struct {
 	Node               ID
@@ -9,3 +11,6 @@ type Serving struct {
 }
 
 func (Serving) event() {}
+
+// LongestRight is the most that any grant lets a relay's node write for, after a majority last followed its leader.
+const LongestRight = 20 * time.Second

@@ -20,8 +20,11 @@ const hangUpAfter = 7 * time.Second
 // redialWithin is how long after such a word it dials again if its connection breaks. Its twin takes over no sooner, and is then the likely cause.
 const redialWithin = 2 * time.Second
 
-// A node whose leader knows of no twin is the sole one, and needs no right. Neither that nor standingBy is the number of a stint.
+// A node whose leader knows of no twin is the sole one. Neither that nor standingBy is the number of a stint.
 const sole, standingBy = 0, math.MaxUint64
+
+// twinFact is set from a leader's word that the node has a twin, until a log that knows its mode says that it is alone.
+const twinFact node.Fact = "has_twin"
 
 // ledFact names the plan under which a paired node has last heard a leader. A fence clears it.
 const ledFact node.Fact = "led_under_plan"
@@ -45,15 +48,23 @@ type stint struct {
 // sharedRelay is a node's device. Every write goes through it, even a probe that no grant has asked for.
 type sharedRelay struct {
 	device.Relay
-	stint *stint
+	node *Node
 }
 
 // Do implements device.Relay.
 func (r sharedRelay) Do(command device.Command) {
-	if r.stint.number != sole {
-		command.By = min(command.By, r.stint.right)
+	if r.node.needsRight(command) {
+		command.By = min(command.By, r.node.stint.right)
 	}
 	r.Relay.Do(command)
+}
+
+// needsRight reports whether a command may leave only under the newest right. A sole node's move expires with its own grant, and
+// its fallback needs none. But its probe would undo the move of a standby that has been added meanwhile.
+func (n *Node) needsRight(command device.Command) bool {
+	probes := command.Op == device.Select && command.Group == n.state.Group
+	mayGetStandby := !n.spec.Leased() && !n.cfg.Metered
+	return n.stint.number != sole || (probes && mayGetStandby)
 }
 
 // followStint takes in the leader's newest grant, and reports whether the node serves. Only one in full names the stint.
@@ -61,6 +72,12 @@ func (r sharedRelay) Do(command device.Command) {
 func (n *Node) followStint(g *wire.Grant) bool {
 	if named := g.Stint != 0 || g.Certificate != nil; named && g.Stint != n.stint.number {
 		n.beginStint(n.state.grantedAt, g.Stint)
+		if g.Stint == sole && g.Unknown && n.cfg.Memory.Get(twinFact) != 0 {
+			n.state.quietUntil += node.AtMost(node.LongestRight) // only the lost log knew of the twin's rights
+		}
+	}
+	if n.stint.number == sole && !g.Unknown {
+		n.cfg.Memory.Set(twinFact, 0)
 	}
 	n.newest, n.stint.right = g.Number, max(n.stint.right, g.Until)
 	return n.stint.number != standingBy
@@ -68,8 +85,8 @@ func (n *Node) followStint(g *wire.Grant) bool {
 
 // standBy takes in a leader's word that the node does not serve. That has the number of the relay's last grant, which it follows.
 func (n *Node) standBy(now node.Time, from node.ID, boot uint64, g *wire.Grant) {
-	if n.stint.number == sole && n.state.pending && n.state.command.Op != device.Read {
-		return // no right bounds that write, so the leader must ask again once it has left
+	if n.state.pending && n.state.command.Op != device.Read {
+		return // an answer says that the node will write no more, so the leader must ask again once that write has left
 	}
 	term := n.leader.Term
 	if !n.leader.Admit(&n.cfg, from, boot, g.Term, g.Certificate) || (g.Term == term && g.Number < n.newest) {
@@ -87,6 +104,9 @@ func (n *Node) standBy(now node.Time, from node.ID, boot uint64, g *wire.Grant) 
 func (n *Node) beginStint(now node.Time, number uint64) {
 	if n.witnessed() != 0 {
 		n.leader.Store(&n.cfg, n.witnessed()) // it is still a witness of that
+	}
+	if number != sole {
+		n.cfg.Memory.Set(twinFact, 1)
 	}
 	last := n.state
 	n.rest.bond.End()

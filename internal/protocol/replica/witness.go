@@ -56,6 +56,21 @@ func (r *Replica) AddWitnesses(ids ...node.ID) {
 	r.survey.witnesses = append(r.survey.witnesses, ids...)
 }
 
+// ReplaceWitnesses follows a change of some of them. A survey that has begun asks the new ones too.
+func (r *Replica) ReplaceWitnesses(old, present []node.ID) {
+	s := &r.survey
+	gone := func(id node.ID) bool { return slices.Contains(old, id) && !slices.Contains(present, id) }
+	s.witnesses, s.unheard = slices.DeleteFunc(s.witnesses, gone), slices.DeleteFunc(s.unheard, gone)
+	for _, id := range present {
+		if slices.Contains(old, id) {
+			continue
+		}
+		if s.witnesses = append(s.witnesses, id); s.begun && !r.Recovered() {
+			s.await(id)
+		}
+	}
+}
+
 // AwaitWitnesses asks nodes that have not followed this log until they answer. One may know a log that began higher.
 func (r *Replica) AwaitWitnesses(ids ...node.ID) { r.survey.await(ids...) }
 

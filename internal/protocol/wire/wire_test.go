@@ -31,6 +31,7 @@ func samples() []codec.Value {
 		&wire.Missed{Warned: true, Since: wire.Point{Term: 1, Epoch: 2}},
 		&wire.Working{Term: 1, Number: 2, Reading: 3, Overdue: true},
 		&wire.Keep{Term: 1, Epoch: 2},
+		&wire.Placements{Edition: 1, Has: 2, Moved: []node.Placement{{Node: node.Relay(0, 1), Moves: 3}}, Reply: true},
 		&wire.NodeCheck{Term: 1, Since: 2, Answered: []node.ID{node.Standby(0, 1)}},
 		&wire.Tell{Number: 1, Status: &charging},
 		&wire.Told{Number: 1, Seq: 2, Remote: true, Status: charging, Wish: 3, Limit: 2, Epochs: []uint64{0, 4}},

@@ -21,7 +21,6 @@ const (
 
 // spare is the leader's conversation with that node.
 type spare struct {
-	id   node.ID
 	boot uint64
 	// Its last answer left it after answerSent, and came at answeredAt, if it has given one.
 	answered               bool
@@ -41,7 +40,7 @@ type spare struct {
 // hear takes in a message. A report is nil unless it is one.
 func (s *spare) hear(m *link.Message, report *wire.RelayReport, term uint64) {
 	if s.boot != 0 && m.Boot != s.boot {
-		*s = spare{id: s.id, awaited: s.awaited, awaitedSince: s.awaitedSince}
+		*s = spare{awaited: s.awaited, awaitedSince: s.awaitedSince}
 	}
 	s.boot = m.Boot
 	if report == nil || report.Term != term || !m.Newest {
@@ -71,10 +70,11 @@ func (s *spare) owesFor(now node.Time, least, patience time.Duration) bool {
 	return s.awaited && now-s.awaitedSince >= max(least, 3*patience)
 }
 
-// call tells the spare that it does not serve, if that is due.
-func (st *stints) call(now node.Time, r int) {
-	p, modes := &st.pairs[r], &st.log.saved.Modes
-	s, patience := &p.spare, st.link.Patience(p.spare.id)
+// call tells a node that it does not serve, if that is due.
+func (st *stints) call(now node.Time, id node.ID) {
+	r, modes := id.Index(), &st.log.saved.Modes
+	p := &st.pairs[r]
+	s, patience := p.spare(id), st.link.Patience(id)
 	if s.toldOut != modes.Out {
 		s.callBy(now)
 	}
@@ -88,12 +88,12 @@ func (st *stints) call(now node.Time, r int) {
 		return
 	}
 	latest := latestCall
-	if p.added {
-		latest = firstCall // nobody serves the relay until it answers
+	if st.vacant(r) {
+		latest = firstCall // the relay may be waiting for its answer
 	}
 	s.called(now, patience, latest, modes.Out, st.log.ordered)
 	st.alarm.Reached(now, s.callAt)
-	st.link.Send(now, s.id, &wire.Grant{
+	st.link.Send(now, id, &wire.Grant{
 		Term: st.term, Number: st.leases.relays[r].number, Certificate: st.log.certificate, StandBy: true,
 		Out: modes.Out, Unknown: modes.Unknown, Ordered: s.epoch < st.log.ordered,
 	})
@@ -104,8 +104,8 @@ func (st *stints) spareState(now node.Time, r int) wire.Spare {
 	if !st.paired(r) {
 		return wire.NoSpare
 	}
-	switch s := &st.pairs[r].spare; {
-	case s.owesFor(now, deadAfter, st.link.Patience(s.id)):
+	switch s := st.spareOf(r); {
+	case s.owesFor(now, deadAfter, st.link.Patience(st.leases.relays[r].ID.Twin())):
 		return wire.SpareSilent
 	case s.answered:
 		return wire.SpareAnswers
@@ -152,9 +152,9 @@ func (st *stints) checkNodes(now, since node.Time) (answered []node.ID) {
 		if p.nodeCheck.answered >= since {
 			answered = append(answered, st.leases.relays[r].ID)
 		}
-		switch s := &p.spare; {
+		switch s := st.spareOf(r); {
 		case s.answered && s.answerSent >= since:
-			answered = append(answered, s.id)
+			answered = append(answered, st.leases.relays[r].ID.Twin())
 		case s.calledAt < since:
 			s.callBy(now)
 		}

@@ -38,7 +38,7 @@ func electedOn(logged node.Modes, standing wire.SwitchReport, edits ...func(*pla
 	for _, edit := range edits {
 		edit(zone)
 	}
-	l := connect(&tenure{zone: zone, link: link.New(node.Config{}), replica: nearReplica{}, alarm: new(node.Alarm), ages: new(Ages), pace: pace.New(len(zone.Sites), 0)}, &ledger.Entry{Modes: logged})
+	l := connect(&tenure{cfg: new(node.Config), zone: zone, link: link.New(node.Config{}), replica: nearReplica{}, alarm: new(node.Alarm), ages: new(Ages), pace: pace.New(len(zone.Sites), 0)}, &ledger.Entry{Modes: logged})
 	l.meet(nil)
 	l.switches.all[0].standing = standing
 	for _, c := range []*peer.Contact{&l.leases.relays[0].Contact, &l.switches.all[0].Contact} {

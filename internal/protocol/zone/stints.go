@@ -12,17 +12,13 @@ import (
 	"github.com/epochrelay/epochrelay/internal/protocol/wire"
 )
 
-// A relay with a standby has two nodes, and the log says whose stint it is. A node writes only under a right, which ends a fixed
-// time after the usable stamp that its grant quotes. The leader waits out every right, and only then logs the next stint.
-// So that entry shows any later leader that the last node can write no more. To the rest of the leader, a new stint is a restart.
+// A relay with a standby has two nodes, and the log says whose stint it is. A node writes only under a right, as in rights.go.
+// The leader waits out every right, and only then logs the next stint. So that entry shows any later leader that the last node
+// can write no more. To the rest of the leader, a new stint is a restart.
 //
 // Safety never rests on who serves. All that decides when to change is only timing.
 
 const (
-	// rightLasts is how long after a stamp its node may write.
-	rightLasts = 5 * time.Second
-	// oldestStamp leaves a move the rest of that, to arrive, to wake a modem and to read the relay.
-	oldestStamp = 2 * time.Second
 	// A stint ends once its node has said nothing at all for deadAfter. That outlasts a busy machine's delays.
 	deadAfter = 2 * time.Second
 	// It also ends once its node has been unable to read or move the relay for leastPatience. Most likely the fault is the
@@ -35,8 +31,9 @@ type stints struct {
 	*tenure
 	log    *log
 	leases *leases
+	rights *rights
 
-	// standbys are the relays that are configured to have one.
+	// standbys are the relays that are configured to have one, as last taken up.
 	standbys []int
 	// pairs has one for each relay, or is empty if none has a standby.
 	pairs []pair
@@ -55,12 +52,10 @@ type pair struct {
 	exists bool
 	// count is that of the relay's stints, as certified. With none, neither node serves.
 	count ledger.Stint
-	// added is set until the first stint, if the first node may have grants from before it had a standby. Those never expire.
-	added bool
+	// vacancy counts only while that is 0.
+	vacancy vacancy
 	// first is the number of the stint's first grant in this term.
 	first uint64
-	// By rightsEnd, every right that any leader has given is over.
-	rightsEnd node.Time
 	// spokeAt is the last word of any kind from the node that serves.
 	spokeAt   node.Time
 	nodeCheck nodeCheck
@@ -69,26 +64,55 @@ type pair struct {
 	patience   time.Duration
 	// failedAt is when the stint was found to have failed, or Never.
 	failedAt node.Time
-	spare    spare
+	// spares has the first node and the standby, for as long as each does not serve.
+	spares [2]spare
 }
 
-func (st *stints) configure(standbys []int) { st.standbys = standbys }
+// vacancy is the time before a relay's first stint. Its nodes may have rights that no entry bounds: the first node from when it
+// was alone, and either from a log that is lost. A node gives those up as it answers a call.
+type vacancy struct {
+	firstMayWrite, standbyMayWrite bool
+	// By over they have ended anyway.
+	over node.Time
+}
+
+func (p *pair) spare(id node.ID) *spare {
+	if id.IsStandby() {
+		return &p.spares[1]
+	}
+	return &p.spares[0]
+}
 
 // meet takes up the log's stints. A relay that has lost its standby keeps its pair until its first node serves.
 func (st *stints) meet() {
+	st.standbys, st.rights = st.cfg.Standbys, newRights(st.tenure, st.log, st.leases)
 	if len(st.standbys)+len(st.log.saved.Stints) == 0 {
 		return
 	}
 	st.pairs = make([]pair, len(st.zone.Relays))
 	for r := range st.pairs {
 		if st.configured(r) || st.log.saved.Stints.Of(r) != 0 {
-			st.pairs[r].rightsEnd = st.elected + node.AtMost(rightLasts) // a deposed leader has only stamps from before then
 			st.begin(st.elected, r)
-			st.pairs[r].added = st.vacant(r) && len(st.zone.Relays[r].Others) > 0 && !st.log.saved.Modes.Unknown
-			st.pairs[r].spare = spare{id: st.spareOf(r)}
-			if !st.pairs[r].added {
-				st.pairs[r].spare = spare{id: st.spareOf(r), callAt: st.elected + firstCall}
-			}
+		}
+		if st.paired(r) && !st.vacant(r) {
+			st.spareOf(r).callAt = st.elected + firstCall
+		}
+	}
+}
+
+// reconfigure takes up the standbys that a reload has added or removed. An entry in flight may still give a stint.
+func (st *stints) reconfigure(now node.Time) {
+	if st.log.flight != nil || slices.Equal(st.standbys, st.cfg.Standbys) {
+		return
+	}
+	st.standbys = st.cfg.Standbys
+	if st.pairs == nil {
+		st.pairs = make([]pair, len(st.zone.Relays))
+	}
+	for r := range st.pairs {
+		if p := &st.pairs[r]; p.count == 0 && p.exists != st.configured(r) {
+			st.begin(now, r)
+			st.tell(r, st.log.certificate.Epoch, true)
 		}
 	}
 }
@@ -96,15 +120,18 @@ func (st *stints) meet() {
 // begin starts the stint that the log has.
 func (st *stints) begin(now node.Time, r int) {
 	p, count := &st.pairs[r], st.log.saved.Stints.Of(r)
+	serving, moves := count.Node(st.zone.Index, r), len(st.zone.Relays[r].Others) > 0
+	staysSpare := *p.spare(serving.Twin())
 	*p = pair{
-		exists: count != 0 || st.configured(r), count: count, first: st.leases.relays[r].number + 1, rightsEnd: p.rightsEnd,
+		exists: count != 0 || st.configured(r), count: count, first: st.leases.relays[r].number + 1,
 		spokeAt: now, troubledAt: node.Never, patience: min(2*p.patience, mostPatience), failedAt: node.Never,
-		spare: p.spare,
+		vacancy: vacancy{moves, moves && st.log.saved.Modes.Unknown, now + node.AtMost(node.LongestRight)},
 	}
-	st.leases.forgetLife(r, count.Node(st.zone.Index, r))
-	if p.spare.id != st.spareOf(r) {
-		p.spare = spare{id: st.spareOf(r)}
+	if count != 0 {
+		*p.spare(serving.Twin()) = staysSpare
 	}
+	st.leases.relays[r].Forget()
+	st.leases.forgetLife(r, serving)
 }
 
 func (st *stints) configured(r int) bool { return slices.Contains(st.standbys, r) }
@@ -118,12 +145,12 @@ func (st *stints) anyPaired() bool {
 // vacant reports whether a relay has two nodes, and neither serves.
 func (st *stints) vacant(r int) bool { return st.paired(r) && st.pairs[r].count == 0 }
 
-// spareOf is the node that is told that it does not serve. A standby that is added cannot, until the first node has been told so.
-func (st *stints) spareOf(r int) node.ID {
-	if st.pairs[r].added {
-		return st.leases.relays[r].ID
-	}
-	return st.leases.relays[r].ID.Twin()
+// spareOf is the node that would take over.
+func (st *stints) spareOf(r int) *spare { return st.pairs[r].spare(st.leases.relays[r].ID.Twin()) }
+
+// standsBy reports whether one of a paired relay's nodes does not serve it.
+func (st *stints) standsBy(id node.ID) bool {
+	return st.vacant(id.Index()) || id != st.leases.relays[id.Index()].ID
 }
 
 // number names a relay's stint, or is 0. A new log counts from above any that an older one has had.
@@ -137,18 +164,23 @@ func (st *stints) number(r int) uint64 {
 // admit takes in a message from a relay's node, and reports whether it is of the present stint. It then gives it that stint's own boot.
 func (st *stints) admit(m *link.Message, body codec.Value) bool {
 	r := m.From.Index()
-	if m.From.Zone() != st.zone.Index || !st.paired(r) {
-		return !m.From.IsStandby()
+	if m.From.Zone() != st.zone.Index || r >= len(st.zone.Relays) || (m.From.IsStandby() && !st.paired(r)) {
+		return false
+	}
+	if !st.paired(r) {
+		st.rights.hear(r, m)
+		return true
 	}
 	p := &st.pairs[r]
 	report, reports := body.(*wire.RelayReport)
-	if m.From == p.spare.id {
-		p.spare.hear(m, report, st.term)
+	if st.standsBy(m.From) {
+		p.spare(m.From).hear(m, report, st.term)
 		return false
 	}
-	if st.vacant(r) || (reports && report.Answered < p.first) {
+	if reports && report.Answered < p.first {
 		return false
 	}
+	st.rights.hear(r, m)
 	p.spokeAt = m.Arrived
 	p.nodeCheck.hear(body, st.term)
 	m.Boot ^= st.number(r) << 32
@@ -157,6 +189,7 @@ func (st *stints) admit(m *link.Message, body codec.Value) bool {
 
 // watch finds the stints that have failed, and calls the spares.
 func (st *stints) watch(now node.Time) {
+	st.reconfigure(now)
 	orders := lastOrder{st.log.saved.Modes.Ordered, st.log.ordered}
 	ordered := orders != st.orders
 	st.orders = orders
@@ -172,7 +205,11 @@ func (st *stints) watch(now node.Time) {
 			p.patience = least
 		}
 		p.failedAt = since(p.failedAt, now, st.fails(now, r))
-		st.call(now, r)
+		for _, id := range [...]node.ID{relay.ID, relay.ID.Twin()} {
+			if st.standsBy(id) {
+				st.call(now, id)
+			}
+		}
 	}
 }
 
@@ -204,7 +241,7 @@ func (st *stints) fails(now node.Time, r int) bool {
 // callSpares has each called at once, unless it owes an answer already.
 func (st *stints) callSpares(now node.Time) {
 	for r := range st.pairs {
-		if s := &st.pairs[r].spare; !s.awaited {
+		if s := st.spareOf(r); !s.awaited {
 			s.callBy(now)
 		}
 	}
@@ -212,8 +249,8 @@ func (st *stints) callSpares(now node.Time) {
 
 // relievable reports whether the spare has answered lately, and since the stint failed. A leader that was itself cut off so changes nothing.
 func (st *stints) relievable(now node.Time, r int) bool {
-	p := &st.pairs[r]
-	return p.spare.answered && p.spare.answeredAt > p.failedAt && now-p.spare.answeredAt < deadAfter
+	s := st.spareOf(r)
+	return s.answered && s.answeredAt > st.pairs[r].failedAt && now-s.answeredAt < deadAfter
 }
 
 // yields reports whether a node has failed, and its spare is ready. It then gets no more rights, since each would put the takeover off.
@@ -221,36 +258,66 @@ func (st *stints) yields(now node.Time, r int) bool {
 	if !st.paired(r) {
 		return false
 	}
-	p := &st.pairs[r]
-	return p.spare.answeredAt > p.failedAt && st.spareState(now, r) == wire.SpareAnswers
+	return st.spareOf(r).answeredAt > st.pairs[r].failedAt && st.spareState(now, r) == wire.SpareAnswers
 }
 
 // next is what an entry that is proposed now says.
 func (st *stints) next(now node.Time) ledger.Stints {
 	next := st.log.saved.Stints
 	for r := range st.pairs {
-		switch p := &st.pairs[r]; {
+		switch p, relay := &st.pairs[r], &st.leases.relays[r]; {
 		case !p.exists:
-		case !st.configured(r) && !st.leases.relays[r].ID.IsStandby():
-			next = next.With(r, 0)
-		case p.added && !p.spare.answered:
-		case (p.count == 0 || st.relievable(now, r)) && st.reached(now, p.rightsEnd):
+		case p.count == 0:
+			next = next.With(r, st.firstStint(now, r))
+		case !st.configured(r) && !relay.ID.IsStandby():
+			// Until it has answered in its stint, it may take itself to have been alone all along.
+			if relay.report.Answered >= p.first {
+				next = next.With(r, 0)
+			}
+		case st.relievable(now, r) && st.reached(now, st.rights.ends[r]):
 			next = next.With(r, p.count+1)
 		}
 	}
 	return next
 }
 
+// firstStint ends a vacancy, or is 0 while that must last. It goes to the standby only if the first node is not heard.
+func (st *stints) firstStint(now node.Time, r int) ledger.Stint {
+	v, first, standby := st.pairs[r].vacancy, &st.pairs[r].spares[0], &st.pairs[r].spares[1]
+	unbounded := (v.firstMayWrite && !first.answered) || (v.standbyMayWrite && !standby.answered)
+	switch {
+	case !st.configured(r), !st.reached(now, st.rights.ends[r]), unbounded && !st.reached(now, v.over):
+		return 0
+	case standby.answered && !first.answered:
+		return 2
+	}
+	return 1
+}
+
+// nextRight is the length of rights that such an entry has.
+func (st *stints) nextRight(now node.Time) time.Duration {
+	if st.pairs == nil {
+		return st.log.saved.Right
+	}
+	return st.rights.next(now, st.paired)
+}
+
 // certified follows the certificate of an epoch. The first of a term tells of every stint.
 func (st *stints) certified(now node.Time, epoch uint64, whole bool) {
 	for r := range st.pairs {
-		changed := st.pairs[r].exists && st.pairs[r].count != st.log.saved.Stints.Of(r)
+		changed := st.pairs[r].count != st.log.saved.Stints.Of(r)
 		if changed {
 			st.begin(now, r)
 		}
-		if st.pairs[r].exists && (changed || whole) {
-			st.cfg.Outside.Emit(node.Serving{Node: st.leases.relays[r].ID, Stint: st.number(r), Epoch: epoch, Term: st.term, New: changed})
+		if changed || whole {
+			st.tell(r, epoch, changed)
 		}
+	}
+}
+
+func (st *stints) tell(r int, epoch uint64, isNew bool) {
+	if st.paired(r) {
+		st.cfg.Outside.Emit(node.Serving{Node: st.leases.relays[r].ID, Stint: st.number(r), Epoch: epoch, Term: st.term, New: isNew})
 	}
 }
 
@@ -262,14 +329,7 @@ func (st *stints) mayGiveRight(now node.Time, r int) bool {
 
 // mayMove reports whether a relay needs no right, or can be given one that lasts long enough for a move.
 func (st *stints) mayMove(now node.Time, r int) bool {
-	if !st.paired(r) {
-		return true
-	}
-	relay := &st.leases.relays[r]
-	freshest := 2*st.replica.RoundTrip() + oldestStamp/8
-	// A stamp that was long on its way is as old. A right from it would be of no use, and would put off a takeover.
-	stamped := min(relay.Usable.Arrived, relay.Usable.SentAfter+2*st.link.RoundTrip(relay.ID))
-	return st.mayGiveRight(now, r) && now-stamped <= max(oldestStamp-relay.Reading(), freshest)
+	return !st.paired(r) || (st.mayGiveRight(now, r) && st.rights.suffices(now, r))
 }
 
 // holdsBack reports whether a grant has to wait for a fresher stamp. One that has come is confirmed at once.
@@ -286,22 +346,27 @@ func (st *stints) holdsBack(now node.Time, r int, o offer) bool {
 
 // note completes a grant that is about to be sent. A move gets a right, and so do the probes of a relay that refuses writes.
 func (st *stints) note(now node.Time, r int, g *wire.Grant) {
+	relay := &st.leases.relays[r]
+	moves, probes := g.Group != plan.Inactive && g.Group != relay.report.Group, relay.report.Unwritable && !relay.lost
 	if !st.paired(r) {
+		mayHaveLeft := g.Group != plan.Inactive && !st.leases.only(r, g.Group)
+		if moves || probes || mayHaveLeft {
+			g.Until = min(g.Expiry(), st.rights.forSoleNode(now, r))
+		}
 		return
 	}
-	p, relay := &st.pairs[r], &st.leases.relays[r]
 	g.Stint, g.StandBy = st.number(r), st.vacant(r)
-	moves, probes := g.Group != plan.Inactive && g.Group != relay.report.Group, relay.report.Unwritable && !relay.lost
 	if (moves || probes) && st.mayGiveRight(now, r) {
-		g.Until = min(g.Expiry(), relay.Usable.Value+rightLasts)
-		p.rightsEnd = max(p.rightsEnd, relay.Usable.Arrived+node.AtMost(rightLasts))
+		g.Until = min(g.Expiry(), st.rights.giveInStint(r))
 	}
 }
 
 // bypasses lists those that the spares remember.
 func (st *stints) bypasses() (out []node.ID) {
 	for r := range st.pairs {
-		out = append(out, st.pairs[r].spare.out, st.pairs[r].spare.outBefore)
+		for _, s := range st.pairs[r].spares {
+			out = append(out, s.out, s.outBefore)
+		}
 	}
 	return out
 }

@@ -15,7 +15,7 @@ import (
 // inStint leads a zone whose relay has a standby.
 func inStint(count ledger.Stint) (*Leader, *stints) {
 	l := electedOn(node.Modes{}, withdrawn)
-	l.leases.stints.standbys, l.log.saved.Stints = []int{0}, ledger.Stints{count}
+	l.cfg.Standbys, l.log.saved.Stints = []int{0}, ledger.Stints{count}
 	l.leases.relays[0].ID = theRelay
 	l.leases.stints.meet()
 	return l, l.leases.stints
@@ -40,7 +40,7 @@ func TestARightNeedsAUsableStampAndNoEndInFlight(t *testing.T) {
 	require.True(t, l.hearFirstNode(wire.RelayReport{Answered: 1, Group: 2}))
 	require.Zero(t, right(), "a successor may have been elected before that stamp came")
 	l.leases.relays[0].Confirm(long)
-	require.Equal(t, time.Hour+rightLasts, right())
+	require.Equal(t, time.Hour+shortestRight, right())
 	l.log.proposed(0, &ledger.Entry{Stints: ledger.Stints{2}}, false)
 	require.Zero(t, right())
 }
@@ -51,7 +51,7 @@ func TestAStampThatWasLongOnItsWayIsTooOldForAMove(t *testing.T) {
 	require.True(t, l.hearFirstNode(wire.RelayReport{Answered: 1, Group: 2}))
 	l.leases.relays[0].Confirm(long)
 	require.True(t, st.mayMove(long, 0))
-	l.leases.relays[0].Usable.SentAfter -= 2 * oldestStamp
+	l.leases.relays[0].Usable.SentAfter -= shortestRight
 	require.False(t, st.mayMove(long, 0))
 }
 
@@ -90,8 +90,11 @@ func TestAGrantToAVacantRelayLeavesNoNodeAlone(t *testing.T) {
 
 func TestTheLastStintIsTheFirstNodes(t *testing.T) {
 	for count, want := range map[ledger.Stint]ledger.Stint{2: 2, 3: 0} {
-		_, st := inStint(count)
+		l, st := inStint(count)
 		st.standbys = nil
+		require.Equal(t, count, st.next(long).Of(0), "it has yet to answer in its stint")
+		l.leases.relays[0].number = 1
+		l.hearFirstNode(wire.RelayReport{Answered: 1, Group: 2})
 		require.Equal(t, want, st.next(long).Of(0))
 	}
 }

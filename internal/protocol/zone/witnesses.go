@@ -66,7 +66,7 @@ func witnessesInReach(now node.Time, le *leases) (serving, spares []node.ID) {
 			continue
 		}
 		serving = append(serving, relay.ID)
-		if twin := relay.ID.Twin(); st.paired(r) && !st.pairs[r].spare.owesFor(now, peer.LeastSilence, le.link.Patience(twin)) {
+		if twin := relay.ID.Twin(); st.paired(r) && !st.spareOf(r).owesFor(now, peer.LeastSilence, le.link.Patience(twin)) {
 			spares = append(spares, twin)
 		}
 	}

@@ -1,0 +1,143 @@
+package zone
+
+import (
+	"time"
+
+	"github.com/epochrelay/epochrelay/internal/protocol/link"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+)
+
+// Every granted move expires: it gives its node a right to write until a time on the node's own clock. A right counts from no later
+// than a moment at which a majority followed the leader. So it ends at most its length after the next election.
+//
+// The rights of a relay with two nodes are no longer than the log says, and a takeover waits them out. Those of any other relay
+// are bound only by node.LongestRight, since only a standby that is being added, or a new log, ever waits for them.
+
+const (
+	// shortestRight is the length on a fast network. A longer one is a multiple of it, so that the log seldom changes.
+	shortestRight = 5 * time.Second
+	// timeToMove is what a right must have left as it arrives, to wake a modem and to read the relay.
+	timeToMove = 3 * time.Second
+	// A right spends a round trip on being confirmed, and one on its stamp's way and its grant's. The third is to spare.
+	tripsPerRight = 3
+	// readingsPerMove allows for a slow device.
+	readingsPerMove = 4
+	// From slowStampTrip on, a move does not wait for a fresh stamp, which would cost two round trips.
+	slowStampTrip = 250 * time.Millisecond
+)
+
+// rights says until when each relay's node may write.
+type rights struct {
+	*tenure
+	log    *log
+	leases *leases
+
+	// ends has when every right is over that any leader has given in a relay's stints.
+	ends []node.Time
+	// clocks has what is known of the clock of the node that serves each relay.
+	clocks []clock
+}
+
+// clock is a stamp of one boot's, and when it arrived.
+type clock struct {
+	boot           uint64
+	stamp, arrived node.Time
+}
+
+// at is the least that the node's clock can read at a time on the leader's.
+func (c clock) at(t node.Time) node.Time {
+	if t < c.arrived {
+		return c.stamp - node.AtMost(c.arrived-t)
+	}
+	return c.stamp + node.AtLeast(t-c.arrived)
+}
+
+func newRights(t *tenure, g *log, le *leases) *rights {
+	ri := &rights{tenure: t, log: g, leases: le, ends: make([]node.Time, len(t.zone.Relays)), clocks: make([]clock, len(t.zone.Relays))}
+	for r := range ri.ends {
+		ri.ends[r] = t.elected + node.AtMost(ri.logged())
+	}
+	return ri
+}
+
+// hear keeps the stamp that was least delayed. One that was long on its way would cut a right short.
+func (ri *rights) hear(r int, m *link.Message) {
+	if c := &ri.clocks[r]; m.Boot != c.boot || m.Stamp > c.at(m.Arrived) {
+		*c = clock{m.Boot, m.Stamp, m.Arrived}
+	}
+}
+
+// logged is the longest right that every later leader will wait out.
+func (ri *rights) logged() time.Duration {
+	length := ri.log.saved.Right
+	if ri.log.flight != nil {
+		length = min(length, ri.log.flight.Right)
+	}
+	return max(shortestRight, length)
+}
+
+// trip is the round trip to a relay's node, or to a majority if that is longer. One long trip may have been a pause.
+func (ri *rights) trip(r int) time.Duration {
+	id := ri.leases.relays[r].ID
+	return max(ri.replica.RoundTrip(), min(ri.link.RoundTrip(id), ri.link.LastTrip(id)))
+}
+
+// rightFor is the length that a round trip calls for.
+func rightFor(trip time.Duration) time.Duration {
+	needed := timeToMove + tripsPerRight*trip
+	return min(node.LongestRight, (needed + shortestRight - 1).Truncate(shortestRight))
+}
+
+// next is the length for an entry that is proposed now. It falls only once the longer rights have no more than that left.
+func (ri *rights) next(now node.Time, paired func(r int) bool) time.Duration {
+	var trip time.Duration
+	var lastEnd node.Time
+	for r, end := range ri.ends {
+		if paired(r) {
+			trip = max(trip, ri.trip(r))
+		}
+		lastEnd = max(lastEnd, end)
+	}
+	length := max(ri.log.saved.Right, rightFor(trip))
+	if ample := rightFor(2 * trip); ample < length && ri.reached(now, lastEnd-node.AtMost(ample)) {
+		length = ample
+	}
+	if length == shortestRight {
+		return 0
+	}
+	return length
+}
+
+// inStint returns what a right of a paired node would count from, and its length.
+//
+// On a fast network that is the node's last usable stamp, so a node that has died gets no right for its twin to wait out.
+func (ri *rights) inStint(r int) (from node.Time, length time.Duration) {
+	relay, trip := &ri.leases.relays[r], ri.trip(r)
+	// A stamp that was long on its way is as old.
+	from = min(relay.Usable.Arrived, relay.Usable.SentAfter+2*ri.link.RoundTrip(relay.ID))
+	if trip >= slowStampTrip && !relay.lost {
+		from = ri.replica.Confirmed()
+	}
+	return from, min(rightFor(trip), ri.logged())
+}
+
+// suffices reports whether such a right would leave the time for a move. One that is too short only for want of an entry is still worth a try.
+func (ri *rights) suffices(now node.Time, r int) bool {
+	from, length := ri.inStint(r)
+	freshest := 2*ri.replica.RoundTrip() + slowStampTrip
+	return now-from <= max(length-timeToMove-ri.leases.relays[r].Reading(), freshest)
+}
+
+// giveInStint returns the end of a new right, on the node's clock.
+func (ri *rights) giveInStint(r int) node.Time {
+	from, length := ri.inStint(r)
+	ri.ends[r] = max(ri.ends[r], from+node.AtMost(length))
+	return ri.clocks[r].at(from) + length
+}
+
+// forSoleNode is the same for a relay with one node. It needs no fresh stamp and no entry, so it delays no move.
+func (ri *rights) forSoleNode(now node.Time, r int) node.Time {
+	length := shortestRight + tripsPerRight*ri.trip(r) + readingsPerMove*ri.leases.relays[r].Reading()
+	c := ri.clocks[r]
+	return max(1, min(c.at(now)+length, c.at(ri.replica.Confirmed())+node.LongestRight))
+}
