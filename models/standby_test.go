@@ -5,7 +5,9 @@ func standbyChecks() []check {
 	people, prompt := configuration{"standby-people", "standby", "VISITS=2 STINTS=3 LATE=0"}, configuration{"standby-prompt", "standby", "PROMPT=1"}
 	pairing := configuration{"pairing", "pairing", ""}
 	replacing := configuration{"standby-replacing", "standby", "PROMPT=1 REPLACES=1"}
-	const needless = "Needless"
+	rights, vouching := configuration{"rights", "rights", ""}, configuration{"vouching", "vouching", ""}
+	placements := configuration{"placements", "placements", ""}
+	const needless, twoWriters, oldCopyMoves = "Needless", "TwoWriters", "OldCopyMoves"
 	return []check{
 		{late, "", holds},
 		{two, "", holds},
@@ -13,6 +15,9 @@ func standbyChecks() []check {
 		{prompt, "", holds},
 		{replacing, "", holds},
 		{pairing, "", holds},
+		{rights, "", holds},
+		{vouching, "", holds},
+		{placements, "", holds},
 
 		{late, "WITHOUT=RIGHT_ENDS", unforeseen},
 		{late, "WITHOUT=RIGHT_FROM_STAMP", unforeseen},
@@ -46,6 +51,24 @@ func standbyChecks() []check {
 		{pairing, "WITHOUT=OUTLIVE_THE_TWIN", invented},
 		{pairing, "WITHOUT=NO_PLACE_IN_A_STINT", invented},
 		{pairing, "WITHOUT=ALONE_ONLY_AFTER_ITS_STINT", invented},
+		{pairing, "WITHOUT=LAST_STINT_IS_ANSWERED", invented},
+		{prompt, "WITHOUT=NO_WRITE_ENDS_STINT", stuck},
+		{prompt, "WITHOUT=FAILED_NODE_GETS_NO_RIGHT", stuck},
+		{rights, "WITHOUT=EVERY_MOVE_EXPIRES", twoWriters},
+		{rights, "WITHOUT=RIGHT_FROM_A_MAJORITY", twoWriters},
+		{rights, "WITHOUT=LENGTH_IN_LOG_FIRST", twoWriters},
+		{rights, "WITHOUT=WAIT_OUT_LOGGED_LENGTH", twoWriters},
+		{rights, "WITHOUT=LENGTH_FALLS_LAST", twoWriters},
+		{rights, "WITHOUT=NEW_LOG_WAITS_FOR_BOTH", twoWriters},
+		{rights, "WITHOUT=TWIN_IS_REMEMBERED", twoWriters},
+		{rights, "WITHOUT=LENGTH_FOLLOWS_THE_TRIP", stuck},
+		{vouching, "WITHOUT=SPARE_STORES_THE_EPOCH", "Recloses"},
+		{vouching, "WITHOUT=ANSWER_AWAITS_THE_SPARE", "Recloses"},
+		{vouching, "WITHOUT=API_STANDS_IN_FOR_A_SPARE", "Recloses"},
+		{placements, "WITHOUT=OLD_FOLDER_SHUNS", oldCopyMoves},
+		{placements, "WITHOUT=SUPPORT_AFTER_TELLING", oldCopyMoves},
+		{placements, "WITHOUT=RESTART_IS_TOLD_AGAIN", oldCopyMoves},
+		{placements, "WITHOUT=COUNTS_MAY_FALL", "LockedOut"},
 
 		{late, "REACH=OLD_NODE_MOVES_LAST", reached},
 		{late, "REACH=FAILS_BACK", reached},
@@ -57,6 +80,10 @@ func standbyChecks() []check {
 		{pairing, "REACH=ADDED_STANDBY_MOVES", reached},
 		{pairing, "REACH=ALONE_AGAIN", reached},
 		{pairing, "REACH=SERVES_BEFORE_ITS_AGENTS_KNOW", reached},
-		{pairing, "REACH=UNHEARD_RESTART_INVENTS", reached},
+		{rights, "REACH=ADDED_BESIDE_A_DEAD_NODE", reached},
+		{rights, "REACH=SHORT_AGAIN", reached},
+		{vouching, "REACH=ONLY_THE_SPARE_TELLS", reached},
+		{vouching, "REACH=ONLY_THE_API_TELLS", reached},
+		{placements, "REACH=OLD_AGENT_LEADS", reached},
 	}
 }

@@ -6,14 +6,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/epochrelay/epochrelay/internal/files/bugtest"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/testbed/model"
 )
 
-// As in TestAnAddedStandbyWaitsForTheFirstNode, but only the lost log could show that the frozen node has yet to hear of its standby.
+// As in TestAnAddedStandbyWaitsForTheFirstNode, but the log is lost too.
 func TestAnAddedStandbyWaitsForTheFirstNodeUnderANewLog(t *testing.T) {
-	bugtest.Open(t, "it moved a relay that its standby had confirmed")
 	w := besideStandbys(t, 50*tick)
 	w.play(t, "order normal; run 700ms")
 	since := len(w.tape)
@@ -29,7 +27,6 @@ func TestAnAddedStandbyWaitsForTheFirstNodeUnderANewLog(t *testing.T) {
 }
 
 func TestANewLogWaitsOutTheRightOfAStandbyThatIsBeingRemoved(t *testing.T) {
-	bugtest.Open(t, "it moved a relay that the first node had confirmed")
 	w := withStandbys(t, 50*tick)
 	w.play(t, "cut r0.2")
 	w.untilTakenOver(t)
@@ -60,14 +57,12 @@ func lastMoveUnheard(t *testing.T, bound time.Duration, writes model.Writes, mea
 }
 
 func TestAFirstNodeThatMissesItsLastStintInventsNoPerson(t *testing.T) {
-	bugtest.Open(t, "nobody was at the relay")
 	w := lastMoveUnheard(t, 50*tick, "", "run 2300ms")
 	w.run(10 * time.Second)
 	require.False(t, w.view(t).Relays[2].Local, "nobody was at the relay")
 }
 
 func TestAFirstNodeThatMissesItsLastStintWaitsForItsTwinsWrite(t *testing.T) {
-	bugtest.Open(t, "the write landed on a relay that was confirmed")
 	const bound = 3 * time.Second
 	w := lastMoveUnheard(t, bound, model.WritesSlow, "order normal; run 2300ms")
 	confirmed := false

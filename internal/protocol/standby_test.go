@@ -342,11 +342,12 @@ func TestAStandbyThatIsRemovedHandsBack(t *testing.T) {
 	w.untilTakenOver(t)
 	w.play(t, "heal r0.2; kill r0.0b r0.1b r0.2b")
 	w.play(t, "start r0.0 r0.1 r0.2 a0.0 a0.1 a0.2; run 8s")
-	w.cueAfter(t, firstWave, "order fast-trip", "run 10s")
-	require.Equal(t, 1, w.members[firstWave].selections, "its grants no longer expire")
+	require.Equal(t, wire.NoSpare, w.view(t).Relays[2].Spare)
+	w.play(t, "order fast-trip")
+	w.untilOn(t, time.Second, inFastTrip)
 }
 
-// The node is frozen with a move that never expires, since its leader knew of no standby.
+// The node is frozen with a move whose leader knew of no standby, so the log does not say how long its right lasts.
 func TestAnAddedStandbyWaitsForTheFirstNode(t *testing.T) {
 	w := besideStandbys(t, 50*tick)
 	w.play(t, "order normal; run 700ms")
@@ -354,17 +355,22 @@ func TestAnAddedStandbyWaitsForTheFirstNode(t *testing.T) {
 	w.play(t, "cut r0.2; order fast-trip; run 40ms")
 	until := len(w.tape)
 	w.boot(t, w.agents()...)
-	w.play(t, "run 2s; order normal; run 20s")
-	heard := w.view(t).Relays[2]
-	w.deliverLate(firstWave, since, until)
-	w.run(50 * tick)
-	require.EqualValues(t, 4, w.groups()[2])
-	require.False(t, heard.Standby, "it would have confirmed the relay in normal")
-
-	w.play(t, "heal r0.2; run 3s")
-	require.Equal(t, inNormal, w.groups())
-	w.play(t, "cut r0.2")
+	w.play(t, "run 2s; order normal; run 18s")
+	require.False(t, w.view(t).Relays[2].Standby)
 	w.untilTakenOver(t)
+	w.deliverLate(firstWave, since, until)
+	w.run(time.Second)
+	require.Equal(t, inNormal, w.groups())
+	require.Zero(t, w.members[firstWave].selections)
+}
+
+func TestASoleNodeThatIsCutOffStopsProbing(t *testing.T) {
+	w := besideStandbys(t, 50*tick)
+	w.bootAs(t, false, firstWave)
+	w.play(t, "run 2s; writes-refused r0.2; order fast-trip; run 4s; order normal; run 1s; cut r0.2; run 6s")
+	before := w.members[firstWave].selections
+	w.run(20 * time.Second)
+	require.Equal(t, before, w.members[firstWave].selections, "it could undo the move of a standby that has been added since")
 }
 
 // stalled is a driver that keeps its first selection, as one does that has to wake a modem.

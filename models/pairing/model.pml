@@ -1,7 +1,8 @@
 /* protocol/zone/stints.go and protocol/relay/stint.go, while a standby is added or removed. Machines are reloaded one by one, so
  * any leader may or may not know of the standby, and so may any life of the first node. The standby runs throughout.
  *
- * The standby model has the times. Here a new stint simply comes after the end of every right, and of every write under one.
+ * The standby and rights models have the times. Here a new stint simply comes after the end of every right in a stint, and of
+ * every write under one. A sole node's move is taken to outlast that.
  * A grant to the first node may be late, and so may its write. Reports arrive at once or never. The log is not lost. */
 
 #include "../common.pml"
@@ -17,12 +18,12 @@
 #define NO_PLACE_IN_A_STINT 5
 #define ALONE_ONLY_AFTER_ITS_STINT 6
 #define DRIVER_FIRST 7
+#define LAST_STINT_IS_ANSWERED 8
 
 /* Situations. */
 #define ADDED_STANDBY_MOVES 1
 #define ALONE_AGAIN 2
 #define SERVES_BEFORE_ITS_AGENTS_KNOW 3
-#define UNHEARD_RESTART_INVENTS 4
 
 /* The relay is on a group that its leader rules out; the leader is told of a person who never came. */
 byte Unforeseen, Invented;
@@ -42,9 +43,9 @@ byte count;
 byte term = 1, may = 1;
 bit configured, called, heard;
 
-/* The first node. limited is set if its write needed a right. unheard is set by a restart after it was called. */
+/* The first node. limited is set if its write needed a right. */
 byte follows = 1, stint = SOLE, base, place, write = NONE;
-bit paired, right, limited, unheard;
+bit paired, right, limited;
 
 /* The newest grant, while it is on its way. */
 byte lateTerm, lateStint, lateMove;
@@ -73,7 +74,7 @@ inline selectGroup(to) { write = to; limited = NEEDS_RIGHT }
 inline take() {
 	if
 	:: lateTerm >= follows ->
-		when(lateStint != stint && (paired || RULE(OUTLIVE_THE_TWIN)), base = NONE; place = NONE; unheard = 0);
+		when(lateStint != stint && (paired || RULE(OUTLIVE_THE_TWIN)), base = NONE; place = NONE);
 		when(lateStint != stint, right = 0);
 		follows = lateTerm; stint = lateStint; right = right || (lateRight && stint != SOLE);
 		when(SERVES, read());
@@ -92,10 +93,9 @@ inline answer() {
 	if
 	:: FIRST_SERVES && stint == NAMED ->
 		read(); heard = 1;
-		reach(UNHEARD_RESTART_INVENTS, base != group && unheard);
-		require(base == group || unheard, Invented);
+		require(base == group, Invented);
 		when(lateTerm != term, may = 1 << group)
-	:: !FIRST_SERVES -> called = 1; unheard = 0
+	:: !FIRST_SERVES -> called = 1
 	:: else
 	fi
 }
@@ -112,7 +112,7 @@ inline restart() {
 	follows = 0; stint = (paired -> STAND_BY : SOLE); base = place; right = 0; heard = 0; dropLate();
 	if
 	:: called = 0 /* the leader hears of it */
-	:: called -> unheard = 1
+	:: skip
 	fi
 }
 
@@ -124,7 +124,7 @@ active proctype world() {
 		:: VACANT && (called || !RULE(FIRST_NODE_IS_RELIEVED_FIRST)) -> commit(1)
 		:: configured && count % 2 == 1 && count < STINTS -> commit(count + 1) /* for any reason, or none */
 		:: count > 0 && count % 2 == 0 && called -> commit(count + 1)
-		:: !configured && count % 2 == 1 -> commit(0)
+		:: !configured && count % 2 == 1 && (heard || !RULE(LAST_STINT_IS_ANSWERED)) -> commit(0)
 		:: !configured && count > 0 && !RULE(ALONE_ONLY_AFTER_ITS_STINT) -> commit(0)
 
 		/* The standby is read, and moves the relay, at once. */

@@ -74,6 +74,8 @@
 #define BEAT_IS_THE_SERVERS 23
 #define BEAT_KEEPS_THE_LINE 24
 #define NO_REDIAL_UNHEARD 25
+#define NO_WRITE_ENDS_STINT 26
+#define FAILED_NODE_GETS_NO_RIGHT 27
 
 /* Situations. */
 #define OLD_NODE_MOVES_LAST 1
@@ -140,6 +142,7 @@ bit n, chosen;
 #define DEAF 2
 #define MUTE 3
 #define NO_PATH 4 /* to the relay */
+#define NO_WRITE 5 /* its path is too slow for the select timeout */
 /* line is the node that has the relay's one connection. */
 byte fault, line = NONE;
 #define IN_REACH (line == n && (n == 1 || fault != NO_PATH))
@@ -348,7 +351,7 @@ active proctype world() {
 /* While the serving node has pledged, its process's beat stands for its answers. */
 bit wanted, pledged;
 /* These count up: the leader's wait for a word and for a reading, the nodes' for a word, and the age of the reading. */
-byte silentFor, unreadFor, unheardFor[2], readFor, waited, sinceFault;
+byte silentFor, unreadFor, unmovedFor, unheardFor[2], readFor, waited, sinceFault;
 /* A node wants the line from a grant until it hangs up. */
 bit dials[2];
 byte lingers = LINGERS;
@@ -390,7 +393,9 @@ inline ask() {
 	:: IN_TOUCH(n) && SETTLED(n) && IN_REACH ->
 		answer(); silentFor = 0; unreadFor = 0; readFor = 0;
 		if
-		:: wanted != group && MAY_GRANT -> grantMove(wanted, 0)
+		:: wanted != group && MAY_GRANT ->
+			when(unmovedFor < OUT_OF_REACH || !RULE(FAILED_NODE_GETS_NO_RIGHT), grantMove(wanted, 0));
+			UP(unmovedFor, OUT_OF_REACH)
 		:: else -> pledged = 1
 		fi
 	:: else ->
@@ -403,7 +408,7 @@ inline ask() {
 }
 
 #define IS_OVER (silentFor == SILENCE && RULE(SILENCE_ENDS_STINT) || unreadFor == OUT_OF_REACH && RULE(NO_REACH_ENDS_STINT) || \
-	readFor >= OUT_OF_REACH && !RULE(AGE_ENDS_NO_STINT))
+	unmovedFor == OUT_OF_REACH && RULE(NO_WRITE_ENDS_STINT) || readFor >= OUT_OF_REACH && !RULE(AGE_ENDS_NO_STINT))
 
 inline second() {
 	tick(); UP(readFor, POLL);
@@ -411,7 +416,7 @@ inline second() {
 	connect(0); connect(1);
 	if
 	:: next != NONE ->
-		commit(); silentFor = 0; unreadFor = 0; pledged = 0
+		commit(); silentFor = 0; unreadFor = 0; unmovedFor = 0; pledged = 0
 	:: else
 	fi;
 	when(HEARS(1 - server) && RULE(HANG_UP_DISMISSED), dials[1 - server] = 0);
@@ -428,8 +433,8 @@ inline second() {
 	:: wanted != group -> waited++
 	:: else -> waited = 0
 	fi;
-	require(waited <= (fault == NO_PATH -> GOAL + OUT_OF_REACH : GOAL), Stuck);
-	require(fault == SOUND || fault == NO_PATH || server == 1 || sinceFault < GOAL, Stuck);
+	require(waited <= (fault >= NO_PATH -> GOAL + OUT_OF_REACH : GOAL), Stuck);
+	require(fault == SOUND || fault >= NO_PATH || server == 1 || sinceFault < GOAL, Stuck);
 	when(fault != SOUND, UP(sinceFault, GOAL))
 }
 
@@ -438,11 +443,11 @@ active proctype world() {
 	:: atomic {
 		if
 		:: !CAN_LAND(0) && !CAN_LAND(1) -> second()
-		:: CAN_LAND(0) -> n = 0; land()
+		:: CAN_LAND(0) -> n = 0; if :: fault == NO_WRITE -> dropWrite() :: else -> land() fi
 		:: CAN_LAND(1) -> n = 1; land()
 		:: !wanted -> wanted = 1
 		:: fault == SOUND ->
-			choose(fault, DEAD, NO_PATH); waited = 0;
+			choose(fault, DEAD, NO_WRITE); waited = 0;
 			if
 			:: elect(); pledged = 0 /* the leader was in the same centre */
 			:: skip

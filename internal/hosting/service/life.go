@@ -17,6 +17,7 @@ import (
 	"sync"
 
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
+	"github.com/epochrelay/epochrelay/internal/hosting/inventory"
 	"github.com/epochrelay/epochrelay/internal/hosting/nodeconfig"
 	"github.com/epochrelay/epochrelay/internal/hosting/nodelog"
 	"github.com/epochrelay/epochrelay/internal/hosting/task"
@@ -251,6 +252,9 @@ func fixedPart(c *nodeconfig.Config) []byte {
 	fixed.Peers, fixed.Machines, fixed.RecordDays, fixed.Identity = nil, nil, 0, nodeconfig.Identity{}
 	fixed.Also, fixed.Losses, fixed.Endings, fixed.Succession, fixed.Standbys = nil, nil, nil, nil, nil
 	fixed.Machine = "" // only an alarm's text has it
+	if c.API != nil {
+		fixed.API = &inventory.API{Listen: c.API.Listen} // it reloads its credentials
+	}
 	if c.Zone != nil {
 		fixed.Moves = 0 // an agent only labels its state with it
 	}
