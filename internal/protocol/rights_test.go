@@ -18,6 +18,7 @@ func (w *world) slowly(t *testing.T, hop, most time.Duration, step func(elapsed 
 	late, began := map[node.Time][]datagram{}, w.now
 	for ; !step(w.now - began); w.run(tick) {
 		require.Less(t, w.now-began, most, "it is stuck on %v", w.groups())
+		require.Less(t, len(w.flying), 1000, "datagrams multiply")
 		late[w.now+hop] = w.flying
 		w.flying = late[w.now]
 		delete(late, w.now)
@@ -169,4 +170,18 @@ func TestAnAgentWithAnOldFolderMakesWay(t *testing.T) {
 	w.play(t, "run 10ms; order fast-trip")
 	t.Log(w.untilOn(t, 10*time.Second, inFastTrip))
 	require.NotEqual(t, stale, w.leader)
+}
+
+func TestASoleNodeStopsReclosingOnALinkTooSlowForAnyRight(t *testing.T) {
+	const hop = 11 * time.Second
+	w := onDefaults(t, nil, threeWaves())
+	orderAt, ordered := w.now+settling, false
+	w.runSlow(settling+3*hop, func(id node.ID) bool { return id == headRelay }, func() time.Duration {
+		if !ordered && w.now >= orderAt {
+			ordered = true
+			w.play(t, "order fast-trip")
+		}
+		return hop
+	})
+	require.Equal(t, aside, w.groups()[0])
 }

@@ -21,11 +21,10 @@ bit moved[3], heard[3], acked[3], leads, restored;
 
 #define SHUNS ((heard[1] > moved[0] || heard[2] > moved[0]) && RULE(OLD_FOLDER_SHUNS))
 
-/* A fellow's restart ends its support, and the other must then have told the leader, or it would have no majority. */
 #define STEPS(f) \
 	:: !acked[f] -> when(moved[f] || RULE(COUNTS_MAY_FALL), heard[f] = moved[f]); if :: acked[f] = 1 :: skip fi \
 	:: acked[f] || !RULE(SUPPORT_AFTER_TELLING) -> leads = 1 \
-	:: heard[f] = 0; acked[f] = 0; leads = leads && acked[3 - f] \
+	:: acked[f] = 0 /* the fellow restarts */ \
 	:: moved[f] -> restored = 1; moved[f] = 0; acked[f] = 0
 
 active proctype world() {

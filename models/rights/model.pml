@@ -115,7 +115,7 @@ active proctype world() {
 			server = (answered[1] && !answered[0] -> 1 : 0); reach(ADDED_BESIDE_A_DEAD_NODE, server == 1 && !unknown)
 		:: server != NONE && !ends && (configured || server == 1) -> server = 1 - server /* for any reason, or none */
 		:: server == 0 && !configured && follows[0] && !alone -> server = NONE
-		:: IS_READ -> require(!right[1 - SERVING], TwoWriters); unknown = 0
+		:: IS_READ -> require(right[1 - SERVING] == 0, TwoWriters); unknown = 0
 		fi;
 		n = 0
 	}

@@ -23,7 +23,7 @@ const tellPlacementsEvery = 5 * time.Second
 type placements struct {
 	// edition is that of the agent's own. It is 0 while there has been nothing to tell.
 	edition uint64
-	// heard has each fellow's last word, in its present boot.
+	// heard has each fellow's last word. What an earlier boot has told stands until the next has spoken.
 	heard  map[node.ID]wire.Placements
 	tellAt node.Time
 }
@@ -46,19 +46,22 @@ func newPlacements(moved []node.Placement) placements {
 
 func (p *placements) lacks(fellow node.ID) bool { return p.heard[fellow].Has < p.edition }
 
+func (p *placements) isOfLastBoot(fellow node.ID) bool {
+	return p.heard[fellow].Edition == 0 && len(p.heard[fellow].Moved) > 0
+}
+
 // hearPlacements takes in any message of a fellow's, and reports whether the replica may have it.
 func (a *Agent) hearPlacements(now node.Time, m *link.Message, body codec.Value) bool {
 	p := &a.placements
-	if _, had := p.heard[m.From]; had && m.NewBoot {
-		delete(p.heard, m.From)
-		a.shunOldNodes()
+	if m.NewBoot {
+		p.heard[m.From] = wire.Placements{Moved: p.heard[m.From].Moved}
 	}
 	word, tells := body.(*wire.Placements)
 	if last := p.heard[m.From]; tells && word.Edition >= last.Edition {
 		p.heard[m.From] = wire.Placements{Edition: word.Edition, Has: max(word.Has, last.Has), Moved: word.Moved}
 		a.shunOldNodes()
 	}
-	if asks := tells && !word.Reply; asks || (!tells && p.lacks(m.From)) {
+	if asks := tells && !word.Reply; asks || (!tells && (p.lacks(m.From) || p.isOfLastBoot(m.From))) {
 		a.tellPlacements(now, m.From, asks)
 	}
 	return !p.lacks(m.From) || a.leader != nil || m.From == a.replica.Leader()

@@ -41,3 +41,4 @@ func TestAChangeIsHeldUpBySilenceOrByLastingTooLong(t *testing.T) {
 type nearReplica struct{ Replica }
 
 func (nearReplica) RoundTrip() time.Duration { return 0 }
+func (nearReplica) Confirmed() node.Time     { return long }

@@ -3,8 +3,10 @@ package zone
 import (
 	"time"
 
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/link"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
+	"github.com/epochrelay/epochrelay/internal/protocol/wire"
 )
 
 // Every granted move expires: it gives its node a right to write until a time on the node's own clock. A right counts from no later
@@ -136,8 +138,20 @@ func (ri *rights) giveInStint(r int) node.Time {
 }
 
 // forSoleNode is the same for a relay with one node. It needs no fresh stamp and no entry, so it delays no move.
-func (ri *rights) forSoleNode(now node.Time, r int) node.Time {
-	length := shortestRight + tripsPerRight*ri.trip(r) + readingsPerMove*ri.leases.relays[r].Reading()
+// If the network is too slow for the longest right, a side step gets one that never ends.
+func (ri *rights) forSoleNode(now node.Time, r int, g *wire.Grant) node.Time {
 	c := ri.clocks[r]
-	return max(1, min(c.at(now)+length, c.at(ri.replica.Confirmed())+node.LongestRight))
+	wanted := c.at(now) + shortestRight + tripsPerRight*ri.trip(r) + readingsPerMove*ri.leases.relays[r].Reading()
+	latest := c.at(ri.replica.Confirmed()) + node.LongestRight
+	if tooSlow := tripsPerRight*ri.trip(r) > node.LongestRight-timeToMove; tooSlow && ri.onlyStopsReclosing(r, g) {
+		return node.Never
+	}
+	return max(1, min(wanted, latest))
+}
+
+// onlyStopsReclosing reports whether a move keeps normal's curves, and so the margin, however late it lands.
+func (ri *rights) onlyStopsReclosing(r int, g *wire.Grant) bool {
+	mode := ri.leases.modes.in
+	fromNormal := mode != 0 && g.From == ri.zone.Relays[r].Default()
+	return fromNormal && g.Group != plan.Inactive && g.Group == ri.zone.OneShotStep(mode, r)
 }

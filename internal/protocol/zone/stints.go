@@ -351,7 +351,7 @@ func (st *stints) note(now node.Time, r int, g *wire.Grant) {
 	if !st.paired(r) {
 		mayHaveLeft := g.Group != plan.Inactive && !st.leases.only(r, g.Group)
 		if moves || probes || mayHaveLeft {
-			g.Until = min(g.Expiry(), st.rights.forSoleNode(now, r))
+			g.Until = min(g.Expiry(), st.rights.forSoleNode(now, r, g))
 		}
 		return
 	}
