@@ -142,7 +142,7 @@ func TestAgentsTakeUpStandbysWithNoElection(t *testing.T) {
 
 // The tail's node is the old copy, which only the agent with the old folder sends to.
 func TestAnAgentWithAnOldFolderGrantsNothingToANodeThatWasMoved(t *testing.T) {
-	for _, returns := range []string{"heal leader", "heal leader; start leader"} {
+	for _, returns := range []string{"heal leader", "heal leader; run 1s; start leader"} {
 		w := onDefaults(t, nil, threeWaves())
 		stale, before := w.leader, w.members[firstWave].selections
 		fresh := slices.DeleteFunc(w.agents(), func(id node.ID) bool { return id == stale })
@@ -160,6 +160,25 @@ func TestAnAgentWithAnOldFolderGrantsNothingToANodeThatWasMoved(t *testing.T) {
 		w.reload(nil, 0, fresh...) // as when the deployment's folder is restored
 		w.untilOn(t, 10*time.Second, inFastTrip)
 	}
+}
+
+// Only the leader has been reloaded. Its word is lost, and the third agent is dead.
+func TestAnAgentThatHasNotHeardOfAMoveDoesNotLead(t *testing.T) {
+	w := onDefaults(t, nil, threeWaves())
+	fresh, stale := w.leader, w.aliases["follower1"]
+	w.succession = node.Succession{stale.Index(), fresh.Index(), w.aliases["follower2"].Index()}
+	w.play(t, "kill follower2; run 10s")
+	w.members[stale].cut = true
+	w.run(2 * time.Second)
+	term := w.latest.Term
+	var many []node.Placement // which makes that word the only long message
+	for r := range 150 {
+		many = append(many, node.Placement{Node: node.Relay(0, r), Moves: 1})
+	}
+	w.members[fresh].machine.(*agent.Agent).Reconfigure(nil, many)
+	w.members[stale].cut = false
+	w.runWithout(10*time.Second, func(d datagram) bool { return d.from == fresh && len(d.bytes) > 800 })
+	require.False(t, w.latest.Term > term && w.latest.Leader == stale.Index())
 }
 
 // The new node is in reach of the agents that have been reloaded.

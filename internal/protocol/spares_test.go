@@ -166,3 +166,19 @@ func TestAnOrderHasTheOtherNodeTriedAfterALongOutage(t *testing.T) {
 	w.play(t, "order fast-trip")
 	t.Log(w.timeTo(t, 6*time.Second, func() bool { return w.onLine[spare] })) // a right may have to end first
 }
+
+func TestAPersonsChoiceOutlastsALostLog(t *testing.T) {
+	for story, stands := range map[string]bool{"run 1s": true, "kill r0.2": true, "kill r0.2b": true, "order r0.2; run 5s": false} {
+		w := withStandbys(t, 50*tick)
+		w.play(t, "panel-4 r0.2; run 100ms; hand-back r0.2; run 4s; "+story)
+		if !stands {
+			w.play(t, "order fast-trip; run 2s") // the zone then puts it on that very group
+		}
+		w.play(t, "kill a0.0 a0.1 a0.2; wipe a0.0 a0.1 a0.2")
+		delete(w.members, node.Operator(0))
+		w.boot(t, w.agents()...)
+		w.play(t, "run 100ms; begin zone; run 25s")
+		require.EqualValues(t, 4, w.groups()[2], story)
+		require.Equal(t, stands, w.view(t).Relays[2].Local, story)
+	}
+}

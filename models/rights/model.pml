@@ -109,13 +109,13 @@ active proctype world() {
 		:: !flight && MAY_RAISE -> flight = needed; wasLong = 1
 		:: !flight && needed < logged && (ends <= needed || !RULE(LENGTH_FALLS_LAST)) -> flight = needed
 		:: flight -> logged = flight; flight = 0; reach(SHORT_AGAIN, wasLong && logged == SHORTEST)
-		:: !flight && !MAY_RAISE && server != NONE -> require(LENGTH >= needed, Stuck)
+		:: !flight && !MAY_RAISE && server != NONE -> n = LENGTH; require(n >= needed, Stuck)
 
 		:: VACANT && !ends && (!UNBOUNDED || !over) ->
 			server = (answered[1] && !answered[0] -> 1 : 0); reach(ADDED_BESIDE_A_DEAD_NODE, server == 1 && !unknown)
 		:: server != NONE && !ends && (configured || server == 1) -> server = 1 - server /* for any reason, or none */
 		:: server == 0 && !configured && follows[0] && !alone -> server = NONE
-		:: IS_READ -> require(right[1 - SERVING] == 0, TwoWriters); unknown = 0
+		:: IS_READ -> n = 1 - SERVING; require(right[n] == 0, TwoWriters); unknown = 0
 		fi;
 		n = 0
 	}

@@ -11,7 +11,6 @@ import (
 	"io"
 	"log/slog"
 	"maps"
-	"net/netip"
 	"slices"
 	"strings"
 	"sync"
@@ -284,7 +283,8 @@ func (n *Node) couldListen(c *nodeconfig.Config) error {
 		return err
 	}
 	if next.Port() == old.Port() && (next.Addr().IsUnspecified() || old.Addr().IsUnspecified()) {
-		next = netip.AddrPortFrom(next.Addr(), 0) // its own socket is in the way, so only the host can be tried
+		// Its neighbours share the old socket, so the new one can be neither tried nor opened while any of them runs.
+		return fmt.Errorf("listen changes from %s to %s, which overlap, and so take a restart of the whole process. It runs on as it was", old, next)
 	}
 	return n.life.process.Call(func() error {
 		trial, err := n.life.process.Listen(c.Node, next, nil)

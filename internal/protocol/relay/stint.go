@@ -4,6 +4,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/device"
 	"github.com/epochrelay/epochrelay/internal/protocol/link"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
@@ -97,7 +98,10 @@ func (n *Node) standBy(now node.Time, from node.ID, boot uint64, g *wire.Grant) 
 		n.beginStint(now, standingBy)
 	}
 	n.witness(g)
-	n.link.Send(now, from, &wire.RelayReport{Term: g.Term, Answered: g.Number, Epoch: n.witnessed(), Unsure: true, Out: n.out, OutBefore: n.outBefore})
+	n.link.Send(now, from, &wire.RelayReport{
+		Term: g.Term, Answered: g.Number, Epoch: n.witnessed(), Unsure: true,
+		Out: n.out, OutBefore: n.outBefore, Chosen: plan.Group(n.cfg.Memory.Get(chosenFact)),
+	})
 }
 
 // beginStint keeps only what the node knows of its peers and its disk.

@@ -32,7 +32,9 @@ func (d *desk) listHolds(event *node.Certified) {
 		case wire.OneSite:
 			event.Held = append(event.Held, node.Site(h.Index))
 		case wire.Tag:
-			event.Tagged = append(event.Tagged, node.Relay(d.zone.Index, h.Index))
+			if slices.ContainsFunc(d.log.saved.Notes.On(h), wire.Note.IsShownTag) {
+				event.Tagged = append(event.Tagged, node.Relay(d.zone.Index, h.Index))
+			}
 		case wire.Abnormal:
 			event.Abnormal = d.log.saved.Notes.Abnormal().IDs()
 		}
@@ -55,14 +57,14 @@ func (d *desk) takeOrder(m *link.Message, ask *wire.Ask) {
 	}
 	newestHold := d.stops.Hold
 	for _, h := range ask.Release {
-		d.decide(d.book.Lift(h, ask.ID, ask.Author, ask.Anyones))
+		d.takeRelease(ask, h)
 	}
 	// One that names a hold is about that hold alone, and undoes no person's choice.
 	if ask.ID == "" && !d.taking.Outcome.Refused() {
 		d.takeRestore(m, ask)
 	}
 	if ask.AboutStanding() {
-		d.timetable.takeStanding(m.Arrived, ask)
+		d.timetable.takeStanding(m, ask)
 	}
 	if ask.Mode != nil {
 		d.takeMode(m.Arrived, ask)

@@ -175,6 +175,9 @@ func (st *stints) admit(m *link.Message, body codec.Value) bool {
 	report, reports := body.(*wire.RelayReport)
 	if st.standsBy(m.From) {
 		p.spare(m.From).hear(m, report, st.term)
+		if reports && st.vacant(r) && st.log.saved.Modes.Unknown {
+			st.leases.people.recallLost(r, report.Chosen)
+		}
 		return false
 	}
 	if reports && report.Answered < p.first {
@@ -356,6 +359,7 @@ func (st *stints) note(now node.Time, r int, g *wire.Grant) {
 		return
 	}
 	g.Stint, g.StandBy = st.number(r), st.vacant(r)
+	g.Chosen = st.chosen(r)
 	if (moves || probes) && st.mayGiveRight(now, r) {
 		g.Until = min(g.Expiry(), st.rights.giveInStint(r))
 	}

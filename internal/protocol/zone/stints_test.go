@@ -98,3 +98,39 @@ func TestTheLastStintIsTheFirstNodes(t *testing.T) {
 		require.Equal(t, want, st.next(long).Of(0))
 	}
 }
+
+// farReplica has a round trip, and was last followed at a time.
+type farReplica struct {
+	Replica
+	trip      time.Duration
+	confirmed node.Time
+}
+
+func (f farReplica) RoundTrip() time.Duration { return f.trip }
+func (f farReplica) Confirmed() node.Time     { return f.confirmed }
+
+func TestARightIsNoLongerThanTheLogSays(t *testing.T) {
+	l, st := inStint(1)
+	l.replica = farReplica{trip: 4 * time.Second, confirmed: long}
+	length := func() time.Duration { _, length := st.rights.inStint(0); return length }
+	require.Equal(t, shortestRight, length())
+	longer := st.nextRight(long)
+	l.log.proposed(long, &ledger.Entry{Right: longer}, false)
+	require.Equal(t, shortestRight, length(), "that entry may be lost")
+	l.log.saved.Right, l.log.flight = longer, nil
+	require.Equal(t, 15*time.Second, length())
+
+	st.rights.giveInStint(0)
+	l.replica = nearReplica{}
+	require.Equal(t, longer, st.nextRight(long+9*time.Second), "the right that was given still runs for over 5 s")
+	require.Zero(t, st.nextRight(long+11*time.Second))
+}
+
+func TestALeaderThatIsNotFollowedGivesNoLongerRights(t *testing.T) {
+	l := electedOn(node.Modes{}, withdrawn)
+	l.replica, l.leases.relays[0].ID, l.leases.relays[0].number = farReplica{confirmed: long}, theRelay, 1
+	require.True(t, l.hearFirstNode(wire.RelayReport{Answered: 1, Group: 2}))
+	g := &wire.Grant{Group: 3}
+	l.leases.stints.note(long+time.Minute, 0, g)
+	require.Equal(t, time.Hour+node.LongestRight, g.Until)
+}
