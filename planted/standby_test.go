@@ -72,7 +72,7 @@ var standbyRules = []rule{
 	without("STINT_STARTS_AFRESH", "ANodeThatServesAgainInventsNoPerson", keepTheBase...),
 	without("STINT_WAITS_W", "ANewStintWaitsForTheLastOnesWrite", noWaitForW),
 	without("NO_PLACE_ON_DISK", "ANodeThatServesAgainInventsNoPerson", placeOnDisk...),
-	without("REPORT_OF_THIS_STINT", "zone/AReportOfAnEarlierStintIsNotHeard", change{"zone", " || (reports && report.Answered < p.first)", " || reports && false"}),
+	without("REPORT_OF_THIS_STINT", "zone/AReportOfAnEarlierStintIsNotHeard", change{"zone", "if reports && report.Answered < p.first {", "if false {"}),
 	without("ALWAYS_SELECT", "../testbed/emulate/ARelayThatMustBeSelectedIsNeverOperatedDirectly", change{"../hosting/devices/gateway", ", mustSelect: host.MustSelect", ""}),
 	without("MOVE_OUTLASTS_STINT", "ANewStintWaitsForTheLastOnesWrite", forgetTheMove),
 	without("CHOICE_OUTLASTS_STINT", "APersonsChoiceOutlastsATakeover", forgetTheChoice),

@@ -192,10 +192,11 @@ func TestAnAgentWithAnOldFolderMakesWay(t *testing.T) {
 }
 
 func TestASoleNodeStopsReclosingOnALinkTooSlowForAnyRight(t *testing.T) {
-	const hop = 11 * time.Second
+	const hop = 22 * time.Second
 	w := onDefaults(t, nil, threeWaves())
+	w.play(t, "cut r0.2")
 	orderAt, ordered := w.now+settling, false
-	w.runSlow(settling+3*hop, func(id node.ID) bool { return id == headRelay }, func() time.Duration {
+	w.runSlow(settling+2*hop, func(id node.ID) bool { return id == headRelay }, func() time.Duration {
 		if !ordered && w.now >= orderAt {
 			ordered = true
 			w.play(t, "order fast-trip")

@@ -118,8 +118,8 @@ func (st *stints) chosen(r int) plan.Group {
 
 // recallLost takes up a choice that a lost log had. It counts only if the relay is found on that group.
 func (pe *people) recallLost(r int, group plan.Group) {
-	if group != plan.Inactive && group <= pe.zone.Relays[r].Groups() {
-		pe.at[r].recall(group)
+	if p := &pe.at[r]; group != plan.Inactive && group <= pe.zone.Relays[r].Groups() {
+		p.recall(group)
 	}
 }
 

@@ -152,6 +152,6 @@ func (ri *rights) forSoleNode(now node.Time, r int, g *wire.Grant) node.Time {
 // onlyStopsReclosing reports whether a move keeps normal's curves, and so the margin, however late it lands.
 func (ri *rights) onlyStopsReclosing(r int, g *wire.Grant) bool {
 	mode := ri.leases.modes.in
-	fromNormal := mode != 0 && g.From == ri.zone.Relays[r].Default()
-	return fromNormal && g.Group != plan.Inactive && g.Group == ri.zone.OneShotStep(mode, r)
+	leavesNormal := mode != 0 && g.From == ri.zone.Relays[r].Default()
+	return leavesNormal && g.Group != plan.Inactive && g.Group == ri.zone.OneShotStep(mode, r)
 }
