@@ -49,7 +49,6 @@ func standbyChecks() []check {
 		{pairing, "WITHOUT=DRIVER_FIRST", unforeseen},
 		{pairing, "WITHOUT=ANY_STINT_NEEDS_A_RIGHT", unforeseen},
 		{pairing, "WITHOUT=OUTLIVE_THE_TWIN", invented},
-		{pairing, "WITHOUT=NO_PLACE_IN_A_STINT", invented},
 		{pairing, "WITHOUT=ALONE_ONLY_AFTER_ITS_STINT", invented},
 		{pairing, "WITHOUT=LAST_STINT_IS_ANSWERED", invented},
 		{prompt, "WITHOUT=NO_WRITE_ENDS_STINT", stuck},

@@ -25,8 +25,8 @@ var (
 	// zonesWordIgnored takes out a second guard, which helps a node with an old memory only while no move is open.
 	zonesWordIgnored = change{"relay", "if s.elsewhere && s.spec.has(s.Group) &&", "if s.relay.(sharedRelay).node.stint.number == sole && s.elsewhere && s.spec.has(s.Group) &&"}
 	noWaitForW       = change{"relay", "\tn.state.fenced, n.state.stale", "n.state.quietUntil = now\nn.state.fenced, n.state.stale"}
-	forgetTheMove    = change{"zone", "\tst.leases.forgetLife(r, ",
-		"if mo, relay := st.leases.modes, &st.leases.relays[r]; mo.change != nil && relay.Answered { mo.hearStep(r, relay.number, relay.report.Group) }\nst.leases.forgetLife(r, "}
+	forgetTheMove    = change{"zone", "\tst.leases.relays[r].Forget()",
+		"if mo, relay := st.leases.modes, &st.leases.relays[r]; mo.change != nil && relay.Answered { mo.hearStep(r, relay.number, relay.report.Group) }\nst.leases.relays[r].Forget()"}
 	forgetTheChoice   = change{"zone", "\tst.leases.forgetLife(r, ", "st.leases.people.at[r] = person{}\nst.leases.forgetLife(r, "}
 	silenceIgnored    = change{"zone", "return dead || st.reached(", "return dead && false || st.reached("}
 	addedAtOnce       = change{"zone", "(v.firstMayWrite && !first.answered) || ", ""}
@@ -34,7 +34,7 @@ var (
 		{"relay", "\tif !n.cfg.Paired {\n\t\tn.cfg.Memory.Set(placeFact, 0)", "if !n.cfg.Paired {\nlast.quietUntil = n.state.quietUntil\nn.state = last\nn.cfg.Memory.Set(placeFact, 0)"},
 	}
 	unpairedNeedsNoRight = change{"relay", "n.state.alone = true\n", "n.state.alone = true\nif !cfg.Paired { n.state.relay = relay }\n"}
-	lastStintUnanswered  = change{"zone", "if relay.report.Answered >= p.first {", "if true {"}
+	lastStintUnanswered  = change{"zone", "if relay.report.Answered >= p.first {", "if relay != nil {"}
 	neverHangUp          = change{"relay", "const hangUpAfter = 7 * time.Second", "const hangUpAfter = time.Hour"}
 )
 
@@ -89,7 +89,6 @@ var standbyRules = []rule{
 	without("DRIVER_FIRST", "AnAddedStandbyWaitsForTheFirstNodesDriver", change{"relay", "if n.state.pending && n.state.command.Op != device.Read {", "if false {"}),
 	without("VACANCY_GRANTS_NOTHING", "zone/AGrantToAVacantRelayLeavesNoNodeAlone", change{"zone", "st.number(r), st.vacant(r)", "st.number(r), false"}),
 	without("ANY_STINT_NEEDS_A_RIGHT", "AFirstNodeThatKnowsOfNoStandbyProbesOnlyWithARight", unpairedNeedsNoRight),
-	without("NO_PLACE_IN_A_STINT", "AFirstNodeThatKnowsOfNoStandbyStoresNoPlaceBesideOne", change{"relay", " && n.stint.number == sole }", " }"}),
 	without("ALONE_ONLY_AFTER_ITS_STINT", "zone/TheLastStintIsTheFirstNodes", change{"zone", " && !relay.ID.IsStandby():", ":"}, lastStintUnanswered),
 	without("LAST_STINT_IS_ANSWERED", "zone/TheLastStintIsTheFirstNodes", lastStintUnanswered),
 	without("NO_WRITE_ENDS_STINT", "AStandbyRelievesANodeThatCannotWrite", change{"zone", "(!relay.lost && !cannotMove)", "(!relay.lost && (cannotMove || true))"}),

@@ -15,10 +15,9 @@
 #define VACANCY_GRANTS_NOTHING 2
 #define ANY_STINT_NEEDS_A_RIGHT 3
 #define OUTLIVE_THE_TWIN 4
-#define NO_PLACE_IN_A_STINT 5
+#define LAST_STINT_IS_ANSWERED 5
 #define ALONE_ONLY_AFTER_ITS_STINT 6
 #define DRIVER_FIRST 7
-#define LAST_STINT_IS_ANSWERED 8
 
 /* Situations. */
 #define ADDED_STANDBY_MOVES 1
@@ -66,7 +65,7 @@ inline dropWrite() { write = NONE; limited = 0 }
 /* With no memory, it adopts the group that it finds. Any other is a person's from then on. */
 inline read() {
 	when(base == NONE, base = group);
-	when(!paired && (stint == SOLE || !RULE(NO_PLACE_IN_A_STINT)), place = base)
+	when(!paired && stint == SOLE, place = base)
 }
 
 inline selectGroup(to) { write = to; limited = NEEDS_RIGHT }

@@ -68,7 +68,7 @@ inline elect() {
 	if
 	:: flight -> logged = flight
 	:: skip
-	:: hasTwin || (!right[1] && server != 1) -> server = NONE; logged = SHORTEST; unknown = 1 /* the log is lost */
+	:: (hasTwin && !alone) || (!right[1] && oldServer != 1) -> server = NONE; logged = SHORTEST; unknown = 1 /* the log is lost */
 	fi;
 	term++; flight = 0; follows[0] = 0; follows[1] = 0; vacate();
 	ends = (RULE(WAIT_OUT_LOGGED_LENGTH) -> logged : SHORTEST);
