@@ -39,3 +39,24 @@ func TestADamagedListOfStoppedNodesStopsNoMachine(t *testing.T) {
 		y.requireUndisturbed()
 	})
 }
+
+func TestNoNodeIsStoppedForAnAddressThatOverlapsItsOwn(t *testing.T) {
+	inYard(t, func(t *testing.T, y *yard) {
+		y.write(neighbour, func(c *nodeconfig.Config) { c.Listen = "127.0.0.1:9003" })
+		require.NoError(t, y.Reload())
+		lives := len(y.livesOf(neighbour))
+		y.write(neighbour, func(c *nodeconfig.Config) { c.Listen = "0.0.0.0:9003" })
+		require.ErrorContains(t, y.Reload(), "a restart of the whole process")
+		require.Len(t, y.livesOf(neighbour), lives)
+		require.Equal(t, Running, y.Statuses()[neighbour].State)
+	})
+}
+
+func TestAReloadThatCannotTakeUpAChangeSaysSo(t *testing.T) {
+	inYard(t, func(t *testing.T, y *yard) {
+		require.NoError(t, y.Reload())
+		y.write(neighbour, func(c *nodeconfig.Config) { c.Listen = "127.0.0.1:9003" })
+		require.ErrorContains(t, y.runner.Reload(neighbour), "has changed in listen, which takes a restart")
+		y.requireUndisturbed()
+	})
+}

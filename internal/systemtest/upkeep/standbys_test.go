@@ -193,7 +193,10 @@ func TestStandbysAreAddedAndTakenAwayInAFastTrip(t *testing.T) {
 			}
 			a.Await("the order to be met", func() bool { return len(a.Unmet()) == 0 })
 		}
+		term := func() uint64 { return *rig.Decoded[describe.Zone](a.Cluster, "GET", "/v1/zones/F2", "").Term }
+		before := term()
 		redeploy("spare")
+		require.Equal(t, before, term(), "no agent has restarted")
 		require.Len(t, a.CanStop("yard").TakenOver, len(a.Relays))
 		a.HandOver()
 		a.StopMachine("spare")
