@@ -15,6 +15,8 @@ import (
 const (
 	// takeoverWithin covers the wait for a right, or for a question and then its silence.
 	takeoverWithin = 8 * time.Second
+	// vacantFor is that for a relay's first stint, which waits out the longest right of a node that does not answer.
+	vacantFor = node.LongestRight + 3*time.Second
 	// driftOverARight allows for a clock whose rate changes after a right has been recorded.
 	driftOverARight = 110 * time.Millisecond
 	// hangUpWithin is how long a node may keep a line that it is not told to give up.
@@ -39,7 +41,7 @@ type pair struct {
 	serving            int
 	stint, epoch, term uint64
 	since              time.Duration
-	// sole is set from when a leader knows of no standby until the next stint. The first node then needs no right.
+	// sole is set from when a leader knows of no standby until the next stint.
 	sole bool
 	// hastyUntil is W into the last stint. A first node that is then left alone must still wait for its twin's last write.
 	hastyUntil time.Duration
@@ -239,7 +241,7 @@ func (pr *pair) judgeWrite(by node.ID, serves bool) {
 	p.verdicts[invariants].Checked++
 	if !serves {
 		z.violate(invariants, p.now, "Stale write: %s wrote to %s, which was %s's", by, pr.relay, pr.sides[pr.serving].id)
-	} else if late := p.now - pr.sides[pr.serving].rightEnds; late > driftOverARight && !pr.sole {
+	} else if late := p.now - pr.sides[pr.serving].rightEnds; late > driftOverARight {
 		z.violate(invariants, p.now, "Stale write: %s wrote to %s %v after its right had ended", by, pr.relay, late.Round(time.Microsecond))
 	}
 }
@@ -271,25 +273,35 @@ func (pr *pair) judgeFirstReading(r *history.Record) {
 	}
 }
 
+// awaitsAnAnswer reports whether a node that a vacancy waits for has been hindered since a moment. Only a new log waits for the standby.
+func (pr *pair) awaitsAnAnswer(since time.Duration) bool {
+	newLog := !pr.sole || pr.relay.zone.wiped > since-vacantFor
+	return pr.sides[0].hindered.since(since) || (newLog && pr.sides[1].hindered.since(since))
+}
+
 // sweep requires that a takeover comes in time, and can reach the relay.
 //
 // `Unrelieved`: for 8 s a relay has had no stint, or a node that is dead, frozen or cut off, though its other node and one leader
-// were sound. `Engaged`: a running node keeps the relay's only connection for over 7 s of its twin's stint.
+// were sound. A first stint may take 23 s if it waits for a node that is not. `Engaged`: a running node keeps the relay's only connection for over 7 s of its twin's stint.
 //
 //reference:report Invariants
 func (pr *pair) sweep() {
 	z, p := pr.relay.zone, pr.relay.zone.part
 	server, spare := &pr.sides[pr.serving], &pr.sides[1-pr.serving]
-	since := p.now - takeoverWithin
+	within := takeoverWithin
+	if pr.stint == 0 && pr.awaitsAnAnswer(p.now-takeoverWithin) {
+		within = vacantFor
+	}
+	since := p.now - within
 	led := healthy(p.header.Network) && z.elected < since && !z.stalled.since(since) && !z.subtlyHarmed.since(since) && z.wiped < since
 	unserved := pr.stint == 0 || (server.lost.on && server.lost.edge < since && !spare.hindered.since(since))
 	if pr.sole {
-		unserved = pr.stint == 0 && !server.hindered.since(since) // an added standby waits for the first node
+		unserved = pr.stint == 0
 	}
 	if p.began && led && pr.since < since {
 		p.verdicts[invariants].Checked++
 		if unserved {
-			z.violate(invariants, p.now, "Unrelieved: %s had no node to serve it for %v", pr.relay, takeoverWithin)
+			z.violate(invariants, p.now, "Unrelieved: %s had no node to serve it for %v", pr.relay, within)
 			pr.since = p.now
 		}
 	}
