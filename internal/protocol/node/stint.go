@@ -8,6 +8,8 @@ type Serving struct {
 	Stint, Epoch, Term uint64
 	// New is false if the leader has only found it in the log.
 	New bool
+	// Removed says that the leader's configuration has no standby for the relay any more.
+	Removed bool
 }
 
 func (Serving) event() {}

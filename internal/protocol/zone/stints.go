@@ -320,7 +320,7 @@ func (st *stints) certified(now node.Time, epoch uint64, whole bool) {
 
 func (st *stints) tell(r int, epoch uint64, isNew bool) {
 	if st.paired(r) {
-		st.cfg.Outside.Emit(node.Serving{Node: st.leases.relays[r].ID, Stint: st.number(r), Epoch: epoch, Term: st.term, New: isNew})
+		st.cfg.Outside.Emit(node.Serving{Node: st.leases.relays[r].ID, Stint: st.number(r), Epoch: epoch, Term: st.term, New: isNew, Removed: !st.configured(r)})
 	}
 }
 

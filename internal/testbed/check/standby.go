@@ -43,6 +43,8 @@ type pair struct {
 	since              time.Duration
 	// sole is set from when a leader knows of no standby until the next stint.
 	sole bool
+	// removed is set while the leader has no standby to turn to, though the log still has a stint.
+	removed bool
 	// hastyUntil is W into the last stint. A first node that is then left alone must still wait for its twin's last write.
 	hastyUntil time.Duration
 	// standIns numbers the failures that the relay is made to suffer for its nodes' sake, by their own numbers.
@@ -166,7 +168,10 @@ func (pr *pair) take(r *history.Record) bool {
 // follow takes in the stint that an epoch has.
 func (pr *pair) follow(r *history.Record) {
 	p := pr.relay.zone.part
-	if r.Epoch < pr.epoch || r.Seq == pr.stint {
+	if r.Epoch < pr.epoch {
+		return
+	}
+	if pr.removed = r.Text == history.Removed; r.Seq == pr.stint {
 		return
 	}
 	pr.stint, pr.epoch, pr.term, pr.since = r.Seq, r.Epoch, r.Term, p.now
@@ -295,7 +300,7 @@ func (pr *pair) sweep() {
 	since := p.now - within
 	led := healthy(p.header.Network) && z.elected < since && !z.stalled.since(since) && !z.subtlyHarmed.since(since) && z.wiped < since
 	unserved := pr.stint == 0 || (server.lost.on && server.lost.edge < since && !spare.hindered.since(since))
-	if pr.sole {
+	if pr.sole || (pr.removed && pr.serving == 0) {
 		unserved = pr.stint == 0
 	}
 	if p.began && led && pr.since < since {

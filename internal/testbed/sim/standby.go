@@ -214,6 +214,9 @@ func (p *process) noteSole() {
 
 func (s *station) addStint(e node.Serving) {
 	r := &history.Record{At: s.now, Kind: history.Serves, Node: e.Node, Seq: e.Stint, Epoch: e.Epoch, Term: e.Term}
+	if e.Removed {
+		r.Text = history.Removed
+	}
 	s.world.Observe(r)
 	s.world.Add(r)
 }
