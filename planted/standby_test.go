@@ -6,7 +6,7 @@ var (
 	rightFromArrival = change{"relay", "\tif named := g.Stint != 0", "if g.Until != 0 { g.Until = n.state.grantedAt + 5*time.Second }\nif named := g.Stint != 0"}
 	probeUnasked     = change{"relay", "command.By = min(command.By, r.node.stint.right)", ""}
 	noWaitForRight   = change{"zone", "ri.ends[r] = max(ri.ends[r], from+node.AtMost(length))", ""}
-	noWaitAsElected  = change{"zone", "t.elected + node.AtMost(ri.logged())", "t.elected"}
+	noWaitAsElected  = change{"zone", "t.elected+node.AtMost(loggedRight(g))", "t.elected"}
 	rightMeanwhile   = change{"zone", ".Usable.Set && !ending", ".Usable.Set && (!ending || ending)"}
 	stintUnlogged    = change{"zone", "\tst.standbys, st.rights =",
 		"for r, stint := range st.log.saved.Stints { st.log.saved.Stints = st.log.saved.Stints.With(r, min(stint, 1)) }\nst.standbys, st.rights ="}
@@ -25,9 +25,9 @@ var (
 	// zonesWordIgnored takes out a second guard, which helps a node with an old memory only while no move is open.
 	zonesWordIgnored = change{"relay", "if s.elsewhere && s.spec.has(s.Group) &&", "if s.relay.(sharedRelay).node.stint.number == sole && s.elsewhere && s.spec.has(s.Group) &&"}
 	noWaitForW       = change{"relay", "\tn.state.fenced, n.state.stale", "n.state.quietUntil = now\nn.state.fenced, n.state.stale"}
-	forgetTheMove    = change{"zone", "\tst.leases.relays[r].Forget()",
-		"if mo, relay := st.leases.modes, &st.leases.relays[r]; mo.change != nil && relay.Answered { mo.hearStep(r, relay.number, relay.report.Group) }\nst.leases.relays[r].Forget()"}
-	forgetTheChoice   = change{"zone", "\tst.leases.forgetLife(r, ", "st.leases.people.at[r] = person{}\nst.leases.forgetLife(r, "}
+	forgetTheMove    = change{"zone", "\tst.leases.turnTo(r, ",
+		"if mo, relay := st.leases.modes, &st.leases.relays[r]; mo.change != nil && relay.Answered { mo.hearStep(r, relay.number, relay.report.Group) }\nst.leases.turnTo(r, "}
+	forgetTheChoice   = change{"zone", "\tst.leases.turnTo(r, ", "st.leases.people.at[r] = person{}\nst.leases.turnTo(r, "}
 	silenceIgnored    = change{"zone", "return dead || st.reached(", "return dead && false || st.reached("}
 	addedAtOnce       = change{"zone", "(v.firstMayWrite && !first.answered) || ", ""}
 	unpairedRemembers = []change{
@@ -96,8 +96,8 @@ var standbyRules = []rule{
 	without("EVERY_MOVE_EXPIRES", "AFrozenCopyOfASoleNodeMovesNothing", change{"zone", "return max(1, min(wanted, latest))", "return max(wanted, latest, node.Never)"}),
 	without("RIGHT_FROM_A_MAJORITY", "zone/ALeaderThatIsNotFollowedGivesNoLongerRights", change{"zone", "c.at(ri.replica.Confirmed()) + node.LongestRight", "node.Never"}),
 	without("LENGTH_FOLLOWS_THE_TRIP", "AStandbyTakesOverWhileEveryMessageTakesTwoSeconds", change{"zone", "needed := timeToMove + tripsPerRight*trip", "needed := timeToMove"}),
-	without("LENGTH_IN_LOG_FIRST", "zone/ARightIsNoLongerThanTheLogSays", change{"zone", "min(rightFor(trip), ri.logged())", "rightFor(trip)"}),
-	without("WAIT_OUT_LOGGED_LENGTH", "ANewLeaderWaitsOutALongRight", change{"zone", "node.AtMost(ri.logged())", "node.AtMost(shortestRight)"}),
+	without("LENGTH_IN_LOG_FIRST", "zone/ARightIsNoLongerThanTheLogSays", change{"zone", "min(rightFor(trip), loggedRight(ri.log))", "rightFor(trip)"}),
+	without("WAIT_OUT_LOGGED_LENGTH", "ANewLeaderWaitsOutALongRight", change{"zone", "node.AtMost(loggedRight(g))", "node.AtMost(shortestRight)"}),
 	without("LENGTH_FALLS_LAST", "zone/ARightIsNoLongerThanTheLogSays", change{"zone", "lastEnd-node.AtMost(ample)", "0"}),
 	without("NEW_LOG_WAITS_FOR_BOTH", "ANewLogWaitsOutTheLongestRightOfASilentNode", change{"zone", " || (v.standbyMayWrite && !standby.answered)", ""}),
 	without("TWIN_IS_REMEMBERED", "ANewLogWaitsOutTheRightOfAStandbyThatIsBeingRemoved", change{"relay", "n.cfg.Memory.Set(twinFact, 1)", ""}),

@@ -38,7 +38,7 @@ func standbyNodes(zone *plan.Zone, relays []int) (ids []node.ID) {
 // AddWitness has an operator asked too, beside the relays and sites, whether the zone has gone
 // further than its disks say. Call it first.
 func (a *Agent) AddWitness(operator node.ID) {
-	a.replica.AddWitnesses(operator)
+	a.replica.ReplaceWitnesses(nil, []node.ID{operator})
 	a.misgiving.operators = append(a.misgiving.operators, operator)
 }
 

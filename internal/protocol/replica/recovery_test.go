@@ -54,7 +54,7 @@ func TestALogOfManyLargeEntriesIsSentInAFewDatagrams(t *testing.T) {
 func TestOnlyAnswersThatFollowAWitnessCanShowThatALogIsOld(t *testing.T) {
 	for _, old := range []bool{false, true} {
 		s, witness := newStage(3), node.Relay(0, 0)
-		s.AddWitnesses(witness)
+		s.ReplaceWitnesses(nil, []node.ID{witness})
 		s.answer(forgetful, 1, 2)
 		late := s.delay(1, &forgetful)
 		s.answer(ofFollower, 1)

@@ -51,12 +51,7 @@ func (s *survey) outruns(d *durable.Log) bool {
 	return s.term > d.LastTerm() || s.epoch > d.LastIndex()
 }
 
-// AddWitnesses names nodes that remember the zone's certificates. Call it before the first step.
-func (r *Replica) AddWitnesses(ids ...node.ID) {
-	r.survey.witnesses = append(r.survey.witnesses, ids...)
-}
-
-// ReplaceWitnesses follows a change of some of them. A survey that has begun asks the new ones too.
+// ReplaceWitnesses names nodes that remember the zone's certificates, in place of some others. A survey that has begun asks the new ones too.
 func (r *Replica) ReplaceWitnesses(old, present []node.ID) {
 	s := &r.survey
 	gone := func(id node.ID) bool { return slices.Contains(old, id) && !slices.Contains(present, id) }

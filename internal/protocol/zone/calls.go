@@ -64,6 +64,9 @@ func (s *spare) hear(m *link.Message, report *wire.RelayReport, term uint64) {
 // callBy brings the next call forward.
 func (s *spare) callBy(at node.Time) { s.callAt = min(s.callAt, at) }
 
+// putOff sets the first call.
+func (s *spare) putOff(at node.Time) { s.callAt = at }
+
 // called notes a call, on a link that needs some patience.
 func (s *spare) called(now node.Time, patience, latest time.Duration, told news) {
 	if !s.awaited {

@@ -1,6 +1,7 @@
 package zone
 
 import (
+	"slices"
 	"time"
 
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
@@ -55,11 +56,8 @@ func (c clock) at(t node.Time) node.Time {
 }
 
 func newRights(t *tenure, g *log, le *leases) *rights {
-	ri := &rights{tenure: t, log: g, leases: le, ends: make([]node.Time, len(t.zone.Relays)), clocks: make([]clock, len(t.zone.Relays))}
-	for r := range ri.ends {
-		ri.ends[r] = t.elected + node.AtMost(ri.logged())
-	}
-	return ri
+	inherited, relays := t.elected+node.AtMost(loggedRight(g)), len(t.zone.Relays)
+	return &rights{tenure: t, log: g, leases: le, ends: slices.Repeat([]node.Time{inherited}, relays), clocks: make([]clock, relays)}
 }
 
 // hear keeps the stamp that was least delayed. One that was long on its way would cut a right short.
@@ -69,11 +67,11 @@ func (ri *rights) hear(r int, m *link.Message) {
 	}
 }
 
-// logged is the longest right that every later leader will wait out.
-func (ri *rights) logged() time.Duration {
-	length := ri.log.saved.Right
-	if ri.log.flight != nil {
-		length = min(length, ri.log.flight.Right)
+// loggedRight is the longest that every later leader will wait out.
+func loggedRight(g *log) time.Duration {
+	length := g.saved.Right
+	if g.flight != nil {
+		length = min(length, g.flight.Right)
 	}
 	return max(shortestRight, length)
 }
@@ -120,7 +118,7 @@ func (ri *rights) inStint(r int) (from node.Time, length time.Duration) {
 	if trip >= slowStampTrip && !relay.lost {
 		from = ri.replica.Confirmed()
 	}
-	return from, min(rightFor(trip), ri.logged())
+	return from, min(rightFor(trip), loggedRight(ri.log))
 }
 
 // suffices reports whether such a right would leave the time for a move. One that is too short only for want of an entry is still worth a try.

@@ -76,12 +76,14 @@ type vacancy struct {
 	over node.Time
 }
 
-func (p *pair) spare(id node.ID) *spare {
+func side(id node.ID) int {
 	if id.IsStandby() {
-		return &p.spares[1]
+		return 1
 	}
-	return &p.spares[0]
+	return 0
 }
+
+func (p *pair) spare(id node.ID) *spare { return &p.spares[side(id)] }
 
 // meet takes up the log's stints. A relay that has lost its standby keeps its pair until its first node serves.
 func (st *stints) meet() {
@@ -95,7 +97,7 @@ func (st *stints) meet() {
 			st.begin(st.elected, r)
 		}
 		if st.paired(r) && !st.vacant(r) {
-			st.spareOf(r).callAt = st.elected + firstCall
+			st.spareOf(r).putOff(st.elected + firstCall)
 		}
 	}
 }
@@ -121,17 +123,22 @@ func (st *stints) reconfigure(now node.Time) {
 func (st *stints) begin(now node.Time, r int) {
 	p, count := &st.pairs[r], st.log.saved.Stints.Of(r)
 	serving, moves := count.Node(st.zone.Index, r), len(st.zone.Relays[r].Others) > 0
-	staysSpare := *p.spare(serving.Twin())
+	var spares [2]spare
+	if count != 0 {
+		spares[side(serving.Twin())] = *p.spare(serving.Twin())
+	}
 	*p = pair{
 		exists: count != 0 || st.configured(r), count: count, first: st.leases.relays[r].number + 1,
 		spokeAt: now, troubledAt: node.Never, patience: min(2*p.patience, mostPatience), failedAt: node.Never,
-		vacancy: vacancy{moves, moves && st.log.saved.Modes.Unknown, now + node.AtMost(node.LongestRight)},
+		vacancy: vacancy{moves, moves && st.log.saved.Modes.Unknown, now + node.AtMost(node.LongestRight)}, spares: spares,
 	}
-	if count != 0 {
-		*p.spare(serving.Twin()) = staysSpare
-	}
-	st.leases.relays[r].Forget()
-	st.leases.forgetLife(r, serving)
+	st.leases.turnTo(r, serving)
+}
+
+// turnTo starts afresh with a relay's node, even if that is the same one.
+func (le *leases) turnTo(r int, id node.ID) {
+	le.relays[r].Forget()
+	le.forgetLife(r, id)
 }
 
 func (st *stints) configured(r int) bool { return slices.Contains(st.standbys, r) }
