@@ -25,9 +25,9 @@ var (
 	// zonesWordIgnored takes out a second guard, which helps a node with an old memory only while no move is open.
 	zonesWordIgnored = change{"relay", "if s.elsewhere && s.spec.has(s.Group) &&", "if s.relay.(sharedRelay).node.stint.number == sole && s.elsewhere && s.spec.has(s.Group) &&"}
 	noWaitForW       = change{"relay", "\tn.state.fenced, n.state.stale", "n.state.quietUntil = now\nn.state.fenced, n.state.stale"}
-	forgetTheMove    = change{"zone", "\tst.leases.turnTo(r, ",
-		"if mo, relay := st.leases.modes, &st.leases.relays[r]; mo.change != nil && relay.Answered { mo.hearStep(r, relay.number, relay.report.Group) }\nst.leases.turnTo(r, "}
-	forgetTheChoice   = change{"zone", "\tst.leases.turnTo(r, ", "st.leases.people.at[r] = person{}\nst.leases.turnTo(r, "}
+	forgetTheMove    = change{"zone", "\tst.leases.forgetLife(r, ",
+		"if mo, relay := st.leases.modes, &st.leases.relays[r]; mo.change != nil && relay.Answered { mo.hearStep(r, relay.number, relay.report.Group) }\nst.leases.forgetLife(r, "}
+	forgetTheChoice   = change{"zone", "\tst.leases.forgetLife(r, ", "st.leases.people.at[r] = person{}\nst.leases.forgetLife(r, "}
 	silenceIgnored    = change{"zone", "return dead || st.reached(", "return dead && false || st.reached("}
 	addedAtOnce       = change{"zone", "(v.firstMayWrite && !first.answered) || ", ""}
 	unpairedRemembers = []change{

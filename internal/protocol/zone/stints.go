@@ -132,13 +132,7 @@ func (st *stints) begin(now node.Time, r int) {
 		spokeAt: now, troubledAt: node.Never, patience: min(2*p.patience, mostPatience), failedAt: node.Never,
 		vacancy: vacancy{moves, moves && st.log.saved.Modes.Unknown, now + node.AtMost(node.LongestRight)}, spares: spares,
 	}
-	st.leases.turnTo(r, serving)
-}
-
-// turnTo starts afresh with a relay's node, even if that is the same one.
-func (le *leases) turnTo(r int, id node.ID) {
-	le.relays[r].Forget()
-	le.forgetLife(r, id)
+	st.leases.forgetLife(r, serving)
 }
 
 func (st *stints) configured(r int) bool { return slices.Contains(st.standbys, r) }
