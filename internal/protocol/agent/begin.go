@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/codec"
 	"github.com/epochrelay/epochrelay/internal/protocol/ledger"
 	"github.com/epochrelay/epochrelay/internal/protocol/link"
@@ -98,7 +99,7 @@ func (a *Agent) begin(now node.Time) node.Time {
 	unfit := func(n wire.Note) bool {
 		return !zone.Holdable(a.zone, n.Hold) && !n.Orders() && n.Subject != wire.ModeOrder
 	}
-	holds, modes := slices.DeleteFunc(b.order.Holds, unfit), a.confirmed(b.order)
+	holds, modes := slices.DeleteFunc(b.order.Holds, unfit), confirmed(a.zone, b.order)
 	if b.highest > 0 || b.ran {
 		holds = append(holds, ledger.Relearned)
 	}
@@ -127,8 +128,8 @@ func (a *Agent) surveyTrips() time.Duration {
 
 // confirmed is what a log starts with, given what an operator confirms. An empty log never
 // means normal: in a zone that has modes or switches, the devices are read first.
-func (a *Agent) confirmed(order *wire.Begin) node.Modes {
-	m := node.Modes{Ordered: order.Mode, Stated: order.Stated && zone.Modal(a.zone), Unknown: zone.Modal(a.zone), Out: order.Out, Doubted: order.Doubted, Plain: order.Plain}
+func confirmed(planned *plan.Zone, order *wire.Begin) node.Modes {
+	m := node.Modes{Ordered: order.Mode, Stated: order.Stated && zone.Modal(planned), Unknown: zone.Modal(planned), Out: order.Out, Doubted: order.Doubted, Plain: order.Plain}
 	m.ByBegin = m.Stated
 	return m
 }
