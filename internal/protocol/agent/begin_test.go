@@ -12,5 +12,5 @@ import (
 
 func TestABeginningHasTheRelayThatItsOperatorNames(t *testing.T) {
 	a, theRelay := &Agent{zone: &plan.Zone{Modes: []plan.Mode{{Kind: plan.Ordered, Spares: []int{0}}}}}, node.Relay(0, 0)
-	require.Equal(t, node.Modes{Unknown: true, Out: theRelay}, a.confirmed(&wire.Begin{Out: theRelay}))
+	require.Equal(t, node.Modes{Unknown: true, Out: theRelay}, confirmed(a.zone, &wire.Begin{Out: theRelay}))
 }
