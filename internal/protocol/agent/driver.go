@@ -21,11 +21,16 @@ func fieldNodes(zone *plan.Zone, standbys []int) (ids []node.ID) {
 			ids = append(ids, node.Relay(zone.Index, i))
 		}
 	}
-	for _, i := range standbys {
-		ids = append(ids, node.Standby(zone.Index, i))
-	}
+	ids = append(ids, standbyNodes(zone, standbys)...)
 	for i := range zone.Sites {
 		ids = append(ids, node.Site(zone.Sites[i].Index))
+	}
+	return ids
+}
+
+func standbyNodes(zone *plan.Zone, relays []int) (ids []node.ID) {
+	for _, i := range relays {
+		ids = append(ids, node.Standby(zone.Index, i))
 	}
 	return ids
 }
@@ -33,7 +38,7 @@ func fieldNodes(zone *plan.Zone, standbys []int) (ids []node.ID) {
 // AddWitness has an operator asked too, beside the relays and sites, whether the zone has gone
 // further than its disks say. Call it first.
 func (a *Agent) AddWitness(operator node.ID) {
-	a.replica.AddWitnesses(operator)
+	a.replica.ReplaceWitnesses(nil, []node.ID{operator})
 	a.misgiving.operators = append(a.misgiving.operators, operator)
 }
 

@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"slices"
+	"time"
 
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/codec"
@@ -61,6 +62,8 @@ type Entry struct {
 	Witnessed bool
 	// Stints says which node serves each relay that has two. A new log has none.
 	Stints Stints
+	// Right is the longest that a node of such a relay may be given to write. It is 0 for the shortest.
+	Right time.Duration
 	// Visited has the Placed of each hold in force on a relay that a person has been at since.
 	Visited []uint64
 
@@ -136,8 +139,8 @@ func (e *Entry) Fields(c *codec.Codec) {
 	hazards, counting := len(e.Hazards) > 0, e.Countdowns != Countdowns{}
 	reigns, stints := len(e.Lineage) > 0, len(e.Stints) > 0
 	diverted, stops, left := false, e.Stops != Stops{}, e.Left != 0
-	visited := len(e.Visited) > 0
-	codec.Flags(c, &old.declined, &chosen, &origin, &preceded, &hazards, &e.Unbriefed, &counting, &later, &resumed, &reigns, &e.Witnessed, &diverted, &e.Alone, &stops, &left, &stints, &visited)
+	visited, right := len(e.Visited) > 0, e.Right != 0
+	codec.Flags(c, &old.declined, &chosen, &origin, &preceded, &hazards, &e.Unbriefed, &counting, &later, &resumed, &reigns, &e.Witnessed, &diverted, &e.Alone, &stops, &left, &stints, &visited, &right)
 	wire.Modes(c, &e.Modes)
 	if v == 2 {
 		codec.List(c, &old.notes, wire.NoteHead)
@@ -204,6 +207,9 @@ func (e *Entry) Fields(c *codec.Codec) {
 	}
 	if visited {
 		codec.Plain(c, &e.Visited, codec.Whole)
+	}
+	if right {
+		codec.Whole(c, &e.Right)
 	}
 }
 
@@ -329,7 +335,7 @@ func (e *Entry) Fold(later *Entry) {
 	e.Released, e.Switches, e.Origin = later.Released, later.Switches, later.Origin
 	e.Unbriefed, e.Resumed, e.Left = later.Unbriefed, later.Resumed, later.Left
 	e.Alone, e.Stops = later.Alone, cmp.Or(later.Stops, e.Stops)
-	e.Absent, e.Stints, e.Visited = later.Absent, later.Stints, later.Visited
+	e.Absent, e.Stints, e.Right, e.Visited = later.Absent, later.Stints, later.Right, later.Visited
 	e.Hazards, e.Countdowns = later.Hazards, later.Countdowns
 	e.Lineage = e.Lineage.With(later.Lineage...)
 	if later.Witnessed {

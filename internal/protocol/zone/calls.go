@@ -3,14 +3,16 @@ package zone
 import (
 	"time"
 
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/codec"
+	"github.com/epochrelay/epochrelay/internal/protocol/ledger"
 	"github.com/epochrelay/epochrelay/internal/protocol/link"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/protocol/wire"
 )
 
 // The spare is the one of a relay's two nodes that does not serve. The leader calls it to say so, and to tell it what both must
-// remember: a bypass, and the epoch of an order. Its answer is the one test of whether it can take over.
+// remember: a bypass, a person's choice, and the epoch of an order. Its answer is the one test of whether it can take over.
 
 const (
 	// The spare is called every callEvery. Repeats slow down from soonestCall to latestCall.
@@ -21,7 +23,6 @@ const (
 
 // spare is the leader's conversation with that node.
 type spare struct {
-	id   node.ID
 	boot uint64
 	// Its last answer left it after answerSent, and came at answeredAt, if it has given one.
 	answered               bool
@@ -30,18 +31,24 @@ type spare struct {
 	awaited          bool
 	awaitedSince     node.Time
 	calledAt, callAt node.Time
-	// toldOut and toldOrdered are the log's bypass, and its last epoch with an order, as of the last call.
-	toldOut     node.ID
-	toldOrdered uint64
+	// told is as of the last call.
+	told news
 	// out, outBefore and epoch are as in its last answer.
 	out, outBefore node.ID
 	epoch          uint64
 }
 
+// news is what the log has for a spare to remember.
+type news struct {
+	out     node.ID
+	chosen  plan.Group
+	ordered uint64
+}
+
 // hear takes in a message. A report is nil unless it is one.
 func (s *spare) hear(m *link.Message, report *wire.RelayReport, term uint64) {
 	if s.boot != 0 && m.Boot != s.boot {
-		*s = spare{id: s.id, awaited: s.awaited, awaitedSince: s.awaitedSince}
+		*s = spare{awaited: s.awaited, awaitedSince: s.awaitedSince}
 	}
 	s.boot = m.Boot
 	if report == nil || report.Term != term || !m.Newest {
@@ -49,7 +56,7 @@ func (s *spare) hear(m *link.Message, report *wire.RelayReport, term uint64) {
 	}
 	s.answered, s.answerSent, s.answeredAt = true, m.SentAfter, m.Arrived
 	s.out, s.outBefore, s.epoch = report.Out, report.OutBefore, report.Epoch
-	if upToDate := s.epoch >= s.toldOrdered; upToDate && s.awaited {
+	if upToDate := s.epoch >= s.told.ordered; upToDate && s.awaited {
 		s.awaited, s.callAt = false, s.calledAt+callEvery
 	}
 }
@@ -57,12 +64,15 @@ func (s *spare) hear(m *link.Message, report *wire.RelayReport, term uint64) {
 // callBy brings the next call forward.
 func (s *spare) callBy(at node.Time) { s.callAt = min(s.callAt, at) }
 
+// putOff sets the first call.
+func (s *spare) putOff(at node.Time) { s.callAt = at }
+
 // called notes a call, on a link that needs some patience.
-func (s *spare) called(now node.Time, patience, latest time.Duration, out node.ID, ordered uint64) {
+func (s *spare) called(now node.Time, patience, latest time.Duration, told news) {
 	if !s.awaited {
 		s.awaited, s.awaitedSince = true, now
 	}
-	s.calledAt, s.toldOut, s.toldOrdered = now, out, ordered
+	s.calledAt, s.told = now, told
 	s.callAt = now + min(max(soonestCall+patience, now-s.awaitedSince), latest)
 }
 
@@ -71,14 +81,16 @@ func (s *spare) owesFor(now node.Time, least, patience time.Duration) bool {
 	return s.awaited && now-s.awaitedSince >= max(least, 3*patience)
 }
 
-// call tells the spare that it does not serve, if that is due.
-func (st *stints) call(now node.Time, r int) {
-	p, modes := &st.pairs[r], &st.log.saved.Modes
-	s, patience := &p.spare, st.link.Patience(p.spare.id)
-	if s.toldOut != modes.Out {
+// call tells a node that it does not serve, if that is due.
+func (st *stints) call(now node.Time, id node.ID) {
+	r, modes := id.Index(), &st.log.saved.Modes
+	p := &st.pairs[r]
+	s, patience := p.spare(id), st.link.Patience(id)
+	present := news{modes.Out, st.chosen(r), st.log.ordered}
+	if s.told.out != present.out || s.told.chosen != present.chosen {
 		s.callBy(now)
 	}
-	if s.toldOrdered != st.log.ordered {
+	if s.told.ordered != present.ordered {
 		s.callBy(now + callAfterOrder)
 	}
 	if p.failedAt != node.Never && !st.relievable(now, r) {
@@ -88,15 +100,30 @@ func (st *stints) call(now node.Time, r int) {
 		return
 	}
 	latest := latestCall
-	if p.added {
-		latest = firstCall // nobody serves the relay until it answers
+	if st.vacant(r) {
+		latest = firstCall // the relay may be waiting for its answer
 	}
-	s.called(now, patience, latest, modes.Out, st.log.ordered)
+	s.called(now, patience, latest, present)
 	st.alarm.Reached(now, s.callAt)
-	st.link.Send(now, s.id, &wire.Grant{
+	st.link.Send(now, id, &wire.Grant{
 		Term: st.term, Number: st.leases.relays[r].number, Certificate: st.log.certificate, StandBy: true,
-		Out: modes.Out, Unknown: modes.Unknown, Ordered: s.epoch < st.log.ordered,
+		Out: modes.Out, Chosen: present.chosen, Unknown: modes.Unknown, Ordered: s.epoch < st.log.ordered,
 	})
+}
+
+// chosen is wire.Grant.Chosen. A sole node knows of a person's choice by itself, but these two forget their relay with each stint.
+func (st *stints) chosen(r int) plan.Group {
+	if logged := st.log.saved.Chosen; r < len(logged) && logged[r] != ledger.Manned {
+		return logged[r] &^ ledger.Unexplained
+	}
+	return plan.Inactive
+}
+
+// recallLost takes up a choice that a lost log had. It counts only if the relay is found on that group.
+func (pe *people) recallLost(r int, group plan.Group) {
+	if p := &pe.at[r]; group != plan.Inactive && group <= pe.zone.Relays[r].Groups() {
+		p.recall(group)
+	}
 }
 
 // spareState is for a view.
@@ -104,8 +131,8 @@ func (st *stints) spareState(now node.Time, r int) wire.Spare {
 	if !st.paired(r) {
 		return wire.NoSpare
 	}
-	switch s := &st.pairs[r].spare; {
-	case s.owesFor(now, deadAfter, st.link.Patience(s.id)):
+	switch s := st.spareOf(r); {
+	case s.owesFor(now, deadAfter, st.link.Patience(st.leases.relays[r].ID.Twin())):
 		return wire.SpareSilent
 	case s.answered:
 		return wire.SpareAnswers
@@ -152,9 +179,9 @@ func (st *stints) checkNodes(now, since node.Time) (answered []node.ID) {
 		if p.nodeCheck.answered >= since {
 			answered = append(answered, st.leases.relays[r].ID)
 		}
-		switch s := &p.spare; {
+		switch s := st.spareOf(r); {
 		case s.answered && s.answerSent >= since:
-			answered = append(answered, s.id)
+			answered = append(answered, st.leases.relays[r].ID.Twin())
 		case s.calledAt < since:
 			s.callBy(now)
 		}
