@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"strings"
+	"time"
 
 	"github.com/epochrelay/epochrelay/internal/files"
 	"github.com/epochrelay/epochrelay/internal/hosting/control/reply"
@@ -41,6 +42,17 @@ func providerOf(c *nodeconfig.Config) (*signon.Provider, error) {
 		}
 	}
 	return signon.New(settings, strings.Join(secret, " "), host.OrLinux(c.World).Dial), nil
+}
+
+func (s *Server) keepKeysFresh(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(signon.RefreshEvery):
+			s.credentials.Load().provider.Refresh()
+		}
+	}
 }
 
 // signedOn is the bearer of a provider's token.

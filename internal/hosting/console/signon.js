@@ -9,24 +9,33 @@ const signOn = {
 };
 const askAgainMs = 5000;
 
-// A person's other tabs would otherwise go on giving orders in their name.
-const signOuts = new BroadcastChannel('sign out');
-signOuts.onmessage = ({ data }) => data && data === sessionStorage.getItem('subject') && leaveSession();
+// A person's other tabs would otherwise go on giving orders in their name, even one that is now closed or on another page.
+// So the browser counts each person's sign-outs, and a session lasts only while that count is as it began.
+const signOutsOf = (/** @type {string} */ subject) => localStorage.getItem(`sign-outs of ${subject}`) ?? '0';
 
 function leaveSession() {
   sessionStorage.clear();
   location.reload();
 }
 
+function followSignOuts() {
+  const subject = sessionStorage.getItem('subject');
+  if (subject && sessionStorage.getItem('signOuts') !== signOutsOf(subject)) leaveSession();
+}
+followSignOuts();
+for (const event of ['storage', 'pageshow']) addEventListener(event, followSignOuts);
+
 function signOut() {
-  signOuts.postMessage(sessionStorage.getItem('subject'));
+  const subject = sessionStorage.getItem('subject');
+  if (subject) localStorage.setItem(`sign-outs of ${subject}`, `${Number(signOutsOf(subject)) + 1}`);
   leaveSession();
 }
 
 /** @param {{token: string, renewal?: string, subject?: string, lasts_s?: number}} session */
 function keepSession({ token, renewal = '', subject = '', lasts_s }) {
   const after = (/** @type {number} */ share) => lasts_s === undefined ? '' : `${Date.now() + 1000 * lasts_s * share}`;
-  for (const [key, value] of Object.entries({ token, renewal, subject, renewAt: after(1 / 2), endsAt: after(1), overdue: '' })) sessionStorage.setItem(key, value);
+  const session = { token, renewal, subject, signOuts: signOutsOf(subject), renewAt: after(1 / 2), endsAt: after(1), overdue: '' };
+  for (const [key, value] of Object.entries(session)) sessionStorage.setItem(key, value);
 }
 
 // A provider that is down is tried again for as long as the token lasts.

@@ -6,6 +6,7 @@ import (
 	"hash/crc32"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/epochrelay/epochrelay/internal/hosting/control/describe"
 	"github.com/epochrelay/epochrelay/internal/hosting/control/picture"
@@ -100,16 +101,19 @@ func (s *survey) atRest(z *describe.Summary) {
 // followsOrders objects if the change would keep a feeder from following an order, unless an operator has waived that, or would lose one.
 func (s *survey) followsOrders(z *describe.Summary, ordered string) {
 	waived := slices.ContainsFunc(z.Orders, func(o describe.ZoneOrder) bool { return o.ForRollout && o.State != describe.OrderOverdue })
-	awaited := slices.IndexFunc(z.Orders, func(o describe.ZoneOrder) bool {
-		return o.Mode != ordered && o.Mode != plan.Normal && o.State != describe.OrderOverdue && slices.Contains(z.Modes, o.Mode)
+	awaited := slices.DeleteFunc(slices.Clone(z.Orders), func(o describe.ZoneOrder) bool {
+		return waived || o.Mode == ordered || o.Mode == plan.Normal || o.State == describe.OrderOverdue || !slices.Contains(z.Modes, o.Mode)
 	})
+	due := slices.IndexFunc(awaited, func(o describe.ZoneOrder) bool { return o.IsDue(time.Now()) })
 	switch {
 	case !s.Keeps(z.Name, ordered) && s.Needs == Stopped:
 		s.object("%s was ordered into %s as its agents stopped, and cannot keep that through this change: abandon it, and start again", z.Name, ordered)
 	case !s.Keeps(z.Name, ordered):
 		s.object("%s is in %s, and cannot keep that through this change. "+orWaive, z.Name, ordered)
-	case awaited >= 0 && !waived && !s.StaysForFire(z.Name, ordered):
-		s.object("%s could not follow the standing order %s while its agents are stopped. "+orWaive, z.Name, z.Orders[awaited].ID)
+	case len(awaited) > 0 && !s.StaysForFire(z.Name, ordered):
+		s.object("%s could not follow the standing order %s while its agents are stopped. "+orWaive, z.Name, awaited[0].ID)
+	case due >= 0:
+		s.object("the standing order %s is due on %s within the hour, and no feeder follows an order while its agents are stopped: wait until it has started", awaited[due].ID, z.Name)
 	case slices.Contains(s.Modes[z.Name].Renumbered, z.PlainOrder):
 		s.object("%s has an order with no id for %s, which the new plan could not read: give it again with an id, and replace it with another order that has none", z.Name, z.PlainOrder)
 	}

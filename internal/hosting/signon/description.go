@@ -13,11 +13,8 @@ import (
 	"golang.org/x/oauth2"
 )
 
-// keysLast is how long keys are used before the provider is asked again, and so how long one that it has withdrawn still works.
-const keysLast = time.Minute
-
-// knownDownFor is how long after a failed try no request waits for the next. An outage must not delay every order.
-const knownDownFor = 5 * time.Minute
+// RefreshEvery is how often Refresh should be called, and so how long a key that the provider has withdrawn still works.
+const RefreshEvery = time.Minute
 
 // description is what a provider says of itself, with its keys.
 type description struct {
@@ -32,28 +29,27 @@ type description struct {
 // knowledge is the last description that was fetched, if any was, and how the last try went.
 type knowledge struct {
 	*description
-	triedAt time.Time
 	trouble error
 }
 
-// current returns what is known, after asking the provider if that is due. A provider that is down keeps its last keys.
-func (p *Provider) current() *knowledge {
-	known := p.known.Load()
-	age := time.Since(known.triedAt)
-	switch {
-	case known.description == nil:
-		return p.refresh()
-	case age < keysLast:
-		return known
-	case known.trouble != nil && age < knownDownFor:
+// Refresh has the keys fetched again, if anybody has needed them. No request waits for that, so a silent provider delays no order.
+// The provider may be nil.
+func (p *Provider) Refresh() {
+	if p != nil && p.known.Load().description != nil {
 		p.asking.DoChan("", p.ask)
-		return known
 	}
-	return p.refresh()
 }
 
-// refresh waits for the provider's answer, or for its failure.
-func (p *Provider) refresh() *knowledge {
+// current returns what is known, and asks only if nothing is. A provider that is down keeps its last keys.
+func (p *Provider) current() *knowledge {
+	if known := p.known.Load(); known.description != nil {
+		return known
+	}
+	return p.askNow()
+}
+
+// askNow waits for the provider's answer, or for its failure.
+func (p *Provider) askNow() *knowledge {
 	<-p.asking.DoChan("", p.ask)
 	return p.known.Load()
 }
@@ -64,7 +60,7 @@ func (p *Provider) ask() (any, error) {
 	if err != nil {
 		fetched, err = p.known.Load().description, fmt.Errorf("%w: %w", ErrDown, err)
 	}
-	p.known.Store(&knowledge{fetched, time.Now(), err})
+	p.known.Store(&knowledge{fetched, err})
 	return nil, err
 }
 

@@ -31,7 +31,7 @@ type Start struct {
 //
 // The provider is told to ask who is there. Desks are shared, and it may remember the last person, who may have used another tab or API.
 func (p *Provider) Start(back string) (*Start, error) {
-	known := p.refresh()
+	known := p.askNow()
 	if known.trouble != nil {
 		return nil, known.trouble
 	}

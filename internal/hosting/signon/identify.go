@@ -47,7 +47,7 @@ func (p *Provider) verify(ctx context.Context, idToken string) (*oidc.IDToken, c
 		return nil, nil, known.trouble
 	}
 	if _, err := known.keys.VerifySignature(ctx, idToken); err != nil { // its key may be new
-		if known = p.refresh(); known.trouble != nil {
+		if known = p.askNow(); known.trouble != nil {
 			return nil, nil, known.trouble
 		}
 	}

@@ -38,14 +38,14 @@ func New(settings *roles.SignOn, secret string, dial func(ctx context.Context, n
 	return p
 }
 
-// Follow takes over what was known of the provider before a reload, if it is the same one, in case it is down. It is still asked again at once.
+// Follow takes over what was known of the provider before a reload, if it is the same one, in case it is down.
 // Either may be nil.
 func (p *Provider) Follow(old *Provider) {
 	if p == nil || old == nil {
 		return
 	}
 	if p.settings.Issuer == old.settings.Issuer && p.settings.ClientID == old.settings.ClientID && p.secret == old.secret {
-		p.known.Store(&knowledge{description: old.known.Load().description})
+		p.known.Store(old.known.Load())
 		p.people = old.people
 	}
 }

@@ -111,24 +111,22 @@ func TestAKeyThatTheProviderHasWithdrawnIsRefusedWithinMinutes(t *testing.T) {
 		thief.Must("GET", "/v1/zones/F2", "")
 		p.key.Store(newKey(t))
 		c.ReloadEveryAPI()
+		time.Sleep(time.Second)
 		require.EqualValues(t, "unauthenticated", thief.TurnedDown("GET", "/v1/zones/F2", "").Code, "a reload asks at once")
 	})
 }
 
-func TestKeysOutlastTheProvidersOutageAndDelayOnlyOneRequest(t *testing.T) {
+func TestKeysOutlastTheProvidersOutageAndDelayNoOrder(t *testing.T) {
 	withProvider(t, func(t *testing.T, c *rig.Cluster, p *provider) {
 		ada := bearing(c, p.token(nil))
 		ada.Must("GET", "/v1/zones/F2", "")
 		p.hung.Store(true)
-		delayed := 0
-		for range 4 {
-			time.Sleep(70 * time.Second)
+		for _, idle := range []time.Duration{70 * time.Second, 6 * time.Minute} {
+			time.Sleep(idle)
 			asked := time.Now()
-			if ada.Must("GET", "/v1/zones/F2", ""); time.Since(asked) > time.Second {
-				delayed++
-			}
+			ada.Must("GET", "/v1/zones/F2", "")
+			require.Less(t, time.Since(asked), time.Second)
 		}
-		require.Equal(t, 1, delayed)
 
 		p.key.Store(newKey(t))
 		require.EqualValues(t, "not_ready", bearing(c, p.token(nil)).TurnedDown("GET", "/v1/zones/F2", "").Code, "another API may have the new key")
@@ -153,6 +151,11 @@ func signInAs(tab *pagetest.Tab, person string) {
 	answerAs(tab, person)
 }
 
+func signOut(tab *pagetest.Tab) {
+	tab.Reach(`[...document.querySelectorAll('button')].find(b => b.textContent === 'Sign out')`)
+	tab.Press("Enter")
+}
+
 func answerAs(tab *pagetest.Tab, person string) {
 	tab.Await(fmt.Sprintf(`document.getElementById(%q)`, person))
 	tab.Eval(fmt.Sprintf(`setTimeout(() => document.getElementById(%q).click())`, person))
@@ -164,10 +167,27 @@ func TestAfterASignOutTheProviderAsksWhoIsThere(t *testing.T) {
 		c.Open(tab, "")
 		signInAs(tab, "Ada")
 		tab.Await(rig.Shows("ada@example.com"))
-		tab.Reach(`[...document.querySelectorAll('button')].find(b => b.textContent === 'Sign out')`)
-		tab.Press("Enter")
+		signOut(tab)
 		signInAs(tab, "Bo")
 		tab.Await(rig.Shows("bo@example.com"))
+	})
+}
+
+// A tab that was on another page has its session still, and has heard nothing.
+func TestASignOutEndsASessionThatATabComesBackWith(t *testing.T) {
+	withProvider(t, func(t *testing.T, c *rig.Cluster, p *provider) {
+		tab := p.newTab(t, c)
+		c.Open(tab, "")
+		signInAs(tab, "Ada")
+		tab.Await(rig.Shows("ada@example.com"))
+		kept := tab.Eval(`JSON.stringify(sessionStorage)`)
+		signOut(tab)
+		tab.Await(rig.Shows("company account"))
+
+		tab.Eval(fmt.Sprintf(`Object.assign(sessionStorage, %s); window.isLeft = true; setTimeout(() => location.reload())`, kept))
+		tab.Await("!window.isLeft && " + rig.Shows("company account"))
+		signInAs(tab, "Ada")
+		tab.Await(rig.Shows("ada@example.com"))
 	})
 }
 

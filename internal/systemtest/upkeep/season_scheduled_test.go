@@ -23,3 +23,14 @@ func TestAFeederThatStaysInFastTripNeedsNoWaiverForAnotherOrderToCome(t *testing
 		require.True(t, a.IsIn("F3", plan.FastTrip))
 	})
 }
+
+func TestARolloutWaitsForAnOrderThatIsAboutToStartOnAFeederThatStays(t *testing.T) {
+	rig.DuringRedFlag(t, func(t *testing.T, a *rig.Amender, g *grid.Grid) {
+		soon := time.Now().Add(30 * time.Minute).Format(time.RFC3339)
+		a.Must("PUT", "/v1/orders/soon", fmt.Sprintf(`{"mode": %q, "zones": ["F3"], "at": %q}`, plan.HeadAlone, soon))
+		a.Write(rig.WithNewCTs(g, "F2.R2"))
+		a.Give(0, "")
+		a.Waive(0, "F2")
+		require.Contains(t, a.Next(2), "the standing order soon is due on F3 within the hour")
+	})
+}

@@ -47,6 +47,11 @@ type ZoneOrder struct {
 	Unsaved bool `json:"unsaved,omitempty"`
 }
 
+// IsDue reports whether it is to start within the hour, which allows for a machine that is slow to come back.
+func (o ZoneOrder) IsDue(now time.Time) bool {
+	return o.State == OrderScheduled && o.At.Sub(now) <= time.Hour
+}
+
 // OrderState is how a standing order stands.
 type OrderState string
 

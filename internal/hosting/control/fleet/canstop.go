@@ -25,7 +25,7 @@ const (
 	wouldWait = "cannot_recover"
 	// wouldStall is for one whose change of mode may need a gateway that goes.
 	wouldStall = "stalls"
-	// wouldMiss is for one that would lose a gateway, and has an order that is unmet or starts within dueWithin.
+	// wouldMiss is for one that would lose a gateway, and has an order that is unmet or starts within the hour.
 	wouldMiss = "misses_order"
 	// wouldStrand is for one with a relay that would lose one of its two nodes, while the other does not answer.
 	wouldStrand = "no_standby"
@@ -33,9 +33,6 @@ const (
 	wouldLack     = "lacks_record"
 	effectUnknown = "unknown"
 )
-
-// dueWithin allows for a machine that is slow to come back.
-const dueWithin = time.Hour
 
 // Stopping says whether some machines can be stopped together, and started again.
 type Stopping struct {
@@ -322,7 +319,7 @@ func (d *Client) effectOnOrders(now time.Time, z *picture.Zone, read uint64) (ef
 		switch {
 		case order.State == describe.OrderUnmet:
 			return wouldMiss, fmt.Sprintf("it has yet to meet the order %s for %s%s", order.ID, order.Mode, needsGateway)
-		case order.State == describe.OrderScheduled && order.At.Sub(now) <= dueWithin:
+		case order.IsDue(now):
 			return wouldMiss, fmt.Sprintf("at %s it starts the order %s for %s%s", reply.Instant(order.At.UnixMilli()), order.ID, order.Mode, needsGateway)
 		}
 	}
