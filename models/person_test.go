@@ -3,6 +3,7 @@ package models_test
 func personChecks() []check {
 	visits := configuration{"visits", "person", ""}
 	reading, second := configuration{"reading", "reading", ""}, configuration{"second", "second", ""}
+	outwaited := configuration{"outwaited", "outwaited", ""}
 	return []check{
 		{visits, "", holds},
 
@@ -27,5 +28,11 @@ func personChecks() []check {
 		{reading, "WITHOUT=READ_AFTER_STORE", undone},
 		{reading, "WITHOUT=STORE_AFTER_GRANT", undone},
 		{reading, "REACH=READS_WHILE_STORING", reached},
+
+		{outwaited, "", holds},
+		{outwaited, "WITHOUT=LATE_LEASE_IS_LOST", invented},
+		{outwaited, "WITHOUT=LATER_LEASE_COUNTS", "Overlooked"},
+		{outwaited, "WITHOUT=LATE_TAG_COUNTS", "Dropped"},
+		{outwaited, "REACH=TAGS_FROM_A_LATE_REPORT", reached},
 	}
 }
