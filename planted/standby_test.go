@@ -2,14 +2,14 @@ package planted_test
 
 // Changes to a standby's takeover.
 var (
-	rightForEver     = change{"zone", "relay.Usable.Value+rightLasts)", "relay.Usable.Value+time.Hour)"}
+	rightForEver     = change{"zone", "ri.clocks[r].at(from) + length", "ri.clocks[r].at(from) + time.Hour"}
 	rightFromArrival = change{"relay", "\tif named := g.Stint != 0", "if g.Until != 0 { g.Until = n.state.grantedAt + 5*time.Second }\nif named := g.Stint != 0"}
-	probeUnasked     = change{"relay", "command.By = min(command.By, r.stint.right)", ""}
-	noWaitForRight   = change{"zone", "p.rightsEnd = max(p.rightsEnd, relay.Usable.Arrived+node.AtMost(rightLasts))", "_ = p"}
-	noWaitAsElected  = change{"zone", "st.elected + node.AtMost(rightLasts)", "st.elected"}
+	probeUnasked     = change{"relay", "command.By = min(command.By, r.node.stint.right)", ""}
+	noWaitForRight   = change{"zone", "ri.ends[r] = max(ri.ends[r], from+node.AtMost(length))", ""}
+	noWaitAsElected  = change{"zone", "t.elected+node.AtMost(loggedRight(g))", "t.elected"}
 	rightMeanwhile   = change{"zone", ".Usable.Set && !ending", ".Usable.Set && (!ending || ending)"}
-	stintUnlogged    = change{"zone", "\tst.pairs = make([]pair, len(st.zone.Relays))\n", "\tst.pairs = make([]pair, len(st.zone.Relays))\n" +
-		"for r, stint := range st.log.saved.Stints { st.log.saved.Stints = st.log.saved.Stints.With(r, min(stint, 1)) }\n"}
+	stintUnlogged    = change{"zone", "\tst.standbys, st.rights =",
+		"for r, stint := range st.log.saved.Stints { st.log.saved.Stints = st.log.saved.Stints.With(r, min(stint, 1)) }\nst.standbys, st.rights ="}
 	newLogHasAStint = change{"replica", "Hazards: left.Hazards}", "Hazards: left.Hazards, Stints: make(ledger.Stints, 0, 1)}\n" +
 		"for _, r := range r.cfg.Standbys { state.Stints = state.Stints.With(r, 1) }"}
 	keepTheBase = []change{
@@ -23,17 +23,18 @@ var (
 		zonesWordIgnored,
 	}
 	// zonesWordIgnored takes out a second guard, which helps a node with an old memory only while no move is open.
-	zonesWordIgnored = change{"relay", "if s.elsewhere && s.spec.has(s.Group) &&", "if s.relay.(sharedRelay).stint.number == sole && s.elsewhere && s.spec.has(s.Group) &&"}
+	zonesWordIgnored = change{"relay", "if s.elsewhere && s.spec.has(s.Group) &&", "if s.relay.(sharedRelay).node.stint.number == sole && s.elsewhere && s.spec.has(s.Group) &&"}
 	noWaitForW       = change{"relay", "\tn.state.fenced, n.state.stale", "n.state.quietUntil = now\nn.state.fenced, n.state.stale"}
 	forgetTheMove    = change{"zone", "\tst.leases.forgetLife(r, ",
 		"if mo, relay := st.leases.modes, &st.leases.relays[r]; mo.change != nil && relay.Answered { mo.hearStep(r, relay.number, relay.report.Group) }\nst.leases.forgetLife(r, "}
 	forgetTheChoice   = change{"zone", "\tst.leases.forgetLife(r, ", "st.leases.people.at[r] = person{}\nst.leases.forgetLife(r, "}
 	silenceIgnored    = change{"zone", "return dead || st.reached(", "return dead && false || st.reached("}
-	addedAtOnce       = change{"zone", "\t\tcase p.added && !p.spare.answered:\n", ""}
+	addedAtOnce       = change{"zone", "(v.firstMayWrite && !first.answered) || ", ""}
 	unpairedRemembers = []change{
 		{"relay", "\tif !n.cfg.Paired {\n\t\tn.cfg.Memory.Set(placeFact, 0)", "if !n.cfg.Paired {\nlast.quietUntil = n.state.quietUntil\nn.state = last\nn.cfg.Memory.Set(placeFact, 0)"},
 	}
 	unpairedNeedsNoRight = change{"relay", "n.state.alone = true\n", "n.state.alone = true\nif !cfg.Paired { n.state.relay = relay }\n"}
+	lastStintUnanswered  = change{"zone", "if relay.report.Answered >= p.first {", "if relay != nil {"}
 	neverHangUp          = change{"relay", "const hangUpAfter = 7 * time.Second", "const hangUpAfter = time.Hour"}
 )
 
@@ -71,13 +72,13 @@ var standbyRules = []rule{
 	without("STINT_STARTS_AFRESH", "ANodeThatServesAgainInventsNoPerson", keepTheBase...),
 	without("STINT_WAITS_W", "ANewStintWaitsForTheLastOnesWrite", noWaitForW),
 	without("NO_PLACE_ON_DISK", "ANodeThatServesAgainInventsNoPerson", placeOnDisk...),
-	without("REPORT_OF_THIS_STINT", "zone/AReportOfAnEarlierStintIsNotHeard", change{"zone", " || (reports && report.Answered < p.first)", " || reports && false"}),
+	without("REPORT_OF_THIS_STINT", "zone/AReportOfAnEarlierStintIsNotHeard", change{"zone", "if reports && report.Answered < p.first {", "if false {"}),
 	without("ALWAYS_SELECT", "../testbed/emulate/ARelayThatMustBeSelectedIsNeverOperatedDirectly", change{"../hosting/devices/gateway", ", mustSelect: host.MustSelect", ""}),
 	without("MOVE_OUTLASTS_STINT", "ANewStintWaitsForTheLastOnesWrite", forgetTheMove),
 	without("CHOICE_OUTLASTS_STINT", "APersonsChoiceOutlastsATakeover", forgetTheChoice),
 	without("RELEASE_ENDS_WITH_STINT", "zone/AReleaseEndsWithItsStint", change{"zone", "m.Boot ^= st.number(r) << 32", ""}),
 	without("SILENCE_ENDS_STINT", "AStandbyTakesOverInMidChange", silenceIgnored),
-	without("STAMP_AGES_ON_ITS_WAY", "zone/AStampThatWasLongOnItsWayIsTooOldForAMove", change{"zone", "relay.Usable.SentAfter+2*st.link.RoundTrip(relay.ID)", "node.Never"}),
+	without("STAMP_AGES_ON_ITS_WAY", "zone/AStampThatWasLongOnItsWayIsTooOldForAMove", change{"zone", "relay.Usable.SentAfter+2*ri.link.RoundTrip(relay.ID)", "node.Never"}),
 	without("NO_REACH_ENDS_STINT", "ARelayThatNeitherNodeReachesChangesHandsEverMoreSeldom", change{"zone", " || st.reached(now, p.troubledAt+p.patience)", ""}),
 	without("AGE_ENDS_NO_STINT", "NoStintEndsWhileAllIsWell", change{"zone", "\tcannotMove := relay.report.Unwritable && st", "if now-relay.freshAt > leastPatience { return true }\ncannotMove := relay.report.Unwritable && st"}),
 	without("BEAT_KEEPS_THE_LINE", "TheBeatKeepsAnIdleNodeOnItsLine", change{"relay", "n.rest.bond.Watch.Stood(now))", "0)"}),
@@ -85,11 +86,28 @@ var standbyRules = []rule{
 		change{"zone", "at.spared && !at.bond.Watch.Vouched()", "false"}, change{"zone", "suits && at.isVouchedFor()", "suits && (at.spared || at.isVouchedFor())"}),
 	without("OUTLIVE_THE_TWIN", "AMoveByAStandbyThatIsBeingRemovedIsNoPersons", unpairedRemembers...),
 	without("FIRST_NODE_IS_RELIEVED_FIRST", "AnAddedStandbyWaitsForTheFirstNode", addedAtOnce),
-	without("DRIVER_FIRST", "AnAddedStandbyWaitsForTheFirstNodesDriver", change{"relay", "if n.stint.number == sole && n.state.pending &&", "if false &&"}),
+	without("DRIVER_FIRST", "AnAddedStandbyWaitsForTheFirstNodesDriver", change{"relay", "if n.state.pending && n.state.command.Op != device.Read {", "if false {"}),
 	without("VACANCY_GRANTS_NOTHING", "zone/AGrantToAVacantRelayLeavesNoNodeAlone", change{"zone", "st.number(r), st.vacant(r)", "st.number(r), false"}),
 	without("ANY_STINT_NEEDS_A_RIGHT", "AFirstNodeThatKnowsOfNoStandbyProbesOnlyWithARight", unpairedNeedsNoRight),
-	without("NO_PLACE_IN_A_STINT", "AFirstNodeThatKnowsOfNoStandbyStoresNoPlaceBesideOne", change{"relay", " && n.stint.number == sole }", " }"}),
-	without("ALONE_ONLY_AFTER_ITS_STINT", "zone/TheLastStintIsTheFirstNodes", change{"zone", " && !st.leases.relays[r].ID.IsStandby():", ":"}),
+	without("ALONE_ONLY_AFTER_ITS_STINT", "zone/TheLastStintIsTheFirstNodes", change{"zone", " && !relay.ID.IsStandby():", ":"}, lastStintUnanswered),
+	without("LAST_STINT_IS_ANSWERED", "zone/TheLastStintIsTheFirstNodes", lastStintUnanswered),
+	without("NO_WRITE_ENDS_STINT", "AStandbyRelievesANodeThatCannotWrite", change{"zone", "(!relay.lost && !cannotMove)", "(!relay.lost && (cannotMove || true))"}),
+	without("FAILED_NODE_GETS_NO_RIGHT", "AStandbyRelievesANodeThatCannotWrite", change{"zone", "return st.spareOf(r).answeredAt >", "return false && st.spareOf(r).answeredAt >"}),
+	without("EVERY_MOVE_EXPIRES", "AFrozenCopyOfASoleNodeMovesNothing", change{"zone", "return max(1, min(wanted, latest))", "return max(wanted, latest, node.Never)"}),
+	without("RIGHT_FROM_A_MAJORITY", "zone/ALeaderThatIsNotFollowedGivesNoLongerRights", change{"zone", "c.at(ri.replica.Confirmed()) + node.LongestRight", "node.Never"}),
+	without("LENGTH_FOLLOWS_THE_TRIP", "AStandbyTakesOverWhileEveryMessageTakesTwoSeconds", change{"zone", "needed := timeToMove + tripsPerRight*trip", "needed := timeToMove"}),
+	without("LENGTH_IN_LOG_FIRST", "zone/ARightIsNoLongerThanTheLogSays", change{"zone", "min(rightFor(trip), loggedRight(ri.log))", "rightFor(trip)"}),
+	without("WAIT_OUT_LOGGED_LENGTH", "ANewLeaderWaitsOutALongRight", change{"zone", "node.AtMost(loggedRight(g))", "node.AtMost(shortestRight)"}),
+	without("LENGTH_FALLS_LAST", "zone/ARightIsNoLongerThanTheLogSays", change{"zone", "lastEnd-node.AtMost(ample)", "0"}),
+	without("NEW_LOG_WAITS_FOR_BOTH", "ANewLogWaitsOutTheLongestRightOfASilentNode", change{"zone", " || (v.standbyMayWrite && !standby.answered)", ""}),
+	without("TWIN_IS_REMEMBERED", "ANewLogWaitsOutTheRightOfAStandbyThatIsBeingRemoved", change{"relay", "n.cfg.Memory.Set(twinFact, 1)", ""}),
+	without("SPARE_STORES_THE_EPOCH", "AStandbyDoesNotVouchForDisksThatLackAnOrder", change{"zone", "Ordered: s.epoch < st.log.ordered", "Ordered: false"}),
+	without("ANSWER_AWAITS_THE_SPARE", "AHoldThatNoSpareHasStoredIsLeftToTheAPI", change{"zone", "!st.anyPaired() ||", "true ||"}),
+	without("API_STANDS_IN_FOR_A_SPARE", "AHoldThatNoSpareHasStoredIsLeftToTheAPI", change{"zone", "&wire.Keep{Epoch: epoch}", "&wire.Keep{Term: l.term, Epoch: epoch}"}),
+	without("OLD_FOLDER_SHUNS", "AnAgentWithAnOldFolderGrantsNothingToANodeThatWasMoved", change{"agent", "p.link.Shun(old)", ""}),
+	without("SUPPORT_AFTER_TELLING", "AnAgentThatHasNotHeardOfAMoveDoesNotLead", change{"agent", "mayComeToLead && a.placements", "mayComeToLead && false && a.placements"}),
+	without("RESTART_IS_TOLD_AGAIN", "AnAgentWithAnOldFolderGrantsNothingToANodeThatWasMoved", change{"agent", "\tif m.NewBoot {\n\t\tp.heard", "if false {\np.heard"}),
+	without("COUNTS_MAY_FALL", "AnAgentWithAnOldFolderGrantsNothingToANodeThatWasMoved", change{"agent", "Moved: word.Moved}", "Moved: append(word.Moved, last.Moved...)}"}),
 	without("HANG_UP_UNHEARD", "ANodeThatIsCutOffHangsUp", neverHangUp),
 	without("NO_REDIAL_UNHEARD", "ANodeThatIsCutOffDoesNotTakeTheLineBack", change{"relay", "heard+redialWithin", "heard+hangUpAfter"}),
 	without("HANG_UP_DISMISSED", "ARelayThatNeitherNodeReachesChangesHandsEverMoreSeldom", change{"relay", "\t\tn.beginStint(now, standingBy)", ""}),
