@@ -31,6 +31,9 @@ var otherBugs = []bug{
 }
 
 var otherRules = []rule{
+	without("LATE_LEASE_IS_LOST", "ALateReportOfALeaseThatHasEndedInventsNoPersonAndKeepsItsTag", change{"zone", "if predatesChange(le, m, r, report) {", "if false {"}),
+	without("LATER_LEASE_COUNTS", "zone/ALeasedGroupIsAstrayOnlyInAReportFromAfterTheChangeOpened", change{"zone", "m.SentAfter >= le.modes.phased", "false"}),
+	without("LATE_TAG_COUNTS", "ALateReportOfALeaseThatHasEndedInventsNoPersonAndKeepsItsTag", change{"zone", "Tagged: report.Tagged, Unsure: true", "Unsure: true"}),
 	without("SEALED_TO_BOOT", "link/APreviousLifeIsNeverHeardAgain", change{"link", "if h.toBoot != l.cfg.Boot ||", "if h.toBoot == 0 ||"}),
 	without("KNOCK_MOVES_NOTHING", "link/NoCopyMovesARoute", change{"link", "l.reply(p, p.probe(now))", "l.cfg.Routes.Follow(p.id)"}),
 	without("FOLLOW_THIS_BOOT", "link/NoCopyMovesARoute", change{"link", "if h.toBoot != l.cfg.Boot ||", "if h.toBoot == 0 ||"}),

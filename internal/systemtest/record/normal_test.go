@@ -79,8 +79,11 @@ func TestNormalIsInDoubtWhileARelayThatIsThenFoundAstrayIsUnwatched(t *testing.T
 		c.SetAtPanel(id, c.InMode(plan.FastTrip)[id.Index()])
 		unwatched := rig.Amid()
 		restore()
-		rig.Amid()
+		after := rig.Amid()
 		require.Empty(t, c.PeriodAt(before).Doubt)
 		require.Contains(t, c.PeriodAt(unwatched).Doubt, name+" was not read")
+		for _, p := range c.History(unwatched, after)[0] {
+			require.False(t, p.Achieved == plan.Normal && p.Doubt == "", "%+v", p)
+		}
 	})
 }

@@ -58,6 +58,7 @@ func (r *reading) noteUnwatched(next *record.Confirmed) {
 	}
 	name := cmp.Or(next.Stray, last.Stray)
 	if name != "" && next.Group != last.Group && next.From.Sub(last.Until) > record.Tolerance {
-		r.add(claim{Kind: unwatched, Text: name}, within(last.Until, next.From))
+		// It is rounded outwards, to meet the words on either side.
+		r.add(claim{Kind: unwatched, Text: name}, interval{last.Until.UnixMilli(), later(next.Since, next.From).UnixMilli() + 1})
 	}
 }
