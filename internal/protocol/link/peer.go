@@ -30,6 +30,8 @@ type peer struct {
 	trips               RoundTrips
 	// echoed is the latest of this node's stamps that it has sent back.
 	echoed, nextRefusal node.Time
+	// Until briefsDoubted, a brief datagram may be the copy of one that could not be read.
+	briefsDoubted node.Time
 }
 
 func (p *peer) meet(now node.Time, boot uint64) {

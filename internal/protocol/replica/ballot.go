@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -51,6 +52,11 @@ func (r *Replica) countVote(now node.Time, m *pb.Message, sentAfter node.Time) {
 			r.step(now, answer, nil)
 		}
 	case len(recent)+len(repeats) >= majority:
+		for i := range r.election.ballot { // or each late answer would have them all repeated again
+			if v := &r.election.ballot[i]; slices.Contains(repeats, v.request) {
+				v.answer = nil
+			}
+		}
 		r.deliver(now, repeats)
 		r.standBy(now)
 	}

@@ -62,7 +62,21 @@ func (c *countdowns) patience() time.Duration {
 		if relay.ages {
 			answer = max(answer, wakingAnswer)
 		}
-		patience = min(patience, stopsBy-min(mo.zone.Relays[step.Relay].WriteBound, slowestSwitch)-answersInStep*answer)
+		patience = min(patience, stopsBy-min(mo.zone.Relays[step.Relay].WriteBound, slowestSwitch)-answersInStep*answer-c.onLinks(step.Relay))
 	}
-	return max(0, patience)
+	if patience < mo.replica.RoundTrip() { // the side step's epoch would have to wait for the one that opens the change
+		return 0
+	}
+	return patience
+}
+
+// onLinks is how much of the time from an order to a relay's side step is spent between nodes. The order's own hop is taken to be like the agents'.
+func (c *countdowns) onLinks(r int) time.Duration {
+	mo := c.modes
+	epoch, relayTrip := mo.replica.RoundTrip(), mo.link.RoundTrip(mo.leases.relays[r].ID)
+	spent := epoch/2 + epoch + relayTrip/2
+	if mo.leases.stints.paired(r) { // its grant may wait for a fresh stamp
+		spent += relayTrip + epoch
+	}
+	return spent
 }
