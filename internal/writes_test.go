@@ -17,6 +17,7 @@ import (
 var directWriters = map[string]string{
 	"files/files.go":                   "the atomic path itself",
 	"hosting/disk/store.go":            "two slots with checksums, written in turn",
+	"hosting/disk/progress.go":         "one sector with a checksum, which only ever adds doubt",
 	"files/stored.go":                  "only reads, with a flag that os.Open lacks",
 	"hosting/record/write/recorder.go": "appends lines, and a reader drops a torn one",
 	"hosting/record/copier/extent.go":  "the same",

@@ -12,3 +12,8 @@ Outside `site`, the trial writes only the files that `deploy.NeededToRestore` li
 **Cost.** A script that always uses one name now piles backups up, as the changelog says.
 
 **Tests.** `TestABackupKeepsAnEarlierOneOfItsName` and `TestATrialOutsideTheSiteWritesNoPasswordThere`.
+
+## What later tests found
+
+- The first fix renamed the earlier backup before the last bytes of the next were on disk, so a full disk left no file under the name. Test: `TestAnEarlierBackupKeepsItsNameIfTheEndOfTheNextCannotBeWritten`.
+- `backup` read the shared log again for each agent, which came to 18 GB at 300 zones. `disk.Reader` reads it once, and again only for slots that are newer. Test: `TestAReaderReadsAWritersFolderAgainOnlyForALaterWrite`.

@@ -34,3 +34,10 @@ A machine whose limit was just enough is now refused, since the need includes up
 Its stories are the `TestNoFailedCallOrKill…` of `disk`, `memory` and `control/folder`. It loses no power: `TestALossOfPowerKeepsEveryConfirmedWrite` does that.
 Also `TestAnAgentWaitsForAFileThatItCannotReadAndChangesNothing`, `TestARelaysNodeRunsWithoutAFileThatItCannotReadAndRestartsOnceItCan` and `TestASlotThatTheDiskLastinglyFailsToReadIsKeptAndCountsAsLost`.
 The last replaces a test of a helper that is gone, and has a real `EIO`.
+
+## What a second test found
+
+| It showed as | Cause and fix | Test |
+|---|---|---|
+| A data disk was mounted after `serve` had started, and the writer put its empty list over the real log | It opened the folder anew, and did not look. It now takes up what is there. A node that has started empty restarts on a state that appears, unless it is an agent that has recovered since | `TestADiskThatIsMountedLateLosesNothing`, `TestAnAgentThatHasRecoveredKeepsItsStateOverOneThatAppears` |
+| 600 agents that waited for their files kept the relays' nodes from starting for 15 s | All started in one line, with the agents first. There are now two | `TestStartsThatHangAreFewAndKeepNoRelayFromItsNode` |

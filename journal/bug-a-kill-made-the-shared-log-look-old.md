@@ -11,21 +11,26 @@
    Most starts had such a doubt needlessly, since the file's time was compared with the slot's seal and not with the tail's last.
 
 **Fix.** `put` writes the size, and the loop that mended it is gone. A writer's folder is judged once, with its tails.
-No check before a write can bound when it lands, so one broken seal is excused if the inode is the same, the times of content and of change are equal, and the other file's seal is whole.
-A start mends that seal before it touches the other file, or a second late write would break both.
+No check before a write can bound when it lands, so a broken seal is excused if the inode is the same, and the times of content and of change are equal.
+
+That alone also excuses a copy that is put back in place with no times kept. The first fix asked that the other file's seal be whole, and a second tester broke it with `rsync -rc --inplace`, which leaves
+a file alone that has not changed. A confirmed hold was lost, where the old code had noticed. So each flush now notes how far it has come in a third file, `progress`, before it is confirmed. A late write changes one file, and a copy must change two.
 
 | Put back by | Noticed because |
 |---|---|
 | `rsync`, `tar`, a move | The inode differs |
 | `rsync -a --inplace`, `cp -p` | The two times differ |
-| `cp` or `rsync --inplace` of the folder, with no times kept | Both seals are broken |
-| The same, of the newest file alone | **Only if a node's own slots are newer.** It leaves the very traces of a late write |
+| `cp` or `rsync --inplace`, with no times kept | The seal of `progress` is broken too |
+| The same, of one file of the log alone | `progress` is ahead of it |
+
+The note takes no sync, unless its flush was slow. A loss of power leaves it behind, which says nothing, and the log's last seal covers its time.
 
 Looking at both seals showed an older hole. If only one write followed a backup, `rsync -a` put back just that file, which then was the older one, and nobody looked at it. That now counts as a copy, for a node's own slots too.
 A writer's file that is cut within its slot no longer passes for a torn write. A store also compares its files' device, so a file system that is mounted in place of its own is noticed.
 
 **Options that lost.** Excusing any one broken seal passes `rsync -a --inplace`. Never writing to the newest file means writing all states at each flush.
 
-**Cost.** The last row of the table. No format has changed.
+**Cost.** Each flush makes one more write, to the cache. A folder of an earlier release has no `progress`, and is judged strictly until its first start.
+With a process for each node there is no such note. A copy that is one write old, and is put back in place with no times kept, still passes there for a write that was cut short.
 
 **Tests.** `TestALateWriteIsToldFromACopyThatWasPutBack`, `TestNoFileOfAWriterEverHasTheOthersSize`, `TestAWritersFileThatIsCutWithinItsSlotIsNoTornWrite` and `TestNoFailedCallOrKillLosesAStateOrCallsItLost`.

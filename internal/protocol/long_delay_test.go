@@ -27,3 +27,23 @@ func TestReclosingStopsInFiveSecondsOrFourHops(t *testing.T) {
 		}
 	}
 }
+
+// The links' own time comes off the wait for a side step.
+func TestASlowRecloserStopsInFiveSecondsOnLinksOfUnderHalfASecond(t *testing.T) {
+	for _, hop := range []time.Duration{300 * tick, 450 * tick, 490 * tick} {
+		w := worldOf(withASideStep())
+		for r := range 3 {
+			w.members[node.Relay(0, r)].distance = 150 * tick
+		}
+		w.play(t, "output 900; order normal; run 2s")
+		orderAt, ordered := w.now+40*time.Second, false
+		w.runSlow(45*time.Second, everyNode, func() time.Duration {
+			if !ordered && w.now >= orderAt {
+				ordered = true
+				w.play(t, "pickup r0.2; order fast-trip")
+			}
+			return hop
+		})
+		require.Equal(t, aside, w.groups()[0], "the head recloses, with hops of %v", hop)
+	}
+}

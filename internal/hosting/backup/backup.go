@@ -24,6 +24,7 @@ import (
 	"github.com/epochrelay/epochrelay/internal/files/words"
 	"github.com/epochrelay/epochrelay/internal/hosting/api"
 	"github.com/epochrelay/epochrelay/internal/hosting/deploy"
+	"github.com/epochrelay/epochrelay/internal/hosting/disk"
 	"github.com/epochrelay/epochrelay/internal/hosting/inventory"
 	"github.com/epochrelay/epochrelay/internal/hosting/record"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
@@ -104,11 +105,12 @@ func Find(site, inventoryFile string, data []string) (*Sources, error) {
 		}
 	}
 	for _, dir := range data {
+		var stores disk.Reader
 		if _, err := os.ReadDir(dir); err != nil {
 			return nil, err
 		}
 		for _, a := range s.agents() {
-			if err := a.lookIn(filepath.Join(dir, a.ID.String()), d); err != nil {
+			if err := a.lookIn(&stores, filepath.Join(dir, a.ID.String()), d); err != nil {
 				return nil, err
 			}
 		}
@@ -124,8 +126,8 @@ func (s *Sources) agents() (all []*agent) {
 }
 
 // lookIn takes a folder for the agent's if it is the best so far.
-func (a *agent) lookIn(path string, d *deploy.Deployment) error {
-	found, err := readFolder(path, &a.Agent, d)
+func (a *agent) lookIn(stores *disk.Reader, path string, d *deploy.Deployment) error {
+	found, err := readFolder(stores, path, &a.Agent, d)
 	if err == nil && found.better(&a.folder) {
 		a.folder = found
 	}
@@ -173,16 +175,22 @@ func (s *Sources) Write(file string, to age.Recipient, key age.Identity) error {
 			return mistake("%s is inside %s, which it is to outlive", file, dir)
 		}
 	}
-	return files.Stream(file, files.Secret, func(w io.Writer) error {
-		if err := s.writeTried(w, to, key); err != nil {
-			return err
-		}
-		return s.keepEarlier(file)
-	})
+	out, err := files.Create(file, files.Secret)
+	if err != nil {
+		return err
+	}
+	defer out.Discard()
+	if err := s.writeTried(out, to, key); err != nil {
+		return err
+	}
+	if err := s.keepEarlier(file, out); err != nil {
+		return err
+	}
+	return out.Commit()
 }
 
-// keepEarlier moves a file out of a backup's way. A refusal would leave a nightly script with no new backup.
-func (s *Sources) keepEarlier(file string) error {
+// keepEarlier moves a file out of the next backup's way, once that is on disk. A refusal would leave a nightly script with no new backup.
+func (s *Sources) keepEarlier(file string, next *files.Output) error {
 	info, err := os.Stat(file)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
@@ -192,6 +200,9 @@ func (s *Sources) keepEarlier(file string) error {
 	}
 	if file, err = filepath.EvalSymlinks(file); err != nil {
 		return err
+	}
+	if err := cmp.Or(next.Flush(), next.File().Sync()); err != nil {
+		return fmt.Errorf("%s is left as it was: %w", file, err)
 	}
 	s.Earlier = file + ".before-" + time.Now().UTC().Format("20060102T150405.000Z")
 	return os.Rename(file, s.Earlier)

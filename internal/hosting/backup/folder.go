@@ -27,8 +27,8 @@ type folder struct {
 // is damaged, was copied from a running machine without its `writes-*`, or is restored and not yet begun. A removed feeder's needs no log.
 //
 //reference:deployment Backups
-func readFolder(path string, a *deploy.Agent, d *deploy.Deployment) (folder, error) {
-	found, err := disk.Read(path)
+func readFolder(stores *disk.Reader, path string, a *deploy.Agent, d *deploy.Deployment) (folder, error) {
+	found, err := stores.Read(path)
 	if err != nil {
 		return folder{}, fmt.Errorf("%s: %w", path, err)
 	}

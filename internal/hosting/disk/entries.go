@@ -3,6 +3,7 @@ package disk
 import (
 	"encoding/binary"
 	"fmt"
+	"path/filepath"
 
 	"github.com/epochrelay/epochrelay/internal/protocol/codec"
 )
@@ -96,10 +97,14 @@ func readEntries(dir string) (map[uint64]entry, error) {
 
 // readShared is readSlots for a Writer's folder.
 func readShared(dir string) (Found, error) {
+	noted, err := readProgress(filepath.Join(dir, progressFile)) // first, or in a folder that is in use it would be ahead
+	if err != nil {
+		return Found{}, err
+	}
 	found, err := readSlots(dir)
 	if err == nil {
 		found.older().readTail()
-		found.tail = found.newest().readTail()
+		found.tail, found.progress = found.newest().readTail(), noted
 	}
 	return found, err
 }

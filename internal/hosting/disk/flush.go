@@ -62,7 +62,22 @@ func (w *Writer) take() (f Flush, ready bool) {
 }
 
 // writeAll starts the other slot, with every account's last entry and then a batch.
+// It opens the folder anew if that has been changed, or another has taken its place, as when a disk is mounted late.
 func (w *Writer) writeAll(batch entries) error {
+	if err := w.tryWritingAll(batch); !errors.Is(err, errTailBroken) {
+		return err
+	}
+	found, err := w.store.attach()
+	if err != nil {
+		return err
+	}
+	if err := w.takeUp(&found); err != nil {
+		return errors.Join(err, w.store.detach())
+	}
+	return w.tryWritingAll(batch)
+}
+
+func (w *Writer) tryWritingAll(batch entries) error {
 	w.mu.Lock()
 	all := make(entries, 0, len(w.batcher.accounts)+len(batch))
 	for _, a := range w.batcher.accounts {

@@ -3,7 +3,6 @@ package disk
 import (
 	"errors"
 	"os"
-	"path/filepath"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -17,8 +16,8 @@ import (
 // killed is a server that was killed after two writes to its tail, with copies of its writer's files from before them.
 type killed struct {
 	server
-	newest, older string
-	copies        map[string][]byte
+	newest, older, noted string
+	copies               map[string][]byte
 }
 
 // kill leaves one. With turns, the two writes go to the other file than the one that the copies have as their newest.
@@ -29,6 +28,8 @@ func kill(t *testing.T, turns bool) *killed {
 	k.w.store.clock = func() int64 { return stands + int64(sealSlack) }
 	k.write(0, "00")
 	k.copies = slotsUnder(t, k.dir)
+	k.noted = k.w.store.path(progressFile)
+	k.copies["/writes/"+progressFile], _ = os.ReadFile(k.noted)
 	if turns {
 		k.w.store.tail.end = 0
 	}
@@ -59,15 +60,15 @@ func TestALateWriteIsToldFromACopyThatWasPutBack(t *testing.T) {
 	}{
 		"a late write to the tail":       {befall: func(k *killed) error { return lateWrite(k.newest) }},
 		"a late write to the other file": {befall: func(k *killed) error { return lateWrite(k.older) }},
-		"one to the tail, and one in the next start": {befall: func(k *killed) error {
-			store := &Store{dir: filepath.Dir(k.newest), reserve: writerReserve, shared: true, gate: NewGate()}
-			err := lateWrite(k.newest)
-			found, openErr := store.open()
-			return errors.Join(err, openErr, store.reseal(&found), store.Close(), lateWrite(k.older))
-		}},
-		"both files copied back":       {lost: true, befall: func(k *killed) error { return errors.Join(k.copyBack(k.newest), k.copyBack(k.older)) }},
-		"the tail synced back":         {lost: true, befall: func(k *killed) error { return k.syncBack(k.newest) }},
-		"a whole new slot synced back": {turns: true, lost: true, befall: func(k *killed) error { return k.syncBack(k.newest) }},
+		"a late write to each":           {befall: func(k *killed) error { return errors.Join(lateWrite(k.newest), lateWrite(k.older)) }},
+		"a late note of progress":        {befall: func(k *killed) error { return lateWrite(k.noted) }},
+		"a note that no sync has kept":   {befall: func(k *killed) error { return k.copyBack(k.noted) }},
+		"the tail alone copied back":     {lost: true, befall: func(k *killed) error { return k.copyBack(k.newest) }},
+		"all that differs copied back":   {lost: true, befall: func(k *killed) error { return errors.Join(k.copyBack(k.newest), k.copyBack(k.noted)) }},
+		"the same, after a new slot":     {turns: true, lost: true, befall: func(k *killed) error { return errors.Join(k.copyBack(k.newest), k.copyBack(k.noted)) }},
+		"both files copied back":         {lost: true, befall: func(k *killed) error { return errors.Join(k.copyBack(k.newest), k.copyBack(k.older)) }},
+		"the tail synced back":           {lost: true, befall: func(k *killed) error { return k.syncBack(k.newest) }},
+		"a whole new slot synced back":   {turns: true, lost: true, befall: func(k *killed) error { return k.syncBack(k.newest) }},
 	}
 	servers := map[string]*killed{}
 	for name, c := range cases {
@@ -120,4 +121,50 @@ func TestASlotThatTheDiskLastinglyFailsToReadIsKeptAndCountsAsLost(t *testing.T)
 	require.NoError(t, err)
 	blob, doubt := reopened(t, dir)
 	require.Equal(t, []string{"recovered", ""}, []string{blob, doubt})
+}
+
+// mountLate has a server start on an empty folder, and then puts the real one in its place.
+func mountLate(t *testing.T, k *killed, meanwhile func()) {
+	require.NoError(t, os.Rename(k.dir, k.dir+".real"))
+	k.boot()
+	meanwhile()
+	require.NoError(t, errors.Join(os.Rename(k.dir, k.dir+".hidden"), os.Rename(k.dir+".real", k.dir)))
+}
+
+func TestADiskThatIsMountedLateLosesNothing(t *testing.T) {
+	k := kill(t, false)
+	mountLate(t, k, func() {})
+	require.NoError(t, k.w.try())
+	require.ErrorIs(t, k.stores[0].Write([]byte("blank")), ErrAppeared)
+	require.ErrorIs(t, k.stores[0].Tend(), ErrAppeared)
+	require.NoError(t, k.stores[1].Write([]byte("it has never had one")))
+	k.restart(0)
+	require.Equal(t, []string{"02", ""}, []string{string(k.stores[0].last[:2]), k.stores[0].Doubt()})
+	k.end()
+}
+
+func TestAnAgentThatHasRecoveredKeepsItsStateOverOneThatAppears(t *testing.T) {
+	k := kill(t, false)
+	mountLate(t, k, func() { k.write(0, "10") })
+	require.NoError(t, k.stores[0].Tend())
+	k.restart(0)
+	require.Equal(t, []string{"10", ""}, []string{string(k.stores[0].last[:2]), k.stores[0].Doubt()})
+	k.end()
+}
+
+func TestAReaderReadsAWritersFolderAgainOnlyForALaterWrite(t *testing.T) {
+	inProcess(t, 2, func(p *process) {
+		var r Reader
+		read := func(store int) string {
+			found, err := r.Read(p.folder(store))
+			require.NoError(p, errors.Join(err, found.Lost))
+			return string(found.Blob)
+		}
+		p.write(1, "1")
+		require.Equal(p, "0", read(0))
+		p.write(1, "2")
+		require.Equal(p, "1", read(1))
+		require.NoError(p, p.stores[1].Settle())
+		require.Equal(p, "2", read(1))
+	})
 }

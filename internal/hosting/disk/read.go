@@ -23,8 +23,9 @@ type Found struct {
 	// outdated is set if outdatedFile is there, and outdatedNote is its content.
 	outdated     bool
 	outdatedNote string
-	// tail is set for a Writer's folder.
-	tail *foundTail
+	// tail and progress are set for a Writer's folder.
+	tail     *foundTail
+	progress foundProgress
 }
 
 // slotFile is a slot as it was found.
@@ -43,10 +44,21 @@ type slotFile struct {
 func Read(dir string) (Found, error) { return ReadIn(nil, dir) }
 
 // ReadIn is Read in a process that has w, which may be nil.
-func ReadIn(w *Writer, dir string) (Found, error) {
+func ReadIn(w *Writer, dir string) (Found, error) { return (&Reader{writer: w}).Read(dir) }
+
+// Reader looks into the folders of many stores, and reads the folder of their Writer only as often as it must. What it finds
+// is no older than its first reading. The zero Reader is ready.
+type Reader struct {
+	writer *Writer
+	// read has the entries of each Writer's folder.
+	read map[string]map[uint64]entry
+}
+
+// Read is the function of that name.
+func (r *Reader) Read(dir string) (Found, error) {
 	found, err := readSlots(dir)
 	if err == nil {
-		err = found.redeem(dir, w)
+		err = found.redeem(dir, r)
 	}
 	return found, err
 }
@@ -115,19 +127,21 @@ func (f *Found) corrupt() bool {
 
 // Copied reports whether a file is a copy, or has been changed by another program. Blob may then be an old one.
 //
-// A write that is cut short moves its file's time, and leaves no seal. As a rule that is the older file. A writer's newest file is
-// also written, in its tail, and a frozen file system can make that write late. So either is excused if a write was the last to
-// change it. A copy that keeps the files' times is no such write, and one that does not keep them breaks both seals.
+// A write that is cut short moves its file's time, and leaves no seal. In a node's folder that can only be the older file.
 func (f *Found) Copied() bool {
 	newest, older := f.newest(), f.older()
 	olderWidened := f.tail != nil && len(older.content) > older.sizeWhenWritten()
-	olderPutBack := older.sealBroken() && !older.changedByAWrite() && !olderWidened
-	return olderPutBack || (newest.sealBroken() && !f.tailWasLate())
+	newestBroken, olderBroken := newest.sealBroken(), older.sealBroken() && !olderWidened
+	switch {
+	case newestBroken && !newest.changedByAWrite(), olderBroken && !older.changedByAWrite():
+		return true
+	case f.progress.seal == nil:
+		return newestBroken
+	case f.progress.aheadOf(f.reached()):
+		return true
+	}
+	return (newestBroken || olderBroken) && !f.progress.untouched(newest.seal)
 }
 
-// tailWasLate reports whether only a late write has broken the seal of a writer's newest file.
-func (f *Found) tailWasLate() bool {
-	newest, older := f.newest(), f.older()
-	olderUntouched := older.seal != nil && !older.sealBroken()
-	return f.tail != nil && olderUntouched && newest.sealBroken() && newest.changedByAWrite()
-}
+// reached is how far a Writer's files go.
+func (f *Found) reached() progress { return progress{f.number, f.tail.end} }

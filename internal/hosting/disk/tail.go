@@ -13,7 +13,7 @@ const (
 	blockSize = 4096
 	// tailWindow is how soon after the last seal a tail may grow. A torn write has moved the file's time, and has left no seal.
 	// Within the window the last seal covers that time too, so a power cut does not make the file look like a copy.
-	// A write that is held up can still land later: see Found.Copied.
+	// A write that is held up can still land later: see progressFile.
 	tailWindow = sealSlack / 2
 )
 
@@ -62,6 +62,9 @@ func (s *Store) extend(blob []byte) error {
 	if !s.attached() {
 		return errors.Join(errTailBroken, s.detach())
 	}
+	if err := s.noteProgress(progress{s.number, at + len(r.file)}); err != nil {
+		return err
+	}
 	s.tail.end = at + len(r.file)
 	return nil
 }
@@ -98,12 +101,4 @@ func (f *slotFile) readTail() *foundTail {
 		}
 	}
 	return t
-}
-
-// reseal mends the seal that a late write has broken, before the other file is touched. Two broken seals would pass for a copy.
-func (s *Store) reseal(found *Found) error {
-	if s.tail = found.tail.tail; !s.tailFits(0) {
-		return nil
-	}
-	return s.extend(nil)
 }

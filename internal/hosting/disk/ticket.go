@@ -44,8 +44,8 @@ func cutTicket(content []byte) (t ticket, blob []byte, err error) {
 	return ticket{}, nil, errors.New("the stored state's ticket is cut short")
 }
 
-// redeem follows the ticket of the slots in dir. w, which may be nil, is asked only if it is that ticket's writer.
-func (f *Found) redeem(dir string, w *Writer) error {
+// redeem follows the ticket of the slots in dir.
+func (f *Found) redeem(dir string, r *Reader) error {
 	if f.ticket.number == 0 {
 		return nil
 	}
@@ -54,7 +54,7 @@ func (f *Found) redeem(dir string, w *Writer) error {
 		return err
 	}
 	folder := filepath.Join(dir, f.ticket.writer)
-	last, found, err := findEntry(folder, f.ticket.number, w)
+	last, found, err := r.find(folder, f.ticket)
 	if errors.Is(err, errLaterVersion) || errors.Is(err, files.ErrUnread) {
 		return fmt.Errorf("%s: %w", folder, err)
 	}
@@ -71,13 +71,22 @@ func (f *Found) redeem(dir string, w *Writer) error {
 	return nil
 }
 
-func findEntry(folder string, number uint64, w *Writer) (last entry, found bool, err error) {
-	if w != nil && w.Dir() == folder {
-		last, found = w.find(number)
+// find asks the process's writer only if it is the ticket's.
+func (r *Reader) find(folder string, t ticket) (last entry, found bool, err error) {
+	if r.writer != nil && r.writer.Dir() == folder {
+		last, found = r.writer.find(t.number)
 		return last, found, nil
 	}
+	// Only a folder that is in use can have gone on since, and that is whole.
+	if last, found = r.read[folder][t.number]; found && (last.serial >= t.serial || last.trust != trustWhole) {
+		return last, true, nil
+	}
 	all, err := readEntries(folder)
-	last, found = all[number]
+	if r.read == nil {
+		r.read = map[string]map[uint64]entry{}
+	}
+	r.read[folder] = all
+	last, found = all[t.number]
 	return last, found, err
 }
 
@@ -111,6 +120,9 @@ func (s *Store) writeOwn(blob []byte) error {
 	s.writing.Lock()
 	defer s.writing.Unlock()
 	s.recall()
+	if err := s.checkBlank(); err != nil { // first, or the writer would forget that state's account
+		return err
+	}
 	a, t := s.enrol(blob)
 	err := s.commit(t, blob)
 	switch {
@@ -146,11 +158,14 @@ func (s *Store) commit(t ticket, blob []byte) error {
 	if s.closed {
 		return os.ErrClosed
 	}
+	if err := s.checkBlank(); err != nil {
+		return err
+	}
 	keepsTicket := t.number != 0 && t.number == s.ticket.number // its first commit forgot the others
 	s.ticket = t
 	var err error
 	s.gate.Pass(func() { err = s.replace(blob) })
-	s.unsure = err != nil
+	s.unsure, s.blank = err != nil, s.blank && (err != nil || !s.precious)
 	switch {
 	case err != nil:
 		s.recall()

@@ -63,26 +63,37 @@ func OpenWriter(dir string) (*Writer, error) {
 	return w, nil
 }
 
-// resume writes what it has found anew, with any doubt about it, since the folder looks sound from then on.
+// resume writes what it has found anew.
 func (w *Writer) resume(found *Found) error {
+	if err := w.store.Unusable(); err != nil {
+		return err
+	}
+	if err := w.takeUp(found); err != nil {
+		return err
+	}
+	return w.writeAll(nil)
+}
+
+// takeUp keeps the entries of a folder that has just been opened, with any doubt about them, since it looks sound after the next write.
+// Those that it has already are no older.
+func (w *Writer) takeUp(found *Found) error {
 	last, err := found.replay()
 	if err != nil {
 		return err
 	}
+	w.mu.Lock()
 	for number, e := range last {
-		w.batcher.accounts[number] = &Account{entry: e}
-	}
-	if err := w.store.Unusable(); err != nil {
-		return err
-	}
-	if found.trust() != trustWhole { // both slots are overwritten whole, so that no write of another history is left in a tail
-		w.store.doubt, w.store.sound = "it is new, damaged or a copy", [2]bool{}
-	} else if found.tailWasLate() {
-		if err := w.store.reseal(found); err != nil {
-			return err
+		if w.batcher.accounts[number] == nil {
+			w.batcher.accounts[number] = &Account{entry: e}
 		}
 	}
-	return w.writeAll(nil)
+	w.mu.Unlock()
+	if found.trust() != trustWhole { // both slots are overwritten whole, so that no write of another history is left in a tail
+		w.store.doubt, w.store.sound = "it is new, damaged or a copy", [2]bool{}
+		return nil
+	}
+	// If a late write has broken its seal, one more to another file would pass for a copy.
+	return w.store.noteProgress(found.reached())
 }
 
 // Dir is the folder that it was opened on.

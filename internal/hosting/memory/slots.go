@@ -171,8 +171,13 @@ func (s *Store) turn() (end func()) {
 // openWith opens the slots and writes a blob. It makes the folder, or upgrades it, if need be.
 func (s *Store) openWith(blob []byte) error {
 	open := s.reopen
-	if _, err := os.Stat(s.folder); errors.Is(err, fs.ErrNotExist) {
+	switch there, err := files.Exists(s.folder); {
+	case err != nil:
+		return err
+	case !there:
 		open = s.create
+	case s.absent:
+		return fmt.Errorf("%s: %w", s.folder, disk.ErrAppeared)
 	}
 	slots, err := open(blob)
 	if err != nil {
@@ -214,7 +219,7 @@ func (s *Store) tend(slots *disk.Store) {
 				_ = slots.Settle() // the next write reports it
 			}
 			turn++
-			_ = slots.Tend() // the next look tries again
+			s.tell(slots.Tend()) // the next look tries again
 			look.Reset(toTending(disk.TendEvery))
 		case <-s.closed:
 			return
@@ -250,6 +255,7 @@ func (s *Store) create(blob []byte) (*disk.Store, error) {
 		if err := slots.Rename(folder); err != nil {
 			return err
 		}
+		s.absent = false
 		return errors.Join(files.Sync(data), files.Sync(filepath.Dir(data)))
 	})
 }

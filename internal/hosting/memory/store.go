@@ -35,6 +35,9 @@ const (
 // Store keeps a node.Memory in the node's data folder. Two deployments may share that, since it has a default and
 // both have an r0.0. So may two nodes. So a memory is named for its node and its configuration's folder, and follows its owner or its key if that folder is moved.
 type Store struct {
+	// Failed, if set, is told off the loop of each failure to write or to tend the memory.
+	Failed func(error)
+
 	folder, owner string
 	// writer is the process's, or nil. slots is open from the first write that works.
 	writer *disk.Writer
@@ -44,6 +47,8 @@ type Store struct {
 	headKey keys.Point
 	// unread is why Load could not tell what is stored. Nothing is written over that.
 	unread error
+	// absent is set from when Load found no memory until this store has made one.
+	absent bool
 
 	writing sync.WaitGroup
 	closed  chan struct{}
@@ -95,7 +100,8 @@ func SwapPass(c *nodeconfig.Config, pass uint64) (had bool, _ error) {
 // Load returns no facts and no error if nothing was ever stored. After files.ErrUnread, every write fails.
 func (s *Store) Load(key keys.Point) (map[node.Fact]uint64, error) {
 	facts, err := s.load(key)
-	if s.unread = nil; errors.Is(err, files.ErrUnread) {
+	s.unread = nil
+	if errors.Is(err, files.ErrUnread) {
 		s.unread = err
 	}
 	return facts, err
@@ -118,7 +124,8 @@ func (s *Store) load(key keys.Point) (map[node.Fact]uint64, error) {
 	if err != nil {
 		return nil, err
 	}
-	if !there {
+	s.absent = !there
+	if s.absent {
 		return s.findMoved(key)
 	}
 	stored, err := s.readMemory(s.folder)
@@ -145,6 +152,7 @@ func (s *Store) findMoved(key keys.Point) (_ map[node.Fact]uint64, unread error)
 			if os.Rename(other, s.folder) != nil {
 				s.folder = other
 			}
+			s.absent = false
 			return stored.Facts, nil
 		}
 		// One that the node has no right to read is another user's.
@@ -187,9 +195,16 @@ func (s *Store) rest(id node.ID, err error) {
 		slog.Error("the data folder cannot be written, so a restart would forget what this node has seen", "node", id, "error", err)
 	}
 	s.failing = true
+	s.tell(err)
 	select {
 	case <-time.After(memoryRetry):
 	case <-s.closed:
+	}
+}
+
+func (s *Store) tell(err error) {
+	if err != nil && s.Failed != nil {
+		s.Failed(err)
 	}
 }
 

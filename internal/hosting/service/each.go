@@ -21,17 +21,19 @@ const (
 
 // eachNode acts on some nodes side by side, and returns all of their errors.
 func eachNode(ids []node.ID, act func(node.ID) error) error {
-	turns, outcomes := make(chan struct{}, nodesAtOnce), make([]chan error, len(ids))
-	for i, id := range ids {
-		turns <- struct{}{}
-		outcomes[i] = make(chan error, 1)
-		go func() {
-			endTurn := sync.OnceFunc(func() { <-turns })
-			defer endTurn()
-			defer time.AfterFunc(turnLength, endTurn).Stop()
-			outcomes[i] <- act(id)
-		}()
+	outcomes := make([]chan error, len(ids))
+	var lanes sync.WaitGroup
+	for _, agents := range []bool{true, false} { // so that agents which wait for their files delay no relay's node
+		lanes.Go(func() {
+			turns := make(chan struct{}, nodesAtOnce)
+			for i, id := range ids {
+				if (id.Role() == node.RoleAgent) == agents {
+					outcomes[i] = inTurn(turns, func() error { return act(id) })
+				}
+			}
+		})
 	}
+	lanes.Wait()
 	patient, cancel := context.WithTimeout(context.Background(), nodePatience)
 	defer cancel()
 	failures := make([]error, len(ids))
@@ -46,4 +48,17 @@ func eachNode(ids []node.ID, act func(node.ID) error) error {
 		}
 	}
 	return errors.Join(failures...)
+}
+
+// inTurn waits for a turn, begins some work, and returns where its outcome goes.
+func inTurn(turns chan struct{}, work func() error) chan error {
+	turns <- struct{}{}
+	outcome := make(chan error, 1)
+	go func() {
+		endTurn := sync.OnceFunc(func() { <-turns })
+		defer endTurn()
+		defer time.AfterFunc(turnLength, endTurn).Stop()
+		outcome <- work()
+	}()
+	return outcome
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/epochrelay/epochrelay/internal/files"
+	"github.com/epochrelay/epochrelay/internal/hosting/disk"
 )
 
 var errReadAtLast = errors.New("its data folder can be read again, so it restarts with what is there")
@@ -21,6 +22,18 @@ func (n *Node) NoteUnread(outcome error, again func() error) {
 	if errors.Is(outcome, files.ErrUnread) {
 		slog.Error("the node runs without a file that it has stored, and tries again", "node", n.Config.Node, "error", outcome)
 		n.unread = append(n.unread, again)
+	}
+}
+
+// restartIfAppeared takes any failure of the node's store.
+//
+// A node that started with an empty data folder restarts if a state appears there, as when its disk is mounted late. An agent that has
+// recovered from the others by then keeps what it has.
+//
+//reference:deployment Data folders
+func (n *Node) restartIfAppeared(failure error) {
+	if errors.Is(failure, disk.ErrAppeared) && n.life != nil {
+		n.Fail(failure)
 	}
 }
 

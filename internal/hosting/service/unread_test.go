@@ -107,7 +107,9 @@ func TestStartsThatHangAreFewAndKeepNoRelayFromItsNode(t *testing.T) {
 		for zone := range agents {
 			y.write(node.Agent(zone, 0), nil)
 		}
+		began := time.Now()
 		require.ErrorContains(t, y.Reload(), "may hang")
+		require.Less(t, y.lives[victim][0].born.Sub(began), turnLength)
 		require.Len(t, hung, startsWidth)
 		require.Equal(t, Running, y.Statuses()[victim].State)
 		close(thawed)

@@ -1,0 +1,84 @@
+package disk
+
+import (
+	"encoding/binary"
+	"errors"
+	"os"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/epochrelay/epochrelay/internal/files"
+)
+
+// A write that is killed on a frozen file system moves its file's time, and leaves nothing else. So does a copy that is put back in place.
+// To tell the two apart, a Writer notes in a third file how far each flush has come, before it confirms that. A late write changes
+// one file. A copy either changes this one too, or leaves it ahead of the others. It needs no sync, since it only ever adds doubt.
+const progressFile = "progress"
+
+// progress is the number of the newest slot, and the end of its tail.
+type progress struct {
+	number uint64
+	end    int
+}
+
+func (p progress) aheadOf(other progress) bool {
+	return p.number > other.number || (p.number == other.number && p.end > other.end)
+}
+
+// foundProgress is progressFile as it was found. It has no seal if it is missing or damaged. Earlier releases left none.
+type foundProgress struct {
+	slotFile
+	progress
+}
+
+func readProgress(path string) (foundProgress, error) {
+	file, err := readSlot(path)
+	found := foundProgress{slotFile: file}
+	if slot := intact(file.slot); file.seal != nil && len(slot) == blobAt+sealSize+8 {
+		found.number, found.end = binary.BigEndian.Uint64(slot[numberAt:]), int(binary.BigEndian.Uint64(slot[blobAt+sealSize:]))
+	}
+	return found, err
+}
+
+// untouched reports whether nothing but a flush has changed it. A loss of power can leave it older than the last, which has a seal too.
+func (p *foundProgress) untouched(lastSeal []byte) bool {
+	if p.seal == nil || lastSeal == nil {
+		return false
+	}
+	asOfTheLast := slotFile{stat: p.stat, seal: append(p.seal[:8:8], lastSeal[8:]...)}
+	return !p.sealBroken() || !asOfTheLast.sealBroken()
+}
+
+// openProgress makes the file if need be.
+func (s *Store) openProgress(found *foundProgress) (err error) {
+	path := s.path(progressFile)
+	if len(found.content) < sectorSize {
+		if err := files.KeepUnreadable(path, found.damage); err != nil {
+			return err
+		}
+		if err := files.Replace(path, make([]byte, sectorSize), files.Secret); err != nil {
+			return err
+		}
+	}
+	if s.progress, err = os.OpenFile(path, os.O_RDWR, 0); err != nil {
+		return err
+	}
+	var stat unix.Stat_t
+	err = unix.Fstat(int(s.progress.Fd()), &stat)
+	s.progressInode = stat.Ino
+	return err
+}
+
+// noteProgress follows a write that is on disk.
+func (s *Store) noteProgress(p progress) error {
+	write := func() error {
+		slot := frame(nil, version, p.number, seal(s.progressInode, s.clock()), binary.BigEndian.AppendUint64(nil, uint64(p.end)))
+		_, err := s.progress.WriteAt(spread(slot, 0, sectorSize), 0)
+		return err
+	}
+	err := write()
+	if coveredByTheLast := s.clock() <= s.dated[SlotOf(p.number)]+int64(sealSlack); coveredByTheLast || err != nil {
+		return err
+	}
+	return errors.Join(write(), s.progress.Sync()) // the first may have been held up itself
+}
