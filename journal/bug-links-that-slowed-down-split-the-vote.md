@@ -10,7 +10,7 @@ A vote that is over 5 s old is asked for again. Each late answer had all such vo
 
 **Fix.** A pre-vote counts only if it answers a campaign from after the agent last gave way. A vote that is asked for again is dropped, so it is repeated once.
 
-**Result.** Of 30 rises to between 0.5 and 2.4 s, with three or five agents, 20 end in an election after 6 delays. Before, 17 did.
+**Result.** Of 30 rises to between 0.5 and 2.4 s, with three or five agents, 20 end in an election after 6 delays. Before, 18 did.
 
 **Open.** If the old leader has an entry on its way, the agent that the others give way to can follow it once more, and then waits by the new round trip. That took up to 18 delays.
 

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
+	"github.com/epochrelay/epochrelay/internal/testbed/model"
 )
 
 // If the agents are a round trip of 1 s or more apart, the epoch that opens a change names the side steps too.
@@ -33,7 +34,7 @@ func TestASlowRecloserStopsInFiveSecondsOnLinksOfUnderHalfASecond(t *testing.T) 
 	for _, hop := range []time.Duration{300 * tick, 450 * tick, 490 * tick} {
 		w := worldOf(withASideStep())
 		for r := range 3 {
-			w.members[node.Relay(0, r)].distance = 150 * tick
+			w.members[node.Relay(0, r)].device.Fail(model.Failures{Distance: 300 * tick})
 		}
 		w.play(t, "output 900; order normal; run 2s")
 		orderAt, ordered := w.now+40*time.Second, false

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"path/filepath"
 
+	"github.com/epochrelay/epochrelay/internal/files"
 	"github.com/epochrelay/epochrelay/internal/protocol/codec"
 )
 
@@ -88,6 +89,9 @@ func readEntries(dir string) (map[uint64]entry, error) {
 		found, err := readShared(dir)
 		if err != nil {
 			return nil, err
+		}
+		if err := found.Unreadable(); err != nil { // only its writer can tell that from a disk that is away
+			return nil, files.Unread(dir, err)
 		}
 		if found.trust() != trustDamaged || try == tries {
 			return found.replay()

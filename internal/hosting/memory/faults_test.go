@@ -3,9 +3,14 @@ package memory
 import (
 	"errors"
 	"fmt"
+	"os"
 	"path/filepath"
 	"slices"
 	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
 
 	"github.com/epochrelay/epochrelay/internal/files"
 	"github.com/epochrelay/epochrelay/internal/files/faulttest"
@@ -70,4 +75,23 @@ func TestNoFailedCallOrKillLosesAFact(t *testing.T) {
 		return writer.Close()
 	}
 	faulttest.Sweep(t, faulttest.Story{Prepare: killed, Play: playMemory, Judge: judgeMemory("pass", "place")})
+}
+
+func TestAMemoryThatTheDiskFailsToReadIsLostOnlyOnceItHasBeenSetAside(t *testing.T) {
+	dir := t.TempDir()
+	synctest.Test(t, func(t *testing.T) {
+		s := liveOnce(dir, nil, func(string) {}, "pass")
+		s.Finish()
+		slot := filepath.Join(s.folder, disk.SlotFile(1))
+		require.NoError(t, errors.Join(os.Remove(slot), os.Symlink("/proc/self/mem", slot))) // nothing is at address 0, which gives EIO
+		for range 2 {
+			_, err := s.Load(keys.Point{})
+			require.ErrorIs(t, err, files.ErrUnread)
+			time.Sleep(files.GiveUpAfter)
+		}
+		require.NoError(t, s.Retry(keys.Point{}))
+		_, err := s.Load(keys.Point{})
+		require.ErrorContains(t, err, "corrupt or missing")
+		require.FileExists(t, slot+files.UnreadableSuffix)
+	})
 }

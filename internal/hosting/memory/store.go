@@ -85,13 +85,10 @@ func SwapPass(c *nodeconfig.Config, pass uint64) (had bool, _ error) {
 	if own, err := keys.Load(c.Key, c.Node); err == nil { // commissioning does not need it
 		key = own.Public().Exchange
 	}
-	var facts map[node.Fact]uint64
-	_ = files.Patiently(func() (err error) { // the write below refuses a memory that is still unread
-		facts, err = s.Load(key)
-		return err
-	})
+	_ = files.Patiently(func() error { return s.Retry(key) }) // the write below refuses a memory that is still unread
+	facts, _ := s.Load(key)
 	memory := node.NewMemory(facts, false, func(edited map[node.Fact]uint64) { facts = edited })
-	had = relay.Trusts(memory, c.Pass())
+	had = c.Device != nil && relay.Trusts(memory, c.Pass())
 	relay.Trust(memory, pass)
 	memory.Flush()
 	return had, s.put(key, facts)
@@ -100,6 +97,9 @@ func SwapPass(c *nodeconfig.Config, pass uint64) (had bool, _ error) {
 // Load returns no facts and no error if nothing was ever stored. After files.ErrUnread, every write fails.
 func (s *Store) Load(key keys.Point) (map[node.Fact]uint64, error) {
 	facts, err := s.load(key)
+	if errors.Is(err, files.ErrUnreadable) { // its disk may be away as a whole, which only Retry can rule out
+		err = files.Unread(s.folder, err)
+	}
 	s.unread = nil
 	if errors.Is(err, files.ErrUnread) {
 		s.unread = err
@@ -109,7 +109,7 @@ func (s *Store) Load(key keys.Point) (map[node.Fact]uint64, error) {
 
 // Retry is Load for a node that runs without its memory. It sets a file that is unreadable aside, which the node's next start then finds lost.
 func (s *Store) Retry(key keys.Point) error {
-	_, err := s.Load(key)
+	_, err := s.load(key)
 	if errors.Is(err, files.ErrUnreadable) {
 		return s.setUnreadableAside()
 	}
