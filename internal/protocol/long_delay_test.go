@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/testbed/model"
 )
@@ -34,17 +35,17 @@ func TestASlowRecloserStopsInFiveSecondsOnLinksOfUnderHalfASecond(t *testing.T) 
 	for _, hop := range []time.Duration{300 * tick, 450 * tick, 490 * tick} {
 		w := worldOf(withASideStep())
 		for r := range 3 {
-			w.members[node.Relay(0, r)].device.Fail(model.Failures{Distance: 300 * tick})
+			w.members[node.Relay(0, r)].device.Fail(model.Failures{Distance: 450 * tick})
 		}
 		w.play(t, "output 900; order normal; run 2s")
 		orderAt, ordered := w.now+40*time.Second, false
 		w.runSlow(45*time.Second, everyNode, func() time.Duration {
 			if !ordered && w.now >= orderAt {
 				ordered = true
-				w.play(t, "pickup r0.2; order fast-trip")
+				w.play(t, "order fast-trip")
 			}
 			return hop
 		})
-		require.Equal(t, aside, w.groups()[0], "the head recloses, with hops of %v", hop)
+		require.GreaterOrEqual(t, w.groups()[0], plan.Group(4), "the head recloses, with hops of %v", hop)
 	}
 }

@@ -38,12 +38,12 @@ func TestAZoneElectsWithinFourRoundTripsWheneverItsLinksSlowDown(t *testing.T) {
 // No vote is recent enough to count there.
 func TestRequestsForVotesDoNotMultiplyOnVerySlowLinks(t *testing.T) {
 	w, sent := newWorld(3), 0
-	const hop, usual = 4 * time.Second, 200 // datagrams in a second
-	w.runDelayed(100*time.Second, func(d datagram) time.Duration {
-		if w.now > 90*time.Second && between(d, d.from, node.RoleAgent) && d.from.Role() == node.RoleAgent {
+	const hop, greetings = 2600 * tick, 310 // in the last 10 s
+	w.runDelayed(70*time.Second, func(d datagram) time.Duration {
+		if w.now > 60*time.Second && d.from.Role() == node.RoleAgent && d.to.Role() == node.RoleAgent {
 			sent++
 		}
 		return hop
 	})
-	require.Less(t, sent, 10*usual)
+	require.Less(t, sent, 2*greetings)
 }
