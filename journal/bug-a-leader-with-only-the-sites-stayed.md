@@ -30,3 +30,8 @@ Reaching any API at all ranks above that, or a zone would give up all orders for
 
 **Found by** the search, on seed 9100630. A leader that was cut off from the field made way. Its heir lost its disk, the third agent's log was behind, and it was elected again. It then kept the zone for the 20 s that guard against swings.
 That pause now starts at 3 s, and doubles with each making way. The case is `leader-with-no-field-is-elected-again.toml`.
+
+## An earlier trouble
+
+**Found by** a second test of these fixes. The sites were away for 3 s, and the leader then lost the API. It kept the zone for 22 s, since a missing API counted as one more ailing node, and more had ailed before.
+The two are now remembered apart, and a trouble that is over explains no other. Test: `TestAnEarlierTroubleDoesNotKeepALeaderThatHasLostTheAPI`.

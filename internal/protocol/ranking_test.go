@@ -83,3 +83,18 @@ func TestALeaderStaysIfEachAgentMissesAnotherRelay(t *testing.T) {
 	w.runWithout(45*time.Second, func(d datagram) bool { return d.to == node.Relay(0, d.from.Index()) && d.from.Role() == node.RoleAgent })
 	require.Equal(t, term, w.latest.Term)
 }
+
+func TestAnEarlierTroubleDoesNotKeepALeaderThatHasLostTheAPI(t *testing.T) {
+	w := newWorld(3)
+	old, api := w.leader, w.desk(0)
+	for _, id := range w.agents() {
+		w.members[id].machine.(*agent.Agent).AddWitness(node.Operator(0))
+	}
+	api.Start(&operator.Request{To: w.agents(), Message: new(wire.Ask), Until: node.Never, Reply: func(node.Time, node.ID, codec.Value) bool { return false }})
+	w.run(6 * time.Second)
+	w.runWithout(4*time.Second, func(d datagram) bool { return d.to.Role() == node.RoleSite || d.to.Role() == node.RoleRelay })
+	w.run(time.Second)
+	require.Equal(t, old, w.leader)
+	w.runWithout(9*time.Second, func(d datagram) bool { return between(d, old, node.RoleOperator) })
+	require.NotEqual(t, old, w.leader)
+}

@@ -186,7 +186,11 @@ func (s *Sources) Write(file string, to age.Recipient, key age.Identity) error {
 	if err := s.keepEarlier(file, out); err != nil {
 		return err
 	}
-	return out.Commit()
+	err = out.Commit()
+	if err != nil && s.Earlier != "" {
+		return fmt.Errorf("%w. The earlier backup is now %s", err, s.Earlier)
+	}
+	return err
 }
 
 // keepEarlier moves a file out of the next backup's way, once that is on disk. A refusal would leave a nightly script with no new backup.

@@ -42,6 +42,8 @@ type misgiving struct {
 	lookAt, ailingUntil, operatedUntil node.Time
 	ailed, missedRelays                int
 	operators                          []node.ID
+	// outdone is set from a canvass for a follower that more APIs reach, until that is no longer so.
+	outdone bool
 	// No agent has been known to reach every API since missed, and the followers are next asked about that at compareAt.
 	missed, compareAt node.Time
 }
@@ -110,17 +112,19 @@ func (a *Agent) lastingTrouble(now node.Time) bool {
 	if g.comparesOperators(now, missing) {
 		a.askFollowers(now, &wire.Canvass{Term: l.Term(), Operators: reaching}, nil)
 	}
-	if missing && now < g.operatedUntil {
-		ailing++
+	outdone := missing && now < g.operatedUntil
+	g.outdone = g.outdone && outdone
+	if now >= g.ailingUntil {
+		g.ailed = 0 // that trouble is over, and explains no other
 	}
-	if ailing == 0 {
+	if ailing == 0 && !outdone {
 		return g.missesAFew(a, now)
 	}
-	unexplained := ailing > g.ailed || c.Term != l.Term() || now >= c.started+canvassRest
+	unexplained := ailing > g.ailed || outdone != g.outdone || c.Term != l.Term() || now >= c.started+canvassRest
 	due := now < g.ailingUntil && unexplained && a.mayLookInto(now, false)
 	g.ailingUntil = now + ailingWithin
 	if due {
-		g.ailed = ailing
+		g.ailed, g.outdone = ailing, outdone
 	}
 	return due
 }

@@ -65,9 +65,9 @@ func (c *countdowns) patience() time.Duration {
 		patience = min(patience, stopsBy-min(mo.zone.Relays[step.Relay].WriteBound, slowestSwitch)-answersInStep*answer-c.onLinks(step.Relay))
 	}
 	if patience < mo.replica.RoundTrip() { // the side step's epoch would have to wait for the one that opens the change
-		return 0
+		patience = 0
 	}
-	return patience
+	return max(0, patience)
 }
 
 // onLinks is how much of the time from an order to a relay's side step is spent between nodes. The order's own hop is taken to be like the agents'.
