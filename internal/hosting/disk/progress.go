@@ -13,6 +13,11 @@ import (
 // A write that is killed on a frozen file system moves its file's time, and leaves nothing else. So does a copy that is put back in place.
 // To tell the two apart, a Writer notes in a third file how far each flush has come, before it confirms that. A late write changes
 // one file. A copy either changes this one too, or leaves it ahead of the others. It needs no sync, since it only ever adds doubt.
+//
+// **`progress` in a process's `writes-*`** is one sector, laid out as a slot. It says how far the log there has come, so that an old copy
+// is noticed. It may be missing.
+//
+//reference:formats Stored
 const progressFile = "progress"
 
 // progress is the number of the newest slot, and the end of its tail.
@@ -73,7 +78,7 @@ func (s *Store) openProgress(found *foundProgress) (err error) {
 func (s *Store) noteProgress(p progress) error {
 	write := func() error {
 		slot := frame(nil, version, p.number, seal(s.progressInode, s.clock()), binary.BigEndian.AppendUint64(nil, uint64(p.end)))
-		_, err := s.progress.WriteAt(spread(slot, 0, sectorSize), 0)
+		_, err := s.progress.WriteAt(spread(slot, 0), 0)
 		return err
 	}
 	err := write()

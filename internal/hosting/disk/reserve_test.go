@@ -48,7 +48,7 @@ func TestEveryStateThatAZoneAdmitsFitsItsSlots(t *testing.T) {
 	book, dir := fullBook(), t.TempDir()
 	require.Greater(t, len(book), ledger.MostHolds+ledger.KeptPast+ledger.MostOrders)
 	state, flight := &ledger.Entry{Notes: book}, &ledger.Entry{Notes: book.StandingOrders()[:ledger.MostOrders]}
-	needed := len(spread(Encode(1, codec.Append(codec.Append(nil, state), flight)), 0, sectorSize))
+	needed := len(spread(Encode(1, codec.Append(codec.Append(nil, state), flight)), 0))
 
 	store, _, err := Open(dir)
 	require.NoError(t, err)

@@ -18,10 +18,10 @@ const (
 // heading starts the first sector. It is an empty slot of the next version, which earlier releases refuse.
 var heading = frame(nil, sectorsVersion, 0)
 
-// spread lays a slot out in sectors that fill at least size bytes, and a whole number of units.
-func spread(slot []byte, size, unit int) []byte { return spreadIn(nil, slot, size, unit) }
+// spread lays a slot out in sectors that fill at least size bytes.
+func spread(slot []byte, size int) []byte { return spreadIn(nil, slot, size, sectorSize) }
 
-// spreadIn is spread, in room if that is large enough.
+// spreadIn is spread to a whole number of units, in room if that is large enough.
 func spreadIn(room, slot []byte, size, unit int) []byte {
 	size = max(size, (len(heading)+len(slot)+sectorData-1)/sectorData*sectorSize)
 	return inSectors(room, 0, (size+unit-1)/unit*unit, heading, slot)

@@ -62,7 +62,7 @@ func TestASlotThatIsNotAsItWasWrittenIsDoubtedUntilTheNextWrite(t *testing.T) {
 		"overwritten with a copy that is an hour old": {edit(func(b []byte) []byte {
 			slot, _ := gather(b)
 			inode := binary.BigEndian.Uint64(slot[blobAt:])
-			return spread(Encode(3, seal(inode, fileClock()-int64(time.Hour))), len(b), sectorSize)
+			return spread(Encode(3, seal(inode, fileClock()-int64(time.Hour))), len(b))
 		}), true, false},
 		"replaced by a copy": {func(path string) error {
 			text, err := os.ReadFile(path)

@@ -10,4 +10,3 @@ func TestLeasedRelaysThatSlowDownBeforeAFastTripStopReclosingInTime(t *testing.T
 	bugtest.Open(t, "still reclosed")
 	requireHolds(t, "testdata/open/leased-relays-slow-down-before-a-fast-trip.toml")
 }
-
