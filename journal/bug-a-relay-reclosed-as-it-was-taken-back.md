@@ -8,6 +8,9 @@
 
 **Fix.** A release opens the change too, if the goal limits reclosing, and no released relay moves until it has.
 
-**Cost.** None that was seen.
+A second test found two more ways: by normal into a mode of the utility's own, and from a crew's one-shot group in normal itself.
+So while a feeder is held or tagged, no relay is put back from a group that does not reclose to one that does, unless a supervisor has overridden the holds or a switch is being served.
 
-**Test.** `TestTakingBackAFastTripThatPeopleSetRestoresNoReclosing`.
+**Cost.** Such a relay stays a person's, with its alarm, until the holds are released or someone changes it at the panel. It may be out of step with its neighbours meanwhile, and holds up any change of mode.
+
+**Tests.** `TestTakingBackAFastTripThatPeopleSetRestoresNoReclosing` and `TestARelayThatIsTakenBackWaitsForTheCrewsIfItWouldReclose`. The model is `crew`.

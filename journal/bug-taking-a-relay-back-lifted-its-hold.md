@@ -9,8 +9,9 @@
 **Fix.** The log lists the holds during which a person had the relay, and a release with no id lifts none of those. To look only at whether the relay is a person's now lost, since a repeat comes after the relay is back.
 A command of its own would be cleaner, but is a new feature.
 
-The leader must have heard of the visit. A new log forgets the list, but has the hold `lost-log`.
+A second test showed the same with the relay's link down, so a release with no id lifts no hold on a relay that cannot be read.
+A visit can still be missed in the seconds before a relay counts as silent, or within the lag of a quiet relay or a front end. A new log forgets the list, but has the hold `lost-log`.
 
 **Cost.** Such a hold must be released by its id. The entry had used all 16 of its flags, so `codec.Flags` takes 32.
 
-**Test.** `TestTakingARelayBackLiftsNoHold`. The model is `crew`.
+**Tests.** `TestTakingARelayBackLiftsNoHold` and `TestAReleaseWithNoIDLiftsNoHoldOnARelayThatCannotBeRead`. The model is `crew`.

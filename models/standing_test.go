@@ -14,6 +14,8 @@ func standingChecks() []check {
 		{crew, "WITHOUT=WAY_IS_JUDGED", undone},
 		{crew, "WITHOUT=TAKING_BACK_LIFTS_NO_HOLD", undone},
 		{crew, "WITHOUT=VISIT_IS_LOGGED", undone},
+		{crew, "WITHOUT=UNREAD_RELAY_MAY_HAVE_A_VISIT", undone},
+		{crew, "WITHOUT=HOLD_KEEPS_A_CHOICE", undone},
 		{crew, "REACH=FAST_TRIP_AFTER_A_VISIT", reached},
 
 		{unsaved, "", holds},

@@ -8,6 +8,8 @@
 #define WAY_IS_JUDGED 1
 #define TAKING_BACK_LIFTS_NO_HOLD 2
 #define VISIT_IS_LOGGED 3
+#define UNREAD_RELAY_MAY_HAVE_A_VISIT 4
+#define HOLD_KEEPS_A_CHOICE 5
 
 /* Situations. */
 #define FAST_TRIP_AFTER_A_VISIT 1
@@ -21,7 +23,9 @@ byte Undone;
 
 byte relays = OWN, asked = OWN;
 bit held = 1, visited; /* the log */
-bit working = 1, theirs, takingBack;
+bit working = 1, theirs, takingBack, unread;
+/* The way back from the group that the crew has chosen leads through one that recloses. */
+bit detour;
 
 active proctype world() {
 end:
@@ -32,12 +36,13 @@ end:
 		:: relays == OWN && asked != OWN && (!held || asked == FAST && !RULE(WAY_IS_JUDGED)) -> relays = NORMAL
 		:: relays == NORMAL -> relays = asked; reach(FAST_TRIP_AFTER_A_VISIT, relays == FAST && takingBack)
 
-		:: working -> theirs = 1; visited = 1
+		:: unread = !unread; when(theirs, visited = visited || !unread)
+		:: working -> theirs = 1; visited = visited || !unread; choose(detour, 0, 1)
 		:: theirs || takingBack ->
 			takingBack = 1;
-			when(!visited || !RULE(TAKING_BACK_LIFTS_NO_HOLD), held = 0);
-			theirs = 0
-		:: visited = theirs || visited && RULE(VISIT_IS_LOGGED) /* an election */
+			when(!(visited && RULE(TAKING_BACK_LIFTS_NO_HOLD)) && !(unread && RULE(UNREAD_RELAY_MAY_HAVE_A_VISIT)), held = 0);
+			when(theirs && !unread && !(detour && held && RULE(HOLD_KEEPS_A_CHOICE)), theirs = 0; require(!detour || !working, Undone))
+		:: visited = theirs && !unread || visited && RULE(VISIT_IS_LOGGED) /* an election */
 		:: working = 0; held = 0 /* a release by its id */
 		fi;
 		require(!working || relays != NORMAL, Undone)

@@ -2,13 +2,16 @@ package control
 
 import (
 	"context"
+	"slices"
 	"time"
 
+	"github.com/epochrelay/epochrelay/internal/hosting/control/describe"
 	"github.com/epochrelay/epochrelay/internal/hosting/control/picture"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/protocol/operator"
 	"github.com/epochrelay/epochrelay/internal/protocol/wire"
+	leader "github.com/epochrelay/epochrelay/internal/protocol/zone"
 )
 
 // This file waits for what a hold does to switches, and a release to a relay that a person has moved.
@@ -40,7 +43,7 @@ func (d *Client) awaitSwitches(ctx context.Context, z *picture.Zone, view *wire.
 	}
 }
 
-// awaitHandBack gives a zone a moment to hear that a person has left.
+// awaitHandBack gives a zone a moment to hear from a relay, and that a person has left it.
 func (d *Client) awaitHandBack(ctx context.Context, z *picture.Zone, r int) {
 	wait := operator.HandBackWait
 	if deadline, bounded := ctx.Deadline(); bounded {
@@ -53,7 +56,7 @@ func (d *Client) awaitHandBack(ctx context.Context, z *picture.Zone, r int) {
 	view := z.View
 	d.Watcher.Unlock()
 	if view != nil {
-		d.Watcher.Watch(ctx, z, view, func(v *wire.View) bool { return operator.HandedBack(v, r) })
+		d.Watcher.Watch(ctx, z, view, func(v *wire.View) bool { return operator.HandedBack(v, r) && !v.Relays[r].Unheard })
 	}
 }
 
@@ -64,7 +67,7 @@ func (d *Client) awaitReturn(ctx context.Context, z *picture.Zone, view *wire.Vi
 		first := &v.Relays[picture.Ahead(v, r)]
 		_, undecided := operator.Undecided(z.Plan, v)
 		unreleased := first.Local && !first.Released
-		needsAPerson := unreleased || undecided || v.Modes.Doubted != 0 || v.Modes.Out == id
+		needsAPerson := unreleased || undecided || v.Modes.Doubted != 0 || v.Modes.Out == id || waitsForCrews(z, v, picture.Ahead(v, r))
 		return needsAPerson || (!v.Relays[r].Local && !v.Relays[r].Unheard)
 	})
 	heard, name := &view.Relays[r], z.Plan.Relays[r].Name
@@ -81,6 +84,9 @@ func (d *Client) awaitReturn(ctx context.Context, z *picture.Zone, view *wire.Vi
 	case view.Modes.Unknown:
 		result.PutBack = toBePutBack
 		result.Message += ". " + name + " is released, but WILL NOT MOVE until " + z.Plan.Name + " knows its mode" + d.whyUnknown(z)
+	case waitsForCrews(z, view, r):
+		result.PutBack = toBePutBack
+		result.Message += ". " + name + " is released, but would reclose, and WILL NOT MOVE while the feeder is held by " + d.crewsOf(z)
 	case heard.WaitsFor != 0:
 		first := picture.Ahead(view, r)
 		result.PutBack, result.WaitsFor = toBePutBack, z.Plan.Relays[first].Name
@@ -92,6 +98,18 @@ func (d *Client) awaitReturn(ctx context.Context, z *picture.Zone, view *wire.Vi
 		result.PutBack, result.Message = toBePutBack, result.Message+". "+name+" is released, and WILL MOVE as soon as it can"
 	}
 	result.Unconfirmed = []string{name}
+}
+
+// waitsForCrews reports whether holds keep a released relay on a person's group.
+func waitsForCrews(z *picture.Zone, view *wire.View, r int) bool {
+	held := slices.ContainsFunc(view.Holds, func(h wire.Hold) bool { return h.Subject.KeepsMode() })
+	return view.Relays[r].Released && leader.KeepsChoice(&z.Plan.Relays[r], held, view.Modes, view.Relays[r].Group, view.Certificate.Groups[r])
+}
+
+func (d *Client) crewsOf(z *picture.Zone) string {
+	d.Watcher.Lock()
+	defer d.Watcher.Unlock()
+	return describe.NameCrews(z)
 }
 
 // whyUnknown ends a sentence with what a zone needs to find its mode.

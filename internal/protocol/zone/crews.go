@@ -44,10 +44,7 @@ func RestoresReclosing(zone *plan.Zone, from, to int) bool {
 // reclosesOnCrossing reports whether a relay that does not reclose in one mode for fire has a group that does on its way to another.
 func reclosesOnCrossing(zone *plan.Zone, from, to int) bool {
 	start := zone.Ends(from)
-	regains := func(m plan.Move) bool {
-		relay := &zone.Relays[m.Relay]
-		return !relay.OnTie && relay.Settings(m.To).Recloses() && !relay.Settings(start[m.Relay]).Recloses()
-	}
+	regains := func(m plan.Move) bool { return regainsReclosing(&zone.Relays[m.Relay], start[m.Relay], m.To) }
 	// The two orders part at the end of the shorter, or else in normal.
 	shorter, longer := from, to
 	if zone.Extends(from, to) {
@@ -68,9 +65,10 @@ func reclosesOnCrossing(zone *plan.Zone, from, to int) bool {
 }
 
 // guard reports whether the zone's holds keep it from leaving the mode of an order.
-func (c *crews) guard(order string) bool {
-	crewed := slices.ContainsFunc(c.modes.desk.holds, func(h wire.Hold) bool { return h.Subject.KeepsMode() })
-	return crewed && c.modes.zone.LimitsReclosing(order)
+func (c *crews) guard(order string) bool { return c.anyHold() && c.modes.zone.LimitsReclosing(order) }
+
+func (c *crews) anyHold() bool {
+	return slices.ContainsFunc(c.modes.desk.holds, func(h wire.Hold) bool { return h.Subject.KeepsMode() })
 }
 
 // hearOrders takes in the mode that they come to.

@@ -3,6 +3,8 @@ package zone
 import (
 	"slices"
 
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/protocol/wire"
 )
 
@@ -29,9 +31,23 @@ func (d *desk) noteVisits() {
 func (d *desk) takeRelease(ask *wire.Ask, h wire.Hold) {
 	d.noteVisits()
 	ownAndUnvisited := func(n wire.Note) bool { return ask.Author.Is(n.Author) && !slices.Contains(d.visited, n.Placed) }
-	if ask.ID == "" && !slices.ContainsFunc(d.book.On(h), ownAndUnvisited) {
+	mayHideAVisit := h.Subject == wire.OneRelay && Holdable(d.zone, h) && !d.zone.Relays[h.Index].IsFuse() && d.leases.unseen(h.Index)
+	if ask.ID == "" && (mayHideAVisit || !slices.ContainsFunc(d.book.On(h), ownAndUnvisited)) {
 		d.decide(wire.Note{}, wire.Needless)
 		return
 	}
 	d.decide(d.book.Lift(h, ask.ID, ask.Author, ask.Anyones))
+}
+
+// regainsReclosing reports whether a relay that does not reclose on one group does on another. An open tie's does not count.
+func regainsReclosing(relay *plan.Relay, from, to plan.Group) bool {
+	planned := func(group plan.Group) bool { return group != plan.Inactive && group <= relay.Groups() }
+	return planned(from) && planned(to) && !relay.OnTie && !relay.Settings(from).Recloses() && relay.Settings(to).Recloses()
+}
+
+// KeepsChoice reports whether holds keep a released relay on a person's group, since a crew may count on it not to reclose.
+// They do not once a supervisor has overridden them, or while a switch must be followed.
+func KeepsChoice(relay *plan.Relay, held bool, m node.Modes, from, to plan.Group) bool {
+	overridden := m.Phase == node.Leaving && !m.Kept
+	return held && !overridden && m.Serves == 0 && regainsReclosing(relay, from, to)
 }

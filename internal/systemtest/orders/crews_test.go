@@ -136,3 +136,16 @@ func TestTheConsoleNamesTheHoldsThatAnEndWillWaitFor(t *testing.T) {
 		tab.Await(rig.Says("dialog", "the feeder is "+heldByCy))
 	})
 }
+
+func TestTheOverrideOfAnOrderThatNeverStartedOverridesNothing(t *testing.T) {
+	rig.OnFireDay(t, func(t *testing.T, c *rig.Cluster) {
+		c.Must("PUT", rig.DailyOrder, rig.FastTrip)
+		c.Must("PUT", rig.RedFlag, rig.Between(time.Hour, 2*time.Hour))
+		c.Must("PUT", c.Zone+crewsHold, "")
+		require.Equal(t, reply.NotFinished, c.Call("DELETE", rig.DailyOrder, "").Code)
+		c.Call("DELETE", rig.RedFlag+"&despite_holds=true", "")
+		c.Throughout(3*time.Second, "fast trip", c.TripsFast)
+		c.Must("DELETE", rig.DailyOrder+"&despite_holds=true", "")
+		require.True(t, c.OnLadders())
+	})
+}

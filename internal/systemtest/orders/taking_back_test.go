@@ -79,3 +79,32 @@ func TestTakingBackAFastTripThatPeopleSetRestoresNoReclosing(t *testing.T) {
 		c.Await("the order", func() bool { return len(c.Unmet()) == 0 })
 	})
 }
+
+func TestAReleaseWithNoIDLiftsNoHoldOnARelayThatCannotBeRead(t *testing.T) {
+	rig.OnFireDay(t, func(t *testing.T, c *rig.Cluster) {
+		relay, _ := c.FirstMover()
+		c.Must("PUT", holdOf(c, relay)+"&id=job-41", "")
+		c.Without(relay)
+		time.Sleep(5 * time.Second)
+		answer := c.PutBack(relay)
+		require.True(t, answer.Held, "a person may be there")
+		require.Contains(t, answer.Message, "give its id")
+		require.False(t, rig.Decoded[control.Holding](c, "DELETE", holdOf(c, relay)+"&id=job-41", "").Held)
+	})
+}
+
+func TestARelayThatIsTakenBackWaitsForTheCrewsIfItWouldReclose(t *testing.T) {
+	rig.OnFireDay(t, func(t *testing.T, c *rig.Cluster) {
+		head := node.Relay(0, 0)
+		c.Must("PUT", c.Zone+crewsHold, "")
+		c.SetAtPanel(head, c.Plan.Zones[0].OneShotStep(c.Plan.Zones[0].ForFastTrip(), 0))
+		c.AwaitTheirs(head)
+		answer := c.PutBack(head)
+		require.Equal(t, "waiting", answer.PutBack)
+		require.Contains(t, answer.Message, heldByCy)
+		c.Without(c.Agents()...)()
+		c.Throughout(10*time.Second, "no reclosing", c.HeadTripsOnce)
+		c.Must("DELETE", c.Zone+crewsHold, "")
+		c.Await("normal", c.OnLadders)
+	})
+}

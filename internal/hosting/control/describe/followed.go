@@ -17,10 +17,6 @@ func followedNotices(z *picture.Zone) []reply.Notice {
 	if goal == ordered || !leader.RestoresReclosing(z.Plan, ordered, z.Plan.Base(goal)) {
 		return nil
 	}
-	var holds []reply.Hold
-	for _, note := range z.Crews() {
-		holds = append(holds, z.HoldOf(note))
-	}
-	text := fmt.Sprintf("it follows %s out of %s, and MAY RECLOSE, though it is held by %s", z.Plan.Sites[z.Served()].Name, z.Plan.OrderOf(ordered), reply.Holders(holds))
+	text := fmt.Sprintf("it follows %s out of %s, and MAY RECLOSE, though it is held by %s", z.Plan.Sites[z.Served()].Name, z.Plan.OrderOf(ordered), NameCrews(z))
 	return []reply.Notice{{Severity: "alarm", Text: text}}
 }

@@ -11,8 +11,8 @@ import (
 	leader "github.com/epochrelay/epochrelay/internal/protocol/zone"
 )
 
-// keptByCrews says what a feeder in a mode waits for before it restores reclosing.
-func keptByCrews(z *picture.Zone, mode int) string {
+// NameCrews lists the holds and tags on a feeder.
+func NameCrews(z *picture.Zone) string {
 	var each []string
 	for _, note := range z.Crews() {
 		h := z.HoldOf(note)
@@ -24,8 +24,13 @@ func keptByCrews(z *picture.Zone, mode int) string {
 		}
 		each = append(each, strings.TrimSuffix(who+" at "+h.Relay, " at "))
 	}
+	return reply.Listed(each, " and ")
+}
+
+// keptByCrews says what a feeder in a mode waits for before it restores reclosing.
+func keptByCrews(z *picture.Zone, mode int) string {
 	return fmt.Sprintf("the feeder is held by %s, so it keeps %s until it is released, or a supervisor overrides that with despite_holds",
-		reply.Listed(each, " and "), z.Plan.OrderOf(mode))
+		NameCrews(z), z.Plan.OrderOf(mode))
 }
 
 // WhyKept is keptByCrews for a zone that is kept.
