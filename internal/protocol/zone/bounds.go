@@ -14,6 +14,8 @@ type Bounds struct {
 	// Read is the group in the relay's last answer, which the leader takes to be no older than Asked. It is Inactive if there is none.
 	Read  plan.Group
 	Asked node.Time
+	// Chosen is the group that it takes a person to have left a lagging relay on, if any.
+	Chosen plan.Group
 	// Sole is set if it takes the relay to have only one node.
 	Sole bool
 }
@@ -27,6 +29,9 @@ func BoundsOf(l *Leader, relay int) (b Bounds) {
 		b.Read, b.Asked = r.report.Group, l.elected
 		if r.report.Answered >= r.wanted {
 			b.Asked = r.wantedAt
+		}
+		if r.lag > 0 {
+			b.Asked, b.Chosen = l.leases.confirmations.vouchesFrom(relay), l.people.at[relay].chosen
 		}
 		if stay := &l.stays.present[relay]; (r.ages || l.rests.at[relay].spared) && stay.Boot == r.Boot && stay.Group == b.Read {
 			b.Asked = max(b.Asked, stay.until)

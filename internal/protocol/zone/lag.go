@@ -98,6 +98,18 @@ func (c *confirmations) readSinceOrder(r int) bool {
 	return c.leases.relays[r].isReadSince(c.modes.words[r].sinceOrder, c.order)
 }
 
+// vouchesFrom is the latest time that the leader takes a lagging relay's reading to be no older than.
+func (c *confirmations) vouchesFrom(r int) node.Time {
+	from := c.leases.relays[r].showsFrom
+	if c.readSinceOrder(r) {
+		from = max(from, c.order.at)
+	}
+	if c.readSinceHold(r) {
+		from = max(from, c.hold.at)
+	}
+	return from
+}
+
 func (c *confirmations) readSinceHold(r int) bool {
 	return c.leases.relays[r].isReadSince(c.leases.relays[r].roused, c.hold)
 }

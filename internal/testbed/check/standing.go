@@ -186,9 +186,10 @@ func (z *zone) judgeKeeping(c *history.Certificate) {
 		z.keptIn = m.Ordered
 	}
 	forFire := func(mode int) bool { return plan.ForFire(z.routes[mode].Name) }
+	z.forFire.set(forFire(m.Ordered), z.part.now)
 	leaves := forFire(cmp.Or(z.Base(m.In), m.In)) && !forFire(m.Ordered)
 	switch {
-	case m.Kept && !held:
+	case m.Kept && !held && !z.mayHaveAnUnreadTag():
 		z.violate(invariants, z.part.now, "Unfollowed: the log kept %s, though nothing was held", z.routes[m.Ordered].Name)
 	case held && leaves && (!wasHeld || last.Unknown || forFire(last.Ordered)):
 		z.violate(invariants, z.part.now, "Held: the log was bound to restore reclosing on a feeder that was held")

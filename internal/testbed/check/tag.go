@@ -50,6 +50,7 @@ func (z *zone) judgeTags() {
 	since := p.now - Patience
 	for i := range z.relays {
 		r := &z.relays[i]
+		r.judgeReadTag()
 		if r.tag.on.on == r.tag.logged.on || r.tag.on.edge > since {
 			continue
 		}

@@ -23,6 +23,8 @@ type zone struct {
 	rules  []rule
 	modes
 	holds holds
+	// forFire holds while its log is bound for such a mode.
+	forFire spell
 	// switchingFor is the time in which a relay that it may wait for has been switching, as it will be at switchedBy.
 	switchingFor, switchedBy time.Duration
 	// knewPeople is when it was last seen to have had the time to learn of every person's choice.

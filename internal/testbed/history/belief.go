@@ -9,6 +9,8 @@ const (
 	// Believed is the `group` that the leader of a `term` takes a relay to have been on at some moment since it asked, at the true
 	// time `until_ns`.
 	Believed Kind = "believed"
+	// Ascribed is the `group` that the leader of a `term` takes a person to have left a relay on.
+	Ascribed Kind = "ascribed"
 	// Idle is a selection, not refused, of the group that a relay was on already. It may also be a lost one, of a group that the
 	// relay reached by itself before its node could give up.
 	Idle Kind = "idle"

@@ -1,9 +1,11 @@
 package model
 
 import (
+	"slices"
 	"time"
 
 	"github.com/epochrelay/epochrelay/internal/protocol/device"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
 
 // Path is how a relay's state reaches its driver. The zero value has each answer show one present instant, and no events.
@@ -31,10 +33,19 @@ type far struct {
 	// latest is the relay as of its last change, and shown as of the last that has got through.
 	latest, shown device.Reading
 	events        device.Events
+	// coming are the changes that a front end has yet to show, oldest first.
+	coming []change
 }
 
-// passOn follows each change of what the relay shows.
-func (r *Relay) passOn() {
+// change is one of what a relay shows.
+type change struct {
+	after  device.Reading
+	events device.Events
+	due    time.Duration
+}
+
+// report follows each change of what the relay shows.
+func (r *Relay) report() {
 	before, after := r.latest, r.Read()
 	r.latest = after
 	events := device.Events{Visited: after.Local && !before.Local, Tagged: after.Tagged && !before.Tagged}
@@ -44,15 +55,28 @@ func (r *Relay) passOn() {
 	if r.failures.LosesReports && events != (device.Events{}) {
 		events = device.Events{Incomplete: true}
 	}
-	arrive := func() {
-		r.shown = after
-		r.Send(events)
+	due := r.spec.Path.shownAt(r.now)
+	if r.coming = append(r.coming, change{after, events, due}); due > r.now {
+		r.after(due-r.now, func() { r.show(due) })
 	}
-	if r.spec.Path.Lag == 0 {
-		arrive()
-	} else {
-		r.after(r.spec.Path.shownAt(r.now)-r.now, arrive)
+	r.show(r.now)
+}
+
+// show passes on the changes that are due by a time, and reports each.
+func (r *Relay) show(by time.Duration) {
+	for ; len(r.coming) > 0 && r.coming[0].due <= by; r.coming = slices.Delete(r.coming, 0, 1) {
+		r.shown = r.coming[0].after
+		r.Send(r.coming[0].events)
+		r.tell()
 	}
+}
+
+// SetPath changes the relay's. A front end that changes its pace first shows all that it has.
+func (r *Relay) SetPath(path Path) {
+	if path != r.spec.Path {
+		r.show(node.Never)
+	}
+	r.spec.Path = path
 }
 
 // Send has the relay's next answer bring some events, if it sends any.

@@ -199,7 +199,7 @@ func (e *Event) readFailure(t *table) {
 	case SlowAnswers:
 		t.require("delay")
 		e.Delay, e.Uneven = t.duration("delay", time.Microsecond, time.Hour), t.flag("uneven")
-		e.Sleeps = t.flag("sleeps")
+		e.Sleeps, e.Mode = t.flag("sleeps"), choice(t, "mode", Stale, Scanned, HeldEvents, Apart)
 	case SlowDisk, SlowLink:
 		t.require("delay")
 		fallthrough

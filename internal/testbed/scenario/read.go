@@ -102,6 +102,10 @@ func (s *Scenario) read(t *table) error {
 	s.Network = readNetwork(network)
 	s.Links = Links{NAT: links.share("nat"), Metered: links.share("metered"), Served: links.share("served"), Standby: links.share("standby"), Quiet: links.share("quiet")}
 	s.Links.Unaware = links.share("unaware")
+	s.Links.Path, s.Links.Tags = choice(links, "path", FrontEnd, Events, InParts), links.flag("tags")
+	if s.Links.Path != "" && s.Links.Standby+s.Links.Quiet > 0 {
+		links.fail("path", "cannot go with standby or quiet")
+	}
 	s.readOperation(operation)
 	if s.Links.Standby > 0 && s.Operation.Kind != "" {
 		links.fail("standby", "cannot go with an [operation]")

@@ -148,6 +148,10 @@ type Links struct {
 	Metered float64 `key:"metered"`
 	// Quiet is the share of relays that have `integrity_s`, in the zones that lease nothing.
 	Quiet float64 `json:",omitzero" key:"quiet"`
+	// Path is how all the other relays of those zones are read: through a `front_end` with `fresh_within_s = 5`, directly with `events`, or `in_parts`, as on Modbus.
+	Path Path `json:",omitzero" key:"path"`
+	// Tags gives their profiles a point for a hot-line tag, so that a fast trip ends only once each has been read.
+	Tags bool `json:",omitzero" key:"tags"`
 	// Standby is the share of the unleased relays that have a second node. It cannot go with an operation.
 	Standby float64 `json:",omitzero" key:"standby"`
 	// Unaware is the chance that an agent, or the first node of such a relay, starts without knowing of any standby.
@@ -157,6 +161,27 @@ type Links struct {
 	// They are still killed and paused one by one.
 	Served float64 `json:",omitzero" key:"served"`
 }
+
+// Path is how a relay is read.
+type Path string
+
+// The paths.
+const (
+	FrontEnd Path = "front_end"
+	Events   Path = "events"
+	InParts  Path = "in_parts"
+)
+
+// FrontEndLag is the most that a front end may show a change late.
+const FrontEndLag = 5 * time.Second
+
+// The modes of slow answers, each for one path.
+const (
+	Stale      = "stale"
+	Scanned    = "scanned"
+	HeldEvents = "held"
+	Apart      = "apart"
+)
 
 // NeedsSimulation returns an error if the scenario cannot be played on real processes.
 func (s *Scenario) NeedsSimulation() error {
@@ -241,6 +266,7 @@ const (
 	// LostReports keeps a relay from telling of a change until it is read.
 	LostReports Kind = "lost_reports"
 	// SlowAnswers has each of a relay's answers take `delay` longer, as over a cellular link. It takes `uneven` and `sleeps` too.
+	// With a `mode`, that delay is instead a front end's lag (`stale`) or scan (`scanned`), how long events are `held`, or how far `apart` the parts of a reading are.
 	SlowAnswers Kind = "slow_answers"
 	// StuckPickup keeps a relay picked up for `delay` (by default 200 ms) after it shows a dropout.
 	StuckPickup Kind = "stuck_pickup"

@@ -89,7 +89,14 @@ func Scenario(seed uint64, planned *plan.Plan) string {
 	s := &script{Rand: timeline.Dice(seed).For(1).Rand(), modal: modal(seed), remote: seed%lateEvery == remoteTurn}
 	s.faultless = seed%lateEvery == restartTurn && !s.modal
 	s.rough = s.span(10*time.Second, 35*time.Second)
+	path, awkward := s.pathOf(seed)
+	if awkward {
+		s.rough = time.Minute
+	}
 	duration := s.rough + healed
+	if awkward {
+		duration += pathWait
+	}
 	if s.modal {
 		duration += lastOrder / 2
 	}
@@ -112,6 +119,10 @@ func Scenario(seed uint64, planned *plan.Plan) string {
 	s.grid(seed)
 	s.line("\n[network]\ndelay = %q\njitter = %q", s.span(10*time.Microsecond, 5*time.Millisecond), s.span(10*time.Microsecond, 3*time.Millisecond))
 	s.cellular(seed)
+	if awkward {
+		s.awkwardPaths(path)
+		return s.text.String()
+	}
 	if s.reloadsStandbys(seed) {
 		s.reloads()
 		return s.text.String()

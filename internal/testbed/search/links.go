@@ -78,7 +78,13 @@ const cellularEvery = 13
 func (s *script) cellular(seed uint64) {
 	share := []float64{0.3, 1}[seed/cellularEvery%2]
 	s.line("\n[links]\nserved = %v", [...]float64{1, 0, 0.7, 1, 0, 1, 0.7}[seed%7])
-	if quietGrid(seed) || seed%cellularEvery == 2 {
+	path, awkward := s.pathOf(seed)
+	if awkward {
+		s.line("tags = true")
+	}
+	if awkward && path != "" {
+		s.line("path = %q", path)
+	} else if quietGrid(seed) || seed%cellularEvery == 2 {
 		s.line("quiet = 1")
 	}
 	if s.hasStandbys(seed) {

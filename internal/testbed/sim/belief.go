@@ -99,7 +99,10 @@ func (p *process) noteBounds() {
 			s.record = history.Record{At: s.now, Kind: history.Believed, Node: node.Relay(feeder, r), Term: b.Term, Group: b.Read, Until: asked}
 			s.Add(&s.record)
 		}
-		if last.Read, last.Asked = b.Read, b.Asked; b != last {
+		if b.Chosen != plan.Inactive && b.Chosen != last.Chosen {
+			s.Add(&history.Record{At: s.now, Kind: history.Ascribed, Node: node.Relay(feeder, r), Term: b.Term, Group: b.Chosen})
+		}
+		if last.Read, last.Asked, last.Chosen = b.Read, b.Asked, b.Chosen; b != last {
 			s.record = history.Record{At: s.now, Kind: history.Lower, Node: node.Relay(feeder, r), Term: b.Term, Group: b.Low, Until: p.clock.When(b.Earliest)}
 			s.Add(&s.record)
 			s.record.Kind, s.record.Group, s.record.Until = history.Upper, b.High, p.clock.When(b.Latest)

@@ -87,7 +87,11 @@ func (p *process) startRelay(now node.Time, config node.Config, spec relay.Spec)
 	if p.station.Paired(p.id) {
 		return world.RelayField(relay.Start(now, config, spec, pass, sharedRelay{p}))
 	}
-	return world.StartRelay(now, config, spec, pass, p.command)
+	world.GivePass(config.Memory, &spec, pass)
+	clock := func() node.Time { return p.clock.Read(p.station.now) }
+	return p.station.world.Drive(p.id, config.Memory, clock, world.RelayDevice(p.command), func(driver device.Relay) world.Field {
+		return world.RelayField(relay.Start(now, config, spec, pass, driver))
+	})
 }
 
 // connected is the node that hears from this one's device, or nil.

@@ -115,6 +115,8 @@ type deviceState struct {
 	maintained bool
 	// wakes is how long a relay's modem takes to wake, if it sleeps.
 	wakes time.Duration
+	// slowPath is an event that makes its readings or its events late.
+	slowPath *scenario.Event
 }
 
 func stateOf(id node.ID, failures []timeline.Failure) (s deviceState) {
@@ -133,7 +135,9 @@ func stateOf(id node.ID, failures []timeline.Failure) (s deviceState) {
 		case scenario.LostReports:
 			wrong.LosesReports = true
 		case scenario.SlowAnswers:
-			if e.Sleeps {
+			if e.Mode != "" {
+				s.slowPath = e
+			} else if e.Sleeps {
 				s.wakes = e.Delay
 			} else {
 				wrong.Distance, wrong.Uneven = e.Delay, e.Uneven

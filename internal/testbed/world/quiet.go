@@ -5,6 +5,7 @@ import (
 
 	"github.com/epochrelay/epochrelay/internal/protocol/device"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
+	"github.com/epochrelay/epochrelay/internal/testbed/scenario"
 	"github.com/epochrelay/epochrelay/internal/testbed/timeline"
 )
 
@@ -25,6 +26,9 @@ type modem struct {
 //reference:testbed The grid and its devices
 func (w *World) Ageing(id node.ID) device.Ageing {
 	drawn := w.config.Timeline.Scenario
+	if w.PathOf(id) == scenario.FrontEnd {
+		return device.Ageing{Lag: scenario.FrontEndLag}
+	}
 	random := timeline.Dice(drawn.Seed).For(-32).For(int(id)).Rand()
 	if random.Float64() >= drawn.Links.Quiet || w.Zone(id.Zone(), id).Leases() { // deploy refuses that
 		return device.Ageing{}
