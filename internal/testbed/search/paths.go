@@ -15,7 +15,7 @@ const pathWait = 2*world.HeldWait + 4*scenario.FrontEndLag
 //
 //reference:testbed What a seed draws
 func (s *script) pathOf(seed uint64) (_ scenario.Path, drawn bool) {
-	drawn = quietGrid(seed) && seed%3 == 1 && seed%absenceEvery != absenceTurn && !s.operating && !s.hasStandbys(seed) && slowWrites(seed) == 0
+	drawn = quietGrid(seed) && seed%3 == 2 && seed%absenceEvery != absenceTurn && !s.operating && !s.hasStandbys(seed) && slowWrites(seed) == 0
 	return [...]scenario.Path{scenario.FrontEnd, "", scenario.FrontEnd, scenario.InParts, scenario.FrontEnd, scenario.Events, ""}[seed/3%7], drawn
 }
 
