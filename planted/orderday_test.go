@@ -40,11 +40,12 @@ func takingOut(names ...string) (changes []change) {
 
 // With `-plant -search`, random days of orders must also find each way in which an earlier release ended a fast trip wrongly.
 func TestDaysOfOrdersFindEachBug(t *testing.T) {
-	findEachBug(t, "TestADayOfOrders", orderDayBugs)
-	findEachBug(t, "TestADayOfLateWords", lateDayBugs)
+	const symptoms = "reclosing at|is lost|fast trip under lost-log|Bob has cancelled|is skipped"
+	findEachBug(t, "TestADayOfOrders", orderDayBugs, symptoms)
+	findEachBug(t, "TestADayOfLateWords", lateDayBugs, symptoms)
 }
 
-func findEachBug(t *testing.T, days string, bugs map[string][]change) {
+func findEachBug(t *testing.T, days string, bugs map[string][]change, symptoms string) {
 	for name, changes := range bugs {
 		t.Run(name, func(t *testing.T) {
 			planted := overlay(t, changes...)
@@ -55,7 +56,7 @@ func findEachBug(t *testing.T, days string, bugs map[string][]change) {
 			program := filepath.Join(t.TempDir(), "orders.test")
 			output, err := goCommand(t, "test", planted, "-vet=off", "-c", "-o", program, "./internal/systemtest/orders")
 			require.NoError(t, err, output)
-			require.Regexp(t, "reclosing at|is lost|fast trip under lost-log|Bob has cancelled|is skipped", firstBadDay(t, program, days))
+			require.Regexp(t, symptoms, firstBadDay(t, program, days))
 		})
 	}
 }

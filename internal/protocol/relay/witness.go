@@ -1,9 +1,13 @@
 package relay
 
 import (
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/protocol/wire"
 )
+
+// chosenFact is the group that the log last had a person to have left the relay on. Only a new log is told of it.
+const chosenFact node.Fact = "chosen_in_log"
 
 // witness takes from a leader's word what must outlive the agents' disks. It does so whether or not the node serves its relay,
 // since agents on old disks, or with a new log, may hear no other node.
@@ -13,6 +17,9 @@ func (n *Node) witness(g *wire.Grant) {
 		n.leader.Told(c.Epoch, true)
 	}
 	n.hearOut(g, n.cfg.Memory)
+	if g.Chosen != plan.Inactive || !g.Unknown {
+		n.cfg.Memory.Set(chosenFact, uint64(g.Chosen))
+	}
 	if n.cfg.Paired && g.Certificate != nil {
 		n.cfg.Memory.Set(ledFact, n.planTag())
 	}

@@ -51,9 +51,19 @@ func (s *survey) outruns(d *durable.Log) bool {
 	return s.term > d.LastTerm() || s.epoch > d.LastIndex()
 }
 
-// AddWitnesses names nodes that remember the zone's certificates. Call it before the first step.
-func (r *Replica) AddWitnesses(ids ...node.ID) {
-	r.survey.witnesses = append(r.survey.witnesses, ids...)
+// ReplaceWitnesses names nodes that remember the zone's certificates, in place of some others. A survey that has begun asks the new ones too.
+func (r *Replica) ReplaceWitnesses(old, present []node.ID) {
+	s := &r.survey
+	gone := func(id node.ID) bool { return slices.Contains(old, id) && !slices.Contains(present, id) }
+	s.witnesses, s.unheard = slices.DeleteFunc(s.witnesses, gone), slices.DeleteFunc(s.unheard, gone)
+	for _, id := range present {
+		if slices.Contains(old, id) {
+			continue
+		}
+		if s.witnesses = append(s.witnesses, id); s.begun && !r.Recovered() {
+			s.await(id)
+		}
+	}
 }
 
 // AwaitWitnesses asks nodes that have not followed this log until they answer. One may know a log that began higher.
