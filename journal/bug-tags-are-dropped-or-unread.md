@@ -8,6 +8,7 @@ A relay that was silent counted as untagged.
 **Fix.** A doubted reading or an event puts a tag on, and the node says so though it cannot answer its grant. Each step back needs a round of readings of every tag that ended within 3 s.
 The first round waits out any front end's lag. A later one is made only when a step is ready, so a stall costs a quiet relay no data.
 A relay that is silent then gets a note in the log, like a tag's. So it outlasts leaders, turns the feeder round, and is overridden as any hold is.
+The log also keeps which relays have a point for a tag, since a new leader cannot ask a dead node.
 
 | Option that lost | Why |
 |---|---|

@@ -25,7 +25,7 @@ func (b bug) during(operation string) bug {
 	return b
 }
 
-var bugs = slices.Concat(apiBugs, agentBugs, quietBugs, reachBugs, relayBugs, siteBugs, replicaBugs, absenceBugs, beatBugs, asideBugs, armedBugs, standbyBugs, crossingBugs, fireDayBugs, waitingBugs, switchingBugs, stampBugs, standingBugs, waiverBugs, waveBugs, otherBugs)
+var bugs = slices.Concat(apiBugs, agentBugs, quietBugs, pathBugs, reachBugs, relayBugs, siteBugs, replicaBugs, absenceBugs, beatBugs, asideBugs, armedBugs, standbyBugs, crossingBugs, fireDayBugs, waitingBugs, switchingBugs, stampBugs, standingBugs, waiverBugs, waveBugs, otherBugs)
 
 // The allowances that a real process gets must not hide a late fallback.
 //

@@ -10,6 +10,16 @@ var (
 	anUnreadTagIsOff     = change{"zone", "!t.desk.held(wire.Tag, r) && !t.isOnItsStep(r) {", "!t.desk.held(wire.Tag, r) && !t.isOnItsStep(r) && !relays[r].lost {"}
 )
 
+var pathBugs = []bug{
+	planting("repeat-a-move-under-a-hold", "Invariants", repeatWhatIsUnwanted),
+	planting("drop-a-tag-in-doubt", "Invariants", dropATagInDoubt),
+	planting("take-an-unread-tag-for-off", "Invariants", anUnreadTagIsOff),
+	planting("believe-a-torn-reading", "Invariants", believeATornReading),
+	planting("drop-the-values-of-events", "Invariants", dropTheEvents),
+	planting("confirm-on-an-old-reading", "Invariants", confirmOnAnyAnswer),
+	planting("take-an-old-visit-for-news", "Invariants", anOldVisitIsNews),
+}
+
 var pathRules = []rule{
 	without("STEP_NEEDS_FRESH_TAGS", "AStalledWayBackReadsTheTagsAgainBeforeItGoesOn", change{"zone", "tagsServeFor = 3 * time.Second", "tagsServeFor = time.Hour"}),
 	without("TAGS_OUTWAIT_THE_LAG", "AFastTripOutlastsATagThatAFrontEndHasYetToShow", change{"zone", "if lag > 0 && !t.reached(", "if false && !t.reached("}),
@@ -23,5 +33,6 @@ var pathRules = []rule{
 	without("EVENTS_RULE_A_PERSON_OUT", "AQuietRecloserThatHasReportedNobodyIsTurnedRoundAtOnce", change{"relay", "(s.spec.Quiet() && w.accepted && !w.unwatched)", "false"}),
 	without("LOST_EVENTS_RULE_NOBODY_OUT", "AQuietRecloserThatHasReportedNobodyIsTurnedRoundAtOnce", change{"relay", " && !w.unwatched)", ")"}),
 	without("A_FAILED_READING_IS_OVERDUE", "ASilenceJustAfterAWriteIsShownOnceItsReadingHasFailed", change{"relay", "failedWrite := n.state.timedOut &&", "failedWrite := false &&"}),
+	without("LOG_KEEPS_THE_TAG_POINTS", "ANewLeaderKnowsThatARelayWhichItCannotHearHasATag", change{"zone", "relay.tagPoint = logged[r]", ""}),
 	without("A_HOLD_ROUSES_THE_METERED", "AHoldHasAMeteredRelayRead", change{"zone", "stale := relay.longUnasked(", "stale := relay.ages && relay.longUnasked("}),
 }

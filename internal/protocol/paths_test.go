@@ -20,6 +20,8 @@ import (
 type profile struct {
 	model.Path
 	quiet, tags bool
+	// headAlone leaves the other relays with no point for a tag.
+	headAlone bool
 }
 
 const lag = 10 * time.Second
@@ -47,7 +49,7 @@ func pathWorldWith(p profile, writeBound time.Duration) *world {
 	w := worldOf(planned)
 	for r := range zone.Relays {
 		m, spec := w.members[node.Relay(0, r)], relay.SpecOf(zone, r)
-		if spec.Lag, spec.ReadsTag = p.Lag, p.tags; p.quiet {
+		if spec.Lag, spec.ReadsTag = p.Lag, p.tags && (r == 0 || !p.headAlone); p.quiet {
 			spec.Watch = quietWatch
 		}
 		installed := m.device.Spec()
@@ -159,8 +161,10 @@ func TestATagThatCannotBeReadHoldsItsFeeder(t *testing.T) {
 	}
 }
 
-func TestANewLeaderTakesAnUnheardRelayToHaveATagLikeTheOthers(t *testing.T) {
-	w := pathWorldInFastTrip(t, quietRelays.withTags())
+func TestANewLeaderKnowsThatARelayWhichItCannotHearHasATag(t *testing.T) {
+	p := quietRelays.withTags()
+	p.headAlone = true
+	w := pathWorldInFastTrip(t, p)
 	w.play(t, "cut r0.0")
 	w.replaceLeader(t)
 	w.play(t, "order normal")

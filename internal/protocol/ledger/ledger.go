@@ -66,6 +66,8 @@ type Entry struct {
 	Right time.Duration
 	// Visited has the Placed of each hold in force on a relay that a person has been at since.
 	Visited []uint64
+	// TagPoints has one for each relay. It is empty unless some relay has such a point.
+	TagPoints []TagPoint
 
 	// allNotes is set in an entry of version 2 that has an order, since its notes replace all others.
 	allNotes bool
@@ -139,8 +141,8 @@ func (e *Entry) Fields(c *codec.Codec) {
 	hazards, counting := len(e.Hazards) > 0, e.Countdowns != Countdowns{}
 	reigns, stints := len(e.Lineage) > 0, len(e.Stints) > 0
 	diverted, stops, left := false, e.Stops != Stops{}, e.Left != 0
-	visited, right := len(e.Visited) > 0, e.Right != 0
-	codec.Flags(c, &old.declined, &chosen, &origin, &preceded, &hazards, &e.Unbriefed, &counting, &later, &resumed, &reigns, &e.Witnessed, &diverted, &e.Alone, &stops, &left, &stints, &visited, &right)
+	visited, right, tagPoints := len(e.Visited) > 0, e.Right != 0, len(e.TagPoints) > 0
+	codec.Flags(c, &old.declined, &chosen, &origin, &preceded, &hazards, &e.Unbriefed, &counting, &later, &resumed, &reigns, &e.Witnessed, &diverted, &e.Alone, &stops, &left, &stints, &visited, &right, &tagPoints)
 	wire.Modes(c, &e.Modes)
 	if v == 2 {
 		codec.List(c, &old.notes, wire.NoteHead)
@@ -210,6 +212,9 @@ func (e *Entry) Fields(c *codec.Codec) {
 	}
 	if right {
 		codec.Whole(c, &e.Right)
+	}
+	if tagPoints {
+		codec.Plain(c, &e.TagPoints, codec.Whole)
 	}
 }
 
@@ -336,7 +341,7 @@ func (e *Entry) Fold(later *Entry) {
 	e.Unbriefed, e.Resumed, e.Left = later.Unbriefed, later.Resumed, later.Left
 	e.Alone, e.Stops = later.Alone, cmp.Or(later.Stops, e.Stops)
 	e.Absent, e.Stints, e.Right, e.Visited = later.Absent, later.Stints, later.Right, later.Visited
-	e.Hazards, e.Countdowns = later.Hazards, later.Countdowns
+	e.Hazards, e.Countdowns, e.TagPoints = later.Hazards, later.Countdowns, later.TagPoints
 	e.Lineage = e.Lineage.With(later.Lineage...)
 	if later.Witnessed {
 		e.Lineage = nil

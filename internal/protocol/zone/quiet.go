@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
+	"github.com/epochrelay/epochrelay/internal/protocol/ledger"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/protocol/wire"
 )
@@ -16,8 +17,8 @@ import (
 type readings struct {
 	// ages says that its reading may be a minute old, as in the last full report.
 	ages bool
-	// described is set once there has been one, from any boot. readsTag is as in the last.
-	described, readsTag bool
+	// tagPoint is as in that report, or else as in the log.
+	tagPoint ledger.TagPoint
 	lagging
 	// wanted is the number of the newest grant that has wanted a reading, which was sent at wantedAt. It may be the next one's.
 	wanted   uint64
@@ -99,7 +100,10 @@ func (le *leases) numberReading(now node.Time, r int, o offer) (routine bool) {
 func (relay *relayState) hearReading(arrived node.Time, report *wire.RelayReport) {
 	if meantBrief := report.Stay != 0; !meantBrief { // after a long silence the link sends such a one in full
 		relay.metered, relay.ages = report.Metered, report.Ages
-		relay.described, relay.readsTag, relay.lag = true, report.ReadsTag, report.Lag
+		relay.lag, relay.tagPoint = report.Lag, ledger.NoTagPoint
+		if report.ReadsTag {
+			relay.tagPoint = ledger.HasTagPoint
+		}
 	}
 	relay.dateReading(report)
 	if !relay.ages || (relay.report.Answered < relay.wanted && report.Answered >= relay.wanted) {

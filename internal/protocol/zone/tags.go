@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
+	"github.com/epochrelay/epochrelay/internal/protocol/ledger"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/protocol/wire"
 )
@@ -106,15 +107,36 @@ func (t *tags) read(now node.Time) (toRead []int) {
 	return toRead
 }
 
-// needed lists the relays whose tags must be read. One that this leader has yet to hear is taken to be like the others.
+func (t *tags) anyPoint() bool {
+	for r := range t.leases.relays {
+		if t.leases.relays[r].tagPoint == ledger.HasTagPoint {
+			return true
+		}
+	}
+	return false
+}
+
+// points is what the next epoch logs, so that a later leader knows whose tags it lacks.
+func (t *tags) points() (points []ledger.TagPoint) {
+	if !t.anyPoint() {
+		return nil
+	}
+	points = make([]ledger.TagPoint, len(t.leases.relays))
+	for r := range points {
+		points[r] = t.leases.relays[r].tagPoint
+	}
+	return points
+}
+
+// needed lists the relays whose tags must be read. One that no leader of this log has heard is taken to be like the others.
 // One that is bypassed guards nobody, and one whose tag is logged holds the zone already, unless a supervisor has overridden that.
 func (t *tags) needed() (needed []int) {
 	relays := t.leases.relays
-	if !slices.ContainsFunc(relays, func(relay relayState) bool { return relay.readsTag }) {
+	if !t.anyPoint() {
 		return nil
 	}
 	for r := range relays {
-		mayHaveOne := relays[r].readsTag || (!relays[r].described && !t.zone.Relays[r].IsFuse())
+		mayHaveOne := relays[r].tagPoint != ledger.NoTagPoint && !t.zone.Relays[r].IsFuse()
 		if mayHaveOne && !t.modes.isOut(r) && !t.desk.held(wire.Tag, r) && !t.isOnItsStep(r) {
 			needed = append(needed, r)
 		}

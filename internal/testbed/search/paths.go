@@ -101,5 +101,5 @@ func (s *script) visitsMeetAnOrder(begins, lag time.Duration, path scenario.Path
 	}
 	leave, last := begins+s.span(3*time.Second, 6*time.Second), s.span(60*time.Millisecond, 400*time.Millisecond)
 	s.visit(begins-2*time.Second, leave-begins+2*time.Second, "normal", 2*s.feeders)
-	s.visit(leave-last, last, "fast-trip", 2*s.feeders)
+	s.event(leave-last, last, "local_control", "count = %d\ndraw = 91", 2*s.feeders) // any group
 }

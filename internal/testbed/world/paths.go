@@ -10,7 +10,8 @@ import (
 )
 
 // slowOperator is how long a relay on an awkward path is left with its person's choice, so that a node has the time to undo that.
-const slowOperator = 12 * time.Second
+// The zone must still converge within the checker's patience.
+const slowOperator = 7 * time.Second
 
 // PathOf is the scenario's, for a relay of a zone that leases nothing.
 func (w *World) PathOf(id node.ID) scenario.Path {
