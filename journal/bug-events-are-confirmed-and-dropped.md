@@ -14,3 +14,7 @@ All of this is decided in `device.Filter`, which has no I/O, so that the simulat
 
 **Tests.** `TestAChoiceThatOnlyEventsShowIsKept`, `TestAVisitThatOnlyEventsShowEndsTheStay`, `TestAVisitBetweenTwoReadingsComesWithTheSecond`,
 `TestEventsOfCurrentsNeitherCauseReadingsNorFailThem`, `TestAQuietRelayThatWillSendNoEventsKeepsToItsPollsAndSaysSo`, and the model `visits`.
+
+**Found in the first fix,** by an independent test. A standby that took over dropped the events, since it had no reading to compare with. If they show a visit and two groups, and the zone has a move open,
+the group is now the person's. And a visit with no event of a group made a lost move for fire a person's choice. It now chooses nothing.
+Tests: `TestANodeThatStartsKeepsAChoiceThatOnlyEventsShow` and `TestAVisitThatChangesNoGroupLeavesALostMoveTheZones`.

@@ -34,5 +34,9 @@ var pathRules = []rule{
 	without("LOST_EVENTS_RULE_NOBODY_OUT", "AQuietRecloserThatHasReportedNobodyIsTurnedRoundAtOnce", change{"relay", " && !w.unwatched)", ")"}),
 	without("A_FAILED_READING_IS_OVERDUE", "ASilenceJustAfterAWriteIsShownOnceItsReadingHasFailed", change{"relay", "failedWrite := n.state.timedOut &&", "failedWrite := false &&"}),
 	without("LOG_KEEPS_THE_TAG_POINTS", "ANewLeaderKnowsThatARelayWhichItCannotHearHasATag", change{"zone", "relay.tagPoint = logged[r]", ""}),
+	without("A_START_HEARS_THE_EVENTS", "ANodeThatStartsKeepsAChoiceThatOnlyEventsShow", change{"relay", "s.foundChoice.hear(events)", ""}),
+	without("AN_IDLE_VISIT_CHOOSES_NOTHING", "AVisitThatChangesNoGroupLeavesALostMoveTheZones", change{"relay", "if events.Groups == 0 && cause", "if false && cause"}),
+	without("A_REFUSED_STEP_NEEDS_NEW_ROUNDS", "AStepThatIsRefusedForLongIsRepeatedOnlyOnFreshTags",
+		change{"zone", " && now < t.readAt+2*tagsServeFor", ""}, change{"zone", "t.reached(now, relay.moveAfter)\n", "t.reached(now, relay.moveAfter) && !t.isOnItsStep(r)\n"}),
 	without("A_HOLD_ROUSES_THE_METERED", "AHoldHasAMeteredRelayRead", change{"zone", "stale := relay.longUnasked(", "stale := relay.ages && relay.longUnasked("}),
 }

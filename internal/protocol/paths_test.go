@@ -55,11 +55,23 @@ func pathWorldWith(p profile, writeBound time.Duration) *world {
 		installed := m.device.Spec()
 		installed.Path, installed.Unfenced = p.Path, p.Lag > 0
 		m.device.Load(installed)
-		m.driver = model.NewDriver(installed, spec.Ageing, m.memory, func() node.Time { return w.now }, m)
-		m.machine, m.due = relay.Start(w.now, m.config(), spec, relay.NoPass, m.driver), 0
+		m.startWithDriver(spec)
 	}
 	w.run(50 * time.Second)
 	return w
+}
+
+func (m *member) startWithDriver(spec relay.Spec) {
+	config := m.config()
+	m.driver = model.NewDriver(m.device.Spec(), spec.Ageing, m.memory, func() node.Time { return m.w.now }, m)
+	m.machine, m.due = relay.Start(m.w.now, config, spec, relay.NoPass, m.driver), 0
+}
+
+// orderUntilSelected gives an order for a mode, and returns as a relay is sent its move.
+func (w *world) orderUntilSelected(t *testing.T, mode int, m *member) {
+	o, before := w.desk(0), m.selections
+	o.Start(o.Order(w.agents(), wire.Ask{Mode: &mode}, func(*wire.View) {}))
+	w.reaches(t, time.Second, func() bool { return m.selections > before })
 }
 
 func pathWorldInFastTrip(t *testing.T, p profile) *world {
@@ -202,11 +214,8 @@ func TestAChoiceThatOnlyEventsShowIsKept(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			w := pathWorldInFastTrip(t, p)
 			w.run(lag - w.now%lag + 100*tick)
-			m := w.members[lastRelay]
-			first, before := m.device, m.selections
-			o := w.desk(0)
-			o.Start(o.Order(w.agents(), wire.Ask{Mode: new(0)}, func(*wire.View) {}))
-			w.reaches(t, time.Second, func() bool { return m.selections > before })
+			first := w.members[lastRelay].device
+			w.orderUntilSelected(t, 0, w.members[lastRelay])
 			if p.quiet {
 				first.Fail(model.Failures{Doubt: device.BadPoint})
 			}
@@ -307,4 +316,52 @@ func TestASilenceJustAfterAWriteIsShownOnceItsReadingHasFailed(t *testing.T) {
 	m.device.PowerOff()
 	w.run(3700 * tick)
 	require.True(t, w.view(t).Relays[2].Silent)
+}
+
+// Its memory is lost, as a standby has none.
+func TestANodeThatStartsKeepsAChoiceThatOnlyEventsShow(t *testing.T) {
+	w := pathWorldInFastTrip(t, quietRelays)
+	m := w.members[lastRelay]
+	w.orderUntilSelected(t, 0, m)
+	m.machine, m.memory = nil, nil
+	w.play(t, "run 1s; panel-4 r0.2; run 1s; hand-back r0.2")
+	m.device.Send(device.WentTo(5)) // nobody has confirmed it
+	m.device.Send(device.WentTo(4))
+	spec := relay.SpecOf(w.plan.Zones[0], 2)
+	spec.Watch = quietWatch
+	m.startWithDriver(spec)
+	w.staysInFastTrip(t, 10*time.Second)
+	require.True(t, w.view(t).Relays[2].Local)
+}
+
+func TestAVisitThatChangesNoGroupLeavesALostMoveTheZones(t *testing.T) {
+	w := pathWorld(quietRelays)
+	m := w.members[lastRelay]
+	m.device.Fail(model.Failures{Writes: model.WritesLost})
+	w.orderUntilSelected(t, 1, m)
+	m.device.Fail(model.Failures{Doubt: device.BadPoint})
+	w.play(t, "run 1s; panel-3 r0.2; run 1s; hand-back r0.2; run 1s")
+	m.device.Fail(model.Failures{})
+	w.run(10 * time.Second)
+	require.Equal(t, fastGroups, w.groups())
+}
+
+func TestALeaderThatIsElectedOnTheWayBackWaitsForTheFrontEndToo(t *testing.T) {
+	w := pathWorldInFastTrip(t, frontEnd.withTags())
+	w.members[headRelay].device.SetTag(true)
+	w.play(t, "order normal; run 100ms")
+	w.replaceLeader(t)
+	w.staysInFastTrip(t, 3*lag)
+}
+
+func TestAStepThatIsRefusedForLongIsRepeatedOnlyOnFreshTags(t *testing.T) {
+	w := pathWorldInFastTrip(t, quietRelays.withTags())
+	first, head := w.members[lastRelay].device, w.members[headRelay].device
+	first.Fail(model.Failures{Writes: model.WritesRefused})
+	w.play(t, "order normal; run 4s")
+	head.Fail(model.Failures{LosesReports: true})
+	head.SetTag(true)
+	w.run(11 * time.Second)
+	first.Fail(model.Failures{})
+	w.staysInFastTrip(t, 20*time.Second)
 }

@@ -49,12 +49,13 @@ func (c commissioning) timeSwitch(from, to plan.Group) (took time.Duration, _ er
 		}
 		for asked := c.Now(); asked < w.left+c.WriteBound; asked = max(c.Now(), asked+gap) {
 			c.SleepUntil(asked)
-			if found, err := c.look(); err != nil {
-				return 0, err
-			} else if found == to {
+			found, _ := c.look() // it may show no group as it switches, and expectMove judges where it ends
+			if found == to {
 				break
 			}
-			took = max(took, asked-w.left-c.Lag)
+			if found == from {
+				took = max(took, asked-w.left-c.Lag)
+			}
 		}
 		if err := c.expectMove(w.sent, w.left, to); err != nil {
 			return 0, err

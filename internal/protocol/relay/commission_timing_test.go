@@ -89,3 +89,24 @@ func TestASoundRelayPassesWhateverItsWriteBound(t *testing.T) {
 		require.NoError(t, Commission(spec, b, func(string) {}), bound)
 	}
 }
+
+// blinkingBench cannot be read for a moment as it switches.
+type blinkingBench struct {
+	farBench
+	wrote *time.Duration
+}
+
+func (b blinkingBench) Do(command device.Command) device.Answer {
+	if command.Op == device.Select {
+		*b.wrote = b.Now()
+	}
+	answer := b.farBench.Do(command)
+	if since := b.Now() - *b.wrote; since > 600*ms && since < time.Second {
+		answer.Reading = nil
+	}
+	return answer
+}
+
+func TestARelayMayShowNoGroupAsItSwitches(t *testing.T) {
+	require.NoError(t, Commission(recloser, blinkingBench{newFarBench(model.Path{}, 10*ms, time.Second), new(time.Duration)}, func(string) {}))
+}

@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/device"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/protocol/wire"
@@ -41,7 +42,8 @@ func (g gap) strayed() bool {
 // visited reports whether the events show a person that a reading does not. A starting node has no reading to compare with.
 //
 // At a relay that sends events or reports, an event of local control is a person's visit, even if no reading shows them. So is a
-// group that no grant or fallback explains. If a move was open and the relay is not on its group, the person has chosen the one that it is on.
+// group that no grant or fallback explains. If they changed its group while a move was open, the group that they left is their choice. A node that starts or takes
+// over goes by that too.
 //
 //reference:devices Readings
 func (g gap) visited() bool {
@@ -54,12 +56,39 @@ func (g gap) visited() bool {
 func (g gap) unwatched() bool { return g.state.events.Incomplete || g.visited() }
 
 // watchVisit is watchPerson for one who has come and gone. It goes as if a reading had shown them just before they left.
-func (s *state) watchVisit(now node.Time, before device.Reading, cause node.Cause) {
+// But if no event names a group they have chosen none, so a move that has not shown was only lost.
+func (s *state) watchVisit(now node.Time, before device.Reading, cause node.Cause, events device.Events) {
+	borrowed := s.borrowed
 	s.Local = true
 	s.watchPerson(now, before, cause)
+	if events.Groups == 0 && cause == "" {
+		s.borrowed = borrowed
+	}
 	during := s.Reading
 	s.Local = false
 	s.watchPerson(now, during, "")
+}
+
+// foundChoice is what a starting node makes of events from before its time. One move of its forerunner's explains only one group.
+type foundChoice struct {
+	// group is where they show that a person has left the relay. unsettled says that the zone would take that for its own move.
+	group     plan.Group
+	unsettled bool
+}
+
+func (f *foundChoice) hear(events device.Events) {
+	if events.Visited && events.Groups != device.GroupsOf(events.Last) {
+		f.group = events.Last
+	}
+}
+
+// keepFoundChoice leaves a relay to the person whom those events have shown.
+func (n *Node) keepFoundChoice() {
+	s := &n.state
+	if s.foundChoice.unsettled && s.found && s.readable && s.foundChoice.group == s.Group && !s.spec.leases(s.Group) {
+		s.foreign, s.borrowed, s.foundChoice = true, true, foundChoice{}
+		s.choices++
+	}
 }
 
 // tellOfTag does not wait for the device to settle. It answers no grant, so the zone still allows for any move.

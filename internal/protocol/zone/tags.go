@@ -93,6 +93,9 @@ func (t *tags) read(now node.Time) (toRead []int) {
 	for _, r := range needed {
 		lag = max(lag, t.leases.relays[r].lag)
 	}
+	if len(needed) == 0 {
+		return nil // a new leader may have yet to learn whose are needed
+	}
 	if lag > 0 && !t.reached(now, t.dueAt+node.AtMost(lag)) {
 		return nil
 	}
@@ -159,7 +162,7 @@ func (t *tags) anyStepWaits(now node.Time) bool {
 	mo := t.modes
 	for r := range t.leases.relays {
 		relay := &t.leases.relays[r]
-		able := !t.leases.unseen(r) && !relay.report.Busy && t.reached(now, relay.moveAfter) && !t.isOnItsStep(r)
+		able := !t.leases.unseen(r) && !relay.report.Busy && t.reached(now, relay.moveAfter)
 		mayMove := mo.change.MayMove(r, mo.direction()) && !mo.people.have(r) && !mo.isOut(r)
 		if able && (mayMove || mo.people.releasing(r)) {
 			return true
@@ -168,7 +171,7 @@ func (t *tags) anyStepWaits(now node.Time) bool {
 	return false
 }
 
-// bar reports whether a relay's move must wait for a round. The repeat of a step does not, or it would void that step.
+// bar reports whether a relay's move must wait for a round. The repeat of a step may go on while the next is made, since a mere question would void that step.
 func (t *tags) bar(now node.Time, r int) bool {
 	if t.modes.phase != node.Leaving || !t.restores() {
 		return false
@@ -177,7 +180,7 @@ func (t *tags) bar(now node.Time, r int) bool {
 		return true
 	}
 	fresh := t.round == roundOver && now < t.readAt+tagsServeFor
-	repeats := t.isOnItsStep(r) && !t.leases.relays[r].lost
+	repeats := t.isOnItsStep(r) && !t.leases.relays[r].lost && now < t.readAt+2*tagsServeFor
 	return !fresh && !repeats && len(t.needed()) > 0
 }
 

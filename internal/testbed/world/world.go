@@ -235,7 +235,7 @@ func (w *World) Inflict(f timeline.Failure) {
 // outlasts is for how long a failure that has just ended still costs time. A node that has lost a write, or
 // has restarted in mid-move, waits if a converter may be holding that write.
 func (w *World) outlasts(f timeline.Failure) time.Duration {
-	if f.End && f.Event.Kind != scenario.Tag && w.unfenced(f.Node) {
+	if f.End && w.unfenced(f.Node) && (f.Event == nil || f.Event.Kind != scenario.Tag) { // a tag holds no write up
 		return HeldWait
 	}
 	return 0
