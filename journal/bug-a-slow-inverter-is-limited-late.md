@@ -4,7 +4,7 @@
 
 **Cause.** The driver wrote a limit of at least a second, however long its command had waited. And a limit that ended between the requests for two models looked like an owner's.
 
-**Fix.** A command says by when its limit must have ended, and the driver sends none that could last longer, going by the inverter's last answers. A timed limit that newly appears in another model is read again.
+**Fix.** A command says by when its limit must have ended, and the driver sends none that could last longer, going by the inverter's last answers. The last seconds of a promise are not written at all if their readings would put the lift off. A timed limit that newly appears in another model is read again.
 A limit is also dated from when it left, so a sound inverter is no longer said to have lost it early. Its output is not judged across a gap between two limits.
 
 **Cost.** A very slow inverter may lose its limit a second sooner.

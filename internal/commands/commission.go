@@ -112,7 +112,7 @@ func commission(cmd *cobra.Command, c *nodeconfig.Config, bench *service.Bench, 
 		return failed(fmt.Errorf("asking the API for %s: %w", c.Name, err))
 	}
 	// The folder's pass goes first, so that a test which is cut short leaves the relay unleased.
-	had, err := memory.SwapPass(c, relay.NoPass)
+	had, err := memory.SwapPass(c, c.Pass(), relay.NoPass)
 	if err != nil {
 		return failed(fmt.Errorf("the pass of %s is kept in its gateway's data folder, which cannot be written; give that gateway's --data: %w", c.Name, err))
 	}

@@ -65,12 +65,12 @@ func New(c *nodeconfig.Config, writer *disk.Writer) (*Store, error) {
 
 // KeepPass puts a pass in the memory of a stopped relay's node, or with relay.NoPass takes the last one out. A memory that is damaged is replaced.
 func KeepPass(c *nodeconfig.Config, pass uint64) error {
-	_, err := SwapPass(c, pass)
+	_, err := SwapPass(c, relay.NoPass, pass)
 	return err
 }
 
-// SwapPass is KeepPass, and reports whether the memory had the pass of the relay as it is configured.
-func SwapPass(c *nodeconfig.Config, pass uint64) (had bool, _ error) {
+// SwapPass is KeepPass, and reports whether the memory had a certain pass before.
+func SwapPass(c *nodeconfig.Config, last, pass uint64) (had bool, _ error) {
 	s, err := New(c, nil)
 	if err != nil {
 		return false, err
@@ -86,7 +86,7 @@ func SwapPass(c *nodeconfig.Config, pass uint64) (had bool, _ error) {
 		return err
 	})
 	memory := node.NewMemory(facts, false, func(edited map[node.Fact]uint64) { facts = edited })
-	had = relay.Trusts(memory, c.Pass())
+	had = relay.Trusts(memory, last)
 	relay.Trust(memory, pass)
 	memory.Flush()
 	return had, s.put(key, facts)

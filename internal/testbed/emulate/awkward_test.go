@@ -8,6 +8,7 @@ import (
 
 	"github.com/epochrelay/epochrelay/internal/hosting/devices/gateway"
 	"github.com/epochrelay/epochrelay/internal/protocol/device"
+	"github.com/epochrelay/epochrelay/internal/testbed/emulate"
 )
 
 // awkward gives a relay with some knobs turned, which its driver has read.
@@ -130,6 +131,22 @@ func TestAQuietRelayThatWillSendNoEventsKeepsToItsPollsAndSaysSo(t *testing.T) {
 		before := m.writes.Load()
 		time.Sleep(30 * time.Second)
 		require.Equal(t, before, m.writes.Load())
+	})
+}
+
+func TestALastSecondsLimitDoesNotKeepASlowInverterFromItsLift(t *testing.T) {
+	inVirtualTime(t, func(t *testing.T, n network) {
+		bench := newInverter(t, n, emulate.SingleModels)
+		d := bench.Device()
+		d.RequestsPerS = 2
+		p := govern(t, n, bench, d)
+		for range 3 {
+			p.sets(1, device.UsualRevert, 250)
+		}
+		began := now()
+		p.driver.Do(device.SiteCommand{Write: true, Level: 1, Revert: time.Second, Unheard: 11750 * time.Millisecond, EndsBy: began + 3*time.Second})
+		require.Equal(t, device.Refused, (<-p.answers).Outcome)
+		require.Less(t, now()-began, time.Second)
 	})
 }
 

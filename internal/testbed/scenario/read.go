@@ -102,10 +102,7 @@ func (s *Scenario) read(t *table) error {
 	s.Network = readNetwork(network)
 	s.Links = Links{NAT: links.share("nat"), Metered: links.share("metered"), Served: links.share("served"), Standby: links.share("standby"), Quiet: links.share("quiet")}
 	s.Links.Unaware = links.share("unaware")
-	s.Links.Path, s.Links.Tags = choice(links, "path", FrontEnd, Events, InParts), links.flag("tags")
-	if s.Links.Path != "" && s.Links.Standby+s.Links.Quiet > 0 {
-		links.fail("path", "cannot go with standby or quiet")
-	}
+	s.Links.readPath(links)
 	s.readOperation(operation)
 	if s.Links.Standby > 0 && s.Operation.Kind != "" {
 		links.fail("standby", "cannot go with an [operation]")
@@ -187,4 +184,11 @@ func (s *Scenario) beside(path string) string {
 		return path
 	}
 	return filepath.Join(filepath.Dir(s.Path), path)
+}
+
+func (l *Links) readPath(t *table) {
+	l.Path, l.Tags = choice(t, "path", FrontEnd, Events, InParts), t.flag("tags")
+	if l.Path != "" && l.Standby+l.Quiet > 0 {
+		t.fail("path", "cannot go with standby or quiet")
+	}
 }

@@ -39,15 +39,15 @@ func (d Device) eventGap() time.Duration {
 
 // hurry ends a quiet relay's connection if an urgent reading outlasts its modem's waking, unless its result is called first.
 //
-// A quiet relay's connection may have died with no sign. So its first reading after an order for fire gets only 1.9 s, or twice as long as its
-// slowest answer on that connection. The node then dials again.
+// A quiet relay's connection may have died with no sign. So its first reading after an order for fire gets only a round trip more than 1.9 s, or than
+// its slowest answer on that connection and a lost packet. The node then dials again.
 //
 //reference:devices Connections
 func (v *visit) hurry(command device.Command) (answered func() bool) {
 	if !command.Urgent || !v.device.quiet() {
 		return func() bool { return true }
 	}
-	return time.AfterFunc(max(modemAnswers, 2*v.slowest), func() { _ = v.conn.Close() }).Stop // the reading fails, and says so
+	return time.AfterFunc(max(modemAnswers, v.slowest+resendTakes)+v.usualSample(), func() { _ = v.conn.Close() }).Stop // the reading fails, and says so
 }
 
 // Ageing says how old the profile lets a relay's reading be.
