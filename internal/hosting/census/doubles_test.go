@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/epochrelay/epochrelay/internal/files/bugtest"
 	"github.com/epochrelay/epochrelay/internal/protocol/hail"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
@@ -81,4 +82,14 @@ func TestWordsThatComeTogetherAfterARestartAreNoSecondNode(t *testing.T) {
 		w.speak(2, count+2, "m0")
 		require.Empty(t, w.causes())
 	}
+}
+
+func TestWordsThatAreReplayedAfterARestartAreNoSecondNode(t *testing.T) {
+	bugtest.Open(t, string(SecondNode))
+	w := newWorld(2, 2, false)
+	for count := range uint64(3) {
+		w.speak(2, count+1, "m0")
+		w.speak(1, count+1, "m0") // as recorded before this API started
+	}
+	require.Empty(t, w.causes())
 }

@@ -14,6 +14,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/epochrelay/epochrelay/internal/files/bugtest"
 	"github.com/epochrelay/epochrelay/internal/files/sweeptest"
 	"github.com/epochrelay/epochrelay/internal/hosting/keys"
 	"github.com/epochrelay/epochrelay/internal/hosting/record"
@@ -139,7 +140,8 @@ func TestALapseOfASecondIsAPeriodWithItsRelay(t *testing.T) {
 }
 
 // A disk may damage a line and keep the later ones. Its agent restarts, leads again, and goes on in the same file.
-func TestADamagedLineHidesNothingThatIsWrittenAfterARestart(t *testing.T) {
+// damagedBeforeARestart returns the folder of a record that has a damaged line, and a sound passage an hour later.
+func damagedBeforeARestart(t *testing.T) (dir string) {
 	before := lapsed(t, firstKey)
 	after := newFeeder(t, firstKey, noon.Add(time.Hour), 3, time.Second)
 	after.settings.Dir = before.settings.Dir
@@ -149,11 +151,21 @@ func TestADamagedLineHidesNothingThatIsWrittenAfterARestart(t *testing.T) {
 	require.NoError(t, os.WriteFile(before.file(noon), text, 0o600))
 	after.order(1, "Bob")
 	after.pass(time.Minute)
+	return before.settings.Dir
+}
 
-	periods := periodsIn(t, noon.Add(time.Hour+10*time.Second), noon.Add(time.Hour+30*time.Second), before.settings.Dir)
+func TestASearchForAnInstantGoesOnAfterADamagedLine(t *testing.T) {
+	bugtest.Open(t, "the record is damaged")
+	_, err := query.Query([]string{damagedBeforeARestart(t)}, relay, noon.Add(time.Hour+20*time.Second))
+	require.NoError(t, err)
+}
+
+func TestADamagedLineHidesNothingThatIsWrittenAfterARestart(t *testing.T) {
+	dir := damagedBeforeARestart(t)
+	periods := periodsIn(t, noon.Add(time.Hour+10*time.Second), noon.Add(time.Hour+30*time.Second), dir)
 	require.Equal(t, []string{"storm"}, achievedIn(periods))
 	require.Contains(t, periods[0].Doubt, "the record is damaged")
-	require.NotContains(t, achievedIn(periodsIn(t, noon.Add(30*time.Second), noon.Add(time.Hour), before.settings.Dir)), "storm", "the rest of that passage")
+	require.NotContains(t, achievedIn(periodsIn(t, noon.Add(30*time.Second), noon.Add(time.Hour), dir)), "storm", "the rest of that passage")
 }
 
 // reseal edits a file as someone would who knows how seals are made.
