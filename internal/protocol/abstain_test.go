@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/epochrelay/epochrelay/internal/files/bugtest"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/protocol/site"
@@ -55,6 +56,18 @@ func TestASiteWhoseNodeKeepsRestartingIsFreedWithoutACoordinator(t *testing.T) {
 	r.boot(0, 1, 100)
 	r.w.run(6 * time.Second)
 	require.EqualValues(t, 1, r.w.counted(), "it promises again")
+}
+
+// Each life must assume that the last made a promise as it died, and only a store could say otherwise.
+func TestASiteWhoseNodeKeepsRestartingOnADeadDiskIsFreedWithoutACoordinator(t *testing.T) {
+	bugtest.Open(t, "it is still held back")
+	r := newRemoteSite()
+	r.w.cutAgents()
+	for range 6 {
+		r.boot(len(r.copies), 1, 900)
+		r.w.run(5 * time.Second)
+	}
+	require.EqualValues(t, 2, site.LimitOf(r.Site), "it is still held back")
 }
 
 func TestAnAbstentionOnAnotherClockFreesNoSite(t *testing.T) {

@@ -3,6 +3,7 @@ package disk
 import (
 	"errors"
 	"os"
+	"path/filepath"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -11,6 +12,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/epochrelay/epochrelay/internal/files"
+	"github.com/epochrelay/epochrelay/internal/files/bugtest"
 )
 
 // killed is a server that was killed after two writes to its tail, with copies of its writer's files from before them.
@@ -167,4 +169,30 @@ func TestAReaderReadsAWritersFolderAgainOnlyForALaterWrite(t *testing.T) {
 		require.NoError(p, p.stores[1].Settle())
 		require.Equal(p, "2", read(1))
 	})
+}
+
+// putBackOneWrite has a node's own store write once more, and then puts back the one file that this has changed.
+func putBackOneWrite(t *testing.T, keepTime bool) (doubt string) {
+	dir, _ := written(t)
+	path := filepath.Join(dir, SlotFile(0))
+	old, err := os.ReadFile(path)
+	require.NoError(t, err)
+	judged(t, dir, true)
+	time.Sleep(sealSlack + sealSlack/10)
+	require.NoError(t, os.WriteFile(path, old, 0o600))
+	if keepTime {
+		require.NoError(t, os.Chtimes(path, time.Time{}, time.Now().Add(-time.Minute)))
+	}
+	_, doubt = reopened(t, dir)
+	return doubt
+}
+
+func TestACopyThatKeepsItsTimesIsNoticedThoughItIsOneWriteOld(t *testing.T) {
+	require.NotEmpty(t, putBackOneWrite(t, true))
+}
+
+// It leaves what a write does that is cut short. Only a writer has a progressFile to tell them apart.
+func TestACopyOfANodesOwnSlotsThatIsOneWriteOldIsNoticed(t *testing.T) {
+	bugtest.Open(t, "the copy is trusted")
+	require.NotEmpty(t, putBackOneWrite(t, false), "the copy is trusted")
 }
