@@ -3,7 +3,9 @@ package disk
 import (
 	"encoding/binary"
 	"fmt"
+	"path/filepath"
 
+	"github.com/epochrelay/epochrelay/internal/files"
 	"github.com/epochrelay/epochrelay/internal/protocol/codec"
 )
 
@@ -88,6 +90,9 @@ func readEntries(dir string) (map[uint64]entry, error) {
 		if err != nil {
 			return nil, err
 		}
+		if err := found.Unreadable(); err != nil { // only its writer can tell that from a disk that is away
+			return nil, files.Unread(dir, err)
+		}
 		if found.trust() != trustDamaged || try == tries {
 			return found.replay()
 		}
@@ -96,10 +101,14 @@ func readEntries(dir string) (map[uint64]entry, error) {
 
 // readShared is readSlots for a Writer's folder.
 func readShared(dir string) (Found, error) {
+	noted, err := readProgress(filepath.Join(dir, progressFile)) // first, or in a folder that is in use it would be ahead
+	if err != nil {
+		return Found{}, err
+	}
 	found, err := readSlots(dir)
 	if err == nil {
 		found.older().readTail()
-		found.tail = found.newest().readTail()
+		found.tail, found.progress = found.newest().readTail(), noted
 	}
 	return found, err
 }
