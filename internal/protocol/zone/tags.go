@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
+	"github.com/epochrelay/epochrelay/internal/protocol/ledger"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/protocol/wire"
 )
@@ -92,6 +93,9 @@ func (t *tags) read(now node.Time) (toRead []int) {
 	for _, r := range needed {
 		lag = max(lag, t.leases.relays[r].lag)
 	}
+	if len(needed) == 0 {
+		return nil // a new leader may have yet to learn whose are needed
+	}
 	if lag > 0 && !t.reached(now, t.dueAt+node.AtMost(lag)) {
 		return nil
 	}
@@ -106,15 +110,36 @@ func (t *tags) read(now node.Time) (toRead []int) {
 	return toRead
 }
 
-// needed lists the relays whose tags must be read. One that this leader has yet to hear is taken to be like the others.
+func (t *tags) anyPoint() bool {
+	for r := range t.leases.relays {
+		if t.leases.relays[r].tagPoint == ledger.HasTagPoint {
+			return true
+		}
+	}
+	return false
+}
+
+// points is what the next epoch logs, so that a later leader knows whose tags it lacks.
+func (t *tags) points() (points []ledger.TagPoint) {
+	if !t.anyPoint() {
+		return nil
+	}
+	points = make([]ledger.TagPoint, len(t.leases.relays))
+	for r := range points {
+		points[r] = t.leases.relays[r].tagPoint
+	}
+	return points
+}
+
+// needed lists the relays whose tags must be read. One that no leader of this log has heard is taken to be like the others.
 // One that is bypassed guards nobody, and one whose tag is logged holds the zone already, unless a supervisor has overridden that.
 func (t *tags) needed() (needed []int) {
 	relays := t.leases.relays
-	if !slices.ContainsFunc(relays, func(relay relayState) bool { return relay.readsTag }) {
+	if !t.anyPoint() {
 		return nil
 	}
 	for r := range relays {
-		mayHaveOne := relays[r].readsTag || (!relays[r].described && !t.zone.Relays[r].IsFuse())
+		mayHaveOne := relays[r].tagPoint != ledger.NoTagPoint && !t.zone.Relays[r].IsFuse()
 		if mayHaveOne && !t.modes.isOut(r) && !t.desk.held(wire.Tag, r) && !t.isOnItsStep(r) {
 			needed = append(needed, r)
 		}
@@ -137,7 +162,7 @@ func (t *tags) anyStepWaits(now node.Time) bool {
 	mo := t.modes
 	for r := range t.leases.relays {
 		relay := &t.leases.relays[r]
-		able := !t.leases.unseen(r) && !relay.report.Busy && t.reached(now, relay.moveAfter) && !t.isOnItsStep(r)
+		able := !t.leases.unseen(r) && !relay.report.Busy && t.reached(now, relay.moveAfter)
 		mayMove := mo.change.MayMove(r, mo.direction()) && !mo.people.have(r) && !mo.isOut(r)
 		if able && (mayMove || mo.people.releasing(r)) {
 			return true
@@ -146,7 +171,7 @@ func (t *tags) anyStepWaits(now node.Time) bool {
 	return false
 }
 
-// bar reports whether a relay's move must wait for a round. The repeat of a step does not, or it would void that step.
+// bar reports whether a relay's move must wait for a round. The repeat of a step may go on while the next is made, since a mere question would void that step.
 func (t *tags) bar(now node.Time, r int) bool {
 	if t.modes.phase != node.Leaving || !t.restores() {
 		return false
@@ -155,7 +180,7 @@ func (t *tags) bar(now node.Time, r int) bool {
 		return true
 	}
 	fresh := t.round == roundOver && now < t.readAt+tagsServeFor
-	repeats := t.isOnItsStep(r) && !t.leases.relays[r].lost
+	repeats := t.isOnItsStep(r) && !t.leases.relays[r].lost && now < t.readAt+2*tagsServeFor
 	return !fresh && !repeats && len(t.needed()) > 0
 }
 
