@@ -71,6 +71,9 @@ const InTime = ", in time"
 // Hasty ends the path of a request that gives up before any answer can be expected.
 const Hasty = "?wait=1ms"
 
+// TakeBack is what a release says if it only takes a relay back from a person, and so may lift no hold.
+const TakeBack = "take back"
+
 // Overlong ends the path of an order whose name is longer than the API takes.
 const Overlong = "-whose-name-goes-on-for-longer-than-the-sixty-characters-allowed"
 

@@ -25,7 +25,7 @@ func (j *judge) judgeRestraint(e Entry) {
 		var answer Answer
 		_ = json.Unmarshal(e.Body, &answer) // "answers readable" sees to that
 		j.barred[call.Node] = slices.Concat(answer.Closed, answer.Unconfirmed)
-	case e.Kind == Call && e.Op == "release":
+	case e.Kind == Call && e.Op == "release" && e.Says != TakeBack:
 		delete(j.barred, e.Node)
 	case e.Kind == Lost:
 		clear(j.barred)

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/epochrelay/epochrelay/audit/diary"
@@ -104,10 +105,14 @@ func (c *cluster) tie(ctx context.Context, site spec.Site) {
 func (c *cluster) holder(ctx context.Context, node, path string, longest time.Duration) {
 	d := c.dice("holder", node)
 	// One hold in two follows its release at once, while the grants of that are on their way.
-	for sleep(ctx, d.belowOrNone(12*time.Second)) {
-		c.request(diary.Entry{Op: "hold", Node: node, Path: "PUT " + path + "/hold" + c.wait(d)}, "")
+	for round := 0; sleep(ctx, d.belowOrNone(12*time.Second)); round++ {
+		query := func() string { return c.wait(d) }
+		if strings.HasPrefix(path, "/relays/") { // only its id lifts a relay's hold if a person may have been there
+			query = func() string { return fmt.Sprint("?id=shift-", round, strings.Replace(c.wait(d), "?", "&", 1)) }
+		}
+		c.request(diary.Entry{Op: "hold", Node: node, Path: "PUT " + path + "/hold" + query()}, "")
 		sleep(ctx, d.below(longest))
-		for c.request(diary.Entry{Op: "release", Node: node, Path: "DELETE " + path + "/hold" + c.wait(d)}, "") == nil && sleep(ctx, 200*time.Millisecond) {
+		for c.request(diary.Entry{Op: "release", Node: node, Path: "DELETE " + path + "/hold" + query()}, "") == nil && sleep(ctx, 200*time.Millisecond) {
 			continue
 		}
 	}

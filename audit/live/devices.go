@@ -224,10 +224,15 @@ func (o *operator) releaseDefault(ctx context.Context, r *relay) {
 	o.try(await(ctx, "the release of "+r.name, func() bool {
 		answer := o.request(diary.Entry{Op: "relay", Path: "GET /relays/" + r.planned.Name}, "")
 		if answer != nil && answer.Local {
-			o.request(diary.Entry{Op: "release", Node: r.name, Path: "DELETE /relays/" + r.planned.Name + "/hold"}, "")
+			o.askBack(r)
 		}
 		return answer != nil && !answer.Local
 	}))
+}
+
+// askBack takes a relay back from a person, under a name that has no hold. So every hold on it must stay.
+func (o *operator) askBack(r *relay) {
+	o.request(diary.Entry{Op: "release", Says: diary.TakeBack, Node: r.name, Path: "DELETE /relays/" + r.planned.Name + "/hold?by=Tam"}, "")
 }
 
 // slipBy has a person leave the relay with no heartbeat on a leased group, between two of its gateway's readings.
@@ -247,7 +252,7 @@ func (o *operator) slipBy(ctx context.Context) {
 	}))
 	o.try(await(ctx, "the release of "+r.name, func() bool {
 		if look(); stranded {
-			o.request(diary.Entry{Op: "release", Node: r.name, Path: "DELETE /relays/" + r.planned.Name + "/hold"}, "")
+			o.askBack(r)
 		}
 		return !stranded
 	}))
