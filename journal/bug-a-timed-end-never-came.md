@@ -4,11 +4,12 @@
 
 **How it showed.** The APIs were killed together with two agents of a zone. Its fast trip then outlasted its end until an API was back. With leaders that came and went, an end was 38 s late.
 
-**Causes.** There were three.
+**Causes.** There were four.
 
 1. A winner that had just restarted did not know when the zone last had a leader, and took a gap of 0.4 s for one of any length.
 2. The APIs are witnesses. Agents that restart together wait a second for a silent one, so the gap was always over its limit of a second.
 3. Each gap began the wait of 10 s for an API again.
+4. A leader that had just started listened 5 s for an API's clock before it trusted the time. It now does so only if the log has not seen the APIs go.
 
 Only the first had been foreseen. With that mended, the audit still failed on its seed 2030233556, with a gap of 1.1 s.
 

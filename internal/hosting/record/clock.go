@@ -146,8 +146,11 @@ func (c *Clocks) TimeOfDay(now node.Time, wall time.Time, agents int) node.TimeO
 		}
 	}
 	listened := now-c.first >= listenFor && now-c.last <= listenFor
-	if d.Unsure || (d.Unheard && !listened) {
+	switch {
+	case d.Unsure:
 		return node.TimeOfDay{Latest: latest, Likely: d.At}
+	case d.Unheard && !listened:
+		return node.TimeOfDay{ByAgents: d.At.Add(-d.Slack), Latest: latest, Likely: d.At}
 	}
 	return node.TimeOfDay{Sure: d.At.Add(-d.Slack), Latest: d.At, Likely: d.At}
 }

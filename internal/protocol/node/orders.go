@@ -6,6 +6,8 @@ import "time"
 type TimeOfDay struct {
 	// Sure is a time that has surely come. It is zero while the clocks are in doubt.
 	Sure time.Time
+	// ByAgents is what Sure would be, while the agents agree but have yet to listen long enough for an API's clock. It is otherwise zero.
+	ByAgents time.Time
 	// Latest is the latest that it may be, by any clock that has not been outvoted.
 	Latest time.Time
 	// Likely is the time on which most of them agree.

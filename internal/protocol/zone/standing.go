@@ -89,6 +89,9 @@ func (tt *timetable) timeOrders(now node.Time) {
 	if slices.ContainsFunc(tt.desk.book, tt.goesByTheClock) {
 		day = tt.cfg.Calendar()
 	}
+	if day.Sure.IsZero() && tt.briefing.company.alone { // a leader that has just started need not listen for APIs that have gone
+		day.Sure = day.ByAgents
+	}
 	tt.startAndEnd(now, day, tt.briefing.callForOrders(now, day))
 	before := tt.modes.ordered
 	tt.modes.follow(StandingModes(tt.zone, tt.desk.book))

@@ -75,13 +75,20 @@ func TestADistrictsSupervisorMayOverrideAHoldAfterATimedEnd(t *testing.T) {
 }
 
 func TestAnEndIsAtMostElevenSecondsLateThoughLeadersComeAndGo(t *testing.T) {
+	t.Parallel()
+	for survivor := range 3 {
+		t.Run(fmt.Sprint(survivor), func(t *testing.T) { endAmidElections(t, survivor) })
+	}
+}
+
+func endAmidElections(t *testing.T, survivor int) {
 	rig.OnFireDay(t, func(t *testing.T, c *rig.Cluster) {
 		end := time.Now().Add(20 * time.Second).Truncate(time.Second)
 		c.Must("PUT", rig.RedFlag, c.FirstFor(20*time.Second))
 		c.Without(rig.Operator)
 		for _, from := range []time.Duration{-3 * time.Second, 4 * time.Second} {
 			time.Sleep(time.Until(end.Add(from)))
-			mend := c.Without(c.Agents()[:2]...)
+			mend := c.Without(slices.Delete(c.Agents(), survivor, survivor+1)...)
 			time.Sleep(2500 * time.Millisecond)
 			require.True(t, c.TripsFast())
 			mend()
