@@ -3,13 +3,14 @@ package diary
 import (
 	"encoding/json"
 	"net/http"
+	"slices"
 	"strconv"
 	"time"
 
 	"github.com/epochrelay/epochrelay/audit/spec"
 )
 
-// This file follows a feeder that is declared abnormal.
+// This file follows a feeder that is declared abnormal, or that is so by a switch which has closed without its settings.
 
 // The requests that declare the zone Node abnormal, and end that.
 const (
@@ -52,8 +53,29 @@ func (j *judge) isAbnormal(zone int, since time.Duration) bool {
 	return d != nil && d.confirmed < since && d.ending == spec.Never
 }
 
-// mayBeAbnormal reports whether a zone may have been so at some instant of a span.
+// mayBeAbnormal reports whether a zone may have been so at some instant of a span. It learns of a switch's return only when that is reported.
 func (j *judge) mayBeAbnormal(zone int, from, to time.Duration) bool {
-	d := j.declared[zoneNode(zone)]
-	return d != nil && d.given <= to && from <= d.ended
+	if d := j.declared[zoneNode(zone)]; d != nil && d.given <= to && from <= d.ended {
+		return true
+	}
+	return slices.ContainsFunc(j.forcings, func(f forcing) bool {
+		return slices.Contains(j.site(f.node).Zones, zone) && f.closed <= to && from-notice <= f.moved
+	})
+}
+
+// forcing is a switch that closed without a permit, and when it next moved, or spec.Never.
+type forcing struct {
+	node          string
+	closed, moved time.Duration
+}
+
+func (j *judge) followForcing(move Entry) {
+	for i := range j.forcings {
+		if f := &j.forcings[i]; f.node == move.Node {
+			f.moved = min(f.moved, move.T)
+		}
+	}
+	if move.Code == 1 {
+		j.forcings = append(j.forcings, forcing{move.Node, move.T, spec.Never})
+	}
 }

@@ -131,6 +131,7 @@ func (j *judge) take(e Entry) {
 	case Lost:
 		j.forget()
 	case Moved:
+		j.followForcing(e)
 		j.positions[j.site(e.Node).Index] = e
 		j.take(Entry{T: e.T, Kind: Cap, Node: e.Node, Value: map[bool]int{true: 1000, false: Off}[e.Value == spec.Away]})
 	case Keys:

@@ -40,6 +40,7 @@ type modes struct {
 	out map[int]Entry
 	// declared is by the zone, as a request names it.
 	declared map[string]*declaration
+	forcings []forcing
 }
 
 func (j *judge) position(site int) int {

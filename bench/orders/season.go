@@ -102,7 +102,7 @@ func (l *pastLeader) lead(unthinned time.Duration) error {
 	for start := l.now; start.Before(seasonEnd); start = start.Add(day) {
 		l.pass(start.Add(10*time.Second), start)
 		order := node.Order{
-			ID: start.Format("red-flag-0102"), Edition: uint64(start.Unix()), Mode: plan.FastTrip, Until: start.Add(evening),
+			ID: start.Format("red-flag-0102"), Edition: uint64(start.Unix()), Mode: plan.FastTrip, From: start.Add(morning), Until: start.Add(evening),
 			Given: node.Deed{By: "weather desk", Reason: "dry wind from the east", At: start},
 		}
 		if hasFastTrip(l.zone) {
