@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/epochrelay/epochrelay/internal/files/bugtest"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
 
@@ -26,4 +27,21 @@ func TestReclosingStopsInFiveSecondsOrFourHops(t *testing.T) {
 			require.Equal(t, aside, w.groups()[0], "the head recloses, with hops of %v and %v", hop, failure)
 		}
 	}
+}
+
+func TestAnOrderBehindAnotherEpochStopsReclosingInFourHops(t *testing.T) {
+	bugtest.Open(t, "the head still recloses")
+	p := withASideStep()
+	p.Zones[0].Agents = 5
+	w := onDefaults(t, nil, p)
+	w.slowly(t, 2*time.Second, time.Hour, func(elapsed time.Duration) bool {
+		switch elapsed {
+		case settling:
+			w.play(t, "output 950")
+		case settling + 500*tick:
+			w.play(t, "order fast-trip")
+		}
+		return elapsed == settling+500*tick+8200*tick
+	})
+	require.NotEqual(t, inNormal[0], w.groups()[0], "the head still recloses")
 }

@@ -235,3 +235,35 @@ func TestCanStopDoesNotCountOnAServerThatHasJustStopped(t *testing.T) {
 		require.Len(t, answer.Relays, len(a.Relays))
 	})
 }
+
+// Whatever has befallen either server, one that can-stop allows to go is then stopped, and an order must still be carried out.
+func TestAServerThatCanStopAllowsIsNotMissed(t *testing.T) {
+	sweeptest.Long(t)
+	lone := node.Standby(1, 0)
+	for name, c := range map[string]struct {
+		befall  func(*rig.Amender)
+		allowed []string
+	}{
+		"nothing":              {func(*rig.Amender) {}, []string{"yard", "spare"}},
+		"a takeover":           {func(a *rig.Amender) { a.HandOver() }, []string{"yard", "spare"}},
+		"a stopped standby":    {func(a *rig.Amender) { a.Stop(lone) }, []string{"spare"}},
+		"a stopped first node": {func(a *rig.Amender) { a.Stop(lone.Principal()) }, []string{"yard"}},
+		"a restarted standby":  {func(a *rig.Amender) { a.Stop(lone); a.Start(lone) }, []string{"yard", "spare"}},
+	} {
+		for _, machine := range []string{"yard", "spare"} {
+			t.Run(name+", "+machine, func(t *testing.T) {
+				rig.InBubble(t, func(t *testing.T, w host.World) {
+					a := rig.WithStandbys(t, w)
+					c.befall(a)
+					answer := a.CanStop(machine)
+					require.Equal(t, slices.Contains(c.allowed, machine), answer.Safe, answer.Message)
+					if answer.Safe {
+						a.StopMachine(machine)
+						a.Must("PUT", "/v1/orders/proof"+rig.LongWait, `{"mode": "fast-trip", "zones": ["F2"]}`)
+						require.True(t, a.IsIn("F2", plan.FastTrip))
+					}
+				})
+			})
+		}
+	}
+}

@@ -17,6 +17,8 @@ const (
 	takeoverWithin = 8 * time.Second
 	// vacantFor is that for a relay's first stint, which waits out the longest right of a node that does not answer.
 	vacantFor = node.LongestRight + 3*time.Second
+	// relievedWithin is that for a node with a bad path: three tries, the leader's patience, and a right.
+	relievedWithin = 20 * time.Second
 	// driftOverARight allows for a clock whose rate changes after a right has been recorded.
 	driftOverARight = 110 * time.Millisecond
 	// hangUpWithin is how long a node may keep a line that it is not told to give up.
@@ -24,7 +26,20 @@ const (
 )
 
 // ofNodes are the failures that befall one of the two, and not their relay.
-var ofNodes = []string{"kill", "pause", "wipe", "stale_disk", "partition", "clock", "slow_disk", "full_disk"}
+var ofNodes = []string{"kill", "pause", "wipe", "stale_disk", "partition", "clock", "slow_disk", "full_disk", badPath}
+
+const badPath = "bad_path"
+
+// asForTheRelay is a node's failure as its relay suffers it.
+func asForTheRelay(f history.Failure) history.Failure {
+	switch {
+	case f.Kind != badPath:
+		return f
+	case f.Mode == "slow":
+		return history.Failure{Kind: "bad_writes", Mode: "ignored"}
+	}
+	return history.Failure{Kind: "drop_connection"}
+}
 
 // standbys has a part's pairs, by their relays and in order. standIns is the number of the last failure that stood in for another.
 type standbys struct {
@@ -45,8 +60,12 @@ type pair struct {
 	sole bool
 	// removed is set while the leader has no standby to turn to, though the log still has a stint.
 	removed bool
+	// leftAlone is a new log's word that the first node is the sole one, until that has been read. It may wait out its twin's rights first.
+	leftAlone *history.Record
 	// hastyUntil is W into the last stint. A first node that is then left alone must still wait for its twin's last write.
 	hastyUntil time.Duration
+	// balkingSince is since when a bad path has kept the serving node from its relay, with no change of order. It is 0 while none has.
+	balkingSince time.Duration
 	// standIns numbers the failures that the relay is made to suffer for its nodes' sake, by their own numbers.
 	standIns map[int]int
 }
@@ -147,10 +166,16 @@ func (pr *pair) take(r *history.Record) bool {
 		pr.judgeRights()
 	case history.Wrote:
 		pr.judgeWrite(r.Node, serves)
+	case history.Balked:
+		pr.judgeBalk(serves)
 	case history.Dialled, history.HungUp:
 		s.holdsLine = r.Kind == history.Dialled
 		pr.review()
 	case history.Believed:
+		if alone := pr.leftAlone; alone != nil && r.Term >= alone.Term {
+			pr.leftAlone = nil
+			pr.begin(alone)
+		}
 		pr.judgeFirstReading(r)
 		return false
 	case history.Adopted:
@@ -167,14 +192,26 @@ func (pr *pair) take(r *history.Record) bool {
 
 // follow takes in the stint that an epoch has.
 func (pr *pair) follow(r *history.Record) {
-	p := pr.relay.zone.part
 	if r.Epoch < pr.epoch {
 		return
 	}
-	if pr.removed = r.Text == history.Removed; r.Seq == pr.stint {
-		return
+	e := pr.relay.zone.epoch(r.Epoch)
+	newLog := e != nil && e.Modes.Unknown && (!pr.sole || pr.stint == 0)
+	if r.Seq == history.Sole && (newLog || pr.leftAlone != nil) {
+		alone, vacant := *r, *r
+		vacant.Seq, pr.leftAlone, r = 0, &alone, &vacant
+	} else {
+		pr.leftAlone = nil
 	}
+	if pr.removed = r.Text == history.Removed; r.Seq != pr.stint {
+		pr.begin(r)
+	}
+}
+
+func (pr *pair) begin(r *history.Record) {
+	p := pr.relay.zone.part
 	pr.stint, pr.epoch, pr.term, pr.since = r.Seq, r.Epoch, r.Term, p.now
+	pr.balkingSince = 0
 	if r.Seq != 0 {
 		pr.serving, pr.sole = sideOf(r.Node), r.Seq == history.Sole
 		if !pr.sole {
@@ -225,7 +262,7 @@ func (pr *pair) review() {
 	}
 	for _, f := range due {
 		if _, suffers := pr.standIns[f.id]; !suffers {
-			pr.standIns[f.id] = pr.suffer(*f.Failure)
+			pr.standIns[f.id] = pr.suffer(asForTheRelay(*f.Failure))
 		}
 	}
 	for _, id := range slices.Sorted(maps.Keys(pr.standIns)) {
@@ -248,6 +285,30 @@ func (pr *pair) judgeWrite(by node.ID, serves bool) {
 		z.violate(invariants, p.now, "Stale write: %s wrote to %s, which was %s's", by, pr.relay, pr.sides[pr.serving].id)
 	} else if late := p.now - pr.sides[pr.serving].rightEnds; late > driftOverARight {
 		z.violate(invariants, p.now, "Stale write: %s wrote to %s %v after its right had ended", by, pr.relay, late.Round(time.Microsecond))
+	}
+}
+
+// judgeBalk requires that a node which cannot do its job is relieved.
+//
+// `Kept`: a bad path has kept a node from its relay for 20 s and three times W of a change, though its other node and one leader were sound.
+//
+//reference:report Invariants
+func (pr *pair) judgeBalk(serves bool) {
+	z, p := pr.relay.zone, pr.relay.zone.part
+	if !serves {
+		return
+	}
+	if pr.balkingSince == 0 || z.lastAsked() > pr.balkingSince || !z.changing.on {
+		pr.balkingSince = p.now
+	}
+	since := p.now - relievedWithin - 3*pr.relay.WriteBound
+	led := healthy(p.header.Network) && z.elected < since && !z.stalled.since(since) && z.wiped < since
+	if led && !pr.sides[1-pr.serving].hindered.since(since) {
+		p.verdicts[invariants].Checked++
+		if pr.balkingSince < since {
+			z.violate(invariants, p.now, "Kept: %s stayed with %s, which could not serve it", pr.relay, pr.sides[pr.serving].id)
+			pr.balkingSince = p.now
+		}
 	}
 }
 
@@ -294,13 +355,15 @@ func (pr *pair) sweep() {
 	z, p := pr.relay.zone, pr.relay.zone.part
 	server, spare := &pr.sides[pr.serving], &pr.sides[1-pr.serving]
 	within := takeoverWithin
-	if pr.stint == 0 && pr.awaitsAnAnswer(p.now-takeoverWithin) {
+	if pr.leftAlone != nil || (pr.stint == 0 && pr.awaitsAnAnswer(p.now-takeoverWithin)) {
 		within = vacantFor
 	}
 	since := p.now - within
 	led := healthy(p.header.Network) && z.elected < since && !z.stalled.since(since) && !z.subtlyHarmed.since(since) && z.wiped < since
 	unserved := pr.stint == 0 || (server.lost.on && server.lost.edge < since && !spare.hindered.since(since))
-	if pr.sole || (pr.removed && pr.serving == 0) {
+	if pr.leftAlone != nil {
+		unserved = !pr.sides[0].hindered.since(since-pr.relay.WriteBound) && pr.since < since-pr.relay.WriteBound
+	} else if pr.sole || (pr.removed && pr.serving == 0) {
 		unserved = pr.stint == 0
 	}
 	if p.began && led && pr.since < since {

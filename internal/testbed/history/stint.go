@@ -17,6 +17,8 @@ const (
 	Entitled Kind = "entitled"
 	// Wrote says that a write has left this node for its relay.
 	Wrote Kind = "wrote"
+	// Balked says that a bad path has kept a command of this node's from its relay.
+	Balked Kind = "balked"
 	// Dialled says that this node has the one connection of a relay that accepts no second, and HungUp that it no longer does.
 	Dialled Kind = "dialled"
 	HungUp  Kind = "hung_up"

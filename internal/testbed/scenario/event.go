@@ -21,7 +21,7 @@ const (
 func (s *Scenario) readEvent(t *table) (Event, error) {
 	t.require("kind")
 	e := Event{Kind: choice(t, "kind", append([]Kind{Churn, CloudFront, Day, MassTrip, Switching, ShortCircuit, OpenSwitch, Outage, Mode, Island, Restoration, Machines, Hold,
-		Kill, Pause, Wipe, StaleDisk, Partition, NetworkFault, Clock, SlowLink, SlowDisk, FullDisk}, deviceKinds...)...)}
+		Kill, Pause, Wipe, StaleDisk, Partition, NetworkFault, Clock, SlowLink, BadPath, SlowDisk, FullDisk}, deviceKinds...)...)}
 	if t.err != nil {
 		return e, t.err
 	}
@@ -132,6 +132,8 @@ func (e *Event) readFailure(t *table) {
 		targets = append(targets, Server)
 	case Hold:
 		targets = []Target{Zone, Relay, Site}
+	case BadPath:
+		targets = []Target{Relay}
 	case SlowLink:
 		targets = []Target{Site}
 	case SlowDisk, FullDisk:
@@ -196,6 +198,8 @@ func (e *Event) readFailure(t *table) {
 		if !t.has("step") && !t.has("drift") {
 			t.fail("step", "is missing, and so is drift")
 		}
+	case BadPath:
+		e.Mode = cmp.Or(choice(t, "mode", DeadPath, SlowPath), DeadPath)
 	case SlowAnswers:
 		t.require("delay")
 		e.Delay, e.Uneven = t.duration("delay", time.Microsecond, time.Hour), t.flag("uneven")

@@ -160,6 +160,9 @@ type Links struct {
 
 // NeedsSimulation returns an error if the scenario cannot be played on real processes.
 func (s *Scenario) NeedsSimulation() error {
+	if s.Has(BadPath) {
+		return fmt.Errorf("%s: %s is played only in virtual time", s.Path, BadPath)
+	}
 	if s.Links != (Links{}) {
 		return fmt.Errorf("%s: [links] is played only in virtual time", s.Path)
 	}
@@ -223,6 +226,9 @@ const (
 	Clock Kind = "clock"
 	// SlowLink makes all that a site sends take `delay` longer.
 	SlowLink Kind = "slow_link"
+	// BadPath keeps the node that serves a relay from reaching it, while its twin still can. With `mode = "slow"` it can read the
+	// relay, but not move it. It befalls only relays with a standby.
+	BadPath Kind = "bad_path"
 	// SlowDisk makes an agent's syncs take `delay` longer.
 	SlowDisk Kind = "slow_disk"
 	// FullDisk makes an agent's writes fail.
@@ -272,6 +278,12 @@ const (
 	NeverFallsBack = "never_falls_back"
 	IgnoresPulses  = "ignores_pulses"
 	Mixed          = "mixed"
+)
+
+// The modes of a bad path.
+const (
+	DeadPath = "dead"
+	SlowPath = "slow"
 )
 
 // Target says which nodes an event picks from.

@@ -105,6 +105,10 @@ func Scenario(seed uint64, planned *plan.Plan) string {
 	if s.hasStandbys(seed) {
 		duration += stintWait
 	}
+	lone := s.lonePlot(seed)
+	if lone != noLonePlot {
+		duration, s.rough = duration+loneRough-s.rough, loneRough
+	}
 	s.slowWrites = slowWrites(seed)
 	duration += s.calm + writesToHeal*s.slowWrites
 	s.line("name = \"search-%d\"\nseed = %d\nduration = %q", seed, seed, duration)
@@ -112,6 +116,10 @@ func Scenario(seed uint64, planned *plan.Plan) string {
 	s.grid(seed)
 	s.line("\n[network]\ndelay = %q\njitter = %q", s.span(10*time.Microsecond, 5*time.Millisecond), s.span(10*time.Microsecond, 3*time.Millisecond))
 	s.cellular(seed)
+	if lone != noLonePlot {
+		s.play(lone)
+		return s.text.String()
+	}
 	if s.reloadsStandbys(seed) {
 		s.reloads()
 		return s.text.String()

@@ -82,7 +82,7 @@ func (s *script) cellular(seed uint64) {
 		s.line("quiet = 1")
 	}
 	if s.hasStandbys(seed) {
-		s.line("standby = %v", [...]float64{1, 1, 0.5, 1}[seed/standbyEvery%4])
+		s.line("standby = %v", s.standbyShare(seed))
 	}
 	if s.reloadsStandbys(seed) {
 		s.line("unaware = 0.5")

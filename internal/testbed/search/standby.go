@@ -13,12 +13,69 @@ func (s *script) hasStandbys(seed uint64) bool {
 }
 
 func (s *script) reloadsStandbys(seed uint64) bool {
+	if plot := s.lonePlot(seed); plot != noLonePlot {
+		return plot == logLostInAReload
+	}
 	return s.hasStandbys(seed) && s.calm == 0 && seed%8 == 7
 }
 
+// A few seeds with standbys have one plot, and nothing else.
+type lonePlot int
+
+const (
+	noLonePlot lonePlot = iota
+	badPaths
+	oldDisks
+	longDelays
+	logLostInAReload
+)
+
+// loneRough is how long such a plot goes on.
+const loneRough = 50 * time.Second
+
+// A sixth of the seeds with standbys have one plot. The servers' paths to their relays die or slow down, the agents' disks are all
+// put back while only the standbys know of a hold, every message takes up to 2 s, or a log is lost as standbys are added or removed.
+//
+//reference:testbed What a seed draws
+func (s *script) lonePlot(seed uint64) lonePlot {
+	turn := seed / standbyEvery
+	if !s.hasStandbys(seed) || s.calm != 0 || turn%6 != 4 {
+		return noLonePlot
+	}
+	return badPaths + lonePlot(turn/6%4)
+}
+
+func (s *script) play(plot lonePlot) {
+	at := s.span(6*time.Second, 9*time.Second)
+	switch plot {
+	case badPaths:
+		s.event(at, s.rough, "bad_path", "%s\nmode = %q", everyRelay, oneOf(s.Rand, "dead", "slow"))
+		s.event(at+s.span(time.Millisecond, 3*time.Second), s.rough, "mode", everyFastTrip)
+	case oldDisks:
+		s.event(at, s.rough, "hold", "target = \"zone\"\ncount = 100")
+		at += s.span(time.Second, 3*time.Second)
+		late := s.span(8*time.Second, 15*time.Second)
+		s.event(at, late, "kill", everyRelay)
+		s.event(at, late, "kill", "target = \"site\"\ncount = 100")
+		s.event(at+s.blink(), s.blink(), "stale_disk", everyAgent)
+	case longDelays:
+		s.event(0, s.rough, "network", "delay = %q", oneOf(s.Rand, 2*time.Second, s.span(500*time.Millisecond, 2*time.Second)))
+		s.event(at+30*time.Second, s.rough, "mode", everyFastTrip)
+	case logLostInAReload:
+		s.event(at, 6*time.Second, "partition", everyRelay)
+		at += 8 * time.Second
+		s.event(at, s.span(2*time.Second, 12*time.Second), "pause", everyRelay)
+		s.event(at+s.blink(), s.span(time.Second, 3*time.Second), "mode", everyFastTrip)
+		s.event(at+s.span(50*time.Millisecond, 500*time.Millisecond), s.blink(), "wipe", everyAgent)
+	case noLonePlot:
+	}
+}
+
+const everyFastTrip = "name = \"fast-trip\"\nfraction = 1"
+
 // reloads restarts the agents while the nodes that serve are lost in mid-change.
 //
-// In an eighth of the seeds with standbys, any restart of an agent or of a first node may add or remove them. No log is lost there.
+// In an eighth of the seeds with standbys, any restart of an agent or of a first node may add or remove them.
 //
 //reference:testbed What a seed draws
 func (s *script) reloads() {
@@ -160,4 +217,11 @@ var amidTakeovers = []func(s *script, at time.Duration){
 	func(s *script, at time.Duration) { s.slowDisks(at, s.length()) },
 	func(s *script, at time.Duration) { s.badNetwork(at, s.length()) },
 	func(s *script, _ time.Duration) { s.drift() },
+}
+
+func (s *script) standbyShare(seed uint64) float64 {
+	if s.lonePlot(seed) != noLonePlot {
+		return 1
+	}
+	return [...]float64{1, 1, 0.5, 1}[seed/standbyEvery%4]
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/protocol/relay"
 	"github.com/epochrelay/epochrelay/internal/testbed/history"
+	"github.com/epochrelay/epochrelay/internal/testbed/scenario"
 	"github.com/epochrelay/epochrelay/internal/testbed/world"
 )
 
@@ -101,6 +102,10 @@ func (p *process) connected() *process {
 // dial reports whether a paired node has its relay's connection, or gets it.
 func (p *process) dial() bool {
 	s, l := p.station, p.line
+	if p.conditions.Path == scenario.DeadPath {
+		p.noteBalk()
+		return false
+	}
 	if p.ousted && p.clock.Read(s.now) > p.lastRedial {
 		return false
 	}
@@ -119,6 +124,22 @@ func (p *process) dial() bool {
 		p.noteLine(history.Dialled)
 	}
 	return true
+}
+
+// followPath has a paired node find that its connection is lost, or can be had again.
+func (p *process) followPath(before string) {
+	dead := p.conditions.Path == scenario.DeadPath
+	if p.line == nil || dead == (before == scenario.DeadPath) {
+		return
+	}
+	if dead {
+		p.hangUp()
+	}
+	p.giveLater(world.Reply{Report: true})
+}
+
+func (p *process) noteBalk() {
+	p.station.Add(&history.Record{At: p.station.now, Kind: history.Balked, Node: p.id})
 }
 
 func (p *process) hangUp() {
@@ -155,6 +176,10 @@ func (p sharedRelay) Do(command device.Command) {
 	if writes && !c.Late(p.clock.Read(s.now)) {
 		p.noteRight() // a grant in this very step may have brought it
 		s.world.Add(&history.Record{At: s.now, Kind: history.Wrote, Node: p.id, Group: command.Group})
+	}
+	if writes && p.conditions.Path == scenario.SlowPath {
+		c.Relay = device.Command{Op: device.Read} // the relay's select timeout has run out before the operate comes
+		p.noteBalk()
 	}
 	switch {
 	case p.dial():

@@ -46,6 +46,8 @@ type Conditions struct {
 	WallStep  time.Duration `json:"wall_step_ns,omitempty"`
 	SyncDelay time.Duration `json:"sync_delay_ns,omitempty"`
 	DiskFull  bool          `json:"disk_full,omitempty"`
+	// Path is the mode of a bad path to its relay, or empty.
+	Path string `json:"path,omitempty"`
 }
 
 // cut adds a partition, which loses everything unless it has a loss.

@@ -118,6 +118,9 @@ func (d *Director) record(f timeline.Failure) history.Record {
 		Network: f.Event.Network, Step: f.Event.Step, Drift: f.Event.Drift, Mode: f.Event.Mode,
 	}
 	failure.Delay += f.Event.Delay
+	if f.Reckless && f.Event.Kind == scenario.StaleDisk {
+		failure.Kind = string(scenario.Wipe) // a zone must take most disks that are put back for lost
+	}
 	switch {
 	case f.Node == 0:
 		failure.Nodes = d.station.Nodes()
@@ -242,6 +245,8 @@ func (d *Director) Conditions(id node.ID) Conditions {
 		switch e := f.Event; e.Kind {
 		case scenario.NetworkFault:
 			m.Network = e.Network
+		case scenario.BadPath:
+			m.Path = e.Mode
 		case scenario.SlowLink:
 			m.Network.Delay += e.Delay
 		case scenario.Partition:
