@@ -35,6 +35,10 @@ var (
 	}
 	unpairedNeedsNoRight = change{"relay", "n.state.alone = true\n", "n.state.alone = true\nif !cfg.Paired { n.state.relay = relay }\n"}
 	lastStintUnanswered  = change{"zone", "if relay.report.Answered >= p.first {", "if relay != nil {"}
+	writesIgnored        = change{"zone", "(!relay.lost && !cannotMove)", "(!relay.lost && (cannotMove || true))"}
+	spareNotTold         = change{"zone", "Ordered: s.epoch < st.log.ordered", "Ordered: false"}
+	rightsStayShort      = change{"zone", "needed := timeToMove + tripsPerRight*trip", "needed := timeToMove"}
+	twinForgotten        = change{"relay", "n.cfg.Memory.Set(twinFact, 1)", ""}
 	neverHangUp          = change{"relay", "const hangUpAfter = 7 * time.Second", "const hangUpAfter = time.Hour"}
 )
 
@@ -55,6 +59,11 @@ var standbyBugs = []bug{
 	planting("silence-ends-no-stint", "Invariants", silenceIgnored),
 	planting("cut-off-node-keeps-its-line", "Invariants", neverHangUp),
 	planting("added-standby-takes-over-at-once", "Invariants|P1", addedAtOnce),
+	planting("node-that-cannot-write-keeps-its-relay", "Invariants", writesIgnored),
+	planting("standby-vouches-for-old-disks", "Invariants|P2|P3|Convergence",
+		change{"relay", "&n.leader, n.witnessed())", "&n.leader, n.epoch)"}, change{"relay", "Keep(now, &n.cfg, n.witnessed())", "Keep(now, &n.cfg, n.epoch)"}),
+	planting("rights-do-not-follow-the-network", "Invariants", rightsStayShort),
+	planting("first-node-forgets-its-twin", "Invariants", twinForgotten),
 	planting("unaware-node-needs-no-right", "Invariants", unpairedNeedsNoRight),
 	planting("unaware-node-remembers-past-its-twin", "Convergence|P4", unpairedRemembers...),
 }
@@ -91,17 +100,17 @@ var standbyRules = []rule{
 	without("ANY_STINT_NEEDS_A_RIGHT", "AFirstNodeThatKnowsOfNoStandbyProbesOnlyWithARight", unpairedNeedsNoRight),
 	without("ALONE_ONLY_AFTER_ITS_STINT", "zone/TheLastStintIsTheFirstNodes", change{"zone", " && !relay.ID.IsStandby():", ":"}, lastStintUnanswered),
 	without("LAST_STINT_IS_ANSWERED", "zone/TheLastStintIsTheFirstNodes", lastStintUnanswered),
-	without("NO_WRITE_ENDS_STINT", "AStandbyRelievesANodeThatCannotWrite", change{"zone", "(!relay.lost && !cannotMove)", "(!relay.lost && (cannotMove || true))"}),
+	without("NO_WRITE_ENDS_STINT", "AStandbyRelievesANodeThatCannotWrite", writesIgnored),
 	without("FAILED_NODE_GETS_NO_RIGHT", "AStandbyRelievesANodeThatCannotWrite", change{"zone", "return st.spareOf(r).answeredAt >", "return false && st.spareOf(r).answeredAt >"}),
 	without("EVERY_MOVE_EXPIRES", "AFrozenCopyOfASoleNodeMovesNothing", change{"zone", "return max(1, min(wanted, latest))", "return max(wanted, latest, node.Never)"}),
 	without("RIGHT_FROM_A_MAJORITY", "zone/ALeaderThatIsNotFollowedGivesNoLongerRights", change{"zone", "c.at(ri.replica.Confirmed()) + node.LongestRight", "node.Never"}),
-	without("LENGTH_FOLLOWS_THE_TRIP", "AStandbyTakesOverWhileEveryMessageTakesTwoSeconds", change{"zone", "needed := timeToMove + tripsPerRight*trip", "needed := timeToMove"}),
+	without("LENGTH_FOLLOWS_THE_TRIP", "AStandbyTakesOverWhileEveryMessageTakesTwoSeconds", rightsStayShort),
 	without("LENGTH_IN_LOG_FIRST", "zone/ARightIsNoLongerThanTheLogSays", change{"zone", "min(rightFor(trip), loggedRight(ri.log))", "rightFor(trip)"}),
 	without("WAIT_OUT_LOGGED_LENGTH", "ANewLeaderWaitsOutALongRight", change{"zone", "node.AtMost(loggedRight(g))", "node.AtMost(shortestRight)"}),
 	without("LENGTH_FALLS_LAST", "zone/ARightIsNoLongerThanTheLogSays", change{"zone", "lastEnd-node.AtMost(ample)", "0"}),
 	without("NEW_LOG_WAITS_FOR_BOTH", "ANewLogWaitsOutTheLongestRightOfASilentNode", change{"zone", " || (v.standbyMayWrite && !standby.answered)", ""}),
-	without("TWIN_IS_REMEMBERED", "ANewLogWaitsOutTheRightOfAStandbyThatIsBeingRemoved", change{"relay", "n.cfg.Memory.Set(twinFact, 1)", ""}),
-	without("SPARE_STORES_THE_EPOCH", "AStandbyDoesNotVouchForDisksThatLackAnOrder", change{"zone", "Ordered: s.epoch < st.log.ordered", "Ordered: false"}),
+	without("TWIN_IS_REMEMBERED", "ANewLogWaitsOutTheRightOfAStandbyThatIsBeingRemoved", twinForgotten),
+	without("SPARE_STORES_THE_EPOCH", "AStandbyDoesNotVouchForDisksThatLackAnOrder", spareNotTold),
 	without("ANSWER_AWAITS_THE_SPARE", "AHoldThatNoSpareHasStoredIsLeftToTheAPI", change{"zone", "!st.anyPaired() ||", "true ||"}),
 	without("API_STANDS_IN_FOR_A_SPARE", "AHoldThatNoSpareHasStoredIsLeftToTheAPI", change{"zone", "&wire.Keep{Epoch: epoch}", "&wire.Keep{Term: l.term, Epoch: epoch}"}),
 	without("OLD_FOLDER_SHUNS", "AnAgentWithAnOldFolderGrantsNothingToANodeThatWasMoved", change{"agent", "p.link.Shun(old)", ""}),

@@ -105,6 +105,9 @@ func (s *script) servesAgain(at time.Duration) {
 // frozenAcrossAReload has nodes wake to nothing but a move that was called off, and that the agents' last lives gave them.
 func (s *script) frozenAcrossAReload(at time.Duration) {
 	length := s.span(9*time.Second, 14*time.Second)
+	if s.chance(0.5) { // a slow relay's right outlasts a new leader's first wait
+		s.event(max(0, at-4*time.Second), 5*time.Second, "slow_answers", "count = 100\ndelay = %q", s.span(500*time.Millisecond, 900*time.Millisecond))
+	}
 	s.event(at, length, "pause", everyRelay)
 	s.plainOrder(at+s.blink(), s.span(time.Second, 3*time.Second))
 	s.event(at+s.span(50*time.Millisecond, 200*time.Millisecond), length+time.Second, "partition", everyRelay)
