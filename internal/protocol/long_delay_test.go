@@ -7,7 +7,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/epochrelay/epochrelay/internal/files/bugtest"
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
+	"github.com/epochrelay/epochrelay/internal/testbed/model"
 )
 
 // If the agents are a round trip of 1 s or more apart, the epoch that opens a change names the side steps too.
@@ -44,4 +46,24 @@ func TestAnOrderBehindAnotherEpochStopsReclosingInFourHops(t *testing.T) {
 		return elapsed == settling+500*tick+8200*tick
 	})
 	require.NotEqual(t, inNormal[0], w.groups()[0], "the head still recloses")
+}
+
+// The links' own time comes off the wait for a side step.
+func TestASlowRecloserStopsInFiveSecondsOnLinksOfUnderHalfASecond(t *testing.T) {
+	for _, hop := range []time.Duration{300 * tick, 450 * tick, 490 * tick} {
+		w := worldOf(withASideStep())
+		for r := range 3 {
+			w.members[node.Relay(0, r)].device.Fail(model.Failures{Distance: 450 * tick})
+		}
+		w.play(t, "output 900; order normal; run 2s")
+		orderAt, ordered := w.now+40*time.Second, false
+		w.runSlow(45*time.Second, everyNode, func() time.Duration {
+			if !ordered && w.now >= orderAt {
+				ordered = true
+				w.play(t, "order fast-trip")
+			}
+			return hop
+		})
+		require.GreaterOrEqual(t, w.groups()[0], plan.Group(4), "the head recloses, with hops of %v", hop)
+	}
 }
