@@ -17,7 +17,7 @@ A stint also fails if its relay owes a move and is unwritable, 10 s after the fi
 The wait is at most a minute, and each order resets it. A reading resets it only if no move is owed, or a relay that refuses both nodes would change hands every few seconds.
 
 A relay that owes no move stays with its node, since a new stint would forget that it is unwritable, and end the alarm.
-The 10 s run on meanwhile. At first they began anew with each move that was due, and in seed 92002765 a side step that was called off and given again kept a relay reclosing for 30 s.
+The 10 s run on meanwhile. So a node that is known not to write is relieved as soon as a move is due again.
 
 ## Cost
 

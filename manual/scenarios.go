@@ -26,7 +26,7 @@ func init() {
 		page.Section("Targets", page.Text("A failure or a hold picks its nodes by these keys."),
 			event("target", "count", "same_feeder", "with_mode", "leased", "unrelied", "needed", "only", "except"), page.Constants("`target`", in+"Target")),
 		page.Section("Failures of nodes",
-			kinds("kill", "pause", "wipe", "stale_disk", "partition", "network", "clock", "slow_link", "slow_disk", "full_disk"),
+			kinds("kill", "pause", "wipe", "stale_disk", "partition", "network", "clock", "slow_link", "bad_path", "slow_disk", "full_disk"),
 			event("process_only", "one_way", "direction", "agents_only", "field_only", "step", "drift", "delay")),
 		page.Section("Failures of devices", page.Constants("Kind", in+"RestartDevice"),
 			event("mode", "group", "fenced", "doubted", "restarts", "forgotten"),

@@ -177,11 +177,9 @@ func (p sharedRelay) Do(command device.Command) {
 		p.noteRight() // a grant in this very step may have brought it
 		s.world.Add(&history.Record{At: s.now, Kind: history.Wrote, Node: p.id, Group: command.Group})
 	}
-	if writes && p.conditions.Path == scenario.SlowPath {
-		c.Relay = device.Command{Op: device.Read} // the relay's select timeout has run out before the operate comes
-		p.noteBalk()
-	}
 	switch {
+	case writes && p.conditions.Path == scenario.SlowPath && p.dial():
+		p.selectTooSlowly()
 	case p.dial():
 		p.command(c)
 	case writes:
@@ -189,6 +187,17 @@ func (p sharedRelay) Do(command device.Command) {
 	default:
 		p.giveLater(world.Reply{})
 	}
+}
+
+// selectTooSlowly has the relay turn an operate down, since its select timeout has run out. The reading after it works.
+func (p *process) selectTooSlowly() {
+	s, life := p.station, p.machine
+	p.noteBalk()
+	s.world.Do(p.id.Principal(), s.now, world.Command{Relay: device.Command{Op: device.Read}}, func(answer world.Reply) {
+		if answer.Outcome = device.Unknown; p.machine == life {
+			p.give(answer)
+		}
+	})
 }
 
 // HangUp implements device.Line.
