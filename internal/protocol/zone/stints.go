@@ -202,7 +202,7 @@ func (st *stints) watch(now node.Time) {
 		if !p.exists {
 			continue
 		}
-		balks := st.owesMove(r) && (relay.attempt.failed || relay.report.Unwritable)
+		balks := relay.report.Unwritable || (st.owesMove(r) && relay.attempt.failed)
 		p.troubledAt = since(p.troubledAt, now, relay.lost || balks)
 		least := max(leastPatience, 3*st.zone.Relays[r].WriteBound)
 		if doesItsJob := !st.leases.unseen(r) && !st.owesMove(r); doesItsJob || ordered || p.patience < least {
