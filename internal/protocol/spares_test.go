@@ -182,3 +182,9 @@ func TestAPersonsChoiceOutlastsALostLog(t *testing.T) {
 		require.Equal(t, stands, w.view(t).Relays[2].Local, story)
 	}
 }
+
+func TestANodeThatIsKnownNotToWriteIsRelievedAsSoonAsAMoveIsDue(t *testing.T) {
+	w := withStandbys(t, 50*tick)
+	w.play(t, "writes-refused r0.2; order fast-trip; run 4s; order normal; run 10s; order fast-trip")
+	w.timeTo(t, 6*time.Second, func() bool { return w.onLine[tailsStandby] }) // the right of its last probe must end
+}
