@@ -6,7 +6,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/epochrelay/epochrelay/internal/files/bugtest"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
 
@@ -29,10 +28,11 @@ func TestLinksThatSlowDownSplitNoVote(t *testing.T) {
 	}
 }
 
-// The old leader has an entry on its way. The agent that the others give way to follows it once more, and then waits by the new round trip.
-func TestAZoneElectsWithinFourRoundTripsWheneverItsLinksSlowDown(t *testing.T) {
-	bugtest.Open(t, "it still has no leader")
-	requireElectionAfterARise(t, 3, 740*tick)
+// The old leader has an entry on its way. The agent that the others give way to follows it once more, which ends its campaign.
+func TestACampaignThatALateWordOfTheLeaderHasEndedIsResumed(t *testing.T) {
+	for _, agents := range []int{3, 5} {
+		requireElectionAfterARise(t, agents, 740*tick)
+	}
 }
 
 // No vote is recent enough to count there.
