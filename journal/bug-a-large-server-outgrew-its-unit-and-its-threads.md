@@ -13,3 +13,17 @@ Starts, and the readings and the syncs of a reload, pass gates. Agents and devic
 **Cost.** Twelve nodes of a kind start at once, at most. That shows only if each takes over 300 ms.
 
 **Tests.** `TestALargeMachinesUnitAllowsForItsFilesItsStartAndItsLog`, `TestStartsThatHangAreFewAndKeepNoRelayFromItsNode` and `TestAReloadWhoseSyncsHangEnds`.
+
+## At 3,600 zones
+
+Three servers had 3,600 agents each, four cores and exactly the open files that `deploy` prints. Other work kept the machine's load above 160. A socket stood in for systemd, which did not run. One feeder had relays.
+
+| What | Measured | The unit allows |
+|---|---|---|
+| First start, until ready | 25 to 49 s | 9 min |
+| Start after a kill of all three | 51 to 57 s, and all zones were whole 39 s later | 9 min |
+| Longest gap between words to the watchdog | 6.3 s | 10 s |
+| Open files | 10,829 | 11,184 in this run |
+| Lines of log in 30 s | 5,736 | 80,000 |
+
+All 400 holds outlasted the kill, and no state counted as lost. `begin --all` ran out of its 30 s with 479 zones to go, and a repeat finished in 10 s.
