@@ -8,6 +8,7 @@ import (
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/protocol/relay"
 	"github.com/epochrelay/epochrelay/internal/testbed/history"
+	"github.com/epochrelay/epochrelay/internal/testbed/scenario"
 	"github.com/epochrelay/epochrelay/internal/testbed/world"
 )
 
@@ -105,6 +106,10 @@ func (p *process) connected() *process {
 // dial reports whether a paired node has its relay's connection, or gets it.
 func (p *process) dial() bool {
 	s, l := p.station, p.line
+	if p.conditions.Path == scenario.DeadPath {
+		p.noteBalk()
+		return false
+	}
 	if p.ousted && p.clock.Read(s.now) > p.lastRedial {
 		return false
 	}
@@ -123,6 +128,22 @@ func (p *process) dial() bool {
 		p.noteLine(history.Dialled)
 	}
 	return true
+}
+
+// followPath has a paired node find that its connection is lost, or can be had again.
+func (p *process) followPath(before string) {
+	dead := p.conditions.Path == scenario.DeadPath
+	if p.line == nil || dead == (before == scenario.DeadPath) {
+		return
+	}
+	if dead {
+		p.hangUp()
+	}
+	p.giveLater(world.Reply{Report: true})
+}
+
+func (p *process) noteBalk() {
+	p.station.Add(&history.Record{At: p.station.now, Kind: history.Balked, Node: p.id})
 }
 
 func (p *process) hangUp() {
@@ -161,6 +182,8 @@ func (p sharedRelay) Do(command device.Command) {
 		s.world.Add(&history.Record{At: s.now, Kind: history.Wrote, Node: p.id, Group: command.Group})
 	}
 	switch {
+	case writes && p.conditions.Path == scenario.SlowPath && p.dial():
+		p.selectTooSlowly()
 	case p.dial():
 		p.command(c)
 	case writes:
@@ -168,6 +191,17 @@ func (p sharedRelay) Do(command device.Command) {
 	default:
 		p.giveLater(world.Reply{})
 	}
+}
+
+// selectTooSlowly has the relay turn an operate down, since its select timeout has run out. The reading after it works.
+func (p *process) selectTooSlowly() {
+	s, life := p.station, p.machine
+	p.noteBalk()
+	s.world.Do(p.id.Principal(), s.now, world.Command{Relay: device.Command{Op: device.Read}}, func(answer world.Reply) {
+		if answer.Outcome = device.Unknown; p.machine == life {
+			p.give(answer)
+		}
+	})
 }
 
 // HangUp implements device.Line.
