@@ -58,10 +58,16 @@ func (c *cluster) forsake(ctx context.Context, length time.Duration) error {
 	return c.inflict(ctx, failure{"kill", "agents", length})
 }
 
-// order holds or releases a zone's first relay, and waits long.
-func (c *cluster) order(op string, zone, due int) {
+// order holds or releases a zone's first relay, and waits long. A release is repeated until the leader can read the relay.
+func (c *cluster) order(ctx context.Context, op string, zone, due int) {
 	method, z := map[string]string{"hold": "PUT", "release": "DELETE"}[op], c.plan.Zones[zone]
-	c.request(diary.Entry{Op: op, Node: fmt.Sprintf("r%d.0", zone), Code: due, Path: method + " /relays/" + z.Relays[0].Name + "/hold?wait=15s"}, "")
+	err := await(ctx, "the "+op+" of "+z.Relays[0].Name, func() bool {
+		answer := c.request(diary.Entry{Op: op, Node: fmt.Sprintf("r%d.0", zone), Code: due, Path: method + " /relays/" + z.Relays[0].Name + "/hold?wait=15s"}, "")
+		return op == "hold" || answer == nil || !answer.Held
+	})
+	if ctx.Err() == nil {
+		c.note(diary.Entry{Kind: diary.Outcome, Op: "hold shown", Path: "the " + op + " of " + z.Relays[0].Name + " is taken", Value: bit(err == nil), Code: 1})
+	}
 }
 
 // twoOfFive restarts one of five agents while another is dead, and then needs it for the majority.
@@ -79,10 +85,10 @@ func (c *cluster) twoOfFive(ctx context.Context, _ time.Duration) error {
 	if err := start("a1.1"); err != nil {
 		return err
 	}
-	c.order("hold", 1, http.StatusOK)
+	c.order(ctx, "hold", 1, http.StatusOK)
 	_ = c.awaitLine(ctx, "a1.1", "recovered") // if it never does, the next order fails
 	kill("a1.2")
-	c.order("release", 1, http.StatusOK)
+	c.order(ctx, "release", 1, http.StatusOK)
 	return errors.Join(start("a1.0"), start("a1.2"))
 }
 
@@ -110,9 +116,9 @@ func (c *cluster) lateOrder(ctx context.Context, length time.Duration) error {
 	for _, w := range slow {
 		w.down.Store(true)
 	}
-	c.order("release", 0, 0)
+	c.order(ctx, "release", 0, 0)
 	play := copyTapes(slow)
-	c.order("hold", 0, 0)
+	c.order(ctx, "hold", 0, 0)
 	c.processes[leader].kill()
 	err = await(ctx, "a new leader", func() bool {
 		return slices.ContainsFunc(slow, func(w *wire) bool { return elections(w.to) > before[w.to] })
@@ -125,7 +131,7 @@ func (c *cluster) lateOrder(ctx context.Context, length time.Duration) error {
 	}
 	err = cmp.Or(err, c.launch(leader))
 	sleep(ctx, length)
-	c.order("release", 0, 0)
+	c.order(ctx, "release", 0, 0)
 	return err
 }
 

@@ -67,6 +67,23 @@ func TestCancellingAReusedIDLeavesTheOrderThatGuardsACrew(t *testing.T) {
 	})
 }
 
+func TestCancellingAnIDThatWasReusedOnAHeldFeederRestoresNoReclosing(t *testing.T) {
+	rig.OnFireDay(t, func(t *testing.T, c *rig.Cluster) {
+		c.Must("PUT", rig.DailyOrder, c.FirstFor(10*time.Second))
+		c.Must("PUT", c.Zone+crewsHold, "")
+		time.Sleep(12 * time.Second)
+		c.Must("PUT", rig.DailyOrder, rig.FastTrip)
+		for range 2 {
+			require.Contains(t, c.TurnedDown("DELETE", rig.DailyOrder, "").Message, heldByCy)
+			c.Throughout(3*time.Second, "fast trip", c.TripsFast)
+		}
+		require.False(t, c.IsIn("F2", plan.FastTrip))
+		require.Len(t, c.StandingOrders(), 1)
+		c.Must("DELETE", c.Zone+crewsHold, "")
+		c.Await("normal", c.OnLadders)
+	})
+}
+
 func TestAnUnfinishedCancellingHasNoBearingOnAnothersOrderOfItsID(t *testing.T) {
 	rig.OnFireDay(t, func(t *testing.T, c *rig.Cluster) {
 		ada, bob, sue := c.Hire("ada", users.Operator, "*"), c.Hire("bob", users.Operator, "F2"), c.Hire("sue", users.Supervisor, "*")

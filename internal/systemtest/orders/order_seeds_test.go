@@ -256,9 +256,10 @@ func (d *orderDay) requireTold() {
 	orders := list.Orders
 	for id, told := range d.told {
 		if len(list.Unheard) == 0 && told.keptAt == nil && told.guards() {
-			// Past its end, only the last order for fast trip waits for a crew.
+			// Past its end, only the order with the last end waits for a crew. Or that has been cancelled, and the holds keep its mode.
 			standsFor := func(o standing.StandingOrder) bool {
-				return o.ID == fmt.Sprint("day-", id) || (o.Mode == plan.FastTrip && !time.Now().Before(told.until))
+				takesOver := o.Until.IsZero() || o.Until.After(told.until) || d.awaitsACrew(o)
+				return o.ID == fmt.Sprint("day-", id) || (o.Mode == plan.FastTrip && takesOver && !time.Now().Before(told.until))
 			}
 			require.True(d.T, slices.ContainsFunc(orders, standsFor), "day-%d is lost: %+v", id, orders)
 		}

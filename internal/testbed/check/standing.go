@@ -144,10 +144,14 @@ func (z *zone) logOrders(c *history.Certificate) {
 		return o.waives && (o.started() || c.Orders[uint64(o.id)] == node.OrderStarted)
 	}
 	waivedToNormal := wasInNormal && slices.ContainsFunc(z.standingOrders, waives)
+	harmless := map[*standingOrder]bool{} // by the states from before this epoch
+	for _, o := range z.standingOrders {
+		harmless[o] = waivedToNormal || z.isOutlasted(o, c)
+	}
 	var asked []int
 	for _, o := range z.standingOrders {
 		if state, changed := c.Orders[uint64(o.id)]; (changed || c.Whole) && state != o.logged {
-			z.judgeTurn(o, state, waivedToNormal || z.isOutlasted(o, c))
+			z.judgeTurn(o, state, harmless[o])
 			o.logged = state
 		}
 		if o.governs() {
@@ -203,9 +207,9 @@ func (z *zone) judgeKeeping(c *history.Certificate) {
 // isOutlasted reports whether another order for fire, with a later end, has started by an epoch and not ended before it.
 func (z *zone) isOutlasted(o *standingOrder, c *history.Certificate) bool {
 	return slices.ContainsFunc(z.standingOrders, func(other *standingOrder) bool {
-		state := c.Orders[uint64(other.id)]
-		started := other.started() || state == node.OrderStarted || (state != "" && state != node.OrderScheduled && other.from <= z.part.now)
-		return started && other.outlasts(z, o)
+		state, waited := c.Orders[uint64(other.id)], other.logged == "" || other.logged == node.OrderScheduled
+		startsAndEnds := waited && (state == node.OrderEnded || state == node.OrderCancelled) && other.from <= z.part.now
+		return (other.started() || state == node.OrderStarted || startsAndEnds) && other.outlasts(z, o)
 	})
 }
 
