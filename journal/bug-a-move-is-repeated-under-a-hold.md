@@ -12,6 +12,9 @@ sends a grant at once when that ends. Behind a front end, only a move for fire i
 | Repeat only what the newest grant names | A doubted relay's grants name no group, so repeats towards fast trip would stop too |
 | Stop once the newest grant is for fire | A hold can keep a mode of the utility's own, and a tie's return would stall. Brief grants also lacked that flag, and now have it |
 
-**Cost.** A failed move to normal behind a front end is tried again after 30 s and the lag, and not 30 s. A relay with none of the three keys stays in doubt until the zone wants that move again.
+**Cost.** A failed move to normal behind a front end is tried again after 30 s and the lag, and not 30 s.
+
+**Found in the first fix,** by an independent test. A relay with none of the three keys is believed only once a move shows, so it stayed in doubt, and its feeder never reached fast trip.
+Once the move can no longer land, its node now selects the group that it had, and believes it again if that is accepted. Test: `TestAMoveThatIsCalledOffIsUndoneOnceItCannotLand`.
 
 **Test.** `TestNoMoveToNormalIsRepeatedOnceTheZoneNoLongerWantsIt`, and the model `tags`.

@@ -120,9 +120,10 @@ func (f *Filter) Outdated(selection bool) bool {
 	return selection && (pickedUp || moved || f.events.Visited)
 }
 
-// Selected takes in a selection that may have been sent.
-func (f *Filter) Selected(now node.Time, group plan.Group) {
-	if f.Unvouched {
+// Selected takes in a selection that may have been sent. One of the group that an unshown move left from shows nothing unless it is accepted.
+func (f *Filter) Selected(now node.Time, group plan.Group, outcome Outcome) {
+	undoes := f.unshown.open() && group == f.unshown.from
+	if f.Unvouched && outcome != Refused && (!undoes || outcome == Done) {
 		f.unshown.sent(now, group, &f.Profile)
 	}
 }

@@ -16,21 +16,23 @@ const repeatInterval, repeatFor = time.Second, 5 * time.Second
 
 func (s *state) mayRepeat(now node.Time) bool {
 	justRead := s.command.Op == device.Read && now <= s.sent+freshFor+s.allowance()
-	if !justRead || !s.unmoved || !s.selecting() || s.spec.leases(s.write.Group) || s.calledOff() {
+	if !justRead || !s.unmoved || !s.selecting() || s.spec.leases(s.write.Group) {
 		return false
 	}
 	if slowToShow := s.flagged && s.write.accepted; !slowToShow && now < s.write.sent+repeatFor {
-		return s.sent >= s.wrote+repeatInterval
+		return !s.calledOff() && s.sent >= s.wrote+repeatInterval
 	}
 	inReach := s.flagged || s.write.turnedDown
 	awaited := now < s.grantedAt+repeatFor && !s.fenced
-	leftToTheZone := s.spec.Lag > 0 && !s.movedForFire // the relay will be believed again, and the zone then decides anew
-	return inReach && awaited && !leftToTheZone && s.sent >= s.wrote+device.LongestHold
+	leftToTheZone := s.spec.Lag > 0 && (!s.movedForFire || s.calledOff()) // the relay will be believed again, and the zone then decides anew
+	mayYetLand := s.calledOff() && s.held.Open()
+	return inReach && awaited && !leftToTheZone && !mayYetLand && s.sent >= s.wrote+device.LongestHold
 }
 
 // calledOff reports whether the last selection restores reclosing, and the leader's newest grant no longer wants that.
 //
-// A node repeats no move that restores reclosing once its leader has told it of a hold, a tag or an order for fire.
+// A node repeats no move that restores reclosing once its leader has told it of a hold, a tag or an order for fire. A relay that only a move
+// can take out of doubt is instead sent the group that it had, 30 s later, and is believed again once it accepts that.
 //
 //reference:devices Moving a relay
 func (s *state) calledOff() bool { return s.movedToRestore && !s.restores }
@@ -57,5 +59,8 @@ func (s *state) retryAt(now node.Time) node.Time {
 
 func (s *state) repeat(now node.Time) {
 	s.wrote = now
+	if s.calledOff() {
+		s.write.Group = s.write.from
+	}
 	s.do(now, device.Command{Op: device.Select, Group: s.write.Group, By: s.leaveBy(now)})
 }

@@ -44,3 +44,37 @@ func TestAnUnshownMoveIsRepeatedLateOnlyIfTheLeaderStillAsks(t *testing.T) {
 		require.Equal(t, c.seconds, seconds)
 	}
 }
+
+func TestAMoveThatIsCalledOffIsUndoneOnceItCannotLand(t *testing.T) {
+	spec, p, filter := Spec{Default: 1, Others: 1, WriteBound: 50 * ms}, &puppet{}, device.Filter{Profile: device.Profile{Unvouched: true}}
+	answer := func(outcome device.Outcome) {
+		if p.now += ms; p.command.Op == device.Select {
+			filter.Selected(p.now, p.command.Group, outcome)
+		}
+		a := device.Answer{Outcome: outcome, Unfenced: true, Flagged: true}
+		filter.See(p.now, device.Sample{Reading: device.Reading{Group: 2}})
+		filter.Tell(&a)
+		p.answered(p.now, a)
+	}
+	p.state = newState(p.now, &spec, p)
+	p.now = time.Second
+	p.read(p.now)
+	answer(device.Done)
+	p.movedToRestore = true
+	p.choose(p.now, 1, 0, node.CauseGrant)
+	answer(device.Unknown)
+	var seconds []int
+	for second := 1; second < 100 && p.write != nil; second++ {
+		p.now += time.Second
+		p.grantedAt = p.now
+		p.read(p.now)
+		if answer(device.Done); p.mayRepeat(p.now) {
+			seconds = append(seconds, second)
+			p.repeat(p.now)
+			require.EqualValues(t, 2, p.command.Group)
+			answer(map[int]device.Outcome{1: device.Unknown, 2: device.Done}[len(seconds)])
+		}
+	}
+	require.Equal(t, []int{31, 62}, seconds, "only one that is accepted ends the doubt")
+	require.True(t, p.readable && p.settled() && !p.local())
+}

@@ -66,8 +66,8 @@ func (d *Driver) outcomeOf(raw device.Answer) device.Answer {
 	if raw.Outcome == device.Refused && raw.Reading != nil && d.filter.Unvouched {
 		answer.Outcome, answer.TurnedDown = device.Unknown, true
 	}
-	if d.command.Op == device.Select && answer.Outcome != device.Refused {
-		d.filter.Selected(d.now(), d.command.Group)
+	if d.command.Op == device.Select {
+		d.filter.Selected(d.now(), d.command.Group, answer.Outcome)
 	}
 	return answer
 }
