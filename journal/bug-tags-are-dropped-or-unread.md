@@ -23,4 +23,4 @@ A way to fast trip that leads through normal waits likewise. An idle quiet relay
 `TestAFastTripOutlastsATagThatAFrontEndHasYetToShow`, and the model `tags`.
 
 **Found in the first fix,** by a review and an independent test. A new leader closed a round with no relay in it, since it had heard none. And a refused step was repeated for ever with no new round.
-Such a step now keeps the rounds going, so quiet relays with tags are read as often as it is tried.
+A relay whose step was only armed also counted as on its step. A refused step now keeps the rounds going, so quiet relays with tags are read as often as it is tried.

@@ -36,7 +36,8 @@ var pathRules = []rule{
 	without("LOG_KEEPS_THE_TAG_POINTS", "ANewLeaderKnowsThatARelayWhichItCannotHearHasATag", change{"zone", "relay.tagPoint = logged[r]", ""}),
 	without("A_START_HEARS_THE_EVENTS", "ANodeThatStartsKeepsAChoiceThatOnlyEventsShow", change{"relay", "s.foundChoice.hear(events)", ""}),
 	without("AN_IDLE_VISIT_CHOOSES_NOTHING", "AVisitThatChangesNoGroupLeavesALostMoveTheZones", change{"relay", "if events.Groups == 0 && cause", "if false && cause"}),
-	without("A_REFUSED_STEP_NEEDS_NEW_ROUNDS", "AStepThatIsRefusedForLongIsRepeatedOnlyOnFreshTags",
+	without("A_REFUSED_STEP_NEEDS_NEW_ROUNDS", "AStepThatKeepsFailingIsRepeatedOnlyOnFreshTags",
 		change{"zone", " && now < t.readAt+2*tagsServeFor", ""}, change{"zone", "t.reached(now, relay.moveAfter)\n", "t.reached(now, relay.moveAfter) && !t.isOnItsStep(r)\n"}),
+	without("AN_ARMED_STEP_EXCUSES_NO_TAG", "AStepThatKeepsFailingIsRepeatedOnlyOnFreshTags", change{"zone", "GoesBack(r) && itsTurn &&", "GoesBack(r) && (itsTurn || true) &&"}),
 	without("A_HOLD_ROUSES_THE_METERED", "AHoldHasAMeteredRelayRead", change{"zone", "stale := relay.longUnasked(", "stale := relay.ages && relay.longUnasked("}),
 }

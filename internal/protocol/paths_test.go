@@ -22,6 +22,8 @@ type profile struct {
 	quiet, tags bool
 	// headAlone leaves the other relays with no point for a tag.
 	headAlone bool
+	// board is that of a process which their nodes share.
+	board *node.Board
 }
 
 const lag = 10 * time.Second
@@ -46,7 +48,7 @@ func pathWorldWith(p profile, writeBound time.Duration) *world {
 	for r := range zone.Relays {
 		zone.Relays[r].Timeout, zone.Relays[r].WriteBound = 0, writeBound
 	}
-	w := worldOf(planned)
+	w := worldOn(p.board, planned)
 	for r := range zone.Relays {
 		m, spec := w.members[node.Relay(0, r)], relay.SpecOf(zone, r)
 		if spec.Lag, spec.ReadsTag = p.Lag, p.tags && (r == 0 || !p.headAlone); p.quiet {
@@ -72,6 +74,15 @@ func (w *world) orderUntilSelected(t *testing.T, mode int, m *member) {
 	o, before := w.desk(0), m.selections
 	o.Start(o.Order(w.agents(), wire.Ask{Mode: &mode}, func(*wire.View) {}))
 	w.reaches(t, time.Second, func() bool { return m.selections > before })
+}
+
+// failingWayBack has the first relay fail its step out of fast trip, each time after a write bound of 2 s.
+func failingWayBack(t *testing.T, p profile) *world {
+	w := pathWorldWith(p, 2*time.Second)
+	w.play(t, "order fast-trip; run 20s")
+	w.members[lastRelay].device.Fail(model.Failures{Writes: model.WritesFailed})
+	w.orderUntilSelected(t, 0, w.members[lastRelay])
+	return w
 }
 
 func pathWorldInFastTrip(t *testing.T, p profile) *world {
@@ -354,14 +365,22 @@ func TestALeaderThatIsElectedOnTheWayBackWaitsForTheFrontEndToo(t *testing.T) {
 	w.staysInFastTrip(t, 3*lag)
 }
 
-func TestAStepThatIsRefusedForLongIsRepeatedOnlyOnFreshTags(t *testing.T) {
-	w := pathWorldInFastTrip(t, quietRelays.withTags())
-	first, head := w.members[lastRelay].device, w.members[headRelay].device
-	first.Fail(model.Failures{Writes: model.WritesRefused})
-	w.play(t, "order normal; run 4s")
-	head.Fail(model.Failures{LosesReports: true})
-	head.SetTag(true)
-	w.run(11 * time.Second)
-	first.Fail(model.Failures{})
-	w.staysInFastTrip(t, 20*time.Second)
+// With a board, the other relays' steps are armed meanwhile.
+func TestAStepThatKeepsFailingIsRepeatedOnlyOnFreshTags(t *testing.T) {
+	for r := range 4 {
+		p := quietRelays.withTags()
+		if r >= 2 {
+			p.board = node.NewBoard(1)
+		}
+		w := failingWayBack(t, p)
+		w.run(time.Second)
+		tagged := w.members[node.Relay(0, r%2)].device
+		tagged.Fail(model.Failures{LosesReports: true})
+		tagged.Fail(model.Failures{LosesReports: true, Distance: device.QuietAnswer, Doubt: device.BadPoint})
+		w.run(4 * time.Second)
+		tagged.SetTag(true)
+		w.run(10 * time.Second)
+		w.members[lastRelay].device.Fail(model.Failures{})
+		w.staysInFastTrip(t, 20*time.Second)
+	}
 }

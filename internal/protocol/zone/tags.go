@@ -150,7 +150,9 @@ func (t *tags) needed() (needed []int) {
 // isOnItsStep reports whether a relay has been granted a step since the way was due, and has yet to show it. That step may itself
 // keep it from being read, as behind a front end, and to turn the zone round for that would do so without end.
 func (t *tags) isOnItsStep(r int) bool {
-	return t.modes.change.GoesBack(r) && t.leases.relays[r].moved > t.at[r].before
+	change := t.modes.change
+	itsTurn := change.MayMove(r, t.modes.direction()) // a step is armed before that
+	return change.GoesBack(r) && itsTurn && t.leases.relays[r].moved > t.at[r].before
 }
 
 func (t *tags) isUnread(r int) bool {
