@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/epochrelay/epochrelay/internal/files/bugtest"
 	"github.com/epochrelay/epochrelay/internal/protocol/device"
 	"github.com/epochrelay/epochrelay/internal/testbed/model"
 )
@@ -109,4 +110,11 @@ func (b blinkingBench) Do(command device.Command) device.Answer {
 
 func TestARelayMayShowNoGroupAsItSwitches(t *testing.T) {
 	require.NoError(t, Commission(recloser, blinkingBench{newFarBench(model.Path{}, 10*ms, time.Second), new(time.Duration)}, func(string) {}))
+}
+
+// No reading can come sooner than a round trip after a write, so this relay's second passes for none.
+func TestAMoveThatIsQuickerThanItsLinkCountsTowardsTheFence(t *testing.T) {
+	const symptom = "a select timeout of W passed"
+	bugtest.Open(t, symptom)
+	require.Error(t, Commission(recloser, newFarBench(model.Path{}, 1100*ms, recloser.WriteBound), func(string) {}), symptom)
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/epochrelay/epochrelay/internal/hosting/devices/gateway"
+	"github.com/epochrelay/epochrelay/internal/files/bugtest"
 	"github.com/epochrelay/epochrelay/internal/protocol/device"
 	"github.com/epochrelay/epochrelay/internal/testbed/emulate"
 )
@@ -160,4 +161,25 @@ func TestALimitThatWouldOutlastItsLeadersWordIsNotWritten(t *testing.T) {
 		p.driver.Do(device.SiteCommand{Write: true, Level: 1, Revert: time.Second, EndsBy: now() + 4*time.Second})
 		require.Equal(t, device.Done, (<-p.answers).Outcome)
 	})
+}
+
+// Its node reads it, dials again, reads it again and selects. The relay would then take a second to switch.
+func TestASlowRecloserWhoseConnectionHasDiedStopsInFiveSeconds(t *testing.T) {
+	const symptom = "it reclosed for too long"
+	bugtest.Open(t, symptom)
+	var took time.Duration
+	behindAModem(t, func(t *testing.T, w *wired, _ *modem) {
+		w.turn("lag 20s")
+		began := time.Now()
+		w.driver.Do(device.Command{Op: device.Read, Urgent: true})
+		time.Sleep(100 * time.Millisecond)
+		w.turn("lag 450ms")
+		for answer := <-w.answers; answer.Reading == nil; answer = w.do(device.Read, 0) {
+			time.Sleep(50 * time.Millisecond)
+		}
+		require.Equal(t, device.Done, w.do(device.Select, 3).Outcome)
+		took = time.Since(began) + time.Second - 450*time.Millisecond // less the reading after it
+		time.Sleep(time.Minute)
+	})
+	require.LessOrEqual(t, took, 5*time.Second, symptom)
 }

@@ -27,7 +27,7 @@ func (s *script) awkwardPaths(path scenario.Path) {
 		lag = s.span(300*time.Millisecond, scenario.FrontEndLag-100*time.Millisecond)
 		s.slowPath(oneOf(s.Rand, scenario.Stale, scenario.Stale, scenario.Scanned), lag)
 	case scenario.InParts:
-		s.slowPath(scenario.Apart, s.span(200*time.Millisecond, 900*time.Millisecond))
+		s.slowPath(scenario.Apart, s.span(400*time.Millisecond, 900*time.Millisecond))
 	case scenario.Events:
 		s.slowPath(scenario.HeldEvents, s.span(time.Second, 5*time.Second))
 	}
@@ -38,7 +38,11 @@ func (s *script) awkwardPaths(path scenario.Path) {
 	if path == scenario.FrontEnd {
 		leaves += scenario.FrontEndLag + 50*time.Millisecond // for the tags
 	}
-	switch s.IntN(5) {
+	plot := s.IntN(5)
+	if path == scenario.InParts && s.chance(0.6) {
+		plot = 3 // only that one meets a reading in its middle
+	}
+	switch plot {
 	case 0:
 		s.holdMeetsFailedWrites(leaves)
 	case 1:
@@ -99,7 +103,7 @@ func (s *script) visitsMeetAnOrder(begins, lag time.Duration, path scenario.Path
 		s.visit(begins-stays-s.span(10*time.Millisecond, lag/2), stays, "normal", 100)
 		return
 	}
-	leave, last := begins+s.span(3*time.Second, 6*time.Second), s.span(60*time.Millisecond, 400*time.Millisecond)
+	leave, last := begins+s.span(3*time.Second, 6*time.Second), s.span(60*time.Millisecond, 200*time.Millisecond)
 	s.visit(begins-2*time.Second, leave-begins+2*time.Second, "normal", 2*s.feeders)
 	s.event(leave-last, last, "local_control", "count = %d\ndraw = 91", 2*s.feeders) // any group
 }
