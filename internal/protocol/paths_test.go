@@ -55,7 +55,7 @@ func pathWorldWith(p profile, writeBound time.Duration) *world {
 			spec.Watch = quietWatch
 		}
 		installed := m.device.Spec()
-		installed.Path, installed.Unfenced = p.Path, p.Lag > 0
+		installed.Path, installed.Unfenced = p.Path, p.Lag > 0 || p.Unvouched
 		m.device.Load(installed)
 		m.startWithDriver(spec)
 	}
@@ -383,4 +383,18 @@ func TestAStepThatKeepsFailingIsRepeatedOnlyOnFreshTags(t *testing.T) {
 		w.members[lastRelay].device.Fail(model.Failures{})
 		w.staysInFastTrip(t, 20*time.Second)
 	}
+}
+
+func TestARelayWhoseMoveIsCalledOffInDoubtLetsItsFeederReachFastTrip(t *testing.T) {
+	w := pathWorldInFastTrip(t, profile{Path: model.Path{Unvouched: true, Events: true}})
+	m := w.members[node.Relay(0, 1)]
+	m.device.Fail(model.Failures{Writes: model.WritesFailed})
+	w.orderUntilSelected(t, 0, m)
+	m.device.Fail(model.Failures{})
+	w.play(t, "order fast-trip")
+	for range 3500 {
+		w.run(10 * tick)
+		require.EqualValues(t, 4, w.groups()[1])
+	}
+	require.Equal(t, fastGroups, w.groups())
 }

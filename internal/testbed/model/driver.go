@@ -24,7 +24,7 @@ type Driver struct {
 // NewDriver returns one for a relay whose profile gives an ageing. now reads its node's clock.
 func NewDriver(spec RelaySpec, ageing device.Ageing, memory *node.Memory, now func() node.Time, relay device.Relay) *Driver {
 	d := &Driver{inParts: spec.Path.Parts > 0, reports: spec.Path.Events, memory: memory, now: now, relay: relay}
-	d.filter.Profile = device.Profile{Ageing: ageing, SwitchTime: spec.WriteBound, Unvouched: ageing.Lag > 0, Leased: spec.Heartbeat > 0}
+	d.filter.Profile = device.Profile{Ageing: ageing, SwitchTime: spec.WriteBound, Unvouched: ageing.Lag > 0 || spec.Path.Unvouched, Leased: spec.Heartbeat > 0}
 	d.filter.Unpack(now(), memory.Get(device.UnshownFact))
 	return d
 }

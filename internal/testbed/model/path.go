@@ -13,6 +13,8 @@ type Path struct {
 	// Lag is how much later a front end shows each change. If it Scans, it shows them all at the next multiple of that.
 	Lag   time.Duration
 	Scans bool
+	// Unvouched says that nothing in its profile bounds the age of an answer.
+	Unvouched bool
 	// Parts is how long before its signals the group of a reading is taken.
 	Parts time.Duration
 	// Events has each answer bring those that wait. Nothing else tells of one until it has been held for Held.
