@@ -118,3 +118,10 @@ func TestAMoveThatIsQuickerThanItsLinkCountsTowardsTheFence(t *testing.T) {
 	bugtest.Open(t, symptom)
 	require.Error(t, Commission(recloser, newFarBench(model.Path{}, 1100*ms, recloser.WriteBound), func(string) {}), symptom)
 }
+
+// A move is timed to a quarter of a round trip, and the doubt goes to the relay.
+func TestASelectTimeoutThatIsJustTooLongFailsOnASlowLink(t *testing.T) {
+	const symptom = "a write that lands 0.1 s late passed"
+	bugtest.Open(t, symptom)
+	require.Error(t, Commission(recloser, newFarBench(model.Path{}, 500*ms, 1100*ms), func(string) {}), symptom)
+}
