@@ -37,6 +37,9 @@ func (s *state) mayRepeat(now node.Time) bool {
 //reference:devices Moving a relay
 func (s *state) calledOff() bool { return s.movedToRestore && !s.restores }
 
+// undoing reports whether the last write was a repeat that takes such a move back. Like any repeat, it goes by the leader's last word.
+func (s *state) undoing() bool { return s.calledOff() && s.selecting() && s.wrote > s.write.sent }
+
 // turnedDown is a selection that the device has turned down, and that may be made again until a time.
 type turnedDown struct {
 	from    plan.Group

@@ -63,7 +63,7 @@ func (r sharedRelay) Do(command device.Command) {
 // needsRight reports whether a command may leave only under the newest right. A sole node's move expires with its own grant, and
 // its fallback needs none. But its probe would undo the move of a standby that has been added meanwhile.
 func (n *Node) needsRight(command device.Command) bool {
-	probes := command.Op == device.Select && command.Group == n.state.Group
+	probes := command.Op == device.Select && command.Group == n.state.Group && !n.state.undoing()
 	mayGetStandby := !n.spec.Leased() && !n.cfg.Metered
 	return n.stint.number != sole || (probes && mayGetStandby)
 }
