@@ -27,8 +27,11 @@ func (r *relay) judgeRestoring(from, to plan.Group) {
 	if !p.header.Virtual || !leavesFire || from == plan.Inactive || r.out.on || r.Settings(from).Recloses() || !r.Settings(to).Recloses() {
 		return
 	}
-	p.verdicts[invariants].Checked++
 	since := p.now - calledOffWithin - node.AtMost(r.WriteBound)
+	if z.hadAnotherMode(since) {
+		return // it may be the step to a mode that had to be followed, and has just ended
+	}
+	p.verdicts[invariants].Checked++
 	told := healthy(p.header.Network) && z.onlyRelaysFail(since) && !r.away.since(since) && !r.landing
 	for _, name := range z.holds.standing() {
 		if answered := z.holds.stands[name]; told && name.ofCrew() && answered < since {
@@ -43,6 +46,19 @@ func (r *relay) judgeRestoring(from, to plan.Group) {
 			z.violate(invariants, p.now, "Tagged: %s went to group %d, which recloses, under the tag of %s", r, to, tagged)
 		}
 	}
+}
+
+// hadAnotherMode reports whether any epoch in force since a moment had a switch, or a mode that is not for fire.
+func (z *zone) hadAnotherMode(since time.Duration) bool {
+	for _, e := range slices.Backward(z.epochs) {
+		if z.inAnotherMode(e) {
+			return true
+		}
+		if e.at < since {
+			break
+		}
+	}
+	return false
 }
 
 // judgeReadTag requires a tag that a node can read to be logged, though the relay refuses its moves.

@@ -13,3 +13,7 @@ func TestReclosingIsNotTimedWhileTheModeIsUnknown(t *testing.T) {
 func TestSwitchesThatHoldsCauseAreNotBlamedOnASlowLink(t *testing.T) {
 	requireHolds(t, "testdata/holds-beside-a-slow-link.toml")
 }
+
+func TestAStepToAnIslandThatHasJustEndedBreaksNoHold(t *testing.T) {
+	requireHolds(t, "testdata/a-step-to-an-island-lands-after-it.toml")
+}
