@@ -35,5 +35,14 @@ The old copy still dials its relay. Two processes that are started from one fold
 
 A move's grant is a few bytes longer. A move that waits at its node for longer than its right is granted again, which costs a round trip.
 
-Tests: those in `reload_test.go`, `TestAFrozenCopyOfASoleNodeMovesNothing`, `TestASoleNodeThatIsCutOffStopsProbing`, `TestAnAgentWithAnOldFolderGrantsNothingToANodeThatWasMoved` and `TestAnAgentThatHasNotHeardOfAMoveDoesNotLead`.
+These are the p99s, in ms, of three short runs each, in turn, on an idle machine of 32 cores. b07c4a18 has other fixes too. The difference is within the runs' spread.
+
+| Line | 08fc99c9 | b07c4a18 |
+|---|---|---|
+| `feeder` | 56, 50, 48 | 52, 46, 47 |
+| `feeder-lte` | 164, 164, 189 | 175, 164, 190 |
+
+Neither line has standbys.
+
+Tests: those in `reload_test.go`, `TestAFrozenCopyOfASoleNodeMovesNothing`, `TestASoleNodeThatIsCutOffStopsProbing`, `TestAnAgentWithAnOldFolderGrantsNothingToANodeThatWasMoved`, `TestANodeThatWasMovedGetsNoGrantFromALeaderWithAnOldFolder` and `TestAnAgentThatHasNotHeardOfAMoveDoesNotLead`.
 `TestAnAddedStandbyWaitsForTheFirstNode` and `TestAStandbyThatIsRemovedHandsBack` demanded that an old move is still made, and now demand the opposite or nothing of it. The models are `rights` and `placements`.

@@ -113,7 +113,7 @@ var standbyRules = []rule{
 	without("SPARE_STORES_THE_EPOCH", "AStandbyDoesNotVouchForDisksThatLackAnOrder", spareNotTold),
 	without("ANSWER_AWAITS_THE_SPARE", "AHoldThatNoSpareHasStoredIsLeftToTheAPI", change{"zone", "!st.anyPaired() ||", "true ||"}),
 	without("API_STANDS_IN_FOR_A_SPARE", "AHoldThatNoSpareHasStoredIsLeftToTheAPI", change{"zone", "&wire.Keep{Epoch: epoch}", "&wire.Keep{Term: l.term, Epoch: epoch}"}),
-	without("OLD_FOLDER_SHUNS", "AnAgentWithAnOldFolderGrantsNothingToANodeThatWasMoved", change{"agent", "p.link.Shun(old)", ""}),
+	without("OLD_FOLDER_SHUNS", "AnAgentWithAnOldFolderGrantsNothingToANodeThatWasMoved", change{"agent", "p.link.Shun(old)", "_ = old"}),
 	without("SUPPORT_AFTER_TELLING", "AnAgentThatHasNotHeardOfAMoveDoesNotLead", change{"agent", "mayComeToLead && a.placements", "mayComeToLead && false && a.placements"}),
 	without("RESTART_IS_TOLD_AGAIN", "AnAgentWithAnOldFolderGrantsNothingToANodeThatWasMoved", change{"agent", "\tif m.NewBoot {\n\t\tp.heard", "if false {\np.heard"}),
 	without("COUNTS_MAY_FALL", "AnAgentWithAnOldFolderGrantsNothingToANodeThatWasMoved", change{"agent", "Moved: word.Moved}", "Moved: append(word.Moved, last.Moved...)}"}),

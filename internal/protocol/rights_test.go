@@ -205,3 +205,24 @@ func TestASoleNodeStopsReclosingOnALinkTooSlowForAnyRight(t *testing.T) {
 	})
 	require.Equal(t, aside, w.groups()[0])
 }
+
+func TestANodeThatDiesOnASlowLinkGetsOnlyOneRight(t *testing.T) {
+	for hop, within := range map[time.Duration]time.Duration{150 * tick: 7500 * tick, 450 * tick: 15 * time.Second} {
+		w := withStandbys(t, 50*tick)
+		w.slowly(t, hop, settling+within, func(elapsed time.Duration) bool {
+			if elapsed == settling {
+				w.play(t, "kill r0.0 r0.1 r0.2; order fast-trip")
+			}
+			return w.groups()[0] != inNormal[0]
+		})
+	}
+}
+
+func TestTheWordOfADeadAgentLocksNoNodeOut(t *testing.T) {
+	w := onDefaults(t, nil, threeWaves())
+	w.reload(nil, 1, w.agents()...)
+	w.play(t, "run 1s")
+	w.reload(nil, 0, w.leader, w.aliases["follower1"])
+	w.play(t, "run 1s; kill follower2; run 25s; order fast-trip")
+	w.untilOn(t, 2*time.Second, inFastTrip)
+}

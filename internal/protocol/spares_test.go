@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/epochrelay/epochrelay/internal/files/bugtest"
 	"github.com/epochrelay/epochrelay/internal/protocol/device"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/protocol/relay"
@@ -187,4 +188,20 @@ func TestANodeThatIsKnownNotToWriteIsRelievedAsSoonAsAMoveIsDue(t *testing.T) {
 	w := withStandbys(t, 50*tick)
 	w.play(t, "writes-refused r0.2; order fast-trip; run 4s; order normal; run 10s; order fast-trip")
 	w.timeTo(t, 6*time.Second, func() bool { return w.onLine[tailsStandby] }) // the right of its last probe must end
+}
+
+// The API that has stored the hold is late too.
+func TestAStandbyThatMissedAHoldDoesNotVouchForOldDisks(t *testing.T) {
+	bugtest.Open(t, "the zone goes on without its hold")
+	w := withStandbys(t, 50*tick)
+	w.play(t, "order fast-trip; run 2s; kill r0.0b r0.1b r0.2b")
+	restore := w.backUp()
+	w.play(t, "order hold; run 1s")
+	w.doAll(t, "kill", w.field())
+	delete(w.members, node.Operator(0))
+	restore(w.agents()...)
+	w.boot(t, w.agents()...)
+	w.reboot(t, secondNodes...)
+	w.play(t, "run 10s; order normal; run 10s")
+	require.Equal(t, inFastTrip, w.groups(), "the zone goes on without its hold")
 }

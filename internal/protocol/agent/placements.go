@@ -18,7 +18,9 @@ import (
 // The log does not keep the counts. If the deployment's folder is itself restored, they may fall, and must then not lock a node out.
 
 // tellPlacementsEvery is for a fellow that is not heard.
-const tellPlacementsEvery = 5 * time.Second
+// One whose word keeps a node out is asked as often. That word does not count while it has been silent for wordLapses.
+// A leader has a living majority, so the word of a dead agent is never needed.
+const tellPlacementsEvery, wordLapses = 5 * time.Second, 15 * time.Second
 
 // placements is that exchange.
 type placements struct {
@@ -30,11 +32,13 @@ type placements struct {
 	// heard has each fellow's last word. What an earlier boot has told stands until the next has spoken.
 	heard  map[node.ID]wire.Placements
 	tellAt node.Time
+	// objectors are the fellows that have a newer place for some node, with when each last spoke.
+	objectors map[node.ID]node.Time
 }
 
 func newPlacements(l *link.Link, cfg *node.Config, zone *plan.Zone) placements {
 	fellows := slices.DeleteFunc(node.Agents(zone), func(id node.ID) bool { return id == cfg.ID })
-	return placements{link: l, fellows: fellows, own: cfg.Moved, edition: uint64(min(len(cfg.Moved), 1)), heard: map[node.ID]wire.Placements{}}
+	return placements{link: l, fellows: fellows, own: cfg.Moved, edition: uint64(min(len(cfg.Moved), 1)), heard: map[node.ID]wire.Placements{}, objectors: map[node.ID]node.Time{}}
 }
 
 // Reconfigure takes up a reload: the relays that have standbys, and the nodes that have been moved.
@@ -50,7 +54,8 @@ func (p *placements) reload(moved []node.Placement) {
 	if !slices.Equal(moved, p.own) {
 		p.own, p.edition, p.tellAt = moved, p.edition+1, 0
 		clear(p.heard)
-		p.shunOldNodes()
+		clear(p.objectors)
+		p.link.Shun(nil)
 	}
 }
 
@@ -66,6 +71,10 @@ func (p *placements) hear(now node.Time, m *link.Message, body codec.Value) {
 	if m.NewBoot {
 		p.heard[m.From] = wire.Placements{Moved: p.heard[m.From].Moved}
 	}
+	if _, objects := p.objectors[m.From]; objects {
+		p.objectors[m.From] = now
+		p.shunOldNodes(now)
+	}
 	word, tells := body.(*wire.Placements)
 	if !tells {
 		if p.lacks(m.From) || p.isOfLastBoot(m.From) {
@@ -75,7 +84,11 @@ func (p *placements) hear(now node.Time, m *link.Message, body codec.Value) {
 	}
 	if last := p.heard[m.From]; word.Edition >= last.Edition {
 		p.heard[m.From] = wire.Placements{Edition: word.Edition, Has: max(word.Has, last.Has), Moved: word.Moved}
-		p.shunOldNodes()
+		delete(p.objectors, m.From)
+		if p.newerAt(m.From) != nil {
+			p.objectors[m.From] = now
+		}
+		p.shunOldNodes(now)
 	}
 	if !word.Reply {
 		p.tell(now, m.From, true)
@@ -88,33 +101,42 @@ func (p *placements) tell(now node.Time, to node.ID, reply bool) {
 
 // repeat tells the fellows that are not heard, and returns when that is next due.
 func (p *placements) repeat(now node.Time) node.Time {
-	if p.edition == 0 || !slices.ContainsFunc(p.fellows, p.lacks) {
+	if len(p.objectors) == 0 && (p.edition == 0 || !slices.ContainsFunc(p.fellows, p.lacks)) {
 		return node.Never
 	}
 	if now < p.tellAt {
 		return p.tellAt
 	}
 	for _, fellow := range p.fellows {
-		if p.lacks(fellow) {
+		if _, objects := p.objectors[fellow]; objects || p.lacks(fellow) {
 			p.tell(now, fellow, false)
 		}
 	}
+	p.shunOldNodes(now)
 	p.tellAt = now + tellPlacementsEvery
 	return p.tellAt
 }
 
-// shunOldNodes has the link drop the nodes for which a fellow has a newer place.
-func (p *placements) shunOldNodes() {
-	own := map[node.ID]uint64{}
-	for _, placed := range p.own {
-		own[placed.Node] = placed.Moves
+// newerAt lists the nodes for which a fellow has a newer place.
+func (p *placements) newerAt(fellow node.ID) (nodes []node.ID) {
+	for _, placed := range p.heard[fellow].Moved {
+		isKnown := func(own node.Placement) bool { return own.Node == placed.Node && own.Moves >= placed.Moves }
+		if placed.Node.Role() == node.RoleRelay && !slices.ContainsFunc(p.own, isKnown) {
+			nodes = append(nodes, placed.Node)
+		}
 	}
+	return nodes
+}
+
+// shunOldNodes has the link drop those of the living fellows.
+func (p *placements) shunOldNodes(now node.Time) {
 	old := map[node.ID]bool{}
-	for _, word := range p.heard {
-		for _, placed := range word.Moved {
-			if placed.Node.Role() == node.RoleRelay && placed.Moves > own[placed.Node] {
-				old[placed.Node] = true
-			}
+	for fellow, spokeAt := range p.objectors {
+		if now-spokeAt >= wordLapses {
+			continue
+		}
+		for _, id := range p.newerAt(fellow) {
+			old[id] = true
 		}
 	}
 	p.link.Shun(old)

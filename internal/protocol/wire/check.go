@@ -13,6 +13,8 @@ type NodeCheck struct {
 	Since node.Time
 	// Answered lists the nodes that have answered the leader since then.
 	Answered []node.ID
+	// Over says that the others have had their time.
+	Over bool
 }
 
 // Fields implements codec.Value.
@@ -21,6 +23,7 @@ func (m *NodeCheck) Fields(c *codec.Codec) {
 	codec.Whole(c, &m.Term)
 	codec.Whole(c, &m.Since)
 	codec.Plain(c, &m.Answered, codec.Whole)
+	codec.Flags(c, &m.Over)
 }
 
 // Spare is what a leader knows of the node that does not serve a relay.

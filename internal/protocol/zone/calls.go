@@ -148,8 +148,9 @@ type nodeCheck struct {
 	answered node.Time
 }
 
+// begin leaves one that is under way to end first, or a stream of questions could put every answer off.
 func (c *nodeCheck) begin(since node.Time, nextGrant uint64) {
-	if since > c.since {
+	if since > c.since && c.answered == c.since {
 		c.since, c.grant = since, nextGrant
 	}
 }
@@ -168,25 +169,28 @@ func (c *nodeCheck) hear(body codec.Value, term uint64) {
 	}
 }
 
-// checkNodes lists the nodes of pairs that have answered since a time, and has the others asked.
-func (st *stints) checkNodes(now, since node.Time) (answered []node.ID) {
+// checkNodes lists the nodes of pairs that have answered since a time, and has the others asked. It also reports whether those have had their time.
+func (st *stints) checkNodes(now, since node.Time) (answered []node.ID, over bool) {
+	wait := deadAfter
 	for r := range st.pairs {
 		p := &st.pairs[r]
 		if !p.exists {
 			continue
 		}
+		id := st.leases.relays[r].ID
+		wait = max(wait, 3*st.link.Patience(id), 3*st.link.Patience(id.Twin()))
 		p.nodeCheck.begin(since, st.leases.relays[r].number+1)
 		if p.nodeCheck.answered >= since {
-			answered = append(answered, st.leases.relays[r].ID)
+			answered = append(answered, id)
 		}
 		switch s := st.spareOf(r); {
 		case s.answered && s.answerSent >= since:
-			answered = append(answered, st.leases.relays[r].ID.Twin())
+			answered = append(answered, id.Twin())
 		case s.calledAt < since:
 			s.callBy(now)
 		}
 	}
-	return answered
+	return answered, now-since >= wait
 }
 
 // awaitsCheck reports whether the node that serves a relay has to be asked for one.
@@ -203,6 +207,6 @@ func (l *Leader) CheckNodes(now node.Time, operator node.ID, asked *wire.NodeChe
 	}
 	l.lull.stir(now)
 	l.deferral.NeedRelays()
-	check.Answered = l.leases.stints.checkNodes(now, check.Since)
+	check.Answered, check.Over = l.leases.stints.checkNodes(now, check.Since)
 	l.link.Send(now, operator, &check)
 }

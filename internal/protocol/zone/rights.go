@@ -17,7 +17,7 @@ import (
 // are bound only by node.LongestRight, since only a standby that is being added, or a new log, ever waits for them.
 
 const (
-	// shortestRight is the length on a fast network. A longer one is a multiple of it, so that the log seldom changes.
+	// shortestRight is the length on a fast network.
 	shortestRight = 5 * time.Second
 	// timeToMove is what a right must have left as it arrives, to wake a modem and to read the relay.
 	timeToMove = 3 * time.Second
@@ -85,7 +85,12 @@ func (ri *rights) trip(r int) time.Duration {
 // rightFor is the length that a round trip calls for.
 func rightFor(trip time.Duration) time.Duration {
 	needed := timeToMove + tripsPerRight*trip
-	return min(node.LongestRight, (needed + shortestRight - 1).Truncate(shortestRight))
+	return min(max(shortestRight, needed), node.LongestRight)
+}
+
+// roundedUp keeps the log from changing with each round trip.
+func roundedUp(length time.Duration) time.Duration {
+	return (length + shortestRight - 1).Truncate(shortestRight)
 }
 
 // next is the length for an entry that is proposed now. It falls only once the longer rights have no more than that left.
@@ -98,8 +103,8 @@ func (ri *rights) next(now node.Time, paired func(r int) bool) time.Duration {
 		}
 		lastEnd = max(lastEnd, end)
 	}
-	length := max(ri.log.saved.Right, rightFor(trip))
-	if ample := rightFor(2 * trip); ample < length && ri.reached(now, lastEnd-node.AtMost(ample)) {
+	length := max(ri.log.saved.Right, roundedUp(rightFor(trip)))
+	if ample := roundedUp(rightFor(2 * trip)); ample < length && ri.reached(now, lastEnd-node.AtMost(ample)) {
 		length = ample
 	}
 	if length == shortestRight {
@@ -111,12 +116,16 @@ func (ri *rights) next(now node.Time, paired func(r int) bool) time.Duration {
 // inStint returns what a right of a paired node would count from, and its length.
 //
 // On a fast network that is the node's last usable stamp, so a node that has died gets no right for its twin to wait out.
+// On a slow one it gets only one, since a repeat counts from the first grant that it has left unanswered.
 func (ri *rights) inStint(r int) (from node.Time, length time.Duration) {
 	relay, trip := &ri.leases.relays[r], ri.trip(r)
 	// A stamp that was long on its way is as old.
 	from = min(relay.Usable.Arrived, relay.Usable.SentAfter+2*ri.link.RoundTrip(relay.ID))
 	if trip >= slowStampTrip && !relay.lost {
 		from = ri.replica.Confirmed()
+		if relay.Awaited {
+			from = min(from, relay.AskedAt)
+		}
 	}
 	return from, min(rightFor(trip), loggedRight(ri.log))
 }

@@ -267,3 +267,41 @@ func TestAServerThatCanStopAllowsIsNotMissed(t *testing.T) {
 		}
 	}
 }
+
+// The leader has missed the reload, so it still has the old node's address. The new node has yet to start.
+func TestANodeThatWasMovedGetsNoGrantFromALeaderWithAnOldFolder(t *testing.T) {
+	rig.InBubble(t, func(t *testing.T, w host.World) {
+		const yard = 3
+		a := rig.WithStandbys(t, w, func(inv *inventory.Inventory) { inv.Machines[yard].Standby = "" })
+		agents := rig.Decoded[describe.Zone](a.Cluster, "GET", "/v1/zones/F2", "").Agents
+		spare, _ := a.Inv.Find("spare")
+		a.Inv.Machines[spare].Nodes = []string{"r1.*"}
+		g, _ := rig.Unleased()
+		layout, err := deploy.LayIn(a.Dir, a.Plan, a.Inv, g)
+		require.NoError(t, err)
+		require.NoError(t, layout.Draw(g))
+		_, err = layout.Write(a.Dir)
+		require.NoError(t, err)
+		for i, id := range node.Agents(a.Plan.Zones[1]) {
+			if !agents[i].Leads {
+				require.NoError(t, a.Nodes[id].Reload(id))
+			}
+		}
+		time.Sleep(time.Second)
+		still := a.Stillness("F2")
+		a.Call("PUT", "/v1/orders/proof?wait=10s", `{"mode": "fast-trip", "zones": ["F2"]}`)
+		require.Contains(t, a.Unmet(), "F2")
+		still()
+	})
+}
+
+func TestCanStopCountsOnStandbysOverSlowLinks(t *testing.T) {
+	rig.InBubble(t, func(t *testing.T, w host.World) {
+		network := rig.NewNetwork(w)
+		a := rig.WithStandbys(t, network)
+		network.Spoil(450*time.Millisecond, 451*time.Millisecond, 0)
+		time.Sleep(time.Minute)
+		answer := a.CanStop("yard")
+		require.True(t, answer.Safe, answer.Message)
+	})
+}

@@ -76,15 +76,18 @@ func (d *Client) CanStop(ctx context.Context, machines []string) (Stopping, erro
 	if err != nil {
 		return s, err
 	}
+	checks := make(chan map[*picture.Zone]*wire.NodeCheck)
+	go func() { checks <- d.checkNodes(ctx, o) }()
 	d.hearSurvivors(ctx, o)
 	read := d.watcher.Refresh(ctx, o.zones...)
+	o.checks = <-checks
 	d.watcher.Lock()
 	defer d.watcher.Unlock()
 	for _, z := range o.zones {
 		s.Relays, s.TakenOver = append(s.Relays, o.relaysWith(z, unserved)...), append(s.TakenOver, o.relaysWith(z, takenOver)...)
 		effect, why := d.effectOn(z, o, read)
-		if effect == "" && o.unanswered(z) {
-			effect, why = effectUnknown, "no leader has said whether the relays' other nodes answer"
+		if effect == "" && o.isUnchecked(z) {
+			effect, why = effectUnknown, "its leader has yet to hear the relays' other nodes: ask again with a longer wait"
 		} else if effect == "" && o.strandsAny(z) {
 			effect, why = wouldStrand, "a relay would lose one of its two nodes, and the other does not answer its leader"
 		}
@@ -243,13 +246,6 @@ func (d *Client) hearSurvivors(ctx context.Context, o *outage) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	checks := make(chan map[*picture.Zone]*wire.NodeCheck)
-	go func() { checks <- d.checkNodes(ctx, o) }()
-	d.probeSurvivors(ctx, o)
-	o.checks = <-checks
-}
-
-func (d *Client) probeSurvivors(ctx context.Context, o *outage) {
 	probings := append(o.apis.probings(), o.probing, o.linking)
 	probe := func(node.Time) {
 		d.watcher.Lock()

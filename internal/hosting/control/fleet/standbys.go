@@ -51,7 +51,7 @@ func (d *Client) checkNodes(ctx context.Context, o *outage) map[*picture.Zone]*w
 	return checks
 }
 
-// nodeCheck asks whichever of some agents leads, until some nodes have all answered it. It keeps the last reply in check.
+// nodeCheck asks whichever of some agents leads, until some nodes have all answered it or had their time. It keeps the last reply in check.
 func nodeCheck(agents, awaited []node.ID, check *wire.NodeCheck) *operator.Request {
 	question := new(wire.NodeCheck)
 	hear := func(_ node.Time, _ node.ID, body codec.Value) bool {
@@ -65,7 +65,7 @@ func nodeCheck(agents, awaited []node.ID, check *wire.NodeCheck) *operator.Reque
 		if heard.Since == question.Since {
 			*check = *heard
 		}
-		return !slices.ContainsFunc(awaited, func(id node.ID) bool { return !slices.Contains(check.Answered, id) })
+		return check.Over || !slices.ContainsFunc(awaited, func(id node.ID) bool { return !slices.Contains(check.Answered, id) })
 	}
 	return &operator.Request{To: agents, Message: question, Reply: hear, Pause: nodeCheckPause, Until: node.Never}
 }
@@ -98,8 +98,10 @@ func (o *outage) fateOf(z *picture.Zone, relay int) fate {
 	return takenOver
 }
 
-// unanswered reports whether a zone has survivors, and no leader has said anything of them.
-func (o *outage) unanswered(z *picture.Zone) bool { return o.checks[z] != nil && o.checks[z].Term == 0 }
+// isUnchecked reports whether the wait has ended before a zone's leader could say that all of its survivors answer, or that one does not.
+func (o *outage) isUnchecked(z *picture.Zone) bool {
+	return o.strandsAny(z) && (o.checks[z] == nil || !o.checks[z].Over)
+}
 
 // strandsAny reports whether a relay's other node would stay, but cannot be counted on.
 func (o *outage) strandsAny(z *picture.Zone) bool {
