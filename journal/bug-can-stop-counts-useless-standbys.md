@@ -17,6 +17,9 @@ The leader repeats an unanswered call after 250 ms, and then ever more slowly, s
 
 Ages in the view lost to a message of its own: they would change every view, and so undo `Unchanged`.
 
+At first the check had half of the wait, and each repeat of the question started it again. An independent test found that it always refused at 0.45 s a hop.
+It now has the whole wait, the leader says when a node has had its time, and a check that is cut short is `unknown`. Test: `TestCanStopCountsOnStandbysOverSlowLinks`.
+
 ## Cost
 
 `can-stop` takes up to 0.2 s longer. `standing_by` leaves out a new leader's spares for a second.

@@ -27,8 +27,15 @@ Only the moves of a relay with a standby expired. An agent believed its own fold
 | Keep the counts of moves in the log | A deployment's folder that is restored, or made again from its keys, has lower counts. Every moved node would then be locked out until the log was lost |
 | Have a new copy wait out the old one's rights | Each reboot would pay for it, since an image looks the same. Moving a node takes longer than a right lasts |
 
+An independent test then removed some standbys, let an agent die, and added them again with lower counts. The dead agent's word shut them out for good.
+A word now counts only while its agent answers. Test: `TestTheWordOfADeadAgentLocksNoNodeOut`.
+
+The same test woke a node behind a front end after 36 s. It took a grant from its socket for a sign that its leader still waited, and repeated a move.
+A grant that may be over 15 s old now counts for no repeat. Test: `TestAGrantThatHasWaitedOutAFreezeHasNoMoveRepeated`.
+
 ## What is left
 
+A standby that is removed and added again starts its count anew, so nothing tells it from its old copy.
 The old copy still dials its relay. Two processes that are started from one folder look alike, so each gets grants in turn.
 
 ## Cost

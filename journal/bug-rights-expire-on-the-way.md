@@ -8,10 +8,13 @@ A right lasted 5 s from a clock stamp. The stamp had to reach the leader, be con
 
 ## Fix
 
-A right lasts 3 s and three round trips, rounded up to a multiple of 5 s, and at most 20 s. The log has the zone's longest before any is given, and a new leader waits that out.
+A right lasts 3 s and three round trips, from 5 s to 20 s. The log has the zone's longest, rounded up to a multiple of 5 s, before any is given, and a new leader waits that out.
 It falls again only once the long rights have no more than the new length left, and the trip has halved.
 
 On links of 250 ms or more a move waits for no stamp. The leader works out the least that the node's clock can read, from the least delayed stamp that it has, and counts the right from its own last confirmation.
+
+At first each repeat of the grant renewed the right, and its length was rounded up too. An independent test then found that a takeover at 0.45 s a hop took 21 to 25 s, where it had taken 13 to 17.
+A right now counts from the first grant that the node has left unanswered. Test: `TestANodeThatDiesOnASlowLinkGetsOnlyOneRight`.
 
 | Option | Why not |
 |---|---|

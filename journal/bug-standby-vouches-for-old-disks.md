@@ -22,6 +22,11 @@ A hold counts as stored by the relays only once both nodes of one relay have it.
 | Call the spares at the instant of an order | It would double the datagrams that a fast trip competes with |
 | After a blackout, restore no reclosing until both nodes of a relay are heard | A dead field server would then keep every feeder in fast trip, with no way to override that |
 
+## What is left
+
+A second independent test kept the standbys' server down during the hold, and had both the other server and the API come back late. The hold was lost. The model allows only one late machine.
+A fix needs the third option above, with an override and a way to show the wait. Storing the epoch at every API would narrow the gap. `TestAStandbyThatMissedAHoldDoesNotVouchForOldDisks` is marked as open.
+
 ## Cost
 
 Each order costs a datagram and a write at each spare. The first hold after a spare has died is answered 0.3 s later.

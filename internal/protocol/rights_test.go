@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/epochrelay/epochrelay/internal/protocol/agent"
+	"github.com/epochrelay/epochrelay/internal/protocol/device"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/protocol/relay"
 	"github.com/epochrelay/epochrelay/internal/protocol/wire"
@@ -225,4 +226,40 @@ func TestTheWordOfADeadAgentLocksNoNodeOut(t *testing.T) {
 	w.reload(nil, 0, w.leader, w.aliases["follower1"])
 	w.play(t, "run 1s; kill follower2; run 25s; order fast-trip")
 	w.untilOn(t, 2*time.Second, inFastTrip)
+}
+
+// unmoved is the driver of a relay behind a front end, which takes a selection and never shows it.
+type unmoved struct{ *member }
+
+func (u unmoved) Do(command device.Command) {
+	if command.Op == device.Select {
+		u.selections++
+	}
+	if u.selections == 0 {
+		u.member.Do(command)
+		return
+	}
+	n := u.machine.(*relay.Node)
+	u.device.Serve(u.w.now, device.Command{Op: device.Read}, func(device.Answer) {
+		n.Answered(u.w.now, device.Answer{Outcome: device.Done, Unfenced: true, Unmoved: true, Flagged: true})
+		u.due = 0
+	})
+}
+
+func TestAGrantThatHasWaitedOutAFreezeHasNoMoveRepeated(t *testing.T) {
+	for _, frozen := range []bool{false, true} {
+		w := besideStandbys(t, 50*tick)
+		tail := w.members[firstWave]
+		spec := relay.SpecOf(w.plan.Zones[0], firstWave.Index())
+		tail.machine, tail.due = relay.Start(w.now, tail.config(), spec, relay.NoPass, unmoved{tail}), 0
+		w.play(t, "run 2s; order fast-trip; run 1s")
+		since := len(w.tape)
+		tail.cut = frozen
+		w.run(2 * time.Second)
+		until := len(w.tape)
+		w.run(34 * time.Second)
+		w.deliverLate(firstWave, since, until)
+		w.run(2 * time.Second)
+		require.Equal(t, !frozen, tail.selections > 1, "frozen: %t", frozen)
+	}
 }

@@ -202,3 +202,8 @@ func (n *Node) keepLine(now node.Time) (until node.Time) {
 
 // Right is the last moment at which a paired node may write, or 0. A simulation compares it with the log.
 func Right(n *Node) node.Time { return n.stint.right }
+
+// showsLeaderWaits reports whether a grant is new enough for a move to be repeated on it. One that has waited out a freeze is not.
+func showsLeaderWaits(now node.Time, m *link.Message) bool {
+	return now-m.SentAfter < node.LongestRight-repeatFor
+}

@@ -275,7 +275,7 @@ func TestANodeThatWasMovedGetsNoGrantFromALeaderWithAnOldFolder(t *testing.T) {
 		a := rig.WithStandbys(t, w, func(inv *inventory.Inventory) { inv.Machines[yard].Standby = "" })
 		agents := rig.Decoded[describe.Zone](a.Cluster, "GET", "/v1/zones/F2", "").Agents
 		spare, _ := a.Inv.Find("spare")
-		a.Inv.Machines[spare].Nodes = []string{"r1.*"}
+		a.Inv.Machines[yard].Nodes, a.Inv.Machines[spare].Nodes = []string{"r0.*"}, []string{"r1.*"}
 		g, _ := rig.Unleased()
 		layout, err := deploy.LayIn(a.Dir, a.Plan, a.Inv, g)
 		require.NoError(t, err)
@@ -289,7 +289,8 @@ func TestANodeThatWasMovedGetsNoGrantFromALeaderWithAnOldFolder(t *testing.T) {
 		}
 		time.Sleep(time.Second)
 		still := a.Stillness("F2")
-		a.Call("PUT", "/v1/orders/proof?wait=10s", `{"mode": "fast-trip", "zones": ["F2"]}`)
+		a.Call("PUT", rig.RedFlag, rig.FastTrip)
+		time.Sleep(10 * time.Second)
 		require.Contains(t, a.Unmet(), "F2")
 		still()
 	})
@@ -299,7 +300,7 @@ func TestCanStopCountsOnStandbysOverSlowLinks(t *testing.T) {
 	rig.InBubble(t, func(t *testing.T, w host.World) {
 		network := rig.NewNetwork(w)
 		a := rig.WithStandbys(t, network)
-		network.Spoil(450*time.Millisecond, 451*time.Millisecond, 0)
+		network.Spoil(800*time.Millisecond, 801*time.Millisecond, 0)
 		time.Sleep(time.Minute)
 		answer := a.CanStop("yard")
 		require.True(t, answer.Safe, answer.Message)
