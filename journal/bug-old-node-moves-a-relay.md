@@ -27,13 +27,29 @@ Only the moves of a relay with a standby expired. An agent believed its own fold
 | Keep the counts of moves in the log | A deployment's folder that is restored, or made again from its keys, has lower counts. Every moved node would then be locked out until the log was lost |
 | Have a new copy wait out the old one's rights | Each reboot would pay for it, since an image looks the same. Moving a node takes longer than a right lasts |
 
+An independent test then removed some standbys, let an agent die, and added them again with lower counts. The dead agent's word shut them out for good.
+A word now counts only while its agent answers. Test: `TestTheWordOfADeadAgentLocksNoNodeOut`.
+
+The same test woke a node behind a front end after 36 s. It took a grant from its socket for a sign that its leader still waited, and repeated a move.
+A grant that may be over 15 s old now counts for no repeat. Test: `TestAGrantThatHasWaitedOutAFreezeHasNoMoveRepeated`.
+
 ## What is left
 
+A standby that is removed and added again starts its count anew, so nothing tells it from its old copy.
 The old copy still dials its relay. Two processes that are started from one folder look alike, so each gets grants in turn.
 
 ## Cost
 
 A move's grant is a few bytes longer. A move that waits at its node for longer than its right is granted again, which costs a round trip.
 
-Tests: those in `reload_test.go`, `TestAFrozenCopyOfASoleNodeMovesNothing`, `TestASoleNodeThatIsCutOffStopsProbing`, `TestAnAgentWithAnOldFolderGrantsNothingToANodeThatWasMoved` and `TestAnAgentThatHasNotHeardOfAMoveDoesNotLead`.
+These are the p99s, in ms, of three short runs each, in turn, on an idle machine of 32 cores. b07c4a18 has other fixes too. The difference is within the runs' spread.
+
+| Line | 08fc99c9 | b07c4a18 |
+|---|---|---|
+| `feeder` | 56, 50, 48 | 52, 46, 47 |
+| `feeder-lte` | 164, 164, 189 | 175, 164, 190 |
+
+Neither line has standbys.
+
+Tests: those in `reload_test.go`, `TestAFrozenCopyOfASoleNodeMovesNothing`, `TestASoleNodeThatIsCutOffStopsProbing`, `TestAnAgentWithAnOldFolderGrantsNothingToANodeThatWasMoved`, `TestANodeThatWasMovedGetsNoGrantFromALeaderWithAnOldFolder` and `TestAnAgentThatHasNotHeardOfAMoveDoesNotLead`.
 `TestAnAddedStandbyWaitsForTheFirstNode` and `TestAStandbyThatIsRemovedHandsBack` demanded that an old move is still made, and now demand the opposite or nothing of it. The models are `rights` and `placements`.
