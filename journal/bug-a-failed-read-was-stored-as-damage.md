@@ -42,3 +42,4 @@ The last replaces a test of a helper that is gone, and has a real `EIO`.
 | A data disk was mounted after `serve` had started, and the writer put its empty list over the real log | It opened the folder anew, and did not look. It now takes up what is there. A node that has started empty restarts on a state that appears, unless it is an agent that has recovered since | `TestADiskThatIsMountedLateLosesNothing`, `TestAnAgentThatHasRecoveredKeepsItsStateOverOneThatAppears` |
 | 600 agents that waited for their files kept the relays' nodes from starting for 15 s | All started in one line, with the agents first. There are now two | `TestStartsThatHangAreFewAndKeepNoRelayFromItsNode` |
 | A relay's node that restarted while its whole disk was away revoked its pass | After 10 s the file counted as lost, with no write to show that the disk worked. It now stays unread until it has been renamed | `TestAMemoryThatTheDiskFailsToReadIsLostOnlyOnceItHasBeenSetAside` |
+| After a late mount, agents restarted and called their states lost | They asked the running writer, which had yet to see the disk. A ticket that it lacks is now looked for in the files | `TestADiskThatIsMountedLateLosesNothing`, which had flushed first |

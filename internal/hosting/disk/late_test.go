@@ -136,12 +136,14 @@ func mountLate(t *testing.T, k *killed, meanwhile func()) {
 func TestADiskThatIsMountedLateLosesNothing(t *testing.T) {
 	k := kill(t, false)
 	mountLate(t, k, func() {})
-	require.NoError(t, k.w.try())
 	require.ErrorIs(t, k.stores[0].Write([]byte("blank")), ErrAppeared)
 	require.ErrorIs(t, k.stores[0].Tend(), ErrAppeared)
-	require.NoError(t, k.stores[1].Write([]byte("it has never had one")))
-	k.restart(0)
-	require.Equal(t, []string{"02", ""}, []string{string(k.stores[0].last[:2]), k.stores[0].Doubt()})
+	for range 2 { // before the writer has seen the disk, and after
+		k.restart(0)
+		require.Empty(t, k.stores[0].Doubt())
+		require.Equal(t, "02", string(k.stores[0].last[:2]))
+		require.NoError(t, k.stores[1].Write([]byte("it has never had one")))
+	}
 	k.end()
 }
 

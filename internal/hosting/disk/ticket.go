@@ -74,8 +74,9 @@ func (f *Found) redeem(dir string, r *Reader) error {
 // find asks the process's writer only if it is the ticket's.
 func (r *Reader) find(folder string, t ticket) (last entry, found bool, err error) {
 	if r.writer != nil && r.writer.Dir() == folder {
-		last, found = r.writer.find(t.number)
-		return last, found, nil
+		if last, found = r.writer.find(t.number); found { // or else the folder may have been mounted since its last flush
+			return last, true, nil
+		}
 	}
 	// Only a folder that is in use can have gone on since, and that is whole.
 	if last, found = r.read[folder][t.number]; found && (last.serial >= t.serial || last.trust != trustWhole) {

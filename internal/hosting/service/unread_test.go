@@ -109,7 +109,10 @@ func TestStartsThatHangAreFewAndKeepNoRelayFromItsNode(t *testing.T) {
 		}
 		began := time.Now()
 		require.ErrorContains(t, y.Reload(), "may hang")
-		require.Less(t, y.lives[victim][0].born.Sub(began), turnLength)
+		y.mu.Lock()
+		born := y.lives[victim][0].born
+		y.mu.Unlock()
+		require.Less(t, born.Sub(began), turnLength)
 		require.Len(t, hung, startsWidth)
 		require.Equal(t, Running, y.Statuses()[victim].State)
 		close(thawed)
