@@ -16,3 +16,9 @@ The relay is then stale, with its `age_s`, and its feeder is `partial`. When a l
 **Cost.** A view has a byte or two more for each relay, and datagrams have a new version. After a sudden rise in delay, feeders can be `partial` for some seconds.
 
 Test: `TestAnOldReadingDoesNotKeepAFeederInFastTrip`.
+
+**Found in the first fix,** by an independent test. A new API took the first age that it saw as usual, and showed a frozen server's feeders in fast trip for 6 to 8 s.
+Seconds that it has not seen now count as 0. Where readings are usually over 3 s old, feeders are so `partial` for an API's first 4 s. Test: `TestANewAPITakesNoDeadRelaysAgeForUsual`.
+A queue that grows slowly still carries the median along, which is a known issue.
+
+Metered and quiet relays are outside this rule, and keep to their 60 s on links of 2 s: see `TestADeadMeteredRelayLeavesFastTripWithinAMinuteOnSlowLinks`. An unvouched relay never counts as in fast trip.

@@ -115,6 +115,9 @@ func (s *Server) guard(rt route) http.HandlerFunc {
 			c.bearer = s.credentials.Load().bearerOf(r)
 		}
 		wait, err := c.admit(w, rt)
+		if err == nil && rt.access >= Operate {
+			c.author.At = max(1, s.Client.Standing.Date().Unix())
+		}
 		if err == nil {
 			err = s.authorise(rt, c)
 		}
@@ -197,7 +200,7 @@ func (c *call) admit(w http.ResponseWriter, rt route) (wait time.Duration, err e
 		return 0, reply.Refuse(badRequest, "reason has %d characters, and a zone's log keeps at most %d", utf8.RuneCountInString(reason), longestReason)
 	}
 	by, err = c.signature(by)
-	c.author = wire.Author{By: by, Reason: reason, At: max(1, time.Now().Unix())}
+	c.author = wire.Author{By: by, Reason: reason}
 	return wait, cmp.Or(err, c.readBody(w, rt))
 }
 

@@ -23,8 +23,8 @@ func (t *fireTotals) add(p *query.Period) bool {
 		t.unknown += length
 	case achieved.IsFastTrip(p.Ordered):
 		t.short += length
-	default:
-		return false
+	default: // a hold can keep a partial one after its order, which counts towards no total
+		return p.OnFastTrip
 	}
 	return true
 }

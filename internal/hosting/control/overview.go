@@ -79,7 +79,10 @@ func (o *Overview) warnOf(zones []string, text string) {
 // Zone asks a zone's leader how it stands.
 func (d *Client) Zone(ctx context.Context, index int, recent bool) describe.Zone {
 	z := d.Watcher.Zones[index]
-	picture, view := d.picture(z, d.Watcher.Refresh(ctx, z), recent)
+	d.Watcher.Lock()
+	suppliers := d.Watcher.Suppliers(z)
+	d.Watcher.Unlock()
+	picture, view := d.picture(z, d.Watcher.Refresh(ctx, append(suppliers, z)...), recent)
 	if view != nil {
 		describe.Explain(z.Plan, view, picture.Relays) // slow enough to be kept out of the lock
 	}
@@ -91,12 +94,12 @@ func (d *Client) picture(z *picture.Zone, read uint64, recent bool) (describe.Zo
 	d.Names.Sections(z.Plan.Index) // the first call is slow, so it is made without the lock
 	d.Watcher.Lock()
 	defer d.Watcher.Unlock()
-	now := time.Now()
+	now, survey := time.Now(), picture.Survey{Read: read, Recent: recent}
 	read = z.Judged(now, read, recent)
 	digest := func() string { return d.roster.Digest(d.Plan, z.Plan.Index) }
 	described := describe.ZoneOf(z, now, read, d.summary(now, z, read), d.Watcher, d.Fleet.MachineOf, digest)
 	if describe.WantsFireMode(z, described.Orders, "") {
-		described.Unprotected = describe.UnprotectedIn(z, now, read, d.Watcher)
+		described.Unprotected = describe.UnprotectedIn(z, now, survey, d.Watcher)
 	}
 	return described, z.View
 }

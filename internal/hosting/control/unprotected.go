@@ -47,7 +47,7 @@ func (d *Client) Unprotected(ctx context.Context, id string, recent bool) Unprot
 		if z.Out() >= 0 {
 			all.Bypassed = append(all.Bypassed, z.Plan.Relays[z.Out()].Name)
 		}
-		if lines := describe.UnprotectedIn(z, now, read, d.Watcher); lines != nil {
+		if lines := describe.UnprotectedIn(z, now, picture.Survey{Read: survey, Recent: recent}, d.Watcher); lines != nil {
 			all.Km, all.Zones = all.Km+lines.Km, append(all.Zones, lines)
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"crypto/ed25519"
 	"crypto/sha256"
 	"encoding/base64"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -199,7 +200,7 @@ func (f *DayFile) ReadPassages(tick func(), keep func(*Line), end func(*Passage)
 		}
 		end(p)
 	}
-	err := f.readOn(func(e *Entry, _ int64) {
+	skipped, err := f.ReadOn(f.Whole(), func(e *Entry, _ int64) {
 		tick()
 		if l := LineOf(e, f.current); e.Header == nil {
 			p.Add(l, keep)
@@ -209,5 +210,8 @@ func (f *DayFile) ReadPassages(tick func(), keep func(*Line), end func(*Passage)
 		}
 	})
 	finish()
+	if skipped != "" {
+		return errors.New(skipped + ": " + damagedText)
+	}
 	return err
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"net/http"
 	"net/url"
+	"slices"
 	"time"
 
 	"github.com/epochrelay/epochrelay/internal/hosting/api"
@@ -47,8 +48,13 @@ func (o *Outstation) setAbnormal(ctx context.Context, master, by, feeder string,
 		}
 	}
 	standing, err := release(id + "-none") // which releases nothing
+	if on {
+		// They are in the log's order. Only earlier ones are released, or two latches at once would release each other's.
+		own := slices.IndexFunc(standing, func(declared reply.Hold) bool { return declared.ID == id })
+		standing = standing[:max(0, own)]
+	}
 	for _, declared := range standing {
-		if err == nil && declared.By == by && declared.ID != id {
+		if err == nil && declared.By == by {
 			standing, err = release(declared.ID)
 		}
 	}

@@ -27,7 +27,7 @@ type Order struct {
 	// From and Until are its start and its end, if it has them.
 	From  time.Time `json:"from,omitzero"`
 	Until time.Time `json:"until,omitzero"`
-	// Given and Cancelled each have `by`, `reason` and `at`, which is by the API's clock.
+	// Given and Cancelled each have `by`, `reason` and `at`, which is by the API's clock, or by its zones' if that is wrong.
 	Given     Deed `json:"given"`
 	Cancelled Deed `json:"cancelled,omitzero"`
 }

@@ -99,3 +99,37 @@ func TestAConfirmedControlOfAbnormalOutlastsAnEarlierOneThatTimedOut(t *testing.
 		}
 	})
 }
+
+// overtaken is an API at which something else happens just before the first release.
+type overtaken struct {
+	*api.Client
+	meanwhile func()
+}
+
+func (o *overtaken) Do(ctx context.Context, method, path string, body any) (io.ReadCloser, error) {
+	if method == "DELETE" && o.meanwhile != nil {
+		o.meanwhile()
+		o.meanwhile = nil
+	}
+	return o.Client.Do(ctx, method, path, body)
+}
+
+// Two latches that each released the other's declaration would leave none.
+func TestALatchOnOfAbnormalLeavesALaterDeclarationStanding(t *testing.T) {
+	rig.InBubble(t, func(t *testing.T, w host.World) {
+		c := rig.RunningSideSteps(t, w)
+		client := &overtaken{Client: c.ScadaClient(c.URL)}
+		latch := rig.LatchOf(t, w, client, firstAbnormal)
+		require.NoError(t, latch(rig.LatchOn))
+		client.meanwhile = func() {
+			answer, err := client.Client.Do(t.Context(), "PUT", "/v1/abnormal?id=scada-later", api.Feeders{Zones: []string{c.Plan.Zones[0].Name}})
+			if err == nil {
+				_ = answer.Close()
+			}
+		}
+		require.NoError(t, latch(rig.LatchOn))
+		declared := rig.Decoded[describe.Zone](c, "GET", c.Zone, "").Abnormal
+		require.Len(t, declared, 2)
+		require.Equal(t, "scada-later", declared[1].ID)
+	})
+}

@@ -70,3 +70,28 @@ func TestTheConsoleSaysHowOldMeteredReadingsAre(t *testing.T) {
 		tab.Await(rig.Shows("relays on metered links were read up to") + " && " + rig.Shows("metered: read "))
 	})
 }
+
+// The server dies just after the head has answered. A slow link makes its leader more patient.
+func TestADeadMeteredRelayLeavesFastTripWithinAMinuteOnSlowLinks(t *testing.T) {
+	rig.InBubble(t, func(t *testing.T, w host.World) {
+		links := rig.NewNetwork(w)
+		requireDeathShows(meteredInFastTrip(t, links), links)
+	})
+}
+
+// requireDeathShows slows the links, and cuts the relays' nodes off as soon as the head has been read. Its feeder has the mode until then.
+func requireDeathShows(c *rig.Cluster, links *rig.Network) {
+	links.Spoil(2*time.Second, 2*time.Second+time.Millisecond, 0)
+	time.Sleep(2 * time.Minute)
+	zone := func() describe.Zone { return rig.Decoded[describe.Zone](c, "GET", c.Zone+"?wait=10ms&recent=true", "") }
+	for age, last, began := 0.0, 0.0, time.Now(); age >= last-5; age, last = *zone().Relays[0].AgeS, age {
+		require.Equal(c.T, plan.FastTrip, *zone().Mode, "a slow link alone is no shortfall")
+		if time.Since(began) > node.MeteredSilence { // it is being read all the time
+			break
+		}
+		time.Sleep(250 * time.Millisecond)
+	}
+	defer links.Cut(node.Relays(c.Plan.Zones[0])...)()
+	time.Sleep(node.MeteredSilence)
+	require.True(c.T, zone().Relays[0].Stale, "it still counts after a minute")
+}

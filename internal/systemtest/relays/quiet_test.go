@@ -172,3 +172,10 @@ func TestAWriteThatAFrontEndHasLostIsMadeAgainAfterARestart(t *testing.T) {
 		require.Equal(t, plan.Normal, *rig.Decoded[describe.Zone](c, "GET", c.Zone, "").Mode)
 	})
 }
+
+func TestADeadServersQuietRelayLeavesFastTripWithinAMinuteOnSlowLinks(t *testing.T) {
+	rig.InBubble(t, func(t *testing.T, w host.World) {
+		links := rig.NewNetwork(w)
+		requireDeathShows(plainInFastTrip(t, links, func(d *gateway.Device) { d.IntegrityS = 50 }), links)
+	})
+}

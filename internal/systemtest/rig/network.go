@@ -1,6 +1,7 @@
 package rig
 
 import (
+	"bytes"
 	"slices"
 	"sync"
 	"time"
@@ -21,6 +22,8 @@ type Network struct {
 	Ahead sync.Map
 	// Lag has how much later some nodes receive all that is sent to them.
 	Lag sync.Map
+	// late has how much later all that goes over some hops arrives.
+	late sync.Map
 	// secondAPI gives a cluster in it one more.
 	secondAPI bool
 	// queues are those of HoldUp, and bound has the receiver at each address.
@@ -117,6 +120,11 @@ type cuttable struct {
 
 func (p cuttable) Send(to host.Address, datagram []byte) error {
 	if !p.from.passes(0) || p.from.isSevered(p.from.id, to, len(datagram)) || p.from.holdsUp(p.from.id, to, datagram) {
+		return nil
+	}
+	if lag, lags := p.from.late.Load(Hop{From: p.from.id, to: string(to)}); lags {
+		kept := bytes.Clone(datagram)
+		time.AfterFunc(lag.(time.Duration), func() { _ = p.Port.Send(to, kept) })
 		return nil
 	}
 	return p.Port.Send(to, datagram)

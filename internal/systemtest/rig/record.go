@@ -41,6 +41,13 @@ func (c *Cluster) LoseSignatures(n *Network, to node.ID, from ...node.ID) (heal 
 	return n.sever(hops)
 }
 
+// Delay has all that some nodes send to one arrive so much later.
+func (c *Cluster) Delay(n *Network, lag time.Duration, to node.ID, from ...node.ID) {
+	for _, id := range from {
+		n.late.Store(c.hop(id, to, 0), lag)
+	}
+}
+
 func (c *Cluster) hop(from, to node.ID, least int) Hop {
 	at := netip.MustParseAddrPort(c.Nodes[to].Node.Config.Listen)
 	raw, err := host.NewAddress(at, at)

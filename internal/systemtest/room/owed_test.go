@@ -1,17 +1,23 @@
 package room_test
 
 import (
+	"bytes"
 	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
 	"strconv"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/epochrelay/epochrelay/internal/files/bugtest"
 	"github.com/epochrelay/epochrelay/internal/hosting/control/archive"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/ledger"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/systemtest/rig"
 )
 
@@ -122,5 +128,93 @@ func TestActionsOfOneSecondAreInTheSequenceOfTheirLog(t *testing.T) {
 			listed = append(listed, a.Did+" "+a.Mode+a.ID)
 		}
 		require.Equal(t, []string{"order normal", "hold b", "release b", "hold a", "order fast-trip"}, listed)
+	})
+}
+
+func TestATransferIsListedInSequenceWithTheHoldsOfItsSecond(t *testing.T) {
+	rig.OnFireDay(t, func(t *testing.T, c *rig.Cluster) {
+		from := rig.Amid()
+		time.Sleep(time.Until(time.Now().Truncate(time.Second).Add(time.Second + time.Millisecond)))
+		c.Must("PUT", c.Zone+"/hold?id=a", "")
+		c.Must("DELETE", c.Zone+"/hold?id=a", "")
+		c.Must("PUT", rig.There+"?already=true", "")
+		c.Call("PUT", c.Zone+"/hold?id=b&wait=2s", "")
+		var listed []string
+		all := actionsSince(c, from).Actions
+		for _, a := range all {
+			require.Equal(t, all[0].At, a.At.Truncate(time.Second))
+			listed = append(listed, a.Did+" "+a.ID)
+		}
+		require.Equal(t, []string{"hold a", "release a", "transfer ", "hold b"}, listed)
+	})
+}
+
+func TestAnAPIsWrongClockDatesNoDeed(t *testing.T) {
+	rig.InBubble(t, func(t *testing.T, w host.World) {
+		links := rig.NewNetwork(w)
+		c := rig.RunningModes(t, links)
+		before := rig.Amid()
+		links.Ahead.Store(rig.Operator, -time.Hour)
+		time.Sleep(3 * time.Second)
+		c.Must("PUT", rig.There+"?already=true", "")
+		c.Call("PUT", "/v1/orders/fire?wait=2s", rig.SecondOnly)
+		links.Ahead.Store(rig.Operator, time.Duration(0))
+		rig.Amid()
+		c.Call("DELETE", "/v1/orders/fire?wait=2s", "")
+		rig.Amid()
+		require.Equal(t, plan.Normal, c.History(before, before.Add(time.Second))[1][0].Ordered)
+		require.Len(t, actionsSince(c, before).Actions, 3)
+	})
+}
+
+// The first API reaches only the first feeder, and stops. The repeat reaches the second.
+func TestAnOrderThatIsRepeatedAtAnotherAPIIsListedOnce(t *testing.T) {
+	bugtest.Open(t, "it is listed twice")
+	rig.WithTwoAPIs(t, func(t *testing.T, c *rig.TwoAPIs) {
+		from, heal := rig.Amid(), c.Sever(c.Network, node.Operator(0), node.Agents(c.Plan.Zones[1])...)
+		c.Keyed(0, "one", "PUT", "/v1/mode?wait=3s", fire)
+		c.Stops[node.Operator(0)]()
+		heal()
+		require.Empty(t, c.Keyed(1, "one", "PUT", "/v1/mode"+rig.LongWait, fire))
+		require.Len(t, actionsSince(c.Cluster, from).Actions, 1, "it is listed twice")
+	})
+}
+
+func TestAHeldFastTripWithAnExceptionHasARowInTheTotals(t *testing.T) {
+	rig.OnFireDay(t, func(t *testing.T, c *rig.Cluster) {
+		c.Must("PUT", "/v1/orders/fire"+rig.LongWait, fire)
+		c.Must("PUT", c.Zone+"/hold?id=crew", "")
+		ctl(c, 0, "abnormal", first(c), "--id", "SO-1")
+		c.Call("DELETE", "/v1/orders/fire?wait=2s", "")
+		from, to := rig.Amid(), rig.Amid()
+		table, _ := ctl(c, 0, "totals", first(c), "--from", from.Format(time.RFC3339Nano), "--to", to.Format(time.RFC3339Nano))
+		rows := rowsOf(t, table)
+		require.Equal(t, []string{"period", plan.Normal, "partial"}, []string{rows[0]["row"], rows[0]["ordered"], rows[0]["achieved"]})
+		require.Equal(t, []string{"0", "0"}, []string{rows[1]["fast_trip_s"], rows[1]["short_s"]}, "it was neither whole nor ordered")
+	})
+}
+
+func TestWhoWorkedATieOutlastsTheLeadersDisk(t *testing.T) {
+	bugtest.Open(t, "it is lost with no doubt")
+	rig.InBubble(t, func(t *testing.T, w host.World) {
+		links := rig.NewNetwork(w)
+		c := rig.RunningModes(t, links)
+		from, leader := rig.Amid(), c.Leader()
+		c.Must("PUT", rig.There+"?already=true&by=Ada", "")
+		for written := false; !written && time.Since(from) < time.Minute; time.Sleep(10 * time.Millisecond) {
+			files, _ := filepath.Glob(filepath.Join(c.RecordOf(leader), "*.jsonl"))
+			text, _ := os.ReadFile(files[0])
+			written = bytes.Contains(text, []byte("Ada"))
+		}
+		heal := c.Sever(links, leader, slices.DeleteFunc(c.Agents(), func(id node.ID) bool { return id == leader })...)
+		time.Sleep(400 * time.Millisecond) // its senders are told that it is written
+		c.Stops[leader]()
+		require.NoError(t, os.RemoveAll(c.RecordOf(leader)))
+		heal()
+		c.Restart(leader)
+		rig.Amid()
+		all := rig.Decoded[archive.Actions](c, "GET", "/v1/actions"+rig.Spanning(from, time.Now()), "")
+		kept := slices.ContainsFunc(all.Actions, func(a archive.Action) bool { return slices.Contains(a.Feeders, first(c)) })
+		require.True(t, kept || len(all.Doubts) > 0, "it is lost with no doubt")
 	})
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/epochrelay/epochrelay/internal/files/bugtest"
 	"github.com/epochrelay/epochrelay/internal/hosting/control"
 	"github.com/epochrelay/epochrelay/internal/hosting/control/describe"
 	"github.com/epochrelay/epochrelay/internal/hosting/control/reply"
@@ -149,5 +150,65 @@ func TestANewLogGivesAClosedTieNoOtherLastPosition(t *testing.T) {
 			last[tie.Name] = tie.Last
 		}
 		require.Equal(t, map[string]string{"F1-to-F2": "away", "F2-to-F1": ""}, last)
+	})
+}
+
+// Views of the supplier still come, but each has waited in a queue.
+func TestAnOldViewOfASupplierDoesNotShowThatItHasStoppedReclosing(t *testing.T) {
+	rig.InBubble(t, func(t *testing.T, w host.World) {
+		links := rig.NewNetwork(w)
+		c := rig.DeployedOn(t, links, rig.WithModes, rig.RefusingTheTie(t)).Run()
+		c.Must("PUT", rig.There+"?already=true", "")
+		c.Must("PUT", "/v1/orders/fire"+rig.LongWait, fire)
+		recloses := func(path string) bool {
+			all := rig.Decoded[control.Unprotected](c, "GET", path, "").Zones
+			return all[slices.IndexFunc(all, func(z *describe.Unprotected) bool { return z.Zone == first(c) })].Sections[0].Recloses
+		}
+		require.False(t, recloses("/v1/unprotected"))
+		for lag := time.Duration(0); lag < 8*time.Second; lag += 200 * time.Millisecond {
+			c.Delay(links, lag, rig.Operator, node.Agents(c.Plan.Zones[1])...)
+			time.Sleep(400 * time.Millisecond)
+		}
+		require.True(t, recloses("/v1/unprotected"))
+		require.True(t, recloses("/v1/unprotected?recent=true"))
+		require.True(t, shown(c).Unprotected.Sections[0].Recloses)
+		require.True(t, c.Alarmed("F2, which may reclose onto"))
+	})
+}
+
+// closedUnheard has a tie reported as closed while its node cannot reach the first feeder, which is in fast trip. The node then restarts.
+func closedUnheard(t *testing.T, w host.World) *rig.Cluster {
+	links := rig.NewNetwork(w)
+	c := rig.DeployedOn(t, links, rig.WithModes, rig.RefusingTheTie(t)).Run()
+	c.Must("PUT", "/v1/orders/fire"+rig.LongWait, c.FirstOnly())
+	tie := node.Site(slices.IndexFunc(c.Plan.Sites, func(s plan.Site) bool { return s.Name == "F1-to-F2" }))
+	heal := c.PartFromItsZone(links, tie)
+	require.Equal(t, reply.NotSaved, c.Call("PUT", rig.There+"?already=true&wait=3s", "").Code)
+	c.Stops[tie]()
+	heal()
+	c.Restart(tie)
+	time.Sleep(10 * time.Second)
+	return c
+}
+
+func TestATieThatOnlyItsOtherFeederHasAsClosedCounts(t *testing.T) {
+	rig.InBubble(t, func(t *testing.T, w host.World) {
+		c := closedUnheard(t, w)
+		require.Equal(t, achieved.Partial, *shown(c).Mode)
+		require.True(t, shown(c).Unprotected.Sections[0].Recloses)
+		require.True(t, c.Alarmed("F2, which may reclose onto"))
+		awaited := rig.Decoded[sites.Ties](c, "GET", "/v1/ties", "").Awaited
+		require.Contains(t, awaited, sites.Tie{Name: "F1-to-F2", Feeders: []string{first(c), "F2"}, Last: "away"})
+
+		c.Call("DELETE", rig.There+rig.LongWait, "")
+		require.Equal(t, plan.FastTrip, *shown(c).Mode)
+	})
+}
+
+func TestTheRecordHasATieThatOnlyItsOtherFeederHasAsClosed(t *testing.T) {
+	bugtest.Open(t, "it is recorded as protected")
+	rig.InBubble(t, func(t *testing.T, w host.World) {
+		period := closedUnheard(t, w).PeriodAt(rig.Amid())
+		require.True(t, period.Achieved != plan.FastTrip || period.Doubt != "", "it is recorded as protected")
 	})
 }

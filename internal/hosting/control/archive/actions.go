@@ -69,7 +69,7 @@ type feederActions struct {
 	doubts []string
 }
 
-// placedDeed has its number in the feeder's log, or 0.
+// placedDeed has twice its number in the feeder's log, or 0. One that no log has lies between two of those.
 type placedDeed struct {
 	Deed
 	place uint64
@@ -102,7 +102,7 @@ func (d *Client) Actions(ctx context.Context, zones []int, from, to time.Time, p
 			if deed.place == 0 {
 				continue
 			}
-			if last.At.Equal(key.At) && !slices.Contains(before[key], last) {
+			if last.At.Unix() == key.At.Unix() && !slices.Contains(before[key], last) {
 				before[key] = append(before[key], last)
 			}
 			last = key
@@ -172,14 +172,24 @@ func (d *Client) actionsIn(z *picture.Zone, h *query.History, present *node.Deed
 		doubts = append(doubts, "an agent's record could not be read, and the others may lack its last seconds")
 	}
 	part := feederActions{feeder: z.Plan.Name, doubts: doubts}
+	// Latest first, since a remark that was slow to arrive still comes before the next.
+	slices.SortFunc(actions, func(a, b query.Action) int { return b.At.Compare(a.At) })
+	var nextRemark placedDeed
 	for _, a := range actions {
+		deed := placedDeed{Deed{a.At.UTC(), a.By, a.Reason, a.Did, a.Of, d.nameOf(a.To), a.ID, a.Mode, a.From.UTC(), a.Until.UTC(), a.Unsigned}, 2 * a.Place}
+		if a.IsRemark() && a.Place != 0 {
+			deed.place--
+			if nextRemark.At.Unix() == deed.At.Unix() {
+				deed.place = min(deed.place, nextRemark.place)
+			}
+			nextRemark = deed
+		}
 		if person == "" || isCalled(a.By, person) {
-			deed := Deed{a.At.UTC(), a.By, a.Reason, a.Did, a.Of, d.nameOf(a.To), a.ID, a.Mode, a.From.UTC(), a.Until.UTC(), a.Unsigned}
-			part.deeds = append(part.deeds, placedDeed{deed, a.Place})
+			part.deeds = append(part.deeds, deed)
 		}
 	}
 	slices.SortFunc(part.deeds, func(a, b placedDeed) int {
-		return cmp.Or(a.At.Compare(b.At), cmp.Compare(a.place, b.place), compareDeeds(a.Deed, b.Deed))
+		return cmp.Or(cmp.Compare(a.At.Unix(), b.At.Unix()), cmp.Compare(a.place, b.place), compareDeeds(a.Deed, b.Deed))
 	})
 	return part
 }

@@ -47,9 +47,9 @@ func WantsFireMode(z *picture.Zone, orders []ZoneOrder, id string) bool {
 	return logged || slices.ContainsFunc(orders, started)
 }
 
-// UnprotectedIn lists those of a zone's sections that are not known to be in fast trip, as of a reading. It is nil if there is none.
-func UnprotectedIn(z *picture.Zone, now time.Time, read uint64, utility *picture.Watcher) *Unprotected {
-	u, supply := &Unprotected{Zone: z.Plan.Name}, utility.SupplyOf(z, now, read)
+// UnprotectedIn lists those of a zone's sections that are not known to be in fast trip, as of a survey. It is nil if there is none.
+func UnprotectedIn(z *picture.Zone, now time.Time, survey picture.Survey, utility *picture.Watcher) *Unprotected {
+	u, supply := &Unprotected{Zone: z.Plan.Name}, utility.SupplyOf(z, now, survey)
 	var fastTrips [][]plan.Group
 	for mode := 1; mode <= len(z.Plan.Modes) && supply.Doubt == ""; mode++ {
 		if z.Plan.Modes[mode-1].Kind == plan.Ordered && achieved.IsFastTrip(z.Planned(mode).Gives) {
@@ -65,7 +65,7 @@ func UnprotectedIn(z *picture.Zone, now time.Time, read uint64, utility *picture
 			if owner != z {
 				shown.Feeder = owner.Plan.Name
 			}
-			if owner.State(now, 0) == picture.Live {
+			if survey.Shows(owner, now) {
 				shown.Trouble = owner.Trouble(s.Relay.Index()).Why
 			}
 		}
@@ -116,7 +116,7 @@ func supplierNotices(z *picture.Zone, now time.Time, utility *picture.Watcher) (
 		return nil
 	}
 	for _, supplier := range utility.Suppliers(z) {
-		if picture.MayReclose(supplier, now) {
+		if picture.MayReclose(supplier, now, picture.Lately) {
 			text := "it may be fed from " + supplier.Plan.Name + ", which may reclose onto its lines; order fast trip for that too"
 			notices = append(notices, reply.Notice{Severity: "alarm", Text: text})
 		}

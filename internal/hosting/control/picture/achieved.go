@@ -1,6 +1,8 @@
 package picture
 
 import (
+	"slices"
+
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/achieved"
 	"github.com/epochrelay/epochrelay/internal/protocol/device"
@@ -60,8 +62,33 @@ func (z *Zone) Switching() achieved.Switching {
 
 // Position is that of the site at a place in the zone.
 func (z *Zone) Position(place int) plan.Position {
+	if z.MissedClosing(place) {
+		return plan.Away
+	}
+	return z.ownPosition(place)
+}
+
+func (z *Zone) ownPosition(place int) plan.Position {
 	heard := &z.View.Sites[place]
 	return achieved.Position(&z.Plan.Sites[place], heard.Position, heard.Saved.Status)
+}
+
+// MissedClosing reports whether another of a tie's feeders has it as closed, by a report that this one is not known to have had.
+// Its node may have been cut off, and forgets the report if it restarts.
+func (z *Zone) MissedClosing(place int) bool {
+	site, own := &z.Plan.Sites[place], &z.View.Sites[place].Saved
+	reportsPosition := site.Control == plan.Switched || site.Refused != ""
+	if !reportsPosition || len(z.utility) == 0 || z.ownPosition(place) != plan.Home {
+		return false
+	}
+	return slices.ContainsFunc(site.Zones, func(index int) bool {
+		other := z.utility[index]
+		if other.View == nil || other.ownPosition(other.PlaceOf(site.Index)) != plan.Away {
+			return false
+		}
+		closing := &other.ViewOf(site).Saved
+		return closing.Status.Connected && (own.Boot != closing.Boot || own.Seq < closing.Seq)
+	})
 }
 
 // Evidence is what is known of a relay that is wanted on a group.

@@ -47,10 +47,10 @@ func (a *recentAges) note(now time.Time, age time.Duration) {
 	}
 }
 
-// usual is their median.
+// usual is their median. Seconds that have not been seen count as 0, or a new API would take a dead server's first age for usual.
 func (a *recentAges) usual() time.Duration {
-	ages := slices.Sorted(slices.Values(a.ages[:min(a.count, len(a.ages))]))
-	return min(ages[(len(ages)-1)/2], mostUsualAge)
+	ages := slices.Sorted(slices.Values(a.ages[:]))
+	return min(ages[len(ages)/2], mostUsualAge)
 }
 
 // takeAge notes how old the relay's reading was in a view that has just come, after a delay.

@@ -1,6 +1,9 @@
 package picture
 
-import "time"
+import (
+	"math"
+	"time"
+)
 
 // A reading takes two round trips, which a slow link stretches beyond a watcher's wait. Views still come all the time there, each in answer
 // to an earlier reading. A watcher may go by the last, unless it has been held up for longer than its link explains.
@@ -27,6 +30,20 @@ func (z *Zone) Judged(now time.Time, read uint64, watching bool) uint64 {
 		return 0
 	}
 	return read
+}
+
+// Survey is a reading of several zones. Recent is set for a watcher's.
+type Survey struct {
+	Read   uint64
+	Recent bool
+}
+
+// Lately is a survey that asks nothing, and so goes only by recent views.
+var Lately = Survey{Read: math.MaxUint64, Recent: true}
+
+// Shows reports whether the zone's view is current enough for it.
+func (s Survey) Shows(z *Zone, now time.Time) bool {
+	return z.State(now, z.Judged(now, s.Read, s.Recent)) == Live
 }
 
 // AnswersLate reports whether the zone's leader has been heard since a reading began, though only in answer to earlier ones.

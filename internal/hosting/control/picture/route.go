@@ -26,6 +26,10 @@ const (
 func (w *Watcher) RouteOf(z *Zone, now time.Time, place int) Route {
 	site, heard, position := &z.Plan.Sites[place], &z.View.Sites[place], z.Position(place)
 	unready := func(other *Zone) bool { return other.IsUnreadyFor(now, site) }
+	// A switch closes only with the leave of all its feeders.
+	withholdsLeave := func(other *Zone) bool {
+		return (other == z || Lately.Shows(other, now)) && !slices.Contains(other.MayBeAway(), other.PlaceOf(site.Index))
+	}
 	switch {
 	case site.Refused != "" && position == plan.Home && !z.View.Modes.Unknown:
 		return RouteHome // nobody need report such a one
@@ -35,7 +39,7 @@ func (w *Watcher) RouteOf(z *Zone, now time.Time, place int) Route {
 		return RouteAsked
 	case position == plan.Away:
 		return RouteAway
-	case slices.Contains(z.MayBeAway(), place), heard.Course.Reason == node.PositionLost:
+	case !slices.ContainsFunc(w.ZonesOf(site), withholdsLeave), heard.Course.Reason == node.PositionLost:
 		return RouteUnknown
 	case position == plan.Open:
 		return RouteOpen

@@ -18,10 +18,10 @@ type Supply struct {
 	MayReclose bool
 }
 
-// SupplyOf gives a zone's, as of a reading.
-func (w *Watcher) SupplyOf(z *Zone, now time.Time, read uint64) Supply {
+// SupplyOf gives a zone's, as of a survey that has asked its suppliers too.
+func (w *Watcher) SupplyOf(z *Zone, now time.Time, survey Survey) Supply {
 	s := Supply{Sections: w.sectionsOf(z)}
-	if z.State(now, read) != Live {
+	if !survey.Shows(z, now) {
 		s.Doubt, s.MayReclose = "no leader answers, so nothing is known of its lines", true
 		return s
 	}
@@ -37,13 +37,13 @@ func (w *Watcher) SupplyOf(z *Zone, now time.Time, read uint64) Supply {
 		s.Doubt = z.Plan.Sites[away[0]].Name + " may have closed, and no fast trip is proven with that"
 	}
 	// Nothing shows then which relay trips first.
-	s.MayReclose = slices.ContainsFunc(append(w.Suppliers(z), z), func(feeder *Zone) bool { return MayReclose(feeder, now) })
+	s.MayReclose = slices.ContainsFunc(append(w.Suppliers(z), z), func(feeder *Zone) bool { return MayReclose(feeder, now, survey) })
 	return s
 }
 
 // MayReclose reports whether any of a zone's devices may, or any that feeds it. Nobody knows what feeds an abnormal one.
-func MayReclose(z *Zone, now time.Time) bool {
-	return z.State(now, 0) != Live || len(z.Book.Abnormal()) > 0 || len(z.Reclosing()) > 0
+func MayReclose(z *Zone, now time.Time, survey Survey) bool {
+	return !survey.Shows(z, now) || len(z.Book.Abnormal()) > 0 || len(z.Reclosing()) > 0
 }
 
 // Suppliers lists the other feeders that may feed a zone's lines, through one tie or several.

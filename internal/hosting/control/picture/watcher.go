@@ -55,6 +55,9 @@ func NewWatcher(n Loop, world host.World, o *operator.Operator, names *lookup.Na
 	for _, planned := range w.plan.Zones {
 		w.Zones = append(w.Zones, NewZone(planned, events, time.Now()))
 	}
+	for _, z := range w.Zones {
+		z.utility = w.Zones
+	}
 	for _, number := range names.InService {
 		w.InService = append(w.InService, w.Zones[number])
 	}

@@ -35,6 +35,8 @@ type Zone struct {
 	// standbys are the second nodes of its relays.
 	standbys []node.ID
 	log      *Log
+	// utility has every zone, by its index.
+	utility []*Zone
 	// View is the leader's last. heard is when it came, or the client's start, and delay the most that it took.
 	View       *wire.View
 	Heard      time.Time

@@ -24,6 +24,7 @@ type Client struct {
 	node       picture.Loop
 	names      *lookup.Names
 	plan       *plan.Plan
+	date       func() time.Time
 
 	reports reports
 	newest  newest
@@ -39,10 +40,10 @@ type feeder struct {
 	claimant *plan.Site
 }
 
-// New returns one that has told no site anything yet.
-func New(w *picture.Watcher, orders *dispatch.Client, r *archive.Remarks) *Client {
+// New returns one that has told no site anything yet. date gives the time of what people do.
+func New(w *picture.Watcher, orders *dispatch.Client, r *archive.Remarks, date func() time.Time) *Client {
 	return &Client{
-		watcher: w, dispatcher: orders, remarks: r, node: w.Node, names: w.Names, plan: w.Names.Plan, feeders: make([]feeder, len(w.Zones)),
+		watcher: w, dispatcher: orders, remarks: r, date: date, node: w.Node, names: w.Names, plan: w.Names.Plan, feeders: make([]feeder, len(w.Zones)),
 		reports: reports{current: map[int]*report{}, next: map[int]*report{}}, newest: newest{of: map[int]wish{}},
 	}
 }

@@ -55,12 +55,12 @@ func (d *Client) Awaited(ctx context.Context) Ties {
 	return all
 }
 
-// needsPosition is false for a transfer that the plan refuses, unless a new log has yet to find its mode.
+// needsPosition is false for a transfer that the plan refuses, unless a new log has yet to find its mode, or a feeder has missed its closing.
 func (d *Client) needsPosition(site *plan.Site) bool {
 	d.watcher.Lock()
 	defer d.watcher.Unlock()
 	return slices.ContainsFunc(d.watcher.ZonesOf(site), func(z *picture.Zone) bool {
-		return site.Refused == "" || (z.View != nil && z.View.Modes.Unknown)
+		return site.Refused == "" || (z.View != nil && (z.View.Modes.Unknown || z.MissedClosing(z.PlaceOf(site.Index))))
 	})
 }
 

@@ -158,7 +158,7 @@ func (d *Client) orderSwitch(ctx context.Context, site *plan.Site, who orderer, 
 	if tell.Formed || who.isPosition {
 		e.Text, act.Of = "an operator reports that "+site.Name+" is "+map[bool]string{false: "in its normal position", true: "in force"}[tell.Status.Connected], "position"
 	}
-	act.At = d.watcher.Wall().UTC() // whole seconds would not tell a second order from a repeated remark
+	act.At = d.date().UTC() // whole seconds would not tell a second order from a repeated remark
 	tell.Remark = d.remarks.Seal(ctx, d.watcher.ZonesOf(site), act)
 	var stored chan struct{}
 	note := sync.OnceFunc(func() {

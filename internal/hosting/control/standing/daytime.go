@@ -31,6 +31,13 @@ func (d *Client) date() time.Time {
 	return d.guessed.wall.Add(d.node.Now() - d.guessed.at)
 }
 
+// Date is the time by which what people do is dated, so that this API's clock alone cannot misdate it.
+func (d *Client) Date() time.Time {
+	d.watcher.Lock()
+	defer d.watcher.Unlock()
+	return d.date()
+}
+
 // HearDaytime takes in that of a view. The first also dates what was given before it. It needs the lock.
 func (d *Client) HearDaytime(z *picture.Zone, delay time.Duration, view *wire.View) {
 	if view.Origin == 0 {
@@ -46,9 +53,17 @@ func (d *Client) HearDaytime(z *picture.Zone, delay time.Duration, view *wire.Vi
 	for edition, k := range d.register.known {
 		if k.Unsaved {
 			k.Said += lack.Milliseconds()
+			k.Author, k.Lifter = redated(k.Author, lack), redated(k.Lifter, lack)
 			d.register.known[edition], d.register.lag = k, lacksNews
 		}
 	}
+}
+
+func redated(a wire.Author, by time.Duration) wire.Author {
+	if a.At != 0 {
+		a.At = max(1, time.Unix(a.At, 0).Add(by.Round(time.Second)).Unix())
+	}
+	return a
 }
 
 // correction is what this API's clock lacks of most zones' time, or 0 if it may be right. It needs the lock.

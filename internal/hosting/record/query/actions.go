@@ -25,6 +25,9 @@ type Action struct {
 	Unsigned bool `json:"-"`
 }
 
+// IsRemark reports whether no log has it. Its Place is then that of the first deed which its leader certified after hearing of it.
+func (a *Action) IsRemark() bool { return a.Did == "transfer" || a.Did == "withdraw" }
+
 // actionsIn lists those of a line. Each new leader, and each new file, repeats some.
 func actionsIn(e *record.Entry) (actions []Action) {
 	if e.Act != nil {
@@ -47,6 +50,9 @@ func actionsIn(e *record.Entry) (actions []Action) {
 func (r *reading) takeActions(e *record.Entry) {
 	for _, a := range actionsIn(e) {
 		c := claim{Kind: acted, Place: a.Place, Of: a.Of}
+		if a.IsRemark() && r.run != nil && r.run.Deeds != nil {
+			c.Place = r.run.Deeds.Upto + 1
+		}
 		a.Place, a.Of = 0, ""       // they may differ between two lines of one action
 		text, _ := json.Marshal(&a) // it was read from JSON
 		c.Text = string(text)

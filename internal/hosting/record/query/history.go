@@ -30,6 +30,8 @@ type Period struct {
 	// Exceptions say why it had less than was ordered.
 	Exceptions []achieved.Shortfall `json:"exceptions,omitempty"`
 	Doubt      string               `json:"doubt,omitempty"`
+	// OnFastTrip says that its log was at rest in a fast trip, whatever was ordered and whatever it had of that.
+	OnFastTrip bool `json:"-"`
 }
 
 // SwitchesUnrecorded is the doubt of a mode that is Unswitched, on a feeder that can be fed through a switch which its plan refuses.
@@ -169,7 +171,7 @@ func (h *History) Periods() (periods []Period) {
 		}
 		next.From, next.To = instant(during[0]), instant(during[1])
 		if n := len(periods); n > 0 && periods[n-1].sameAs(&next) {
-			periods[n-1].To = next.To
+			periods[n-1].To, periods[n-1].OnFastTrip = next.To, periods[n-1].OnFastTrip || next.OnFastTrip
 		} else {
 			periods = append(periods, next)
 		}
@@ -295,6 +297,7 @@ func (s *logState) period(vouched map[int]int) Period {
 	q := query{InForce: inForce, Terms: s.Terms, Vouched: vouched}
 	q.judgeMode(&stay)
 	p := Period{Ordered: cmp.Or(s.Ordered, plan.Normal), Achieved: cmp.Or(stay.Mode, plan.Normal), Orders: s.Under, Exceptions: stay.Shortfalls}
+	p.OnFastTrip = s.Terms != nil && achieved.IsFastTrip(s.Terms.Gives)
 	overruled := s.Aim != nil && s.Phase == "" && s.Mode != ""
 	if overruled {
 		p.Exceptions = append(p.Exceptions, achieved.Shortfall{Code: achieved.Switch, Text: s.Mode + " was in use, and came first"})

@@ -256,7 +256,7 @@ func (q *query) searchFile(f *record.DayFile, name string) error {
 	var last word
 	read, signed := map[string]bool{}, q.judgeSigners(q.lines.check(f, name, spans), name)
 	q.MetPlain = q.MetPlain || len(signed.plain) > 0
-	err := f.ReadSpans(spans, func(e *record.Entry, offset int64) {
+	skipped, err := f.ReadOn(spans, func(e *record.Entry, offset int64) {
 		if signed.cut.have(offset) || (signed.plain.have(offset) && !q.TakesPlain) {
 			e = new(record.Entry) // which ends each word, as a header does
 		}
@@ -274,7 +274,7 @@ func (q *query) searchFile(f *record.DayFile, name string) error {
 	for _, w := range witnesses {
 		q.hear(w)
 	}
-	q.Altered = cmp.Or(q.Altered, f.Altered)
+	q.Altered = cmp.Or(q.Altered, skipped, f.Altered)
 	if signed.forged {
 		q.Altered = cmp.Or(q.Altered, f.Name()+record.Misfit)
 	}

@@ -14,7 +14,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/epochrelay/epochrelay/internal/files/bugtest"
 	"github.com/epochrelay/epochrelay/internal/files/sweeptest"
 	"github.com/epochrelay/epochrelay/internal/hosting/keys"
 	"github.com/epochrelay/epochrelay/internal/hosting/record"
@@ -155,9 +154,16 @@ func damagedBeforeARestart(t *testing.T) (dir string) {
 }
 
 func TestASearchForAnInstantGoesOnAfterADamagedLine(t *testing.T) {
-	bugtest.Open(t, "the record is damaged")
-	_, err := query.Query([]string{damagedBeforeARestart(t)}, relay, noon.Add(time.Hour+20*time.Second))
+	dirs := []string{damagedBeforeARestart(t)}
+	stay, err := query.Query(dirs, relay, noon.Add(time.Hour+20*time.Second))
 	require.NoError(t, err)
+	require.WithinDuration(t, noon.Add(time.Hour), stay.Since, 20*time.Second)
+	require.Contains(t, stay.Doubt, "edited or damaged at")
+
+	stay, err = query.Query(dirs, relay, noon.Add(30*time.Minute))
+	require.NoError(t, err)
+	require.Contains(t, stay.Doubt, "edited or damaged at", "the rest of that passage")
+	require.True(t, stay.HeldUnknown)
 }
 
 func TestADamagedLineHidesNothingThatIsWrittenAfterARestart(t *testing.T) {

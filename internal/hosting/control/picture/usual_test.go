@@ -1,0 +1,34 @@
+package picture
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/epochrelay/epochrelay/internal/files/bugtest"
+	"github.com/epochrelay/epochrelay/internal/protocol/wire"
+)
+
+// outdatedAt has a view each second, and reports whether the reading is then outdated.
+func outdatedAt(w *lastWord, second int, age time.Duration) bool {
+	w.takeAge(time.Unix(int64(1000+second), 0), 0, &wire.RelayView{AgeMS: age.Milliseconds()})
+	return w.Outdated
+}
+
+func TestANewAPITakesNoDeadRelaysAgeForUsual(t *testing.T) {
+	dead, slow := new(lastWord), new(lastWord)
+	for second := range 20 {
+		require.True(t, outdatedAt(dead, second, time.Duration(4+second)*time.Second), second)
+		require.Equal(t, second < 4, outdatedAt(slow, second, 4*time.Second), second)
+	}
+}
+
+func TestAReadingIsOutdatedBehindAQueueThatGrowsSlowly(t *testing.T) {
+	bugtest.Open(t, "it passes for usual")
+	w := new(lastWord)
+	for second := range 22 {
+		outdatedAt(w, second, 100*time.Millisecond+time.Duration(max(0, second-9))*time.Second/2)
+	}
+	require.True(t, w.Outdated, "it passes for usual")
+}
