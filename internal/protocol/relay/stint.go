@@ -63,7 +63,7 @@ func (r sharedRelay) Do(command device.Command) {
 // needsRight reports whether a command may leave only under the newest right. A sole node's move expires with its own grant, and
 // its fallback needs none. But its probe would undo the move of a standby that has been added meanwhile.
 func (n *Node) needsRight(command device.Command) bool {
-	probes := command.Op == device.Select && command.Group == n.state.Group
+	probes := command.Op == device.Select && command.Group == n.state.Group && !n.state.undoing()
 	mayGetStandby := !n.spec.Leased() && !n.cfg.Metered
 	return n.stint.number != sole || (probes && mayGetStandby)
 }
@@ -202,3 +202,8 @@ func (n *Node) keepLine(now node.Time) (until node.Time) {
 
 // Right is the last moment at which a paired node may write, or 0. A simulation compares it with the log.
 func Right(n *Node) node.Time { return n.stint.right }
+
+// showsLeaderWaits reports whether a grant is new enough for a move to be repeated on it. One that has waited out a freeze is not.
+func showsLeaderWaits(now node.Time, m *link.Message) bool {
+	return now-m.SentAfter < node.LongestRight-repeatFor
+}
