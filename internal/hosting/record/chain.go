@@ -5,7 +5,6 @@ import (
 	"crypto/ed25519"
 	"crypto/sha256"
 	"encoding/base64"
-	"errors"
 	"fmt"
 	"slices"
 
@@ -211,7 +210,7 @@ func (f *DayFile) ReadPassages(tick func(), keep func(*Line), end func(*Passage)
 	})
 	finish()
 	if skipped != "" {
-		return errors.New(skipped + ": " + damagedText)
+		return DamagedAt(skipped)
 	}
 	return err
 }

@@ -1,10 +1,8 @@
 package room_test
 
 import (
-	"bytes"
 	"fmt"
 	"os"
-	"path/filepath"
 	"slices"
 	"strconv"
 	"testing"
@@ -201,13 +199,11 @@ func TestWhoWorkedATieOutlastsTheLeadersDisk(t *testing.T) {
 		c := rig.RunningModes(t, links)
 		from, leader := rig.Amid(), c.Leader()
 		c.Must("PUT", rig.There+"?already=true&by=Ada", "")
-		for written := false; !written && time.Since(from) < time.Minute; time.Sleep(10 * time.Millisecond) {
-			files, _ := filepath.Glob(filepath.Join(c.RecordOf(leader), "*.jsonl"))
-			text, _ := os.ReadFile(files[0])
-			written = bytes.Contains(text, []byte("Ada"))
+		var heal func()
+		for _, other := range slices.DeleteFunc(c.Agents(), func(id node.ID) bool { return id == leader }) {
+			heal = c.LoseSignatures(links, other, leader) // and so the copies
 		}
-		heal := c.Sever(links, leader, slices.DeleteFunc(c.Agents(), func(id node.ID) bool { return id == leader })...)
-		time.Sleep(400 * time.Millisecond) // its senders are told that it is written
+		time.Sleep(2 * time.Second) // its senders are told that it is written
 		c.Stops[leader]()
 		require.NoError(t, os.RemoveAll(c.RecordOf(leader)))
 		heal()

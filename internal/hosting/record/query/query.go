@@ -120,6 +120,8 @@ func (q *query) run(tour Tour) (Stay, error) {
 		}
 		*q = *next
 		switch {
+		case q.Latest == nil && q.Skipped != "":
+			return Stay{}, record.DamagedAt(q.Skipped)
 		case q.Latest == nil && q.Altered != "":
 			return Stay{}, fmt.Errorf("%w at %s, and has nothing on that relay at that time", record.ErrAltered, q.Altered)
 		case q.Latest == nil:
@@ -274,7 +276,7 @@ func (q *query) searchFile(f *record.DayFile, name string) error {
 	for _, w := range witnesses {
 		q.hear(w)
 	}
-	q.Altered = cmp.Or(q.Altered, skipped, f.Altered)
+	q.Skipped, q.Altered = cmp.Or(q.Skipped, skipped), cmp.Or(q.Altered, skipped, f.Altered)
 	if signed.forged {
 		q.Altered = cmp.Or(q.Altered, f.Name()+record.Misfit)
 	}
@@ -391,6 +393,8 @@ type query struct {
 	Origin  *Origin  `json:",omitempty"`
 	// Altered is the place of the first broken seal or signature.
 	Altered string `json:",omitempty"`
+	// Skipped is that of the first damage after which a file was read on.
+	Skipped string `json:",omitempty"`
 	// MetPlain says that a file has a passage that names no signer. Its lines count only with TakesPlain.
 	MetPlain, TakesPlain bool `json:",omitempty"`
 
