@@ -106,7 +106,7 @@ var standbyRules = []rule{
 	without("RIGHT_FROM_A_MAJORITY", "zone/ALeaderThatIsNotFollowedGivesNoLongerRights", change{"zone", "c.at(ri.replica.Confirmed()) + node.LongestRight", "node.Never"}),
 	without("LENGTH_FOLLOWS_THE_TRIP", "AStandbyTakesOverWhileEveryMessageTakesTwoSeconds", rightsStayShort),
 	without("LENGTH_IN_LOG_FIRST", "zone/ARightIsNoLongerThanTheLogSays", change{"zone", "min(rightFor(trip), loggedRight(ri.log))", "rightFor(trip)"}),
-	without("WAIT_OUT_LOGGED_LENGTH", "ANewLeaderWaitsOutALongRight", change{"zone", "node.AtMost(loggedRight(g))", "node.AtMost(shortestRight)"}),
+	without("WAIT_OUT_LOGGED_LENGTH", "zone/ANewLeaderWaitsOutTheLoggedLength", change{"zone", "node.AtMost(loggedRight(g))", "node.AtMost(shortestRight)"}),
 	without("LENGTH_FALLS_LAST", "zone/ARightIsNoLongerThanTheLogSays", change{"zone", "lastEnd-node.AtMost(ample)", "0"}),
 	without("NEW_LOG_WAITS_FOR_BOTH", "ANewLogWaitsOutTheLongestRightOfASilentNode", change{"zone", " || (v.standbyMayWrite && !standby.answered)", ""}),
 	without("TWIN_IS_REMEMBERED", "ANewLogWaitsOutTheRightOfAStandbyThatIsBeingRemoved", twinForgotten),

@@ -134,3 +134,14 @@ func TestALeaderThatIsNotFollowedGivesNoLongerRights(t *testing.T) {
 	l.leases.stints.note(long+time.Minute, 0, g)
 	require.Equal(t, time.Hour+node.LongestRight, g.Until)
 }
+
+func TestANewLeaderWaitsOutTheLoggedLength(t *testing.T) {
+	l, st := inStint(0)
+	l.log.saved.Right = 15 * time.Second
+	st.meet()
+	for _, id := range []node.ID{theRelay, theRelay.Twin()} {
+		st.admit(&link.Message{From: id, Boot: 1, Newest: true}, new(wire.RelayReport))
+	}
+	require.Zero(t, st.next(l.elected+15*time.Second).Of(0))
+	require.EqualValues(t, 1, st.next(l.elected+16*time.Second).Of(0))
+}
