@@ -39,7 +39,7 @@ That node loses its folder at 17 s. Two people then visit the relay and change n
 
 The checker had not seen the release take effect, since that needed no write and the change stayed open. It now takes a released relay for the zone's once its node has taken an epoch that names its group, and has then restarted.
 A visit before that restart, or any change of group, needs a release as before (`idle-visits-to-a-new-node.toml` keeps the seed).
-The history cannot tell that grant from a notice of the same epoch. So a release that was still waiting is excused too, if a notice named its group before the restart.
+The search records that grant as `taken_back`, so a notice of the same epoch excuses nothing there. Any other history still cannot tell the two apart.
 Asking for a release after every visit to a new node would have satisfied the checker too, but would hold up fast trips.
 
 ## A person who chose what the zone was granting

@@ -12,7 +12,11 @@ func TestAVisitIsNoChoiceOnceANewNodeFindsARelayThatWasTakenBack(t *testing.T) {
 		return s.fallBack(head).do(history.Local, tail).active(tail, 3, node.CauseOutside).wait(second).do(history.Remote, tail).wait(second)
 	}
 	released := func(s *story) *story { return left(s).do(history.Released, tail) }
-	takenBack := func(s *story) *story { return released(s).commit(2, 3).grant(tail, 3).wait(ms) }
+	told := func(s *story) *story { return released(s).commit(2, 3).grant(tail, 3) }
+	takenBack := func(s *story) *story {
+		s.header.Beliefs = true
+		return told(s).do(history.TakenBack, tail).wait(ms)
+	}
 	visit := func(s *story) *story {
 		return s.do(history.Local, tail).wait(2*second).do(history.Remote, tail).wait(second)
 	}
@@ -24,8 +28,13 @@ func TestAVisitIsNoChoiceOnceANewNodeFindsARelayThatWasTakenBack(t *testing.T) {
 	tales := []tale{
 		{name: "it is left as it was found", play: func(s *story) { move(visit(restart(takenBack(s)))) }},
 		{name: "the release had yet to take effect", breaks: "Invariants", says: "Undone", play: func(s *story) { move(visit(restart(released(s)))) }},
+		{name: "a notice named its group while the release waited", breaks: "Invariants", says: "Undone", play: func(s *story) {
+			s.header.Beliefs = true
+			move(visit(restart(told(s).wait(ms))))
+		}},
+		{name: "only a search tells that from a grant", play: func(s *story) { move(visit(restart(told(s).wait(ms)))) }},
 		{name: "there was no release", breaks: "Invariants", says: "Undone", play: func(s *story) {
-			move(visit(restart(left(s).commit(2, 3).grant(tail, 3))))
+			move(visit(restart(left(s).commit(2, 3).grant(tail, 3).do(history.TakenBack, tail))))
 		}},
 		{name: "its node has not restarted", breaks: "Invariants", says: "Undone", play: func(s *story) { move(visit(takenBack(s))) }},
 		{name: "a visit came before the restart", breaks: "Invariants", says: "Undone", play: func(s *story) {

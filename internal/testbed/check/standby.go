@@ -178,7 +178,7 @@ func (pr *pair) take(r *history.Record) bool {
 		}
 		pr.judgeFirstReading(r)
 		return false
-	case history.Adopted:
+	case history.Adopted, history.TakenBack:
 		return !serves
 	default:
 		if !s.follow(r) {

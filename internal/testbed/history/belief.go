@@ -11,6 +11,8 @@ const (
 	Believed Kind = "believed"
 	// Ascribed is the `group` that the leader of a `term` takes a person to have left a relay on.
 	Ascribed Kind = "ascribed"
+	// TakenBack says that a relay's node no longer keeps a group as a person's choice, and has not restarted since it did.
+	TakenBack Kind = "taken_back"
 	// Idle is a selection, not refused, of the group that a relay was on already. It may also be a lost one, of a group that the
 	// relay reached by itself before its node could give up.
 	Idle Kind = "idle"

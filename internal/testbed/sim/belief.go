@@ -24,6 +24,7 @@ func (p *process) noteBeliefs() {
 	p.noteWitness()
 	p.noteRight()
 	p.noteSole()
+	p.noteChoice()
 	switch {
 	case !p.station.run.Leases:
 	case p.agent != nil:
