@@ -8,3 +8,6 @@
 A relay that is only silent, and is found where it was, still gives none. A doubt for every silence would cover most of a year on feeders with a dead modem.
 
 Test: `TestNormalIsInDoubtWhileARelayThatIsThenFoundAstrayIsUnwatched`.
+
+**Found in the first fix,** by the long tests of the history. A move by grant off such a group had the doubt too, if the two words were dated widely. An earlier answer so changed when a new leader heard them again.
+A move by grant now gives none. Tests: `TestTheHistoryAgreesWithTheDevicesOwnLogs` and `TestTheHistoryIsTheSameFromEachAPIThroughRestartsLossesAndNewKeys`.

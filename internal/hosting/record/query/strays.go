@@ -57,7 +57,9 @@ func (r *reading) noteUnwatched(next *record.Confirmed) {
 		last.Until = r.era.At
 	}
 	name := cmp.Or(next.Stray, last.Stray)
-	if name != "" && next.Group != last.Group && next.From.Sub(last.Until) > record.Tolerance {
+	// A node reads its relay before it follows a grant, so such a move hides nothing, however widely it is dated.
+	unexplained := next.Group != last.Group && next.By != record.ByGrant
+	if name != "" && unexplained && next.From.Sub(last.Until) > record.Tolerance {
 		// It is rounded outwards, to meet the words on either side.
 		r.add(claim{Kind: unwatched, Text: name}, interval{last.Until.UnixMilli(), later(next.Since, next.From).UnixMilli() + 1})
 	}
