@@ -81,3 +81,12 @@ It did not find these eight. None of their cases came from those seeds, and four
 | `put-off-a-limit-by-a-trip-across-a-pause` | A pause while sites change |
 
 The 186 older bugs were played only on their cases.
+
+## After the fixes to devices, standbys and orders
+
+Two bugs had stopped being bugs, since a new rule guards the same thing a second time. No checker had become more lenient about either. Each now changes both lines.
+
+| Bug | The second guard | Its case |
+|---|---|---|
+| `armed-step-never-lapses` | Every granted move now has a right, which ends after about 5 s on a fast network. The checker allows 6.2 s | New, by hand: steps are armed behind relays that ignore writes, and the nodes are then cut off for 9 s |
+| `new-log-clears-the-memory` | A node that was told to forget a bypass would still keep it as the lost log's | Unchanged |

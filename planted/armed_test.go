@@ -17,7 +17,8 @@ var (
 var armedBugs = []bug{
 	planting("cue-of-any-group", "P1", cueOfAnyGroup),
 	planting("one-cue-is-enough", "P1", oneCueIsEnough),
-	planting("armed-step-never-lapses", "Invariants", change{"zone", "longestArmedTrip) + armedFor", "longestArmedTrip) + time.Hour"}),
+	planting("armed-step-never-lapses", "Invariants", change{"zone", "longestArmedTrip) + armedFor", "longestArmedTrip) + time.Hour"},
+		change{"zone", "moves || probes || mayHaveLeft {", "(moves || probes || mayHaveLeft) && !g.Armed() {"}),
 	planting("armed-step-outlasts-a-newer-grant", "P1|Invariants", outlastNewer),
 }
 
