@@ -13,6 +13,10 @@ An independent test found these with files that it wrote by hand. Every publishe
 
 Its leads were true too. A nested multiplier is now refused. A bank on two phases is tripled only if it is rated from line to line, and with a note. A line with no impedance and an `SvTapStep` that differs get notes.
 
+A test of the fix found three more, which are now refused: a winding with `r` and no `x`, a matrix's unnamed row beside a named neutral, and a nested `denominatorMultiplier`.
+Spare places on a pole are still read as neutrals, because OpenDSS writes several neutrals in just that way. That is a [known issue](../docs/known-issues.md).
+It also saw no note for a load phase's missing `q`, or a line's missing `bch`. Those are not mended.
+
 ## A wrong guess
 
 We first refused any phase whose number was no row of its matrix. That refused seven of 21 published files, since OpenDSS numbers a triplex's wires 2 and 3.

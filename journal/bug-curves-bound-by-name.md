@@ -18,10 +18,15 @@ A relay's curve that starts below 1 is now refused. No pickup could be exported 
 
 A grid that was imported earlier has scaled curves. A new import replaces them. If the user has put a relay of their own on such a curve, its pickup may be the true one or the scaled one, so that import is refused.
 
+## What a test of the fix found
+
+A name could still change hands under a relay that the user had set in the grid, when `--types` gained a curve of that name. The true margin was 0.012 s. That import is now refused, since either curve may be meant.
+And an edit to a listed relay was dropped as soon as its curve was written differently, which the upgrade itself did. A setting now counts as stated anew only if more than its curve's points or name has changed.
+
 ## Which plans are in doubt
 
 A plan does not show whether its grid came from CIM, or had a `flat_at` that was dropped. So every earlier plan raises `ProofOutdated`.
 Proving the old grid again would clear that alarm and mend nothing. So an import now writes its version into the grid, and a plan from an earlier import stays outdated.
 
-Tests: `TestARelaysCurveKeepsItsMultiplesAndItsPickup`, `TestCurvesThatShareANameKeepTheirOwnPoints`, `TestAnySequenceOfImportsEndsAsAFreshOne`, `TestAGridWhoseCurvesWereScaledIsMendedByAnImport` and `TestAGridFromAnEarlierImportRaisesProofOutdated`.
+Tests: `TestARelaysCurveKeepsItsMultiplesAndItsPickup`, `TestCurvesThatShareANameKeepTheirOwnPoints`, `TestAnySequenceOfImportsEndsAsAFreshOne`, `TestAGridWhoseCurvesWereScaledIsMendedByAnImport`, `TestTheUsersSettingsDoNotMoveToAnotherInputsCurveOfTheSameName`, `TestAnEditOnACurveThatWasScaledIsNotDropped` and `TestAGridFromAnEarlierImportRaisesProofOutdated`.
 `TestRelaySettings` had asserted the doubled pickup, and now asserts the one that the model gives.

@@ -54,7 +54,7 @@ func (o *beginOptions) run(cmd *cobra.Command, args []string) error {
 	case from.Digest != d.Plan:
 		return fmt.Errorf("%s is not the plan that %s runs", o.fromFile, args[0])
 	case to.Digest == d.Plan:
-		return fmt.Errorf("%s runs %s already; deploy takes a changed grid that leaves the plan as it is", args[0], o.toFile)
+		return fmt.Errorf("%s runs %s already; deploy takes a new proof, or a changed grid, that leaves the plan as it is", args[0], o.toFile)
 	case d.Rollout != nil && d.Rollout.Taken > 0 && d.Rollout.Plan == to.Digest:
 		if err := mend(cmd, d, inv, o.inventoryFile); !errors.Is(err, deploy.ErrNothingToMend) {
 			return err

@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/epochrelay/epochrelay/internal/files/bugtest"
 	"github.com/epochrelay/epochrelay/internal/physics/fault"
 	"github.com/epochrelay/epochrelay/internal/physics/grid"
 )
@@ -159,6 +160,27 @@ func TestWhatACIMFileLeavesInDoubtIsRefused(t *testing.T) {
 	}
 
 	const nested = `><cim:ActivePower><cim:ActivePower.value>1500</cim:ActivePower.value><cim:ActivePower.multiplier rdf:resource="http://iec.ch/TC57/CIM100#UnitMultiplier.k"/></cim:ActivePower><`
-	_, _, err := Read(save(t, "feeder.xml", strings.Replace(cimXML(cimSample(t, "feeder.txt")), ">1500000<", nested, 1)), Options{})
-	require.ErrorContains(t, err, "p has a multiplier of its own")
+	for _, value := range []string{nested, strings.Replace(nested, ".multiplier", ".denominatorMultiplier", 1)} {
+		_, _, err := Read(save(t, "feeder.xml", strings.Replace(cimXML(cimSample(t, "feeder.txt")), ">1500000<", value, 1)), Options{})
+		require.ErrorContains(t, err, "p has a multiplier of its own")
+	}
+}
+
+func TestACIMWindingWithOnlyAResistanceIsRefused(t *testing.T) {
+	for stated, cause := range map[string]string{"r=1": "high: it has r, and x is missing", "r0=1": "high: it has r0, and x0 is missing"} {
+		_, _, err := Read(save(t, "m.xml", cimXML(strings.Replace(wyeBank, "grounded=false", "grounded=false "+stated, 1)+" r0=0.06 x0=1")), Options{})
+		require.ErrorContains(t, err, cause)
+	}
+}
+
+func TestARowOfACIMMatrixThatNoWireNamesIsNoSecondNeutral(t *testing.T) {
+	_, _, err := Read(savedCIM(t, "conductorCount=2", "conductorCount=4", "", "ACLineSegmentPhase spurN ACLineSegment=@spur phase=:N sequenceNumber=4"), Options{})
+	require.ErrorContains(t, err, "it has 3 phases, and its PerLengthPhaseImpedance.matrix has 4")
+}
+
+func TestSparePlacesOnAFullPoleHoldNoNeutrals(t *testing.T) {
+	bugtest.Open(t, "Max difference")
+	want, _ := read(t, savedCIM(t), Options{CurrentsOnly: true})
+	g, _ := read(t, savedCIM(t, "", "WirePosition arm5 WireSpacingInfo=@arm sequenceNumber=5 xCoord=0 yCoord=10"), Options{CurrentsOnly: true})
+	requireSameFaults(t, want, g)
 }

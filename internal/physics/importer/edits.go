@@ -230,7 +230,7 @@ func (e *edits) prevails(at place, was, is key) bool {
 	case was.origin == rated && e.knowsAll() && textOf(was.value) == textOf(is.value): // that of a site which the user added
 		return true
 	case !e.isInDoubt(is):
-		return !e.isRestated(at.entry, is)
+		return e.isUnchangedButForCurves(at.entry, was, is) || !e.isRestated(at.entry, is)
 	case is.origin != described || textOf(was.value) == textOf(is.value):
 		return false
 	case !is.isUsual():

@@ -2,7 +2,6 @@ package importer
 
 import (
 	"cmp"
-	"fmt"
 	"slices"
 	"time"
 
@@ -66,9 +65,7 @@ func (e *edits) bindRelays(d *draft.Draft) {
 		}
 		r.MapElements(func(element protection.Element) protection.Element {
 			_, table, _ := e.curves.CurveNamed(string(element.Curve))
-			if e.wasScaled(element, table) {
-				e.doubtPickup(r.Name, element.Curve)
-			}
+			e.doubtCurve(d, r.Name, element, table)
 			element.Table = cmp.Or(table, element.Table)
 			return element
 		})
@@ -77,22 +74,6 @@ func (e *edits) bindRelays(d *draft.Draft) {
 				e.kept[at] = textOf(value)
 			}
 		}
-	}
-}
-
-// wasScaled says whether an element is the user's own, on a curve that an earlier import made to start at 1, and that now starts higher.
-func (e *edits) wasScaled(element protection.Element, now *protection.Table) bool {
-	_, before, _ := e.earlier.CurveNamed(string(element.Curve))
-	if !e.earlier.HasOutdatedImport() || before == nil || now == nil || element.Table != before {
-		return false
-	}
-	return before.Points[0][0] == 1 && now.Points[0][0] > 1
-}
-
-func (e *edits) doubtPickup(relay string, curve protection.Curve) {
-	doubt := fmt.Sprintf("relay %s is on the curve %q, whose multiples an earlier import scaled; give that curve its true points, and the relay its true pickups", relay, curve)
-	if !slices.Contains(e.unkept, doubt) {
-		e.unkept = append(e.unkept, doubt)
 	}
 }
 

@@ -148,8 +148,8 @@ func (p *parser) start(element xml.StartElement) error {
 		return fmt.Errorf("nested deeper than the limit of %d", mostDepth)
 	case p.depth > propertyDepth && id != "":
 		return errors.New("an object within another is not read; each must lie directly in rdf:RDF")
-	case p.depth > propertyDepth && afterDot(element.Name.Local) == "multiplier":
-		p.property.hasMultiplier = afterDot(attribute(element, "resource")) != "none"
+	case p.depth > propertyDepth && strings.HasSuffix(strings.ToLower(element.Name.Local), "multiplier"):
+		p.property.hasMultiplier = p.property.hasMultiplier || afterDot(attribute(element, "resource")) != "none"
 	}
 	return nil
 }

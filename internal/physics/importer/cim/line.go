@@ -124,7 +124,7 @@ func (b *builder) bySequence(o *object, phases int, scale float64) construction 
 func (b *builder) byMatrix(line, o *object, phases []*object, listed int) (construction, []grid.Node) {
 	const withNeutral = 4
 	count := int(o.positive("conductorCount"))
-	if count != listed && (count != withNeutral || listed != 3) {
+	if count != listed && (count != withNeutral || listed != 3 || namesNeutral(phases)) {
 		line.failf("it has %d phases, and its %.100s has %d", listed, o, count)
 		return construction{}, nil
 	}

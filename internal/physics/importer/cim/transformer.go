@@ -326,6 +326,10 @@ func (b *builder) leakage(o *object, t *grid.Transformer, one, other end) (z1, z
 		} else if z0 != 0 && imag(z0) == 0 {
 			o.failf("its ends have r0, and x0 is missing")
 		}
+		for _, each := range [...]end{one, other} {
+			b.impedance(each.rating, "r", "x")
+			b.impedance(each.rating, "r0", "x0")
+		}
 		return z1, z0
 	}
 	// A loss is in kW, at the test's own power.

@@ -17,6 +17,10 @@ type placed struct {
 	place *object
 }
 
+func namesNeutral(phases []*object) bool {
+	return slices.ContainsFunc(phases, func(phase *object) bool { return phase.phase("phase") == grid.Neutral })
+}
+
 // placeWires gives each of a line's wires the place of its number.
 //
 // Places that no wire names are empty, with a note. But OpenDSS names only the first of a line's neutrals. So if the wires take the first
@@ -26,8 +30,7 @@ type placed struct {
 func (b *builder) placeWires(line, spacing *object, phases []*object) (strung []placed) {
 	places := spacing.parts("WirePosition", "sequenceNumber")
 	numbers := numbersOf(places, "sequenceNumber")
-	hasNeutral := slices.ContainsFunc(phases, func(phase *object) bool { return phase.phase("phase") == grid.Neutral })
-	if len(phases) == 0 || len(places) < len(phases) || (len(places) > len(phases) && !hasNeutral) {
+	if len(phases) == 0 || len(places) < len(phases) || (len(places) > len(phases) && !namesNeutral(phases)) {
 		line.failf("it has %d wires, and its %.100s has %d places", len(phases), spacing, len(places))
 		return nil
 	}

@@ -56,6 +56,9 @@ func (d *Draft) Tabulated(c Curve) (protection.Element, error) {
 	return t.Element, t.Table.Validate()
 }
 
+// OtherCurve ends the name of a curve whose own is taken.
+const OtherCurve = "-table"
+
 // nameCurve returns the name of a declared curve that is the same, or else one that no other curve has.
 func (d *Draft) nameCurve(name string, table *protection.Table) protection.Curve {
 	for _, declared := range d.Curves {
@@ -64,7 +67,7 @@ func (d *Draft) nameCurve(name string, table *protection.Table) protection.Curve
 		}
 	}
 	if d.isCurve(name) {
-		name += "-table"
+		name += OtherCurve
 	}
 	for {
 		if unique := d.Unique("curve", name); !d.isCurve(unique) {
@@ -108,6 +111,16 @@ func (d *Draft) NameCurves(curves []Curve) (named []grid.NamedCurve) {
 		named = append(named, grid.NamedCurve{Name: e.Curve, Table: e.Table})
 	}
 	return named
+}
+
+// IsShared says whether a curve came with this name, and had to take another.
+func (d *Draft) IsShared(name protection.Curve) bool {
+	for _, t := range d.tabulated {
+		if Key(t.given) == Key(string(name)) && t.Curve != name {
+			return true
+		}
+	}
+	return false
 }
 
 func (d *Draft) noteNewName(given string, name protection.Curve) {
