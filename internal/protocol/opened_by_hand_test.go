@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/epochrelay/epochrelay/internal/files/bugtest"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/codec"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
@@ -76,4 +77,15 @@ func TestAHandOperatedTiesNodeThatHasBeenToldNothingHoldsUpNoRoll(t *testing.T) 
 	w := besideAHandOperatedTie(t, false)
 	w.play(t, "start s2; run 20s; withdraw s1; run 500ms")
 	require.Equal(t, plan.Home, w.position(boundary))
+}
+
+// An API can name only what the leader's view shows.
+func TestAViewShowsTheSilentSwitchThatAnotherWaitsFor(t *testing.T) {
+	bugtest.Open(t, "the view does not show its silence")
+	w := besideAHandOperatedTie(t, false)
+	heard := w.view(t).Sites[tie.Index()]
+	w.play(t, "kill s2; withdraw s1; run 8s")
+	silent := w.view(t).Sites[tie.Index()]
+	silent.Saved, silent.Promise = heard.Saved, heard.Promise
+	require.NotEqual(t, heard, silent, "the view does not show its silence")
 }
