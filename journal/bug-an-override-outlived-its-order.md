@@ -8,7 +8,7 @@ In the same way, an order for `normal` that was given up followed a later standi
 **Cause.** An override was checked only against later holds. A standing order set no precedent at all.
 
 **Fix.** The API checks that the zone's book has no order but the request's own since the request came, or since that order. It sends the number of the last one, and the zone refuses the override if it has a later one.
-An end by the clock does not count, since nobody ordered it. A second test cancelled an order that had never started, and so overrode the holds that kept another. An override now goes only where its order had started.
+An end by the clock does not count, since nobody ordered it. A second test cancelled an order that had never started, and so overrode the holds that kept another. An override now goes only where its order had started, and a cancelling's only where the holds keep that very order's mode.
 
 A standing order that limits reclosing now logs a precedent of its own kind. That stops only orders with no id that restore reclosing.
 

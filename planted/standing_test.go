@@ -79,7 +79,7 @@ var standingRules = []rule{
 	without("TAKING_BACK_LIFTS_NO_HOLD", "../systemtest/orders/TakingARelayBackLiftsNoHold", change{"zone", " && !slices.Contains(d.visited, n.Placed) }", " }"}),
 	without("VISIT_IS_LOGGED", "../systemtest/orders/TakingARelayBackLiftsNoHold", change{"zone", "saved.Stops, saved.Visited", "saved.Stops, nil"}),
 	without("UNREAD_RELAY_MAY_HAVE_A_VISIT", "../systemtest/orders/AReleaseWithNoIDLiftsNoHoldOnARelayThatCannotBeRead", change{"zone", "(mayHideAVisit || ", "(mayHideAVisit && false || "}),
-	without("HOLD_KEEPS_A_CHOICE", "../systemtest/orders/ARelayThatIsTakenBackWaitsForTheCrewsIfItWouldReclose", change{"zone", "return held && !overridden", "return false && !overridden"}),
+	without("HOLD_KEEPS_A_CHOICE", "../systemtest/orders/ARelayThatIsTakenBackWaitsForTheCrewsIfItWouldReclose", change{"zone", "return held && regainsReclosing", "return false && regainsReclosing"}),
 	without("BRIEFING_QUOTES_ITS_GAP", "ABriefingIsAboutNoLaterGap", change{"zone", "b.unbriefed && seen > b.doubted", "b.unbriefed"}),
 	without("LATE_BRIEFING_MAKES_A_LAST_CALL", "../systemtest/orders/ALateBriefingLetsNoEndOvertakeTheNextOrder", change{"zone", "tt.briefing.isRecent(m))", "true)"}),
 	without("ONLY_BEGIN_PASSES_LOST_LOG", "../systemtest/orders/OnlyBeginPassesLostLogWhileTheModeIsUnknown", change{"zone", "passed := byBegin && ", "passed := "}),

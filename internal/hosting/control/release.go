@@ -103,7 +103,7 @@ func (d *Client) awaitReturn(ctx context.Context, z *picture.Zone, view *wire.Vi
 // waitsForCrews reports whether holds keep a released relay on a person's group.
 func waitsForCrews(z *picture.Zone, view *wire.View, r int) bool {
 	held := slices.ContainsFunc(view.Holds, func(h wire.Hold) bool { return h.Subject.KeepsMode() })
-	return view.Relays[r].Released && leader.KeepsChoice(&z.Plan.Relays[r], held, view.Modes, view.Relays[r].Group, view.Certificate.Groups[r])
+	return view.Relays[r].Released && leader.KeepsChoice(z.Plan, r, held, view.Modes, view.Relays[r].Group, view.Certificate.Groups[r])
 }
 
 func (d *Client) crewsOf(z *picture.Zone) string {

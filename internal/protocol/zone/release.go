@@ -227,7 +227,7 @@ func (pe *people) putBack(now node.Time, r int) offer {
 		return offer{}
 	}
 	at, group := relay.report.Group, pe.turn(r).Group
-	if KeepsChoice(&pe.zone.Relays[r], pe.modes.crews.anyHold(), pe.modes.next(), at, group) {
+	if KeepsChoice(pe.zone, r, pe.modes.crews.anyHold(), pe.modes.next(), at, group) {
 		return offer{}
 	}
 	needsTurn := !pe.onlyStopsReclosing(r, at, group)

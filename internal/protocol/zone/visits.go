@@ -46,8 +46,15 @@ func regainsReclosing(relay *plan.Relay, from, to plan.Group) bool {
 }
 
 // KeepsChoice reports whether holds keep a released relay on a person's group, since a crew may count on it not to reclose.
-// They do not once a supervisor has overridden them, or while a switch must be followed.
-func KeepsChoice(relay *plan.Relay, held bool, m node.Modes, from, to plan.Group) bool {
-	overridden := m.Phase == node.Leaving && !m.Kept
-	return held && !overridden && m.Serves == 0 && regainsReclosing(relay, from, to)
+func KeepsChoice(zone *plan.Zone, r int, held bool, m node.Modes, from, to plan.Group) bool {
+	return held && regainsReclosing(&zone.Relays[r], from, to) && !passesHolds(zone, m)
+}
+
+// passesHolds reports whether a held zone is restoring reclosing at a supervisor's word, or has yet to reach a switch's mode.
+func passesHolds(zone *plan.Zone, m node.Modes) bool {
+	if inASwitchsMode := m.In != 0 && zone.Modes[m.In-1].Kind != plan.Ordered; inASwitchsMode {
+		return m.Phase == node.Entering
+	}
+	overridden := m.Phase == node.Leaving && !m.Kept && RestoresReclosing(zone, m.In, m.Ordered)
+	return overridden || m.Serves != 0
 }

@@ -149,3 +149,15 @@ func TestTheOverrideOfAnOrderThatNeverStartedOverridesNothing(t *testing.T) {
 		require.True(t, c.OnLadders())
 	})
 }
+
+func TestTheOverrideOfAnOrderThatIsLongOverOverridesNothing(t *testing.T) {
+	rig.OnFireDay(t, func(t *testing.T, c *rig.Cluster) {
+		c.Must("PUT", rig.RedFlag, rig.FastTrip)
+		c.Must("DELETE", rig.RedFlag, "")
+		c.Must("PUT", rig.DailyOrder, rig.FastTrip)
+		c.Must("PUT", c.Zone+crewsHold, "")
+		require.Equal(t, reply.NotFinished, c.Call("DELETE", rig.DailyOrder, "").Code)
+		c.Call("DELETE", rig.RedFlag+"&despite_holds=true", "")
+		c.Throughout(3*time.Second, "fast trip", c.TripsFast)
+	})
+}

@@ -42,12 +42,14 @@ func (d *Client) Overriding(ctx context.Context, despiteHolds bool, who wire.Aut
 // IsFor reports whether the request has such a word for a zone.
 func (o Override) IsFor(z *picture.Zone) bool { return o.known[z] != 0 }
 
-// GiveAll is Give for each zone in which a standing order has started. key is that of the request's word in it.
+// GiveAll is Give for each zone in which a standing order has started. A cancelling must be of the one whose mode the holds keep. key is that of the request's word in it.
 func (o Override) GiveAll(ctx context.Context, key uint64, orders ...wire.Note) {
 	zones := o.client.watcher.ZonesWhere(func(z *picture.Zone) bool {
 		hadStarted := func(order wire.Note) bool {
 			note, _ := z.Book.Edition(order.Edition)
-			return note.Started != 0 && z.HasLogged(order)
+			last, _ := z.LastEnded()
+			keptForAnother := order.Cancelled() && z.Kept() && last.Edition != order.Edition
+			return note.Started != 0 && z.HasLogged(order) && !keptForAnother
 		}
 		return slices.ContainsFunc(orders, hadStarted) && len(z.Crews()) > 0 && !z.Stale
 	})
