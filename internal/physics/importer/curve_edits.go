@@ -59,7 +59,7 @@ func (e *edits) isUnchangedButForCurves(entry string, was, is key) bool {
 				element = e.onEarlierCurve(element, before[at])
 			}
 			if asItCame {
-				element.Curve = protection.Curve(strings.TrimSuffix(string(element.Curve), draft.OtherCurve))
+				element.Curve = givenName(element.Curve)
 			}
 			return element
 		})
@@ -67,10 +67,14 @@ func (e *edits) isUnchangedButForCurves(entry string, was, is key) bool {
 	})
 }
 
-// haveOneCurve says whether two elements' tables have the same name, or the same times.
+// haveOneCurve says whether two elements are on tables that came with the same name.
 func haveOneCurve(one, other protection.Element) bool {
-	return one.Table != nil && other.Table != nil &&
-		(one.Curve == other.Curve || slices.EqualFunc(one.Table.Points, other.Table.Points, func(p, q protection.Point) bool { return p[1] == q[1] }))
+	return one.Table != nil && other.Table != nil && givenName(one.Curve) == givenName(other.Curve)
+}
+
+func givenName(curve protection.Curve) protection.Curve {
+	name, _, _ := strings.Cut(string(curve), draft.OtherCurve)
+	return protection.Curve(name)
 }
 
 // onEarlierCurve gives an element as the earlier import would have written it. An outdated one made each curve start at 1.

@@ -46,3 +46,12 @@ func TestAnEditOnACurveThatWasScaledIsNotDropped(t *testing.T) {
 	i.mustAgain()
 	require.Equal(t, 6.0, relaysByName(i.grid())["R"].Fixed.Phase.Time(200))
 }
+
+func TestAnotherCurveWithTheSameTimesIsANewSetting(t *testing.T) {
+	i := newListedCurve(t)
+	i.edit(i.out, "tms = 1.0", "tms = 2.0")
+	i.edit(i.CurveList, curveHeading, curveHeading+listedCurve("j", 4, 3))
+	i.edit(i.RelayList, ",k,", ",j,")
+	require.Contains(t, i.mustAgain(), "replaces fixed")
+	require.EqualValues(t, "j", relaysByName(i.grid())["R"].Fixed.Phase.Curve)
+}
