@@ -28,7 +28,7 @@ The reference's list of allowances has none of these.
 - The select timeout of W − 4 ms is what the manual demands.
 - `Unrelieved`'s 23 s follows the longest right, and is in the reference. An added standby's wait had no bound before.
 - The three rewritten standby tests follow the new behaviour.
-- The two `TestNoSwitchWaitsFor…` tests demanded the bug.
+- The two tests that no switch waits for another demanded the bug.
 - `TestAHoldIsNotInForce…` keeps every assertion.
 - Timing a move from the refusal, and `taken_back`, are both stricter.
 

@@ -11,6 +11,7 @@ Each area's fixes went to a tester who had not written them, and who ran the rea
 | Standbys | 5 |
 | Plans and imports | 4 |
 | The second fixes to servers and orders | 5 |
+| The second fixes to the rest | 3 |
 
 Most were the first bug by another way in, and several were made by the fix. Each is in the entry of the bug that it belongs to, or is a [known issue](../docs/known-issues.md).
 So a fix that passes its own script is about half done. The second fixes had a shorter test than the first, and the third had none.
@@ -22,6 +23,7 @@ So a fix that passes its own script is about half done. The second fixes had a s
 - The audit excuses a feeder that was forced abnormal, and does not require it to be shown so. The excuse outlasts the arrival of its settings.
 - A relay that has been granted its step back is not waited for if its tag is unreadable. Try a tag that is set at that moment, behind a front end.
 - A provider's 429 at its token or UserInfo endpoint counts as a refusal, and not as an outage.
+- A relay's node does not check the relay's own tag before it moves it, and relies on the leader to call the move off. That could not be made to fail.
 - Not tried: open-wye banks and machines between two relays, leaders that make way, votes on slow links, and `can-stop` at thousands of zones.
 
 ## Two allowances that are still wide

@@ -44,45 +44,54 @@ func (e *edits) isUnchangedButForCurves(entry string, was, is key) bool {
 	if !areSettings || *own == nil || is.isUsual() {
 		return false
 	}
-	var before []protection.Element
-	(*own).Map(func(element protection.Element) protection.Element {
-		before = append(before, element)
+	given := *is.value.(**protection.Settings)
+	isAsBefore := slices.ContainsFunc([]string{"", draft.OtherCurve}, func(ending string) bool {
+		return e.old[mark(markGiven, entry, is.name, textOf(given.Map(func(element protection.Element) protection.Element { return e.asBefore(element, ending) })))]
+	})
+	if isAsBefore {
+		e.doubtScaled(entry, *own, given)
+	}
+	return isAsBefore
+}
+
+// asBefore gives an element as the earlier import wrote it, if its curve's name then had that ending. An outdated one made each curve start at 1.
+func (e *edits) asBefore(element protection.Element, ending string) protection.Element {
+	if element.Table == nil {
+		return element
+	}
+	element.Curve = givenName(element.Curve) + protection.Curve(ending)
+	if e.earlier.HasOutdatedImport() {
+		scaled := draft.Curve{IsFuse: element.Table.Fuse, IsInAmps: true, Points: element.Table.Points, Clearing: element.Table.Clearing}.Element()
+		element.PickupA, element.Table = draft.Round(element.PickupA*scaled.PickupA), scaled.Table
+	} else if _, table, _ := e.earlier.CurveNamed(string(element.Curve)); table != nil {
+		element.Table = table
+	}
+	return element
+}
+
+// doubtScaled refuses the user's settings if they are on a scaled copy of a curve that the import gives that relay.
+func (e *edits) doubtScaled(entry string, own, given *protection.Settings) {
+	for _, was := range tabulated(own) {
+		for _, is := range tabulated(given) {
+			if givenName(was.Curve) == givenName(is.Curve) && e.wasScaled(was.Table, is.Table) {
+				e.refuseCurve(entry, was.Curve, scaledDoubt)
+			}
+		}
+	}
+}
+
+func tabulated(s *protection.Settings) (elements []protection.Element) {
+	s.Map(func(element protection.Element) protection.Element {
+		if element.Table != nil {
+			elements = append(elements, element)
+		}
 		return element
 	})
-	// The earlier import may have given a curve the name that it came with, and not the one that it has in that grid.
-	return slices.ContainsFunc([]bool{false, true}, func(asItCame bool) bool {
-		asBefore := (*is.value.(**protection.Settings)).Map(func(element protection.Element) protection.Element {
-			if at := slices.IndexFunc(before, func(old protection.Element) bool { return haveOneCurve(old, element) }); at >= 0 {
-				if e.wasScaled(before[at].Table, element.Table) {
-					e.refuseCurve(entry, before[at].Curve, scaledDoubt)
-				}
-				element = e.onEarlierCurve(element, before[at])
-			}
-			if asItCame {
-				element.Curve = givenName(element.Curve)
-			}
-			return element
-		})
-		return e.old[mark(markGiven, entry, is.name, textOf(asBefore))]
-	})
+	return elements
 }
 
-// haveOneCurve says whether two elements are on tables that came with the same name.
-func haveOneCurve(one, other protection.Element) bool {
-	return one.Table != nil && other.Table != nil && givenName(one.Curve) == givenName(other.Curve)
-}
-
+// givenName is the name that a curve came with.
 func givenName(curve protection.Curve) protection.Curve {
 	name, _, _ := strings.Cut(string(curve), draft.OtherCurve)
 	return protection.Curve(name)
-}
-
-// onEarlierCurve gives an element as the earlier import would have written it. An outdated one made each curve start at 1.
-func (e *edits) onEarlierCurve(element, old protection.Element) protection.Element {
-	if e.earlier.HasOutdatedImport() {
-		scaled := draft.Curve{IsFuse: element.Table.Fuse, IsInAmps: true, Points: element.Table.Points, Clearing: element.Table.Clearing}.Element()
-		element.PickupA, old.Table = draft.Round(element.PickupA*scaled.PickupA), scaled.Table
-	}
-	element.Curve, element.Table = old.Curve, old.Table
-	return element
 }

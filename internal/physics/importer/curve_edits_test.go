@@ -55,3 +55,13 @@ func TestAnotherCurveWithTheSameTimesIsANewSetting(t *testing.T) {
 	require.Contains(t, i.mustAgain(), "replaces fixed")
 	require.EqualValues(t, "j", relaysByName(i.grid())["R"].Fixed.Phase.Curve)
 }
+
+func TestAnUpgradeKeepsARelayThatTheUserPutOnAnotherCurve(t *testing.T) {
+	scaled, err := os.ReadFile("testdata/scaled-curves.toml")
+	require.NoError(t, err)
+	i := newListedCurve(t)
+	i.out = save(t, "grid.toml", string(scaled))
+	i.edit(i.out, "curve = 'k-table'", "curve = 'iec-vi'")
+	i.mustAgain()
+	require.EqualValues(t, "iec-vi", relaysByName(i.grid())["R"].Fixed.Phase.Curve)
+}

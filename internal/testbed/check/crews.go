@@ -72,6 +72,12 @@ func (r *relay) judgeReadTag() {
 }
 
 // mayHaveAnUnreadTag reports whether the log may rightly count a silent relay as tagged.
+//
+// Where relays have tags, a fast trip may outlast its order for 10 s after any failure or visit, since a tag may be unread.
+// A step that restores reclosing is not held against a hold or a tag for 1 s and W after a switch's mode, or any other.
+// A relay whose answers are old, or whose events are held, counts as impaired.
+//
+//reference:report Allowances
 func (z *zone) mayHaveAnUnreadTag() bool {
 	return z.part.header.Tags && !z.calm(z.part.now-Patience)
 }
