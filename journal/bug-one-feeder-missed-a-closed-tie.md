@@ -9,6 +9,9 @@ The same API had the tie `away` in one feeder, and the other in whole fast trip.
 
 **Cost.** If the supplier goes unheard with the tie closed, and the tie's node restarts before it is reported home, the other feeder stays `partial` until the supplier is heard.
 
+**Found in the first fix,** by an independent test. It held only for a tie that was last heard at home, and not for one that stood open.
+Test: `TestATieThatItsFeederLastHadAsOpenCountsOnceTheOtherHasItClosed`.
+
 **Still open.** The record is written by the leader, which does not know. The node could store the report until every zone has saved it, as it does an opening.
 But an old memory could then move relays for a tie that is open, so that needs a model first.
 

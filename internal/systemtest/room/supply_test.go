@@ -212,3 +212,16 @@ func TestTheRecordHasATieThatOnlyItsOtherFeederHasAsClosed(t *testing.T) {
 		require.True(t, period.Achieved != plan.FastTrip || period.Doubt != "", "it is recorded as protected")
 	})
 }
+
+func TestATieThatItsFeederLastHadAsOpenCountsOnceTheOtherHasItClosed(t *testing.T) {
+	rig.InBubble(t, func(t *testing.T, w host.World) {
+		links := rig.NewNetwork(w)
+		c := rig.RunningModes(t, links)
+		links.Cut(node.Relays(c.Plan.Zones[0])...) // so that it gives no leave
+		require.Equal(t, reply.NotPermitted, c.Call("PUT", rig.There+"?wait=5s", "").Code)
+		require.False(t, c.Alarmed("is closed without its settings"))
+		c.PartFromItsZone(links, node.Site(slices.IndexFunc(c.Plan.Sites, func(s plan.Site) bool { return s.Name == "F1-to-F2" })))
+		require.Equal(t, reply.NotSaved, c.Call("PUT", rig.There+"?already=true&wait=3s", "").Code)
+		require.True(t, c.Alarmed("is closed without its settings"))
+	})
+}

@@ -78,7 +78,7 @@ func (z *Zone) ownPosition(place int) plan.Position {
 func (z *Zone) MissedClosing(place int) bool {
 	site, own := &z.Plan.Sites[place], &z.View.Sites[place].Saved
 	reportsPosition := site.Control == plan.Switched || site.Refused != ""
-	if !reportsPosition || len(z.utility) == 0 || z.ownPosition(place) != plan.Home {
+	if !reportsPosition || len(z.utility) == 0 || z.ownPosition(place) == plan.Away {
 		return false
 	}
 	return slices.ContainsFunc(site.Zones, func(index int) bool {
