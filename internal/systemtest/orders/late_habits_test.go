@@ -84,6 +84,7 @@ func (d *lateDay) giveUpAnOrder() {
 	} else {
 		d.stand(1-api, 2*time.Second)
 		d.release()
+		time.Sleep(4 * time.Second)
 	}
 	d.mendAll()
 }
@@ -113,7 +114,7 @@ func (d *lateDay) orderAmidHolds() {
 	d.mendAll()
 	deliver := d.Network.HoldUp(node.Operator(api))
 	var clients sync.WaitGroup
-	first, elsewhere := d.newCrew()+"&wait=20s", "/v1/zones/F2/hold?wait=20s&by=Bo"
+	first, elsewhere := d.newCrew()+"&wait=20s", "/v1/zones/F2/hold?wait=20s&by=Bo&id=elsewhere"
 	for _, deed := range []func(){
 		func() { d.call(api, "PUT", first, "") },
 		func() { d.requireReached(d.call(api, "PUT", d.Zone+"/mode?wait=20s", rig.FastTrip)) },
