@@ -31,7 +31,8 @@ func (w *lastWord) age(now time.Time, unheard bool) (long bool) {
 
 // A leader finds silence by when answers arrive, which is late on a slow link, and never while old ones leave a queue.
 // So a reading also goes by its own age. It is too old once that is overdueBy more than is usual for its link and its device.
-const overdueBy, mostUsualAge = 2500 * time.Millisecond, 6 * time.Second
+// An idle relay is asked only every 3 s, give or take half a second, so the usual age counts as at least half of that.
+const overdueBy, leastUsualAge, mostUsualAge = 2500 * time.Millisecond, 1500 * time.Millisecond, 6 * time.Second
 
 // recentAges has the age of a relay's reading in each of the last seconds.
 type recentAges struct {
@@ -50,7 +51,7 @@ func (a *recentAges) note(now time.Time, age time.Duration) {
 // usual is their median. Seconds that have not been seen count as 0, or a new API would take a dead server's first age for usual.
 func (a *recentAges) usual() time.Duration {
 	ages := slices.Sorted(slices.Values(a.ages[:]))
-	return min(ages[len(ages)/2], mostUsualAge)
+	return min(max(ages[len(ages)/2], leastUsualAge), mostUsualAge)
 }
 
 // takeAge notes how old the relay's reading was in a view that has just come, after a delay.
@@ -65,7 +66,7 @@ func (w *lastWord) takeAge(now time.Time, delay time.Duration, is *wire.RelayVie
 	w.Metered, w.Outdated = is.Metered, false
 	if age > 0 && !w.Metered && !w.Silent && !is.Unvouched {
 		w.ages.note(now, age)
-		w.Outdated = age > unheardFor && age > w.ages.usual()+overdueBy
+		w.Outdated = age > w.ages.usual()+overdueBy
 	}
 }
 

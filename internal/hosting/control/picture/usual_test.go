@@ -19,9 +19,17 @@ func outdatedAt(w *lastWord, second int, age time.Duration) bool {
 func TestANewAPITakesNoDeadRelaysAgeForUsual(t *testing.T) {
 	dead, slow := new(lastWord), new(lastWord)
 	for second := range 20 {
-		require.True(t, outdatedAt(dead, second, time.Duration(4+second)*time.Second), second)
-		require.Equal(t, second < 4, outdatedAt(slow, second, 4*time.Second), second)
+		require.True(t, outdatedAt(dead, second, time.Duration(4100+1000*second)*time.Millisecond), second)
+		require.Equal(t, second < 4, outdatedAt(slow, second, 4100*time.Millisecond), second)
 	}
+}
+
+func TestAnIdleRelayIsNotOutdatedBetweenTwoPolls(t *testing.T) {
+	w := new(lastWord)
+	for second := range 9 {
+		outdatedAt(w, second, 100*time.Millisecond)
+	}
+	require.False(t, outdatedAt(w, 12, 3600*time.Millisecond))
 }
 
 func TestAReadingIsOutdatedBehindAQueueThatGrowsSlowly(t *testing.T) {
