@@ -21,4 +21,7 @@ Test: `TestAnOldReadingDoesNotKeepAFeederInFastTrip`.
 Seconds that it has not seen now count as 0. Where readings are usually over 3 s old, feeders are so `partial` for an API's first 4 s. Test: `TestANewAPITakesNoDeadRelaysAgeForUsual`.
 A queue that grows slowly still carries the median along, which is a known issue.
 
+**Found in the second fix,** by an existing test. On a fast link an idle relay's reading is up to 3.9 s old, as we then measured. So a sound feeder was `partial` for a moment, at a new API or after a busy time.
+The usual age now counts as at least 2 s, so no reading is outdated before 4.5 s. A leader still finds silence sooner on a fast link. Test: `TestAnIdleRelayIsNotOutdatedBetweenTwoPolls`.
+
 Metered and quiet relays are outside this rule, and keep to their 60 s on links of 2 s: see `TestADeadMeteredRelayLeavesFastTripWithinAMinuteOnSlowLinks`. An unvouched relay never counts as in fast trip.

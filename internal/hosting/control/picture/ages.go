@@ -31,8 +31,8 @@ func (w *lastWord) age(now time.Time, unheard bool) (long bool) {
 
 // A leader finds silence by when answers arrive, which is late on a slow link, and never while old ones leave a queue.
 // So a reading also goes by its own age. It is too old once that is overdueBy more than is usual for its link and its device.
-// An idle relay is asked only every 3 s, give or take half a second, so the usual age counts as at least half of that.
-const overdueBy, leastUsualAge, mostUsualAge = 2500 * time.Millisecond, 1500 * time.Millisecond, 6 * time.Second
+// An idle relay can go 4 s between two polls, even on a fast link, so the usual age counts as at least half of that.
+const overdueBy, leastUsualAge, mostUsualAge = 2500 * time.Millisecond, 2 * time.Second, 6 * time.Second
 
 // recentAges has the age of a relay's reading in each of the last seconds.
 type recentAges struct {

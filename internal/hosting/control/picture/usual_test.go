@@ -19,8 +19,8 @@ func outdatedAt(w *lastWord, second int, age time.Duration) bool {
 func TestANewAPITakesNoDeadRelaysAgeForUsual(t *testing.T) {
 	dead, slow := new(lastWord), new(lastWord)
 	for second := range 20 {
-		require.True(t, outdatedAt(dead, second, time.Duration(4100+1000*second)*time.Millisecond), second)
-		require.Equal(t, second < 4, outdatedAt(slow, second, 4100*time.Millisecond), second)
+		require.True(t, outdatedAt(dead, second, time.Duration(4600+1000*second)*time.Millisecond), second)
+		require.Equal(t, second < 4, outdatedAt(slow, second, 4600*time.Millisecond), second)
 	}
 }
 
@@ -29,7 +29,7 @@ func TestAnIdleRelayIsNotOutdatedBetweenTwoPolls(t *testing.T) {
 	for second := range 9 {
 		outdatedAt(w, second, 100*time.Millisecond)
 	}
-	require.False(t, outdatedAt(w, 12, 3600*time.Millisecond))
+	require.False(t, outdatedAt(w, 12, 4000*time.Millisecond))
 }
 
 func TestAReadingIsOutdatedBehindAQueueThatGrowsSlowly(t *testing.T) {
