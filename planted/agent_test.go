@@ -119,7 +119,7 @@ var agentRules = []rule{
 		change{"agent", " && result.Unreached <= leaders.Unreached", ""}),
 	without("HOME_KEEPS_UP", "NoLeaderGoesHomeToAnAgentThatLacksTheLog", change{"replica", "return stored && !r.log.isOut", "return (stored || true) && !r.log.isOut"}),
 	without("HOME_HAS_RUN_A_WHILE", "NoLeaderGoesHomeToAnAgentThatKeepsRestarting", change{"agent", "if m.NewBoot && m.From == h.heir {", "if false {"}),
-	without("HOMING_BACKS_OFF", "AgentsThatEachPreferTheOtherHandOverEverLessOften", change{"agent", "min(2*h.wait(now), ", "min(h.wait(now), "}),
+	without("HOMING_BACKS_OFF", "AgentsThatEachPreferTheOtherHandOverEverLessOften", change{"agent", "min(2*t.wait(now), ", "min(t.wait(now), "}),
 
 	without("ORIGIN_IN_LOG", "AnOldMemoryInventsNoPersonInAChangeThatWaitsForItsNode", originUnlogged),
 	without("ACCOUNT_FROM_LAST_STEP", "AnOldMemoryInventsNoPersonInAChangeThatIsTurnedRound", change{"zone", "\t\tle.people.noteLeaving(r, o.epoch)\n", ""}),

@@ -8,7 +8,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/epochrelay/epochrelay/internal/files/bugtest"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/agent"
 	"github.com/epochrelay/epochrelay/internal/protocol/beat"
@@ -85,12 +84,10 @@ func TestAStarvedFollowerHoldsUpNoMove(t *testing.T) {
 }
 
 func TestAStarvedLeaderMakesWayForAFollowerWithRoom(t *testing.T) {
-	const symptom = "the starved server kept its zone"
-	bugtest.Open(t, symptom)
 	w := worldWith(chainWithModes(3), node.Succession{0, 1, 2})
 	s := runOnAServer(t, w, w.leader)
 	require.Equal(t, s.agent, w.leader)
 	took := s.timeAnOrder(t)
-	require.NotEqual(t, s.agent, w.leader, "%s, and a fast trip took %v", symptom, took)
+	require.NotEqual(t, s.agent, w.leader, "the starved server kept its zone, and a fast trip took %v", took)
 	require.LessOrEqual(t, took, 500*time.Millisecond)
 }

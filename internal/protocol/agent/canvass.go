@@ -36,6 +36,9 @@ const (
 	helping
 	counting
 	naming
+	// A starved leader is offering its zone to a follower, and then leaving it.
+	offering
+	leaving
 )
 
 // canvass is the count that an agent is making, or last made.
@@ -58,7 +61,8 @@ type canvass struct {
 	// told are the followers that know the Heir.
 	told map[node.ID]bool
 	// tried are the heirs that it has named. One may be unable to win, for want of links to the others.
-	tried []node.ID
+	tried    []node.ID
+	shedding shedding
 }
 
 // growingPause is the last pause that followed a making way, and when that was.
@@ -154,6 +158,16 @@ func (a *Agent) stepCanvass(now node.Time) node.Time {
 	if deposed := c.stage >= counting && a.leader == nil; deposed || c.Term != a.replica.Term() {
 		c.stage = over
 	}
+	look := considerShedding(a, now)
+	if c.stage >= offering {
+		return stepShedding(a, now)
+	}
+	return min(look, a.stepCount(now))
+}
+
+// stepCount is stepCanvass for a count in which this agent asks the field.
+func (a *Agent) stepCount(now node.Time) node.Time {
+	c := &a.canvass
 	if c.stage == over {
 		if a.leader == nil || now < c.quietUntil || a.zone.Agents == 1 {
 			a.misgiving.settle()
@@ -185,10 +199,15 @@ func (a *Agent) stepCanvass(now node.Time) node.Time {
 			a.leadCanvass(now)
 		}
 	}
-	if c.stage == naming && c.told[c.Heir] && len(c.told)+1 >= node.Majority(a.zone.Agents) {
+	if c.stage == naming && c.isHeirKnown(a.zone.Agents) {
 		a.makeWay(now)
 	}
 	return c.askAt
+}
+
+// isHeirKnown reports whether a majority knows it, the heir included.
+func (c *canvass) isHeirKnown(agents int) bool {
+	return c.told[c.Heir] && len(c.told)+1 >= node.Majority(agents)
 }
 
 // askOperatorsEvery is in rounds, and gives each API six tries.

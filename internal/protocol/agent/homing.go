@@ -10,7 +10,8 @@ import (
 )
 
 // A leader hands its zone back to an agent that comes before it in the succession, so that leaders do not pile up on the servers
-// that have run longest. That agent must first have followed it for a while, and must do as well in a canvass. The zone must be calm.
+// that have run longest. That agent must first have followed it for a while under a light load, and must do as well in a canvass.
+// The zone must be calm.
 
 const (
 	// soundFor is how long that agent must have kept up. It doubles with each try, up to longestSoundFor, so that
@@ -35,15 +36,24 @@ type homing struct {
 	heir          node.ID
 	term          uint64
 	since, lookAt node.Time
-	tried         node.Time
-	more          time.Duration
+	tries         tries
 }
 
-func (h *homing) wait(now node.Time) time.Duration {
-	if now-h.tried > 2*longestSoundFor {
+// tries spaces out handovers that only even the load.
+type tries struct {
+	last node.Time
+	more time.Duration
+}
+
+func (t *tries) wait(now node.Time) time.Duration {
+	if now-t.last > 2*longestSoundFor {
 		return soundFor
 	}
-	return soundFor + h.more
+	return soundFor + t.more
+}
+
+func (t *tries) count(now node.Time) {
+	t.more, t.last = min(2*t.wait(now), longestSoundFor)-soundFor, now
 }
 
 // hear starts the wait again if the heir has restarted.
@@ -65,7 +75,8 @@ func (a *Agent) watchHome(now node.Time) node.Time {
 	}
 	h.lookAt = now + homingLook
 	var heir node.ID
-	if i := slices.IndexFunc(before, func(agent int) bool { return a.replica.KeepsUp(now, agent) }); i >= 0 {
+	isFit := func(agent int) bool { return a.replica.KeepsUp(now, agent) && !a.replica.Burdened(agent) }
+	if i := slices.IndexFunc(before, isFit); i >= 0 {
 		heir = node.Agent(a.zone.Index, before[i])
 	}
 	if heir != h.heir || h.term != a.leader.Term() {
@@ -85,13 +96,13 @@ func (h *homing) due(now node.Time, term uint64) bool {
 		return false
 	}
 	turn := time.Duration(h.heir.Zone()%homingSlots) * homingGap
-	return now >= h.since+h.wait(now)+turn
+	return now >= h.since+h.tries.wait(now)+turn
 }
 
 // try counts a canvass that is called for this, whatever comes of it.
 func (h *homing) try(now node.Time) {
-	h.more = min(2*h.wait(now), longestSoundFor) - soundFor
-	h.since, h.tried = now, now
+	h.tries.count(now)
+	h.since = now
 }
 
 // homeDoesAsWell reports whether the canvass has shown that nothing would be lost by handing back.

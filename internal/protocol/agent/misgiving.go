@@ -6,6 +6,7 @@ import (
 
 	"github.com/epochrelay/epochrelay/internal/protocol/link"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
+	"github.com/epochrelay/epochrelay/internal/protocol/peer"
 	"github.com/epochrelay/epochrelay/internal/protocol/wire"
 )
 
@@ -147,16 +148,21 @@ func (g *misgiving) missesAFew(a *Agent, now node.Time) bool {
 
 // unreached lists the relays' nodes that a leader has asked again and again, and that have said nothing for longer than losses explain.
 func unreached(a *Agent, now node.Time) (ids []node.ID) {
-	const leastSilence, trips = time.Second, 4
 	for c := range a.leader.Contacts {
-		if c.ID.Role() != node.RoleRelay || !c.Ailing() {
-			continue
-		}
-		if silence := now - max(c.AskedAt, a.link.LastHeard(c.ID)); silence > leastSilence+trips*a.link.RoundTrip(c.ID) {
+		if c.ID.Role() == node.RoleRelay && unexplainedSilence(now, a.link, c) > 0 {
 			ids = append(ids, c.ID)
 		}
 	}
 	return ids
+}
+
+// unexplainedSilence is how much longer than losses explain a node has been asked in vain, or 0.
+func unexplainedSilence(now node.Time, l *link.Link, c *peer.Contact) time.Duration {
+	const leastSilence, trips = time.Second, 4
+	if !c.Ailing() {
+		return 0
+	}
+	return max(0, now-max(c.AskedAt, l.LastHeard(c.ID))-leastSilence-trips*l.RoundTrip(c.ID))
 }
 
 // passOnWait tells the leader that a site or an operator has long been waiting for it.

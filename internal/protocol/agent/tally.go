@@ -84,10 +84,10 @@ func (t *tally) gap() time.Duration { return max(leastRoundGap, t.trip/roundsPer
 
 func (t *tally) rounds() int { return len(t.before) }
 
-// complete reports whether the answers to tallyRounds have had the time to come.
-func (t *tally) complete() bool {
-	return time.Duration(t.rounds()-tallyRounds)*t.gap() >= 2*t.trip+4*leastRoundGap
-}
+// length is the time for tallyRounds, and for their answers to come.
+func (t *tally) length() time.Duration { return tallyRounds*t.gap() + 2*t.trip + 4*leastRoundGap }
+
+func (t *tally) complete() bool { return time.Duration(t.rounds())*t.gap() >= t.length() }
 
 // next begins a round. After tallyRounds it only waits, unless it is to go on asking.
 func (t *tally) next(now node.Time, l *link.Link, goesOn bool) {

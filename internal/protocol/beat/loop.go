@@ -51,6 +51,8 @@ type Loop struct {
 	alarms  alarms
 	stalls  stalls
 
+	starvation starvation
+
 	scratch        codec.Scratch
 	in, out        message
 	body, datagram []byte
@@ -123,6 +125,7 @@ func (l *Loop) review(now node.Time) {
 // Step does what is due, and returns when more is. Call it only once all that has arrived has been taken in.
 func (l *Loop) Step() node.Time {
 	now, next := l.driver.Now(), node.Never
+	l.starvation.note(now, l.driver.Load())
 	l.pairs = slices.DeleteFunc(l.pairs, func(with *pair) bool {
 		if now >= with.due {
 			with.step(now)

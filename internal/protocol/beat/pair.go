@@ -61,6 +61,7 @@ type pair struct {
 	stood          node.Time
 	read           uint64
 	load           float64
+	lasting        lastingLoad
 	detector       detector
 	// mended is when the last break ended.
 	mended node.Time
@@ -266,6 +267,7 @@ func (p *pair) hear(now node.Time, m *message) {
 		return
 	}
 	p.count, p.stamp, p.arrived, p.load = m.count, m.stamp, now, float64(m.load)/100
+	p.lasting.note(now, p.load)
 	if p.detector.remote == nil {
 		p.detector.remote = p.loop.process.meet(m.process)
 	}

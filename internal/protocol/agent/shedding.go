@@ -1,0 +1,163 @@
+package agent
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/epochrelay/epochrelay/internal/protocol/beat"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+	"github.com/epochrelay/epochrelay/internal/protocol/wire"
+	"github.com/epochrelay/epochrelay/internal/protocol/zone"
+)
+
+// A starved leader offers its zone to a follower that has room. That one asks the field alone, since the leader has no time
+// for a count, and would hear its answers late. The leader credits itself with every answer, but for those of nodes that it misses too.
+// So it never leaves for a follower that would have to make way for it again.
+
+const (
+	// sheddingLook is how often a starved leader looks for its turn, and for a follower with room.
+	sheddingLook = 100 * time.Millisecond
+	// offerLasts is how long an offer may take, besides the count and the leader's own queue.
+	offerLasts = time.Second
+	// spareSilence is longer than a relay's node that does not serve goes uncalled.
+	spareSilence = 35 * time.Second
+)
+
+// shedding outlives a term, so that it remembers its tries.
+type shedding struct {
+	// heir has the last offer, which ends by until. offers counts them, so that followers take turns.
+	heir   node.ID
+	until  node.Time
+	offers int
+	// The next waits for lookAt. That follows pause if the heir is unfit, and tries if it is named.
+	lookAt node.Time
+	pause  growingPause
+	tries  tries
+}
+
+// considerShedding makes an offer if that is due, and returns when to look again. A count under way is dropped for it, since that could take seconds.
+//
+// A loop is starved once it has been at work for 80% of its time for about a second, and until that is under 50%. Its leaders then
+// hand over to followers whose loops are under 70%, and at least 20 points lower. Zones with work in hand go first. The heir must reach all
+// that the leader does. An agent that has handed over waits 10 s before it does so again, and twice as long each time, up to 10 minutes.
+// A zone goes home only to a loop that has stayed under 50%.
+//
+//reference:protocol Replacing a leader
+func considerShedding(a *Agent, now node.Time) node.Time {
+	c, s := &a.canvass, &a.canvass.shedding
+	if a.leader == nil || !a.member.Starved() || c.stage > counting {
+		return node.Never
+	}
+	if now < s.lookAt {
+		return s.lookAt
+	}
+	s.lookAt = now + sheddingLook
+	heirs := followersWithRoom(a, now)
+	if len(heirs) == 0 || awaitsTakeover(a, now) || !a.member.MayShed(a.replica.Head().Modes.Phase != node.Closed) {
+		return s.lookAt
+	}
+	call := &wire.Canvass{Term: a.leader.Term(), Number: c.Number + 1, Trip: unqueuedFieldTrip(a), Spared: missedByLeader(a, now)}
+	c.start(now, offering, call, nil)
+	s.offer(now, heirs, offerLasts+c.tally.length()+2*a.member.Stretch())
+	return now
+}
+
+func (s *shedding) offer(now node.Time, heirs []node.ID, lasts time.Duration) {
+	s.heir, s.until, s.lookAt = heirs[s.offers%len(heirs)], now+lasts, now+s.pause.next(now)
+	s.offers++
+}
+
+// name follows an offer that is taken.
+func (s *shedding) name(now node.Time) {
+	s.lookAt, s.offers, s.pause = now+s.tries.wait(now), 0, growingPause{}
+	s.tries.count(now)
+}
+
+// followersWithRoom lists them by their turns. On slow links an election takes longer than any queue, so there a zone must be calm.
+func followersWithRoom(a *Agent, now node.Time) (ids []node.ID) {
+	for _, id := range node.Agents(a.zone) {
+		affordable := a.link.ShortestTrip(id) <= longestHomingTrip || a.leader.Calm()
+		if id != a.cfg.ID && a.replica.HasRoom(id.Index()) && affordable && a.replica.KeepsUp(now, id.Index()) {
+			ids = append(ids, id)
+		}
+	}
+	turn := func(id node.ID) int { return a.cfg.Preferred().Turn(id.Index(), a.cfg.ID.Index(), a.zone.Agents) }
+	slices.SortFunc(ids, func(x, y node.ID) int { return cmp.Compare(turn(x), turn(y)) })
+	return ids
+}
+
+// awaitsTakeover reports whether a relay's other node may be about to take over, which an election would put off.
+func awaitsTakeover(a *Agent, now node.Time) bool {
+	for c := range a.leader.Contacts {
+		paired := c.ID.Role() == node.RoleRelay && slices.Contains(a.cfg.Standbys, c.ID.Index())
+		if silence := unexplainedSilence(now, a.link, c); paired && silence > 0 && silence < node.LongestRight {
+			return true
+		}
+	}
+	return false
+}
+
+// unqueuedFieldTrip is FieldTrip as a follower with room would find it.
+func unqueuedFieldTrip(a *Agent) (trip time.Duration) {
+	for c := range a.leader.Contacts {
+		trip = max(trip, 2*a.link.ShortestTrip(c.ID))
+	}
+	return min(trip, a.leader.FieldTrip())
+}
+
+// missedByLeader lists the nodes whose silence the leader's own queue does not explain.
+func missedByLeader(a *Agent, now node.Time) []node.ID {
+	heard := map[node.ID]bool{}
+	for c := range a.leader.Contacts {
+		heard[c.ID] = unexplainedSilence(now, a.link, c) <= a.member.Stretch()
+	}
+	return slices.DeleteFunc(fieldNodes(a.zone, a.cfg.Standbys), func(id node.ID) bool {
+		if isHeard, serves := heard[id]; serves {
+			return isHeard
+		}
+		last := a.link.LastHeard(id)
+		return last != 0 && now-last < spareSilence
+	})
+}
+
+// stepShedding goes on with an offer, and returns when it is next due.
+func stepShedding(a *Agent, now node.Time) node.Time {
+	c, s := &a.canvass, &a.canvass.shedding
+	a.misgiving.settle()
+	if result := c.results[s.heir]; c.stage == offering && result.Done {
+		c.stage = over
+		if !outdoes(flawless(a, now), result) && slices.Contains(followersWithRoom(a, now), s.heir) && !awaitsTakeover(a, now) {
+			c.stage, c.Heir, c.Fit, c.askAt = leaving, s.heir, []node.ID{s.heir}, now
+			s.name(now)
+		}
+	}
+	switch {
+	case c.stage == leaving && c.isHeirKnown(a.zone.Agents):
+		c.stage = over
+		a.cfg.Outside.Emit(node.Resigned{Reason: "its server is short of processor time"})
+		a.replica.MakeWay(now, now+yieldPause, c.Fit)
+		a.followRole(now)
+		return node.Never
+	case c.stage == over, now >= s.until:
+		c.stage = over
+		return now
+	case now < c.askAt:
+		return c.askAt
+	case c.stage == leaving:
+		a.askFollowers(now, &c.Canvass, nil)
+	default:
+		a.link.Send(now, s.heir, &c.Canvass)
+	}
+	c.askAt = now + beat.RepairAfter(a.replica.RoundTrip()) + a.member.Stretch()/16
+	return c.askAt
+}
+
+// flawless is the best result that a count of the leader's own could have.
+func flawless(a *Agent, now node.Time) wire.Canvass {
+	best := wire.Canvass{Operators: a.leadersOperators(now)}
+	for c := range a.leader.Contacts {
+		best.Answers[zone.KindOf(c.ID)] = tallyRounds
+	}
+	return best
+}

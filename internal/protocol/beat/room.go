@@ -1,0 +1,76 @@
+package beat
+
+import (
+	"time"
+
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+)
+
+// A loop that is short of processor time still beats, so nobody replaces its leaders. It has to hand their zones over itself.
+// One burst fills any loop for a moment, so that goes by a lasting load. The levels lie far apart, so that the zones
+// which a loop sheds neither starve their heirs nor come straight back.
+
+const (
+	// lastingFor is about how long a change of load takes to count as lasting.
+	lastingFor = time.Second
+	// A loop is starved from a lasting load of starvedFrom, until its load is light. Zones go home only to a light one.
+	starvedFrom, light = 0.8, 0.5
+	// An heir's lasting load is under mostForHeir, and lower than the starved loop's load by clearGap.
+	mostForHeir, clearGap = 0.7, 0.2
+	// shedGap is the time between two zones that one loop sheds, after a burst.
+	shedGap = 50 * time.Millisecond
+)
+
+// lastingLoad follows a loop's load slowly.
+type lastingLoad struct {
+	share float64
+	at    node.Time
+}
+
+func (l *lastingLoad) note(now node.Time, load float64) {
+	weight := min(1, float64(now-l.at)/float64(lastingFor))
+	if l.at == 0 {
+		weight = 1
+	}
+	l.share, l.at = l.share+weight*(load-l.share), now
+}
+
+// starvation is what a loop knows of its own lack of time.
+type starvation struct {
+	lasting lastingLoad
+	starved bool
+	// Zones that somebody waits for have their own pace, and the others wait while that is in use.
+	awaited, idle node.Pace
+}
+
+func (s *starvation) note(now node.Time, load float64) {
+	s.lasting.note(now, load)
+	s.starved = load >= light && (s.starved || s.lasting.share >= starvedFrom)
+}
+
+// Starved reports whether the node's loop has stayed full, and has had no relief since.
+func (m *Member) Starved() bool { return m != nil && m.Loop.starvation.starved }
+
+// MayShed reports whether it is the node's turn to offer its zone to a follower, and if so counts that.
+func (m *Member) MayShed(awaited bool) bool {
+	s, now := &m.Loop.starvation, m.Loop.driver.Now()
+	pace := &s.idle
+	if awaited {
+		pace = &s.awaited
+	} else if s.awaited.Low(now, shedGap) {
+		return false
+	}
+	if now < pace.Ready(shedGap) {
+		return false
+	}
+	pace.Spend(now, shedGap)
+	return true
+}
+
+// HasRoom reports whether the peer's loop is heard, and has clearly more time to spare than this one.
+func (w *Watch) HasRoom() bool {
+	return w.Vouched() && w.pair.lasting.share < min(mostForHeir, w.pair.loop.driver.Load()-clearGap)
+}
+
+// Burdened reports whether the peer's loop is known to have more than a light load.
+func (w *Watch) Burdened() bool { return w != nil && w.pair.lasting.share >= light }
