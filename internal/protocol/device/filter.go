@@ -39,6 +39,8 @@ type Filter struct {
 	// unheard says that it has stood otherwise since that answer. events are those since then.
 	unheard bool
 	events  Events
+	// glimpsed says that some read since then has shown local control.
+	glimpsed bool
 	unshown unshown
 	// signals are Local and PickedUp of the last sample.
 	signals Reading
@@ -71,6 +73,12 @@ func (f *Filter) Torn(r Reading) bool {
 	personLeft, droppedOut := before.Local && !r.Local, before.PickedUp && !r.PickedUp
 	return personLeft || (droppedOut && f.Leased)
 }
+
+// Glimpse takes in every read, even one that is made again, or that the next replaces before the node has heard of it.
+func (f *Filter) Glimpse(r Reading) { f.glimpsed = f.glimpsed || r.Local }
+
+// Visited reports whether local control has come on since the node's last answer.
+func (f *Filter) Visited() bool { return f.events.Visited || (f.glimpsed && !f.told.Local) }
 
 // Hear takes in events.
 func (f *Filter) Hear(events Events) {
@@ -117,7 +125,7 @@ func (f *Filter) Outdated(selection bool) bool {
 	}
 	moved := f.told.known && (f.seen.Group != f.told.Group || f.seen.Stamp != f.told.Stamp)
 	pickedUp := f.unheard && f.seen.PickedUp
-	return selection && (pickedUp || moved || f.events.Visited)
+	return selection && (pickedUp || moved || f.Visited())
 }
 
 // Selected takes in a selection that may have been sent. One of the group that an unshown move left from shows nothing unless it is accepted.
@@ -146,7 +154,8 @@ func (f *Filter) Tell(answer *Answer) {
 
 // TakeEvents is for an answer that has no sample.
 func (f *Filter) TakeEvents() (events Events) {
-	events, f.events = f.events, events
+	f.events.Visited = f.Visited()
+	events, f.events, f.glimpsed = f.events, events, false
 	events.Incomplete = events.Incomplete || (f.Mute() && f.Quiet())
 	return events
 }

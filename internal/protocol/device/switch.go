@@ -1,6 +1,8 @@
 package device
 
 import (
+	"slices"
+
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
@@ -34,6 +36,27 @@ type SwitchReading struct {
 	Local bool `json:",omitempty"`
 }
 
+// SwitchEvents is what switchgear has reported over some time. Readings at both ends of that time may show none of it.
+type SwitchEvents struct {
+	// Visited says that the signal for a person or a lockout came on.
+	Visited bool `json:",omitempty"`
+	// Reached is set for each position that it came to.
+	Reached [plan.Away + 1]bool `json:",omitzero"`
+}
+
+// Add takes in later events.
+func (e *SwitchEvents) Add(later SwitchEvents) {
+	e.Visited = e.Visited || later.Visited
+	for position, reached := range later.Reached {
+		e.Reached[position] = e.Reached[position] || reached
+	}
+}
+
+// Strayed reports whether the switchgear came to a position that is not on the way between two.
+func (e *SwitchEvents) Strayed(from, to plan.Position) bool {
+	return slices.Contains(e.Reached[:min(from, to)], true) || slices.Contains(e.Reached[max(from, to)+1:], true)
+}
+
 // SwitchAnswer ends a command, as Answer does.
 type SwitchAnswer struct {
 	Outcome Outcome
@@ -44,6 +67,8 @@ type SwitchAnswer struct {
 	Local bool `json:",omitempty"`
 	// Travels says that there is no reading only because no position shows.
 	Travels bool `json:",omitempty"`
+	// Events are what it has reported since the last answer.
+	Events SwitchEvents `json:",omitzero"`
 }
 
 // Switch takes commands. Do neither blocks nor calls back into the node.

@@ -26,6 +26,8 @@ type reading struct {
 	at    node.Time
 	usual time.Duration
 	watch watch
+	// events are those since it was taken.
+	events device.SwitchEvents
 
 	// opensBy is when the travel of the node's last opening, in which no position shows, was over or will be.
 	opensBy node.Time
@@ -74,6 +76,7 @@ func (r *reading) callFor(now node.Time) { r.rolledAt, r.stale = now, true }
 
 // sight takes in what any answer to a command shows of the controller.
 func (r *reading) sight(now node.Time, command device.SwitchCommand, a device.SwitchAnswer) {
+	r.events.Add(a.Events)
 	watched := a.Reading != nil || a.Travels
 	if moved := command.Move && a.Outcome == device.Done; !watched && !moved {
 		return
@@ -83,6 +86,18 @@ func (r *reading) sight(now node.Time, command device.SwitchCommand, a device.Sw
 		r.blinded = true
 	}
 	r.sightedAt = now
+}
+
+// takeVisit reports whether the events up to a new reading show another hand.
+//
+// At switchgear that sends events or reports, an event of `local` counts as a reading of it would, however brief it was. So does
+// a position that is not on the way from one reading to the next.
+//
+//reference:devices Switchgear
+func (r *reading) takeVisit(next plan.Position) bool {
+	events := r.events
+	r.events = device.SwitchEvents{}
+	return events.Visited || events.Strayed(r.Position, next)
 }
 
 // renew dates a new reading, which was asked for at a time. What it shows is left to follow.

@@ -88,17 +88,24 @@ func (s *Switch) Answered(now node.Time, a device.SwitchAnswer) {
 	}
 	is := *a.Reading
 	s.origin.stirred = s.origin.stirred || is.Asks || is.Position != plan.Home
-	w.see(is)
+	// A visit goes as if a reading had shown it just before it ended. A new life allows for one anyway.
+	first, visited := s.site.Seq() == 0, r.takeVisit(is.Position)
+	during := is
+	during.Local = is.Local || (visited && !first)
+	w.see(during)
 	r.renew(now, w.sent, a)
 	r.known = w.sent >= w.quietUntil
-	if s.site.Seq() == 0 {
+	if first {
 		s.inheritWrites(is, a.Unfenced)
+	}
+	if during != is {
+		s.stand(now, during)
 	}
 	s.stand(now, is)
 	if r.known {
 		w.moving = device.SwitchCommand{}
 	}
-	w.held.see(is, r.at-node.AtMost(w.bound))
+	w.held.see(during, r.at-node.AtMost(w.bound))
 }
 
 // age gives up a reading that should have been replaced by now, as after a pause.

@@ -25,7 +25,7 @@ func (*samples) inParts() bool { return false }
 
 func TestRepliesThatFallBehindDateNothing(t *testing.T) {
 	// From the fourth on, each of the two points gets the other's reply.
-	d := dater{port: &samples{left: [][2]int64{{4, 1}, {4, 2}, {4, 1}, {2, 4}, {1, 4}, {1, 4}}}, profile: Device{Alive: "input:2", AliveMS: 1 << 30}}
+	d := dater{reads: new(device.Filter), port: &samples{left: [][2]int64{{4, 1}, {4, 2}, {4, 1}, {2, 4}, {1, 4}, {1, 4}}}, profile: Device{Alive: "input:2", AliveMS: 1 << 30}}
 	for i, dated := range []bool{false, false, true, false, false, false} {
 		r, err := d.read()
 		require.NoError(t, err)

@@ -150,6 +150,10 @@ type switchAnswers struct {
 
 func (s switchAnswers) Answered(now node.Time, a device.Answer) {
 	answer := device.SwitchAnswer{Outcome: a.Outcome, Local: a.Local, Travels: a.Doubt == device.NoGroup, Unfenced: a.Unfenced || a.BySelect}
+	answer.Events.Visited = a.Events.Visited
+	for position := range answer.Events.Reached {
+		answer.Events.Reached[position] = a.Events.Groups.Has(plan.Group(position + 1))
+	}
 	if s.driver.withheld {
 		answer.Outcome = device.Refused
 	}
