@@ -38,6 +38,9 @@ func (c *central) play(ctx context.Context, out io.Writer) error {
 	if c.idle <= 0 {
 		return fmt.Errorf("%w -idle: %s is no time to count in", errFlag, c.idle)
 	}
+	if err := c.checkParts(); err != nil {
+		return err
+	}
 	if err := bringUp("lo"); err != nil {
 		return err
 	}
@@ -51,10 +54,11 @@ func (c *central) play(ctx context.Context, out io.Writer) error {
 	c.note("%d feeders, of which %d have a fast trip; %d reclosers; %d servers.", c.feeders, len(c.ordered()), len(c.reclosers), centres+c.yards)
 	err := c.tell(ctx, out, started, c.acts)
 	err = errors.Join(err, c.judgeMoves())
-	if err == nil {
+	if err == nil && c.plays(deployPart) {
 		err = c.timeDeploy(ctx)
 	}
 	c.noteRounds()
+	c.notePhases()
 	c.printFigures(out)
 	return err
 }
@@ -65,28 +69,50 @@ func (c *central) acts() []step {
 	for _, r := range c.specs[0].Reclosers {
 		firstRegion = append(firstRegion, r.Name)
 	}
-	plain, storm := c.draft("plain"), c.draft("half a region dark")
-	dead, cutOff, frozen := c.draft("east dead"), c.draft("west cut off"), c.draft("east frozen")
-	return []step{
-		inTurn("rest", c.darken(usual), c.letSleep),
-		inTurn("order", c.order(plain)),
+	plain := c.draft("plain")
+	steps := []step{inTurn("rest", c.darken(usual), c.letSleep), inTurn("order", c.order(plain))}
+	// They are drawn even if they are not used, so that each part meets the same modems in any play.
+	silent, stormed := c.someOf(c.reclosers, oneIn), c.someOf(firstRegion, 2)
+	if c.plays(silencePart) {
 		// The order has just had them read, so their silence takes the longest that it can to show.
-		inTurn("silence", c.timeSilence(c.someOf(c.reclosers, oneIn)), c.darken(usual), c.awaitShown),
-		inTurn("idle", c.letSleep, c.countIdle),
-		inTurn("cancel", c.end(plain)),
-
-		inTurn("storm", c.darken(usual, c.someOf(firstRegion, 2)), c.letSleep, c.order(storm)),
-		inTurn("return", c.timeReturn(storm, usual)),
-		inTurn("cancel", c.end(storm)),
-
-		inTurn("east dead", c.letSleep, c.workFrom(west), c.order(dead, c.destroy(east))),
-		inTurn("east back", c.end(dead), c.rebuild(east), c.rejoin),
-		inTurn("west cut off", c.letSleep, c.workFrom(east), c.order(cutOff, midChange, c.cutOff(west))),
-		inTurn("west back", c.end(cutOff), c.rejoin),
-		// Its nodes wake with grants of an order that has ended.
-		inTurn("east frozen", c.letSleep, c.workFrom(west), c.order(frozen, midChange, c.cutOff(east), c.signal(east, syscall.SIGSTOP))),
-		inTurn("east back", c.end(frozen), c.signal(east, syscall.SIGCONT), letWrite, c.rejoin),
+		steps = append(steps, inTurn("silence", c.timeSilence(silent), c.darken(usual), c.awaitShown))
 	}
+	if c.plays(idlePart) {
+		steps = append(steps, inTurn("idle", c.letSleep, c.countIdle))
+	}
+	steps = append(steps, inTurn("cancel", c.end(plain)))
+	if c.plays(stormPart) {
+		storm := c.draft("half a region dark")
+		steps = append(steps,
+			inTurn("storm", c.darken(usual, stormed), c.letSleep, c.order(storm)),
+			inTurn("return", c.timeReturn(storm, usual)),
+			inTurn("cancel", c.end(storm)))
+	}
+	return append(steps, c.losses()...)
+}
+
+// losses has the orders that meet the loss of a centre.
+func (c *central) losses() (steps []step) {
+	if c.plays(deadPart) {
+		dead := c.draft("east dead")
+		steps = append(steps,
+			inTurn("east dead", c.letSleep, c.workFrom(west), c.order(dead, c.destroy(east))),
+			inTurn("east back", c.end(dead), c.rebuild(east), c.rejoin))
+	}
+	if c.plays(cutOffPart) {
+		cutOff := c.draft("west cut off")
+		steps = append(steps,
+			inTurn("west cut off", c.letSleep, c.workFrom(east), c.order(cutOff, midChange, c.cutOff(west))),
+			inTurn("west back", c.end(cutOff), c.rejoin))
+	}
+	if c.plays(frozenPart) {
+		// Its nodes wake with grants of an order that has ended.
+		frozen := c.draft("east frozen")
+		steps = append(steps,
+			inTurn("east frozen", c.letSleep, c.workFrom(west), c.order(frozen, midChange, c.cutOff(east), c.signal(east, syscall.SIGSTOP))),
+			inTurn("east back", c.end(frozen), c.signal(east, syscall.SIGCONT), letWrite, c.rejoin))
+	}
+	return steps
 }
 
 // someOf draws one in so many, rounded up.

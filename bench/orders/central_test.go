@@ -43,6 +43,7 @@ func TestCentralServersAgreeWithTheReclosersLogs(t *testing.T) {
 	for _, r := range c.rounds {
 		require.NotEmpty(t, r.whole, r.name)
 		require.Len(t, c.shownAfter(r), len(r.whole), r.name)
+		require.NotEmpty(t, c.progressOf(r), r.name)
 	}
 
 	first := c.rounds[0]
@@ -57,6 +58,15 @@ func TestCentralServersAgreeWithTheReclosersLogs(t *testing.T) {
 	moves = slices.DeleteFunc(moves, func(move stay) bool { return move.Time.After(first.settled) })
 	slices.Reverse(moves)
 	require.NotEmpty(t, unprovenMoves(zone, moves), "moves in the wrong order are caught")
+}
+
+func TestOnlyKnownPartsCanBeChosen(t *testing.T) {
+	c := &central{story: story{deployment: &deployment{options: options{only: "dead,frozen"}}}}
+	require.NoError(t, c.checkParts())
+	require.True(t, c.plays(frozenPart))
+	require.False(t, c.plays(cutOffPart))
+	c.only = "dead,frozn"
+	require.ErrorIs(t, c.checkParts(), errFlag)
 }
 
 // arrivals notes when each packet comes.

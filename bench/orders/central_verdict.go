@@ -29,8 +29,8 @@ func (c *central) observe(r *round) error {
 	return err
 }
 
-// shownAfter gives, in order, the time until each whole feeder was first shown as protected while it was.
-func (c *central) shownAfter(r *round) (times []time.Duration) {
+// firstShown gives the time at which each whole feeder was first shown as protected while it was.
+func (c *central) firstShown(r *round) map[int]time.Time {
 	first := map[int]time.Time{}
 	for _, shown := range c.claims {
 		known, has := first[shown.feeder]
@@ -39,11 +39,21 @@ func (c *central) shownAfter(r *round) (times []time.Duration) {
 			first[shown.feeder] = shown.to
 		}
 	}
-	for _, at := range first {
+	return first
+}
+
+// shownAfter gives, in order, the time until each whole feeder was first shown.
+func (c *central) shownAfter(r *round) (times []time.Duration) {
+	for _, at := range c.firstShown(r) {
 		times = append(times, at.Sub(r.given))
 	}
 	slices.Sort(times)
 	return times
+}
+
+// secondsFor is the time within which a share of some sorted times fell.
+func secondsFor(percent int, times []time.Duration) float64 {
+	return times[(len(times)*percent+99)/100-1].Seconds()
 }
 
 func (c *central) noteRounds() {
@@ -56,7 +66,7 @@ func (c *central) noteRounds() {
 			c.note("%-19s was not finished", r.name)
 			continue
 		}
-		within := func(percent int) float64 { return times[(len(times)*percent+99)/100-1].Seconds() }
+		within := func(percent int) float64 { return secondsFor(percent, times) }
 		if i == 0 {
 			plain = within(100)
 		}

@@ -10,6 +10,7 @@ import (
 	"io"
 	"os"
 	"os/signal"
+	"strings"
 	"syscall"
 	"time"
 
@@ -19,7 +20,7 @@ import (
 // options are the command's flags.
 type options struct {
 	programs, keep         string
-	masterProgram          string
+	masterProgram, only    string
 	feeders, relays, yards int
 	seed, rounds, season   int
 	amendments, consoles   int
@@ -51,6 +52,7 @@ func main() {
 	flag.BoolVar(&o.central, "central", false, "play cellular reclosers on central servers in place of all that, as examples/central does")
 	flag.BoolVar(&o.ways, "ways", false, "time orders through the API, ctl and any -master against a bare operator's node, in place of all that")
 	flag.DurationVar(&o.idle, "idle", 100*time.Second, "for how long that example counts the bytes and cores of an idle fast trip; its polls are 50 s apart")
+	flag.StringVar(&o.only, "only", "", "play only these parts of that example, with commas between: "+strings.Join(allParts, ", ")+"; all by default, and the order always")
 	flag.BoolVar(&o.leave, "leave", false, "leave the run's folder, with every log, in TMPDIR")
 	flag.Parse()
 	if o.central && !isolated() {
