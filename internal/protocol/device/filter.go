@@ -41,7 +41,7 @@ type Filter struct {
 	events  Events
 	// glimpsed says that some read since then has shown local control.
 	glimpsed bool
-	unshown unshown
+	unshown  unshown
 	// signals are Local and PickedUp of the last sample.
 	signals Reading
 	// mute is set from a move that came with no event until there is one. refuses is set while a quiet relay will send none.
