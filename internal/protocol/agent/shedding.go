@@ -26,10 +26,10 @@ const (
 
 // shedding outlives a term, so that it remembers its tries.
 type shedding struct {
-	// heir has the last offer, which ends by until. offers counts them, so that followers take turns.
-	heir   node.ID
-	until  node.Time
-	offers int
+	// heir has the last offer, which ends by until. failures counts them, so that followers take turns.
+	heir     node.ID
+	until    node.Time
+	failures int
 	// The next waits for lookAt. That follows pause if the heir is unfit, and tries if it is named.
 	lookAt node.Time
 	pause  growingPause
@@ -39,9 +39,9 @@ type shedding struct {
 // considerShedding makes an offer if that is due, and returns when to look again. A count under way is dropped for it, since that could take seconds.
 //
 // A loop is starved once it has been at work for 80% of its time for about a second, and until that is under 50%. Its leaders then
-// hand over to followers whose loops are under 70%, and at least 20 points lower. Zones with work in hand go first. The heir must reach all
+// hand over to followers whose loops are at least 20 points lower. Zones that are changing mode go first. The heir must reach all
 // that the leader does. An agent that has handed over waits 10 s before it does so again, and twice as long each time, up to 10 minutes.
-// A zone goes home only to a loop that has stayed under 50%.
+// A zone goes home only to a loop that has stayed under 50%, and has shed none for 30 s. Each relapse doubles that too.
 //
 //reference:protocol Replacing a leader
 func considerShedding(a *Agent, now node.Time) node.Time {
@@ -53,32 +53,36 @@ func considerShedding(a *Agent, now node.Time) node.Time {
 		return s.lookAt
 	}
 	s.lookAt = now + sheddingLook
-	heirs := followersWithRoom(a, now)
+	heirs := followersWithRoom(a)
 	if len(heirs) == 0 || awaitsTakeover(a, now) || !a.member.MayShed(a.replica.Head().Modes.Phase != node.Closed) {
 		return s.lookAt
 	}
-	call := &wire.Canvass{Term: a.leader.Term(), Number: c.Number + 1, Trip: unqueuedFieldTrip(a), Spared: missedByLeader(a, now)}
+	call := &wire.Canvass{Term: a.leader.Term(), Number: c.Number + 1, Trip: unqueuedFieldTrip(a, s.failures > 0), Spared: missedByLeader(a, now)}
 	c.start(now, offering, call, nil)
 	s.offer(now, heirs, offerLasts+c.tally.length()+2*a.member.Stretch())
 	return now
 }
 
 func (s *shedding) offer(now node.Time, heirs []node.ID, lasts time.Duration) {
-	s.heir, s.until, s.lookAt = heirs[s.offers%len(heirs)], now+lasts, now+s.pause.next(now)
-	s.offers++
+	s.heir, s.until = heirs[s.failures%len(heirs)], now+lasts
+}
+
+// fail follows an offer to a follower that does worse, or gives no result.
+func (s *shedding) fail(now node.Time) {
+	s.lookAt, s.failures = max(s.lookAt, now+s.pause.next(now)), s.failures+1
 }
 
 // name follows an offer that is taken.
 func (s *shedding) name(now node.Time) {
-	s.lookAt, s.offers, s.pause = now+s.tries.wait(now), 0, growingPause{}
+	s.lookAt, s.failures, s.pause = now+s.tries.wait(now), 0, growingPause{}
 	s.tries.count(now)
 }
 
 // followersWithRoom lists them by their turns. On slow links an election takes longer than any queue, so there a zone must be calm.
-func followersWithRoom(a *Agent, now node.Time) (ids []node.ID) {
+func followersWithRoom(a *Agent) (ids []node.ID) {
 	for _, id := range node.Agents(a.zone) {
 		affordable := a.link.ShortestTrip(id) <= longestHomingTrip || a.leader.Calm()
-		if id != a.cfg.ID && a.replica.HasRoom(id.Index()) && affordable && a.replica.KeepsUp(now, id.Index()) {
+		if id != a.cfg.ID && a.replica.HasRoom(id.Index()) && affordable {
 			ids = append(ids, id)
 		}
 	}
@@ -98,12 +102,18 @@ func awaitsTakeover(a *Agent, now node.Time) bool {
 	return false
 }
 
-// unqueuedFieldTrip is FieldTrip as a follower with room would find it.
-func unqueuedFieldTrip(a *Agent) (trip time.Duration) {
+// unqueuedFieldTrip is FieldTrip as a follower with room would find it. Only a patient count allows for the slowest node.
+func unqueuedFieldTrip(a *Agent, patient bool) time.Duration {
+	trips := []time.Duration{0}
 	for c := range a.leader.Contacts {
-		trip = max(trip, 2*a.link.ShortestTrip(c.ID))
+		trips = append(trips, a.link.ShortestTrip(c.ID))
 	}
-	return min(trip, a.leader.FieldTrip())
+	slices.Sort(trips)
+	trip := trips[len(trips)/2]
+	if patient {
+		trip = slices.Max(trips)
+	}
+	return min(2*trip, a.leader.FieldTrip())
 }
 
 // missedByLeader lists the nodes whose silence the leader's own queue does not explain.
@@ -126,11 +136,7 @@ func stepShedding(a *Agent, now node.Time) node.Time {
 	c, s := &a.canvass, &a.canvass.shedding
 	a.misgiving.settle()
 	if result := c.results[s.heir]; c.stage == offering && result.Done {
-		c.stage = over
-		if !outdoes(flawless(a, now), result) && slices.Contains(followersWithRoom(a, now), s.heir) && !awaitsTakeover(a, now) {
-			c.stage, c.Heir, c.Fit, c.askAt = leaving, s.heir, []node.ID{s.heir}, now
-			s.name(now)
-		}
+		judgeHeir(a, now, result)
 	}
 	switch {
 	case c.stage == leaving && c.isHeirKnown(a.zone.Agents):
@@ -139,8 +145,11 @@ func stepShedding(a *Agent, now node.Time) node.Time {
 		a.replica.MakeWay(now, now+yieldPause, c.Fit)
 		a.followRole(now)
 		return node.Never
-	case c.stage == over, now >= s.until:
+	case c.stage == over:
+		return now
+	case now >= s.until:
 		c.stage = over
+		s.fail(now)
 		return now
 	case now < c.askAt:
 		return c.askAt
@@ -151,6 +160,22 @@ func stepShedding(a *Agent, now node.Time) node.Time {
 	}
 	c.askAt = now + beat.RepairAfter(a.replica.RoundTrip()) + a.member.Stretch()/16
 	return c.askAt
+}
+
+// judgeHeir takes in the result of the heir's count. The loads may have changed meanwhile.
+func judgeHeir(a *Agent, now node.Time, result wire.Canvass) {
+	c, s := &a.canvass, &a.canvass.shedding
+	switch {
+	case outdoes(flawless(a, now), result):
+		c.stage = over
+		s.fail(now)
+	case !slices.Contains(followersWithRoom(a), s.heir), awaitsTakeover(a, now):
+		c.stage = over
+	default:
+		c.stage, c.Heir, c.Fit, c.askAt = leaving, s.heir, []node.ID{s.heir}, now
+		s.name(now)
+		a.member.Shed()
+	}
 }
 
 // flawless is the best result that a count of the leader's own could have.

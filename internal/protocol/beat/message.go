@@ -20,6 +20,8 @@ type message struct {
 	asks bool
 	// load is the sender's, in hundredths.
 	load uint8
+	// spared asks that the sender be given no more zones to lead.
+	spared bool
 	// read is how far the sender has read the receiver's list of ended pledges.
 	read uint64
 	// ended is all of the sender's own list that comes after from. The list now goes as far as upto.
@@ -35,7 +37,7 @@ func (m *message) Fields(c *codec.Codec) {
 	codec.Whole(c, &m.stamp)
 	codec.Whole(c, &m.echo)
 	codec.Whole(c, &m.held)
-	codec.Flags(c, &m.asks)
+	codec.Flags(c, &m.asks, &m.spared)
 	codec.Whole(c, &m.load)
 	codec.Whole(c, &m.read)
 	codec.Whole(c, &m.from)

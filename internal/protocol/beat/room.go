@@ -9,16 +9,21 @@ import (
 // A loop that is short of processor time still beats, so nobody replaces its leaders. It has to hand their zones over itself.
 // One burst fills any loop for a moment, so that goes by a lasting load. The levels lie far apart, so that the zones
 // which a loop sheds neither starve their heirs nor come straight back.
+//
+// A loop that is just within its quota looks as light as one with cores to spare. So one that has shed zones asks to be spared
+// for a while. Only a loop that is quite full gives it any meanwhile.
 
 const (
 	// lastingFor is about how long a change of load takes to count as lasting.
 	lastingFor = time.Second
 	// A loop is starved from a lasting load of starvedFrom, until its load is light. Zones go home only to a light one.
 	starvedFrom, light = 0.8, 0.5
-	// An heir's lasting load is under mostForHeir, and lower than the starved loop's load by clearGap.
-	mostForHeir, clearGap = 0.7, 0.2
+	// An heir's lasting load is lower than the starved loop's by clearGap.
+	clearGap = 0.2
 	// shedGap is the time between two zones that one loop sheds, after a burst.
 	shedGap = 50 * time.Millisecond
+	// A loop is spared for leastSpared after it has shed a zone. That doubles with each relapse, up to mostSpared.
+	leastSpared, mostSpared = 30 * time.Second, 10 * time.Minute
 )
 
 // lastingLoad follows a loop's load slowly.
@@ -41,6 +46,8 @@ type starvation struct {
 	starved bool
 	// Zones that somebody waits for have their own pace, and the others wait while that is in use.
 	awaited, idle node.Pace
+	sparedFor     time.Duration
+	sparedUntil   node.Time
 }
 
 func (s *starvation) note(now node.Time, load float64) {
@@ -67,10 +74,28 @@ func (m *Member) MayShed(awaited bool) bool {
 	return true
 }
 
-// HasRoom reports whether the peer's loop is heard, and has clearly more time to spare than this one.
-func (w *Watch) HasRoom() bool {
-	return w.Vouched() && w.pair.lasting.share < min(mostForHeir, w.pair.loop.driver.Load()-clearGap)
+// Shed says that the node's zone has found an heir.
+func (m *Member) Shed() {
+	s, now := &m.Loop.starvation, m.Loop.driver.Now()
+	if now > s.sparedUntil+2*mostSpared {
+		s.sparedFor = 0
+	}
+	if now >= s.sparedUntil {
+		s.sparedFor = min(max(leastSpared, 2*s.sparedFor), mostSpared)
+	}
+	s.sparedUntil = now + s.sparedFor
 }
 
-// Burdened reports whether the peer's loop is known to have more than a light load.
-func (w *Watch) Burdened() bool { return w != nil && w.pair.lasting.share >= light }
+// HasRoom reports whether the peer's loop is heard, and has clearly more time to spare than this one.
+func (w *Watch) HasRoom() bool {
+	if !w.Vouched() {
+		return false
+	}
+	own := w.pair.loop.starvation.lasting.share
+	return w.pair.lasting.share < own-clearGap && (!w.pair.spared || own >= full)
+}
+
+// Burdened reports whether the peer's loop is known to have more than a light load, or asks to be spared.
+func (w *Watch) Burdened() bool {
+	return w != nil && (w.pair.lasting.share >= light || w.pair.spared)
+}
