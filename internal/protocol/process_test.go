@@ -15,10 +15,12 @@ type process struct {
 	w      *world
 	due    node.Time
 	member *beat.Member
+	// burden is its load besides the world's.
+	burden float64
 }
 
 func (p *process) Now() node.Time      { return max(1, p.w.now) }
-func (p *process) Load() float64       { return p.w.load }
+func (p *process) Load() float64       { return min(1, p.w.load+p.burden) }
 func (p *process) StepBy(at node.Time) { p.due = min(p.due, at) }
 
 // join starts a member's process.
