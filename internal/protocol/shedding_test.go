@@ -167,12 +167,12 @@ func TestABusyHeirGivesNothingBackToTheServerThatItHasRelieved(t *testing.T) {
 }
 
 func TestAStarvedLeaderSeesATakeoverThrough(t *testing.T) {
-	took := func(load float64) time.Duration {
-		w := withStandbys(t, 50*tick)
-		w.play(t, "cut r0.0 r0.1 r0.2")
-		w.burden(w.leader, load)
-		w.order(t, plan.FastTrip)
-		return w.untilOn(t, 30*time.Second, inFastTrip)
-	}
-	require.LessOrEqual(t, took(1), took(0)+300*tick)
+	w := withStandbys(t, time.Second)
+	starved := w.leader
+	w.play(t, "cut r0.0 r0.1 r0.2")
+	w.order(t, plan.FastTrip)
+	w.burden(starved, 1)
+	w.untilOn(t, 30*time.Second, inFastTrip)
+	require.Equal(t, starved, w.leader)
+	w.timeTo(t, 5*time.Second, func() bool { return w.leader != starved })
 }

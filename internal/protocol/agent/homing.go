@@ -64,6 +64,10 @@ func (h *homing) hear(now node.Time, m *link.Message) {
 }
 
 // watchHome notes which agent before this leader keeps up with it, if any, and returns when to look again.
+//
+// A leader does not go home while round trips between agents exceed 150 ms.
+//
+//reference:protocol Replacing a leader
 func (a *Agent) watchHome(now node.Time) node.Time {
 	h, before := &a.homing, a.cfg.Preferred().Before(a.cfg.ID.Index())
 	if len(before) == 0 {

@@ -20,16 +20,14 @@ const (
 	sheddingLook = 100 * time.Millisecond
 	// offerLasts is how long an offer may take, besides the count and the leader's own queue.
 	offerLasts = time.Second
-	// spareSilence is longer than a relay's node that does not serve goes uncalled.
-	spareSilence = 35 * time.Second
 )
 
 // shedding outlives a term, so that it remembers its tries.
 type shedding struct {
-	// heir has the last offer, which ends by until. failures counts them, so that followers take turns.
-	heir     node.ID
-	until    node.Time
-	failures int
+	// heir has the last offer, which began at offered and ends by until. Followers take turns, by the failures in a row.
+	heir           node.ID
+	offered, until node.Time
+	failures       int
 	// The next waits for lookAt. That follows pause if the heir is unfit, and tries if it is named.
 	lookAt node.Time
 	pause  growingPause
@@ -60,11 +58,14 @@ func considerShedding(a *Agent, now node.Time) node.Time {
 	call := &wire.Canvass{Term: a.leader.Term(), Number: c.Number + 1, Trip: unqueuedFieldTrip(a, s.failures > 0), Spared: missedByLeader(a, now)}
 	c.start(now, offering, call, nil)
 	s.offer(now, heirs, offerLasts+c.tally.length()+2*a.member.Stretch())
+	for _, id := range spares(a) {
+		a.link.Send(now, id, &wire.Recover{})
+	}
 	return now
 }
 
 func (s *shedding) offer(now node.Time, heirs []node.ID, lasts time.Duration) {
-	s.heir, s.until = heirs[s.failures%len(heirs)], now+lasts
+	s.heir, s.offered, s.until = heirs[s.failures%len(heirs)], now, now+lasts
 }
 
 // fail follows an offer to a follower that does worse, or gives no result.
@@ -94,8 +95,7 @@ func followersWithRoom(a *Agent) (ids []node.ID) {
 // awaitsTakeover reports whether a relay's other node may be about to take over, which an election would put off.
 func awaitsTakeover(a *Agent, now node.Time) bool {
 	for c := range a.leader.Contacts {
-		paired := c.ID.Role() == node.RoleRelay && slices.Contains(a.cfg.Standbys, c.ID.Index())
-		if silence := unexplainedSilence(now, a.link, c); paired && silence > 0 && silence < node.LongestRight {
+		if silence := unexplainedSilence(now, a.link, c); isPaired(a, c.ID) && silence > 0 && silence < node.LongestRight {
 			return true
 		}
 	}
@@ -116,19 +116,34 @@ func unqueuedFieldTrip(a *Agent, patient bool) time.Duration {
 	return min(2*trip, a.leader.FieldTrip())
 }
 
-// missedByLeader lists the nodes whose silence the leader's own queue does not explain.
-func missedByLeader(a *Agent, now node.Time) []node.ID {
-	heard := map[node.ID]bool{}
+// missedByLeader lists the nodes whose silence the leader's own queue does not explain. Spares are seldom called,
+// so each offer asks them, and the next goes by that.
+func missedByLeader(a *Agent, now node.Time) (ids []node.ID) {
 	for c := range a.leader.Contacts {
-		heard[c.ID] = unexplainedSilence(now, a.link, c) <= a.member.Stretch()
-	}
-	return slices.DeleteFunc(fieldNodes(a.zone, a.cfg.Standbys), func(id node.ID) bool {
-		if isHeard, serves := heard[id]; serves {
-			return isHeard
+		if unexplainedSilence(now, a.link, c) > a.member.Stretch() {
+			ids = append(ids, c.ID)
 		}
-		last := a.link.LastHeard(id)
-		return last != 0 && now-last < spareSilence
-	})
+	}
+	for _, id := range spares(a) {
+		if a.link.LastHeard(id) < a.canvass.shedding.offered {
+			ids = append(ids, id)
+		}
+	}
+	return ids
+}
+
+// spares lists the relays' nodes that do not serve.
+func spares(a *Agent) (ids []node.ID) {
+	for c := range a.leader.Contacts {
+		if isPaired(a, c.ID) {
+			ids = append(ids, c.ID.Twin())
+		}
+	}
+	return ids
+}
+
+func isPaired(a *Agent, id node.ID) bool {
+	return id.Role() == node.RoleRelay && slices.Contains(a.cfg.Standbys, id.Index())
 }
 
 // stepShedding goes on with an offer, and returns when it is next due.
