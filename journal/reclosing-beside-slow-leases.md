@@ -94,7 +94,7 @@ With a W of 2 s and a second to switch, the floor is 2*a* + 3 s, if the second s
 | Assume that nobody comes and goes within a slow relay's reading | It removes the wait, but by assuming more of people |
 
 So the promise now gives such a relay W + 4 s from its last move, and the checker holds it to that. The case was moved to the limits, and not fixed.
-The first wording covered any W over a second, and any move. A second reader cut it to what the argument proves: a W of 2.5 s or more, and a move that was made or under way when the order came. A W of 2 s remains a known issue.
+The first wording covered any W over a second, and any move. A second reader cut it to what the argument proves: a W of 2.5 s or more, and a move that was made or under way when the order came. A W of 2 s [was fixed later](bug-a-turned-recloser-is-late.md).
 
 ## What is left
 

@@ -21,6 +21,8 @@ func personChecks() []check {
 		{second, "WITHOUT=W_FROM_THE_ACCEPTANCE", "Late"},
 		{second, "WITHOUT=READ_DURING_THE_WAIT", "Late"},
 		{second, "WITHOUT=READ_AGAIN_IF_EARLY", "Stale"},
+		{second, "WITHOUT=ARM_DURING_THE_WAIT", "Late"},
+		{second, "WITHOUT=ARMED_WRITE_WAITS", "Overtaken"},
 		{second, "REACH=LEAVES_AS_THE_WAIT_ENDS", reached},
 
 		{reading, "", holds},

@@ -15,6 +15,8 @@ const mostInARow = 2
 type pace struct {
 	// before is when the last command was sent that came before the waiting grant.
 	before node.Time
+	// came is the first step since that grant.
+	came node.Time
 	// inARow counts the grants, up to the last, that came before the device had rested.
 	inARow int
 	// until is when the device is next troubled for the waiting grant.
@@ -60,7 +62,11 @@ func (n *Node) onlyAsks() bool {
 // readSinceGrant reports whether a slow device has been read for the waiting grant, and showed nothing left to do. That reading answers it.
 func (n *Node) readSinceGrant() bool {
 	s := &n.state
-	return s.isSlow() && s.readable && s.command.Op == device.Read && s.sent > n.pace.before && n.onlyAsks()
+	begunSince := s.readAfter > n.pace.came
+	if s.command.Op == device.Read {
+		begunSince = s.sent > n.pace.before
+	}
+	return s.isSlow() && s.readable && begunSince && n.onlyAsks()
 }
 
 // count follows the taking up of a grant.

@@ -129,7 +129,7 @@ func (w *wired) give(command device.Command) device.Answer {
 		w.events, answer.Events = answer.Events, device.Events{}
 		accepted := command.Op != device.Read && answer.Outcome == device.Done
 		require.Equal(w.t, accepted, answer.AcceptedAt != 0, "just the writes that were accepted are dated")
-		answer.AcceptedAt = 0
+		answer.AcceptedAt, answer.Arming = 0, 0
 		return answer
 	case <-time.After(patience):
 		require.FailNow(w.t, "a command got no answer")
