@@ -34,7 +34,7 @@ var waveRules = []rule{
 	without("READ_AFTER_GRANT", "AMoveRestsOnAReadingMadeAfterItsGrant", change{"relay", " || n.look != justLooked", ""}),
 	without("SECOND_WAITS_FOR_W", "ARecloserThatIsTurnedRoundWaitsOnlyUntilItsStepBackCannotLand", change{"relay", "a.AcceptedAt+node.AtMost(s.spec.WriteBound)", "a.AcceptedAt"}),
 	without("W_FROM_THE_ACCEPTANCE", "ARecloserThatIsTurnedRoundWaitsOnlyUntilItsStepBackCannotLand", change{"relay", "if a.AcceptedAt != 0 {", "if false {"}),
-	without("READ_DURING_THE_WAIT", "relay/ASlowRelayIsReadAsTheWaitForItsLastSelectionEnds", change{"relay", "f.armsAt(fire) - f.usualReading()", "f.armsAt(fire)"}),
+	without("READ_DURING_THE_WAIT", "relay/ASlowRelayIsReadAsTheWaitForItsLastSelectionEnds", change{"relay", ".armsAt(fire) - s.usualReading()", ".armsAt(fire)"}),
 	without("READ_AGAIN_IF_EARLY", "relay/ASlowRelayIsReadAsTheWaitForItsLastSelectionEnds", change{"relay", "case now < armsAt || ", "case "}),
 	without("ARM_DURING_THE_WAIT", "ATurnedRecloserIsArmedDuringTheWaitAndWrittenAfterIt", change{"relay", "f.selectable - min(f.arming, f.usualReading())", "f.selectable"}),
 	without("ARMED_WRITE_WAITS", "ATurnedRecloserIsArmedDuringTheWaitAndWrittenAfterIt", change{"relay", "now < f.selectable && f.arming > 0", "false"}),

@@ -10,12 +10,16 @@ import (
 // Fast trip may be ordered just as a relay is sent its step back to normal. No selection may leave while that one can land, so a slow
 // relay has time for nothing else. Its reading and the arming of its next selection therefore both fall within the wait.
 
+// turn is what a state does about that.
+type turn struct{ state *state }
+
 // callOffStepBack follows each grant.
 //
 // A move that restores reclosing is called off by a hold, a tag or an order for fire that reaches the node before its operate has left.
 //
 //reference:devices Moving a relay
-func (s *state) callOffStepBack() {
+func (t turn) callOffStepBack() {
+	s := t.state
 	underWay := s.pending && s.command.Op == device.Select && s.selecting() && s.write.cause == node.CauseGrant
 	if !underWay || !s.calledOff() || s.write.Group == s.write.from {
 		return
@@ -28,7 +32,8 @@ func (s *state) callOffStepBack() {
 
 // pauseAfterStepBack puts off the reading that follows such a move, if the wait has room for only one and an arming. Made at once, it
 // would most likely be too early to show the move, or to serve for the next.
-func (s *state) pauseAfterStepBack() time.Duration {
+func (t turn) pauseAfterStepBack() time.Duration {
+	s := t.state
 	spare := s.spec.WriteBound - 2*s.usualReading()
 	if !s.movedToRestore || s.spec.Leased() || spare >= s.usualReading() {
 		return 0
@@ -41,7 +46,8 @@ func (s *state) pauseAfterStepBack() time.Duration {
 // Under an order for fire, a slow relay's selection is armed while the last can still land, and leaves as that wait ends.
 //
 //reference:devices Moving a relay
-func (f *freshness) armsAt(fire bool) node.Time {
+func (t turn) armsAt(fire bool) node.Time {
+	f := &t.state.freshness
 	if fire && f.usualReading() > quickReading {
 		return f.selectable - min(f.arming, f.usualReading())
 	}
@@ -49,7 +55,8 @@ func (f *freshness) armsAt(fire bool) node.Time {
 }
 
 // leavesAt is device.Command.NotBefore for a selection that is given now.
-func (f *freshness) leavesAt(now node.Time) node.Time {
+func (t turn) leavesAt(now node.Time) node.Time {
+	f := &t.state.freshness
 	if now < f.selectable && f.arming > 0 {
 		return f.selectable
 	}
