@@ -3,8 +3,8 @@ package planted_test
 var sheddingRules = []rule{
 	without("HEIR_HAS_ROOM", "NothingMovesWhileAllServersAreAboutAsFull", change{"beat", "< own-clearGap &&", "<= own &&"}),
 	without("HEIR_REACHES_AS_MUCH", "AStarvedLeaderLeavesOnlyForAFollowerThatCanDoItsJob", change{"agent", "case outdoes(flawless(a, now), result):", "case false:"}),
-	without("HOME_ONLY_TO_A_LIGHT_LOOP", "AZoneGoesHomeOnlyOnceItsServerHasRoomAgain", change{"beat", "w.pair.lasting.share >= light || ", ""}),
-	without("HOME_WAITS_WHILE_SPARED", "AServerThatOnlyLooksLightIsTriedEverLessOften", change{"beat", " >= light || w.pair.spared", " >= light"}),
+	without("HOME_ONLY_TO_A_LIGHT_LOOP", "AZoneGoesHomeOnlyOnceItsServerHasRoomAgain", change{"beat", "isLight := share < light", "isLight := share <= 1"}),
+	without("HOME_WAITS_WHILE_SPARED", "AServerThatOnlyLooksLightIsTriedEverLessOften", change{"beat", "!isLight || w.pair.spared", "!isLight"}),
 	without("ONLY_THE_FULL_BURDEN_THE_SPARED", "ABusyHeirGivesNothingBackToTheServerThatItHasRelieved", change{"beat", " && (!w.pair.spared || own >= full)", ""}),
 	without("SHEDDING_BACKS_OFF", "AZoneThatFillsAnyServerMovesEverLessOften", change{"agent", "	s.tries.count(now)\n", ""}),
 	without("ONLY_A_LASTING_LOAD_STARVES", "ABurstOfWorkMovesNoLeader", change{"beat", "s.lasting.share >= starvedFrom", "load >= starvedFrom"}),

@@ -39,7 +39,8 @@ type shedding struct {
 // A loop is starved once it has been at work for 80% of its time for about a second, and until that is under 50%. Its leaders then
 // hand over to followers whose loops are at least 20 points lower. Zones that are changing mode go first. The heir must reach all
 // that the leader does. An agent that has handed over waits 10 s before it does so again, and twice as long each time, up to 10 minutes.
-// A zone goes home only to a loop that has stayed under 50%, and has shed none for 30 s. Each relapse doubles that too.
+// A zone goes home only to a loop that has stayed under 50%, or under 60% and no fuller than the leader's. It must have shed none for 30 s,
+// which each relapse doubles.
 //
 //reference:protocol Replacing a leader
 func considerShedding(a *Agent, now node.Time) node.Time {

@@ -95,7 +95,13 @@ func (w *Watch) HasRoom() bool {
 	return w.pair.lasting.share < own-clearGap && (!w.pair.spared || own >= full)
 }
 
-// Burdened reports whether the peer's loop is known to have more than a light load, or asks to be spared.
+// Burdened reports whether the peer's loop asks to be spared, or has more than a light load.
+// One that is not yet busy passes for light if this loop has no less to do.
 func (w *Watch) Burdened() bool {
-	return w != nil && (w.pair.lasting.share >= light || w.pair.spared)
+	if w == nil {
+		return false
+	}
+	share, own := w.pair.lasting.share, w.pair.loop.starvation.lasting.share
+	isLight := share < light || (share < busy && share <= own)
+	return !isLight || w.pair.spared
 }

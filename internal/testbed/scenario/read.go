@@ -91,6 +91,7 @@ func (s *Scenario) read(t *table) error {
 	s.Duration = t.duration("duration", time.Millisecond, longestRun)
 	s.Load = t.share("load")
 	s.LoadSpell = t.duration("load_spell", time.Millisecond, longestRun)
+	s.StarvedSpell = t.duration("starved_spell", time.Millisecond, longestRun)
 	s.Servers = t.whole("servers", 1, MostServers)
 	grid, network, links, operation := t.child("grid"), t.child("network"), t.child("links"), t.child("operation")
 	events, _ := typed[[]any](t, "event", "a list of tables, each written [[event]]")

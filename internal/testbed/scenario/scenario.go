@@ -38,6 +38,8 @@ type Scenario struct {
 	Load float64 `json:",omitzero" key:"load"`
 	// LoadSpell, if set, has the load come and go. For each spell of that length, each process draws one from 0 to `load`.
 	LoadSpell time.Duration `json:",omitzero" key:"load_spell"`
+	// StarvedSpell, if set, has `sim` starve servers in turn. In each spell of that length, one or none has a full load, and its datagrams wait for 15 ms.
+	StarvedSpell time.Duration `json:",omitzero" key:"starved_spell"`
 	// Servers, if set, plays the run as `--serve --servers` does. Each server's agents then share a process, and so do each
 	// substation's relays and sites.
 	Servers int `json:",omitzero" key:"servers"`

@@ -120,6 +120,7 @@ func Scenario(seed uint64, planned *plan.Plan) string {
 	duration += s.calm + writesToHeal*s.slowWrites
 	s.line("name = \"search-%d\"\nseed = %d\nduration = %q", seed, seed, duration)
 	s.load(seed)
+	s.starving(seed)
 	s.grid(seed)
 	s.line("\n[network]\ndelay = %q\njitter = %q", s.span(10*time.Microsecond, 5*time.Millisecond), s.span(10*time.Microsecond, 3*time.Millisecond))
 	s.cellular(seed)

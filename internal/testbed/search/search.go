@@ -120,7 +120,6 @@ func (s *Search) play(ctx context.Context, text string, options sim.Options) (*r
 	}
 	options.Sluggishness = oneOf(timeline.Dice(drawn.Seed).For(3).Rand(), 0, 0, 100*time.Microsecond, 2*time.Millisecond)
 	options.MostMessages, options.Leases, options.Shuffle = mostMessages, true, shuffleOf(drawn.Seed)
-	options.StarvingSpell = starvingSpellOf(drawn.Seed)
 	options.SlowRelays = drawn.Grid.SwitchTime > slowSwitch
 	r, err := sim.Play(ctx, timeline.New(drawn, u.grid, u.plan), options)
 	if err == nil && r.Convergence.Checked+r.Convergence.Undecided != r.Size.Zones {

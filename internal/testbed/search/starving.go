@@ -7,13 +7,11 @@ import (
 )
 
 // In a fifth of the seeds, servers are starved in turn, in spells of 2 to 20 s, so leaders hand over amid orders and failures.
-// A starved server's load is full, and its datagrams wait for 15 ms.
 //
 //reference:testbed What a seed draws
-func starvingSpellOf(seed uint64) time.Duration {
+func (s *script) starving(seed uint64) {
 	own := script{Rand: timeline.Dice(seed).For(42).Rand()}
-	if own.IntN(5) != 0 {
-		return 0
+	if own.IntN(5) == 0 {
+		s.line("starved_spell = %q", own.span(2*time.Second, 20*time.Second))
 	}
-	return own.span(2*time.Second, 20*time.Second)
 }

@@ -110,12 +110,7 @@ func (u *pulse) takes(datagram []byte) bool {
 func (u *pulse) Now() node.Time { return u.station.now + time.Hour }
 
 // Load implements beat.Driver.
-func (u *pulse) Load() float64 {
-	if u.starved() {
-		return 1
-	}
-	return u.station.run.timeline.Load(u.name, u.station.now)
-}
+func (u *pulse) Load() float64 { return u.station.run.timeline.Load(u.name, u.station.now) }
 
 // StepBy implements beat.Driver.
 func (u *pulse) StepBy(at node.Time) {
