@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/epochrelay/epochrelay/internal/protocol/hail"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
 
 const (
@@ -25,21 +26,55 @@ type process struct {
 	// first, previous and last are when its first word came since any gap, and its last two.
 	first, previous, last time.Time
 	lapses                time.Time
+	// proven is set once it has quoted a recent challenge, which no recording can.
+	proven bool
 }
 
 // runsBeside reports whether each has spoken twice since the other first did. So one word that was delayed past a restart shows nothing.
 func (p *process) runsBeside(other *process) bool {
-	return !p.previous.Before(other.first) && !other.previous.Before(p.first)
+	return p.proven && other.proven && !p.previous.Before(other.first) && !other.previous.Before(p.first)
 }
 
-// HearPresence takes in an authentic word of that kind, and where it came from, if that is known.
-func (c *Census) HearPresence(now time.Time, w *hail.Word, source netip.Addr) {
+// HearPresence takes in an authentic word of that kind, and where it came from, if that is known. It returns the reply, or nil.
+func (c *Census) HearPresence(now time.Time, w *hail.Word, source netip.Addr) *hail.Word {
 	place := placeOf(strings.ToValidUTF8(string(w.Machine), "?"), source)
+	cannotAnswer := w.Version == 0 // a forgotten machine may well run such an old release, and must still be named
+	proven := cannotAnswer || c.tokens.isRecent(now, w.Token, lapsesAfter(w))
+	var contested bool
+	var doubled []node.ID
 	for _, id := range w.Nodes {
-		if n := c.members[id]; n != nil {
-			n.notePresence(now, w, place)
+		n := c.members[id]
+		if n == nil || !n.notePresence(now, w, place, proven) {
+			continue
+		}
+		contested = contested || len(n.processes) > 1
+		if n.doubledOn(now) != nil {
+			doubled = append(doubled, id)
 		}
 	}
+	if !contested {
+		return nil
+	}
+	return &hail.Word{Kind: hail.Challenge, Nonce: w.Nonce, Process: w.Process, Nodes: doubled, Token: c.tokens.at(now)}
+}
+
+func lapsesAfter(w *hail.Word) time.Duration { return missedPresences*w.Again + w.Again/2 }
+
+// tokens dates challenges. A token is the time since the first, added to a number that no other census has.
+type tokens struct {
+	first time.Time
+	base  uint64
+}
+
+func (t *tokens) at(now time.Time) uint64 {
+	if t.first.IsZero() {
+		t.first, t.base = now, newNonce()
+	}
+	return t.base + uint64(now.Sub(t.first))
+}
+
+func (t *tokens) isRecent(now time.Time, token uint64, within time.Duration) bool {
+	return !t.first.IsZero() && t.at(now)-token <= uint64(within)
 }
 
 func placeOf(machine string, source netip.Addr) string {
@@ -52,7 +87,8 @@ func placeOf(machine string, source netip.Addr) string {
 	return fmt.Sprintf("%s at %s", machine, source)
 }
 
-func (n *member) notePresence(now time.Time, w *hail.Word, place string) {
+// notePresence reports whether the word is new.
+func (n *member) notePresence(now time.Time, w *hail.Word, place string, proven bool) bool {
 	n.processes = slices.DeleteFunc(n.processes, func(p *process) bool { return now.After(p.lapses) })
 	i := slices.IndexFunc(n.processes, func(p *process) bool { return p.id == w.Process })
 	if i < 0 {
@@ -65,18 +101,19 @@ func (n *member) notePresence(now time.Time, w *hail.Word, place string) {
 	}
 	p := n.processes[i]
 	if w.Nonce <= p.count { // a copy, or one that was overtaken
-		return
+		return false
 	}
 	// The node may have run elsewhere during a gap. Once it is known to run twice, a gap is only a loss.
 	if gap := now.Sub(p.last) > w.Again+w.Again/2; gap && n.doubledOn(now) == nil {
 		p.first = now
 	}
-	p.count, p.place = w.Nonce, place
+	p.count, p.place, p.proven = w.Nonce, place, p.proven || proven
 	if inTurn := now.Sub(p.last) >= w.Again/2; inTurn { // words that were held up come together
 		p.previous = p.last
 	}
 	p.last = now
-	p.lapses = now.Add(missedPresences*w.Again + w.Again/2)
+	p.lapses = now.Add(lapsesAfter(w))
+	return true
 }
 
 // doubledOn returns the places of two processes that both run the node now, or nil.

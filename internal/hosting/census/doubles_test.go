@@ -7,16 +7,32 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/epochrelay/epochrelay/internal/files/bugtest"
 	"github.com/epochrelay/epochrelay/internal/protocol/hail"
+	"github.com/epochrelay/epochrelay/internal/protocol/link"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
 
 // speak has a process say, for the so-manyth time, that it runs r0.0. Five seconds then pass.
 func (w *world) speak(process, count uint64, machine string) {
-	word := &hail.Word{Kind: hail.Presence, Process: process, Nonce: count, Again: 10 * time.Second, Machine: []byte(machine), Nodes: []node.ID{node.Relay(0, 0)}}
-	w.HearPresence(w.now, word, netip.AddrFrom4([4]byte{192, 0, 2, byte(process)}))
-	w.run(5 * time.Second)
+	word := presenceOf(process, count, machine)
+	word.Token = w.quotes[process]
+	w.quotes[process] = 0
+	if reply := w.deliver(word); reply != nil {
+		w.quotes[process] = reply.Token
+	}
+}
+
+func presenceOf(process, count uint64, machine string) *hail.Word {
+	return &hail.Word{
+		Kind: hail.Presence, Version: link.Version, Process: process, Nonce: count, Again: 10 * time.Second,
+		Machine: []byte(machine), Nodes: []node.ID{node.Relay(0, 0)},
+	}
+}
+
+// deliver returns the reply. Five seconds then pass.
+func (w *world) deliver(word *hail.Word) *hail.Word {
+	defer w.run(5 * time.Second)
+	return w.HearPresence(w.now, word, netip.AddrFrom4([4]byte{192, 0, 2, byte(word.Process)}))
 }
 
 func TestANodeThatRunsTwiceIsNamedUntilOneStops(t *testing.T) {
@@ -85,11 +101,49 @@ func TestWordsThatComeTogetherAfterARestartAreNoSecondNode(t *testing.T) {
 }
 
 func TestWordsThatAreReplayedAfterARestartAreNoSecondNode(t *testing.T) {
-	bugtest.Open(t, string(SecondNode))
+	before, w := newWorld(2, 2, false), newWorld(2, 2, false)
+	for count := range uint64(6) {
+		recorded := presenceOf(1, count+1, "m0") // before this API started, while the node did run twice
+		recorded.Token = before.quotes[1]
+		before.speak(2, count+1, "m0")
+		before.speak(1, count+1, "m0")
+
+		w.speak(2, count+1, "m0")
+		require.Empty(t, w.deliver(recorded).Nodes)
+		require.Empty(t, w.causes())
+	}
+	require.NotEmpty(t, before.causes())
+}
+
+func TestWordsThatAreReplayedAfterTheAlarmHasEndedDoNotRaiseItAgain(t *testing.T) {
+	w := newWorld(2, 2, false)
+	var recorded []*hail.Word
+	for count := range uint64(16) {
+		w.speak(2, count+1, "m0")
+		switch word := presenceOf(1, count+1, "m0"); {
+		case count < 4:
+			word.Token, recorded = w.quotes[1], append(recorded, word)
+			w.speak(1, count+1, "m0")
+		case count < 12:
+			w.run(5 * time.Second)
+		default:
+			w.deliver(recorded[count-12])
+			require.Empty(t, w.causes())
+		}
+	}
+}
+
+func TestASecondNodeOfAReleaseThatAnswersNoChallengeIsNamed(t *testing.T) {
 	w := newWorld(2, 2, false)
 	for count := range uint64(3) {
 		w.speak(2, count+1, "m0")
-		w.speak(1, count+1, "m0") // as recorded before this API started
+		old := presenceOf(1, count+1, "retired")
+		old.Version = 0
+		w.deliver(old)
 	}
-	require.Empty(t, w.causes())
+	require.Equal(t, map[string]Cause{"m0": SecondNode}, w.causes())
+}
+
+func TestAProcessThatRunsAloneIsSentNoChallenge(t *testing.T) {
+	require.Nil(t, newWorld(2, 2, false).deliver(presenceOf(1, 1, "m0")))
 }

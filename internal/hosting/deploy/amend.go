@@ -18,6 +18,8 @@ import (
 type Numbering struct {
 	Roster *plan.Roster   `json:"roster,omitempty"`
 	Pins   inventory.Pins `json:"pins,omitempty"`
+	// Retired has the count of moves of each standby that has been removed. One that is added again goes on from there.
+	Retired map[node.ID]uint64 `json:"retired,omitempty"`
 	// Turns has, for each zone, the number of the last change of plan that concerned it.
 	Turns []int `json:"turns,omitempty"`
 	// Loads counts the times that a relay has needed commissioning again. Its pass is for one count only.

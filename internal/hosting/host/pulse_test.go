@@ -15,10 +15,10 @@ import (
 // still is a Medium whose clock moves only when it is told to.
 type still struct{ now time.Duration }
 
-func (s *still) Now() time.Duration                       { return s.now }
-func (s *still) Bind(Address, func([]byte)) (Port, error) { return s, nil }
-func (s *still) Send(Address, []byte) error               { return nil }
-func (s *still) Close()                                   {}
+func (s *still) Now() time.Duration                 { return s.now }
+func (s *still) Bind(Address, Arrive) (Port, error) { return s, nil }
+func (s *still) Send(Address, []byte) error         { return nil }
+func (s *still) Close()                             {}
 
 // bonded is a node with a bond, whose beats go straight to another loop.
 type bonded struct {

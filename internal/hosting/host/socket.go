@@ -177,8 +177,11 @@ func (in *Inbox) Read(s Socket) int {
 }
 
 // Source is where one of the last batch came from.
-func (in *Inbox) Source(i int) netip.AddrPort {
-	raw := in.sources[i][:]
+func (in *Inbox) Source(i int) netip.AddrPort { return Address(in.sources[i][:]).AddrPort() }
+
+// AddrPort undoes NewAddress.
+func (a Address) AddrPort() netip.AddrPort {
+	raw := []byte(a)
 	port := binary.BigEndian.Uint16(raw[2:])
 	if binary.NativeEndian.Uint16(raw) == unix.AF_INET {
 		return netip.AddrPortFrom(netip.AddrFrom4([4]byte(raw[4:])), port)

@@ -68,6 +68,8 @@ type Config struct {
 	// Standbys lists the relays of an agent's zone that have a second node, by index. Paired is set at both nodes of such a relay.
 	Standbys []int `json:"standbys,omitempty"`
 	Paired   bool  `json:"paired,omitempty"`
+	// Retired has the count of moves of each standby that has been removed from an agent's zone. The removal counts as one.
+	Retired map[node.ID]uint64 `json:"retired,omitempty"`
 	// RecordDays is how long an agent keeps its record of groups; 0 stands for record.DefaultDays.
 	RecordDays int `json:"record_days,omitempty"`
 

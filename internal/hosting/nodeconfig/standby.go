@@ -2,6 +2,7 @@ package nodeconfig
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/epochrelay/epochrelay/internal/hosting/devices/gateway"
@@ -43,12 +44,15 @@ func (c *Config) validateStandbys() error {
 	return nil
 }
 
-// Moved lists the peers that have been given another machine.
+// Moved lists the peers that have been given another machine, and the standbys that have been removed.
 func (c *Config) Moved() (moved []node.Placement) {
 	for _, peer := range c.Peers {
 		if peer.Moves > 0 {
 			moved = append(moved, node.Placement{Node: peer.ID, Moves: peer.Moves})
 		}
+	}
+	for _, id := range slices.Sorted(maps.Keys(c.Retired)) {
+		moved = append(moved, node.Placement{Node: id, Moves: c.Retired[id]})
 	}
 	return moved
 }

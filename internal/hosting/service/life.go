@@ -249,7 +249,7 @@ func takesRestart(running, next *nodeconfig.Config) error {
 func fixedPart(c *nodeconfig.Config) []byte {
 	fixed := *c
 	fixed.Peers, fixed.Machines, fixed.RecordDays, fixed.Identity = nil, nil, 0, nodeconfig.Identity{}
-	fixed.Also, fixed.Losses, fixed.Endings, fixed.Succession, fixed.Standbys = nil, nil, nil, nil, nil
+	fixed.Also, fixed.Losses, fixed.Endings, fixed.Succession, fixed.Standbys, fixed.Retired = nil, nil, nil, nil, nil, nil
 	fixed.Machine = "" // only an alarm's text has it
 	if c.API != nil {
 		fixed.API = &inventory.API{Listen: c.API.Listen} // it reloads its credentials

@@ -8,6 +8,7 @@ import (
 
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
 	"github.com/epochrelay/epochrelay/internal/protocol/hail"
+	"github.com/epochrelay/epochrelay/internal/protocol/link"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
 
@@ -25,10 +26,12 @@ type presence struct {
 	process uint64
 	count   uint64
 	running map[node.ID]*Node
+	// tokens has that of each API's last challenge, until it has been quoted.
+	tokens map[node.ID]uint64
 }
 
 func newPresence(loop *host.Loop) *presence {
-	p := &presence{loop: loop, process: newBoot(), running: map[node.ID]*Node{}}
+	p := &presence{loop: loop, process: newBoot(), running: map[node.ID]*Node{}, tokens: map[node.ID]uint64{}}
 	p.timer = loop.NewTimer(p.tell)
 	return p
 }
@@ -55,7 +58,7 @@ func (p *presence) leave(n *Node) {
 
 // Each process tells every API which nodes it runs: every 10 s, or every 15 minutes on a metered link. A node that runs twice is
 // named once both processes have spoken twice, and until one has missed four turns. The second one is not seen if its folder has
-// the address of no present API, or if it runs 4cca65ba or an earlier version.
+// the address of no present API, if no reply of one reaches it, or if it runs 4cca65ba or an earlier version.
 //
 //reference:deployment Finding a machine's trouble
 func (p *presence) tell() {
@@ -75,7 +78,22 @@ func (p *presence) tell() {
 		}
 		for some := range slices.Chunk(ids, hail.MostNodes) {
 			w := &hail.Word{Kind: hail.Presence, From: c.Node, Nonce: p.count, Again: gap, Process: p.process, Machine: machine, Nodes: some}
+			w.Version, w.Token = link.Version, p.tokens[api]
 			speaker.Send(api, hail.Seal(hail.DeploymentSecret(c.Deployment), api, w))
+		}
+	}
+	clear(p.tokens)
+}
+
+// hear takes in a challenge, if it answers the last turn.
+func (p *presence) hear(w *hail.Word) {
+	if w.Process != p.process || w.Nonce != p.count || w.From.Role() != node.RoleOperator {
+		return
+	}
+	p.tokens[w.From] = w.Token
+	for _, id := range w.Nodes {
+		if n := p.running[id]; n != nil && n.doubled != nil {
+			n.Post(n.doubled)
 		}
 	}
 }

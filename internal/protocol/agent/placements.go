@@ -45,7 +45,7 @@ func newPlacements(l *link.Link, cfg *node.Config, zone *plan.Zone) placements {
 func (a *Agent) Reconfigure(standbys []int, moved []node.Placement) {
 	a.replica.ReplaceWitnesses(standbyNodes(a.zone, a.cfg.Standbys), standbyNodes(a.zone, standbys))
 	a.greeted = a.greeted && slices.Equal(standbys, a.cfg.Standbys)
-	a.cfg.Standbys = standbys
+	a.cfg.Standbys, a.cfg.Moved = standbys, moved
 	a.placements.reload(moved)
 }
 

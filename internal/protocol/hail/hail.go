@@ -39,6 +39,9 @@ const (
 	Echo
 	// Presence lists nodes that a process runs. It is sent unasked, and sealed with the DeploymentSecret. Its Nonce counts the process's turns.
 	Presence
+	// Challenge is an API's reply to a presence that shares a node with another's. It has the same seal, Process and Nonce.
+	// It brings a Token for the next presence, and lists the Nodes that are known to run twice.
+	Challenge
 )
 
 // A Presence fits one packet with MostNodes, and a machine's name of LongestName bytes.
@@ -92,10 +95,11 @@ type Word struct {
 	Wall uint64
 	// Again is when a call or a presence will be repeated.
 	Again time.Duration
-	// Only a presence has these. Process is drawn at its start, and Machine is the name in its folder.
+	// Only a presence and a challenge have these. Process is drawn at its start, and Machine is the name in its folder.
 	Process uint64
 	Machine []byte
 	Nodes   []node.ID
+	Token   uint64
 }
 
 // Fields implements codec.Value.
@@ -116,10 +120,11 @@ func (w *Word) Fields(c *codec.Codec) {
 	codec.Fixed(c, w.Plan[:])
 	codec.Whole(c, &w.Wall)
 	codec.Whole(c, &w.Again)
-	if w.Kind == Presence {
+	if w.Kind == Presence || w.Kind == Challenge {
 		codec.Whole(c, &w.Process)
 		codec.Bytes(c, &w.Machine)
 		codec.Plain(c, &w.Nodes, codec.Whole)
+		codec.Whole(c, &w.Token)
 	}
 }
 
@@ -158,7 +163,9 @@ type Secrets interface {
 // DeploymentSecret is a deployment's name. Every folder of it has that, however old its keys are, and no datagram shows it.
 //
 // A process's list of its nodes is sealed with the deployment's name, so that it is believed after its keys are revoked. Whoever
-// has had a machine's folder or the record, or has recorded such lists, can raise the alarm `second_node`. It moves nothing.
+// has had a machine's folder or the record can raise the alarm `second_node`, and have a relay's node hang up while it hears no leader.
+// That moves nothing. A list that is replayed raises no alarm, since it must quote the API's recent reply, unless 08fc99c9 or an earlier
+// version sent it. That reply goes to the list's source, and only while two processes list one node.
 //
 //reference:security Datagrams
 type DeploymentSecret string

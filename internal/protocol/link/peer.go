@@ -20,6 +20,7 @@ type peer struct {
 	drip       drip
 	sentAt     node.Time
 	knocks     knocks
+	copies     copies
 
 	// boot was first heard from at met.
 	boot                uint64
@@ -35,6 +36,9 @@ type peer struct {
 }
 
 func (p *peer) meet(now node.Time, boot uint64) {
+	if p.boot != 0 {
+		p.copies.replace(p.boot, boot)
+	}
 	p.boot, p.met, p.seen, p.parts = boot, now, window{}, [sizes]assembly{}
 }
 

@@ -171,6 +171,8 @@ func (n *Node) lastWord(now node.Time) node.Time {
 // lineUntil is how long the node has a use for its device.
 func (n *Node) lineUntil(now node.Time) node.Time {
 	switch {
+	case n.copies.displaced:
+		return 0
 	case !n.cfg.Paired:
 		return node.Never
 	case n.stint.number == standingBy:
@@ -187,7 +189,7 @@ func (n *Node) keepLine(now node.Time) (until node.Time) {
 	if !n.cfg.Paired {
 		return until
 	}
-	line := n.state.relay.(sharedRelay).Relay.(device.Line)
+	line := n.line()
 	heard := max(n.lastWord(now), n.state.grantedAt) // by its arrival, or on a slow link no grant would be new enough
 	line.RedialUntil(max(n.stint.looksUntil, heard+redialWithin))
 	switch wanted := now < until; {

@@ -2,6 +2,7 @@ package rig
 
 import (
 	"bytes"
+	"net/netip"
 	"slices"
 	"time"
 
@@ -48,7 +49,7 @@ func (n *Network) holdsUp(sender node.ID, to host.Address, datagram []byte) bool
 	}
 	arrive, kept := n.bound[string(to)], bytes.Clone(datagram)
 	if arrive != nil {
-		n.queues[i].waiting = append(n.queues[i].waiting, func() { arrive(kept) })
+		n.queues[i].waiting = append(n.queues[i].waiting, func() { arrive(kept, netip.AddrPort{}) })
 	}
 	return true
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"log/slog"
 	"math/rand/v2"
+	"net/netip"
 	"os"
 	"path/filepath"
 	"sync"
@@ -54,16 +55,16 @@ func (l *Lossy) Set(loss float64, jitter time.Duration) {
 
 func (l *Lossy) NewLoop() (*host.Loop, error) { return host.NewLoopOn(l), nil }
 
-func (l *Lossy) Bind(address host.Address, arrive func([]byte)) (host.Port, error) {
-	return l.Medium.Bind(address, func(datagram []byte) {
+func (l *Lossy) Bind(address host.Address, arrive host.Arrive) (host.Port, error) {
+	return l.Medium.Bind(address, func(datagram []byte, source netip.AddrPort) {
 		l.mutex.Lock()
 		defer l.mutex.Unlock()
 		switch delay := l.least + time.Duration(l.random.Float64()*float64(l.jitter)); {
 		case l.random.Float64() < l.loss:
 		case delay == 0:
-			arrive(datagram)
+			arrive(datagram, source)
 		default:
-			time.AfterFunc(delay, func() { arrive(datagram) })
+			time.AfterFunc(delay, func() { arrive(datagram, source) })
 		}
 	})
 }

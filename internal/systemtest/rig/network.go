@@ -2,6 +2,7 @@ package rig
 
 import (
 	"bytes"
+	"net/netip"
 	"slices"
 	"sync"
 	"time"
@@ -28,7 +29,7 @@ type Network struct {
 	secondAPI bool
 	// queues are those of HoldUp, and bound has the receiver at each address.
 	queues []*queue
-	bound  map[string]func([]byte)
+	bound  map[string]host.Arrive
 }
 
 // Hop is the way from a node to an address.
@@ -46,7 +47,7 @@ func (n *Network) isSevered(from node.ID, to host.Address, size int) bool {
 }
 
 func NewNetwork(w host.World) *Network {
-	return &Network{Lossy: NewLossy(w, 11), cuts: map[node.ID]int{}, received: map[node.ID]int{}, bound: map[string]func([]byte){}}
+	return &Network{Lossy: NewLossy(w, 11), cuts: map[node.ID]int{}, received: map[node.ID]int{}, bound: map[string]host.Arrive{}}
 }
 
 // Cut cuts some nodes off until the result is called.
@@ -95,16 +96,16 @@ func (a attached) passes(received int) bool {
 	return a.cuts[a.id] == 0
 }
 
-func (a attached) Bind(address host.Address, arrive func([]byte)) (host.Port, error) {
-	receive := func(datagram []byte) {
+func (a attached) Bind(address host.Address, arrive host.Arrive) (host.Port, error) {
+	receive := func(datagram []byte, source netip.AddrPort) {
 		if _, narrow := a.Narrow.Load(a.id); !a.passes(len(datagram)) || (narrow && len(datagram) >= 300) {
 			return
 		}
 		if lag, lags := a.Lag.Load(a.id); lags {
-			time.AfterFunc(lag.(time.Duration), func() { arrive(datagram) })
+			time.AfterFunc(lag.(time.Duration), func() { arrive(datagram, source) })
 			return
 		}
-		arrive(datagram)
+		arrive(datagram, source)
 	}
 	a.Counting.Lock()
 	a.bound[string(address)] = receive

@@ -109,11 +109,11 @@ func (d *Client) Blind() bool {
 	return !d.hearsMajority()
 }
 
-// HearPresence takes in a word that a node has sent unasked, and where from.
-func (d *Client) HearPresence(w *hail.Word, source netip.Addr) {
+// HearPresence takes in a word that a node has sent unasked, and where from. It returns the reply, or nil.
+func (d *Client) HearPresence(w *hail.Word, source netip.Addr) *hail.Word {
 	d.watcher.Lock()
 	defer d.watcher.Unlock()
-	d.census.HearPresence(time.Now(), w, source)
+	return d.census.HearPresence(time.Now(), w, source)
 }
 
 // hearsMajority reports whether some zone would still be heard after any stop that it can bear.

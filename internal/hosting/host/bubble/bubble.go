@@ -24,7 +24,7 @@ type World struct {
 	booted time.Time
 
 	mutex     sync.Mutex
-	ports     map[string]func([]byte)
+	ports     map[string]host.Arrive
 	listeners map[netip.AddrPort]*listener
 	lastPort  uint16
 }
@@ -36,7 +36,7 @@ func Test(t *testing.T, test func(*testing.T, *World)) {
 		time.Sleep(time.Until(time.Date(2026, 6, 1, 12, 0, 0, 0, time.UTC)))
 		// The clock stops after the last cleanup, so this lets sleepers end.
 		t.Cleanup(func() { time.Sleep(time.Minute) })
-		test(t, &World{booted: time.Now().Add(-time.Hour), ports: map[string]func([]byte){}, listeners: map[netip.AddrPort]*listener{}, lastPort: 32768})
+		test(t, &World{booted: time.Now().Add(-time.Hour), ports: map[string]host.Arrive{}, listeners: map[netip.AddrPort]*listener{}, lastPort: 32768})
 	})
 }
 
@@ -55,7 +55,7 @@ func (*World) LookUp(_ context.Context, name string) ([]netip.Addr, error) {
 }
 
 // Bind implements host.Medium.
-func (w *World) Bind(address host.Address, arrive func([]byte)) (host.Port, error) {
+func (w *World) Bind(address host.Address, arrive host.Arrive) (host.Port, error) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	if w.ports[string(address)] != nil {
@@ -78,7 +78,7 @@ func (p *port) Send(to host.Address, datagram []byte) error {
 	datagram = bytes.Clone(datagram)
 	p.onTheWay = append(p.onTheWay, func() {
 		if arrive := p.ports[string(to)]; arrive != nil {
-			arrive(datagram)
+			arrive(datagram, host.Address(p.address).AddrPort())
 		}
 	})
 	time.AfterFunc(latency, func() {

@@ -6,7 +6,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/epochrelay/epochrelay/internal/files/bugtest"
 	"github.com/epochrelay/epochrelay/internal/hosting/deploy"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
 	"github.com/epochrelay/epochrelay/internal/hosting/inventory"
@@ -29,7 +28,6 @@ func deployAgain(a *rig.Amender) inventory.Pins {
 // Agents tell a node from its old copy only by its count of moves.
 func TestAStandbyThatIsAddedAgainElsewhereCountsAsMoved(t *testing.T) {
 	const symptom = "it looks like its old copy"
-	bugtest.Open(t, symptom)
 	rig.InBubble(t, func(t *testing.T, w host.World) {
 		a := rig.WithStandbys(t, w)
 		yard, _ := a.Inv.Find("yard")
@@ -47,7 +45,6 @@ func TestAStandbyThatIsAddedAgainElsewhereCountsAsMoved(t *testing.T) {
 // The old copy still runs, and the relay takes only one connection.
 func TestAMovedNodesOldCopyLeavesItsRelayToTheNewOne(t *testing.T) {
 	const symptom = "the new node cannot move its relay"
-	bugtest.Open(t, symptom)
 	rig.InBubble(t, func(t *testing.T, w host.World) {
 		const yard = 3
 		a := rig.WithStandbys(t, w, func(inv *inventory.Inventory) { inv.Machines[yard].Standby = "" })

@@ -1,0 +1,124 @@
+package protocol_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/epochrelay/epochrelay/internal/protocol/agent"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+	"github.com/epochrelay/epochrelay/internal/protocol/relay"
+)
+
+// The first nodes are cut off for all the time that they have standbys. The tail's standby is frozen with a move in its socket.
+func TestANewLogWaitsOutARemovedStandbyThatTheFirstNodeNeverHeardOf(t *testing.T) {
+	const symptom = "it moved a relay that the first node had confirmed"
+	w := besideStandbys(t, 50*tick)
+	w.play(t, "order normal; run 6s; cut r0.0 r0.1 r0.2")
+	w.boot(t, w.agents()...)
+	w.timeTo(t, 30*time.Second, func() bool { return w.onLine[tailsStandby] })
+	w.play(t, "run 2s; order normal; run 700ms")
+	since := len(w.tape)
+	w.play(t, "cut r0.2b; order fast-trip; run 40ms")
+	until := len(w.tape)
+	w.play(t, "kill r0.0b r0.1b a0.0 a0.1 a0.2; wipe a0.0 a0.1 a0.2; heal r0.0 r0.1 r0.2; start r0.0 r0.1 r0.2 a0.0 a0.1 a0.2")
+	for _, id := range w.agents() { // as deploy writes their folders
+		w.members[id].machine.(*agent.Agent).Reconfigure(nil, []node.Placement{{Node: tailsStandby, Moves: 1}})
+	}
+	w.play(t, "run 100ms; begin zone; run 1s; order normal; run 500ms")
+	confirmed := w.view(t).Relays[2].InPlace
+	w.deliverLate(tailsStandby, since, until)
+	w.run(50 * tick)
+	require.False(t, confirmed && w.groups()[2] != 3, symptom)
+	w.run(20 * time.Second)
+	require.False(t, w.view(t).Relays[2].Silent, "the wait ends")
+}
+
+// following is the node.Routes of an agent whose tail's node dials out. A member's ID stands for its address.
+type following struct{ *member }
+
+func (f following) Elsewhere(peer node.ID) bool { return peer == firstWave && f.source != f.via[peer] }
+func (f following) Follow(peer node.ID)         { f.via[peer] = f.source }
+func (following) Dials() []node.ID              { return nil }
+
+func (f following) Reply(_ node.ID, b []byte) {
+	f.w.flying = append(f.w.flying, datagram{f.id, f.source, slices.Clone(b)})
+}
+
+// startTwice has the tail's node dial out from two machines, and returns the copies with the higher and the lower boot.
+func startTwice(t *testing.T, w *world, laterIsHigher bool) (higher, lower *member) {
+	for _, id := range w.agents() {
+		m := w.members[id]
+		m.routes, m.via = following{m}, map[node.ID]node.ID{firstWave: firstWave}
+		m.start()
+		w.run(2 * time.Second)
+	}
+	first := w.members[firstWave]
+	first.routes, w.boots = dialling{peers: w.agents()}, 2000
+	w.play(t, "kill r0.2; start r0.2; run 3s")
+	if !laterIsHigher {
+		w.boots = 1000
+	}
+	second := &member{w: w, id: tailsStandby, device: first.device, routes: first.routes}
+	config, spec := second.config(), relay.SpecOf(w.plan.Zones[0], firstWave.Index())
+	config.ID, config.Keys = firstWave, testKeys(firstWave)
+	second.machine = relay.Start(w.now, config, spec, spec.Pass(firstWave.String()), second)
+	w.members[second.id], w.boots = second, 3000
+	w.run(5 * time.Second)
+	if laterIsHigher {
+		return second, first
+	}
+	return first, second
+}
+
+func TestOnlyOneCopyOfAFolderThatIsStartedTwiceMovesItsRelay(t *testing.T) {
+	for _, laterIsHigher := range []bool{true, false} {
+		w := onDefaults(t, nil, threeWaves())
+		higher, lower := startTwice(t, w, laterIsHigher)
+		before, lowerBefore := higher.selections, lower.selections
+		for round := range 8 {
+			if round%2 == 1 {
+				w.play(t, "kill a0.0; start a0.0; run 3s; kill a0.1; start a0.1; run 3s; kill a0.2; start a0.2")
+			}
+			w.play(t, "run 3s; order fast-trip; run 11s")
+			require.Equal(t, inFastTrip, w.groups())
+			w.play(t, "order normal; run 8s")
+			require.Equal(t, inNormal, w.groups())
+		}
+		require.Greater(t, higher.selections, before)
+		require.Equal(t, lowerBefore, lower.selections, "both copies move the relay")
+	}
+}
+
+func TestTheOtherCopyServesOnceOneIsStopped(t *testing.T) {
+	w := onDefaults(t, nil, threeWaves())
+	higher, _ := startTwice(t, w, true)
+	higher.machine = nil
+	w.play(t, "order fast-trip")
+	t.Log(w.untilOn(t, 14*time.Second, inFastTrip))
+}
+
+// The copy that serves is frozen with a move in its socket, and the order is called off.
+func TestACopyIsNotBelievedWhileTheOtherMayStillMoveTheRelay(t *testing.T) {
+	w := onDefaults(t, nil, threeWaves())
+	higher, lower := startTwice(t, w, true)
+	since := len(w.tape)
+	higher.cut = true
+	w.play(t, "order fast-trip; run 40ms")
+	socket := slices.Clone(w.tape[since:])
+	w.play(t, "order normal")
+	for began := w.now; !w.view(t).Relays[2].InPlace; w.run(100 * tick) {
+		require.Less(t, w.now-began, 15*time.Second, "the other copy never serves")
+	}
+	before := higher.selections + lower.selections
+	for _, d := range socket {
+		if d.to == higher.id {
+			higher.machine.Receive(w.now, d.bytes)
+		}
+	}
+	higher.due = 0
+	w.run(time.Second)
+	require.Equal(t, before, higher.selections+lower.selections, "it moved a relay that the other had confirmed")
+}

@@ -1,0 +1,56 @@
+package relay
+
+import (
+	"github.com/epochrelay/epochrelay/internal/protocol/device"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+	"github.com/epochrelay/epochrelay/internal/protocol/wire"
+)
+
+// copies is what a node without a twin knows of other processes that may use its relay.
+type copies struct {
+	// displaced is set from when it leaves the relay to another, until its next grant.
+	displaced bool
+	// log names the last that has told it of a removed standby. By twinQuietAt, that one's last write has landed.
+	log         uint64
+	twinQuietAt node.Time
+}
+
+// Doubled tells the node that another process runs it too.
+//
+// A relay may take only one connection. So a relay's node that an API finds to run twice hangs up if it has had no grant for 7 s, or 67 s
+// on a metered link. It first sees its own write or lease to its end, and dials again at its next grant.
+//
+//reference:protocol A node that runs twice
+func (n *Node) Doubled(now node.Time) {
+	s, patience := &n.state, hangUpAfter
+	if n.cfg.Metered {
+		patience += node.MeteredSilence
+	}
+	serves := now < max(s.grantedAt, n.lastWord(now))+patience
+	mayHaveToFallBack := s.spec.leases(s.Group) && !s.alone && !s.foreign
+	if n.cfg.Paired || s.fenced || serves || s.write != nil || mayHaveToFallBack {
+		return
+	}
+	n.copies.displaced = true
+	n.line().HangUp()
+}
+
+func (n *Node) line() device.Line { return n.state.relay.(sharedRelay).Relay.(device.Line) }
+
+// hearOfCopies takes in a grant of the leader that the node follows.
+func (n *Node) hearOfCopies(now node.Time, g *wire.Grant) {
+	c := &n.copies
+	if c.displaced {
+		c.displaced, n.state.stale, n.state.looked = false, true, false
+	}
+	if g.TwinBefore != 0 && g.TwinBefore != c.log {
+		c.log, c.twinQuietAt = g.TwinBefore, now+node.AtMost(node.LongestRight+n.spec.WriteBound)
+	}
+}
+
+// outwaitTwin unsettles the device until a removed standby can write no more. The node's own write ends first.
+func (n *Node) outwaitTwin() {
+	if s := &n.state; s.write == nil {
+		s.quietUntil = max(s.quietUntil, n.copies.twinQuietAt)
+	}
+}
