@@ -70,7 +70,7 @@ func TestModels(t *testing.T) {
 
 // TestEveryRuleIsTakenOut keeps a rule or a situation from being added to a model with no check.
 func TestEveryRuleIsTakenOut(t *testing.T) {
-	for _, path := range []string{"switching/state", "apis/model", "aside/model", "armed/model", "standby/model", "pairing/model", "rights/model", "vouching/model", "placements/model", "lull/model", "homing/model", "expiry/model", "countdown/model", "crossing/model", "fireday/model", "waiting/model", "interlock/model", "device/state", "modes/state", "recovery/state", "person/model", "release/model", "overtake/model", "slow/model", "quiet/model", "begin/model", "hold/model", "restore/model", "deferral/model", "order/model", "line/model", "abstain/model", "stamp/model", "route/model", "held/model", "pass/model", "recall/model", "reading/model", "second/model", "outwaited/model"} {
+	for _, path := range []string{"switching/state", "apis/model", "aside/model", "armed/model", "standby/model", "pairing/model", "rights/model", "vouching/model", "placements/model", "copies/model", "lull/model", "homing/model", "expiry/model", "countdown/model", "crossing/model", "fireday/model", "waiting/model", "interlock/model", "device/state", "modes/state", "recovery/state", "person/model", "release/model", "overtake/model", "slow/model", "quiet/model", "begin/model", "hold/model", "restore/model", "deferral/model", "order/model", "line/model", "abstain/model", "stamp/model", "route/model", "held/model", "pass/model", "recall/model", "reading/model", "second/model", "outwaited/model"} {
 		model := filepath.Dir(path)
 		source, err := os.ReadFile(path + ".pml")
 		require.NoError(t, err)

@@ -6,7 +6,7 @@ func standbyChecks() []check {
 	pairing := configuration{"pairing", "pairing", ""}
 	replacing := configuration{"standby-replacing", "standby", "PROMPT=1 REPLACES=1"}
 	rights, vouching := configuration{"rights", "rights", ""}, configuration{"vouching", "vouching", ""}
-	placements := configuration{"placements", "placements", ""}
+	placements, copies := configuration{"placements", "placements", ""}, configuration{"copies", "copies", ""}
 	const needless, twoWriters, oldCopyMoves = "Needless", "TwoWriters", "OldCopyMoves"
 	return []check{
 		{late, "", holds},
@@ -18,6 +18,7 @@ func standbyChecks() []check {
 		{rights, "", holds},
 		{vouching, "", holds},
 		{placements, "", holds},
+		{copies, "", holds},
 
 		{late, "WITHOUT=RIGHT_ENDS", unforeseen},
 		{late, "WITHOUT=RIGHT_FROM_STAMP", unforeseen},
@@ -60,6 +61,7 @@ func standbyChecks() []check {
 		{rights, "WITHOUT=LENGTH_FALLS_LAST", twoWriters},
 		{rights, "WITHOUT=NEW_LOG_WAITS_FOR_BOTH", twoWriters},
 		{rights, "WITHOUT=TWIN_IS_REMEMBERED", twoWriters},
+		{rights, "WITHOUT=FOLDER_KEEPS_A_REMOVED_STANDBY", twoWriters},
 		{rights, "WITHOUT=LENGTH_FOLLOWS_THE_TRIP", stuck},
 		{vouching, "WITHOUT=SPARE_STORES_THE_EPOCH", "Recloses"},
 		{vouching, "WITHOUT=ANSWER_AWAITS_THE_SPARE", "Recloses"},
@@ -68,6 +70,11 @@ func standbyChecks() []check {
 		{placements, "WITHOUT=SUPPORT_AFTER_TELLING", oldCopyMoves},
 		{placements, "WITHOUT=RESTART_IS_TOLD_AGAIN", oldCopyMoves},
 		{placements, "WITHOUT=COUNTS_MAY_FALL", "LockedOut"},
+		{copies, "WITHOUT=HIGHER_BOOT_STAYS", "InTurn"},
+		{copies, "WITHOUT=SILENT_COPY_IS_LEFT", stuck},
+		{copies, "WITHOUT=OUTWAIT_THE_COPY", twoWriters},
+		{copies, "WITHOUT=NO_GRANT_WHILE_LEAVING", stuck},
+		{copies, "WITHOUT=UNGRANTED_COPY_HANGS_UP", stuck},
 
 		{late, "REACH=OLD_NODE_MOVES_LAST", reached},
 		{late, "REACH=FAILS_BACK", reached},
@@ -84,5 +91,6 @@ func standbyChecks() []check {
 		{vouching, "REACH=ONLY_THE_SPARE_TELLS", reached},
 		{vouching, "REACH=ONLY_THE_API_TELLS", reached},
 		{placements, "REACH=OLD_AGENT_LEADS", reached},
+		{copies, "REACH=LOWER_MOVES_IT", reached},
 	}
 }

@@ -97,7 +97,7 @@ func TestTheOtherCopyServesOnceOneIsStopped(t *testing.T) {
 	higher, _ := startTwice(t, w, true)
 	higher.machine = nil
 	w.play(t, "order fast-trip")
-	t.Log(w.untilOn(t, 14*time.Second, inFastTrip))
+	w.untilOn(t, 9*time.Second, inFastTrip)
 }
 
 // The copy that serves is frozen with a move in its socket, and the order is called off.
@@ -121,4 +121,20 @@ func TestACopyIsNotBelievedWhileTheOtherMayStillMoveTheRelay(t *testing.T) {
 	higher.due = 0
 	w.run(time.Second)
 	require.Equal(t, before, higher.selections+lower.selections, "it moved a relay that the other had confirmed")
+}
+
+func TestACopyWithNoGrantsLeavesTheRelayUntilItsNext(t *testing.T) {
+	w := besideStandbys(t, 50*tick)
+	w.bootAs(t, false, firstWave)
+	tail := w.members[firstWave]
+	tellOfDouble := func() { tail.machine.(*relay.Node).Doubled(w.now) }
+	w.play(t, "order normal; run 20s")
+	tellOfDouble()
+	require.True(t, w.onLine[firstWave], "the copy that serves keeps its connection")
+	w.play(t, "cut r0.2; run 8s")
+	tellOfDouble()
+	w.run(2 * quietWatch)
+	require.False(t, w.onLine[firstWave])
+	w.play(t, "heal r0.2; order fast-trip")
+	w.untilOn(t, 5*time.Second, inFastTrip)
 }

@@ -20,6 +20,7 @@
 #define NEW_LOG_WAITS_FOR_BOTH 6
 #define TWIN_IS_REMEMBERED 7
 #define LENGTH_FOLLOWS_THE_TRIP 8
+#define FOLDER_KEEPS_A_REMOVED_STANDBY 9
 
 /* Situations. */
 #define ADDED_BESIDE_A_DEAD_NODE 1
@@ -48,6 +49,9 @@ byte oldServer = NONE, oldLeft;
 byte right[2], quiet;
 bit follows[2], hasTwin, alone = 1;
 
+/* counts says that the agents' folders count a removed standby. toldOfTwin is set once the first node has heard that from this log. */
+bit counts, toldOfTwin;
+
 /* Scratch, zero between steps. */
 byte n;
 
@@ -68,7 +72,8 @@ inline elect() {
 	if
 	:: flight -> logged = flight
 	:: skip
-	:: (hasTwin && !alone) || (!right[1] && oldServer != 1) -> server = NONE; logged = SHORTEST; unknown = 1 /* the log is lost */
+	:: counts || (hasTwin && !alone) || (!right[1] && oldServer != 1) ->
+		server = NONE; logged = SHORTEST; unknown = 1; toldOfTwin = 0 /* the log is lost */
 	fi;
 	term++; flight = 0; follows[0] = 0; follows[1] = 0; vacate();
 	ends = (RULE(WAIT_OUT_LOGGED_LENGTH) -> logged : SHORTEST);
@@ -79,6 +84,7 @@ inline elect() {
 inline hear() {
 	n = SERVING; follows[n] = 1;
 	when(SOLE && !alone && unknown && hasTwin && RULE(TWIN_IS_REMEMBERED), quiet = LONGEST);
+	when(SOLE && unknown && counts && !toldOfTwin && RULE(FOLDER_KEEPS_A_REMOVED_STANDBY), toldOfTwin = 1; quiet = LONGEST);
 	when(n == 0, alone = SOLE; hasTwin = !SOLE || (hasTwin && unknown))
 }
 
@@ -89,9 +95,10 @@ inline tick() {
 }
 
 #define CALL(i) \
-	:: !SOLE && server != i -> answered[i] = 1; follows[i] = 1; right[i] = 0; when(i == 0, hasTwin = 1; alone = 0; quiet = 0)
+	:: !SOLE && server != i -> answered[i] = 1; follows[i] = 1; right[i] = 0; when(i == 0, hasTwin = 1; alone = 0; quiet = 0; toldOfTwin = 0)
 
 active proctype world() {
+	choose(counts, 0, 1);
 	do
 	:: atomic {
 		if

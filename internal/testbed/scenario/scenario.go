@@ -157,6 +157,9 @@ type Links struct {
 	// Unaware is the chance that an agent, or the first node of such a relay, starts without knowing of any standby.
 	// So each restart may add them or remove them, as a reload does.
 	Unaware float64 `json:",omitzero" key:"unaware"`
+	// Copied starts a second copy of each relay's node that has an address, for as long as the first is wholly cut off. It answers the
+	// agents' links, and reaches no relay.
+	Copied bool `json:",omitzero" key:"copied"`
 	// Served is the share of relays' nodes that run in their substation's one process, as `serve` has them. Each other has its own.
 	// They are still killed and paused one by one.
 	Served float64 `json:",omitzero" key:"served"`

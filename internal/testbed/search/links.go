@@ -69,10 +69,13 @@ func (s *script) largestState() {
 // Of cellularEvery seeds, one has gateways behind NAT, one has metered links, and one has both. The number is prime, so that they meet every plot.
 const cellularEvery = 13
 
+const copiedEvery = 17
+
 // cellular takes no draw, so the rest of the seed is as it would be without it.
 //
 // Whatever else it draws, one seed in 13 has nodes behind NAT, another has metered links, and a third has both.
 // Of any seven seeds, three have each substation's relays in one process, two have most of them there, and two have a process for each.
+// In one seed of 17, a relay's node runs twice while it is cut off.
 //
 //reference:testbed What a seed draws
 func (s *script) cellular(seed uint64) {
@@ -92,6 +95,9 @@ func (s *script) cellular(seed uint64) {
 	}
 	if s.reloadsStandbys(seed) {
 		s.line("unaware = 0.5")
+	}
+	if seed%copiedEvery == 11 {
+		s.line("copied = true")
 	}
 	switch seed % cellularEvery {
 	case 5:

@@ -1,0 +1,10 @@
+package planted_test
+
+var copyRules = []rule{
+	without("HIGHER_BOOT_STAYS", "OnlyOneCopyOfAFolderThatIsStartedTwiceMovesItsRelay", change{"link", "boot < p.boot && !l.isGone(now, p)", "false"}),
+	without("SILENT_COPY_IS_LEFT", "TheOtherCopyServesOnceOneIsStopped", change{"link", "boot < p.boot && !l.isGone(now, p)", "boot < p.boot"}),
+	without("OUTWAIT_THE_COPY", "ACopyIsNotBelievedWhileTheOtherMayStillMoveTheRelay", change{"link", "leastClock < c.writesUntil", "false"}),
+	without("NO_GRANT_WHILE_LEAVING", "link/ACopyThatIsBeingLeftIsSentNothing", change{"link", "return now < p.copies.withheldUntil", "return false"}),
+	without("UNGRANTED_COPY_HANGS_UP", "ACopyWithNoGrantsLeavesTheRelayUntilItsNext", change{"relay", "n.copies.displaced = true", ""}),
+	without("FOLDER_KEEPS_A_REMOVED_STANDBY", "ANewLogWaitsOutARemovedStandbyThatTheFirstNodeNeverHeardOf", change{"zone", "g.Unknown && le.hadStandby(r)", "false"}),
+}
