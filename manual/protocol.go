@@ -9,6 +9,7 @@ func init() {
 		page.Section("Switches"),
 		page.Section("Leases and sites", prose("ordered-leases"), page.Text("### Finer rules for leases and sites")),
 		page.Section("Standbys"),
+		page.Section("A node that runs twice"),
 		page.Section("Certificates and notices", page.Text("To save a hop, followers may send their signatures straight to the relays that move first. A node keeps such a grant aside until it has a majority's,\n"+
 			"so to the rules of the design it is only a late message. It completes only a certificate that the leader has signed, and never the first of a term.\n"+
 			"Five agents that lose two disks can lose such an entry, which was never acknowledged. Its number is still never reused, since the epoch\n"+

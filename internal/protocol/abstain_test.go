@@ -7,7 +7,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/epochrelay/epochrelay/internal/files/bugtest"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/protocol/site"
@@ -18,6 +17,8 @@ type remoteSite struct {
 	*member
 	*site.Site
 	copies []map[node.Fact]uint64
+	// runtime, unless it is nil, is what its second memory has stored.
+	runtime map[node.Fact]uint64
 }
 
 func newRemoteSite() *remoteSite {
@@ -32,6 +33,12 @@ func (r *remoteSite) boot(age int, clock uint64, output int16) {
 	r.memory = node.NewMemory(r.copies[max(0, len(r.copies)-1-age)], false, func(facts map[node.Fact]uint64) { r.copies = append(r.copies, facts) })
 	cfg, spec := r.config(), site.SpecOf(r.w.plan, 0)
 	cfg.Clock, spec.Remote = clock, true
+	if r.runtime != nil {
+		cfg.Runtime = node.NewMemory(r.runtime, false, func(facts map[node.Fact]uint64) {
+			r.runtime = facts
+			cfg.Runtime.Stored(true)
+		})
+	}
 	r.Site = site.New(r.w.now, cfg, spec)
 	r.machine, r.due = r.Site, 0
 	r.Set(r.w.now, plan.Status{Connected: true, Output: output})
@@ -58,10 +65,10 @@ func TestASiteWhoseNodeKeepsRestartingIsFreedWithoutACoordinator(t *testing.T) {
 	require.EqualValues(t, 1, r.w.counted(), "it promises again")
 }
 
-// Each life must assume that the last made a promise as it died, and only a store could say otherwise.
+// Each life must assume that the last made a promise as it died, and only its second memory can say otherwise.
 func TestASiteWhoseNodeKeepsRestartingOnADeadDiskIsFreedWithoutACoordinator(t *testing.T) {
-	bugtest.Open(t, "it is still held back")
 	r := newRemoteSite()
+	r.runtime = map[node.Fact]uint64{}
 	r.w.cutAgents()
 	for range 6 {
 		r.boot(len(r.copies), 1, 900)

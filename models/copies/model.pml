@@ -51,13 +51,13 @@ active proctype world() {
 	do
 	:: atomic {
 		if
-		:: tick()
-		:: grant()
-		:: hearOther()
+		:: skip; tick()
+		:: skip; grant()
+		:: skip; hearOther()
 		:: withheld = 0 /* the other has not been heard for a while */
 		:: choose(n, LOWER, HIGHER); runs[n] = !runs[n]; when(line == n, line = NOBODY)
 		:: choose(n, LOWER, HIGHER); when(runs[n] && line == NOBODY, line = n)
-		:: tellOfTheDouble()
+		:: skip; tellOfTheDouble()
 		fi;
 		n = 0
 	}

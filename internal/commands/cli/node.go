@@ -50,7 +50,7 @@ func Node(name, short string, role node.Role, build func(*service.Node, *slog.Lo
 				}
 				service.RunAlone(role)
 				member := service.FromFile(c.Node, args[0], p.data)
-				member.Build = build
+				member.Build, member.Runtime = build, service.RuntimeFile(p.socket, c.Node)
 				return alone(runner, member), nil
 			})
 		},

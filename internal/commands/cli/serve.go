@@ -58,7 +58,9 @@ func (p *process) serve(runner *service.Runner, dir string) (program, error) {
 		if p.data != "" {
 			data = filepath.Join(p.data, id.String())
 		}
-		return service.FromFile(id, filepath.Join(dir, nodeconfig.FileName(id)), data)
+		member := service.FromFile(id, filepath.Join(dir, nodeconfig.FileName(id)), data)
+		member.Runtime = service.RuntimeFile(p.socket, id)
+		return member
 	})
 	if err != nil {
 		return program{}, err

@@ -118,6 +118,11 @@ func TestStandbysComeAndGoWithoutMovingAnyNode(t *testing.T) {
 
 	left, notes := writePaired(t, dir, slices.Concat(each, noStandbys)...)
 	require.Contains(t, notes, "a standby goes for 2 relays")
+	for _, c := range alone {
+		if c.Node.Role() == node.RoleAgent {
+			c.Retired = map[node.ID]uint64{node.Standby(c.Node.Zone(), 0): 1}
+		}
+	}
 	require.Equal(t, alone, left)
 	written := contents(t, dir)
 	require.False(t, slices.ContainsFunc(slices.Collect(maps.Keys(written)), func(name string) bool { return strings.Contains(name, ".0b") }))

@@ -65,7 +65,8 @@ RestrictAddressFamilies=AF_INET AF_INET6 AF_UNIX
 // runsNode takes a program, a subcommand and the machine's folder.
 const runsNode = `ExecStart=/usr/local/bin/%[1]s %[2]s %[3]s/%%i.json --reload-socket %%t/epochrelay-%%i/reload
 ExecReload=/usr/local/bin/%[1]s reload %%t/epochrelay-%%i/reload
-RuntimeDirectory=epochrelay-%%i`
+RuntimeDirectory=epochrelay-%%i
+RuntimeDirectoryPreserve=yes`
 
 // runsMachine takes the minutes for a start or a reload, and the lines of log in 30 s. It keeps its runtime folder, which lists the nodes that
 // a person has stopped.

@@ -3,7 +3,6 @@ package disk
 import (
 	"encoding/binary"
 	"fmt"
-	"path/filepath"
 
 	"github.com/epochrelay/epochrelay/internal/files"
 	"github.com/epochrelay/epochrelay/internal/protocol/codec"
@@ -101,14 +100,10 @@ func readEntries(dir string) (map[uint64]entry, error) {
 
 // readShared is readSlots for a Writer's folder.
 func readShared(dir string) (Found, error) {
-	noted, err := readProgress(filepath.Join(dir, progressFile)) // first, or in a folder that is in use it would be ahead
-	if err != nil {
-		return Found{}, err
-	}
 	found, err := readSlots(dir)
 	if err == nil {
 		found.older().readTail()
-		found.tail, found.progress = found.newest().readTail(), noted
+		found.tail = found.newest().readTail()
 	}
 	return found, err
 }

@@ -12,7 +12,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/epochrelay/epochrelay/internal/files"
-	"github.com/epochrelay/epochrelay/internal/files/bugtest"
 )
 
 // killed is a server that was killed after two writes to its tail, with copies of its writer's files from before them.
@@ -108,7 +107,7 @@ func TestASlotThatTheDiskLastinglyFailsToReadIsKeptAndCountsAsLost(t *testing.T)
 		require.ErrorIs(t, err, files.ErrUnread)
 		entries, err := os.ReadDir(dir)
 		require.NoError(t, err)
-		require.Len(t, entries, 2, "nothing is stored yet")
+		require.Len(t, entries, 3, "nothing is stored yet")
 
 		var store *Store
 		require.NoError(t, files.Patiently(func() (err error) {
@@ -193,8 +192,28 @@ func TestACopyThatKeepsItsTimesIsNoticedThoughItIsOneWriteOld(t *testing.T) {
 	require.NotEmpty(t, putBackOneWrite(t, true))
 }
 
-// It leaves what a write does that is cut short. Only a writer has a progressFile to tell them apart.
+// In the slots, it leaves what a write does that is cut short.
 func TestACopyOfANodesOwnSlotsThatIsOneWriteOldIsNoticed(t *testing.T) {
-	bugtest.Open(t, "the copy is trusted")
 	require.NotEmpty(t, putBackOneWrite(t, false), "the copy is trusted")
+}
+
+func TestALateWriteToANodesOwnSlotsIsToldFromAWholeFolderThatWasPutBack(t *testing.T) {
+	late, _ := written(t)
+	copied, _ := written(t)
+	old := map[string][]byte{}
+	for _, name := range []string{SlotFile(0), progressFile} {
+		old[name], _ = os.ReadFile(filepath.Join(copied, name))
+	}
+	judged(t, copied, true)
+	time.Sleep(sealSlack + sealSlack/10)
+
+	require.NoError(t, lateWrite(filepath.Join(late, SlotFile(0))))
+	_, doubt := reopened(t, late)
+	require.Empty(t, doubt)
+
+	for name, content := range old {
+		require.NoError(t, os.WriteFile(filepath.Join(copied, name), content, 0o600))
+	}
+	_, doubt = reopened(t, copied)
+	require.NotEmpty(t, doubt)
 }

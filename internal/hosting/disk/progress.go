@@ -11,11 +11,11 @@ import (
 )
 
 // A write that is killed on a frozen file system moves its file's time, and leaves nothing else. So does a copy that is put back in place.
-// To tell the two apart, a Writer notes in a third file how far each flush has come, before it confirms that. A late write changes
-// one file. A copy either changes this one too, or leaves it ahead of the others. It needs no sync, since it only ever adds doubt.
+// To tell the two apart, a Writer, or an agent's store that has none, notes in a third file how far it has come, before it confirms that.
+// A late write changes one file. A copy either changes this one too, or leaves it ahead of the others. It needs no sync, since it only ever adds doubt.
 //
-// **`progress` in a process's `writes-*`** is one sector, laid out as a slot. It says how far the log there has come, so that an old copy
-// is noticed. It may be missing.
+// **`progress`, in a process's `writes-*` or the folder of an agent with a process of its own,** is one sector, laid out as a slot.
+// It says how far the state there has come, so that an old copy is noticed. It may be missing.
 //
 //reference:formats Stored
 const progressFile = "progress"
@@ -52,6 +52,16 @@ func (p *foundProgress) untouched(lastSeal []byte) bool {
 	}
 	asOfTheLast := slotFile{stat: p.stat, seal: append(p.seal[:8:8], lastSeal[8:]...)}
 	return !p.sealBroken() || !asOfTheLast.sealBroken()
+}
+
+func (s *Store) notesProgress() bool { return s.shared || (s.precious && s.writer == nil) }
+
+// dropOldProgress removes a note that the store does not keep up. It may be ahead of slots that have been written anew.
+func (s *Store) dropOldProgress() error {
+	if s.notesProgress() {
+		return nil
+	}
+	return os.RemoveAll(s.path(progressFile))
 }
 
 // openProgress makes the file if need be.

@@ -23,9 +23,9 @@ type Found struct {
 	// outdated is set if outdatedFile is there, and outdatedNote is its content.
 	outdated     bool
 	outdatedNote string
-	// tail and progress are set for a Writer's folder.
-	tail     *foundTail
-	progress foundProgress
+	progress     foundProgress
+	// tail is set for a Writer's folder.
+	tail *foundTail
 }
 
 // slotFile is a slot as it was found.
@@ -64,6 +64,10 @@ func (r *Reader) Read(dir string) (Found, error) {
 }
 
 func readSlots(dir string) (found Found, err error) {
+	// First, or in a folder that is in use it would be ahead.
+	if found.progress, err = readProgress(filepath.Join(dir, progressFile)); err != nil {
+		return Found{}, err
+	}
 	for i := range found.slots {
 		if found.slots[i], err = readSlot(filepath.Join(dir, SlotFile(i))); err != nil {
 			return Found{}, err
@@ -135,7 +139,7 @@ func (f *Found) Copied() bool {
 	switch {
 	case newestBroken && !newest.changedByAWrite(), olderBroken && !older.changedByAWrite():
 		return true
-	case f.progress.seal == nil:
+	case f.progress.seal == nil, newestBroken && f.tail == nil:
 		return newestBroken
 	case f.progress.aheadOf(f.reached()):
 		return true
@@ -143,5 +147,10 @@ func (f *Found) Copied() bool {
 	return (newestBroken || olderBroken) && !f.progress.untouched(newest.seal)
 }
 
-// reached is how far a Writer's files go.
-func (f *Found) reached() progress { return progress{f.number, f.tail.end} }
+// reached is how far the files go.
+func (f *Found) reached() progress {
+	if f.tail == nil {
+		return progress{number: f.number}
+	}
+	return progress{f.number, f.tail.end}
+}

@@ -101,14 +101,16 @@ func TestATornWriteIsNoDamageButAFlippedBitInItIs(t *testing.T) {
 	store, _, err := Open(dir)
 	require.NoError(t, err)
 	store.clock = func() int64 { return math.MaxInt64 / 2 } // so that the test's own writes break no seal
-	var before, after []byte
+	var before, after, noted []byte
 	for fill := range byte(3) {
+		noted, _ = os.ReadFile(store.path(progressFile))
 		require.NoError(t, store.Write(blob(fill)))
 		before = after
 		after, err = os.ReadFile(path)
 		require.NoError(t, err)
 	}
 	require.NoError(t, store.Close())
+	require.NoError(t, os.WriteFile(store.path(progressFile), noted, 0o600)) // only a whole write is noted
 	for reached := range 1<<sectors - 1 {
 		torn := bytes.Clone(before)
 		for i := range sectors {

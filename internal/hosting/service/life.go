@@ -107,6 +107,7 @@ func (l *life) open(m Member) error {
 		return err
 	}
 	l.node, n.life = n, l
+	n.openRuntime(m.Runtime, l.log)
 	n.Observe(nodelog.Observer(l.log))
 	if err := l.process.Call(func() error { return l.listen(m) }); err != nil {
 		return err

@@ -30,17 +30,22 @@ type abstention struct {
 // recallPromises ends the last life's promises when it said, if it cannot have made another since.
 // Every life abstains from its start, since it may not have been given the newest copy.
 func (s *Site) recallPromises(now node.Time) {
-	memory := s.cfg.Memory
-	if s.cfg.Clock == 0 || memory == nil || s.site.Control != plan.Permit {
+	if s.cfg.Clock == 0 || s.cfg.Memory == nil || s.site.Control != plan.Permit {
 		return
 	}
 	s.abstention = abstention{until: now + AbstainFor, next: now, last: now + abstainUpTo}
-	if memory.Get(clockFact) == s.cfg.Clock && now < node.Time(memory.Get(abstainFact)) {
+	for _, memory := range s.memories() {
+		if memory.Get(clockFact) != s.cfg.Clock || now >= node.Time(memory.Get(abstainFact)) {
+			continue
+		}
 		for i := range s.zones {
 			s.zones[i].deadline = min(s.zones[i].deadline, node.Time(memory.Get(endFact)))
 		}
 	}
 }
+
+// memories both get the facts, since the disk may be dead, and the other may be emptied at any restart.
+func (s *Site) memories() [2]*node.Memory { return [2]*node.Memory{s.cfg.Memory, s.cfg.Runtime} }
 
 // abstain prolongs the abstention, and returns when to look again.
 func (s *Site) abstain(now node.Time) node.Time {
@@ -51,9 +56,12 @@ func (s *Site) abstain(now node.Time) node.Time {
 			end = max(end, s.zones[i].deadline)
 		}
 		a.until, a.next = now+AbstainFor, now+abstainEvery
-		s.cfg.Memory.Set(clockFact, s.cfg.Clock)
-		s.cfg.Memory.Set(endFact, uint64(end))
-		s.cfg.Memory.Set(abstainFact, uint64(a.until))
+		for _, memory := range s.memories() {
+			memory.Set(clockFact, s.cfg.Clock)
+			memory.Set(endFact, uint64(end))
+			memory.Set(abstainFact, uint64(a.until))
+		}
+		s.cfg.Runtime.Flush()
 	}
 	switch {
 	case now >= a.until:

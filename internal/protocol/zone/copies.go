@@ -25,6 +25,10 @@ func (le *leases) allowForCopies(now node.Time, r int, g *wire.Grant) {
 }
 
 // hadStandby reports whether a relay that changes group has lost its standby. The folder keeps that node's count of moves.
+//
+// A relay whose standby has been removed is not read for the first 20 s of a new log, since the lost one may have let that standby write.
+//
+//reference:protocol Standbys
 func (le *leases) hadStandby(r int) bool {
 	isItsStandby := func(p node.Placement) bool { return p.Node == node.Standby(le.zone.Index, r) }
 	return !le.stints.paired(r) && len(le.zone.Relays[r].Others) > 0 && slices.ContainsFunc(le.cfg.Moved, isItsStandby)
