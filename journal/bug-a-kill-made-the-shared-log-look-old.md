@@ -31,6 +31,6 @@ A writer's file that is cut within its slot no longer passes for a torn write. A
 **Options that lost.** Excusing any one broken seal passes `rsync -a --inplace`. Never writing to the newest file means writing all states at each flush.
 
 **Cost.** Each flush makes one more write, to the cache. A folder of an earlier release has no `progress`, and is judged strictly until its first start.
-With a process for each node there is no such note. A copy that is one write old, and is put back in place with no times kept, still passes there for a write that was cut short.
+With a process for each node there was no such note [at first](bug-a-copy-one-write-old-passed.md).
 
 **Tests.** `TestALateWriteIsToldFromACopyThatWasPutBack`, `TestNoFileOfAWriterEverHasTheOthersSize`, `TestAWritersFileThatIsCutWithinItsSlotIsNoTornWrite` and `TestNoFailedCallOrKillLosesAStateOrCallsItLost`.

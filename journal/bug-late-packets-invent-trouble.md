@@ -7,6 +7,6 @@ Such a report now counts as lost, unless it is surely from after the change open
 
 **A second node.** Two of a server's presences were held up past its restart, and arrived together. They passed for two turns of a process that still ran. A word now counts as a turn only if it comes half a period after the last.
 
-**Still open,** as a known issue. Someone who has recorded those words can replay them at their own pace, and raise the alarm. A time of day in each would stop that. But a forgotten server is the likeliest to have a wrong clock, and its true alarm would then be lost.
+**Left open then,** and [fixed later](bug-replayed-words-raised-second-node.md). Someone who has recorded those words can replay them at their own pace, and raise the alarm. A time of day in each would stop that. But a forgotten server is the likeliest to have a wrong clock, and its true alarm would then be lost.
 
 Tests: `TestALateReportOfALeaseThatHasEndedInventsNoPersonAndKeepsItsTag` and `TestWordsThatComeTogetherAfterARestartAreNoSecondNode`.

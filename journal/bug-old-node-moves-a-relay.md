@@ -37,6 +37,7 @@ A grant that may be over 15 s old now counts for no repeat. Test: `TestAGrantTha
 
 A standby that is removed and added again starts its count anew, so nothing tells it from its old copy.
 The old copy still dials its relay. Two processes that are started from one folder look alike, so each gets grants in turn.
+These were [fixed later](bug-copies-of-a-node-share-a-relay.md).
 
 ## Cost
 

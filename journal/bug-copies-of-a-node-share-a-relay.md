@@ -1,0 +1,48 @@
+# Copies of a node shared its relay
+
+Left open by [an earlier fix](bug-old-node-moves-a-relay.md), and found by independent tests and a second reader. Four tests had been marked as open.
+
+## How it showed
+
+1. One folder was started twice. Both copies got grants in turn, and each moved the relay.
+2. A moved node's old copy got no grant, but kept the relay's only connection. A fast trip stayed unmet.
+3. A log was lost just after a standby had been removed, of which the first node had never heard. The standby moved a relay that the new log had confirmed.
+4. A standby that was removed and added elsewhere had the same count of moves as its old copy.
+
+## Cause
+
+Each part forgot a process as soon as another had replaced it: the link its last boot (1), and `deploy` a removed standby (3, 4). And nothing told a copy that it had been replaced (2).
+
+## Fix
+
+**What has been replaced is remembered.** No single rule covers all four, since the three parts know different things.
+
+- **The link remembers replaced boots.** One that speaks again proves that two run. Every agent then keeps to the higher boot, so an election changes nothing. It turns back only once the higher
+  has ignored three probes. Before any such turn it stops passing grants on, and waits out the rights and leases that it has passed.
+- **An API answers the presence of a process that runs a node twice.** A node that is told so, and has had no grant for 7 s, hangs up until its next grant. That serves the losing copy of 1 too.
+- **Removing a standby counts as a move,** which the deployment and the agents' folders keep. One that is added again goes on from that count. A new log's leader sees it there, and has the first node wait 20 s.
+
+| Option | Why not |
+|---|---|
+| The newer boot always wins | An agent that restarts meets both in any order, so each election could change the copy. The idle one has seen the other's moves, and reports a person |
+| Any node that hears no leader hangs up, as one with a twin does | A node that is only cut off would stop watching for people, and the record would have a gap for each outage |
+| The agents tell the old copy | They do not send to its address, and its keys should be revoked. Only the API hears it |
+| A copy that hangs up forgets what it saw, as in a new stint | A forged or mistaken word would then make a node forget a real person |
+| Every new log waits 20 s | Each first installation and each lost log would pay for it, where no standby ever was |
+
+None of these was built.
+
+## Cost
+
+- If the copy that serves is stopped, the other took over after 6.6 s in virtual time. It used to take one knock. A right that the first has just been given adds up to 5 s, or 20 s on slow links.
+  The other may then show a person, having seen moves that were not its own.
+- The old copy hangs up only with the alarm: within about 30 s, or 45 minutes on a metered link, and only if it reaches an API. A site's old copy does not hang up.
+- A relay that once had a standby is not read for 20 s after a lost log, however long ago that was. That delays a fast trip then.
+- An idle step does nothing more. A send makes one more comparison.
+
+## Tests
+
+Those in `protocol/copies_test.go`, `link/copies_test.go` and `systemtest/upkeep/old_copies_test.go`. The models are `copies` and `rights`.
+The marked test of 1 gave both copies every datagram, which no network does. It now has them dial out, in both orders of their boots, and restarts the agents. That of 3 now gives the agents the folder that `deploy` writes.
+
+One seed in 17 of the search starts a second copy while a node is cut off. That copy only speaks on the link, so the search tries a boot's return, and not two writers. It does not draw the hang-up, which needs the real API, nor a removed standby's count.
