@@ -100,25 +100,28 @@ func TestTheOtherCopyServesOnceOneIsStopped(t *testing.T) {
 	w.untilOn(t, 9*time.Second, inFastTrip)
 }
 
-// The copy that serves is frozen with a move in its socket, and the order is called off.
+// The lower copy serves, and is frozen with a move in its socket. The higher then returns, and the order is called off.
 func TestACopyIsNotBelievedWhileTheOtherMayStillMoveTheRelay(t *testing.T) {
 	w := onDefaults(t, nil, threeWaves())
 	higher, lower := startTwice(t, w, true)
-	since := len(w.tape)
 	higher.cut = true
+	w.run(12 * time.Second)
+	since := len(w.tape)
+	lower.cut = true
 	w.play(t, "order fast-trip; run 40ms")
 	socket := slices.Clone(w.tape[since:])
-	w.play(t, "order normal")
+	higher.cut = false
+	w.play(t, "order normal; run 10ms")
 	for began := w.now; !w.view(t).Relays[2].InPlace; w.run(100 * tick) {
 		require.Less(t, w.now-began, 15*time.Second, "the other copy never serves")
 	}
 	before := higher.selections + lower.selections
 	for _, d := range socket {
-		if d.to == higher.id {
-			higher.machine.Receive(w.now, d.bytes)
+		if d.to == lower.id {
+			lower.machine.Receive(w.now, d.bytes)
 		}
 	}
-	higher.due = 0
+	lower.due = 0
 	w.run(time.Second)
 	require.Equal(t, before, higher.selections+lower.selections, "it moved a relay that the other had confirmed")
 }
