@@ -19,6 +19,8 @@ Each part forgot a process as soon as another had replaced it: the link its last
 
 - **The link remembers replaced boots.** One that speaks again proves that two run. Every agent then keeps to the higher boot, so an election changes nothing. It turns back only once the higher
   has ignored three probes. Before any such turn it stops passing grants on, and waits out the rights and leases that it has passed.
+- **A new copy waits out an old one's moves.** Its first word passes for a restart, so the leader tells each new boot how long the unanswered moves of earlier ones can still land.
+  A node waits for that only if it is not in its last life's place, and the leader leaves it out if those moves go where it wants the relay now. So a reboot delays no order that was under way.
 - **An API answers the presence of a process that runs a node twice.** A node that is told so, and has had no grant for 7 s, hangs up until its next grant. That serves the losing copy of 1 too.
 - **Removing a standby counts as a move,** which the deployment and the agents' folders keep. One that is added again goes on from that count. A new log's leader sees it there, and has the first node wait 20 s.
 
@@ -32,13 +34,21 @@ Each part forgot a process as soon as another had replaced it: the link its last
 
 None of these was built.
 
+The model showed that the link's wait alone is too little: a copy that is met, left and met again has outlived the link's note of the other's right. The leader's account covers that.
+
+## What is left
+
+A new leader does not know its predecessor's moves. If the first copy is frozen with one, the second starts, the leader is replaced and the order is turned round, all within that right, the first can still make it.
+Every node that has rebooted would have to wait 20 s after each election to close that. Test, marked as open: `TestACopyWaitsOutTheMoveThatAnEarlierLeaderGaveAFrozenOne`.
+
 ## Cost
 
 - If the copy that serves is stopped, the other took over after 6.6 s in virtual time. It used to take one knock. A right that the first has just been given adds up to 5 s, or 20 s on slow links.
   The other may then show a person, having seen moves that were not its own.
 - The old copy hangs up only with the alarm: within about 30 s, or 45 minutes on a metered link, and only if it reaches an API. A site's old copy does not hang up.
 - A relay that once had a standby is not read for 20 s after a lost log, however long ago that was. That delays a fast trip then.
-- An idle step does nothing more. A send makes one more comparison.
+- A node that has just rebooted or moved waits up to 5 s if its last life left a move unanswered, and the order has been turned round since.
+- A grant is two bytes longer if it is sent in full, and a send makes one more comparison.
 
 ## Tests
 

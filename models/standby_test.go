@@ -74,6 +74,7 @@ func standbyChecks() []check {
 		{copies, "WITHOUT=SILENT_COPY_IS_LEFT", stuck},
 		{copies, "WITHOUT=OUTWAIT_THE_COPY", twoWriters},
 		{copies, "WITHOUT=NO_GRANT_WHILE_LEAVING", stuck},
+		{copies, "WITHOUT=NEW_COPY_WAITS", twoWriters},
 		{copies, "WITHOUT=UNGRANTED_COPY_HANGS_UP", stuck},
 
 		{late, "REACH=OLD_NODE_MOVES_LAST", reached},

@@ -5,6 +5,7 @@ var copyRules = []rule{
 	without("SILENT_COPY_IS_LEFT", "TheOtherCopyServesOnceOneIsStopped", change{"link", "boot < p.boot && !l.isGone(now, p)", "boot < p.boot"}),
 	without("OUTWAIT_THE_COPY", "ACopyIsNotBelievedWhileTheOtherMayStillMoveTheRelay", change{"link", "leastClock < c.writesUntil", "false"}),
 	without("NO_GRANT_WHILE_LEAVING", "link/ACopyThatIsBeingLeftIsSentNothing", change{"link", "return now < p.copies.withheldUntil", "return false"}),
+	without("NEW_COPY_WAITS", "ACopyThatStartsBesideAFrozenOneWaitsOutItsMove", change{"relay", "g.Outwait > 0 && c.earlierMayRun", "false"}),
 	without("UNGRANTED_COPY_HANGS_UP", "ACopyWithNoGrantsLeavesTheRelayUntilItsNext", change{"relay", "n.copies.displaced = true", ""}),
-	without("FOLDER_KEEPS_A_REMOVED_STANDBY", "ANewLogWaitsOutARemovedStandbyThatTheFirstNodeNeverHeardOf", change{"zone", "g.Unknown && le.hadStandby(r)", "false"}),
+	without("FOLDER_KEEPS_A_REMOVED_STANDBY", "ANewLogWaitsOutARemovedStandbyThatTheFirstNodeNeverHeardOf", change{"zone", "g.Unknown && c.hadStandby(r)", "false"}),
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/epochrelay/epochrelay/internal/files/bugtest"
 	"github.com/epochrelay/epochrelay/internal/protocol/agent"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/protocol/relay"
@@ -111,19 +112,65 @@ func TestACopyIsNotBelievedWhileTheOtherMayStillMoveTheRelay(t *testing.T) {
 	w.play(t, "order fast-trip; run 40ms")
 	socket := slices.Clone(w.tape[since:])
 	higher.cut = false
+	w.awaitTailInPlace(t)
+	require.False(t, lower.wakesAndMoves(socket), movedLate)
+}
+
+const movedLate = "it moved a relay that the other had confirmed"
+
+// wakesAndMoves gives a node that is cut off the datagrams that were sent to it, and reports whether it then selects a group.
+func (m *member) wakesAndMoves(sent []datagram) bool {
+	before := m.selections
+	for _, d := range sent {
+		if d.to == m.id {
+			m.machine.Receive(m.w.now, d.bytes)
+		}
+	}
+	m.due = 0
+	m.w.run(time.Second)
+	return m.selections > before
+}
+
+// replaceFrozen freezes the tail's node with a move to fast trip in its socket, and starts a copy elsewhere.
+func replaceFrozen(t *testing.T, w *world) (frozen *member, socket []datagram) {
+	frozen, since := w.members[firstWave], len(w.tape)
+	frozen.cut = true
+	w.play(t, "order fast-trip; run 40ms")
+	socket = slices.Clone(w.tape[since:])
+	w.members[tailsStandby] = frozen // only its place in the table
+	w.members[firstWave] = &member{w: w, id: firstWave, device: frozen.device, post: 7}
+	w.members[firstWave].start()
+	return frozen, socket
+}
+
+func (w *world) awaitTailInPlace(t *testing.T) {
 	w.play(t, "order normal; run 10ms")
 	for began := w.now; !w.view(t).Relays[2].InPlace; w.run(100 * tick) {
 		require.Less(t, w.now-began, 15*time.Second, "the other copy never serves")
 	}
-	before := higher.selections + lower.selections
-	for _, d := range socket {
-		if d.to == lower.id {
-			lower.machine.Receive(w.now, d.bytes)
-		}
-	}
-	lower.due = 0
-	w.run(time.Second)
-	require.Equal(t, before, higher.selections+lower.selections, "it moved a relay that the other had confirmed")
+}
+
+func TestACopyThatStartsBesideAFrozenOneWaitsOutItsMove(t *testing.T) {
+	w := onDefaults(t, nil, threeWaves())
+	frozen, socket := replaceFrozen(t, w)
+	w.awaitTailInPlace(t)
+	require.False(t, frozen.wakesAndMoves(socket), movedLate)
+}
+
+func TestACopyThatStartsBesideAFrozenOneMakesTheSameMoveAtOnce(t *testing.T) {
+	w := onDefaults(t, nil, threeWaves())
+	replaceFrozen(t, w)
+	w.untilOn(t, 2*time.Second, inFastTrip)
+}
+
+func TestACopyWaitsOutTheMoveThatAnEarlierLeaderGaveAFrozenOne(t *testing.T) {
+	bugtest.Open(t, movedLate)
+	w := onDefaults(t, nil, threeWaves())
+	frozen, socket := replaceFrozen(t, w)
+	w.members[firstWave].cut, w.members[w.leader].cut = true, true
+	w.play(t, "run 1s; order normal; run 10ms; heal r0.2")
+	w.awaitTailInPlace(t)
+	require.False(t, frozen.wakesAndMoves(socket), movedLate)
 }
 
 func TestACopyWithNoGrantsLeavesTheRelayUntilItsNext(t *testing.T) {

@@ -1,6 +1,6 @@
-/* protocol/link/copies.go and protocol/relay/copies.go. One relay's node runs twice, and the leader's link has met both boots.
+/* protocol/link/copies.go and protocol/relay/copies.go. One relay's node runs twice, and the leader's link has met one of the boots.
  * Either copy may stop, or freeze with a grant in hand. The relay takes one connection. Timers count ticks down.
- * Left out: the first meeting with each boot, which passes for a restart, and rights that an earlier leader gave. */
+ * Left out: rights that an earlier leader gave, and that a new copy need not wait for a move to the very group that is wanted. */
 
 #include "../common.pml"
 
@@ -15,6 +15,7 @@
 #define OUTWAIT_THE_COPY 3
 #define NO_GRANT_WHILE_LEAVING 4
 #define UNGRANTED_COPY_HANGS_UP 5
+#define NEW_COPY_WAITS 6
 
 /* Situations. */
 #define LOWER_MOVES_IT 1
@@ -24,23 +25,28 @@ byte TwoWriters, InTurn, Stuck;
 
 /* met is the link's boot, and line the copy that has the connection. waits is what the link knows of the rights that it has passed on. */
 byte met, line = NOBODY, right[2], waits, n;
-bit runs[2], withheld;
+bit runs[2], withheld, bothMet;
+
+/* earlier is what is left of the rights of the leader's earlier boots. Only the copy that was started second waits for that. */
+byte earlier, second;
 
 #define OTHER (1 - met)
 #define WANTED (OTHER == HIGHER || (!runs[met] && RULE(SILENT_COPY_IS_LEFT)) || !RULE(HIGHER_BOOT_STAYS))
 
-inline tick() { DOWN(right[0]); DOWN(right[1]); DOWN(waits) }
+inline tick() { DOWN(right[0]); DOWN(right[1]); DOWN(waits); DOWN(earlier) }
 
 inline grant() { when(!withheld, right[met] = RIGHT; waits = RIGHT) }
 
+inline turn() { met = OTHER; earlier = MAX(earlier, waits); waits = 0; withheld = 0 }
+
 inline hearOther() {
 	if
-	:: !runs[OTHER] || !WANTED
-	:: runs[OTHER] && WANTED && waits && RULE(OUTWAIT_THE_COPY) -> withheld = RULE(NO_GRANT_WHILE_LEAVING)
+	:: runs[OTHER] && !bothMet -> bothMet = 1; second = OTHER; turn()
+	:: !runs[OTHER] || (bothMet && !WANTED)
+	:: runs[OTHER] && bothMet && WANTED && waits && RULE(OUTWAIT_THE_COPY) -> withheld = RULE(NO_GRANT_WHILE_LEAVING)
 	:: else ->
 		require(met == LOWER || !runs[HIGHER], InTurn);
-		require(right[met] == 0, TwoWriters);
-		met = OTHER; withheld = 0; waits = 0
+		turn()
 	fi
 }
 
@@ -59,6 +65,7 @@ active proctype world() {
 		:: choose(n, LOWER, HIGHER); when(runs[n] && line == NOBODY, line = n)
 		:: skip; tellOfTheDouble()
 		fi;
+		require((met == second && earlier && RULE(NEW_COPY_WAITS)) || !right[OTHER], TwoWriters);
 		n = 0
 	}
 	:: runs[0] || runs[1] -> break
@@ -66,7 +73,7 @@ active proctype world() {
 
 	/* Faults end, and the leader keeps granting. */
 	atomic {
-		for (n : 0 .. RIGHT) { grant(); hearOther(); tick() }
+		for (n : 0 .. 2 * RIGHT) { grant(); hearOther(); tick() }
 		tellOfTheDouble();
 		require(runs[met] && line != OTHER, Stuck);
 		reach(LOWER_MOVES_IT, met == LOWER)

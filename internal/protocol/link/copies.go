@@ -24,6 +24,8 @@ const (
 //reference:protocol A node that runs twice
 type copies struct {
 	replaced []uint64
+	// Until twiceUntil the node is taken to run twice, so a new boot may be a restart of the other copy.
+	twiceUntil node.Time
 	// ignored counts the probes since the present boot last spoke. The last of them left at probedAt.
 	ignored  int
 	probedAt node.Time
@@ -52,10 +54,14 @@ func (p *peer) isWithheld(now node.Time) bool { return now < p.copies.withheldUn
 func (l *Link) mayMeet(now node.Time, p *peer, boot uint64) bool {
 	c := &p.copies
 	grants := l.cfg.ID.Role() == node.RoleAgent && p.id.Role() == node.RoleRelay
-	if !grants || !slices.Contains(c.replaced, boot) {
+	returns := grants && slices.Contains(c.replaced, boot)
+	if returns {
+		c.twiceUntil = now + node.MeteredSilence
+	}
+	if now >= c.twiceUntil {
 		return true
 	}
-	if boot < p.boot && !l.isGone(now, p) {
+	if returns && boot < p.boot && !l.isGone(now, p) {
 		return false
 	}
 	if leastClock := p.stamp + node.AtLeast(now-p.stampArrived); leastClock < c.writesUntil {

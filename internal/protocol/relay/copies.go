@@ -6,13 +6,16 @@ import (
 	"github.com/epochrelay/epochrelay/internal/protocol/wire"
 )
 
-// copies is what a node without a twin knows of other processes that may use its relay.
+// copies is what a node knows of other processes that may use its relay, besides its twin.
 type copies struct {
+	// earlierMayRun is set unless its last life ran in this very place, and so has ended.
+	earlierMayRun bool
 	// displaced is set from when it leaves the relay to another, until its next grant.
 	displaced bool
-	// log names the last that has told it of a removed standby. By twinQuietAt, that one's last write has landed.
-	log         uint64
-	twinQuietAt node.Time
+	// log names the last that has told it of a removed standby.
+	log uint64
+	// By quietAt, the last write of any other has landed.
+	quietAt node.Time
 }
 
 // Doubled tells the node that another process runs it too.
@@ -44,13 +47,16 @@ func (n *Node) hearOfCopies(now node.Time, g *wire.Grant) {
 		c.displaced, n.state.stale, n.state.looked = false, true, false
 	}
 	if g.TwinBefore != 0 && g.TwinBefore != c.log {
-		c.log, c.twinQuietAt = g.TwinBefore, now+node.AtMost(node.LongestRight+n.spec.WriteBound)
+		c.log, c.quietAt = g.TwinBefore, now+node.AtMost(node.LongestRight+n.spec.WriteBound)
+	}
+	if g.Outwait > 0 && c.earlierMayRun {
+		c.quietAt = max(c.quietAt, now+node.AtMost(g.Outwait))
 	}
 }
 
-// outwaitTwin unsettles the device until a removed standby can write no more. The node's own write ends first.
-func (n *Node) outwaitTwin() {
+// outwaitCopies unsettles the device until the others can write no more. The node's own write ends first.
+func (n *Node) outwaitCopies() {
 	if s := &n.state; s.write == nil {
-		s.quietUntil = max(s.quietUntil, n.copies.twinQuietAt)
+		s.quietUntil = max(s.quietUntil, n.copies.quietAt)
 	}
 }

@@ -35,7 +35,7 @@ func (s *Site) recallPromises(now node.Time) {
 	}
 	s.abstention = abstention{until: now + AbstainFor, next: now, last: now + abstainUpTo}
 	for _, memory := range s.memories() {
-		if memory.Get(clockFact) != s.cfg.Clock || now >= node.Time(memory.Get(abstainFact)) {
+		if stands := memory.Get(clockFact) == s.cfg.Clock && now < node.Time(memory.Get(abstainFact)); !stands {
 			continue
 		}
 		for i := range s.zones {

@@ -1,26 +1,36 @@
 package zone
 
 import (
+	"cmp"
 	"slices"
 
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/protocol/wire"
 )
 
-// allowForCopies completes a grant for the sake of other processes that may write to its relay.
-func (le *leases) allowForCopies(now node.Time, r int, g *wire.Grant) {
-	if g.Unknown && le.hadStandby(r) {
-		g.TwinBefore = max(1, le.log.saved.Began)
+// copies allows for other processes that may write to a relay than the one that the leader speaks to.
+type copies struct{ *leases }
+
+// complete adds that to a grant which is about to be sent.
+func (c copies) complete(now node.Time, r int, g *wire.Grant) {
+	relay := &c.relays[r]
+	if g.Unknown && c.hadStandby(r) {
+		g.TwinBefore = max(1, c.log.saved.Began)
 	}
-	until := g.Until
-	if until == node.Never {
-		until = 0 // such a move keeps the margin however late it lands
+	relay.granting.follow(now, relay.Boot, relay.report.Answered)
+	if earlier := relay.granting.earlier; now < earlier.until && earlier.group != cmp.Or(g.Group, c.log.certificate.Groups[r]) {
+		g.Outwait = earlier.until - now
+	}
+	// A move that never expires keeps the margin however late it lands.
+	expires, write := g.Until != 0 && g.Until != node.Never, node.AtMost(c.zone.Relays[r].WriteBound)
+	if expires {
+		left := g.Until + write - c.stints.rights.clocks[r].at(now)
+		relay.granting.note(now, g.Number, openMoves{g.Group, now + node.AtMost(left)})
+		c.link.NoteWrites(now, relay.ID, g.Until+write)
 	}
 	if g.Lease > 0 {
-		until = max(until, g.Stamp+g.Lease)
-	}
-	if until > 0 {
-		le.link.NoteWrites(now, le.relays[r].ID, until+node.AtMost(le.zone.Relays[r].WriteBound))
+		c.link.NoteWrites(now, relay.ID, g.Stamp+g.Lease+write)
 	}
 }
 
@@ -29,7 +39,48 @@ func (le *leases) allowForCopies(now node.Time, r int, g *wire.Grant) {
 // A relay whose standby has been removed is not read for the first 20 s of a new log, since the lost one may have let that standby write.
 //
 //reference:protocol Standbys
-func (le *leases) hadStandby(r int) bool {
-	isItsStandby := func(p node.Placement) bool { return p.Node == node.Standby(le.zone.Index, r) }
-	return !le.stints.paired(r) && len(le.zone.Relays[r].Others) > 0 && slices.ContainsFunc(le.cfg.Moved, isItsStandby)
+func (c copies) hadStandby(r int) bool {
+	isItsStandby := func(p node.Placement) bool { return p.Node == node.Standby(c.zone.Index, r) }
+	return !c.stints.paired(r) && len(c.zone.Relays[r].Others) > 0 && slices.ContainsFunc(c.cfg.Moved, isItsStandby)
+}
+
+// openMoves may land until a time. They are all to one group, unless that is Inactive.
+type openMoves struct {
+	group plan.Group
+	until node.Time
+}
+
+func (m openMoves) with(now node.Time, more openMoves) openMoves {
+	switch {
+	case now >= more.until:
+		return m
+	case now < m.until && m.group != more.group:
+		more.group = plan.Inactive
+	}
+	return openMoves{more.group, max(m.until, more.until)}
+}
+
+// granting has the moves that the present boot of a relay's node has been granted, and those of earlier boots.
+//
+// A node that starts on another machine, or after a reboot, may have a copy that still runs. So it waits out the moves that its leader has
+// granted to earlier boots, unless they all go to the group that is wanted now. That takes up to 5 s, or 20 s on slow links.
+//
+//reference:protocol A node that runs twice
+type granting struct {
+	// last numbers the present boot's newest move.
+	boot, last       uint64
+	present, earlier openMoves
+}
+
+// follow takes in the boot that the leader speaks to, and the last grant that this has answered.
+func (g *granting) follow(now node.Time, boot, answered uint64) {
+	if boot != g.boot {
+		*g = granting{boot: boot, earlier: g.earlier.with(now, g.present)}
+	} else if answered >= g.last {
+		g.present = openMoves{}
+	}
+}
+
+func (g *granting) note(now node.Time, number uint64, move openMoves) {
+	g.last, g.present = number, g.present.with(now, move)
 }

@@ -101,7 +101,7 @@ func (s *Scenario) read(t *table) error {
 	s.readGrid(grid)
 	s.Network = readNetwork(network)
 	s.Links = Links{NAT: links.share("nat"), Metered: links.share("metered"), Served: links.share("served"), Standby: links.share("standby"), Quiet: links.share("quiet")}
-	s.Links.Unaware, s.Links.Copied = links.share("unaware"), links.flag("copied")
+	s.Links.Unaware = links.share("unaware")
 	s.Links.readPath(links)
 	s.readOperation(operation)
 	if s.Links.Standby > 0 && s.Operation.Kind != "" {
@@ -188,6 +188,7 @@ func (s *Scenario) beside(path string) string {
 
 func (l *Links) readPath(t *table) {
 	l.Path, l.Tags = choice(t, "path", FrontEnd, Events, InParts), t.flag("tags")
+	l.Copied = t.flag("copied")
 	if l.Path != "" && l.Standby+l.Quiet > 0 {
 		t.fail("path", "cannot go with standby or quiet")
 	}
