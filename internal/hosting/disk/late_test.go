@@ -29,8 +29,8 @@ func kill(t *testing.T, turns bool) *killed {
 	k.w.store.clock = func() int64 { return stands + int64(sealSlack) }
 	k.write(0, "00")
 	k.copies = slotsUnder(t, k.dir)
-	k.noted = k.w.store.path(progressFile)
-	k.copies["/writes/"+progressFile], _ = os.ReadFile(k.noted)
+	k.noted = k.w.store.path(ProgressFile)
+	k.copies["/writes/"+ProgressFile], _ = os.ReadFile(k.noted)
 	if turns {
 		k.w.store.tail.end = 0
 	}
@@ -201,7 +201,7 @@ func TestALateWriteToANodesOwnSlotsIsToldFromAWholeFolderThatWasPutBack(t *testi
 	late, _ := written(t)
 	copied, _ := written(t)
 	old := map[string][]byte{}
-	for _, name := range []string{SlotFile(0), progressFile} {
+	for _, name := range []string{SlotFile(0), ProgressFile} {
 		old[name], _ = os.ReadFile(filepath.Join(copied, name))
 	}
 	judged(t, copied, true)
@@ -216,4 +216,12 @@ func TestALateWriteToANodesOwnSlotsIsToldFromAWholeFolderThatWasPutBack(t *testi
 	}
 	_, doubt = reopened(t, copied)
 	require.NotEmpty(t, doubt)
+}
+
+func TestSlotsThatAreRemovedLeaveAnEmptyStore(t *testing.T) {
+	dir, _ := written(t)
+	require.NoError(t, errors.Join(os.Remove(filepath.Join(dir, SlotFile(0))), os.Remove(filepath.Join(dir, SlotFile(1)))))
+	blob, doubt := reopened(t, dir)
+	require.Empty(t, blob)
+	require.Empty(t, doubt)
 }

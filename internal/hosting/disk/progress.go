@@ -10,6 +10,8 @@ import (
 	"github.com/epochrelay/epochrelay/internal/files"
 )
 
+// ProgressFile guards a folder's slots.
+//
 // A write that is killed on a frozen file system moves its file's time, and leaves nothing else. So does a copy that is put back in place.
 // To tell the two apart, a Writer, or an agent's store that has none, notes in a third file how far it has come, before it confirms that.
 // A late write changes one file. A copy either changes this one too, or leaves it ahead of the others. It needs no sync, since it only ever adds doubt.
@@ -18,7 +20,7 @@ import (
 // It says how far the state there has come, so that an old copy is noticed. It may be missing.
 //
 //reference:formats Stored
-const progressFile = "progress"
+const ProgressFile = "progress"
 
 // progress is the number of the newest slot, and the end of its tail.
 type progress struct {
@@ -30,7 +32,7 @@ func (p progress) aheadOf(other progress) bool {
 	return p.number > other.number || (p.number == other.number && p.end > other.end)
 }
 
-// foundProgress is progressFile as it was found. It has no seal if it is missing or damaged. Earlier releases left none.
+// foundProgress is ProgressFile as it was found. It has no seal if it is missing or damaged. Earlier releases left none.
 type foundProgress struct {
 	slotFile
 	progress
@@ -61,12 +63,12 @@ func (s *Store) dropOldProgress() error {
 	if s.notesProgress() {
 		return nil
 	}
-	return os.RemoveAll(s.path(progressFile))
+	return os.RemoveAll(s.path(ProgressFile))
 }
 
 // openProgress makes the file if need be.
 func (s *Store) openProgress(found *foundProgress) (err error) {
-	path := s.path(progressFile)
+	path := s.path(ProgressFile)
 	if len(found.content) < sectorSize {
 		if err := files.KeepUnreadable(path, found.damage); err != nil {
 			return err

@@ -65,7 +65,7 @@ func (r *Reader) Read(dir string) (Found, error) {
 
 func readSlots(dir string) (found Found, err error) {
 	// First, or in a folder that is in use it would be ahead.
-	if found.progress, err = readProgress(filepath.Join(dir, progressFile)); err != nil {
+	if found.progress, err = readProgress(filepath.Join(dir, ProgressFile)); err != nil {
 		return Found{}, err
 	}
 	for i := range found.slots {
@@ -139,7 +139,7 @@ func (f *Found) Copied() bool {
 	switch {
 	case newestBroken && !newest.changedByAWrite(), olderBroken && !older.changedByAWrite():
 		return true
-	case f.progress.seal == nil, newestBroken && f.tail == nil:
+	case f.progress.seal == nil, f.tail == nil && (newestBroken || f.number == 0): // slots that a person has removed are no copy
 		return newestBroken
 	case f.progress.aheadOf(f.reached()):
 		return true

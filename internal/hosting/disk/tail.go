@@ -13,7 +13,7 @@ const (
 	blockSize = 4096
 	// tailWindow is how soon after the last seal a tail may grow. A torn write has moved the file's time, and has left no seal.
 	// Within the window the last seal covers that time too, so a power cut does not make the file look like a copy.
-	// A write that is held up can still land later: see progressFile.
+	// A write that is held up can still land later: see ProgressFile.
 	tailWindow = sealSlack / 2
 )
 

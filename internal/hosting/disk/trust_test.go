@@ -103,14 +103,14 @@ func TestATornWriteIsNoDamageButAFlippedBitInItIs(t *testing.T) {
 	store.clock = func() int64 { return math.MaxInt64 / 2 } // so that the test's own writes break no seal
 	var before, after, noted []byte
 	for fill := range byte(3) {
-		noted, _ = os.ReadFile(store.path(progressFile))
+		noted, _ = os.ReadFile(store.path(ProgressFile))
 		require.NoError(t, store.Write(blob(fill)))
 		before = after
 		after, err = os.ReadFile(path)
 		require.NoError(t, err)
 	}
 	require.NoError(t, store.Close())
-	require.NoError(t, os.WriteFile(store.path(progressFile), noted, 0o600)) // only a whole write is noted
+	require.NoError(t, os.WriteFile(store.path(ProgressFile), noted, 0o600)) // only a whole write is noted
 	for reached := range 1<<sectors - 1 {
 		torn := bytes.Clone(before)
 		for i := range sectors {

@@ -10,23 +10,29 @@ import (
 )
 
 // copies allows for other processes that may write to a relay than the one that the leader speaks to.
-type copies struct{ *leases }
+type copies struct {
+	*tenure
+	log    *log
+	leases *leases
+	// granting has one for each relay.
+	granting []granting
+}
 
 // complete adds that to a grant which is about to be sent.
-func (c copies) complete(now node.Time, r int, g *wire.Grant) {
-	relay := &c.relays[r]
+func (c *copies) complete(now node.Time, r int, g *wire.Grant) {
+	relay, granting := &c.leases.relays[r], &c.granting[r]
 	if g.Unknown && c.hadStandby(r) {
 		g.TwinBefore = max(1, c.log.saved.Began)
 	}
-	relay.granting.follow(now, relay.Boot, relay.report.Answered)
-	if earlier := relay.granting.earlier; now < earlier.until && earlier.group != cmp.Or(g.Group, c.log.certificate.Groups[r]) {
+	granting.follow(now, relay.Boot, relay.report.Answered)
+	if earlier := granting.earlier; now < earlier.until && earlier.group != cmp.Or(g.Group, c.log.certificate.Groups[r]) {
 		g.Outwait = earlier.until - now
 	}
 	// A move that never expires keeps the margin however late it lands.
 	expires, write := g.Until != 0 && g.Until != node.Never, node.AtMost(c.zone.Relays[r].WriteBound)
 	if expires {
-		left := g.Until + write - c.stints.rights.clocks[r].at(now)
-		relay.granting.note(now, g.Number, openMoves{g.Group, now + node.AtMost(left)})
+		left := g.Until + write - c.leases.stints.rights.clocks[r].at(now)
+		granting.note(now, g.Number, openMoves{g.Group, now + node.AtMost(left)})
 		c.link.NoteWrites(now, relay.ID, g.Until+write)
 	}
 	if g.Lease > 0 {
@@ -39,9 +45,9 @@ func (c copies) complete(now node.Time, r int, g *wire.Grant) {
 // A relay whose standby has been removed is not read for the first 20 s of a new log, since the lost one may have let that standby write.
 //
 //reference:protocol Standbys
-func (c copies) hadStandby(r int) bool {
+func (c *copies) hadStandby(r int) bool {
 	isItsStandby := func(p node.Placement) bool { return p.Node == node.Standby(c.zone.Index, r) }
-	return !c.stints.paired(r) && len(c.zone.Relays[r].Others) > 0 && slices.ContainsFunc(c.cfg.Moved, isItsStandby)
+	return !c.leases.stints.paired(r) && len(c.zone.Relays[r].Others) > 0 && slices.ContainsFunc(c.cfg.Moved, isItsStandby)
 }
 
 // openMoves may land until a time. They are all to one group, unless that is Inactive.

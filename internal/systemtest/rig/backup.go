@@ -157,6 +157,7 @@ func (c *Cluster) Snapshot() (restore func()) {
 	return func() {
 		for path, text := range slots {
 			require.NoError(c.T, os.WriteFile(path, text, 0o600))
+			require.NoError(c.T, os.RemoveAll(filepath.Join(filepath.Dir(path), disk.ProgressFile)))
 		}
 	}
 }
