@@ -107,6 +107,7 @@ func (l *life) open(m Member) error {
 		return err
 	}
 	l.node, n.life = n, l
+	n.openRuntime(m.Runtime, l.log)
 	n.Observe(nodelog.Observer(l.log))
 	if err := l.process.Call(func() error { return l.listen(m) }); err != nil {
 		return err
@@ -249,7 +250,7 @@ func takesRestart(running, next *nodeconfig.Config) error {
 func fixedPart(c *nodeconfig.Config) []byte {
 	fixed := *c
 	fixed.Peers, fixed.Machines, fixed.RecordDays, fixed.Identity = nil, nil, 0, nodeconfig.Identity{}
-	fixed.Also, fixed.Losses, fixed.Endings, fixed.Succession, fixed.Standbys = nil, nil, nil, nil, nil
+	fixed.Also, fixed.Losses, fixed.Endings, fixed.Succession, fixed.Standbys, fixed.Retired = nil, nil, nil, nil, nil, nil
 	fixed.Machine = "" // only an alarm's text has it
 	if c.API != nil {
 		fixed.API = &inventory.API{Listen: c.API.Listen} // it reloads its credentials

@@ -189,6 +189,7 @@ func (s *Scenario) beside(path string) string {
 
 func (l *Links) readPath(t *table) {
 	l.Path, l.Tags = choice(t, "path", FrontEnd, Events, InParts), t.flag("tags")
+	l.Copied = t.flag("copied")
 	if l.Path != "" && l.Standby+l.Quiet > 0 {
 		t.fail("path", "cannot go with standby or quiet")
 	}
