@@ -158,9 +158,10 @@ func (a *Agent) stepCanvass(now node.Time) node.Time {
 	if deposed := c.stage >= counting && a.leader == nil; deposed || c.Term != a.replica.Term() {
 		c.stage = over
 	}
-	look := considerShedding(a, now)
+	look := c.considerShedding(a, now)
 	if c.stage >= offering {
-		return stepShedding(a, now)
+		a.misgiving.settle()
+		return c.stepShedding(a, now)
 	}
 	return min(look, a.stepCount(now))
 }
@@ -256,9 +257,9 @@ func (a *Agent) leadCanvass(now node.Time) {
 	}
 	switch {
 	case c.stage == naming:
-		a.askFollowers(now, &c.Canvass, nil)
+		askFollowers(a, now, &c.Canvass, nil)
 	case c.stage == counting && (bits.OnesCount(uint(rounds)) == 1 || c.tally.complete()): // ever less often, until the results are due
-		a.askFollowers(now, &c.Canvass, c.results)
+		askFollowers(a, now, &c.Canvass, c.results)
 	}
 }
 
@@ -281,7 +282,7 @@ func (a *Agent) makeWay(now node.Time) {
 	a.followRole(now)
 }
 
-func (a *Agent) askFollowers(now node.Time, question *wire.Canvass, answered map[node.ID]wire.Canvass) {
+func askFollowers(a *Agent, now node.Time, question *wire.Canvass, answered map[node.ID]wire.Canvass) {
 	for _, id := range node.Agents(a.zone) {
 		if id != a.cfg.ID && !answered[id].Done {
 			a.link.Send(now, id, question)

@@ -6,6 +6,7 @@ import (
 
 	"github.com/epochrelay/epochrelay/internal/protocol/link"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
+	"github.com/epochrelay/epochrelay/internal/protocol/replica"
 	"github.com/epochrelay/epochrelay/internal/protocol/wire"
 )
 
@@ -79,7 +80,7 @@ func (a *Agent) watchHome(now node.Time) node.Time {
 	}
 	h.lookAt = now + homingLook
 	var heir node.ID
-	isFit := func(agent int) bool { return a.replica.KeepsUp(now, agent) && !a.replica.Burdened(agent) }
+	isFit := func(agent int) bool { return a.replica.KeepsUp(now, agent) && !replica.Burdened(a.replica, agent) }
 	if i := slices.IndexFunc(before, isFit); i >= 0 {
 		heir = node.Agent(a.zone.Index, before[i])
 	}

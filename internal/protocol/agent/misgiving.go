@@ -111,7 +111,7 @@ func (a *Agent) lastingTrouble(now node.Time) bool {
 	reaching := a.leadersOperators(now)
 	missing := reaching < len(g.operators)
 	if g.comparesOperators(now, missing) {
-		a.askFollowers(now, &wire.Canvass{Term: l.Term(), Operators: reaching}, nil)
+		askFollowers(a, now, &wire.Canvass{Term: l.Term(), Operators: reaching}, nil)
 	}
 	outdone := missing && now < g.operatedUntil
 	g.outdone = g.outdone && outdone

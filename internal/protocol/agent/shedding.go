@@ -7,6 +7,7 @@ import (
 
 	"github.com/epochrelay/epochrelay/internal/protocol/beat"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
+	"github.com/epochrelay/epochrelay/internal/protocol/replica"
 	"github.com/epochrelay/epochrelay/internal/protocol/wire"
 	"github.com/epochrelay/epochrelay/internal/protocol/zone"
 )
@@ -43,8 +44,8 @@ type shedding struct {
 // which each relapse doubles.
 //
 //reference:protocol Replacing a leader
-func considerShedding(a *Agent, now node.Time) node.Time {
-	c, s := &a.canvass, &a.canvass.shedding
+func (c *canvass) considerShedding(a *Agent, now node.Time) node.Time {
+	s := &c.shedding
 	if a.leader == nil || !a.member.Starved() || c.stage > counting {
 		return node.Never
 	}
@@ -84,7 +85,7 @@ func (s *shedding) name(now node.Time) {
 func followersWithRoom(a *Agent) (ids []node.ID) {
 	for _, id := range node.Agents(a.zone) {
 		affordable := a.link.ShortestTrip(id) <= longestHomingTrip || a.leader.Calm()
-		if id != a.cfg.ID && a.replica.HasRoom(id.Index()) && affordable {
+		if id != a.cfg.ID && replica.HasRoom(a.replica, id.Index()) && affordable {
 			ids = append(ids, id)
 		}
 	}
@@ -148,11 +149,10 @@ func isPaired(a *Agent, id node.ID) bool {
 }
 
 // stepShedding goes on with an offer, and returns when it is next due.
-func stepShedding(a *Agent, now node.Time) node.Time {
-	c, s := &a.canvass, &a.canvass.shedding
-	a.misgiving.settle()
+func (c *canvass) stepShedding(a *Agent, now node.Time) node.Time {
+	s := &c.shedding
 	if result := c.results[s.heir]; c.stage == offering && result.Done {
-		judgeHeir(a, now, result)
+		c.judgeHeir(a, now, result)
 	}
 	switch {
 	case c.stage == leaving && c.isHeirKnown(a.zone.Agents):
@@ -170,7 +170,7 @@ func stepShedding(a *Agent, now node.Time) node.Time {
 	case now < c.askAt:
 		return c.askAt
 	case c.stage == leaving:
-		a.askFollowers(now, &c.Canvass, nil)
+		askFollowers(a, now, &c.Canvass, nil)
 	default:
 		a.link.Send(now, s.heir, &c.Canvass)
 	}
@@ -179,8 +179,8 @@ func stepShedding(a *Agent, now node.Time) node.Time {
 }
 
 // judgeHeir takes in the result of the heir's count. The loads may have changed meanwhile.
-func judgeHeir(a *Agent, now node.Time, result wire.Canvass) {
-	c, s := &a.canvass, &a.canvass.shedding
+func (c *canvass) judgeHeir(a *Agent, now node.Time, result wire.Canvass) {
+	s := &c.shedding
 	switch {
 	case outdoes(flawless(a, now), result):
 		c.stage = over

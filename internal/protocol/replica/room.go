@@ -2,9 +2,9 @@ package replica
 
 // HasRoom reports whether a follower has the log, and its loop has clearly more time to spare than this leader's.
 // It does not ask for a recent answer, since that may be in the leader's own queue.
-func (r *Replica) HasRoom(agent int) bool {
-	return r.leaderState.followers[agent].Watch.HasRoom() && r.hasTheLog(agent)
+func HasRoom(r *Replica, agent int) bool {
+	return r.leaderState.followers[agent].Watch.HasRoom() && hasTheLog(r, agent)
 }
 
 // Burdened reports whether a follower's loop has so much to do that it had better be given no more.
-func (r *Replica) Burdened(agent int) bool { return r.leaderState.followers[agent].Watch.Burdened() }
+func Burdened(r *Replica, agent int) bool { return r.leaderState.followers[agent].Watch.Burdened() }
