@@ -1,6 +1,6 @@
 # A second reading of the checks that changed since 08fc99c9
 
-An independent reader ran nothing, and saw no change that hides a product bug. The first table is still to be mended. "In the journal" means in another entry.
+An independent reader ran nothing, and saw no change that hides a product bug. "In the journal" means in another entry.
 
 ## Wider than their reasons
 
@@ -14,11 +14,12 @@ An independent reader ran nothing, and saw no change that hides a product bug. T
 | `wiped` lasts until the mode is found | It also relaxes checks of people and standbys | A field for reclosing alone | As a lead |
 | The audit's forced abnormal feeder | It outlasts the settings' arrival | End it there | As a lead |
 
-The reference's list of allowances has none of these.
+The checker's five have since been narrowed as the table says, and 4,400 fresh seeds passed. An unread tag needs a relay that was away, impaired or starting, or trouble beyond the relays.
+The audit's two are still to be mended.
 
 ## Justified, with a gap
 
-- `NO_PLACE_IN_A_STINT` is needless only in a model that loses no log. The code keeps the guard, and its test loses the log. Nothing now shows that this test can fail. Plant it again.
+- `NO_PLACE_IN_A_STINT` is needless only in a model that loses no log. The code keeps the guard, and its test loses the log. Planted again, it showed that the test could no longer fail: in its story no person is invented even without the guard. The test now reads the node's memory too.
 - `HOME_DOES_AS_WELL` takes out two guards, and `ASIDE_AT_ONCE_IF_EPOCHS_ARE_SLOW` three. Neither shows now that its own guard is needed. The journal omits both.
 - `drop-a-tag-in-doubt.toml` has a hand-added event, and `added-standby-takes-over-at-once.toml` has new events. Both still bear a search's name. The journal omits both.
 - The bad-sector test's replacement fails the first read. It does not try a failure halfway through.

@@ -19,7 +19,6 @@ So a fix that passes its own script is about half done. The second fixes had a s
 ## Leads that nobody has followed
 
 - `Reenter` takes points only from a relay's type, so a rollout may be proven on an untyped relay's old curve.
-- The checker's `wiped` is set for a lost log's reclosing, and also relaxes checks of devices and standbys. Reclosing needs a field of its own.
 - The audit excuses a feeder that was forced abnormal, and does not require it to be shown so. The excuse outlasts the arrival of its settings.
 - A relay that has been granted its step back is not waited for if its tag is unreadable. Try a tag that is set at that moment, behind a front end.
 - A provider's 429 at its token or UserInfo endpoint counts as a refusal, and not as an outage.

@@ -98,6 +98,7 @@ var standbyRules = []rule{
 	without("DRIVER_FIRST", "AnAddedStandbyWaitsForTheFirstNodesDriver", change{"relay", "if n.state.pending && n.state.command.Op != device.Read {", "if false {"}),
 	without("VACANCY_GRANTS_NOTHING", "zone/AGrantToAVacantRelayLeavesNoNodeAlone", change{"zone", "st.number(r), st.vacant(r)", "st.number(r), false"}),
 	without("ANY_STINT_NEEDS_A_RIGHT", "AFirstNodeThatKnowsOfNoStandbyProbesOnlyWithARight", unpairedNeedsNoRight),
+	without("NO_PLACE_IN_A_STINT", "AFirstNodeThatKnowsOfNoStandbyStoresNoPlaceBesideOne", change{"relay", " && n.stint.number == sole }", " }"}),
 	without("ALONE_ONLY_AFTER_ITS_STINT", "zone/TheLastStintIsTheFirstNodes", change{"zone", " && !relay.ID.IsStandby():", ":"}, lastStintUnanswered),
 	without("LAST_STINT_IS_ANSWERED", "zone/TheLastStintIsTheFirstNodes", lastStintUnanswered),
 	without("NO_WRITE_ENDS_STINT", "AStandbyRelievesANodeThatCannotWrite", writesIgnored),

@@ -405,7 +405,10 @@ func TestAFirstNodeThatKnowsOfNoStandbyProbesOnlyWithARight(t *testing.T) {
 
 func TestAFirstNodeThatKnowsOfNoStandbyStoresNoPlaceBesideOne(t *testing.T) {
 	w := withStandbys(t, 50*tick)
-	w.play(t, "start r0.2; run 2s; kill r0.2; order fast-trip")
+	w.play(t, "start r0.2; run 2s")
+	require.NotEmpty(t, w.members[firstWave].facts)
+	require.Zero(t, w.members[firstWave].facts["place"], "its twin may move the relay at any time")
+	w.play(t, "kill r0.2; order fast-trip")
 	w.untilOn(t, 10*time.Second, inFastTrip)
 	w.play(t, "kill r0.0b r0.1b r0.2b; kill a0.0 a0.1 a0.2; wipe a0.0 a0.1 a0.2; start r0.0 r0.1 r0.2 a0.0 a0.1 a0.2; run 100ms; begin zone; run 2s")
 	require.False(t, w.view(t).Relays[2].Local)

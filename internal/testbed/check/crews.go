@@ -28,8 +28,8 @@ func (r *relay) judgeRestoring(from, to plan.Group) {
 		return
 	}
 	since := p.now - calledOffWithin - node.AtMost(r.WriteBound)
-	if z.hadAnotherMode(since) {
-		return // it may be the step to a mode that had to be followed, and has just ended
+	if r.wasBoundFor(to, since) {
+		return // it is the step to a mode that had to be followed, and has just ended
 	}
 	p.verdicts[invariants].Checked++
 	told := healthy(p.header.Network) && z.onlyRelaysFail(since) && !r.away.since(since) && !r.landing
@@ -48,10 +48,11 @@ func (r *relay) judgeRestoring(from, to plan.Group) {
 	}
 }
 
-// hadAnotherMode reports whether any epoch in force since a moment had a switch, or a mode that is not for fire.
-func (z *zone) hadAnotherMode(since time.Duration) bool {
+// wasBoundFor reports whether a group is on the relay's way to a mode that is not for fire, and that the log has had since a moment.
+func (r *relay) wasBoundFor(group plan.Group, since time.Duration) bool {
+	z := r.zone
 	for _, e := range slices.Backward(z.epochs) {
-		if z.inAnotherMode(e) {
+		if in := e.Modes.In; z.inAnotherMode(e) && in < len(z.routes) && slices.Contains(z.routes[in].paths[r.index], group) {
 			return true
 		}
 		if e.at < since {
@@ -73,13 +74,15 @@ func (r *relay) judgeReadTag() {
 
 // mayHaveAnUnreadTag reports whether the log may rightly count a silent relay as tagged.
 //
-// Where relays have tags, a fast trip may outlast its order for 10 s after any failure or visit, since a tag may be unread.
-// A step that restores reclosing is not held against a hold or a tag for 1 s and W after a switch's mode, or any other.
-// A relay whose answers are old, or whose events are held, counts as impaired.
+// Where relays have tags, a fast trip may outlast its order for 10 s after a relay could not be read, or no leader could ask.
+// A step on the way to a switch's mode, or any other, is not held against a hold or a tag for 1 s and W after that mode.
+// A relay whose answers are old, or whose events are held, counts as impaired. But it must stop reclosing in time, plus that lag.
 //
 //reference:report Allowances
 func (z *zone) mayHaveAnUnreadTag() bool {
-	return z.part.header.Tags && !z.calm(z.part.now-Patience)
+	since := z.part.now - Patience
+	silent := func(r relay) bool { return r.away.since(since) || r.impaired.since(since) || r.awoke > since }
+	return z.part.header.Tags && (slices.ContainsFunc(z.relays, silent) || !z.onlyRelaysFail(since))
 }
 
 // hasReportedItsChoice reports whether the relay has told its node, by events that were not lost, of the group that a person left it on.

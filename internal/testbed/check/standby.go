@@ -203,7 +203,7 @@ func (pr *pair) follow(r *history.Record) {
 	} else {
 		pr.leftAlone = nil
 	}
-	if pr.removed = r.Text == history.Removed; r.Seq != pr.stint {
+	if pr.removed = r.Text == history.Removed && pr.relay.zone.part.header.Unaware; r.Seq != pr.stint {
 		pr.begin(r)
 	}
 }

@@ -74,8 +74,8 @@ type zone struct {
 	manned spell
 	// emptied is set from the loss of every disk until the zone is begun again.
 	emptied bool
-	// wiped is when it was last begun again, or had yet to find its mode.
-	wiped time.Duration
+	// wiped is when it was last begun again, and soughtMode when it last had yet to find its mode.
+	wiped, soughtMode time.Duration
 	// relearned is set once it has lost its log.
 	relearned bool
 	// faulted holds during a short circuit that any of its relays sees.
@@ -93,7 +93,7 @@ type zone struct {
 
 func newZone(p *part, spec *plan.Zone) *zone {
 	z := &zone{
-		Zone: spec, part: p, wiped: longAgo, elected: longAgo, electedBefore: longAgo, holds: newHolds(), allowed: oracle.NewEnvelope(spec),
+		Zone: spec, part: p, wiped: longAgo, soughtMode: longAgo, elected: longAgo, electedBefore: longAgo, holds: newHolds(), allowed: oracle.NewEnvelope(spec),
 		relays: make([]relay, len(spec.Relays)), agents: make([]agent, spec.Agents), fastest: make([]plan.Group, len(spec.Relays)),
 	}
 	z.wished = z.allowed.Clone()
