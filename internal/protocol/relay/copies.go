@@ -1,0 +1,62 @@
+package relay
+
+import (
+	"github.com/epochrelay/epochrelay/internal/protocol/device"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+	"github.com/epochrelay/epochrelay/internal/protocol/wire"
+)
+
+// copies is what a node knows of other processes that may use its relay, besides its twin.
+type copies struct {
+	// earlierMayRun is set unless its last life ran in this very place, and so has ended.
+	earlierMayRun bool
+	// displaced is set from when it leaves the relay to another, until its next grant.
+	displaced bool
+	// log names the last that has told it of a removed standby.
+	log uint64
+	// By quietAt, the last write of any other has landed.
+	quietAt node.Time
+}
+
+// Doubled tells the node that another process runs it too.
+//
+// A relay may take only one connection. So a relay's node that an API finds to run twice hangs up if it has had no grant for 7 s, or 67 s
+// on a metered link. It first sees its own write or lease to its end, and dials again at its next grant.
+//
+//reference:protocol A node that runs twice
+func (n *Node) Doubled(now node.Time) {
+	s, patience := &n.state, hangUpAfter
+	if n.cfg.Metered {
+		patience += node.MeteredSilence
+	}
+	serves := now < max(s.grantedAt, n.lastWord(now))+patience
+	mayHaveToFallBack := s.spec.leases(s.Group) && !s.alone && !s.foreign
+	if n.cfg.Paired || s.fenced || serves || s.write != nil || mayHaveToFallBack {
+		return
+	}
+	n.copies.displaced = true
+	n.line().HangUp()
+}
+
+func (n *Node) line() device.Line { return n.state.relay.(sharedRelay).Relay.(device.Line) }
+
+// hearOfCopies takes in a grant of the leader that the node follows.
+func (n *Node) hearOfCopies(now node.Time, g *wire.Grant) {
+	c := &n.copies
+	if c.displaced {
+		c.displaced, n.state.stale, n.state.looked = false, true, false
+	}
+	if g.TwinBefore != 0 && g.TwinBefore != c.log {
+		c.log, c.quietAt = g.TwinBefore, now+node.AtMost(node.LongestRight+n.spec.WriteBound)
+	}
+	if g.Outwait > 0 && c.earlierMayRun {
+		c.quietAt = max(c.quietAt, now+node.AtMost(g.Outwait))
+	}
+}
+
+// outwaitCopies unsettles the device until the others can write no more. The node's own write ends first.
+func (n *Node) outwaitCopies() {
+	if s := &n.state; s.write == nil {
+		s.quietUntil = max(s.quietUntil, n.copies.quietAt)
+	}
+}
