@@ -39,7 +39,7 @@ var siteRules = []rule{
 	without("WISH_NUMBERS", "AFallVoidsEarlierPermits", honourVoidPermit),
 	without("SITE_SITS_OUT", "ARestartedSiteKeepsAnyPromiseOfItsLastLife", restartUnbound),
 	without("ABSTAIN", "NoCopyOfItsMemoryLetsASiteRiseUnderFastRelays", promiseAbstaining),
-	without("ABSTAIN_FROM_START", "ALifeAbstainsWhateverItsMemorySays", change{"site", "until: now + AbstainFor, next: now,", "until: node.Time(memory.Get(abstainFact)), next: now + abstainEvery,"}),
+	without("ABSTAIN_FROM_START", "ALifeAbstainsWhateverItsMemorySays", change{"site", "until: now + AbstainFor, next: now,", "until: node.Time(s.cfg.Memory.Get(abstainFact)), next: now + abstainEvery,"}),
 	without("ABSTENTION_ENDS", "NoCopyOfItsMemoryLetsASiteRiseUnderFastRelays", trustOldAbstention),
 	without("SAME_CLOCK", "AnAbstentionOnAnotherClockFreesNoSite", change{"site", "memory.Get(clockFact) == s.cfg.Clock && ", ""}),
 	without("EVERY_ZONE", "ASiteWaitsForEveryZone", oneZonePermits),
