@@ -39,7 +39,7 @@ var (
 
 // checks lists every search. Each change is made to a configuration that holds without it.
 func checks() []check {
-	all := slices.Concat(apisChecks(), asideChecks(), armedChecks(), standbyChecks(), ballotChecks(), beatChecks(), crossingChecks(), fireDayChecks(), waitingChecks(), deviceChecks(), personChecks(), quietChecks(), tagChecks(), reachChecks(), recallChecks(), restoreChecks(), reunionChecks(), deferralChecks(), peopleChecks(), modesChecks(), stampChecks(), standingChecks(), waiverChecks(), routeChecks(), orderChecks())
+	all := slices.Concat(apisChecks(), asideChecks(), armedChecks(), standbyChecks(), ballotChecks(), beatChecks(), crossingChecks(), fireDayChecks(), waitingChecks(), withholdChecks(), deviceChecks(), personChecks(), quietChecks(), tagChecks(), reachChecks(), recallChecks(), restoreChecks(), reunionChecks(), deferralChecks(), peopleChecks(), modesChecks(), stampChecks(), standingChecks(), waiverChecks(), routeChecks(), orderChecks())
 	for _, c := range []configuration{
 		pair, pairLossy, pairTwoLate, threeGroups, chain, succession, lateGrants, stampless,
 		source, sourcePair, sourceLeaders, latePermits, tie, twoZones, abstaining,

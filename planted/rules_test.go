@@ -21,7 +21,7 @@ func without(name, test string, changes ...change) rule { return rule{name, test
 // assumptions are listed with the rules, but no code can keep them.
 var assumptions = []string{"MINORITY_LOST"}
 
-var rules = slices.Concat(apiRules, lullRules, agentRules, quietRules, pathRules, reachRules, relayRules, siteRules, replicaRules, absenceRules, beatRules, asideRules, armedRules, standbyRules, crossingRules, fireDayRules, waitingRules, switchingRules, stampRules, standingRules, waiverRules, waveRules, otherRules)
+var rules = slices.Concat(apiRules, lullRules, withholdRules, agentRules, quietRules, pathRules, reachRules, relayRules, siteRules, replicaRules, absenceRules, beatRules, asideRules, armedRules, standbyRules, crossingRules, fireDayRules, waitingRules, switchingRules, stampRules, standingRules, waiverRules, waveRules, otherRules)
 
 // Without `-plant`, the tests check only that each change still fits the source, and that no rule lacks a test.
 func TestEveryRuleOfTheModelsHasATest(t *testing.T) {

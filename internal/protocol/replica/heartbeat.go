@@ -33,6 +33,8 @@ type follower struct {
 	inTerm node.Time
 	// It last spoke at heard, and has owed an answer since owes, unless that is 0.
 	heard, owes node.Time
+	// stored is when it last said that its log had grown.
+	stored node.Time
 	// These are from its newest message of the term. rested says that each end then relied on the other's pledge.
 	match, commit         uint64
 	rested, brisk, warned bool
@@ -55,6 +57,9 @@ func (f *follower) hearAnything(now node.Time, m *link.Message) {
 
 // hearInTerm takes in a message of the leader's term. The follower has the log as far as match.
 func (f *follower) hearInTerm(member *beat.Member, from *link.Message, body *wire.Raft, match uint64) {
+	if match > f.match {
+		f.stored = from.Arrived
+	}
 	f.inTerm, f.match = max(f.inTerm, from.SentAfter), match
 	if from.Newest {
 		f.Hear(member, from, body.Bond, heartbeat)
@@ -158,13 +163,14 @@ func (g *leaderState) heartbeatAt(now node.Time, others []node.ID, links *link.L
 		if t.inFlight {
 			at = min(at, max(g.beaten, g.proposed)+repair)
 		}
-		at = min(at, g.dueTo(now, f, repair, t))
+		at = min(at, g.dueTo(now, id, repair, t))
 	}
 	return at
 }
 
 // dueTo is when one follower needs a heartbeat.
-func (g *leaderState) dueTo(now node.Time, f *follower, repair time.Duration, t timing) node.Time {
+func (g *leaderState) dueTo(now node.Time, id node.ID, repair time.Duration, t timing) node.Time {
+	f := &g.followers[id.Index()]
 	switch {
 	case !f.rests() && g.confirmed < g.beaten:
 		return g.beaten + min(heartbeat, repair) + t.stretch/8
@@ -174,7 +180,7 @@ func (g *leaderState) dueTo(now node.Time, f *follower, repair time.Duration, t 
 		return max(g.beaten, f.owes) + max(heartbeat, repair)
 	case f.brisk != (now < g.briskUntil), f.warned != t.warns:
 		return g.beaten + beat.BriskGap(t.trip)
-	case f.match < t.last:
+	case f.match < t.last && g.withheld.from != raftID(id.Index()):
 		return max(g.beaten, f.heard) + heartbeat
 	case f.commit < t.committed:
 		return max(g.beaten+heartbeat, g.proposed+commitWithin)
@@ -199,6 +205,7 @@ func (r *Replica) beat(now node.Time) node.Time {
 	next := g.heartbeatAt(now, r.others, r.link, t)
 	if now >= next {
 		g.beaten, g.asked, g.hurried = now, now, false
+		r.sendWithheld(now)
 		r.raft.Tick()
 		r.drain(now)
 		next = g.heartbeatAt(now, r.others, r.link, t)

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"crypto/sha256"
+	"slices"
 
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -92,6 +93,12 @@ func (l *log) restore(s *pb.Snapshot) {
 	must(l.ApplySnapshot(s))
 	l.offered = nil
 	l.state, l.applied = *durable.DecodeEntry(s.GetData()), s.GetMetadata().GetIndex()
+}
+
+// encode returns an entry's data, which takes one allocation.
+func (l *log) encode(entry *ledger.Entry) []byte {
+	l.encoded = codec.Append(l.encoded[:0], entry)
+	return slices.Clone(l.encoded)
 }
 
 // decode returns nil if data is no entry. The next call overwrites the entry, but not its lists.

@@ -19,9 +19,14 @@ func (r *Replica) open(now node.Time) {
 	messages := r.leaderState.opening
 	r.leaderState.opening = nil
 	for _, m := range messages {
-		entries, err := r.log.Entries(m.GetIndex()+1, r.log.last()+1, 1<<62)
-		must(err)
-		m.Entries = entries
+		r.log.extend(m)
 	}
 	r.deliver(now, messages)
+}
+
+// extend brings a message that has waited up to date, so that it reaches the end of the log.
+func (l *log) extend(m *pb.Message) {
+	entries, err := l.Entries(m.GetIndex()+1, l.last()+1, 1<<62)
+	must(err)
+	m.Entries, m.Commit = entries, new(l.committed)
 }

@@ -1,0 +1,53 @@
+package replica
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+)
+
+// withholding returns a leader that has certified five entries with its partner alone.
+func withholding(t *testing.T) *stage {
+	s := leadingWith(absences(0), 0)
+	s.acknowledges(1)
+	s.acknowledges(2)
+	require.NotNil(t, s.Certified())
+	s.leaderState.withheld, s.heard = withheld{from: raftID(2), since: s.now}, nil
+	for range 5 {
+		s.propose(s.now, leaving(0))
+		s.Step(s.now)
+		s.acknowledges(1)
+		require.NotNil(t, s.Certified())
+	}
+	require.Equal(t, -1, s.entriesTo(2))
+	return s
+}
+
+// entriesTo counts the entries in the first message of the log that a fellow has had, or is -1.
+func (s *stage) entriesTo(fellow int) int {
+	i := slices.IndexFunc(s.heard, func(h heard) bool { return h.GetType() == pb.MsgApp && h.GetTo() == raftID(fellow) })
+	if i < 0 {
+		return -1
+	}
+	return len(s.heard[i].GetEntries())
+}
+
+func TestAnAgentKeepsUpUntilItFailsToStoreWhatWasWithheld(t *testing.T) {
+	s := withholding(t)
+	require.True(t, s.KeepsUp(s.now, 2))
+	s.sendWithheld(s.now)
+	require.False(t, s.KeepsUp(s.now, 2))
+}
+
+func TestAHandoverFirstSendsWhatWasWithheld(t *testing.T) {
+	for _, heir := range []node.ID{partner, third} {
+		s := withholding(t)
+		s.handOver(s.now, heir)
+		s.deliver()
+		require.Equal(t, 5, s.entriesTo(2))
+	}
+}
