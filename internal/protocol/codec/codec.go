@@ -203,6 +203,21 @@ func Bytes(c *Codec, v *[]byte) {
 	Fixed(c, *v)
 }
 
+// Text is laid out as Bytes is.
+func Text(c *Codec, v *string) {
+	size := len(*v)
+	Whole(c, &size)
+	if !c.reading {
+		c.buf = append(c.buf, *v...)
+		return
+	}
+	c.Require(size <= len(c.buf))
+	*v = ""
+	if !c.bad {
+		*v, c.buf = string(c.buf[:size]), c.buf[size:]
+	}
+}
+
 // List is a list of records.
 func List[T any](c *Codec, v *[]T, element func(*Codec, *T)) {
 	length(c, v)

@@ -50,9 +50,7 @@ func (l *labelled) Fields(c *codec.Codec) {
 	version := uint64(labelledVersion)
 	codec.Whole(c, &version)
 	for _, text := range []*string{&l.Deployment, &l.Feeder, &l.Key} {
-		raw := []byte(*text)
-		codec.Bytes(c, &raw)
-		*text = string(raw)
+		codec.Text(c, text)
 	}
 	codec.Bytes(c, &l.state)
 	if c.Reading() || l.Moves > 0 {
@@ -77,4 +75,8 @@ func LabelOf(blob []byte) (Label, error) {
 }
 
 // Wrap returns the blob that goes to disk, given an encoded Log.
-func (l Label) Wrap(encoded []byte) []byte { return codec.Append(nil, &labelled{l, encoded}) }
+func (l Label) Wrap(encoded []byte) []byte {
+	const numbers = 6 * binary.MaxVarintLen32
+	size := numbers + len(l.Deployment) + len(l.Feeder) + len(l.Key) + len(encoded)
+	return codec.Append(make([]byte, 0, size), &labelled{l, encoded})
+}

@@ -244,7 +244,9 @@ func (c *Copier) Hear(now time.Time, from node.ID, text []byte) (notes []Note, e
 			s.untold = false // it goes on until it has all
 		}
 		n.Ends = n.Ends && !c.leaving // only another question shows that the text has been stored
-		replies, err := serve(c.settings, n)
+		r := takeRoom()
+		defer rooms.Put(r)
+		replies, err := r.serve(c.settings, n)
 		for i := 0; err == nil && i < len(replies); i++ {
 			notes = append(notes, replies[i].to(from))
 			c.noteServed(replies[i])
@@ -363,7 +365,9 @@ func (c *Copier) extend(now time.Time, s *stream) error {
 	if len(s.early) == 0 {
 		return nil
 	}
-	have, tail, err := endOf(s.path)
+	r := takeRoom()
+	defer rooms.Put(r)
+	have, tail, err := r.endOf(s.path)
 	if err != nil {
 		clear(s.early)
 		return err

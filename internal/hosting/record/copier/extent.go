@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 
 	"github.com/epochrelay/epochrelay/internal/hosting/record"
 )
@@ -20,16 +21,29 @@ type extent struct {
 	Tail uint32
 }
 
+// room holds a file's tail and the longest answer. A process's copiers share a few, or these would be much of its garbage.
+type room [tailBytes + mostPieces*pieceBytes]byte
+
+var rooms = sync.Pool{New: func() any { return new(room) }}
+
+// takeRoom returns one, which the caller puts back in rooms.
+func takeRoom() *room {
+	r, _ := rooms.Get().(*room)
+	return r
+}
+
 // extentOf is zero for a file that is missing.
 func extentOf(path string) (extent, error) {
-	e, _, err := endOf(path)
+	r := takeRoom()
+	defer rooms.Put(r)
+	e, _, err := r.endOf(path)
 	return e, err
 }
 
 // endOf returns a file's extent, and the tail itself.
-func endOf(path string) (e extent, tail []byte, err error) {
+func (r *room) endOf(path string) (e extent, tail []byte, err error) {
 	if info, missing := os.Stat(path); missing == nil && !info.IsDir() {
-		tail, _, err = around(path, info.Size(), 0)
+		tail, _, err = r.around(path, info.Size(), 0)
 		e = extent{info.Size(), tailOf(tail)}
 	}
 	return e, tail, err
@@ -37,21 +51,23 @@ func endOf(path string) (e extent, tail []byte, err error) {
 
 // covers reports whether a file goes at least as far as an extent, with the same past.
 func covers(path string, e extent) bool {
-	before, _, err := around(path, e.Size, 0)
+	r := takeRoom()
+	defer rooms.Put(r)
+	before, _, err := r.around(path, e.Size, 0)
 	return err == nil && tailOf(before) == e.Tail
 }
 
 func tailOf(text []byte) uint32 { return crc32.ChecksumIEEE(text[max(0, len(text)-tailBytes):]) }
 
-// around returns the tail before an offset, and up to so many bytes after it. Those follow it in memory.
-func around(path string, offset, most int64) (before, after []byte, err error) {
+// around returns the tail before an offset, and up to so many bytes after it. Those follow it in the room.
+func (r *room) around(path string, offset, most int64) (before, after []byte, err error) {
 	file, err := os.Open(path)
 	if err != nil {
 		return nil, nil, err
 	}
 	defer func() { _ = file.Close() }()
 	back := min(offset, tailBytes)
-	text := make([]byte, back+most)
+	text := r[:back+most]
 	count, err := file.ReadAt(text, offset-back)
 	if errors.Is(err, io.EOF) {
 		err = nil

@@ -56,12 +56,12 @@ func (n *note) Fields(c *codec.Codec) {
 	codec.Whole(c, &n.Number)
 	codec.Whole(c, &n.Pieces)
 	codec.Whole(c, &n.Of)
-	nameField(c, &n.File)
+	codec.Text(c, &n.File)
 	n.fields(c)
-	nameField(c, &n.Next)
+	codec.Text(c, &n.Next)
 	codec.Plain(c, &n.Held, func(c *codec.Codec, h *holding) {
 		codec.Whole(c, &h.Of)
-		nameField(c, &h.File)
+		codec.Text(c, &h.File)
 		h.fields(c)
 	})
 	codec.Bytes(c, &n.Text)
@@ -70,14 +70,6 @@ func (n *note) Fields(c *codec.Codec) {
 func (e *extent) fields(c *codec.Codec) {
 	codec.Whole(c, &e.Size)
 	codec.Whole(c, &e.Tail)
-}
-
-func nameField(c *codec.Codec, name *string) {
-	text := []byte(*name)
-	codec.Bytes(c, &text)
-	if c.Reading() {
-		*name = string(text)
-	}
 }
 
 // holding is a file among an agent's copies.
@@ -95,7 +87,8 @@ type Note struct {
 
 func (n note) to(agent node.ID) Note {
 	n.Version = noteVersion
-	return Note{agent, codec.Append(nil, &n)}
+	const usualHead = 64
+	return Note{agent, codec.Append(make([]byte, 0, usualHead+len(n.Text)), &n)}
 }
 
 // parseNote lets a note name nothing but a day's file.

@@ -13,18 +13,18 @@ import (
 // pieceBytes fits a datagram.
 const pieceBytes = 1000
 
-// serve answers a question about the agent's own record, or about its copies.
-func serve(s record.Settings, n note) ([]note, error) {
+// serve answers a question about the agent's own record, or about its copies. The replies' texts are in the room.
+func (r *room) serve(s record.Settings, n note) ([]note, error) {
 	asksEnd := n.Ends
 	n.Reply, n.Ends = true, false
 	switch {
 	case n.List:
 		return list(s, n)
 	case n.Of != 0:
-		return pieces(filepath.Join(s.CopiesOf(n.Of), n.File), n)
+		return r.pieces(filepath.Join(s.CopiesOf(n.Of), n.File), n)
 	}
 	if n.File != "" {
-		replies, err := pieces(filepath.Join(s.Dir, n.File), n)
+		replies, err := r.pieces(filepath.Join(s.Dir, n.File), n)
 		if err != nil || replies[0].Differs {
 			return replies, err
 		}
@@ -42,8 +42,8 @@ func serve(s record.Settings, n note) ([]note, error) {
 }
 
 // pieces returns what follows a copy's end in a file. Each says where it belongs, so that one can wait for another that was lost.
-func pieces(path string, n note) (replies []note, err error) {
-	before, after, err := around(path, n.Size, int64(min(max(n.Pieces, 1), mostPieces))*pieceBytes)
+func (r *room) pieces(path string, n note) (replies []note, err error) {
+	before, after, err := r.around(path, n.Size, int64(min(max(n.Pieces, 1), mostPieces))*pieceBytes)
 	if errors.Is(err, fs.ErrNotExist) {
 		return []note{n}, nil
 	}

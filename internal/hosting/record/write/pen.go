@@ -9,6 +9,9 @@ import (
 	"github.com/epochrelay/epochrelay/internal/hosting/record"
 )
 
+// usualLine is a little longer than a relay's word, which most lines are.
+const usualLine = 320
+
 // pen writes the lines that follow one header. It keeps the key that the header names.
 type pen struct {
 	zone  int
@@ -35,9 +38,9 @@ func (p *pen) appendLines(file *os.File, entries []record.Entry) error {
 	if err != nil {
 		return err
 	}
-	var text []byte
+	text := make([]byte, 0, usualLine*len(entries))
 	if entries[0].Header != nil {
-		text = []byte("\n") // ends a line that a crash tore
+		text = append(text, '\n') // ends a line that a crash tore
 	}
 	for i := range entries {
 		object, err := json.Marshal(&entries[i])
