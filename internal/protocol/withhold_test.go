@@ -32,10 +32,10 @@ func newBusyZone(t *testing.T, load float64, order ...int) *busyZone {
 	return z
 }
 
-// change has the site change, and returns how long it takes to learn that this is saved.
-func (z *busyZone) change(t *testing.T) time.Duration {
+// change has the site change, and waits until it learns that this is saved.
+func (z *busyZone) change(t *testing.T) {
 	z.changes++
-	return z.saveOutput(t, 901+z.changes%50)
+	z.saveOutput(t, 901+z.changes%50)
 }
 
 // lacks counts the certified epochs that an agent's disk does not have.

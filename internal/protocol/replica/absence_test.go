@@ -111,7 +111,7 @@ func leadingWith(state []byte, absent node.ID) *stage {
 	s := answered(running(state), 1, 2)
 	s.standWithPartner()
 	s.say(1, raftFrom(1, pb.MsgVoteResp, 4, new(pb.Message)))
-	s.Propose(s.now, leaving(absent))
+	s.Propose(s.now, leaving(absent), false)
 	return s
 }
 

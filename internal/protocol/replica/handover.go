@@ -74,7 +74,7 @@ func (r *Replica) MakeWay(now, until node.Time, heirs []node.ID) {
 
 // handOver allows the time to mend one loss, on the way to the heir's log or to its campaign.
 func (r *Replica) handOver(now node.Time, heir node.ID) {
-	r.sendWithheld(now)
+	r.leaderState.withholding.send(now)
 	r.become(handingOver)
 	r.leaderState.handover, r.flight = handover{heir, now + beat.RepairAfter(r.RoundTrip()) + 2*r.RoundTrip()}, nil
 	r.leaderState.beaten = now

@@ -180,7 +180,7 @@ func (g *leaderState) dueTo(now node.Time, id node.ID, repair time.Duration, t t
 		return max(g.beaten, f.owes) + max(heartbeat, repair)
 	case f.brisk != (now < g.briskUntil), f.warned != t.warns:
 		return g.beaten + beat.BriskGap(t.trip)
-	case f.match < t.last && g.withheld.from != raftID(id.Index()):
+	case f.match < t.last && !g.withholding.isFrom(id.Index()):
 		return max(g.beaten, f.heard) + heartbeat
 	case f.commit < t.committed:
 		return max(g.beaten+heartbeat, g.proposed+commitWithin)
@@ -205,10 +205,13 @@ func (r *Replica) beat(now node.Time) node.Time {
 	next := g.heartbeatAt(now, r.others, r.link, t)
 	if now >= next {
 		g.beaten, g.asked, g.hurried = now, now, false
-		r.sendWithheld(now)
+		g.withholding.send(now)
 		r.raft.Tick()
 		r.drain(now)
 		next = g.heartbeatAt(now, r.others, r.link, t)
+	}
+	if r.flight != nil { // this allows nothing for a busy process, since a move may be waiting behind the epoch
+		next = min(next, g.withholding.sendBy(now, g.proposed+beat.RepairAfter(t.trip)))
 	}
 	if now < g.briskUntil {
 		next = min(next, g.briskUntil)

@@ -49,6 +49,7 @@ func (r *Replica) changeRole(now node.Time, state *raft.SoftState) {
 		r.become(leading)
 		r.leaderState = leaderState{term: r.raft.BasicStatus().GetTerm(), elected: now, beaten: now, asked: now, followers: make([]follower, r.agents)}
 		r.leaderState.snapshots = snapshots{raft: r.raft, link: r.link, pieces: &r.pieces, sendPiece: r.sendPiece, offers: make([]offer, r.agents)}
+		r.leaderState.withholding = withholding{log: r.log, deliver: r.deliver}
 		r.election.end()
 	case state.RaftState == raft.StateCandidate:
 		r.election.stand(now, r.agents)

@@ -358,7 +358,7 @@ func TestAnAcknowledgementUnderARetiredKeyDoesNotCount(t *testing.T) {
 	s.cfg.Keys = keys
 	s.campaign(t)
 	s.say(1, raftFrom(1, pb.MsgVoteResp, 4, new(pb.Message)))
-	s.Propose(s.now, durable.DecodeEntry(entry()))
+	s.Propose(s.now, durable.DecodeEntry(entry()), false)
 	for _, key := range []byte{0, 1} {
 		ack := raftFrom(1, pb.MsgAppResp, 4, &pb.Message{Index: new(s.log.last())})
 		ack.Signatures = &wire.Signatures{Signature: node.Signature{key}, Vouchers: make([]link.Voucher, 1)}

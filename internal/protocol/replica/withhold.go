@@ -4,10 +4,10 @@ import (
 	"cmp"
 	"time"
 
+	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/epochrelay/epochrelay/internal/protocol/beat"
-	"github.com/epochrelay/epochrelay/internal/protocol/ledger"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
 
@@ -24,42 +24,27 @@ const (
 	mostWithheld, mostWithheldBytes = keptEntries / 8, keptLong * longEntry
 )
 
-// withheld is the run of entries that a leader has yet to send to the third agent.
-type withheld struct {
-	// from is that agent's number in Raft, or 0 if nothing is withheld.
-	from uint64
+// withholding is what a leader keeps from the third agent.
+type withholding struct {
+	log     *log
+	deliver func(node.Time, []*pb.Message)
+	// urgent is the last entry that was not idle.
+	urgent uint64
+	run    run
+}
+
+// run is the entries that have yet to be sent.
+type run struct {
+	// to is the third agent's number in Raft, or 0 if nothing is withheld.
+	to uint64
 	// first is Raft's message with the first of them. Later ones are dropped, since the log has their entries.
 	first          *pb.Message
 	since          node.Time
 	entries, bytes int
 }
 
-// takes reports whether a message is withheld.
-func (w *withheld) takes(m *pb.Message) bool { return m.GetType() == pb.MsgApp && m.GetTo() == w.from }
-
-func (w *withheld) keep(m *pb.Message) { w.first = cmp.Or(w.first, m) }
-
-func (w *withheld) count(entry []byte) { w.entries, w.bytes = w.entries+1, w.bytes+len(entry) }
-
-func (w *withheld) isFull(now node.Time) bool {
-	return now-w.since >= withheldFor || w.entries >= mostWithheld || w.bytes >= mostWithheldBytes
-}
-
-// ProposeIdle is Propose for an entry that has only sites' statuses, and moves nothing.
-func (r *Replica) ProposeIdle(now node.Time, entry *ledger.Entry) {
-	g := &r.leaderState
-	third, spared := r.mayDoWithoutThird()
-	if spared && g.withheld.from == 0 && g.followers[third.Index()].isUpToDate(r.log.last(), g.urgent) {
-		g.withheld = withheld{from: raftID(third.Index()), since: now}
-	}
-	r.propose(now, entry)
-	if !spared || g.withheld.from != raftID(third.Index()) || g.withheld.isFull(now) {
-		r.sendWithheld(now)
-	}
-}
-
-// mayDoWithoutThird reports whether this leader and its successor stored the last entry promptly, and are likely to do so again.
-func (r *Replica) mayDoWithoutThird() (third node.ID, may bool) {
+// mayDoWithoutThird reports whether a leader and its successor stored the last entry promptly, and are likely to do so again.
+func mayDoWithoutThird(r *Replica) (third node.ID, may bool) {
 	if r.agents != 3 || r.log.absent != 0 || r.flight != nil {
 		return 0, false
 	}
@@ -75,39 +60,59 @@ func (r *Replica) mayDoWithoutThird() (third node.ID, may bool) {
 	return third, ownDisk && itsDisk && itsLink
 }
 
-// isUpToDate reports whether a follower has the whole log, and knows that it is committed as far as some entry.
-func (f *follower) isUpToDate(last, committed uint64) bool {
-	return f.isVouchedFor() && f.match == last && f.commit >= committed
+// begin starts a run, unless there is one. The third agent must have the whole log, and know that all but idle entries are committed.
+func (w *withholding) begin(now node.Time, third node.ID, f *follower) {
+	upToDate := f.isVouchedFor() && f.match == w.log.last() && f.commit >= w.urgent
+	if w.run.to == 0 && upToDate {
+		w.run = run{to: raftID(third.Index()), since: now}
+	}
 }
 
-// sendWithheldIfLate turns to the third agent once a certificate is late, and otherwise returns when it will be.
-// It allows nothing for a busy process, since a move may be waiting behind that epoch.
-func (r *Replica) sendWithheldIfLate(now node.Time) node.Time {
-	g := &r.leaderState
-	if g.withheld.from == 0 || r.flight == nil {
-		return node.Never
+// isFrom reports whether entries are withheld from an agent.
+func (w *withholding) isFrom(agent int) bool { return w.run.to == raftID(agent) }
+
+// takes reports whether a message is withheld.
+func (w *withholding) takes(m *pb.Message) bool {
+	return m.GetType() == pb.MsgApp && m.GetTo() == w.run.to
+}
+
+func (w *withholding) keep(m *pb.Message) { w.run.first = cmp.Or(w.run.first, m) }
+
+// add counts the entry that has just been proposed.
+func (w *withholding) add(data []byte, idle bool) {
+	w.run.entries, w.run.bytes = w.run.entries+1, w.run.bytes+len(data)
+	if !idle {
+		w.urgent = w.log.last()
 	}
-	if late := g.proposed + beat.RepairAfter(r.RoundTrip()); now < late {
-		return late
+}
+
+func (w *withholding) isFull(now node.Time) bool {
+	return now-w.run.since >= withheldFor || w.run.entries >= mostWithheld || w.run.bytes >= mostWithheldBytes
+}
+
+// send ends the run, if there is one.
+func (w *withholding) send(now node.Time) {
+	first := w.run.first
+	w.run = run{}
+	if first != nil {
+		w.log.extend(first)
+		w.deliver(now, []*pb.Message{first})
 	}
-	r.sendWithheld(now)
+}
+
+// sendBy ends the run once a time has come, and returns when to call it again.
+func (w *withholding) sendBy(now, at node.Time) node.Time {
+	if w.run.to != 0 && now < at {
+		return at
+	}
+	w.send(now)
 	return node.Never
 }
 
-// sendWithheld ends a run, if there is one.
-func (r *Replica) sendWithheld(now node.Time) {
-	first := r.leaderState.withheld.first
-	r.leaderState.withheld = withheld{}
-	if first != nil {
-		r.log.extend(first)
-		r.deliver(now, []*pb.Message{first})
-	}
-}
-
 // countedMatch is how far a follower has the log, with what it lacks only because that is withheld.
-func (r *Replica) countedMatch(agent int) uint64 {
-	if r.leaderState.withheld.from == raftID(agent) {
-		return r.log.last()
+func (w *withholding) countedMatch(n *raft.RawNode, agent int) uint64 {
+	if w.isFrom(agent) {
+		return w.log.last()
 	}
-	return matchOf(r.raft, raftID(agent))
+	return matchOf(n, raftID(agent))
 }

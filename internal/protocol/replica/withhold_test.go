@@ -10,19 +10,19 @@ import (
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
 
-// withholding returns a leader that has certified five entries with its partner alone.
-func withholding(t *testing.T) *stage {
+// withholdingFive returns a leader that has committed five entries with its partner alone.
+func withholdingFive(t *testing.T) *stage {
 	s := leadingWith(absences(0), 0)
 	s.acknowledges(1)
 	s.acknowledges(2)
 	require.NotNil(t, s.Certified())
-	s.leaderState.withheld, s.heard = withheld{from: raftID(2), since: s.now}, nil
-	for range 5 {
-		s.propose(s.now, leaving(0))
+	s.leaderState.withholding.run, s.heard = run{to: raftID(2), since: s.now}, nil
+	for range 5 { // not by Propose, which withholds only while the processes beat
+		must(s.raft.Propose(entry()))
 		s.Step(s.now)
 		s.acknowledges(1)
-		require.NotNil(t, s.Certified())
 	}
+	require.Equal(t, s.log.last(), s.log.committed)
 	require.Equal(t, -1, s.entriesTo(2))
 	return s
 }
@@ -37,15 +37,15 @@ func (s *stage) entriesTo(fellow int) int {
 }
 
 func TestAnAgentKeepsUpUntilItFailsToStoreWhatWasWithheld(t *testing.T) {
-	s := withholding(t)
+	s := withholdingFive(t)
 	require.True(t, s.KeepsUp(s.now, 2))
-	s.sendWithheld(s.now)
+	s.leaderState.withholding.send(s.now)
 	require.False(t, s.KeepsUp(s.now, 2))
 }
 
 func TestAHandoverFirstSendsWhatWasWithheld(t *testing.T) {
 	for _, heir := range []node.ID{partner, third} {
-		s := withholding(t)
+		s := withholdingFive(t)
 		s.handOver(s.now, heir)
 		s.deliver()
 		require.Equal(t, 5, s.entriesTo(2))
