@@ -17,7 +17,7 @@ func proposing(t *testing.T) *stage {
 	s.campaign(t)
 	s.say(1, raftFrom(1, pb.MsgVoteResp, 4, new(pb.Message)))
 	s.stalled = true
-	s.Propose(s.now, durable.DecodeEntry(entry()))
+	s.Propose(s.now, durable.DecodeEntry(entry()), false)
 	s.signs(1)
 	return s
 }
@@ -54,7 +54,7 @@ func TestATermsFirstEpochGoesWithItsEmptyEntry(t *testing.T) {
 	s := recovered(t)
 	s.campaign(t)
 	s.say(1, raftFrom(1, pb.MsgVoteResp, 4, new(pb.Message)))
-	s.Propose(s.now, durable.DecodeEntry(entry()))
+	s.Propose(s.now, durable.DecodeEntry(entry()), false)
 	s.deliver()
 	sent := s.accepted(pb.MsgApp)
 	require.Len(t, sent, 2)
