@@ -157,7 +157,6 @@ func (c *canvass) stepShedding(a *Agent, now node.Time) node.Time {
 	switch {
 	case c.stage == leaving && c.isHeirKnown(a.zone.Agents):
 		c.stage = over
-		a.cfg.Outside.Emit(node.Resigned{Reason: "its server is short of processor time"})
 		a.replica.MakeWay(now, now+yieldPause, c.Fit)
 		a.followRole(now)
 		return node.Never
@@ -191,6 +190,8 @@ func (c *canvass) judgeHeir(a *Agent, now node.Time, result wire.Canvass) {
 		c.stage, c.Heir, c.Fit, c.askAt = leaving, s.heir, []node.ID{s.heir}, now
 		s.name(now)
 		a.member.Shed()
+		// Already now, since the followers may elect the heir before their answers are through this leader's queue.
+		a.cfg.Outside.Emit(node.Resigned{Reason: "its server is short of processor time"})
 	}
 }
 
