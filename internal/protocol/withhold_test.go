@@ -178,7 +178,7 @@ func TestTheSuccessorTakesOverAsSoonThoughTheThirdAgentLags(t *testing.T) {
 }
 
 func TestALeaderGoesHomeThoughEpochsAreWithheld(t *testing.T) {
-	z := newBusyZone(t, 1, 0, 1, 2)
+	z := newBusyZone(t, 0.4, 0, 1, 2)
 	z.succession = node.Succession{2, 0, 1}
 	for end := z.now + 13*time.Second; z.now < end; {
 		z.change(t)
