@@ -13,9 +13,12 @@ func standingChecks() []check {
 		{crew, "", holds},
 		{crew, "WITHOUT=WAY_IS_JUDGED", undone},
 		{crew, "WITHOUT=TAKING_BACK_LIFTS_NO_HOLD", undone},
-		{crew, "WITHOUT=VISIT_IS_LOGGED", undone},
+		{crew, "WITHOUT=READING_FOLLOWS_THE_RELEASE", undone},
+		{crew, "WITHOUT=HOLD_NAMES_THE_BOOT", undone},
+		{crew, "WITHOUT=UNDATED_HOLD_MAY_HAVE_A_VISIT", undone},
 		{crew, "WITHOUT=UNREAD_RELAY_MAY_HAVE_A_VISIT", undone},
 		{crew, "WITHOUT=HOLD_KEEPS_A_CHOICE", undone},
+		{crew, "REACH=LIFTED_WITH_NO_ID", reached},
 		{crew, "REACH=FAST_TRIP_AFTER_A_VISIT", reached},
 
 		{unsaved, "", holds},

@@ -58,6 +58,10 @@ func (w *world) give(t *testing.T, order wire.Ask) (view *wire.View) {
 	o.Start(o.Order(w.agents(), order, func(v *wire.View) { view = v }))
 	w.run(time.Second)
 	require.NotNil(t, view)
+	if view.Outcome == wire.Unread { // as the API does
+		order.Inspection = view.Noted
+		return w.give(t, order)
+	}
 	return view
 }
 
@@ -71,7 +75,7 @@ func TestAZoneThatHasLostMostDisksWaitsAndBeginsHeld(t *testing.T) {
 	for _, c := range []struct{ agents, lost int }{{3, 3}, {3, 2}, {5, 3}, {5, 5}} {
 		t.Run(fmt.Sprint(c), func(t *testing.T) {
 			w := newWorld(c.agents)
-			passes := w.give(t, wire.Ask{Place: []wire.Hold{tailHold}}).Relays
+			passes := w.give(t, wire.Ask{Place: []wire.Hold{tailHold}, ID: "job"}).Relays
 			before := w.latest
 			w.wipe(w.agents()[:c.lost]...)
 			w.run(20 * time.Second)
@@ -87,12 +91,13 @@ func TestAZoneThatHasLostMostDisksWaitsAndBeginsHeld(t *testing.T) {
 			require.Equal(t, []plan.Group{3, 3, 3}, w.groups())
 
 			// The relays and the site follow the new leader, without a restart.
-			order := wire.Ask{Release: []wire.Hold{zoneHold, tailHold}}
+			order := wire.Ask{Release: []wire.Hold{zoneHold}}
 			for r, relay := range begun.View.Relays {
 				require.Zero(t, relay.Pass, "a revocation may have been lost")
 				order.Passes = append(order.Passes, wire.Pass{Relay: r, Digest: passes[r].Pass})
 			}
 			w.give(t, order)
+			w.give(t, wire.Ask{Release: []wire.Hold{tailHold}, ID: "job"})
 			w.run(3 * time.Second)
 			require.Equal(t, []plan.Group{1, 1, 1}, w.groups())
 		})

@@ -37,12 +37,12 @@ func TestAHoldOutlivesItsLeader(t *testing.T) {
 	w := newWorld(3)
 	agents := []node.ID{node.Agent(0, 0), node.Agent(0, 1), node.Agent(0, 2)}
 	hold := []wire.Hold{{Subject: wire.OneRelay, Index: 1}}
-	ask(t, w, &wire.Ask{Number: 1, Place: hold}, func(v *wire.View) bool { return slices.Equal(v.Holds, hold) }, agents...)
+	ask(t, w, &wire.Ask{Number: 1, Place: hold, ID: "job"}, func(v *wire.View) bool { return slices.Equal(v.Holds, hold) }, agents...)
 	w.members[w.leader].machine = nil
 	w.run(time.Second)
 	require.Equal(t, []plan.Group{3, 3, 1}, w.groups())
 
-	ask(t, w, &wire.Ask{Number: 1, Release: hold}, func(v *wire.View) bool { return v.Certificate != nil && len(v.Holds) == 0 }, agents...)
+	ask(t, w, &wire.Ask{Number: 1, Release: hold, ID: "job"}, func(v *wire.View) bool { return v.Certificate != nil && len(v.Holds) == 0 }, agents...)
 	w.run(100 * tick)
 	require.Equal(t, []plan.Group{1, 1, 1}, w.groups())
 }

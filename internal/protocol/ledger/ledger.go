@@ -64,8 +64,8 @@ type Entry struct {
 	Stints Stints
 	// Right is the longest that a node of such a relay may be given to write. It is 0 for the shortest.
 	Right time.Duration
-	// Visited has the Placed of each hold in force on a relay that a person has been at since.
-	Visited []uint64
+	// HoldStarts are those that change. A hold on a relay that has none may have had a visit.
+	HoldStarts HoldStarts
 	// TagPoints has one for each relay. It is empty unless some relay has such a point.
 	TagPoints []TagPoint
 
@@ -141,8 +141,8 @@ func (e *Entry) Fields(c *codec.Codec) {
 	hazards, counting := len(e.Hazards) > 0, e.Countdowns != Countdowns{}
 	reigns, stints := len(e.Lineage) > 0, len(e.Stints) > 0
 	diverted, stops, left := false, e.Stops != Stops{}, e.Left != 0
-	visited, right, tagPoints := len(e.Visited) > 0, e.Right != 0, len(e.TagPoints) > 0
-	codec.Flags(c, &old.declined, &chosen, &origin, &preceded, &hazards, &e.Unbriefed, &counting, &later, &resumed, &reigns, &e.Witnessed, &diverted, &e.Alone, &stops, &left, &stints, &visited, &right, &tagPoints)
+	visited, right, tagPoints, holdStarts := false, e.Right != 0, len(e.TagPoints) > 0, len(e.HoldStarts) > 0
+	codec.Flags(c, &old.declined, &chosen, &origin, &preceded, &hazards, &e.Unbriefed, &counting, &later, &resumed, &reigns, &e.Witnessed, &diverted, &e.Alone, &stops, &left, &stints, &visited, &right, &tagPoints, &holdStarts)
 	wire.Modes(c, &e.Modes)
 	if v == 2 {
 		codec.List(c, &old.notes, wire.NoteHead)
@@ -208,13 +208,16 @@ func (e *Entry) Fields(c *codec.Codec) {
 		codec.Plain(c, (*[]Stint)(&e.Stints), codec.Whole)
 	}
 	if visited {
-		codec.Plain(c, &e.Visited, codec.Whole)
+		codec.Plain(c, new([]uint64), codec.Whole) // only earlier builds wrote it
 	}
 	if right {
 		codec.Whole(c, &e.Right)
 	}
 	if tagPoints {
 		codec.Plain(c, &e.TagPoints, codec.Whole)
+	}
+	if holdStarts {
+		codec.List(c, (*[]HoldStart)(&e.HoldStarts), holdStartFields)
 	}
 }
 
@@ -340,7 +343,10 @@ func (e *Entry) Fold(later *Entry) {
 	e.Released, e.Switches, e.Origin = later.Released, later.Switches, later.Origin
 	e.Unbriefed, e.Resumed, e.Left = later.Unbriefed, later.Resumed, later.Left
 	e.Alone, e.Stops = later.Alone, cmp.Or(later.Stops, e.Stops)
-	e.Absent, e.Stints, e.Right, e.Visited = later.Absent, later.Stints, later.Right, later.Visited
+	e.Absent, e.Stints, e.Right = later.Absent, later.Stints, later.Right
+	if len(later.Notes)+len(later.HoldStarts) > 0 {
+		e.HoldStarts = e.HoldStarts.With(e.Notes, later.HoldStarts...)
+	}
 	e.Hazards, e.Countdowns, e.TagPoints = later.Hazards, later.Countdowns, later.TagPoints
 	e.Lineage = e.Lineage.With(later.Lineage...)
 	if later.Witnessed {

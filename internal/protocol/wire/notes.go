@@ -201,6 +201,8 @@ const (
 	Opposed
 	// Outdated says that the order is a repeat, and that another on its topic may have been taken since it was first given.
 	Outdated
+	// Unread says that a release with no ID needs a new reading of its relay, which has been asked for. A repeat quotes Noted as its Inspection.
+	Unread
 )
 
 // Refused reports whether the zone turned the order down.

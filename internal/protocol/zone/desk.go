@@ -28,9 +28,8 @@ type desk struct {
 	orders, newOrders []ledger.Order
 	// The same goes for these.
 	precedents, newPrecedents ledger.Precedents
+	holdStarts, newHoldStarts ledger.HoldStarts
 	stops                     ledger.Stops
-	// visited is as the next epoch will have it. visits.go describes it.
-	visited []uint64
 	// taking is the order between open and close.
 	taking ledger.Order
 	// holdsAsked counts this term's orders for a hold, even those that only repeat one.
@@ -44,7 +43,7 @@ func (d *desk) meet() {
 	saved := d.log.saved
 	d.book, d.orders, d.holds = saved.Notes, saved.Orders, saved.Holds
 	d.precedents = saved.Precedents
-	d.stops, d.visited = saved.Stops, saved.Visited
+	d.stops, d.holdStarts = saved.Stops, saved.HoldStarts
 	for _, note := range d.book { // a new log has no Stops, and nor has an earlier version's
 		d.noteHold(note)
 	}
@@ -121,7 +120,7 @@ func (d *desk) overtakes() bool {
 func (d *desk) handOver(entry *ledger.Entry) {
 	entry.Orders, entry.Notes, d.newOrders, d.newNotes = d.newOrders, d.newNotes, nil, nil
 	entry.Precedents, d.newPrecedents = d.newPrecedents, nil
-	entry.Visited = d.visited
+	entry.HoldStarts, d.newHoldStarts = d.newHoldStarts, nil
 	if d.noteFire(entry.Modes.Ordered); d.stops != d.log.saved.Stops {
 		entry.Stops = d.stops
 	}

@@ -94,7 +94,11 @@ func (d *desk) takeHold(m *link.Message, ask *wire.Ask, h wire.Hold) {
 		return
 	}
 	hold := wire.Note{Hold: h, Author: ask.Author, ID: cmp.Or(ask.ID, fmt.Sprintf("%x-%d", m.Boot, ask.Number))}
-	d.decide(d.book.Place(hold))
+	note, outcome := d.book.Place(hold)
+	d.decide(note, outcome)
+	if outcome == wire.Taken {
+		d.dateHold(note)
+	}
 	d.holdsAsked++
 }
 

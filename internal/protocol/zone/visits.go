@@ -1,42 +1,106 @@
 package zone
 
 import (
-	"slices"
-
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
+	"github.com/epochrelay/epochrelay/internal/protocol/ledger"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/protocol/wire"
 )
 
 // A release with no ID has two meanings: it lifts its author's hold, and takes the relay back from a person. That person is
-// usually the crew that the hold is for. So it lifts no hold during which a person was at the relay, however often it is repeated.
+// usually the crew that the hold is for. So it lifts a hold only if the relay's node, on a reading that was asked for after the release,
+// can rule out a visit ever since the hold was placed. Whatever is not known counts as a visit.
+//
+// The zone takes one order at a time, so the release does not wait for that reading. It is turned down, and repeated.
 
-// noteVisits brings the list of such holds up to date.
-func (d *desk) noteVisits() {
-	atAHeldRelay := func(h wire.Hold) bool { return h.Subject == wire.OneRelay && d.people.have(h.Index) }
-	if len(d.visited) == 0 && !slices.ContainsFunc(d.holds, atAHeldRelay) {
+// inspection is the last such question to a relay's node.
+type inspection struct {
+	// epoch is the one that was next when it was begun, and grant the number of the first that asks it. Both are 0 if there is none.
+	epoch, grant uint64
+	// unvisitedSince is as in the answer, or 0.
+	unvisitedSince node.Time
+}
+
+func (i *inspection) isOpen() bool { return i.grant != 0 && i.unvisitedSince == 0 }
+
+func (i *inspection) hear(report *wire.RelayReport) {
+	if i.grant != 0 && report.Answered >= i.grant {
+		i.unvisitedSince = max(i.unvisitedSince, report.UnvisitedSince)
+	}
+}
+
+// inspect begins one, and forgets the last.
+func (le *leases) inspect(r int) {
+	relay := &le.relays[r]
+	relay.rouse()
+	relay.inspection = inspection{epoch: le.log.nextEpoch(), grant: relay.roused}
+}
+
+// dateHold follows a hold that has just been placed.
+func (d *desk) dateHold(note wire.Note) {
+	if note.Subject != wire.OneRelay {
 		return
 	}
-	var visited []uint64
-	for i := range d.book {
-		note := &d.book[i]
-		if note.Stands() && (atAHeldRelay(note.Hold) || slices.Contains(d.visited, note.Placed)) {
-			visited = append(visited, note.Placed)
-		}
+	if relay := &d.leases.relays[note.Index]; relay.Answered && !d.people.have(note.Index) {
+		d.putStart(ledger.HoldStart{Placed: note.Placed, Boot: relay.Boot, After: relay.stamp})
 	}
-	d.visited = visited
+}
+
+func (d *desk) putStart(start ledger.HoldStart) {
+	d.holdStarts, d.newHoldStarts = d.holdStarts.With(d.book, start), append(d.newHoldStarts, start)
 }
 
 // takeRelease lifts the hold that a release is about, unless it may only be meant to take the relay back.
 func (d *desk) takeRelease(ask *wire.Ask, h wire.Hold) {
-	d.noteVisits()
-	ownAndUnvisited := func(n wire.Note) bool { return ask.Author.Is(n.Author) && !slices.Contains(d.visited, n.Placed) }
-	mayHideAVisit := h.Subject == wire.OneRelay && Holdable(d.zone, h) && !d.zone.Relays[h.Index].IsFuse() && d.leases.unseen(h.Index)
-	if ask.ID == "" && (mayHideAVisit || !slices.ContainsFunc(d.book.On(h), ownAndUnvisited)) {
-		d.decide(wire.Note{}, wire.Needless)
+	note, outcome := d.book.Lift(h, ask.ID, ask.Author, ask.Anyones)
+	mayTakeBack := ask.ID == "" && h.Subject == wire.OneRelay && Holdable(d.zone, h) && !d.zone.Relays[h.Index].IsFuse()
+	if !mayTakeBack {
+		d.decide(note, outcome)
 		return
 	}
-	d.decide(d.book.Lift(h, ask.ID, ask.Author, ask.Anyones))
+	switch d.visitsDuring(ask, h) {
+	case ruledOut:
+		d.decide(note, outcome)
+	case unread:
+		d.decide(wire.Note{Placed: d.leases.relays[h.Index].inspection.epoch}, wire.Unread)
+	case possible:
+		d.decide(wire.Note{}, wire.Needless)
+	}
+}
+
+// visits is what a leader knows of people at a relay during some holds.
+type visits uint8
+
+const (
+	possible visits = iota
+	unread
+	// ruledOut says that the newest has had none.
+	ruledOut
+)
+
+// visitsDuring judges the holds that a release's author has on a relay, and has the relay inspected if that can decide it.
+func (d *desk) visitsDuring(ask *wire.Ask, h wire.Hold) visits {
+	relay := &d.leases.relays[h.Index]
+	if d.people.have(h.Index) { // its node may not know that, and a repeat comes once the relay is back
+		for _, note := range d.book.On(h) {
+			d.putStart(ledger.HoldStart{Placed: note.Placed})
+		}
+	}
+	newest, _ := d.book.On(h).Find(func(n wire.Note) bool { return ask.Author.Is(n.Author) })
+	start, dated := d.holdStarts.Of(newest)
+	unreadable := relay.lost || relay.report.Unsure || relay.lag > 0
+	switch {
+	case !dated || unreadable:
+		return possible
+	case ask.Inspection == 0 || relay.inspection.epoch < ask.Inspection:
+		d.leases.inspect(h.Index)
+		return unread
+	case relay.inspection.isOpen():
+		return unread
+	case start.Boot != relay.Boot || relay.inspection.unvisitedSince > start.After:
+		return possible
+	}
+	return ruledOut
 }
 
 // regainsReclosing reports whether a relay that does not reclose on one group does on another. An open tie's does not count.

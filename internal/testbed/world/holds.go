@@ -41,6 +41,8 @@ type holdOrder struct {
 	zone *plan.Zone
 	// byID is set once a release by name has been refused, since its crew has several holds, or a person has been at the relay.
 	byID bool
+	// inspection is wire.Ask.Inspection.
+	inspection uint64
 }
 
 // desk is an operator's node.
@@ -117,7 +119,7 @@ func (d *desk) Step(now node.Time) node.Time {
 func (d *desk) send(now node.Time, o holdOrder) {
 	w := d.world
 	w.holding.orders++
-	ask := wire.Ask{Author: wire.Author{By: cmp.Or(o.Event.By, "a crew")}}
+	ask := wire.Ask{Author: wire.Author{By: cmp.Or(o.Event.By, "a crew")}, Inspection: o.inspection}
 	if o.Event.By == "" || !o.End || o.byID {
 		ask.ID = fmt.Sprint("job-", o.Number)
 	}
@@ -155,6 +157,10 @@ func (d *desk) send(now node.Time, o holdOrder) {
 		mayBeVisited := ask.ID == "" && view.Outcome == wire.Needless && hold[0].Subject == wire.OneRelay && slices.Contains(view.Holds, hold[0])
 		if view.Outcome == wire.Ambiguous || mayBeVisited {
 			o.byID = true
+			w.handOver(o)
+		}
+		if view.Outcome == wire.Unread {
+			o.inspection = view.Noted
 			w.handOver(o)
 		}
 		// The crew has left meanwhile, and its release may have come first.

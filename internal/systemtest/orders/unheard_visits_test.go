@@ -6,14 +6,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/epochrelay/epochrelay/internal/files/bugtest"
 	"github.com/epochrelay/epochrelay/internal/systemtest/rig"
 )
 
 const liftedUnasked = "taking the relay back has lifted the hold"
 
 func TestTakingARelayBackLiftsNoHoldBeforeTheLeaderHearsOfTheVisit(t *testing.T) {
-	bugtest.Open(t, liftedUnasked)
 	rig.OnFireDay(t, func(t *testing.T, c *rig.Cluster) {
 		relay, _ := c.FirstMover()
 		c.Must("PUT", holdOf(c, relay)+"&id=job-41", "")
@@ -24,7 +22,6 @@ func TestTakingARelayBackLiftsNoHoldBeforeTheLeaderHearsOfTheVisit(t *testing.T)
 }
 
 func TestTakingARelayBackLiftsNoHoldAfterALostLog(t *testing.T) {
-	bugtest.Open(t, liftedUnasked)
 	rig.OnFireDay(t, func(t *testing.T, c *rig.Cluster) {
 		relay, _ := c.FirstMover()
 		c.Must("PUT", holdOf(c, relay)+"&id=job-41", "")
@@ -37,6 +34,19 @@ func TestTakingARelayBackLiftsNoHoldAfterALostLog(t *testing.T) {
 		c.LoseLog(0)
 		c.Must("PUT", "/v1/begin"+rig.LongWait, `{"all": true}`)
 		time.Sleep(5 * time.Second)
+		require.True(t, c.PutBack(relay).Held, liftedUnasked)
+	})
+}
+
+func TestAReleaseWithNoIDLiftsNoHoldByTheClockOfAnotherBoot(t *testing.T) {
+	rig.OnFireDay(t, func(t *testing.T, c *rig.Cluster) {
+		relay, _ := c.FirstMover()
+		time.Sleep(20 * time.Second)
+		c.Must("PUT", holdOf(c, relay)+"&id=job-41", "")
+		restart := c.Without(relay)
+		c.SetAtPanel(relay, c.Defaults()[relay.Index()])
+		restart()
+		time.Sleep(3 * time.Second)
 		require.True(t, c.PutBack(relay).Held, liftedUnasked)
 	})
 }
