@@ -6,6 +6,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/epochrelay/epochrelay/internal/protocol/device"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+	"github.com/epochrelay/epochrelay/internal/protocol/relay"
 	"github.com/epochrelay/epochrelay/internal/protocol/wire"
 	"github.com/epochrelay/epochrelay/internal/testbed/model"
 )
@@ -52,4 +55,27 @@ func TestAReleaseWithNoIDLiftsNoHoldOnAnOldOrStoredAnswer(t *testing.T) {
 		w.run(time.Minute)
 		require.Equal(t, []wire.Hold{tailHold}, w.give(t, releaseTheTail).Holds)
 	}
+}
+
+// rebooted is a relay's node whose clock has started again.
+type rebooted struct {
+	*relay.Node
+	at node.Time
+}
+
+func (r rebooted) Receive(now node.Time, datagram []byte)  { r.Node.Receive(now-r.at, datagram) }
+func (r rebooted) Answered(now node.Time, a device.Answer) { r.Node.Answered(now-r.at, a) }
+
+func (r rebooted) Step(now node.Time) node.Time {
+	return r.at + min(r.Node.Step(now-r.at), time.Hour)
+}
+
+func TestAReleaseWithNoIDLiftsNoHoldByTheClockOfAnotherBoot(t *testing.T) {
+	w := pathWorld(profile{})
+	w.give(t, holdTheTail)
+	w.play(t, "kill r0.2; panel-3 r0.2; hand-back r0.2; run 1s")
+	tail := w.members[firstWave]
+	tail.machine, tail.driver, tail.due = rebooted{relay.Start(tick, tail.config(), relay.SpecOf(w.plan.Zones[0], 2), relay.NoPass, tail), w.now - tick}, nil, 0
+	w.run(3 * time.Second)
+	require.Equal(t, []wire.Hold{tailHold}, w.give(t, releaseTheTail).Holds)
 }

@@ -37,16 +37,3 @@ func TestTakingARelayBackLiftsNoHoldAfterALostLog(t *testing.T) {
 		require.True(t, c.PutBack(relay).Held, liftedUnasked)
 	})
 }
-
-func TestAReleaseWithNoIDLiftsNoHoldByTheClockOfAnotherBoot(t *testing.T) {
-	rig.OnFireDay(t, func(t *testing.T, c *rig.Cluster) {
-		relay, _ := c.FirstMover()
-		time.Sleep(20 * time.Second)
-		c.Must("PUT", holdOf(c, relay)+"&id=job-41", "")
-		restart := c.Without(relay)
-		c.SetAtPanel(relay, c.Defaults()[relay.Index()])
-		restart()
-		time.Sleep(3 * time.Second)
-		require.True(t, c.PutBack(relay).Held, liftedUnasked)
-	})
-}
