@@ -9,7 +9,9 @@
 **Fix.** The places are a map by exact names. It forgets what no request uses and is a minute old, and a ticket from before anything that was forgotten gets `late`. A declaration is judged feeder by feeder.
 A hold or an order for fire gets `late` unless the other API's order is known to be later. Any other order still gets `superseded` then, since a client that repeats by itself must not restore reclosing on a doubt.
 
-The zone's log still tells holds apart by a checksum of 31 bits. Two that share one cost a repeat, about once in 30 million.
+The zone's log told holds apart by a checksum of 31 bits, so an order about one could stop an order about another. It now has the thing, the id and the author's name, which it compares as releases do.
+An earlier release's checksums count as about every thing, so an order that was first given before the upgrade may have to be given anew. The log's state grows by the names in its last 64 holds and releases.
+The test is `TestHoldsWhoseNamesShareAChecksumAreToldApart`.
 
 **Cost.** About 150 bytes for each thing that was ordered in the last minute.
 

@@ -140,9 +140,9 @@ func (e *Entry) Fields(c *codec.Codec) {
 	later, resumed := len(e.Origin.Later) > 0, e.Resumed.Term != 0
 	hazards, counting := len(e.Hazards) > 0, e.Countdowns != Countdowns{}
 	reigns, stints := len(e.Lineage) > 0, len(e.Stints) > 0
-	diverted, stops, left := false, e.Stops != Stops{}, e.Left != 0
+	diverted, summed, stops, left := false, false, e.Stops != Stops{}, e.Left != 0
 	visited, right, tagPoints, holdStarts := false, e.Right != 0, len(e.TagPoints) > 0, len(e.HoldStarts) > 0
-	codec.Flags(c, &old.declined, &chosen, &origin, &preceded, &hazards, &e.Unbriefed, &counting, &later, &resumed, &reigns, &e.Witnessed, &diverted, &e.Alone, &stops, &left, &stints, &visited, &right, &tagPoints, &holdStarts)
+	codec.Flags(c, &old.declined, &chosen, &origin, &summed, &hazards, &e.Unbriefed, &counting, &later, &resumed, &reigns, &e.Witnessed, &diverted, &e.Alone, &stops, &left, &stints, &visited, &right, &tagPoints, &holdStarts, &preceded)
 	wire.Modes(c, &e.Modes)
 	if v == 2 {
 		codec.List(c, &old.notes, wire.NoteHead)
@@ -176,8 +176,11 @@ func (e *Entry) Fields(c *codec.Codec) {
 	if v < 4 {
 		e.Notes.disclaim()
 	}
+	if summed {
+		codec.List(c, (*[]Precedent)(&e.Precedents), summedPrecedentFields)
+	}
 	if preceded {
-		precedents(c, &e.Precedents)
+		codec.List(c, (*[]Precedent)(&e.Precedents), precedentFields)
 	}
 	if hazards {
 		codec.List(c, &e.Hazards, hazardFields)

@@ -1,8 +1,6 @@
 package ledger
 
 import (
-	"fmt"
-	"hash/crc32"
 	"slices"
 
 	"github.com/epochrelay/epochrelay/internal/protocol/codec"
@@ -29,8 +27,8 @@ const (
 // Topic is what an order is about.
 type Topic struct {
 	matter matter
-	// names are checksums of the ways in which it picks its thing. With none, it is about every thing.
-	names [2]uint32
+	// thing is nil if it is about every thing.
+	thing *wire.Pick
 }
 
 // Guarding is the topic of a standing order that limits reclosing. No precedent stops such an order.
@@ -38,16 +36,15 @@ var Guarding = Topic{matter: guardMatter}
 
 // TopicOf returns an order's topic.
 func TopicOf(ask *wire.Ask) Topic {
-	name := func(words ...any) uint32 { return crc32.ChecksumIEEE(fmt.Appendln(nil, words...)) | 1 }
 	hold := func(m matter, on []wire.Hold) Topic {
 		if len(on) > 1 {
 			return Topic{matter: m}
 		}
-		byAuthor, byID := name(on[0].Thing(), ask.Author.By), name(on[0].Thing(), ask.ID)
-		if m == releasing && ask.ID != "" {
-			byAuthor = byID
+		topic := Topic{m, &wire.Pick{On: on[0].Thing(), ID: ask.ID}}
+		if topic.picksByAuthor() {
+			topic.thing.By = ask.Author.By
 		}
-		return Topic{m, [2]uint32{byAuthor, byID}}
+		return topic
 	}
 	switch {
 	case len(ask.Release) > 0:
@@ -59,8 +56,7 @@ func TopicOf(ask *wire.Ask) Topic {
 	case ask.Bypass != nil:
 		return Topic{matter: bypassMatter}
 	case len(ask.Passes) == 1:
-		relay := name(ask.Passes[0].Relay)
-		return Topic{passMatter, [2]uint32{relay, relay}}
+		return Topic{passMatter, &wire.Pick{On: wire.Hold{Subject: wire.OneRelay, Index: ask.Passes[0].Relay}}}
 	case len(ask.Passes) > 1:
 		return Topic{matter: passMatter}
 	}
@@ -73,9 +69,15 @@ func (t Topic) Crosses(other Topic) bool {
 	if t.matter == placing || other.matter == placing {
 		opposed = t.matter == releasing || other.matter == releasing
 	}
-	everything := t.names[0] == 0 || other.names[0] == 0
-	return opposed && (everything || t.names[0] == other.names[0] || t.names[1] == other.names[1])
+	if !opposed || t.thing == nil || other.thing == nil {
+		return opposed
+	}
+	sameAuthor := t.picksByAuthor() && other.picksByAuthor() && wire.Author{By: t.thing.By}.Is(wire.Author{By: other.thing.By})
+	return t.thing.On == other.thing.On && (t.thing.ID == other.thing.ID || sameAuthor)
 }
+
+// picksByAuthor is false for a release that names its hold.
+func (t Topic) picksByAuthor() bool { return t.matter == placing || t.thing.ID == "" }
 
 // Precedent is an order that a zone has taken.
 type Precedent struct {
@@ -103,7 +105,7 @@ func (ps Precedents) With(later ...Precedent) (kept Precedents) {
 			if slices.Contains(summed[p.matter], p.From) {
 				continue
 			}
-			summed[p.matter], p.names = append(summed[p.matter], p.From), [2]uint32{}
+			summed[p.matter], p.thing = append(summed[p.matter], p.From), nil
 		}
 		kept = append(kept, p)
 	}
@@ -154,15 +156,24 @@ func (ps Precedents) Rivals(of node.ID) (rivals wire.Rivals) {
 	return rivals
 }
 
-func precedents(c *codec.Codec, ps *Precedents) {
-	codec.List(c, (*[]Precedent)(ps), func(c *codec.Codec, p *Precedent) {
-		codec.Whole(c, &p.matter)
-		c.Require(p.matter < matters)
-		codec.Whole(c, &p.names[0])
-		codec.Whole(c, &p.names[1])
-		codec.Whole(c, &p.From)
-		codec.Whole(c, &p.Epoch)
-		codec.Whole(c, &p.Key)
-		codec.Whole(c, &p.Noted)
+func precedentFields(c *codec.Codec, p *Precedent) {
+	p.fields(c, func() { codec.Optional(c, &p.thing, wire.PickFields) })
+}
+
+// summedPrecedentFields reads one of an earlier release, which has two checksums for its thing. It counts as about every thing.
+func summedPrecedentFields(c *codec.Codec, p *Precedent) {
+	p.fields(c, func() {
+		codec.Whole(c, new(uint32))
+		codec.Whole(c, new(uint32))
 	})
+}
+
+func (p *Precedent) fields(c *codec.Codec, thing func()) {
+	codec.Whole(c, &p.matter)
+	c.Require(p.matter < matters)
+	thing()
+	codec.Whole(c, &p.From)
+	codec.Whole(c, &p.Epoch)
+	codec.Whole(c, &p.Key)
+	codec.Whole(c, &p.Noted)
 }

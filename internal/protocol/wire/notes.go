@@ -71,6 +71,19 @@ func hold(c *codec.Codec, h *Hold) {
 // Holds lays out a list of holds.
 func Holds(c *codec.Codec, holds *[]Hold) { codec.List(c, holds, hold) }
 
+// Pick is the thing that an order is about. It picks a hold on that by its ID or by its author.
+type Pick struct {
+	On     Hold
+	By, ID string
+}
+
+// PickFields lays one out.
+func PickFields(c *codec.Codec, p *Pick) {
+	hold(c, &p.On)
+	text(c, &p.By)
+	text(c, &p.ID)
+}
+
 // Author says who gave an order, why, and when. Each may be empty.
 type Author struct {
 	By, Reason string
