@@ -22,10 +22,25 @@ A hold counts as stored by the relays only once both nodes of one relay have it.
 | Call the spares at the instant of an order | It would double the datagrams that a fast trip competes with |
 | After a blackout, restore no reclosing until both nodes of a relay are heard | A dead field server would then keep every feeder in fast trip, with no way to override that |
 
-## What is left
+## A standby that had missed the hold
 
 A second independent test kept the standbys' server down during the hold, and had both the other server and the API come back late. The hold was lost. The model allows only one late machine.
-A fix needs the third option above, with an override and a way to show the wait. Storing the epoch at every API would narrow the gap. `TestAStandbyThatMissedAHoldDoesNotVouchForOldDisks` is marked as open.
+
+The third option is now built, as a hold. The first leader after a start from the disks places `unconfirmed-log` in its first epoch, unless it has heard both nodes of every relay, or one of each and every API.
+Any later leader lifts it on the same evidence. As a hold, it is already shown everywhere, bars switches as the lost one would, delays no move towards fire, and can be released or overridden by a supervisor.
+
+| Option | Why not |
+|---|---|
+| A state of its own in the log and the views | It would repeat all that a hold does |
+| Place it only once reclosing is to be restored | The old disks may lack the fast trip too, and a switch may close. Each later leader asks every witness afresh, so the loss of a centre months later would place it |
+| Store the epoch at every API | It only narrows the gap, and a hold would wait for a dead API |
+
+The same look found that an agent which kept running while the two others restarted went by what the witnesses had said at its own start. It now asks them again.
+
+A hold that no relay's node could store rests on its API alone, as it does without standbys. It was answered with every relay unconfirmed, and its loss shows when that API returns.
+
+After a blackout that leaves both a relay's node and an API down, the feeder restores no reclosing and takes no transfer until one returns, or a supervisor releases it.
+The model is `unconfirmed`. The tests are `TestAStandbyThatMissedAHoldDoesNotVouchForOldDisks` and those of `unconfirmed_test.go`.
 
 ## Cost
 

@@ -5,7 +5,9 @@ func restoreChecks() []check {
 	late := configuration{"late", "restore", "SEALED=0 LATE=1"}
 	absent, absentSealed := configuration{"absent", "restore", "SEALED=0 LATE=1 ABSENT=1"}, configuration{"absent-sealed", "restore", "SEALED=1 ABSENT=1"}
 	lineage, kept := configuration{"lineage", "lineage", ""}, configuration{"kept", "kept", ""}
+	unconfirmed := configuration{"unconfirmed", "unconfirmed", ""}
 	return []check{
+		{unconfirmed, "", holds},
 		{lineage, "", holds},
 		{kept, "", holds},
 		{absent, "", holds},
@@ -28,7 +30,13 @@ func restoreChecks() []check {
 		{kept, "WITHOUT=ANSWER_AWAITS_WITNESS", entryLost},
 		{kept, "WITHOUT=WITNESS_AWAITS_ITS_WRITE", entryLost},
 		{kept, "WITHOUT=API_IS_THE_LAST_WITNESS", entryLost},
+		{unconfirmed, "WITHOUT=UNCONFIRMED_LOG_IS_HELD", undone},
+		{unconfirmed, "WITHOUT=EVERY_RELAY_CONFIRMS", undone},
+		{unconfirmed, "WITHOUT=EVERY_API_CONFIRMS", undone},
+		{unconfirmed, "WITHOUT=HOLD_OUTLASTS_ITS_LEADER", undone},
+		{unconfirmed, "WITHOUT=OUTDATED_LOG_STAYS_HELD", undone},
 
+		{unconfirmed, "REACH=RECLOSES_BESIDE_A_DEAD_SERVER", reached},
 		{kept, "REACH=KEPT_DURING_A_LATER_WRITE", reached},
 		{lineage, "REACH=BORNE_OUT", reached},
 		{witnessed, "REACH=GOES_ON_AFTER_BEGIN", reached},

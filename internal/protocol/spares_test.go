@@ -6,7 +6,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/epochrelay/epochrelay/internal/files/bugtest"
 	"github.com/epochrelay/epochrelay/internal/protocol/device"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/protocol/relay"
@@ -192,7 +191,6 @@ func TestANodeThatIsKnownNotToWriteIsRelievedAsSoonAsAMoveIsDue(t *testing.T) {
 
 // The API that has stored the hold is late too.
 func TestAStandbyThatMissedAHoldDoesNotVouchForOldDisks(t *testing.T) {
-	bugtest.Open(t, "the zone goes on without its hold")
 	w := withStandbys(t, 50*tick)
 	w.play(t, "order fast-trip; run 2s; kill r0.0b r0.1b r0.2b")
 	restore := w.backUp()

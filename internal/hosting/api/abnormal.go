@@ -32,8 +32,8 @@ func (s *Server) declared(c *call) ([]int, error) {
 		return nil, reply.Refuse(badRequest, "zones must name the feeders that are abnormal")
 	case !c.query.Has("id"):
 		return nil, reply.Refuse(badRequest, "give an id, such as the number of the switching order, by which to release it")
-	case c.query.Get("id") == ledger.Relearned.ID:
-		return nil, reply.Refuse(badRequest, "the id %s is kept for the hold on a zone that has lost its log", ledger.Relearned.ID)
+	case ledger.IsReserved(c.query.Get("id")):
+		return nil, reply.Refuse(badRequest, "the id %s is kept for the hold on a zone that may have lost its log", c.query.Get("id"))
 	}
 	if err := CheckID(c.query.Get("id")); err != nil {
 		return nil, err

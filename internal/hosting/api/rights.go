@@ -96,8 +96,8 @@ func (s *Server) reachOf(rt route, c *call) (reach, error) {
 	case "zones":
 		_, err := d.Names.FindZone(c.name)
 		r := reach{feeders: []string{c.name}}
-		if c.query.Get("id") == ledger.Relearned.ID {
-			r.reserved = "place or release " + ledger.Relearned.ID
+		if id := c.query.Get("id"); ledger.IsReserved(id) {
+			r.reserved = "place or release " + id
 		}
 		return r, err
 	case "relays":

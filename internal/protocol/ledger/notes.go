@@ -20,6 +20,19 @@ const (
 // Relearned is the hold on a zone whose log was lost.
 var Relearned = wire.Note{ID: "lost-log", Author: wire.Author{Reason: "its log was lost, and other holds may have been lost with it"}}
 
+// Unconfirmed is the hold on a zone that has started from its agents' disks, until enough other nodes have shown those to lack no hold.
+var Unconfirmed = wire.Note{ID: "unconfirmed-log", Author: wire.Author{
+	Reason: "its agents have restarted, and a hold may be missing if their disks are old; this ends once both nodes of each relay have answered, or one of each and every API",
+}}
+
+// IsUnconfirmed reports whether a note is on that hold.
+func IsUnconfirmed(n wire.Note) bool {
+	return n.Hold == Unconfirmed.Hold && n.ID == Unconfirmed.ID && n.Author == Unconfirmed.Author
+}
+
+// IsReserved reports whether an ID is that of a hold which a zone places itself.
+func IsReserved(id string) bool { return id == Relearned.ID || id == Unconfirmed.ID }
+
 // Book is a zone's holds, its standing orders and its operators' latest deeds, in the order in which they last changed.
 // It is never written to, so it can be shared.
 type Book []wire.Note
@@ -141,9 +154,12 @@ func (b Book) With(changed ...wire.Note) Book {
 // Place says what would come of a hold, and returns the note that stands for it. Only one with its ID is taken to be the same.
 func (b Book) Place(hold wire.Note) (wire.Note, wire.Outcome) {
 	switch old, found := b.withID(hold.Hold, hold.ID); {
-	case hold.Subject == wire.Abnormal && hold.ID == Relearned.ID:
+	case hold.Subject == wire.Abnormal && IsReserved(hold.ID):
 		return wire.Note{}, wire.Impossible
 	case !old.Stands() && IsRelearned(hold): // a log can go back more than once
+	case !old.Stands() && IsUnconfirmed(hold): // and needs no room
+		hold.Placed = b.Count() + 1
+		return hold, wire.Taken
 	case found && !old.Stands():
 		return old, wire.Spent
 	case found && old.Hold == hold.Hold && old.Is(hold.Author) && old.Reason == hold.Reason:
@@ -175,12 +191,12 @@ func (b Book) withID(hold wire.Hold, id string) (wire.Note, bool) {
 }
 
 // MayEnd reports whether someone may end a hold or a standing order. What has no name is the shared token's,
-// except for the hold Relearned, which is nobody's.
+// except for the holds Relearned and Unconfirmed, which are nobody's.
 func MayEnd(note wire.Note, who wire.Author, anyones bool) bool {
 	if anyones || who.Is(note.Author) {
 		return true
 	}
-	return note.By == "" && (!who.IsPerson() || IsRelearned(note))
+	return note.By == "" && (!who.IsPerson() || IsRelearned(note) || IsUnconfirmed(note))
 }
 
 // IsRelearned reports whether a note is on the hold Relearned.
@@ -230,7 +246,7 @@ func Carried(left *Entry, more []wire.Note, plain int) Book {
 	b := carriedMode(left, more, plain)
 	for _, n := range slices.Concat(left.Notes, left.Notes.Unnoted(left.Holds), more) {
 		_, found := b.Find(func(had wire.Note) bool { return had.Hold == n.Hold && had.ID == n.ID && had.Edition == n.Edition })
-		if n.Lasts() && !found {
+		if n.Lasts() && !found && !IsUnconfirmed(n) {
 			n.Placed = b.Count() + 1
 			n.Started, n.Repeated = min(n.Started, 1)*n.Placed, 0
 			b = append(b, n)

@@ -40,11 +40,14 @@ func (s *survey) beginReign(entry *ledger.Entry, l *log, boot uint64) {
 }
 
 // noteRestart follows a request to recover. An agent that has kept running may have missed what a majority has lost.
-func (s *survey) noteRestart(agent node.ID, l *log, agents int) {
+func (s *survey) noteRestart(now node.Time, agent node.ID, l *log, agents int) {
 	isNew := l.last() == l.state.Began
 	if !isNew && !slices.Contains(s.restarted, agent) {
 		s.restarted = append(s.restarted, agent)
-		s.asFound = s.asFound || len(s.restarted) >= node.Majority(agents)
+		if len(s.restarted) == node.Majority(agents) {
+			s.asFound = true
+			s.start(now) // what the witnesses said before shows nothing of those disks
+		}
 	}
 }
 

@@ -134,6 +134,9 @@ func (r *Replica) conclude(now node.Time) {
 	case t.everyone && !t.unbegun || t.withLeader || t.withPartner:
 		if t.running || r.witnessed(now, t.best) {
 			r.survey.asFound = t.asFound || !t.running
+			if t.running && t.asFound {
+				r.survey.start(now) // it may come to lead
+			}
 			if !t.running {
 				r.detector.leader.witnessWait.take(span{r.survey.started, now})
 			}

@@ -101,7 +101,7 @@ func (r *Replica) outdate(base uint64, by node.ID) {
 func (r *Replica) witnessed(now node.Time, best *durable.Log) bool {
 	s := &r.survey
 	if !s.begun {
-		s.begun, s.started, s.askAt, s.unheard = true, now, now, slices.Clone(s.witnesses)
+		s.start(now)
 	}
 	switch {
 	case !s.outruns(best):
@@ -112,6 +112,11 @@ func (r *Replica) witnessed(now node.Time, best *durable.Log) bool {
 		r.outdate(best.State.Began+1, s.by)
 	}
 	return false
+}
+
+// start asks every witness afresh.
+func (s *survey) start(now node.Time) {
+	s.begun, s.started, s.askAt, s.unheard = true, now, now, slices.Clone(s.witnesses)
 }
 
 func (s *survey) end(trip time.Duration) node.Time { return s.started + witnessWait + 4*trip }

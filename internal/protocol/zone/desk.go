@@ -30,6 +30,8 @@ type desk struct {
 	precedents, newPrecedents ledger.Precedents
 	holdStarts, newHoldStarts ledger.HoldStarts
 	stops                     ledger.Stops
+	// unconfirmed is set while the hold of that name may stand.
+	unconfirmed bool
 	// taking is the order between open and close.
 	taking ledger.Order
 	// holdsAsked counts this term's orders for a hold, even those that only repeat one.

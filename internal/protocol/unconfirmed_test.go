@@ -1,0 +1,107 @@
+package protocol_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/epochrelay/epochrelay/internal/protocol/agent"
+	"github.com/epochrelay/epochrelay/internal/protocol/ledger"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+	"github.com/epochrelay/epochrelay/internal/protocol/wire"
+)
+
+// blackout ends with only the agents and the standbys running.
+func (w pairs) blackout(t *testing.T) {
+	w.doAll(t, "kill", w.field())
+	delete(w.members, node.Operator(0))
+	w.boot(t, w.agents()...)
+	w.reboot(t, secondNodes...)
+}
+
+func TestAZoneThatOnlyStandbysHaveConfirmedIsHeldUntilTheirTwinsAnswer(t *testing.T) {
+	w := withStandbys(t, 50*tick)
+	w.blackout(t)
+	w.play(t, "run 10s; order fast-trip")
+	w.untilOn(t, time.Second, inFastTrip)
+	w.play(t, "order normal; run 2s")
+	w.boot(t, w.leader)
+	w.reboot(t, headRelay, secondWave)
+	w.run(5 * time.Second)
+	require.Equal(t, inFastTrip, w.groups(), "the last may be the only one that has stored a hold")
+	require.Equal(t, []wire.Hold{zoneHold}, w.view(t).Holds)
+
+	w.reboot(t, firstWave)
+	w.untilOn(t, 3*time.Second, inNormal)
+	require.Empty(t, w.view(t).Holds)
+}
+
+func TestAnUnconfirmedLogThatHasLostAHoldIsNeverReleased(t *testing.T) {
+	w := withStandbys(t, 50*tick)
+	w.play(t, "order fast-trip; run 2s; kill r0.0b r0.1b r0.2b")
+	restore := w.backUp()
+	w.play(t, "order hold; run 1s")
+	restore(w.agents()...)
+	w.blackout(t)
+	w.play(t, "run 10s; order normal; run 2s")
+	last := w.latest
+	w.reboot(t, firstNodes...)
+	w.run(10 * time.Second)
+	require.Equal(t, last, w.latest, "nothing more is certified")
+	require.Equal(t, inFastTrip, w.groups())
+}
+
+func TestAnUnconfirmedLogStaysReleasedUnderTheNextLeader(t *testing.T) {
+	w := withStandbys(t, 50*tick)
+	w.play(t, "order fast-trip; run 2s")
+	w.blackout(t)
+	w.run(10 * time.Second)
+	w.give(t, wire.Ask{Mode: new(0)})
+	require.Empty(t, w.give(t, wire.Ask{Release: []wire.Hold{zoneHold}, ID: ledger.Unconfirmed.ID, Author: wire.Author{By: "user:sue"}}).Holds)
+	w.members[w.leader].cut = true
+	w.untilOn(t, 10*time.Second, inNormal)
+	require.Empty(t, w.view(t).Holds)
+}
+
+func TestEveryAPIConfirmsALogInPlaceOfTheMissingNodes(t *testing.T) {
+	for apis, held := range map[int]bool{1: false, 2: true} {
+		w := withStandbys(t, 50*tick)
+		w.blackout(t)
+		w.desk(0)
+		for _, id := range w.agents() {
+			for api := range apis {
+				w.members[id].machine.(*agent.Agent).AddWitness(node.Operator(api))
+			}
+		}
+		w.run(10 * time.Second)
+		require.Equal(t, held, len(w.give(t, wire.Ask{}).Holds) > 0, "one of %d answers", apis)
+	}
+}
+
+func TestARestartThatEveryNodeSeesPlacesNoHold(t *testing.T) {
+	w := withStandbys(t, 50*tick)
+	before := w.view(t).Count
+	w.boot(t, w.agents()...)
+	w.run(5 * time.Second)
+	require.Equal(t, before, w.view(t).Count)
+}
+
+// The agent that leads afterwards had missed the hold, and never stopped.
+func TestAnAgentThatKeptRunningAsksTheWitnessesAgain(t *testing.T) {
+	w := withStandbys(t, 50*tick)
+	w.play(t, "order fast-trip; run 2s; kill r0.0b r0.1b r0.2b")
+	restore, behind := w.backUp(), w.aliases["follower1"]
+	others := []node.ID{w.leader, w.aliases["follower2"]}
+	w.members[behind].cut = true
+	w.play(t, "order hold; run 600ms")
+	w.doAll(t, "kill", w.field())
+	delete(w.members, node.Operator(0))
+	restore(others...)
+	w.boot(t, others...)
+	w.reboot(t, secondNodes...)
+	w.members[behind].cut = false
+	w.play(t, "run 10s; order normal; run 10s")
+	require.Equal(t, behind, w.leader)
+	require.Equal(t, inFastTrip, w.groups())
+}
