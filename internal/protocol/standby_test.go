@@ -355,6 +355,7 @@ func TestAnAddedStandbyWaitsForTheFirstNode(t *testing.T) {
 	w.play(t, "cut r0.2; order fast-trip; run 40ms")
 	until := len(w.tape)
 	w.boot(t, w.agents()...)
+	w.askAPIs(1) // which vouches for their disks in that node's place
 	w.play(t, "run 2s; order normal; run 18s")
 	require.False(t, w.view(t).Relays[2].Standby)
 	w.untilTakenOver(t)

@@ -20,6 +20,15 @@ func (w pairs) blackout(t *testing.T) {
 	w.reboot(t, secondNodes...)
 }
 
+// askAPIs makes so many the witnesses of agents that have just started, as a deployment does.
+func (w *world) askAPIs(apis int) {
+	for _, id := range w.agents() {
+		for api := range apis {
+			w.members[id].machine.(*agent.Agent).AddWitness(node.Operator(api))
+		}
+	}
+}
+
 func TestAZoneThatOnlyStandbysHaveConfirmedIsHeldUntilTheirTwinsAnswer(t *testing.T) {
 	w := withStandbys(t, 50*tick)
 	w.blackout(t)
@@ -60,7 +69,8 @@ func TestAnUnconfirmedLogStaysReleasedUnderTheNextLeader(t *testing.T) {
 	w.give(t, wire.Ask{Mode: new(0)})
 	require.Empty(t, w.give(t, wire.Ask{Release: []wire.Hold{zoneHold}, ID: ledger.Unconfirmed.ID, Author: wire.Author{By: "user:sue"}}).Holds)
 	w.members[w.leader].cut = true
-	w.untilOn(t, 10*time.Second, inNormal)
+	w.run(10 * time.Second)
+	require.Equal(t, inNormal, w.groups())
 	require.Empty(t, w.view(t).Holds)
 }
 
@@ -69,11 +79,7 @@ func TestEveryAPIConfirmsALogInPlaceOfTheMissingNodes(t *testing.T) {
 		w := withStandbys(t, 50*tick)
 		w.blackout(t)
 		w.desk(0)
-		for _, id := range w.agents() {
-			for api := range apis {
-				w.members[id].machine.(*agent.Agent).AddWitness(node.Operator(api))
-			}
-		}
+		w.askAPIs(apis)
 		w.run(10 * time.Second)
 		require.Equal(t, held, len(w.give(t, wire.Ask{}).Holds) > 0, "one of %d answers", apis)
 	}
@@ -91,8 +97,9 @@ func TestARestartThatEveryNodeSeesPlacesNoHold(t *testing.T) {
 func TestAnAgentThatKeptRunningAsksTheWitnessesAgain(t *testing.T) {
 	w := withStandbys(t, 50*tick)
 	w.play(t, "order fast-trip; run 2s; kill r0.0b r0.1b r0.2b")
-	restore, behind := w.backUp(), w.aliases["follower1"]
-	others := []node.ID{w.leader, w.aliases["follower2"]}
+	restore, behind := w.backUp(), node.Agent(0, (w.leader.Index()+1)%3)
+	others := []node.ID{w.leader, node.Agent(0, (w.leader.Index()+2)%3)}
+	w.succession = node.Succession{behind.Index(), others[0].Index(), others[1].Index()}
 	w.members[behind].cut = true
 	w.play(t, "order hold; run 600ms")
 	w.doAll(t, "kill", w.field())

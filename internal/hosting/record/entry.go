@@ -217,7 +217,7 @@ func CertificateOf(e *node.Certified, planDigest string) *Certificate {
 	c := &Certificate{
 		Plan: planDigest, Epoch: from.Epoch, Term: from.Term, Leader: from.Leader, Entry: hex.EncodeToString(from.Entry[:]),
 		Groups: make([]int, len(from.Groups)), Signatures: map[int]string{}, Pinned: e.Pinned,
-		Held: e.Held, ZoneHeld: e.ZoneHeld, Tagged: e.Tagged, Abnormal: e.Abnormal, Uncovered: e.Uncovered, Kept: e.Modes.Kept,
+		Held: e.Held, ZoneHeld: e.ZoneHeld || e.Unconfirmed, Tagged: e.Tagged, Abnormal: e.Abnormal, Uncovered: e.Uncovered, Kept: e.Modes.Kept,
 	}
 	for i, group := range from.Groups {
 		c.Groups[i] = int(group)

@@ -87,6 +87,8 @@ type Certified struct {
 	// Held lists the relays and sites that an operator holds; ZoneHeld is a hold on the whole zone.
 	Held     []ID
 	ZoneHeld bool
+	// Unconfirmed is the zone's own hold until its agents' disks are confirmed, which ZoneHeld leaves out.
+	Unconfirmed bool
 	// Tagged lists the relays with a hot-line tag.
 	Tagged []ID
 	// Abnormal has the IDs under which the feeder is declared so.

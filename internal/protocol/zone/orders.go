@@ -26,7 +26,9 @@ func (d *desk) listHolds(event *node.Certified) {
 	for _, h := range d.log.saved.Holds {
 		switch h.Subject {
 		case wire.WholeZone:
-			event.ZoneHeld = true
+			notes := d.log.saved.Notes.On(h)
+			event.Unconfirmed = slices.ContainsFunc(notes, ledger.IsUnconfirmed)
+			event.ZoneHeld = !event.Unconfirmed || len(notes) > 1
 		case wire.OneRelay:
 			event.Held = append(event.Held, node.Relay(d.zone.Index, h.Index))
 		case wire.OneSite:

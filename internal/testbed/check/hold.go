@@ -64,7 +64,9 @@ func newHolds() holds {
 }
 
 // ofCrew reports whether it keeps a mode for fire, and stops switches.
-func (n holdName) ofCrew() bool { return n.subject == 0 || n.subject.Role() == node.RoleRelay }
+func (n holdName) ofCrew() bool {
+	return n.subject == 0 || n.subject == unconfirmedLog || n.subject.Role() == node.RoleRelay
+}
 
 func declares(subject node.ID) bool { return subject != 0 && subject.Role() == node.RoleAgent }
 
@@ -140,6 +142,9 @@ func (z *zone) logHolds(c *history.Certificate) {
 	if c.ZoneHeld {
 		after = append(after, 0)
 	}
+	if c.Unconfirmed {
+		after = append(after, unconfirmedLog)
+	}
 	anyHeld := len(after) > 0
 	if c.Abnormal {
 		after = append(after, node.Agent(z.Index, 0))
@@ -172,6 +177,12 @@ func (h *holds) keepsUp(r *relay) bool {
 // judgeAct requires an open order, which has not acted yet, for each change in the log's holds.
 func (z *zone) judgeAct(a act) {
 	h, open := &z.holds, 0
+	if a.subject == unconfirmedLog {
+		if !a.lifts {
+			z.judgeUnconfirming()
+		}
+		return
+	}
 	if !z.part.header.Virtual {
 		return // someone may have used the API, which no history shows
 	}

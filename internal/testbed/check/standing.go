@@ -183,7 +183,7 @@ func (z *zone) logOrders(c *history.Certificate) {
 func (z *zone) judgeKeeping(c *history.Certificate) {
 	m, last, wasHeld := c.Modes, z.lastModes, z.lastHeld
 	relayHeld := len(c.Tagged) > 0 || slices.ContainsFunc(c.Held, func(id node.ID) bool { return id.Role() == node.RoleRelay })
-	held := c.ZoneHeld || relayHeld
+	held := c.ZoneHeld || c.Unconfirmed || relayHeld
 	z.lastModes, z.lastHeld, z.keptIn = m, held, 0
 	// Only a mode that was named in beginning the zone passes the hold of its lost log.
 	passesLostLog := last.ByBegin && z.begunIn != "" && !relayHeld && !m.Kept

@@ -170,6 +170,7 @@ func (z *zone) sweep() {
 	}
 	z.sweepDeliveries()
 	z.judgeFollowing()
+	z.judgeConfirming()
 	z.noteAnotherMode()
 	z.judgeReclosing()
 	z.judgeProgress()

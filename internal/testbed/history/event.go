@@ -29,6 +29,8 @@ type Certificate struct {
 	// Held lists the relays and sites that are held, and ZoneHeld is a hold on the whole zone.
 	Held     []node.ID `json:"held,omitempty"`
 	ZoneHeld bool      `json:"zone_held,omitzero"`
+	// Unconfirmed is the hold `unconfirmed-log`, which that leaves out.
+	Unconfirmed bool `json:"unconfirmed,omitzero"`
 	// Tagged lists the relays with a hot-line tag.
 	Tagged []node.ID `json:"tagged,omitempty"`
 	// Abnormal says that the feeder is declared so.
@@ -112,18 +114,19 @@ func FromEvent(at time.Duration, who node.ID, event node.Event) (Record, bool) {
 
 func certificateOf(e *node.Certified) *Certificate {
 	c := &Certificate{
-		Leader:     e.Certificate.Leader,
-		Groups:     make([]int, len(e.Certificate.Groups)),
-		Signatures: make([]Signature, len(e.Certificate.Signatures)),
-		Changes:    make([]Logged, len(e.Changes)),
-		Whole:      e.Whole,
-		Pinned:     e.Pinned,
-		Modes:      e.Modes,
-		Held:       e.Held,
-		ZoneHeld:   e.ZoneHeld,
-		Tagged:     e.Tagged,
-		Abnormal:   len(e.Abnormal) > 0,
-		Unbriefed:  e.Unbriefed,
+		Leader:      e.Certificate.Leader,
+		Groups:      make([]int, len(e.Certificate.Groups)),
+		Signatures:  make([]Signature, len(e.Certificate.Signatures)),
+		Changes:     make([]Logged, len(e.Changes)),
+		Whole:       e.Whole,
+		Pinned:      e.Pinned,
+		Modes:       e.Modes,
+		Held:        e.Held,
+		ZoneHeld:    e.ZoneHeld,
+		Unconfirmed: e.Unconfirmed,
+		Tagged:      e.Tagged,
+		Abnormal:    len(e.Abnormal) > 0,
+		Unbriefed:   e.Unbriefed,
 	}
 	for i, g := range e.Certificate.Groups {
 		c.Groups[i] = int(g)

@@ -163,7 +163,7 @@ func differ(a, b *node.Certified) bool {
 }
 
 func standsOtherwise(a, b *node.Certified) bool {
-	sameHolds := slices.Equal(a.Held, b.Held) && a.ZoneHeld == b.ZoneHeld && slices.Equal(a.Tagged, b.Tagged) && slices.Equal(a.Abnormal, b.Abnormal)
+	sameHolds := slices.Equal(a.Held, b.Held) && a.ZoneHeld == b.ZoneHeld && a.Unconfirmed == b.Unconfirmed && slices.Equal(a.Tagged, b.Tagged) && slices.Equal(a.Abnormal, b.Abnormal)
 	sameStrays := slices.Equal(a.Strays, b.Strays) || b.Modes.In != 0
 	return !sameHolds || !sameStrays || !slices.Equal(a.Uncovered, b.Uncovered) || a.Modes != b.Modes || len(b.Orders) > 0
 }
