@@ -1,6 +1,7 @@
 package protocol_test
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -54,10 +55,11 @@ func TestAnUnconfirmedLogThatHasLostAHoldIsNeverReleased(t *testing.T) {
 	restore(w.agents()...)
 	w.blackout(t)
 	w.play(t, "run 10s; order normal; run 2s")
-	last := w.latest
+	w.members[w.leader].sync, w.events = 200*tick, nil // it gives its log up only between writes
+	w.play(t, "order normal; run 20ms")
 	w.reboot(t, firstNodes...)
 	w.run(10 * time.Second)
-	require.Equal(t, last, w.latest, "nothing more is certified")
+	require.NotContains(t, strings.Join(w.events, ""), "leaving")
 	require.Equal(t, inFastTrip, w.groups())
 }
 
