@@ -42,3 +42,5 @@ type nearReplica struct{ Replica }
 
 func (nearReplica) RoundTrip() time.Duration { return 0 }
 func (nearReplica) Confirmed() node.Time     { return long }
+
+func (nearReplica) MayLackAHold() bool { return false }
