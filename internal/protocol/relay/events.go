@@ -64,6 +64,9 @@ func (s *state) watchVisit(now node.Time, before device.Reading, cause node.Caus
 	if events.Groups == 0 && cause == "" {
 		s.borrowed = borrowed
 	}
+	if mayBeOlderThanTheMove := cause == node.CauseGrant && s.spec.Lag > 0 && !before.Local; mayBeOlderThanTheMove {
+		s.borrowed = false
+	}
 	during := s.Reading
 	s.Local = false
 	s.watchPerson(now, during, "")
