@@ -17,18 +17,19 @@ func (v *visitors) hear(now node.Time, ruledOut bool) {
 	}
 }
 
-// sawNoGap reports whether a reading that has just come follows the last too closely for a person's work, or a quiet relay's events join them.
-func (s *state) sawNoGap(now node.Time, continuous bool) bool {
+// leavesNoRoom reports whether it is too short for a person's work, or a quiet relay's events cover it.
+func (g gap) leavesNoRoom(now node.Time, continuous bool) bool {
+	s := g.state
 	if s.spec.Quiet() && continuous {
 		return now-s.readAt <= node.MeteredSilence
 	}
 	return now-s.readAt <= longestUnwatched+s.allowance()
 }
 
-// unvisitedSince is wire.RelayReport.UnvisitedSince. An answer that may be an old or a stored one rules nobody out.
-func (s *state) unvisitedSince(now node.Time) node.Time {
+// ruledOutSince is wire.RelayReport.UnvisitedSince. An answer that may be an old or a stored one rules nobody out.
+func (v *visitors) ruledOutSince(now node.Time, s *state) node.Time {
 	if !s.started || !s.readable || s.local() || s.unvouched || s.spec.Lag > 0 {
 		return now
 	}
-	return max(1, s.visitors.noneSince)
+	return max(1, v.noneSince)
 }

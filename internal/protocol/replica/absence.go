@@ -152,8 +152,8 @@ func (r *Replica) Absent(now node.Time, last node.ID) node.ID {
 func (r *Replica) vouchedAbsent(from int, a *answer) node.ID {
 	own := r.log.durable().Compact()
 	absent := a.state.SurelyAbsent()
-	agreed := own.SurelyAbsent() == absent && r.trusts(own, r.recovery.distrusted)
-	sound := r.trusts(a.state, a.distrusted) && (a.recovered || agreed)
+	agreed := own.SurelyAbsent() == absent && countsAsALog(own, r.recovery.distrusted, r.oldestBase)
+	sound := countsAsALog(a.state, a.distrusted, r.oldestBase) && (a.recovered || agreed)
 	// A term so far ahead is a promised base. The absent agent may have begun a log on it.
 	promised := max(own.Term, a.state.Term) > a.state.LastTerm()+mostTerms
 	if !sound || promised || absent.Index() == from {

@@ -42,7 +42,7 @@ func (r *Replica) passOverStrangers() {
 	all := append([]*answer{own}, r.recovery.answers...)
 	var bases []uint64
 	for _, a := range all {
-		if a != nil && a.labelled && r.trusts(a.state, a.distrusted) {
+		if a != nil && a.labelled && countsAsALog(a.state, a.distrusted, r.oldestBase) {
 			bases = append(bases, a.state.State.Began)
 		}
 	}

@@ -167,7 +167,7 @@ func (r *Replica) tally() tally {
 	best := r.log.durable()
 	term, answered, counted, logs := best.Term, 0, 0, 0
 	recovered := 0
-	if r.trusts(best, r.recovery.distrusted) {
+	if countsAsALog(best, r.recovery.distrusted, r.oldestBase) {
 		logs++
 	}
 	var countedTerm, leaderTerm uint64
@@ -180,7 +180,7 @@ func (r *Replica) tally() tally {
 		if absent := r.vouchedAbsent(i, a); absent != 0 {
 			survived, withPartner = true, withPartner || absent != r.cfg.ID
 		}
-		if r.trusts(a.state, a.distrusted) {
+		if countsAsALog(a.state, a.distrusted, r.oldestBase) {
 			logs++
 		}
 		if a.recovered {
@@ -190,7 +190,7 @@ func (r *Replica) tally() tally {
 		if a.state.MoreUpToDate(best) {
 			best = a.state
 		}
-		if a.counts && r.trusts(a.state, false) {
+		if a.counts && countsAsALog(a.state, false, r.oldestBase) {
 			counted++
 			countedTerm = max(countedTerm, a.state.Term)
 			if a.leads {

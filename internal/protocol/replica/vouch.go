@@ -9,17 +9,14 @@ import (
 // Where relays have standbys, a hold is answered once both nodes of some relay have stored its epoch, or else its API has.
 // So one node of each relay is enough to run the zone, but not to show that disks have every hold. zone/unconfirmed.go acts on that.
 
-// MayLackAHold reports whether the log is as it was found on disks that may be old, and too few witnesses have borne it out.
-// Ask it before the term's first entry.
+// MayLackAHold reports whether a leader's log comes from disks that may be old, and too few witnesses have borne it out.
 func (r *Replica) MayLackAHold() bool {
 	s := &r.survey
-	return s.asFound && slices.ContainsFunc(s.witnesses, node.ID.IsStandby) && (!s.heardEnough() || s.outruns(r.log.durable()))
-}
-
-// LacksNoHold reports whether enough witnesses have since. Ask it after the term's first entry.
-func (r *Replica) LacksNoHold() bool {
-	s := &r.survey
-	return r.log.state.Began >= r.oldestBase && (len(s.lineage) == 0 || s.heardEnough())
+	if beginsReign := r.leaderState.proposed == 0; beginsReign {
+		return s.asFound && slices.ContainsFunc(s.witnesses, node.ID.IsStandby) && (!s.heardEnough() || s.outruns(r.log.durable()))
+	}
+	outdated := r.log.state.Began < r.oldestBase
+	return outdated || (len(s.lineage) > 0 && !s.heardEnough())
 }
 
 // heardEnough reports whether both nodes of every relay that has two have answered, or else every API and one node of each.

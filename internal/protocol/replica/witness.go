@@ -80,9 +80,9 @@ func (s *survey) await(ids ...node.ID) {
 // Distrust says that the stored state may not be the last that was written. Call it before the first step.
 func (r *Replica) Distrust() { r.recovery.distrusted = true }
 
-// trusts reports whether a log counts as one.
-func (r *Replica) trusts(d *durable.Log, distrusted bool) bool {
-	return !d.IsBlank() && !distrusted && d.State.Began >= r.oldestBase
+// countsAsALog reports whether one does, if those that began below a base are given up.
+func countsAsALog(d *durable.Log, distrusted bool, oldestBase uint64) bool {
+	return !d.IsBlank() && !distrusted && d.State.Began >= oldestBase
 }
 
 // outdate gives up every log whose base is below one.

@@ -23,7 +23,7 @@ func (d *desk) holdUnconfirmed() {
 
 // liftUnconfirmed comes in each later step.
 func (d *desk) liftUnconfirmed() {
-	if !d.unconfirmed || !d.replica.LacksNoHold() {
+	if !d.unconfirmed || d.replica.MayLackAHold() {
 		return
 	}
 	d.unconfirmed = false
