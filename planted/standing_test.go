@@ -77,7 +77,7 @@ var standingRules = []rule{
 	without("OVERRIDE_KNOWS_ITS_ORDER", "../systemtest/orders/AnOverrideThatWasTakenBackRestoresNoReclosing", change{"zone", "> max(ask.Despite, ask.Follows):", "< 0:"}),
 	without("WAY_IS_JUDGED", "../systemtest/orders/AHeldFeederWaitsForAFastTripWhoseWayRecloses", change{"zone", "case from == 0 || to == from:", "case from == 0 || to == from || plan.ForFire(zone.ModeName(to)):"}),
 	without("TAKING_BACK_LIFTS_NO_HOLD", "AReleaseWithNoIDLiftsAHoldOnlyIfNobodyCanHaveVisited", change{"zone", " || relay.inspection.unvisitedSince > start.After:", ":"}),
-	without("READING_FOLLOWS_THE_RELEASE", "AReleaseWithNoIDWaitsForAVisitWhoseReportIsLate", change{"zone", "relay.rouse()\n\trelay.inspection = inspection{epoch: le.log.nextEpoch(), grant: relay.roused}", "relay.inspection = inspection{epoch: le.log.nextEpoch(), unvisitedSince: 1}"}),
+	without("READING_FOLLOWS_THE_RELEASE", "AReleaseWithNoIDWaitsForAVisitWhoseReportIsLate", change{"zone", "relay.rouse()\n\trelay.inspection = inspection{epoch: epoch, grant: relay.roused}", "relay.inspection = inspection{epoch: epoch, unvisitedSince: 1}"}),
 	without("HOLD_NAMES_THE_BOOT", "AReleaseWithNoIDLiftsNoHoldByTheClockOfAnotherBoot", change{"zone", "start.Boot != relay.Boot || ", ""}),
 	without("UNDATED_HOLD_MAY_HAVE_A_VISIT", "../systemtest/orders/TakingARelayBackLiftsNoHoldAfterALostLog", change{"zone", "case !dated || unreadable:", "case !dated && !d.people.have(h.Index):\nreturn ruledOut\ncase !dated || unreadable:"}),
 	without("UNREAD_RELAY_MAY_HAVE_A_VISIT", "../systemtest/orders/AReleaseWithNoIDLiftsNoHoldOnARelayThatCannotBeRead", change{"zone", "case !dated || unreadable:", "case unreadable:\nreturn ruledOut\ncase !dated:"}),

@@ -30,10 +30,9 @@ func (i *inspection) hear(report *wire.RelayReport) {
 }
 
 // inspect begins one, and forgets the last.
-func (le *leases) inspect(r int) {
-	relay := &le.relays[r]
+func (relay *relayState) inspect(epoch uint64) {
 	relay.rouse()
-	relay.inspection = inspection{epoch: le.log.nextEpoch(), grant: relay.roused}
+	relay.inspection = inspection{epoch: epoch, grant: relay.roused}
 }
 
 // dateHold follows a hold that has just been placed.
@@ -58,7 +57,7 @@ func (d *desk) takeRelease(ask *wire.Ask, h wire.Hold) {
 		d.decide(note, outcome)
 		return
 	}
-	switch d.visitsDuring(ask, h) {
+	switch visitsDuring(d, ask, h) {
 	case ruledOut:
 		d.decide(note, outcome)
 	case unread:
@@ -79,7 +78,7 @@ const (
 )
 
 // visitsDuring judges the holds that a release's author has on a relay, and has the relay inspected if that can decide it.
-func (d *desk) visitsDuring(ask *wire.Ask, h wire.Hold) visits {
+func visitsDuring(d *desk, ask *wire.Ask, h wire.Hold) visits {
 	relay := &d.leases.relays[h.Index]
 	if d.people.have(h.Index) { // its node may not know that, and a repeat comes once the relay is back
 		for _, note := range d.book.On(h) {
@@ -93,7 +92,7 @@ func (d *desk) visitsDuring(ask *wire.Ask, h wire.Hold) visits {
 	case !dated || unreadable:
 		return possible
 	case ask.Inspection == 0 || relay.inspection.epoch < ask.Inspection:
-		d.leases.inspect(h.Index)
+		relay.inspect(d.log.nextEpoch())
 		return unread
 	case relay.inspection.isOpen():
 		return unread
