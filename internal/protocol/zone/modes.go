@@ -263,7 +263,7 @@ func (mo *modes) steer(now node.Time) {
 			mo.words[r].balks++
 		}
 		mo.phase = node.Entering
-	case mo.phase != node.Closed && !mo.leases.blinded(now) && len(mo.awaited()) == 0:
+	case mo.phase != node.Closed && !blinded(now, mo.leases) && len(mo.awaited()) == 0:
 		if mo.phase == node.Leaving {
 			mo.in = mo.zone.Base(mo.in)
 		}

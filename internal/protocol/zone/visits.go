@@ -30,7 +30,8 @@ func (i *inspection) hear(report *wire.RelayReport) {
 }
 
 // inspect begins one, and forgets the last.
-func (relay *relayState) inspect(epoch uint64) {
+func (le *leases) inspect(r int, epoch uint64) {
+	relay := &le.relays[r]
 	relay.rouse()
 	relay.inspection = inspection{epoch: epoch, grant: relay.roused}
 }
@@ -92,7 +93,7 @@ func visitsDuring(d *desk, ask *wire.Ask, h wire.Hold) visits {
 	case !dated || unreadable:
 		return possible
 	case ask.Inspection == 0 || relay.inspection.epoch < ask.Inspection:
-		relay.inspect(d.log.nextEpoch())
+		d.leases.inspect(h.Index, d.log.nextEpoch())
 		return unread
 	case relay.inspection.isOpen():
 		return unread
