@@ -36,6 +36,8 @@ None of these was built.
 
 The model showed that the link's wait alone is too little: a copy that is met, left and met again has outlived the link's note of the other's right. The leader's account covers that.
 
+At first that wait put off the one for a write that a converter may hold, which starts with a reading. `TestANodeThatRestartsWaitsForTheMoveThatItRemembers` showed it. The node now reads at once.
+
 ## What is left
 
 A new leader does not know its predecessor's moves. If the first copy is frozen with one, the second starts, the leader is replaced and the order is turned round, all within that right, the first can still make it.

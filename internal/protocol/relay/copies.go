@@ -51,6 +51,9 @@ func (n *Node) hearOfCopies(now node.Time, g *wire.Grant) {
 	}
 	if g.Outwait > 0 && c.earlierMayRun {
 		c.quietAt = max(c.quietAt, now+node.AtMost(g.Outwait))
+		if !n.state.readable {
+			n.state.doubtReading() // the wait for a held write starts with a reading, and must not come after this one
+		}
 	}
 }
 

@@ -44,6 +44,14 @@ func runTwice(t *testing.T, c *rig.Cluster, w host.World, edit func(*nodeconfig.
 	}
 }
 
+// bothPlaces is how the alarm names the machines of those two.
+func bothPlaces(t *testing.T, c *rig.Cluster) string {
+	config, err := c.Member(node.Relay(0, 0)).Load()
+	require.NoError(t, err)
+	at := " at " + netip.MustParseAddrPort(config.Listen).Addr().String()
+	return "retired" + at + " and on yard" + at
+}
+
 func TestASecondNodeIsAnAlarmUntilItStops(t *testing.T) {
 	rig.InBubble(t, func(t *testing.T, w host.World) {
 		c := rig.Running(t, w)
@@ -55,8 +63,8 @@ func TestASecondNodeIsAnAlarmUntilItStops(t *testing.T) {
 		stop = runTwice(t, c, w, func(*nodeconfig.Config) {})
 		require.Len(t, notices(), 1)
 		require.Equal(t, "alarm", notices()[0].Severity)
-		require.Contains(t, notices()[0].Text, "r0.0 runs on retired and on yard")
-		require.Contains(t, string(c.Must("GET", "/metrics", "")), `epochrelay_machine_second_node{machine="yard",runs_on="retired and on yard"} 1`)
+		require.Contains(t, notices()[0].Text, "r0.0 runs on "+bothPlaces(t, c))
+		require.Contains(t, string(c.Must("GET", "/metrics", "")), `epochrelay_machine_second_node{machine="yard",runs_on="`+bothPlaces(t, c)+`"} 1`)
 		stop()
 		time.Sleep(46 * time.Second)
 		require.Empty(t, notices())
@@ -69,6 +77,6 @@ func TestTheConsoleNamesBothMachinesOfASecondNode(t *testing.T) {
 		c := rig.Running(t, w)
 		defer runTwice(t, c, w, func(*nodeconfig.Config) {})()
 		c.Open(tab, "#"+url.Values{"token": {c.Tokens[api.Read]}}.Encode())
-		tab.Await(rig.Shows("r0.0 runs on retired and on yard"))
+		tab.Await(rig.Shows("r0.0 runs on " + bothPlaces(t, c)))
 	})
 }
