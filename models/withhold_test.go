@@ -2,7 +2,13 @@ package models_test
 
 func withholdChecks() []check {
 	withhold := configuration{"withhold", "withhold", ""}
+	tick := configuration{"tick", "tick", ""}
 	return []check{
+		{tick, "", holds},
+		{tick, "WITHOUT=LONGEST_TICK_LASTS", "Swings"},
+		{tick, "WITHOUT=LONGEST_TICK_ENDS", "Stuck"},
+		{tick, "REACH=KEPT_BELOW_FULL_LOAD", reached},
+
 		{withhold, "", holds},
 		{withhold, "WITHOUT=URGENT_GOES_TO_ALL", "Waited"},
 		{withhold, "WITHOUT=HEARTBEAT_SENDS_WITHHELD", "Behind"},

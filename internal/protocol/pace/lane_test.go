@@ -22,6 +22,27 @@ func TestTheTickGrowsWithTheLoad(t *testing.T) {
 	}
 }
 
+// A loop takes a share of its time whatever the tick, and more with each epoch.
+func TestTheLongestTickDoesNotEndForTheLoadThatItSaves(t *testing.T) {
+	var l lane
+	load := 1.0
+	for range 10 {
+		l.fit(load, 0, ms)
+		require.Equal(t, longestTick, l.tick)
+		load = 0.15 + 0.11*float64(longestTick)/float64(l.tick)
+	}
+}
+
+func TestTheLongestTickEndsOnceTheLoadHasEased(t *testing.T) {
+	var l lane
+	var ticks []time.Duration
+	for _, load := range []float64{0.32, 0.22, 0.36, 0.22, 0.19, 0.22, 0.5, 0.1} {
+		l.fit(load, 0, ms)
+		ticks = append(ticks, l.tick/ms)
+	}
+	require.Equal(t, []time.Duration{80, 20, 160, 160, 10, 20, 160, 0}, ticks)
+}
+
 func TestAQuietZoneDoesNotWaitInABusyProcess(t *testing.T) {
 	l := newLeader()
 	l.load = 1
