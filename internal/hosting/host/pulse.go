@@ -64,7 +64,7 @@ func (p *pulse) speakIfBehind() {
 // Member makes the node one for which its process may speak. Any goroutine may call it.
 func (n *Node) Member(cfg *node.Config) *beat.Member {
 	m := &beat.Member{
-		Loop: n.loop.pulse.beats, Config: cfg, State: n.standing, Now: n.recent, Wake: n.Wake,
+		Loop: n.loop.pulse.beats, Config: cfg, State: n.standing, Now: n.recent, Wake: n.stepSoon,
 		Shared: func() bool { return len(n.port.nodes) > 1 }, Place: n.placeOf,
 	}
 	n.member.Store(m)

@@ -3,6 +3,7 @@ package agent
 import (
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
+	"github.com/epochrelay/epochrelay/internal/protocol/wire"
 	"github.com/epochrelay/epochrelay/internal/protocol/zone"
 )
 
@@ -38,4 +39,18 @@ func (a *Agent) Led(now node.Time) node.Time {
 		return node.Never
 	}
 	return now - a.leader.LatestUntil()
+}
+
+// SteppedShort reports whether an agent's last step only ran errands. A simulation compares such a step with a whole one.
+func SteppedShort(a *Agent) bool { return a.errands.wasShort }
+
+// Shows returns what an agent's views would say of its zone, if it is granting.
+func Shows(a *Agent, now node.Time) *wire.View {
+	if a.leader == nil || !a.leader.Granting() {
+		return nil
+	}
+	a.replica.HearBeats(now)
+	view := new(wire.View)
+	a.leader.Describe(now, view)
+	return view
 }

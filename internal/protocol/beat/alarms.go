@@ -26,6 +26,7 @@ func (a *alarms) add(w *Watch) {
 		w.ring()
 		return
 	}
+	w.member.Disturb() // it may be stepped before its turn
 	a.waiting, a.unsorted = append(a.waiting, w), true
 }
 

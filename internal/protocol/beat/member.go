@@ -41,6 +41,41 @@ type Member struct {
 	pledges []*pledge
 	watches []*Watch
 	stirred bool
+	cause   Cause
+}
+
+// Cause is why a node's process has asked for a step. Each outweighs those before it.
+type Cause uint8
+
+// The causes.
+const (
+	Unwoken Cause = iota
+	// Confirmation is of a time that the node has awaited.
+	Confirmation
+	// Anything else.
+	Anything
+)
+
+// TakeCause returns the weightiest since its last call.
+func (m *Member) TakeCause() Cause {
+	if m == nil {
+		return Anything
+	}
+	cause := m.cause
+	m.cause = Unwoken
+	return cause
+}
+
+// Disturb says that something other than a datagram has befallen the node, so that its next step is to look at everything.
+func (m *Member) Disturb() {
+	if m != nil {
+		m.cause = Anything
+	}
+}
+
+func (m *Member) wake(cause Cause) {
+	m.cause = max(m.cause, cause)
+	m.Wake()
 }
 
 // Stir has the node's pledges asked before the next beat. Call it after each of the node's inputs and steps, and whenever
@@ -148,7 +183,7 @@ func (p *pledge) review(now node.Time) bool {
 		return true
 	}
 	if p.claim.Holds != nil {
-		m.Wake()
+		m.wake(Anything)
 	}
 	p.claim, p.listed, with.untidy = Claim{}, true, true
 	with.ends.add(m.Loop.next(), p.serial, m.State() == Gone)

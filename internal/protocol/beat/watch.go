@@ -59,7 +59,7 @@ func (w *Watch) ring() {
 	if w.suspected {
 		w.Drop()
 	}
-	w.member.Wake()
+	w.member.wake(Anything)
 }
 
 // Stood returns a time on the node's clock, at or after which the pledge still stood. It is 0 if none is known.
@@ -109,7 +109,7 @@ func (w *Watch) Await(now node.Time, hurry bool) {
 func (w *Watch) answer(stood node.Time) {
 	for len(w.marks) > 0 && w.marks[0].process <= stood {
 		w.answered, w.marks = w.marks[0].own, w.marks[1:]
-		w.member.Wake()
+		w.member.wake(Confirmation)
 	}
 }
 

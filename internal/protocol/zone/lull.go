@@ -34,6 +34,8 @@ type lull struct {
 
 	// until is 0 if there is no lull. None begins before watchfulUntil.
 	until, watchfulUntil node.Time
+	// cutShort is set from when news ends one, until the whole step that it had put off.
+	cutShort bool
 	// mayLease is set if a site's fall could move a relay.
 	mayLease bool
 }
@@ -41,7 +43,10 @@ type lull struct {
 func (u *lull) lasts(now node.Time) bool { return now < u.until }
 
 // stir takes in news.
-func (u *lull) stir(now node.Time) { u.until, u.watchfulUntil = 0, now+watchfulFor }
+func (u *lull) stir(now node.Time) {
+	u.cutShort = u.cutShort || u.until != 0
+	u.until, u.watchfulUntil = 0, now+watchfulFor
+}
 
 // atRest reports whether no relay has a lease or a move to make, and nothing but the slow lane waits for the leader.
 func (u *lull) atRest() bool {
@@ -60,7 +65,7 @@ func (u *lull) atRest() bool {
 
 // consider follows a whole step, and returns when the next step is due.
 func (u *lull) consider(now node.Time) node.Time {
-	u.until = 0
+	u.until, u.cutShort = 0, false
 	if !u.pace.Busy() || now < u.watchfulUntil || !u.atRest() {
 		return u.alarm.At()
 	}

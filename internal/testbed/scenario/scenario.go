@@ -160,6 +160,8 @@ type Links struct {
 	// Served is the share of relays' nodes that run in their substation's one process, as `serve` has them. Each other has its own.
 	// They are still killed and paused one by one.
 	Served float64 `json:",omitzero" key:"served"`
+	// ErrandsEvery is about how often the operator reads every agent, and each agent tells the others its clock, as in a deployment.
+	ErrandsEvery time.Duration `json:",omitzero" key:"errands_every"`
 }
 
 // Path is how a relay is read.

@@ -1,6 +1,10 @@
 package search
 
-import "time"
+import (
+	"time"
+
+	"github.com/epochrelay/epochrelay/internal/testbed/timeline"
+)
 
 // One seed in linkEvery has a link, or a load on it, that the zone must work around and cannot wait out.
 const linkEvery = 20
@@ -93,6 +97,7 @@ func (s *script) cellular(seed uint64) {
 	if s.reloadsStandbys(seed) {
 		s.line("unaware = 0.5")
 	}
+	s.errands(seed)
 	switch seed % cellularEvery {
 	case 5:
 		s.line("nat = %v", share)
@@ -100,5 +105,15 @@ func (s *script) cellular(seed uint64) {
 		s.line("metered = %v", share)
 	case 12:
 		s.line("nat = 1\nmetered = %v", share)
+	}
+}
+
+// In a quarter of the seeds the operator keeps reading every agent, and the agents tell each other their clocks, 100 ms to 1 s apart.
+//
+//reference:testbed What a seed draws
+func (s *script) errands(seed uint64) {
+	own := script{Rand: timeline.Dice(seed).For(61).Rand()}
+	if own.IntN(4) == 0 {
+		s.line("errands_every = %q", own.span(100*time.Millisecond, time.Second))
 	}
 }

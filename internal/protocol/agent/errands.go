@@ -1,0 +1,87 @@
+package agent
+
+import (
+	"github.com/epochrelay/epochrelay/internal/protocol/beat"
+	"github.com/epochrelay/epochrelay/internal/protocol/codec"
+	"github.com/epochrelay/epochrelay/internal/protocol/link"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+	"github.com/epochrelay/epochrelay/internal/protocol/wire"
+)
+
+// Most inputs of a quiet agent are errands: a fellow's clock, a note about the record, an operator's read, or the beat that confirms a read.
+// None gives the leader anything to decide. So a step that follows only errands is short: it answers the reads, and looks at no relay or site.
+//
+// A step that is wrongly short could show an old state as current. So any input that is not named here makes the next step whole,
+// as does the time that the last whole step asked for.
+
+// inputs is what has come since the last step. Each value outweighs those before it.
+type inputs uint8
+
+const (
+	nothingKnown inputs = iota
+	onlyErrands
+	news
+)
+
+// errands says whether the next step may be short.
+type errands struct {
+	since inputs
+	// wholeAt is when the next whole step is due. It is 0 if any step must be whole.
+	wholeAt node.Time
+	// wasShort is set if the last step was.
+	wasShort bool
+}
+
+func (e *errands) note(input inputs) { e.since = max(e.since, input) }
+
+// beginStep reports whether the step may be short.
+func (e *errands) beginStep(now node.Time, woken beat.Cause) bool {
+	switch woken {
+	case beat.Unwoken:
+	case beat.Confirmation:
+		e.note(onlyErrands)
+	default:
+		e.note(news)
+	}
+	e.wasShort = e.since == onlyErrands && now < e.wholeAt
+	e.since = nothingKnown
+	return e.wasShort
+}
+
+// classify must see a message before anything else has taken it in.
+func (a *Agent) classify(now node.Time, m *link.Message, body codec.Value) inputs {
+	isErrand := false
+	switch body := body.(type) {
+	case *wire.Clock, *wire.Question:
+		isErrand = m.From.Role() == node.RoleAgent && !a.replica.Misses(now, m.From)
+	case *wire.Ask:
+		isErrand = m.From.Role() == node.RoleOperator && body.Number == 0 && body.Begin == nil
+	}
+	if isErrand && !m.NewBoot {
+		return onlyErrands
+	}
+	return news
+}
+
+// stepShort stands in for a whole step, unless it reports that one is needed after all.
+func (a *Agent) stepShort(now node.Time) (suffices bool) {
+	if !a.replica.IsSteady() || a.canvass.stage != over {
+		return false
+	}
+	if a.leader == nil {
+		return true
+	}
+	if !a.leader.WaitsForItsAlarm() {
+		return false
+	}
+	if !a.leader.HasReads() {
+		return true
+	}
+	// A confirmation may show that the log is old, and no read is then to be answered.
+	a.replica.ResignIfUnfit(now)
+	if !a.replica.IsSteady() || !a.leader.TakeConfirmation(now) {
+		return false
+	}
+	a.errands.wholeAt = min(a.errands.wholeAt, a.answerReads(now), a.replica.Step(now))
+	return true
+}

@@ -1,0 +1,23 @@
+package replica
+
+import "github.com/epochrelay/epochrelay/internal/protocol/node"
+
+// IsSteady reports whether the agent leads, or rests on its leader's pledge, and has nothing to store.
+func (r *Replica) IsSteady() bool {
+	rests := r.role == following && r.detector.resting
+	return (r.Leads() || rests) && !r.writer.dirty
+}
+
+// Misses reports whether this agent leads, and would act on any word from a fellow, since that one does not rest or has fallen silent.
+func (r *Replica) Misses(now node.Time, fellow node.ID) bool {
+	if !r.Leads() || fellow.Index() >= r.agents {
+		return false
+	}
+	f := &r.leaderState.followers[fellow.Index()]
+	return !f.isVouchedFor() || f.unanswering(now, r.link.RoundTrip(fellow))
+}
+
+// OwesConfirmation reports whether Confirmed has yet to reach a time that Reconfirm was given.
+func (r *Replica) OwesConfirmation() bool {
+	return r.Leads() && r.leaderState.wanted > r.leaderState.confirmed
+}
