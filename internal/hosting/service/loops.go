@@ -61,7 +61,7 @@ func TakeProcessors(loops int) {
 	runtime.GOMAXPROCS(loops + min(loops-1, mostSpare))
 }
 
-// Loops are those of one process of the operating system. They share its addresses and its writer, and nothing else.
+// Loops are those of one process of the operating system. They share its addresses, its writer and its rush, and nothing else.
 type Loops []*Process
 
 // NewLoops returns those of a division, with no nodes.
@@ -74,6 +74,7 @@ func NewLoops(d host.Division) (loops Loops, err error) {
 			return nil, err
 		}
 		loops, team[i] = append(loops, p), p.Loop
+		p.rush = loops[0].rush
 	}
 	host.Team(d.ByZone, team...)
 	return loops, nil

@@ -39,7 +39,12 @@ func (a *Agent) record(event node.Event) {
 		}
 	case node.Resigned:
 		a.recorder.Mark(a.reach())
-	case node.Deposed, node.Certified, node.Stayed, node.Recalled:
+	case node.Certified:
+		if e.Modes.Phase != node.Closed {
+			a.node.rush.noteEpoch(a.node.Loop().Now())
+		}
+		a.recorder.Observe(a.date(), event)
+	case node.Deposed, node.Stayed, node.Recalled:
 		a.recorder.Observe(a.date(), event)
 	}
 }

@@ -35,6 +35,8 @@ const (
 type Copier struct {
 	// GivesWay reports whether the next question of a round is to be left to a later Step.
 	GivesWay func() bool
+	// Rushed reports whether the machine is busy with an order for many zones.
+	Rushed func() bool
 
 	settings record.Settings
 	self     node.ID
@@ -77,10 +79,10 @@ type stream struct {
 	lastAt int64
 	// reachesEnd is set if the last reply says that its text is the end of the record.
 	reachesEnd bool
-	// untold is set from when this agent's record has grown until the peer asks for it, which it is next urged to at tellAt.
-	// urged is when the peer last urged this one.
-	untold        bool
-	tellAt, urged time.Time
+	// untoldSince is set from when this agent's record has grown until the peer asks for it, which it was last urged to at toldAt.
+	// urged is when the peer last urged this one, and late is set until the end of a round that it has already put off.
+	untoldSince, toldAt, urged time.Time
+	late                       bool
 	// compared is set once a round has ended.
 	compared bool
 	// It has had text to fetch from behind until fetched, and last could not write that at failed.
@@ -89,7 +91,8 @@ type stream struct {
 
 // New returns a copier that will first go through every day.
 func New(s record.Settings, self node.ID, agents []node.ID) *Copier {
-	c := &Copier{GivesWay: func() bool { return false }, settings: s, self: self, unsynced: map[string]bool{}}
+	never := func() bool { return false }
+	c := &Copier{GivesWay: never, Rushed: never, settings: s, self: self, unsynced: map[string]bool{}}
 	c.drift = rand.New(rand.NewPCG(uint64(self), 0))
 	for _, agent := range agents {
 		if agent != self {
@@ -132,8 +135,8 @@ func (c *Copier) Due(now time.Time) time.Time {
 		if s.due.Before(due) {
 			due = s.due
 		}
-		if s.untold && s.tellAt.Before(due) {
-			due = s.tellAt
+		if at, tells := c.tellAt(s); tells && at.Before(due) {
+			due = at
 		}
 	}
 	return due
@@ -156,6 +159,7 @@ func (c *Copier) Step(now time.Time) (notes []Note, err error) {
 		}
 		if s.number != 0 && !s.ended {
 			s.patience *= 2
+			s.late = s.late && s.patience < CopyEvery // its peer may have died
 		}
 		if !s.resting && (s.number == 0 || s.inheritance == nil) {
 			s.rewind(now)
@@ -231,7 +235,9 @@ func (s *stream) aim(path string) {
 	}
 }
 
-func (s *stream) rest(now time.Time) { s.first, s.number, s.due = 0, 0, now.Add(s.every()) }
+func (s *stream) rest(now time.Time) {
+	s.first, s.number, s.late, s.due = 0, 0, false, now.Add(s.every())
+}
 
 // Hear takes in an agent's note, and returns those to send back.
 func (c *Copier) Hear(now time.Time, from node.ID, text []byte) (notes []Note, err error) {
@@ -241,7 +247,7 @@ func (c *Copier) Hear(now time.Time, from node.ID, text []byte) (notes []Note, e
 	}
 	if !n.Reply {
 		if s := c.stream(from, false); s != nil && !n.List && n.Of == 0 {
-			s.untold = false // it goes on until it has all
+			s.untoldSince = time.Time{} // it goes on until it has all
 		}
 		n.Ends = n.Ends && !c.leaving // only another question shows that the text has been stored
 		replies, err := serve(c.settings, n)
@@ -253,7 +259,7 @@ func (c *Copier) Hear(now time.Time, from node.ID, text []byte) (notes []Note, e
 	}
 	s := c.stream(from, n.List || n.Of != 0)
 	if s != nil && n.Urge && c.Compared() {
-		s.urge(now)
+		s.urge(now, n.Late)
 	}
 	if s == nil || s.number == 0 || n.Urge {
 		return nil, nil
@@ -298,7 +304,7 @@ func (c *Copier) Hear(now time.Time, from node.ID, text []byte) (notes []Note, e
 		c.finish(now, s)
 		return nil, nil
 	}
-	s.resting = rest > 0 || c.GivesWay()
+	s.resting = rest > 0 || (c.GivesWay() && !s.late)
 	if s.resting {
 		s.number, s.due = 0, now.Add(rest)
 		return nil, nil

@@ -1,26 +1,53 @@
 package copier
 
 import (
+	"slices"
 	"time"
+
+	"github.com/epochrelay/epochrelay/internal/hosting/task"
 )
 
 // An agent tells the others when its record has grown, so they need neither ask nor look at a file in between.
 // It says so again in each CopyEvery, until each has asked.
+//
+// While its machine is busy with an order for many zones, it first lets the lines gather, so that one round fetches them all.
+// Only one of the two ends may put a copy off for long, or their waits would add up to more than is promised.
 
 // Grown takes in that the agent has added to its record.
-func (c *Copier) Grown() {
+func (c *Copier) Grown(now time.Time) {
 	for _, s := range c.streams {
-		s.untold = s.inheritance == nil
+		if s.inheritance == nil && s.untoldSince.IsZero() {
+			s.untoldSince = now
+		}
 	}
+}
+
+// hasYetToTell reports whether the peer has been told nothing since the record grew.
+func (s *stream) hasYetToTell() bool { return s.toldAt.Before(s.untoldSince) }
+
+// tellAt is when a peer is next to be told, if it is.
+func (c *Copier) tellAt(s *stream) (at time.Time, tells bool) {
+	at = s.toldAt.Add(CopyEvery)
+	if gathered := s.untoldSince.Add(task.LongestPutOff); s.hasYetToTell() && gathered.After(at) && c.Rushed() {
+		at = gathered
+	}
+	return at, !s.untoldSince.IsZero()
 }
 
 // announce returns the notes that are due for that.
 func (c *Copier) announce(now time.Time) (notes []Note) {
 	for _, s := range c.streams {
-		if s.untold && !now.Before(s.tellAt) {
-			s.tellAt = now.Add(CopyEvery)
-			notes = append(notes, note{Reply: true, Urge: true}.to(s.peer))
+		if at, tells := c.tellAt(s); tells && !now.Before(at) {
+			s.toldAt = now
+			notes = append(notes, note{Reply: true, Urge: true, Late: now.Sub(s.untoldSince) > CopyEvery}.to(s.peer))
 		}
 	}
 	return notes
+}
+
+// IsLate reports whether some copy has waited all that it may, so that no Step is to be put off.
+func (c *Copier) IsLate(now time.Time) bool {
+	return slices.ContainsFunc(c.streams, func(s *stream) bool {
+		return s.late || (s.hasYetToTell() && now.Sub(s.untoldSince) >= task.LongestPutOff)
+	})
 }

@@ -30,8 +30,8 @@ func (c *Copier) noteServed(reply note) {
 }
 
 // urge begins a round at the next Step, unless one is under way.
-func (s *stream) urge(now time.Time) {
-	s.urged = now
+func (s *stream) urge(now time.Time, late bool) {
+	s.urged, s.late = now, s.late || late
 	if s.number == 0 {
 		s.due = now
 	}

@@ -38,6 +38,8 @@ type note struct {
 	More bool
 	// Urge is set in a reply to no question, from an agent whose record has grown, or that is about to stop.
 	Urge bool
+	// Late says that this agent has waited longer than usual to say so, and that the other is not to wait too.
+	Late bool
 	// Ends, in a question, asks to be told if the last Text is the end of the record. In the last reply, it says so.
 	Ends bool
 	// Compared says that the asker has been through all of its peers' records once.
@@ -52,7 +54,7 @@ func (n *note) saysWhole() bool { return len(n.Text) == 0 && n.Next == "" && !n.
 
 func (n *note) Fields(c *codec.Codec) {
 	codec.Whole(c, &n.Version)
-	codec.Flags(c, &n.Reply, &n.Differs, &n.More, &n.List, &n.Urge, &n.Compared, &n.Ends)
+	codec.Flags(c, &n.Reply, &n.Differs, &n.More, &n.List, &n.Urge, &n.Compared, &n.Ends, &n.Late)
 	codec.Whole(c, &n.Number)
 	codec.Whole(c, &n.Pieces)
 	codec.Whole(c, &n.Of)

@@ -53,7 +53,7 @@ func TestARecordThatSaysWhenItHasGrownIsAskedOnlyThen(t *testing.T) {
 	for mark := range marks {
 		at := time.Duration(mark) * record.MarkEvery
 		l.flush(at)
-		server.Grown()
+		server.Grown(noon.Add(at))
 		lost := mark == marks-1
 		for step := time.Duration(0); step < record.MarkEvery; step += time.Second {
 			asked := exchange(at+step, lost && step == 0)
