@@ -44,6 +44,11 @@ func reachChecks() []check {
 		{lull, "WITHOUT=LULL_ONLY_AT_REST", "Waited"},
 		{lull, "WITHOUT=LULL_ENDS_FOR_A_TIMED_ORDER", "Waited"},
 		{lull, "WITHOUT=SITES_ARE_ANSWERED_IN_A_LULL", "Waited"},
+		{lull, "WITHOUT=SHORT_ONLY_AFTER_ERRANDS", "Stale"},
+		{lull, "WITHOUT=SHORT_ONLY_BEFORE_THE_ALARM", "Stale"},
+		{lull, "WITHOUT=SHORT_ONLY_IF_NO_MORE_THAN_READS_WAIT", "Waited"},
+		{lull, "WITHOUT=HURRY_IN_A_LULL_MAKES_A_WHOLE_STEP", "Overslept"},
+		{lull, "REACH=SHORT_IN_A_CHANGE", reached},
 		{lull, "REACH=POLL_WAITS", reached},
 		{lull, "REACH=LULL_SPANS_TICKS", reached},
 	}

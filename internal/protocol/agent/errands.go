@@ -26,16 +26,17 @@ const (
 // errands says whether the next step may be short.
 type errands struct {
 	since inputs
-	// wholeAt is when the next whole step is due. It is 0 if any step must be whole.
+	// wholeAt is when the next whole step is due. allowed is set if the last one found that steps may be short until then.
 	wholeAt node.Time
+	allowed bool
 	// wasShort is set if the last step was.
 	wasShort bool
 }
 
 func (e *errands) note(input inputs) { e.since = max(e.since, input) }
 
-// beginStep reports whether the step may be short.
-func (e *errands) beginStep(now node.Time, woken beat.Cause) bool {
+// take returns all that has come since the last step.
+func (e *errands) take(woken beat.Cause) inputs {
 	switch woken {
 	case beat.Unwoken:
 	case beat.Confirmation:
@@ -43,9 +44,22 @@ func (e *errands) beginStep(now node.Time, woken beat.Cause) bool {
 	default:
 		e.note(news)
 	}
-	e.wasShort = e.since == onlyErrands && now < e.wholeAt
+	since := e.since
 	e.since = nothingKnown
-	return e.wasShort
+	return since
+}
+
+// Step implements node.Machine.
+func (a *Agent) Step(now node.Time) node.Time {
+	e := &a.errands
+	mayBeShort := e.take(a.member.TakeCause()) == onlyErrands && now < e.wholeAt
+	e.wasShort = mayBeShort && e.allowed && a.stepShort(now)
+	if e.wasShort {
+		return min(e.wholeAt, a.link.Pump(now))
+	}
+	e.wholeAt = a.stepWhole(now)
+	e.allowed = a.leader == nil || (a.replica.IsConfirmed() && a.leader.WaitsForItsAlarm(mayBeShort))
+	return e.wholeAt
 }
 
 // classify must see a message before anything else has taken it in.
@@ -71,7 +85,7 @@ func (a *Agent) stepShort(now node.Time) (suffices bool) {
 	if a.leader == nil {
 		return true
 	}
-	if !a.leader.WaitsForItsAlarm() {
+	if a.leader.HasLeftALull() {
 		return false
 	}
 	if !a.leader.HasReads() {

@@ -17,7 +17,8 @@ func (r *Replica) Misses(now node.Time, fellow node.ID) bool {
 	return !f.isVouchedFor() || f.unanswering(now, r.link.RoundTrip(fellow))
 }
 
-// OwesConfirmation reports whether Confirmed has yet to reach a time that Reconfirm was given.
-func (r *Replica) OwesConfirmation() bool {
-	return r.Leads() && r.leaderState.wanted > r.leaderState.confirmed
+// IsConfirmed reports whether the beat vouches for this leader's majority, and Confirmed has reached every time that Reconfirm was given.
+func (r *Replica) IsConfirmed() bool {
+	g := &r.leaderState
+	return g.wanted <= g.confirmed && g.hasMajority((*follower).isVouchedFor)
 }

@@ -2,12 +2,20 @@ package zone
 
 import "github.com/epochrelay/epochrelay/internal/protocol/node"
 
-// WaitsForItsAlarm reports whether Step would have nothing to do before the time that it last asked for, if only reads have come since.
-// A read in a hurry ends a deferral and a lull. Any confirmation makes a newer stamp usable, and so may renew a lease.
-func (l *Leader) WaitsForItsAlarm() bool {
-	leases := l.zone.Leases() && l.leases.leasing()
-	return l.deferral.Over() && !l.lull.cutShort && !leases
+// WaitsForItsAlarm follows a step, and reports whether reads alone would give the next one nothing to do before its time.
+// secondLook says that nothing else had come before this one either: in a zone that is not at rest, a step can leave work for the next.
+func (l *Leader) WaitsForItsAlarm(secondLook bool) bool {
+	if !l.Granting() || !l.deferral.Over() { // a read in a hurry ends a deferral
+		return false
+	}
+	if l.zone.Leases() && l.leases.leasing() { // any confirmation makes a newer stamp usable, and so may renew a lease
+		return false
+	}
+	return secondLook || l.lull.atRest()
 }
+
+// HasLeftALull reports whether a read in a hurry has ended one since the last step.
+func (l *Leader) HasLeftALull() bool { return l.lull.cutShort }
 
 // HasReads reports whether any wait for AnswerReads.
 func (l *Leader) HasReads() bool { return len(l.reads) > 0 }

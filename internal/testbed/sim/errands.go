@@ -57,9 +57,10 @@ func (p *process) readZones(now node.Time) {
 	}
 }
 
-// stepAgent follows some short steps with a whole one.
+// stepAgent compares short steps with whole ones.
 //
-// The run fails if that changes what the leader would show.
+// With `errands_every`, one in four of an agent's short steps is followed at once by a whole one. The run fails if that sends nothing,
+// and yet changes what the leader would show.
 //
 //reference:testbed Virtual time
 func (p *process) stepAgent(now node.Time) node.Time {
@@ -68,10 +69,11 @@ func (p *process) stepAgent(now node.Time) node.Time {
 	if !drawsErrands || !agent.SteppedShort(p.agent) || p.station.random.IntN(comparedOneIn) != 0 {
 		return next
 	}
-	short := agent.Shows(p.agent, now)
+	short, sent := agent.Shows(p.agent, now), p.station.cost.Messages
 	p.member.Disturb()
 	next = p.agent.Step(now)
-	if whole := agent.Shows(p.agent, now); !reflect.DeepEqual(short, whole) {
+	acted := p.station.cost.Messages != sent // what was shown before that was true until then
+	if whole := agent.Shows(p.agent, now); !acted && !reflect.DeepEqual(short, whole) {
 		panic(fmt.Sprintf("%s shows %+v after a short step, and %+v after a whole one", p.id, short, whole))
 	}
 	return next
