@@ -140,7 +140,8 @@ paths:
       description: >-
         A zone that is known to have run before begins held. One that has a log is left as it is, unless its mode is still unknown. After a
         failure, other zones may have begun. Each zone is given a second to find its mode. With many long holds on a bad link, beginning can
-        take minutes. It goes on after `not_begun`, and a repeat waits for it.
+        take minutes. It goes on after `not_begun`, and a repeat waits for it. In that error, `zones` has those that were begun as `finished`,
+        those that lack an agent as `not_certified`, and those that a repeat may get to as `unfinished`.
       security: [{token: [operate]}]
       parameters: [$ref: "#/components/parameters/wait", $ref: "#/components/parameters/reason", $ref: "#/components/parameters/by"]
       requestBody:

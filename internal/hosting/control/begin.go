@@ -79,17 +79,13 @@ func (d *Client) Begin(ctx context.Context, chosen []int, mode string, bypassed 
 	if dispatch.Many(len(zones)) {
 		pause = dispatch.BulkPause
 	}
-	dispatch.InTurns(len(zones), func(i int) { result.Zones[i], errs[i] = d.begin(ctx, zones[i], mode, out[zones[i]], pause) })
-	var late []string
-	for i, zone := range result.Zones {
-		if errs[i] != nil {
-			return Begun{}, result.despite(errs[i])
-		} else if zone.Epoch.Epoch == 0 {
-			late = append(late, zone.Zone)
-		}
-	}
-	if len(late) > 0 {
-		return Begun{}, result.despite(reply.Refuse(reply.NotBegun, "no leader has answered for %s; to be begun, a zone needs every one of its agents", reply.Listed(late, ", ")))
+	turns := d.turnsToBegin(zones)
+	dispatch.InPlaces(len(zones), func(turn int, leave func()) {
+		i := turns[turn]
+		result.Zones[i], errs[i] = d.begin(ctx, zones[i], mode, out[zones[i]], pause, leave)
+	})
+	if err := cmp.Or(cmp.Or(errs...), d.ranOut(zones, result)); err != nil {
+		return Begun{}, result.despite(err)
 	}
 	return result, result.failure()
 }
@@ -146,8 +142,8 @@ func (b Begun) failure() error {
 	return &reply.Refusal{Code: reply.ModeUnknown, Zones: outcomes, Message: "Every zone has a log, but nothing moves in " + reply.Listed(remarks, ". ")}
 }
 
-// begin leaves at least a pause between two questions.
-func (d *Client) begin(ctx context.Context, z *picture.Zone, mode string, out node.ID, pause time.Duration) (result BegunZone, refusal error) {
+// begin leaves at least a pause between two questions. It calls founded once the zone has a leader, or the wait is over.
+func (d *Client) begin(ctx context.Context, z *picture.Zone, mode string, out node.ID, pause time.Duration, founded func()) (result BegunZone, refusal error) {
 	result.Zone = z.Plan.Name
 	var stated *int
 	if number, found := z.Statable(mode); found {
@@ -179,6 +175,7 @@ func (d *Client) begin(ctx context.Context, z *picture.Zone, mode string, out no
 		request.Pause = pause
 		return request
 	})
+	founded()
 	if unknown && !result.Begun && stated != nil {
 		view, err := d.Dispatcher.Order(ctx, z, wire.Ask{Mode: stated, ByBegin: true})
 		refusal = err
@@ -186,7 +183,7 @@ func (d *Client) begin(ctx context.Context, z *picture.Zone, mode string, out no
 			refusal = reply.Refuse(reply.ModeRefused, "%s cannot go to %s: it serves a switch, or that mode needs the relay that is bypassed", z.Plan.Name, mode)
 		}
 	}
-	d.awaitMode(ctx, z, &result, unknown, pause)
+	d.awaitMode(ctx, z, &result, unknown, 3*pause) // a mode takes longer to find than a step does
 	if stated == nil && describe.MissesOut(z, mode) {
 		result.Shortfalls = append(result.Shortfalls, achieved.LeftOut(z.Plan, mode)...)
 	}
@@ -196,7 +193,7 @@ func (d *Client) begin(ctx context.Context, z *picture.Zone, mode string, out no
 // awaitMode says what mode a zone is in. One that did not know is given a moment to find out, and to finish any change.
 func (d *Client) awaitMode(ctx context.Context, z *picture.Zone, result *BegunZone, unknown bool, least time.Duration) {
 	until := time.Now().Add(readingWait)
-	for pause, waiting := time.Duration(0), true; waiting; pause = min(max(least, 2*pause+2*time.Millisecond), picture.LongestPause) {
+	for pause, waiting := time.Duration(0), true; waiting; pause = max(least, min(2*pause+2*time.Millisecond, picture.LongestPause)) {
 		time.Sleep(pause)
 		read := d.Watcher.Refresh(ctx, z)
 		d.Watcher.Lock()

@@ -22,7 +22,7 @@ const (
 	// turnLength is how long they may all keep the next waiting.
 	turnLength = 200 * time.Millisecond
 	// BulkPause is about what a step of a beginning takes. Where many zones have one, asking sooner only brings more views to read.
-	BulkPause = 25 * time.Millisecond
+	BulkPause = 100 * time.Millisecond
 	// repeatWithin is how soon after an order the same one is its repeat.
 	repeatWithin = 10 * time.Second
 )
