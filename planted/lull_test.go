@@ -13,5 +13,5 @@ var lullRules = []rule{
 	without("SHORT_ONLY_AFTER_ERRANDS", "NewsThatComesWithAnErrandMakesAWholeStep", change{"agent", "isErrand := false", "isErrand := true"}),
 	without("SHORT_ONLY_BEFORE_THE_ALARM", "ErrandsPutOffNothingThatIsDue", change{"agent", " && now < e.wholeAt", ""}),
 	without("SHORT_ONLY_IF_NO_MORE_THAN_READS_WAIT", "AConfirmationThatMoreThanReadsWaitForMakesAWholeStep", change{"replica", "g.wanted <= g.confirmed && g.hasMajority", "g.hasMajority"}),
-	without("HURRY_IN_A_LULL_MAKES_A_WHOLE_STEP", "AReadInAHurryEndsALullAndIsAnsweredAfterAWholeStep", change{"zone", "return l.lull.cutShort", "return false"}),
+	without("HURRY_IN_A_LULL_MAKES_A_WHOLE_STEP", "AReadInAHurryEndsALullAndIsAnsweredAfterAWholeStep", change{"zone", "return l.lull.cutShort || ", "return "}),
 }

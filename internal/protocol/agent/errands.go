@@ -5,7 +5,9 @@ import (
 	"github.com/epochrelay/epochrelay/internal/protocol/codec"
 	"github.com/epochrelay/epochrelay/internal/protocol/link"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
+	"github.com/epochrelay/epochrelay/internal/protocol/replica"
 	"github.com/epochrelay/epochrelay/internal/protocol/wire"
+	"github.com/epochrelay/epochrelay/internal/protocol/zone"
 )
 
 // Most inputs of a quiet agent are errands: a fellow's clock, a note about the record, an operator's read, or the beat that confirms a read.
@@ -58,7 +60,7 @@ func (a *Agent) Step(now node.Time) node.Time {
 		return min(e.wholeAt, a.link.Pump(now))
 	}
 	e.wholeAt = a.stepWhole(now)
-	e.allowed = a.leader == nil || (a.replica.IsConfirmed() && a.leader.WaitsForItsAlarm(mayBeShort))
+	e.allowed = a.leader == nil || (replica.IsConfirmed(a.replica) && zone.WaitsForItsAlarm(a.leader, mayBeShort))
 	return e.wholeAt
 }
 
@@ -67,7 +69,7 @@ func (a *Agent) classify(now node.Time, m *link.Message, body codec.Value) input
 	isErrand := false
 	switch body := body.(type) {
 	case *wire.Clock, *wire.Question:
-		isErrand = m.From.Role() == node.RoleAgent && !a.replica.Misses(now, m.From)
+		isErrand = m.From.Role() == node.RoleAgent && !replica.Misses(a.replica, now, m.From)
 	case *wire.Ask:
 		isErrand = m.From.Role() == node.RoleOperator && body.Number == 0 && body.Begin == nil
 	}
@@ -79,21 +81,21 @@ func (a *Agent) classify(now node.Time, m *link.Message, body codec.Value) input
 
 // stepShort stands in for a whole step, unless it reports that one is needed after all.
 func (a *Agent) stepShort(now node.Time) (suffices bool) {
-	if !a.replica.IsSteady() || a.canvass.stage != over {
+	if !replica.IsSteady(a.replica) || a.canvass.stage != over {
 		return false
 	}
 	if a.leader == nil {
 		return true
 	}
-	if a.leader.HasLeftALull() {
+	if zone.ReadWasNews(a.leader) {
 		return false
 	}
-	if !a.leader.HasReads() {
+	if !zone.HasReads(a.leader) {
 		return true
 	}
 	// A confirmation may show that the log is old, and no read is then to be answered.
 	a.replica.ResignIfUnfit(now)
-	if !a.replica.IsSteady() || !a.leader.TakeConfirmation(now) {
+	if !replica.IsSteady(a.replica) || !zone.TakeConfirmation(a.leader, now) {
 		return false
 	}
 	a.errands.wholeAt = min(a.errands.wholeAt, a.answerReads(now), a.replica.Step(now))

@@ -77,8 +77,13 @@ func (b *briefing) watchForGap(now node.Time) {
 // watch looks for a gap, and reports whether an inquiry has just shown that the zone needs no API.
 func (b *briefing) watch(now node.Time) (cleared bool) {
 	b.watchForGap(now)
-	if !b.unbriefed && now-max(b.elected, b.company.last) > aloneAfter {
-		b.company.alone = slices.ContainsFunc(b.desk.book, b.timetable.mayLetReclose)
+	if aloneAt := max(b.elected, b.company.last) + aloneAfter + 1; !b.unbriefed {
+		matters := slices.ContainsFunc(b.desk.book, b.timetable.mayLetReclose)
+		if now >= aloneAt {
+			b.company.alone = matters
+		} else if matters {
+			b.reached(now, aloneAt)
+		}
 	}
 	vouched := b.unbriefed && b.inquiry.clears(now, b.tenure, b.resumed, b.company.isSteady(now))
 	if !vouched || b.lacksAnOrder(b.cfg.Calendar()) {

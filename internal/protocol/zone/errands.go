@@ -4,7 +4,7 @@ import "github.com/epochrelay/epochrelay/internal/protocol/node"
 
 // WaitsForItsAlarm follows a step, and reports whether reads alone would give the next one nothing to do before its time.
 // secondLook says that nothing else had come before this one either: in a zone that is not at rest, a step can leave work for the next.
-func (l *Leader) WaitsForItsAlarm(secondLook bool) bool {
+func WaitsForItsAlarm(l *Leader, secondLook bool) bool {
 	if !l.Granting() || !l.deferral.Over() { // a read in a hurry ends a deferral
 		return false
 	}
@@ -14,15 +14,17 @@ func (l *Leader) WaitsForItsAlarm(secondLook bool) bool {
 	return secondLook || l.lull.atRest()
 }
 
-// HasLeftALull reports whether a read in a hurry has ended one since the last step.
-func (l *Leader) HasLeftALull() bool { return l.lull.cutShort }
+// ReadWasNews reports whether one since the last step has ended a lull, or has shown that an API is back.
+func ReadWasNews(l *Leader) bool {
+	return l.lull.cutShort || l.briefing.company.alone != l.log.saved.Alone
+}
 
 // HasReads reports whether any wait for AnswerReads.
-func (l *Leader) HasReads() bool { return len(l.reads) > 0 }
+func HasReads(l *Leader) bool { return len(l.reads) > 0 }
 
 // TakeConfirmation is the part of Step that each confirmation needs. It reports false if the rest is needed too.
 // A gap is judged by the last confirmation that was taken, so without this a short break would pass for a long one.
-func (l *Leader) TakeConfirmation(now node.Time) (suffices bool) {
+func TakeConfirmation(l *Leader, now node.Time) (suffices bool) {
 	l.briefing.watchForGap(now)
 	return !l.briefing.unbriefed
 }

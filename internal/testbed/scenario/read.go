@@ -102,7 +102,7 @@ func (s *Scenario) read(t *table) error {
 	s.Network = readNetwork(network)
 	s.Links = Links{NAT: links.share("nat"), Metered: links.share("metered"), Served: links.share("served"), Standby: links.share("standby"), Quiet: links.share("quiet")}
 	s.Links.Unaware = links.share("unaware")
-	s.Links.ErrandsEvery = links.duration("errands_every", 10*time.Millisecond, longestRun)
+	s.Links.readErrands(links)
 	s.Links.readPath(links)
 	s.readOperation(operation)
 	if s.Links.Standby > 0 && s.Operation.Kind != "" {
@@ -193,4 +193,8 @@ func (l *Links) readPath(t *table) {
 	if l.Path != "" && l.Standby+l.Quiet > 0 {
 		t.fail("path", "cannot go with standby or quiet")
 	}
+}
+
+func (l *Links) readErrands(t *table) {
+	l.ErrandsEvery = t.duration("errands_every", 10*time.Millisecond, longestRun)
 }
