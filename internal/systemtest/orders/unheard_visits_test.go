@@ -6,14 +6,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/epochrelay/epochrelay/internal/files/bugtest"
 	"github.com/epochrelay/epochrelay/internal/systemtest/rig"
 )
 
 const liftedUnasked = "taking the relay back has lifted the hold"
 
 func TestTakingARelayBackLiftsNoHoldBeforeTheLeaderHearsOfTheVisit(t *testing.T) {
-	bugtest.Open(t, liftedUnasked)
 	rig.OnFireDay(t, func(t *testing.T, c *rig.Cluster) {
 		relay, _ := c.FirstMover()
 		c.Must("PUT", holdOf(c, relay)+"&id=job-41", "")
@@ -24,7 +22,6 @@ func TestTakingARelayBackLiftsNoHoldBeforeTheLeaderHearsOfTheVisit(t *testing.T)
 }
 
 func TestTakingARelayBackLiftsNoHoldAfterALostLog(t *testing.T) {
-	bugtest.Open(t, liftedUnasked)
 	rig.OnFireDay(t, func(t *testing.T, c *rig.Cluster) {
 		relay, _ := c.FirstMover()
 		c.Must("PUT", holdOf(c, relay)+"&id=job-41", "")
