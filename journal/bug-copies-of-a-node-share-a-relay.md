@@ -45,16 +45,25 @@ Every node that has rebooted would have to wait 20 s after each election to clos
 
 ## Cost
 
-- If the copy that serves is stopped, the other took over after 6.6 s in virtual time. It used to take one knock. A right that the first has just been given adds up to 5 s, or 20 s on slow links.
+- If the copy that serves is stopped, the other took over after 6.6 s in virtual time. On real processes a fast trip then took 10.7 s, where it had taken 1.5 s. A right that the first has just been given adds up to 5 s, or 20 s on slow links.
   The other may then show a person, having seen moves that were not its own.
 - The old copy hangs up only with the alarm: within about 30 s, or 45 minutes on a metered link, and only if it reaches an API. A site's old copy does not hang up.
 - A relay that once had a standby is not read for 20 s after a lost log, however long ago that was. That delays a fast trip then.
 - A node that has just rebooted or moved waits up to 5 s if its last life left a move unanswered, and the order has been turned round since.
 - A grant is two bytes longer if it is sent in full, and a send makes one more comparison.
 
+## On real processes
+
+One run of each, on a busy machine, with reclosers that keep only their newest connection.
+
+| | 81497b17 | With the fix |
+|---|---|---|
+| Six orders, 35 s after a folder that dials out was started twice | Three took 6 to 19 s, and three failed | Each took about 1 s |
+| A moved node's old copy last dialled, in 50 s | After 48 s | After 25 s |
+
 ## Tests
 
 Those in `protocol/copies_test.go`, `link/copies_test.go` and `systemtest/upkeep/old_copies_test.go`. The models are `copies` and `rights`.
 The marked test of 1 gave both copies every datagram, which no network does. It now has them dial out, in both orders of their boots, and restarts the agents. That of 3 now gives the agents the folder that `deploy` writes.
 
-One seed in 17 of the search starts a second copy while a node is cut off. That copy only speaks on the link, so the search tries a boot's return, and not two writers. It does not draw the hang-up, which needs the real API, nor a removed standby's count.
+One seed in 17 of the search starts a second copy while a node is cut off. That copy only speaks on the link, so the search tries a boot's return, and not two writers. With no turn back to the lower boot, 9 of the first 61 such seeds failed. It does not draw the hang-up, which needs the real API, nor a removed standby's count.
