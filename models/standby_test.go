@@ -7,6 +7,7 @@ func standbyChecks() []check {
 	replacing := configuration{"standby-replacing", "standby", "PROMPT=1 REPLACES=1"}
 	rights, vouching := configuration{"rights", "rights", ""}, configuration{"vouching", "vouching", ""}
 	placements := configuration{"placements", "placements", ""}
+	withheld := configuration{"withheld", "withheld", ""}
 	const needless, twoWriters, oldCopyMoves = "Needless", "TwoWriters", "OldCopyMoves"
 	return []check{
 		{late, "", holds},
@@ -16,6 +17,7 @@ func standbyChecks() []check {
 		{replacing, "", holds},
 		{pairing, "", holds},
 		{rights, "", holds},
+		{withheld, "", holds},
 		{vouching, "", holds},
 		{placements, "", holds},
 
@@ -61,6 +63,11 @@ func standbyChecks() []check {
 		{rights, "WITHOUT=NEW_LOG_WAITS_FOR_BOTH", twoWriters},
 		{rights, "WITHOUT=TWIN_IS_REMEMBERED", twoWriters},
 		{rights, "WITHOUT=LENGTH_FOLLOWS_THE_TRIP", stuck},
+		{withheld, "WITHOUT=WITHHELD_FROM_THE_PROPOSAL", twoWriters},
+		{withheld, "WITHOUT=WITHHELD_UNTIL_CERTIFIED", twoWriters},
+		{withheld, "WITHOUT=LEFT_COVERS_EARLIER_TERMS", twoWriters},
+		{withheld, "WITHOUT=WAIT_OUT_WHAT_IS_LEFT", twoWriters},
+		{withheld, "WITHOUT=RECOVERY_WAITS_AGAIN", twoWriters},
 		{vouching, "WITHOUT=SPARE_STORES_THE_EPOCH", "Recloses"},
 		{vouching, "WITHOUT=ANSWER_AWAITS_THE_SPARE", "Recloses"},
 		{vouching, "WITHOUT=API_STANDS_IN_FOR_A_SPARE", "Recloses"},
@@ -81,6 +88,8 @@ func standbyChecks() []check {
 		{pairing, "REACH=SERVES_BEFORE_ITS_AGENTS_KNOW", reached},
 		{rights, "REACH=ADDED_BESIDE_A_DEAD_NODE", reached},
 		{rights, "REACH=SHORT_AGAIN", reached},
+		{withheld, "REACH=THIRD_LEADER_NEED_NOT_WAIT", reached},
+		{withheld, "REACH=TAKES_OVER_ON_OLD_DISKS", reached},
 		{vouching, "REACH=ONLY_THE_SPARE_TELLS", reached},
 		{vouching, "REACH=ONLY_THE_API_TELLS", reached},
 		{placements, "REACH=OLD_AGENT_LEADS", reached},

@@ -64,6 +64,8 @@ type Entry struct {
 	Stints Stints
 	// Right is the longest that a node of such a relay may be given to write. It is 0 for the shortest.
 	Right time.Duration
+	// Withheld are the nodes of such relays that are given no right.
+	Withheld Withheld
 	// Visited has the Placed of each hold in force on a relay that a person has been at since.
 	Visited []uint64
 	// TagPoints has one for each relay. It is empty unless some relay has such a point.
@@ -142,7 +144,8 @@ func (e *Entry) Fields(c *codec.Codec) {
 	reigns, stints := len(e.Lineage) > 0, len(e.Stints) > 0
 	diverted, stops, left := false, e.Stops != Stops{}, e.Left != 0
 	visited, right, tagPoints := len(e.Visited) > 0, e.Right != 0, len(e.TagPoints) > 0
-	codec.Flags(c, &old.declined, &chosen, &origin, &preceded, &hazards, &e.Unbriefed, &counting, &later, &resumed, &reigns, &e.Witnessed, &diverted, &e.Alone, &stops, &left, &stints, &visited, &right, &tagPoints)
+	withheld := len(e.Withheld) > 0
+	codec.Flags(c, &old.declined, &chosen, &origin, &preceded, &hazards, &e.Unbriefed, &counting, &later, &resumed, &reigns, &e.Witnessed, &diverted, &e.Alone, &stops, &left, &stints, &visited, &right, &tagPoints, &withheld)
 	wire.Modes(c, &e.Modes)
 	if v == 2 {
 		codec.List(c, &old.notes, wire.NoteHead)
@@ -215,6 +218,9 @@ func (e *Entry) Fields(c *codec.Codec) {
 	}
 	if tagPoints {
 		codec.Plain(c, &e.TagPoints, codec.Whole)
+	}
+	if withheld {
+		codec.List(c, (*[]Withholding)(&e.Withheld), withholdingFields)
 	}
 }
 
@@ -343,6 +349,7 @@ func (e *Entry) Fold(later *Entry) {
 	e.Absent, e.Stints, e.Right, e.Visited = later.Absent, later.Stints, later.Right, later.Visited
 	e.Hazards, e.Countdowns, e.TagPoints = later.Hazards, later.Countdowns, later.TagPoints
 	e.Lineage = e.Lineage.With(later.Lineage...)
+	e.Withheld = later.Withheld
 	if later.Witnessed {
 		e.Lineage = nil
 	}

@@ -1,7 +1,6 @@
 package zone
 
 import (
-	"slices"
 	"time"
 
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
@@ -56,8 +55,11 @@ func (c clock) at(t node.Time) node.Time {
 }
 
 func newRights(t *tenure, g *log, le *leases) *rights {
-	inherited, relays := t.elected+node.AtMost(loggedRight(g)), len(t.zone.Relays)
-	return &rights{tenure: t, log: g, leases: le, ends: slices.Repeat([]node.Time{inherited}, relays), clocks: make([]clock, relays)}
+	ends := make([]node.Time, len(t.zone.Relays))
+	for r := range ends {
+		ends[r] = inheritedEnd(t, g, r)
+	}
+	return &rights{tenure: t, log: g, leases: le, ends: ends, clocks: make([]clock, len(ends))}
 }
 
 // hear keeps the stamp that was least delayed. One that was long on its way would cut a right short.

@@ -58,6 +58,7 @@ type pair struct {
 	first uint64
 	// spokeAt is the last word of any kind from the node that serves.
 	spokeAt   node.Time
+	hearing   hearing
 	nodeCheck nodeCheck
 	// troubledAt is since when the relay has been out of reach, or has failed to make its move. Otherwise it is Never.
 	troubledAt node.Time
@@ -98,6 +99,7 @@ func (st *stints) meet() {
 		}
 		if st.paired(r) && !st.vacant(r) {
 			st.spareOf(r).putOff(st.elected + firstCall)
+			st.pairs[r].hearing = hearingAtElection(st.log.saved, r)
 		}
 	}
 }
@@ -185,7 +187,7 @@ func (st *stints) admit(m *link.Message, body codec.Value) bool {
 		return false
 	}
 	st.rights.hear(r, m)
-	p.spokeAt = m.Arrived
+	p.spokeAt, p.hearing = m.Arrived, notMissed
 	p.nodeCheck.hear(body, st.term)
 	m.Boot ^= st.number(r) << 32
 	return true
@@ -238,7 +240,8 @@ func (st *stints) fails(now node.Time, r int) bool {
 		return false
 	}
 	silence := max(deadAfter, 3*st.link.Patience(relay.ID))
-	dead := relay.lost && relay.Awaited && st.reached(now, max(p.spokeAt, relay.AskedAt)+silence)
+	deadAt := max(p.spokeAt, relay.AskedAt) + silence
+	dead := relay.lost && relay.Awaited && (p.hearing == missedSinceAnEarlierTerm || st.reached(now, deadAt))
 	return dead || st.reached(now, p.troubledAt+p.patience)
 }
 
@@ -325,10 +328,10 @@ func (st *stints) tell(r int, epoch uint64, isNew bool) {
 	}
 }
 
-// mayGiveRight reports whether a relay's node has a usable stamp, and no entry is in flight that ends its stint.
+// mayGiveRight reports whether a relay's node has a usable stamp, and no entry ends its stint or withholds its rights.
 func (st *stints) mayGiveRight(now node.Time, r int) bool {
 	ending := st.log.flight != nil && st.log.flight.Stints.Of(r) != st.pairs[r].count
-	return st.leases.relays[r].Usable.Set && !ending && !st.yields(now, r)
+	return st.leases.relays[r].Usable.Set && !ending && !st.log.withholds(r) && !st.yields(now, r)
 }
 
 // mayMove reports whether a relay needs no right, or can be given one that lasts long enough for a move.
