@@ -6,7 +6,7 @@ var (
 	rightFromArrival = change{"relay", "\tif named := g.Stint != 0", "if g.Until != 0 { g.Until = n.state.grantedAt + 5*time.Second }\nif named := g.Stint != 0"}
 	probeUnasked     = change{"relay", "command.By = min(command.By, r.node.stint.right)", ""}
 	noWaitForRight   = change{"zone", "ri.ends[r] = max(ri.ends[r], from+node.AtMost(length))", ""}
-	noWaitAsElected  = change{"zone", "t.elected+node.AtMost(loggedRight(g))", "t.elected"}
+	noWaitAsElected  = change{"zone", "return t.elected + length", "return t.elected"}
 	rightMeanwhile   = change{"zone", ".Usable.Set && !ending", ".Usable.Set && (!ending || ending)"}
 	stintUnlogged    = change{"zone", "\tst.standbys, st.rights =",
 		"for r, stint := range st.log.saved.Stints { st.log.saved.Stints = st.log.saved.Stints.With(r, min(stint, 1)) }\nst.standbys, st.rights ="}
@@ -39,6 +39,8 @@ var (
 	spareNotTold         = change{"zone", "Ordered: s.epoch < st.log.ordered", "Ordered: false"}
 	rightsStayShort      = change{"zone", "needed := timeToMove + tripsPerRight*trip", "needed := timeToMove"}
 	twinForgotten        = change{"relay", "n.cfg.Memory.Set(twinFact, 1)", ""}
+	leftIsOver           = change{"zone", "max(arrived+left, ", "max(arrived+0*left, "}
+	leftOfThisTermOnly   = change{"zone", "\t\tif missing || st.yields(now, r) {", "if missing { withheld = append(withheld, ledger.Withholding{Relay: r}) } else if st.yields(now, r) {"}
 	neverHangUp          = change{"relay", "const hangUpAfter = 7 * time.Second", "const hangUpAfter = time.Hour"}
 )
 
@@ -48,6 +50,8 @@ var standbyBugs = []bug{
 	planting("probe-without-a-right", "Invariants", probeUnasked),
 	planting("stint-before-the-right-ends", "Invariants", noWaitForRight),
 	planting("stint-before-an-old-leaders-right-ends", "Invariants", noWaitAsElected),
+	planting("stint-before-the-logged-wait-ends", "Invariants", leftIsOver),
+	planting("logged-wait-forgets-earlier-terms", "Invariants", leftOfThisTermOnly),
 	planting("right-while-a-stint-is-logged", "Invariants", rightMeanwhile),
 	planting("new-leader-forgets-who-serves", "Invariants", stintUnlogged),
 	planting("new-log-starts-with-a-stint", "Invariants", newLogHasAStint),
@@ -110,6 +114,11 @@ var standbyRules = []rule{
 	without("LENGTH_FALLS_LAST", "zone/ARightIsNoLongerThanTheLogSays", change{"zone", "lastEnd-node.AtMost(ample)", "0"}),
 	without("NEW_LOG_WAITS_FOR_BOTH", "ANewLogWaitsOutTheLongestRightOfASilentNode", change{"zone", " || (v.standbyMayWrite && !standby.answered)", ""}),
 	without("TWIN_IS_REMEMBERED", "ANewLogWaitsOutTheRightOfAStandbyThatIsBeingRemoved", twinForgotten),
+	without("WITHHELD_FROM_THE_PROPOSAL", "zone/NoRightIsGivenWhileAnyLeaderMayFindItWithheld", change{"zone", " || (g.flight != nil && g.flight.Withheld.Has(r))", ""}),
+	without("WITHHELD_UNTIL_CERTIFIED", "zone/NoRightIsGivenWhileAnyLeaderMayFindItWithheld", change{"zone", "g.saved.Withheld.Has(r) || ", ""}),
+	without("LEFT_COVERS_EARLIER_TERMS", "ALoggedWaitCoversTheRightsOfEveryEarlierLeader", leftOfThisTermOnly),
+	without("WAIT_OUT_WHAT_IS_LEFT", "ALoggedWaitCoversTheRightsOfEveryEarlierLeader", leftIsOver),
+	without("RECOVERY_WAITS_AGAIN", "OldDisksDoNotShortenATakeoversWait", change{"zone", "recovered+length))", "recovered))"}),
 	without("SPARE_STORES_THE_EPOCH", "AStandbyDoesNotVouchForDisksThatLackAnOrder", spareNotTold),
 	without("ANSWER_AWAITS_THE_SPARE", "AHoldThatNoSpareHasStoredIsLeftToTheAPI", change{"zone", "!st.anyPaired() ||", "true ||"}),
 	without("API_STANDS_IN_FOR_A_SPARE", "AHoldThatNoSpareHasStoredIsLeftToTheAPI", change{"zone", "&wire.Keep{Epoch: epoch}", "&wire.Keep{Term: l.term, Epoch: epoch}"}),

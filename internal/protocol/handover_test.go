@@ -22,8 +22,8 @@ func resigning(t *testing.T, agents int) *world {
 	return w
 }
 
-// A leader that cannot hear a majority steps down. One whose write fails, or lags a majority's by 300 ms, brings a follower up
-// to date and tells it to campaign at once.
+// A leader that cannot hear a majority steps down. One whose write fails, or twice lags a majority's by 300 ms, brings a follower up
+// to date and tells it to campaign at once. A single write may lag by 1 s, and by 5 s in a change of mode or a takeover.
 func TestALeaderThatCannotWriteHasAnHeirWithinAFewHops(t *testing.T) {
 	for _, agents := range []int{3, 5} {
 		w := resigning(t, agents)

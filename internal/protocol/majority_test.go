@@ -68,13 +68,13 @@ func TestALeaderWhoseDiskHangsResignsThoughItsEpochsAreCertified(t *testing.T) {
 }
 
 func TestOneSlowWriteCostsNoLeaderInMidChange(t *testing.T) {
-	for sync, stays := range map[time.Duration]bool{700 * time.Millisecond: true, time.Minute: false} {
+	for sync, stays := range map[time.Duration]bool{700 * time.Millisecond: true, 4 * time.Second: true, time.Minute: false} {
 		w := onDefaults(t, nil, threeWaves())
 		old := w.leader
 		w.members[old].sync = sync
 		w.play(t, "cut r0.2; order fast-trip; run 100ms")
 		w.members[old].sync = 0
-		w.play(t, "run 1500ms")
+		w.play(t, "run 5500ms")
 		require.Equal(t, stays, w.leader == old, "a write of %v", sync)
 	}
 }

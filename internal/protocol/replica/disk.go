@@ -36,6 +36,8 @@ type writer struct {
 	slowAt  node.Time
 	// outvoted is when a majority first certified an entry without waiting for the write under way.
 	outvoted node.Time
+	// lagged is set if the last write ended over slowDisk after that.
+	lagged bool
 	// held[:covered] wait for the write under way, and the rest for the next.
 	held    []*pb.Message
 	covered int
@@ -106,7 +108,7 @@ func (r *Replica) Written(now node.Time, err error) {
 	w := &r.writer
 	node.Assert(w.writing, "an outcome follows a write")
 	w.writing, w.failing, w.took = false, err != nil, now-w.started
-	w.stuck = false
+	w.stuck, w.lagged = false, now-w.outvoted > slowDisk
 	if lately := w.slowestLately(now); w.took >= lately {
 		w.slowest, w.slowAt = min(max(campaignWindow, 2*lately), w.took), now // one long write may have waited out a pause
 	}

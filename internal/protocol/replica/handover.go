@@ -8,12 +8,8 @@ import (
 	"go.etcd.io/raft/v3"
 
 	"github.com/epochrelay/epochrelay/internal/protocol/beat"
-	"github.com/epochrelay/epochrelay/internal/protocol/ledger"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
-
-// slowDisk is how far a leader's disk may lag a majority's before it makes way. Until then it has one spare follower fewer.
-const slowDisk = 300 * time.Millisecond
 
 // lossyTries is how many more tries a leader has that makes way, since its links to the others may be bad too.
 const lossyTries = 30
@@ -34,7 +30,7 @@ func (r *Replica) ResignIfUnfit(now node.Time) {
 	switch {
 	case r.role == handingOver && now >= r.leaderState.handover.until, r.Leads() && r.leaderState.hasLostMajority(now, r.RoundTrip(), r.member):
 		r.startRaft(now) // Raft has no call to step down without an heir, but it starts as a follower
-	case r.Leads() && w.isUnfit(now, r.flight, r.member.Stretch(), r.Head) && len(r.others) > 0:
+	case r.Leads() && hasUnfitDisk(r, now) && len(r.others) > 0:
 		r.cfg.Outside.Emit(node.Resigned{Reason: "its disk fails, or lags the others'"})
 		r.handOver(now, r.leaderState.furthestFollower(r.raft.Status(), r.others))
 	}
@@ -43,16 +39,6 @@ func (r *Replica) ResignIfUnfit(now node.Time) {
 func (g *leaderState) hasLostMajority(now node.Time, trip time.Duration, member *beat.Member) bool {
 	overdue := now - max(g.elected, g.confirmed) - 3*heartbeat - 9*trip/2
 	return overdue > 0 && overdue > g.stretch(member)
-}
-
-// isUnfit leaves out a disk that hangs with all the others': nobody would do better.
-// A process that is behind hears of its writes late, which stretch allows for.
-// A change of mode is given longer, since an election would hold it up, and a lagging disk does not.
-func (w *writer) isUnfit(now node.Time, f *flight, stretch time.Duration, head func() *ledger.Entry) bool {
-	lagsBy := func(most time.Duration) bool { return w.writing && now-w.outvoted > most+stretch }
-	lags := lagsBy(leastHang) || (lagsBy(slowDisk) && head().Modes.Phase == node.Closed)
-	holdsUp := w.writing && f != nil && now-f.outrun > w.patience(now)
-	return w.failing || lags || holdsUp
 }
 
 // furthestFollower is the one that has most of the log and, of those, the last that was heard.
