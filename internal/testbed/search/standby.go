@@ -123,7 +123,7 @@ func (s *script) frozenAcrossAReload(at time.Duration) {
 func (s *script) takeovers() {
 	for at := s.span(time.Millisecond, 2*time.Second); at < s.rough; at += s.span(6*time.Second, 14*time.Second) {
 		if s.chance(0.5) {
-			oneOf(s.Rand, s.backAsItEnds, s.leaderFollowsItsNodes, s.lostUnderAStandby, s.choiceThenTakeover, s.probesUnheard)(at)
+			oneOf(s.Rand, s.backAsItEnds, s.leaderFollowsItsNodes, s.electionsAmidAWait, s.lostUnderAStandby, s.choiceThenTakeover, s.probesUnheard)(at)
 			continue
 		}
 		length := s.span(5*time.Second, 12*time.Second)
@@ -177,6 +177,23 @@ func (s *script) leaderFollowsItsNodes(at time.Duration) {
 	at += s.span(10*time.Millisecond, 500*time.Millisecond)
 	s.event(at, s.span(3*time.Second, 10*time.Second), oneOf(s.Rand, "partition", "pause"), everyRelay)
 	s.event(at, s.length(), oneOf(s.Rand, "partition", "kill"), everyLeader)
+}
+
+// electionsAmidAWait replaces leaders while the rights of lost nodes run out. None restarts, since that would void a logged wait.
+//
+// Some takeovers lose one leader after another while they wait, and some of their nodes return meanwhile.
+//
+//reference:testbed What a seed draws
+func (s *script) electionsAmidAWait(at time.Duration) {
+	at += 6 * time.Second // until then, the last start voids it too
+	s.plainOrder(at, s.length())
+	at += s.span(10*time.Millisecond, 500*time.Millisecond)
+	lost := oneOf(s.Rand, s.span(6*time.Second, 10*time.Second), s.span(time.Second, 4*time.Second))
+	s.event(at, lost, oneOf(s.Rand, "partition", "pause"), everyRelay)
+	s.event(at+lost+s.span(20*time.Millisecond, time.Second), 6*time.Second, "partition", everyRelay)
+	for end := at + lost + time.Second; at < end; at += s.span(time.Second, 3*time.Second) {
+		s.event(at, s.span(400*time.Millisecond, 900*time.Millisecond), oneOf(s.Rand, "partition", "pause"), everyLeader)
+	}
 }
 
 // lostUnderAStandby empties every disk just after the nodes that have taken over have been given rights.
