@@ -46,8 +46,8 @@ type deployment struct {
 	// desk has the addresses of the APIs that the operator uses, with commas between.
 	desk string
 	api  *api.Client
-	// elections counts those that the API had seen by the end of the last step.
-	elections uint64
+	// elections counts those that the servers had logged by the end of the last step.
+	elections int
 }
 
 // process is a machine's, by its subcommand.
@@ -294,11 +294,15 @@ func (d *deployment) launch(m int, unit, program string, args ...string) error {
 	for _, line := range environment.FindAllSubmatch(text, -1) {
 		cmd.Env = append(cmd.Env, strings.Fields(string(line[1]))...)
 	}
-	if _, err := deployed.Start(cmd, filepath.Join(d.dir, machine(m)+"."+p.verb+".log")); err != nil {
+	if _, err := deployed.Start(cmd, d.logOf(p)); err != nil {
 		return err
 	}
 	d.processes[p] = cmd
 	return nil
+}
+
+func (d *deployment) logOf(p process) string {
+	return filepath.Join(d.dir, machine(p.machine)+"."+p.verb+".log")
 }
 
 func (d *deployment) kill(p process) {

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"fmt"
@@ -56,15 +57,28 @@ func (d *deployment) measure(ctx context.Context, s step) (string, error) {
 		used[k] -= before[k]
 	}
 	zones, unread := zonesOf(ctx, d.api)
-	earlier, notLive := d.elections, 0
-	d.elections = 0
+	elections, uncounted := d.newElections()
+	notLive := 0
 	for i := range zones {
-		d.elections += zones[i].Elections
 		if zones[i].State != picture.Live {
 			notLive++
 		}
 	}
-	return fmt.Sprintf(row, s.name, took.Seconds(), used[theAPI], used[agents], used[field], used[emulators], max(d.elections, earlier)-earlier, notLive), cmp.Or(err, unread)
+	return fmt.Sprintf(row, s.name, took.Seconds(), used[theAPI], used[agents], used[field], used[emulators], elections, notLive), cmp.Or(err, unread, uncounted)
+}
+
+// newElections counts those since the last call. It goes by the servers' logs, since an API that was away has missed some.
+func (d *deployment) newElections() (int, error) {
+	earlier, all := d.elections, 0
+	for m := range centres {
+		text, err := os.ReadFile(d.logOf(process{m, "serve"}))
+		if err != nil {
+			return 0, err
+		}
+		all += bytes.Count(text, []byte(`"msg":"elected"`))
+	}
+	d.elections = all
+	return all - earlier, nil
 }
 
 // cpu is the seconds that each kind of process has used so far.
