@@ -32,7 +32,8 @@ func lagsTheOthers(r *Replica, now node.Time) bool {
 	if head := r.Head(); head.Modes.Phase != node.Closed || len(head.Withheld) > 0 {
 		return lag > longestHang
 	}
-	return r.writer.lagged || lag > leastHang
+	repeated := r.writer.lagged || r.writer.dirty // the last write was late too, or the next already is
+	return repeated || lag > leastHang
 }
 
 // holdsUpTheOthers reports whether an entry that a follower has signed has long waited for this leader's disk.
