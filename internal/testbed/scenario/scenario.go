@@ -38,6 +38,8 @@ type Scenario struct {
 	Load float64 `json:",omitzero" key:"load"`
 	// LoadSpell, if set, has the load come and go. For each spell of that length, each process draws one from 0 to `load`.
 	LoadSpell time.Duration `json:",omitzero" key:"load_spell"`
+	// StarvedSpell, if set, has `sim` starve servers in turn. In each spell of that length, one or none has a full load, and its datagrams wait for 15 ms.
+	StarvedSpell time.Duration `json:",omitzero" key:"starved_spell"`
 	// Servers, if set, plays the run as `--serve --servers` does. Each server's agents then share a process, and so do each
 	// substation's relays and sites.
 	Servers int `json:",omitzero" key:"servers"`
@@ -157,6 +159,9 @@ type Links struct {
 	// Unaware is the chance that an agent, or the first node of such a relay, starts without knowing of any standby.
 	// So each restart may add them or remove them, as a reload does.
 	Unaware float64 `json:",omitzero" key:"unaware"`
+	// Copied starts a second copy of each relay's node that has an address, for as long as the first is wholly cut off. It answers the
+	// agents' links, and reaches no relay.
+	Copied bool `json:",omitzero" key:"copied"`
 	// Served is the share of relays' nodes that run in their substation's one process, as `serve` has them. Each other has its own.
 	// They are still killed and paused one by one.
 	Served float64 `json:",omitzero" key:"served"`
