@@ -145,7 +145,7 @@ func (e *Entry) Fields(c *codec.Codec) {
 	diverted, summed, stops, left := false, false, e.Stops != Stops{}, e.Left != 0
 	visited, right, tagPoints, holdStarts := false, e.Right != 0, len(e.TagPoints) > 0, len(e.HoldStarts) > 0
 	withheld := len(e.Withheld) > 0
-	codec.Flags(c, &old.declined, &chosen, &origin, &summed, &hazards, &e.Unbriefed, &counting, &later, &resumed, &reigns, &e.Witnessed, &diverted, &e.Alone, &stops, &left, &stints, &visited, &right, &tagPoints, &holdStarts, &preceded)
+	codec.Flags(c, &old.declined, &chosen, &origin, &summed, &hazards, &e.Unbriefed, &counting, &later, &resumed, &reigns, &e.Witnessed, &diverted, &e.Alone, &stops, &left, &stints, &visited, &right, &tagPoints, &holdStarts, &preceded, &withheld)
 	wire.Modes(c, &e.Modes)
 	if v == 2 {
 		codec.List(c, &old.notes, wire.NoteHead)
