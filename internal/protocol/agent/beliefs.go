@@ -45,7 +45,7 @@ func (a *Agent) Led(now node.Time) node.Time {
 func SteppedShort(a *Agent) bool { return a.errands.wasShort }
 
 // Shows returns what an agent's views would say of its zone, if it is granting.
-func Shows(a *Agent, now node.Time) *wire.View {
+func (a *Agent) Shows(now node.Time) *wire.View {
 	if a.leader == nil || !a.leader.Granting() {
 		return nil
 	}

@@ -31,8 +31,8 @@ type errands struct {
 	// wholeAt is when the next whole step is due. allowed is set if the last one found that steps may be short until then.
 	wholeAt node.Time
 	allowed bool
-	// wasShort is set if the last step was.
-	wasShort bool
+	// mayBeShort is set if only errands called for the last step, and wasShort if it then was.
+	mayBeShort, wasShort bool
 }
 
 func (e *errands) note(input inputs) { e.since = max(e.since, input) }
@@ -51,25 +51,28 @@ func (e *errands) take(woken beat.Cause) inputs {
 	return since
 }
 
-// Step implements node.Machine.
-func (a *Agent) Step(now node.Time) node.Time {
-	e := &a.errands
-	mayBeShort := e.take(a.member.TakeCause()) == onlyErrands && now < e.wholeAt
-	e.wasShort = mayBeShort && e.allowed && a.stepShort(now)
-	if e.wasShort {
-		return min(e.wholeAt, a.link.Pump(now))
+// step takes a short one if that will do, and then returns when the next is due.
+func (e *errands) step(now node.Time, a *Agent) (next node.Time, short bool) {
+	e.mayBeShort = e.take(a.member.TakeCause()) == onlyErrands && now < e.wholeAt
+	e.wasShort = e.mayBeShort && e.allowed && e.run(now, a)
+	if !e.wasShort {
+		return 0, false
 	}
-	e.wholeAt = a.stepWhole(now)
-	e.allowed = a.leader == nil || (replica.IsConfirmed(a.replica) && zone.WaitsForItsAlarm(a.leader, mayBeShort))
-	return e.wholeAt
+	return min(e.wholeAt, a.link.Pump(now)), true
+}
+
+// noteWholeStep follows one that has asked for the next at some time.
+func (e *errands) noteWholeStep(next node.Time, a *Agent) {
+	e.wholeAt = next
+	e.allowed = a.leader == nil || (replica.IsConfirmed(a.replica) && zone.WaitsForItsAlarm(a.leader, e.mayBeShort))
 }
 
 // classify must see a message before anything else has taken it in.
-func (a *Agent) classify(now node.Time, m *link.Message, body codec.Value) inputs {
+func classify(r *replica.Replica, now node.Time, m *link.Message, body codec.Value) inputs {
 	isErrand := false
 	switch body := body.(type) {
 	case *wire.Clock, *wire.Question:
-		isErrand = m.From.Role() == node.RoleAgent && !replica.Misses(a.replica, now, m.From)
+		isErrand = m.From.Role() == node.RoleAgent && !replica.Misses(r, now, m.From)
 	case *wire.Ask:
 		isErrand = m.From.Role() == node.RoleOperator && body.Number == 0 && body.Begin == nil
 	}
@@ -79,8 +82,8 @@ func (a *Agent) classify(now node.Time, m *link.Message, body codec.Value) input
 	return news
 }
 
-// stepShort stands in for a whole step, unless it reports that one is needed after all.
-func (a *Agent) stepShort(now node.Time) (suffices bool) {
+// run stands in for a whole step, unless it reports that one is needed after all.
+func (e *errands) run(now node.Time, a *Agent) (suffices bool) {
 	if !replica.IsSteady(a.replica) || a.canvass.stage != over {
 		return false
 	}
@@ -98,6 +101,6 @@ func (a *Agent) stepShort(now node.Time) (suffices bool) {
 	if !replica.IsSteady(a.replica) || !zone.TakeConfirmation(a.leader, now) {
 		return false
 	}
-	a.errands.wholeAt = min(a.errands.wholeAt, a.answerReads(now), a.replica.Step(now))
+	e.wholeAt = min(e.wholeAt, a.answerReads(now), a.replica.Step(now))
 	return true
 }
