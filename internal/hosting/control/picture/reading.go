@@ -103,7 +103,7 @@ func (w *Watcher) awaitAnswers(ctx context.Context, read uint64, zones []*Zone) 
 			w.urgent = append(w.urgent, z)
 		}
 	}
-	w.Node.Post(nil)
+	w.Node.PostInBatch(func(node.Time) {}) // its step asks them
 	for _, z := range zones {
 		for z.Read < read {
 			until := ctx

@@ -23,6 +23,8 @@ import (
 type Loop interface {
 	Now() node.Time
 	Post(input func(now node.Time))
+	// PostInBatch is for what thousands of zones may post at once. A step looks at every request, so those share one.
+	PostInBatch(input func(now node.Time))
 }
 
 // Watcher keeps every zone's picture current. Its lock guards the zones and the operator's numbers, and all that is judged by them.
@@ -197,7 +199,7 @@ func (w *Watcher) Await(ctx context.Context, build func(now node.Time) *operator
 	var request *operator.Request
 	ctx, finish := context.WithCancel(ctx)
 	defer finish()
-	w.Node.Post(func(now node.Time) {
+	w.Node.PostInBatch(func(now node.Time) {
 		w.Lock()
 		request = build(now)
 		w.Unlock()
@@ -216,7 +218,7 @@ func (w *Watcher) Await(ctx context.Context, build func(now node.Time) *operator
 	<-ctx.Done()
 	replying.Lock() // waits for a reply that is under way
 	defer replying.Unlock()
-	w.Node.Post(func(node.Time) { request.Until = 0 })
+	w.Node.PostInBatch(func(node.Time) { request.Until = 0 })
 	return done
 }
 
