@@ -87,7 +87,7 @@ func (a *Agent) begin(now node.Time) node.Time {
 	if b.order == nil {
 		return node.Never
 	}
-	if until := b.started + surveyWait + surveyTrips(a); len(b.unheard) > 0 && now < until {
+	if until := b.started + surveyWait + a.surveyTrips(); len(b.unheard) > 0 && now < until {
 		if now >= b.askAt {
 			b.askAt = now + surveyInterval
 			for _, id := range b.unheard {
@@ -118,7 +118,7 @@ func (a *Agent) begin(now node.Time) node.Time {
 }
 
 // surveyTrips is what the survey allows for the slowest link that it still waits for.
-func surveyTrips(a *Agent) time.Duration {
+func (a *Agent) surveyTrips() time.Duration {
 	wait := 4 * a.replica.RoundTrip()
 	for _, id := range a.beginning.unheard {
 		wait = max(wait, 2*a.link.Patience(id))

@@ -45,12 +45,10 @@ func (a *Agent) Led(now node.Time) node.Time {
 func SteppedShort(a *Agent) bool { return a.errands.wasShort }
 
 // Shows returns what an agent's views would say of its zone, if it is granting.
-func (a *Agent) Shows(now node.Time) *wire.View {
+func Shows(a *Agent, now node.Time) *wire.View {
 	if a.leader == nil || !a.leader.Granting() {
 		return nil
 	}
 	a.replica.HearBeats(now)
-	view := new(wire.View)
-	a.leader.Describe(now, view)
-	return view
+	return zone.ViewOf(a.leader, now)
 }

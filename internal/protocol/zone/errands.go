@@ -1,6 +1,9 @@
 package zone
 
-import "github.com/epochrelay/epochrelay/internal/protocol/node"
+import (
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+	"github.com/epochrelay/epochrelay/internal/protocol/wire"
+)
 
 // WaitsForItsAlarm follows a step, and reports whether reads alone would give the next one nothing to do before its time.
 // secondLook says that nothing else had come before this one either: in a zone that is not at rest, a step can leave work for the next.
@@ -27,4 +30,11 @@ func HasReads(l *Leader) bool { return len(l.reads) > 0 }
 func TakeConfirmation(l *Leader, now node.Time) (suffices bool) {
 	l.briefing.watchForGap(now)
 	return !l.briefing.unbriefed
+}
+
+// ViewOf is what a leader would show of its zone. A simulation compares that after a short step and after a whole one.
+func ViewOf(l *Leader, now node.Time) *wire.View {
+	view := new(wire.View)
+	l.Describe(now, view)
+	return view
 }

@@ -69,11 +69,11 @@ func (p *process) stepAgent(now node.Time) node.Time {
 	if !drawsErrands || !agent.SteppedShort(p.agent) || p.station.random.IntN(comparedOneIn) != 0 {
 		return next
 	}
-	short, sent := p.agent.Shows(now), p.station.cost.Messages
+	short, sent := agent.Shows(p.agent, now), p.station.cost.Messages
 	p.member.Disturb()
 	next = p.agent.Step(now)
 	acted := p.station.cost.Messages != sent // what was shown before that was true until then
-	if whole := p.agent.Shows(now); !acted && !reflect.DeepEqual(short, whole) {
+	if whole := agent.Shows(p.agent, now); !acted && !reflect.DeepEqual(short, whole) {
 		panic(fmt.Sprintf("%s shows %+v after a short step, and %+v after a whole one", p.id, short, whole))
 	}
 	return next
