@@ -88,7 +88,7 @@ func (c *canvass) start(now node.Time, stage canvassStage, call *wire.Canvass, f
 }
 
 func (a *Agent) callCanvass(now node.Time, home node.ID, spared []node.ID) {
-	a.canvass.home, a.canvass.question = home, questionOf(a, home)
+	a.canvass.home, a.canvass.question = home, questionOf(a, now, home)
 	call := &wire.Canvass{Term: a.leader.Term(), Number: a.canvass.Number + 1, Trip: a.leader.FieldTrip(), Spared: spared}
 	a.canvass.start(now, counting, call, fieldNodes(a.zone, a.cfg.Standbys))
 }
@@ -225,7 +225,8 @@ func (a *Agent) helpCanvass(now node.Time) {
 
 func (a *Agent) leadCanvass(now node.Time) {
 	c := &a.canvass
-	rounds, allIn := c.tally.rounds(), len(c.results) == a.zone.Agents-1
+	lacksResult := func(id node.ID) bool { return !c.results[id].Done }
+	rounds, allIn := c.tally.rounds(), !slices.ContainsFunc(heardFollowers(a, now), lacksResult)
 	if c.stage == counting && c.tally.complete() && (allIn || rounds >= patientRounds) {
 		c.Fit = a.fitFollowers(now)
 		if len(c.Fit) > 0 || !c.homeDoesAsWell(leadersResult(a, now)) {
@@ -261,6 +262,12 @@ func (a *Agent) leadCanvass(now node.Time) {
 	case c.stage == counting && (bits.OnesCount(uint(rounds)) == 1 || c.tally.complete()): // ever less often, until the results are due
 		askFollowers(a, now, &c.Canvass, c.results)
 	}
+}
+
+// heardFollowers lists those that a count can wait for. With a server lost, every count would otherwise run to its limit.
+func heardFollowers(a *Agent, now node.Time) []node.ID {
+	quiet := a.replica.Quiet(now)
+	return slices.DeleteFunc(node.Agents(a.zone), func(id node.ID) bool { return id == a.cfg.ID || slices.Contains(quiet, id.Index()) })
 }
 
 func (a *Agent) makeWay(now node.Time) {

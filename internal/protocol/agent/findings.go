@@ -15,7 +15,7 @@ import (
 // that has its nodes in the same places and the same ones ailing. Only a zone that somebody waits for always counts for itself.
 
 // questionOf names what a canvass would now compare. home is the agent to hand back to, if it is for that.
-func questionOf(a *Agent, home node.ID) beat.Question {
+func questionOf(a *Agent, now node.Time, home node.ID) beat.Question {
 	const fellow, heir, ailing = 2, 3, 4 // after zone.KindOf's
 	var ends []uint64
 	add := func(id node.ID, kind int) { ends = append(ends, a.member.PlaceOf(id)<<3|uint64(kind)) }
@@ -27,10 +27,10 @@ func questionOf(a *Agent, home node.ID) beat.Question {
 			add(c.ID, ailing)
 		}
 	}
-	for _, id := range node.Agents(a.zone) {
+	for _, id := range heardFollowers(a, now) {
 		if id == home {
 			add(id, heir)
-		} else if id != a.cfg.ID {
+		} else {
 			add(id, fellow)
 		}
 	}
@@ -54,7 +54,7 @@ func (c *canvass) mayInquire(now node.Time) bool {
 
 // mayLookInto reports whether a canvass may begin for some trouble.
 func (a *Agent) mayLookInto(now node.Time, awaited bool) bool {
-	if !awaited && (!a.canvass.mayInquire(now) || a.member.Finding(questionOf(a, 0)) == beat.Stay) {
+	if !awaited && (!a.canvass.mayInquire(now) || a.member.Finding(questionOf(a, now, 0)) == beat.Stay) {
 		return false
 	}
 	return a.member.MayCompare(awaited)
@@ -66,7 +66,7 @@ func (a *Agent) goHome(now node.Time) bool {
 	if !c.mayInquire(now) {
 		return false
 	}
-	found := a.member.Finding(questionOf(a, home))
+	found := a.member.Finding(questionOf(a, now, home))
 	// An agent that has made way must pass this zone's own count, since it would not make way again for a while.
 	if found == beat.MakeWay && home == a.homing.madeWay {
 		found = beat.Unknown
@@ -85,7 +85,7 @@ func (a *Agent) goHome(now node.Time) bool {
 	return true
 }
 
-// share follows a count in which every follower has had its say, and none does clearly better. The zone then stays, or goes home.
+// share follows a count in which every follower that is heard has had its say, and none does clearly better. The zone then stays, or goes home.
 func (c *canvass) share(member *beat.Member) {
 	if c.home == 0 {
 		member.Found(c.question, beat.Stay)

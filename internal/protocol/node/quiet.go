@@ -2,5 +2,5 @@ package node
 
 import "time"
 
-// QuietAfter is the silence after which an agent is not shown as ready. It is five heartbeats, and decides nothing else.
+// QuietAfter is the silence after which an agent is not shown as ready, and no canvass waits for it. It is five heartbeats.
 const QuietAfter = 800 * time.Millisecond
