@@ -81,13 +81,14 @@ func (a *Agent) newTrouble(now node.Time) (bool, node.Time) {
 	if now >= g.glanced+glanceGap {
 		g.glance(now, a.leader.HeldUp(now, a.canvass.started))
 	}
-	if g.holding {
-		next = g.glanced + glanceGap
+	tooLong := leastHoldUp + holdUpTrips*a.leader.FieldTrip() + a.member.Stretch()
+	if g.holding { // the answer that ends it brings a step of its own
+		next = g.glanced + max(glanceGap, tooLong-g.heldUp)
 	}
 	// Whoever still waits will be named again. An overload would otherwise leave every zone in line for a canvass.
 	unheard := g.unheard
 	g.unheard = false
-	if !unheard && (!g.holding || g.heldUp < leastHoldUp+holdUpTrips*a.leader.FieldTrip()+a.member.Stretch()) {
+	if !unheard && (!g.holding || g.heldUp < tooLong) {
 		return false, next
 	}
 	if now < g.prompt.Ready(canvassRest) {
