@@ -99,7 +99,9 @@ func TestADeploymentOf253d071IsUpgraded(t *testing.T) {
 		u.edit(shown, `"by": "Bo"`, `"id": "8fbb6626", "by": "Bo"`)
 	}
 	u.requireCarriedOver()
-	u.requireObeying("")
+	u.command("ctl $API release relay F1.R4 --by Ada" + patiently()).exits(0)
+	require.Contains(t, string(u.shown("F1").Holds), "db87e74a", "nothing shows that nobody was at the relay before the upgrade")
+	u.requireObeying("--id db87e74a")
 }
 
 // loadAsShown starts the relays, with some zones' on the groups that were shown. A relay keeps a mode's default while its gateway is stopped.
