@@ -81,14 +81,15 @@ func (a *Agent) newTrouble(now node.Time) (bool, node.Time) {
 	if now >= g.glanced+glanceGap {
 		g.glance(now, a.leader.HeldUp(now, a.canvass.started))
 	}
-	tooLong := leastHoldUp + holdUpTrips*a.leader.FieldTrip() + a.member.Stretch()
+	overlong := false
 	if g.holding { // the answer that ends it brings a step of its own
-		next = g.glanced + max(glanceGap, tooLong-g.heldUp)
+		left := leastHoldUp + holdUpTrips*a.leader.FieldTrip() + a.member.Stretch() - g.heldUp
+		overlong, next = left <= 0, g.glanced+max(glanceGap, left)
 	}
 	// Whoever still waits will be named again. An overload would otherwise leave every zone in line for a canvass.
 	unheard := g.unheard
 	g.unheard = false
-	if !unheard && (!g.holding || g.heldUp < tooLong) {
+	if !unheard && !overlong {
 		return false, next
 	}
 	if now < g.prompt.Ready(canvassRest) {
