@@ -1,7 +1,8 @@
 package planted_test
 
 var sheddingRules = []rule{
-	without("HEIR_HAS_ROOM", "NothingMovesWhileAllServersAreAboutAsFull", change{"beat", "< own-clearGap &&", "<= own &&"}),
+	without("HEIR_HAS_ROOM", "NothingMovesWhileAllServersAreAboutAsFull", change{"beat", "isLighter := peer.share", "isLighter := true || peer.share"}),
+	without("HEIR_HAS_HAD_ROOM_FOR_A_WHILE", "NothingMovesAmongFullServersThatTakeTurnsAtLookingLight", change{"beat", " && peer.usual < mostForHeir", ""}),
 	without("HEIR_REACHES_AS_MUCH", "AStarvedLeaderLeavesOnlyForAFollowerThatCanDoItsJob", change{"agent", "case outdoes(flawless(a, now), result):", "case false:"}),
 	without("HOME_ONLY_TO_A_LIGHT_LOOP", "AZoneGoesHomeOnlyOnceItsServerHasRoomAgain", change{"beat", "isLight := share < light", "isLight := share <= 1"}),
 	without("HOME_WAITS_WHILE_SPARED", "AServerThatOnlyLooksLightIsTriedEverLessOften", change{"beat", "!isLight || w.pair.spared", "!isLight"}),

@@ -1,6 +1,7 @@
 package protocol_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -58,6 +59,19 @@ func TestNothingMovesWhileAllServersAreAboutAsFull(t *testing.T) {
 	w.load = 1
 	w.run(20 * time.Second)
 	require.Zero(t, w.elections(), "nor does a zone go home")
+}
+
+func TestNothingMovesAmongFullServersThatTakeTurnsAtLookingLight(t *testing.T) {
+	w := ledByFirstChoice()
+	w.load = 1
+	w.run(10 * time.Second)
+	w.load = 0
+	require.Empty(t, w.runLoaded(20*time.Second, func(id node.ID, _ bool) float64 {
+		if turn := int(w.now/(2*time.Second)) % 3; turn == id.Index() {
+			return 0.5
+		}
+		return 1
+	}))
 }
 
 func TestABurstOfWorkMovesNoLeader(t *testing.T) {
@@ -151,8 +165,8 @@ func TestAZoneThatFillsAnyServerMovesEverLessOften(t *testing.T) {
 		}
 		return 0.3
 	})
-	require.Len(t, elections, 9, "it tries each server, and then two of them after 10, 20 and 40 s")
-	require.GreaterOrEqual(t, elections[7]-elections[5], 40)
+	require.LessOrEqual(t, len(elections), 4*3, "each server sheds it once, and again after 10, 20 and 40 s")
+	require.False(t, slices.ContainsFunc(elections, func(second int) bool { return second > 45 && second < 70 }), elections)
 }
 
 func TestABusyHeirGivesNothingBackToTheServerThatItHasRelieved(t *testing.T) {

@@ -14,12 +14,13 @@ import (
 // for a while. Only a loop that is quite full gives it any meanwhile.
 
 const (
-	// lastingFor is about how long a change of load takes to count as lasting.
-	lastingFor = time.Second
+	// lastingFor is about how long a change of load takes to count as lasting, and usualFor as usual.
+	lastingFor, usualFor = time.Second, 4 * time.Second
 	// A loop is starved from a lasting load of starvedFrom, until its load is light. Zones go home only to a light one.
 	starvedFrom, light = 0.8, 0.5
-	// An heir's lasting load is lower than the starved loop's by clearGap.
-	clearGap = 0.2
+	// An heir's lasting load is lower than the starved loop's by clearGap. Its usual load is under mostForHeir,
+	// since loops that share too few cores take turns at looking light.
+	clearGap, mostForHeir = 0.2, 0.65
 	// shedGap is the time between two zones that one loop sheds, after a burst.
 	shedGap = 50 * time.Millisecond
 	// A loop is spared for leastSpared after it has shed a zone. That doubles with each relapse, up to mostSpared.
@@ -28,16 +29,18 @@ const (
 
 // lastingLoad follows a loop's load slowly.
 type lastingLoad struct {
-	share float64
-	at    node.Time
+	share, usual float64
+	at           node.Time
 }
 
 func (l *lastingLoad) note(now node.Time, load float64) {
-	weight := min(1, float64(now-l.at)/float64(lastingFor))
 	if l.at == 0 {
-		weight = 1
+		l.share, l.usual = load, load
 	}
-	l.share, l.at = l.share+weight*(load-l.share), now
+	follow := func(last float64, memory time.Duration) float64 {
+		return last + min(1, float64(now-l.at)/float64(memory))*(load-last)
+	}
+	l.share, l.usual, l.at = follow(l.share, lastingFor), follow(l.usual, usualFor), now
 }
 
 // starvation is what a loop knows of its own lack of time.
@@ -91,8 +94,9 @@ func (w *Watch) HasRoom() bool {
 	if !w.Vouched() {
 		return false
 	}
-	own := w.pair.loop.starvation.lasting.share
-	return w.pair.lasting.share < own-clearGap && (!w.pair.spared || own >= full)
+	peer, own := w.pair.lasting, w.pair.loop.starvation.lasting.share
+	isLighter := peer.share < own-clearGap && peer.usual < mostForHeir
+	return isLighter && (!w.pair.spared || own >= full)
 }
 
 // Burdened reports whether the peer's loop asks to be spared, or has more than a light load.
