@@ -26,7 +26,9 @@ func (d *desk) listHolds(event *node.Certified) {
 	for _, h := range d.log.saved.Holds {
 		switch h.Subject {
 		case wire.WholeZone:
-			event.ZoneHeld = true
+			notes := d.log.saved.Notes.On(h)
+			event.Unconfirmed = slices.ContainsFunc(notes, ledger.IsUnconfirmed)
+			event.ZoneHeld = !event.Unconfirmed || len(notes) > 1
 		case wire.OneRelay:
 			event.Held = append(event.Held, node.Relay(d.zone.Index, h.Index))
 		case wire.OneSite:
@@ -94,7 +96,11 @@ func (d *desk) takeHold(m *link.Message, ask *wire.Ask, h wire.Hold) {
 		return
 	}
 	hold := wire.Note{Hold: h, Author: ask.Author, ID: cmp.Or(ask.ID, fmt.Sprintf("%x-%d", m.Boot, ask.Number))}
-	d.decide(d.book.Place(hold))
+	note, outcome := d.book.Place(hold)
+	d.decide(note, outcome)
+	if outcome == wire.Taken {
+		d.dateHold(note)
+	}
 	d.holdsAsked++
 }
 
