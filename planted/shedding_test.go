@@ -9,5 +9,6 @@ var sheddingRules = []rule{
 	without("ONLY_THE_FULL_BURDEN_THE_SPARED", "ABusyHeirGivesNothingBackToTheServerThatItHasRelieved", change{"beat", " && (!w.pair.spared || own >= full)", ""}),
 	without("SHEDDING_BACKS_OFF", "AZoneThatFillsAnyServerMovesEverLessOften", change{"agent", "	s.tries.count(now)\n", ""}),
 	without("ONLY_A_LASTING_LOAD_STARVES", "ABurstOfWorkMovesNoLeader", change{"beat", "s.lasting.share >= starvedFrom", "load >= starvedFrom"}),
+	without("A_NEW_LEADER_STAYS", "TheWorkOfANewTermMovesNoLeader", change{"agent", "a.leader.Elected()+leastTerm", "0"}),
 	without("TAKEOVER_COMES_FIRST", "AStarvedLeaderSeesATakeoverThrough", change{"agent", "&& silence > 0 &&", "&& false &&"}),
 }

@@ -17,7 +17,11 @@ import (
 
 var firstChoice, secondChoice, thirdChoice = node.Agent(0, 0), node.Agent(0, 2), node.Agent(0, 1)
 
-func ledByFirstChoice() *world { return worldWith(chainWithModes(3), node.Succession{0, 2, 1}) }
+func ledByFirstChoice() *world {
+	w := worldWith(chainWithModes(3), node.Succession{0, 2, 1})
+	w.run(5 * time.Second)
+	return w
+}
 
 // burden adds to the load of an agent's process.
 func (w *world) burden(id node.ID, load float64) { w.members[id].process.burden = load }
@@ -79,11 +83,39 @@ func TestABurstOfWorkMovesNoLeader(t *testing.T) {
 	w.load = 0.3
 	for range 5 {
 		w.burden(firstChoice, 1)
-		w.run(time.Second)
+		w.run(500 * tick)
 		w.burden(firstChoice, 0)
 		w.run(3 * time.Second)
 	}
 	require.Zero(t, w.elections())
+}
+
+func TestTheWorkOfANewTermMovesNoLeader(t *testing.T) {
+	w := ledByFirstChoice()
+	w.succeed(t)
+	w.members[firstChoice].start()
+	w.burden(secondChoice, 1)
+	w.run(4 * time.Second)
+	require.Equal(t, secondChoice, w.leader)
+	w.run(2 * time.Second)
+	require.Equal(t, firstChoice, w.leader)
+}
+
+func TestASuccessorThatIsBehindLeavesADeadLeadersZoneToTheThird(t *testing.T) {
+	w := ledByFirstChoice()
+	w.burden(secondChoice, 1)
+	began := w.now
+	w.runDelayed(5*time.Second, func(d datagram) time.Duration {
+		if w.now > began+3*time.Second {
+			w.members[firstChoice].cut = true
+		}
+		if d.to != secondChoice {
+			return 0
+		}
+		return min((w.now-began)/8, backlog).Truncate(tick)
+	})
+	require.Equal(t, thirdChoice, w.leader)
+	require.Equal(t, 1, w.elections())
 }
 
 func TestALeaderThatIsSecondsBehindStillShedsItsZone(t *testing.T) {
@@ -181,12 +213,18 @@ func TestABusyHeirGivesNothingBackToTheServerThatItHasRelieved(t *testing.T) {
 }
 
 func TestAStarvedLeaderSeesATakeoverThrough(t *testing.T) {
-	w := withStandbys(t, time.Second)
-	starved := w.leader
-	w.play(t, "cut r0.0 r0.1 r0.2")
-	w.order(t, plan.FastTrip)
-	w.burden(starved, 1)
-	w.untilOn(t, 30*time.Second, inFastTrip)
-	require.Equal(t, starved, w.leader)
-	w.timeTo(t, 5*time.Second, func() bool { return w.leader != starved })
+	loseFirstNodes := func(load float64) (took time.Duration, shed bool) {
+		w := withStandbys(t, time.Second)
+		old := w.leader
+		w.play(t, "cut r0.0 r0.1 r0.2")
+		w.order(t, plan.FastTrip)
+		w.burden(old, load)
+		took = w.untilOn(t, 30*time.Second, inFastTrip)
+		w.run(5 * time.Second)
+		return took, w.leader != old
+	}
+	usual, _ := loseFirstNodes(0)
+	took, shed := loseFirstNodes(1)
+	require.LessOrEqual(t, took, usual+50*tick)
+	require.True(t, shed, "the dead nodes keep it no longer")
 }

@@ -19,6 +19,8 @@ import (
 const (
 	// sheddingLook is how often a starved leader looks for its turn, and for a follower with room.
 	sheddingLook = 100 * time.Millisecond
+	// leastTerm is how long a leader stays in any case. The work of a start or of many elections fills a loop too, and passes.
+	leastTerm = 5 * time.Second
 	// offerLasts is how long an offer may take, besides the count and the leader's own queue.
 	offerLasts = time.Second
 )
@@ -39,7 +41,7 @@ type shedding struct {
 //
 // A loop is starved once it has been at work for 80% of its time for about a second, and until that is under 50%. Its leaders then
 // hand over to followers whose loops are at least 20 points lower, and have been under 65% for some seconds. Zones that are changing mode go first. The heir must reach all
-// that the leader does. An agent that has handed over waits 10 s before it does so again, and twice as long each time, up to 10 minutes.
+// that the leader does. A leader stays for its first 5 s. One that has handed over waits 10 s before it does so again, and twice as long each time, up to 10 minutes.
 // A zone goes home only to a loop that has stayed under 50%, or under 60% and no fuller than the leader's. It must have shed none for 30 s,
 // which each relapse doubles.
 //
@@ -49,8 +51,8 @@ func (c *canvass) considerShedding(a *Agent, now node.Time) node.Time {
 	if a.leader == nil || !a.member.Starved() || c.stage > counting {
 		return node.Never
 	}
-	if now < s.lookAt {
-		return s.lookAt
+	if at := max(s.lookAt, a.leader.Elected()+leastTerm); now < at {
+		return at
 	}
 	s.lookAt = now + sheddingLook
 	heirs := followersWithRoom(a)

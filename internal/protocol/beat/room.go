@@ -15,7 +15,7 @@ import (
 
 const (
 	// lastingFor is about how long a change of load takes to count as lasting, and usualFor as usual.
-	lastingFor, usualFor = time.Second, 4 * time.Second
+	lastingFor, usualFor = 500 * time.Millisecond, 4 * time.Second
 	// A loop is starved from a lasting load of starvedFrom, until its load is light. Zones go home only to a light one.
 	starvedFrom, light = 0.8, 0.5
 	// An heir's lasting load is lower than the starved loop's by clearGap. Its usual load is under mostForHeir,
