@@ -11,5 +11,6 @@ An error that says nothing against the relay has exit status 3. The folder's pas
 The emulated relay's select timeout was W, which left it no time to switch. The new test rightly failed it, so that is now 4 ms shorter.
 
 **Cost.** Four more moves. A move is timed to a quarter of a round trip, and the doubt goes to the relay. One that takes less than a round trip, or is behind a front end, cannot be timed, and counts as none.
+Those were [mended later](bug-commission-passes-an-untimed-fence.md).
 
 **Tests.** Those in `commission_timing_test.go`.

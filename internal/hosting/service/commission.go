@@ -112,6 +112,9 @@ func (b *Bench) Direct() bool { return b.profile.Direct }
 // Paired implements relay.Bench.
 func (b *Bench) Paired() bool { return b.paired }
 
+// Switches implements relay.Bench.
+func (b *Bench) Switches() time.Duration { return b.profile.WriteBound() }
+
 // CyclePower implements relay.Bench.
 func (b *Bench) CyclePower() { b.Ask() }
 

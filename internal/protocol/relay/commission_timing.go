@@ -2,6 +2,8 @@ package relay
 
 import (
 	"cmp"
+	"errors"
+	"fmt"
 	"time"
 
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
@@ -13,8 +15,8 @@ import (
 // differ by as much as W has to spare. So the link and the relay are each timed, by whichever tries a busy machine has held up least.
 
 const (
-	// timedMoves is how many moves are timed. Each has its readings fall at other times, and an even number ends where it began.
-	timedMoves = 4
+	// timedMoves is enough to time a move to a 500th of the write bound. An even number ends where it began.
+	timedMoves = 10
 	// heldTries is how often a write is held for just too long. A try that the machine holds up further is refused, and shows nothing.
 	heldTries = 3
 )
@@ -23,6 +25,8 @@ const (
 type linkTimes struct {
 	// reading is how long one has taken, and write how long the relay has taken to accept a write that had left.
 	reading, write time.Duration
+	// arming is how long a write has taken to arm.
+	arming time.Duration
 }
 
 // trip is the link's round trip. A reading may take several, and a write also the relay's own time.
@@ -32,55 +36,75 @@ func (l *linkTimes) trip() time.Duration { return min(l.reading, l.write) }
 func (l *linkTimes) noteWrite(sent, answered node.Time, a device.Answer) (left node.Time) {
 	accepted := cmp.Or(a.AcceptedAt, answered)
 	l.write = min(l.write, accepted-cmp.Or(a.LeftAt, sent))
+	l.arming = min(l.arming, cmp.Or(a.Arming, node.Never))
 	return accepted - l.trip()
 }
 
-// timeSwitch returns the least that the relay takes from getting a selection to being on its group. It starts and ends on from.
-func (c commissioning) timeSwitch(from, to plan.Group) (took time.Duration, _ error) {
-	for move := range time.Duration(timedMoves) {
-		gap := max(c.link.reading, c.WriteBound/50)
-		pause := gap * move / timedMoves
+// switchTime is between what a relay has been seen to take from getting a selection to being on its group.
+type switchTime struct{ least, most time.Duration }
+
+// timeSwitch bisects the pause after which a reading shows a move. It starts and ends on from.
+func (c commissioning) timeSwitch(from, to plan.Group) (switchTime, error) {
+	early, late, unmoved := time.Duration(0), c.WriteBound, -node.Never
+	for move := range timedMoves {
+		pause := (early + late) / 2
+		if move == 0 {
+			pause = 0
+		}
 		w, err := c.givePausing(device.Select, to, pause)
 		if err != nil {
-			return 0, err
+			return switchTime{}, err
+		}
+		if w.shown != nil && w.shown.Group == to {
+			late = pause
+		} else {
+			early = pause // it may show no group as it switches
 		}
 		if w.shown != nil && w.shown.Group == from {
-			took = max(took, c.link.trip()+pause-c.Lag)
-		}
-		for asked := c.Now(); asked < w.left+c.WriteBound; asked = max(c.Now(), asked+gap) {
-			c.SleepUntil(asked)
-			found, _ := c.look() // it may show no group as it switches, and expectMove judges where it ends
-			if found == to {
-				break
-			}
-			if found == from {
-				took = max(took, asked-w.left-c.Lag)
-			}
+			unmoved = pause
 		}
 		if err := c.expectMove(w.sent, w.left, to); err != nil {
-			return 0, err
+			return switchTime{}, err
 		}
-		from, to = to, from
+		if from, to = to, from; late == 0 && move%2 == 1 {
+			break
+		}
 	}
-	return max(took, c.link.write-c.link.trip()), nil // some relays accept a write only once they have switched
+	accepts := c.link.write - c.link.trip() // some relays accept a write only once they have switched
+	return switchTime{least: max(accepts, c.link.trip()+unmoved-c.Lag), most: accepts + late + c.link.reading}, nil
 }
 
-// landsInTime holds a selection until it could only just miss the write bound, and requires that the relay refuses it. A lease
+// landsInTime requires that the relay refuses a selection which is held until it could only just miss the write bound. A lease
 // allows only for that bound, and so does a node that takes over. So it must cover the select's timeout and the change of group together.
 //
-// For a relay that is leased or has a standby, `commission` times four moves and the link. It then holds a write for what those leave of W, and
-// fails a relay that takes it. Behind a front end a move cannot be timed, so only the select timeout is held to W.
+// For a relay that is leased or has a standby, `commission` times the link and up to ten moves. It then holds a write for what the move leaves of W, and
+// fails a relay that takes it. A move that is quicker than a reading, or behind a front end, counts as lasting until a reading shows it. If the relay could pass
+// only with a quicker one, the test goes by `switch_ms`, and cannot judge without it.
 //
 //reference:devices Commissioning and the pass
 func (c commissioning) landsInTime(from, to plan.Group) error {
 	if _, _, err := c.write(device.Select, from); err != nil {
 		return err
 	}
-	switches, err := c.timeSwitch(from, to)
+	timed, err := c.timeSwitch(from, to)
 	if err != nil {
 		return err
 	}
-	stall := max(1, node.AtMost(c.WriteBound)-switches-c.link.trip()/2)
+	if stated := c.Switches(); stated != 0 {
+		return c.refusesLate(to, max(timed.least, min(stated, timed.most)))
+	}
+	if err := c.refusesLate(to, timed.most); !errors.Is(err, errLandsLate) {
+		return err
+	}
+	if _, _, err := c.write(device.Select, from); err != nil {
+		return err
+	}
+	return cmp.Or(c.refusesLate(to, timed.least), errUntimed)
+}
+
+// refusesLate holds a selection for what a time to switch leaves of the write bound. The relay's select timeout also runs for a round trip.
+func (c commissioning) refusesLate(to plan.Group, switches time.Duration) error {
+	stall := max(1, node.AtMost(c.WriteBound)-switches-min(c.link.trip(), c.link.arming))
 	for range heldTries {
 		c.Do(device.Command{Op: device.Select, Group: to, By: node.Never, Stall: stall})
 		if found, err := c.lookAt(c.Now() + node.AtMost(c.WriteBound)); err != nil || found == to {
@@ -89,3 +113,6 @@ func (c commissioning) landsInTime(from, to plan.Group) error {
 	}
 	return nil
 }
+
+var errUntimed = fmt.Errorf("%w: its readings are too slow to show whether its select timeout leaves it time to switch: "+
+	"give the maker's time to switch as switch_ms, or shorten that timeout", ErrUnjudged)

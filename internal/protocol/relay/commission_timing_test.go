@@ -6,7 +6,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/epochrelay/epochrelay/internal/files/bugtest"
 	"github.com/epochrelay/epochrelay/internal/protocol/device"
 	"github.com/epochrelay/epochrelay/internal/testbed/model"
 )
@@ -17,6 +16,7 @@ var recloser = Spec{Default: 1, Others: 1, WriteBound: 2 * time.Second}
 type farBench struct {
 	model.Bench
 	trip, selectTimeout time.Duration
+	stated              time.Duration
 	mute                bool
 }
 
@@ -28,6 +28,8 @@ func newFarBench(path model.Path, trip, selectTimeout time.Duration) farBench {
 
 func (farBench) Direct() bool { return true }
 func (farBench) Paired() bool { return true }
+
+func (b farBench) Switches() time.Duration { return b.stated }
 
 func (b farBench) Do(command device.Command) device.Answer {
 	answer := device.Answer{Outcome: device.Done, Mute: b.mute}
@@ -63,7 +65,12 @@ func TestASelectTimeoutIsJudgedAlikeOnAnyLink(t *testing.T) {
 func TestARelayBehindAFrontEndIsGivenItsLag(t *testing.T) {
 	spec := recloser
 	spec.Lag = 10 * time.Second
-	require.NoError(t, Commission(spec, newFarBench(model.Path{Lag: 9 * time.Second}, 10*ms, time.Second), func(string) {}))
+	b := newFarBench(model.Path{Lag: 9 * time.Second}, 10*ms, time.Second)
+	require.ErrorIs(t, Commission(spec, b, func(string) {}), errUntimed)
+	b.stated = time.Second
+	require.NoError(t, Commission(spec, b, func(string) {}))
+	b.selectTimeout = 1100 * ms
+	require.ErrorIs(t, Commission(spec, b, func(string) {}), errLandsLate)
 }
 
 func TestARelayThatIsLeftToSendEventsMustSendThem(t *testing.T) {
@@ -112,16 +119,27 @@ func TestARelayMayShowNoGroupAsItSwitches(t *testing.T) {
 	require.NoError(t, Commission(recloser, blinkingBench{newFarBench(model.Path{}, 10*ms, time.Second), new(time.Duration)}, func(string) {}))
 }
 
-// No reading can come sooner than a round trip after a write, so this relay's second passes for none.
+// No reading can come sooner than a round trip after a write, so a move of a second looks like one that takes no time.
 func TestAMoveThatIsQuickerThanItsLinkCountsTowardsTheFence(t *testing.T) {
-	const symptom = "a select timeout of W passed"
-	bugtest.Open(t, symptom)
-	require.Error(t, Commission(recloser, newFarBench(model.Path{}, 1100*ms, recloser.WriteBound), func(string) {}), symptom)
+	b := newFarBench(model.Path{}, 1100*ms, recloser.WriteBound)
+	require.ErrorIs(t, Commission(recloser, b, func(string) {}), errUntimed)
+	b.stated = time.Second
+	require.ErrorIs(t, Commission(recloser, b, func(string) {}), errLandsLate)
+
+	b.Fail(model.Failures{Writes: model.WritesSlow, Delay: 500 * ms})
+	b.stated, b.selectTimeout = 500*ms, 1500*ms
+	require.NoError(t, Commission(recloser, b, func(string) {}))
 }
 
-// A move is timed to a quarter of a round trip, and the doubt goes to the relay.
 func TestASelectTimeoutThatIsJustTooLongFailsOnASlowLink(t *testing.T) {
-	const symptom = "a write that lands 0.1 s late passed"
-	bugtest.Open(t, symptom)
-	require.Error(t, Commission(recloser, newFarBench(model.Path{}, 500*ms, 1100*ms), func(string) {}), symptom)
+	for _, stated := range []time.Duration{0, 100 * ms, recloser.WriteBound} {
+		for _, trip := range []time.Duration{10 * ms, 500 * ms, 900 * ms} {
+			b := newFarBench(model.Path{}, trip, 1100*ms)
+			b.stated = stated
+			if stated == 100*ms {
+				b.selectTimeout = 1050 * ms // a move that can be timed counts, whatever the profile says
+			}
+			require.ErrorIs(t, Commission(recloser, b, func(string) {}), errLandsLate, "%v, %v", stated, trip)
+		}
+	}
 }

@@ -43,6 +43,9 @@ func (Bench) Direct() bool { return false }
 // Paired implements relay.Bench.
 func (Bench) Paired() bool { return false }
 
+// Switches implements relay.Bench.
+func (Bench) Switches() time.Duration { return WriteTime }
+
 // CyclePower implements relay.Bench.
 func (b Bench) CyclePower() {
 	b.PowerOff()

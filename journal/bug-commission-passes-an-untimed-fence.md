@@ -1,0 +1,16 @@
+# `commission` passed a fence that it could not time
+
+**Found by** reading [its last fix](bug-commission-misjudges-slow-links.md). A select timeout of W passed on a link of 1.1 s, and one that was 0.1 s too long on a link of 0.5 s.
+
+**Cause.** It went by the least that a move could have taken, which was 0 if no reading came in time. It also left the relay half a round trip, which a quicker link would take back.
+
+**Fix.** It bisects the pause after which a reading shows the move, and so has a least and a most. A relay passes if it refuses a write that is held for what the most leaves of W.
+It fails if it takes one that is held for what the least leaves. Between those, nothing that can be read tells a sound relay from an unsound one.
+The test then goes by the profile's `switch_ms`, kept within the two. With none it cannot judge, says what to give, and takes no pass away.
+
+**What lost.** Failing every relay that takes the first write would fail sound ones behind any front end. An event's arrival would time a move on a slow link, but not behind a front end, nor over Modbus.
+
+**Cost.** Up to six more moves, and a relay behind a front end needs `switch_ms`. The times allow for 1% of drift, so a sum that is under 1% over W can pass. A relay whose time to switch varies is judged by those ten moves.
+
+**Tests.** `TestAMoveThatIsQuickerThanItsLinkCountsTowardsTheFence`, `TestASelectTimeoutThatIsJustTooLongFailsOnASlowLink` and `TestARelayBehindAFrontEndIsGivenItsLag`.
+The last used to pass a relay whose move it could not see. It now requires that of one whose profile gives its time, and fails one whose timeout is too long.
