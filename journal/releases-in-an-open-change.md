@@ -125,4 +125,4 @@ A wider sweep of 2,000 had visits as short as 0.2 s. Three broke `Undone`, and i
 
 With all three rules, 2 of 1,200 more scenarios of the first kind failed, and none of 2,500 of the wider. Both fail without the rules too, and are a known issue.
 Their recloser has no group for a side step, so `plan` names it, and it must wait until every visited relay is back. The checker counts from when the people left, since they changed nothing.
-The cause is the release that a new leader [needlessly asks for](#side-steps-need-no-turn), so the cure is the one named there.
+The cause is the release that a new leader [needlessly asks for](#side-steps-need-no-turn), so the cure is the one named there. It was [built later](bug-an-idle-visit-needs-a-release.md).

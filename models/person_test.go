@@ -11,6 +11,7 @@ func personChecks() []check {
 		{visits, "WITHOUT=CHOICE_ENDS_RELEASE", undone},
 		{visits, "WITHOUT=RESTORE_NAMES_CHOICE", undone},
 		{visits, "WITHOUT=LOG_CHOICE", undone},
+		{visits, "WITHOUT=OWN_IS_A_LEADERS_WORD", undone},
 		{visits, "WITHOUT=RELEASE_AFTER_HAND_BACK", undone},
 		{visits, "WITHOUT=RELEASE_NAMES_BOOT", undone},
 

@@ -133,6 +133,7 @@ var agentRules = []rule{
 	without("RELEASE_AFTER_CHOICE", "zone/AReleaseIsNotAboutALaterChoice", releaseAnyChoice),
 	without("CHOICE_ENDS_RELEASE", "zone/TheNextChoiceEndsARelease", releaseStands),
 	without("LOG_CHOICE", "zone/APersonsGroupOutlastsBothNodeAndLeader", choiceUnlogged),
+	without("OWN_IS_A_LEADERS_WORD", "AnIdleVisitToARestartedNodeEndsNoEarlierChoice", change{"relay", "r.Own = n.state.own", "r.Own = r.Group"}),
 	without("ANSWER_IN_TERM", "zone/AReportCountsOnlyInItsOwnTerm", reportOfAnyTerm),
 	without("LEASES_END_FIRST", "zone/AChangeOpensOnceEveryLeaseHasEnded", changeUnderLeases),
 	without("LEASES_END_FIRST", "zone/ARelayReturnsOnlyOnceEveryLeaseHasEnded", change{"zone", " || (mo.in == 0 || mo.bypasses.lacks()) && !mo.leases.ended(now)", ""}),

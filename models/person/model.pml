@@ -14,6 +14,7 @@
 #define LOG_CHOICE 4
 #define RELEASE_AFTER_HAND_BACK 5
 #define RELEASE_NAMES_BOOT 6
+#define OWN_IS_A_LEADERS_WORD 7
 
 /* Situations. */
 #define RESTORES_AFTER_BOTH_RESTART 1
@@ -29,11 +30,12 @@ byte visits, failures;
 
 /* The node. */
 bit foreign, found;
-byte choices;
+/* vouched is a group that a leader has told this boot was the zone's. */
+byte choices, vouched = NONE;
 
 /* The leader, and its log. A choice that it has heard of is the one of visit chosenBy or earlier. */
 bit heard, person, heardPresent;
-byte chosen = NONE, logged = NONE, heardChoices, chosenBy;
+byte chosen = NONE, logged = NONE, own = NONE, heardChoices, chosenBy;
 /* The release that stands, as its count of choices plus 1. It acts only once it is logged, so it outlasts its leader. */
 byte restoring;
 /* The truth again: the visit of which the leader, and the log, have heard. */
@@ -49,7 +51,9 @@ byte grantChoices;
 
 inline hear() {
 	bit same = heard && person && reportChoices == heardChoices;
-	person = reportForeign || reportFound && reportGroup == chosen;
+	when(own == NONE, own = vouched);
+	person = reportForeign || reportFound && reportGroup == chosen && reportGroup != own;
+	when(!person && reportFound, own = reportGroup);
 	chosen = (person -> reportGroup : NONE);
 	when(!same, chosenBy = visits);
 	when(!person || reportForeign && reportChoices + 1 != restoring && RULE(CHOICE_ENDS_RELEASE), restoring = 0);
@@ -86,12 +90,14 @@ init {
 		:: heard && !granting && (!person || restoring) ->
 			granting = 1; choose(grantGroup, 0, 1); grantRestore = person; grantChoices = heardChoices
 		:: granting -> obey()
+		:: heard && found && own != NONE -> vouched = own
 		:: failures < FAILURES -> /* the node restarts, and nothing from or to its last life arrives */
 			failures++; excused = excused || loggedVisit != visits || logged == NONE;
 			foreign = present; found = 1; choices = present; reporting = 0; granting = 0; heard = 0;
+			own = NONE; vouched = (RULE(OWN_IS_A_LEADERS_WORD) -> NONE : group);
 			when(RULE(RELEASE_NAMES_BOOT), restoring = 0)
 		:: failures < FAILURES -> /* a new leader; its predecessor's grant may still arrive */
-			failures++; chosen = (RULE(LOG_CHOICE) -> logged : NONE); heard = 0; person = 0; reporting = 0
+			failures++; chosen = (RULE(LOG_CHOICE) -> logged : NONE); own = NONE; heard = 0; person = 0; reporting = 0
 		fi
 	}
 	od

@@ -1,6 +1,7 @@
 package zone
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
@@ -31,7 +32,7 @@ type person struct {
 	chosenBy node.Time
 	// unexplained says that it counts as a person's, though nobody was seen at it.
 	unexplained bool
-	// own is the last group on which this boot of its node has shown it as the zone's.
+	// own is the last group on which this boot of its node has shown it as the zone's, to this leader or an earlier one.
 	own plan.Group
 	// release is an operator's word to put it back, and puttingBack the number of such a move that is yet to be answered.
 	release     *ledger.Release
@@ -108,6 +109,7 @@ func (pe *people) restarted(r int) { pe.at[r].own = plan.Inactive }
 // hear takes in a report, before it replaces the last.
 func (pe *people) hear(arrived node.Time, r int, report *wire.RelayReport) {
 	p, relay := &pe.at[r], &pe.leases.relays[r]
+	p.own = cmp.Or(p.own, report.Own)
 	if !p.local() || !relay.Answered || report.Choices != relay.report.Choices {
 		p.chosenBy = arrived
 		if p.local() {
@@ -166,6 +168,15 @@ func (pe *people) placeOf(r int) wire.Place {
 		return wire.Place{Group: group}
 	}
 	return p.left
+}
+
+// ownOf is wire.Grant.Own. In an open change, a visit may have the relay's group logged as a choice. The next leader would then
+// need a release for it, though the node has seen that the person changed nothing.
+func (pe *people) ownOf(r int) plan.Group {
+	if pe.modes.change == nil || !pe.leases.relays[r].report.Found {
+		return plan.Inactive
+	}
+	return pe.at[r].own
 }
 
 // unsettled is wire.Grant.Unsettled. A log that has yet to find its mode has moved nothing.

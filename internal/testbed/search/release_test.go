@@ -2,8 +2,6 @@ package search
 
 import (
 	"testing"
-
-	"github.com/epochrelay/epochrelay/internal/files/bugtest"
 )
 
 // Under the file's own seed, which TestRegressions plays, the tie's operator has leave to close it and has yet to do so.
@@ -41,6 +39,5 @@ func TestAFastTripThatFollowsASlowMoveStopsReclosingOnceThatIsWaitedOut(t *testi
 }
 
 func TestVisitsThatChangeNothingHoldUpNoFastTripAfterAnElection(t *testing.T) {
-	bugtest.Open(t, "still reclosed")
-	requireHolds(t, "testdata/open/idle-visits-beside-an-election.toml")
+	requireHolds(t, "testdata/idle-visits-beside-an-election.toml")
 }
