@@ -26,7 +26,18 @@ On idle cores the second amendment is planned sooner, and so began before the tr
 | Excuse a fallback while a gateway is on trial | That would hide one that an amendment had caused |
 | **The audit waits for the trials that its own failures have begun** | Chosen. It keeps the sites still until each relay has had a pulse, and fails if that takes a minute. The check is as it was |
 
-So the script was wrong: one fallback is owed after a restart, at whatever time the next lease comes. The repeats remain. They are safe, and need a relay that moves every few seconds, where a real one is rated for ten moves a day.
+So the script was wrong: one fallback is owed after a restart, at whatever time the next lease comes.
+
+## The repeats, ended later
+
+A trial needs a whole timeout with no selection, so only three things can end the repeats: a move is put off, the relay is pulsed untried, or its backups go without leases.
+The second would keep a lease on logic that may be dead, and the third lasts as long as the repeats. So the first was taken up again, for a trial that four moves have already put off.
+The node then refuses a faster group until its lease has run out. It does not report that it rests, so the zone assigns what it did before, and asks again.
+
+**Cost.** After a restart on such a busy feeder, one move to a faster group waits up to a timeout, and so do the backups' moves that follow from it. No other trial changes. The audit was not run again.
+The test is `TestATrialEndsThoughTheSitesKeepItsRelayMoving`.
+
+## Another failure
 
 `orders logged` had failed once in the same audit. The log is written behind the process, so a kill, or the audit's last look, could come between an answer and its line. The API now waits for the line.
 

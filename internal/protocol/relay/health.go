@@ -24,6 +24,8 @@ type health struct {
 	failures [device.Pulse + 1]failures
 	trust    trust
 	trial    trial
+	// trialPutOff counts the moves to leased groups that have started the trial's wait again.
+	trialPutOff int
 	// fenceTried is set once the device has been sent a late pulse on its present group.
 	fenceTried bool
 	// fenceless says that the doubt is of its fence, and not of its heartbeat logic.

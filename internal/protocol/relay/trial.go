@@ -52,6 +52,22 @@ func (s *state) watchTrial(cause node.Cause, unaided bool) {
 		s.trial = onTrial
 	}
 	s.fenceTried = s.fenceTried && cause == ""
+	if s.trial == onTrial && cause == node.CauseGrant && s.onLease() {
+		s.trialPutOff++
+	}
+}
+
+// mostPutOff is how many moves may start a trial's wait again. Its backups can fall back between any two.
+const mostPutOff = 4
+
+// finishesTrial reports whether a move from one leased group to a faster one must wait.
+//
+// After four moves in such a trial, the relay takes no faster group until its lease has run out.
+//
+//reference:devices Commissioning and the pass
+func (n *Node) finishesTrial() bool {
+	s := &n.state
+	return s.trial == onTrial && s.trialPutOff >= mostPutOff && s.onLease()
 }
 
 // tooLate is for how long a write is held after its arming, to see it refused.

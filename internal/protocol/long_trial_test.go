@@ -4,13 +4,10 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/epochrelay/epochrelay/internal/files/bugtest"
 )
 
 // Each selection restarts the timer, and the backups' leases cannot outlast one that gets no pulse.
 func TestATrialEndsThoughTheSitesKeepItsRelayMoving(t *testing.T) {
-	bugtest.Open(t, "the head falls back")
 	w := newWorld(3)
 	w.play(t, "run 5s; kill r0.2; run 10s; start r0.2")
 	for swing := range 20 {
