@@ -163,23 +163,36 @@ func TestALimitThatWouldOutlastItsLeadersWordIsNotWritten(t *testing.T) {
 	})
 }
 
-// Its node reads it, dials again, reads it again and selects. The relay would then take a second to switch.
-func TestASlowRecloserWhoseConnectionHasDiedStopsInFiveSeconds(t *testing.T) {
-	const symptom = "it reclosed for too long"
-	bugtest.Open(t, symptom)
-	var took time.Duration
+// reclosingAfterADeadConnection has a node read a relay, dial again, read it again and select. The relay would then take a second to switch.
+func reclosingAfterADeadConnection(t *testing.T, answer time.Duration) (took time.Duration) {
 	behindAModem(t, func(t *testing.T, w *wired, _ *modem) {
 		w.turn("lag 20s")
 		began := time.Now()
 		w.driver.Do(device.Command{Op: device.Read, Urgent: true})
 		time.Sleep(100 * time.Millisecond)
-		w.turn("lag 450ms")
+		w.turn("lag " + answer.String())
 		for answer := <-w.answers; answer.Reading == nil; answer = w.do(device.Read, 0) {
 			time.Sleep(50 * time.Millisecond)
 		}
 		require.Equal(t, device.Done, w.do(device.Select, 3).Outcome)
-		took = time.Since(began) + time.Second - 450*time.Millisecond // less the reading after it
+		took = time.Since(began) + time.Second - answer // less the reading after it
+
+		time.Sleep(10 * time.Second)
+		w.do(device.Read, 0)
+		w.told()
+		w.turn("local on")
+		require.True(t, w.told(), "it still sends events")
 		time.Sleep(time.Minute)
 	})
-	require.LessOrEqual(t, took, 5*time.Second, symptom)
+	return took
+}
+
+func TestASlowRecloserWhoseConnectionHasDiedStopsInFiveSeconds(t *testing.T) {
+	require.LessOrEqual(t, reclosingAfterADeadConnection(t, 450*time.Millisecond), 5*time.Second)
+}
+
+func TestAVerySlowRecloserWhoseConnectionHasDiedStopsInFiveSeconds(t *testing.T) {
+	const symptom = "it reclosed for too long"
+	bugtest.Open(t, symptom)
+	require.LessOrEqual(t, reclosingAfterADeadConnection(t, 700*time.Millisecond), 5*time.Second, symptom)
 }

@@ -31,6 +31,8 @@ type Options struct {
 	// Follower, if it is set, is given the events of the Watched points, and no others are notified.
 	Follower Follower
 	Watched  []Point
+	// Hurried spares a request as the connection opens. The events are asked for again later, in case that one was taken for a repeat.
+	Hurried bool
 	// MustSelect keeps a control that cannot be selected from being operated directly.
 	MustSelect bool
 	// Unflagged accepts a value with no flags, from an outstation that will give none.
@@ -62,6 +64,8 @@ type Master struct {
 	// An outstation that still shows a restart is asked to clear it at clearAt, and clearPause later again.
 	clearAt    time.Time
 	clearPause time.Duration
+	// subscribeAt, unless it is zero, is when a reading is to ask for events again.
+	subscribeAt time.Time
 	// What the outstation has turned out to do.
 	subscribed, keepsRestart bool
 	takes                    readForm
@@ -83,6 +87,9 @@ var (
 	errRejected = fmt.Errorf("%w: the outstation does not know that function or point", ErrUnusable)
 )
 
+// hurriedFor outlasts the commands for which a connection was hurried.
+const hurriedFor = 5 * time.Second
+
 // Open starts a master on a connection.
 func Open(conn io.ReadWriter, options Options) (*Master, error) {
 	const mostFragments, longestFrame = 16, 292
@@ -96,6 +103,10 @@ func Open(conn io.ReadWriter, options Options) (*Master, error) {
 		close(m.responses)
 		options.Notify(m.lost)
 	})
+	if options.Hurried && options.Unsolicited {
+		m.subscribeAt = time.Now().Add(hurriedFor)
+		return m, m.subscribe()
+	}
 	// Behind a terminal server, an outstation takes a request with the last connection's last number for a
 	// repeat, and gives its stored answer. So nothing rests on the first.
 	if _, err := m.call(disableUnsolicited, everyClass); err != nil && !errors.Is(err, errRejected) {
@@ -274,6 +285,12 @@ func (m *Master) Read(points ...Point) (_ []int64, err error) {
 			m.takes, err = withFlags, fmt.Errorf("%w, and by range %w", err, errRejected)
 		}
 	}()
+	if !m.subscribeAt.IsZero() && time.Now().After(m.subscribeAt) {
+		m.subscribeAt = time.Time{}
+		if err := m.subscribe(); err != nil {
+			return nil, err
+		}
+	}
 	body, err := m.fetchBest(points)
 	if err != nil {
 		return nil, fmt.Errorf("reading %v: %w", points, err)

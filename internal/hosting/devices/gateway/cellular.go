@@ -40,14 +40,25 @@ func (d Device) eventGap() time.Duration {
 // hurry ends a quiet relay's connection if an urgent reading outlasts its modem's waking, unless its result is called first.
 //
 // A quiet relay's connection may have died with no sign. So its first reading after an order for fire gets only a round trip more than 1.9 s, or than
-// its slowest answer on that connection and a lost packet. The node then dials again.
+// its slowest answer on that connection and a lost packet. The node then dials again, and asks for events with its first request.
 //
 //reference:devices Connections
 func (v *visit) hurry(command device.Command) (answered func() bool) {
 	if !command.Urgent || !v.device.quiet() {
 		return func() bool { return true }
 	}
-	return time.AfterFunc(max(modemAnswers, v.slowest+resendTakes)+v.usualSample(), func() { _ = v.conn.Close() }).Stop // the reading fails, and says so
+	return time.AfterFunc(max(modemAnswers, v.slowest+resendTakes)+v.usualSample(), func() {
+		v.gaveUp.Store(true)
+		_ = v.conn.Close() // the reading fails, and says so
+	}).Stop
+}
+
+// greet makes a connection's first reading, which tells the node of it. In a hurry, one that the node has asked for serves.
+func (v *visit) greet() error {
+	if v.conn.hurried && len(v.commands) > 0 && v.wantsRead.Load() {
+		return v.carry(<-v.commands)
+	}
+	return v.poll()
 }
 
 // Ageing says how old the profile lets a relay's reading be.

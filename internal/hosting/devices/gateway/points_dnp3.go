@@ -18,7 +18,7 @@ func dnp3Opener(d Device) (relayOpener, error) {
 		options := dnp3.Options{
 			Master: uint16(valueOr(d.Master, 0)), Outstation: uint16(d.unit()), Timeout: d.timeout(),
 			Unsolicited: d.Reports(), Unflagged: d.Vouched(), Flagged: conn.flagged, Notify: notify, Aside: aside{conn}, Tasks: conn.tasks,
-			MustSelect: conn.mustSelect,
+			MustSelect: conn.mustSelect, Hurried: conn.hurried,
 		}
 		if d.Reports() {
 			options.Follower, options.Watched = w.log, w.points
