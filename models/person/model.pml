@@ -30,12 +30,12 @@ byte visits, failures;
 
 /* The node. */
 bit foreign, found;
-/* vouched is a group that a leader has told this boot was the zone's. */
-byte choices, vouched = NONE;
+/* own is a group on which a leader has had this boot's relay as the zone's. At worst, every later leader hears of it. */
+byte choices, own = NONE;
 
 /* The leader, and its log. A choice that it has heard of is the one of visit chosenBy or earlier. */
 bit heard, person, heardPresent;
-byte chosen = NONE, logged = NONE, own = NONE, heardChoices, chosenBy;
+byte chosen = NONE, logged = NONE, heardChoices, chosenBy;
 /* The release that stands, as its count of choices plus 1. It acts only once it is logged, so it outlasts its leader. */
 byte restoring;
 /* The truth again: the visit of which the leader, and the log, have heard. */
@@ -51,9 +51,8 @@ byte grantChoices;
 
 inline hear() {
 	bit same = heard && person && reportChoices == heardChoices;
-	when(own == NONE, own = vouched);
 	person = reportForeign || reportFound && reportGroup == chosen && reportGroup != own;
-	when(!person && reportFound, own = reportGroup);
+	when(!person && reportFound && found, own = reportGroup);
 	chosen = (person -> reportGroup : NONE);
 	when(!same, chosenBy = visits);
 	when(!person || reportForeign && reportChoices + 1 != restoring && RULE(CHOICE_ENDS_RELEASE), restoring = 0);
@@ -65,7 +64,7 @@ inline obey() {
 	:: !present && (!foreign || grantRestore && (grantChoices == choices || !RULE(RESTORE_NAMES_CHOICE))) ->
 		require(!theirs || released || excused || grantGroup == group, Undone);
 		reach(RESTORES_AFTER_BOTH_RESTART, theirs && found && grantRestore && failures > 1 && grantGroup != group);
-		when(grantGroup != group || grantRestore, theirs = 0; foreign = 0; found = 0);
+		when(grantGroup != group || grantRestore, theirs = 0; foreign = 0; found = 0; own = NONE);
 		group = grantGroup
 	:: else
 	fi;
@@ -90,14 +89,13 @@ init {
 		:: heard && !granting && (!person || restoring) ->
 			granting = 1; choose(grantGroup, 0, 1); grantRestore = person; grantChoices = heardChoices
 		:: granting -> obey()
-		:: heard && found && own != NONE -> vouched = own
 		:: failures < FAILURES -> /* the node restarts, and nothing from or to its last life arrives */
 			failures++; excused = excused || loggedVisit != visits || logged == NONE;
 			foreign = present; found = 1; choices = present; reporting = 0; granting = 0; heard = 0;
-			own = NONE; vouched = (RULE(OWN_IS_A_LEADERS_WORD) -> NONE : group);
+			own = (RULE(OWN_IS_A_LEADERS_WORD) -> NONE : group);
 			when(RULE(RELEASE_NAMES_BOOT), restoring = 0)
 		:: failures < FAILURES -> /* a new leader; its predecessor's grant may still arrive */
-			failures++; chosen = (RULE(LOG_CHOICE) -> logged : NONE); own = NONE; heard = 0; person = 0; reporting = 0
+			failures++; chosen = (RULE(LOG_CHOICE) -> logged : NONE); heard = 0; person = 0; reporting = 0
 		fi
 	}
 	od
