@@ -6,6 +6,7 @@
 
 **Fix.** The answer carries the events, and the node keeps them until it has a reading. A visit then goes as if a reading had shown `local` on just before that one.
 So every rule for a lockout applies as it is, and the models need none. A position that is not on the way between the two readings counts likewise, such as a closing that tripped.
+An event can be newer than the reading that it comes with. The first version took that for a stray move, and would have stopped a sound transfer. The last move now waits for the next reading.
 
 The same mistake was in three more places.
 

@@ -40,8 +40,9 @@ type SwitchReading struct {
 type SwitchEvents struct {
 	// Visited says that the signal for a person or a lockout came on.
 	Visited bool `json:",omitempty"`
-	// Reached is set for each position that it came to.
+	// Reached is set for each position that it came to, and Last is the last of those, if there is any.
 	Reached [plan.Away + 1]bool `json:",omitzero"`
+	Last    plan.Position       `json:",omitempty"`
 }
 
 // Add takes in later events.
@@ -50,11 +51,25 @@ func (e *SwitchEvents) Add(later SwitchEvents) {
 	for position, reached := range later.Reached {
 		e.Reached[position] = e.Reached[position] || reached
 	}
+	if later.moved() {
+		e.Last = later.Last
+	}
 }
 
-// Strayed reports whether the switchgear came to a position that is not on the way between two.
+func (e *SwitchEvents) moved() bool { return slices.Contains(e.Reached[:], true) }
+
+// Beyond gives the last move, if a reading does not show it. That event may be newer than the reading.
+func (e *SwitchEvents) Beyond(read plan.Position) (ahead SwitchEvents) {
+	if e.moved() && e.Last != read {
+		ahead.Reached[e.Last], ahead.Last = true, e.Last
+	}
+	return ahead
+}
+
+// Strayed reports whether the switchgear came to a position that is not on the way between two readings and its last move.
 func (e *SwitchEvents) Strayed(from, to plan.Position) bool {
-	return slices.Contains(e.Reached[:min(from, to)], true) || slices.Contains(e.Reached[max(from, to)+1:], true)
+	lowest, highest := min(from, to, e.Last), max(from, to, e.Last)
+	return slices.Contains(e.Reached[:lowest], true) || slices.Contains(e.Reached[highest+1:], true)
 }
 
 // SwitchAnswer ends a command, as Answer does.

@@ -11,22 +11,32 @@ import (
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
 
+func cameTo(positions ...plan.Position) (events device.SwitchEvents) {
+	for _, position := range positions {
+		events.Reached[position], events.Last = true, position
+	}
+	return events
+}
+
 func TestEventsBetweenTwoLikeReadingsStopAnOpenSwitch(t *testing.T) {
+	open := &device.SwitchReading{Position: plan.Open, Asks: true}
 	for name, c := range map[string]struct {
-		events device.SwitchEvents
-		want   node.SwitchState
+		answers []device.SwitchAnswer
+		want    node.SwitchState
 	}{
-		"none":                   {want: node.Requested},
-		"where it stands":        {device.SwitchEvents{Reached: [3]bool{plan.Open: true}}, node.Requested},
-		"a lockout":              {device.SwitchEvents{Visited: true}, node.Void},
-		"a closing that tripped": {device.SwitchEvents{Reached: [3]bool{plan.Open: true, plan.Away: true}}, node.Void},
-		"a closing at home":      {device.SwitchEvents{Reached: [3]bool{plan.Home: true, plan.Open: true}}, node.Void},
+		"none":                   {[]device.SwitchAnswer{{Reading: open}}, node.Requested},
+		"where it stands":        {[]device.SwitchAnswer{{Reading: open, Events: cameTo(plan.Open)}}, node.Requested},
+		"a lockout":              {[]device.SwitchAnswer{{Reading: open, Events: device.SwitchEvents{Visited: true}}}, node.Void},
+		"one with no reading":    {[]device.SwitchAnswer{{Events: device.SwitchEvents{Visited: true}}, {Reading: open}}, node.Void},
+		"a closing that tripped": {[]device.SwitchAnswer{{Reading: open, Events: cameTo(plan.Away, plan.Open)}}, node.Void},
+		"a closing at home":      {[]device.SwitchAnswer{{Reading: open, Events: cameTo(plan.Home, plan.Open)}}, node.Void},
+		"a move just after":      {[]device.SwitchAnswer{{Reading: open, Events: cameTo(plan.Away)}}, node.Requested},
+		"and a trip after that":  {[]device.SwitchAnswer{{Reading: open, Events: cameTo(plan.Away)}, {Reading: open, Events: cameTo(plan.Open)}}, node.Void},
 	} {
 		s := remote(island)
 		s.tell(0, true, false)
 		s.equipment = struct{ device.Switch }{}
-		// The events come with an answer that has no reading, and must be kept for the next.
-		for i, a := range []device.SwitchAnswer{{Events: c.events}, {Reading: &device.SwitchReading{Position: plan.Open, Asks: true}}} {
+		for i, a := range c.answers {
 			at := time.Duration(i+1) * time.Millisecond
 			s.write.sendRead(at, device.SwitchCommand{})
 			s.Answered(at, a)

@@ -26,7 +26,7 @@ type reading struct {
 	at    node.Time
 	usual time.Duration
 	watch watch
-	// events are those since it was taken.
+	// events are those that it may not show.
 	events device.SwitchEvents
 
 	// opensBy is when the travel of the node's last opening, in which no position shows, was over or will be.
@@ -96,7 +96,7 @@ func (r *reading) sight(now node.Time, command device.SwitchCommand, a device.Sw
 //reference:devices Switchgear
 func (r *reading) takeVisit(next plan.Position) bool {
 	events := r.events
-	r.events = device.SwitchEvents{}
+	r.events = events.Beyond(next)
 	return events.Visited || events.Strayed(r.Position, next)
 }
 

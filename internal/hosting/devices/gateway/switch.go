@@ -154,6 +154,9 @@ func (s switchAnswers) Answered(now node.Time, a device.Answer) {
 	for position := range answer.Events.Reached {
 		answer.Events.Reached[position] = a.Events.Groups.Has(plan.Group(position + 1))
 	}
+	if last := a.Events.Last; last != plan.Inactive {
+		answer.Events.Last = plan.Position(last - 1)
+	}
 	if s.driver.withheld {
 		answer.Outcome = device.Refused
 	}
