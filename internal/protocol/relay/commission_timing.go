@@ -45,7 +45,8 @@ type switchTime struct{ least, most time.Duration }
 
 // timeSwitch bisects the pause after which a reading shows a move. It starts and ends on from.
 func (c commissioning) timeSwitch(from, to plan.Group) (switchTime, error) {
-	early, late, unmoved := time.Duration(0), c.WriteBound, -node.Never
+	var early, least time.Duration
+	late := c.WriteBound
 	for move := range timedMoves {
 		pause := (early + late) / 2
 		if move == 0 {
@@ -61,7 +62,7 @@ func (c commissioning) timeSwitch(from, to plan.Group) (switchTime, error) {
 			early = pause // it may show no group as it switches
 		}
 		if w.shown != nil && w.shown.Group == from {
-			unmoved = pause
+			least = max(least, c.link.trip()+pause-c.Lag)
 		}
 		if err := c.expectMove(w.sent, w.left, to); err != nil {
 			return switchTime{}, err
@@ -71,7 +72,7 @@ func (c commissioning) timeSwitch(from, to plan.Group) (switchTime, error) {
 		}
 	}
 	accepts := c.link.write - c.link.trip() // some relays accept a write only once they have switched
-	return switchTime{least: max(accepts, c.link.trip()+unmoved-c.Lag), most: accepts + late + c.link.reading}, nil
+	return switchTime{least: max(accepts, least), most: accepts + late + c.link.reading}, nil
 }
 
 // landsInTime requires that the relay refuses a selection which is held until it could only just miss the write bound. A lease

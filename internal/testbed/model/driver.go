@@ -41,6 +41,9 @@ func (d *Driver) Answered(raw device.Answer) (answer device.Answer, done bool) {
 		d.written = new(d.outcomeOf(raw))
 	}
 	d.filter.Hear(raw.Events)
+	if raw.Reading != nil {
+		d.filter.Glimpse(*raw.Reading)
+	}
 	if raw.Reading != nil && d.inParts && d.filter.Torn(*raw.Reading) {
 		d.relay.Do(device.Command{Op: device.Read})
 		return answer, false
