@@ -10,15 +10,17 @@ import (
 	"github.com/epochrelay/epochrelay/internal/files"
 )
 
-// A write that is killed on a frozen file system moves its file's time, and leaves nothing else. So does a copy that is put back in place.
-// To tell the two apart, a Writer notes in a third file how far each flush has come, before it confirms that. A late write changes
-// one file. A copy either changes this one too, or leaves it ahead of the others. It needs no sync, since it only ever adds doubt.
+// ProgressFile guards a folder's slots.
 //
-// **`progress` in a process's `writes-*`** is one sector, laid out as a slot. It says how far the log there has come, so that an old copy
-// is noticed. It may be missing.
+// A write that is killed on a frozen file system moves its file's time, and leaves nothing else. So does a copy that is put back in place.
+// To tell the two apart, a Writer, or an agent's store that has none, notes in a third file how far it has come, before it confirms that.
+// A late write changes one file. A copy either changes this one too, or leaves it ahead of the others. It needs no sync, since it only ever adds doubt.
+//
+// **`progress`, in a process's `writes-*` or the folder of an agent with a process of its own,** is one sector, laid out as a slot.
+// It says how far the state there has come, so that an old copy is noticed. It may be missing.
 //
 //reference:formats Stored
-const progressFile = "progress"
+const ProgressFile = "progress"
 
 // progress is the number of the newest slot, and the end of its tail.
 type progress struct {
@@ -30,7 +32,7 @@ func (p progress) aheadOf(other progress) bool {
 	return p.number > other.number || (p.number == other.number && p.end > other.end)
 }
 
-// foundProgress is progressFile as it was found. It has no seal if it is missing or damaged. Earlier releases left none.
+// foundProgress is ProgressFile as it was found. It has no seal if it is missing or damaged. Earlier releases left none.
 type foundProgress struct {
 	slotFile
 	progress
@@ -54,9 +56,19 @@ func (p *foundProgress) untouched(lastSeal []byte) bool {
 	return !p.sealBroken() || !asOfTheLast.sealBroken()
 }
 
+func (s *Store) notesProgress() bool { return s.shared || (s.precious && s.writer == nil) }
+
+// dropOldProgress removes a note that the store does not keep up. It may be ahead of slots that have been written anew.
+func (s *Store) dropOldProgress() error {
+	if s.notesProgress() {
+		return nil
+	}
+	return os.RemoveAll(s.path(ProgressFile))
+}
+
 // openProgress makes the file if need be.
 func (s *Store) openProgress(found *foundProgress) (err error) {
-	path := s.path(progressFile)
+	path := s.path(ProgressFile)
 	if len(found.content) < sectorSize {
 		if err := files.KeepUnreadable(path, found.damage); err != nil {
 			return err
