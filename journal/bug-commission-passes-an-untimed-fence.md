@@ -11,6 +11,7 @@ The test then goes by the profile's `switch_ms`, kept within the two. With none 
 **What lost.** Failing every relay that takes the first write would fail sound ones behind any front end. An event's arrival would time a move on a slow link, but not behind a front end, nor over Modbus.
 
 **Cost.** Up to six more moves, and a relay behind a front end needs `switch_ms`. The times allow for 1% of drift, so a sum that is under 1% over W can pass. A relay whose time to switch varies is judged by those ten moves.
+The audit's relays stayed armed for all of W, which no reading can show to be sound. They now leave a tenth of it.
 
 **Tests.** `TestAMoveThatIsQuickerThanItsLinkCountsTowardsTheFence`, `TestASelectTimeoutThatIsJustTooLongFailsOnASlowLink` and `TestARelayBehindAFrontEndIsGivenItsLag`.
 The last used to pass a relay whose move it could not see. It now requires that of one whose profile gives its time, and fails one whose timeout is too long.

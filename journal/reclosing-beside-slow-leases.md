@@ -122,6 +122,12 @@ Unlike the turn on the way back, this is not forced. The tail's timer ends 4.15 
 But the middle is off its lease by 2.7 s, and is seen to be an answer later. A selection straight from the tail's lease could then land by 2.7 s and two answers, plus the switching, which is in time for relays that switch quickly.
 That changes a curve beside a timer that may run out first, so it needs a new rule of safety, and a model. The default scheme has no such pairs.
 
+### A third look
+
+A trace of the chain with answers in 1 s has the middle seen on its default 3.65 s after the order, at the latest. The tail falls back at 4.28 s, is read, and takes its step at 5.30 s.
+A real selection lands one and a half answers after it is given. So one that went straight from the lease at 3.65 s would land at 5.15 s, before any time to switch.
+To be in time it would also have to be [armed early](bug-a-turned-recloser-is-late.md), and released by the leader's word, beside a timer that may run out first. That is not shown to be impossible, and was not built.
+
 The checker now makes no allowance for slow relays, so a seed that lines this up fails. None of 700 that were aimed at slow answers did. With every relay turning slow 0.1 s before the order, 2 of 30 did before the last two rules.
 
 The checker took any move beside a lease for unproven. It now lets a side step pass, and judges it against each leased neighbour as the default whose curves it has (`TestASideStepBesideALeaseCountsAsItsDefault`).

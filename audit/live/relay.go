@@ -179,7 +179,7 @@ func (r *relay) choose(group int) (accepted bool) {
 func (r *relay) pulse(bit int) (accepted bool) {
 	r.do(func() {
 		if bit == armBit {
-			accepted, r.armedUntil = true, r.now+r.planned.WriteBound
+			accepted, r.armedUntil = true, r.now+r.planned.WriteBound*9/10 // as the manual says, it leaves time to switch
 		} else if accepted = bit == 0 && !r.denies("pulse") && r.now <= r.armedUntil; accepted {
 			r.act(r.renew)
 			if r.leased() {
