@@ -173,7 +173,7 @@ func (pe *people) placeOf(r int) wire.Place {
 // ownOf is wire.Grant.Own. In an open change, a visit may have the relay's group logged as a choice. The next leader would then
 // need a release for it, though the node has seen that the person changed nothing.
 func (pe *people) ownOf(r int) plan.Group {
-	if pe.modes.change == nil || !pe.leases.relays[r].report.Found {
+	if pe.modes.phase == node.Closed || !pe.leases.relays[r].report.Found {
 		return plan.Inactive
 	}
 	return pe.at[r].own
