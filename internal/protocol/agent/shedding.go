@@ -1,0 +1,205 @@
+package agent
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/epochrelay/epochrelay/internal/protocol/beat"
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+	"github.com/epochrelay/epochrelay/internal/protocol/replica"
+	"github.com/epochrelay/epochrelay/internal/protocol/wire"
+	"github.com/epochrelay/epochrelay/internal/protocol/zone"
+)
+
+// A starved leader offers its zone to a follower that has room. That one asks the field alone, since the leader has no time
+// for a count, and would hear its answers late. The leader credits itself with every answer, but for those of nodes that it misses too.
+// So it never leaves for a follower that would have to make way for it again.
+
+const (
+	// sheddingLook is how often a starved leader looks for its turn, and for a follower with room.
+	sheddingLook = 100 * time.Millisecond
+	// offerLasts is how long an offer may take, besides the count and the leader's own queue.
+	offerLasts = time.Second
+)
+
+// shedding outlives a term, so that it remembers its tries.
+type shedding struct {
+	// heir has the last offer, which began at offered and ends by until. Followers take turns, by the failures in a row.
+	heir           node.ID
+	offered, until node.Time
+	failures       int
+	// The next waits for lookAt. That follows pause if the heir is unfit, and tries if it is named.
+	lookAt node.Time
+	pause  growingPause
+	tries  tries
+}
+
+// considerShedding makes an offer if that is due, and returns when to look again. A count under way is dropped for it, since that could take seconds.
+//
+// A loop is starved once it has been at work for 80% of its time for about a second, and until that is under 50%. Its leaders then
+// hand over to followers whose loops are at least 20 points lower. Zones that are changing mode go first. The heir must reach all
+// that the leader does. An agent that has handed over waits 10 s before it does so again, and twice as long each time, up to 10 minutes.
+// A zone goes home only to a loop that has stayed under 50%, or under 60% and no fuller than the leader's. It must have shed none for 30 s,
+// which each relapse doubles.
+//
+//reference:protocol Replacing a leader
+func (c *canvass) considerShedding(a *Agent, now node.Time) node.Time {
+	s := &c.shedding
+	if a.leader == nil || !a.member.Starved() || c.stage > counting {
+		return node.Never
+	}
+	if now < s.lookAt {
+		return s.lookAt
+	}
+	s.lookAt = now + sheddingLook
+	heirs := followersWithRoom(a)
+	if len(heirs) == 0 || awaitsTakeover(a, now) || !a.member.MayShed(a.replica.Head().Modes.Phase != node.Closed) {
+		return s.lookAt
+	}
+	call := &wire.Canvass{Term: a.leader.Term(), Number: c.Number + 1, Trip: unqueuedFieldTrip(a, s.failures > 0), Spared: missedByLeader(a, now)}
+	c.start(now, offering, call, nil)
+	s.offer(now, heirs, offerLasts+c.tally.length()+2*a.member.Stretch())
+	for _, id := range spares(a) {
+		a.link.Send(now, id, &wire.Recover{})
+	}
+	return now
+}
+
+func (s *shedding) offer(now node.Time, heirs []node.ID, lasts time.Duration) {
+	s.heir, s.offered, s.until = heirs[s.failures%len(heirs)], now, now+lasts
+}
+
+// fail follows an offer to a follower that does worse, or gives no result.
+func (s *shedding) fail(now node.Time) {
+	s.lookAt, s.failures = max(s.lookAt, now+s.pause.next(now)), s.failures+1
+}
+
+// name follows an offer that is taken.
+func (s *shedding) name(now node.Time) {
+	s.lookAt, s.failures, s.pause = now+s.tries.wait(now), 0, growingPause{}
+	s.tries.count(now)
+}
+
+// followersWithRoom lists them by their turns. On slow links an election takes longer than any queue, so there a zone must be calm.
+func followersWithRoom(a *Agent) (ids []node.ID) {
+	for _, id := range node.Agents(a.zone) {
+		affordable := a.link.ShortestTrip(id) <= longestHomingTrip || a.leader.Calm()
+		if id != a.cfg.ID && replica.HasRoom(a.replica, id.Index()) && affordable {
+			ids = append(ids, id)
+		}
+	}
+	turn := func(id node.ID) int { return a.cfg.Preferred().Turn(id.Index(), a.cfg.ID.Index(), a.zone.Agents) }
+	slices.SortFunc(ids, func(x, y node.ID) int { return cmp.Compare(turn(x), turn(y)) })
+	return ids
+}
+
+// awaitsTakeover reports whether a relay's other node may be about to take over, which an election would put off.
+func awaitsTakeover(a *Agent, now node.Time) bool {
+	for c := range a.leader.Contacts {
+		if silence := unexplainedSilence(now, a.link, c); isPaired(a, c.ID) && silence > 0 && silence < node.LongestRight {
+			return true
+		}
+	}
+	return false
+}
+
+// unqueuedFieldTrip is FieldTrip as a follower with room would find it. Only a patient count allows for the slowest node.
+func unqueuedFieldTrip(a *Agent, patient bool) time.Duration {
+	trips := []time.Duration{0}
+	for c := range a.leader.Contacts {
+		trips = append(trips, a.link.ShortestTrip(c.ID))
+	}
+	slices.Sort(trips)
+	trip := trips[len(trips)/2]
+	if patient {
+		trip = slices.Max(trips)
+	}
+	return min(2*trip, a.leader.FieldTrip())
+}
+
+// missedByLeader lists the nodes whose silence the leader's own queue does not explain. Spares are seldom called,
+// so each offer asks them, and the next goes by that.
+func missedByLeader(a *Agent, now node.Time) (ids []node.ID) {
+	for c := range a.leader.Contacts {
+		if unexplainedSilence(now, a.link, c) > a.member.Stretch() {
+			ids = append(ids, c.ID)
+		}
+	}
+	for _, id := range spares(a) {
+		if a.link.LastHeard(id) < a.canvass.shedding.offered {
+			ids = append(ids, id)
+		}
+	}
+	return ids
+}
+
+// spares lists the relays' nodes that do not serve.
+func spares(a *Agent) (ids []node.ID) {
+	for c := range a.leader.Contacts {
+		if isPaired(a, c.ID) {
+			ids = append(ids, c.ID.Twin())
+		}
+	}
+	return ids
+}
+
+func isPaired(a *Agent, id node.ID) bool {
+	return id.Role() == node.RoleRelay && slices.Contains(a.cfg.Standbys, id.Index())
+}
+
+// stepShedding goes on with an offer, and returns when it is next due.
+func (c *canvass) stepShedding(a *Agent, now node.Time) node.Time {
+	s := &c.shedding
+	if result := c.results[s.heir]; c.stage == offering && result.Done {
+		c.judgeHeir(a, now, result)
+	}
+	switch {
+	case c.stage == leaving && c.isHeirKnown(a.zone.Agents):
+		c.stage = over
+		a.replica.MakeWay(now, now+yieldPause, c.Fit)
+		a.followRole(now)
+		return node.Never
+	case c.stage == over:
+		return now
+	case now >= s.until:
+		c.stage = over
+		s.fail(now)
+		return now
+	case now < c.askAt:
+		return c.askAt
+	case c.stage == leaving:
+		askFollowers(a, now, &c.Canvass, nil)
+	default:
+		a.link.Send(now, s.heir, &c.Canvass)
+	}
+	c.askAt = now + beat.RepairAfter(a.replica.RoundTrip()) + a.member.Stretch()/16
+	return c.askAt
+}
+
+// judgeHeir takes in the result of the heir's count. The loads may have changed meanwhile.
+func (c *canvass) judgeHeir(a *Agent, now node.Time, result wire.Canvass) {
+	s := &c.shedding
+	switch {
+	case outdoes(flawless(a, now), result):
+		c.stage = over
+		s.fail(now)
+	case !slices.Contains(followersWithRoom(a), s.heir), awaitsTakeover(a, now):
+		c.stage = over
+	default:
+		c.stage, c.Heir, c.Fit, c.askAt = leaving, s.heir, []node.ID{s.heir}, now
+		s.name(now)
+		a.member.Shed()
+		// Already now, since the followers may elect the heir before their answers are through this leader's queue.
+		a.cfg.Outside.Emit(node.Resigned{Reason: "its server is short of processor time"})
+	}
+}
+
+// flawless is the best result that a count of the leader's own could have.
+func flawless(a *Agent, now node.Time) wire.Canvass {
+	best := wire.Canvass{Operators: a.leadersOperators(now)}
+	for c := range a.leader.Contacts {
+		best.Answers[zone.KindOf(c.ID)] = tallyRounds
+	}
+	return best
+}
