@@ -87,7 +87,7 @@ func (d *Client) OrderMode(ctx context.Context, request dispatch.ModeRequest) (r
 	if dispatch.Many(len(zones)) {
 		d.Watcher.ExpectOrders(zones)
 	}
-	dispatch.InTurns(len(zones), func(i int) { result.Zones[i] = d.giveMode(ctx, zones[i], name, who, override, len(zones)) })
+	dispatch.OrderInTurns(len(zones), func(i int) { result.Zones[i] = d.giveMode(ctx, zones[i], name, who, override, len(zones)) })
 	d.Watcher.AwaitZones(ctx, func() []*picture.Zone {
 		open := describe.FollowAll(name, zones, time.Now(), result.Zones)
 		if request.Logged {

@@ -19,6 +19,8 @@ import (
 const (
 	// orderedAtOnce bounds the zones that one order is waiting for, while all goes well. Up to fewZones are hurried.
 	orderedAtOnce, fewZones = 240, 60
+	// A larger utility has larger servers, so its order takes no more than mostTurns. The first zones' moves would hold up any later one.
+	mostTurns = 4
 	// turnLength is how long they may all keep the next waiting.
 	turnLength = 200 * time.Millisecond
 	// BulkPause is about what a step of a beginning takes. Where many zones have one, asking sooner only brings more views to read.
@@ -102,14 +104,19 @@ func Many(zones int) bool { return zones > fewZones }
 
 // InTurns does count things side by side, but not all at once. While any of them ends, the rest are only slow, and
 // more would slow them further. Once none does, they wait for something else, and give up their places.
-func InTurns(count int, do func(i int)) {
+func InTurns(count int, do func(i int)) { inTurns(count, orderedAtOnce, do) }
+
+// OrderInTurns is InTurns for an order that moves relays.
+func OrderInTurns(count int, do func(i int)) { inTurns(count, max(orderedAtOnce, count/mostTurns), do) }
+
+func inTurns(count, atOnce int, do func(i int)) {
 	var doing sync.WaitGroup
-	places := make(chan struct{}, orderedAtOnce)
+	places := make(chan struct{}, atOnce)
 	for i := range count {
 		select {
 		case places <- struct{}{}:
 		case <-time.After(turnLength):
-			places = make(chan struct{}, orderedAtOnce)
+			places = make(chan struct{}, atOnce)
 			places <- struct{}{}
 		}
 		taken := places

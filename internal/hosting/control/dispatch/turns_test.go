@@ -9,12 +9,12 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// turnsOf returns when each of a thousand things began.
-func turnsOf(t *testing.T, takes func(i int) time.Duration) []time.Duration {
-	began := make([]time.Duration, 1000)
+// turnsOf returns when each of so many things began.
+func turnsOf(t *testing.T, count int, takes func(i int) time.Duration) []time.Duration {
+	began := make([]time.Duration, count)
 	synctest.Test(t, func(*testing.T) {
 		start := time.Now()
-		InTurns(len(began), func(i int) {
+		OrderInTurns(len(began), func(i int) {
 			began[i] = time.Since(start)
 			time.Sleep(takes(i))
 		})
@@ -24,7 +24,7 @@ func turnsOf(t *testing.T, takes func(i int) time.Duration) []time.Duration {
 
 func TestZonesThatAreSlowAreGivenNoMoreOrdersAtOnce(t *testing.T) {
 	takes := func(i int) time.Duration { return time.Duration(1+i%orderedAtOnce) * 10 * time.Millisecond }
-	began := turnsOf(t, takes)
+	began := turnsOf(t, 1000, takes)
 	for _, now := range began {
 		underWay := 0
 		for i, at := range began {
@@ -32,13 +32,13 @@ func TestZonesThatAreSlowAreGivenNoMoreOrdersAtOnce(t *testing.T) {
 				underWay++
 			}
 		}
-		require.LessOrEqual(t, underWay, orderedAtOnce)
+		require.LessOrEqual(t, underWay, len(began)/mostTurns)
 	}
 }
 
 func TestZonesThatNeverAnswerHoldUpNoOtherForLong(t *testing.T) {
 	for _, oneIn := range []int{1, 2, 3, 50} {
-		began := turnsOf(t, func(i int) time.Duration {
+		began := turnsOf(t, 1000, func(i int) time.Duration {
 			if i%oneIn == 0 {
 				return time.Minute
 			}
@@ -46,4 +46,10 @@ func TestZonesThatNeverAnswerHoldUpNoOtherForLong(t *testing.T) {
 		})
 		require.LessOrEqual(t, slices.Max(began), 3200*time.Millisecond, "one in %d", oneIn)
 	}
+}
+
+func TestALargerUtilityGetsItsOrderInNoMoreTurns(t *testing.T) {
+	const turn = 100 * time.Millisecond
+	began := turnsOf(t, 3600, func(int) time.Duration { return turn })
+	require.Equal(t, (mostTurns-1)*turn, slices.Max(began))
 }

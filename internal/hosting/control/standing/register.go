@@ -330,7 +330,7 @@ func (d *Client) spread(ctx context.Context, order wire.Note, zones []*picture.Z
 	if dispatch.Many(len(zones)) {
 		d.watcher.ExpectOrders(zones)
 	}
-	dispatch.InTurns(len(zones), func(i int) {
+	dispatch.OrderInTurns(len(zones), func(i int) {
 		if !d.deliver(ctx, zones[i], wire.Ask{Standing: &order}, len(zones)) {
 			d.watcher.Lock()
 			defer d.watcher.Unlock()
