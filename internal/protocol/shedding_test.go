@@ -118,17 +118,17 @@ func TestASuccessorThatIsBehindLeavesADeadLeadersZoneToTheThird(t *testing.T) {
 	require.Equal(t, 1, w.elections())
 }
 
-func TestALeaderThatIsSecondsBehindStillShedsItsZone(t *testing.T) {
+func TestALeaderThatIsFarBehindShedsItsZoneAsSoon(t *testing.T) {
 	w := ledByFirstChoice()
 	began := w.now
 	w.burden(firstChoice, 1)
-	w.runDelayed(5*time.Second, func(d datagram) time.Duration {
+	w.runDelayed(1300*tick, func(d datagram) time.Duration {
 		if d.to != firstChoice {
 			return 0
 		}
-		return min((w.now-began)*2/3, 1200*tick).Truncate(tick)
+		return (w.now - began).Truncate(tick)
 	})
-	require.Equal(t, secondChoice, w.leader)
+	require.Equal(t, secondChoice, w.leader, "it has yet to hear the answer to its offer")
 }
 
 func TestAStarvedLeaderLeavesOnlyForAFollowerThatCanDoItsJob(t *testing.T) {

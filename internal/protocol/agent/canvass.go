@@ -47,6 +47,7 @@ type canvass struct {
 	stage          canvassStage
 	tally          tally
 	asker          node.ID
+	call           wire.Canvass
 	started, askAt node.Time
 	// named is when a follower first heard that it is the heir.
 	named node.Time
@@ -82,6 +83,7 @@ func (p *growingPause) next(now node.Time) time.Duration {
 
 func (c *canvass) start(now node.Time, stage canvassStage, call *wire.Canvass, field []node.ID) {
 	c.Canvass = wire.Canvass{Term: call.Term, Number: call.Number, Trip: call.Trip, Spared: call.Spared}
+	c.call = *call
 	c.results, c.told = map[node.ID]wire.Canvass{}, map[node.ID]bool{}
 	c.stage, c.started, c.askAt, c.named, c.tally = stage, now, now, 0, newTally(field, call.Trip)
 	c.tally.spare(call.Spared)
@@ -117,6 +119,8 @@ func (a *Agent) hearFellow(now node.Time, m *link.Message, body *wire.Canvass) {
 		}
 	case body.Heir != 0 && !body.Done:
 		a.hearOfHeir(now, m.From, body)
+	case body.Done && same && a.leader != nil && c.stage == offering:
+		c.hearOfOffer(a, now, body)
 	case body.Done && same && a.leader != nil && body.Heir != 0:
 		c.told[m.From] = true
 	case body.Done && same && a.leader != nil:
@@ -131,8 +135,11 @@ func (a *Agent) hearFellow(now node.Time, m *link.Message, body *wire.Canvass) {
 }
 
 // hearOfHeir agrees to one. An heir that is named for its APIs first hears them again, since one may have stopped during the count.
-func (a *Agent) hearOfHeir(now node.Time, leader node.ID, call *wire.Canvass) {
-	c := &a.canvass
+func (a *Agent) hearOfHeir(now node.Time, from node.ID, call *wire.Canvass) {
+	c, leader := &a.canvass, from
+	if from == call.Heir { // it has taken an offer
+		leader = a.replica.Leader()
+	}
 	c.named = cmp.Or(c.named, now)
 	if call.Heir == a.cfg.ID && a.operatorsSince(c.named-1) < call.Operators {
 		a.misgiving.askOperators(now, a.link, c.named)
@@ -140,7 +147,7 @@ func (a *Agent) hearOfHeir(now node.Time, leader node.ID, call *wire.Canvass) {
 	}
 	a.homing.madeWay = leader
 	a.replica.Favour(now, call.Fit, leader)
-	a.link.Send(now, leader, &wire.Canvass{Term: call.Term, Number: call.Number, Done: true, Heir: call.Heir})
+	a.link.Send(now, from, &wire.Canvass{Term: call.Term, Number: call.Number, Done: true, Heir: call.Heir})
 }
 
 // askOperators asks each API that has not echoed anything since a time.
@@ -219,6 +226,10 @@ func (a *Agent) helpCanvass(now node.Time) {
 	if c.tally.complete() {
 		c.stage, c.Done, c.Answers, c.Unreached = over, true, c.tally.total, len(c.tally.unheard())
 		c.Operators = a.operatorsSince(c.started - 1) // an API asks a large utility's followers seldom by itself
+		if c.call.Offer && c.isFitFor(a) {
+			c.takeOffer(a, now)
+			a.homing.madeWay = c.asker
+		}
 		a.link.Send(now, c.asker, &c.Canvass)
 	}
 }

@@ -13,8 +13,8 @@ import (
 )
 
 // A starved leader offers its zone to a follower that has room. That one asks the field alone, since the leader has no time
-// for a count, and would hear its answers late. The leader credits itself with every answer, but for those of nodes that it misses too.
-// So it never leaves for a follower that would have to make way for it again.
+// for a count, and would hear its answers late. It credits the leader with every answer, but for those of nodes that the leader misses too.
+// So it never takes a zone for which it would have to make way again. It then has itself elected, and does not wait for the leader's queue.
 
 const (
 	// sheddingLook is how often a starved leader looks for its turn, and for a follower with room.
@@ -60,6 +60,7 @@ func (c *canvass) considerShedding(a *Agent, now node.Time) node.Time {
 		return s.lookAt
 	}
 	call := &wire.Canvass{Term: a.leader.Term(), Number: c.Number + 1, Trip: unqueuedFieldTrip(a, s.failures > 0), Spared: missedByLeader(a, now)}
+	call.Offer, call.Operators = true, a.leadersOperators(now)
 	c.start(now, offering, call, nil)
 	s.offer(now, heirs, offerLasts+c.tally.length()+2*a.member.Stretch())
 	for _, id := range spares(a) {
@@ -153,17 +154,12 @@ func isPaired(a *Agent, id node.ID) bool {
 // stepShedding goes on with an offer, and returns when it is next due.
 func (c *canvass) stepShedding(a *Agent, now node.Time) node.Time {
 	s := &c.shedding
-	if result := c.results[s.heir]; c.stage == offering && result.Done {
-		c.judgeHeir(a, now, result)
-	}
 	switch {
 	case c.stage == leaving && c.isHeirKnown(a.zone.Agents):
 		c.stage = over
 		a.replica.MakeWay(now, now+yieldPause, c.Fit)
 		a.followRole(now)
 		return node.Never
-	case c.stage == over:
-		return now
 	case now >= s.until:
 		c.stage = over
 		s.fail(now)
@@ -173,35 +169,50 @@ func (c *canvass) stepShedding(a *Agent, now node.Time) node.Time {
 	case c.stage == leaving:
 		askFollowers(a, now, &c.Canvass, nil)
 	default:
-		a.link.Send(now, s.heir, &c.Canvass)
+		a.link.Send(now, s.heir, &c.call)
 	}
 	c.askAt = now + beat.RepairAfter(a.replica.RoundTrip()) + a.member.Stretch()/16
 	return c.askAt
 }
 
-// judgeHeir takes in the result of the heir's count. The loads may have changed meanwhile.
-func (c *canvass) judgeHeir(a *Agent, now node.Time, result wire.Canvass) {
-	s := &c.shedding
-	switch {
-	case outdoes(flawless(a, now), result):
-		c.stage = over
-		s.fail(now)
-	case !slices.Contains(followersWithRoom(a), s.heir), awaitsTakeover(a, now):
-		c.stage = over
-	default:
-		c.stage, c.Heir, c.Fit, c.askAt = leaving, s.heir, []node.ID{s.heir}, now
-		s.name(now)
-		a.member.Shed()
-		// Already now, since the followers may elect the heir before their answers are through this leader's queue.
-		a.cfg.Outside.Emit(node.Resigned{Reason: "its server is short of processor time"})
-	}
+// isFitFor follows a follower's count for an offer. The loads may have changed meanwhile.
+func (c *canvass) isFitFor(a *Agent) bool {
+	return c.reachesAsMuch(a, c.Canvass) && replica.CouldRelieveLeader(a.replica)
 }
 
-// flawless is the best result that a count of the leader's own could have.
-func flawless(a *Agent, now node.Time) wire.Canvass {
-	best := wire.Canvass{Operators: a.leadersOperators(now)}
-	for c := range a.leader.Contacts {
-		best.Answers[zone.KindOf(c.ID)] = tallyRounds
+// reachesAsMuch compares a follower's result with the best that a count of the leader's own could have.
+func (c *canvass) reachesAsMuch(a *Agent, result wire.Canvass) bool {
+	flawless := wire.Canvass{Operators: c.call.Operators}
+	for _, id := range fieldNodes(a.zone, nil) {
+		flawless.Answers[zone.KindOf(id)] = tallyRounds
 	}
-	return best
+	return !outdoes(flawless, result)
+}
+
+// takeOffer has the other followers elect this one. The leader may be seconds from hearing of it, and only mends a loss.
+func (c *canvass) takeOffer(a *Agent, now node.Time) {
+	c.Heir, c.Fit = a.cfg.ID, []node.ID{a.cfg.ID}
+	for _, id := range node.Agents(a.zone) {
+		if id != c.Heir && id != c.asker {
+			a.link.Send(now, id, &wire.Canvass{Term: c.Term, Number: c.Number, Heir: c.Heir, Fit: c.Fit})
+		}
+	}
+	a.replica.Favour(now, c.Fit, c.asker)
+}
+
+// hearOfOffer takes in the heir's answer. It cannot wait for a step, since the heir's election may be next in the queue.
+func (c *canvass) hearOfOffer(a *Agent, now node.Time, answer *wire.Canvass) {
+	s := &c.shedding
+	switch {
+	case answer.Heir == s.heir:
+		c.stage, c.Heir, c.Fit, c.askAt, c.told[s.heir] = leaving, s.heir, []node.ID{s.heir}, now, true
+		s.name(now)
+		a.member.Shed()
+		a.cfg.Outside.Emit(node.Resigned{Reason: "its server is short of processor time"})
+	case c.reachesAsMuch(a, *answer):
+		c.stage = over
+	default:
+		c.stage = over
+		s.fail(now)
+	}
 }

@@ -99,6 +99,11 @@ func (w *Watch) HasRoom() bool {
 	return isLighter && (!w.pair.spared || own >= full)
 }
 
+// IsFuller reports whether the peer's loop has clearly less time to spare than this one.
+func (w *Watch) IsFuller() bool {
+	return w != nil && w.pair.loop.starvation.lasting.share < w.pair.lasting.share-clearGap
+}
+
 // Burdened reports whether the peer's loop asks to be spared, or has more than a light load.
 // One that is not yet busy passes for light if this loop has no less to do.
 func (w *Watch) Burdened() bool {

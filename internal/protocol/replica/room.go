@@ -8,3 +8,6 @@ func HasRoom(r *Replica, agent int) bool {
 
 // Burdened reports whether a follower's loop has so much to do that it had better be given no more.
 func Burdened(r *Replica, agent int) bool { return r.leaderState.followers[agent].Watch.Burdened() }
+
+// CouldRelieveLeader reports whether this follower's loop has clearly more time to spare than its leader's.
+func CouldRelieveLeader(r *Replica) bool { return r.detector.Watch.IsFuller() }

@@ -15,8 +15,10 @@ type Canvass struct {
 	// Done marks the result: how many answers came from relays, and from sites.
 	Done    bool
 	Answers [2]int
+	// Offer is a starved leader's call. The follower counts alone, and names itself the Heir if it finds itself fit.
+	Offer bool
 	// Operators is how many APIs reach the sender: in a result, the fewer of those before and after the count.
-	// With an Heir, it is how many must still reach that one.
+	// With an Heir or an Offer, it is how many must still reach that one.
 	Operators int
 	// Heir is the follower for which the leader is about to make way. An answer repeats it.
 	Heir node.ID
@@ -26,7 +28,7 @@ type Canvass struct {
 	Trip time.Duration
 	// Caller, from a follower, is a site or an operator that has long been waiting for the leader.
 	Caller node.ID
-	// Spared are idle relays on metered links. Nobody asks them, and all count them as answering.
+	// Spared are idle relays on metered links or, in an Offer, the nodes that the leader misses. Nobody asks them, and all count them as answering.
 	Spared []node.ID
 	// Unreached, in a result, is how many of the relays' nodes gave no answer at all.
 	Unreached int
@@ -37,7 +39,7 @@ func (m *Canvass) Fields(c *codec.Codec) {
 	kindCanvass.fields(c)
 	codec.Whole(c, &m.Term)
 	codec.Whole(c, &m.Number)
-	codec.Flags(c, &m.Done)
+	codec.Flags(c, &m.Done, &m.Offer)
 	codec.Whole(c, &m.Answers[0])
 	codec.Whole(c, &m.Answers[1])
 	codec.Whole(c, &m.Heir)
