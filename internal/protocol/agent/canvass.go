@@ -47,6 +47,7 @@ type canvass struct {
 	stage          canvassStage
 	tally          tally
 	asker          node.ID
+	call           wire.Canvass
 	started, askAt node.Time
 	// named is when a follower first heard that it is the heir.
 	named node.Time
@@ -82,13 +83,14 @@ func (p *growingPause) next(now node.Time) time.Duration {
 
 func (c *canvass) start(now node.Time, stage canvassStage, call *wire.Canvass, field []node.ID) {
 	c.Canvass = wire.Canvass{Term: call.Term, Number: call.Number, Trip: call.Trip, Spared: call.Spared}
+	c.call = *call
 	c.results, c.told = map[node.ID]wire.Canvass{}, map[node.ID]bool{}
 	c.stage, c.started, c.askAt, c.named, c.tally = stage, now, now, 0, newTally(field, call.Trip)
 	c.tally.spare(call.Spared)
 }
 
 func (a *Agent) callCanvass(now node.Time, home node.ID, spared []node.ID) {
-	a.canvass.home, a.canvass.question = home, questionOf(a, home)
+	a.canvass.home, a.canvass.question = home, questionOf(a, now, home)
 	call := &wire.Canvass{Term: a.leader.Term(), Number: a.canvass.Number + 1, Trip: a.leader.FieldTrip(), Spared: spared}
 	a.canvass.start(now, counting, call, fieldNodes(a.zone, a.cfg.Standbys))
 }
@@ -117,6 +119,8 @@ func (a *Agent) hearFellow(now node.Time, m *link.Message, body *wire.Canvass) {
 		}
 	case body.Heir != 0 && !body.Done:
 		a.hearOfHeir(now, m.From, body)
+	case body.Done && same && a.leader != nil && c.stage == offering:
+		c.hearOfOffer(a, now, body)
 	case body.Done && same && a.leader != nil && body.Heir != 0:
 		c.told[m.From] = true
 	case body.Done && same && a.leader != nil:
@@ -131,8 +135,11 @@ func (a *Agent) hearFellow(now node.Time, m *link.Message, body *wire.Canvass) {
 }
 
 // hearOfHeir agrees to one. An heir that is named for its APIs first hears them again, since one may have stopped during the count.
-func (a *Agent) hearOfHeir(now node.Time, leader node.ID, call *wire.Canvass) {
-	c := &a.canvass
+func (a *Agent) hearOfHeir(now node.Time, from node.ID, call *wire.Canvass) {
+	c, leader := &a.canvass, from
+	if from == call.Heir { // it has taken an offer
+		leader = a.replica.Leader()
+	}
 	c.named = cmp.Or(c.named, now)
 	if call.Heir == a.cfg.ID && a.operatorsSince(c.named-1) < call.Operators {
 		a.misgiving.askOperators(now, a.link, c.named)
@@ -140,7 +147,7 @@ func (a *Agent) hearOfHeir(now node.Time, leader node.ID, call *wire.Canvass) {
 	}
 	a.homing.madeWay = leader
 	a.replica.Favour(now, call.Fit, leader)
-	a.link.Send(now, leader, &wire.Canvass{Term: call.Term, Number: call.Number, Done: true, Heir: call.Heir})
+	a.link.Send(now, from, &wire.Canvass{Term: call.Term, Number: call.Number, Done: true, Heir: call.Heir})
 }
 
 // askOperators asks each API that has not echoed anything since a time.
@@ -219,13 +226,18 @@ func (a *Agent) helpCanvass(now node.Time) {
 	if c.tally.complete() {
 		c.stage, c.Done, c.Answers, c.Unreached = over, true, c.tally.total, len(c.tally.unheard())
 		c.Operators = a.operatorsSince(c.started - 1) // an API asks a large utility's followers seldom by itself
+		if c.call.Offer && c.isFitFor(a) {
+			c.takeOffer(a, now)
+			a.homing.madeWay = c.asker
+		}
 		a.link.Send(now, c.asker, &c.Canvass)
 	}
 }
 
 func (a *Agent) leadCanvass(now node.Time) {
 	c := &a.canvass
-	rounds, allIn := c.tally.rounds(), len(c.results) == a.zone.Agents-1
+	lacksResult := func(id node.ID) bool { return !c.results[id].Done }
+	rounds, allIn := c.tally.rounds(), !slices.ContainsFunc(heardFollowers(a, now), lacksResult)
 	if c.stage == counting && c.tally.complete() && (allIn || rounds >= patientRounds) {
 		c.Fit = a.fitFollowers(now)
 		if len(c.Fit) > 0 || !c.homeDoesAsWell(leadersResult(a, now)) {
@@ -261,6 +273,12 @@ func (a *Agent) leadCanvass(now node.Time) {
 	case c.stage == counting && (bits.OnesCount(uint(rounds)) == 1 || c.tally.complete()): // ever less often, until the results are due
 		askFollowers(a, now, &c.Canvass, c.results)
 	}
+}
+
+// heardFollowers lists those that a count can wait for. With a server lost, every count would otherwise run to its limit.
+func heardFollowers(a *Agent, now node.Time) []node.ID {
+	quiet := a.replica.Quiet(now)
+	return slices.DeleteFunc(node.Agents(a.zone), func(id node.ID) bool { return id == a.cfg.ID || slices.Contains(quiet, id.Index()) })
 }
 
 func (a *Agent) makeWay(now node.Time) {
