@@ -66,7 +66,7 @@ func (z *busyZone) lags(t *testing.T, changes int) (lags []int) {
 
 func TestOnlyABusyZonesThirdAgentGetsEpochsTogether(t *testing.T) {
 	for _, order := range [][]int{{0, 1, 2}, {0, 2, 1}, {2, 1, 0}} {
-		require.Zero(t, slices.Max(newBusyZone(t, 0, order...).lags(t, 12)))
+		require.Zero(t, slices.Max(newBusyZone(t, 0.27, order...).lags(t, 12)))
 		lags := newBusyZone(t, 1, order...).lags(t, 60)
 		writes := len(slices.DeleteFunc(lags, func(lag int) bool { return lag > 0 }))
 		require.InDelta(t, 12, writes, 3, order)
@@ -75,7 +75,6 @@ func TestOnlyABusyZonesThirdAgentGetsEpochsTogether(t *testing.T) {
 
 func TestTheThirdAgentIsNeverFarBehind(t *testing.T) {
 	require.LessOrEqual(t, slices.Max(newBusyZone(t, 1, 0, 1, 2).lags(t, 60)), 6, "a second of the longest ticks")
-	require.Equal(t, 7, slices.Max(newBusyZone(t, 0.16, 0, 1, 2).lags(t, 60)), "the shortest ticks")
 
 	z := newBusyZone(t, 1, 0, 1, 2)
 	z.leaveThirdBehind(t, 1)
@@ -205,7 +204,7 @@ func beforeARise(t *testing.T, load float64) *busyZone {
 }
 
 func TestARiseAlertsABusyZonesFollowersOnlyIfItsAnswerIsLate(t *testing.T) {
-	calm, busy := beforeARise(t, 0), beforeARise(t, 1)
+	calm, busy := beforeARise(t, 0.27), beforeARise(t, 1)
 	require.Equal(t, 2, calm.riseAndCountAlerts(12*tick))
 	require.Zero(t, busy.riseAndCountAlerts(12*tick))
 

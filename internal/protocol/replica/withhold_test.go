@@ -51,3 +51,15 @@ func TestAHandoverFirstSendsWhatWasWithheld(t *testing.T) {
 		require.Equal(t, 5, s.entriesTo(2))
 	}
 }
+
+// Slow links to the relays shorten the tick, so that a run can be long before it is old.
+func TestTheLogKeepsAWholeRun(t *testing.T) {
+	for _, size := range []int{10, longEntry + 1} {
+		var w withholding
+		for !w.isFull(0) {
+			w.add(make([]byte, size), true)
+		}
+		require.Less(t, w.run.entries, keptEntries)
+		require.True(t, size <= longEntry || w.run.entries <= keptLong)
+	}
+}
