@@ -7,7 +7,7 @@ func withholdChecks() []check {
 		{tick, "", holds},
 		{tick, "WITHOUT=LONGEST_TICK_LASTS", "Swings"},
 		{tick, "WITHOUT=LONGEST_TICK_ENDS", "Stuck"},
-		{tick, "REACH=KEPT_BELOW_FULL_LOAD", reached},
+		{tick, "REACH=KEPT_BELOW_HEAVY_LOAD", reached},
 
 		{withhold, "", holds},
 		{withhold, "WITHOUT=URGENT_GOES_TO_ALL", "Waited"},

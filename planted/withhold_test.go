@@ -10,7 +10,7 @@ var withholdRules = []rule{
 	without("HANDOVER_SENDS_WITHHELD", "replica/AHandoverFirstSendsWhatWasWithheld", change{"replica", "r.leaderState.withholding.send(now)", ""}),
 	without("SUCCESSOR_GETS_ALL", "OnlyABusyZonesThirdAgentGetsEpochsTogether", change{"replica", "successor, third = third, successor", ""}),
 	without("WITHHELD_COUNTS_AS_STORED", "replica/AnAgentKeepsUpUntilItFailsToStoreWhatWasWithheld", change{"replica", "if w.isFrom(agent) {", "if false {"}),
-	without("LONGEST_TICK_LASTS", "pace/TheLongestTickDoesNotEndForTheLoadThatItSaves", change{"pace", " || (l.full && load >= easedLoad)", ""}),
-	without("LONGEST_TICK_ENDS", "pace/TheLongestTickEndsOnceTheLoadHasEased", change{"pace", "l.full && load >= easedLoad", "l.full"}),
+	without("LONGEST_TICK_LASTS", "pace/TheLongestTickDoesNotEndForTheLoadThatItSaves", change{"pace", " || (l.longest && load >= easedLoad)", ""}),
+	without("LONGEST_TICK_ENDS", "pace/TheLongestTickEndsOnceTheLoadHasEased", change{"pace", "l.longest && load >= easedLoad", "l.longest"}),
 	without("LATE_ANSWER_ALERTS", "ARiseAlertsABusyZonesFollowersOnlyIfItsAnswerIsLate", change{"site", "if now >= due() {", "if now >= due() && !p.isBusy(now) {"}),
 }

@@ -2,7 +2,7 @@
 
 #include "../common.pml"
 
-#define FULL_LOAD 35
+#define HEAVY_LOAD 35
 #define EASED_LOAD 20
 
 /* Rules. */
@@ -10,7 +10,7 @@
 #define LONGEST_TICK_ENDS 2
 
 /* Situations. */
-#define KEPT_BELOW_FULL_LOAD 1
+#define KEPT_BELOW_HEAVY_LOAD 1
 
 /* Swings: the longest tick returns though the demand has not changed since it ended. Stuck: it outlasts a light demand. */
 byte Swings, Stuck;
@@ -26,9 +26,9 @@ inline fit() {
 	load = demand;
 	when(!longest, choose(load, demand, demand + demand / 2));
 	if
-	:: load >= FULL_LOAD -> require(longest || !left, Swings); longest = 1
-	:: load < FULL_LOAD && longest && RULE(LONGEST_TICK_LASTS) && (load >= EASED_LOAD || !RULE(LONGEST_TICK_ENDS)) ->
-		reach(KEPT_BELOW_FULL_LOAD, true)
+	:: load >= HEAVY_LOAD -> require(longest || !left, Swings); longest = 1
+	:: load < HEAVY_LOAD && longest && RULE(LONGEST_TICK_LASTS) && (load >= EASED_LOAD || !RULE(LONGEST_TICK_ENDS)) ->
+		reach(KEPT_BELOW_HEAVY_LOAD, true)
 	:: else -> left = left || longest; longest = 0
 	fi;
 	require(!longest || demand >= EASED_LOAD, Stuck)

@@ -13,9 +13,9 @@ const (
 	longestTick = 16 * leastGap
 	// A process that is at work for calmLoad of its time has the shortest tick, and each loadStep more doubles it.
 	calmLoad, loadStep = 0.15, 0.05
-	// From fullLoad it has the longest tick, until its load is below easedLoad. That tick takes up to a third off the load,
+	// From heavyLoad it has the longest tick, until its load is below easedLoad. That tick takes up to a third off the load,
 	// and would otherwise end for that very reason.
-	fullLoad, easedLoad = calmLoad + 4*loadStep, 0.2
+	heavyLoad, easedLoad = calmLoad + 4*loadStep, 0.2
 	// stagger is the golden section of the longest tick, so its multiples are spread evenly.
 	stagger = longestTick * 618 / 1000
 )
@@ -29,8 +29,8 @@ type lane struct {
 	tick time.Duration
 	// busy says that the process's load asks for a tick, and not only a queue.
 	busy bool
-	// full is set from fullLoad until easedLoad.
-	full bool
+	// longest is set from heavyLoad until easedLoad.
+	longest bool
 }
 
 func newLane(substation int) lane {
@@ -39,9 +39,9 @@ func newLane(substation int) lane {
 
 // fit sets the tick by the process's load, or by what a queue asks for if that is more. A slow link's round trip leaves less time to wait in.
 func (l *lane) fit(load float64, queued, trip time.Duration) {
-	l.full = load >= fullLoad || (l.full && load >= easedLoad)
+	l.longest = load >= heavyLoad || (l.longest && load >= easedLoad)
 	var loaded time.Duration
-	if l.full {
+	if l.longest {
 		loaded = longestTick
 	} else if load >= calmLoad {
 		loaded = leastGap << int((load-calmLoad)/loadStep)

@@ -156,12 +156,7 @@ func (n Note) Ordered() uint64 {
 	return n.Changed()
 }
 
-func text(c *codec.Codec, s *string) {
-	bytes := []byte(*s)
-	if codec.Bytes(c, &bytes); c.Reading() {
-		*s = string(bytes)
-	}
-}
+func text(c *codec.Codec, s *string) { codec.Text(c, s) }
 
 func author(c *codec.Codec, a *Author) {
 	text(c, &a.By)
