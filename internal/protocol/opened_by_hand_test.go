@@ -6,7 +6,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/epochrelay/epochrelay/internal/files/bugtest"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/codec"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
@@ -81,7 +80,6 @@ func TestAHandOperatedTiesNodeThatHasBeenToldNothingHoldsUpNoRoll(t *testing.T) 
 
 // An API can name only what the leader's view shows.
 func TestAViewShowsTheSilentSwitchThatAnotherWaitsFor(t *testing.T) {
-	bugtest.Open(t, "the view does not show its silence")
 	w := besideAHandOperatedTie(t, false)
 	heard := w.view(t).Sites[tie.Index()]
 	w.play(t, "kill s2; withdraw s1; run 8s")

@@ -142,6 +142,15 @@ func (ps Precedents) WithKey(key uint64) (Precedent, bool) {
 	return ps[i], true
 }
 
+// KeyOf returns the key of the order that made a note, or else lifted it. It is 0 if that had none, or is forgotten.
+func (ps Precedents) KeyOf(note wire.Note, lifting bool) uint64 {
+	i := slices.IndexFunc(ps, func(p Precedent) bool { return p.Noted == note.Placed && (p.matter == releasing) == lifting })
+	if i < 0 {
+		return 0
+	}
+	return ps[i].Key
+}
+
 // Rivals sums up the orders of all operators but one.
 func (ps Precedents) Rivals(of node.ID) (rivals wire.Rivals) {
 	for _, p := range ps {

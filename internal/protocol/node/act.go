@@ -16,6 +16,8 @@ type Act struct {
 	Missed Order `json:"missed,omitzero"`
 	// Place is its number among the deeds of its log. A transfer and a withdrawal have none, and nor has a line of an earlier release.
 	Place uint64 `json:"place,omitzero"`
+	// Key is a digest of its request, which is the same at each API that the request was repeated at. It may be left out.
+	Key uint64 `json:"key,omitzero"`
 }
 
 // Deeds are a run of a log's, which numbers all that operators do in it.

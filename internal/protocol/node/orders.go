@@ -32,6 +32,8 @@ type Order struct {
 	// Given and Cancelled each have `by`, `reason` and `at`, which is by the API's clock, or by its zones' if that is wrong.
 	Given     Deed `json:"given"`
 	Cancelled Deed `json:"cancelled,omitzero"`
+	// Key, in an order with no id, is as in an act.
+	Key uint64 `json:"key,omitzero"`
 }
 
 // Deed says who did something, why, and when by the API's clock.

@@ -6,12 +6,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/epochrelay/epochrelay/internal/files/bugtest"
 	"github.com/epochrelay/epochrelay/internal/protocol/device"
 )
 
 func TestAStayBeginsAnewAfterAnOutageInWhichAPersonMovedTheRelay(t *testing.T) {
-	bugtest.Open(t, "it spans their visit")
 	w := newWatcher()
 	w.readAfter(time.Second, 3)
 	w.readAfter(time.Second, 3)

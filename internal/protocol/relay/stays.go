@@ -58,6 +58,7 @@ func (w *stays) watch(now node.Time, s *state, a device.Answer, epoch uint64) {
 	case reading.Group == last.group && watched:
 		last.until = max(last.until, asOf)
 		return
+	case reading.Group == last.group && s.events.Groups&^device.GroupsOf(last.group) != 0: // it has been away
 	case reading.Group == last.group:
 		next.epoch, next.since, next.mover = last.epoch, last.since, last.mover
 	case reading.Local || s.local():

@@ -15,9 +15,9 @@ var verbs = map[wire.Subject]string{
 }
 
 // actsIn says who has done what in some of a zone's notes, besides ordering modes.
-func actsIn(zone int, notes ledger.Book) (acts []node.Act) {
+func actsIn(zone int, notes ledger.Book, precedents ledger.Precedents) (acts []node.Act) {
 	for _, n := range notes {
-		act := node.Act{Did: verbs[n.Subject], ID: n.ID, Deed: n.Deed(), Place: n.Placed}
+		act := node.Act{Did: verbs[n.Subject], ID: n.ID, Deed: n.Deed(), Place: n.Placed, Key: precedents.KeyOf(n, false)}
 		switch {
 		case act.Did == "":
 			continue
@@ -31,7 +31,7 @@ func actsIn(zone int, notes ledger.Book) (acts []node.Act) {
 		}
 		acts = append(acts, act)
 		if n.Subject.IsHold() && n.Lifted != 0 {
-			act.Did, act.Deed, act.Place = "release", n.Lifter.Deed(), n.Lifted
+			act.Did, act.Deed, act.Place, act.Key = "release", n.Lifter.Deed(), n.Lifted, precedents.KeyOf(n, true)
 			if n.Subject == wire.Abnormal {
 				act.Of = "declaration"
 			}

@@ -65,8 +65,16 @@ func (sw *switches) leftOpen(s *switchState) bool {
 // keeps reports whether another switch needs a switch's section to stay open, or may for all that is heard of it.
 func (sw *switches) keeps(now node.Time, s *switchState) bool {
 	return sw.anyOther(s, func(other *switchState) bool {
-		return other.keepsOpen() || (other.Awaited && sw.reached(now, max(other.AskedAt, other.excused)+longestAnswer))
+		return other.keepsOpen() || (other.Awaited && sw.reached(now, other.silentAt()))
 	})
+}
+
+// silentAt is when a switch that owes an answer comes to keep the others on its line waiting.
+func (s *switchState) silentAt() node.Time { return max(s.AskedAt, s.excused) + longestAnswer }
+
+// holdsOthersUp reports whether that time has come.
+func (sw *switches) holdsOthersUp(now node.Time, s *switchState) bool {
+	return s.plan.Control == plan.Switched && s.Awaited && now >= s.silentAt() && sw.cutsOff(s)
 }
 
 // declinesPlain says why a transfer without logged permits is turned down. Its node then keeps it open, though its promise ends.

@@ -281,7 +281,7 @@ func (tt *timetable) listOrders(event *node.Certified, notes ledger.Book) {
 		order := node.Order{Began: tt.log.saved.Began, Count: n.Changed(), State: stateOf(n), Given: n.Deed()}
 		switch {
 		case n.Subject == wire.ModeOrder && n.Index <= len(tt.zone.Modes):
-			order.Mode = tt.zone.OrderOf(n.Index)
+			order.Mode, order.Key = tt.zone.OrderOf(n.Index), tt.log.saved.Precedents.KeyOf(n, false)
 		case n.Zones.Has(tt.zone.Index):
 			order.ID, order.Edition, order.Mode, order.From, order.Until = n.ID, n.Edition, n.Mode, node.FromMillis(n.From), node.FromMillis(n.Until)
 		default:

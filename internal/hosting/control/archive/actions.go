@@ -73,6 +73,8 @@ type feederActions struct {
 type placedDeed struct {
 	Deed
 	place uint64
+	// key is as in a node.Act.
+	key uint64
 }
 
 // occurrence tells apart one deed that a feeder's log has twice, as when an order is repeated within its second.
@@ -93,7 +95,9 @@ func (d *Client) Actions(ctx context.Context, zones []int, from, to time.Time, p
 	feeders, doubted := map[occurrence][]string{}, map[string][]string{}
 	// before has, for each deed, those of its second that some log has just before it.
 	before := map[occurrence][]occurrence{}
-	for part := range readEach(ctx, d, zones, blank, sumUp) {
+	parts := slices.Collect(readEach(ctx, d, zones, blank, sumUp))
+	dateRepeats(parts)
+	for _, part := range parts {
 		repeats, last := map[Deed]int{}, occurrence{}
 		for _, deed := range part.deeds {
 			key := occurrence{deed.Deed, repeats[deed.Deed]}
@@ -116,6 +120,32 @@ func (d *Client) Actions(ctx context.Context, zones []int, from, to time.Time, p
 		all.Doubts = append(all.Doubts, Doubt{text, doubted[text]})
 	}
 	return all, ctx.Err()
+}
+
+// dateRepeats gives a request that several APIs have passed on the time of its first try. One that any feeder took twice was no mere repeat.
+func dateRepeats(parts []feederActions) {
+	requestOf := func(d placedDeed) placedDeed {
+		d.At, d.place = time.Time{}, 0
+		return d
+	}
+	first, takenTwice := map[placedDeed]time.Time{}, map[placedDeed]bool{}
+	for _, part := range parts {
+		taken := map[placedDeed]bool{}
+		for _, deed := range part.deeds {
+			request := requestOf(deed)
+			takenTwice[request], taken[request] = takenTwice[request] || taken[request], true
+			if at, seen := first[request]; !seen || deed.At.Before(at) {
+				first[request] = deed.At
+			}
+		}
+	}
+	for _, part := range parts {
+		for i, deed := range part.deeds {
+			if request := requestOf(deed); deed.key != 0 && !takenTwice[request] {
+				part.deeds[i].At = first[request]
+			}
+		}
+	}
 }
 
 // presentDeeds has the count of each log that is heard. It is taken before the records are given their time to catch up.
@@ -176,7 +206,7 @@ func (d *Client) actionsIn(z *picture.Zone, h *query.History, present *node.Deed
 	slices.SortFunc(actions, func(a, b query.Action) int { return b.At.Compare(a.At) })
 	var nextRemark placedDeed
 	for _, a := range actions {
-		deed := placedDeed{Deed{a.At.UTC(), a.By, a.Reason, a.Did, a.Of, d.nameOf(a.To), a.ID, a.Mode, a.From.UTC(), a.Until.UTC(), a.Unsigned}, 2 * a.Place}
+		deed := placedDeed{Deed{a.At.UTC(), a.By, a.Reason, a.Did, a.Of, d.nameOf(a.To), a.ID, a.Mode, a.From.UTC(), a.Until.UTC(), a.Unsigned}, 2 * a.Place, a.Key}
 		if a.IsRemark() && a.Place != 0 {
 			deed.place--
 			if nextRemark.At.Unix() == deed.At.Unix() {

@@ -28,8 +28,14 @@ func unshed(z *picture.Zone) (names []string) {
 func Barred(site *plan.Site, position string, zones ...*picture.Zone) string {
 	text := site.Name + " is withdrawn, but must stay " + position
 	for _, z := range zones {
+		if z.View == nil {
+			continue
+		}
+		if silent := z.SilentBeside(z.PlaceOf(site.Index)); len(silent) > 0 {
+			return text + ". It waits for " + silent[0].Name + ", which " + silent[0].Why + ": " + silent[0].Remedy
+		}
 		mode := z.Plan.ModeOf(site.Index)
-		if z.View == nil || position != reply.Positions[plan.Away] || mode == 0 || !z.Plan.Modes[mode-1].Isolated {
+		if position != reply.Positions[plan.Away] || mode == 0 || !z.Plan.Modes[mode-1].Isolated {
 			continue
 		}
 		for r, heard := range z.View.Relays {

@@ -39,20 +39,32 @@ type recentAges struct {
 	ages  [9]time.Duration
 	count int
 	noted time.Time
+	// median is theirs, as of when they last had stopped growing.
+	median time.Duration
 }
 
+// Seconds that have not been seen count as 0, or a new API would take a dead server's first age for usual.
 func (a *recentAges) note(now time.Time, age time.Duration) {
-	if now.Sub(a.noted) >= time.Second {
-		a.ages[a.count%len(a.ages)], a.noted = age, now
-		a.count++
+	if now.Sub(a.noted) < time.Second {
+		return
+	}
+	a.ages[a.count%len(a.ages)], a.noted = age, now
+	a.count++
+	sorted := a.ages
+	slices.Sort(sorted[:])
+	median := sorted[len(sorted)/2]
+	if median < a.median || a.leastOfLate() <= median { // otherwise a queue is growing, and would carry it along
+		a.median = median
 	}
 }
 
-// usual is their median. Seconds that have not been seen count as 0, or a new API would take a dead server's first age for usual.
-func (a *recentAges) usual() time.Duration {
-	ages := slices.Sorted(slices.Values(a.ages[:]))
-	return min(max(ages[len(ages)/2], leastUsualAge), mostUsualAge)
+// leastOfLate is the least of the last three.
+func (a *recentAges) leastOfLate() time.Duration {
+	ago := func(seconds int) time.Duration { return a.ages[(a.count+len(a.ages)-seconds)%len(a.ages)] }
+	return min(ago(1), ago(2), ago(3))
 }
+
+func (a *recentAges) usual() time.Duration { return min(max(a.median, leastUsualAge), mostUsualAge) }
 
 // takeAge notes how old the relay's reading was in a view that has just come, after a delay.
 func (w *lastWord) takeAge(now time.Time, delay time.Duration, is *wire.RelayView) {

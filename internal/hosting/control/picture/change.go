@@ -281,13 +281,27 @@ func (z *Zone) Change(now time.Time) *Change {
 	mustOpen := m.Away || (goal != 0 && z.Plan.Modes[goal-1].Isolated && !m.Locked)
 	onlyTheSwitch := mustOpen && len(c.WaitsFor) == 0
 	if i := z.Served(); i >= 0 && c.Step == "preparing" && (!atBase || onlyTheSwitch) {
-		c.WaitsFor = append(c.WaitsFor, Wait{Name: z.Plan.Sites[i].Name, Why: "has not said that it is open", Remedy: "check its node, and give its order again"})
+		waits := z.SilentBeside(i)
+		if len(waits) == 0 || z.View.Sites[i].Silent {
+			waits = append(waits, Wait{Name: z.Plan.Sites[i].Name, Why: "has not said that it is open", Remedy: "check its node, and give its order again"})
+		}
+		c.WaitsFor = append(c.WaitsFor, waits...)
 	}
 	c.Stalled = c.Stalled || lasted > longestChange
 	if c.Stalled && plan.ForFire(c.To) {
 		c.Reclosing = z.Reclosing()
 	}
 	return c
+}
+
+// SilentBeside lists the other switches without whose answer the one at a place does not move.
+func (z *Zone) SilentBeside(place int) (waits []Wait) {
+	for i := range z.View.Sites {
+		if i != place && z.View.Sites[i].Silent {
+			waits = append(waits, Wait{Name: z.Plan.Sites[i].Name, Why: "may share a line with " + z.Plan.Sites[place].Name + ", and is not heard", Remedy: "start its node, or mend its link"})
+		}
+	}
+	return waits
 }
 
 // Untold lists the switches without whose word a new log cannot learn its mode. One that needs moves

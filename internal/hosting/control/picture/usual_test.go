@@ -6,7 +6,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/epochrelay/epochrelay/internal/files/bugtest"
 	"github.com/epochrelay/epochrelay/internal/protocol/wire"
 )
 
@@ -33,10 +32,19 @@ func TestAnIdleRelayIsNotOutdatedBetweenTwoPolls(t *testing.T) {
 }
 
 func TestAReadingIsOutdatedBehindAQueueThatGrowsSlowly(t *testing.T) {
-	bugtest.Open(t, "it passes for usual")
 	w := new(lastWord)
 	for second := range 22 {
 		outdatedAt(w, second, 100*time.Millisecond+time.Duration(max(0, second-9))*time.Second/2)
 	}
 	require.True(t, w.Outdated, "it passes for usual")
+}
+
+func TestAgesThatHaveStoppedGrowingBecomeUsual(t *testing.T) {
+	w := new(lastWord)
+	for second := range 40 {
+		age := min(6*time.Second, time.Duration(second)*time.Second/4) + time.Duration(second%3)*100*time.Millisecond
+		outdated := outdatedAt(w, second, age)
+		require.True(t, outdated || second < 20 || second > 24, second)
+		require.True(t, !outdated || second < 30, second)
+	}
 }

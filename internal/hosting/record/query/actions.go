@@ -37,11 +37,11 @@ func actionsIn(e *record.Entry) (actions []Action) {
 		if strings.HasPrefix(order.Given.Reason, ledger.CarriedMark) { // it only names who gave an order in a lost log
 			continue
 		}
-		given := Action{Act: node.Act{Did: "order", ID: order.ID, Deed: order.Given, Place: order.Count}, Mode: order.Mode, From: order.From, Until: order.Until}
+		given := Action{Act: node.Act{Did: "order", ID: order.ID, Deed: order.Given, Place: order.Count, Key: cmp.Or(order.Key, order.Edition)}, Mode: order.Mode, From: order.From, Until: order.Until}
 		if order.State == node.OrderPlain {
 			given.Count = order.Count
 		}
-		actions = append(actions, given, Action{Act: node.Act{Did: "cancel", ID: order.ID, Deed: order.Cancelled, Place: order.Count}, Mode: order.Mode})
+		actions = append(actions, given, Action{Act: node.Act{Did: "cancel", ID: order.ID, Deed: order.Cancelled, Place: order.Count, Key: order.Edition}, Mode: order.Mode})
 	}
 	// What the agents do by themselves has no time, and nor has a cancelling that has not come.
 	return slices.DeleteFunc(actions, func(a Action) bool { return a.At.IsZero() })
@@ -49,12 +49,12 @@ func actionsIn(e *record.Entry) (actions []Action) {
 
 func (r *reading) takeActions(e *record.Entry) {
 	for _, a := range actionsIn(e) {
-		c := claim{Kind: acted, Place: a.Place, Of: a.Of}
+		c := claim{Kind: acted, Place: a.Place, Of: a.Of, Key: a.Key}
 		if a.IsRemark() && r.run != nil && r.run.Deeds != nil {
 			c.Place = r.run.Deeds.Upto + 1
 		}
-		a.Place, a.Of = 0, ""       // they may differ between two lines of one action
-		text, _ := json.Marshal(&a) // it was read from JSON
+		a.Place, a.Of, a.Key = 0, "", 0 // they may differ between two lines of one action
+		text, _ := json.Marshal(&a)     // it was read from JSON
 		c.Text = string(text)
 		r.add(c, interval{a.At.UnixMilli(), a.At.UnixMilli() + 1})
 	}
@@ -84,7 +84,7 @@ func (h *History) Actions(present *node.Deeds) (actions []Action, doubts []strin
 			doubts = append(doubts, c.Text)
 		case c.Kind == acted && repeated:
 			other.Place, other.Unsigned = min(cmp.Or(c.Place, other.Place), cmp.Or(other.Place, c.Place)), c.Unsigned && other.Unsigned
-			other.Of = cmp.Or(other.Of, c.Of)
+			other.Of, other.Key = cmp.Or(other.Of, c.Of), max(other.Key, c.Key)
 			found[c.Text] = other
 		case c.Kind == acted:
 			found[c.Text] = c
@@ -93,7 +93,7 @@ func (h *History) Actions(present *node.Deeds) (actions []Action, doubts []strin
 	for _, c := range found {
 		var a Action
 		if json.Unmarshal([]byte(c.Text), &a) == nil {
-			a.Place, a.Of, a.Unsigned = c.Place, c.Of, c.Unsigned
+			a.Place, a.Of, a.Key, a.Unsigned = c.Place, c.Of, c.Key, c.Unsigned
 			actions = append(actions, a)
 		}
 	}

@@ -80,9 +80,10 @@ type claim struct {
 	Kind         claimKind `json:",omitzero"`
 	Text         string    `json:",omitzero"`
 	Relay, Group int       `json:",omitzero"`
-	// Place and Of are an action's. An earlier release's line of the same action has neither.
+	// Place, Of and Key are an action's. An earlier release's line of the same action has none.
 	Of       string `json:",omitzero"`
 	Place    uint64 `json:",omitzero"`
+	Key      uint64 `json:",omitzero"`
 	Unsigned bool   `json:",omitzero"`
 }
 

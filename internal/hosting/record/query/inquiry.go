@@ -33,7 +33,7 @@ const (
 	mostBytes     = 16 << 20
 )
 
-// inquiry asks an agent for the evidence in its files, from the day First to the day Last.
+// inquiry asks an agent for the evidence in its files, from the day First to the day Last, and in any later one that has a late line.
 type inquiry struct {
 	First, Last string
 	// Seen has the prints of files that another agent has read. Most of this one's are the same.
@@ -114,8 +114,13 @@ func Testify(s record.Settings, question []byte, told record.Keys, pause func())
 }
 
 func (w *witnessing) testify(answer testimony, volumes ...volume) ([]byte, error) {
-	var dirs []string
+	var dirs, late []string
 	for _, v := range volumes {
+		days, err := record.LateDays(v.dir)
+		if err != nil {
+			return nil, err
+		}
+		late = append(late, days...)
 		dirs = append(dirs, v.withCopies()...)
 		for _, loss := range record.LossesIn(v.dir) {
 			w.losses = append(w.losses, loss)
@@ -129,7 +134,10 @@ func (w *witnessing) testify(answer testimony, volumes ...volume) ([]byte, error
 	if len(names) > 0 {
 		answer.Earliest = names[0]
 	}
-	for i, name := range slices.DeleteFunc(names, func(name string) bool { return name < w.First || name > w.Last }) {
+	isNeedless := func(name string) bool {
+		return w.Last == "" || name < w.First || (name > w.Last && !slices.Contains(late, name))
+	}
+	for i, name := range slices.DeleteFunc(names, isNeedless) {
 		if i >= MostDays || w.intervals >= mostIntervals || w.bytes >= mostBytes {
 			answer.Next = name
 			break

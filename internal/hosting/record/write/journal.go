@@ -53,7 +53,8 @@ type epoch struct {
 	at      time.Time
 	pending time.Duration
 	under   []record.Order
-	kept    bool
+	// late is as in its Entry.
+	kept, late bool
 }
 
 func (j *journal) add(e record.Entry) record.Entry {
@@ -115,7 +116,10 @@ func (j *journal) lead(term uint64) {
 
 func (j *journal) certified(now time.Time, e node.Certified) {
 	e.Changes, e.Acts = nil, nil
+	late := false
 	for _, order := range e.Orders {
+		known := e.Whole || slices.ContainsFunc(j.orders, func(old node.Order) bool { return old.Edition == order.Edition })
+		late = late || (!known && isLate(now, order.Given)) || (!e.Whole && isLate(now, order.Cancelled))
 		j.orders = slices.DeleteFunc(j.orders, func(old node.Order) bool { return old.Edition == order.Edition })
 		if order.State != node.OrderCancelled && order.State != node.OrderEnded {
 			j.orders = append(j.orders, order)
@@ -124,7 +128,7 @@ func (j *journal) certified(now time.Time, e node.Certified) {
 	if n := len(j.recent); n == 0 || standsOtherwise(&j.recent[n-1].Certified, &e) {
 		j.inForce = j.under(new(asOrdered(&e)))
 	}
-	next, n := &epoch{Certified: e, at: now, under: j.inForce}, len(j.recent)
+	next, n := &epoch{Certified: e, at: now, under: j.inForce, late: late}, len(j.recent)
 	if e.Proposed != 0 {
 		next.pending = node.AtMost(j.dating.Steady - e.Proposed)
 	}
@@ -132,6 +136,11 @@ func (j *journal) certified(now time.Time, e node.Certified) {
 		j.assignment = new(j.keep(next, n == 0 || standsOtherwise(&j.recent[n-1].Certified, &e)))
 	}
 	j.recent = append(slices.Delete(j.recent, 0, max(0, n+1-recentEpochs)), next)
+}
+
+// isLate reports whether a deed is too old for a history of its time to read today's file.
+func isLate(now time.Time, deed node.Deed) bool {
+	return !deed.At.IsZero() && now.Sub(deed.At) > record.DayLength-record.Nearby
 }
 
 // asOrdered gives an epoch's modes with the one that its orders come to, though holds may keep the zone from that.
@@ -173,7 +182,7 @@ func (j *journal) keep(e *epoch, timed bool) record.Entry {
 	e.kept = true
 	c, m := record.CertificateOf(&e.Certified, j.plan), asOrdered(&e.Certified)
 	kept := record.Entry{At: e.at, Certified: c, Orders: e.Orders, Under: e.under, Retired: j.zone != nil && j.zone.Retired}
-	kept.Deeds = new(e.Deeds)
+	kept.Deeds, kept.Late = new(e.Deeds), e.late
 	e.Deeds.After = e.Deeds.Upto // its acts follow only its first line
 	if m.Ordered > 0 && m.Ordered <= len(j.zone.Modes) {
 		c.Ordered = j.zone.OrderOf(m.Ordered)
@@ -200,7 +209,7 @@ func (j *journal) keep(e *epoch, timed bool) record.Entry {
 		kept.Slack, kept.Pending = dating.Margin(), e.pending
 	}
 	kept = j.add(kept)
-	kept.Deeds = new(e.Deeds)
+	kept.Deeds, kept.Late = new(e.Deeds), false
 	return kept
 }
 

@@ -6,7 +6,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/epochrelay/epochrelay/internal/files/bugtest"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
@@ -29,6 +28,5 @@ func TestAHistoryHasAnOrderThatWasLoggedByTheDayAfterItsEnd(t *testing.T) {
 }
 
 func TestAHistoryHasAnOrderThatWasLoggedDaysAfterItsEnd(t *testing.T) {
-	bugtest.Open(t, "the order is hidden")
 	require.Equal(t, plan.FastTrip, lateBy(t, 3*day, time.Minute), "the order is hidden")
 }

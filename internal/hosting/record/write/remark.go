@@ -21,7 +21,7 @@ func (r *Recorder) Remark(now time.Time, api node.ID, act node.Act) (written boo
 	}
 	if j.term != 0 {
 		j.remarked[api] = append(known[max(0, len(known)-keptRemarks):], act)
-		j.add(record.Entry{At: now.UTC(), Act: &act})
+		j.add(record.Entry{At: now.UTC(), Act: &act, Late: isLate(now, act.Deed) || isLate(now, act.Missed.Given)})
 		r.synced = time.Time{} // its senders delete their copies once it is written, and no log has it
 	}
 	return false

@@ -33,9 +33,10 @@ func (r *Recorder) Thin(now time.Time, pause func()) (err error) {
 		names, _ := record.Days(dir) // the copier and the recorder report such a folder
 		past, _ := slices.BinarySearch(names, present.Format(record.FileLayout))
 		for _, name := range names[:past] {
+			noteLate := func() error { return record.NoteLate(s.Dir, name) } // so that it outlasts the disk of that day's leader
 			for _, path := range record.Versions(filepath.Join(dir, name)) {
 				r.disk.Lock() // by a wrong clock, the day may be one that is still written
-				err = errors.Join(err, record.WithFile(path, s.Zone, func(f *record.DayFile) error { return makeThin(f, pause) }))
+				err = errors.Join(err, record.WithFile(path, s.Zone, func(f *record.DayFile) error { return makeThin(f, pause, noteLate) }))
 				r.disk.Unlock()
 			}
 		}
@@ -44,7 +45,7 @@ func (r *Recorder) Thin(now time.Time, pause func()) (err error) {
 }
 
 // makeThin leaves alone a file that an earlier release began, and one that shows an edit or damage.
-func makeThin(f *record.DayFile, pause func()) error {
+func makeThin(f *record.DayFile, pause func(), noteLate func() error) error {
 	if first := f.FirstHeader(); first.Thin || first.Signer == nil {
 		return nil
 	}
@@ -55,7 +56,9 @@ func makeThin(f *record.DayFile, pause func()) error {
 			offset += int64(n)
 		}
 		var kept []*record.Line
-		err := f.ReadPassages(record.NowAndThen(pause), func(l *record.Line) { kept = append(kept, &record.Line{Body: l.Body}) }, func(p *record.Passage) {
+		late := false
+		keep := func(l *record.Line) { kept, late = append(kept, &record.Line{Body: l.Body}), late || l.Late }
+		err := f.ReadPassages(record.NowAndThen(pause), keep, func(p *record.Passage) {
 			if len(kept) > 0 {
 				kept[len(kept)-1].Signature = p.Signature
 			}
@@ -66,6 +69,9 @@ func makeThin(f *record.DayFile, pause func()) error {
 		})
 		if err == nil && f.Altered != "" {
 			return record.AlteredAt(f.Altered)
+		}
+		if err == nil && late {
+			return noteLate()
 		}
 		return err
 	})
