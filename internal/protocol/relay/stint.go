@@ -117,6 +117,7 @@ func (n *Node) beginStint(now node.Time, number uint64) {
 	*n = Node{
 		cfg: n.cfg, spec: n.spec, pass: n.pass, link: n.link, leader: n.leader, ahead: n.ahead, missed: n.missed, bypasses: n.bypasses,
 		fence: n.fence, keeping: n.keeping, newest: n.newest, board: n.board, greeted: n.greeted, wear: n.wear, evidence: n.evidence, stays: n.stays.afresh(),
+		copies: copies{earlierMayRun: n.copies.earlierMayRun},
 		keptAt: n.keptAt, lastKept: n.lastKept, rest: rest{member: n.rest.member}, stint: stint{number: number, onLine: n.stint.onLine, orphaned: last.pending},
 	}
 	n.state = newState(now, &n.spec, last.relay) // which waits W for the twin's last write
@@ -171,6 +172,8 @@ func (n *Node) lastWord(now node.Time) node.Time {
 // lineUntil is how long the node has a use for its device.
 func (n *Node) lineUntil(now node.Time) node.Time {
 	switch {
+	case n.copies.displaced:
+		return 0
 	case !n.cfg.Paired:
 		return node.Never
 	case n.stint.number == standingBy:
@@ -187,7 +190,7 @@ func (n *Node) keepLine(now node.Time) (until node.Time) {
 	if !n.cfg.Paired {
 		return until
 	}
-	line := n.state.relay.(sharedRelay).Relay.(device.Line)
+	line := n.line()
 	heard := max(n.lastWord(now), n.state.grantedAt) // by its arrival, or on a slow link no grant would be new enough
 	line.RedialUntil(max(n.stint.looksUntil, heard+redialWithin))
 	switch wanted := now < until; {
