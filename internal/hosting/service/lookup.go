@@ -42,17 +42,17 @@ func (a *Agent) answer(event node.Event) {
 	}
 	if asked.By.Role() == node.RoleSite {
 		// One that is not genuine is answered too, or a remark that was sealed with a retired key would hold the next ones up.
-		if api, act, genuine := record.OpenRemark(a.node.Setup.Keys, asked.By, asked.Question); !genuine || a.recorder.Remark(a.date(), api, act) {
-			a.endRemark(asked)
+		if api, act, genuine := record.OpenRemark(a.node.Setup.Keys, asked.By, asked.Question); genuine {
+			a.takeRemark(asked, api, act)
+		} else {
+			a.node.Post(func(now node.Time) { a.endRemark(now, asked) })
 		}
 	}
 	if asked.By.Role() != node.RoleOperator {
 		return
 	}
 	if act, is := record.ActIn(asked.Question); is {
-		if a.recorder.Remark(a.date(), asked.By, act) {
-			a.endRemark(asked)
-		}
+		a.takeRemark(asked, asked.By, act)
 		return
 	}
 	l := &a.lookup
@@ -70,9 +70,19 @@ func (a *Agent) answer(event node.Event) {
 	}
 }
 
+// takeRemark ends one once both the record and the log have it.
+func (a *Agent) takeRemark(asked node.Asked, api node.ID, act node.Act) {
+	written := a.recorder.Remark(a.date(), api, act)
+	a.node.Post(func(now node.Time) {
+		if logged := a.machine.HearRemark(now, act); logged && written {
+			a.endRemark(now, asked)
+		}
+	})
+}
+
 // endRemark tells a remark's sender to repeat it no more.
-func (a *Agent) endRemark(asked node.Asked) {
-	a.node.Post(func(now node.Time) { a.machine.Answer(now, asked, []byte("written")) })
+func (a *Agent) endRemark(now node.Time, asked node.Asked) {
+	a.machine.Answer(now, asked, []byte("written"))
 }
 
 // forget drops the lines and the answers that are kept.

@@ -19,6 +19,8 @@ type Switch struct {
 	Cut    node.Cut
 	// Attended says that it has no switchgear.
 	Attended bool
+	// Reported is when an operator said that it is closed, in milliseconds since 1970, unless its node has said so too or it has been withdrawn.
+	Reported int64
 }
 
 func switchFields(c *codec.Codec, s *Switch) {
@@ -27,7 +29,11 @@ func switchFields(c *codec.Codec, s *Switch) {
 	wire.Course(c, &s.Course)
 	// The cut is among the flags, so that entries from before it still open.
 	follows, opened, lockedOut := s.Cut == node.Follows, s.Cut == node.Opened, s.Cut == node.LockedOut
-	codec.Flags(c, &s.Served, &follows, &opened, &lockedOut, new(bool), &s.Attended) // the fifth is no longer used
+	reported := s.Reported != 0
+	codec.Flags(c, &s.Served, &follows, &opened, &lockedOut, new(bool), &s.Attended, &reported) // the fifth is no longer used
+	if reported {
+		codec.Whole(c, &s.Reported)
+	}
 	if c.Reading() {
 		s.Cut = node.Cut(max(0, slices.Index([]bool{false, follows, opened, lockedOut}, true)))
 	}

@@ -44,6 +44,9 @@ func uncoveredIn(zone *plan.Zone, state *ledger.Entry) []string {
 	return achieved.Uncovered(zone, state.Modes, func(place int) plan.Position {
 		site := &zone.Sites[place]
 		logged, _ := state.Switch(site.Name)
+		if logged.Reported != 0 {
+			return plan.Away
+		}
 		var status plan.Status
 		if i := slices.IndexFunc(state.Changes, func(c node.Change) bool { return c.Site == site.Index }); i >= 0 {
 			status = state.Changes[i].Status

@@ -19,10 +19,11 @@ func (sw *switches) meet(m node.Modes) node.Modes {
 	for i := range sw.all {
 		s := &sw.all[i]
 		s.siteState = &sw.sites.all[i]
+		logged, listed := sw.log.saved.Switch(s.plan.Name)
+		s.remarked = remarked{logged.Reported, logged.Reported}
 		if s.plan.Control != plan.Switched {
 			continue
 		}
-		logged, listed := sw.log.saved.Switch(s.plan.Name)
 		if !listed && m.Serves == s.ID && !sw.listsServed() {
 			logged = unlisted(m, s)
 		}
@@ -66,6 +67,7 @@ func unlisted(m node.Modes, s *switchState) ledger.Switch {
 func (sw *switches) noteCourses() {
 	for i := range sw.all {
 		s := &sw.all[i]
+		sw.bearOut(s)
 		if s.standing.State == node.Unrecalled {
 			s.standing.Asking = sw.serves == s.ID && s.course.State.Ordered() && s.status.Status.Connected
 			continue
@@ -82,7 +84,7 @@ func (sw *switches) noteCourses() {
 func (sw *switches) logged() (list []ledger.Switch) {
 	for i := range sw.all {
 		s := &sw.all[i]
-		logged := ledger.Switch{Position: s.standing.Position, Course: s.course, Cut: s.cut, Served: sw.serves == s.ID, Attended: s.attended}
+		logged := ledger.Switch{Position: s.standing.Position, Course: s.course, Cut: s.cut, Served: sw.serves == s.ID, Attended: s.attended, Reported: s.closedAt}
 		if logged != (ledger.Switch{}) {
 			logged.Name = s.plan.Name
 			list = append(list, logged)

@@ -54,6 +54,7 @@ type switchState struct {
 	rested bool
 
 	rollCall
+	remarked
 }
 
 func (s *switchState) wants() bool { return s.standing.Asking || s.standing.Position == plan.Away }

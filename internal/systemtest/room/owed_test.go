@@ -167,18 +167,21 @@ func TestAnAPIsWrongClockDatesNoDeed(t *testing.T) {
 
 // The first API reaches only the first feeder, and stops. The repeat reaches the second.
 func TestAnOrderThatIsRepeatedAtAnotherAPIIsListedOnce(t *testing.T) {
-	for _, path := range []string{"/v1/mode", "/v1/orders/fire"} {
-		rig.WithTwoAPIs(t, func(t *testing.T, c *rig.TwoAPIs) {
-			from, heal := rig.Amid(), c.Sever(c.Network, node.Operator(0), node.Agents(c.Plan.Zones[1])...)
-			firstTry := time.Now()
-			c.Keyed(0, "one", "PUT", path+"?wait=3s", fire)
-			c.Stops[node.Operator(0)]()
-			heal()
-			require.Empty(t, c.Keyed(1, "one", "PUT", path+rig.LongWait, fire))
-			actions := actionsSince(c.Cluster, from).Actions
-			require.Len(t, actions, 1, "it is listed twice")
-			require.Len(t, actions[0].Feeders, 2)
-			require.WithinDuration(t, firstTry, actions[0].At, time.Second)
+	t.Parallel()
+	for name, path := range map[string]string{"plain": "/v1/mode", "standing": "/v1/orders/fire"} {
+		t.Run(name, func(t *testing.T) {
+			rig.WithTwoAPIs(t, func(t *testing.T, c *rig.TwoAPIs) {
+				from, heal := rig.Amid(), c.Sever(c.Network, node.Operator(0), node.Agents(c.Plan.Zones[1])...)
+				firstTry := time.Now()
+				c.Keyed(0, "one", "PUT", path+"?wait=3s", fire)
+				c.Stops[node.Operator(0)]()
+				heal()
+				require.Empty(t, c.Keyed(1, "one", "PUT", path+rig.LongWait, fire))
+				actions := actionsSince(c.Cluster, from).Actions
+				require.Len(t, actions, 1, "it is listed twice")
+				require.Len(t, actions[0].Feeders, 2)
+				require.WithinDuration(t, firstTry, actions[0].At, time.Second)
+			})
 		})
 	}
 }

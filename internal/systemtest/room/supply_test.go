@@ -206,9 +206,45 @@ func TestATieThatOnlyItsOtherFeederHasAsClosedCounts(t *testing.T) {
 }
 
 func TestTheRecordHasATieThatOnlyItsOtherFeederHasAsClosed(t *testing.T) {
+	rig.InBubble(t, func(t *testing.T, w host.World) {
+		c := closedUnheard(t, w)
+		require.Equal(t, achieved.Partial, c.PeriodAt(rig.Amid()).Achieved, "it is recorded as protected")
+		c.Restart(c.Agents()...)
+		time.Sleep(10 * time.Second)
+		require.Equal(t, achieved.Partial, c.PeriodAt(rig.Amid()).Achieved, "under the next leader")
+		c.Call("DELETE", rig.There+rig.LongWait, "")
+		require.Equal(t, plan.FastTrip, c.PeriodAt(rig.Amid()).Achieved)
+	})
+}
+
+// closedInACut has that tie reported as closed while its node, and any others, cannot reach the first feeder. It returns a time in that cut.
+func closedInACut(t *testing.T, w host.World, others ...node.ID) (*rig.Cluster, time.Time) {
+	links := rig.NewNetwork(w)
+	c := rig.DeployedOn(t, links, rig.WithModes, rig.RefusingTheTie(t)).Run()
+	c.Must("PUT", "/v1/orders/fire"+rig.LongWait, c.FirstOnly())
+	heal := c.PartFromItsZone(links, node.Site(slices.IndexFunc(c.Plan.Sites, func(s plan.Site) bool { return s.Name == "F1-to-F2" })))
+	for _, id := range others {
+		heal = c.PartFromItsZone(links, id)
+	}
+	require.Equal(t, reply.NotSaved, c.Call("PUT", rig.There+"?already=true&wait=3s", "").Code)
+	during := rig.Amid()
+	heal()
+	time.Sleep(10 * time.Second)
+	return c, during
+}
+
+func TestTheRecordHasATieAsClosedWhileItsNodeIsCutOff(t *testing.T) {
+	rig.InBubble(t, func(t *testing.T, w host.World) {
+		c, during := closedInACut(t, w)
+		require.Equal(t, achieved.Partial, c.PeriodAt(during).Achieved)
+	})
+}
+
+func TestTheRecordHasATieAsClosedWhileNeitherItsNodeNorTheAPIReachesItsFeeder(t *testing.T) {
 	bugtest.Open(t, "it is recorded as protected")
 	rig.InBubble(t, func(t *testing.T, w host.World) {
-		period := closedUnheard(t, w).PeriodAt(rig.Amid())
+		c, during := closedInACut(t, w, node.Operator(0))
+		period := c.PeriodAt(during)
 		require.True(t, period.Achieved != plan.FastTrip || period.Doubt != "", "it is recorded as protected")
 	})
 }

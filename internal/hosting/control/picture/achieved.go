@@ -73,10 +73,13 @@ func (z *Zone) ownPosition(place int) plan.Position {
 	return achieved.Position(&z.Plan.Sites[place], heard.Position, heard.Saved.Status)
 }
 
-// MissedClosing reports whether another of a tie's feeders has it as closed, by a report that this one is not known to have had.
+// MissedClosing reports whether an operator's remark, or another of a tie's feeders, has it as closed, by a report that this one is not known to have had.
 // Its node may have been cut off, and forgets the report if it restarts.
 func (z *Zone) MissedClosing(place int) bool {
 	site, own := &z.Plan.Sites[place], &z.View.Sites[place].Saved
+	if z.View.Sites[place].Reported {
+		return true
+	}
 	reportsPosition := site.Control == plan.Switched || site.Refused != ""
 	if !reportsPosition || len(z.utility) == 0 || z.ownPosition(place) == plan.Away {
 		return false
