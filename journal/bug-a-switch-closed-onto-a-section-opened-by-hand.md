@@ -23,4 +23,5 @@ A transfer with no modes beside one no longer frees itself while the agents are 
 **Tests.** `models/opened`, and the four in `opened_by_hand_test.go`. Two tests had required that nothing wait for such a node, and are replaced by `TestASwitchWaitsForADeadNodeThatHasNoSwitchgearUntilItIsBack`.
 `TestAHoldIsNotInForceUntilItsSwitchHasAnswered` needs a tie that calls no roll, and now gets one by having no other switch.
 
-**Open.** A second test found that a restoration which waits for such a node blames the switch that is served. The leader's view has no word for a switch's silence, and needs one. `TestAViewShowsTheSilentSwitchThatAnotherWaitsFor` is marked.
+A second test found that a restoration which waited for such a node blamed the switch that was served. A view now says which switches have been silent for 5 s, and the wait names those.
+The tests are `TestAViewShowsTheSilentSwitchThatAnotherWaitsFor` and `TestARestorationNamesTheDeadNodeThatItWaitsFor`.

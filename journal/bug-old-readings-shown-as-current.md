@@ -19,7 +19,8 @@ Test: `TestAnOldReadingDoesNotKeepAFeederInFastTrip`.
 
 **Found in the first fix,** by an independent test. A new API took the first age that it saw as usual, and showed a frozen server's feeders in fast trip for 6 to 8 s.
 Seconds that it has not seen now count as 0. Where readings are usually over 3 s old, feeders are so `partial` for an API's first 4 s. Test: `TestANewAPITakesNoDeadRelaysAgeForUsual`.
-A queue that grows slowly still carries the median along, which is a known issue.
+A queue that grew slowly carried the median along. The usual age now rises only once the last three ages are not all above the median, so it follows a link that has become slow, and not one that is still slowing.
+A limit on how fast it may rise lost, since a link of 2 s would then be `partial` for half a minute. Tests: `TestAReadingIsOutdatedBehindAQueueThatGrowsSlowly` and `TestAgesThatHaveStoppedGrowingBecomeUsual`.
 
 **Found in the second fix,** by an existing test. On a fast link an idle relay's reading is up to 3.9 s old, as we then measured. So a sound feeder was `partial` for a moment, at a new API or after a busy time.
 The usual age now counts as at least 2 s, so no reading is outdated before 4.5 s. A leader still finds silence sooner on a fast link. Test: `TestAnIdleRelayIsNotOutdatedBetweenTwoPolls`.

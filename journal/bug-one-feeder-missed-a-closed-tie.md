@@ -12,7 +12,18 @@ The same API had the tie `away` in one feeder, and the other in whole fast trip.
 **Found in the first fix,** by an independent test. It held only for a tie that was last heard at home, and not for one that stood open.
 Test: `TestATieThatItsFeederLastHadAsOpenCountsOnceTheOtherHasItClosed`.
 
-**Still open.** The record is written by the leader, which does not know. The node could store the report until every zone has saved it, as it does an opening.
-But an old memory could then move relays for a tie that is open, so that needs a model first.
+**The record** is written by the leader, which did not know. But the remark that says who reported the tie closed already reaches it, from the API and from the node's disk.
+The leader now logs that word until the node bears it out, or a later remark withdraws the tie. The tie then counts as closed in the record and in views, and no relay moves for it.
 
-Tests: `TestATieThatOnlyItsOtherFeederHasAsClosedCounts`, and the marked `TestTheRecordHasATieThatOnlyItsOtherFeederHasAsClosed`.
+| Option | Why not |
+|---|---|
+| The node stores `away` until every zone has saved it | An old memory could move relays for a tie that is open, and nothing would show while the node is cut off |
+| The history of one feeder reads the other's record | Every question would cost each neighbour's too, and the report may have reached neither |
+
+A remark that comes after its withdrawal, to another leader, makes the feeder `partial` until the withdrawal's follows. The search has no remarks, so only system tests draw this. The model is `reported`.
+
+**Still open.** While neither the node nor the API reaches the leader, the record has no doubt. The remark has the time of the report, so a question could add one for the time until it arrived.
+That needs the earliest of its lines, since each leader may write it again, and a search for one instant reads only the lines near that.
+
+Tests: `TestATieThatOnlyItsOtherFeederHasAsClosedCounts`, `TestTheRecordHasATieThatOnlyItsOtherFeederHasAsClosed`, `TestTheRecordHasATieAsClosedWhileItsNodeIsCutOff`,
+and the marked `TestTheRecordHasATieAsClosedWhileNeitherItsNodeNorTheAPIReachesItsFeeder`.

@@ -5,6 +5,6 @@
 **Cause.** Who works a switch is a remark, which no log has. The leader said that it was written after the write of each second, and the sync came every 10 s. On that word the API and the switch's node deleted their copies.
 
 **Fix.** The write that has a remark is synced. That costs one sync for each order to a switch, off the switching path.
-A leader whose disk is destroyed in the next 2 s, before the others have copied it, still takes the remark with it.
+It [now also waits for a copy](bug-small-wrong-answers-of-the-record.md).
 
 Test: `TestARemarkIsSyncedBeforeItCountsAsWritten`.

@@ -2,6 +2,7 @@ package models_test
 
 func orderChecks() []check {
 	watched := configuration{"watched", "order", "BLIND=0"}
+	reported := configuration{"reported", "reported", ""}
 	line, opened := configuration{"line", "line", ""}, configuration{"opened", "opened", ""}
 	opening := configuration{"opening", "opening", ""}
 	return []check{
@@ -21,6 +22,12 @@ func orderChecks() []check {
 		{configuration{"blind", "order", "BLIND=1"}, "", unordered},
 
 		{watched, "REACH=CLOSES_AFTER_RESTART", reached},
+
+		{reported, "", holds},
+		{reported, "WITHOUT=REPORT_IS_LOGGED", unproven},
+		{reported, "WITHOUT=OLDER_REMARK_IS_IGNORED", unproven},
+		{reported, "WITHOUT=REMARK_WAITS_FOR_THE_LOG", unproven},
+		{reported, "REACH=PROTECTED_AGAIN", reached},
 
 		{opened, "", holds},
 		{opened, "WITHOUT=HAND_SWITCH_IS_SHARED", energised},

@@ -20,6 +20,19 @@ type Settings struct {
 	Signer func() *keys.Signer
 	// Grown, if set, is called after each write, on any goroutine.
 	Grown func()
+	// Fetched, if set, is called on any goroutine when another agent shows how far its copy goes.
+	Fetched func(Offset)
 	// Tasks starts the writes.
 	Tasks task.Starter
+}
+
+// Offset is a place in a record.
+type Offset struct {
+	Day  string
+	Size int64
+}
+
+// Reaches reports whether a copy that goes so far has all before another place. Days are copied in order.
+func (o Offset) Reaches(other Offset) bool {
+	return o.Day > other.Day || (o.Day == other.Day && o.Size >= other.Size)
 }

@@ -10,7 +10,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/epochrelay/epochrelay/internal/files/bugtest"
 	"github.com/epochrelay/epochrelay/internal/hosting/control/archive"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
@@ -201,7 +200,6 @@ func TestAHeldFastTripWithAnExceptionHasARowInTheTotals(t *testing.T) {
 }
 
 func TestWhoWorkedATieOutlastsTheLeadersDisk(t *testing.T) {
-	bugtest.Open(t, "it is lost with no doubt")
 	rig.InBubble(t, func(t *testing.T, w host.World) {
 		links := rig.NewNetwork(w)
 		c := rig.RunningModes(t, links)

@@ -20,6 +20,8 @@ type pen struct {
 	chain record.Chain
 	// written counts their bytes.
 	written int
+	// end is the file's size after them.
+	end int64
 }
 
 // newPen names the agent's present key in a header.
@@ -56,7 +58,7 @@ func (p *pen) appendLines(file *os.File, entries []record.Entry) error {
 		}
 		text = append(text, l.Text(end+int64(len(text)))...)
 	}
-	p.written += len(text)
+	p.written, p.end = p.written+len(text), end+int64(len(text))
 	_, err = file.Write(text)
 	return err
 }

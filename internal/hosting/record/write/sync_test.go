@@ -34,6 +34,7 @@ func TestARemarkIsSyncedBeforeItCountsAsWritten(t *testing.T) {
 	l.certify(0, 1, 1)
 	for at := time.Duration(0); at < 2*FlushEvery || !l.Remark(noon.Add(at), node.Operator(0), act); at += FlushEvery {
 		l.flush(at)
+		l.Fetched(record.Offset{Day: l.pen.name, Size: l.pen.end})
 	}
 	require.Empty(t, filestest.Unsynced(t, filepath.Join(l.settings.Dir, noon.Format(record.FileLayout))))
 }
