@@ -64,6 +64,8 @@ type Entry struct {
 	Stints Stints
 	// Right is the longest that a node of such a relay may be given to write. It is 0 for the shortest.
 	Right time.Duration
+	// Withheld are the nodes of such relays that are given no right.
+	Withheld Withheld
 	// HoldStarts are those that change. A hold on a relay that has none may have had a visit.
 	HoldStarts HoldStarts
 	// TagPoints has one for each relay. It is empty unless some relay has such a point.
@@ -142,7 +144,8 @@ func (e *Entry) Fields(c *codec.Codec) {
 	reigns, stints := len(e.Lineage) > 0, len(e.Stints) > 0
 	diverted, summed, stops, left := false, false, e.Stops != Stops{}, e.Left != 0
 	visited, right, tagPoints, holdStarts := false, e.Right != 0, len(e.TagPoints) > 0, len(e.HoldStarts) > 0
-	codec.Flags(c, &old.declined, &chosen, &origin, &summed, &hazards, &e.Unbriefed, &counting, &later, &resumed, &reigns, &e.Witnessed, &diverted, &e.Alone, &stops, &left, &stints, &visited, &right, &tagPoints, &holdStarts, &preceded)
+	withheld := len(e.Withheld) > 0
+	codec.Flags(c, &old.declined, &chosen, &origin, &summed, &hazards, &e.Unbriefed, &counting, &later, &resumed, &reigns, &e.Witnessed, &diverted, &e.Alone, &stops, &left, &stints, &visited, &right, &tagPoints, &holdStarts, &preceded, &withheld)
 	wire.Modes(c, &e.Modes)
 	if v == 2 {
 		codec.List(c, &old.notes, wire.NoteHead)
@@ -221,6 +224,9 @@ func (e *Entry) Fields(c *codec.Codec) {
 	}
 	if holdStarts {
 		codec.List(c, (*[]HoldStart)(&e.HoldStarts), holdStartFields)
+	}
+	if withheld {
+		codec.List(c, (*[]Withholding)(&e.Withheld), withholdingFields)
 	}
 }
 
@@ -352,6 +358,7 @@ func (e *Entry) Fold(later *Entry) {
 	}
 	e.Hazards, e.Countdowns, e.TagPoints = later.Hazards, later.Countdowns, later.TagPoints
 	e.Lineage = e.Lineage.With(later.Lineage...)
+	e.Withheld = later.Withheld
 	if later.Witnessed {
 		e.Lineage = nil
 	}
