@@ -20,7 +20,7 @@ type Settings struct {
 	Signer func() *keys.Signer
 	// Grown, if set, is called after each write, on any goroutine.
 	Grown func()
-	// Fetched, if set, is called on any goroutine when another agent shows how far its copy goes.
+	// Fetched, if set, is called on any goroutine with how far the copy of an agent that asks for more goes.
 	Fetched func(Offset)
 	// Tasks starts the writes.
 	Tasks task.Starter

@@ -209,7 +209,7 @@ func TestWhoWorkedATieOutlastsTheLeadersDisk(t *testing.T) {
 		for _, other := range slices.DeleteFunc(c.Agents(), func(id node.ID) bool { return id == leader }) {
 			heal = c.LoseSignatures(links, other, leader) // and so the copies
 		}
-		time.Sleep(2 * time.Second) // its senders are told that it is written
+		time.Sleep(2 * time.Second) // it is on the leader's disk
 		c.Stops[leader]()
 		require.NoError(t, os.RemoveAll(c.RecordOf(leader)))
 		heal()

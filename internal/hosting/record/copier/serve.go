@@ -29,6 +29,9 @@ func (r *room) serve(s record.Settings, n note) ([]note, error) {
 			return replies, err
 		}
 		if len(replies[0].Text) > 0 {
+			if s.Fetched != nil {
+				s.Fetched(record.Offset{Day: n.File, Size: n.Size})
+			}
 			if last := &replies[len(replies)-1]; asksEnd && len(last.Text) < pieceBytes {
 				next, failure := firstDay(dayAfter(n.File), s.Dir)
 				last.Ends = next == "" && failure == nil

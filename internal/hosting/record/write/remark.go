@@ -33,7 +33,6 @@ func (r *Recorder) Fetched(upto record.Offset) {
 	u := &r.uncopied
 	u.Lock()
 	defer u.Unlock()
-	u.fetched = upto
 	u.remarks = slices.DeleteFunc(u.remarks, func(w writtenRemark) bool { return upto.Reaches(w.end) })
 }
 
@@ -41,7 +40,6 @@ func (r *Recorder) Fetched(upto record.Offset) {
 type uncopied struct {
 	sync.Mutex
 	remarks []writtenRemark
-	fetched record.Offset
 }
 
 // writtenRemark has where its write ended.
@@ -55,7 +53,7 @@ func (u *uncopied) add(entries []record.Entry, end record.Offset) {
 	u.Lock()
 	defer u.Unlock()
 	for _, e := range entries {
-		if e.Act != nil && e.Act.Place == 0 && !u.fetched.Reaches(end) {
+		if e.Act != nil && e.Act.Place == 0 {
 			u.remarks = append(u.remarks[max(0, len(u.remarks)-keptRemarks):], writtenRemark{*e.Act, end})
 		}
 	}
