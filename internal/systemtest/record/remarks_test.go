@@ -31,3 +31,29 @@ func TestTheRecordNamesWhoWorkedASwitchThoughItsAPIStops(t *testing.T) {
 		require.True(t, bytes.Contains(text, []byte(`"by":"Sam"`)), "the record does not name Sam")
 	})
 }
+
+func TestAnAPIKeepsARemarkUntilASecondAgentHasIt(t *testing.T) {
+	rig.InBubble(t, func(t *testing.T, w host.World) {
+		network := rig.NewNetwork(w)
+		c := rig.RunningModes(t, network)
+		kept := func() bool {
+			text, err := os.ReadFile(filepath.Join(c.Data, rig.Operator.String(), "remarks.json"))
+			require.NoError(t, err)
+			return bytes.Contains(text, []byte("Sam"))
+		}
+		leader := c.Leader()
+		c.Must("DELETE", "/v1/transfers/"+c.SwitchOf(plan.Restoration)+rig.LongWait+"&by=Sam", "")
+		var heals []func()
+		for _, id := range c.Agents() {
+			if id != leader {
+				heals = append(heals, c.LoseSignatures(network, id, leader)) // and so the copies
+			}
+		}
+		time.Sleep(10 * time.Second)
+		require.True(t, kept())
+		for _, heal := range heals {
+			heal()
+		}
+		c.Await("the remark to be dropped", func() bool { return !kept() })
+	})
+}
