@@ -14,6 +14,7 @@
 #define LOG_CHOICE 4
 #define RELEASE_AFTER_HAND_BACK 5
 #define RELEASE_NAMES_BOOT 6
+#define OWN_IS_A_LEADERS_WORD 7
 
 /* Situations. */
 #define RESTORES_AFTER_BOTH_RESTART 1
@@ -29,7 +30,8 @@ byte visits, failures;
 
 /* The node. */
 bit foreign, found;
-byte choices;
+/* own is a group on which a leader has had this boot's relay as the zone's. At worst, every later leader hears of it. */
+byte choices, own = NONE;
 
 /* The leader, and its log. A choice that it has heard of is the one of visit chosenBy or earlier. */
 bit heard, person, heardPresent;
@@ -49,7 +51,8 @@ byte grantChoices;
 
 inline hear() {
 	bit same = heard && person && reportChoices == heardChoices;
-	person = reportForeign || reportFound && reportGroup == chosen;
+	person = reportForeign || reportFound && reportGroup == chosen && reportGroup != own;
+	when(!person && reportFound && found, own = reportGroup);
 	chosen = (person -> reportGroup : NONE);
 	when(!same, chosenBy = visits);
 	when(!person || reportForeign && reportChoices + 1 != restoring && RULE(CHOICE_ENDS_RELEASE), restoring = 0);
@@ -61,7 +64,7 @@ inline obey() {
 	:: !present && (!foreign || grantRestore && (grantChoices == choices || !RULE(RESTORE_NAMES_CHOICE))) ->
 		require(!theirs || released || excused || grantGroup == group, Undone);
 		reach(RESTORES_AFTER_BOTH_RESTART, theirs && found && grantRestore && failures > 1 && grantGroup != group);
-		when(grantGroup != group || grantRestore, theirs = 0; foreign = 0; found = 0);
+		when(grantGroup != group || grantRestore, theirs = 0; foreign = 0; found = 0; own = NONE);
 		group = grantGroup
 	:: else
 	fi;
@@ -89,6 +92,7 @@ init {
 		:: failures < FAILURES -> /* the node restarts, and nothing from or to its last life arrives */
 			failures++; excused = excused || loggedVisit != visits || logged == NONE;
 			foreign = present; found = 1; choices = present; reporting = 0; granting = 0; heard = 0;
+			own = (RULE(OWN_IS_A_LEADERS_WORD) -> NONE : group);
 			when(RULE(RELEASE_NAMES_BOOT), restoring = 0)
 		:: failures < FAILURES -> /* a new leader; its predecessor's grant may still arrive */
 			failures++; chosen = (RULE(LOG_CHOICE) -> logged : NONE); heard = 0; person = 0; reporting = 0
