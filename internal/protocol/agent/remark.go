@@ -1,8 +1,11 @@
 package agent
 
-import "github.com/epochrelay/epochrelay/internal/protocol/node"
+import (
+	"github.com/epochrelay/epochrelay/internal/protocol/node"
+	"github.com/epochrelay/epochrelay/internal/protocol/zone"
+)
 
-// HearRemark is zone.Leader.HearRemark. An agent that does not lead has logged nothing of it.
+// HearRemark is zone.HearRemark. An agent that does not lead has logged nothing of it.
 func (a *Agent) HearRemark(now node.Time, act node.Act) (logged bool) {
-	return a.leader != nil && a.leader.Granting() && a.leader.HearRemark(now, act)
+	return a.leader != nil && a.leader.Granting() && zone.HearRemark(a.leader, now, act)
 }

@@ -18,8 +18,8 @@ type remarked struct {
 	lastAt int64
 }
 
-// HearRemark takes in an act for the record, which may be late or repeated. It reports whether the log has what follows from it.
-func (l *Leader) HearRemark(now node.Time, act node.Act) (logged bool) {
+// HearRemark gives a leader an act for the record, which may be late or repeated. It reports whether the log has what follows from it.
+func HearRemark(l *Leader, now node.Time, act node.Act) (logged bool) {
 	place, known := l.sites.places[act.To.Index()]
 	if act.To.Role() != node.RoleSite || !known {
 		return true

@@ -73,7 +73,7 @@ func (sw *switches) keeps(now node.Time, s *switchState) bool {
 func (s *switchState) silentAt() node.Time { return max(s.AskedAt, s.excused) + longestAnswer }
 
 // holdsOthersUp reports whether that time has come.
-func (sw *switches) holdsOthersUp(now node.Time, s *switchState) bool {
+func (s *switchState) holdsOthersUp(now node.Time, sw *switches) bool {
 	return s.plan.Control == plan.Switched && s.Awaited && now >= s.silentAt() && sw.cutsOff(s)
 }
 
