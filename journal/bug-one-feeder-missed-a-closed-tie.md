@@ -22,8 +22,8 @@ The leader now logs that word until the node bears it out, or a later remark wit
 
 A remark that comes after its withdrawal, to another leader, makes the feeder `partial` until the withdrawal's follows. The search has no remarks, so only system tests draw this. The model is `reported`.
 
-**Still open.** While neither the node nor the API reaches the leader, the record has no doubt. The remark has the time of the report, so a question could add one for the time until it arrived.
-That needs the earliest of its lines, since each leader may write it again, and a search for one instant reads only the lines near that.
+While neither the node nor the API reaches the leader, it cannot know. So a report that arrives over 2 s late is marked, and the time since it was given gets a doubt, in histories and in searches for one instant.
+The second sender's late copy can give that doubt needlessly, if the leader has changed. Only days with such a line cost a search more.
 
 Tests: `TestATieThatOnlyItsOtherFeederHasAsClosedCounts`, `TestTheRecordHasATieThatOnlyItsOtherFeederHasAsClosed`, `TestTheRecordHasATieAsClosedWhileItsNodeIsCutOff`,
-and the marked `TestTheRecordHasATieAsClosedWhileNeitherItsNodeNorTheAPIReachesItsFeeder`.
+and `TestTheRecordDoubtsTheTimeThatAReportOfAClosedTieWasOnItsWay`.

@@ -14,7 +14,7 @@ import (
 func (w *world) remark(did string, second int64) (logged bool) {
 	leader := w.members[w.leader]
 	leader.due = 0
-	return leader.machine.(*agent.Agent).HearRemark(w.now, node.Act{Did: did, Of: "position", To: tie, Deed: node.Deed{At: time.Unix(second, 0)}})
+	return agent.HearRemark(leader.machine.(*agent.Agent), w.now, node.Act{Did: did, Of: "position", To: tie, Deed: node.Deed{At: time.Unix(second, 0)}})
 }
 
 func TestAReportOfAClosedTieStandsUntilALaterWithdrawal(t *testing.T) {

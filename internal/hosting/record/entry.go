@@ -68,7 +68,7 @@ type Entry struct {
 	Deeds *node.Deeds `json:"deeds,omitzero"`
 	// Act has a line of its own. A new leader repeats those that the log remembers.
 	Act *node.Act `json:"act,omitzero"`
-	// Late says that the line is the first to have an order or an act of over a day before.
+	// Late says that the line is the first to have an order or an act of over a day before, or that it has a report of a closed tie which was held up.
 	Late bool `json:"late,omitzero"`
 	// Recalled is of an earlier term, and says nothing of what is in force.
 	Recalled  *Certificate `json:"recalled,omitzero"`

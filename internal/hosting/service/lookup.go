@@ -9,6 +9,7 @@ import (
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
 	"github.com/epochrelay/epochrelay/internal/hosting/record"
 	"github.com/epochrelay/epochrelay/internal/hosting/record/query"
+	"github.com/epochrelay/epochrelay/internal/protocol/agent"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
 
@@ -74,7 +75,7 @@ func (a *Agent) answer(event node.Event) {
 func (a *Agent) takeRemark(asked node.Asked, api node.ID, act node.Act) {
 	written := a.recorder.Remark(a.date(), api, act)
 	a.node.Post(func(now node.Time) {
-		if logged := a.machine.HearRemark(now, act); logged && written {
+		if logged := agent.HearRemark(a.machine, now, act); logged && written {
 			a.endRemark(now, asked)
 		}
 	})

@@ -6,6 +6,6 @@ import (
 )
 
 // HearRemark is zone.HearRemark. An agent that does not lead has logged nothing of it.
-func (a *Agent) HearRemark(now node.Time, act node.Act) (logged bool) {
+func HearRemark(a *Agent, now node.Time, act node.Act) (logged bool) {
 	return a.leader != nil && a.leader.Granting() && zone.HearRemark(a.leader, now, act)
 }

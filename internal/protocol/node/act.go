@@ -20,6 +20,9 @@ type Act struct {
 	Key uint64 `json:"key,omitzero"`
 }
 
+// ReportsClosed reports whether it says that a tie or an island is in force already.
+func (a *Act) ReportsClosed() bool { return a.Did == "transfer" && a.Of == "position" }
+
 // Deeds are a run of a log's, which numbers all that operators do in it.
 type Deeds struct {
 	// Began names the log. The run has the numbers above After, as far as Upto, which is the log's last.

@@ -47,7 +47,7 @@ func (sw *switches) hearRemark(s *switchState, act node.Act) {
 	switch {
 	case act.Did == "withdraw":
 		s.lastAt, s.closedAt = at, 0
-	case act.Did == "transfer" && act.Of == "position":
+	case act.ReportsClosed():
 		s.lastAt, s.closedAt = at, at
 		sw.bearOut(s)
 	}

@@ -7,12 +7,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/epochrelay/epochrelay/internal/files/bugtest"
 	"github.com/epochrelay/epochrelay/internal/hosting/control"
 	"github.com/epochrelay/epochrelay/internal/hosting/control/describe"
 	"github.com/epochrelay/epochrelay/internal/hosting/control/reply"
 	"github.com/epochrelay/epochrelay/internal/hosting/control/sites"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
+	"github.com/epochrelay/epochrelay/internal/hosting/record/query"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/achieved"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
@@ -240,12 +240,15 @@ func TestTheRecordHasATieAsClosedWhileItsNodeIsCutOff(t *testing.T) {
 	})
 }
 
-func TestTheRecordHasATieAsClosedWhileNeitherItsNodeNorTheAPIReachesItsFeeder(t *testing.T) {
-	bugtest.Open(t, "it is recorded as protected")
+func TestTheRecordDoubtsTheTimeThatAReportOfAClosedTieWasOnItsWay(t *testing.T) {
 	rig.InBubble(t, func(t *testing.T, w host.World) {
 		c, during := closedInACut(t, w, node.Operator(0))
-		period := c.PeriodAt(during)
-		require.True(t, period.Achieved != plan.FastTrip || period.Doubt != "", "it is recorded as protected")
+		const doubt = "had been reported closed"
+		require.Contains(t, c.PeriodAt(during).Doubt, doubt)
+		stay, err := query.Query([]string{c.RecordOf(c.Leader())}, node.Relay(0, 0), during)
+		require.NoError(t, err)
+		require.Contains(t, stay.Doubt, doubt)
+		require.Empty(t, c.PeriodAt(rig.Amid()).Doubt)
 	})
 }
 

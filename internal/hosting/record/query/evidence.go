@@ -71,6 +71,8 @@ const (
 	unswitched
 	// unwatched: the relay named in Text was not read, just before or after it had strayed.
 	unwatched
+	// reportedClosed is the time that the report of a closed tie took to reach the leader.
+	reportedClosed
 )
 
 const changedWithin = "an order or the mode changed within this time"
@@ -179,6 +181,7 @@ func (r *reading) take(e *record.Entry) {
 	}
 	r.led = later(r.led, e.Led())
 	r.takeOwed(e)
+	r.add(claim{Kind: reportedClosed}, heldUpReport(e))
 	switch {
 	case e.Certified != nil && e.Certified.Epoch > r.epoch:
 		r.certified(e)

@@ -194,6 +194,9 @@ func (h *History) judge(facts []*fact) Period {
 	if h.HasRefusedSwitch && p.Achieved == p.Ordered && known && len(texts(facts, unswitched)) > 0 {
 		p.Doubt = allOf([]string{p.Doubt, SwitchesUnrecorded})
 	}
+	if p.Achieved == p.Ordered && known && len(texts(facts, reportedClosed)) > 0 {
+		p.Doubt = allOf([]string{p.Doubt, closedUnheard})
+	}
 	p.Doubt = allOf(append(texts(facts, tampered), p.Doubt))
 	return p
 }

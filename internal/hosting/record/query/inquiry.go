@@ -203,7 +203,7 @@ func (w *witnessing) accept(found evidence, name string, unsigned bool) {
 	for c, all := range found.claims {
 		c.Unsigned = unsigned
 		for _, during := range all {
-			if c.Kind != acted && c.Kind != owed { // which may be written days later, if its zone had no leader
+			if c.Kind != acted && c.Kind != owed && c.Kind != reportedClosed { // which may be written days later, if its zone had no leader
 				during = during.clip(days)
 			}
 			w.add(c, during)

@@ -158,6 +158,9 @@ func (q *query) answer() Stay {
 	if muddled := q.Lost || q.Changing || q.Rivals; q.InForce == nil || muddled || q.Led[q.era()].Before(at) {
 		stay.forgetState()
 	}
+	if q.ReportedClosed && stay.Mode == stay.OrderedMode && stay.Mode != record.ModeUnknown {
+		stay.AddDoubt(closedUnheard)
+	}
 	if altered := q.alteration(); altered != "" {
 		stay.distrust(record.AlteredAt(altered).Error())
 	}
@@ -207,6 +210,10 @@ func (q *query) searchAll(dir string) error {
 	q.context = record.ReadContext(dir)
 	q.Signers.Join(q.context.Signers)
 	q.findLoss(dir)
+	var err error
+	if q.late, err = record.LateDays(dir); err != nil {
+		return err
+	}
 	if err := q.search(dir); err != nil {
 		return err
 	}
@@ -228,6 +235,11 @@ func (q *query) search(dir string) error {
 	near := names[max(0, i-1):min(len(names), i+2)]
 	if found && i > 0 {
 		near[0], near[1] = near[1], near[0] // the day itself first, since it mostly settles the search
+	}
+	for _, name := range names[min(len(names), i+2):] {
+		if slices.Contains(q.late, name) {
+			near = append(slices.Clip(near), name)
+		}
 	}
 	for _, name := range near {
 		for _, path := range record.Versions(filepath.Join(dir, name)) {
@@ -255,6 +267,9 @@ func (q *query) searchFile(f *record.DayFile, name string) error {
 	q.sparse = name == q.At.UTC().Format(record.FileLayout) && f.FirstHeader().Thin
 	witnesses := append(q.witnesses(), q.suspects(f)...)
 	spans := q.needed(f, witnesses)
+	if !q.Second && slices.Contains(q.late, name) {
+		spans = append(spans, f.FirstFrom(0, []byte(`"late":true`), record.MostRemarks)...)
+	}
 	var last word
 	read, signed := map[string]bool{}, q.judgeSigners(q.lines.check(f, name, spans), name)
 	q.MetPlain = q.MetPlain || len(signed.plain) > 0
@@ -271,6 +286,7 @@ func (q *query) searchFile(f *record.DayFile, name string) error {
 		} else {
 			q.findWord(e, at, &last)
 			q.findState(e, read)
+			q.ReportedClosed = q.ReportedClosed || heldUpReport(e).has(q.At)
 		}
 	})
 	for _, w := range witnesses {
@@ -434,6 +450,11 @@ type query struct {
 	// Rivals says that two groups are vouched for at that time, which only wrong clocks can cause.
 	Rivals bool `json:",omitempty"`
 
+	// ReportedClosed says that the report of a closed tie was on its way at that time.
+	ReportedClosed bool `json:",omitempty"`
+
+	// late lists the days with late lines, in the record that is being read.
+	late []string
 	// sparse is set while a thinned file of the very day is read. The next mark may then be hours away.
 	sparse bool
 	lines  *Searcher

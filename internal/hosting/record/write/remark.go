@@ -12,6 +12,9 @@ import (
 // keptRemarks are known again, of each API. That is more than can wait, since later ones may be answered first.
 const keptRemarks = 4 * record.MostRemarks
 
+// promptReport is how long the report of a closed tie may take, before the time between is in doubt.
+const promptReport = 2 * time.Second
+
 // Remark records an API's act once, if the agent leads, and reports whether it is on its disk and another agent's yet.
 func (r *Recorder) Remark(now time.Time, api node.ID, act node.Act) (written bool) {
 	j := &r.journal
@@ -22,7 +25,8 @@ func (r *Recorder) Remark(now time.Time, api node.ID, act node.Act) (written boo
 	}
 	if j.term != 0 {
 		j.remarked[api] = append(known[max(0, len(known)-keptRemarks):], act)
-		j.add(record.Entry{At: now.UTC(), Act: &act, Late: isLate(now, act.Deed) || isLate(now, act.Missed.Given)})
+		heldUp := act.ReportsClosed() && now.Sub(act.At) > promptReport
+		j.add(record.Entry{At: now.UTC(), Act: &act, Late: heldUp || isLate(now, act.Deed) || isLate(now, act.Missed.Given)})
 		r.synced = time.Time{} // its senders delete their copies once it is written, and no log has it
 	}
 	return false
