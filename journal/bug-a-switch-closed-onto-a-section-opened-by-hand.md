@@ -23,5 +23,5 @@ A transfer with no modes beside one no longer frees itself while the agents are 
 **Tests.** `models/opened`, and the four in `opened_by_hand_test.go`. Two tests had required that nothing wait for such a node, and are replaced by `TestASwitchWaitsForADeadNodeThatHasNoSwitchgearUntilItIsBack`.
 `TestAHoldIsNotInForceUntilItsSwitchHasAnswered` needs a tie that calls no roll, and now gets one by having no other switch.
 
-A second test found that a restoration which waited for such a node blamed the switch that was served. A view now says which switches have been silent for 5 s, and the wait names those.
+A second test found that a restoration which waited for such a node blamed the switch that was served. A view now says which switches have been silent for 5 s, and the wait names those, from every zone of the switch: the first fix looked in one, and the test's own script still failed.
 The tests are `TestAViewShowsTheSilentSwitchThatAnotherWaitsFor` and `TestARestorationNamesTheDeadNodeThatItWaitsFor`.

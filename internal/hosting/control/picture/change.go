@@ -294,11 +294,16 @@ func (z *Zone) Change(now time.Time) *Change {
 	return c
 }
 
-// SilentBeside lists the other switches without whose answer the one at a place does not move.
+// SilentBeside lists the other switches without whose answer the one at a place does not move. They may be in any of its zones.
 func (z *Zone) SilentBeside(place int) (waits []Wait) {
-	for i := range z.View.Sites {
-		if i != place && z.View.Sites[i].Silent {
-			waits = append(waits, Wait{Name: z.Plan.Sites[i].Name, Why: "may share a line with " + z.Plan.Sites[place].Name + ", and is not heard", Remedy: "start its node, or mend its link"})
+	site := &z.Plan.Sites[place]
+	for i := 0; i < len(site.Zones) && len(z.utility) > 0; i++ {
+		other := z.utility[site.Zones[i]]
+		for j := 0; other.View != nil && j < len(other.View.Sites); j++ {
+			wait := Wait{Name: other.Plan.Sites[j].Name, Why: "may share a line with " + site.Name + ", and is not heard", Remedy: "start its node, or mend its link"}
+			if other.View.Sites[j].Silent && wait.Name != site.Name && !slices.Contains(waits, wait) {
+				waits = append(waits, wait)
+			}
 		}
 	}
 	return waits
