@@ -1,6 +1,10 @@
 package search
 
-import "time"
+import (
+	"time"
+
+	"github.com/epochrelay/epochrelay/internal/testbed/timeline"
+)
 
 // One seed in linkEvery has a link, or a load on it, that the zone must work around and cannot wait out.
 const linkEvery = 20
@@ -96,6 +100,7 @@ func (s *script) cellular(seed uint64) {
 	if s.reloadsStandbys(seed) {
 		s.line("unaware = 0.5")
 	}
+	s.errands(seed)
 	if seed%copiedEvery == 11 {
 		s.line("copied = true")
 	}
@@ -106,5 +111,15 @@ func (s *script) cellular(seed uint64) {
 		s.line("metered = %v", share)
 	case 12:
 		s.line("nat = 1\nmetered = %v", share)
+	}
+}
+
+// In a quarter of the seeds the operator keeps reading every agent, and the agents tell each other their clocks, 100 ms to 1 s apart.
+//
+//reference:testbed What a seed draws
+func (s *script) errands(seed uint64) {
+	own := script{Rand: timeline.Dice(seed).For(61).Rand()}
+	if own.IntN(4) == 0 {
+		s.line("errands_every = %q", own.span(100*time.Millisecond, time.Second))
 	}
 }
