@@ -281,13 +281,32 @@ func (z *Zone) Change(now time.Time) *Change {
 	mustOpen := m.Away || (goal != 0 && z.Plan.Modes[goal-1].Isolated && !m.Locked)
 	onlyTheSwitch := mustOpen && len(c.WaitsFor) == 0
 	if i := z.Served(); i >= 0 && c.Step == "preparing" && (!atBase || onlyTheSwitch) {
-		c.WaitsFor = append(c.WaitsFor, Wait{Name: z.Plan.Sites[i].Name, Why: "has not said that it is open", Remedy: "check its node, and give its order again"})
+		waits := z.SilentBeside(i)
+		if len(waits) == 0 || z.View.Sites[i].Silent {
+			waits = append(waits, Wait{Name: z.Plan.Sites[i].Name, Why: "has not said that it is open", Remedy: "check its node, and give its order again"})
+		}
+		c.WaitsFor = append(c.WaitsFor, waits...)
 	}
 	c.Stalled = c.Stalled || lasted > longestChange
 	if c.Stalled && plan.ForFire(c.To) {
 		c.Reclosing = z.Reclosing()
 	}
 	return c
+}
+
+// SilentBeside lists the other switches without whose answer the one at a place does not move. They may be in any of its zones.
+func (z *Zone) SilentBeside(place int) (waits []Wait) {
+	site := &z.Plan.Sites[place]
+	for i := 0; i < len(site.Zones) && len(z.utility) > 0; i++ {
+		other := z.utility[site.Zones[i]]
+		for j := 0; other.View != nil && j < len(other.View.Sites); j++ {
+			wait := Wait{Name: other.Plan.Sites[j].Name, Why: "may share a line with " + site.Name + ", and is not heard", Remedy: "start its node, or mend its link"}
+			if other.View.Sites[j].Silent && wait.Name != site.Name && !slices.Contains(waits, wait) {
+				waits = append(waits, wait)
+			}
+		}
+	}
+	return waits
 }
 
 // Untold lists the switches without whose word a new log cannot learn its mode. One that needs moves
