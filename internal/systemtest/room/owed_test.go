@@ -10,7 +10,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/epochrelay/epochrelay/internal/files/bugtest"
 	"github.com/epochrelay/epochrelay/internal/hosting/control/archive"
 	"github.com/epochrelay/epochrelay/internal/hosting/host"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
@@ -167,15 +166,23 @@ func TestAnAPIsWrongClockDatesNoDeed(t *testing.T) {
 
 // The first API reaches only the first feeder, and stops. The repeat reaches the second.
 func TestAnOrderThatIsRepeatedAtAnotherAPIIsListedOnce(t *testing.T) {
-	bugtest.Open(t, "it is listed twice")
-	rig.WithTwoAPIs(t, func(t *testing.T, c *rig.TwoAPIs) {
-		from, heal := rig.Amid(), c.Sever(c.Network, node.Operator(0), node.Agents(c.Plan.Zones[1])...)
-		c.Keyed(0, "one", "PUT", "/v1/mode?wait=3s", fire)
-		c.Stops[node.Operator(0)]()
-		heal()
-		require.Empty(t, c.Keyed(1, "one", "PUT", "/v1/mode"+rig.LongWait, fire))
-		require.Len(t, actionsSince(c.Cluster, from).Actions, 1, "it is listed twice")
-	})
+	t.Parallel()
+	for name, path := range map[string]string{"plain": "/v1/mode", "standing": "/v1/orders/fire"} {
+		t.Run(name, func(t *testing.T) {
+			rig.WithTwoAPIs(t, func(t *testing.T, c *rig.TwoAPIs) {
+				from, heal := rig.Amid(), c.Sever(c.Network, node.Operator(0), node.Agents(c.Plan.Zones[1])...)
+				firstTry := time.Now()
+				c.Keyed(0, "one", "PUT", path+"?wait=3s", fire)
+				c.Stops[node.Operator(0)]()
+				heal()
+				require.Empty(t, c.Keyed(1, "one", "PUT", path+rig.LongWait, fire))
+				actions := actionsSince(c.Cluster, from).Actions
+				require.Len(t, actions, 1, "it is listed twice")
+				require.Len(t, actions[0].Feeders, 2)
+				require.WithinDuration(t, firstTry, actions[0].At, time.Second)
+			})
+		})
+	}
 }
 
 func TestAHeldFastTripWithAnExceptionHasARowInTheTotals(t *testing.T) {
@@ -193,7 +200,6 @@ func TestAHeldFastTripWithAnExceptionHasARowInTheTotals(t *testing.T) {
 }
 
 func TestWhoWorkedATieOutlastsTheLeadersDisk(t *testing.T) {
-	bugtest.Open(t, "it is lost with no doubt")
 	rig.InBubble(t, func(t *testing.T, w host.World) {
 		links := rig.NewNetwork(w)
 		c := rig.RunningModes(t, links)
@@ -203,7 +209,7 @@ func TestWhoWorkedATieOutlastsTheLeadersDisk(t *testing.T) {
 		for _, other := range slices.DeleteFunc(c.Agents(), func(id node.ID) bool { return id == leader }) {
 			heal = c.LoseSignatures(links, other, leader) // and so the copies
 		}
-		time.Sleep(2 * time.Second) // its senders are told that it is written
+		time.Sleep(2 * time.Second) // it is on the leader's disk
 		c.Stops[leader]()
 		require.NoError(t, os.RemoveAll(c.RecordOf(leader)))
 		heal()
