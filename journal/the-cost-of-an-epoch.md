@@ -60,4 +60,7 @@ The record takes 12%, and grows with the slice's orders, not with its sites. A c
 
 The search draws all of this with its loads. In 800 seeds, at the first threshold, 4,137 runs went together. Others ended in 1,910 other epochs, 209 late certificates, 18 deposed leaders and 13 handovers. None failed.
 
+**Faults on real processes are not shown yet.** The slice ran twice with a silent server, and twice with slow and lost disks, on a machine that others had filled. All four runs broke P4's 500 ms, and no other promise.
+So did 81497b17 with the silent server, where a feeder's median was 643 ms against 569. In `sim`, with a load of a half, both scenarios kept every promise, and an idle relay's p99 was 186 and 204 ms.
+
 Tests: `TestOnlyABusyZonesThirdAgentGetsEpochsTogether`, `TestAnOrderAHoldAndAMoveReachTheThirdAgentAtOnce`, `TestTheThirdAgentStandsInForASlowPartner`, `TestNoSavedChangeIsLostWhileTheThirdAgentLags`, `TestARiseAlertsABusyZonesFollowersOnlyIfItsAnswerIsLate` and `TestTheLongestTickDoesNotEndForTheLoadThatItSaves`.
