@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/epochrelay/epochrelay/internal/files/bugtest"
 	"github.com/epochrelay/epochrelay/internal/protocol/agent"
 	"github.com/epochrelay/epochrelay/internal/protocol/ledger"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
@@ -113,4 +114,19 @@ func TestAnAgentThatKeptRunningAsksTheWitnessesAgain(t *testing.T) {
 	w.play(t, "run 10s; order normal; run 10s")
 	require.Equal(t, behind, w.leader)
 	require.Equal(t, inFastTrip, w.groups())
+}
+
+func TestAHoldThatOnlyALateAPIHasStoredKeepsReclosingOff(t *testing.T) {
+	bugtest.Open(t, "the zone goes on without its hold")
+	w := withStandbys(t, 50*tick)
+	w.play(t, "order fast-trip; run 2s; kill r0.0 r0.1 r0.2 r0.0b r0.1b r0.2b; run 5s")
+	restore := w.backUp()
+	w.play(t, "order hold; run 1s")
+	require.False(t, w.keep(t), "it is left to the API")
+	restore(w.agents()...)
+	w.blackout(t)
+	w.askAPIs(2)
+	w.reboot(t, firstNodes...)
+	w.play(t, "run 10s; order normal; run 10s")
+	require.Equal(t, inFastTrip, w.groups(), "the zone goes on without its hold")
 }
