@@ -39,7 +39,7 @@ The same look found that an agent which kept running while the two others restar
 
 A hold that no relay's node could store rests on its API alone, as it does without standbys. It was answered with every relay unconfirmed, and its loss shows when that API returns.
 That is open, with the marked `TestAHoldThatOnlyALateAPIHasStoredKeepsReclosingOff`. The same hold could wait for every API and every relay's node, in every zone. But one dead modem or API would then bar transfers after any blackout.
-The next thing to try is to wait for those only before restoring reclosing.
+To wait only before restoring reclosing would weaken the promise that an order ends with no API running. The next thing to try is to store such an epoch at every API in reach, and at a site's node.
 
 After a blackout that leaves both a relay's node and an API down, the feeder restores no reclosing and takes no transfer until one returns, or a supervisor releases it.
 The model is `unconfirmed`. The tests are `TestAStandbyThatMissedAHoldDoesNotVouchForOldDisks` and those of `unconfirmed_test.go`.
