@@ -228,3 +228,19 @@ func TestAStarvedLeaderSeesATakeoverThrough(t *testing.T) {
 	require.LessOrEqual(t, took, usual+50*tick)
 	require.True(t, shed, "the dead nodes keep it no longer")
 }
+
+func TestALeaderWithNoHeirIsHardlyWokenToLookForOne(t *testing.T) {
+	steps := func(load float64) (count int) {
+		w := ledByFirstChoice()
+		w.load = load
+		w.run(2 * time.Second)
+		for range 10 * time.Second / tick {
+			if w.members[firstChoice].due <= w.now+tick {
+				count++
+			}
+			w.run(tick)
+		}
+		return count
+	}
+	require.LessOrEqual(t, steps(1), steps(0.75)+10)
+}

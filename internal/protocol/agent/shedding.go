@@ -17,8 +17,8 @@ import (
 // So it never takes a zone for which it would have to make way again. It then has itself elected, and does not wait for the leader's queue.
 
 const (
-	// sheddingLook is how often a starved leader looks for its turn, and for a follower with room.
-	sheddingLook = 100 * time.Millisecond
+	// sheddingLook is how often a starved leader looks for its turn. While it has no heir it is woken only every heirLook, since a step costs a full loop most.
+	sheddingLook, heirLook = 100 * time.Millisecond, 2 * time.Second
 	// leastTerm is how long a leader stays in any case. The work of a start or of many elections fills a loop too, and passes.
 	leastTerm = 5 * time.Second
 	// offerLasts is how long an offer may take, besides the count and the leader's own queue.
@@ -33,6 +33,8 @@ type shedding struct {
 	failures       int
 	// The next waits for lookAt. That follows pause if the heir is unfit, and tries if it is named.
 	lookAt node.Time
+	// Until wakeAt, it looks only if it is stepped anyway.
+	wakeAt node.Time
 	pause  growingPause
 	tries  tries
 }
@@ -52,11 +54,15 @@ func (c *canvass) considerShedding(a *Agent, now node.Time) node.Time {
 		return node.Never
 	}
 	if at := max(s.lookAt, a.leader.Elected()+leastTerm); now < at {
-		return at
+		return max(at, s.wakeAt)
 	}
-	s.lookAt = now + sheddingLook
+	s.lookAt, s.wakeAt = now+sheddingLook, 0
 	heirs := followersWithRoom(a)
-	if len(heirs) == 0 || awaitsTakeover(a, now) || !a.member.MayShed(a.replica.Head().Modes.Phase != node.Closed) {
+	if len(heirs) == 0 || awaitsTakeover(a, now) {
+		s.wakeAt = now + heirLook
+		return s.wakeAt
+	}
+	if !a.member.MayShed(a.replica.Head().Modes.Phase != node.Closed) {
 		return s.lookAt
 	}
 	call := &wire.Canvass{Term: a.leader.Term(), Number: c.Number + 1, Trip: unqueuedFieldTrip(a, s.failures > 0), Spared: missedByLeader(a, now)}
