@@ -20,10 +20,13 @@ The leader now logs that word until the node bears it out, or a later remark wit
 | The node stores `away` until every zone has saved it | An old memory could move relays for a tie that is open, and nothing would show while the node is cut off |
 | The history of one feeder reads the other's record | Every question would cost each neighbour's too, and the report may have reached neither |
 
-A remark that comes after its withdrawal, to another leader, makes the feeder `partial` until the withdrawal's follows. The search has no remarks, so only system tests draw this. The model is `reported`.
+**Found in that fix,** by an independent test. A report from an API that had been cut off came after the withdrawal, and to another leader. The feeder then stayed `partial`, since only the last leader had known of the withdrawal.
+I had assumed that the withdrawal's remark would follow, and the model had no verdict for a needless report. The log now has the time of the last such remark on each switch, which costs an epoch for each withdrawal.
+
+The search has no remarks, so only system tests draw this. The model is `reported`.
 
 While neither the node nor the API reaches the leader, it cannot know. So a report that arrives over 2 s late is marked, and the time since it was given gets a doubt, in histories and in searches for one instant.
-The second sender's late copy can give that doubt needlessly, if the leader has changed. Only days with such a line cost a search more.
+That ends at the newest later word on the tie. The second sender's late copy can give it needlessly, if the leader has changed. Only days with such a line cost a search more.
 
 Tests: `TestATieThatOnlyItsOtherFeederHasAsClosedCounts`, `TestTheRecordHasATieThatOnlyItsOtherFeederHasAsClosed`, `TestTheRecordHasATieAsClosedWhileItsNodeIsCutOff`,
 and `TestTheRecordDoubtsTheTimeThatAReportOfAClosedTieWasOnItsWay`.

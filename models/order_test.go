@@ -25,8 +25,9 @@ func orderChecks() []check {
 
 		{reported, "", holds},
 		{reported, "WITHOUT=REPORT_IS_LOGGED", unproven},
-		{reported, "WITHOUT=OLDER_REMARK_IS_IGNORED", unproven},
-		{reported, "WITHOUT=REMARK_WAITS_FOR_THE_LOG", unproven},
+		{reported, "WITHOUT=OLDER_REMARK_IS_IGNORED", "Invented"},
+		{reported, "WITHOUT=REMARK_WAITS_FOR_THE_LOG", "Invented"},
+		{reported, "WITHOUT=WITHDRAWAL_IS_LOGGED", "Invented"},
 		{reported, "REACH=PROTECTED_AGAIN", reached},
 
 		{opened, "", holds},

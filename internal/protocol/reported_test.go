@@ -14,7 +14,8 @@ import (
 func (w *world) remark(did string, second int64) (logged bool) {
 	leader := w.members[w.leader]
 	leader.due = 0
-	return agent.HearRemark(leader.machine.(*agent.Agent), w.now, node.Act{Did: did, Of: "position", To: tie, Deed: node.Deed{At: time.Unix(second, 0)}})
+	_, logged = agent.HearRemark(leader.machine.(*agent.Agent), w.now, node.Act{Did: did, Of: "position", To: tie, Deed: node.Deed{At: time.Unix(second, 0)}})
+	return logged
 }
 
 func TestAReportOfAClosedTieStandsUntilALaterWithdrawal(t *testing.T) {
@@ -35,4 +36,10 @@ func TestAReportOfAClosedTieStandsUntilALaterWithdrawal(t *testing.T) {
 	w.remark("withdraw", 30)
 	w.remark("transfer", 20)
 	require.False(t, reported())
+
+	w.play(t, "heal a0.0 a0.1 a0.2; run 3s")
+	w.members[w.leader].cut = true
+	w.run(3 * time.Second)
+	w.remark("transfer", 25)
+	require.False(t, reported(), "the next leader knows of the withdrawal too")
 }

@@ -7,12 +7,13 @@
 #define REPORT_IS_LOGGED 1
 #define OLDER_REMARK_IS_IGNORED 2
 #define REMARK_WAITS_FOR_THE_LOG 3
+#define WITHDRAWAL_IS_LOGGED 4
 
 /* Situations. */
 #define PROTECTED_AGAIN 1
 
-/* The tie is closed, its remark is answered, and the log has it as open. */
-byte Unproven;
+/* The tie is closed, its remark is answered, and the log has it as open; or the reverse. */
+byte Unproven, Invented;
 
 #define WORDS 4
 /* The odd words say that it is closed. */
@@ -22,7 +23,9 @@ byte said;
 /* The remark of the last word has been answered. */
 bit answered;
 /* The last word that the node has passed on, and the report that it has not borne out: in the log, and at the leader. */
-byte position, reported, closedAt, lastAt;
+byte position, reported, closedAt;
+/* The newest remark, likewise. */
+byte loggedAt, lastAt;
 byte w;
 
 active proctype world() {
@@ -34,11 +37,12 @@ end:
 		:: position = said; when(CLOSES(position), closedAt = 0; reported = 0)
 		:: said -> choose(w, 1, said);
 			when(w > lastAt || !RULE(OLDER_REMARK_IS_IGNORED), lastAt = w; closedAt = (CLOSES(w) && !CLOSES(position) -> w : 0));
-			when(w == said && (reported == closedAt || !RULE(REMARK_WAITS_FOR_THE_LOG)), answered = 1); w = 0
-		:: reported = (RULE(REPORT_IS_LOGGED) -> closedAt : 0); when(!RULE(REPORT_IS_LOGGED), closedAt = 0)
-		:: closedAt = reported; lastAt = reported /* an election */
+			when(w == said && (reported == closedAt && loggedAt == lastAt || !RULE(REMARK_WAITS_FOR_THE_LOG)), answered = 1); w = 0
+		:: loggedAt = lastAt; reported = (RULE(REPORT_IS_LOGGED) -> closedAt : 0); when(!RULE(REPORT_IS_LOGGED), closedAt = 0)
+		:: closedAt = reported; lastAt = (RULE(WITHDRAWAL_IS_LOGGED) -> loggedAt : reported) /* an election */
 		fi;
 		require(!CLOSES(said) || !answered || reported || CLOSES(position), Unproven);
+		require(CLOSES(said) || !answered || !reported, Invented);
 		reach(PROTECTED_AGAIN, answered && said == 2 && position == 0 && !reported)
 	}
 	od

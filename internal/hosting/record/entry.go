@@ -70,6 +70,8 @@ type Entry struct {
 	Act *node.Act `json:"act,omitzero"`
 	// Late says that the line is the first to have an order or an act of over a day before, or that it has a report of a closed tie which was held up.
 	Late bool `json:"late,omitzero"`
+	// OutdatedBy goes with an act about a switch, if the leader knew of a later word on its position, and is the time of that.
+	OutdatedBy time.Time `json:"outdated_by,omitzero"`
 	// Recalled is of an earlier term, and says nothing of what is in force.
 	Recalled  *Certificate `json:"recalled,omitzero"`
 	Confirmed *Confirmed   `json:"confirmed,omitzero"`

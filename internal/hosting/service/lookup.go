@@ -73,9 +73,10 @@ func (a *Agent) answer(event node.Event) {
 
 // takeRemark ends one once both the record and the log have it.
 func (a *Agent) takeRemark(asked node.Asked, api node.ID, act node.Act) {
-	written := a.recorder.Remark(a.date(), api, act)
 	a.node.Post(func(now node.Time) {
-		if logged := agent.HearRemark(a.machine, now, act); logged && written {
+		outdatedBy, logged := agent.HearRemark(a.machine, now, act)
+		written := a.recorder.Remark(a.date(), api, act, outdatedBy)
+		if logged && written {
 			a.endRemark(now, asked)
 		}
 	})

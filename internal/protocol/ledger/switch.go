@@ -19,8 +19,15 @@ type Switch struct {
 	Cut    node.Cut
 	// Attended says that it has no switchgear.
 	Attended bool
-	// Reported is when an operator said that it is closed, in milliseconds since 1970, unless its node has said so too or it has been withdrawn.
-	Reported int64
+	Remarked
+}
+
+// Remarked is what an operator last said of a switch's position, in a remark for the record.
+type Remarked struct {
+	// RemarkedAt is that remark's time, in milliseconds since 1970, or 0.
+	RemarkedAt int64
+	// Reported says that it has the switch closed, and that its node has not said so too.
+	Reported bool
 }
 
 func switchFields(c *codec.Codec, s *Switch) {
@@ -29,10 +36,10 @@ func switchFields(c *codec.Codec, s *Switch) {
 	wire.Course(c, &s.Course)
 	// The cut is among the flags, so that entries from before it still open.
 	follows, opened, lockedOut := s.Cut == node.Follows, s.Cut == node.Opened, s.Cut == node.LockedOut
-	reported := s.Reported != 0
-	codec.Flags(c, &s.Served, &follows, &opened, &lockedOut, new(bool), &s.Attended, &reported) // the fifth is no longer used
-	if reported {
-		codec.Whole(c, &s.Reported)
+	remarked := s.RemarkedAt != 0
+	codec.Flags(c, &s.Served, &follows, &opened, &lockedOut, new(bool), &s.Attended, &s.Reported, &remarked) // the fifth is no longer used
+	if remarked {
+		codec.Whole(c, &s.RemarkedAt)
 	}
 	if c.Reading() {
 		s.Cut = node.Cut(max(0, slices.Index([]bool{false, follows, opened, lockedOut}, true)))

@@ -44,7 +44,7 @@ func uncoveredIn(zone *plan.Zone, state *ledger.Entry) []string {
 	return achieved.Uncovered(zone, state.Modes, func(place int) plan.Position {
 		site := &zone.Sites[place]
 		logged, _ := state.Switch(site.Name)
-		if logged.Reported != 0 {
+		if logged.Reported {
 			return plan.Away
 		}
 		var status plan.Status

@@ -20,7 +20,7 @@ func (sw *switches) meet(m node.Modes) node.Modes {
 		s := &sw.all[i]
 		s.siteState = &sw.sites.all[i]
 		logged, listed := sw.log.saved.Switch(s.plan.Name)
-		s.remarked = remarked{logged.Reported, logged.Reported}
+		s.remarked = logged.Remarked
 		if s.plan.Control != plan.Switched {
 			continue
 		}
@@ -84,7 +84,7 @@ func (sw *switches) noteCourses() {
 func (sw *switches) logged() (list []ledger.Switch) {
 	for i := range sw.all {
 		s := &sw.all[i]
-		logged := ledger.Switch{Position: s.standing.Position, Course: s.course, Cut: s.cut, Served: sw.serves == s.ID, Attended: s.attended, Reported: s.closedAt}
+		logged := ledger.Switch{Position: s.standing.Position, Course: s.course, Cut: s.cut, Served: sw.serves == s.ID, Attended: s.attended, Remarked: s.remarked}
 		if logged != (ledger.Switch{}) {
 			logged.Name = s.plan.Name
 			list = append(list, logged)

@@ -1,8 +1,11 @@
 package zone
 
 import (
+	"time"
+
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/achieved"
+	"github.com/epochrelay/epochrelay/internal/protocol/ledger"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 )
 
@@ -10,52 +13,38 @@ import (
 // by another way too, as a remark for the record. So the log keeps that word until the node bears it out, or the tie is withdrawn.
 // It only keeps the feeder from passing for protected, and moves no relay.
 
-// remarked is what operators have said of a switch. Its times are their remarks', in milliseconds since 1970.
-type remarked struct {
-	// closedAt is that of a report that it is closed, which its node has not borne out, or 0.
-	closedAt int64
-	// lastAt is that of the newest that this leader has heard.
-	lastAt int64
-}
-
 // HearRemark gives a leader an act for the record, which may be late or repeated. It reports whether the log has what follows from it.
-func HearRemark(l *Leader, now node.Time, act node.Act) (logged bool) {
+// If a later remark has outdated it, that was made by outdatedBy.
+func HearRemark(l *Leader, now node.Time, act node.Act) (outdatedBy time.Time, logged bool) {
 	place, known := l.sites.places[act.To.Index()]
 	if act.To.Role() != node.RoleSite || !known {
-		return true
+		return time.Time{}, true
 	}
 	s := &l.switches.all[place]
-	before := s.closedAt
+	before := s.remarked
 	l.switches.hearRemark(s, act)
-	if s.closedAt != before {
+	if s.remarked != before {
 		l.lull.stir(now)
 	}
-	saved, _ := l.log.saved.Switch(s.plan.Name)
-	if l.log.flight != nil {
-		if flying, _ := l.log.flight.Switch(s.plan.Name); flying.Reported != saved.Reported {
-			return false
-		}
+	if s.remarked.RemarkedAt > act.At.UnixMilli() {
+		outdatedBy = node.FromMillis(s.remarked.RemarkedAt)
 	}
-	return saved.Reported == s.closedAt
+	saved, _ := l.log.saved.Switch(s.plan.Name)
+	return outdatedBy, saved.Remarked == s.remarked
 }
 
 func (sw *switches) hearRemark(s *switchState, act node.Act) {
 	at := act.At.UnixMilli()
-	if at <= s.lastAt || !s.plan.Transfer {
-		return
-	}
-	switch {
-	case act.Did == "withdraw":
-		s.lastAt, s.closedAt = at, 0
-	case act.ReportsClosed():
-		s.lastAt, s.closedAt = at, at
+	givesPosition := s.plan.Transfer && (act.Did == "withdraw" || act.ReportsClosed())
+	if givesPosition && at > s.remarked.RemarkedAt {
+		s.remarked = ledger.Remarked{RemarkedAt: at, Reported: act.ReportsClosed()}
 		sw.bearOut(s)
 	}
 }
 
 // bearOut drops a report once the switch's own position says as much.
 func (sw *switches) bearOut(s *switchState) {
-	if s.closedAt != 0 && achieved.Position(s.plan, s.standing.Position, s.saved.Status) == plan.Away {
-		s.closedAt = 0
+	if s.remarked.Reported && achieved.Position(s.plan, s.standing.Position, s.saved.Status) == plan.Away {
+		s.remarked.Reported = false
 	}
 }

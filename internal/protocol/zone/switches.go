@@ -53,8 +53,10 @@ type switchState struct {
 	// rested is set once it has been in its normal position while the feeder is abnormal.
 	rested bool
 
+	// remarked is as the next epoch will have it.
+	remarked ledger.Remarked
+
 	rollCall
-	remarked
 }
 
 func (s *switchState) wants() bool { return s.standing.Asking || s.standing.Position == plan.Away }

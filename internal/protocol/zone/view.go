@@ -31,7 +31,7 @@ func (l *Leader) Describe(now node.Time, view *wire.View) {
 			Saved: s.saved, Cap: l.sites.cap(now, s.siteState), Promise: max(0, s.promised-now),
 			Position: s.standing.Position, Positioned: s.Answered && s.report.Seq > 0 && !s.onlyPresumed(l.modes),
 			Declines: l.switches.wouldDecline(s), MayClose: l.switches.mayClose(s),
-			Course: s.course, Stranded: l.switches.stranded(now, s), Silent: s.holdsOthersUp(now, l.switches), Reported: s.closedAt != 0,
+			Course: s.course, Stranded: l.switches.stranded(now, s), Silent: s.holdsOthersUp(now, l.switches), Reported: s.remarked.Reported,
 		})
 	}
 }

@@ -1,6 +1,7 @@
 package query
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/epochrelay/epochrelay/internal/hosting/record"
@@ -15,7 +16,7 @@ func heldUpReport(e *record.Entry) interval {
 	if !e.Late || e.Act == nil || !e.Act.ReportsClosed() {
 		return interval{}
 	}
-	return within(e.Act.At, e.At)
+	return within(e.Act.At, cmp.Or(e.OutdatedBy, e.At))
 }
 
 func (i interval) has(at time.Time) bool { return i[0] <= at.UnixMilli() && at.UnixMilli() < i[1] }

@@ -16,7 +16,7 @@ const keptRemarks = 4 * record.MostRemarks
 const promptReport = 2 * time.Second
 
 // Remark records an API's act once, if the agent leads, and reports whether it is on its disk and another agent's yet.
-func (r *Recorder) Remark(now time.Time, api node.ID, act node.Act) (written bool) {
+func (r *Recorder) Remark(now time.Time, api node.ID, act node.Act, outdatedBy time.Time) (written bool) {
 	j := &r.journal
 	known := j.remarked[api]
 	if slices.Contains(known, act) {
@@ -26,7 +26,7 @@ func (r *Recorder) Remark(now time.Time, api node.ID, act node.Act) (written boo
 	if j.term != 0 {
 		j.remarked[api] = append(known[max(0, len(known)-keptRemarks):], act)
 		heldUp := act.ReportsClosed() && now.Sub(act.At) > promptReport
-		j.add(record.Entry{At: now.UTC(), Act: &act, Late: heldUp || isLate(now, act.Deed) || isLate(now, act.Missed.Given)})
+		j.add(record.Entry{At: now.UTC(), Act: &act, OutdatedBy: outdatedBy, Late: heldUp || isLate(now, act.Deed) || isLate(now, act.Missed.Given)})
 		r.synced = time.Time{} // its senders delete their copies once it is written, and no log has it
 	}
 	return false

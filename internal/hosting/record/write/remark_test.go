@@ -3,6 +3,7 @@ package write
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -15,7 +16,7 @@ func TestRemarksThatHaveWaitedTogetherAreRecordedOnce(t *testing.T) {
 	l := elect(t, 1, 0)
 	before := len(l.journal.pending)
 	for i := range 2 * waiting {
-		l.Remark(noon, node.Operator(i%apis), node.Act{ID: fmt.Sprint(i % waiting)})
+		l.Remark(noon, node.Operator(i%apis), node.Act{ID: fmt.Sprint(i % waiting)}, time.Time{})
 	}
 	require.Equal(t, waiting, len(l.journal.pending)-before)
 }

@@ -32,7 +32,7 @@ func TestAQuietLeadersLastLinesAreSyncedInTime(t *testing.T) {
 func TestARemarkIsSyncedBeforeItCountsAsWritten(t *testing.T) {
 	l, act := elect(t, 1, 0), node.Act{Did: "transfer"}
 	l.certify(0, 1, 1)
-	for at := time.Duration(0); at < 2*FlushEvery || !l.Remark(noon.Add(at), node.Operator(0), act); at += FlushEvery {
+	for at := time.Duration(0); at < 2*FlushEvery || !l.Remark(noon.Add(at), node.Operator(0), act, time.Time{}); at += FlushEvery {
 		l.flush(at)
 		l.Fetched(record.Offset{Day: l.pen.name, Size: l.pen.end})
 	}
