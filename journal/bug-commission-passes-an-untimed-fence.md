@@ -15,3 +15,7 @@ The audit's relays stayed armed for all of W, which no reading can show to be so
 
 **Tests.** `TestAMoveThatIsQuickerThanItsLinkCountsTowardsTheFence`, `TestASelectTimeoutThatIsJustTooLongFailsOnASlowLink` and `TestARelayBehindAFrontEndIsGivenItsLag`.
 The last used to pass a relay whose move it could not see. It now requires that of one whose profile gives its time, and fails one whose timeout is too long.
+
+**Found in that fix,** by an independent test. The bisection took all moves to be alike, so one quick move hid the slow ones. A relay that took 1 s one way and 0.1 s the other passed with a select timeout 0.25 s too long.
+A move that its first reading does not show is now read until it does, as it was before. If that shows a slower move than the bisection allows, the slowest counts. At least four moves are made.
+Moves that differ by less than a reading still pass for alike. To go by `switch_ms` whenever it is longer lost, since a generous one would fail a sound relay. Test: `TestARelayWhoseMovesDifferIsJudgedByItsSlowest`.

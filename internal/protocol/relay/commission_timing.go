@@ -17,6 +17,8 @@ import (
 const (
 	// timedMoves is enough to time a move to a 500th of the write bound. An even number ends where it began.
 	timedMoves = 10
+	// fewestMoves are made even if the first shows at once, since another may be slower.
+	fewestMoves = 4
 	// heldTries is how often a write is held for just too long. A try that the machine holds up further is refused, and shows nothing.
 	heldTries = 3
 )
@@ -44,8 +46,10 @@ func (l *linkTimes) noteWrite(sent, answered node.Time, a device.Answer) (left n
 type switchTime struct{ least, most time.Duration }
 
 // timeSwitch bisects the pause after which a reading shows a move. It starts and ends on from.
+// That takes all moves to be alike, so each is also followed by further readings, which are coarser. If those show a slower move, they count.
 func (c commissioning) timeSwitch(from, to plan.Group) (switchTime, error) {
 	var early, least time.Duration
+	var slowest switchTime
 	late := c.WriteBound
 	for move := range timedMoves {
 		pause := (early + late) / 2
@@ -60,6 +64,8 @@ func (c commissioning) timeSwitch(from, to plan.Group) (switchTime, error) {
 			late = pause
 		} else {
 			early = pause // it may show no group as it switches
+			followed := c.followMove(w.left, from, to)
+			slowest = switchTime{max(slowest.least, followed.least), max(slowest.most, followed.most)}
 		}
 		if w.shown != nil && w.shown.Group == from {
 			least = max(least, c.link.trip()+pause-c.Lag)
@@ -67,19 +73,40 @@ func (c commissioning) timeSwitch(from, to plan.Group) (switchTime, error) {
 		if err := c.expectMove(w.sent, w.left, to); err != nil {
 			return switchTime{}, err
 		}
-		if from, to = to, from; late == 0 && move%2 == 1 {
+		if from, to = to, from; late == 0 && move%2 == 1 && move+1 >= fewestMoves {
 			break
 		}
 	}
 	accepts := c.link.write - c.link.trip() // some relays accept a write only once they have switched
-	return switchTime{least: max(accepts, least), most: accepts + late + c.link.reading}, nil
+	timed := switchTime{least: max(accepts, least), most: accepts + late + c.link.reading}
+	if slowest.least > timed.most {
+		return slowest, nil
+	}
+	return timed, nil
+}
+
+// followMove reads the relay until it shows a selection that had left by a time.
+func (c commissioning) followMove(left node.Time, from, to plan.Group) (took switchTime) {
+	gap := max(c.link.reading, c.WriteBound/50)
+	for asked := c.Now(); asked < left+c.WriteBound; asked = max(c.Now(), asked+gap) {
+		c.SleepUntil(asked)
+		found, _ := c.look() // expectMove judges where it ends
+		if found == to {
+			break
+		}
+		if found == from {
+			took.least = max(0, asked-left-c.Lag)
+		}
+	}
+	took.most = c.Now() - left
+	return took
 }
 
 // landsInTime requires that the relay refuses a selection which is held until it could only just miss the write bound. A lease
 // allows only for that bound, and so does a node that takes over. So it must cover the select's timeout and the change of group together.
 //
 // For a relay that is leased or has a standby, `commission` times the link and up to ten moves. It then holds a write for what the move leaves of W, and
-// fails a relay that takes it. A move that is quicker than a reading, or behind a front end, counts as lasting until a reading shows it. If the relay could pass
+// fails a relay that takes it. If the moves differ, the slowest counts. A move that is quicker than a reading, or behind a front end, counts as lasting until a reading shows it. If the relay could pass
 // only with a quicker one, the test goes by `switch_ms`, and cannot judge without it.
 //
 //reference:devices Commissioning and the pass

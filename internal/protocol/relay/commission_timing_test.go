@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/device"
 	"github.com/epochrelay/epochrelay/internal/testbed/model"
 )
@@ -140,6 +141,42 @@ func TestASelectTimeoutThatIsJustTooLongFailsOnASlowLink(t *testing.T) {
 				b.selectTimeout = 1050 * ms // a move that can be timed counts, whatever the profile says
 			}
 			require.ErrorIs(t, Commission(recloser, b, func(string) {}), errLandsLate, "%v, %v", stated, trip)
+		}
+	}
+}
+
+// unevenBench takes a second over some moves, by their number and their group, and a tenth over the others.
+type unevenBench struct {
+	farBench
+	moves  *int
+	isSlow func(move int, to plan.Group) bool
+}
+
+func (b unevenBench) Do(command device.Command) device.Answer {
+	if command.Op == device.Select {
+		*b.moves++
+		b.Fail(model.Failures{Writes: model.WritesSlow, Delay: 100 * ms})
+		if b.isSlow(*b.moves, command.Group) {
+			b.Fail(model.Failures{Writes: model.WritesSlow, Delay: time.Second})
+		}
+	}
+	return b.farBench.Do(command)
+}
+
+func TestARelayWhoseMovesDifferIsJudgedByItsSlowest(t *testing.T) {
+	for name, isSlow := range map[string]func(int, plan.Group) bool{
+		"there":       func(_ int, to plan.Group) bool { return to == 2 },
+		"back":        func(_ int, to plan.Group) bool { return to == 1 },
+		"every third": func(move int, _ plan.Group) bool { return move%3 == 0 },
+	} {
+		for _, trip := range []time.Duration{10 * ms, 50 * ms, 200 * ms} {
+			for _, stated := range []time.Duration{0, time.Second} {
+				b := unevenBench{newFarBench(model.Path{}, trip, 1250*ms), new(int), isSlow}
+				b.stated = stated
+				require.ErrorIs(t, Commission(recloser, b, func(string) {}), errLandsLate, "%s, %v, %v", name, trip, stated)
+				b.selectTimeout = 500 * ms
+				require.NoError(t, Commission(recloser, b, func(string) {}), "%s, %v, %v", name, trip, stated)
+			}
 		}
 	}
 }
