@@ -13,3 +13,6 @@ Doubting every older file that has changed was no option: a loss of power in mid
 
 **Tests.** `TestACopyOfANodesOwnSlotsThatIsOneWriteOldIsNoticed` and `TestALateWriteToANodesOwnSlotsIsToldFromAWholeFolderThatWasPutBack`.
 `TestATornWriteIsNoDamageButAFlippedBitInItIs` tears a write after the fact, so it now takes that write's note back too.
+
+**Found in that fix,** by an independent test. Agents whose disks were full as they were upgraded could not make the file, and so saved nothing. A store now goes on without it, as earlier releases did, and tries again at each write.
+Until then a copy that is one write old can pass. Test: `TestAStoreThatCannotMakeItsProgressFileGoesOnAndMakesItLater`.

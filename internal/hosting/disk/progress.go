@@ -67,17 +67,26 @@ func (s *Store) dropOldProgress() error {
 }
 
 // openProgress makes the file if need be.
-func (s *Store) openProgress(found *foundProgress) (err error) {
-	path := s.path(ProgressFile)
-	if len(found.content) < sectorSize {
-		if err := files.KeepUnreadable(path, found.damage); err != nil {
-			return err
-		}
-		if err := files.Replace(path, make([]byte, sectorSize), files.Secret); err != nil {
-			return err
-		}
+func (s *Store) openProgress(found *foundProgress) error {
+	if len(found.content) >= sectorSize {
+		return s.attachProgress()
 	}
-	if s.progress, err = os.OpenFile(path, os.O_RDWR, 0); err != nil {
+	if err := files.KeepUnreadable(s.path(ProgressFile), found.damage); err != nil {
+		return err
+	}
+	return s.makeProgress()
+}
+
+// makeProgress leaves the store without the file if that cannot be made, as on a full disk. The slots have their room already.
+func (s *Store) makeProgress() error {
+	if made := files.Replace(s.path(ProgressFile), make([]byte, sectorSize), files.Secret) == nil; made {
+		return s.attachProgress()
+	}
+	return nil
+}
+
+func (s *Store) attachProgress() (err error) {
+	if s.progress, err = os.OpenFile(s.path(ProgressFile), os.O_RDWR, 0); err != nil {
 		return err
 	}
 	var stat unix.Stat_t
@@ -88,6 +97,11 @@ func (s *Store) openProgress(found *foundProgress) (err error) {
 
 // noteProgress follows a write that is on disk.
 func (s *Store) noteProgress(p progress) error {
+	if s.progress == nil {
+		if err := s.makeProgress(); err != nil || s.progress == nil {
+			return err
+		}
+	}
 	write := func() error {
 		slot := frame(nil, version, p.number, seal(s.progressInode, s.clock()), binary.BigEndian.AppendUint64(nil, uint64(p.end)))
 		_, err := s.progress.WriteAt(spread(slot, 0), 0)
