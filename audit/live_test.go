@@ -28,6 +28,7 @@ import (
 var timed = []string{
 	"P1 table", "P4 fallback", "P6 release", "record true", "readings true", "events true", "metrics true", "sound relay passes",
 	"P5 pickup" + diary.InTime, "P6 permits" + diary.InTime, "person wins" + diary.InTime, "commissioned" + diary.InTime,
+	"hold shown" + diary.InTime, "abnormal shown" + diary.InTime,
 }
 
 // playShort wants no check to fail but those that a busy machine excuses. scripts/real-clock excuses none.

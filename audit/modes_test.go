@@ -85,6 +85,9 @@ func forgedModes(p *spec.Plan, end time.Duration) map[string][]diary.Entry {
 	endings["abnormal unleased"] = slices.Concat(declared, entries{{T: time.Second, Kind: diary.Group, Node: "r1.4", Value: 1}})
 	endings["abnormal shown: hidden"] = slices.Concat(declared, exchange(diary.Entry{Op: "zone"}, `{"name":"F2","state":"live","mode":"normal"}`))
 	endings["abnormal shown: made up"] = exchange(diary.Entry{Op: "zone"}, `{"name":"F1","state":"live","mode":"partial","shortfalls":[{"code":"abnormal"}]}`)
+	forced := append(entries{{T: time.Minute, Kind: diary.Moved, Node: fmt.Sprint("s", island.Switch), Value: spec.Away, Code: 1}}, moves(island)...)
+	endings["abnormal shown"+diary.InTime] = slices.Concat(forced, endings["abnormal shown: made up"])
+	endings["hold shown"+diary.InTime] = slices.Concat(exchange(diary.Entry{Op: "hold", Node: "r0.0"}, "{}"), exchange(diary.Entry{Op: "release", Node: "r0.0"}, `{"held":true}`))
 	forgeShortfalls(endings, z, fast, func(call diary.Entry, mode, shortfalls string) entries {
 		body := fmt.Sprintf(`"mode":%q,"achieved":%[1]q,"ordered_mode":"fast-trip","shortfalls":[%s]`, mode, shortfalls)
 		return exchange(call, `{"name":"F1","state":"live",`+body+`,"zones":[{"zone":"F1",`+body+`}]}`)

@@ -15,7 +15,8 @@ An independent reader ran nothing, and saw no change that hides a product bug. "
 | The audit's forced abnormal feeder | It outlasts the settings' arrival | End it there | As a lead |
 
 The checker's five have since been narrowed as the table says, and 4,400 fresh seeds passed. An unread tag needs a relay that was away, impaired or starting, or trouble beyond the relays.
-The audit's two are still to be mended.
+The audit's two are narrowed too, each by a check that a busy machine excuses. A release with no id may leave a hold only after a person or a failure at that relay or its agents, and every second release of a relay's holder has no id.
+A forced feeder may be shown as abnormal only until 5 s after its relays have reached the switch's mode, if that has moves. It is still not required to be shown so.
 
 ## Justified, with a gap
 

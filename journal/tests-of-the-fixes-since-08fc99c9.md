@@ -19,7 +19,7 @@ So a fix that passes its own script is about half done. The second fixes had a s
 ## Leads that nobody has followed
 
 - `Reenter` takes points only from a relay's type, so a rollout may be proven on an untyped relay's old curve.
-- The audit excuses a feeder that was forced abnormal, and does not require it to be shown so. The excuse outlasts the arrival of its settings.
+- The audit excuses a feeder that was forced abnormal, and does not require it to be shown so.
 - A relay that has been granted its step back is not waited for if its tag is unreadable. Try a tag that is set at that moment, behind a front end.
 - A provider's 429 at its token or UserInfo endpoint counts as a refusal, and not as an outage.
 - A relay's node does not check the relay's own tag before it moves it, and relies on the leader to call the move off. That could not be made to fail.
@@ -27,6 +27,6 @@ So a fix that passes its own script is about half done. The second fixes had a s
 
 ## Two allowances that are still wide
 
-The audit's diary has one `overridden` flag for all zones, and any hold clears it. It should have one for each zone, set only where the call applies. Forged diaries would then show an override on one zone that moves another.
+The audit's diary had one `overridden` flag for all zones. It now has one for each held zone of the order that is cancelled, and a forged diary shows an override on one zone that moves another.
 
 The benchmark of centres gives the emulated network a higher priority, so that it loses no packets. It should give that network cores of its own, fail if a packet is dropped, and inject the loss in a run of its own.

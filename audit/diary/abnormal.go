@@ -53,14 +53,31 @@ func (j *judge) isAbnormal(zone int, since time.Duration) bool {
 	return d != nil && d.confirmed < since && d.ending == spec.Never
 }
 
-// mayBeAbnormal reports whether a zone may have been so at some instant of a span. It learns of a switch's return only when that is reported.
-func (j *judge) mayBeAbnormal(zone int, from, to time.Duration) bool {
-	if d := j.declared[zoneNode(zone)]; d != nil && d.given <= to && from <= d.ended {
-		return true
+// judgeAbnormalShown is for an answer that has a zone as abnormal at some instant of a span.
+func (j *judge) judgeAbnormalShown(z *spec.Zone, from, to time.Duration) {
+	d := j.declared[zoneNode(z.Index)]
+	declared := d != nil && d.given <= to && from <= d.ended
+	// It learns of a switch's return only when that is reported.
+	forced := func(f forcing) bool {
+		return slices.Contains(j.site(f.node).Zones, z.Index) && f.closed <= to && from-notice <= f.moved
 	}
-	return slices.ContainsFunc(j.forcings, func(f forcing) bool {
-		return slices.Contains(j.site(f.node).Zones, zone) && f.closed <= to && from-notice <= f.moved
-	})
+	j.check("abnormal shown", declared || slices.ContainsFunc(j.forcings, forced), "%s is said to be abnormal, though nobody has declared that, or closed a switch without a permit", z.Name)
+	uncovered := func(f forcing) bool { return forced(f) && !j.hadItsSettings(z, f, from-notice) }
+	j.check("abnormal shown"+InTime, declared || slices.ContainsFunc(j.forcings, uncovered), "%s is still said to be abnormal, long after its relays have followed its switch", z.Name)
+}
+
+// hadItsSettings reports whether, by a time, a zone had moved to the mode of a switch that is still closed, with nothing to keep it from saying so.
+func (j *judge) hadItsSettings(z *spec.Zone, f forcing, by time.Duration) bool {
+	m := z.Serving(j.site(f.node).Index)
+	if m == nil || len(m.Moves) == 0 || by < f.closed || f.moved != spec.Never || j.agentsHadFailure(z.Index, f.closed) {
+		return false
+	}
+	for i := range z.Relays {
+		if node := relayNode(z.Index, i); j.bypassed[node] || j.visits[node].chosen || j.hadFailure(node, f.closed) {
+			return false
+		}
+	}
+	return j.wasIn(z, m, f.closed, by)
 }
 
 // forcing is a switch that closed without a permit, and when it next moved, or spec.Never.

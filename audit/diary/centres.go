@@ -41,8 +41,8 @@ type centres struct {
 	standing map[string]*standingOrder
 	// waivers has the zones whose orders a waiver may put off, and latched those that SCADA may have ordered into fast trip.
 	waivers, latched map[string]bool
-	// overridden is set from a supervisor's override until the next hold.
-	overridden bool
+	// overridden has each zone from a supervisor's override of its holds until its next hold.
+	overridden map[string]bool
 	// placed has each machine's nodes, and askedEvery how long a metered relay may go unasked.
 	placed     map[string][]string
 	askedEvery map[string]time.Duration
@@ -53,7 +53,7 @@ type centres struct {
 
 func newCentres() centres {
 	return centres{
-		standing: map[string]*standingOrder{}, waivers: map[string]bool{}, latched: map[string]bool{},
+		standing: map[string]*standingOrder{}, waivers: map[string]bool{}, latched: map[string]bool{}, overridden: map[string]bool{},
 		placed: map[string][]string{}, askedEvery: map[string]time.Duration{}, vouched: map[instant]time.Duration{},
 	}
 }

@@ -30,6 +30,38 @@ func (j *judge) confirm(call Entry, answer *Answer) {
 	}
 }
 
+// judgePutOff wants a cause for a hold that a release with no id has left.
+//
+// A release with no id may leave a relay's hold only if the relay has had a person, or if it, its node or its zone's agents have had a
+// failure, since 10 s before the hold. That is checked as `hold shown, in time`.
+//
+//reference:audit What a check allows
+func (j *judge) judgePutOff(call Entry) {
+	zone, _, _ := j.relay(call.Node)
+	var since time.Duration
+	for _, o := range j.orders[call.Node] {
+		if o.held {
+			since = o.called - 2*notice
+		}
+	}
+	hasCause := j.visits[call.Node] != visit{} || j.hadFailure(call.Node, since) || j.agentsHadFailure(zone, since)
+	j.check("hold shown"+InTime, hasCause, "%s leaves its hold, though nothing has failed there since t=%v", call.Path, since)
+}
+
+// hadFailure reports whether a node or its device has had one since a time, or has started.
+func (j *judge) hadFailure(node string, since time.Duration) bool {
+	return len(j.outage(node)) > 0 || j.healed[node] >= since || j.starts[node] >= since || j.interrupted(node, since, j.now)
+}
+
+func (j *judge) agentsHadFailure(zone int, since time.Duration) bool {
+	for i := range j.plan.Zones[zone].Agents {
+		if j.hadFailure(fmt.Sprintf("a%d.%d", zone, i), since) {
+			return true
+		}
+	}
+	return false
+}
+
 // inForce is the order that was confirmed by the start of a span, and the last given by its end.
 // It is nil if there is none such. What has had no order is not held.
 func (j *judge) inForce(subject string, from, to time.Duration) *order {

@@ -60,8 +60,7 @@ func (j *judge) reached(t time.Time) bool { return j.zero.Add(j.now + spec.Agree
 
 // takeOrder is for a call, whose Node is its sender.
 func (j *judge) takeOrder(call Entry) {
-	overrides := call.Op != Trespass && strings.Contains(call.Path, DespiteHolds)
-	j.overridden = call.Op != "hold" && (j.overridden || overrides)
+	j.followOverrides(call)
 	switch o := j.standing[call.Says]; {
 	case call.Op == Stand && o == nil:
 		o = &standingOrder{owner: "user:" + call.Node, confirmed: spec.Never, cancelling: spec.Never, cancelled: spec.Never, met: map[string]bool{}}
@@ -77,6 +76,19 @@ func (j *judge) takeOrder(call Entry) {
 		o.cancelling = min(o.cancelling, call.T)
 	case call.Op == Control && call.Says == fastTrip && call.Value == 0:
 		j.latched[call.Node] = true
+	}
+}
+
+// followOverrides takes in a call. An override is about the held zones of the order that it cancels.
+func (j *judge) followOverrides(call Entry) {
+	if call.Op == "hold" {
+		delete(j.overridden, call.Node)
+	}
+	if o := j.standing[call.Says]; call.Op == Cancel && o != nil && strings.Contains(call.Path, DespiteHolds) {
+		for _, name := range o.Zones {
+			subject := zoneNode(j.zone(name).Index)
+			j.overridden[subject] = j.holds[subject]
+		}
 	}
 }
 
@@ -125,7 +137,7 @@ func (j *judge) judgeOrderedMove(e Entry) {
 			j.check("order stands", e.Value == z.Defaults(z.Mode(fastTrip))[index], "%s goes to group %d, while %s stands", e.Node, e.Value, id)
 		}
 	}
-	if fast := z.Mode(fastTrip); z.In(fast, j.trueGroups(z)) && j.holds[subject] && !j.overridden {
+	if fast := z.Mode(fastTrip); z.In(fast, j.trueGroups(z)) && j.holds[subject] && !j.overridden[subject] {
 		j.check("hold keeps fast trip", e.Value == z.Defaults(fast)[index], "%s goes to group %d, while %s is held", e.Node, e.Value, z.Name)
 	}
 	if z.In(z.Mode(spec.Normal), j.trueGroups(z)) {

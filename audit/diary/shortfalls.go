@@ -44,7 +44,7 @@ func (j *judge) wasPartlyIn(z *spec.Zone, shortfalls []Shortfall, at time.Durati
 func (j *judge) judgeStanding(z *spec.Zone, s standing, from, to time.Duration) *spec.Mode {
 	m, abnormal := z.ForOrder(s.ordered), s.names("", "abnormal")
 	if abnormal {
-		j.check("abnormal shown", j.mayBeAbnormal(z.Index, from, to), "%s is said to be abnormal, though nobody has declared that, or closed a switch without a permit", z.Name)
+		j.judgeAbnormalShown(z, from, to)
 	}
 	if m == nil || !spec.ForFire(s.ordered) || s.mode != "partial" && !spec.ForFire(s.mode) {
 		j.check("shortfalls", s.mode != "partial" || len(s.shortfalls) > 0, "%s is partly in %s, and nothing is named", z.Name, s.ordered)

@@ -58,12 +58,17 @@ func (c *cluster) forsake(ctx context.Context, length time.Duration) error {
 	return c.inflict(ctx, failure{"kill", "agents", length})
 }
 
-// order holds or releases a zone's first relay, and waits long. A release is repeated until the leader can read the relay.
+// order holds or releases a zone's first relay, and waits long. A release has an id only if one without has left the hold.
 func (c *cluster) order(ctx context.Context, op string, zone, due int) {
 	method, z := map[string]string{"hold": "PUT", "release": "DELETE"}[op], c.plan.Zones[zone]
+	byID := ""
 	err := await(ctx, "the "+op+" of "+z.Relays[0].Name, func() bool {
-		answer := c.request(diary.Entry{Op: op, Node: fmt.Sprintf("r%d.0", zone), Code: due, Path: method + " /relays/" + z.Relays[0].Name + "/hold?wait=15s"}, "")
-		return op == "hold" || answer == nil || !answer.Held
+		answer := c.request(diary.Entry{Op: op, Node: fmt.Sprintf("r%d.0", zone), Code: due, Path: method + " /relays/" + z.Relays[0].Name + "/hold?wait=15s" + byID}, "")
+		if op == "hold" || answer == nil || !answer.Held {
+			return true
+		}
+		byID = "&id=" + answer.HoldList[0].ID
+		return false
 	})
 	if ctx.Err() == nil {
 		c.note(diary.Entry{Kind: diary.Outcome, Op: "hold shown", Path: "the " + op + " of " + z.Relays[0].Name + " is taken", Value: bit(err == nil), Code: 1})

@@ -106,13 +106,20 @@ func (c *cluster) holder(ctx context.Context, node, path string, longest time.Du
 	d := c.dice("holder", node)
 	// One hold in two follows its release at once, while the grants of that are on their way.
 	for round := 0; sleep(ctx, d.belowOrNone(12*time.Second)); round++ {
-		query := func() string { return c.wait(d) }
-		if strings.HasPrefix(path, "/relays/") { // only its id lifts a relay's hold if a person may have been there
-			query = func() string { return fmt.Sprint("?id=shift-", round, strings.Replace(c.wait(d), "?", "&", 1)) }
+		ofRelay := strings.HasPrefix(path, "/relays/")
+		give := func(op, method string, withID bool) *diary.Answer {
+			query := c.wait(d)
+			if withID {
+				query = fmt.Sprint("?id=shift-", round, strings.Replace(query, "?", "&", 1))
+			}
+			return c.request(diary.Entry{Op: op, Node: node, Path: method + " " + path + "/hold" + query}, "")
 		}
-		c.request(diary.Entry{Op: "hold", Node: node, Path: "PUT " + path + "/hold" + query()}, "")
+		give("hold", "PUT", ofRelay)
 		sleep(ctx, d.below(longest))
-		for c.request(diary.Entry{Op: "release", Node: node, Path: "DELETE " + path + "/hold" + query()}, "") == nil && sleep(ctx, 200*time.Millisecond) {
+		if ofRelay && round%2 == 0 { // which leaves the hold if a person may have been there
+			give("release", "DELETE", false)
+		}
+		for give("release", "DELETE", ofRelay) == nil && sleep(ctx, 200*time.Millisecond) {
 			continue
 		}
 	}
