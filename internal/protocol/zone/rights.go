@@ -92,7 +92,7 @@ func rightFor(trip time.Duration) time.Duration {
 
 // roundedUp keeps the log from changing with each round trip.
 func roundedUp(length time.Duration) time.Duration {
-	return (length + shortestRight - 1).Truncate(shortestRight)
+	return (length + time.Second - 1).Truncate(time.Second)
 }
 
 // next is the length for an entry that is proposed now. It falls only once the longer rights have no more than that left.
