@@ -34,7 +34,7 @@ const (
 const loneRough = 50 * time.Second
 
 // A sixth of the seeds with standbys have one plot. The servers' paths to their relays die or slow down, the agents' disks are all
-// put back while only the standbys know of a hold, every message takes up to 2 s, or a log is lost as standbys are added or removed.
+// put back while only the standbys know of a hold, every message takes up to 2 s, or a log is lost under long rights or as standbys are added or removed.
 //
 //reference:testbed What a seed draws
 func (s *script) lonePlot(seed uint64) lonePlot {
@@ -59,6 +59,10 @@ func (s *script) play(plot lonePlot) {
 		s.event(at, late, "kill", "target = \"site\"\ncount = 100")
 		s.event(at+s.blink(), s.blink(), "stale_disk", everyAgent)
 	case longDelays:
+		if s.chance(1.0 / 3) {
+			s.logLostUnderLongRights(at + 20*time.Second)
+			return
+		}
 		s.event(0, s.rough, "network", "delay = %q", oneOf(s.Rand, 2*time.Second, s.span(500*time.Millisecond, 2*time.Second)))
 		s.event(at+30*time.Second, s.rough, "mode", everyFastTrip)
 	case logLostInAReload:
@@ -69,6 +73,15 @@ func (s *script) play(plot lonePlot) {
 		s.event(at+s.span(50*time.Millisecond, 500*time.Millisecond), s.blink(), "wipe", everyAgent)
 	case noLonePlot:
 	}
+}
+
+// logLostUnderLongRights empties every disk once a slow network has had its nodes given long rights. Those nodes then stay silent.
+func (s *script) logLostUnderLongRights(at time.Duration) {
+	lost := at + s.span(8*time.Second, 10*time.Second)
+	s.event(0, lost, "network", "delay = %q", 2*time.Second)
+	s.event(at, s.rough, "mode", everyFastTrip)
+	s.event(lost, s.rough, "partition", everyRelay)
+	s.event(lost+s.blink(), s.blink(), "wipe", everyAgent)
 }
 
 const everyFastTrip = "name = \"fast-trip\"\nfraction = 1"
