@@ -5,7 +5,6 @@ import (
 	"io"
 	"net"
 	"os"
-	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -24,22 +23,6 @@ func TestAHandshakeThatHasStalledEndsAsARequestDoes(t *testing.T) {
 		_, err := handshake(t.Context(), ours, &tls.Config{ServerName: "relay"}, device.QuietAnswer)
 		require.ErrorIs(t, err, os.ErrDeadlineExceeded)
 		require.Equal(t, device.QuietAnswer, time.Since(began))
-	})
-}
-
-func TestHandshakesThatHaveStalledHoldUpNoOther(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		var all sync.WaitGroup
-		for range cap(computing) + 1 {
-			ours, modem := net.Pipe()
-			defer func() { require.NoError(t, ours.Close()) }()
-			go func() { _, _ = io.Copy(io.Discard, modem) }()
-			all.Go(func() { _, _ = handshake(t.Context(), ours, &tls.Config{ServerName: "relay"}, device.QuietAnswer) })
-		}
-		synctest.Wait()
-		require.Empty(t, computing, "while they wait")
-		all.Wait()
-		require.Empty(t, computing, "once they have failed")
 	})
 }
 

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"bytes"
+	"context"
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
@@ -10,7 +11,13 @@ import (
 	"os"
 	"slices"
 	"sync"
+	"time"
+
+	"github.com/epochrelay/epochrelay/internal/protocol/device"
 )
+
+// handshakeAnswers is how many answers' time a handshake gets. It has two round trips, and a small device is slow to sign.
+const handshakeAnswers = 8
 
 func (d Device) checkTLS() error {
 	switch {
@@ -89,4 +96,31 @@ func (d Device) parseTLS(texts [3][]byte) (*credentials, error) {
 	}
 	parsedCredentials.Store(d.tlsFiles(), parsed)
 	return parsed, nil
+}
+
+func handshake(ctx context.Context, conn net.Conn, config *tls.Config, timeout time.Duration) (net.Conn, error) {
+	ctx, cancel := context.WithTimeout(ctx, handshakeAnswers*timeout)
+	defer cancel()
+	watched := &stalling{Conn: conn, limit: max(timeout, device.QuietAnswer)}
+	secured := tls.Client(watched, config)
+	if err := secured.HandshakeContext(ctx); err != nil {
+		return nil, fmt.Errorf("starting TLS: %w", err)
+	}
+	watched.limit = 0
+	return secured, conn.SetReadDeadline(time.Time{})
+}
+
+// stalling fails a read that brings nothing within a limit, unless that is 0.
+type stalling struct {
+	net.Conn
+	limit time.Duration
+}
+
+func (s *stalling) Read(b []byte) (int, error) {
+	if s.limit > 0 {
+		if err := s.SetReadDeadline(time.Now().Add(s.limit)); err != nil {
+			return 0, err
+		}
+	}
+	return s.Conn.Read(b)
 }
