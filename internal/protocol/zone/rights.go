@@ -97,15 +97,19 @@ func roundedUp(length time.Duration) time.Duration {
 
 // next is the length for an entry that is proposed now. It falls only once the longer rights have no more than that left.
 func (ri *rights) next(now node.Time, paired func(r int) bool) time.Duration {
-	var trip time.Duration
+	var trip, presentTrip time.Duration
 	var lastEnd node.Time
 	for r, end := range ri.ends {
 		if paired(r) {
 			trip = max(trip, ri.trip(r))
 		}
+		// A trip from before the term may have measured a pause, and a node that has yet to answer gets no right.
+		if paired(r) && ri.leases.relays[r].Answered {
+			presentTrip = max(presentTrip, ri.trip(r))
+		}
 		lastEnd = max(lastEnd, end)
 	}
-	length := max(ri.log.saved.Right, roundedUp(rightFor(trip)))
+	length := max(ri.log.saved.Right, roundedUp(rightFor(max(presentTrip, ri.replica.RoundTrip()))))
 	if ample := roundedUp(rightFor(2 * trip)); ample < length && ri.reached(now, lastEnd-node.AtMost(ample)) {
 		length = ample
 	}
