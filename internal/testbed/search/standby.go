@@ -77,7 +77,7 @@ func (s *script) play(plot lonePlot) {
 
 // logLostUnderLongRights empties every disk once a slow network has had its nodes given long rights. Those nodes then stay silent.
 func (s *script) logLostUnderLongRights(at time.Duration) {
-	lost := at + s.span(8*time.Second, 10*time.Second)
+	lost := at + s.span(8100*time.Millisecond, 8500*time.Millisecond)
 	s.event(0, lost, "network", "delay = %q", 2*time.Second)
 	s.event(at, s.rough, "mode", everyFastTrip)
 	s.event(lost, s.rough, "partition", everyRelay)
