@@ -121,3 +121,14 @@ func TestLeadershipRestsWhereEveryLinkToTheFieldIsAsBad(t *testing.T) {
 		require.Zero(t, w.elections(), name)
 	}
 }
+
+// In the seeds that are given, Raft's own repair of an entry once took most of a second, for a follower or for the heir.
+func TestALostEntryIsRepeatedOnALossyLink(t *testing.T) {
+	link := badLink{share: 0.5, in: true, out: true}
+	for name, seeds := range map[string][]uint64{"a fall": {11, 160}, "an order": {68}} {
+		for _, seed := range seeds {
+			took, _ := works[name].over(t, link, seed)
+			require.Less(t, took, time.Second, "%s, with seed %d", name, seed)
+		}
+	}
+}

@@ -64,6 +64,7 @@ func (r *Replica) handOver(now node.Time, heir node.ID) {
 	r.become(handingOver)
 	r.leaderState.handover, r.flight = handover{heir, now + beat.RepairAfter(r.RoundTrip()) + 2*r.RoundTrip()}, nil
 	r.leaderState.beaten = now
+	r.raft.ReportUnreachable(raftID(heir.Index())) // so that Raft sends all that the heir is not known to have
 	r.urgeHeir(now)
 }
 
@@ -79,6 +80,7 @@ func (r *Replica) keepHandingOver(now node.Time) node.Time {
 	g := &r.leaderState
 	if now >= g.beaten+beat.BriskGap(r.RoundTrip()) {
 		g.beaten = now
+		repeatEntries(r, now, g.handover.heir)
 		r.raft.Tick()
 		r.urgeHeir(now)
 	}

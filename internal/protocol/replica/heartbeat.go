@@ -4,6 +4,8 @@ import (
 	"slices"
 	"time"
 
+	pb "go.etcd.io/raft/v3/raftpb"
+
 	"github.com/epochrelay/epochrelay/internal/protocol/beat"
 	"github.com/epochrelay/epochrelay/internal/protocol/link"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
@@ -38,6 +40,8 @@ type follower struct {
 	// These are from its newest message of the term. rested says that each end then relied on the other's pledge.
 	match, commit         uint64
 	rested, brisk, warned bool
+	// entries is the last message that brought it any.
+	entries *pb.Message
 }
 
 func (f *follower) expect(now node.Time) {
@@ -205,6 +209,11 @@ func (r *Replica) beat(now node.Time) node.Time {
 	next := g.heartbeatAt(now, r.others, r.link, t)
 	if now >= next {
 		g.beaten, g.asked, g.hurried = now, now, false
+		for _, id := range r.others {
+			if t.inFlight && now >= g.proposed+beat.RepairAfter(t.trip) && r.link.Lossy(id) {
+				repeatEntries(r, now, id)
+			}
+		}
 		g.withholding.send(now)
 		r.raft.Tick()
 		r.drain(now)
