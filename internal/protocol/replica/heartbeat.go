@@ -210,7 +210,7 @@ func (r *Replica) beat(now node.Time) node.Time {
 	if now >= next {
 		g.beaten, g.asked, g.hurried = now, now, false
 		for _, id := range r.others {
-			if t.inFlight && now >= g.proposed+beat.RepairAfter(t.trip) && r.link.Lossy(id) {
+			if t.inFlight && now-g.proposed >= beat.RepairAfter(t.trip) && r.link.Lossy(id) {
 				repeatEntries(r, now, id)
 			}
 		}
