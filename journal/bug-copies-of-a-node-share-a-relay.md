@@ -38,6 +38,15 @@ The model showed that the link's wait alone is too little: a copy that is met, l
 
 At first that wait put off the one for a write that a converter may hold, which starts with a reading. `TestANodeThatRestartsWaitsForTheMoveThatItRemembers` showed it. The node now reads at once.
 
+## Two faults of that fix
+
+An independent test found both, three times in three.
+
+- **The agents kept to a copy that could not reach its relays.** They turned only from a silent one, and the sound copy hung up. Up to 5 of 9 reclosers still reclosed a minute after the order, where 08fc99c9 had none.
+  A boot that has not read its relay for 10 s now ranks below any other. If neither can, they take turns. Each new leader must find that out again, so an election can cost another 10 s (`TestTheOtherCopyServesIfOneCannotReachTheRelay`).
+- **A cold spare that had run once did not wait.** Its memory named its own place, so it took the frozen server's moves for those of its own last life. The leader now says where the node ran that got them
+  (`TestASpareThatHasRunBeforeWaitsOutAFrozenCopysMove`). To have every new boot wait was tried first, as it removes a state. It put a plain restart's next move off by up to 5 s.
+
 ## What is left
 
 A new leader does not know its predecessor's moves. If the first copy is frozen with one, the second starts, the leader is replaced and the order is turned round, all within that right, the first can still make it.

@@ -79,6 +79,7 @@ func standbyChecks() []check {
 		{placements, "WITHOUT=COUNTS_MAY_FALL", "LockedOut"},
 		{copies, "WITHOUT=HIGHER_BOOT_STAYS", "InTurn"},
 		{copies, "WITHOUT=SILENT_COPY_IS_LEFT", stuck},
+		{copies, "WITHOUT=UNFIT_COPY_IS_LEFT", stuck},
 		{copies, "WITHOUT=OUTWAIT_THE_COPY", twoWriters},
 		{copies, "WITHOUT=NO_GRANT_WHILE_LEAVING", stuck},
 		{copies, "WITHOUT=NEW_COPY_WAITS", twoWriters},

@@ -133,14 +133,19 @@ func (m *member) wakesAndMoves(sent []datagram) bool {
 
 // replaceFrozen freezes the tail's node with a move to fast trip in its socket, and starts a copy elsewhere.
 func replaceFrozen(t *testing.T, w *world) (frozen *member, socket []datagram) {
+	frozen = w.members[firstWave]
+	return frozen, replaceBy(t, w, &member{w: w, id: firstWave, device: frozen.device, post: 7})
+}
+
+func replaceBy(t *testing.T, w *world, next *member) (socket []datagram) {
 	frozen, since := w.members[firstWave], len(w.tape)
 	frozen.cut = true
 	w.play(t, "order fast-trip; run 40ms")
 	socket = slices.Clone(w.tape[since:])
 	w.members[tailsStandby] = frozen // only its place in the table
-	w.members[firstWave] = &member{w: w, id: firstWave, device: frozen.device, post: 7}
-	w.members[firstWave].start()
-	return frozen, socket
+	w.members[firstWave] = next
+	next.start()
+	return socket
 }
 
 func (w *world) awaitTailInPlace(t *testing.T) {
@@ -187,4 +192,31 @@ func TestACopyWithNoGrantsLeavesTheRelayUntilItsNext(t *testing.T) {
 	require.False(t, w.onLine[firstWave])
 	w.play(t, "heal r0.2; order fast-trip")
 	w.untilOn(t, 5*time.Second, inFastTrip)
+}
+
+// A cold spare has run the folder once since it booted, so its memory names its own place.
+func TestASpareThatHasRunBeforeWaitsOutAFrozenCopysMove(t *testing.T) {
+	w := onDefaults(t, nil, threeWaves())
+	spare := &member{w: w, id: firstWave, device: w.members[firstWave].device, post: 7}
+	frozen := w.members[firstWave]
+	w.play(t, "kill r0.2")
+	w.members[firstWave] = spare
+	w.play(t, "start r0.2; run 10s; kill r0.2")
+	w.members[firstWave] = frozen
+	w.play(t, "start r0.2; run 20s")
+	socket := replaceBy(t, w, spare)
+	w.awaitTailInPlace(t)
+	require.False(t, frozen.wakesAndMoves(socket), movedLate)
+}
+
+func TestTheOtherCopyServesIfOneCannotReachTheRelay(t *testing.T) {
+	w := onDefaults(t, nil, threeWaves())
+	higher, lower := startTwice(t, w, true)
+	higher.unplugged = true
+	w.play(t, "order fast-trip")
+	w.untilOn(t, 25*time.Second, inFastTrip)
+	before := lower.selections
+	w.play(t, "run 20s; order normal")
+	w.untilOn(t, 2*time.Second, inNormal)
+	require.Greater(t, lower.selections, before)
 }

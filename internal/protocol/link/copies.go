@@ -19,11 +19,13 @@ const (
 // copies is how an agent keeps to one process of a relay's node whose folder has been started twice.
 //
 // A new boot is taken for a restart. If the one that it replaced speaks again, both run. Every agent then keeps to the higher boot, and
-// turns to the other only after the higher has ignored three probes. It first stops sending grants, and waits out those that it has sent.
+// turns to the other once that one has ignored three probes, or has not reached the relay for 10 s. It first stops sending grants, and waits out those that it has sent.
 //
 //reference:protocol A node that runs twice
 type copies struct {
 	replaced []uint64
+	// unfit is the last boot that could not reach its device. It ranks below any other.
+	unfit uint64
 	// Until twiceUntil the node is taken to run twice, so a new boot may be a restart of the other copy.
 	twiceUntil node.Time
 	// ignored counts the probes since the present boot last spoke. The last of them left at probedAt.
@@ -38,7 +40,7 @@ type copies struct {
 // replace starts afresh with another boot, and remembers the last.
 func (c *copies) replace(last, next uint64) {
 	replaced := append(slices.DeleteFunc(c.replaced, func(boot uint64) bool { return boot == next }), last)
-	*c = copies{replaced: replaced[max(0, len(replaced)-keptBoots):]}
+	*c = copies{replaced: replaced[max(0, len(replaced)-keptBoots):], unfit: c.unfit}
 }
 
 // NoteWrites takes in that the message which is about to be sent to a peer lets it change its device, until a time on its own clock.
@@ -46,6 +48,18 @@ func (l *Link) NoteWrites(now node.Time, to node.ID, until node.Time) {
 	if p := l.peers[to]; p != nil && !p.isWithheld(now) {
 		p.copies.writesUntil = max(p.copies.writesUntil, until)
 	}
+}
+
+// NoteUnfit takes in that a peer's present boot has long been unable to reach its device.
+func (l *Link) NoteUnfit(id node.ID) {
+	if p := l.peers[id]; p != nil {
+		p.copies.unfit = p.boot
+	}
+}
+
+// outranks reports whether one boot is to be kept while another runs.
+func (c *copies) outranks(boot, other uint64) bool {
+	return other == c.unfit || (boot != c.unfit && boot > other)
 }
 
 func (p *peer) isWithheld(now node.Time) bool { return now < p.copies.withheldUntil }
@@ -61,7 +75,7 @@ func (l *Link) mayMeet(now node.Time, p *peer, boot uint64) bool {
 	if now >= c.twiceUntil {
 		return true
 	}
-	if returns && boot < p.boot && !l.isGone(now, p) {
+	if returns && c.outranks(p.boot, boot) && !l.isGone(now, p) {
 		return false
 	}
 	if leastClock := p.stamp + node.AtLeast(now-p.stampArrived); leastClock < c.writesUntil {

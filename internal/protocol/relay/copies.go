@@ -10,6 +10,8 @@ import (
 type copies struct {
 	// earlierMayRun is set unless its last life ran in this very place, and so has ended.
 	earlierMayRun bool
+	// post is that place. The last life that the leader knows of may have been elsewhere, with another disk.
+	post uint64
 	// displaced is set from when it leaves the relay to another, until its next grant.
 	displaced bool
 	// log names the last that has told it of a removed standby.
@@ -49,7 +51,7 @@ func (n *Node) hearOfCopies(now node.Time, g *wire.Grant) {
 	if g.TwinBefore != 0 && g.TwinBefore != c.log {
 		c.log, c.quietAt = g.TwinBefore, now+node.AtMost(node.LongestRight+n.spec.WriteBound)
 	}
-	if g.Outwait > 0 && c.earlierMayRun {
+	if g.Outwait > 0 && (c.earlierMayRun || g.EarlierPost != c.post) {
 		c.quietAt = max(c.quietAt, now+node.AtMost(g.Outwait))
 		if !n.state.readable {
 			n.state.doubtReading() // the wait for a held write starts with a reading, and must not come after this one

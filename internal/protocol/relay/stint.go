@@ -117,7 +117,7 @@ func (n *Node) beginStint(now node.Time, number uint64) {
 	*n = Node{
 		cfg: n.cfg, spec: n.spec, pass: n.pass, link: n.link, leader: n.leader, ahead: n.ahead, missed: n.missed, bypasses: n.bypasses,
 		fence: n.fence, keeping: n.keeping, newest: n.newest, board: n.board, greeted: n.greeted, wear: n.wear, evidence: n.evidence, stays: n.stays.afresh(),
-		copies: copies{earlierMayRun: n.copies.earlierMayRun},
+		copies: copies{earlierMayRun: n.copies.earlierMayRun, post: n.copies.post},
 		keptAt: n.keptAt, lastKept: n.lastKept, rest: rest{member: n.rest.member}, stint: stint{number: number, onLine: n.stint.onLine, orphaned: last.pending},
 	}
 	n.state = newState(now, &n.spec, last.relay) // which waits W for the twin's last write

@@ -26,17 +26,24 @@ func (c *copies) complete(now node.Time, r int, g *wire.Grant) {
 	}
 	granting.follow(now, relay.Boot, relay.report.Answered)
 	if earlier := granting.earlier; now < earlier.until && earlier.group != cmp.Or(g.Group, c.log.certificate.Groups[r]) {
-		g.Outwait = earlier.until - now
+		g.Outwait, g.EarlierPost = earlier.until-now, earlier.post
 	}
 	// A move that never expires keeps the margin however late it lands.
 	expires, write := g.Until != 0 && g.Until != node.Never, node.AtMost(c.zone.Relays[r].WriteBound)
 	if expires {
 		left := g.Until + write - c.leases.stints.rights.clocks[r].at(now)
-		granting.note(now, g.Number, openMoves{g.Group, now + node.AtMost(left)})
+		granting.note(now, g.Number, openMoves{g.Group, relay.post, now + node.AtMost(left)})
 		c.link.NoteWrites(now, relay.ID, g.Until+write)
 	}
 	if g.Lease > 0 {
 		c.link.NoteWrites(now, relay.ID, g.Stamp+g.Lease+write)
+	}
+}
+
+// watch lets another copy of a relay's node have its turn, if this one has long been unable to read the relay.
+func (c *copies) watch(now node.Time, r int) {
+	if relay := &c.leases.relays[r]; relay.report.Unsure && c.reached(now, relay.sureAt+leastPatience) {
+		c.link.NoteUnfit(relay.ID)
 	}
 }
 
@@ -50,20 +57,30 @@ func (c *copies) hadStandby(r int) bool {
 	return !c.leases.stints.paired(r) && len(c.zone.Relays[r].Others) > 0 && slices.ContainsFunc(c.cfg.Moved, isItsStandby)
 }
 
-// openMoves may land until a time. They are all to one group, unless that is Inactive.
+// openMoves may land until a time. They are all to one group, unless that is Inactive, and from one post.
 type openMoves struct {
 	group plan.Group
+	post  uint64
 	until node.Time
 }
+
+// severalPosts is no node's post.
+const severalPosts = 2
 
 func (m openMoves) with(now node.Time, more openMoves) openMoves {
 	switch {
 	case now >= more.until:
 		return m
-	case now < m.until && m.group != more.group:
+	case now >= m.until:
+		return more
+	}
+	if m.group != more.group {
 		more.group = plan.Inactive
 	}
-	return openMoves{more.group, max(m.until, more.until)}
+	if m.post != more.post {
+		more.post = severalPosts
+	}
+	return openMoves{more.group, more.post, max(m.until, more.until)}
 }
 
 // granting has the moves that the present boot of a relay's node has been granted, and those of earlier boots.
