@@ -38,14 +38,16 @@ The model showed that the link's wait alone is too little: a copy that is met, l
 
 At first that wait put off the one for a write that a converter may hold, which starts with a reading. `TestANodeThatRestartsWaitsForTheMoveThatItRemembers` showed it. The node now reads at once.
 
-## Two faults of that fix
+## Three faults of that fix
 
-An independent test found both, three times in three.
+An independent test found them, and 08fc99c9 had none of them in the same scripts.
 
 - **The agents kept to a copy that could not reach its relays.** They turned only from a silent one, and the sound copy hung up. Up to 5 of 9 reclosers still reclosed a minute after the order, where 08fc99c9 had none.
   A boot that has not read its relay for 10 s now ranks below any other. If neither can, they take turns. Each new leader must find that out again, so an election can cost another 10 s (`TestTheOtherCopyServesIfOneCannotReachTheRelay`).
 - **A cold spare that had run once did not wait.** Its memory named its own place, so it took the frozen server's moves for those of its own last life. The leader now says where the node ran that got them
   (`TestASpareThatHasRunBeforeWaitsOutAFrozenCopysMove`). To have every new boot wait was tried first, as it removes a state. It put a plain restart's next move off by up to 5 s.
+- **On a metered link the idle copy kept taking the relay's connection.** The API hears of two copies only after half an hour there. An agent now tells each boot that it refuses, in the challenge that it sends to that boot's address.
+  The copy hangs up at once if that agent is its leader, and otherwise as on the API's word (`TestTheCopyThatItsAgentsRefuseHangsUp`).
 
 ## What is left
 

@@ -8,6 +8,7 @@ var copyRules = []rule{
 	without("NO_GRANT_WHILE_LEAVING", "link/ACopyThatIsBeingLeftIsSentNothing", change{"link", "return now < p.copies.withheldUntil", "return false"}),
 	without("NEW_COPY_WAITS", "ACopyThatStartsBesideAFrozenOneWaitsOutItsMove", change{"relay", "g.Outwait > 0 && (", "false && ("}),
 	without("SPARE_THAT_HAS_RUN_WAITS", "ASpareThatHasRunBeforeWaitsOutAFrozenCopysMove", change{"relay", " || g.EarlierPost != c.post", ""}),
-	without("UNGRANTED_COPY_HANGS_UP", "ACopyWithNoGrantsLeavesTheRelayUntilItsNext", change{"relay", "n.copies.displaced = true", ""}),
+	without("UNGRANTED_COPY_HANGS_UP", "ACopyWithNoGrantsLeavesTheRelayUntilItsNext", change{"relay", "c.displaced = true", ""}),
+	without("REFUSED_COPY_IS_TOLD", "TheCopyThatItsAgentsRefuseHangsUp", change{"link", "challenge.displaces = true", ""}),
 	without("FOLDER_KEEPS_A_REMOVED_STANDBY", "ANewLogWaitsOutARemovedStandbyThatTheFirstNodeNeverHeardOf", change{"zone", "g.Unknown && c.hadStandby(r)", "false"}),
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/epochrelay/epochrelay/internal/files/bugtest"
 	"github.com/epochrelay/epochrelay/internal/protocol/agent"
+	"github.com/epochrelay/epochrelay/internal/protocol/device"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/protocol/relay"
 )
@@ -48,6 +49,17 @@ func (f following) Reply(_ node.ID, b []byte) {
 	f.w.flying = append(f.w.flying, datagram{f.id, f.source, slices.Clone(b)})
 }
 
+// connection is a driver that notes whether it has hung up.
+type connection struct{ *member }
+
+func (c connection) HangUp()             { c.hungUp = true }
+func (connection) RedialUntil(node.Time) {}
+
+func (c connection) Do(command device.Command) {
+	c.hungUp = false
+	c.member.Do(command)
+}
+
 // startTwice has the tail's node dial out from two machines, and returns the copies with the higher and the lower boot.
 func startTwice(t *testing.T, w *world, laterIsHigher bool) (higher, lower *member) {
 	for _, id := range w.agents() {
@@ -65,7 +77,7 @@ func startTwice(t *testing.T, w *world, laterIsHigher bool) (higher, lower *memb
 	second := &member{w: w, id: tailsStandby, device: first.device, routes: first.routes}
 	config, spec := second.config(), relay.SpecOf(w.plan.Zones[0], firstWave.Index())
 	config.ID, config.Keys = firstWave, testKeys(firstWave)
-	second.machine = relay.Start(w.now, config, spec, spec.Pass(firstWave.String()), second)
+	second.machine = relay.Start(w.now, config, spec, spec.Pass(firstWave.String()), connection{second})
 	w.members[second.id], w.boots = second, 3000
 	w.run(5 * time.Second)
 	if laterIsHigher {
@@ -219,4 +231,17 @@ func TestTheOtherCopyServesIfOneCannotReachTheRelay(t *testing.T) {
 	w.play(t, "run 20s; order normal")
 	w.untilOn(t, 2*time.Second, inNormal)
 	require.Greater(t, lower.selections, before)
+}
+
+// No API runs, as if the link were metered and it had yet to hear of the two.
+func TestTheCopyThatItsAgentsRefuseHangsUp(t *testing.T) {
+	w := onDefaults(t, nil, threeWaves())
+	higher, lower := startTwice(t, w, false)
+	w.run(5 * time.Second)
+	require.True(t, lower.hungUp)
+	higher.machine = nil
+	w.play(t, "order fast-trip")
+	w.untilOn(t, 9*time.Second, inFastTrip)
+	w.run(time.Minute)
+	require.False(t, lower.hungUp, "the followers' refusals do not take the relay from the copy that serves")
 }

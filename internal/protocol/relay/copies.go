@@ -2,6 +2,7 @@ package relay
 
 import (
 	"github.com/epochrelay/epochrelay/internal/protocol/device"
+	"github.com/epochrelay/epochrelay/internal/protocol/link"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/protocol/wire"
 )
@@ -22,8 +23,8 @@ type copies struct {
 
 // Doubled tells the node that another process runs it too.
 //
-// A relay may take only one connection. So a relay's node that an API finds to run twice hangs up if it has had no grant for 7 s, or 67 s
-// on a metered link. It first sees its own write or lease to its end, and dials again at its next grant.
+// A relay may take only one connection. So a relay's node that an API or an agent finds to run twice hangs up if it has had no grant for 7 s, or 67 s
+// on a metered link. One that its own leader refuses does so at once. It first sees its own write or lease to its end, and dials again at its next grant.
 //
 //reference:protocol A node that runs twice
 func (n *Node) Doubled(now node.Time) {
@@ -31,16 +32,30 @@ func (n *Node) Doubled(now node.Time) {
 	if n.cfg.Metered {
 		patience += node.MeteredSilence
 	}
-	serves := now < max(s.grantedAt, n.lastWord(now))+patience
-	mayHaveToFallBack := s.spec.leases(s.Group) && !s.alone && !s.foreign
-	if n.cfg.Paired || s.fenced || serves || s.write != nil || mayHaveToFallBack {
-		return
+	if now >= max(s.grantedAt, n.lastWord(now))+patience {
+		n.copies.leaveRelay(n)
 	}
-	n.copies.displaced = true
-	n.line().HangUp()
 }
 
-func (n *Node) line() device.Line { return n.state.relay.(sharedRelay).Relay.(device.Line) }
+// hearRefusal takes in an agent's word that it keeps to another copy. A follower may do so while the leader keeps to this one.
+func (c *copies) hearRefusal(now node.Time, n *Node, m *link.Message) {
+	if m.From == n.leader.Leader && m.SentAfter > n.state.grantedAt {
+		c.leaveRelay(n)
+	} else {
+		n.Doubled(now)
+	}
+}
+
+func (c *copies) leaveRelay(n *Node) {
+	s := &n.state
+	mayHaveToFallBack := s.spec.leases(s.Group) && !s.alone && !s.foreign
+	line, connects := s.relay.(sharedRelay).Relay.(device.Line)
+	if !connects || n.cfg.Paired || s.fenced || s.write != nil || mayHaveToFallBack {
+		return
+	}
+	c.displaced = true
+	line.HangUp()
+}
 
 // hearOfCopies takes in a grant of the leader that the node follows.
 func (n *Node) hearOfCopies(now node.Time, g *wire.Grant) {

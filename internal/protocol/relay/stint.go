@@ -190,7 +190,7 @@ func (n *Node) keepLine(now node.Time) (until node.Time) {
 	if !n.cfg.Paired {
 		return until
 	}
-	line := n.line()
+	line := n.state.relay.(sharedRelay).Relay.(device.Line)
 	heard := max(n.lastWord(now), n.state.grantedAt) // by its arrival, or on a slow link no grant would be new enough
 	line.RedialUntil(max(n.stint.looksUntil, heard+redialWithin))
 	switch wanted := now < until; {
