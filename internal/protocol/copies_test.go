@@ -9,6 +9,7 @@ import (
 
 	"github.com/epochrelay/epochrelay/internal/files/bugtest"
 	"github.com/epochrelay/epochrelay/internal/protocol/agent"
+	"github.com/epochrelay/epochrelay/internal/protocol/device"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/protocol/relay"
 )
@@ -48,6 +49,17 @@ func (f following) Reply(_ node.ID, b []byte) {
 	f.w.flying = append(f.w.flying, datagram{f.id, f.source, slices.Clone(b)})
 }
 
+// connection is a driver that notes whether it has hung up.
+type connection struct{ *member }
+
+func (c connection) HangUp()             { c.hungUp = true }
+func (connection) RedialUntil(node.Time) {}
+
+func (c connection) Do(command device.Command) {
+	c.hungUp = false
+	c.member.Do(command)
+}
+
 // startTwice has the tail's node dial out from two machines, and returns the copies with the higher and the lower boot.
 func startTwice(t *testing.T, w *world, laterIsHigher bool) (higher, lower *member) {
 	for _, id := range w.agents() {
@@ -65,7 +77,7 @@ func startTwice(t *testing.T, w *world, laterIsHigher bool) (higher, lower *memb
 	second := &member{w: w, id: tailsStandby, device: first.device, routes: first.routes}
 	config, spec := second.config(), relay.SpecOf(w.plan.Zones[0], firstWave.Index())
 	config.ID, config.Keys = firstWave, testKeys(firstWave)
-	second.machine = relay.Start(w.now, config, spec, spec.Pass(firstWave.String()), second)
+	second.machine = relay.Start(w.now, config, spec, spec.Pass(firstWave.String()), connection{second})
 	w.members[second.id], w.boots = second, 3000
 	w.run(5 * time.Second)
 	if laterIsHigher {
@@ -133,14 +145,19 @@ func (m *member) wakesAndMoves(sent []datagram) bool {
 
 // replaceFrozen freezes the tail's node with a move to fast trip in its socket, and starts a copy elsewhere.
 func replaceFrozen(t *testing.T, w *world) (frozen *member, socket []datagram) {
+	frozen = w.members[firstWave]
+	return frozen, replaceBy(t, w, &member{w: w, id: firstWave, device: frozen.device, post: 7})
+}
+
+func replaceBy(t *testing.T, w *world, next *member) (socket []datagram) {
 	frozen, since := w.members[firstWave], len(w.tape)
 	frozen.cut = true
 	w.play(t, "order fast-trip; run 40ms")
 	socket = slices.Clone(w.tape[since:])
 	w.members[tailsStandby] = frozen // only its place in the table
-	w.members[firstWave] = &member{w: w, id: firstWave, device: frozen.device, post: 7}
-	w.members[firstWave].start()
-	return frozen, socket
+	w.members[firstWave] = next
+	next.start()
+	return socket
 }
 
 func (w *world) awaitTailInPlace(t *testing.T) {
@@ -187,4 +204,44 @@ func TestACopyWithNoGrantsLeavesTheRelayUntilItsNext(t *testing.T) {
 	require.False(t, w.onLine[firstWave])
 	w.play(t, "heal r0.2; order fast-trip")
 	w.untilOn(t, 5*time.Second, inFastTrip)
+}
+
+// A cold spare has run the folder once since it booted, so its memory names its own place.
+func TestASpareThatHasRunBeforeWaitsOutAFrozenCopysMove(t *testing.T) {
+	w := onDefaults(t, nil, threeWaves())
+	spare := &member{w: w, id: firstWave, device: w.members[firstWave].device, post: 7}
+	frozen := w.members[firstWave]
+	w.play(t, "kill r0.2")
+	w.members[firstWave] = spare
+	w.play(t, "start r0.2; run 10s; kill r0.2")
+	w.members[firstWave] = frozen
+	w.play(t, "start r0.2; run 20s")
+	socket := replaceBy(t, w, spare)
+	w.awaitTailInPlace(t)
+	require.False(t, frozen.wakesAndMoves(socket), movedLate)
+}
+
+func TestTheOtherCopyServesIfOneCannotReachTheRelay(t *testing.T) {
+	w := onDefaults(t, nil, threeWaves())
+	higher, lower := startTwice(t, w, true)
+	higher.unplugged = true
+	w.play(t, "order fast-trip")
+	w.untilOn(t, 25*time.Second, inFastTrip)
+	before := lower.selections
+	w.play(t, "run 20s; order normal")
+	w.untilOn(t, 2*time.Second, inNormal)
+	require.Greater(t, lower.selections, before)
+}
+
+// No API runs, as if the link were metered and it had yet to hear of the two.
+func TestTheCopyThatItsAgentsRefuseHangsUp(t *testing.T) {
+	w := onDefaults(t, nil, threeWaves())
+	higher, lower := startTwice(t, w, false)
+	w.run(5 * time.Second)
+	require.True(t, lower.hungUp)
+	higher.machine = nil
+	w.play(t, "order fast-trip")
+	w.untilOn(t, 9*time.Second, inFastTrip)
+	w.run(time.Minute)
+	require.False(t, lower.hungUp, "the followers' refusals do not take the relay from the copy that serves")
 }
