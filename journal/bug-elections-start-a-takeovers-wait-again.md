@@ -42,7 +42,7 @@ Old disks may have such an entry, and have lost the one that allowed rights agai
 
 ## Cost
 
-One more epoch in each zone that loses a node. A node that returns during the wait moves its relay one epoch later, which delays a move towards more protection by a round trip among the agents and a write.
+One more epoch in each zone that loses a node, or a few if its nodes fail at different moments. A node that returns during the wait moves its relay one epoch later, which delays a move towards more protection by a round trip among the agents and a write.
 An agent that gets the entry late counts from then. An election in the first 300 ms of a term, or within a right of a restart, still costs the whole wait.
 
 Not covered, as before: old disks that have lost a rise in the length of rights.

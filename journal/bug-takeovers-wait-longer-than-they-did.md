@@ -18,6 +18,9 @@ A person takes over 15 s to notice a lost log and give `ctl begin`, and the wait
 | Ask the node that answers how long its twin's rights were | It is not told of them |
 
 Tests: `TestTheWaitToBeBegunCountsTowardsALostLogsRights`, `TestOneAgentsWaitToBeBegunShortensNothing` and `TestAWaitToBeBegunCountsOnlyForTheFirstEpoch`. The model is `unled`.
+The search missed its planted bug in 3,000 seeds, since it never lost a log under long rights. With a plot for that it finds it at seed 1417.
+
+**A lead.** Shrinking that seed took the loss of the log out, and `Unrelieved` still fired. That check allows 8 s, even for a right of 15 s that was given just before a slow spell ended. No drawn seed has shown that.
 
 ## An election on slow links
 

@@ -84,6 +84,6 @@ One run failed `P3 epoch rises`. A node and its leader had died together, and th
 ## The price
 
 - A new log, or a new standby, leaves its relays unread for 5 s and W.
-- Elections that come under 5 s apart put a takeover off. The wait could be logged, as the countdowns for side steps are.
+- Elections that come under 5 s apart put a takeover off. [The wait is logged since](bug-elections-start-a-takeovers-wait-again.md).
 - A stamp must reach the leader, be confirmed and come back within 5 s. So these relays do not move while every message takes over a second.
 - A person's choice that no log has is taken for the zone's after a takeover, if the zone may have granted that group.
