@@ -30,7 +30,7 @@ The counts fell. **The times show no gain beyond the noise**, and the last chang
 - **A canvass does not wait for a follower that is lost.** It ran for 192 rounds, and not about 55, and its finding was never shared with the process's other zones.
 - **A leader whose work is held up sleeps until a canvass is due.** It took a whole step every 10 ms, for up to 2 s on a full loop.
 
-**Why the prototype of backing off showed feeders 1.5 s later.** The cores that it freed went to canvasses, whose ration grows as a loop's load falls. Its three runs had a quarter more datagrams to the field.
+**Why the prototype of backing off showed feeders 1.5 s later.** The cores that it freed went to canvasses, whose ration grows as a loop's load falls. Its three runs had a quarter more datagrams to relays' nodes.
 On 360 feeders we counted a quarter more canvasses' questions with it than without. We did not reproduce the delay itself, which is within our noise.
 The ration is for each process, so canvasses weigh about ten times as much in these slices as at full size.
 

@@ -11,6 +11,7 @@ All runs were of 08fc99c9. Twelve feeders were ordered to `fast-trip-head` and b
 | Runs | Between a relay's two moves |
 |---|---|
 | Real processes, quick relays, served or packed, under both schemes: 3 runs | 0.2 s at most |
+| Real processes with emulated devices, on busy cores: 1 run | 1.0 s for about a fifth of second moves |
 | `sim`, relays that show a move after 60 ms, with and without the deaths | 1.0 s, always |
 | `sim`, with the relays' nodes stalled for 40 to 150 ms at the death | 1.0 to 1.1 s for those whose first move met the stall |
 | Real processes with the same stalls: 4 runs | The same, in 3% to 35% of second moves. None was longer |
