@@ -32,6 +32,10 @@ import (
 // since its agents start together and their answers are most likely waiting in its own queue.
 const longestRecoveryRetry, slowestRecoveryRetry = 250 * time.Millisecond, time.Second
 
+// A zone that waits to be begun may do so for days, beside thousands of others. Whatever ends that comes unasked, as a new boot or a base.
+// So after eagerQuestions, its agents ask only every unbegunRetry.
+const eagerQuestions, unbegunRetry = 12, 3 * time.Second
+
 const firstComplaint = 10 * time.Second
 
 type recovery struct {
@@ -78,6 +82,9 @@ func (r *Replica) recover(now node.Time) node.Time {
 		rec.asked++
 		rec.complain(now, r.others, &r.survey, r.cfg.Outside)
 		rec.askAt = now + r.member.Stretch()/2 + max(min(slowestRecoveryRetry, r.RoundTrip()), min(longestRecoveryRetry, time.Duration(rec.asked)*25*time.Millisecond))
+		if rec.asked >= eagerQuestions && r.Unbegun() && !r.Founding() {
+			rec.askAt = max(rec.askAt, now+unbegunRetry)
+		}
 	}
 	return min(rec.askAt, r.pieces.askForMore(now, r.others, q))
 }
