@@ -29,4 +29,4 @@ Three servers had 3,600 agents each, four cores and exactly the open files that 
 All 400 holds outlasted the kill, and no state counted as lost. `begin --all` ran out of its 30 s with 479 zones to go, and a repeat finished in 10 s.
 
 **Open.** With one core for each server, which other work shared, a start took 111 s, and five tries of `begin --all` began only 157 zones. That is far less processor than `deploy` asks for.
-By the code, `InTurns` lets more zones begin whenever none has finished in 200 ms, which on a starved server only adds to the queue. That was not traced.
+By the code, `InTurns` lets more zones begin whenever none has finished in 200 ms, which on a starved server only adds to the queue. That was so, and [is mended](bug-begin-on-thousands-of-zones.md).
