@@ -22,6 +22,8 @@ The leader now logs that word until the node bears it out, or a later remark wit
 
 **Found in that fix,** by an independent test. A report from an API that had been cut off came after the withdrawal, and to another leader. The feeder then stayed `partial`, since only the last leader had known of the withdrawal.
 I had assumed that the withdrawal's remark would follow, and the model had no verdict for a needless report. The log now has the time of the last such remark on each switch, which costs an epoch for each withdrawal.
+The audit then showed the same after a lost log, at seed 2176231680: a node passed an old report on, with its withdrawal behind it in the queue. A report from before the log began is now ignored, and so is a node's own once it says where it stands.
+The model has neither. Tests: `TestAReportFromBeforeALostLogIsOutdated` and `TestANodesOldRemarkDoesNotOutweighItsPosition`.
 
 The search has no remarks, so only system tests draw this. The model is `reported`.
 

@@ -6,15 +6,17 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/agent"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
+	"github.com/epochrelay/epochrelay/internal/protocol/wire"
 )
 
 // remark gives the leader one that was made at a second, and reports whether its log has it.
 func (w *world) remark(did string, second int64) (logged bool) {
 	leader := w.members[w.leader]
 	leader.due = 0
-	_, logged = agent.HearRemark(leader.machine.(*agent.Agent), w.now, node.Act{Did: did, Of: "position", To: tie, Deed: node.Deed{At: time.Unix(second, 0)}})
+	_, logged = agent.HearRemark(leader.machine.(*agent.Agent), w.now, node.Operator(0), node.Act{Did: did, Of: "position", To: tie, Deed: node.Deed{At: time.Unix(second, 0)}})
 	return logged
 }
 
@@ -42,4 +44,26 @@ func TestAReportOfAClosedTieStandsUntilALaterWithdrawal(t *testing.T) {
 	w.run(3 * time.Second)
 	w.remark("transfer", 25)
 	require.False(t, reported(), "the next leader knows of the withdrawal too")
+}
+
+func TestANodesOldRemarkDoesNotOutweighItsPosition(t *testing.T) {
+	w := besideAHandOperatedTie(t, false)
+	ask(t, w, &wire.Tell{Number: 3, Status: new(plan.Status), Given: w.now}, func(*wire.Told) bool { return true }, tie)
+	w.run(3 * time.Second)
+	closing := node.Act{Did: "transfer", Of: "position", To: tie, Deed: node.Deed{At: time.Unix(20, 0)}}
+	agent.HearRemark(w.members[w.leader].machine.(*agent.Agent), w.now, tie, closing)
+	require.False(t, w.view(t).Sites[tie.Index()].Reported)
+}
+
+func TestAReportFromBeforeALostLogIsOutdated(t *testing.T) {
+	w := besideAHandOperatedTie(t, false)
+	w.wipe(w.agents()...)
+	_, err := w.beginAt(time.Unix(1000, 0))
+	require.NoError(t, err)
+	w.day.Latest = time.Unix(3000, 0)
+	w.run(time.Second)
+	w.remark("transfer", 900)
+	require.False(t, w.view(t).Sites[tie.Index()].Reported)
+	w.remark("transfer", 2000)
+	require.True(t, w.view(t).Sites[tie.Index()].Reported)
 }

@@ -74,7 +74,7 @@ func (a *Agent) answer(event node.Event) {
 // takeRemark ends one once both the record and the log have it.
 func (a *Agent) takeRemark(asked node.Asked, api node.ID, act node.Act) {
 	a.node.Post(func(now node.Time) {
-		outdatedBy, logged := agent.HearRemark(a.machine, now, act)
+		outdatedBy, logged := agent.HearRemark(a.machine, now, asked.By, act)
 		written := a.recorder.Remark(a.date(), api, act, outdatedBy)
 		if logged && written {
 			a.endRemark(now, asked)

@@ -15,14 +15,18 @@ import (
 
 // HearRemark gives a leader an act for the record, which may be late or repeated. It reports whether the log has what follows from it.
 // If a later remark has outdated it, that was made by outdatedBy.
-func HearRemark(l *Leader, now node.Time, act node.Act) (outdatedBy time.Time, logged bool) {
+func HearRemark(l *Leader, now node.Time, from node.ID, act node.Act) (outdatedBy time.Time, logged bool) {
 	place, known := l.sites.places[act.To.Index()]
 	if act.To.Role() != node.RoleSite || !known {
 		return time.Time{}, true
 	}
 	s := &l.switches.all[place]
 	before := s.remarked
-	l.switches.hearRemark(s, act)
+	// A node that says where it stands has taken the order of each remark that it passes on, and any later one.
+	nodeKnowsBetter := from == s.ID && s.Answered && s.report.Seq > 0 && !s.standing.Presumed
+	if stale := nodeKnowsBetter || predatesLog(l, act); !stale || !act.ReportsClosed() {
+		l.switches.hearRemark(s, act)
+	}
 	if s.remarked != before {
 		l.lull.stir(now)
 	}
@@ -31,6 +35,13 @@ func HearRemark(l *Leader, now node.Time, act node.Act) (outdatedBy time.Time, l
 	}
 	saved, _ := l.log.saved.Switch(s.plan.Name)
 	return outdatedBy, saved.Remarked == s.remarked
+}
+
+// predatesLog reports whether an act is from before the log began. Its withdrawal may then have been lost with the last.
+// A log's base is that time in microseconds, unless an earlier log had passed it.
+func predatesLog(l *Leader, act node.Act) bool {
+	began := time.UnixMicro(int64(l.log.saved.Began))
+	return act.At.Before(began) && began.Before(l.cfg.Calendar().Latest)
 }
 
 func (sw *switches) hearRemark(s *switchState, act node.Act) {
