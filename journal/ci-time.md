@@ -70,3 +70,13 @@ The price is that an old bug can return unseen until CI, which plays every case.
 |---|---|---|---|
 | At 78cf4a44, with about half of the `Long` tests' gain | 632 | 972 | 260 |
 | With all of the above | 516 | 907 | 50 |
+
+## The race lane again
+
+At 81497b17 CI took 27 to 30 minutes, and the race lane ended last. Its two parts ran one after the other, and each ended with one long test on an otherwise idle lane.
+
+| Change | By itself |
+|---|---|
+| The system tests are built without watching physics, the planner and Ed25519 | A 24th of the tests of orders took 55 s in place of 75, in one run side by side. The other part still watches them all |
+| The two parts have a lane each, and the folders with the longest tests go first | Not timed alone |
+| Packages of real processes run one for each four cores, in place of six | Not timed alone |

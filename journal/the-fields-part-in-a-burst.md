@@ -102,3 +102,9 @@ With all that was kept, one run took 40/46. In that sitting the rival took 42/49
 - The rival's field keeps one loop, as before. It was not timed with more.
 
 Tests: `TestAWriterWhoseTailHasRoomIsNotWidened`, `TestAWriterWhoseStatesLeaveALongTailIsNotWidenedWhenThatRunsFull`, `TestAfterAPauseAPreparedWriterOnlyAddsToItsTail`, `TestOneRelayPassesTheSignaturesOnToItsProcess`, `TestOneSlowAnswerDoesNotKeepARelayFromBeingArmed` and `TestASubstationsFeedersHaveALoopEach`.
+
+## A profile at 81497b17
+
+The field was profiled for 20 s of orders, 700 ms apart, on four cores of a busy machine. A move cost it about 0.55 ms. System calls were 23% of that, and no other function had over 2.5% of its own.
+Tending the nodes' own slots was 5%, and looking facts up by name 3%. At rest in the example of centres, with 360 feeders, the tending was 16% of the field's 0.17 cores, and the scheduler 17%.
+Neither seemed worth a change, and [a profile-guided build](profile-guided-builds.md) gained nothing. So `feeder` and `mass-trip` are as they were.
