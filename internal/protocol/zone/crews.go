@@ -98,13 +98,13 @@ func (c *crews) limitEnds() bool {
 }
 
 // barsLeaving reports whether no relay may move on the way back. The event of a quiet relay's tag may have been lost, so that
-// waits for their readings. One that shows a tag turns the zone round, but only in the next epoch.
+// waits for their readings. One that shows a tag turns the zone round, as an order for the mode does, but only in the next epoch.
 func (c *crews) barsLeaving() bool {
 	mo := c.modes
 	if mo.phase != node.Leaving {
 		return false
 	}
-	turnsRound := c.keep() && mo.goal() == mo.in && mo.bypasses.mayEnter(mo.in)
+	turnsRound := (c.keep() || mo.ordered == mo.in) && mo.goal() == mo.in && mo.bypasses.mayEnter(mo.in)
 	return turnsRound || (c.limitEnds() && !allRoused(mo.leases.relays))
 }
 
