@@ -49,6 +49,8 @@ An independent test found them, and 08fc99c9 had none of them in the same script
 - **On a metered link the idle copy kept taking the relay's connection.** The API hears of two copies only after half an hour there. An agent now tells each boot that it refuses, in the challenge that it sends to that boot's address.
   The copy hangs up at once if that agent is its leader, and otherwise as on the API's word (`TestTheCopyThatItsAgentsRefuseHangsUp`).
 
+An independent test then found a copy that could read its relay, and whose controls were refused. It was kept for good. A move that has failed for 10 s now makes a copy unfit too, by the test that ends a stint.
+
 ## What is left
 
 A new leader does not know its predecessor's moves. If the first copy is frozen with one, the second starts, the leader is replaced and the order is turned round, all within that right, the first can still make it.

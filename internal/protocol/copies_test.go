@@ -222,15 +222,17 @@ func TestASpareThatHasRunBeforeWaitsOutAFrozenCopysMove(t *testing.T) {
 }
 
 func TestTheOtherCopyServesIfOneCannotReachTheRelay(t *testing.T) {
-	w := onDefaults(t, nil, threeWaves())
-	higher, lower := startTwice(t, w, true)
-	higher.unplugged = true
-	w.play(t, "order fast-trip")
-	w.untilOn(t, 25*time.Second, inFastTrip)
-	before := lower.selections
-	w.play(t, "run 20s; order normal")
-	w.untilOn(t, 2*time.Second, inNormal)
-	require.Greater(t, lower.selections, before)
+	for _, reads := range []bool{false, true} {
+		w := onDefaults(t, nil, threeWaves())
+		higher, lower := startTwice(t, w, true)
+		higher.unplugged, higher.readOnly = !reads, reads
+		w.play(t, "order fast-trip")
+		w.untilOn(t, 25*time.Second, inFastTrip)
+		before := lower.selections
+		w.play(t, "run 20s; order normal")
+		w.untilOn(t, 2*time.Second, inNormal)
+		require.Greater(t, lower.selections, before)
+	}
 }
 
 // No API runs, as if the link were metered and it had yet to hear of the two.

@@ -19,7 +19,7 @@ const (
 // copies is how an agent keeps to one process of a relay's node whose folder has been started twice.
 //
 // A new boot is taken for a restart. If the one that it replaced speaks again, both run. Every agent then keeps to the higher boot, and
-// turns to the other once that one has ignored three probes, or has not reached the relay for 10 s. It first stops sending grants, and waits out those that it has sent.
+// turns to the other once that one has ignored three probes, or has failed to read or to move the relay for 10 s. It first stops sending grants, and waits out those that it has sent.
 //
 //reference:protocol A node that runs twice
 type copies struct {

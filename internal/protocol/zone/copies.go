@@ -40,9 +40,16 @@ func (c *copies) complete(now node.Time, r int, g *wire.Grant) {
 	}
 }
 
-// watch lets another copy of a relay's node have its turn, if this one has long been unable to read the relay.
+// watch lets another copy of a relay's node have its turn, if this one has long been unable to read the relay, or to move it.
 func (c *copies) watch(now node.Time, r int) {
-	if relay := &c.leases.relays[r]; relay.report.Unsure && c.reached(now, relay.sureAt+leastPatience) {
+	relay, granting := &c.leases.relays[r], &c.granting[r]
+	if !c.leases.stints.balks(r) {
+		granting.balkedAt = 0
+	} else if granting.balkedAt == 0 {
+		granting.balkedAt = now
+	}
+	cannotMove := granting.balkedAt != 0 && c.reached(now, granting.balkedAt+leastPatience)
+	if cannotMove || (relay.report.Unsure && c.reached(now, relay.sureAt+leastPatience)) {
 		c.link.NoteUnfit(relay.ID)
 	}
 }
@@ -93,6 +100,8 @@ type granting struct {
 	// last numbers the present boot's newest move.
 	boot, last       uint64
 	present, earlier openMoves
+	// balkedAt is since when the present boot has failed to move the relay, or 0.
+	balkedAt node.Time
 }
 
 // follow takes in the boot that the leader speaks to, and the last grant that this has answered.

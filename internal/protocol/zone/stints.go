@@ -206,8 +206,7 @@ func (st *stints) watch(now node.Time) {
 		if !p.exists {
 			continue
 		}
-		balks := relay.report.Unwritable || (st.owesMove(r) && relay.attempt.failed)
-		p.troubledAt = since(p.troubledAt, now, relay.lost || balks)
+		p.troubledAt = since(p.troubledAt, now, relay.lost || st.balks(r))
 		least := max(leastPatience, 3*st.zone.Relays[r].WriteBound)
 		if doesItsJob := !st.leases.unseen(r) && !st.owesMove(r); doesItsJob || ordered || p.patience < least {
 			p.patience = least
@@ -219,6 +218,12 @@ func (st *stints) watch(now node.Time) {
 			}
 		}
 	}
+}
+
+// balks reports whether a relay's node cannot write to it, or has failed to make its move.
+func (st *stints) balks(r int) bool {
+	relay := &st.leases.relays[r]
+	return relay.report.Unwritable || (relay.attempt.failed && st.owesMove(r))
 }
 
 // owesMove reports whether a relay was last seen off the group that the log gives it.
