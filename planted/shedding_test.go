@@ -1,6 +1,6 @@
 package planted_test
 
-var neverWeigh = change{"agent", " && replica.CouldRelieveLeader(a.replica)", ""}
+var neverWeigh = change{"agent", " && replica.CouldRelieveLeader(a.replica, c.started)", ""}
 
 var sheddingRules = []rule{
 	without("HEIR_HAS_ROOM", "NothingMovesWhileAllServersAreAboutAsFull", change{"beat", "isLighter := peer.share", "isLighter := true || peer.share"}, neverWeigh),
@@ -12,6 +12,8 @@ var sheddingRules = []rule{
 	without("SHEDDING_BACKS_OFF", "AZoneThatFillsAnyServerMovesEverLessOften", change{"agent", "	s.tries.count(now)\n", ""}),
 	without("ONLY_A_LASTING_LOAD_STARVES", "ABurstOfWorkMovesNoLeader", change{"beat", "s.lasting.share >= starvedFrom", "load >= starvedFrom"}),
 	without("HEIR_NAMES_ITSELF", "ALeaderThatIsFarBehindShedsItsZoneAsSoon", change{"agent", "if id != c.Heir && id != c.asker {", "if false {"}),
+	without("HEIR_TRIES_ITS_DISK", "AQuietZoneIsNotShedToAFollowerWhoseDiskHangs", change{"replica", "r.writer.proved >= since && ", ""},
+		change{"agent", "replica.TryDisk(a.replica)", "_ = replica.TryDisk"}),
 	without("A_NEW_LEADER_STAYS", "TheWorkOfANewTermMovesNoLeader", change{"agent", "a.leader.Elected()+leastTerm", "0"}),
 	without("TAKEOVER_COMES_FIRST", "AStarvedLeaderSeesATakeoverThrough", change{"agent", "&& silence > 0 &&", "&& false &&"}),
 }

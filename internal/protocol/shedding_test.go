@@ -244,3 +244,12 @@ func TestALeaderWithNoHeirIsHardlyWokenToLookForOne(t *testing.T) {
 	}
 	require.LessOrEqual(t, steps(1), steps(0.75)+10)
 }
+
+func TestAQuietZoneIsNotShedToAFollowerWhoseDiskHangs(t *testing.T) {
+	w := ledByFirstChoice()
+	w.members[secondChoice].sync = time.Minute
+	w.burden(firstChoice, 1)
+	w.run(2500 * tick)
+	require.Equal(t, thirdChoice, w.leader)
+	require.Equal(t, 1, w.elections())
+}

@@ -10,6 +10,7 @@ import (
 	"github.com/epochrelay/epochrelay/internal/protocol/codec"
 	"github.com/epochrelay/epochrelay/internal/protocol/link"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
+	"github.com/epochrelay/epochrelay/internal/protocol/replica"
 	"github.com/epochrelay/epochrelay/internal/protocol/wire"
 )
 
@@ -129,6 +130,9 @@ func (a *Agent) hearFellow(now node.Time, m *link.Message, body *wire.Canvass) {
 	case !same && m.Newest:
 		c.start(now, helping, body, fieldNodes(a.zone, a.cfg.Standbys))
 		c.asker = m.From
+		if body.Offer {
+			replica.TryDisk(a.replica)
+		}
 	case same && c.Done:
 		a.link.Send(now, m.From, &c.Canvass)
 	}

@@ -21,6 +21,8 @@ const (
 	sheddingLook, heirLook = 100 * time.Millisecond, 2 * time.Second
 	// leastTerm is how long a leader stays in any case. The work of a start or of many elections fills a loop too, and passes.
 	leastTerm = 5 * time.Second
+	// declinePause follows an offer that may be taken soon after all.
+	declinePause = 500 * time.Millisecond
 	// offerLasts is how long an offer may take, besides the count and the leader's own queue.
 	offerLasts = time.Second
 )
@@ -83,6 +85,9 @@ func (s *shedding) offer(now node.Time, heirs []node.ID, lasts time.Duration) {
 func (s *shedding) fail(now node.Time) {
 	s.lookAt, s.failures = max(s.lookAt, now+s.pause.next(now)), s.failures+1
 }
+
+// decline follows an offer to a follower that has no room after all, or a slow disk.
+func (s *shedding) decline(now node.Time) { s.lookAt, s.failures = now+declinePause, s.failures+1 }
 
 // name follows an offer that is taken.
 func (s *shedding) name(now node.Time) {
@@ -183,7 +188,7 @@ func (c *canvass) stepShedding(a *Agent, now node.Time) node.Time {
 
 // isFitFor follows a follower's count for an offer. The loads may have changed meanwhile.
 func (c *canvass) isFitFor(a *Agent) bool {
-	return c.reachesAsMuch(a, c.Canvass) && replica.CouldRelieveLeader(a.replica)
+	return c.reachesAsMuch(a, c.Canvass) && replica.CouldRelieveLeader(a.replica, c.started)
 }
 
 // reachesAsMuch compares a follower's result with the best that a count of the leader's own could have.
@@ -217,6 +222,7 @@ func (c *canvass) hearOfOffer(a *Agent, now node.Time, answer *wire.Canvass) {
 		a.cfg.Outside.Emit(node.Resigned{Reason: "its server is short of processor time"})
 	case c.reachesAsMuch(a, *answer):
 		c.stage = over
+		s.decline(now)
 	default:
 		c.stage = over
 		s.fail(now)

@@ -30,6 +30,8 @@ type writer struct {
 	dirty, writing, failing bool
 	started, retryAt        node.Time
 	took                    time.Duration
+	// proved is when the last good write began.
+	proved node.Time
 	// stuck is set while the write under way hangs. slowest is the longest write lately, as of slowAt.
 	stuck   bool
 	slowest time.Duration
@@ -122,7 +124,7 @@ func (r *Replica) Written(now node.Time, err error) {
 			r.cfg.Outside.Emit(e)
 		}
 	}
-	w.onDisk, w.synced = w.arriving, w.syncing
+	w.onDisk, w.synced, w.proved = w.arriving, w.syncing, w.started
 	if r.role == rejoining {
 		r.rejoin(now)
 		return
