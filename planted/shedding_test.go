@@ -14,6 +14,7 @@ var sheddingRules = []rule{
 	without("HEIR_NAMES_ITSELF", "ALeaderThatIsFarBehindShedsItsZoneAsSoon", change{"agent", "if id != c.Heir && id != c.asker {", "if false {"}),
 	without("HEIR_TRIES_ITS_DISK", "AQuietZoneIsNotShedToAFollowerWhoseDiskHangs", change{"replica", "r.writer.proved >= since && ", ""},
 		change{"agent", "replica.TryDisk(a.replica)", "_ = replica.TryDisk"}),
+	without("WAITING_IS_NO_ROOM", "AFollowerThatWaitsForCoresHasNoRoom", change{"beat", "p.load+float64(m.waiting)/100", "p.load"}, neverWeigh),
 	without("A_NEW_LEADER_STAYS", "TheWorkOfANewTermMovesNoLeader", change{"agent", "a.leader.Elected()+leastTerm", "0"}),
 	without("TAKEOVER_COMES_FIRST", "AStarvedLeaderSeesATakeoverThrough", change{"agent", "&& silence > 0 &&", "&& false &&"}),
 }

@@ -16,11 +16,13 @@ type process struct {
 	due    node.Time
 	member *beat.Member
 	// burden is its load besides the world's.
-	burden float64
+	burden  float64
+	waiting float64
 }
 
 func (p *process) Now() node.Time      { return max(1, p.w.now) }
 func (p *process) Load() float64       { return min(1, p.w.load+p.burden) }
+func (p *process) Waiting() float64    { return p.waiting }
 func (p *process) StepBy(at node.Time) { p.due = min(p.due, at) }
 
 // join starts a member's process.

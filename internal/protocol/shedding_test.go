@@ -253,3 +253,12 @@ func TestAQuietZoneIsNotShedToAFollowerWhoseDiskHangs(t *testing.T) {
 	require.Equal(t, thirdChoice, w.leader)
 	require.Equal(t, 1, w.elections())
 }
+
+func TestAFollowerThatWaitsForCoresHasNoRoom(t *testing.T) {
+	w := ledByFirstChoice()
+	w.load = 0.4
+	w.members[secondChoice].process.waiting, w.members[thirdChoice].process.waiting = 0.5, 0.5
+	w.burden(firstChoice, 1)
+	w.run(10 * time.Second)
+	require.Zero(t, w.elections())
+}

@@ -25,3 +25,24 @@ func (l *load) tend(now time.Time, towards float64) {
 
 // Load is the share of its time, from 0 to 1, that the loop has lately been at work.
 func (l *Loop) Load() float64 { return l.load.share }
+
+// usualWake is how late a timer may wake a loop that has a core to itself.
+const usualWake = time.Millisecond
+
+// woke takes in that a loop has woken so late. For the share of its time spent waiting, only that counts as work.
+func (l *load) woke(now time.Time, late time.Duration) {
+	if late -= usualWake; late > 0 {
+		l.slept(now.Add(-min(late, now.Sub(l.at))))
+		l.worked(now)
+	}
+}
+
+// asOf is the share at a time, if the loop has done no more since.
+func (l *load) asOf(now time.Time) float64 {
+	later := *l
+	later.slept(now)
+	return later.share
+}
+
+// Waiting is the share of its time that the loop has lately waited for a core as it woke. Load counts that as sleep.
+func (l *Loop) Waiting() float64 { return l.waiting.asOf(l.load.at) }

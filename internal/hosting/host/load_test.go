@@ -35,3 +35,19 @@ func TestALoopThatWorksHasALoad(t *testing.T) {
 	require.NoError(t, loop.Run())
 	require.Greater(t, loop.Load(), 0.09)
 }
+
+func TestOnlyALateWakeCountsAsWaitingForACore(t *testing.T) {
+	share := func(late time.Duration) float64 {
+		var waiting load
+		now := time.Unix(1, 0)
+		for range 500 {
+			now = now.Add(10 * time.Millisecond)
+			waiting.woke(now, late)
+		}
+		return waiting.asOf(now)
+	}
+	require.Zero(t, share(-time.Hour))
+	require.Zero(t, share(usualWake))
+	require.InDelta(t, 0.5, share(usualWake+5*time.Millisecond), 0.02)
+	require.InDelta(t, 1, share(time.Hour), 0.02)
+}

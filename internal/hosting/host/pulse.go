@@ -38,6 +38,9 @@ func (p *pulse) Now() node.Time {
 // Load implements beat.Driver.
 func (p *pulse) Load() float64 { return p.loop.Load() }
 
+// Waiting implements beat.Driver.
+func (p *pulse) Waiting() float64 { return p.loop.Waiting() }
+
 // StepBy implements beat.Driver.
 func (p *pulse) StepBy(at node.Time) {
 	if at < p.due {

@@ -14,6 +14,7 @@ import (
 type idleLoop struct{ now node.Time }
 
 func (l *idleLoop) Now() node.Time   { return l.now }
+func (l *idleLoop) Waiting() float64 { return 0 }
 func (l *idleLoop) Load() float64    { return 0 }
 func (l *idleLoop) StepBy(node.Time) {}
 

@@ -26,6 +26,7 @@ type site struct {
 }
 
 func (s *site) Now() node.Time              { return *s.now }
+func (s *site) Waiting() float64            { return 0 }
 func (s *site) Load() float64               { return s.load }
 func (s *site) StepBy(at node.Time)         { s.due = min(s.due, at) }
 func (s *site) Send(_ node.ID, data []byte) { s.sent = append(s.sent, bytes.Clone(data)) }

@@ -29,6 +29,8 @@ type Driver interface {
 	Now() node.Time
 	// Load is the share of its time, from 0 to 1, that the loop has lately been at work.
 	Load() float64
+	// Waiting is the share that it has spent waiting for a core, besides that.
+	Waiting() float64
 	// StepBy has Step called at a time or sooner, but not from within this call.
 	StepBy(at node.Time)
 }
@@ -125,7 +127,7 @@ func (l *Loop) review(now node.Time) {
 // Step does what is due, and returns when more is. Call it only once all that has arrived has been taken in.
 func (l *Loop) Step() node.Time {
 	now, next := l.driver.Now(), node.Never
-	l.starvation.note(now, l.driver.Load())
+	l.starvation.note(now, l.driver.Load()+l.driver.Waiting())
 	l.pairs = slices.DeleteFunc(l.pairs, func(with *pair) bool {
 		if now >= with.due {
 			with.step(now)

@@ -18,8 +18,8 @@ type message struct {
 	held        time.Duration
 	// asks wants a beat back at once.
 	asks bool
-	// load is the sender's, in hundredths.
-	load uint8
+	// load is the sender's, and waiting its share of time spent waiting for a core. Both are in hundredths.
+	load, waiting uint8
 	// spared asks that the sender be given no more zones to lead.
 	spared bool
 	// read is how far the sender has read the receiver's list of ended pledges.
@@ -39,6 +39,7 @@ func (m *message) Fields(c *codec.Codec) {
 	codec.Whole(c, &m.held)
 	codec.Flags(c, &m.asks, &m.spared)
 	codec.Whole(c, &m.load)
+	codec.Whole(c, &m.waiting)
 	codec.Whole(c, &m.read)
 	codec.Whole(c, &m.from)
 	codec.Whole(c, &m.upto)

@@ -252,7 +252,8 @@ func (p *pair) send(now node.Time, asks bool) {
 	own := p.loop
 	own.out = message{
 		count: own.next(), stamp: now, asks: asks, load: uint8(100 * own.driver.Load()), process: own.process.name,
-		read: p.read, from: p.ends.from, upto: p.ends.upto, ended: p.ends.ended, spared: now < own.starvation.sparedUntil,
+		read: p.read, from: p.ends.from, upto: p.ends.upto, ended: p.ends.ended,
+		waiting: uint8(100 * own.driver.Waiting()), spared: now < own.starvation.sparedUntil,
 	}
 	if p.count != 0 {
 		own.out.echo, own.out.held = p.stamp, now-p.arrived
@@ -269,7 +270,7 @@ func (p *pair) hear(now node.Time, m *message) {
 	}
 	p.count, p.stamp, p.arrived, p.load = m.count, m.stamp, now, float64(m.load)/100
 	p.spared = m.spared
-	p.lasting.note(now, p.load)
+	p.lasting.note(now, p.load+float64(m.waiting)/100)
 	if p.detector.remote == nil {
 		p.detector.remote = p.loop.process.meet(m.process)
 	}

@@ -10,6 +10,8 @@ import (
 // One burst fills any loop for a moment, so that goes by a lasting load. The levels lie far apart, so that the zones
 // which a loop sheds neither starve their heirs nor come straight back.
 //
+// Here a load includes the time that a loop waits for a core. Where many loops share few cores, each would otherwise seem to have room.
+//
 // A loop that is just within its quota looks as light as one with cores to spare. So one that has shed zones asks to be spared
 // for a while. Only a loop that is quite full gives it any meanwhile.
 

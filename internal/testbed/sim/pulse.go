@@ -112,6 +112,9 @@ func (u *pulse) Now() node.Time { return u.station.now + time.Hour }
 // Load implements beat.Driver.
 func (u *pulse) Load() float64 { return u.station.run.timeline.Load(u.name, u.station.now) }
 
+// Waiting implements beat.Driver.
+func (*pulse) Waiting() float64 { return 0 }
+
 // StepBy implements beat.Driver.
 func (u *pulse) StepBy(at node.Time) {
 	if at == node.Never {
