@@ -43,9 +43,9 @@ type shedding struct {
 
 // considerShedding makes an offer if that is due, and returns when to look again. A count under way is dropped for it, since that could take seconds.
 //
-// A loop is starved once it has been at work for over 80% of about the last second, and until that is under 50%. Its leaders then
+// A loop is starved once it has been at work, or waiting for a core, for over 80% of about the last second, and until that is under 50%. Its leaders then
 // hand over to followers whose loops are at least 20 points lower, and have been under 65% for some seconds. Zones that are changing mode go first. The heir must reach all
-// that the leader does. A leader stays for its first 5 s. One that has handed over waits 10 s before it does so again, and twice as long each time, up to 10 minutes.
+// that the leader does, and make a write meanwhile. A leader stays for its first 5 s. One that has handed over waits 10 s before it does so again, and twice as long each time, up to 10 minutes.
 // A zone goes home only to a loop that has stayed under 50%, or under 60% and no fuller than the leader's. It must have shed none for 30 s,
 // which each relapse doubles.
 //
