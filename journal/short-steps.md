@@ -34,7 +34,7 @@ Every answer in those runs was checked, and was right.
 The slice has four loops to a server, so a slot reaches one of the four. At full size it reaches two of 20 or 32, where it used to reach all.
 The record's text is the same however it is copied. So a rush saves few notes, and mostly moves them to after the moves.
 
-At full size on 20 quiet cores, one run each, the first three changes took idle cores from 8.06 to 7.13, of which the agents' from 6.2 to 5.2. The goal is 4.5.
+At full size on 20 quiet cores, one run each, all these changes but the larger turns took idle cores from 8.06 to 7.13, of which the agents' from 6.2 to 5.2. The goal is 4.5.
 99% of feeders were shown in fast trip in 16.9 s in place of 20.0, against a goal of 10, and the agents took 185 core-seconds in place of 248. With a centre lost there was no gain.
 The record still had 17% of the agents' time in that order. It lasts twice as long as a copy may wait, so most of its lines are still copied before it ends.
 
