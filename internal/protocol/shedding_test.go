@@ -244,3 +244,21 @@ func TestALeaderWithNoHeirIsHardlyWokenToLookForOne(t *testing.T) {
 	}
 	require.LessOrEqual(t, steps(1), steps(0.75)+10)
 }
+
+func TestAQuietZoneIsNotShedToAFollowerWhoseDiskHangs(t *testing.T) {
+	w := ledByFirstChoice()
+	w.members[secondChoice].sync = time.Minute
+	w.burden(firstChoice, 1)
+	w.run(2500 * tick)
+	require.Equal(t, thirdChoice, w.leader)
+	require.Equal(t, 1, w.elections())
+}
+
+func TestAFollowerThatWaitsForCoresHasNoRoom(t *testing.T) {
+	w := ledByFirstChoice()
+	w.load = 0.4
+	w.members[secondChoice].process.waiting, w.members[thirdChoice].process.waiting = 0.5, 0.5
+	w.burden(firstChoice, 1)
+	w.run(10 * time.Second)
+	require.Zero(t, w.elections())
+}
