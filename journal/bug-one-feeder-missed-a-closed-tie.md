@@ -25,6 +25,9 @@ I had assumed that the withdrawal's remark would follow, and the model had no ve
 The audit then showed the same after a lost log, at seed 2176231680: a node passed an old report on, with its withdrawal behind it in the queue. A report from before the log began is now ignored, and so is a node's own once it says where it stands.
 The model has neither. Tests: `TestAReportFromBeforeALostLogIsOutdated` and `TestANodesOldRemarkDoesNotOutweighItsPosition`.
 
+A withdrawal from an API whose clock was an hour ahead then outdated every report of that hour. A remark from over 5 s ahead of the leader's clock now outdates none: such a report counts, and such a withdrawal does not (`TestARemarkDatedInTheFutureOutdatesNone`).
+One that is held up until its false time has passed is still believed. The next thing to try is to date waiting remarks again when the API first hears a zone's time, as is done for standing orders.
+
 The search has no remarks, so only system tests draw this. The model is `reported`.
 
 While neither the node nor the API reaches the leader, it cannot know. So a report that arrives over 2 s late is marked, and the time since it was given gets a doubt, in histories and in searches for one instant.

@@ -67,3 +67,22 @@ func TestAReportFromBeforeALostLogIsOutdated(t *testing.T) {
 	w.remark("transfer", 2000)
 	require.True(t, w.view(t).Sites[tie.Index()].Reported)
 }
+
+func TestARemarkDatedInTheFutureOutdatesNone(t *testing.T) {
+	w := besideAHandOperatedTie(t, false)
+	reported := func() bool { return w.view(t).Sites[tie.Index()].Reported }
+	w.day.Latest = time.Unix(3000, 0)
+	w.remark("withdraw", 6600)
+	w.remark("transfer", 2000)
+	require.True(t, reported())
+	w.remark("withdraw", 6600)
+	require.True(t, reported(), "it may have been made before the report")
+
+	w.remark("withdraw", 2100)
+	w.remark("transfer", 6600)
+	w.run(time.Second)
+	require.True(t, w.remark("transfer", 6600))
+	require.True(t, reported())
+	w.remark("withdraw", 2200)
+	require.False(t, reported())
+}

@@ -25,7 +25,7 @@ func HearRemark(l *Leader, now node.Time, from node.ID, act node.Act) (outdatedB
 	// A node that says where it stands has taken the order of each remark that it passes on, and any later one.
 	nodeKnowsBetter := from == s.ID && s.Answered && s.report.Seq > 0 && !s.standing.Presumed
 	if stale := nodeKnowsBetter || predatesLog(l, act); !stale || !act.ReportsClosed() {
-		l.switches.hearRemark(s, act)
+		l.switches.hearRemark(s, act, l.cfg.Calendar().Latest)
 	}
 	if s.remarked != before {
 		l.lull.stir(now)
@@ -44,13 +44,22 @@ func predatesLog(l *Leader, act node.Act) bool {
 	return act.At.Before(began) && began.Before(l.cfg.Calendar().Latest)
 }
 
-func (sw *switches) hearRemark(s *switchState, act node.Act) {
-	at := act.At.UnixMilli()
-	givesPosition := s.plan.Transfer && (act.Did == "withdraw" || act.ReportsClosed())
-	if givesPosition && at > s.remarked.RemarkedAt {
-		s.remarked = ledger.Remarked{RemarkedAt: at, Reported: act.ReportsClosed()}
-		sw.bearOut(s)
+// misdatedBeyond is how far a remark's time may be ahead of the leader's latest. An API learns the time over a link that may be slow.
+const misdatedBeyond = 5 * time.Second
+
+func (sw *switches) hearRemark(s *switchState, act node.Act, latest time.Time) {
+	if givesPosition := s.plan.Transfer && (act.Did == "withdraw" || act.ReportsClosed()); !givesPosition {
+		return
 	}
+	at, misdated := act.At.UnixMilli(), !latest.IsZero() && act.At.After(latest.Add(misdatedBeyond))
+	switch {
+	case misdated && act.ReportsClosed():
+		// Its place among the others is not known, so it counts and outdates none. Such a withdrawal does neither.
+		s.remarked = ledger.Remarked{RemarkedAt: max(1, s.remarked.RemarkedAt), Reported: true}
+	case !misdated && at > s.remarked.RemarkedAt:
+		s.remarked = ledger.Remarked{RemarkedAt: at, Reported: act.ReportsClosed()}
+	}
+	sw.bearOut(s)
 }
 
 // bearOut drops a report once the switch's own position says as much.
