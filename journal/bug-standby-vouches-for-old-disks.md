@@ -44,6 +44,21 @@ To wait only before restoring reclosing would weaken the promise that an order e
 After a blackout that leaves both a relay's node and an API down, the feeder restores no reclosing and takes no transfer until one returns, or a supervisor releases it.
 The model is `unconfirmed`. The tests are `TestAStandbyThatMissedAHoldDoesNotVouchForOldDisks` and those of `unconfirmed_test.go`.
 
+## What the checker judges
+
+A second reader found it weaker than the rule: it accepted any end of the hold, and never required one. It now requires the hold after all agents have been down at once, if a paired node has been out of reach ever since.
+And the hold may not end while one has been out of reach since it was placed. The test is `TestAZoneIsHeldUntilBothNodesCanHaveConfirmedItsDisks`.
+
+600 fresh seeds with standbys and a failure of every agent passed. They placed the hold 152 times, and had 130 starts without it and 26 ends judged.
+With the hold left out, or lifted at once, one of the first 60 of those seeds failed.
+
+It still does not judge these:
+
+- The end by one node of each relay and every API, or by a supervisor. Only a simulation has standbys, and it has no API as a witness, and no supervisor. `TestEveryAPIConfirmsALogInPlaceOfTheMissingNodes` and the model hold the first.
+- Whether a node that was in reach, however briefly, really answered. The history has no record of answers. Nor is a hold found needless because all had answered.
+- Whether the hold is placed when one agent kept running, or when they restarted in turn.
+- A missing or early-ended hold in a new log's first epoch, or where an agent may not know of standbys.
+
 ## Cost
 
 Each order costs a datagram and a write at each spare. The first hold after a spare has died is answered 0.3 s later.

@@ -293,6 +293,7 @@ func (z *zone) review() {
 	}
 	z.reviewVoice()
 	z.gone.set(2*present <= z.Agents, p.now)
+	z.confirmation.allDown.set(!slices.ContainsFunc(z.agents, func(a agent) bool { return !a.down }), p.now)
 	z.fewRightClocks.set(2*punctual <= z.Agents, p.now)
 	z.stalled.set(2*able <= z.Agents, p.now)
 	for i := range z.relays {

@@ -22,7 +22,8 @@ type zone struct {
 	links  []*link
 	rules  []rule
 	modes
-	holds holds
+	holds        holds
+	confirmation confirmation
 	// forFire holds while its log is bound for such a mode.
 	forFire spell
 	// switchingFor is the time in which a relay that it may wait for has been switching, as it will be at switchedBy.
