@@ -29,7 +29,7 @@ var quietRules = []rule{
 	without("A_REPEATED_HOLD_ROUSES", "ARepeatedHoldConfirmsNoOldReading", change{"zone", "d.holdsAsked++", ""}),
 	without("RELEASE_AWAITS_READINGS", "AReleaseWaitsUntilEveryQuietRelayHasBeenRead", change{"zone", "needsTurn && !allRoused(pe.leases.relays)", "false"}),
 	without("ASIDE_AWAITS_NO_READING", "AReleasedRelayStopsReclosingBeforeTheQuietOnesHaveBeenRead", change{"zone", "needsTurn && !allRoused", "!allRoused"}),
-	without("A_MOVE_REPLACES_A_QUESTION", "../testbed/search/ASlowRelayThatIsReleasedAfterARestartStopsReclosingInTime", change{"zone", "!pins{le}.interrupts(r)", "true"}),
+	without("A_MOVE_REPLACES_A_QUESTION", "ASlowRecloserThatIsReleasedStepsAsideWithinOneAnswer", change{"zone", "!pins{le}.interrupts(r)", "true"}),
 	without("LEAVING_BRINGS_A_READING", "APersonWhoLeavesDuringAReadingIsSeenToHaveLeft", change{"relay", " || a.Reading.Local)", ")"}),
 	without("LEAVING_AWAITS_TAGS", "EveryEndOfAFastTripWaitsForAQuietRelaysTag", change{"zone", "c.limitEnds() && !allRoused(mo.leases.relays)", "false"}),
 	without("TAG_STOPS_THE_NEXT_STEP", "EveryEndOfAFastTripWaitsForAQuietRelaysTag", change{"zone", "return turnsRound || (c.limitEnds()", "return !turnsRound && (c.limitEnds()"}),

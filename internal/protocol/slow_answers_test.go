@@ -106,7 +106,9 @@ func TestASlowRelayWhoseWritesTakeThreeTripsIsNotWornOut(t *testing.T) {
 		w.events = nil
 		w.run(30 * time.Second)
 		require.Zero(t, w.headMoves(), "with trips of %v", trip)
-		if w.groups()[0] != 1 {
+		twoWritesFit := trip == 40*tick
+		require.Equal(t, twoWritesFit, w.groups()[0] == 1, "whether it is leased, with trips of %v", trip)
+		if !twoWritesFit {
 			require.Equal(t, device.Sluggish, w.view(t).Relays[0].Doubt, "with trips of %v", trip)
 		}
 		w.play(t, "writes- r0.0; run 8s")
