@@ -247,6 +247,13 @@ func (st *stints) fails(now node.Time, r int) bool {
 	return dead || st.reached(now, p.troubledAt+p.patience)
 }
 
+// timedOnlyAPause reports whether a paired node's first answer of the term is far quicker than its round trip. An agent that
+// did not lead may have timed it only as it woke from a pause, and would wait three times that before a takeover.
+func (st *stints) timedOnlyAPause(r int) bool {
+	relay := &st.leases.relays[r]
+	return st.paired(r) && !relay.Answered && st.link.RoundTrip(relay.ID) > slowStampTrip+2*st.link.LastTrip(relay.ID)
+}
+
 // callSpares has each called at once, unless it owes an answer already.
 func (st *stints) callSpares(now node.Time) {
 	for r := range st.pairs {
