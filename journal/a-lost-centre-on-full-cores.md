@@ -50,6 +50,7 @@ These were considered and not built:
 ## What stands in the way
 
 One run at full size had the rule of the log and all four changes. Reclosing stopped after 14.5, 23.2 and 17.1 s, and 13.8 with no failure. **The goal is missed.**
+Without the fourth change, 120 feeders on four cores took 9.4, 11.9 and 11.6 s, in one run. Its elections were those of the lost centre and of going home, 41 to 78.
 
 - The order itself takes up to 14 s to reach the last feeder on those cores. A takeover competes with it.
 - A takeover opens 10,000 to 20,000 TLS connections. The example pays for both ends, and for its modems.
