@@ -60,7 +60,7 @@ The new build is bfe37613 in the first half, and 1da6a949 in the second. That al
 - **A starved server hands over nearly all its 244 zones, 2 to 5 s after the cut.** The order that comes 3 s after it still takes up to 1.5 s. Its agents then use 1.4 to 1.6 of their 2 cores.
 - **The first half's tail was probably the field's.** Healthy runs of both builds were as slow. In the new build's three broken runs with two cores or more, the first late relay was on F705 or F708, which is not where the old build's were. I did not trace them further.
 - **It is tried again.** In the run of 80 s, 146 zones went home between seconds 50 and 63, since the server's load was light. At second 74 it shed 132 again. No order took over 344 meanwhile. The next try waits twice as long, which no real run has shown.
-- **One healthy run shed 152 zones**, from a server that lost 26 s of a core to its host in 9 s. That is the case that the rule is for.
+- **One healthy run had 152 elections**, which took zones off a server that lost 26 s of a core to its host in 9 s. That was probably shedding, in the case that the rule is for.
 - **The death was the scenario's:** a freeze and a cut, and then a kill. No machine really lost power. The slowest feeder of the order that met it took 537.
 - **The slow disk's run was not traced.** Its server ended with 465 leaders, and another with 32. So an heir whose disk is slow, but does a write within its count, still takes zones.
 
@@ -102,5 +102,5 @@ These go by the second half, in turn.
 | Healthy: 100 | 166, 170, 321 | 161, 203, 290, and 168 profiled | **Missed.** The builds cannot be told apart |
 | The agents' time for a change: 2.0 | 3.1 to 3.2 | 2.8 to 2.9 | **Missed** at this size |
 
-**What stands in the way of 100:** the burst's own work. The savings are in the time between bursts, and in a burst the agents still take 22 cores for 110 ms. That is 6.7 ms for each of 360 feeders, where the limit counts 0.3.
+**What stands in the way of 100:** the burst's own work. The savings are in the time between bursts, and in a burst the agents still take 22 cores for 110 ms. That is 6.7 ms for each of 360 feeders, with what the sites need meanwhile, where the limit counts 0.3.
 Even the 90% mark is at 109. The tail beyond it is whichever machine's host keeps most back.
