@@ -4,23 +4,25 @@
 
 ## A zone that is begun with a silent paired node
 
-A new log cannot know how long the lost log's rights were, so it waited for the longest from its first election. But a right counts from a moment at which a majority followed its leader,
-and an agent that waits to be begun follows nobody. So each vote now says for how long its agent has been unled, and the first leader counts the 20 s from the latest of those times.
+**This one stays at 20 s.** We built a shorter wait, and it allowed a stale write.
 
-An agent that kept the old log, that has restarted since the beginning, or that has an epoch of the new one, says that it has not been unled at all.
-A leader of the new log may have given long rights, if it knew of no standby.
+A new log cannot know how long the lost log's rights were, so it waits for the longest from its first election. But a right counts from a moment at which a majority followed its leader,
+and an agent that waits to be begun follows nobody. So we had each vote say for how long its agent had waited, and the first leader counted the 20 s from the latest of those times.
+Its model and its tests passed. [The patch](bug-takeovers-wait-longer-than-they-did.patch) has them, and applies to eae56acd.
 
-A person takes over 15 s to notice a lost log and give `ctl begin`, and the wait is then 5 s again. It is still 20 s if the first leader is replaced before its first stints, or if an agent with the old log takes part in the election.
+**An independent test broke it on real processes, in three runs of three.** Replacement servers with empty disks had waited for 45 s off the network, while the old ones went on and gave a right of 15 s to a node that froze.
+The old ones were switched off, and the new ones plugged in and begun. The node woke after the next order was confirmed, and moved 3 to 6 relays.
+The model had one process for each agent. That a process has followed nobody does not show that its agent has not.
 
 | Option | Why not |
 |---|---|
-| Put the time in the log's first snapshot | An old disk could bring it back after the new log has given rights |
-| Ask the node that answers how long its twin's rights were | It is not told of them |
+| Count from when the node that answers last heard any leader | The old leader may have reached only the silent node |
+| Count from when the agents first heard the field | Old and new servers can both be in reach of it |
+| Wait at least until a node hangs up, 7 s and W | That would make safety rest on a rule that is only timing today. It was not modelled |
 
-Tests: `TestTheWaitToBeBegunCountsTowardsALostLogsRights`, `TestOneAgentsWaitToBeBegunShortensNothing` and `TestAWaitToBeBegunCountsOnlyForTheFirstEpoch`. The model is `unled`.
-The search missed its planted bug in 3,000 seeds, since it never lost a log under long rights. With a plot for that it finds it at seed 1417.
+`TestAgentsThatHaveLongWaitedToBeBegunStillWaitOutTheLongestRight` keeps the wait. The search never lost a log under long rights, so it has a plot for that now, and a planted bug.
 
-**A lead.** Shrinking that seed took the loss of the log out, and `Unrelieved` still fired. That check allows 8 s, even for a right of 15 s that was given just before a slow spell ended. No drawn seed has shown that.
+**A lead.** Shrinking a seed of that plot, 1417, took the loss of the log out, and `Unrelieved` still fired. That check allows 8 s, even for a right of 15 s that was given just before a slow spell ended. No drawn seed has shown that.
 
 ## An election on slow links
 

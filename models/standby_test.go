@@ -7,7 +7,7 @@ func standbyChecks() []check {
 	replacing := configuration{"standby-replacing", "standby", "PROMPT=1 REPLACES=1"}
 	rights, vouching := configuration{"rights", "rights", ""}, configuration{"vouching", "vouching", ""}
 	placements, copies := configuration{"placements", "placements", ""}, configuration{"copies", "copies", ""}
-	withheld, unled := configuration{"withheld", "withheld", ""}, configuration{"unled", "unled", ""}
+	withheld := configuration{"withheld", "withheld", ""}
 	const needless, twoWriters, oldCopyMoves = "Needless", "TwoWriters", "OldCopyMoves"
 	return []check{
 		{late, "", holds},
@@ -18,7 +18,6 @@ func standbyChecks() []check {
 		{pairing, "", holds},
 		{rights, "", holds},
 		{withheld, "", holds},
-		{unled, "", holds},
 		{vouching, "", holds},
 		{placements, "", holds},
 		{copies, "", holds},
@@ -71,9 +70,6 @@ func standbyChecks() []check {
 		{withheld, "WITHOUT=LEFT_COVERS_EARLIER_TERMS", twoWriters},
 		{withheld, "WITHOUT=WAIT_OUT_WHAT_IS_LEFT", twoWriters},
 		{withheld, "WITHOUT=RECOVERY_WAITS_AGAIN", twoWriters},
-		{unled, "WITHOUT=UNLED_AT_EVERY_VOTER", twoWriters},
-		{unled, "WITHOUT=OLD_LOG_COUNTS_UNTIL_THE_BEGINNING", twoWriters},
-		{unled, "WITHOUT=AN_EPOCH_ENDS_THE_PROOF", twoWriters},
 		{vouching, "WITHOUT=SPARE_STORES_THE_EPOCH", "Recloses"},
 		{vouching, "WITHOUT=ANSWER_AWAITS_THE_SPARE", "Recloses"},
 		{vouching, "WITHOUT=API_STANDS_IN_FOR_A_SPARE", "Recloses"},
@@ -103,7 +99,6 @@ func standbyChecks() []check {
 		{rights, "REACH=SHORT_AGAIN", reached},
 		{withheld, "REACH=THIRD_LEADER_NEED_NOT_WAIT", reached},
 		{withheld, "REACH=TAKES_OVER_ON_OLD_DISKS", reached},
-		{unled, "REACH=NEW_LOG_NEED_NOT_WAIT", reached},
 		{vouching, "REACH=ONLY_THE_SPARE_TELLS", reached},
 		{vouching, "REACH=ONLY_THE_API_TELLS", reached},
 		{placements, "REACH=OLD_AGENT_LEADS", reached},

@@ -39,7 +39,7 @@ var (
 	spareNotTold         = change{"zone", "Ordered: s.epoch < st.log.ordered", "Ordered: false"}
 	rightsStayShort      = change{"zone", "needed := timeToMove + tripsPerRight*trip", "needed := timeToMove"}
 	twinForgotten        = change{"relay", "n.cfg.Memory.Set(twinFact, 1)", ""}
-	leftIsOver           = change{"zone", "Arrived+left, ", "Arrived+0*left, "}
+	leftIsOver           = change{"zone", "max(arrived+left, ", "max(arrived+0*left, "}
 	leftOfThisTermOnly   = change{"zone", "\t\tif missing || st.yields(now, r) {", "if missing { withheld = append(withheld, ledger.Withholding{Relay: r}) } else if st.yields(now, r) {"}
 	neverHangUp          = change{"relay", "const hangUpAfter = 7 * time.Second", "const hangUpAfter = time.Hour"}
 )
@@ -52,7 +52,7 @@ var standbyBugs = []bug{
 	planting("stint-before-an-old-leaders-right-ends", "Invariants", noWaitAsElected),
 	planting("stint-before-the-logged-wait-ends", "Invariants", leftIsOver),
 	planting("logged-wait-forgets-earlier-terms", "Invariants", leftOfThisTermOnly),
-	planting("new-log-seems-long-unled", "Invariants|P1", change{"replica", "d.Unled = r.recovery.started", "d.Unled = now - 2*node.LongestRight"}),
+	planting("new-log-waits-for-no-long-right", "Invariants|P1", change{"zone", "now + node.AtMost(node.LongestRight)}", "now}"}),
 	planting("right-while-a-stint-is-logged", "Invariants", rightMeanwhile),
 	planting("new-leader-forgets-who-serves", "Invariants", stintUnlogged),
 	planting("new-log-starts-with-a-stint", "Invariants", newLogHasAStint),
@@ -120,10 +120,7 @@ var standbyRules = []rule{
 	without("WITHHELD_UNTIL_CERTIFIED", "zone/NoRightIsGivenWhileAnyLeaderMayFindItWithheld", change{"zone", "g.saved.Withheld.Has(r) || ", ""}),
 	without("LEFT_COVERS_EARLIER_TERMS", "ALoggedWaitCoversTheRightsOfEveryEarlierLeader", leftOfThisTermOnly),
 	without("WAIT_OUT_WHAT_IS_LEFT", "ALoggedWaitCoversTheRightsOfEveryEarlierLeader", leftIsOver),
-	without("RECOVERY_WAITS_AGAIN", "OldDisksDoNotShortenATakeoversWait", change{"zone", "Recovered+length))", "Recovered))"}),
-	without("UNLED_AT_EVERY_VOTER", "OneAgentsWaitToBeBegunShortensNothing", change{"replica", "d.Unled = max(d.Unled, ", "d.Unled = min(d.Unled, "}),
-	without("OLD_LOG_COUNTS_UNTIL_THE_BEGINNING", "replica/OnlyAnAgentThatWaitedForItsLogToBeBegunHasBeenUnled", change{"replica", "r.promise.awaits(log) && log.LastIndex()", "log.LastIndex()"}),
-	without("AN_EPOCH_ENDS_THE_PROOF", "AWaitToBeBegunCountsOnlyForTheFirstEpoch", change{"replica", "d.Arrived, d.Unled = now, node.Never", "d.Arrived = now"}),
+	without("RECOVERY_WAITS_AGAIN", "OldDisksDoNotShortenATakeoversWait", change{"zone", "recovered+length))", "recovered))"}),
 	without("SPARE_STORES_THE_EPOCH", "AStandbyDoesNotVouchForDisksThatLackAnOrder", spareNotTold),
 	without("ANSWER_AWAITS_THE_SPARE", "AHoldThatNoSpareHasStoredIsLeftToTheAPI", change{"zone", "!st.anyPaired() ||", "true ||"}),
 	without("API_STANDS_IN_FOR_A_SPARE", "AHoldThatNoSpareHasStoredIsLeftToTheAPI", change{"zone", "&wire.Keep{Epoch: epoch}", "&wire.Keep{Term: l.term, Epoch: epoch}"}),

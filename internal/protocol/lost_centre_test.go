@@ -144,3 +144,35 @@ func TestALeaderWhoseDiskHoldsUpTheOthersMakesWay(t *testing.T) {
 	w.runWithout(1500*tick, parted)
 	require.NotEqual(t, old, w.leader)
 }
+
+func TestANewLeaderOnASlowLinkWaitsNoLongerThanRightsLast(t *testing.T) {
+	w := withStandbys(t, 50*tick)
+	var term uint64
+	var elected time.Duration
+	w.slowly(t, 450*tick, settling+time.Minute, func(elapsed time.Duration) bool {
+		if elapsed == settling {
+			term = w.latest.Term
+			w.play(t, "cut r0.2")
+			w.members[w.leader].cut = true
+		}
+		if elapsed > settling && elected == 0 && w.latest.Term > term {
+			elected = elapsed
+		}
+		if w.onLine[tailsStandby] {
+			require.Less(t, elapsed-elected, 8*time.Second)
+		}
+		return w.onLine[tailsStandby]
+	})
+}
+
+// Other servers may have run the old log, and given long rights, until just before the beginning.
+func TestAgentsThatHaveLongWaitedToBeBegunStillWaitOutTheLongestRight(t *testing.T) {
+	w := withStandbys(t, 50*tick)
+	w.play(t, "cut r0.2; kill a0.0 a0.1 a0.2; wipe a0.0 a0.1 a0.2")
+	w.boot(t, w.agents()...)
+	w.run(45 * time.Second)
+	began := w.now
+	w.play(t, "begin zone")
+	w.timeTo(t, 25*time.Second, func() bool { return w.onLine[tailsStandby] })
+	require.Greater(t, w.now-began, node.LongestRight)
+}

@@ -6,44 +6,35 @@ import (
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 
-	"github.com/epochrelay/epochrelay/internal/protocol/ledger"
 	"github.com/epochrelay/epochrelay/internal/protocol/link"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/protocol/wire"
 )
 
-// dates keeps an agent's ledger.Dates. Every vote brings its giver's.
-type dates ledger.Dates
-
-// datesAtRecovery begins them. An agent that has been waiting for its zone to be begun has followed nobody meanwhile.
-func datesAtRecovery(r *Replica, now node.Time) dates {
-	d := dates{Arrived: now, Recovered: now, Unled: node.Never}
-	if log := r.log.durable(); r.promise.awaits(log) && log.LastIndex() == log.State.Began {
-		d.Unled = r.recovery.started
-	}
-	return d
+// dates lets a new leader count a wait that is in the log from before its election. Each is no earlier than the truth.
+type dates struct {
+	// arrived is when the log got its last entry that is not empty.
+	arrived node.Time
+	// recovered is when this agent last recovered, or any that it has heard in an election.
+	recovered node.Time
 }
 
 // stored follows a change of the log.
 func (d *dates) stored(now node.Time, m *pb.Message) {
 	hasData := func(e *pb.Entry) bool { return len(e.GetData()) > 0 }
 	if slices.ContainsFunc(m.GetEntries(), hasData) || !raft.IsEmptySnap(m.GetSnapshot()) {
-		d.Arrived, d.Unled = now, node.Never
+		d.arrived = now
 	}
 }
 
-// tell completes what the others are told in an election.
-func (d *dates) tell(now node.Time, led *wire.Led) {
-	led.RecoveredAgo, led.UnledFor = max(0, now-d.Recovered), max(0, now-d.Unled)
-}
-
-// hearOf takes in what another agent has told.
+// hearOf takes in what another agent has told in an election.
 func (d *dates) hearOf(from *link.Message, led *wire.Led) {
 	if led != nil {
-		d.Recovered = max(d.Recovered, from.Arrived-node.AtLeast(led.RecoveredAgo))
-		d.Unled = max(d.Unled, from.Arrived-node.AtLeast(led.UnledFor))
+		d.recovered = max(d.recovered, from.Arrived-node.AtLeast(led.RecoveredAgo))
 	}
 }
 
-// Dates are those of Head, as this agent is elected.
-func (r *Replica) Dates() ledger.Dates { return ledger.Dates(r.dates) }
+// HeadDates returns a time by which the last entry of Head had been proposed, and one by which this agent and its voters had recovered.
+func (r *Replica) HeadDates() (arrived, recovered node.Time) {
+	return r.dates.arrived, r.dates.recovered
+}

@@ -227,7 +227,7 @@ func (r *Replica) adopt(d *durable.Log, term uint64) {
 
 // rejoin starts Raft on the recovered log, which is now on disk.
 func (r *Replica) rejoin(now node.Time) {
-	r.dates = datesAtRecovery(r, now)
+	r.dates = dates{arrived: now, recovered: now}
 	r.startRaft(now)
 	r.cfg.Outside.Emit(node.Recovered{Term: r.log.term, LastIndex: r.log.last(), Begun: r.promise.base != 0})
 }

@@ -8,7 +8,6 @@ import (
 
 	"github.com/epochrelay/epochrelay/internal/physics/protection"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
-	"github.com/epochrelay/epochrelay/internal/protocol/ledger"
 	"github.com/epochrelay/epochrelay/internal/protocol/node"
 	"github.com/epochrelay/epochrelay/internal/protocol/wire"
 )
@@ -42,7 +41,6 @@ func TestAChangeIsHeldUpBySilenceOrByLastingTooLong(t *testing.T) {
 type nearReplica struct{ Replica }
 
 func (nearReplica) RoundTrip() time.Duration { return 0 }
-func (nearReplica) Dates() ledger.Dates      { return ledger.Dates{Unled: node.Never} }
 func (nearReplica) Confirmed() node.Time     { return long }
 
 func (nearReplica) MayLackAHold() bool { return false }

@@ -96,8 +96,6 @@ func (st *stints) meet() {
 	for r := range st.pairs {
 		if st.configured(r) || st.log.saved.Stints.Of(r) != 0 {
 			st.begin(st.elected, r)
-			// The time that a zone has waited to be begun counts towards a lost log's rights.
-			st.pairs[r].vacancy.over = min(st.elected, st.replica.Dates().Unled) + node.AtMost(node.LongestRight)
 		}
 		if st.paired(r) && !st.vacant(r) {
 			st.spareOf(r).putOff(st.elected + firstCall)

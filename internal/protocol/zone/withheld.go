@@ -41,8 +41,8 @@ func inheritedEnd(t *tenure, g *log, r int) node.Time {
 	if !withheld {
 		return t.elected + length
 	}
-	dates := t.replica.Dates()
-	return min(t.elected+length, max(dates.Arrived+left, dates.Recovered+length))
+	arrived, recovered := t.replica.HeadDates()
+	return min(t.elected+length, max(arrived+left, recovered+length))
 }
 
 // withholds reports whether a later leader may find an entry that withholds a relay's rights.
