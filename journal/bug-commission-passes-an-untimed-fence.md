@@ -19,3 +19,8 @@ The last used to pass a relay whose move it could not see. It now requires that 
 **Found in that fix,** by an independent test. The bisection took all moves to be alike, so one quick move hid the slow ones. A relay that took 1 s one way and 0.1 s the other passed with a select timeout 0.25 s too long.
 A move that its first reading does not show is now read until it does, as it was before. If that shows a slower move than the bisection allows, the slowest counts. At least four moves are made.
 Moves that differ by less than a reading still pass for alike. To go by `switch_ms` whenever it is longer lost, since a generous one would fail a sound relay. Test: `TestARelayWhoseMovesDifferIsJudgedByItsSlowest`.
+
+## Still open
+
+A later independent test had reclosers that took 1 s only to or from their third and fourth groups. They passed, since only the first two groups are timed, and a stated `switch_ms` is capped by what was timed.
+No fix has been tried. The next is to time the moves of the tour of all groups too, and never to go below `switch_ms`. The marked test is `TestARelayThatIsSlowOnlyToAnotherGroupIsJudgedByThatMove`.

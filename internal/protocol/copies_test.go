@@ -247,3 +247,16 @@ func TestTheCopyThatItsAgentsRefuseHangsUp(t *testing.T) {
 	w.run(time.Minute)
 	require.False(t, lower.hungUp, "the followers' refusals do not take the relay from the copy that serves")
 }
+
+func TestANewLeaderKeepsToTheCopyThatCanReachTheRelay(t *testing.T) {
+	const symptom = "it is stuck on"
+	bugtest.Open(t, symptom)
+	w := onDefaults(t, nil, threeWaves())
+	higher, _ := startTwice(t, w, true)
+	higher.unplugged = true
+	w.play(t, "order fast-trip; run 30s; order normal; run 10s")
+	require.Equal(t, inNormal, w.groups())
+	w.members[w.leader].machine = nil
+	w.play(t, "run 2s; order fast-trip")
+	w.untilOn(t, 5*time.Second, inFastTrip)
+}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/epochrelay/epochrelay/internal/files/bugtest"
 	"github.com/epochrelay/epochrelay/internal/planning/plan"
 	"github.com/epochrelay/epochrelay/internal/protocol/device"
 	"github.com/epochrelay/epochrelay/internal/testbed/model"
@@ -179,4 +180,16 @@ func TestARelayWhoseMovesDifferIsJudgedByItsSlowest(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestARelayThatIsSlowOnlyToAnotherGroupIsJudgedByThatMove(t *testing.T) {
+	const symptom = "it passed, though a write can land after the write bound"
+	bugtest.Open(t, symptom)
+	spec := recloser
+	spec.Others = 2
+	b := unevenBench{newFarBench(model.Path{}, 50*ms, 1250*ms), new(int), func(_ int, to plan.Group) bool { return to == 3 }}
+	installed := b.Spec()
+	installed.Groups = make([]model.Group, 3)
+	b.Load(installed)
+	require.Error(t, Commission(spec, b, func(string) {}), symptom)
 }
