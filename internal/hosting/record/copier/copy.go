@@ -80,9 +80,8 @@ type stream struct {
 	// reachesEnd is set if the last reply says that its text is the end of the record.
 	reachesEnd bool
 	// untoldSince is set from when this agent's record has grown until the peer asks for it, which it was last urged to at toldAt.
-	// urged is when the peer last urged this one, and late is set until the end of a round that it has already put off.
-	untoldSince, toldAt, urged time.Time
-	late                       bool
+	// urged is when the peer last urged this one, and from lateAt the round that it has urged is put off no more.
+	untoldSince, toldAt, urged, lateAt time.Time
 	// compared is set once a round has ended.
 	compared bool
 	// It has had text to fetch from behind until fetched, and last could not write that at failed.
@@ -159,7 +158,6 @@ func (c *Copier) Step(now time.Time) (notes []Note, err error) {
 		}
 		if s.number != 0 && !s.ended {
 			s.patience *= 2
-			s.late = s.late && s.patience < CopyEvery // its peer may have died
 		}
 		if !s.resting && (s.number == 0 || s.inheritance == nil) {
 			s.rewind(now)
@@ -236,7 +234,7 @@ func (s *stream) aim(path string) {
 }
 
 func (s *stream) rest(now time.Time) {
-	s.first, s.number, s.late, s.due = 0, 0, false, now.Add(s.every())
+	s.first, s.number, s.lateAt, s.due = 0, 0, time.Time{}, now.Add(s.every())
 }
 
 // Hear takes in an agent's note, and returns those to send back.
@@ -306,7 +304,7 @@ func (c *Copier) Hear(now time.Time, from node.ID, text []byte) (notes []Note, e
 		c.finish(now, s)
 		return nil, nil
 	}
-	s.resting = rest > 0 || (c.GivesWay() && !s.late)
+	s.resting = rest > 0 || (c.GivesWay() && !s.isLate(now))
 	if s.resting {
 		s.number, s.due = 0, now.Add(rest)
 		return nil, nil

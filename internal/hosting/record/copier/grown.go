@@ -3,8 +3,6 @@ package copier
 import (
 	"slices"
 	"time"
-
-	"github.com/epochrelay/epochrelay/internal/hosting/task"
 )
 
 // An agent tells the others when its record has grown, so they need neither ask nor look at a file in between.
@@ -12,6 +10,9 @@ import (
 //
 // While its machine is busy with an order for many zones, it first lets the lines gather, so that one round fetches them all.
 // Only one of the two ends may put a copy off for long, or their waits would add up to more than is promised.
+
+// longestWait is how long either end puts a copy off. A write, the usual CopyEvery and a busy machine's own delays come on top.
+const longestWait = 3 * time.Second
 
 // Grown takes in that the agent has added to its record.
 func (c *Copier) Grown(now time.Time) {
@@ -28,7 +29,7 @@ func (s *stream) hasYetToTell() bool { return s.toldAt.Before(s.untoldSince) }
 // tellAt is when a peer is next to be told, if it is.
 func (c *Copier) tellAt(s *stream) (at time.Time, tells bool) {
 	at = s.toldAt.Add(CopyEvery)
-	if gathered := s.untoldSince.Add(task.LongestPutOff); s.hasYetToTell() && gathered.After(at) && c.Rushed() {
+	if gathered := s.untoldSince.Add(longestWait); s.hasYetToTell() && gathered.After(at) && c.Rushed() {
 		at = gathered
 	}
 	return at, !s.untoldSince.IsZero()
@@ -45,9 +46,14 @@ func (c *Copier) announce(now time.Time) (notes []Note) {
 	return notes
 }
 
+// isLate leaves out a round whose peer has long been silent, and may have died.
+func (s *stream) isLate(now time.Time) bool {
+	return !s.lateAt.IsZero() && !now.Before(s.lateAt) && now.Sub(s.urged) < failingFor
+}
+
 // IsLate reports whether some copy has waited all that it may, so that no Step is to be put off.
 func (c *Copier) IsLate(now time.Time) bool {
 	return slices.ContainsFunc(c.streams, func(s *stream) bool {
-		return s.late || (s.hasYetToTell() && now.Sub(s.untoldSince) >= task.LongestPutOff)
+		return s.isLate(now) || (s.hasYetToTell() && now.Sub(s.untoldSince) >= longestWait)
 	})
 }

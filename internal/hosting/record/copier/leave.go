@@ -31,7 +31,12 @@ func (c *Copier) noteServed(reply note) {
 
 // urge begins a round at the next Step, unless one is under way.
 func (s *stream) urge(now time.Time, late bool) {
-	s.urged, s.late = now, s.late || late
+	s.urged = now
+	if late {
+		s.lateAt = now
+	} else if s.lateAt.IsZero() {
+		s.lateAt = now.Add(longestWait)
+	}
 	if s.number == 0 {
 		s.due = now
 	}

@@ -56,11 +56,16 @@ func TestInARushARecordIsCopiedInFewerRoundsAndStillInTime(t *testing.T) {
 	usual, soon := anOrder(t, false, never)
 	fewer, late := anOrder(t, true, never)
 	require.LessOrEqual(t, soon, CopyEvery)
-	require.Less(t, late, 6*time.Second)
-	require.LessOrEqual(t, fewer, usual/2)
+	require.Less(t, late, 4*time.Second)
+	require.LessOrEqual(t, fewer, usual*2/3)
 }
 
 func TestACopyThatItsLeaderHasPutOffWaitsForNoBusyFollower(t *testing.T) {
-	_, late := anOrder(t, true, 4*time.Second)
+	_, late := anOrder(t, true, 2*time.Second)
+	require.Less(t, late, 4*time.Second)
+}
+
+func TestABusyFollowerLeavesACopySlackWithinItsEightSeconds(t *testing.T) {
+	_, late := anOrder(t, false, 0)
 	require.Less(t, late, 6*time.Second)
 }
