@@ -96,8 +96,6 @@ func (st *stints) meet() {
 	for r := range st.pairs {
 		if st.configured(r) || st.log.saved.Stints.Of(r) != 0 {
 			st.begin(st.elected, r)
-			// The time that a zone has waited to be begun counts towards a lost log's rights.
-			st.pairs[r].vacancy.over = min(st.elected, st.replica.Dates().Unled) + node.AtMost(node.LongestRight)
 		}
 		if st.paired(r) && !st.vacant(r) {
 			st.spareOf(r).putOff(st.elected + firstCall)
@@ -250,6 +248,13 @@ func (st *stints) fails(now node.Time, r int) bool {
 	deadAt := max(p.spokeAt, relay.AskedAt) + silence
 	dead := relay.lost && relay.Awaited && (p.hearing == missedSinceAnEarlierTerm || st.reached(now, deadAt))
 	return dead || st.reached(now, p.troubledAt+p.patience)
+}
+
+// timedOnlyAPause reports whether a paired node's first answer of the term is far quicker than its round trip. An agent that
+// did not lead may have timed it only as it woke from a pause, and would wait three times that before a takeover.
+func (st *stints) timedOnlyAPause(r int) bool {
+	relay := &st.leases.relays[r]
+	return st.paired(r) && !relay.Answered && st.link.RoundTrip(relay.ID) > slowStampTrip+2*st.link.LastTrip(relay.ID)
 }
 
 // callSpares has each called at once, unless it owes an answer already.
