@@ -88,7 +88,7 @@ var standingRules = []rule{
 	without("OUTDATED_LOG_STAYS_HELD", "AnUnconfirmedLogThatHasLostAHoldIsNeverReleased", change{"replica", "return outdated || (len(s.lineage)", "return outdated && false || (len(s.lineage)"}),
 	without("REPORT_IS_LOGGED", "AReportOfAClosedTieStandsUntilALaterWithdrawal", change{"zone", "s.remarked = logged.Remarked", ""}),
 	without("WITHDRAWAL_IS_LOGGED", "AReportOfAClosedTieStandsUntilALaterWithdrawal", change{"zone", "s.remarked = logged.Remarked", "if logged.Reported {\ns.remarked = logged.Remarked\n}"}),
-	without("OLDER_REMARK_IS_IGNORED", "AReportOfAClosedTieStandsUntilALaterWithdrawal", change{"zone", " && at > s.remarked.RemarkedAt {", " {"}),
+	without("OLDER_REMARK_IS_IGNORED", "AReportOfAClosedTieStandsUntilALaterWithdrawal", change{"zone", " && at > s.remarked.RemarkedAt:", ":"}),
 	without("REMARK_WAITS_FOR_THE_LOG", "AReportOfAClosedTieStandsUntilALaterWithdrawal", change{"zone", "saved.Remarked == s.remarked", "saved.Name != \"\""}),
 	without("HOLD_KEEPS_A_CHOICE", "../systemtest/orders/ARelayThatIsTakenBackWaitsForTheCrewsIfItWouldReclose", change{"zone", "return held && regainsReclosing", "return false && regainsReclosing"}),
 	without("BRIEFING_QUOTES_ITS_GAP", "ABriefingIsAboutNoLaterGap", change{"zone", "b.unbriefed && seen > b.doubted", "b.unbriefed"}),
