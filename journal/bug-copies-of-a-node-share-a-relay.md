@@ -56,6 +56,8 @@ An independent test then found a copy that could read its relay, and whose contr
 Only a leader learns that a copy cannot reach its relay. A later test had 3 to 6 of 18 reclosers reclose for 9.5 s after an election, where 08fc99c9 took 1 s (`TestANewLeaderKeepsToTheCopyThatCanReachTheRelay`, marked as open).
 No fix has been tried. The next is for a node to say in each header that it has long been unable to read, so that every agent ranks it low.
 
+The same test saw the idle copy redial about every 25 s, for minutes after a modem outage of 20 s, in 2 of 5 runs with answers of 0.8 s. It did not with answers of 0.1 s, or with no outage. That has not been traced.
+
 A new leader does not know its predecessor's moves. If the first copy is frozen with one, the second starts, the leader is replaced and the order is turned round, all within that right, the first can still make it.
 Every node that has rebooted would have to wait 20 s after each election to close that. Test, marked as open: `TestACopyWaitsOutTheMoveThatAnEarlierLeaderGaveAFrozenOne`.
 
