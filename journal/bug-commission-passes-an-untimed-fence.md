@@ -20,6 +20,11 @@ The last used to pass a relay whose move it could not see. It now requires that 
 A move that its first reading does not show is now read until it does, as it was before. If that shows a slower move than the bisection allows, the slowest counts. At least four moves are made.
 Moves that differ by less than a reading still pass for alike. To go by `switch_ms` whenever it is longer lost, since a generous one would fail a sound relay. Test: `TestARelayWhoseMovesDifferIsJudgedByItsSlowest`.
 
+## A sound relay went unjudged on a busy machine
+
+Two tests of real processes then failed under load. Their emulated relays have the select timeout that the manual asks for, with nothing to spare, and no `switch_ms`. The upper bound on a move is always a little over the truth, and a busy machine widens it.
+Where a reading takes up to 5 ms, the lower bound now counts, as it did before this fix. A write there can pass that lands a reading late, or a 50th of W if the moves differ (`TestARelayOnAQuickLinkPassesWithNoTimeToSpare`).
+
 ## Still open
 
 A later independent test had reclosers that took 1 s only to or from their third and fourth groups. They passed, since only the first two groups are timed, and a stated `switch_ms` is capped by what was timed.

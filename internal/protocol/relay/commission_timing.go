@@ -21,6 +21,8 @@ const (
 	fewestMoves = 4
 	// heldTries is how often a write is held for just too long. A try that the machine holds up further is refused, and shows nothing.
 	heldTries = 3
+	// With readings as quick as sharpReading, what is left in doubt is mostly the testing machine's own delays.
+	sharpReading = 5 * time.Millisecond
 )
 
 // linkTimes are the least that a test has seen.
@@ -106,7 +108,8 @@ func (c commissioning) followMove(left node.Time, from, to plan.Group) (took swi
 // allows only for that bound, and so does a node that takes over. So it must cover the select's timeout and the change of group together.
 //
 // For a relay that is leased or has a standby, `commission` times the link and up to ten moves. It then holds a write for what the move leaves of W, and
-// fails a relay that takes it. If the moves differ, the slowest counts. A move that is quicker than a reading, or behind a front end, counts as lasting until a reading shows it. If the relay could pass
+// fails a relay that takes it. If the moves differ, the slowest counts. Where a reading takes up to 5 ms, a move lasts until the last one that does not show it.
+// Elsewhere, one that is quicker than a reading, or behind a front end, counts as lasting until a reading shows it. If the relay could pass
 // only with a quicker one, the test goes by `switch_ms`, and cannot judge without it.
 //
 //reference:devices Commissioning and the pass
@@ -117,6 +120,9 @@ func (c commissioning) landsInTime(from, to plan.Group) error {
 	timed, err := c.timeSwitch(from, to)
 	if err != nil {
 		return err
+	}
+	if showsMoves := c.link.reading <= sharpReading && c.Lag == 0; showsMoves {
+		return c.refusesLate(to, timed.least)
 	}
 	if stated := c.Switches(); stated != 0 {
 		return c.refusesLate(to, max(timed.least, min(stated, timed.most)))

@@ -71,7 +71,7 @@ func TestARelayBehindAFrontEndIsGivenItsLag(t *testing.T) {
 	require.ErrorIs(t, Commission(spec, b, func(string) {}), errUntimed)
 	b.stated = time.Second
 	require.NoError(t, Commission(spec, b, func(string) {}))
-	b.selectTimeout = 1100 * ms
+	b.selectTimeout = 1250 * ms
 	require.ErrorIs(t, Commission(spec, b, func(string) {}), errLandsLate)
 }
 
@@ -192,4 +192,31 @@ func TestARelayThatIsSlowOnlyToAnotherGroupIsJudgedByThatMove(t *testing.T) {
 	installed.Groups = make([]model.Group, 3)
 	b.Load(installed)
 	require.Error(t, Commission(spec, b, func(string) {}), symptom)
+}
+
+// laggingBench is on a machine that is late to take in every third reading.
+type laggingBench struct {
+	unevenBench
+	readings *int
+}
+
+func (b laggingBench) Do(command device.Command) device.Answer {
+	answer := b.unevenBench.Do(command)
+	if command.Op == device.Read {
+		if *b.readings++; *b.readings%3 == 0 {
+			b.SleepUntil(b.Now() + 80*ms)
+		}
+	}
+	return answer
+}
+
+// The select timeout is just what the manual asks for, so the verdict must not hang on the machine's delays.
+func TestARelayOnAQuickLinkPassesWithNoTimeToSpare(t *testing.T) {
+	for _, trip := range []time.Duration{ms / 5, ms, 4 * ms} {
+		isSlow := func(move int, _ plan.Group) bool { return move%3 == 0 }
+		b := laggingBench{unevenBench{newFarBench(model.Path{}, trip, time.Second), new(int), isSlow}, new(int)}
+		require.NoError(t, Commission(recloser, b, func(string) {}), trip)
+		b.selectTimeout = 1100 * ms
+		require.ErrorIs(t, Commission(recloser, b, func(string) {}), errLandsLate, trip)
+	}
 }
