@@ -23,7 +23,7 @@ Testers who had not written the changes ran the real programs. Each area had fin
 - An upgrade with standbys and holds, and three kinds of start from old disks.
 - A release with no id kept the hold after 21 of 22 visits. The miss needed a mock that withheld events from a reading. With no visit, 6 of 6 lifted it.
 - 138 quick reversals of switches had no false stop.
-- Loads on withheld epochs, on shedding and on idle reads.
+- Withheld epochs, shedding and short steps, under 49 faults, 650 orders, 340 holds and 45,000 statuses, of which a tenth were checked. No zone swung in 120 s, and none moved with all three servers starved.
 
 A node with a lost or old memory now takes about 8 s to reach fast trip, where it took 3 to 4. Unpaired copies often show a false person as they change over.
 
@@ -46,6 +46,7 @@ For the fourth, `TestASlowRelayWhoseWritesTakeThreeTripsIsNotWornOut` now also s
 - A remark on a tie that is dated in the future persists.
 - A visit during a dropped connection of 400 ms is missed if the controller keeps no events.
 - `unconfirmed-log` also follows restarts of one agent at a time, while a field server and an API are down. It shows only as a note.
-- A zone can go home, or be elected, to an agent whose disk has hung. 81497b17 goes home so too.
+- A zone can go home to an agent whose disk has hung, as in 81497b17. That is a [known issue](../docs/known-issues.md).
+- Sites send their statuses again, which could hide a lost one. Stuck zones could fill the places of `begin`. Copies of the record that outlive a wipe may differ from the new original.
 - Under ceaseless orders on a loaded machine, the record's copy was over 8 s late in 2 of 7 runs, and in 1 of 3 of 81497b17. Starving of the machine is not ruled out.
-- Not tried: takeovers on slow links or with five agents, a site's facts beside its socket, a replayed `SecondNode`, leased rests, exact names, visits with an election, and a person's choice on real processes.
+- Not tried: takeovers on slow links or with five agents, a site's facts beside its socket, a replayed `SecondNode`, leased rests, exact names, visits with an election, a person's choice on real processes, and the speed-ups with commissioned leases, standbys or several loops.
