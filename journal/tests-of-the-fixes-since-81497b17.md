@@ -1,6 +1,6 @@
 # Independent tests of the fixes since 81497b17
 
-Testers who had not written the changes ran the real programs. Each area had finds, and most were made by a fix.
+Testers who had not written the changes ran the real programs. Each area had finds, and many were made by a fix.
 
 ## Finds
 
@@ -15,6 +15,13 @@ Testers who had not written the changes ran the real programs. Each area had fin
 | Ties | A late report of a closed tie outlasted its withdrawal | 675ee79f |
 | Devices | `commission` passed a fence on a relay whose moves vary in length | 2d450d8f |
 | Speed | A starved leader gave zones to a follower whose disk had hung. Nothing was lost | 01192a82 |
+| Later fixes | A new log's shorter wait let a woken node move relays after a confirmed order | 041ee50b, which undid it |
+| Later fixes | A remark that was dated in the future outdated a later report of a closed tie | a6f5ae83 |
+| Later fixes | A new leader keeps to a copy that cannot reach its relay, and reclosing goes on for 9 s | Open |
+| Later fixes | After an outage on a slow link, an idle copy keeps taking the line. The cause was not found | Open |
+| Later fixes | `commission` times only one pair of groups | Open |
+
+The open ones are [known issues](../docs/known-issues.md).
 
 ## What held
 
@@ -40,13 +47,13 @@ Nobody read `protocol/copies_test.go`.
 
 Four planted rules had stopped failing their tests. Three of them rested on stored scenarios, and now have `TestASlowRecloserThatIsReleasedStepsAsideWithinOneAnswer`.
 For the fourth, `TestASlowRelayWhoseWritesTakeThreeTripsIsNotWornOut` now also says which relays are leased.
+The case of `no-allowance-for-drift` no longer showed a lease that is counted too long, and why was not traced. Its new case shows the same bug in a standby's wait.
 
 ## Leads
 
-- A remark on a tie that is dated in the future persists.
 - A visit during a dropped connection of 400 ms is missed if the controller keeps no events.
 - `unconfirmed-log` also follows restarts of one agent at a time, while a field server and an API are down. It shows only as a note.
 - A zone can go home to an agent whose disk has hung, as in 81497b17. That is a [known issue](../docs/known-issues.md).
 - Sites send their statuses again, which could hide a lost one. Stuck zones could fill the places of `begin`. Copies of the record that outlive a wipe may differ from the new original.
-- Under ceaseless orders on a loaded machine, the record's copy was over 8 s late in 2 of 7 runs, and in 1 of 3 of 81497b17. Starving of the machine is not ruled out.
+- Under ceaseless orders on a loaded machine, the record's copy was over 8 s late in 2 of 7 runs, and in 1 of 3 of 81497b17. Starving of the machine is not ruled out. 3a7acae5 has since put a copy off for 3 s at most.
 - Not tried: takeovers on slow links or with five agents, a site's facts beside its socket, a replayed `SecondNode`, leased rests, exact names, visits with an election, a person's choice on real processes, and the speed-ups with commissioned leases, standbys or several loops.
