@@ -70,7 +70,7 @@ A copy could be put off for 5 s by the leader's busy machine, and then for 5 s b
 A leader that is late now says so, and the follower then does not wait.
 
 **That was not enough.** Under nonstop orders an independent test saw copies take up to 8.7 s, and 9.3 s with loss, as they had before. A follower that was told in time could still wait 6 s, after the write's 1 s and the leader's usual 2 s.
-Each end now waits 3 s at most, counted from when the record grew or the follower was told. The rush's gain above was measured with 5 s, and is probably smaller now.
+So could a leader whose first word was lost, or had crossed the end of a round. Each end now waits 3 s at most, counted from when the record grew or the follower was told. The rush's gain above was measured with 5 s, and is probably smaller now.
 
 ## What lost, or was not built
 

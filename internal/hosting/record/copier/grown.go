@@ -54,6 +54,7 @@ func (s *stream) isLate(now time.Time) bool {
 // IsLate reports whether some copy has waited all that it may, so that no Step is to be put off.
 func (c *Copier) IsLate(now time.Time) bool {
 	return slices.ContainsFunc(c.streams, func(s *stream) bool {
-		return s.isLate(now) || (s.hasYetToTell() && now.Sub(s.untoldSince) >= longestWait)
+		untold := now.Sub(s.untoldSince) // the first word may have been lost, or have crossed the end of a round
+		return s.isLate(now) || (untold >= longestWait && untold < failingFor)
 	})
 }

@@ -69,3 +69,11 @@ func TestABusyFollowerLeavesACopySlackWithinItsEightSeconds(t *testing.T) {
 	_, late := anOrder(t, false, 0)
 	require.Less(t, late, 6*time.Second)
 }
+
+func TestABusyLeaderDoesNotPutOffTheRepeatOfALostWord(t *testing.T) {
+	c := copierOf(emptyRecord(t), leading)
+	c.Grown(noon)
+	require.Len(t, c.announce(noon), 1)
+	require.True(t, c.IsLate(noon.Add(longestWait)))
+	require.False(t, c.IsLate(noon.Add(time.Minute)), "a peer that has died is no reason to hurry")
+}
