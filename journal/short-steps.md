@@ -71,6 +71,7 @@ A leader that is late now says so, and the follower then does not wait.
 
 **That was not enough.** Under nonstop orders an independent test saw copies take up to 8.7 s, and 9.3 s with loss, as they had before. A follower that was told in time could still wait 6 s, after the write's 1 s and the leader's usual 2 s.
 So could a leader whose first word was lost, or had crossed the end of a round. Each end now waits 3 s at most, counted from when the record grew or the follower was told. The rush's gain above was measured with 5 s, and is probably smaller now.
+That test then gave 5.0 and 5.9 s. With 5% loss it gave 11.2 s, which was not traced, and is a known issue. Repeating a late word sooner than every 2 s is the thing to try.
 
 ## What lost, or was not built
 
