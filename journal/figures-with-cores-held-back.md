@@ -2,6 +2,7 @@
 
 The question was what the bug fixes since 08fc99c9 had cost, and where the time goes when cores are short. 81497b17 has those fixes, and none of the work on speed.
 Each sitting had a fresh machine of 32 virtual EPYC cores that ran nothing else, and its builds took turns. Figures from different sittings can differ by a tenth for no reason. No run was left out or repeated, and every one kept every promise that it tested.
+In target B, 08fc99c9 ran under the newer example's options and its stricter check of what is shown.
 
 ## Target B on 20 cores, before
 
@@ -85,4 +86,66 @@ These are p99s in ms, each in turn with 08fc99c9 on the same seed. The first two
 | `server-death` | 184 | 184 | |
 
 **Nothing here is shown to be faster, and the rival is still ahead.** The host kept back more from 08fc99c9's runs of the first two lines: 154 and 88 s, against 20 and 30. On a quiet host its `roomy-storm` takes 32 too.
-`storm-lte` is a tenth slower in its one run, with a median of 131 against 126. Earlier runs of a18a4408 took 313 and 314, so that is probably chance. A process for each node was not timed again.
+`storm-lte` is a tenth slower in its one run, with a median of 131 against 126. A second seed, with 3411a441, gave 299 against 285, and 130 against 127. So it may be a few percent slower. A process for each node was not timed again.
+
+## The slice of target A, after
+
+3411a441 ran in turn with 08fc99c9, on three new seeds. Pairs are 08fc99c9 and then 3411a441, in ms.
+
+| Cores | The agents' time for a change. Goal 2.0 | A feeder's median | Its p99 | An idle relay's p99 |
+|---|---|---|---|---|
+| Six | 3.00, 2.61 | 62, 70 | 111, 131 | 178, 192 |
+| Six | 3.04, 2.89 | 65, 79 | 122, 139 | 174, 199 |
+| Four | 3.47, 3.06 | 103, 96 | 210, 254 | 247, 268 |
+
+A change costs 5 to 13% less, and **a feeder's p99 is 14 to 21% slower in all three**. [Each change's own gain](the-cost-of-an-epoch.md) was timed on earlier builds, which saved 16 to 21%, with a p99 that was 4 to 12% slower.
+Neither the smaller saving nor the slower p99 was traced. [At full size](target-a-with-a-starved-server.md) the builds' p99s cannot be told apart.
+
+## Target B on 20 cores, after
+
+This is one play of 3411a441, with the same command. Times are in s.
+
+| | No failure | A centre dead | Cut off | Frozen |
+|---|---|---|---|---|
+| **99% shown in fast trip** | **18.6** | 16.7 | 23.1 | 18.7 |
+| **Reclosing stopped** | 15.8 | **13.0** | **22.2** | **14.1** |
+| The goal, and the limit, of the figure in bold | 10, 8 | 10, 9.1 | 10, 10.1 | 10, 10.1 |
+| **50%, 90% and the last of the feeders** | | | | |
+| The first relay has moved | 4.7, 11.4, 15.0 | 7.1, 9.9, 12.1 | 8.9, 13.8, 22.3 | 10.2, 11.4, 13.5 |
+| The last has moved | 8.8, 14.9, 20.8 | 11.2, 13.3, 18.3 | 16.6, 18.6, 26.2 | 14.1, 15.2, 20.0 |
+| It is shown | 12.6, 16.5, 21.8 | 12.4, 14.5, 19.9 | 18.7, 19.8, 27.7 | 15.5, 16.6, 20.8 |
+| **Cores until the 90%, of 20** | | | | |
+| Agents: computing, sending, disk | 7.1, 0.7, 1.4 | 6.4, 0.6, 1.2 | 6.4, 0.6, 1.3 | 6.4, 0.6, 1.2 |
+| Relays' nodes: the same | 2.9, 0.4, 0.3 | 3.2, 0.4, 0.2 | 3.8, 0.4, 0.3 | 3.2, 0.5, 0.3 |
+| APIs; the example itself | 0.7; 5.0 | 0.4; 6.0 | 0.6; 5.5 | 0.5; 5.8 |
+| Idle | 1.4 | 1.6 | 1.0 | 1.6 |
+| Agents' threads that waited for a core | 55 | 38 | 56 | 38 |
+| Moves on a feeder: the first 90%, and the rest | 6.7, 7.1 | 6.7, 7.2 | 6.6, 7.2 | 6.7, 7.3 |
+| The agents' core-seconds in the whole step | 194 | 215 | 336 | 260 |
+| Elections, by the servers' logs | 37 | 1,211 | 1,951 | 2,293 |
+
+The limit of 8 s is about a modem's waking and five waves of 1.4 s. [The others](a-lost-centre-on-full-cores.md) add up a takeover's waits.
+No feeder was wrongly shown as protected, in 308,740 showings, and none of 167,127 moves was stale or out of order. The parts `silence`, `storm` and `deploy` were not played.
+
+These are all the plays on 20 cores.
+
+| Sitting | Build | 99% shown | The agents' core-seconds | Reclosing stopped: dead, cut off, frozen | Idle cores |
+|---|---|---|---|---|---|
+| 1 | 08fc99c9 | 18.6 | 229 | 15.6, 21.9, 14.0 | 7.84 |
+| 1 | 81497b17 | 19.1 | 228 | 15.8, 20.9, 16.0 | 8.45 |
+| 2 | c1d610ca: cheaper epochs, shedding and the lost centre's changes | 20.0 | 248 | | 8.06 |
+| 2 | The same with 4e90dd00: [short steps](short-steps.md) | 16.9 | 185 | 14.5, 23.2, 17.1 | 7.13 |
+| 3 | 08fc99c9, from which the host kept back 142 s | 23.8 | 277 | | 8.49 |
+| 3 | 3411a441, from which it kept back 3 | 18.6 | 194 | 13.0, 22.2, 14.1 | 6.88 |
+
+The second sitting counted idle cores for only 25 s, which is half of the time between polls. Its plays logged 359 and 1,288 lines about a shortage of processor time, so equally full servers were handing zones over. 3411a441 counts a wait for a core, and logged 287.
+
+**Every goal is missed.** The agents do 15% less in an order than on the quiet host of the first sitting, and idle cores are 12 to 19% fewer, against a goal of 4.5. The times show no gain that one run can prove, though a dead centre was 2.6 s sooner.
+
+## What stands in the way
+
+- **An order's work.** It keeps 18.6 cores busy for 16.5 s until the 90%, which is 300 core-seconds. The agents have half of that, and the example's modems and emulators a quarter. Ten seconds of 20 cores hold 200.
+- **The profile is flat.** In an order the record has 17% of the agents' time, Raft 15, leaders' steps 14, loops 13 and agents' own steps 12. Idle, the record has 21, Go's scheduler 17 and loops 15. Only doing those for a server, and not for each zone, would remove much.
+- **The APIs wait for cores too.** They get 0.7 of one, and the median feeder is shown 4 s after the median's last move. With a centre dead, it is 1 s.
+- **A centre that is cut off** goes on using the same cores, which a real one would not. The last feeder's first move comes 8.5 s after the 90%. That tail was not traced.
+- **Larkspur.** In `feeder` the first relay moves 4 to 5 ms after the rival's, and the field takes six times the rival's cores. In `mass-trip` a leader begins to write only after 10 to 19 ms.
