@@ -134,5 +134,30 @@ func (d *Client) ReportHome(ctx context.Context, site int, who wire.Author) (Sta
 	if err == nil && !s.Saved {
 		err = reply.Refuse(reply.NotSaved, "%s has its position, but not all of its zones have saved that yet", s.Name)
 	}
+	if err == nil && s.Position == reply.Positions[plan.Open] && !d.seeksMode(site) {
+		s = d.awaitHome(ctx, site, s)
+	}
 	return s, err
+}
+
+// seeksMode reports whether one of a tie's feeders has yet to find its mode. That needs the positions of all of its ties.
+func (d *Client) seeksMode(site int) bool {
+	d.watcher.Lock()
+	defer d.watcher.Unlock()
+	return slices.ContainsFunc(d.watcher.ZonesOf(&d.plan.Sites[site]), func(z *picture.Zone) bool { return z.View != nil && z.View.Modes.Unknown })
+}
+
+// homeWithin is ample for feeders that have nothing to move.
+const homeWithin = 500 * time.Millisecond
+
+// awaitHome follows a report of the normal position. The node passes through open until its feeders permit that, and a restart meanwhile
+// would leave it logged as open. The wait is short, since the permit may need moves.
+func (d *Client) awaitHome(ctx context.Context, site int, last Standing) Standing {
+	ctx, cancel := context.WithTimeout(ctx, homeWithin)
+	defer cancel()
+	isHome := func(s Standing) bool { return s.Saved && s.Position == reply.Positions[plan.Home] }
+	if s, err := d.tell(ctx, site, wire.Tell{}, isHome); err == nil && isHome(s) {
+		return s
+	}
+	return last
 }
